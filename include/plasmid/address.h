@@ -1,0 +1,31 @@
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+
+namespace plasmid {
+
+// Where a node listens for other nodes. An IPv4 address is kept in its IPv6-mapped form.
+struct Address {
+  std::array<std::uint8_t, 16> ip{};
+  std::uint16_t port = 0;
+
+  // `ipv4` is in host order: 0x7f000001 is 127.0.0.1.
+  static Address from_ipv4(std::uint32_t ipv4, std::uint16_t port);
+
+  bool is_ipv4() const;
+  bool is_loopback() const;
+  bool is_wildcard() const;
+
+  // "10.0.0.1:7000" or "[fd00::1]:7000".
+  std::string to_string() const;
+
+  auto operator<=>(const Address&) const = default;
+};
+
+std::size_t hash_value(const Address& address);
+
+}  // namespace plasmid

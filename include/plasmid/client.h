@@ -1,0 +1,150 @@
+// A worker's connection to the node on its machine.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "plasmid/address.h"
+#include "plasmid/error.h"
+#include "plasmid/ref.h"
+
+namespace plasmid {
+
+using Bytes = std::span<const std::byte>;
+
+// How long a caller is willing to block. Failures end a call even without a limit.
+struct Wait {
+  std::optional<std::chrono::nanoseconds> timeout{};  // Gives kTimeout.
+  // Polled on the calling thread some twenty times a second, with no lock held. True gives
+  // kCancelled.
+  std::function<bool()> interrupted{};
+};
+
+struct GetOptions {
+  Wait wait{};
+  bool verify = false;  // Check a copy that is already on this node, too.
+};
+
+// A sealed object, read in place. It stays valid for as long as the View lives, even after the
+// object is freed, the Client is closed or the node dies.
+class View {
+ public:
+  struct State;
+  explicit View(std::unique_ptr<State> state);
+  View(View&&) noexcept;
+  View& operator=(View&&) noexcept;
+  ~View();
+
+  Bytes bytes() const;
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+// An object being written in place. Dropped if it is destroyed unsealed.
+class Draft {
+ public:
+  struct State;
+  explicit Draft(std::unique_ptr<State> state);
+  Draft(Draft&&) noexcept;
+  Draft& operator=(Draft&&) noexcept;
+  ~Draft();
+
+  // Addressable for as long as the Draft lives. After seal() or discard() it is scratch memory
+  // that no longer has anything to do with the object.
+  std::span<std::byte> buffer() const;
+
+  [[nodiscard]] Result<Ref> seal(const Wait& wait = {});
+  void discard();
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+// A push in progress. It goes on if the handle is destroyed.
+class Push {
+ public:
+  struct State;
+  explicit Push(std::shared_ptr<State> state);
+
+  // Succeeds once every object is visible at the destination, and otherwise gives the first
+  // error. May be called again, also after kTimeout.
+  [[nodiscard]] Result<> wait(const Wait& wait = {}) const;
+
+  // Stops what has not arrived yet; wait() then gives kCancelled unless everything had.
+  void cancel() const;
+
+ private:
+  std::shared_ptr<State> state_;
+};
+
+// The connection is the owner of every object that it creates: they end when it is closed or
+// destroyed, or when the process exits. All calls are safe from any thread. In a forked child
+// they fail, and the child connects anew.
+//
+// Calls that take many inputs return one result for each, in order.
+class Client {
+ public:
+  struct State;
+  [[nodiscard]] static Result<Client> connect(const std::string& socket_path,
+                                              const Wait& wait = {});
+  Client(Client&&) noexcept;
+  Client& operator=(Client&&) noexcept;
+  ~Client();
+
+  // Ends the owner, and fails calls that other threads are waiting in. Idempotent.
+  void close();
+
+  // This node's name, and the names in its --peers.
+  const std::string& node() const;
+  const std::vector<std::string>& nodes() const;
+
+  // Between "HOST:PORT" and the address that it stands for. Names are resolved once.
+  [[nodiscard]] Result<Address> address_of(std::string_view name) const;
+  std::string name_of(const Address& address) const;
+
+  // These return once the objects are saved.
+  [[nodiscard]] Result<Ref> put(Bytes buffer, const Wait& wait = {});
+  [[nodiscard]] std::vector<Result<Ref>> put_many(std::span<const Bytes> buffers,
+                                                  const Wait& wait = {});
+  // Places buffers[i] on nodes[i]. The whole may be larger than this node's store.
+  [[nodiscard]] std::vector<Result<Ref>> scatter(std::span<const Bytes> buffers,
+                                                 std::span<const Address> nodes,
+                                                 const Wait& wait = {});
+  [[nodiscard]] Result<Draft> create(std::uint64_t size, const Wait& wait = {});
+
+  [[nodiscard]] Result<View> get(const Ref& ref, const GetOptions& options = {});
+  [[nodiscard]] std::vector<Result<View>> get_many(std::span<const Ref> refs,
+                                                   const GetOptions& options = {});
+
+  // Returns at once. Objects become visible at `node` in the order in which this node was
+  // asked to push them. They need not be on this node.
+  [[nodiscard]] Result<Push> push(std::span<const Ref> refs, const Address& node);
+
+  // Is the object whole on this node now? Fetches nothing.
+  [[nodiscard]] Result<bool> contains(const Ref& ref, const Wait& wait = {});
+
+  // Freeing twice, or after the owner has ended, is not an error. A silent owner is.
+  [[nodiscard]] Result<> free(std::span<const Ref> refs, const Wait& wait = {});
+
+  // The nodes that the owner has recorded as holders.
+  [[nodiscard]] Result<std::vector<Address>> locations(const Ref& ref, const Wait& wait = {});
+
+  [[nodiscard]] Result<std::map<std::string, std::uint64_t>> stats(const Wait& wait = {});
+
+ private:
+  explicit Client(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace plasmid

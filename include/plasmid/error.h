@@ -1,0 +1,42 @@
+// Errors are values: every call that can fail returns a Result.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <tl/expected.hpp>
+#include <utility>
+
+namespace plasmid {
+
+enum class ErrorCode : std::uint8_t {
+  kObjectLost = 1,   // The owner lives, and no copy can be reached.
+  kOwnerDied,        // The owner has ended or is silent.
+  kObjectFreed,      // Someone freed the object.
+  kObjectCorrupt,    // Every copy that can be reached fails its checksum.
+  kStoreFull,        // It can never fit, or nothing made room in time.
+  kNodeUnreachable,  // The worker's own node, or the destination of a push.
+  kTimeout,          // The caller's own limit passed.
+  kCancelled,        // The caller cancelled or interrupted the call.
+  kInvalidArgument,  // The call makes no sense as it was made.
+  kSystem,           // The operating system refused something.
+};
+
+// "ObjectLost", "OwnerDied" and so on.
+std::string_view name_of(ErrorCode code);
+
+struct Error {
+  ErrorCode code;
+  std::string message;  // Names the object, the node and the cause.
+};
+
+template <class T = void>
+using Result = tl::expected<T, Error>;
+
+inline tl::unexpected<Error> fail(ErrorCode code, std::string message) {
+  return tl::unexpected(Error{code, std::move(message)});
+}
+
+inline tl::unexpected<Error> fail(Error error) { return tl::unexpected(std::move(error)); }
+
+}  // namespace plasmid

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <string>
+
+#include "base/time.h"
+#include "base/units.h"
+#include "plasmid/error.h"
+
+namespace plasmid {
+
+// The options of `plasmid node`. Empty strings are options that were not given.
+struct NodeOptions {
+  std::string listen;
+  std::string advertise;
+  std::string socket;
+  std::string group;  // A Unix group whose members may connect, beside the node's own user.
+  std::string secret_file;
+  std::string peers_file;
+  std::uint64_t store_bytes = 64 * kGiB;
+  std::uint64_t inflight_bytes = 64 * kMiB;
+  Duration timeout = std::chrono::seconds(10);
+  Duration full_timeout = std::chrono::seconds(60);
+  Duration orphan_time = std::chrono::hours(1);
+  int exit_with = 0;  // A process whose end stops the node.
+};
+
+// Checks the options, then serves until SIGTERM or SIGINT. An error says what to do about it.
+Result<> run_node(const NodeOptions& options);
+
+}  // namespace plasmid
