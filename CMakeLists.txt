@@ -1,0 +1,46 @@
+cmake_minimum_required(VERSION 3.25)
+project(plasmid VERSION 0.1.0 LANGUAGES CXX)
+
+option(PLASMID_PYTHON "Build the Python module (needs nanobind)" OFF)
+option(PLASMID_TESTS "Build the C++ tests (needs GoogleTest)" OFF)
+option(PLASMID_WERROR "Treat warnings as errors" OFF)
+set(PLASMID_SANITIZE "" CACHE STRING "The argument of -fsanitize=, if any")
+
+include(GNUInstallDirs)
+include(cmake/Compiler.cmake)
+include(cmake/Dependencies.cmake)
+
+# One static library for src/<name>/, called plasmid::<name>. The other arguments are what it links.
+function(plasmid_layer name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS src/${name}/*.cc)
+  if(NOT sources)
+    file(CONFIGURE OUTPUT empty.cc CONTENT "")
+    set(sources ${PROJECT_BINARY_DIR}/empty.cc)
+  endif()
+  add_library(plasmid_${name} STATIC ${sources})
+  add_library(plasmid::${name} ALIAS plasmid_${name})
+  set_target_properties(plasmid_${name} PROPERTIES EXPORT_NAME ${name})
+  target_link_libraries(plasmid_${name} PUBLIC ${ARGN})
+endfunction()
+
+plasmid_layer(base tl::expected fmt::fmt PkgConfig::xxhash $<BUILD_INTERFACE:Boost::headers>)
+plasmid_layer(wire plasmid::base PkgConfig::sodium)
+plasmid_layer(store plasmid::wire)
+plasmid_layer(owner plasmid::wire)
+plasmid_layer(transfer plasmid::store plasmid::owner)
+plasmid_layer(os plasmid::wire Threads::Threads)
+plasmid_layer(node plasmid::transfer plasmid::os spdlog::spdlog)
+plasmid_layer(client plasmid::owner plasmid::os)
+
+target_compile_features(plasmid_base PUBLIC cxx_std_20)
+target_include_directories(plasmid_base PUBLIC
+  $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>
+  $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+  $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+
+if(PLASMID_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()
+
+include(cmake/Install.cmake)

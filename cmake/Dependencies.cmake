@@ -1,0 +1,5 @@
+# tools/install.sh names the Debian package of each.
+include(${CMAKE_CURRENT_LIST_DIR}/ClientDependencies.cmake)
+find_package(Boost 1.81 CONFIG REQUIRED)
+find_package(CLI11 REQUIRED)
+find_package(spdlog REQUIRED)
