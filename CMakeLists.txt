@@ -38,6 +38,19 @@ target_include_directories(plasmid_base PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
   $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 
+file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
+add_executable(plasmid ${cli_sources})
+target_compile_definitions(plasmid PRIVATE PLASMID_VERSION="${PROJECT_VERSION}")
+target_link_libraries(plasmid PRIVATE plasmid::node CLI11::CLI11)
+file(GLOB node_sources CONFIGURE_DEPENDS src/node/*.cc)
+if(NOT node_sources)  # The command cannot link until there is a node.
+  set_target_properties(plasmid PROPERTIES EXCLUDE_FROM_ALL ON)
+endif()
+
+if(PLASMID_PYTHON)
+  add_subdirectory(python)
+endif()
+
 if(PLASMID_TESTS)
   enable_testing()
   add_subdirectory(tests)

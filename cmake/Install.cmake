@@ -1,3 +1,9 @@
+# The component `command`: the plasmid program. A wheel has a place of its own for programs.
+if(SKBUILD)
+  set(CMAKE_INSTALL_BINDIR ${SKBUILD_SCRIPTS_DIR})
+endif()
+install(TARGETS plasmid COMPONENT command)
+
 # The component `client`: headers, libraries and the CMake package for outside programs.
 include(CMakePackageConfigHelpers)
 

@@ -1,0 +1,67 @@
+#include "bindings/blocking.h"
+
+#include <unistd.h>
+
+#include <chrono>
+#include <cmath>
+#include <tuple>
+#include <vector>
+
+#include "bindings/errors.h"
+
+namespace plasmid::python {
+namespace {
+
+// A longer timeout is as good as none, and would overflow a deadline in nanoseconds.
+constexpr double kLongestSeconds = 1e9;
+
+// Ctrl-C stays prompt even if the node is not.
+constexpr std::chrono::milliseconds kCleanupTime{500};
+
+}  // namespace
+
+void Unlocked::lock() {
+  try {
+    PyEval_RestoreThread(thread_);
+  } catch (...) {
+    // The interpreter is exiting, and ends a daemon thread here by unwinding its stack. The
+    // destructors above would touch Python objects without the GIL, so the thread stays put.
+    for (;;) ::pause();
+  }
+}
+
+bool Unlocked::signal_raised() {
+  if (::gettid() != ::getpid()) return false;  // Only the main thread runs handlers.
+  lock();
+  const bool raised = PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0;
+  thread_ = PyEval_SaveThread();
+  return raised;
+}
+
+Wait to_wait(Timeout timeout) {
+  if (!timeout || *timeout > kLongestSeconds) return {};
+  if (std::isnan(*timeout) || *timeout < 0) {
+    raise({ErrorCode::kInvalidArgument,
+           fmt::format("timeout is {}: give zero or more seconds, or None", *timeout)});
+  }
+  return {.timeout =
+              std::chrono::ceil<std::chrono::nanoseconds>(std::chrono::duration<double>(*timeout))};
+}
+
+void free_if_interrupted(Client& client, std::span<const Result<Ref>> made) {
+  if (PyErr_Occurred() == nullptr && PyErr_CheckSignals() == 0) return;
+  free_unseen(client, made);
+  throw nb::python_error();
+}
+
+void free_unseen(Client& client, std::span<const Result<Ref>> made) {
+  std::vector<Ref> refs;
+  for (const Result<Ref>& result : made) {
+    if (result) refs.push_back(*result);
+  }
+  const Unlocked unlocked;
+  // The owner is in this process, so only a dead node fails this, and the objects end with it.
+  std::ignore = client.free(refs, {.timeout = kCleanupTime});
+}
+
+}  // namespace plasmid::python

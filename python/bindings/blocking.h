@@ -1,0 +1,53 @@
+// Calls that wait: other Python threads run meanwhile, and Ctrl-C ends them.
+#pragma once
+
+#include <nanobind/nanobind.h>
+
+#include <optional>
+#include <span>
+
+#include "plasmid/client.h"
+
+namespace plasmid::python {
+
+// Seconds, or None for no limit.
+using Timeout = std::optional<double>;
+
+// Lets go of the GIL for its lifetime.
+class Unlocked {
+ public:
+  Unlocked() : thread_(PyEval_SaveThread()) {}
+  Unlocked(const Unlocked&) = delete;
+  Unlocked& operator=(const Unlocked&) = delete;
+  ~Unlocked() { lock(); }
+
+  // Runs Python's signal handlers. If one raises, its exception stays set on this thread.
+  bool signal_raised();
+
+ private:
+  void lock();
+
+  PyThreadState* thread_;
+};
+
+// Raises InvalidArgument for a timeout that is negative or not a number.
+Wait to_wait(Timeout timeout);
+
+// Runs `call(wait)` without the GIL. Its result must go through unwrap() or unwrap_all(), which
+// raise the exception of an interrupted call.
+template <class Call>
+auto blocking(Timeout timeout, Call call) {
+  Wait wait = to_wait(timeout);
+  Unlocked unlocked;
+  wait.interrupted = [&unlocked] { return unlocked.signal_raised(); };
+  return call(wait);
+}
+
+// A caller that gets KeyboardInterrupt never sees the refs of the objects that its call did make,
+// so it could never free them. If a signal handler raises, this frees them and raises that.
+void free_if_interrupted(Client& client, std::span<const Result<Ref>> made);
+
+// For when an exception that has no `results` is on its way to the caller.
+void free_unseen(Client& client, std::span<const Result<Ref>> made);
+
+}  // namespace plasmid::python

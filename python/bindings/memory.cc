@@ -1,0 +1,121 @@
+// The store's memory as Python sees it: views to read, and drafts to write.
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
+
+#include <cstddef>
+#include <optional>
+#include <utility>
+
+#include "bindings/bindings.h"
+#include "bindings/blocking.h"
+#include "bindings/errors.h"
+
+namespace plasmid::python {
+namespace {
+
+using namespace nb::literals;
+
+nb::object memoryview_of(nb::handle exporter) {
+  nb::object view = nb::steal(PyMemoryView_FromObject(exporter.ptr()));
+  if (!view.is_valid()) throw nb::python_error();
+  return view;
+}
+
+// A Draft, and what became of it. The GIL guards `open_`, so only one thread ever ends it.
+class PythonDraft {
+ public:
+  PythonDraft(Draft draft, Client& client) : draft_(std::move(draft)), client_(&client) {}
+
+  Bytes bytes() const { return draft_.buffer(); }
+
+  void require_open() const {
+    if (!open_) raise({ErrorCode::kInvalidArgument, "the draft is already sealed or discarded"});
+  }
+
+  Ref ref() const {
+    if (ref_) return *ref_;
+    raise({ErrorCode::kInvalidArgument,
+           "the draft has no ref until it is sealed, by seal() or at the end of its `with` block"});
+  }
+
+  Ref seal(Timeout timeout) {
+    if (ref_) return *ref_;
+    require_open();
+    to_wait(timeout);  // A bad timeout must not cost the draft.
+    open_ = false;
+    Result<Ref> sealed = blocking(timeout, [&](const Wait& wait) { return draft_.seal(wait); });
+    free_if_interrupted(*client_, {&sealed, 1});
+    return ref_.emplace(unwrap(std::move(sealed)));
+  }
+
+  void discard() {
+    if (std::exchange(open_, false)) draft_.discard();
+  }
+
+  void exit(const nb::args& exception) {
+    if (open_ && exception[0].is_none()) seal(std::nullopt);
+    discard();
+  }
+
+  std::string repr() const {
+    const char* state = open_ ? "open" : ref_ ? "sealed" : "discarded";
+    return fmt::format("<plasmid.Draft of {} bytes, {}>", bytes().size(), state);
+  }
+
+ private:
+  Draft draft_;
+  Client* client_;
+  std::optional<Ref> ref_;
+  bool open_ = true;
+};
+
+// The buffer protocol. A memoryview holds on to its exporter, and so to the memory.
+template <class Exporter, bool kReadOnly>
+int export_buffer(PyObject* self, Py_buffer* buffer, int flags) {
+  static const std::byte kSomewhere{};  // Consumers expect an address even for no bytes.
+  if (!nb::inst_ready(self)) {
+    PyErr_SetString(PyExc_BufferError, "only a store makes views and drafts");
+    return -1;
+  }
+  const Bytes bytes = nb::inst_ptr<Exporter>(self)->bytes();
+  auto* data = const_cast<std::byte*>(bytes.empty() ? &kSomewhere : bytes.data());
+  return PyBuffer_FillInfo(buffer, self, data, std::ssize(bytes), kReadOnly, flags);
+}
+
+template <class Exporter, bool kReadOnly>
+const PyType_Slot kBufferSlots[] = {
+    {Py_bf_getbuffer, reinterpret_cast<void*>(export_buffer<Exporter, kReadOnly>)}, {0, nullptr}};
+
+}  // namespace
+
+nb::object to_memoryview(View view) { return memoryview_of(nb::cast(std::move(view))); }
+
+nb::object to_draft(Draft draft, Client& client) {
+  return nb::cast(PythonDraft(std::move(draft), client));
+}
+
+void bind_memory(nb::module_& module) {
+  const nb::class_<View> pin(module, "Pin", nb::type_slots(kBufferSlots<View, true>),
+                             "Keeps an object in place for the memoryviews of it.");
+
+  nb::class_<PythonDraft>(module, "Draft", nb::type_slots(kBufferSlots<PythonDraft, false>),
+                          "An object being written in place, from Store.create.\n\n"
+                          "Leaving its `with` block seals it, and an exception discards it.")
+      .def_prop_ro(
+          "buffer",
+          [](nb::handle self) {
+            nb::cast<const PythonDraft&>(self).require_open();
+            return memoryview_of(self);
+          },
+          "A writable memoryview. Kept past the seal, it no longer reaches the object.")
+      .def_prop_ro("ref", &PythonDraft::ref, "The object's ref, once it is sealed.")
+      .def("seal", &PythonDraft::seal, "timeout"_a = nb::none(),
+           "Makes the object immutable, and returns its ref once it is saved.")
+      .def("discard", &PythonDraft::discard, "Gives the space back, unless it is sealed.")
+      .def("__enter__", [](nb::object self) { return self; })
+      .def("__exit__", &PythonDraft::exit)
+      .def("__repr__", &PythonDraft::repr)
+      .attr("__module__") = "plasmid";
+}
+
+}  // namespace plasmid::python

@@ -1,0 +1,249 @@
+// plasmid.Store and plasmid.Push. Calls on many objects convert their arguments, make one call to
+// the client without the GIL, and convert the results.
+#include <nanobind/stl/map.h>
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/string_view.h>
+#include <nanobind/stl/vector.h>
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "bindings/bindings.h"
+#include "bindings/blocking.h"
+#include "bindings/buffers.h"
+#include "bindings/errors.h"
+
+namespace plasmid::python {
+namespace {
+
+using namespace nb::literals;
+
+class Store {
+ public:
+  Store(const std::string& socket_path, Timeout timeout)
+      : client_(std::make_unique<Client>(unwrap(blocking(
+            timeout, [&](const Wait& wait) { return Client::connect(socket_path, wait); })))) {}
+
+  // The objects must outlive the last Python reference to their owner, so a client that was not
+  // closed is left running until the process ends.
+  ~Store() {
+    if (!closed_) std::ignore = client_.release();
+  }
+
+  void close() {
+    closed_ = true;
+    const Unlocked unlocked;
+    client_->close();
+  }
+
+  const std::string& node() const { return client_->node(); }
+  const std::vector<std::string>& nodes() const { return client_->nodes(); }
+
+  Ref put(nb::handle object, Timeout timeout) {
+    const Buffer buffer(object);
+    Result<Ref> made =
+        blocking(timeout, [&](const Wait& wait) { return client_->put(buffer.bytes(), wait); });
+    free_if_interrupted(*client_, {&made, 1});
+    return unwrap(std::move(made));
+  }
+
+  nb::list put_many(nb::handle objects, Timeout timeout) {
+    const Buffers buffers(objects);
+    return hand_over(blocking(
+        timeout, [&](const Wait& wait) { return client_->put_many(buffers.bytes(), wait); }));
+  }
+
+  nb::list scatter(nb::handle objects, nb::handle names, Timeout timeout) {
+    const Buffers buffers(objects);
+    const std::vector<Address> places = addresses_of(names);
+    if (places.size() != buffers.bytes().size()) {
+      raise({ErrorCode::kInvalidArgument,
+             fmt::format("scatter takes a node for each buffer, but got {} buffers and {} nodes",
+                         buffers.bytes().size(), places.size())});
+    }
+    return hand_over(blocking(timeout, [&](const Wait& wait) {
+      return client_->scatter(buffers.bytes(), places, wait);
+    }));
+  }
+
+  nb::object create(std::int64_t size, Timeout timeout) {
+    if (size < 0) raise({ErrorCode::kInvalidArgument, fmt::format("size {} is negative", size)});
+    Draft draft =
+        unwrap(blocking(timeout, [&](const Wait& wait) { return client_->create(size, wait); }));
+    return to_draft(std::move(draft), *client_);
+  }
+
+  nb::object get(nb::handle object, Timeout timeout, bool verify) {
+    const Ref& ref = to_ref(object);
+    return to_memoryview(unwrap(blocking(timeout, [&](const Wait& wait) {
+      return client_->get(ref, {.wait = wait, .verify = verify});
+    })));
+  }
+
+  nb::list get_many(nb::handle objects, Timeout timeout, bool verify) {
+    const std::vector<Ref> refs = to_refs(objects);
+    std::vector<Result<View>> views = blocking(timeout, [&](const Wait& wait) {
+      return client_->get_many(refs, {.wait = wait, .verify = verify});
+    });
+    return unwrap_all(views, to_memoryview);
+  }
+
+  Push push(nb::handle objects, std::string_view name) {
+    const std::vector<Ref> refs = one_or_many_refs(objects);
+    const Address destination = address_of(name);
+    return unwrap(blocking({}, [&](const Wait&) { return client_->push(refs, destination); }));
+  }
+
+  bool contains(nb::handle object, Timeout timeout) {
+    const Ref& ref = to_ref(object);
+    return unwrap(
+        blocking(timeout, [&](const Wait& wait) { return client_->contains(ref, wait); }));
+  }
+
+  void free(nb::handle objects, Timeout timeout) {
+    const std::vector<Ref> refs = one_or_many_refs(objects);
+    unwrap(blocking(timeout, [&](const Wait& wait) { return client_->free(refs, wait); }));
+  }
+
+  std::vector<std::string> locations(nb::handle object, Timeout timeout) {
+    const Ref& ref = to_ref(object);
+    const std::vector<Address> holders =
+        unwrap(blocking(timeout, [&](const Wait& wait) { return client_->locations(ref, wait); }));
+    std::vector<std::string> names;
+    names.reserve(holders.size());
+    for (const Address& holder : holders) names.push_back(client_->name_of(holder));
+    return names;
+  }
+
+  std::map<std::string, std::uint64_t> stats(Timeout timeout) {
+    return unwrap(blocking(timeout, [&](const Wait& wait) { return client_->stats(wait); }));
+  }
+
+  std::string repr() const {
+    return fmt::format("<plasmid.Store on {}{}>", node(), closed_ ? ", closed" : "");
+  }
+
+ private:
+  // A host name may need a look-up.
+  Address address_of(std::string_view name) const {
+    return unwrap(blocking({}, [&](const Wait&) { return client_->address_of(name); }));
+  }
+
+  std::vector<Address> addresses_of(nb::handle iterable) const {
+    if (nb::isinstance<nb::str>(iterable)) {
+      throw nb::type_error("expected a list of node names, one for each buffer, not a single name");
+    }
+    const nb::tuple names(iterable);  // Keeps the text that `known` points into.
+    boost::unordered_flat_map<std::string_view, Address> known;
+    std::vector<Address> addresses;
+    addresses.reserve(names.size());
+    for (const nb::handle item : names) {
+      std::string_view name;
+      if (!nb::try_cast(item, name)) throw nb::type_error("a node's name is a str, 'HOST:PORT'");
+      const auto [entry, is_new] = known.try_emplace(name);
+      if (is_new) entry->second = address_of(name);
+      addresses.push_back(entry->second);
+    }
+    return addresses;
+  }
+
+  // Every object made reaches the caller, as a value or in an error's `results`, or is freed.
+  nb::list hand_over(std::vector<Result<Ref>> made) {
+    free_if_interrupted(*client_, made);
+    try {
+      return unwrap_all(made, [](const Ref& ref) { return nb::cast(ref, nb::rv_policy::copy); });
+    } catch (const nb::python_error& error) {
+      if (!nb::hasattr(error.value(), "results")) free_unseen(*client_, made);
+      throw;
+    }
+  }
+
+  std::unique_ptr<Client> client_;
+  bool closed_ = false;
+};
+
+auto timeout_argument() { return "timeout"_a = nb::none(); }
+
+void bind_writing(nb::class_<Store>& store) {
+  store
+      .def("put", &Store::put, "buffer"_a, nb::kw_only(), timeout_argument(),
+           "Copies a contiguous buffer into the store, and returns its ref once it is saved.")
+      .def("put_many", &Store::put_many, "buffers"_a, nb::kw_only(), timeout_argument(),
+           "Puts each buffer, far faster than one call each, and returns their refs.\n\n"
+           "If some fail, the error's `results` has a ref or an error for each buffer.")
+      .def("scatter", &Store::scatter, "buffers"_a, "nodes"_a, nb::kw_only(), timeout_argument(),
+           "Places buffers[i] on nodes[i], and returns their refs once all are saved there.\n\n"
+           "The whole may be larger than this node's store. If some fail, the error's\n"
+           "`results` has a ref or an error for each buffer.")
+      .def("create", &Store::create, "size"_a, nb::kw_only(), timeout_argument(),
+           nb::keep_alive<0, 1>(), "Returns a Draft of `size` bytes, to be written in place.")
+      .def("free", &Store::free, "refs"_a, timeout_argument(),
+           "Ends one object or many, whoever owns them. Every copy goes.\n\n"
+           "Views that were already handed out stay valid. Freeing twice is not an error.");
+}
+
+void bind_reading(nb::class_<Store>& store) {
+  store
+      .def("get", &Store::get, "ref"_a, timeout_argument(), nb::kw_only(), "verify"_a = false,
+           "Returns a read-only memoryview of the object, fetching it to this node if need be.\n\n"
+           "The object stays pinned until the view is released or collected. What is fetched\n"
+           "is always checked; `verify` also checks a copy that was already here.")
+      .def("get_many", &Store::get_many, "refs"_a, timeout_argument(), nb::kw_only(),
+           "verify"_a = false,
+           "Gets all the objects at once, and returns their views in order.\n\n"
+           "If some fail, the error's `results` has a view or an error for each ref.")
+      .def("push", &Store::push, "refs"_a, "node"_a,
+           "Starts to copy one object or many to `node`, where they appear in order.\n\n"
+           "Returns a Push at once. The copying goes on if that is dropped.")
+      .def("contains", &Store::contains, "ref"_a, timeout_argument(),
+           "Is the object whole on this node now? Fetches nothing.")
+      .def("locations", &Store::locations, "ref"_a, timeout_argument(),
+           "The nodes that the object's owner has recorded as holding it.");
+}
+
+void bind_push(nb::module_& module) {
+  nb::class_<Push>(module, "Push", "A push in progress, from Store.push.")
+      .def(
+          "wait",
+          [](const Push& push, Timeout timeout) {
+            unwrap(blocking(timeout, [&](const Wait& wait) { return push.wait(wait); }));
+          },
+          timeout_argument(),
+          "Returns once every object is visible at the destination, or raises the first error.\n\n"
+          "After Timeout the push goes on, and can be waited for again.")
+      .def("cancel", &Push::cancel, nb::call_guard<Unlocked>(),
+           "Stops what has not arrived. wait() then raises Cancelled, unless everything had.")
+      .attr("__module__") = "plasmid";
+}
+
+}  // namespace
+
+void bind_store(nb::module_& module) {
+  bind_push(module);
+  nb::class_<Store> store(
+      module, "Store", nb::is_weak_referenceable(),
+      "A worker's connection to its node, from plasmid.connect. Any thread may use it.\n\n"
+      "It owns the objects that it creates. They end at close(), on leaving `with`, or when the\n"
+      "process exits, but not when the Store is garbage collected. A forked child connects anew.\n"
+      "\nA `timeout` is in seconds and raises Timeout. Failures end a call even without one.");
+  store.def(nb::init<const std::string&, Timeout>(), "socket_path"_a, timeout_argument())
+      .def_prop_ro("node", &Store::node, "'HOST:PORT', the name that others use for this node.")
+      .def("nodes", &Store::nodes, "The names in this node's --peers.")
+      .def("stats", &Store::stats, timeout_argument(), "This node's counters, by name.")
+      .def("close", &Store::close, "Ends this owner and its objects. Views stay valid.")
+      .def("__enter__", [](nb::object self) { return self; })
+      .def("__exit__", [](Store& self, const nb::args&) { self.close(); })
+      .def("__repr__", &Store::repr)
+      .attr("__module__") = "plasmid";
+  bind_writing(store);
+  bind_reading(store);
+}
+
+}  // namespace plasmid::python

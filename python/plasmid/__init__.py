@@ -1,0 +1,70 @@
+"""Plasmid, a distributed shared-memory object store.
+
+>>> with plasmid.LocalCluster(nodes=2) as cluster:
+...     ref = cluster.connect(0).put(b"GATTACA")
+...     bytes(cluster.connect(1).get(ref))
+b'GATTACA'
+"""
+
+# A thousand workers may import this at once, so it loads only what a worker needs.
+import os
+
+from plasmid import layout
+from plasmid._native import Draft, Push, Ref, Store, __version__
+from plasmid.errors import (
+    Cancelled,
+    ClusterError,
+    Error,
+    InvalidArgument,
+    NodeUnreachable,
+    ObjectCorrupt,
+    ObjectFreed,
+    ObjectLost,
+    OwnerDied,
+    StoreFull,
+    SystemFailure,
+    Timeout,
+)
+
+__all__ = [
+    "Cancelled",
+    "ClusterError",
+    "Draft",
+    "Error",
+    "InvalidArgument",
+    "LocalCluster",
+    "NodeUnreachable",
+    "ObjectCorrupt",
+    "ObjectFreed",
+    "ObjectLost",
+    "OwnerDied",
+    "Push",
+    "Ref",
+    "Store",
+    "StoreFull",
+    "SystemFailure",
+    "Timeout",
+    "__version__",
+    "connect",
+]
+
+
+def connect(socket_path: str | os.PathLike | None = None, timeout: float | None = None) -> Store:
+    """Connects to a node on this machine, by the path of its --socket.
+
+    The default is $PLASMID_SOCKET, or else the first node of the cluster of `plasmid up`.
+    """
+    path = layout.default_socket() if socket_path is None else os.fsdecode(socket_path)
+    return Store(path, timeout)
+
+
+def __getattr__(name: str):
+    if name == "LocalCluster":
+        from plasmid.cluster import LocalCluster
+
+        return LocalCluster
+    raise AttributeError(f"module 'plasmid' has no attribute {name!r}")
+
+
+def __dir__() -> list[str]:
+    return __all__

@@ -1,0 +1,36 @@
+"""`python -m plasmid COMMAND`, which the native program runs for all but `plasmid node`."""
+
+import importlib
+import os
+import signal
+import sys
+
+from plasmid import machine
+from plasmid.errors import Error
+
+# Each is a function from a command's arguments to its exit status.
+COMMANDS = {
+    "up": ("plasmid.commands.updown", "up"),
+    "down": ("plasmid.commands.updown", "down"),
+    "status": ("plasmid.commands.status", "status"),
+    "bench": ("plasmid.bench", "main"),
+}
+
+
+def main(argv: list[str]) -> int:
+    try:
+        if not argv or argv[0] not in COMMANDS:
+            os.execv(machine.native_binary(), ["plasmid", *argv])
+        module, function = COMMANDS[argv[0]]
+        return getattr(importlib.import_module(module), function)(argv[1:])
+    except BrokenPipeError:  # As in `plasmid status | head`. Flushing at exit would fail again.
+        os._exit(128 + signal.SIGPIPE)
+    except (Error, OSError) as error:
+        print(f"{' '.join(['plasmid', *argv[:1]])}: {error}", file=sys.stderr)
+        return 1
+    except KeyboardInterrupt:
+        return 128 + signal.SIGINT
+
+
+if __name__ == "__main__":
+    sys.exit(main(sys.argv[1:]))

@@ -1,0 +1,92 @@
+"""A cluster that lives as long as a `with` block, for trying Plasmid out and for tests."""
+
+import atexit
+import contextlib
+import os
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+from plasmid import launch, machine
+from plasmid._native import Store
+from plasmid.errors import InvalidArgument
+
+DEFAULT_STORE_BYTES = 256 * machine.MIB
+
+
+class LocalCluster:
+    """Starts `nodes` node processes on this machine, and returns once all are ready.
+
+    Keywords are the options of `plasmid node`, with underscores for dashes. Sizes are bytes or text
+    and times are seconds or text: `LocalCluster(8, store="1GiB", inflight="16MiB", timeout=2)`.
+    A store is 256 MiB by default, or less if memory is short.
+
+    `cluster.nodes[i]` has a node's `name`, `socket`, `pid` and `log`, and can `kill()`, `freeze()`,
+    `thaw()` and `restart()` it.
+
+    Nothing is left behind after close(), or when this process ends, even by `kill -9`.
+    """
+
+    def __init__(self, nodes: int = 4, **options: str | float | os.PathLike | None):
+        if nodes < 1:
+            raise InvalidArgument(f"a cluster needs at least one node, not {nodes}")
+        self._pid = os.getpid()
+        given = {name: value for name, value in options.items() if value is not None}
+        store = machine.store_that_fits(nodes, DEFAULT_STORE_BYTES)
+        given = {"store": store, "exit_with": self._pid, **given}
+        flags = [f"--{name.replace('_', '-')}={value}" for name, value in given.items()]
+
+        with contextlib.ExitStack() as cleanup:
+            self.directory = cleanup.enter_context(_scratch_directory())
+            self.nodes = launch.plan(self.directory, machine.claim_ports(nodes, cleanup), flags)
+            cleanup.callback(launch.stop, self.nodes)
+            for node in self.nodes:
+                node.start()
+            for node in self.nodes:
+                node.wait_until_ready()
+            self._cleanup = cleanup.pop_all()
+        atexit.register(self.close)
+
+    def __repr__(self) -> str:
+        running = sum(node.running for node in self.nodes)
+        return f"<plasmid.LocalCluster, {running} of {len(self.nodes)} nodes running>"
+
+    def __enter__(self) -> "LocalCluster":
+        return self
+
+    def __exit__(self, *exception) -> None:
+        self.close()
+
+    @property
+    def names(self) -> list[str]:
+        """Each node's "HOST:PORT", in order."""
+        return [node.name for node in self.nodes]
+
+    def connect(self, index: int = 0) -> Store:
+        """Connects a new worker to a node. It is closed with the cluster, if not before."""
+        return self._cleanup.enter_context(Store(self.nodes[index].socket))
+
+    def close(self) -> None:
+        """Stops the nodes and removes their files. In a forked child it does nothing."""
+        if os.getpid() == self._pid:
+            atexit.unregister(self.close)
+            self._cleanup.close()
+
+
+@contextlib.contextmanager
+def _scratch_directory() -> Iterator[Path]:
+    """A private directory, which a small shell removes when told to or when this process dies."""
+    # Not $TMPDIR, which may be too long for the path of a socket.
+    path = tempfile.mkdtemp(prefix="plasmid-local-", dir="/tmp")
+    janitor = subprocess.Popen(
+        ["sh", "-c", 'read -r _; rm -rf -- "$0"', path],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.DEVNULL,
+        start_new_session=True,
+    )
+    try:
+        yield Path(path)
+    finally:
+        janitor.communicate(b"\n")  # Closing the pipe is not enough: a forked child may hold it.

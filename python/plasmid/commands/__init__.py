@@ -1,0 +1,1 @@
+"""The commands that the native `plasmid` program hands over to Python."""

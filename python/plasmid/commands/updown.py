@@ -1,0 +1,119 @@
+"""`plasmid up` and `plasmid down`: a cluster on this machine that outlives the command."""
+
+import argparse
+import contextlib
+import fcntl
+import os
+import shutil
+import signal
+import sys
+import time
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+
+from plasmid import launch, layout, machine
+from plasmid._native import Store, format_size
+from plasmid.errors import ClusterError
+from plasmid.processes import Process, stop
+
+DEFAULT_STORE_BYTES = 1024 * machine.MIB
+
+
+def up(argv: list[str]) -> int:
+    parser = argparse.ArgumentParser(
+        "plasmid up",
+        usage="%(prog)s [--nodes N] [--store SIZE] [options of `plasmid node`]",
+        description="Starts a cluster on this machine, and returns when every node is ready. "
+        "plasmid.connect() then finds it, and `plasmid down` stops it.",
+        epilog="Other options go to every node: see `plasmid node --help`. The cluster's files are "
+        "kept in $PLASMID_STATE_DIR, or else in /tmp/plasmid-UID.",
+        allow_abbrev=False,
+    )
+    parser.add_argument("--nodes", type=int, default=4, metavar="N", help="default: 4")
+    parser.add_argument("--store", metavar="SIZE", help="each node's; default: what fits, to 1 GiB")
+    parser.add_argument("--config", metavar="FILE", help="options for every node, in TOML")
+    args, options = parser.parse_known_args(argv)
+    if args.nodes < 1:
+        parser.error("--nodes must be at least 1")
+    if args.config:
+        options.append(f"--config={args.config}")
+    if args.store or not _sets_store(args.config):
+        store = args.store or machine.store_that_fits(args.nodes, DEFAULT_STORE_BYTES)
+        options.append(f"--store={store}")
+
+    started = time.monotonic()
+    signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
+    with _locked() as directory:
+        nodes = _start(directory, args.nodes, options)
+    with Store(nodes[0].socket) as first:
+        size = format_size(first.stats()["store_capacity_bytes"])
+    print(f"Started {_count(len(nodes))} in {time.monotonic() - started:.1f} s, {size} a store.")
+    print(f"Sockets and logs are in {directory}. `plasmid down` stops the cluster.")
+    return 0
+
+
+def down(argv: list[str]) -> int:
+    description = "Stops the cluster that `plasmid up` started, and removes its files."
+    argparse.ArgumentParser("plasmid down", description=description).parse_args(argv)
+    with _locked() as directory:
+        running = len(_running(directory))
+        _remove(directory)
+    print(f"Stopped {_count(running)}." if running else "No cluster is running.")
+    return 0
+
+
+def _start(directory: Path, count: int, options: list[str]) -> list[launch.Node]:
+    if running := _running(directory):
+        raise ClusterError(f"a cluster of {_count(len(running))} is up: `plasmid down` stops it")
+    _remove(directory)
+    directory.mkdir(mode=0o700)
+    with contextlib.ExitStack() as claims, contextlib.ExitStack() as undo:
+        undo.callback(_remove, directory)
+        nodes = launch.plan(directory, machine.claim_ports(count, claims), options)
+        undo.callback(launch.stop, nodes)
+        # Line by line, so that `down` finds the nodes even if this command is killed midway.
+        with (directory / "processes").open("w", buffering=1) as record:
+            for node in nodes:
+                node.start(detach=True)
+                print(*Process.of(node.pid), file=record)
+        for node in nodes:
+            node.wait_until_ready()
+        undo.pop_all()
+    return nodes
+
+
+def _running(directory: Path) -> list[Process]:
+    record = directory / "processes"
+    lines = record.read_text().splitlines() if record.exists() else []
+    recorded = (Process(int(pid), birth) for pid, birth in map(str.split, lines))
+    return [process for process in recorded if not process.has_ended()]
+
+
+def _remove(directory: Path) -> None:
+    stop(_running(directory))
+    if directory.exists():
+        shutil.rmtree(directory)
+
+
+@contextlib.contextmanager
+def _locked() -> Iterator[Path]:
+    """Gives the cluster's directory, to one `up` or `down` at a time."""
+    os.makedirs(layout.state_directory(), mode=0o700, exist_ok=True)
+    lock = os.open(layout.state_directory(), os.O_RDONLY)
+    try:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield Path(layout.cluster_directory())
+    finally:
+        os.close(lock)
+
+
+def _sets_store(config: str | None) -> bool:
+    try:
+        return config is not None and "store" in tomllib.loads(Path(config).read_text())
+    except tomllib.TOMLDecodeError as error:
+        raise ClusterError(f"{config} is not TOML: {error}") from error
+
+
+def _count(nodes: int) -> str:
+    return "1 node" if nodes == 1 else f"{nodes:,} nodes"

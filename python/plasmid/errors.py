@@ -1,0 +1,61 @@
+"""What calls raise. Every message names the object, the node and the cause."""
+
+
+class Error(Exception):
+    """The base of all of Plasmid's errors.
+
+    When part of a `put_many`, `scatter` or `get_many` fails, `results` has a value or an error for
+    each input. Views cannot leave their process, so a pickled error has None in their place.
+    """
+
+    results: list | None = None
+
+    def __reduce__(self):
+        state = dict(self.__dict__)
+        if self.results is not None:
+            state["results"] = [None if isinstance(r, memoryview) else r for r in self.results]
+        return type(self), self.args, state
+
+
+class ObjectLost(Error):
+    """The owner lives, but no copy of the object can be reached."""
+
+
+class OwnerDied(Error):
+    """The object's owner has ended, or is silent."""
+
+
+class ObjectFreed(Error):
+    """Someone freed the object."""
+
+
+class ObjectCorrupt(Error):
+    """Every copy that can be reached fails its checksum."""
+
+
+class StoreFull(Error):
+    """The object can never fit, or nothing made room for it within --full-timeout."""
+
+
+class NodeUnreachable(Error):
+    """The worker's own node, or the destination of a push or a scatter, does not answer."""
+
+
+class Timeout(Error, TimeoutError):
+    """The caller's own `timeout` passed."""
+
+
+class Cancelled(Error):
+    """The push or the call was cancelled."""
+
+
+class InvalidArgument(Error, ValueError):
+    """The call makes no sense as it was made."""
+
+
+class SystemFailure(Error):
+    """The operating system refused something."""
+
+
+class ClusterError(Error):
+    """A cluster on this machine could not be started or found."""

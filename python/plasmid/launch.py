@@ -1,0 +1,107 @@
+"""Starts and stops node processes on this machine, for LocalCluster and for `plasmid up`."""
+
+import contextlib
+import os
+import secrets
+import signal
+import subprocess
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from plasmid import layout, machine, processes
+from plasmid._native import Store
+from plasmid.errors import ClusterError, NodeUnreachable, Timeout
+
+# Every node gets its own value of these, or the cluster's.
+RESERVED_OPTIONS = ("--listen", "--socket", "--advertise", "--peers", "--secret-file")
+START_SECONDS = 600  # A large store takes long to commit. A node that cannot start exits at once.
+
+
+class Node:
+    """One node's process.
+
+    `name` is its "HOST:PORT", `socket` the path where workers connect, and `log` the file that has
+    its output. `command` is what start() runs.
+    """
+
+    def __init__(self, directory: Path, index: int, name: str, options: Sequence[str]):
+        self.name = name
+        self.socket = layout.socket_path(directory, index)
+        self.log = directory / f"node-{index}.log"
+        self.command = [machine.native_binary(), "node", "--listen", name, "--socket", self.socket]
+        self.command += options
+        self.process: subprocess.Popen | None = None
+
+    def __repr__(self) -> str:
+        return f"<plasmid node {self.name}, {f'pid {self.pid}' if self.running else 'not running'}>"
+
+    @property
+    def pid(self) -> int:
+        return self.process.pid
+
+    @property
+    def running(self) -> bool:
+        return self.process is not None and self.process.poll() is None
+
+    def start(self, *, detach: bool = False) -> None:
+        """Starts the process. With `detach`, it no longer belongs to this terminal session."""
+        # Either way it has a process group of its own, which Ctrl-C does not reach.
+        group = {"start_new_session": True} if detach else {"process_group": 0}
+        with self.log.open("ab") as log:
+            self.process = subprocess.Popen(
+                self.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, **group
+            )
+
+    def wait_until_ready(self) -> None:
+        deadline = time.monotonic() + START_SECONDS
+        while self.running:
+            with contextlib.suppress(NodeUnreachable, Timeout):
+                return Store(self.socket, timeout=1).close()
+            if time.monotonic() > deadline:
+                raise ClusterError(f"node {self.name} was not ready after {START_SECONDS} s")
+            time.sleep(0.005)
+        said = self.log.read_text(errors="replace").strip()[-2000:]
+        status = self.process.returncode
+        raise ClusterError(f"node {self.name} did not start: {said or f'exit status {status}'}")
+
+    def kill(self) -> None:
+        """Ends the node as a crash would, and returns once it is gone."""
+        self.process.kill()
+        self.process.wait()
+
+    def freeze(self) -> None:
+        """Stops the node without closing its connections, and returns once it has stopped."""
+        self.process.send_signal(signal.SIGSTOP)
+        if self.running:
+            os.waitid(os.P_PID, self.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def thaw(self) -> None:
+        self.process.send_signal(signal.SIGCONT)
+
+    def restart(self) -> None:
+        """Kills the node if it runs, and brings it back empty, with the same name and socket."""
+        self.kill()
+        self.start()
+        self.wait_until_ready()
+
+
+def plan(directory: Path, ports: Sequence[int], options: Sequence[str]) -> list[Node]:
+    """Writes a cluster's secret and list of peers, and returns its nodes, not yet started."""
+    for option in options:
+        if (name := option.partition("=")[0]) in RESERVED_OPTIONS:
+            raise ClusterError(f"a local cluster sets {name} itself; `plasmid node` takes yours")
+    names = [f"{machine.HOST}:{port}" for port in ports]
+    secret, peers = directory / "secret", directory / "peers"
+    secret.touch(mode=0o600)
+    secret.write_text(secrets.token_hex(32))
+    peers.write_text("".join(f"{name}\n" for name in names))
+    common = ["--secret-file", str(secret), "--peers", str(peers), *options]
+    return [Node(directory, index, name, common) for index, name in enumerate(names)]
+
+
+def stop(nodes: Sequence[Node]) -> None:
+    running = [node for node in nodes if node.running]
+    processes.stop([processes.Process.of(node.pid) for node in running])
+    for node in running:
+        node.process.wait()

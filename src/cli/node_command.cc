@@ -1,0 +1,94 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <chrono>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/units.h"
+#include "cli/commands.h"
+#include "node/node.h"
+
+namespace plasmid::cli {
+namespace {
+
+template <class T>
+CLI::Option* add_parsed(CLI::App& app, const std::string& name, T& value,
+                        Result<T> (*parse)(std::string_view), const std::string& help) {
+  auto assign = [name, &value, parse](const std::string& text) {
+    const Result<T> parsed = parse(text);
+    if (!parsed) throw CLI::ValidationError(name, parsed.error().message);
+    value = *parsed;
+  };
+  return app.add_option_function<std::string>(name, assign, help);
+}
+
+void add_size(CLI::App& app, const std::string& name, std::uint64_t& value,
+              const std::string& help) {
+  add_parsed(app, name, value, parse_size, help)
+      ->type_name("SIZE")
+      ->default_str(format_size(value));
+}
+
+void add_duration(CLI::App& app, const std::string& name, Duration& value,
+                  const std::string& help) {
+  add_parsed(app, name, value, parse_duration, help)
+      ->type_name("TIME")
+      ->default_str(fmt::format("{:g}s", std::chrono::duration<double>(value).count()));
+}
+
+void add_options(CLI::App& app, NodeOptions& options) {
+  app.add_option("--listen", options.listen, "Where other nodes connect")
+      ->type_name("HOST:PORT")
+      ->required();
+  app.add_option("--socket", options.socket, "The Unix socket where workers connect")
+      ->type_name("PATH")
+      ->required();
+  add_size(app, "--store", options.store_bytes, "Shared memory for objects, under /dev/shm");
+  add_size(app, "--inflight", options.inflight_bytes, "The budget for bytes in transfer");
+  add_duration(app, "--timeout", options.timeout, "From a failure to a waiting reader's error");
+  add_duration(app, "--full-timeout", options.full_timeout,
+               "How long a call waits for room before StoreFull");
+  add_duration(app, "--orphan-time", options.orphan_time,
+               "How long the objects of a silent owner are kept");
+  app.add_option("--secret-file", options.secret_file,
+                 "The cluster's shared secret; required beyond loopback")
+      ->type_name("FILE");
+  app.add_option("--peers", options.peers_file, "The cluster's nodes, one HOST:PORT a line")
+      ->type_name("FILE");
+  app.add_option("--advertise", options.advertise, "This node's name, if not that of --listen")
+      ->type_name("HOST:PORT");
+  app.add_option("--group", options.group, "A Unix group whose members may connect too")
+      ->type_name("NAME");
+  app.add_option("--exit-with", options.exit_with, "Stop when this process ends")->type_name("PID");
+  app.set_config("--config", "", "Options in TOML, such as store = \"64GiB\"; flags override it")
+      ->type_name("FILE");
+  app.allow_config_extras(CLI::config_extras_mode::error);
+}
+
+}  // namespace
+
+int node_command(Arguments arguments) {
+  NodeOptions options;
+  CLI::App app("Runs a node in the foreground, until SIGTERM or SIGINT.", "plasmid node");
+  app.get_formatter()->column_width(32);
+  app.footer("A SIZE is bytes, or has a unit: 500MB, 64GiB. A TIME is like 250ms, 10s, 5m or 1h.");
+  add_options(app, options);
+  try {
+    app.parse(static_cast<int>(arguments.size()), arguments.data());
+  } catch (const CLI::Success& help) {
+    return app.exit(help);
+  } catch (const CLI::ParseError& error) {
+    fmt::print(stderr, "plasmid node: {}\n`plasmid node --help` lists the options.\n",
+               error.what());
+    return kUsageError;
+  }
+  if (const Result<> served = run_node(options); !served) {
+    fmt::print(stderr, "plasmid node: {}\n", served.error().message);
+    return kFailure;
+  }
+  return 0;
+}
+
+}  // namespace plasmid::cli
