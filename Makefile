@@ -1,0 +1,64 @@
+# make          installs what the build needs; leaves .venv/bin/plasmid and .venv/bin/python
+# make demo     runs a small main job on a local cluster
+# make test     lint, the C++ tests and the tests on a real local cluster
+# make lint     checks formatting, static analysis and the shape of the code
+# make format   rewrites the sources in the project's style
+#
+# Each target installs whatever it is missing, on Debian 12.
+
+JOBS ?= $(shell n=$$(nproc); echo $$((n < 8 ? n : 8)))
+BUILD := build/release
+BIN := .venv/bin
+CXX_SOURCES = $(shell find $(wildcard include src python tests bench examples) \
+                           -name '*.h' -o -name '*.cc')
+
+.NOTPARALLEL:
+.PHONY: all demo test test-native test-cluster lint format clean needs-build needs-test build-tests
+
+all: needs-build $(BUILD)/configured
+	@cmake --build $(BUILD) --parallel $(JOBS) --target plasmid _native
+	@cmake --install $(BUILD) --component command --prefix $(CURDIR)/.venv >/dev/null
+	@cmake --install $(BUILD) --component python --prefix $(CURDIR)/python >/dev/null
+
+demo: all
+	$(BIN)/plasmid bench job --profile demo
+
+test: lint test-native test-cluster
+
+test-native: build-tests
+	ctest --test-dir $(BUILD) --output-on-failure --parallel $(JOBS)
+
+test-cluster: needs-test all
+	$(BIN)/python -m pytest --numprocesses $(JOBS)
+
+lint: build-tests
+	clang-format-19 --dry-run --Werror $(CXX_SOURCES)
+	$(BIN)/ruff format --check --quiet
+	$(BIN)/ruff check --quiet
+	$(BIN)/python tools/check_shape.py
+	$(BIN)/python tools/tidy.py $(BUILD) --jobs $(JOBS)
+
+format: needs-test
+	clang-format-19 -i $(CXX_SOURCES)
+	$(BIN)/ruff check --quiet --fix-only
+	$(BIN)/ruff format --quiet
+
+clean:
+	rm -rf build .venv python/plasmid/*.so
+
+needs-build:
+	@tools/install.sh build
+
+needs-test:
+	@tools/install.sh test
+
+build-tests: needs-test all $(BUILD)/configured-tests
+	@cmake --build $(BUILD) --parallel $(JOBS)
+
+$(BUILD)/configured: CMakePresets.json
+	cmake --preset release -DPLASMID_PYTHON=ON -DPython_EXECUTABLE=$(CURDIR)/$(BIN)/python
+	@touch $@
+
+$(BUILD)/configured-tests: $(BUILD)/configured
+	cmake --preset release -DPLASMID_TESTS=ON
+	@touch $@

@@ -1,0 +1,101 @@
+"""Holds the shape of the code: the direction of includes, and the size of files and functions."""
+
+import ast
+import re
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+SOURCE_DIRECTORIES = ("include", "src", "python", "tests", "tools", "bench", "examples")
+MAX_FILE_LINES = 500
+MAX_FUNCTION_LINES = 60
+
+# A layer includes only itself and the layers before it. "plasmid" is include/plasmid.
+LAYERS = ("plasmid", "base", "wire", "store", "owner", "transfer", "os", "node", "client", "cli")
+FORBIDDEN = {("client", "node")}
+
+# These decide and do no I/O, so that the simulator can run them: no system calls, threads or
+# unseeded randomness.
+PURE_LAYERS = ("store", "owner", "transfer")
+IMPURE_HEADER = re.compile(r"sys/.*|netinet/.*|unistd\.h|fcntl\.h|thread|mutex|fstream|sodium\.h")
+
+INCLUDE = re.compile(r'^\s*#\s*include\s*["<]([^">]+)[">]', re.MULTILINE)
+NOT_CODE = re.compile(
+    r"""//[^\n]* | /\*.*?\*/ | R"(\w*)\(.*?\)\1" | "(?:\\.|[^"\\])*" | (?<!\w)'(?:\\.|[^'\\])+'""",
+    re.DOTALL | re.VERBOSE,
+)
+OPENS_A_SCOPE = re.compile(r"\b(namespace|class|struct|union|enum|extern)\b[^()]*$")
+
+Problem = tuple[int, str]  # A line number, and what is wrong there.
+
+
+def line_of(text: str, offset: int) -> int:
+    return text.count("\n", 0, offset) + 1
+
+
+def layer_of(path: Path) -> str | None:
+    return path.parts[1] if path.parts[0] in ("include", "src") else None
+
+
+def include_problems(layer: str, text: str) -> Iterator[Problem]:
+    if layer not in LAYERS:
+        yield 1, f"{layer} is not a known layer: give it a place in tools/check_shape.py"
+        return
+    for include in INCLUDE.finditer(text):
+        header = include[1]
+        target = header.split("/")[0]
+        points_down = target in LAYERS and LAYERS.index(target) > LAYERS.index(layer)
+        does_io = layer in PURE_LAYERS and IMPURE_HEADER.fullmatch(header)
+        if points_down or does_io or (layer, target) in FORBIDDEN or ".." in header:
+            yield line_of(text, include.start(1)), f"{layer} may not include {header}"
+
+
+def cpp_functions(text: str) -> Iterator[tuple[int, int]]:
+    """Gives the first and last line of every outermost block that is not a namespace or a type."""
+    code = NOT_CODE.sub(lambda match: "\n" * match[0].count("\n"), text)
+    depth = start = statement = 0
+    for mark in re.finditer(r"[{};]", code):
+        if mark[0] == "{" and depth > 0:
+            depth += 1
+        elif mark[0] == "{" and not OPENS_A_SCOPE.search(code[statement : mark.start()]):
+            depth, start = 1, mark.start()
+        elif mark[0] == "}" and depth > 0:
+            depth -= 1
+            if depth == 0:
+                yield line_of(code, start), line_of(code, mark.start())
+        statement = mark.end()
+
+
+def python_functions(text: str) -> Iterator[tuple[int, int]]:
+    for node in ast.walk(ast.parse(text)):
+        if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef):
+            yield node.lineno, node.end_lineno
+
+
+def problems(path: Path, text: str) -> Iterator[Problem]:
+    """Checks one file. `path` is relative to the root of the repository."""
+    if (lines := len(text.splitlines())) > MAX_FILE_LINES:
+        yield 1, f"the file has {lines} lines, and the limit is {MAX_FILE_LINES}"
+    for first, last in python_functions(text) if path.suffix == ".py" else cpp_functions(text):
+        if (lines := last - first + 1) > MAX_FUNCTION_LINES:
+            yield first, f"the function has {lines} lines, and the limit is {MAX_FUNCTION_LINES}"
+    if layer := layer_of(path):
+        yield from include_problems(layer, text)
+
+
+def main() -> int:
+    found = [
+        f"{path.relative_to(ROOT)}:{line}: {message}"
+        for directory in SOURCE_DIRECTORIES
+        for path in sorted((ROOT / directory).rglob("*"))
+        if path.suffix in (".h", ".cc", ".py")
+        for line, message in problems(path.relative_to(ROOT), path.read_text())
+    ]
+    for problem in found:
+        print(problem)
+    return 1 if found else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

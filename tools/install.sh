@@ -1,0 +1,77 @@
+#!/bin/bash
+# Installs what is missing on Debian 12: system packages by apt, Python packages into .venv.
+#
+#   tools/install.sh build    what `make` and `make demo` need
+#   tools/install.sh test     that, and what `make test` needs
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+build_packages=(
+  ca-certificates cmake g++ ninja-build pkgconf python3-dev python3-venv
+  libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libsodium-dev libspdlog-dev libxxhash-dev
+)
+test_packages=(
+  clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev libgmock-dev libgtest-dev
+  iproute2 strace
+)
+
+# Prints those of its arguments that are not installed.
+missing_packages() {
+  local installed
+  installed=$(dpkg-query --show --showformat '${db:Status-Status} ${Package}\n' |
+    sed -n 's/^installed //p')
+  printf '%s\n' "$@" | grep --invert-match --line-regexp --fixed-strings "$installed" || true
+}
+
+# sudo may ask for a password only where someone is there to type it.
+can_sudo() {
+  command -v sudo >/dev/null && { sudo -n true 2>/dev/null || { [[ -t 0 ]] && sudo -v; }; }
+}
+
+install_system_packages() {
+  if ! command -v dpkg-query >/dev/null; then
+    echo "This is not Debian. Assuming that its equivalents of these are installed: $*" >&2
+    return
+  fi
+  local missing as_root=()
+  mapfile -t missing < <(missing_packages "$@")
+  ((${#missing[@]})) || return 0
+
+  local command="apt-get update && apt-get install -y --no-install-recommends ${missing[*]}"
+  if ((EUID != 0)); then
+    if ! can_sudo; then
+      printf 'Some packages are missing, and you may not install them. As root, run:\n\n' >&2
+      printf '    %s\n\nThen run make again.\n' "$command" >&2
+      exit 1
+    fi
+    as_root=(sudo)
+  fi
+  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive sh -c "$command"
+}
+
+# pyproject.toml lists the Python packages. The package itself is used in place, from python/.
+install_python_packages() {
+  local stamp=".venv/installed-$1"
+  [[ $stamp -nt pyproject.toml ]] && return
+  [[ -x .venv/bin/pip ]] || /usr/bin/python3 -m venv .venv
+  .venv/bin/python - "$1" >.venv/requirements.txt <<'PYTHON'
+import pathlib, sys, sysconfig, tomllib
+
+project = tomllib.loads(pathlib.Path("pyproject.toml").read_text())
+extras = project["project"]["optional-dependencies"]
+wanted = project["build-system"]["requires"] + extras["bench"]
+print(*wanted, *(extras["test"] if sys.argv[1] == "test" else []), sep="\n")
+link = pathlib.Path(sysconfig.get_path("purelib"), "plasmid.pth")
+link.write_text(f"{pathlib.Path('python').resolve()}\n")
+PYTHON
+  echo "Installing Python packages into .venv"
+  .venv/bin/pip install --quiet --disable-pip-version-check --requirement .venv/requirements.txt
+  touch .venv/installed-build "$stamp"
+}
+
+case "${1:-}" in
+  build) install_system_packages "${build_packages[@]}" ;;
+  test) install_system_packages "${build_packages[@]}" "${test_packages[@]}" ;;
+  *) echo "usage: $0 build|test" >&2 && exit 2 ;;
+esac
+install_python_packages "$1"
