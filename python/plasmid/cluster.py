@@ -3,10 +3,6 @@
 import atexit
 import contextlib
 import os
-import subprocess
-import tempfile
-from collections.abc import Iterator
-from pathlib import Path
 
 from plasmid import launch, machine
 from plasmid._native import Store
@@ -38,8 +34,8 @@ class LocalCluster:
         flags = [f"--{name.replace('_', '-')}={value}" for name, value in given.items()]
 
         with contextlib.ExitStack() as cleanup:
-            self.directory = cleanup.enter_context(_scratch_directory())
-            self.nodes = launch.plan(self.directory, machine.claim_ports(nodes, cleanup), flags)
+            self.directory = cleanup.enter_context(launch.scratch_directory())
+            self.nodes = launch.plan(self.directory, launch.claim_names(nodes, cleanup), flags)
             cleanup.callback(launch.stop, self.nodes)
             for node in self.nodes:
                 node.start()
@@ -72,21 +68,3 @@ class LocalCluster:
         if os.getpid() == self._pid:
             atexit.unregister(self.close)
             self._cleanup.close()
-
-
-@contextlib.contextmanager
-def _scratch_directory() -> Iterator[Path]:
-    """A private directory, which a small shell removes when told to or when this process dies."""
-    # Not $TMPDIR, which may be too long for the path of a socket.
-    path = tempfile.mkdtemp(prefix="plasmid-local-", dir="/tmp")
-    janitor = subprocess.Popen(
-        ["sh", "-c", 'read -r _; rm -rf -- "$0"', path],
-        stdin=subprocess.PIPE,
-        stdout=subprocess.DEVNULL,
-        stderr=subprocess.DEVNULL,
-        start_new_session=True,
-    )
-    try:
-        yield Path(path)
-    finally:
-        janitor.communicate(b"\n")  # Closing the pipe is not enough: a forked child may hold it.

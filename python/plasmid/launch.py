@@ -5,8 +5,9 @@ import os
 import secrets
 import signal
 import subprocess
+import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from plasmid import layout, machine, processes
@@ -86,12 +87,16 @@ class Node:
         self.wait_until_ready()
 
 
-def plan(directory: Path, ports: Sequence[int], options: Sequence[str]) -> list[Node]:
+def claim_names(count: int, claims: contextlib.ExitStack) -> list[str]:
+    """Free "HOST:PORT"s on loopback, which no other cluster takes until `claims` is closed."""
+    return [f"{machine.HOST}:{port}" for port in machine.claim_ports(count, claims)]
+
+
+def plan(directory: Path, names: Sequence[str], options: Sequence[str]) -> list[Node]:
     """Writes a cluster's secret and list of peers, and returns its nodes, not yet started."""
     for option in options:
         if (name := option.partition("=")[0]) in RESERVED_OPTIONS:
             raise ClusterError(f"a local cluster sets {name} itself; `plasmid node` takes yours")
-    names = [f"{machine.HOST}:{port}" for port in ports]
     secret, peers = directory / "secret", directory / "peers"
     secret.touch(mode=0o600)
     secret.write_text(secrets.token_hex(32))
@@ -105,3 +110,21 @@ def stop(nodes: Sequence[Node]) -> None:
     processes.stop([processes.Process.of(node.pid) for node in running])
     for node in running:
         node.process.wait()
+
+
+@contextlib.contextmanager
+def scratch_directory() -> Iterator[Path]:
+    """A private directory, which a small shell removes when told to or when this process dies."""
+    # Not $TMPDIR, which may be too long for the path of a socket.
+    path = tempfile.mkdtemp(prefix="plasmid-local-", dir="/tmp")
+    janitor = subprocess.Popen(
+        ["sh", "-c", 'read -r _; rm -rf -- "$0"', path],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.DEVNULL,
+        start_new_session=True,
+    )
+    try:
+        yield Path(path)
+    finally:
+        janitor.communicate(b"\n")  # Closing the pipe is not enough: a forked child may hold it.

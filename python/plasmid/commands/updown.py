@@ -70,7 +70,7 @@ def _start(directory: Path, count: int, options: list[str]) -> list[launch.Node]
     directory.mkdir(mode=0o700)
     with contextlib.ExitStack() as claims, contextlib.ExitStack() as undo:
         undo.callback(_remove, directory)
-        nodes = launch.plan(directory, machine.claim_ports(count, claims), options)
+        nodes = launch.plan(directory, launch.claim_names(count, claims), options)
         undo.callback(launch.stop, nodes)
         # Line by line, so that `down` finds the nodes even if this command is killed midway.
         with (directory / "processes").open("w", buffering=1) as record:
