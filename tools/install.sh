@@ -12,7 +12,7 @@ build_packages=(
 )
 test_packages=(
   clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev libgmock-dev libgtest-dev
-  iproute2 strace
+  iproute2 procps strace valgrind
 )
 
 # Prints those of its arguments that are not installed.

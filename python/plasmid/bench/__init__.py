@@ -1,0 +1,67 @@
+"""`plasmid bench`: measures a real cluster on this machine. See docs/benchmarks.md."""
+
+import argparse
+import json
+import platform
+import signal
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+
+import plasmid
+from plasmid.bench import broadcast, incast, job, machine, push_queue
+from plasmid.bench.network import NetworkError
+from plasmid.bench.report import BenchError
+
+_SCENARIOS = {"job": job, "incast": incast, "queue": push_queue, "broadcast": broadcast}
+
+
+def main(argv: Sequence[str]) -> int:
+    """Runs one scenario, and returns the exit status."""
+    options, node_options = _parser().parse_known_args(argv)
+    options.node_options = node_options
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        if options.json and not options.json.parent.is_dir():
+            raise BenchError(f"cannot write {options.json}: its directory does not exist")
+        results = _SCENARIOS[options.scenario].run(options)
+        if options.json:
+            document = _describe_run(options) | results
+            options.json.write_text(json.dumps(document, indent=2) + "\n")
+    except (BenchError, NetworkError, plasmid.Error, OSError) as error:
+        print(f"plasmid bench: {error}", file=sys.stderr)
+        return 1
+    except KeyboardInterrupt:
+        print("plasmid bench: interrupted", file=sys.stderr)
+        return 128 + signal.SIGINT
+    return 0
+
+
+def _parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        prog="plasmid bench", description="Measure a real cluster on this machine."
+    )
+    scenarios = parser.add_subparsers(dest="scenario", required=True)
+    for name, module in _SCENARIOS.items():
+        scenario = scenarios.add_parser(
+            name,
+            help=module.__doc__,
+            description=module.__doc__,
+            epilog="Any other option, such as --timeout 2s, goes to every `plasmid node`.",
+            allow_abbrev=False,
+        )
+        module.add_options(scenario.add_argument)
+        scenario.add_argument("--json", type=Path, metavar="FILE", help="write all figures here")
+    return parser
+
+
+def _describe_run(options: argparse.Namespace) -> dict[str, object]:
+    return {
+        "scenario": options.scenario,
+        "options": {k: v for k, v in vars(options).items() if k not in ("scenario", "json")},
+        "machine": {
+            "cores": machine.cores(),
+            "memory_bytes": machine.total_memory(),
+            "kernel": platform.release(),
+        },
+    }

@@ -1,0 +1,103 @@
+"""The worker of the scenarios that are not the main job: it puts, moves and checks objects."""
+
+import time
+from collections.abc import Sequence
+from functools import partial
+from typing import NamedTuple
+
+import plasmid
+from plasmid.bench.cluster import Cluster
+from plasmid.bench.noise import WORD, Noise
+from plasmid.bench.report import BenchError
+from plasmid.bench.workers import Worker, sleep_until
+
+
+class Item(NamedTuple):
+    """An object, and where in the noise its bytes came from."""
+
+    ref: plasmid.Ref
+    position: int
+
+
+class Holder:
+    """Workers that share `noise` can check each other's objects."""
+
+    def __init__(self, store: plasmid.Store, *, noise: Noise, node: int) -> None:
+        self._store = store
+        self._noise = noise
+        self._position = node << 48  # Each node has a stretch of the noise to itself.
+        self._pushes: list[plasmid.Push] = []
+
+    def put(self, sizes: Sequence[int], node: str | None = None) -> list[Item]:
+        """Saves new objects here, or on the given node."""
+        positions = []
+        for size in sizes:
+            positions.append(self._position)
+            self._position += -(-size // WORD) * WORD
+        buffers = list(map(self._noise.read, positions, sizes))
+        if node is None:
+            return list(map(Item, self._store.put_many(buffers), positions))
+        return list(map(Item, self._store.scatter(buffers, [node] * len(buffers)), positions))
+
+    def start_pushes(self, pushes: Sequence[tuple[Sequence[Item], str]]) -> None:
+        """Pushes each list of objects to its node, and returns once this node has queued all."""
+        self._pushes = [self._store.push([i.ref for i in items], node) for items, node in pushes]
+        self._store.stats()  # A node answers a worker's calls in order.
+
+    def finish_pushes(self) -> None:
+        """Waits for the last call's pushes."""
+        for push in self._pushes:
+            push.wait()
+
+    def fetch(self, items: Sequence[Item]) -> None:
+        """Brings the objects to this node."""
+        self._store.get_many([item.ref for item in items])
+
+    def timed_fetch(self, start: float, item: Item) -> tuple[str, float]:
+        """Fetches at `start`. Returns "ok" or the error's name, and the seconds that it took."""
+        sleep_until(start)
+        try:
+            self._store.get(item.ref)
+        except plasmid.Error as error:
+            return type(error).__name__, time.monotonic() - start
+        return "ok", time.monotonic() - start
+
+    def watch_order(self, items: Sequence[Item]) -> tuple[int, int]:
+        """Watches pushed objects appear. Returns how often it looked, and saw one out of turn.
+
+        A look asks for a later object first and the oldest missing one second, so that an arrival
+        between the two questions cannot pass for a fault.
+        """
+        looks = overtakes = oldest = 0
+        while oldest < len(items) - 1:
+            later = min(oldest + 1 + looks % 16, len(items) - 1)
+            later_is_here = self._store.contains(items[later].ref)
+            if self._store.contains(items[oldest].ref):
+                oldest += 1
+            else:
+                overtakes += later_is_here
+                looks += 1
+        return looks, overtakes
+
+    def check(self, items: Sequence[Item]) -> None:
+        """Raises unless the objects are on this node already, and are what was put."""
+        for ref, position in items:
+            if not self._store.contains(ref):
+                raise BenchError(f"{ref} has not arrived")
+            if not self._noise.matches(self._store.get(ref), position, ref.size):
+                raise BenchError(f"{ref} is not what was put")
+
+    def stats(self) -> dict[str, int]:
+        """This node's own counters."""
+        return self._store.stats()
+
+
+def start_holders(cluster: Cluster, nodes: Sequence[int] | None = None) -> list[Worker]:
+    """Starts a Holder on each of the nodes, by default on all, and waits until they are ready."""
+    noise = Noise()
+    workers = [
+        cluster.start_worker(node, partial(Holder, noise=noise, node=node))
+        for node in nodes or range(len(cluster.names))
+    ]
+    cluster.wait_for_workers()
+    return workers

@@ -1,0 +1,157 @@
+"""The main job: broadcast an index while small arguments are scattered and gathered."""
+
+import dataclasses
+import math
+import statistics
+from argparse import Namespace
+from collections.abc import Callable
+
+from plasmid.bench import cluster, job_run, machine
+from plasmid.bench import options as parse
+from plasmid.bench.report import BenchError, describe_rate, describe_size, print_table, progress
+from plasmid.bench.workload import FEWEST_NODES, PROFILES, Profile, Workload
+
+_LARGEST_BATCH = 4000
+_CORES_FOR_FULL_PROFILES = 32
+_COLUMNS = {
+    "seconds": "seconds",
+    "wire limit": "wire_limit_seconds",
+    "over limit": "over_wire_limit",
+    "CPU s/GB": "cpu_seconds_per_gb",
+    "p50 wait": "wait_p50_seconds",
+    "p99 wait": "wait_p99_seconds",
+    "peak GB": "peak_memory_gb",
+}
+
+
+def add_options(add: Callable[..., object]) -> None:
+    """Declares the scenario's options."""
+    add("--profile", choices=PROFILES, default="demo", help="default: demo")
+    add("--mode", choices=["cold", "warm", "both"], default="both", help="default: both")
+    add("--runs", type=parse.at_least(1), default=3, help="of each mode; default: 3")
+    add("--seed", type=parse.at_least(0), default=0, help="fixes sizes and places, not the bytes")
+    add("--scale", type=parse.factor, default=1.0, help="multiplies index and arguments a task")
+    add("--nodes", type=parse.at_least(FEWEST_NODES), help="instead of the profile's")
+    add("--rate", type=parse.rate, help="instead of the profile's: 25Gbit, 100Mbit, none")
+    add("--jobs", type=parse.at_least(1), default=1, help="split the load into jobs run at once")
+    add("--slow-links", type=parse.fraction, default=0, help="share of tasks at a quarter rate")
+    add("--stagger", action="store_true", help="tasks start at random over two wire limits")
+    add("--batch", type=parse.at_least(1), default=_LARGEST_BATCH, help="arguments a scatter")
+    add(
+        "--gather",
+        choices=["eager", "once"],
+        default="eager",
+        help="gather the refs that have come so far (default), or wait and gather all at once",
+    )
+
+
+def run(options: Namespace) -> dict[str, object]:
+    """Runs the job, prints its tables and returns its figures."""
+    profile = _choose_profile(options)
+    _check_machine(profile, options)
+    modes = ["cold", "warm"] if options.mode == "both" else [options.mode]
+    if not profile.index_bytes:
+        modes = modes[:1]  # They would be the same.
+    runs: dict[str, list[dict]] = {mode: [] for mode in modes}
+    with cluster.build_network(profile.link_rates) as network:
+        for number in range(options.runs):
+            for mode in modes:
+                progress(f"{mode} run {number + 1} of {options.runs}")
+                workload = Workload(profile, options.seed, number, warm=mode == "warm")
+                runs[mode].append(job_run.measure(network, workload, options))
+    results = {mode: _summarize(runs[mode]) for mode in modes}
+    _print(_describe(options.profile, profile), results)
+    return {"profile": dataclasses.asdict(profile), **results}
+
+
+def _choose_profile(options: Namespace) -> Profile:
+    named = PROFILES[options.profile]
+    profile = dataclasses.replace(
+        named,
+        nodes=options.nodes or named.nodes,
+        rate=named.rate if options.rate is None else options.rate,
+        index_bytes=round(named.index_bytes * options.scale),
+        arguments_per_task=named.arguments_per_task * options.scale,
+        jobs=options.jobs,
+        slow_links=options.slow_links,
+        stagger=options.stagger,
+    )
+    if (profile.slow_links or profile.stagger) and not profile.rate:
+        raise BenchError("--slow-links and --stagger need capped links: add --rate")
+    if len(profile.slow_tasks) == len(profile.tasks):
+        raise BenchError("--slow-links leaves no healthy task to measure")
+    if profile.arguments_per_task < profile.jobs:
+        raise BenchError("that leaves less than one argument a task: raise --scale")
+    if options.batch > _LARGEST_BATCH:
+        raise BenchError(f"the job scatters at most {_LARGEST_BATCH} arguments a call")
+    return profile
+
+
+def _check_machine(profile: Profile, options: Namespace) -> None:
+    workload = Workload(profile, options.seed, 0, warm=False)
+    stores = job_run.store_sizes(workload, options.batch)
+    needed = cluster.memory_needed(stores, profile.nodes * profile.jobs)
+    needed += int(workload.produced_bytes().sum())
+    fixed = cluster.memory_needed(
+        [cluster.store_for(0)] * profile.nodes, profile.nodes * profile.jobs
+    )
+    room = cluster.memory_room()
+    if needed > room:
+        # Give up nodes only if they would leave less than half of the room for data.
+        node_share = min(1, room / 2 / fixed)
+        scale = options.scale * min(1, 0.9 * (room / node_share - fixed) / (needed - fixed))
+        offer = f"--scale {math.floor(scale * 1000) / 1000:g}"
+        if node_share < 1:
+            offer += f" --nodes {max(FEWEST_NODES, int(profile.nodes * node_share))}"
+        raise BenchError(
+            f"this machine is too small: {options.profile} needs {describe_size(needed)} of memory"
+            f" and there is room for {describe_size(room)}. Try {offer}"
+        )
+    if profile.rate and machine.cores() < _CORES_FOR_FULL_PROFILES:
+        progress(
+            f"capped profiles are sized for {_CORES_FOR_FULL_PROFILES} cores, and there are"
+            f" {machine.cores()}: unless you lower --rate or --nodes, they may be the limit"
+        )
+
+
+def _summarize(runs: list[dict]) -> dict[str, object]:
+    def over_runs(pick: Callable[[list[float]], float]) -> dict[str, float | None]:
+        return {
+            key: None if value is None else pick([run[key] for run in runs])
+            for key, value in runs[0].items()
+        }
+
+    return {"median": over_runs(statistics.median), "worst": over_runs(max), "runs": runs}
+
+
+def _describe(name: str, profile: Profile) -> str:
+    parts = [
+        f"{name}: {profile.nodes:,} nodes",
+        describe_rate(profile.rate),
+        f"{describe_size(profile.index_bytes)} index" if profile.index_bytes else "no index",
+        f"{profile.arguments_per_task:,.0f} arguments a task",
+    ]
+    if profile.jobs > 1:
+        parts.append(f"split into {profile.jobs} jobs")
+    if profile.slow_links:
+        parts.append(f"{len(profile.slow_tasks)} slow tasks, whose waits are left out")
+    if profile.stagger:
+        parts.append("staggered (over limit is the p99 of each task's wait over its own bytes)")
+    return ", ".join(parts)
+
+
+def _print(title: str, results: dict[str, dict]) -> None:
+    rows = [
+        {"": f"{mode} {kind}"} | {name: result[kind][key] for name, key in _COLUMNS.items()}
+        for mode, result in results.items()
+        for kind in ("median", "worst")
+    ]
+    print_table(title, rows)
+    rows = [
+        {"": f"{mode}, {worker} worker"}
+        | {p.replace("_", " "): result["median"][f"{p}_{worker}_seconds"] for p in job_run.PHASES}
+        for mode, result in results.items()
+        for worker in ("median", "last")
+    ]
+    print_table("When each phase ended, in seconds (median of the runs)", rows)
+    print("\nEvery byte was checked.")

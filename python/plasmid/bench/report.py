@@ -1,0 +1,50 @@
+"""What the benchmarks say: progress on stderr, results on stdout."""
+
+import sys
+import time
+from collections.abc import Mapping, Sequence
+
+_began = time.monotonic()
+
+
+class BenchError(Exception):
+    """The benchmark cannot go on. The message is for the user."""
+
+
+def progress(message: str) -> None:
+    """Says what is about to happen."""
+    print(f"[{time.monotonic() - _began:6.1f} s] {message}", file=sys.stderr, flush=True)
+
+
+def print_table(title: str, rows: Sequence[Mapping[str, object]]) -> None:
+    """Prints rows under their keys. None is a figure that does not apply."""
+    lines = [list(rows[0]), *([_cell(value) for value in row.values()] for row in rows)]
+    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
+    print(f"\n{title}")
+    for first, *rest in lines:
+        print(first.ljust(widths[0]), *map(str.rjust, rest, widths[1:]), sep="  ", flush=True)
+
+
+def _cell(value: object) -> str:
+    if value is None:
+        return "-"
+    if isinstance(value, bool):
+        return "yes" if value else "NO"
+    if isinstance(value, float):
+        return f"{value:,.2f}"
+    return f"{value:,}" if isinstance(value, int) else str(value)
+
+
+def describe_size(size: float) -> str:
+    """Such as "96 MB"."""
+    for unit, factor in (("GB", 1e9), ("MB", 1e6), ("KB", 1e3)):
+        if size >= factor:
+            return f"{size / factor:.3g} {unit}"
+    return f"{size:.0f} B"
+
+
+def describe_rate(rate: float | None) -> str:
+    """Such as "100 Mbit/s"."""
+    if not rate:
+        return "uncapped loopback"
+    return f"{rate / 1e9:g} Gbit/s" if rate >= 1e9 else f"{rate / 1e6:g} Mbit/s"

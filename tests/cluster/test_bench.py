@@ -1,0 +1,192 @@
+"""The benchmarks run, measure what they say, and leave nothing behind. No test here is timed."""
+
+import contextlib
+import dataclasses
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from plasmid.bench import machine
+from plasmid.bench.network import Network, can_make_namespaces
+from plasmid.bench.noise import Noise
+from plasmid.bench.workload import PROFILES, Workload
+from plasmid.processes import Process
+
+BENCH = [sys.executable, "-m", "plasmid", "bench"]
+SMALL_JOB = "job --nodes 7 --scale 0.02"
+
+needs_root = pytest.mark.skipif(not can_make_namespaces(), reason="capped links need root")
+
+
+@pytest.fixture
+def bench(tmp_path):
+    def run(arguments: str) -> dict:
+        results = tmp_path / "results.json"
+        subprocess.run([*BENCH, *arguments.split(), "--json", results], check=True)
+        return json.loads(results.read_text())
+
+    return run
+
+
+def refusal(arguments: str) -> str:
+    done = subprocess.run([*BENCH, *arguments.split()], capture_output=True, text=True)
+    assert done.returncode != 0
+    assert "Traceback" not in done.stderr
+    return done.stderr
+
+
+def test_the_check_notices_one_wrong_bit_a_missing_byte_and_other_data():
+    noise, size = Noise(), 1_000_003
+    data = memoryview(bytearray(size))
+    noise.fill(data, 64)
+    assert noise.matches(data, 64, size)
+    assert not noise.matches(data[:-1], 64, size)
+    assert not noise.matches(data, 72, size)
+    assert not Noise().matches(data, 64, size)
+    data[-1] ^= 1
+    assert not noise.matches(data, 64, size)
+
+
+@pytest.mark.parametrize("warm", [False, True])
+def test_the_wire_limit_is_the_busiest_link_over_its_rate(warm):
+    profile = dataclasses.replace(PROFILES["rack"], arguments_per_task=50)
+    workload = Workload(profile, seed=1, run=0, warm=warm)
+    (job,) = workload.jobs
+    load = Counter()
+    if not warm:
+        load.update({("in", task): job.index_bytes for task in profile.tasks})
+        load["out", 0] = job.index_bytes
+    for size, *path in zip(job.size, job.producer, job.holder, job.task, strict=True):
+        for source, destination in (path[:2], path[1:]):
+            if source != destination:
+                load.update({("out", source): size, ("in", destination): size})
+    assert workload.wire_limit() == pytest.approx(max(load.values()) * 8 / 10e9, rel=1e-9)
+
+
+def test_socket_queues_show_bytes_that_nobody_has_read():
+    with (
+        contextlib.closing(machine.SocketQueues(os.getpid())) as queues,
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()) as sender,
+        server.accept()[0],
+    ):
+        before = queues.read()
+        sender.sendall(bytes(30_000))
+        assert queues.read() - before >= 30_000
+
+
+@needs_root
+def test_a_cut_drops_only_the_chosen_directions_until_it_is_healed():
+    with Network([100e6] * 2) as network, contextlib.ExitStack() as stack:
+        ends = []
+        for host in range(2):
+            with network.inside(host):
+                ends.append(stack.enter_context(socket.socket(type=socket.SOCK_DGRAM)))
+            ends[host].bind((network.address(host), 9))
+
+        def exchange(word: bytes) -> None:
+            ends[0].sendto(word, ends[1].getsockname())
+            ends[1].sendto(word, ends[0].getsockname())
+
+        for word, directions in [
+            (b"both", {}),
+            (b"mute", {"receiving": False}),
+            (b"deaf", {"sending": False}),
+        ]:
+            network.cut(0, **directions)
+            exchange(word)
+        network.heal(0)
+        exchange(b"healed" * 1000)
+        assert [ends[0].recv(6), ends[0].recv(6)] == [b"mute", b"healed"]
+        assert [ends[1].recv(6), ends[1].recv(6)] == [b"deaf", b"healed"]
+        assert min(network.traffic()[0]) > 6000
+
+
+@pytest.mark.parametrize("gather", ["eager", "once"])
+def test_the_job_runs_cold_and_warm_and_checks_every_byte(bench, gather):
+    results = bench(f"{SMALL_JOB} --runs 2 --batch 30 --gather {gather}")
+    index_bytes = 5 * results["profile"]["index_bytes"]
+    for cold, warm in zip(results["cold"]["runs"], results["warm"]["runs"], strict=True):
+        assert cold["checked_bytes"] == warm["checked_bytes"] == cold["delivered_bytes"]
+        assert warm["delivered_bytes"] == cold["delivered_bytes"] - index_bytes > 0
+    assert results["cold"]["worst"]["seconds"] == max(r["seconds"] for r in results["cold"]["runs"])
+
+
+@needs_root
+@pytest.mark.parametrize("variation", ["", "--slow-links 0.2", "--stagger", "--jobs 2"])
+def test_no_job_beats_the_wire_limit(bench, variation):
+    results = bench(f"{SMALL_JOB} --runs 1 --mode cold --rate 50Mbit {variation}")
+    assert results["cold"]["median"]["over_wire_limit"] > 0.9  # A token bucket starts full.
+
+
+def test_a_job_that_is_too_large_is_refused_with_a_scale_that_fits():
+    assert re.search(
+        r"too small.*--scale \d", refusal("job --profile swarm --nodes 7 --scale 9000")
+    )
+
+
+def test_a_bad_node_option_is_named():
+    assert "--no-such-option" in refusal(f"{SMALL_JOB} --no-such-option")
+
+
+@pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+def test_a_benchmark_that_is_ended_leaves_nothing(ending):
+    command = [*BENCH, *SMALL_JOB.split(), "--runs", "1000"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as driver:
+        children, directory = freeze_while_nodes_run(driver)
+        driver.send_signal(ending)
+        driver.send_signal(signal.SIGCONT)
+        assert driver.wait() != 0
+    assert all(child.has_ended(within=60) for child in children)
+    assert not directory.exists()
+
+
+def freeze_while_nodes_run(driver: subprocess.Popen) -> tuple[list[Process], Path]:
+    """Returns the frozen driver's children, and the directory of its nodes."""
+    for line in driver.stderr:
+        if "the clock runs" in line:
+            driver.send_signal(signal.SIGSTOP)
+            os.waitid(os.P_PID, driver.pid, os.WSTOPPED)
+            pids = subprocess.check_output(
+                ["pgrep", "--parent", str(driver.pid)], text=True
+            ).split()
+            commands = "".join(Path(f"/proc/{pid}/cmdline").read_text() for pid in pids)
+            if found := re.search(r"--socket\0([^\0]+)", commands):
+                return [Process.of(int(pid)) for pid in pids], Path(found[1]).parent
+            driver.send_signal(signal.SIGCONT)
+    raise AssertionError("the benchmark ended by itself")
+
+
+def test_incast_moves_everything_in_both_directions_within_the_budget(bench):
+    cases = bench("incast --others 8 --size 2MB --inflight 16MiB")["cases"]
+    assert [case["case"] for case in cases] == ["push-in", "pull-in", "push-out", "pull-out"]
+    assert all(case["peak_bytes"] < case["budget_bytes"] for case in cases)
+
+
+def test_a_longer_queue_costs_no_more_instructions_for_each_chunk(bench):
+    assert bench("queue --cases work --short 200 --long 4000")["work"]["ratio"] < 1.2
+
+
+@needs_root
+def test_receivers_see_pushes_in_order(bench):
+    results = bench("queue --cases order fair frozen --rate 200Mbit --seconds 1")
+    assert results["order"]["looks"] > 0
+    assert results["order"]["out_of_order"] == 0
+
+
+@needs_root
+def test_a_broadcast_outlives_its_relays_but_not_half_a_source(bench):
+    options = "--receivers 8 --workers 2 --size 16MB --at 0.3 --timeout 5s"
+    clean, relays, source = bench(f"broadcast {options} --faults kill-relays kill-source")["cases"]
+    assert clean["outcomes"] == {"ok": 16}
+    assert clean["most_received_bytes"] < 1.5 * 16e6
+    assert relays["outcomes"] == {"ok": 14}
+    assert source["outcomes"] == {"ObjectLost": 16}
