@@ -1,0 +1,99 @@
+"""Fixtures for the tests on real processes.
+
+To run the nodes under a sanitizer: PLASMID_BINARY=build/asan/plasmid .venv/bin/python -m pytest
+"""
+
+import contextlib
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import textwrap
+from pathlib import Path
+
+import pytest
+
+import plasmid
+from support import run
+
+
+@contextlib.contextmanager
+def checked_cluster(nodes: int, **options):
+    """A cluster that fails the test if a node crashes, or a sanitizer ends one."""
+    with plasmid.LocalCluster(nodes, **options) as cluster:
+        yield cluster
+        for node in cluster.nodes:
+            node.process.terminate()
+            node.thaw()
+        for node in cluster.nodes:
+            assert node.process.wait() in (0, -signal.SIGKILL), node.log.read_text()
+
+
+@pytest.fixture
+def start_cluster():
+    """Takes the arguments of LocalCluster. Stores are small, so that a cluster starts quickly."""
+    with contextlib.ExitStack() as clusters:
+
+        def start(nodes: int = 3, store: object = "64MiB", **options) -> plasmid.LocalCluster:
+            return clusters.enter_context(checked_cluster(nodes, store=store, **options))
+
+        yield start
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """Three nodes that take nobody for dead while a test runs, even a node that it freezes."""
+    return start_cluster(3, timeout="10m")
+
+
+@pytest.fixture
+def here(cluster):
+    """A worker on node 0."""
+    return cluster.connect(0)
+
+
+@pytest.fixture
+def there(cluster):
+    """A worker on node 1."""
+    return cluster.connect(1)
+
+
+@pytest.fixture
+def start_worker():
+    """Runs a script in a Python process of its own, with pipes for its three streams."""
+    with contextlib.ExitStack() as workers:
+
+        def start(script: str, *arguments: object) -> subprocess.Popen:
+            source = "import os, sys, plasmid\n" + textwrap.dedent(script)
+            pipe = subprocess.PIPE
+            worker = subprocess.Popen(
+                [sys.executable, "-u", "-c", source, *map(str, arguments)],
+                stdin=pipe,
+                stdout=pipe,
+                stderr=pipe,
+                text=True,
+            )
+            workers.enter_context(worker)
+            workers.callback(worker.kill)
+            return worker
+
+        yield start
+
+
+@pytest.fixture
+def scratch():
+    """A directory whose path, unlike tmp_path's, is sure to be short enough for a socket."""
+    path = Path(tempfile.mkdtemp(prefix="plasmid-test-", dir="/tmp"))
+    yield path
+    shutil.rmtree(path)
+
+
+@pytest.fixture
+def command(scratch, monkeypatch):
+    """Runs `plasmid ARGUMENTS`, with a state directory of the test's own."""
+    monkeypatch.setenv("PLASMID_STATE_DIR", str(scratch / "state"))
+    monkeypatch.delenv("PLASMID_SOCKET", raising=False)
+    program = Path(sys.executable).with_name("plasmid")
+    yield lambda *arguments: run(program, *arguments, cwd=scratch)
+    run(program, "down")

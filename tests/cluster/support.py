@@ -1,0 +1,76 @@
+"""Helpers for the tests on real processes."""
+
+import contextlib
+import os
+import random
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import plasmid
+
+ROOT = Path(__file__).resolve().parents[2]
+KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
+
+# Only a hang takes this long, however loaded the machine.
+PATIENCE_SECONDS = 120
+
+random_bytes = os.urandom
+
+
+def random_buffers(count: int, largest: int = 20 * KIB) -> list[bytes]:
+    sizes = random.Random(count)
+    return [random_bytes(sizes.randint(1, largest)) for _ in range(count)]
+
+
+def wait_until(condition: Callable[[], object], what: str) -> None:
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline, f"gave up waiting until {what}"
+        time.sleep(0.005)
+
+
+def wait_until_empty(*stores: plasmid.Store) -> None:
+    def is_empty(store: plasmid.Store) -> bool:
+        stats = store.stats()
+        return stats["objects"] == stats["store_used_bytes"] == stats["inflight_bytes"] == 0
+
+    wait_until(lambda: all(map(is_empty, stores)), "the stores are empty")
+
+
+@contextlib.contextmanager
+def frozen(node):
+    node.freeze()
+    try:
+        yield
+    finally:
+        node.thaw()
+
+
+def run(*command: object, **options) -> subprocess.CompletedProcess:
+    words = list(map(str, command))
+    return subprocess.run(
+        words, capture_output=True, text=True, timeout=PATIENCE_SECONDS, **options
+    )
+
+
+def is_running(pid: int) -> bool:
+    """False for a zombie too, which holds nothing and is its parent's to collect."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def process_status(pid: int, field: str) -> int:
+    """A number from /proc/PID/status, such as Threads, or RssAnon in KiB."""
+    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    return int(dict(line.split(":", 1) for line in lines)[field].split()[0])
+
+
+def store_mappings(pid: int | str = "self") -> list[range]:
+    """The addresses at which a process maps files under /dev/shm."""
+    lines = Path(f"/proc/{pid}/maps").read_text().splitlines()
+    spans = (line.split()[0].split("-") for line in lines if " /dev/shm/" in line)
+    return [range(int(start, 16), int(end, 16)) for start, end in spans]

@@ -1,0 +1,34 @@
+"""The C++ client, as an outside project meets it."""
+
+import subprocess
+from pathlib import Path
+
+import plasmid
+from support import MIB, ROOT, random_bytes, run
+
+
+def build_outside_project(directory: Path) -> Path:
+    prefix, build = directory / "prefix", directory / "build"
+    source = Path(__file__).with_name("outside_project")
+    for arguments in (
+        ["--install", ROOT / "build/release", "--component", "client", "--prefix", prefix],
+        ["-S", source, "-B", build, "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={prefix}"],
+        ["--build", build],
+    ):
+        step = run("cmake", *arguments)
+        assert step.returncode == 0, step.stdout + step.stderr
+    return build / "reverse"
+
+
+def test_an_outside_project_builds_against_the_installed_client(cluster, here, scratch):
+    data = random_bytes(MIB)
+    ref = here.put(data)
+    command = [build_outside_project(scratch), cluster.nodes[1].socket, str(ref)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as program:
+        answer = plasmid.Ref.parse(program.stdout.readline().decode().strip())
+        assert here.get(answer) == data[::-1]
+    assert program.returncode == 0
+
+    freed = here.put(b"freed")
+    here.free(freed)
+    assert run(*command[:2], freed).stderr.startswith("ObjectFreed: ")

@@ -1,0 +1,56 @@
+"""Writing in place."""
+
+import pytest
+
+import plasmid
+from support import KIB, MIB, random_bytes, wait_until_empty
+
+
+@pytest.mark.parametrize("size", [0, 1, 4 * KIB + 1, 3 * MIB])
+def test_a_draft_is_sealed_at_the_end_of_its_block(here, there, size):
+    data = random_bytes(size)
+    with here.create(size) as draft:
+        draft.buffer[:] = data
+    assert there.get(draft.ref) == data
+
+
+def test_a_draft_may_be_sealed_by_hand(here):
+    with here.create(2) as draft:
+        draft.buffer[:] = b"ok"
+        ref = draft.seal()
+    assert draft.ref == draft.seal() == ref
+    assert here.get(ref) == b"ok"
+
+
+def test_an_exception_drops_the_draft(here):
+    with pytest.raises(KeyError), here.create(MIB) as draft:
+        raise KeyError
+    wait_until_empty(here)
+    with pytest.raises(plasmid.InvalidArgument, match="no ref until it is sealed"):
+        _ = draft.ref
+    with pytest.raises(plasmid.InvalidArgument, match="discarded"):
+        draft.seal()
+
+
+def test_forgotten_drafts_give_their_space_back(here):
+    for _ in range(5):
+        here.create(40 * MIB)
+    wait_until_empty(here)
+
+
+def test_a_buffer_kept_from_a_discarded_draft_reaches_no_later_object(here):
+    draft = here.create(40 * MIB)
+    kept = draft.buffer
+    draft.discard()
+    data = random_bytes(40 * MIB)
+    ref = here.put(data)
+    kept[:] = bytes(40 * MIB)
+    assert here.get(ref) == data
+
+
+def test_a_draft_cannot_be_sealed_after_its_store_is_closed(here):
+    draft = here.create(MIB)
+    here.close()
+    draft.buffer[:5] = b"quiet"
+    with pytest.raises(plasmid.Error):
+        draft.seal()
