@@ -12,7 +12,7 @@ build_packages=(
 )
 test_packages=(
   clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev libgmock-dev libgtest-dev
-  iproute2 procps strace valgrind
+  iproute2 procps valgrind
 )
 
 # Prints those of its arguments that are not installed.
