@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <type_traits>
+#include <vector>
+
+namespace plasmid {
+
+using Bytes = std::span<const std::byte>;
+using MutableBytes = std::span<std::byte>;
+using Buffer = std::vector<std::byte>;
+
+// A range of the store's memory, or of one object.
+struct Extent {
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+
+  std::uint64_t end() const { return offset + length; }
+
+  template <class Byte>
+  std::span<Byte> of(std::span<Byte> memory) const {
+    return memory.subspan(offset, length);
+  }
+};
+
+constexpr std::uint64_t round_up(std::uint64_t value, std::uint64_t unit) {
+  return (value + unit - 1) / unit * unit;
+}
+
+// A type whose bytes are all it is: no padding, so nothing unset can leak or spoil a checksum.
+template <class T>
+concept Plain = std::has_unique_object_representations_v<T>;
+
+template <Plain T>
+Bytes bytes_of(const T& value) {
+  return std::as_bytes(std::span(&value, 1));
+}
+
+// REQUIRES: `bytes` holds at least a T.
+template <Plain T>
+T load(Bytes bytes) {
+  T value;
+  std::memcpy(static_cast<void*>(&value), bytes.data(), sizeof value);
+  return value;
+}
+
+inline void extend(Buffer& buffer, Bytes bytes) {
+  buffer.insert(buffer.end(), bytes.begin(), bytes.end());
+}
+
+// Empties a buffer, and gives back its memory if one burst has made it large.
+inline void recycle(Buffer& buffer, std::size_t keep) {
+  if (buffer.capacity() > keep) buffer = Buffer();
+  buffer.clear();
+}
+
+}  // namespace plasmid

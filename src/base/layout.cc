@@ -1,0 +1,46 @@
+#include "base/layout.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/checksum.h"
+
+namespace plasmid {
+namespace {
+
+constexpr std::uint64_t kSumBytes = sizeof(std::uint64_t);
+
+// A swarm wants thousands of blocks, each large enough to be worth its messages and small enough
+// to be hashed while it is still in cache. Only the very largest objects outgrow that.
+std::uint64_t block_size_for(std::uint64_t size) {
+  constexpr std::uint64_t kWantedBlocks = 8192;
+  constexpr std::uint64_t kMostBlocks = 65536;
+  const std::uint64_t usual = std::clamp(size / kWantedBlocks, 64 * kKiB, 512 * kKiB);
+  return std::bit_ceil(std::max(usual, (size + kMostBlocks - 1) / kMostBlocks));
+}
+
+}  // namespace
+
+Layout::Layout(std::uint64_t size) : size_(std::min(size, kLargestObject)), block_size_(size_) {
+  if (is_small()) return;
+  block_size_ = block_size_for(size_);
+  data_blocks_ = static_cast<std::uint32_t>((size_ + block_size_ - 1) / block_size_);
+}
+
+Extent Layout::extent(std::uint32_t block) const {
+  if (block == data_blocks_) return {round_up(size_, kSumBytes), data_blocks_ * kSumBytes};
+  const std::uint64_t offset = block * block_size_;
+  return {offset, std::min(block_size_, size_ - offset)};
+}
+
+std::uint64_t Layout::expected(Bytes stored, std::uint64_t ref_checksum,
+                               std::uint32_t block) const {
+  if (block == root()) return ref_checksum;
+  return load<std::uint64_t>(extent(root()).of(stored).subspan(block * kSumBytes));
+}
+
+bool Layout::is_intact(Bytes stored, std::uint64_t ref_checksum, std::uint32_t block) const {
+  return checksum_of(extent(block).of(stored)) == expected(stored, ref_checksum, block);
+}
+
+}  // namespace plasmid

@@ -1,0 +1,57 @@
+// How an object is cut up and checked. All of it follows from the size alone.
+//
+// A small object is one block, and the ref's checksum is that block's. A large one is followed in
+// the store by the list of its blocks' checksums, and the ref's checksum covers the list. The list
+// is numbered as one more block, so it is announced, granted and checked like the others.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/bytes.h"
+#include "base/units.h"
+
+namespace plasmid {
+
+// Every object starts on a multiple of this: a cache line.
+inline constexpr std::uint64_t kGranule = 64;
+
+class Layout {
+ public:
+  static constexpr std::uint64_t kLargestSmallObject = 256 * kKiB;
+  static constexpr std::uint64_t kLargestObject = std::uint64_t{1} << 44;
+
+  // A size beyond kLargestObject is laid out as that, which no store holds.
+  explicit Layout(std::uint64_t size);
+
+  bool is_small() const { return size_ <= kLargestSmallObject; }
+  std::uint64_t block_size() const { return block_size_; }
+  std::uint32_t data_blocks() const { return data_blocks_; }
+  std::uint32_t all_blocks() const { return is_small() ? 1 : data_blocks_ + 1; }
+
+  // The block that the ref's checksum covers: the list, or all of a small object.
+  std::uint32_t root() const { return all_blocks() - 1; }
+
+  // Relative to the start of the object. REQUIRES: block < all_blocks()
+  Extent extent(std::uint32_t block) const;
+
+  // With the list.
+  std::uint64_t stored_size() const { return extent(root()).end(); }
+
+  // What it takes of a store. Never nothing, so that an offset names one object.
+  std::uint64_t footprint(std::uint64_t alignment = kGranule) const {
+    return round_up(std::max<std::uint64_t>(stored_size(), 1), alignment);
+  }
+
+  // What `block` must hash to. REQUIRES: unless it is the root, `stored` has a checked root.
+  std::uint64_t expected(Bytes stored, std::uint64_t ref_checksum, std::uint32_t block) const;
+
+  bool is_intact(Bytes stored, std::uint64_t ref_checksum, std::uint32_t block) const;
+
+ private:
+  std::uint64_t size_;
+  std::uint64_t block_size_;
+  std::uint32_t data_blocks_ = 1;
+};
+
+}  // namespace plasmid

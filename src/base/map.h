@@ -1,0 +1,41 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <memory>
+
+namespace plasmid {
+
+// Unsalted, so the order of iteration is the same in every replay of a seed.
+template <class Key, class Value>
+using Map = boost::unordered_flat_map<Key, Value>;
+
+template <class Key>
+using Set = boost::unordered_flat_set<Key>;
+
+// For values that others point at, since a Map moves its own.
+template <class Key, class Value>
+using StableMap = Map<Key, std::unique_ptr<Value>>;
+
+// The value at `key`, or null.
+template <class Key, class Value>
+Value* find_in(Map<Key, Value>& map, const Key& key) {
+  auto found = map.find(key);
+  return found == map.end() ? nullptr : &found->second;
+}
+
+template <class Key, class Value>
+Value* find_stable(const StableMap<Key, Value>& map, const Key& key) {
+  auto found = map.find(key);
+  return found == map.end() ? nullptr : found->second.get();
+}
+
+// The value at `key`, made from `arguments` if there is none.
+template <class Key, class Value, class... Arguments>
+Value& find_or_make(StableMap<Key, Value>& map, const Key& key, Arguments&&... arguments) {
+  auto& value = map[key];
+  if (!value) value = std::make_unique<Value>(std::forward<Arguments>(arguments)...);
+  return *value;
+}
+
+}  // namespace plasmid

@@ -1,0 +1,57 @@
+// Every deadline that follows from --timeout, in one place.
+//
+// Silence is counted in ticks that this process has lived through, not read off the clock. A node
+// that was itself frozen or starved therefore wakes to one tick, not to a cluster of dead peers.
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace plasmid {
+
+using Ticks = std::uint64_t;
+
+inline constexpr Ticks kTicksPerTimeout = 20;
+inline constexpr Ticks kBriefly = 2;       // For waits that are only a courtesy.
+inline constexpr Ticks kReportWithin = 3;  // The longest that a location report is held back.
+inline constexpr Ticks kAskAfter = 4;      // A quiet peer or owner is asked for a sign of life.
+inline constexpr Ticks kSuspectAfter = 8;  // Fetches look for another holder.
+inline constexpr Ticks kGiveUpAfter = 16;  // The rest is for the error to reach the reader.
+
+inline Duration tick_length(Duration timeout) {
+  return timeout / static_cast<Duration::rep>(kTicksPerTimeout);
+}
+
+inline Duration ticks_length(Duration timeout, Ticks ticks) {
+  return tick_length(timeout) * static_cast<Duration::rep>(ticks);
+}
+
+// Ticks while there is something to watch, and not at all otherwise.
+class Metronome {
+ public:
+  explicit Metronome(Duration timeout) : period_(tick_length(timeout)) {}
+
+  void run_if(bool needed, Time now) {
+    if (!needed) {
+      next_ = kNever;
+    } else if (next_ == kNever) {
+      next_ = now + period_;
+    }
+  }
+
+  // Keeps the beat when slightly late; ticks missed altogether are not made up for.
+  bool take_tick(Time now) {
+    if (now < next_) return false;
+    next_ = now - next_ < period_ ? next_ + period_ : now + period_;
+    return true;
+  }
+
+  Time deadline() const { return next_; }
+
+ private:
+  Duration period_;
+  Time next_ = kNever;
+};
+
+}  // namespace plasmid

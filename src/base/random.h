@@ -1,0 +1,20 @@
+#pragma once
+
+#include <boost/random/splitmix64.hpp>
+#include <cstdint>
+
+namespace plasmid {
+
+// All the randomness that decisions use, so that a seed replays them.
+class Random {
+ public:
+  explicit Random(std::uint64_t seed) : engine_(seed) {}
+
+  // REQUIRES: bound > 0. The bias of the remainder is far too small to matter here.
+  std::uint64_t below(std::uint64_t bound) { return engine_() % bound; }
+
+ private:
+  boost::random::splitmix64 engine_;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,76 @@
+#include "plasmid/ref.h"
+
+#include <fmt/core.h>
+#include <sodium/utils.h>
+
+#include <array>
+
+#include "base/checksum.h"
+
+namespace plasmid {
+namespace {
+
+constexpr std::string_view kTextPrefix = "plasmid:";
+constexpr int kBase64 = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
+
+struct Packed {
+  Ref ref;
+  std::uint64_t check = 0;
+};
+
+Packed pack(const Ref& ref) { return {ref, checksum_of(bytes_of(ref))}; }
+
+tl::unexpected<Error> malformed(std::string_view why) {
+  return fail(ErrorCode::kInvalidArgument,
+              fmt::format("malformed ref: {}; pass all of what str(ref) or bytes(ref) gave", why));
+}
+
+}  // namespace
+
+std::string ObjectId::to_string() const {
+  return fmt::format("{:016x}-{}", static_cast<std::uint64_t>(owner), number);
+}
+
+std::size_t hash_value(const ObjectId& id) {
+  constexpr std::uint64_t kOdd = 0x9e3779b97f4a7c15;  // Keeps neighbouring owners' ids apart.
+  return (static_cast<std::uint64_t>(id.owner) * kOdd) + id.number;
+}
+
+std::string Ref::to_bytes() const {
+  const Packed packed = pack(*this);
+  return {reinterpret_cast<const char*>(&packed), sizeof packed};
+}
+
+std::string Ref::to_string() const {
+  const Packed packed = pack(*this);
+  std::array<char, sodium_base64_ENCODED_LEN(sizeof packed, kBase64)> text{};
+  sodium_bin2base64(text.data(), text.size(), reinterpret_cast<const unsigned char*>(&packed),
+                    sizeof packed, kBase64);
+  return fmt::format("{}{}", kTextPrefix, text.data());
+}
+
+Result<Ref> Ref::from_bytes(Bytes bytes) {
+  if (bytes.size() != sizeof(Packed)) {
+    return malformed(fmt::format("it has {} bytes, not {}", bytes.size(), sizeof(Packed)));
+  }
+  const auto packed = load<Packed>(bytes);
+  if (packed.check != pack(packed.ref).check) return malformed("it was altered");
+  if (packed.ref.flags != 0) return malformed("it comes from a later version of Plasmid");
+  return packed.ref;
+}
+
+Result<Ref> Ref::parse(std::string_view text) {
+  if (!text.starts_with(kTextPrefix)) {
+    return malformed(fmt::format("it does not start with \"{}\"", kTextPrefix));
+  }
+  text.remove_prefix(kTextPrefix.size());
+  std::array<unsigned char, sizeof(Packed)> bytes{};
+  std::size_t length = 0;
+  if (sodium_base642bin(bytes.data(), bytes.size(), text.data(), text.size(), "\r\n", &length,
+                        nullptr, kBase64) != 0) {
+    return malformed("it was cut short or altered");
+  }
+  return from_bytes(std::as_bytes(std::span(bytes).first(length)));
+}
+
+}  // namespace plasmid

@@ -1,0 +1,94 @@
+#include "client/call.h"
+
+#include <fmt/core.h>
+
+#include "base/patience.h"
+
+namespace plasmid {
+
+Call::Call(Session& session) : session_(session) {}
+
+Call::~Call() {
+  if (session_.is_inherited()) {
+    std::ignore = settled_.release();
+    return;
+  }
+  const std::lock_guard lock(session_.mutex_);
+  if (session_.calls_.erase(tag_) > 0) {
+    if (!detached_) send_cancel();
+  } else if (result_ && *result_ && !kept_pins_ && (*result_)->message().kind == wire::Got::kKind) {
+    session_.unpin_all((*result_)->message());
+    session_.wake_thread();
+  }
+}
+
+bool Call::begin() {
+  if (session_.ended_) {
+    result_ = fail(*session_.ended_);
+    return false;
+  }
+  if (tag_ == 0) tag_ = session_.next_tag_++;
+  result_.reset();
+  session_.calls_.emplace(tag_, this);
+  return true;
+}
+
+void Call::settle(Result<Reply> result) {
+  result_ = std::move(result);
+  settled_->notify_all();
+}
+
+void Call::cancel() {
+  if (session_.is_inherited()) return;
+  const std::lock_guard lock(session_.mutex_);
+  if (session_.calls_.erase(tag_) > 0) settle(fail(ErrorCode::kCancelled, "it was cancelled"));
+  send_cancel();
+}
+
+void Call::send_cancel() {
+  if (session_.ended_) return;
+  wire::append(session_.outbox(), wire::Cancel{tag_});
+  session_.send();
+}
+
+Result<wire::Message> Call::wait(Deadline& deadline) {
+  if (session_.is_inherited()) return fail(session_.check_usable().error());
+  std::unique_lock lock(session_.mutex_);
+  if (auto settled = block(lock, deadline); !settled) return fail(settled.error());
+  const Result<Reply>& result = result_.value();
+  if (!result) return fail(result.error());
+  if (const auto rejected = result->message().as<wire::Rejected>()) {
+    return fail(static_cast<ErrorCode>(rejected->code),
+                {rejected->items.begin(), rejected->items.end()});
+  }
+  return result->message();
+}
+
+// A waiting caller watches its node as a node watches its peers.
+Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline) {
+  Metronome metronome(session_.timeout());
+  metronome.run_if(true, os::now());
+  std::uint64_t reads = session_.reads_;
+  for (Ticks silence = 0; !result_;) {
+    const Time wake_at = std::min(metronome.deadline(), deadline.wake_at());
+    if (settled_->wait_until(lock, wake_at, [&] { return result_.has_value(); })) break;
+    if (metronome.take_tick(os::now())) {
+      silence = std::exchange(reads, session_.reads_) == session_.reads_ ? silence + 1 : 0;
+      if (silence == kAskAfter) {
+        wire::append(session_.outbox(), wire::Ping{});
+        session_.send();
+      }
+    }
+    if (silence >= kGiveUpAfter) {
+      return fail(ErrorCode::kNodeUnreachable,
+                  fmt::format("this worker's node {}: {}", session_.node(), explain(Cause::kSilent)));
+    }
+    lock.unlock();
+    const std::optional<ErrorCode> ended = deadline.check();
+    lock.lock();
+    if (ended) return fail(gave_up(*ended, session_.node()));
+  }
+  return {};
+}
+
+}  // namespace plasmid

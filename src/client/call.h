@@ -1,0 +1,80 @@
+// One request to the node, and its reply.
+#pragma once
+
+#include <condition_variable>
+#include <optional>
+
+#include "client/session.h"
+
+namespace plasmid {
+
+class Reply {
+ public:
+  explicit Reply(const wire::Message& message)
+      : kind_(message.kind), body_(message.body.begin(), message.body.end()) {}
+
+  wire::Message message() const { return {kind_, body_}; }
+
+ private:
+  std::uint32_t kind_;
+  Buffer body_;
+};
+
+// Destroying a call that has had no reply cancels the request.
+class Call {
+ public:
+  explicit Call(Session& session);
+  Call(const Call&) = delete;
+  Call& operator=(const Call&) = delete;
+  ~Call();
+
+  // Gives `request` this call's tag. A call can send again once it has had its reply.
+  template <class M, class... Items>
+  void send(M request, const Items&... items) {
+    if (session_.is_inherited()) return;
+    const std::lock_guard lock(session_.mutex_);
+    if (!begin()) return;
+    request.tag = tag_;
+    wire::append(session_.outbox(), request, items...);
+    session_.send();
+  }
+
+  // The reply, good until the call sends again or ends. Giving up leaves the request running.
+  Result<wire::Message> wait(Deadline& deadline);
+
+  // For a reply of one kind, with an item for each of the request's.
+  template <class M>
+  Result<std::span<const typename M::Item>> wait_for(Deadline& deadline,
+                                                     std::optional<std::size_t> items) {
+    const Result<wire::Message> message = wait(deadline);
+    if (!message) return fail(message.error());
+    const auto reply = message->as<M>();
+    if (reply && items.value_or(reply->items.size()) == reply->items.size()) return reply->items;
+    return fail(ErrorCode::kSystem, "the node's reply does not fit the request");
+  }
+
+  // Undoes whatever the node holds under this tag.
+  void cancel();
+  // Lets the request run on after the call has been destroyed.
+  void detach() { detached_ = true; }
+  // The caller has taken over the pins of a wire::Got.
+  void keep_pins() { kept_pins_ = true; }
+
+ private:
+  friend class Session;
+
+  bool begin();
+  void settle(Result<Reply> result);
+  Result<> block(std::unique_lock<std::mutex>& lock, Deadline& deadline);
+  void send_cancel();
+
+  Session& session_;
+  wire::Tag tag_ = 0;
+  bool detached_ = false;
+  bool kept_pins_ = false;
+  std::optional<Result<Reply>> result_;
+  // A forked child must not destroy one that a thread of its parent was waiting on.
+  std::unique_ptr<std::condition_variable> settled_ = std::make_unique<std::condition_variable>();
+};
+
+}  // namespace plasmid

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+
+#include "client/session.h"
+#include "plasmid/client.h"
+
+namespace plasmid {
+
+struct Client::State {
+  explicit State(std::shared_ptr<Session> opened) : session(std::move(opened)) {}
+
+  std::shared_ptr<Session> session;
+
+  std::mutex names_mutex;
+  std::map<std::string, Address, std::less<>> addresses;
+  Map<Address, std::string> names;
+  bool peers_resolved = false;
+};
+
+// The error of a whole request, for one of its objects.
+inline tl::unexpected<Error> fail_for(const Ref& ref, const Error& error) {
+  return fail(error.code, "object " + ref.id.to_string() + ": " + error.message);
+}
+
+inline Result<> check_count(std::size_t objects) {
+  if (objects <= wire::kMostObjects) return {};
+  return fail(ErrorCode::kInvalidArgument,
+              "one call takes at most " + std::to_string(wire::kMostObjects) + " refs; split it up");
+}
+
+}  // namespace plasmid

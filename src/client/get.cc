@@ -1,0 +1,95 @@
+// Reading: views, and the calls that give them.
+#include "base/layout.h"
+#include "client/call.h"
+#include "client/client_state.h"
+
+namespace plasmid {
+
+struct View::State {
+  State(std::shared_ptr<Session> of, std::uint64_t at, Bytes all, std::uint64_t object_size)
+      : session(std::move(of)), offset(at), stored(all), size(object_size) {}
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+  ~State() { session->end_view(offset); }
+
+  std::shared_ptr<Session> session;
+  std::uint64_t offset;
+  Bytes stored;
+  std::uint64_t size;
+};
+
+View::View(std::unique_ptr<State> state) : state_(std::move(state)) {}
+View::View(View&&) noexcept = default;
+View& View::operator=(View&&) noexcept = default;
+View::~View() = default;
+
+Bytes View::bytes() const { return state_->stored.first(state_->size); }
+
+namespace {
+
+using Pinned = Result<std::unique_ptr<View::State>>;
+
+Pinned take_pin(const std::shared_ptr<Session>& session, const Ref& ref,
+                const wire::Outcome& outcome) {
+  if (outcome.failure) return fail(describe(outcome.failure, ref.id));
+  const auto stored = session->add_view({outcome.value, Layout(ref.size).stored_size()});
+  if (!stored) return fail_for(ref, stored.error());
+  return std::make_unique<View::State>(session, outcome.value, *stored, ref.size);
+}
+
+std::vector<Pinned> gather(const std::shared_ptr<Session>& session, std::span<const Ref> refs,
+                           Deadline& deadline) {
+  Call call(*session);
+  const auto outcomes = check_count(refs.size()).and_then([&] {
+    call.send(wire::Get{}, refs);
+    return call.wait_for<wire::Got>(deadline, refs.size());
+  });
+  if (outcomes) call.keep_pins();
+  std::vector<Pinned> pinned;
+  pinned.reserve(refs.size());
+  for (const Ref& ref : refs) {
+    pinned.push_back(outcomes ? take_pin(session, ref, (*outcomes)[pinned.size()])
+                              : fail_for(ref, outcomes.error()));
+  }
+  return pinned;
+}
+
+// The root first, since the others are checked against it.
+std::optional<std::uint32_t> find_damage(const Ref& ref, Bytes stored) {
+  const Layout layout(ref.size);
+  for (std::uint32_t block = layout.all_blocks(); block-- > 0;) {
+    if (!layout.is_intact(stored, ref.checksum, block)) return block;
+  }
+  return std::nullopt;
+}
+
+// The node drops a copy that it too finds damaged, so a second get fetches another.
+void verify(const std::shared_ptr<Session>& session, const Ref& ref, Pinned& pinned,
+            Deadline& deadline) {
+  for (bool first = true; pinned; first = false) {
+    const std::optional<std::uint32_t> damaged = find_damage(ref, (*pinned)->stored);
+    if (!damaged) return;
+    session->doubt({ref.id, *damaged});
+    pinned = fail(describe({ErrorCode::kObjectCorrupt, Cause::kNone, session->address()}, ref.id));
+    if (first) pinned = std::move(gather(session, std::span(&ref, 1), deadline).front());
+  }
+}
+
+}  // namespace
+
+std::vector<Result<View>> Client::get_many(std::span<const Ref> refs, const GetOptions& options) {
+  Deadline deadline(options.wait);
+  std::vector<Result<View>> views;
+  views.reserve(refs.size());
+  for (Pinned& pinned : gather(state_->session, refs, deadline)) {
+    if (options.verify) verify(state_->session, refs[views.size()], pinned, deadline);
+    views.push_back(std::move(pinned).map([](auto state) { return View(std::move(state)); }));
+  }
+  return views;
+}
+
+Result<View> Client::get(const Ref& ref, const GetOptions& options) {
+  return std::move(get_many(std::span(&ref, 1), options).front());
+}
+
+}  // namespace plasmid

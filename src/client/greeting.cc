@@ -1,0 +1,62 @@
+#include <fmt/core.h>
+#include <poll.h>
+
+#include <sstream>
+
+#include "client/session.h"
+
+namespace plasmid {
+namespace {
+
+// The node's own --timeout is not known before it has answered.
+constexpr Duration kLongestGreeting = std::chrono::seconds(10);
+
+tl::unexpected<Error> unreachable(const std::string& path, std::string_view why) {
+  return fail(ErrorCode::kNodeUnreachable, fmt::format("cannot reach a node at {}: {}", path, why));
+}
+
+std::string why_refused() {
+  if (errno == ENOENT || errno == ECONNREFUSED) {
+    return "none is running there; start one with `plasmid node --socket PATH ...` or `plasmid up`";
+  }
+  if (errno == EACCES) return "it belongs to another user; its --group can admit you";
+  return os::last_error("connect").value().message;
+}
+
+bool take_welcome(const wire::Message& message, Greeting& greeting) {
+  const auto welcome = message.as<wire::Welcome>();
+  if (!welcome || welcome->version != wire::kProtocolVersion) return false;
+  greeting.welcome = *welcome;
+  std::istringstream names(std::string(welcome->items.begin(), welcome->items.end()));
+  std::getline(names, greeting.node);
+  for (std::string name; std::getline(names, name);) greeting.peers.push_back(name);
+  return true;
+}
+
+}  // namespace
+
+Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) {
+  Greeting greeting{os::connect_unix(socket_path)};
+  if (!greeting.socket) return unreachable(socket_path, why_refused());
+  const Time give_up = os::now() + kLongestGreeting;
+  wire::Inbox inbox(wire::kLargestWorkerMessage);
+  while (greeting.node.empty()) {
+    pollfd readable{.fd = greeting.socket.get(), .events = POLLIN};
+    poll(&readable, 1, os::milliseconds_until(std::min(give_up, deadline.wake_at())));
+    const ssize_t count = os::receive_with_fd(readable.fd, inbox.room(), greeting.store_file);
+    if (count > 0) {
+      const auto take = [&](const wire::Message& message) { return take_welcome(message, greeting); };
+      if (inbox.receive(count, take)) continue;
+      return unreachable(socket_path, explain(Cause::kWrongVersion));
+    }
+    if (count == 0 || !os::would_block()) {
+      return unreachable(socket_path, "it refused this worker; its log says why");
+    }
+    if (auto ended = deadline.check()) return fail(gave_up(*ended, socket_path));
+    if (os::now() >= give_up) return unreachable(socket_path, explain(Cause::kSilent));
+  }
+  if (!greeting.store_file) return unreachable(socket_path, "this process is out of descriptors");
+  return greeting;
+}
+
+}  // namespace plasmid

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "client/call.h"
+
+namespace plasmid {
+
+// A batch of objects on its way to being saved: allocate, write, seal, wait. If it is destroyed at
+// any point short of that, all of it is undone.
+class NewObjects {
+ public:
+  // The refs have their sizes and homes.
+  NewObjects(Session& session, std::vector<Ref> refs)
+      : session_(session), call_(session), refs_(std::move(refs)) {}
+  NewObjects(const NewObjects&) = delete;
+  NewObjects& operator=(const NewObjects&) = delete;
+  ~NewObjects();
+
+  // For their checksums to be filled in.
+  std::span<Ref> refs() { return refs_; }
+
+  void ask_for_room(std::uint64_t page_size = 0);
+  // The offsets, good until seal().
+  Result<std::span<const wire::Outcome>> wait_for_room(Deadline& deadline);
+
+  void seal();
+  std::vector<Result<Ref>> wait_until_saved(Deadline& deadline);
+
+ private:
+  enum class Step : std::uint8_t { kNew, kDrafted, kSealed, kSettled };
+
+  Session& session_;
+  Call call_;
+  std::vector<Ref> refs_;
+  Step step_ = Step::kNew;
+};
+
+}  // namespace plasmid

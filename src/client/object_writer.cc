@@ -1,0 +1,80 @@
+#include "client/object_writer.h"
+
+#include <algorithm>
+#include <array>
+#include <climits>
+
+#include "base/checksum.h"
+#include "base/layout.h"
+
+namespace plasmid {
+namespace {
+
+constexpr std::uint64_t kMostPending = 512 * kKiB;  // What stays in cache.
+
+// A gap shorter than a granule can only be the padding of the object before it.
+constexpr std::array<std::byte, kGranule - 1> kPadding{};
+
+template <class Visit>
+std::vector<std::uint64_t> hash_blocks(Bytes object, Visit after_each) {
+  const Layout layout(object.size());
+  std::vector<std::uint64_t> sums(layout.data_blocks());
+  for (std::uint32_t block = 0; block < sums.size(); ++block) {
+    sums[block] = checksum_of(layout.extent(block).of(object));
+    after_each(layout.extent(block));
+  }
+  return sums;
+}
+
+}  // namespace
+
+std::uint64_t ObjectWriter::add(std::uint64_t offset, Bytes object) {
+  const Layout layout(object.size());
+  if (layout.is_small()) {
+    const std::uint64_t checksum = checksum_of(object);
+    write(offset, object);
+    return checksum;
+  }
+  const auto sums =
+      hash_blocks(object, [&](Extent block) { write(offset + block.offset, block.of(object)); });
+  const Bytes list = std::as_bytes(std::span(sums));
+  write(offset + layout.extent(layout.root()).offset, list);
+  flush();
+  return checksum_of(list);
+}
+
+void ObjectWriter::write(std::uint64_t offset, Bytes bytes) {
+  if (bytes.empty()) return;
+  const std::uint64_t gap = offset - pending_.end();
+  if (parts_.empty() || gap > kPadding.size()) {
+    flush();
+    pending_ = {offset, 0};
+  } else if (gap > 0) {
+    parts_.push_back({const_cast<std::byte*>(kPadding.data()), gap});
+  }
+  parts_.push_back({const_cast<std::byte*>(bytes.data()), bytes.size()});
+  pending_.length = offset + bytes.size() - pending_.offset;
+  if (pending_.length >= kMostPending || parts_.size() + 2 > IOV_MAX) flush();
+}
+
+void ObjectWriter::flush() {
+  if (result_ && !parts_.empty()) result_ = memory_.write(pending_.offset, parts_);
+  parts_.clear();
+}
+
+Result<> ObjectWriter::finish() {
+  flush();
+  return result_;
+}
+
+std::uint64_t add_checksums(MutableBytes stored, std::uint64_t size) {
+  const Layout layout(size);
+  const MutableBytes root = layout.extent(layout.root()).of(stored);
+  if (!layout.is_small()) {
+    const auto sums = hash_blocks(stored.first(size), [](Extent /*block*/) {});
+    std::ranges::copy(std::as_bytes(std::span(sums)), root.begin());
+  }
+  return checksum_of(root);
+}
+
+}  // namespace plasmid

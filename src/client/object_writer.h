@@ -1,0 +1,35 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <cstdint>
+#include <vector>
+
+#include "client/store_memory.h"
+
+namespace plasmid {
+
+// Copies objects into their drafts and works out their checksums. Neighbouring objects share a
+// system call, and each block is hashed just before it is copied, so it is read from memory once.
+class ObjectWriter {
+ public:
+  explicit ObjectWriter(StoreMemory& memory) : memory_(memory) {}
+
+  // Returns the checksum for its ref. `object` must stay as it is until finish().
+  std::uint64_t add(std::uint64_t offset, Bytes object);
+  Result<> finish();
+
+ private:
+  void write(std::uint64_t offset, Bytes bytes);
+  void flush();
+
+  StoreMemory& memory_;
+  Extent pending_;
+  std::vector<iovec> parts_;
+  Result<> result_;
+};
+
+// For an object that was written in place: adds its list of checksums, and returns the ref's.
+std::uint64_t add_checksums(MutableBytes stored, std::uint64_t size);
+
+}  // namespace plasmid

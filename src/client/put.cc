@@ -1,0 +1,175 @@
+// Saving buffers, here or on other nodes.
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <deque>
+#include <numeric>
+
+#include "base/layout.h"
+#include "client/client_state.h"
+#include "client/new_objects.h"
+#include "client/object_writer.h"
+
+namespace plasmid {
+namespace {
+
+constexpr std::size_t kMostInBatch = 4096;
+constexpr std::uint64_t kLargestBatch = 4 * kMiB;
+constexpr std::uint64_t kLargestReserve = 256 * kMiB;
+
+// Objects for one node go together, so that they share messages. Nodes come in the order in which
+// they are first named, so that scatters from many workers do not all start on the same one.
+std::vector<std::size_t> group_by_home(std::span<const Address> homes) {
+  Map<Address, std::size_t> first_named;
+  std::vector<std::size_t> rank;
+  rank.reserve(homes.size());
+  for (const Address& home : homes) {
+    rank.push_back(first_named.try_emplace(home, first_named.size()).first->second);
+  }
+  std::vector<std::size_t> order(homes.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](std::size_t index) { return rank[index]; });
+  return order;
+}
+
+// Saves one call's buffers a batch at a time. Those for other nodes pass through this node's store,
+// of which they take no more than a reserve, so a scatter can be of any size.
+class Saver {
+ public:
+  Saver(Session& session, std::span<const Bytes> buffers, std::span<const Address> homes,
+        const Wait& wait)
+      : session_(session),
+        buffers_(buffers),
+        homes_(homes),
+        deadline_(wait),
+        capacity_(session.memory().size()),
+        reserve_(std::min(capacity_ / 4, kLargestReserve)),
+        order_(group_by_home(homes)),
+        results_(buffers.size()) {}
+
+  std::vector<Result<Ref>> run() {
+    while (next_ < order_.size()) {
+      Batch batch = next_batch();
+      if (batch.indexes.empty()) continue;
+      while (!sealed_.empty() && sealed_bytes_ + batch.bytes > reserve_) settle_oldest();
+      save(std::move(batch));
+    }
+    while (!sealed_.empty()) settle_oldest();
+    return std::move(results_);
+  }
+
+ private:
+  struct Batch {
+    std::vector<std::size_t> indexes;
+    std::uint64_t bytes = 0;
+    std::unique_ptr<NewObjects> objects;
+  };
+
+  Batch next_batch() {
+    Batch batch;
+    std::vector<Ref> refs;
+    for (; next_ < order_.size() && refs.size() < kMostInBatch; ++next_) {
+      const std::size_t index = order_[next_];
+      const std::uint64_t bytes = Layout(buffers_[index].size()).footprint();
+      if (!refs.empty() && batch.bytes + bytes > std::min(kLargestBatch, reserve_ / 4)) break;
+      if (auto worth_trying = check_hopeless(homes_[index], bytes); !worth_trying) {
+        results_[index] = fail(worth_trying.error());
+        continue;
+      }
+      refs.push_back({.size = buffers_[index].size(), .home = homes_[index]});
+      batch.indexes.push_back(index);
+      batch.bytes += bytes;
+    }
+    batch.objects = std::make_unique<NewObjects>(session_, std::move(refs));
+    return batch;
+  }
+
+  // What has cost one wait is not waited for again.
+  Result<> check_hopeless(const Address& home, std::uint64_t bytes) {
+    if (stopped_) return fail(*stopped_);
+    if (const Error* error = find_in(failed_homes_, home)) return fail(*error);
+    const std::uint64_t needed = bytes + kept_here_;
+    if (needed > capacity_) return fail(never_fits(needed, session_.node(), capacity_));
+    if (home == session_.address()) kept_here_ += bytes;
+    return {};
+  }
+
+  void save(Batch batch) {
+    if (auto written = write(batch); !written) {
+      stopped_ = written.error();
+      for (const std::size_t index : batch.indexes) results_[index] = fail(*stopped_);
+      return;
+    }
+    batch.objects->seal();
+    sealed_bytes_ += batch.bytes;
+    sealed_.push_back(std::move(batch));
+  }
+
+  Result<> write(Batch& batch) {
+    if (stopped_) return fail(*stopped_);
+    if (const auto ended = sealed_.empty() ? std::nullopt : deadline_.check()) {
+      return fail(gave_up(*ended, session_.node()));
+    }
+    batch.objects->ask_for_room();
+    const auto offsets = batch.objects->wait_for_room(deadline_);
+    if (!offsets) return fail(offsets.error());
+    ObjectWriter writer(session_.memory());
+    for (std::size_t i = 0; i < batch.indexes.size(); ++i) {
+      batch.objects->refs()[i].checksum = writer.add((*offsets)[i].value, buffers_[batch.indexes[i]]);
+    }
+    return writer.finish();
+  }
+
+  void settle_oldest() {
+    Batch& batch = sealed_.front();
+    std::vector<Result<Ref>> saved = batch.objects->wait_until_saved(deadline_);
+    for (std::size_t i = 0; i < saved.size(); ++i) {
+      const std::size_t index = batch.indexes[i];
+      if (!saved[i] && saved[i].error().code == ErrorCode::kNodeUnreachable) {
+        failed_homes_.try_emplace(homes_[index], saved[i].error());
+      }
+      results_[index] = std::move(saved[i]);
+    }
+    sealed_bytes_ -= batch.bytes;
+    sealed_.pop_front();
+  }
+
+  Session& session_;
+  std::span<const Bytes> buffers_;
+  std::span<const Address> homes_;
+  Deadline deadline_;
+  std::uint64_t capacity_;
+  std::uint64_t reserve_;
+
+  std::vector<std::size_t> order_;
+  std::size_t next_ = 0;
+  std::uint64_t kept_here_ = 0;
+  std::deque<Batch> sealed_;
+  std::uint64_t sealed_bytes_ = 0;
+
+  std::optional<Error> stopped_;
+  Map<Address, Error> failed_homes_;
+  std::vector<Result<Ref>> results_;
+};
+
+}  // namespace
+
+std::vector<Result<Ref>> Client::scatter(std::span<const Bytes> buffers,
+                                         std::span<const Address> nodes, const Wait& wait) {
+  if (buffers.size() == nodes.size()) return Saver(*state_->session, buffers, nodes, wait).run();
+  const Result<Ref> error =
+      fail(ErrorCode::kInvalidArgument,
+           fmt::format("scatter takes a node for each buffer, and got {} for {}", nodes.size(),
+                       buffers.size()));
+  return {buffers.size(), error};
+}
+
+std::vector<Result<Ref>> Client::put_many(std::span<const Bytes> buffers, const Wait& wait) {
+  return scatter(buffers, std::vector(buffers.size(), state_->session->address()), wait);
+}
+
+Result<Ref> Client::put(Bytes buffer, const Wait& wait) {
+  return std::move(put_many(std::span(&buffer, 1), wait).front());
+}
+
+}  // namespace plasmid

@@ -1,0 +1,104 @@
+// One connection to the node, shared by a Client and by the views, drafts and pushes that it made.
+//
+// Callers write their requests themselves. The session's own thread reads: it hands replies to
+// their calls and serves the owner's directory, so that a busy program never makes its objects
+// unreadable.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "client/deadline.h"
+#include "client/store_memory.h"
+#include "os/unix_socket.h"
+#include "owner/directory.h"
+#include "wire/inbox.h"
+#include "wire/worker_messages.h"
+
+namespace plasmid {
+
+class Call;
+
+// What the node said when it was connected to.
+struct Greeting {
+  os::Fd socket;
+  os::Fd store_file;
+  wire::Welcome welcome{};
+  std::string node;
+  std::vector<std::string> peers;
+};
+
+Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline);
+
+class Session {
+ public:
+  static Result<std::shared_ptr<Session>> open(const std::string& socket_path, Deadline& deadline);
+  Session(Greeting greeting, os::Mapping mapping, os::Fd wake);
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session();
+
+  const std::string& node() const { return greeting_.node; }
+  const std::vector<std::string>& peers() const { return greeting_.peers; }
+  const Address& address() const { return greeting_.welcome.self.node; }
+  Duration timeout() const { return Duration(greeting_.welcome.timeout_ns); }
+  StoreMemory& memory() { return memory_; }
+
+  // A forked child has a copy of this object, with locks that nobody will release and no thread.
+  // It must leave it alone; the calls here that change something check for that.
+  bool is_inherited() const { return getpid() != process_; }
+
+  Result<> check_usable();
+
+  // Fills in the ids and the owner of refs whose homes are set.
+  void issue(std::span<Ref> refs);
+  void abandon(std::span<const std::uint64_t> numbers);
+
+  // Takes over a pin that the node has given, until end_view().
+  Result<Bytes> add_view(Extent extent);
+  void end_view(std::uint64_t offset);
+
+  void doubt(const wire::Doubt& doubt);
+  void close();
+
+ private:
+  friend class Call;
+
+  // These REQUIRE the lock.
+  Buffer& outbox();
+  void send();
+  void wake_thread();
+  void end(const Error& error);
+  void hang_up_if_unused();
+  bool on_message(const wire::Message& message);
+  void unpin_all(const wire::Message& reply);
+
+  void serve();
+  bool read();
+
+  Greeting greeting_;
+  const pid_t process_ = getpid();
+  StoreMemory memory_;
+  os::Fd wake_;
+  wire::Inbox inbox_{wire::kLargestWorkerMessage};
+
+  std::mutex mutex_;
+  os::SendQueue outbox_;
+  std::vector<std::uint64_t> unpinned_;  // Not told yet: they go in batches.
+  Directory directory_;
+  Map<wire::Tag, Call*> calls_;
+  wire::Tag next_tag_ = 1;
+  std::uint64_t reads_ = 0;  // Any growth is a sign of the node's life.
+  bool woken_ = false;
+  bool hung_up_ = false;
+  std::optional<Error> ended_;
+
+  std::thread thread_;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,72 @@
+// A worker's hold on the store's memory. It reads through a read-only mapping. It writes with
+// system calls, or through a mapping of one draft's own pages, so a stray pointer can reach no
+// sealed object.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <cstdint>
+#include <mutex>
+#include <shared_mutex>
+#include <span>
+
+#include "base/map.h"
+#include "os/fd.h"
+#include "os/mapping.h"
+
+namespace plasmid {
+
+// Safe across threads.
+class StoreMemory {
+ public:
+  StoreMemory(os::Fd file, os::Mapping mapping, std::uint64_t size)
+      : file_(std::move(file)), mapping_(std::move(mapping)), size_(size) {}
+
+  std::uint64_t size() const { return size_; }
+
+  // Consumes `parts`.
+  Result<> write(std::uint64_t offset, std::span<iovec> parts);
+
+  // The mapping stays the caller's, at the same address, until it has been given to end_draft().
+  Result<> map_draft(Extent extent, os::Mapping& draft);
+  // Runs `last_look` if the draft still reaches the store, and then detaches it. Says if it did.
+  template <class LastLook>
+  bool end_draft(const os::Mapping& draft, LastLook last_look) {
+    const std::unique_lock lock(writing_);
+    if (drafts_.erase(&draft) == 0) return false;
+    last_look();
+    draft.detach();
+    return true;
+  }
+
+  // When this returns nothing in this process can write to the store, so its drafts may be reused.
+  void stop_writing();
+
+  // Each view must be removed again. REQUIRES: not after let_go().
+  Bytes add_view(Extent extent);
+  void remove_view(std::uint64_t offset);
+  bool has_views();
+
+  // Gives up all but the live views, for good. See os/store_file.h.
+  void let_go(bool node_is_ending);
+
+ private:
+  struct Viewed {
+    std::uint64_t length = 0;
+    std::uint64_t views = 0;
+  };
+
+  os::Fd file_;
+  os::Mapping mapping_;
+  const std::uint64_t size_;
+
+  std::shared_mutex writing_;
+  bool writable_ = true;
+  Set<const os::Mapping*> drafts_;
+
+  std::mutex viewing_;
+  bool viewable_ = true;
+  Map<std::uint64_t, Viewed> views_;
+};
+
+}  // namespace plasmid

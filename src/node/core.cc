@@ -1,0 +1,114 @@
+#include "node/core.h"
+
+#include "node/errand.h"
+
+namespace plasmid {
+
+// Owners and errands count on from the incarnation, so nothing from an earlier life matches them.
+// An errand's number is never zero, which is a fetch's tag.
+Core::Core(const Settings& settings, Bytes memory, Links& links, WorkerLinks& worker_links)
+    : transfer_(settings, memory, links),
+      metronome_(settings.timeout),
+      tools_{transfer_, worker_links, {}, (settings.incarnation >> 1) + 1},
+      next_owner_(settings.incarnation) {}
+
+bool Core::on_peer_message(PeerId peer, const wire::Message& message) {
+  if (wire::ToOwnerKinds::include(message)) return forward_to_owner(peer, message);
+  if (const auto freed = message.as<wire::Freed>()) {
+    if (Errand** errand = find_in(tools_.errands, freed->tag)) (*errand)->on_freed();
+    return true;
+  }
+  if (const auto located = message.as<wire::Located>(); located && located->tag != 0) {
+    if (Errand** errand = find_in(tools_.errands, located->tag)) (*errand)->on_located(*located);
+    return true;
+  }
+  return transfer_.on_message(peer, message);
+}
+
+bool Core::forward_to_owner(PeerId peer, const wire::Message& message) {
+  return wire::ToOwnerKinds::dispatch(message, [&](auto decoded) {
+    if constexpr (requires { decoded.items; }) {
+      if (decoded.items.size() > wire::kMostItems) return false;
+    }
+    Worker* worker = find_stable(workers_, decoded.route.owner);
+    if (worker == nullptr || !worker->is_owner()) {
+      transfer_.peers.send(peer, wire::OwnerGone{decoded.route.owner});
+    } else {
+      decoded.route.node = transfer_.peers.address(peer);
+      wire::append(worker->outbox(), decoded);
+    }
+    return true;
+  });
+}
+
+bool Core::on_worker_message(OwnerId worker, const wire::Message& message) {
+  if (const auto ask = message.as<wire::AskStats>()) {
+    send_stats(worker, ask->tag);
+    return true;
+  }
+  return workers_.at(worker)->on_message(message);
+}
+
+void Core::on_reset(PeerId peer, Cause cause) {
+  transfer_.on_reset(peer, cause);
+  for (auto& [number, errand] : tools_.errands) errand->on_reset(peer);
+}
+
+OwnerId Core::add_worker() {
+  const OwnerId id{next_owner_++};
+  workers_.emplace(id, std::make_unique<Worker>(tools_, id, answered_));
+  return id;
+}
+
+void Core::remove_worker(OwnerId id) {
+  workers_.at(id)->end_owner();
+  answered_.clear();
+  workers_.erase(id);
+}
+
+void Core::flush() {
+  const Time now = transfer_.context.now;
+  if (metronome_.take_tick(now)) {
+    for (const PeerId peer : transfer_.tick()) on_reset(peer, Cause::kSilent);
+  }
+  do {
+    deliver_to_self();
+    answered_.clear();
+  } while (transfer_.flush() || !answered_.empty());
+  metronome_.run_if(transfer_.needs_ticks(), now);
+}
+
+// All that can breach the protocol here is a worker's word as an owner, which harms only itself.
+void Core::deliver_to_self() {
+  const Buffer sent = transfer_.peers.take_sent_to_self();
+  Bytes unread = sent;
+  while (auto message = wire::take_message(unread)) std::ignore = on_peer_message(kSelf, *message);
+}
+
+std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
+  const Store& store = transfer_.store;
+  return {{"store_capacity_bytes", store.capacity()},
+          {"store_used_bytes", store.used()},
+          {"store_primary_bytes", store.primary_bytes()},
+          {"store_evictable_bytes", store.cache_bytes()},
+          {"objects", store.objects()},
+          {"inflight_budget_bytes", transfer_.context.settings.inflight_bytes},
+          {"inflight_bytes", transfer_.budget.used()},
+          {"inflight_peak_bytes", transfer_.budget.peak()},
+          {"sent_bytes", transfer_.sender.sent_bytes()},
+          {"received_bytes", transfer_.receiver.received_bytes()},
+          {"fetches", transfer_.fetcher.fetches()},
+          {"queued_pushes", transfer_.pushes.queued()},
+          {"workers", workers_.size()}};
+}
+
+void Core::send_stats(OwnerId worker, wire::Tag tag) {
+  std::vector<wire::Stat> items;
+  for (const auto& [name, value] : stats()) {
+    wire::Stat& stat = items.emplace_back(wire::Stat{{}, value});
+    name.copy(stat.name.data(), stat.name.size() - 1);
+  }
+  wire::append(tools_.links.outbox(worker), wire::Stats{tag}, items);
+}
+
+}  // namespace plasmid

@@ -1,0 +1,53 @@
+// All of a node's decisions, and none of its I/O. Events and the time go in; messages come out
+// through Links and WorkerLinks, with one deadline. The real node and the simulator drive the same
+// Core the same way:
+//
+//     set_time(now);  any events;  flush();  send what was queued;  sleep until deadline()
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "node/worker.h"
+#include "transfer/transfer.h"
+
+namespace plasmid {
+
+class Core {
+ public:
+  Core(const Settings& settings, Bytes memory, Links& links, WorkerLinks& worker_links);
+
+  void set_time(Time now) { transfer_.context.now = now; }
+  void flush();
+  Time deadline() const { return std::min(transfer_.deadline(), metronome_.deadline()); }
+
+  // False for a breach of the protocol: the link must then be reset, or the worker removed.
+  [[nodiscard]] bool on_peer_message(PeerId peer, const wire::Message& message);
+  [[nodiscard]] bool on_worker_message(OwnerId worker, const wire::Message& message);
+
+  void on_reset(PeerId peer, Cause cause);
+
+  OwnerId add_worker();
+  // Only once the process can no longer touch the store.
+  void remove_worker(OwnerId id);
+
+  Transfer& transfer() { return transfer_; }
+  std::vector<std::pair<std::string_view, std::uint64_t>> stats() const;
+
+ private:
+  bool forward_to_owner(PeerId peer, const wire::Message& message);
+  void send_stats(OwnerId worker, wire::Tag tag);
+  void deliver_to_self();
+
+  Transfer transfer_;
+  Metronome metronome_;
+  WorkerTools tools_;
+  std::uint64_t next_owner_;
+  StableMap<OwnerId, Worker> workers_;
+  std::vector<std::unique_ptr<Request>> answered_;
+};
+
+}  // namespace plasmid

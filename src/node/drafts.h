@@ -1,0 +1,37 @@
+// Room that a worker is writing new objects into. It is answered once with the offsets, and then
+// stays until the worker seals it, cancels it or dies.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "node/worker.h"
+
+namespace plasmid {
+
+class Drafts final : public Request, public Claim {
+ public:
+  static bool is_page_size(std::uint64_t size) {
+    return size % kGranule == 0 && size <= kMiB;
+  }
+
+  Drafts(Worker& worker, wire::Tag tag, std::span<const std::uint64_t> sizes,
+         std::uint64_t page_size);
+
+  void start() override;
+  bool try_take() override;
+  bool give_up() override;
+
+  // Whole copies that are not visible yet. Nothing if the refs are not those of these drafts.
+  std::optional<std::vector<Pin>> seal(std::span<const Ref> refs);
+
+ private:
+  std::vector<std::uint64_t> sizes_;
+  std::uint64_t alignment_;
+  std::uint64_t needed_ = 0;
+  std::vector<Space> spaces_;
+};
+
+}  // namespace plasmid

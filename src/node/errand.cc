@@ -1,0 +1,61 @@
+#include "node/errand.h"
+
+namespace plasmid {
+
+Errand::Errand(Worker& worker, wire::Tag tag, const wire::Route& route)
+    : Request(worker, tag),
+      route_(route),
+      owner_node_(transfer_.peers.id_of(route.node)),
+      number_(worker.tools().next_errand++),
+      errands_(worker.tools().errands) {}
+
+void Errand::start() {
+  errands_.emplace(number_, this);
+  transfer_.leases.watch(*this, route_.owner, route_.node);
+  ask();
+}
+
+void Errand::on_reset(PeerId peer) {
+  if (peer == owner_node_) ask();
+}
+
+void Errand::forget() {
+  errands_.erase(number_);
+  unlink();
+}
+
+void Errand::finish(const Failure& failure) {
+  forget();
+  const wire::Outcome outcome{0, failure};
+  reply<wire::Done>(std::span(&outcome, 1));
+}
+
+void FreeErrand::ask() {
+  transfer_.peers.send(owner_node_, wire::Free{{route_.owner}, number_}, objects_);
+}
+
+// The owner may not have heard of this node's copies yet, and the caller must not see them again.
+void FreeErrand::on_freed() {
+  transfer_.drop_freed(route_.owner, objects_);
+  finish({});
+}
+
+// An owner that has ended took its objects with it, which is all that was asked.
+void FreeErrand::on_owner_lost(const Failure& failure) {
+  finish(failure.cause == Cause::kEnded ? Failure{} : failure);
+}
+
+void LocateErrand::ask() {
+  transfer_.peers.send(owner_node_,
+                       wire::Locate{{route_.owner}, number_, object_, wire::kMostItems});
+}
+
+void LocateErrand::on_located(const wire::In<wire::Located>& located) {
+  if (located.fate == wire::Fate::kFreed) {
+    return finish({ErrorCode::kObjectFreed, Cause::kNone, route_.node});
+  }
+  forget();
+  reply<wire::Holders>(located.items);
+}
+
+}  // namespace plasmid

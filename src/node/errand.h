@@ -1,0 +1,67 @@
+// A worker's question to an owner, which its node asks until the owner answers or is given up on.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "node/worker.h"
+
+namespace plasmid {
+
+class Errand : public Request, public OwnerWatch {
+ public:
+  // The route names the owner's node.
+  Errand(Worker& worker, wire::Tag tag, const wire::Route& route);
+  ~Errand() override { forget(); }
+
+  void start() override;
+  void on_reset(PeerId peer);
+  void on_owner_lost(const Failure& failure) override { finish(failure); }
+
+  // The wrong kind of answer is ignored.
+  virtual void on_freed() {}
+  virtual void on_located(const wire::In<wire::Located>& /*located*/) {}
+
+ protected:
+  virtual void ask() = 0;
+  void finish(const Failure& failure);
+  void forget();
+
+  const wire::Route route_;
+  const PeerId owner_node_;
+  const std::uint64_t number_;  // The tag on the wire: a worker's own would not be unique there.
+
+ private:
+  Map<std::uint64_t, Errand*>& errands_;
+};
+
+class FreeErrand final : public Errand {
+ public:
+  FreeErrand(Worker& worker, wire::Tag tag, const wire::Route& route,
+             std::span<const std::uint64_t> objects)
+      : Errand(worker, tag, route), objects_(objects.begin(), objects.end()) {}
+
+  void on_freed() override;
+  void on_owner_lost(const Failure& failure) override;
+
+ private:
+  void ask() override;
+
+  std::vector<std::uint64_t> objects_;
+};
+
+class LocateErrand final : public Errand {
+ public:
+  LocateErrand(Worker& worker, wire::Tag tag, const wire::Route& route, std::uint64_t object)
+      : Errand(worker, tag, route), object_(object) {}
+
+  void on_located(const wire::In<wire::Located>& located) override;
+
+ private:
+  void ask() override;
+
+  std::uint64_t object_;
+};
+
+}  // namespace plasmid

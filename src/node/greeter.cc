@@ -1,0 +1,94 @@
+#include "node/greeter.h"
+
+#include <sodium/randombytes.h>
+#include <sys/socket.h>
+
+#include <vector>
+
+namespace plasmid {
+namespace {
+
+// Enough for every node of a large cluster to call at once.
+constexpr std::size_t kMostStrangers = 4096;
+
+wire::Nonce new_nonce() {
+  wire::Nonce nonce;
+  randombytes_buf(nonce.data(), nonce.size());
+  return nonce;
+}
+
+}  // namespace
+
+Cause Greeter::Greeting::read() {
+  const MutableBytes room = handshake.room();
+  const ssize_t count = recv(socket.get(), room.data(), room.size(), 0);
+  if (count < 0 && os::would_block()) return Cause::kNone;
+  if (count <= 0) return errno == ETIMEDOUT && count < 0 ? Cause::kSilent : Cause::kRefused;
+  handshake.mark_filled(count);
+  return Cause::kNone;
+}
+
+Cause Greeter::Greeting::write() {
+  Buffer& outbox = handshake.outbox();
+  if (outbox.empty() || handshake.succeeded()) return Cause::kNone;
+  const ssize_t count = send(socket.get(), outbox.data(), outbox.size(), MSG_NOSIGNAL);
+  if (count < 0 && !os::would_block()) return Cause::kRefused;
+  outbox.erase(outbox.begin(), outbox.begin() + std::max<ssize_t>(count, 0));
+  socket.watch(true, !outbox.empty());
+  return Cause::kNone;
+}
+
+void Greeter::dial(const Address& peer, os::Fd connecting) {
+  Greeting& greeting = find_or_make(dials_, peer, *this, std::move(connecting),
+                                    wire::Handshake::dial(key_, settings_.self, peer, new_nonce()));
+  greeting.dialed = peer;
+  advance(greeting, false);
+}
+
+void Greeter::accept(os::Fd socket) {
+  if (strangers_.size() == kMostStrangers) strangers_.pop_front();
+  Greeting& greeting = strangers_.emplace_back(
+      *this, std::move(socket), wire::Handshake::accept(key_, settings_.self, new_nonce()));
+  greeting.place = std::prev(strangers_.end());
+}
+
+void Greeter::advance(Greeting& greeting, bool readable) {
+  Cause failure = readable ? greeting.read() : Cause::kNone;
+  if (failure == Cause::kNone) failure = greeting.write();
+  if (failure == Cause::kNone) failure = greeting.handshake.failure();
+  if (failure != Cause::kNone || greeting.handshake.succeeded()) end(greeting, failure);
+}
+
+void Greeter::end(Greeting& greeting, Cause failure) {
+  const bool dialed = greeting.dialed.has_value();
+  Greeted greeted{greeting.dialed.value_or(greeting.handshake.dialer()), std::move(greeting.socket),
+                  std::move(greeting.handshake.outbox())};
+  if (dialed) {
+    dials_.erase(greeted.peer);
+  } else {
+    strangers_.erase(greeting.place);
+  }
+  if (failure == Cause::kNone) return host_.on_greeted(std::move(greeted));
+  if (dialed) host_.on_dial_failed(greeted.peer, failure);
+}
+
+bool Greeter::shed_stranger() {
+  if (strangers_.empty() || strangers_.front().age < kBriefly) return false;
+  strangers_.pop_front();
+  return true;
+}
+
+// A connection that has not even opened is soon tried afresh: TCP's own retries are too far apart
+// to notice a healed network in time.
+void Greeter::tick() {
+  for (Greeting& stranger : strangers_) ++stranger.age;
+  while (!strangers_.empty() && strangers_.front().age > kTicksPerTimeout) strangers_.pop_front();
+  std::vector<Greeting*> late;
+  for (auto& [peer, dial] : dials_) {
+    const bool opened = dial->handshake.outbox().empty();
+    if (++dial->age >= (opened ? kTicksPerTimeout : kAskAfter)) late.push_back(dial.get());
+  }
+  for (Greeting* dial : late) end(*dial, Cause::kSilent);
+}
+
+}  // namespace plasmid

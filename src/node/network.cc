@@ -1,0 +1,114 @@
+#include "node/network.h"
+
+#include <spdlog/spdlog.h>
+
+#include "os/tcp.h"
+
+namespace plasmid {
+
+Network::Network(const Settings& settings, const wire::Key& key, os::Poller& poller,
+                 os::Fd listening, const os::StoreFile& store, Core& core)
+    : settings_(settings),
+      store_(store),
+      core_(core),
+      greeter_(settings, key, poller, *this),
+      listener_(
+          poller, std::move(listening), [this](os::Fd fd) { greeter_.accept(std::move(fd)); },
+          [this] { return make_room(); }),
+      metronome_(settings.timeout),
+      scratch_(64 * kKiB) {}
+
+Link& Network::link_to_flush(PeerId peer) {
+  Link& link = find_or_make(links_, peer, static_cast<Link::Host&>(*this), core_, peer, store_,
+                            MutableBytes(scratch_));
+  enlist(to_flush_, link);
+  return link;
+}
+
+Buffer& Network::outbox(PeerId peer) { return link_to_flush(peer).writer().messages(); }
+
+void Network::send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) {
+  link_to_flush(peer).writer().add_piece(piece, offset);
+}
+
+void Network::disconnect(PeerId peer) {
+  greeter_.hang_up(peers().address(peer));
+  links_.erase(peer);
+}
+
+void Network::reset(PeerId peer, Cause cause) {
+  disconnect(peer);
+  core_.on_reset(peer, cause);
+  any_reset_ = true;
+}
+
+// A node dials only when it has no connection, so a second one means that the first is dead at the
+// far end. The exception is two nodes that dialed each other at once: the lower address's wins.
+void Network::on_greeted(Greeter::Greeted greeted) {
+  const PeerId peer = peers().id_of(greeted.peer);
+  if (const Link* old = find_stable(links_, peer); old != nullptr && old->is_attached()) {
+    if (old->is_unanswered_dial() && settings_.self < greeted.peer) return;
+    reset(peer, Cause::kReset);
+  }
+  greeter_.hang_up(greeted.peer);
+  link_to_flush(peer).attach(std::move(greeted.socket), std::move(greeted.proof));
+}
+
+void Network::on_dial_failed(const Address& peer, Cause cause) {
+  const PeerId id = peers().id_of(peer);
+  const bool misconfigured = cause != Cause::kSilent && cause != Cause::kRefused;
+  if (misconfigured && warned_.insert(id).second) {
+    spdlog::warn("cannot connect to {}: {}", peer.to_string(), explain(cause));
+  }
+  resting_.insert(id);
+  reset(id, cause);
+}
+
+void Network::dial(PeerId peer) {
+  const Address& address = peers().address(peer);
+  if (resting_.contains(peer) || greeter_.is_dialing(address)) return;
+  const auto open = [&] { return os::dial_tcp(address, unacknowledged_limit(settings_.timeout)); };
+  os::Fd socket = open();
+  Cause failure = !socket && os::is_out_of_descriptors() ? Cause::kNoDescriptors : Cause::kRefused;
+  if (failure == Cause::kNoDescriptors && make_room()) socket = open();
+  if (!socket) return on_dial_failed(address, failure);
+  greeter_.dial(address, std::move(socket));
+}
+
+// A link is spared once for having been used since it was last looked at.
+bool Network::make_room() {
+  if (greeter_.shed_stranger()) return true;
+  for (int pass = 0; pass < 2; ++pass) {
+    for (auto& [peer, link] : links_) {
+      if (!link->is_attached() || link->is_linked() || peers().is_awaited(peer)) continue;
+      if (link->take_activity()) continue;
+      reset(peer, Cause::kReset);
+      return true;
+    }
+  }
+  return false;
+}
+
+void Network::tick() {
+  for (const PeerId peer : std::exchange(resting_, {})) {
+    if (links_.contains(peer)) link_to_flush(peer);
+  }
+  greeter_.tick();
+}
+
+bool Network::flush(Time now) {
+  listener_.on_time(now);
+  if (metronome_.take_tick(now)) tick();
+  while (!to_flush_.empty()) {
+    Link& link = take_front(to_flush_);
+    if (!link.is_attached()) {
+      dial(link.peer());
+    } else if (!link.write()) {
+      on_broken(link);
+    }
+  }
+  metronome_.run_if(!greeter_.idle() || !resting_.empty(), now);
+  return std::exchange(any_reset_, false);
+}
+
+}  // namespace plasmid

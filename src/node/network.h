@@ -1,0 +1,59 @@
+// The real Links: one TCP connection for each pair of nodes, made by whichever first has something
+// to say, and used in both directions.
+#pragma once
+
+#include "node/greeter.h"
+#include "node/link.h"
+#include "node/listener.h"
+
+namespace plasmid {
+
+// How long a connection may go unacknowledged by the peer's kernel. See os::dial_tcp().
+inline Duration unacknowledged_limit(Duration timeout) {
+  return ticks_length(timeout, kSuspectAfter);
+}
+
+class Network final : public Links, private Greeter::Host, private Link::Host {
+ public:
+  // `core` is not used before the first event.
+  Network(const Settings& settings, const wire::Key& key, os::Poller& poller, os::Fd listening,
+          const os::StoreFile& store, Core& core);
+
+  Buffer& outbox(PeerId peer) override;
+  void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) override;
+  void disconnect(PeerId peer) override;
+
+  // Dials and writes. True if a link failed, which gives the Core more to do.
+  bool flush(Time now);
+  Time deadline() const { return std::min(metronome_.deadline(), listener_.deadline()); }
+
+  // Closes a connection that is not in use, to get its descriptor. False if there is none.
+  bool make_room();
+
+ private:
+  void on_greeted(Greeter::Greeted greeted) override;
+  void on_dial_failed(const Address& peer, Cause cause) override;
+  void on_broken(Link& link) override { reset(link.peer(), Cause::kReset); }
+  void on_writable(Link& link) override { enlist(to_flush_, link); }
+
+  Peers& peers() { return core_.transfer().peers; }
+  Link& link_to_flush(PeerId peer);
+  void dial(PeerId peer);
+  void reset(PeerId peer, Cause cause);
+  void tick();
+
+  const Settings& settings_;
+  const os::StoreFile& store_;
+  Core& core_;
+  Greeter greeter_;
+  Listener listener_;
+  Metronome metronome_;
+  Buffer scratch_;
+  StableMap<PeerId, Link> links_;
+  List<Link> to_flush_;
+  Set<PeerId> resting_;  // A dial failed, and the next waits for a tick.
+  Set<PeerId> warned_;
+  bool any_reset_ = false;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,77 @@
+#include "node/node.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "node/core.h"
+#include "node/network.h"
+#include "node/startup.h"
+#include "node/worker_server.h"
+
+namespace plasmid {
+namespace {
+
+// One thread: wait, hand the events to the Core, let it decide, send what it queued.
+class Node final : private os::Poller::Handler {
+ public:
+  Node(const NodeOptions& options, Resources& resources, os::Fd signals, os::Fd for_workers)
+      : signals_(poller_, std::move(signals), *this),
+        exit_with_(poller_, std::move(resources.exit_with), *this),
+        network_(resources.settings, resources.key, poller_, std::move(resources.listening),
+                 resources.store, core_),
+        workers_({resources.name + '\n' + resources.peer_names, !options.group.empty()}, poller_,
+                 std::move(for_workers), resources.store, core_,
+                 [this] { return network_.make_room(); }),
+        core_(resources.settings, resources.store.bytes(), network_, workers_) {}
+
+  void run() {
+    while (!stopping_) {
+      poller_.wait(std::min({core_.deadline(), network_.deadline(), workers_.deadline()}));
+      core_.set_time(os::now());
+      poller_.dispatch();
+      flush();
+    }
+  }
+
+ private:
+  void on_ready(bool /*readable*/, bool /*writable*/) override { stopping_ = true; }
+
+  void flush() {
+    for (bool again = true; again;) {
+      const Time now = os::now();
+      core_.set_time(now);
+      core_.flush();
+      again = workers_.flush(now);
+      again = network_.flush(now) || again;
+    }
+  }
+
+  bool stopping_ = false;
+  os::Poller poller_;
+  os::PolledFd signals_;
+  os::PolledFd exit_with_;
+  Network network_;
+  WorkerServer workers_;
+  Core core_;  // Last, since its requests may still say something as they are destroyed.
+};
+
+}  // namespace
+
+Result<> run_node(const NodeOptions& options) {
+  spdlog::set_default_logger(spdlog::stderr_logger_st("node"));
+  Result<Resources> resources = acquire_resources(options);
+  if (!resources) return fail(resources.error());
+
+  // Until here a signal may simply kill the process: there was no file to leave behind.
+  os::Fd signals = os::watch_stop_signals();
+  os::SocketFile socket_file(options.socket);
+  Result<os::Fd> for_workers = socket_file.listen(options.group);
+  if (!for_workers) return fail(for_workers.error());
+
+  spdlog::info("{} is ready, with a store of {}, for workers at {}", resources->name,
+               format_size(options.store_bytes), options.socket);
+  Node(options, *resources, std::move(signals), std::move(*for_workers)).run();
+  return {};
+}
+
+}  // namespace plasmid

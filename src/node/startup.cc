@@ -1,0 +1,164 @@
+#include "node/startup.h"
+
+#include <fmt/core.h>
+#include <sodium/core.h>
+#include <sodium/randombytes.h>
+
+#include <boost/algorithm/string/trim.hpp>
+#include <fstream>
+#include <sstream>
+
+#include "node/network.h"
+#include "os/process.h"
+#include "os/tcp.h"
+#include "os/unix_socket.h"
+#include "transfer/budget.h"
+
+namespace plasmid {
+namespace {
+
+constexpr std::uint64_t kSmallestStore = 4 * kKiB;
+constexpr Duration kShortestTimeout = std::chrono::milliseconds(100);
+constexpr Duration kLongestTimeout = std::chrono::hours(24);
+
+template <class... Arguments>
+tl::unexpected<Error> refuse(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return fail(ErrorCode::kInvalidArgument,
+              fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+Result<std::string> read_file(const std::string& path, std::string_view option) {
+  std::ifstream file(path);
+  if (!file) return os::last_error(fmt::format("read {} {}", option, path));
+  std::ostringstream text;
+  text << file.rdbuf();
+  return text.str();
+}
+
+Result<> take_limits(const NodeOptions& options, Resources& resources) {
+  if (options.store_bytes < kSmallestStore || options.store_bytes >= Layout::kLargestObject) {
+    return refuse("--store must be from {} to below {}", format_size(kSmallestStore),
+                  format_size(Layout::kLargestObject));
+  }
+  if (options.inflight_bytes < Budget::kSmallest) {
+    return refuse("--inflight must be at least {}", format_size(Budget::kSmallest));
+  }
+  if (options.timeout < kShortestTimeout || options.timeout > kLongestTimeout) {
+    return refuse("--timeout must be from 100ms to 24h");
+  }
+  if (options.orphan_time < options.timeout) {
+    return refuse("--orphan-time must be at least --timeout: silence that brief proves nothing");
+  }
+  if (sodium_init() < 0) return fail(ErrorCode::kSystem, "cannot get random numbers");
+  Settings& settings = resources.settings;
+  randombytes_buf(&settings.incarnation, sizeof settings.incarnation);
+  settings.inflight_bytes = options.inflight_bytes;
+  settings.timeout = options.timeout;
+  settings.full_timeout = options.full_timeout;
+  settings.orphan_time = options.orphan_time;
+  return {};
+}
+
+Result<> take_secret(const NodeOptions& options, Resources& resources) {
+  std::string secret;
+  if (!options.secret_file.empty()) {
+    auto text = read_file(options.secret_file, "--secret-file");
+    if (!text) return fail(text.error());
+    secret = boost::trim_copy(*text);
+    if (secret.empty()) return refuse("--secret-file {} is empty", options.secret_file);
+  }
+  resources.key = wire::key_from_secret(secret);
+  return {};
+}
+
+Result<> take_peers(const NodeOptions& options, Resources& resources) {
+  if (options.peers_file.empty()) return {};
+  auto text = read_file(options.peers_file, "--peers");
+  if (!text) return fail(text.error());
+  std::istringstream lines(*text);
+  for (std::string line; std::getline(lines, line);) {
+    const std::string name = boost::trim_copy(line.substr(0, line.find('#')));
+    if (name.empty()) continue;
+    if (auto parts = os::split_name(name); !parts) {
+      return refuse("in --peers {}: {}", options.peers_file, parts.error().message);
+    }
+    resources.peer_names += name + '\n';
+  }
+  return {};
+}
+
+tl::unexpected<Error> cannot_listen(const NodeOptions& options) {
+  if (errno == EADDRINUSE) {
+    return refuse("cannot listen on {}: the port is already in use; stop what uses it, or choose "
+                  "another with --listen", options.listen);
+  }
+  return os::last_error("listen on " + options.listen);
+}
+
+Result<> take_name(const NodeOptions& options, const Address& listen, Resources& resources) {
+  const std::uint16_t port = os::bound_port(resources.listening.get());
+  resources.name = options.advertise;
+  if (options.advertise.empty() && listen.is_wildcard()) {
+    resources.name = os::outward_address(port).value_or(Address::from_ipv4(0x7f000001, port)).to_string();
+  } else if (options.advertise.empty()) {
+    resources.name = fmt::format("{}:{}", options.listen.substr(0, options.listen.rfind(':')), port);
+  }
+  const Result<Address> self = os::resolve(resources.name);
+  if (!self) return fail(self.error());
+  if (self->is_wildcard() || self->port == 0) {
+    return refuse("--advertise {} is not an address that others can connect to", resources.name);
+  }
+  resources.settings.self = *self;
+  return {};
+}
+
+Result<> take_port(const NodeOptions& options, Resources& resources) {
+  const Result<Address> listen = os::resolve(options.listen);
+  if (!listen) return fail(listen.error());
+  if (!listen->is_loopback() && options.secret_file.empty()) {
+    return refuse("listening on {} without a secret would open the store to the network; give every "
+                  "node the same --secret-file (head -c 32 /dev/urandom | base64 makes one)",
+                  options.listen);
+  }
+  resources.listening = os::bind_tcp(*listen, unacknowledged_limit(options.timeout));
+  if (!resources.listening) return cannot_listen(options);
+  return take_name(options, *listen, resources);
+}
+
+Result<> check_socket(const NodeOptions& options, Resources& /*resources*/) {
+  return os::SocketFile::check_path(options.socket, options.group);
+}
+
+Result<> take_exit_with(const NodeOptions& options, Resources& resources) {
+  if (options.exit_with == 0) return {};
+  resources.exit_with = os::watch_process(options.exit_with);
+  if (resources.exit_with) return {};
+  return os::last_error(fmt::format("watch process {} for --exit-with", options.exit_with));
+}
+
+Result<> take_store(const NodeOptions& options, Resources& resources) {
+  auto store = os::StoreFile::create(options.store_bytes);
+  if (!store) return fail(store.error());
+  resources.store = std::move(*store);
+  return {};
+}
+
+// Last, so that until the node can answer, peers are refused rather than kept waiting.
+Result<> start_listening(const NodeOptions& options, Resources& resources) {
+  if (listen(resources.listening.get(), SOMAXCONN) != 0) return cannot_listen(options);
+  return {};
+}
+
+}  // namespace
+
+Result<Resources> acquire_resources(const NodeOptions& options) {
+  os::raise_descriptor_limit();
+  Resources resources;
+  for (const auto step : {take_limits, take_secret, take_peers, take_port, check_socket,
+                          take_exit_with, take_store, start_listening}) {
+    if (auto taken = step(options, resources); !taken) return fail(taken.error());
+  }
+  return resources;
+}
+
+}  // namespace plasmid

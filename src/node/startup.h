@@ -1,0 +1,26 @@
+// From a node's options to all that it runs on. What is cheap to check comes before the store is
+// committed, so that a mistake is reported at once.
+#pragma once
+
+#include <string>
+
+#include "node/node.h"
+#include "os/store_file.h"
+#include "transfer/context.h"
+#include "wire/handshake.h"
+
+namespace plasmid {
+
+struct Resources {
+  Settings settings;
+  wire::Key key{};
+  std::string name;
+  std::string peer_names;  // A line each.
+  os::Fd listening;
+  os::Fd exit_with;
+  os::StoreFile store;
+};
+
+Result<Resources> acquire_resources(const NodeOptions& options);
+
+}  // namespace plasmid

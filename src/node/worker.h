@@ -1,0 +1,108 @@
+// What a node keeps for one worker. All of it goes when the worker does, at whatever point that is.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "transfer/transfer.h"
+#include "wire/worker_messages.h"
+
+namespace plasmid {
+
+// The sockets to workers, real or simulated.
+class WorkerLinks {
+ public:
+  // Where to append messages.
+  virtual Buffer& outbox(OwnerId worker) = 0;
+
+ protected:
+  ~WorkerLinks() = default;
+};
+
+class Worker;
+class Errand;
+
+// What all of a node's workers share.
+struct WorkerTools {
+  Transfer& transfer;
+  WorkerLinks& links;
+  Map<std::uint64_t, Errand*> errands{};
+  std::uint64_t next_errand = 0;
+};
+
+// A call that has not been answered yet. Destroying it undoes what it holds.
+class Request {
+ public:
+  Request(Worker& worker, wire::Tag tag);
+  Request(const Request&) = delete;
+  Request& operator=(const Request&) = delete;
+  virtual ~Request() = default;
+
+  virtual void start() = 0;
+  virtual void cancel() {}
+
+ protected:
+  // These end the request. It is destroyed later, when nothing is in the middle of calling it.
+  template <class Reply>
+  void reply(std::span<const typename Reply::Item> items);
+  void reject(const Error& error);
+  void reject_as_full(std::uint64_t needed);
+
+  Worker& worker_;
+  Transfer& transfer_;
+  const wire::Tag tag_;
+};
+
+class Worker {
+ public:
+  Worker(WorkerTools& tools, OwnerId id, std::vector<std::unique_ptr<Request>>& answered)
+      : tools_(tools), id_(id), answered_(answered) {}
+
+  // Takes wire::RequestKinds but AskStats, and wire::FromOwnerKinds. False for a breach of the
+  // protocol.
+  bool on_message(const wire::Message& message);
+
+  bool is_owner() const { return is_owner_; }
+  // Tells the holders. Views stay pinned for as long as the Worker lives.
+  void end_owner();
+
+  OwnerId id() const { return id_; }
+  WorkerTools& tools() { return tools_; }
+  Buffer& outbox() { return tools_.links.outbox(id_); }
+
+  void on_answered(wire::Tag tag);
+  // Keeps the pin until the worker releases the offset that this returns.
+  std::uint64_t lend(Pin copy);
+
+ private:
+  struct Lent {
+    Pin copy;
+    std::uint64_t views = 0;
+  };
+
+  bool on_request(const wire::Message& message);
+  bool forward_from_owner(const wire::Message& message);
+  template <class Kind, class... Arguments>
+  bool start(wire::Tag tag, Arguments&&... arguments);
+  bool on_seal(const wire::In<wire::Seal>& seal);
+  bool on_release(std::span<const std::uint64_t> offsets);
+  void on_cancel(wire::Tag tag);
+  void on_contains(const wire::Contains& contains);
+
+  WorkerTools& tools_;
+  OwnerId id_;
+  std::vector<std::unique_ptr<Request>>& answered_;
+  bool is_owner_ = true;
+  Set<PeerId> holders_{kSelf};  // Every node that may have a copy of something it owns.
+  StableMap<wire::Tag, Request> requests_;
+  Map<std::uint64_t, Lent> lent_;
+};
+
+template <class Reply>
+void Request::reply(std::span<const typename Reply::Item> items) {
+  wire::append(worker_.outbox(), Reply{tag_}, items);
+  worker_.on_answered(tag_);
+}
+
+}  // namespace plasmid

@@ -1,0 +1,114 @@
+#include "node/worker_server.h"
+
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+namespace plasmid {
+namespace {
+
+// A worker that does not read its replies is not listened to until it does.
+constexpr std::size_t kMostUnread = 64 * kMiB;
+constexpr int kMostReadsAtOnce = 16;
+
+}  // namespace
+
+WorkerServer::WorkerServer(Options options, os::Poller& poller, os::Fd listening,
+                           const os::StoreFile& store, Core& core, std::function<bool()> make_room)
+    : options_(std::move(options)),
+      poller_(poller),
+      store_(store),
+      core_(core),
+      make_room_(std::move(make_room)),
+      listener_(
+          poller, std::move(listening), [this](os::Fd fd) { accept(std::move(fd)); }, make_room_) {}
+
+Buffer& WorkerServer::outbox(OwnerId worker) {
+  Connection& connection = *connections_.at(worker);
+  enlist(to_flush_, connection);
+  return connection.outbox.buffer();
+}
+
+os::Fd WorkerServer::open_making_room(const std::function<os::Fd()>& open) {
+  os::Fd fd = open();
+  return !fd && os::is_out_of_descriptors() && make_room_() ? open() : std::move(fd);
+}
+
+// The socket file's mode is what admits a group. This also holds if that mode is loosened.
+void WorkerServer::accept(os::Fd socket) {
+  const ucred worker = os::credentials_of(socket.get());
+  if (worker.uid != geteuid() && worker.uid != 0 && !options_.admits_group) {
+    return spdlog::warn("refused a worker of user {}; --group admits other users", worker.uid);
+  }
+  os::Fd process = open_making_room([&] { return os::watch_process(worker.pid); });
+  const os::Fd file = open_making_room([&] { return store_.open_for_worker(); });
+  if (!file) return spdlog::warn("refused a worker: {}", explain(Cause::kNoDescriptors));
+
+  const OwnerId id = core_.add_worker();
+  Connection& connection = find_or_make(connections_, id, *this, id);
+  connection.socket = {poller_, std::move(socket), connection};
+  connection.exit_watch.process = {poller_, std::move(process), connection.exit_watch};
+  if (!welcome(connection, file)) close(connection);
+}
+
+bool WorkerServer::welcome(Connection& connection, const os::Fd& file) {
+  const Settings& settings = core_.transfer().context.settings;
+  Buffer& buffer = outbox(connection.id);
+  const wire::Welcome message{
+      wire::kProtocolVersion, {connection.id, settings.self}, store_.size, settings.timeout.count()};
+  wire::append(buffer, message, options_.names);
+  const ssize_t sent = os::send_with_fd(connection.socket.get(), buffer, file.get());
+  if (sent > 0) buffer.erase(buffer.begin(), buffer.begin() + sent);
+  return sent > 0;
+}
+
+// The poller may call for nothing, and to be wrong here would free memory that is being written.
+void WorkerServer::ExitWatch::on_ready(bool /*readable*/, bool /*writable*/) {
+  pollfd ended{.fd = process.get(), .events = POLLIN};
+  if (poll(&ended, 1, 0) != 1) return;
+  connection.read();  // It may have started a push as its last act.
+  connection.server.close(connection);
+}
+
+void WorkerServer::Connection::on_ready(bool readable, bool writable) {
+  if (writable) enlist(server.to_flush_, *this);
+  if (readable && !read()) server.close(*this);
+}
+
+bool WorkerServer::Connection::read() {
+  const auto handle = [&](const wire::Message& message) {
+    return server.core_.on_worker_message(id, message);
+  };
+  for (int i = 0; i < kMostReadsAtOnce; ++i) {
+    const MutableBytes room = inbox.room();
+    const ssize_t count = recv(socket.get(), room.data(), room.size(), 0);
+    if (count <= 0) return count < 0 && os::would_block();
+    if (!inbox.receive(count, handle)) {
+      spdlog::warn("dropped a worker that broke the protocol");
+      return false;
+    }
+    if (count < std::ssize(room)) break;
+  }
+  return true;
+}
+
+void WorkerServer::close(Connection& connection) {
+  const OwnerId id = connection.id;
+  core_.remove_worker(id);
+  connections_.erase(id);
+  any_closed_ = true;
+}
+
+bool WorkerServer::flush(Time now) {
+  listener_.on_time(now);
+  while (!to_flush_.empty()) {
+    Connection& connection = take_front(to_flush_);
+    if (connection.outbox.send(connection.socket.get())) {
+      connection.socket.watch(connection.outbox.size() < kMostUnread, connection.outbox.size() > 0);
+    } else {
+      close(connection);
+    }
+  }
+  return std::exchange(any_closed_, false);
+}
+
+}  // namespace plasmid

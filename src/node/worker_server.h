@@ -1,0 +1,73 @@
+// The real WorkerLinks: the Unix socket, and a connection for each worker.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "node/core.h"
+#include "node/listener.h"
+#include "os/store_file.h"
+#include "os/unix_socket.h"
+#include "wire/inbox.h"
+
+namespace plasmid {
+
+class WorkerServer final : public WorkerLinks {
+ public:
+  struct Options {
+    std::string names;  // For wire::Welcome.
+    bool admits_group = false;
+  };
+
+  // `core` is not used before the first event. See Listener for `make_room`.
+  WorkerServer(Options options, os::Poller& poller, os::Fd listening, const os::StoreFile& store,
+               Core& core, std::function<bool()> make_room);
+
+  Buffer& outbox(OwnerId worker) override;
+
+  // Writes. True if a worker has gone, which gives the Core more to do.
+  bool flush(Time now);
+  Time deadline() const { return listener_.deadline(); }
+
+ private:
+  struct Connection;
+
+  // A worker's children can keep its socket open, so its end is watched for separately.
+  struct ExitWatch final : os::Poller::Handler {
+    explicit ExitWatch(Connection& of) : connection(of) {}
+    void on_ready(bool /*readable*/, bool /*writable*/) override;
+
+    Connection& connection;
+    os::PolledFd process;
+  };
+
+  struct Connection final : os::Poller::Handler, ListHook<Connection> {
+    Connection(WorkerServer& of, OwnerId worker) : server(of), id(worker) {}
+    void on_ready(bool readable, bool writable) override;
+    bool read();
+
+    WorkerServer& server;
+    OwnerId id;
+    os::PolledFd socket;
+    ExitWatch exit_watch{*this};
+    wire::Inbox inbox{wire::kLargestWorkerMessage};
+    os::SendQueue outbox;
+  };
+
+  void accept(os::Fd socket);
+  os::Fd open_making_room(const std::function<os::Fd()>& open);
+  bool welcome(Connection& connection, const os::Fd& file);
+  void close(Connection& connection);
+
+  Options options_;
+  os::Poller& poller_;
+  const os::StoreFile& store_;
+  Core& core_;
+  std::function<bool()> make_room_;
+  Listener listener_;
+  StableMap<OwnerId, Connection> connections_;
+  List<Connection> to_flush_;
+  bool any_closed_ = false;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/units.h"
+#include "plasmid/error.h"
+
+namespace plasmid::os {
+
+inline constexpr std::uint64_t kHugePage = 2 * kMiB;
+
+std::uint64_t page_size();
+
+// Part of a file, mapped shared. A writable one is not inherited by a forked child.
+class Mapping {
+ public:
+  enum class Access : std::uint8_t { kRead, kWrite };
+
+  // REQUIRES: the extent starts on a page, and is not empty.
+  static Result<Mapping> map(int file, Extent extent, Access access);
+
+  Mapping() = default;
+  Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
+  Mapping& operator=(Mapping other) noexcept {
+    std::swap(bytes_, other.bytes_);
+    return *this;
+  }
+  ~Mapping();
+
+  MutableBytes bytes() const { return bytes_; }
+
+  // Puts private, zeroed memory at the same addresses, so that pointers that were kept stay safe to
+  // use and no longer reach the file.
+  void detach() const;
+
+ private:
+  explicit Mapping(MutableBytes bytes) : bytes_(bytes) {}
+
+  MutableBytes bytes_;
+};
+
+}  // namespace plasmid::os

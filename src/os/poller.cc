@@ -1,0 +1,70 @@
+#include "os/poller.h"
+
+#include <sys/epoll.h>
+
+#include <array>
+
+#include "base/check.h"
+#include "os/process.h"
+
+namespace plasmid::os {
+namespace {
+
+void control(int epoll, int operation, int fd, bool reading, bool writing) {
+  epoll_event event{.events = (reading ? EPOLLIN : 0U) | (writing ? EPOLLOUT : 0U),
+                    .data = {.fd = fd}};
+  check(epoll_ctl(epoll, operation, fd, &event) == 0, "epoll takes every open socket");
+}
+
+}  // namespace
+
+Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)) {
+  check(static_cast<bool>(epoll_), "a starting process has a descriptor to spare");
+}
+
+void Poller::wait(Time deadline) {
+  std::array<epoll_event, 256> events;
+  const int count = epoll_wait(epoll_.get(), events.data(), static_cast<int>(events.size()),
+                               milliseconds_until(deadline));
+  ready_.clear();
+  for (int i = 0; i < count; ++i) {
+    const std::uint32_t flags = events[i].events;
+    ready_.push_back({events[i].data.fd, (flags & ~EPOLLOUT) != 0, (flags & EPOLLOUT) != 0});
+  }
+}
+
+void Poller::dispatch() {
+  for (const Ready& ready : ready_) {
+    if (Handler* handler = handlers_[ready.fd]) handler->on_ready(ready.readable, ready.writable);
+  }
+}
+
+PolledFd::PolledFd(Poller& poller, Fd fd, Poller::Handler& handler)
+    : poller_(&poller), fd_(std::move(fd)) {
+  if (!fd_) return;
+  const auto index = static_cast<std::size_t>(get());
+  if (poller.handlers_.size() <= index) poller.handlers_.resize(index + 1);
+  hand_to(handler);
+  control(poller.epoll_.get(), EPOLL_CTL_ADD, get(), reading_, writing_);
+}
+
+PolledFd& PolledFd::operator=(PolledFd&& other) noexcept {
+  forget();
+  poller_ = other.poller_;
+  fd_ = std::move(other.fd_);
+  reading_ = other.reading_;
+  writing_ = other.writing_;
+  return *this;
+}
+
+// Closing the descriptor takes it out of epoll, since it is never duplicated.
+void PolledFd::forget() {
+  if (fd_) poller_->handlers_[get()] = nullptr;
+}
+
+void PolledFd::watch(bool reading, bool writing) {
+  if (reading == reading_ && writing == writing_) return;
+  control(poller_->epoll_.get(), EPOLL_CTL_MOD, get(), reading_ = reading, writing_ = writing);
+}
+
+}  // namespace plasmid::os

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "base/time.h"
+#include "os/fd.h"
+
+namespace plasmid::os {
+
+inline Time now() { return std::chrono::steady_clock::now(); }
+
+// For poll() and its kin: rounded up, and -1 for kNever.
+int milliseconds_until(Time deadline);
+
+// Readable once the process has ended. Empty if it cannot be watched.
+Fd watch_process(pid_t pid);
+
+// Readable at SIGTERM or SIGINT, which then do nothing else. Also ignores SIGPIPE.
+Fd watch_stop_signals();
+
+void raise_descriptor_limit();
+
+}  // namespace plasmid::os

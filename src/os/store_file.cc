@@ -1,0 +1,163 @@
+#include "os/store_file.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/mman.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+#include <atomic>
+#include <fstream>
+#include <limits>
+#include <optional>
+#include <thread>
+#include <vector>
+
+namespace plasmid::os {
+namespace {
+
+constexpr const char* kDirectory = "/dev/shm";
+constexpr int kCollapse = 25;  // MADV_COLLAPSE, which Debian 12's headers do not have.
+
+std::uint64_t available_memory() {
+  std::ifstream meminfo("/proc/meminfo");
+  std::string name;
+  for (std::uint64_t kibibytes = 0; meminfo >> name >> kibibytes;) {
+    if (name == "MemAvailable:") return kibibytes * kKiB;
+    meminfo.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
+  }
+  return std::numeric_limits<std::uint64_t>::max();
+}
+
+tl::unexpected<Error> too_large(std::uint64_t size, std::string_view why) {
+  return fail(ErrorCode::kSystem,
+              fmt::format("a store of {} does not fit: {}; choose a smaller --store, or make room "
+                          "(mount -o remount,size=... {} enlarges it)",
+                          format_size(size), why, kDirectory));
+}
+
+Result<> check_room(std::uint64_t size) {
+  struct statvfs status {};
+  if (statvfs(kDirectory, &status) != 0) return last_error(fmt::format("use {}", kDirectory));
+  const std::uint64_t free = status.f_bavail * status.f_frsize;
+  if (status.f_blocks != 0 && size > free) {
+    return too_large(size, fmt::format("{} has {} free", kDirectory, format_size(free)));
+  }
+  if (const std::uint64_t memory = available_memory(); size > memory) {
+    return too_large(size, fmt::format("the machine has {} of memory available for {}",
+                                       format_size(memory), kDirectory));
+  }
+  return {};
+}
+
+// Huge pages are quicker to commit, to send and for a worker to map. Collapsing gets them even
+// where /dev/shm is not set to give them; where it fails, ordinary pages do.
+bool commit_slice(const StoreFile& store, Extent slice) {
+  std::byte* start = store.bytes().data() + slice.offset;
+  for (std::uint64_t page = 0; page + kHugePage <= slice.length; page += kHugePage) {
+    madvise(start + page, 1, MADV_POPULATE_WRITE);
+    if (madvise(start + page, kHugePage, kCollapse) != 0) break;
+  }
+  if (madvise(start, slice.length, MADV_POPULATE_WRITE) == 0) return true;
+  return errno == EINVAL && fallocate(store.file.get(), 0, static_cast<off_t>(slice.offset),
+                                      static_cast<off_t>(slice.length)) == 0;
+}
+
+bool commit(const StoreFile& store) {
+  constexpr std::uint64_t kSlice = 64 * kMiB;
+  constexpr std::uint64_t kMostHelpers = 7;
+  std::atomic<std::uint64_t> next = 0;
+  std::atomic<bool> committed = true;
+  const auto work = [&] {
+    for (std::uint64_t at = 0; committed && (at = next.fetch_add(kSlice)) < store.size;) {
+      if (!commit_slice(store, {at, std::min(kSlice, store.size - at)})) committed = false;
+    }
+  };
+  {
+    std::vector<std::jthread> helpers(std::min(store.size / kGiB, kMostHelpers));
+    for (std::jthread& helper : helpers) helper = std::jthread(work);
+    work();
+  }
+  return committed;
+}
+
+flock lock_of(short type, Extent extent) {
+  return {.l_type = type,
+          .l_whence = SEEK_SET,
+          .l_start = static_cast<off_t>(extent.offset),
+          .l_len = static_cast<off_t>(extent.length)};
+}
+
+bool set_lock(int file, short type, Extent extent) {
+  flock lock = lock_of(type, extent);
+  return fcntl(file, F_OFD_SETLK, &lock) == 0;
+}
+
+// Some range that another holds and that overlaps `extent`. If that cannot be told, all of it.
+std::optional<Extent> find_lock(int file, Extent extent) {
+  flock lock = lock_of(F_WRLCK, extent);
+  if (fcntl(file, F_OFD_GETLK, &lock) != 0) return extent;
+  if (lock.l_type == F_UNLCK) return std::nullopt;
+  return Extent{static_cast<std::uint64_t>(lock.l_start), static_cast<std::uint64_t>(lock.l_len)};
+}
+
+Extent node_mark(std::uint64_t size) { return {size, 1}; }
+
+// In whole huge pages, which also keeps the number of locks small.
+std::vector<Extent> gaps_between(std::span<const Extent> kept, std::uint64_t size) {
+  std::vector<Extent> gaps;
+  std::uint64_t from = 0;
+  for (const Extent& extent : kept) {
+    const std::uint64_t to = extent.offset / kHugePage * kHugePage;
+    if (from < to) gaps.push_back({from, to - from});
+    from = std::max(from, round_up(extent.end(), kHugePage));
+  }
+  if (from < size) gaps.push_back({from, size - from});
+  return gaps;
+}
+
+}  // namespace
+
+Result<StoreFile> StoreFile::create(std::uint64_t size) {
+  if (auto room = check_room(size); !room) return fail(room.error());
+  Fd file(open(kDirectory, O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC, 0600));
+  if (!file || ftruncate(file.get(), static_cast<off_t>(size)) != 0 ||
+      !set_lock(file.get(), F_RDLCK, node_mark(size))) {
+    return last_error(fmt::format("create the store in {}", kDirectory));
+  }
+  auto mapping = Mapping::map(file.get(), {0, size}, Mapping::Access::kWrite);
+  if (!mapping) return fail(mapping.error());
+  StoreFile store{std::move(file), size, std::move(*mapping)};
+  if (!commit(store)) return too_large(size, fmt::format("{} filled up meanwhile", kDirectory));
+  return store;
+}
+
+Fd StoreFile::open_for_worker() const {
+  Fd again(open(fmt::format("/proc/self/fd/{}", file.get()).c_str(), O_RDWR | O_CLOEXEC));
+  return again && set_lock(again.get(), F_RDLCK, {0, size}) ? std::move(again) : Fd();
+}
+
+bool is_node_alive(int file, std::uint64_t size) {
+  return find_lock(file, node_mark(size)).has_value();
+}
+
+// Each worker unlocks before it looks, so the last one to come here sees every lock narrowed.
+void free_pages_except(int file, std::uint64_t size, std::span<const Extent> kept) {
+  std::vector<Extent> gaps = gaps_between(kept, size);
+  for (const Extent& gap : gaps) set_lock(file, F_UNLCK, gap);
+  while (!gaps.empty()) {
+    const Extent gap = gaps.back();
+    gaps.pop_back();
+    if (const std::optional<Extent> held = find_lock(file, gap)) {
+      if (held->offset > gap.offset) gaps.push_back({gap.offset, held->offset - gap.offset});
+      if (held->length > 0 && held->end() < gap.end()) {
+        gaps.push_back({held->end(), gap.end() - held->end()});
+      }
+    } else {
+      fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(gap.offset),
+                static_cast<off_t>(gap.length));
+    }
+  }
+}
+
+}  // namespace plasmid::os

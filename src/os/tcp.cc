@@ -1,0 +1,176 @@
+#include "os/tcp.h"
+
+#include <fmt/core.h>
+#include <ifaddrs.h>
+#include <net/if.h>
+#include <netdb.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/sendfile.h>
+#include <sys/socket.h>
+
+#include <boost/container/static_vector.hpp>
+#include <charconv>
+#include <memory>
+
+#include "base/units.h"
+
+namespace plasmid::os {
+namespace {
+
+// Below this, a system call and a packet of its own cost more than the kernel's copy does.
+constexpr std::uint64_t kLeastForSendfile = 64 * kKiB;
+constexpr int kMostUnsent = 256 * kKiB;  // So that little payload lies ahead of a message.
+
+using Vectors = boost::container::static_vector<iovec, 512>;
+
+struct SocketAddress {
+  explicit SocketAddress(const Address& address) {
+    if (address.is_ipv4()) {
+      v4 = {.sin_family = AF_INET, .sin_port = htons(address.port)};
+      std::memcpy(&v4.sin_addr, &address.ip[12], sizeof v4.sin_addr);
+    } else {
+      v6 = {.sin6_family = AF_INET6, .sin6_port = htons(address.port)};
+      std::memcpy(&v6.sin6_addr, address.ip.data(), address.ip.size());
+    }
+  }
+
+  union {
+    sockaddr any;
+    sockaddr_in v4;
+    sockaddr_in6 v6{};
+  };
+};
+
+Address address_of(const sockaddr& any, std::uint16_t port) {
+  if (any.sa_family == AF_INET) {
+    return Address::from_ipv4(ntohl(reinterpret_cast<const sockaddr_in&>(any).sin_addr.s_addr), port);
+  }
+  Address address{.port = port};
+  std::memcpy(address.ip.data(), &reinterpret_cast<const sockaddr_in6&>(any).sin6_addr, 16);
+  return address;
+}
+
+void set_option(const Fd& socket, int level, int option, int value) {
+  setsockopt(socket.get(), level, option, &value, sizeof value);
+}
+
+// A listener passes these on to the sockets that it accepts.
+Fd open_tcp(const SocketAddress& address, Duration unacknowledged_limit) {
+  Fd fd(socket(address.any.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!fd) return fd;
+  const auto limit = std::chrono::ceil<std::chrono::milliseconds>(unacknowledged_limit);
+  set_option(fd, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(limit.count()));
+  set_option(fd, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsent);
+  set_option(fd, IPPROTO_TCP, TCP_INQ, 1);
+  // Grants already pace the senders, so BBR's pacing only costs time. It stays if cubic is barred.
+  constexpr std::string_view kCubic = "cubic";
+  setsockopt(fd.get(), IPPROTO_TCP, TCP_CONGESTION, kCubic.data(), kCubic.size());
+  return fd;
+}
+
+iovec vector_of(Bytes bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
+
+}  // namespace
+
+Result<HostAndPort> split_name(std::string_view name) {
+  const std::size_t colon = name.rfind(':');
+  const char* end = name.data() + name.size();
+  std::uint16_t port = 0;
+  const auto parsed = std::from_chars(name.data() + (colon + 1), end, port);
+  if (colon == std::string_view::npos || colon == 0 || parsed.ec != std::errc{} ||
+      parsed.ptr != end) {
+    return fail(ErrorCode::kInvalidArgument,
+                fmt::format("\"{}\" is not a node's name; write HOST:PORT", name));
+  }
+  std::string host(name.substr(0, colon));
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  return HostAndPort{std::move(host), port};
+}
+
+Result<Address> resolve(std::string_view name) {
+  const Result<HostAndPort> parts = split_name(name);
+  if (!parts) return fail(parts.error());
+  const auto& [host, port] = *parts;
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* first = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &first); error != 0) {
+    return fail(ErrorCode::kInvalidArgument,
+                fmt::format("cannot find the host of \"{}\": {}", name, gai_strerror(error)));
+  }
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owned(first, freeaddrinfo);
+  for (const addrinfo* each = first; each != nullptr; each = each->ai_next) {
+    if (each->ai_family == AF_INET) return address_of(*each->ai_addr, port);
+  }
+  return address_of(*first->ai_addr, port);
+}
+
+std::optional<Address> outward_address(std::uint16_t port) {
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) return std::nullopt;
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owned(first, freeifaddrs);
+  for (const ifaddrs* each = first; each != nullptr; each = each->ifa_next) {
+    const bool usable = (each->ifa_flags & (IFF_UP | IFF_LOOPBACK)) == IFF_UP;
+    if (usable && each->ifa_addr != nullptr && each->ifa_addr->sa_family == AF_INET) {
+      return address_of(*each->ifa_addr, port);
+    }
+  }
+  return std::nullopt;
+}
+
+Fd bind_tcp(const Address& address, Duration unacknowledged_limit) {
+  const SocketAddress local(address);
+  Fd fd = open_tcp(local, unacknowledged_limit);
+  if (!fd) return fd;
+  set_option(fd, SOL_SOCKET, SO_REUSEADDR, 1);
+  return bind(fd.get(), &local.any, sizeof local) == 0 ? std::move(fd) : Fd();
+}
+
+Fd dial_tcp(const Address& address, Duration unacknowledged_limit) {
+  const SocketAddress remote(address);
+  Fd fd = open_tcp(remote, unacknowledged_limit);
+  if (!fd) return fd;
+  const bool started = connect(fd.get(), &remote.any, sizeof remote) == 0 || errno == EINPROGRESS;
+  return started ? std::move(fd) : Fd();
+}
+
+std::uint16_t bound_port(int socket) {
+  SocketAddress local{Address{}};
+  socklen_t length = sizeof local;
+  getsockname(socket, &local.any, &length);
+  return ntohs(local.any.sa_family == AF_INET ? local.v4.sin_port : local.v6.sin6_port);
+}
+
+Received receive_into(int socket, std::span<const MutableBytes> places) {
+  Vectors vectors;
+  for (const MutableBytes place : places) vectors.push_back(vector_of(place));
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr message{.msg_iov = vectors.data(),
+                 .msg_iovlen = vectors.size(),
+                 .msg_control = control.data(),
+                 .msg_controllen = control.size()};
+  const ssize_t count = recvmsg(socket, &message, 0);
+  int left = 0;
+  if (const cmsghdr* header = count > 0 ? CMSG_FIRSTHDR(&message) : nullptr) {
+    std::memcpy(&left, CMSG_DATA(header), sizeof left);
+  }
+  return {count, left > 0};
+}
+
+ssize_t send_from(int socket, Bytes head, std::span<const Extent> payload, int file, Bytes memory) {
+  Vectors vectors;
+  if (!head.empty()) vectors.push_back(vector_of(head));
+  for (; !payload.empty() && payload.front().length < kLeastForSendfile;
+       payload = payload.subspan(1)) {
+    vectors.push_back(vector_of(payload.front().of(memory)));
+  }
+  if (vectors.empty()) {
+    auto offset = static_cast<off_t>(payload.front().offset);
+    return sendfile(socket, file, &offset, payload.front().length);
+  }
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  return sendmsg(socket, &message, MSG_NOSIGNAL | (payload.empty() ? 0 : MSG_MORE));
+}
+
+}  // namespace plasmid::os

@@ -1,0 +1,49 @@
+// Sockets between nodes. All are non-blocking. Calls that return an Fd or a count report failure as
+// the system does: an empty Fd or -1, and errno.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "base/time.h"
+#include "os/fd.h"
+#include "plasmid/address.h"
+
+namespace plasmid::os {
+
+struct HostAndPort {
+  std::string host;
+  std::uint16_t port;
+};
+
+// "HOST:PORT" or "[IPv6]:PORT".
+Result<HostAndPort> split_name(std::string_view name);
+
+// A name with both kinds of address gives its IPv4 one.
+Result<Address> resolve(std::string_view name);
+
+// This machine's first IPv4 address that is not loopback.
+std::optional<Address> outward_address(std::uint16_t port);
+
+// A connection breaks when what it sent has gone unacknowledged for `unacknowledged_limit`. Left
+// alone, TCP would back off for so long that a healed network still looked cut.
+Fd bind_tcp(const Address& address, Duration unacknowledged_limit);
+Fd dial_tcp(const Address& address, Duration unacknowledged_limit);
+
+std::uint16_t bound_port(int socket);
+
+struct Received {
+  ssize_t count;
+  bool more;  // The socket has more to read, which saves the call that would find out.
+};
+
+Received receive_into(int socket, std::span<const MutableBytes> places);
+
+// Sends `head`, then those parts of `file`, which is mapped at `memory`, or as much of them as one
+// system call takes. No payload is copied in user space.
+ssize_t send_from(int socket, Bytes head, std::span<const Extent> payload, int file, Bytes memory);
+
+}  // namespace plasmid::os

@@ -1,0 +1,143 @@
+#include "os/unix_socket.h"
+
+#include <fmt/core.h>
+#include <grp.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+
+#include <array>
+#include <filesystem>
+#include <optional>
+
+#include "base/units.h"
+
+namespace plasmid::os {
+namespace {
+
+// The socket is made under this longer name, and renamed when it is ready.
+constexpr std::string_view kUnreadySuffix = "~";
+constexpr std::size_t kLongestPath = sizeof(sockaddr_un::sun_path) - 1 - kUnreadySuffix.size();
+
+Fd open_unix() { return Fd(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)); }
+
+// Calls bind() or connect().
+template <class Call>
+bool at_path(Call call, const Fd& socket, const std::string& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (path.size() >= sizeof address.sun_path) {
+    errno = ENAMETOOLONG;
+    return false;
+  }
+  path.copy(address.sun_path, path.size());
+  return call(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
+std::optional<gid_t> find_group(const std::string& name) {
+  const group* entry = getgrnam(name.c_str());  // NOLINT(concurrency-mt-unsafe): at start only
+  return entry == nullptr ? std::nullopt : std::optional(entry->gr_gid);
+}
+
+struct FdMessage {
+  explicit FdMessage(Bytes bytes) : vector{const_cast<std::byte*>(bytes.data()), bytes.size()} {}
+
+  iovec vector;
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr header{.msg_iov = &vector,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+};
+
+}  // namespace
+
+Fd connect_unix(const std::string& path) {
+  Fd fd = open_unix();
+  return fd && at_path(connect, fd, path) ? std::move(fd) : Fd();
+}
+
+Result<> SocketFile::check_path(const std::string& path, const std::string& group) {
+  const auto refuse = [&](std::string_view why) {
+    return fail(ErrorCode::kInvalidArgument, fmt::format("cannot use --socket {}: {}", path, why));
+  };
+  if (path.empty() || path.size() > kLongestPath) {
+    return refuse(fmt::format("choose a path of 1 to {} bytes", kLongestPath));
+  }
+  const auto directory = std::filesystem::path(path).parent_path() / ".";
+  if (access(directory.c_str(), W_OK) != 0) {
+    return refuse("its directory does not exist or cannot be written; create it, or choose another");
+  }
+  struct stat status {};
+  if (lstat(path.c_str(), &status) == 0 && !S_ISSOCK(status.st_mode)) {
+    return refuse("a file that is not a socket is there; choose another path");
+  }
+  if (connect_unix(path) || errno == EAGAIN || errno == EACCES) {
+    return refuse("it is in use by another node; stop that one, or choose another path");
+  }
+  if (!group.empty() && !find_group(group)) {
+    return fail(ErrorCode::kInvalidArgument, fmt::format("--group {} does not exist", group));
+  }
+  return {};
+}
+
+SocketFile::~SocketFile() {
+  if (created_) unlink(path_.c_str());
+}
+
+Result<Fd> SocketFile::listen(const std::string& group) {
+  if (auto usable = check_path(path_, group); !usable) return fail(usable.error());
+  const std::string unready = path_ + std::string(kUnreadySuffix);
+  if (std::error_code ignored; std::filesystem::is_socket(unready, ignored)) unlink(unready.c_str());
+  Fd fd = open_unix();
+  if (!fd || !at_path(bind, fd, unready)) return last_error("create the socket " + path_);
+  const gid_t group_id = group.empty() ? getegid() : find_group(group).value_or(getegid());
+  created_ = chown(unready.c_str(), geteuid(), group_id) == 0 &&
+             chmod(unready.c_str(), group.empty() ? 0600 : 0660) == 0 &&
+             ::listen(fd.get(), SOMAXCONN) == 0 && rename(unready.c_str(), path_.c_str()) == 0;
+  if (created_) return fd;
+  auto error = last_error("listen on " + path_);
+  unlink(unready.c_str());
+  return error;
+}
+
+ucred credentials_of(int socket) {
+  ucred credentials{.pid = 0, .uid = static_cast<uid_t>(-1), .gid = static_cast<gid_t>(-1)};
+  socklen_t length = sizeof credentials;
+  getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &length);
+  return credentials;
+}
+
+ssize_t send_with_fd(int socket, Bytes bytes, int fd) {
+  FdMessage message(bytes);
+  cmsghdr* header = CMSG_FIRSTHDR(&message.header);
+  header->cmsg_len = CMSG_LEN(sizeof fd);
+  header->cmsg_level = SOL_SOCKET;
+  header->cmsg_type = SCM_RIGHTS;
+  std::memcpy(CMSG_DATA(header), &fd, sizeof fd);
+  return sendmsg(socket, &message.header, MSG_NOSIGNAL);
+}
+
+ssize_t receive_with_fd(int socket, MutableBytes room, Fd& fd) {
+  FdMessage message(room);
+  const ssize_t count = recvmsg(socket, &message.header, MSG_CMSG_CLOEXEC);
+  const cmsghdr* header = count > 0 ? CMSG_FIRSTHDR(&message.header) : nullptr;
+  if (header != nullptr && header->cmsg_type == SCM_RIGHTS) {
+    int received = -1;
+    std::memcpy(&received, CMSG_DATA(header), sizeof received);
+    fd = Fd(received);
+  }
+  return count;
+}
+
+bool SendQueue::send(int socket) {
+  if (size() == 0) return true;
+  const ssize_t count = ::send(socket, buffer_.data() + sent_, size(), MSG_NOSIGNAL);
+  if (count < 0) return would_block();
+  sent_ += count;
+  if (sent_ < size()) return true;  // Moving the rest up can wait until it costs less than it saves.
+  buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<std::ptrdiff_t>(sent_));
+  if (buffer_.empty()) recycle(buffer_, 256 * kKiB);
+  sent_ = 0;
+  return true;
+}
+
+}  // namespace plasmid::os

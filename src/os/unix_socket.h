@@ -1,0 +1,56 @@
+// The socket between a worker and its node. All are non-blocking.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <string>
+
+#include "base/bytes.h"
+#include "os/fd.h"
+
+namespace plasmid::os {
+
+// Empty, with errno, if nothing listens there.
+Fd connect_unix(const std::string& path);
+
+// The file of a listening socket, which is removed with it.
+class SocketFile {
+ public:
+  // Fails if the path cannot be used. A socket that a killed node left there is no obstacle.
+  static Result<> check_path(const std::string& path, const std::string& group);
+
+  explicit SocketFile(std::string path) : path_(std::move(path)) {}
+  SocketFile(const SocketFile&) = delete;
+  SocketFile& operator=(const SocketFile&) = delete;
+  ~SocketFile();
+
+  // Open to this user, and to `group` unless that is empty. The file appears only when the socket
+  // takes connections.
+  Result<Fd> listen(const std::string& group);
+
+ private:
+  std::string path_;
+  bool created_ = false;
+};
+
+ucred credentials_of(int socket);
+
+// As send() and recv(), with a descriptor beside the first byte.
+ssize_t send_with_fd(int socket, Bytes bytes, int fd);
+ssize_t receive_with_fd(int socket, MutableBytes room, Fd& fd);
+
+// Bytes that wait for a socket to take them.
+class SendQueue {
+ public:
+  Buffer& buffer() { return buffer_; }
+  std::size_t size() const { return buffer_.size() - sent_; }
+
+  // Sends what the socket takes now. False if it is broken.
+  bool send(int socket);
+
+ private:
+  Buffer buffer_;
+  std::size_t sent_ = 0;
+};
+
+}  // namespace plasmid::os

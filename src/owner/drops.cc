@@ -1,0 +1,90 @@
+#include "owner/drops.h"
+
+#include <algorithm>
+
+#include "base/patience.h"
+
+namespace plasmid {
+
+Drops::Drops(OwnerId self, Duration timeout, Buffer& outbox)
+    : self_(self),
+      resend_after_(timeout),
+      answer_within_(ticks_length(timeout, kBriefly)),
+      outbox_(outbox) {}
+
+void Drops::send(const Map<Address, Numbers>& by_holder, std::optional<wire::Freed> answer,
+                 Time now) {
+  const std::uint64_t free = next_id_++;
+  std::size_t batches = 0;
+  for (const auto& [address, numbers] : by_holder) {
+    auto [holder, is_new] = holders_.try_emplace(address, Holder{{}, now + resend_after_});
+    if (is_new) resends_.emplace(holder->second.resend_at, address);
+    for (std::span rest(numbers); !rest.empty(); ++batches) {
+      const auto part = rest.first(std::min(rest.size(), wire::kMostItems));
+      rest = rest.subspan(part.size());
+      const std::uint64_t id = next_id_++;
+      post(address, id, holder->second.batches[id] = {free, {part.begin(), part.end()}});
+    }
+  }
+  if (!answer) return;
+  if (batches == 0) return wire::append(outbox_, *answer);
+  frees_.emplace(free, Waiting{*answer, batches, now + answer_within_});
+}
+
+void Drops::on_dropped(const wire::Dropped& message) {
+  Holder* holder = find_in(holders_, message.route.node);
+  if (holder == nullptr) return;
+  const auto batch = holder->batches.extract(message.batch);
+  if (batch.empty()) return;
+  if (holder->batches.empty()) {
+    resends_.erase({holder->resend_at, message.route.node});
+    holders_.erase(message.route.node);
+  }
+  const auto free = frees_.find(batch.mapped().free);
+  if (free == frees_.end() || --free->second.batches > 0) return;
+  wire::append(outbox_, free->second.answer);
+  frees_.erase(free);
+}
+
+bool Drops::collect_unacknowledged(const Address& holder, Numbers& numbers) {
+  const Holder* behind = find_in(holders_, holder);
+  if (behind == nullptr) return true;
+  const std::size_t limit = numbers.size() + wire::kMostItems;
+  for (const auto& [id, batch] : behind->batches) {
+    if (numbers.size() + batch.numbers.size() > limit) {
+      resend(holder, *behind);
+      return false;
+    }
+    numbers.insert(numbers.end(), batch.numbers.begin(), batch.numbers.end());
+  }
+  return true;
+}
+
+void Drops::on_time(Time now) {
+  while (!frees_.empty() && frees_.begin()->second.until <= now) {
+    wire::append(outbox_, frees_.begin()->second.answer);
+    frees_.erase(frees_.begin());
+  }
+  while (!resends_.empty() && resends_.begin()->first <= now) {
+    const Address address = resends_.extract(resends_.begin()).value().second;
+    Holder& holder = holders_.at(address);
+    resend(address, holder);
+    holder.resend_at = now + resend_after_;
+    resends_.emplace(holder.resend_at, address);
+  }
+}
+
+Time Drops::deadline() const {
+  return std::min(frees_.empty() ? kNever : frees_.begin()->second.until,
+                  resends_.empty() ? kNever : resends_.begin()->first);
+}
+
+void Drops::post(const Address& holder, std::uint64_t id, const Batch& batch) {
+  wire::append(outbox_, wire::Drop{{self_, holder}, id}, batch.numbers);
+}
+
+void Drops::resend(const Address& address, const Holder& holder) {
+  for (const auto& [id, batch] : holder.batches) post(address, id, batch);
+}
+
+}  // namespace plasmid

@@ -1,0 +1,63 @@
+// Tells holders to drop freed objects, again and again until each has said that it did.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "base/map.h"
+#include "base/time.h"
+#include "wire/owner_messages.h"
+
+namespace plasmid {
+
+class Drops {
+ public:
+  using Numbers = std::vector<std::uint64_t>;
+
+  Drops(OwnerId self, Duration timeout, Buffer& outbox);
+
+  // `answer` is sent once these holders have obeyed, so that a free is usually complete when it
+  // returns. A silent holder delays it only briefly: its lease will run out.
+  void send(const Map<Address, Numbers>& by_holder, std::optional<wire::Freed> answer, Time now);
+  void on_dropped(const wire::Dropped& message);
+
+  // Adds what `holder` has not acknowledged to `numbers`. False if that is too much for one
+  // message, in which case it is sent again instead.
+  bool collect_unacknowledged(const Address& holder, Numbers& numbers);
+
+  void on_time(Time now);
+  Time deadline() const;
+
+ private:
+  struct Batch {
+    std::uint64_t free;
+    Numbers numbers;
+  };
+  struct Holder {
+    std::map<std::uint64_t, Batch> batches;
+    Time resend_at;
+  };
+  struct Waiting {
+    wire::Freed answer;
+    std::size_t batches;
+    Time until;
+  };
+
+  void post(const Address& holder, std::uint64_t id, const Batch& batch);
+  void resend(const Address& address, const Holder& holder);
+
+  OwnerId self_;
+  Duration resend_after_;
+  Duration answer_within_;
+  Buffer& outbox_;
+  std::uint64_t next_id_ = 1;
+  Map<Address, Holder> holders_;
+  std::set<std::pair<Time, Address>> resends_;
+  std::map<std::uint64_t, Waiting> frees_;  // Oldest first.
+};
+
+}  // namespace plasmid

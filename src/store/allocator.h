@@ -1,0 +1,37 @@
+// Hands out ranges of the store: best fit, lowest offset first, with neighbours joined on release.
+// The books are here and not in the shared memory, so no worker can damage them.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/layout.h"
+
+namespace plasmid {
+
+class Allocator {
+ public:
+  explicit Allocator(std::uint64_t capacity);
+
+  // REQUIRES: both are multiples of kGranule, and neither is zero.
+  std::optional<Extent> allocate(std::uint64_t length, std::uint64_t alignment = kGranule);
+  void release(Extent extent);
+
+  std::uint64_t capacity() const { return capacity_; }
+  std::uint64_t used() const { return used_; }
+
+ private:
+  void add_hole(Extent hole);
+  void remove_hole(Extent hole);
+
+  std::uint64_t capacity_;
+  std::uint64_t used_ = 0;
+  std::map<std::uint64_t, std::uint64_t> length_by_offset_;
+  std::set<std::pair<std::uint64_t, std::uint64_t>> by_length_;  // (length, offset)
+};
+
+}  // namespace plasmid

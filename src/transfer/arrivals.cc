@@ -1,0 +1,144 @@
+#include "transfer/arrivals.h"
+
+#include <algorithm>
+
+namespace plasmid {
+namespace {
+
+// Shared among the senders, so that the memory for offers does not grow with their number.
+constexpr std::size_t kOffersFromAll = 8192;
+constexpr std::size_t kFewestOffers = 16;
+
+}  // namespace
+
+void Arrivals::Arrival::on_fetched(const Failure& failure) {
+  outcome = failure;
+  if (failure) copy = {};
+  stream.note_change();
+}
+
+bool Arrivals::Stream::try_take() {
+  if (!arrivals.try_start(offers[started])) return false;
+  ++started;
+  note_change();
+  return true;
+}
+
+// A push just waits. A scatter has a caller to answer to.
+bool Arrivals::Stream::give_up() {
+  if (offers[started].offer.primary == 0) return false;
+  for (; started < offers.size() && offers[started].offer.primary != 0; ++started) {
+    offers[started].on_fetched(arrivals.failure_here(ErrorCode::kStoreFull, Cause::kNoRoom));
+  }
+  return true;
+}
+
+bool Arrivals::on_offer(PeerId peer, const wire::Offer& offer) {
+  Stream& stream = find_or_make(streams_, peer, *this, peer);
+  if (stream.offers.size() == wire::kMostOffers) return false;
+  if (stream.offers.empty()) ++busy_streams_;
+  Arrival& arrival = stream.offers.emplace_back(stream, offer);
+  if (Layout(offer.ref.size).footprint() > store_.capacity()) {
+    arrival.outcome = failure_here(ErrorCode::kStoreFull, Cause::kNeverFits);
+  }
+  stream.note_change();
+  return true;
+}
+
+void Arrivals::on_withdraw(PeerId peer, const wire::Withdraw& withdraw) {
+  Stream* stream = find_stable(streams_, peer);
+  if (stream == nullptr) return;
+  const std::uint64_t index = withdraw.offer - stream->settled_on_link;
+  if (index >= stream->offers.size()) return;
+  if (index == stream->started) stream->ListHook<Claim>::unlink();
+  stream->offers[index].stop_waiting();
+  stream->offers[index].on_fetched(failure_here(ErrorCode::kCancelled, Cause::kNone));
+}
+
+void Arrivals::on_reset(PeerId peer) {
+  const Stream* stream = find_stable(streams_, peer);
+  if (stream == nullptr) return;
+  for (const Arrival& arrival : stream->offers) {
+    if (!arrival.copy || !arrival.copy->landed) continue;
+    Interrupted& interrupted = interrupted_.emplace_back();
+    interrupted.copy = arrival.copy;
+    interrupted.since = context_.ticks;
+    fetcher_.find(arrival.copy->id)->add_waiter(interrupted);
+  }
+  if (!stream->offers.empty()) --busy_streams_;
+  streams_.erase(peer);
+}
+
+void Arrivals::tick() {
+  while (!interrupted_.empty() && context_.ticks - interrupted_.front().since > kAskAfter) {
+    interrupted_.pop_front();
+  }
+}
+
+void Arrivals::flush() {
+  while (!changed_.empty()) {
+    Stream& stream = changed_.front();
+    start_more(stream);
+    settle_front(stream);
+    stream.ListHook<Stream>::unlink();
+  }
+}
+
+void Arrivals::start_more(Stream& stream) {
+  while (stream.started < stream.offers.size() && !stream.ListHook<Claim>::is_linked()) {
+    const Arrival& next = stream.offers[stream.started];
+    if (next.outcome || store_.find(next.offer.ref.id) != nullptr) {
+      stream.try_take();  // It needs no room.
+    } else {
+      admission_.submit(stream, Admission::Rank::kPush, context_.now);
+    }
+  }
+}
+
+bool Arrivals::try_start(Arrival& arrival) {
+  if (arrival.outcome) return true;
+  const Ref& ref = arrival.offer.ref;
+  arrival.copy = store_.pin_or_add(ref);
+  if (!arrival.copy) return false;
+  if (!arrival.copy->matches(ref)) {
+    arrival.on_fetched(failure_here(ErrorCode::kInvalidArgument, Cause::kWrongRef));
+  } else if (arrival.copy->is_whole()) {
+    arrival.on_fetched({});
+  } else {
+    const Address& holder = arrival.offer.held != 0 ? peers_.address(arrival.stream.peer) : ref.home;
+    fetcher_.fetch(ref, arrival.copy, holder, Lane::kPushes, arrival);
+  }
+  return true;
+}
+
+void Arrivals::settle_front(Stream& stream) {
+  const std::size_t share = kOffersFromAll / std::max<std::size_t>(busy_streams_, 1);
+  wire::Stored stored{0, static_cast<std::uint32_t>(std::max(share, kFewestOffers))};
+  const auto send_stored = [&] {
+    if (stored.offers > 0) peers_.send(stream.peer, stored);
+    stored.offers = 0;
+  };
+  for (; stream.started > 0 && stream.offers.front().outcome; --stream.started) {
+    if (const Failure failure = make_visible(stream.offers.front())) {
+      send_stored();
+      peers_.send(stream.peer, wire::Refused{failure});
+    } else {
+      ++stored.offers;
+    }
+    stream.offers.pop_front();
+    ++stream.settled_on_link;
+    if (stream.offers.empty()) --busy_streams_;
+  }
+  send_stored();
+}
+
+Failure Arrivals::make_visible(Arrival& arrival) {
+  const Ref& ref = arrival.offer.ref;
+  if (!arrival.copy) return arrival.outcome.value_or(Failure{});
+  if (arrival.copy->is_dropped()) return why_dropped(*arrival.copy, ref, context_.settings.self);
+  if (arrival.offer.primary != 0) store_.make_primary(arrival.copy);
+  leases_.publish(arrival.copy, ref.owner_node);
+  return {};
+}
+
+}  // namespace plasmid

@@ -1,0 +1,89 @@
+// The receiving side of pushes. An offer waits for room, is fetched like any other object, and
+// becomes visible when all that its sender offered before it has.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+
+#include "store/admission.h"
+#include "transfer/fetcher.h"
+
+namespace plasmid {
+
+class Arrivals {
+ public:
+  Arrivals(const Context& context, Peers& peers, Store& store, Admission& admission,
+           Fetcher& fetcher, Leases& leases)
+      : context_(context),
+        peers_(peers),
+        store_(store),
+        admission_(admission),
+        fetcher_(fetcher),
+        leases_(leases) {}
+
+  // False for a breach of the protocol.
+  bool on_offer(PeerId peer, const wire::Offer& offer);
+  void on_withdraw(PeerId peer, const wire::Withdraw& withdraw);
+  void on_reset(PeerId peer);
+
+  void tick();
+  bool idle() const { return interrupted_.empty(); }
+  void flush();
+  bool is_flushed() const { return changed_.empty(); }
+
+ private:
+  struct Stream;
+
+  struct Arrival final : FetchWaiter {
+    Arrival(Stream& in, const wire::Offer& offered) : stream(in), offer(offered) {}
+    void on_fetched(const Failure& failure) override;
+
+    Stream& stream;
+    wire::Offer offer;
+    Pin copy;
+    std::optional<Failure> outcome;
+  };
+
+  // One sender's offers. It claims room for one at a time, so senders take turns at that too.
+  struct Stream final : Claim, ListHook<Stream> {
+    Stream(Arrivals& of, PeerId id) : arrivals(of), peer(id) {}
+    bool try_take() override;
+    bool give_up() override;
+    void note_change() { enlist(arrivals.changed_, *this); }
+
+    Arrivals& arrivals;
+    PeerId peer;
+    std::deque<Arrival> offers;
+    std::size_t started = 0;  // So many at the front.
+    std::uint64_t settled_on_link = 0;
+  };
+
+  // Keeps a large fetch going after a reset, for the same offer to join when it is made again.
+  struct Interrupted final : FetchWaiter {
+    void on_fetched(const Failure& /*failure*/) override {}
+
+    Pin copy;
+    Ticks since = 0;
+  };
+
+  bool try_start(Arrival& arrival);
+  void start_more(Stream& stream);
+  void settle_front(Stream& stream);
+  Failure make_visible(Arrival& arrival);
+  Failure failure_here(ErrorCode code, Cause cause) const {
+    return {code, cause, context_.settings.self};
+  }
+
+  const Context& context_;
+  Peers& peers_;
+  Store& store_;
+  Admission& admission_;
+  Fetcher& fetcher_;
+  Leases& leases_;
+  StableMap<PeerId, Stream> streams_;
+  std::size_t busy_streams_ = 0;
+  List<Stream> changed_;
+  std::deque<Interrupted> interrupted_;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,90 @@
+#include "transfer/budget.h"
+
+namespace plasmid {
+namespace {
+
+using std::chrono::milliseconds;
+
+// With fewer pieces than this in flight, one late piece leaves the link idle.
+constexpr std::uint64_t kFewestPieces = 12;
+constexpr std::uint64_t kSmallestWindow = 512 * kKiB;
+
+// Beyond the round trip, a window covers the time for which either end may be busy elsewhere.
+constexpr Duration kSlack = milliseconds(3);
+constexpr Duration kSampleLength = milliseconds(10);
+constexpr Duration kLeastPatience = milliseconds(20);
+
+double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+// No window takes more, so that a few stalled peers cannot use up the ceiling.
+std::uint64_t largest_window(const Budget& budget) { return budget.half() / 4; }
+
+}  // namespace
+
+std::uint64_t Window::size() const {
+  const double in_flight = bytes_per_second_ * seconds(kSlack + 2 * least_latency_);
+  return std::min(kSmallestWindow + static_cast<std::uint64_t>(in_flight), largest_window(budget_));
+}
+
+bool Window::has_room() const {
+  return bytes_ < size() || (count_ < kFewestPieces && bytes_ < largest_window(budget_));
+}
+
+// A piece larger than the whole ceiling goes alone. That takes an object of over 32 GiB.
+bool Window::is_under_ceiling(std::uint64_t length) const {
+  const std::uint64_t used = budget_.used(direction_);
+  return used == 0 || used + cost_of(length) <= budget_.half();
+}
+
+std::uint64_t Window::pieces_of(std::uint64_t length) const {
+  return std::max(kFewestPieces, size() / cost_of(length));
+}
+
+Duration Window::patience() const {
+  return std::min(std::max(4 * usual_latency_, kLeastPatience), context_.length_of(kBriefly));
+}
+
+Time Window::deadline() const {
+  return charges_.empty() ? kNever : charges_.front().since_ + patience();
+}
+
+void Window::expire() {
+  while (deadline() <= context_.now) leave(charges_.front());
+}
+
+void Window::leave(Charge& charge) {
+  charge.unlink();
+  bytes_ -= charge.bytes_;
+  --count_;
+}
+
+void Window::measure(std::uint64_t bytes, Duration latency) {
+  least_latency_ = std::min(least_latency_, latency);
+  // Quick to fall and slow to rise, so that it follows the healthy peers.
+  usual_latency_ += (latency - usual_latency_) / (latency < usual_latency_ ? 4 : 32);
+
+  sample_bytes_ += bytes;
+  const Duration elapsed = context_.now - sample_start_;
+  if (elapsed < kSampleLength) return;
+  const double sample = static_cast<double>(sample_bytes_) / seconds(elapsed);
+  bytes_per_second_ = std::max(sample, bytes_per_second_ * 0.875);
+  sample_start_ = context_.now;
+  sample_bytes_ = 0;
+}
+
+Charge::Charge(Window& window, std::uint64_t length)
+    : window_(window), bytes_(Window::cost_of(length)), since_(window.context_.now) {
+  window.charges_.push_back(*this);
+  window.bytes_ += bytes_;
+  ++window.count_;
+  Budget& budget = window.budget_;
+  budget.used_[static_cast<int>(window.direction_)] += bytes_;
+  budget.peak_ = std::max(budget.peak_, budget.used());
+}
+
+Charge::~Charge() {
+  if (!is_overdue()) window_.leave(*this);
+  window_.budget_.used_[static_cast<int>(window_.direction_)] -= bytes_;
+}
+
+}  // namespace plasmid

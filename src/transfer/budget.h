@@ -1,0 +1,105 @@
+// Bounds the payload in flight: granted and not yet landed, or sent and not yet acknowledged.
+//
+// The Budget is the hard ceiling. It has a half for each direction, or two nodes could each fill up
+// with grants and neither send. Under it, a Window keeps in flight only what fills the link, since
+// more is just a queue in front of small fetches. A Charge that is overdue leaves its window, so a
+// stalled peer delays no other, but stays under the ceiling until it is settled or reset.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+
+#include "base/list.h"
+#include "base/units.h"
+#include "transfer/context.h"
+
+namespace plasmid {
+
+enum class Direction : std::uint8_t { kSending, kReceiving };
+
+class Budget {
+ public:
+  static constexpr std::uint64_t kSmallest = kMiB;  // Each half holds a block.
+
+  explicit Budget(std::uint64_t bytes) : half_(bytes / 2) {}
+
+  std::uint64_t half() const { return half_; }
+  std::uint64_t used(Direction direction) const { return used_[static_cast<int>(direction)]; }
+  std::uint64_t used() const { return used_[0] + used_[1]; }
+  std::uint64_t peak() const { return peak_; }
+
+ private:
+  friend class Charge;
+
+  std::uint64_t half_;
+  std::array<std::uint64_t, 2> used_{};
+  std::uint64_t peak_ = 0;
+};
+
+class Charge;
+
+class Window {
+ public:
+  Window(const Context& context, Budget& budget, Direction direction)
+      : context_(context), budget_(budget), direction_(direction) {}
+
+  // Even an empty piece costs its bookkeeping.
+  static std::uint64_t cost_of(std::uint64_t length) { return std::max<std::uint64_t>(length, 256); }
+
+  // Follows the rate and the delay that were measured.
+  std::uint64_t size() const;
+  bool has_room() const;
+  bool is_under_ceiling(std::uint64_t length) const;
+
+  // How many pieces of this length it holds.
+  std::uint64_t pieces_of(std::uint64_t length) const;
+
+  void expire();
+  Time deadline() const;
+
+ private:
+  friend class Charge;
+
+  void leave(Charge& charge);
+  void measure(std::uint64_t bytes, Duration latency);
+  Duration patience() const;
+
+  const Context& context_;
+  Budget& budget_;
+  Direction direction_;
+
+  List<Charge> charges_;  // Those not overdue, oldest first.
+  std::uint64_t bytes_ = 0;
+  std::uint64_t count_ = 0;
+
+  double bytes_per_second_ = 0;
+  Time sample_start_;
+  std::uint64_t sample_bytes_ = 0;
+  Duration least_latency_ = std::chrono::seconds(1);
+  Duration usual_latency_ = std::chrono::milliseconds(25);
+};
+
+// One piece's share of a window and of the budget.
+class Charge : public ListHook<Charge> {
+ public:
+  Charge(Window& window, std::uint64_t length);
+  Charge(const Charge&) = delete;
+  Charge& operator=(const Charge&) = delete;
+  ~Charge();
+
+  // The piece got through, which tells the window about the link.
+  void note_delivery() { window_.measure(bytes_, window_.context_.now - since_); }
+
+  bool is_overdue() const { return !is_linked(); }
+  Time since() const { return since_; }
+
+ private:
+  friend class Window;
+
+  Window& window_;
+  std::uint64_t bytes_;
+  Time since_;
+};
+
+}  // namespace plasmid

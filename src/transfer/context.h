@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/patience.h"
+#include "base/random.h"
+#include "base/time.h"
+#include "plasmid/address.h"
+
+namespace plasmid {
+
+struct Settings {
+  Address self;
+  std::uint64_t incarnation = 0;  // Random, and new at every start. Seeds all other randomness.
+  std::uint64_t inflight_bytes = 0;
+  Duration timeout{};
+  Duration full_timeout{};
+  Duration orphan_time{};
+};
+
+// What every decision in a node may look at.
+struct Context {
+  explicit Context(const Settings& given) : settings(given), random(given.incarnation) {}
+
+  Duration length_of(Ticks count) const { return ticks_length(settings.timeout, count); }
+
+  const Settings settings;
+  Time now;
+  Ticks ticks = 0;
+  Random random;
+};
+
+}  // namespace plasmid

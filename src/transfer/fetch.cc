@@ -1,0 +1,267 @@
+#include "transfer/fetch.h"
+
+namespace plasmid {
+namespace {
+
+// A fault on the wire is worth another try. The same fault this often is not.
+constexpr std::uint8_t kMostMismatches = 8;
+// Ends a fetch whose holders always answer and never deliver.
+constexpr std::uint8_t kMostSetbacks = 100;
+
+}  // namespace
+
+std::optional<Range> Source::choose() { return fetch.choose(*this); }
+void Source::on_granted(std::uint32_t block) { fetch.on_granted(*this, block); }
+
+void FetchWaiter::stop_waiting() {
+  if (!is_linked()) return;
+  unlink();
+  if (!fetch_->has_waiters()) enlist(fetch_->tools_.finished, *fetch_);
+}
+
+Fetch::Fetch(FetchTools& tools, const Ref& ref, Pin copy, Lane lane)
+    : tools_(tools),
+      ref_(ref),
+      copy_(std::move(copy)),
+      lane_(lane),
+      loss_{ErrorCode::kObjectLost, Cause::kNoCopy, ref.home} {
+  tools.leases.watch(*this, ref.id.owner, ref.owner_node);
+  if (copy_->layout().is_small()) return;
+  swarm_ = std::make_unique<Swarm>(tools, *copy_, sources_, lane);
+  tools.ticking.push_back(*this);
+}
+
+void Fetch::add_waiter(FetchWaiter& waiter) {
+  waiter.fetch_ = this;
+  waiters_.push_back(waiter);
+}
+
+void Fetch::try_holder(PeerId peer) {
+  if (!can_add(peer)) return update_search();
+  if (swarm_ || tools_.peers.is_suspect(peer)) {
+    ask(peer);
+    // A healthy peer's answer is worth waiting for; if none comes, it will become suspect.
+    if (tools_.peers.is_suspect(peer)) update_search();
+    return;
+  }
+  Source& source = add_source(peer);
+  source.state = Source::State::kReady;
+  source.holds = wire::Holds::kWhole;
+  tools_.receiver.queue(source);
+  update_search();
+}
+
+bool Fetch::can_add(PeerId peer) {
+  return peer != kSelf && find_source(sources_, peer) == nullptr &&
+         std::ranges::find(barred_, peer) == barred_.end();
+}
+
+Source& Fetch::add_source(PeerId peer) {
+  Source& source = sources_.emplace_back(*this, tools_.peers, peer, lane_);
+  find_or_make(tools_.sources_by_peer, peer).push_back(source);
+  return source;
+}
+
+void Fetch::ask(PeerId peer) {
+  if (!can_add(peer)) return;
+  add_source(peer);
+  tools_.peers.send(peer, wire::Watch{ref_.id});
+}
+
+void Fetch::on_holding(PeerId peer, const wire::In<wire::Holding>& holding) {
+  Source* source = find_source(sources_, peer);
+  if (source == nullptr) return;
+  const bool whole = holding.holds == wire::Holds::kWhole || holding.holds == wire::Holds::kSeeding;
+  const bool relays = swarm_ && holding.holds == wire::Holds::kPart;
+  if (!whole && !relays) {
+    return lose_source(*source, {ErrorCode::kObjectLost, Cause::kNoCopy, tools_.peers.address(peer)});
+  }
+  if (swarm_) {
+    swarm_->on_holding(*source, holding.holds);
+  } else {
+    source->holds = wire::Holds::kWhole;
+  }
+  source->state = holding.seated != 0 ? Source::State::kReady : Source::State::kTurnedAway;
+  if (holding.seated != 0) {
+    tools_.receiver.queue(*source);
+  } else if (!whole) {
+    remove_source(*source);
+  }
+  for (const Address& other : holding.items) {
+    if (swarm_ && swarm_->wants_introductions()) ask(tools_.peers.id_of(other));
+  }
+  if (whole || search_ || sources_.empty()) update_search();
+}
+
+void Fetch::on_have(PeerId peer, const wire::In<wire::Have>& have) {
+  Source* source = find_source(sources_, peer);
+  if (source != nullptr && swarm_) swarm_->on_have(*source, have);
+}
+
+void Fetch::on_watched_by(PeerId peer) {
+  if (swarm_ && swarm_->has_room_for_neighbour()) ask(peer);
+}
+
+void Fetch::on_located(const wire::In<wire::Located>& located) {
+  if (located.fate == wire::Fate::kFreed) return on_freed();
+  if (!search_) return;
+  search_->on_answer();
+  if (located.fate == wire::Fate::kDamaged) loss_.code = ErrorCode::kObjectCorrupt;
+  bool any_new = false;
+  for (const Address& holder : located.items) {
+    const PeerId peer = tools_.peers.id_of(holder);
+    any_new = search_->note_holder(peer) || any_new;
+    ask(peer);
+  }
+  const bool progressing = swarm_ && swarm_->starved_for() < kAskAfter;
+  if (any_new || progressing || !search_->has_run_out(!sources_.empty())) return;
+  end(loss_);
+}
+
+std::optional<Range> Fetch::choose(Source& source) {
+  if (source.state != Source::State::kReady) return std::nullopt;
+  std::optional<std::uint32_t> block;
+  if (swarm_) {
+    block = swarm_->choose(source);
+  } else if (!granted_) {
+    block = 0;
+  }
+  return block ? std::optional(Range{ref_.id, *block, copy_->extent_of(*block)}) : std::nullopt;
+}
+
+void Fetch::on_granted(Source& source, std::uint32_t block) {
+  if (swarm_) return swarm_->on_granted(source, block);
+  granted_ = true;
+}
+
+void Fetch::want_again(std::uint32_t block) {
+  if (swarm_) return swarm_->want_again(block);
+  granted_ = false;
+  for (Source& source : sources_) tools_.receiver.queue(source);
+}
+
+void Fetch::on_piece(Source& source, std::uint32_t block, std::uint64_t checksum, Time vouched) {
+  const Layout layout = copy_->layout();
+  if (block != layout.root() && !copy_->has(layout.root())) return want_again(block);
+  if (checksum != layout.expected(tools_.store.bytes(*copy_), ref_.checksum, block)) {
+    return on_mismatch(source, block);
+  }
+  source.mismatches = setbacks_ = 0;
+  copy_->vouched = std::max(copy_->vouched, vouched);
+  if (!swarm_ || swarm_->on_block(block)) return end({});
+  tools_.receiver.queue(source);
+}
+
+// The bytes are discarded. The holder checks its copy before it sees the next grant, so asking it
+// again tells a bad copy from a bad wire.
+void Fetch::on_mismatch(Source& source, std::uint32_t block) {
+  const Failure why{ErrorCode::kObjectCorrupt, Cause::kNone, tools_.peers.address(source.peer())};
+  tools_.peers.send(source.peer(), wire::Doubt{ref_.id, block});
+  want_again(block);
+  audit(copy_->layout().root());  // The fault may be in this node's own list of checksums.
+  if (++source.mismatches < kMostMismatches) return;
+  barred_.push_back(source.peer());
+  lose_source(source, why);
+}
+
+void Fetch::audit(std::uint32_t block) {
+  const Layout layout = copy_->layout();
+  for (const std::uint32_t doubted : {layout.root(), block}) {
+    if (!copy_->has(doubted)) return;
+    if (!layout.is_intact(tools_.store.bytes(*copy_), ref_.checksum, doubted)) {
+      return want_again(doubted);
+    }
+  }
+}
+
+void Fetch::on_missing(Source& source, std::uint32_t block) {
+  want_again(block);
+  const ErrorCode code = source.mismatches > 0 ? ErrorCode::kObjectCorrupt : ErrorCode::kObjectLost;
+  lose_source(source, {code, Cause::kNoCopy, tools_.peers.address(source.peer())});
+}
+
+// It stays on as a holder to be asked, unless it was only a relay or others will do.
+void Fetch::on_suspect(Source& source) {
+  const PeerId peer = source.peer();
+  const Failure why = tools_.peers.failure(ErrorCode::kObjectLost, peer);
+  if (source.state == Source::State::kAsked && search_) {
+    if (!swarm_ || swarm_->has_room_for_neighbour() || peer == tools_.peers.id_of(ref_.home)) {
+      return blame(why);
+    }
+  }
+  lose_source(source, why, std::min(tools_.peers.silence(peer), kSuspectAfter));
+}
+
+void Fetch::on_unreachable(Source& source) {
+  lose_source(source, tools_.peers.failure(ErrorCode::kObjectLost, source.peer()));
+}
+
+void Fetch::on_reset(PeerId peer) {
+  if (search_) search_->on_reset(peer);
+}
+
+void Fetch::remove_source(Source& source) {
+  if (swarm_) {
+    swarm_->on_leaving(source);
+  } else if (source.granted_count() > 0) {
+    want_again(0);
+  }
+  sources_.remove_if([&](const Source& other) { return &other == &source; });
+}
+
+void Fetch::lose_source(Source& source, const Failure& why, Ticks already_waited) {
+  const bool was_whole = source.is_whole();
+  if (was_whole || why.node == ref_.home || why.code == ErrorCode::kObjectCorrupt) blame(why);
+  remove_source(source);
+  if (was_whole && ++setbacks_ == kMostSetbacks) return end(loss_);
+  update_search(already_waited);
+}
+
+// Corruption is the more telling cause, whatever happens after it.
+void Fetch::blame(const Failure& why) {
+  if (loss_.code != ErrorCode::kObjectCorrupt) loss_ = why;
+}
+
+void Fetch::update_search(Ticks already_waited) {
+  if (std::ranges::any_of(sources_, &Source::is_whole)) {
+    search_.reset();
+  } else if (!search_) {
+    search_ = std::make_unique<Search>(ref_, tools_.peers, already_waited);
+    enlist(tools_.ticking, *this);
+  }
+}
+
+void Fetch::tick() {
+  if (search_) search_->tick();
+  if (swarm_) {
+    swarm_->tick();
+    update_search();
+  } else if (!search_) {
+    ListHook<FetchTools::Ticking>::unlink();
+  }
+}
+
+void Fetch::end(const Failure& failure) {
+  if (has_ended()) return;
+  const Pin copy = std::move(copy_);
+  if (swarm_) {
+    for (const Source& source : sources_) tools_.peers.send(source.peer(), wire::Unwatch{ref_.id});
+    failure ? tools_.seats.announce_gone(ref_.id) : tools_.seats.announce_whole(ref_.id);
+  }
+  sources_.clear();
+  swarm_.reset();
+  search_.reset();
+  ListHook<OwnerWatch>::unlink();
+  ListHook<FetchTools::Ticking>::unlink();
+  enlist(tools_.finished, *this);
+
+  copy->landed.reset();
+  if (failure) {
+    tools_.store.drop(*copy, failure.code);
+  } else {
+    copy->stage = Copy::Stage::kWhole;
+  }
+  while (!waiters_.empty()) take_front(waiters_).on_fetched(failure);
+}
+
+}  // namespace plasmid

@@ -1,0 +1,118 @@
+// Brings one object into this node's store, or ends with the reason why it cannot.
+//
+// A fetch has sources. While one of them is whole and answers, it only waits its turn: slow is not
+// dead. Otherwise it searches, asking the owner and every holder that the owner names at once. It
+// is lost only on the owner's word; an owner that says nothing is caught by its lease.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "store/store.h"
+#include "transfer/leases.h"
+#include "transfer/search.h"
+#include "transfer/source.h"
+#include "transfer/swarm.h"
+
+namespace plasmid {
+
+class Fetch;
+
+// Waits for a fetch. A fetch that nobody waits for is given up.
+class FetchWaiter : public ListHook<FetchWaiter> {
+ public:
+  FetchWaiter() = default;
+  FetchWaiter(const FetchWaiter&) = delete;
+  FetchWaiter& operator=(const FetchWaiter&) = delete;
+
+  // Without a failure, the copy is whole. It must not destroy any waiter.
+  virtual void on_fetched(const Failure& failure) = 0;
+
+  void stop_waiting();
+
+ protected:
+  ~FetchWaiter() { stop_waiting(); }
+
+ private:
+  friend class Fetch;
+  Fetch* fetch_ = nullptr;
+};
+
+// What all of a node's fetches share.
+struct FetchTools : Swarm::Tools {
+  struct Ticking;
+  struct Finished;
+
+  Store& store;
+  Leases& leases;
+  StableMap<PeerId, List<Source>> sources_by_peer{};
+  List<Fetch, Ticking> ticking{};    // A small fetch from a healthy source needs no timer.
+  List<Fetch, Finished> finished{};  // Ended, or deserted by its waiters.
+};
+
+class Fetch final : public OwnerWatch,
+                    public ListHook<FetchTools::Ticking>,
+                    public ListHook<FetchTools::Finished> {
+ public:
+  Fetch(FetchTools& tools, const Ref& ref, Pin copy, Lane lane);
+
+  const ObjectId& id() const { return ref_.id; }
+  bool has_ended() const { return !copy_; }
+  bool has_waiters() const { return !waiters_.empty(); }
+  void add_waiter(FetchWaiter& waiter);
+
+  // Starts on a peer that should have a whole copy, without first asking whether it does.
+  void try_holder(PeerId peer);
+
+  void on_holding(PeerId peer, const wire::In<wire::Holding>& holding);
+  void on_have(PeerId peer, const wire::In<wire::Have>& have);
+  void on_watched_by(PeerId peer);
+  void on_located(const wire::In<wire::Located>& located);
+
+  void on_piece(Source& source, std::uint32_t block, std::uint64_t checksum, Time vouched);
+  void on_missing(Source& source, std::uint32_t block);
+  // Checks a block that has landed once more, and fetches it again if it has gone bad.
+  void audit(std::uint32_t block);
+
+  void on_suspect(Source& source);
+  void on_unreachable(Source& source);
+  void on_reset(PeerId peer);
+  void on_owner_lost(const Failure& failure) override { end(failure); }
+  void on_freed() { end({ErrorCode::kObjectFreed, Cause::kNone, ref_.owner_node}); }
+  void tick();
+
+  void end(const Failure& failure);
+
+ private:
+  friend struct Source;
+  friend class FetchWaiter;
+
+  std::optional<Range> choose(Source& source);
+  void on_granted(Source& source, std::uint32_t block);
+  void want_again(std::uint32_t block);
+  void on_mismatch(Source& source, std::uint32_t block);
+
+  bool can_add(PeerId peer);
+  Source& add_source(PeerId peer);
+  void ask(PeerId peer);
+  void remove_source(Source& source);
+  void lose_source(Source& source, const Failure& why, Ticks already_waited = 0);
+  void update_search(Ticks already_waited = 0);
+  void blame(const Failure& why);
+
+  FetchTools& tools_;
+  Ref ref_;
+  Pin copy_;
+  Lane lane_;
+  bool granted_ = false;       // The one block of a small object.
+  std::uint8_t setbacks_ = 0;  // Whole sources lost since anything landed.
+  Failure loss_;               // What to say if it comes to that.
+  List<FetchWaiter> waiters_;
+  Sources sources_;
+  std::vector<PeerId> barred_;  // They keep sending bad bytes.
+  std::unique_ptr<Swarm> swarm_;
+  std::unique_ptr<Search> search_;
+};
+
+}  // namespace plasmid

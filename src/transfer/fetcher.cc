@@ -1,0 +1,54 @@
+#include "transfer/fetcher.h"
+
+namespace plasmid {
+
+void Fetcher::fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane lane,
+                    FetchWaiter& waiter) {
+  auto& fetch = fetches_[ref.id];
+  const bool is_new = !fetch || fetch->has_ended();
+  if (is_new) fetch = std::make_unique<Fetch>(tools_, ref, copy, lane);
+  fetch->add_waiter(waiter);
+  // A pusher may have a copy that the owner has not heard of.
+  if (is_new || lane == Lane::kPushes) fetch->try_holder(tools_.peers.id_of(holder));
+}
+
+Fetch* Fetcher::find(const ObjectId& id) const {
+  Fetch* fetch = find_stable(fetches_, id);
+  return fetch == nullptr || fetch->has_ended() ? nullptr : fetch;
+}
+
+void Fetcher::on_piece(PeerId peer, const wire::Piece& piece, std::uint64_t checksum) {
+  const Receiver::Landed landed = tools_.receiver.land(peer, piece);
+  if (landed.want == nullptr) return;
+  auto& source = static_cast<Source&>(*landed.want);
+  if (piece.is_missing()) return source.fetch.on_missing(source, landed.block);
+  // The sender took the age after it had the grant, so this errs on the old side.
+  const Time vouched = piece.lease_age_ms == wire::Piece::kAncient
+                           ? Time::min()
+                           : landed.granted_at - std::chrono::milliseconds(piece.lease_age_ms);
+  source.fetch.on_piece(source, landed.block, checksum, vouched);
+}
+
+void Fetcher::on_suspect(PeerId peer) {
+  for_each_source(peer, [](Source& source) { source.fetch.on_suspect(source); });
+}
+
+void Fetcher::on_reset(PeerId peer) {
+  for (Fetch& fetch : tools_.ticking) fetch.on_reset(peer);
+  for_each_source(peer, [](Source& source) { source.fetch.on_unreachable(source); });
+}
+
+void Fetcher::tick() {
+  for_each_member(tools_.ticking, [](Fetch& fetch) { fetch.tick(); });
+}
+
+void Fetcher::flush() {
+  while (!tools_.finished.empty()) {
+    Fetch& fetch = take_front(tools_.finished);
+    if (fetch.has_waiters()) continue;
+    fetch.end({ErrorCode::kCancelled});
+    fetches_.erase(ObjectId(fetch.id()));
+  }
+}
+
+}  // namespace plasmid

@@ -1,0 +1,47 @@
+// All of a node's fetches: one for each object however many want it, and the events that each is
+// owed.
+#pragma once
+
+#include <cstdint>
+
+#include "transfer/fetch.h"
+
+namespace plasmid {
+
+class Fetcher {
+ public:
+  Fetcher(const Swarm::Tools& tools, Store& store, Leases& leases)
+      : tools_{tools, store, leases} {}
+
+  // Starts to fill `copy` from `holder`, or joins the fetch that is filling it.
+  // REQUIRES: the copy is arriving, and is not dropped.
+  void fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane lane,
+             FetchWaiter& waiter);
+
+  Fetch* find(const ObjectId& id) const;
+
+  // `checksum` is of the bytes that were put at Receiver::place_of(), if there was such a place.
+  void on_piece(PeerId peer, const wire::Piece& piece, std::uint64_t checksum);
+
+  void on_suspect(PeerId peer);
+  void on_reset(PeerId peer);
+  void tick();
+
+  // Gives up the fetches that nobody waits for, and forgets those that have ended.
+  void flush();
+  bool is_flushed() const { return tools_.finished.empty(); }
+  std::size_t fetches() const { return fetches_.size(); }
+
+ private:
+  template <class Visit>
+  void for_each_source(PeerId peer, Visit visit) {
+    if (List<Source>* sources = find_stable(tools_.sources_by_peer, peer)) {
+      for_each_member(*sources, visit);
+    }
+  }
+
+  FetchTools tools_;
+  StableMap<ObjectId, Fetch> fetches_;
+};
+
+}  // namespace plasmid

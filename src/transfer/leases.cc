@@ -1,0 +1,218 @@
+#include "transfer/leases.h"
+
+#include <algorithm>
+
+namespace plasmid {
+
+using std::chrono::milliseconds;
+
+Leases::Lease& Leases::lease_of(OwnerId owner, const Address& node) {
+  if (Lease* known = find_stable(leases_, owner)) return *known;
+  Lease& lease = find_or_make(leases_, owner, owner, peers_.id_of(node));
+  check_by(lease, context_.now + context_.settings.orphan_time / 4);
+  return lease;
+}
+
+void Leases::watch(OwnerWatch& watch, OwnerId owner, const Address& node) {
+  Lease& lease = lease_of(owner, node);
+  add_watch(lease, lease.watches, watch);
+}
+
+void Leases::await_renewal(OwnerWatch& watch, OwnerId owner, const Address& node) {
+  Lease& lease = lease_of(owner, node);
+  add_watch(lease, lease.renewals, watch);
+  if (!lease.round) check_by(lease, context_.now);  // Not at once: others may join the round.
+}
+
+void Leases::add_watch(Lease& lease, List<OwnerWatch>& list, OwnerWatch& watch) {
+  watch.since_ = context_.ticks;
+  list.push_back(watch);
+  if (lease.ListHook<Watched>::is_linked()) return;
+  watched_.push_back(lease);
+  ++watched_count_;
+}
+
+void Leases::publish(const Pin& copy, const Address& owner_node) {
+  if (copy->is_visible()) return;
+  copy->stage = Copy::Stage::kVisible;
+  copy->recorded = copy->primary;
+  Lease& lease = lease_of(copy->id.owner, owner_node);
+  if (!copy->recorded) add_change(lease, {copy->id.number, wire::Change::kHeld});
+}
+
+void Leases::note_gone(const ObjectId& id, wire::Change how) {
+  if (Lease* lease = find_stable(leases_, id.owner)) add_change(*lease, {id.number, how});
+}
+
+void Leases::add_change(Lease& lease, wire::Reported change) {
+  lease.changes.push_back(change);
+  if (unreported_.empty()) unreported_since_ = context_.now;
+  enlist(unreported_, lease);
+}
+
+Time Leases::vouched(const Copy& copy) const {
+  const Lease* lease = copy.recorded ? find_stable(leases_, copy.id.owner) : nullptr;
+  return lease == nullptr ? copy.vouched : std::max(copy.vouched, lease->renewed);
+}
+
+bool Leases::is_fresh(const Copy& copy) const {
+  return vouched(copy) > context_.now - context_.length_of(kGiveUpAfter);
+}
+
+std::uint32_t Leases::age_for_peer(const Copy& copy) {
+  if (is_fresh(copy)) {
+    const auto age = std::chrono::ceil<milliseconds>(context_.now - vouched(copy)).count();
+    return static_cast<std::uint32_t>(std::min<std::int64_t>(age, wire::Piece::kAncient));
+  }
+  Lease* lease = find_stable(leases_, copy.id.owner);
+  if (lease != nullptr && copy.is_visible() && lease->unanswered_since == kNever) {
+    start_round(*lease);
+  }
+  return wire::Piece::kAncient;
+}
+
+// Each change is reported as the copy stands now, so their order does not matter.
+void Leases::start_round(Lease& lease) {
+  if (lease.round) return;
+  const std::size_t count = std::min(lease.changes.size(), wire::kMostItems);
+  const auto changes = std::span(lease.changes).last(count);
+  for (auto& [number, change] : changes) {
+    const Copy* copy = store_.find({lease.owner, number});
+    if (copy != nullptr && copy->is_visible()) {
+      change = wire::Change::kHeld;
+    } else if (change == wire::Change::kHeld) {
+      change = wire::Change::kGone;
+    }
+  }
+  lease.round = Round{next_round_++, context_.now, {changes.begin(), changes.end()}};
+  lease.changes.resize(lease.changes.size() - count);
+  if (lease.changes.empty()) lease.changes.shrink_to_fit();
+  lease.unanswered_since = std::min(lease.unanswered_since, context_.now);
+  peers_.send(lease.node, wire::Report{{lease.owner}, lease.round->number}, lease.round->changes);
+}
+
+void Leases::on_confirm(const wire::Confirm& confirm) {
+  Lease* lease = find_stable(leases_, confirm.route.owner);
+  if (lease == nullptr || !lease->round || lease->round->number != confirm.round) return;
+  finish_round(*lease, confirm.renews != 0);
+
+  List<OwnerWatch> renewals;
+  renewals.swap(lease->renewals);
+  while (!renewals.empty()) take_front(renewals).on_renewed();
+  if (!lease->changes.empty() && !lease->ListHook<Unreported>::is_linked()) start_round(*lease);
+}
+
+void Leases::finish_round(Lease& lease, bool renews) {
+  for (const auto& [number, change] : lease.round->changes) {
+    Copy* copy = change == wire::Change::kHeld ? store_.find({lease.owner, number}) : nullptr;
+    if (copy != nullptr && copy->is_visible()) copy->recorded = true;
+  }
+  if (renews) lease.renewed = lease.round->sent;
+  lease.round.reset();
+  lease.unanswered_since = kNever;
+  lease.silence = 0;
+  lease.wait.reset();
+}
+
+void Leases::on_owner_gone(PeerId peer, OwnerId owner) {
+  Lease* lease = find_stable(leases_, owner);
+  if (lease == nullptr || lease->node != peer) return;
+  end(*lease, {ErrorCode::kOwnerDied, Cause::kEnded, peers_.address(peer)});
+}
+
+// The reset may have swallowed a round, or the news of an owner's end, or be a restart.
+void Leases::on_reset(PeerId peer) {
+  for (auto& [owner, lease] : leases_) {
+    if (lease->node != peer) continue;
+    const bool urgent = lease->round && (lease->is_needed() || !peers_.is_suspect(peer));
+    if (lease->round) {
+      const auto& unconfirmed = lease->round->changes;
+      lease->changes.insert(lease->changes.end(), unconfirmed.begin(), unconfirmed.end());
+      lease->round.reset();
+    }
+    check_by(*lease, context_.now + (urgent ? Duration{} : context_.settings.timeout));
+  }
+}
+
+void Leases::tick() {
+  watched_count_ = 0;
+  for_each_member(watched_, [this](Lease& lease) { tick(lease); });
+}
+
+void Leases::tick(Lease& lease) {
+  if (!lease.is_needed()) {
+    lease.silence = 0;
+    lease.wait.reset();
+    return lease.ListHook<Watched>::unlink();
+  }
+  ++watched_count_;
+  ++lease.silence;
+  if (lease.silence >= kAskAfter) start_round(lease);
+  if (lease.silence > kAskAfter && !lease.wait) lease.wait.emplace(peers_, lease.node);
+  if (lease.silence >= kGiveUpAfter) {
+    fail_watches(lease, kGiveUpAfter, peers_.failure(ErrorCode::kOwnerDied, lease.node));
+  }
+}
+
+// Each watch gets its full time, so one begun just after a heal is not failed for what went before.
+void Leases::fail_watches(Lease& lease, Ticks older_than, const Failure& failure) const {
+  for (List<OwnerWatch>* list : {&lease.watches, &lease.renewals}) {
+    while (!list->empty() && context_.ticks - list->front().since_ >= older_than) {
+      take_front(*list).on_owner_lost(failure);
+    }
+  }
+}
+
+void Leases::check_by(Lease& lease, Time time) {
+  if (time >= lease.check_at) return;
+  checks_.erase({lease.check_at, lease.owner});
+  checks_.emplace(lease.check_at = time, lease.owner);
+}
+
+void Leases::check(Lease& lease) {
+  const Duration orphan_time = context_.settings.orphan_time;
+  const bool unused = !lease.is_needed() && !store_.holds_any_of(lease.owner) &&
+                      lease.changes.empty() && !lease.round;
+  if (unused || lease.unanswered_since <= context_.now - orphan_time) {
+    return end(lease, peers_.failure(ErrorCode::kOwnerDied, lease.node));
+  }
+  start_round(lease);
+  check_by(lease, std::min(context_.now + orphan_time / 4, lease.unanswered_since + orphan_time));
+}
+
+void Leases::end(Lease& lease, const Failure& failure) {
+  const OwnerId owner = lease.owner;
+  fail_watches(lease, 0, failure);
+  store_.drop_all_of(owner, ErrorCode::kOwnerDied);
+  checks_.erase({lease.check_at, owner});
+  leases_.erase(owner);
+}
+
+// A lone reader's copy is reported almost at once. A gather from many owners holds its reports
+// back, so that they do not compete with it.
+Time Leases::report_time() const {
+  if (unreported_.empty()) return kNever;
+  const auto others = static_cast<Duration::rep>(std::max<std::size_t>(watched_count_, 1) - 1);
+  const Duration delay = milliseconds(2) + milliseconds(20) * others;
+  return unreported_since_ + std::min(delay, context_.length_of(kReportWithin));
+}
+
+void Leases::flush() {
+  for (const ObjectId& id : store_.take_evicted()) note_gone(id, wire::Change::kGone);
+  while (!checks_.empty() && checks_.begin()->first <= context_.now) {
+    Lease& lease = *leases_.at(checks_.extract(checks_.begin()).value().second);
+    lease.check_at = kNever;
+    check(lease);
+  }
+  if (report_time() > context_.now) return;
+  while (!unreported_.empty()) {
+    Lease& lease = take_front(unreported_);
+    if (!lease.changes.empty()) start_round(lease);
+  }
+}
+
+Time Leases::deadline() const {
+  return std::min(report_time(), checks_.empty() ? kNever : checks_.begin()->first);
+}
+
+}  // namespace plasmid

@@ -1,0 +1,119 @@
+// This node's dealings with the owners of its copies.
+//
+// One exchange does three jobs. A Report tells the owner which copies came and went; its Confirm
+// says which to drop, proves that it lives, and so renews the lease on all that it has recorded
+// here. A copy is readable only under a fresh lease, or while the word of the holder that it came
+// from is as fresh. That is why a cached copy stops being served within a timeout of a free or of
+// its owner's death, even if no message gets through.
+//
+// Silence fails readers. Only proof, or silence for the whole --orphan-time, destroys copies.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "store/store.h"
+#include "transfer/peers.h"
+#include "wire/owner_messages.h"
+
+namespace plasmid {
+
+// Something that cannot go on without an owner. It is off the list when it is called.
+class OwnerWatch : public ListHook<OwnerWatch> {
+ public:
+  virtual void on_owner_lost(const Failure& failure) = 0;
+  virtual void on_renewed() {}  // Only after await_renewal().
+
+ protected:
+  ~OwnerWatch() = default;
+
+ private:
+  friend class Leases;
+  Ticks since_ = 0;
+};
+
+class Leases {
+ public:
+  Leases(Context& context, Peers& peers, Store& store)
+      : context_(context), peers_(peers), store_(store), next_round_(context.settings.incarnation) {}
+
+  void watch(OwnerWatch& watch, OwnerId owner, const Address& node);
+  void await_renewal(OwnerWatch& watch, OwnerId owner, const Address& node);
+
+  // Lets workers read a whole copy. Its owner is told, unless it put a primary here itself.
+  void publish(const Pin& copy, const Address& owner_node);
+  void note_gone(const ObjectId& id, wire::Change how);
+
+  bool is_fresh(const Copy& copy) const;
+
+  // For a Piece. Renews a stale lease, so that the next reader need not.
+  std::uint32_t age_for_peer(const Copy& copy);
+
+  // REQUIRES: the objects that it lists have been dropped.
+  void on_confirm(const wire::Confirm& confirm);
+  void on_owner_gone(PeerId peer, OwnerId owner);
+  void on_reset(PeerId peer);
+
+  void tick();
+  bool idle() const { return watched_.empty(); }
+  void flush();
+  Time deadline() const;
+
+ private:
+  struct Watched;
+  struct Unreported;
+
+  struct Round {
+    std::uint64_t number;
+    Time sent;
+    std::vector<wire::Reported> changes;
+  };
+
+  struct Lease : ListHook<Watched>, ListHook<Unreported> {
+    Lease(OwnerId id, PeerId at) : owner(id), node(at) {}
+
+    OwnerId owner;
+    PeerId node;
+    Time renewed = Time::min();  // When the last confirmed round was sent.
+
+    std::vector<wire::Reported> changes;
+    std::optional<Round> round;
+    Time unanswered_since = kNever;
+    Time check_at = kNever;
+
+    List<OwnerWatch> watches;  // Oldest first, as are these.
+    List<OwnerWatch> renewals;
+    Ticks silence = 0;
+    std::optional<Peers::Wait> wait;  // Once it is suspect, in case the link is at fault.
+
+    bool is_needed() const { return !watches.empty() || !renewals.empty(); }
+  };
+
+  Lease& lease_of(OwnerId owner, const Address& node);
+  void add_watch(Lease& lease, List<OwnerWatch>& list, OwnerWatch& watch);
+  void add_change(Lease& lease, wire::Reported change);
+  Time vouched(const Copy& copy) const;
+  void start_round(Lease& lease);
+  void finish_round(Lease& lease, bool renews);
+  void tick(Lease& lease);
+  void fail_watches(Lease& lease, Ticks older_than, const Failure& failure) const;
+  void check_by(Lease& lease, Time time);
+  void check(Lease& lease);
+  void end(Lease& lease, const Failure& failure);
+  Time report_time() const;
+
+  Context& context_;
+  Peers& peers_;
+  Store& store_;
+  std::uint64_t next_round_;  // Starts at random, so an answer to an earlier life matches nothing.
+  StableMap<OwnerId, Lease> leases_;
+  List<Lease, Watched> watched_;
+  std::size_t watched_count_ = 0;  // As of the last tick, and those added since.
+  List<Lease, Unreported> unreported_;
+  Time unreported_since_;
+  std::set<std::pair<Time, OwnerId>> checks_;
+};
+
+}  // namespace plasmid

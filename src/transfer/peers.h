@@ -1,0 +1,108 @@
+// The other nodes: their short names, the way to send to them, and how long each has been silent.
+// Only a peer that something waits for is watched, so idle nodes say nothing to each other.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <utility>
+#include <vector>
+
+#include "base/list.h"
+#include "base/map.h"
+#include "transfer/context.h"
+#include "wire/codec.h"
+#include "wire/failure.h"
+#include "wire/frame.h"
+
+namespace plasmid {
+
+enum class PeerId : std::uint32_t {};
+inline constexpr PeerId kSelf{0};
+
+// The network, real or simulated. All that is sent to a peer arrives in order, up to a reset,
+// which both ends come to hear of. None of these calls back.
+class Links {
+ public:
+  // Where to append messages. Connects if there is no link.
+  virtual Buffer& outbox(PeerId peer) = 0;
+  // Sends the store's bytes at `offset`. They stay pinned until acknowledged or reset.
+  virtual void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) = 0;
+  // Forgets the link and all that waits on it, without reporting a reset.
+  virtual void disconnect(PeerId peer) = 0;
+
+ protected:
+  ~Links() = default;
+};
+
+class Peers {
+  struct Peer : ListHook<Peer> {
+    PeerId id{};
+    Address address;
+    std::uint32_t waits = 0;
+    Ticks silence = 0;
+    bool heard = false;             // Since the last tick.
+    Cause trouble = Cause::kSilent;  // How its link last failed, unless it was heard since.
+  };
+
+ public:
+  // While one exists, the peer is watched.
+  class Wait {
+   public:
+    Wait(Peers& peers, PeerId id) : peer_(peers.at(id)) {
+      ++peer_.waits;
+      if (id != kSelf) enlist(peers.watched_, peer_);
+    }
+    Wait(const Wait&) = delete;
+    Wait& operator=(const Wait&) = delete;
+    ~Wait() { --peer_.waits; }
+
+   private:
+    Peer& peer_;
+  };
+
+  Peers(const Context& context, Links& links);
+
+  PeerId id_of(const Address& address);
+  const Address& address(PeerId id) const { return at(id).address; }
+
+  template <class M>
+  void send(PeerId id, const M& message) {
+    wire::append(outbox(id), message);
+  }
+  template <wire::HasItems M>
+  void send(PeerId id, const M& message, std::span<const typename M::Item> items) {
+    wire::append(outbox(id), message, items);
+  }
+  Links& links() { return links_; }
+
+  // A node is its own peer too, so that nothing else has a case for it.
+  Buffer take_sent_to_self() { return std::exchange(to_self_, {}); }
+  bool has_sent_to_self() const { return !to_self_.empty(); }
+
+  void on_heard(PeerId id);
+  void on_reset(PeerId id, Cause cause) { at(id).trouble = cause; }
+
+  // Counts silence and asks for signs of life. Returns the watched peers that are suspect.
+  std::vector<PeerId> tick();
+  bool idle() const { return watched_.empty(); }
+
+  bool is_awaited(PeerId id) const { return at(id).waits > 0; }
+  bool is_suspect(PeerId id) const;
+  Ticks silence(PeerId id) const { return at(id).silence; }
+
+  // Blames a peer that does not answer.
+  Failure failure(ErrorCode code, PeerId id) const { return {code, at(id).trouble, address(id)}; }
+
+ private:
+  Peer& at(PeerId id) { return peers_[static_cast<std::size_t>(id)]; }
+  const Peer& at(PeerId id) const { return peers_[static_cast<std::size_t>(id)]; }
+  Buffer& outbox(PeerId id) { return id == kSelf ? to_self_ : links_.outbox(id); }
+
+  Links& links_;
+  std::deque<Peer> peers_;
+  Map<Address, PeerId> ids_;
+  List<Peer> watched_;
+  Buffer to_self_;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,98 @@
+// The sending side of pushes: one queue for each destination, offered in order, a window at a time.
+//
+// An offer moves no payload. The destination answers it with grants when it has room, and the
+// Sender shares the link among destinations. So nothing here is touched for each block, a finished
+// push leaves at once, and the length of a queue costs nothing.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "store/store.h"
+#include "transfer/peers.h"
+#include "wire/peer_messages.h"
+
+namespace plasmid {
+
+// The objects of one call.
+struct PushOrder {
+  struct Item {
+    Ref ref;
+    PeerId to{};
+    Pin staged{};  // For a scatter: the only copy, until the destination has stored its primary.
+    Failure failure{};
+  };
+
+  std::vector<Item> items;
+  std::function<void()> on_done;  // Not after cancel().
+  std::size_t settled = 0;
+  bool cancelled = false;
+};
+
+class PushQueues {
+ public:
+  PushQueues(const Context& context, Peers& peers, const Store& store)
+      : context_(context), peers_(peers), store_(store) {}
+
+  // REQUIRES: at least one item.
+  void start(const std::shared_ptr<PushOrder>& order);
+  void cancel(PushOrder& order);
+
+  // These two return false for a breach of the protocol.
+  bool on_stored(PeerId peer, const wire::Stored& stored);
+  bool on_refused(PeerId peer, const wire::Refused& refused);
+  void on_reset(PeerId peer);
+
+  // Fails what waits for silent destinations, and returns them: their links must be reset.
+  std::vector<PeerId> tick();
+  void flush();
+  std::size_t queued() const { return queued_; }
+
+ private:
+  struct Active;
+  struct Changed;
+
+  // Until the destination says how many it can take.
+  static constexpr std::size_t kFirstWindow = 32;
+
+  struct Entry {
+    std::shared_ptr<PushOrder> order;
+    std::size_t index;
+
+    PushOrder::Item& item() const { return order->items[index]; }
+  };
+
+  struct Queue : ListHook<Active>, ListHook<Changed> {
+    explicit Queue(PeerId id) : peer(id) {}
+
+    PeerId peer;
+    std::deque<Entry> entries;
+    std::size_t offered = 0;  // So many at the front, of these bytes.
+    std::uint64_t offered_bytes = 0;
+    std::uint64_t settled_on_link = 0;
+    std::size_t window = kFirstWindow;
+    std::uint32_t resets = 0;  // Since anything was settled.
+    Ticks active_since = 0;
+    std::optional<Peers::Wait> wait;
+  };
+
+  void offer_more(Queue& queue);
+  void settle_offered(Queue& queue, const Failure& failure);
+  void settle(const Entry& entry, const Failure& failure);
+  void fail_all(Queue& queue);
+  void note_if_empty(Queue& queue);
+
+  const Context& context_;
+  Peers& peers_;
+  const Store& store_;
+  StableMap<PeerId, Queue> queues_;
+  List<Queue, Active> active_;
+  List<Queue, Changed> changed_;
+  std::size_t queued_ = 0;
+};
+
+}  // namespace plasmid

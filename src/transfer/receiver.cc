@@ -1,0 +1,106 @@
+#include "transfer/receiver.h"
+
+#include "wire/peer_messages.h"
+
+namespace plasmid {
+
+Receiver::Receiver(const Context& context, Peers& peers, Budget& budget)
+    : peers_(peers),
+      windows_{Window(context, budget, Direction::kReceiving),
+               Window(context, budget, Direction::kReceiving),
+               Window(context, budget, Direction::kReceiving)} {}
+
+void Receiver::queue(Want& want) {
+  const auto lane = static_cast<std::size_t>(want.lane_);
+  Queue& queue = find_or_make(inlets_, want.peer_, want.peer_).queues[lane];
+  enlist(queue.wants, want);
+  turns_[lane].join(queue);
+}
+
+bool Receiver::expects(PeerId peer, std::span<const wire::Piece> pieces) const {
+  if (pieces.empty()) return true;
+  const Inlet* inlet = find_stable(inlets_, peer);
+  if (inlet == nullptr || inlet->granted.size() < pieces.size()) return false;
+  return std::equal(pieces.begin(), pieces.end(), inlet->granted.begin(),
+                    [](const wire::Piece& piece, const Granted& grant) {
+                      return piece.is_missing() || piece.length == grant.place.length;
+                    });
+}
+
+std::optional<Extent> Receiver::place_of(PeerId peer, std::size_t index) const {
+  const Granted& grant = inlets_.at(peer)->granted[index];
+  return grant.want == nullptr ? std::nullopt : std::optional(grant.place);
+}
+
+Receiver::Landed Receiver::land(PeerId peer, const wire::Piece& piece) {
+  Inlet& inlet = *inlets_.at(peer);
+  Granted& grant = inlet.granted.front();
+  const Landed landed{grant.want, grant.block, grant.charge.since()};
+  if (grant.want != nullptr) --grant.want->granted_count_;
+  if (!piece.is_missing()) {
+    grant.charge.note_delivery();
+    received_bytes_ += piece.length;
+    ++inlet.to_acknowledge;
+    enlist(to_acknowledge_, inlet);
+  }
+  inlet.granted.pop_front();
+  if (inlet.granted.empty()) inlet.wait.reset();
+  for (std::size_t lane = 0; lane < kLanes; ++lane) {
+    if (!inlet.queues[lane].wants.empty()) turns_[lane].join(inlet.queues[lane]);
+  }
+  return landed;
+}
+
+void Receiver::flush() {
+  while (!to_acknowledge_.empty()) {
+    Inlet& inlet = take_front(to_acknowledge_);
+    peers_.send(inlet.peer, wire::Ack{std::exchange(inlet.to_acknowledge, 0)});
+  }
+  for (Window& window : windows_) window.expire();
+  // When the ceiling is what binds, the lane that met it is first next time, and then last.
+  for (std::size_t i = 0; i < kLanes; ++i) {
+    const std::size_t lane = (first_lane_ + i) % kLanes;
+    Window& window = windows_[lane];
+    bool moved = false;
+    const bool under_ceiling = turns_[lane].run(window, [&](Queue& queue) {
+      const Step step = grant_next(queue, window);
+      moved = moved || step.kind == Step::Kind::kMoved;
+      return step;
+    });
+    if (under_ceiling) continue;
+    first_lane_ = moved ? lane + 1 : lane;
+    return;
+  }
+}
+
+Step Receiver::grant_next(Queue& queue, Window& window) {
+  Inlet& inlet = *queue.inlet;
+  const bool stalled = !inlet.granted.empty() && inlet.granted.front().charge.is_overdue();
+  if (stalled || inlet.granted.size() == wire::kMostGrants) return {Step::Kind::kIdle};
+  for (; !queue.wants.empty(); queue.wants.pop_front()) {
+    Want& want = queue.wants.front();
+    const std::optional<Range> range = want.choose();
+    if (!range) continue;
+    if (!window.is_under_ceiling(range->place.length)) return {Step::Kind::kAtCeiling};
+    // Large reads from one peer share it. Pushes keep their order.
+    if (want.lane_ == Lane::kLargeReads) queue.wants.push_back(take_front(queue.wants));
+    grant(inlet, want, *range, window);
+    return {Step::Kind::kMoved, range->place.length};
+  }
+  return {Step::Kind::kIdle};
+}
+
+void Receiver::grant(Inlet& inlet, Want& want, const Range& range, Window& window) {
+  if (!inlet.wait) inlet.wait.emplace(peers_, inlet.peer);
+  want.granted_.push_back(inlet.granted.emplace_back(want, range, window));
+  ++want.granted_count_;
+  const auto length = static_cast<std::uint32_t>(range.place.length);
+  peers_.send(inlet.peer, wire::Grant{range.object, range.block, length});
+  want.on_granted(range.block);
+}
+
+Time Receiver::deadline() const {
+  return std::min({windows_[0].deadline(), windows_[1].deadline(), windows_[2].deadline()});
+}
+
+}  // namespace plasmid

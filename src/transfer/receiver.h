@@ -1,0 +1,128 @@
+// Grants ranges to peers as the budget allows, and knows where each piece belongs when it comes.
+// No payload arrives without a grant from here, which is what bounds a gather from any number of
+// senders.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <span>
+
+#include "transfer/budget.h"
+#include "transfer/peers.h"
+#include "transfer/turns.h"
+
+namespace plasmid {
+
+// Each has a window of its own, so that none waits in the queue of another.
+enum class Lane : std::uint8_t { kSmallReads, kLargeReads, kPushes };
+
+struct Range {
+  ObjectId object;
+  std::uint32_t block = 0;
+  Extent place;  // In the store.
+};
+
+class Want;
+
+struct Granted : ListHook<Granted> {
+  Granted(Want& for_want, const Range& range, Window& window)
+      : want(&for_want), block(range.block), place(range.place), charge(window, place.length) {}
+
+  Want* want;  // Null once revoked: its bytes then drain to scratch, so a range has one writer.
+  std::uint32_t block;
+  Extent place;
+  Charge charge;
+};
+
+// Something to be asked of one peer. Destroying it revokes its grants.
+class Want : public ListHook<Want> {
+ public:
+  Want(PeerId peer, Lane lane) : peer_(peer), lane_(lane) {}
+  Want(const Want&) = delete;
+  Want& operator=(const Want&) = delete;
+
+  PeerId peer() const { return peer_; }
+  const List<Granted>& granted() const { return granted_; }
+  std::uint32_t granted_count() const { return granted_count_; }
+
+  // What it would ask for now. With nothing, it is not asked again until it is queued again.
+  virtual std::optional<Range> choose() = 0;
+  virtual void on_granted(std::uint32_t block) = 0;
+
+ protected:
+  ~Want() {
+    for (Granted& grant : granted_) grant.want = nullptr;
+  }
+
+ private:
+  friend class Receiver;
+
+  PeerId peer_;
+  Lane lane_;
+  std::uint32_t granted_count_ = 0;
+  List<Granted> granted_;
+};
+
+class Receiver {
+ public:
+  struct Landed {
+    Want* want;  // Null if it was revoked.
+    std::uint32_t block;
+    Time granted_at;
+  };
+
+  Receiver(const Context& context, Peers& peers, Budget& budget);
+
+  void queue(Want& want);
+  const Window& window(Lane lane) const { return windows_[static_cast<std::size_t>(lane)]; }
+
+  // Do these pieces answer the oldest grants?
+  bool expects(PeerId peer, std::span<const wire::Piece> pieces) const;
+  // These two REQUIRE that the piece was expected.
+  std::optional<Extent> place_of(PeerId peer, std::size_t index) const;
+  Landed land(PeerId peer, const wire::Piece& piece);
+
+  // REQUIRES: the peer's wants have been destroyed.
+  void on_reset(PeerId peer) { inlets_.erase(peer); }
+
+  // Acknowledges what has landed, and grants what fits.
+  void flush();
+  Time deadline() const;
+  std::uint64_t received_bytes() const { return received_bytes_; }
+
+ private:
+  static constexpr std::size_t kLanes = 3;
+  struct Inlet;
+
+  struct Queue : Turn {
+    Inlet* inlet = nullptr;
+    List<Want> wants;
+  };
+
+  struct Inlet : ListHook<Inlet> {
+    explicit Inlet(PeerId id) : peer(id) {
+      for (Queue& queue : queues) queue.inlet = this;
+    }
+
+    PeerId peer;
+    std::array<Queue, kLanes> queues;
+    std::deque<Granted> granted;
+    std::optional<Peers::Wait> wait;  // While anything is granted, even if it is revoked.
+    std::uint64_t to_acknowledge = 0;
+  };
+
+  Step grant_next(Queue& queue, Window& window);
+  void grant(Inlet& inlet, Want& want, const Range& range, Window& window);
+
+  Peers& peers_;
+  std::array<Window, kLanes> windows_;
+  std::array<Turns<Queue>, kLanes> turns_;
+  std::size_t first_lane_ = 0;
+  StableMap<PeerId, Inlet> inlets_;
+  List<Inlet> to_acknowledge_;
+  std::uint64_t received_bytes_ = 0;
+};
+
+}  // namespace plasmid

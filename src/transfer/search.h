@@ -1,0 +1,56 @@
+// A fetch's questions to the owner, for as long as it knows of no whole copy that answers.
+#pragma once
+
+#include <algorithm>
+#include <boost/container/flat_set.hpp>
+#include <cstdint>
+
+#include "transfer/peers.h"
+#include "wire/owner_messages.h"
+
+namespace plasmid {
+
+class Search {
+ public:
+  // One deadline serves the whole fetch, so the silence that led here counts toward it.
+  Search(const Ref& ref, Peers& peers, Ticks already_waited)
+      : id_(ref.id), peers_(peers), owner_node_(peers.id_of(ref.owner_node)), age_(already_waited) {
+    ask();
+  }
+
+  void tick() {
+    ++age_;
+    if (!asking_) ask();
+  }
+
+  void on_answer() { asking_ = false; }
+
+  void on_reset(PeerId peer) {
+    if (peer == owner_node_ && asking_) ask();
+  }
+
+  // True the first time that the owner names this holder.
+  bool note_holder(PeerId holder) { return named_.insert(holder).second; }
+
+  // With no holder left even to ask, there is only a report on its way to wait for.
+  bool has_run_out(bool awaits_holders) const {
+    return age_ >= (awaits_holders ? kGiveUpAfter : kReportWithin + kAskAfter);
+  }
+
+ private:
+  void ask() {
+    peers_.send(owner_node_, wire::Locate{{id_.owner}, 0, id_.number, limit_});
+    asking_ = true;
+    limit_ = std::min(4 * limit_, wire::kMostItems);  // Soon it has asked every holder there is.
+  }
+
+  ObjectId id_;
+  Peers& peers_;
+  PeerId owner_node_;
+  Ticks age_;
+  bool asking_ = false;
+  std::uint64_t limit_ = 4;
+  boost::container::flat_set<PeerId> named_;
+};
+
+}  // namespace plasmid

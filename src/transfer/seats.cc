@@ -1,0 +1,130 @@
+#include "transfer/seats.h"
+
+#include <algorithm>
+
+namespace plasmid {
+namespace {
+
+constexpr std::size_t kIntroductions = 3;
+
+wire::Holds holds_of(const Copy& copy, std::uint32_t unshown) {
+  if (!copy.is_whole()) return wire::Holds::kPart;
+  const bool seeding = copy.primary && unshown < copy.layout().data_blocks();
+  return seeding ? wire::Holds::kSeeding : wire::Holds::kWhole;
+}
+
+// What a seeder shows in one round trip, to all its watchers together: enough to fill a fast link,
+// and little enough that the first to come does not get it all.
+std::uint64_t shown_at_once(std::uint64_t size) { return std::clamp(size / 64, kMiB, 16 * kMiB); }
+
+}  // namespace
+
+Seats::Seat* Seats::Table::seat_of(PeerId peer) {
+  const auto seat = std::ranges::find(seats, peer, &Seat::peer);
+  return seat == seats.end() ? nullptr : &*seat;
+}
+
+bool Seats::on_watch(PeerId peer, const ObjectId& id) {
+  const Copy* copy = store_.find(id);
+  if (copy == nullptr || copy->layout().is_small()) {
+    const bool whole = copy != nullptr && copy->is_whole();
+    tell(peer, id, whole ? wire::Holds::kWhole : wire::Holds::kNothing, whole);
+    return false;
+  }
+  Table& table = tables_[id];
+  const bool was_seated = table.seat_of(peer) != nullptr;
+  const bool seated = was_seated || take_seat(table, *copy, peer);
+  const wire::Holds holds = holds_of(*copy, table.unshown);
+  tell(peer, id, holds, seated, introductions(table, peer));
+  table.askers.insert(peer);
+  if (seated && !was_seated) {
+    if (holds == wire::Holds::kSeeding) show_more(table, *copy, peer);
+    if (copy->landed) peers_.send(peer, wire::Have{id, 0}, copy->landed->words());
+  }
+  return seated;
+}
+
+// A seat that is not being used goes to the newcomer, so that frozen nodes cannot hold them all.
+bool Seats::take_seat(Table& table, const Copy& copy, PeerId peer) {
+  if (table.seats.size() < (copy.primary ? kAtSeeder : kAtRelay)) {
+    table.seats.push_back({peer, context_.ticks});
+    return true;
+  }
+  Seat& stalest = *std::ranges::min_element(table.seats, {}, &Seat::last_used);
+  if (context_.ticks - stalest.last_used < kBriefly) return false;
+  tell(stalest.peer, copy.id, holds_of(copy, table.unshown), false);
+  stalest = {peer, context_.ticks};
+  return true;
+}
+
+std::vector<Address> Seats::introductions(const Table& table, PeerId peer) {
+  std::vector<Address> others;
+  const std::size_t known = table.askers.size();
+  for (std::size_t i = 0; i < std::min(known, kIntroductions); ++i) {
+    const PeerId other = *table.askers.nth(known > kIntroductions ? context_.random.below(known) : i);
+    if (other != peer) others.push_back(peers_.address(other));
+  }
+  return others;
+}
+
+void Seats::on_more(PeerId peer, const ObjectId& id) {
+  Table* table = find_in(tables_, id);
+  if (table == nullptr || table->seat_of(peer) == nullptr) return;
+  const Copy* copy = store_.find(id);
+  if (copy == nullptr || !copy->is_whole()) return tell(peer, id, wire::Holds::kNothing, false);
+  show_more(*table, *copy, peer);
+}
+
+void Seats::show_more(Table& table, const Copy& copy, PeerId peer) {
+  const Layout layout = copy.layout();
+  const std::uint64_t share = shown_at_once(copy.size) / table.seats.size() / layout.block_size();
+  const std::uint32_t first = table.unshown;
+  const std::uint32_t end = first + std::max(static_cast<std::uint32_t>(share), 1U);
+  table.unshown = std::min(end, layout.data_blocks());
+  if (end >= layout.data_blocks()) return tell(peer, copy.id, wire::Holds::kWhole, true);
+
+  const std::uint32_t skipped = first / Bitmap::kWordBits * Bitmap::kWordBits;
+  Bitmap shown(end - skipped);
+  for (std::uint32_t block = first; block < end; ++block) shown.set(block - skipped);
+  peers_.send(peer, wire::Have{copy.id, skipped / Bitmap::kWordBits}, shown.words());
+}
+
+void Seats::on_grant(PeerId peer, const ObjectId& id) {
+  Table* table = find_in(tables_, id);
+  if (Seat* seat = table == nullptr ? nullptr : table->seat_of(peer)) {
+    seat->last_used = context_.ticks;
+  }
+}
+
+void Seats::on_unwatch(PeerId peer, const ObjectId& id) {
+  Table* table = find_in(tables_, id);
+  if (table == nullptr) return;
+  std::erase_if(table->seats, [&](const Seat& seat) { return seat.peer == peer; });
+  if (table->seats.empty()) tables_.erase(id);
+}
+
+void Seats::on_reset(PeerId peer) {
+  std::vector<ObjectId> watched;
+  for (auto& [id, table] : tables_) {
+    if (table.seat_of(peer) != nullptr) watched.push_back(id);
+  }
+  for (const ObjectId& id : watched) on_unwatch(peer, id);
+}
+
+void Seats::announce_gone(const ObjectId& id) {
+  tell_all(id, wire::Holds::kNothing);
+  tables_.erase(id);
+}
+
+void Seats::tell(PeerId peer, const ObjectId& id, wire::Holds holds, bool seated,
+                 std::span<const Address> others) {
+  peers_.send(peer, wire::Holding{id, holds, seated ? 1U : 0U}, others);
+}
+
+void Seats::tell_all(const ObjectId& id, wire::Holds holds) {
+  const Table* table = find_in(tables_, id);
+  if (table == nullptr) return;
+  for (const Seat& seat : table->seats) tell(seat.peer, id, holds, true);
+}
+
+}  // namespace plasmid

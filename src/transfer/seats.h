@@ -1,0 +1,76 @@
+// The serving side of a swarm: who is being told about each large object's blocks.
+//
+// Seats are few, which is what spares the source of a broadcast. Everyone who asks, seated or not,
+// is introduced to others who did. A primary is a seeder: it shows each block to one watcher before
+// it shows any to two, so that its link carries each block once.
+#pragma once
+
+#include <boost/container/flat_set.hpp>
+#include <cstdint>
+#include <vector>
+
+#include "store/store.h"
+#include "transfer/peers.h"
+#include "wire/peer_messages.h"
+
+namespace plasmid {
+
+class Seats {
+ public:
+  static constexpr std::size_t kAtSeeder = 8;
+  static constexpr std::size_t kAtRelay = 16;
+
+  Seats(Context& context, Peers& peers, const Store& store)
+      : context_(context), peers_(peers), store_(store) {}
+
+  // True if the peer has a seat.
+  bool on_watch(PeerId peer, const ObjectId& id);
+  void on_unwatch(PeerId peer, const ObjectId& id);
+  void on_more(PeerId peer, const ObjectId& id);
+  void on_grant(PeerId peer, const ObjectId& id);
+  void on_reset(PeerId peer);
+
+  // Tells the watchers of a checked block, but for those that `has_it(peer)`.
+  template <class HasIt>
+  void announce(const ObjectId& id, std::uint32_t block, HasIt has_it) {
+    const Table* table = find_in(tables_, id);
+    if (table == nullptr) return;
+    const std::uint64_t word = Bitmap::mask(block);
+    for (const Seat& seat : table->seats) {
+      if (has_it(seat.peer)) continue;
+      peers_.send(seat.peer, wire::Have{id, block / Bitmap::kWordBits}, std::span(&word, 1));
+    }
+  }
+  void announce_whole(const ObjectId& id) { tell_all(id, wire::Holds::kWhole); }
+  void announce_gone(const ObjectId& id);
+
+  std::size_t tables() const { return tables_.size(); }
+
+ private:
+  struct Seat {
+    PeerId peer;
+    Ticks last_used;
+  };
+
+  struct Table {
+    std::vector<Seat> seats;
+    boost::container::flat_set<PeerId> askers;
+    std::uint32_t unshown = 0;  // The first block that a seeder has shown to nobody.
+
+    Seat* seat_of(PeerId peer);
+  };
+
+  bool take_seat(Table& table, const Copy& copy, PeerId peer);
+  std::vector<Address> introductions(const Table& table, PeerId peer);
+  void show_more(Table& table, const Copy& copy, PeerId peer);
+  void tell(PeerId peer, const ObjectId& id, wire::Holds holds, bool seated,
+            std::span<const Address> others = {});
+  void tell_all(const ObjectId& id, wire::Holds holds);
+
+  Context& context_;
+  Peers& peers_;
+  const Store& store_;
+  Map<ObjectId, Table> tables_;  // Each has at least one seat taken.
+};
+
+}  // namespace plasmid

@@ -1,0 +1,61 @@
+#include "transfer/sender.h"
+
+namespace plasmid {
+namespace {
+
+bool can_serve(const Copy* copy, const wire::Grant& grant) {
+  return copy != nullptr && copy->has(grant.block) &&
+         copy->extent_of(grant.block).length == grant.length;
+}
+
+}  // namespace
+
+bool Sender::on_grant(PeerId peer, const wire::Grant& grant) {
+  Outlet& outlet = find_or_make(outlets_, peer, peer);
+  if (outlet.grants.size() == wire::kMostGrants) return false;
+  outlet.grants.push_back(grant);
+  turns_.join(outlet);
+  return true;
+}
+
+bool Sender::on_ack(PeerId peer, const wire::Ack& ack) {
+  Outlet* outlet = find_stable(outlets_, peer);
+  if (outlet == nullptr || ack.pieces > outlet->unacknowledged.size()) return false;
+  for (std::uint64_t i = 0; i < ack.pieces; ++i) {
+    outlet->unacknowledged.front().charge.note_delivery();
+    outlet->unacknowledged.pop_front();
+  }
+  if (outlet->unacknowledged.empty()) outlet->wait.reset();
+  if (!outlet->grants.empty()) turns_.join(*outlet);
+  return true;
+}
+
+void Sender::flush() {
+  window_.expire();
+  turns_.run(window_, [this](Outlet& outlet) { return send_next(outlet); });
+}
+
+Step Sender::send_next(Outlet& outlet) {
+  const auto& sent = outlet.unacknowledged;
+  const bool stalled = !sent.empty() && sent.front().charge.is_overdue();
+  if (stalled || outlet.grants.empty()) return {Step::Kind::kIdle};
+
+  const wire::Grant grant = outlet.grants.front();
+  Copy* copy = store_.find(grant.object);
+  if (!can_serve(copy, grant)) {
+    outlet.grants.pop_front();
+    peers_.links().send_piece(outlet.peer, wire::Piece{}, 0);
+    return {Step::Kind::kMoved};
+  }
+  if (!window_.is_under_ceiling(grant.length)) return {Step::Kind::kAtCeiling};
+
+  outlet.grants.pop_front();
+  if (!outlet.wait) outlet.wait.emplace(peers_, outlet.peer);
+  outlet.unacknowledged.emplace_back(Pin(store_, *copy), window_, grant.length);
+  peers_.links().send_piece(outlet.peer, {grant.length, leases_.age_for_peer(*copy)},
+                            copy->extent_of(grant.block).offset);
+  sent_bytes_ += grant.length;
+  return {Step::Kind::kMoved, grant.length};
+}
+
+}  // namespace plasmid

@@ -1,0 +1,65 @@
+// Answers grants with pieces of the store: in order for each peer, and equal bytes among peers.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+
+#include "store/store.h"
+#include "transfer/budget.h"
+#include "transfer/leases.h"
+#include "transfer/peers.h"
+#include "transfer/turns.h"
+#include "wire/peer_messages.h"
+
+namespace plasmid {
+
+class Sender {
+ public:
+  Sender(const Context& context, Peers& peers, Budget& budget, Store& store, Leases& leases)
+      : peers_(peers),
+        store_(store),
+        leases_(leases),
+        window_(context, budget, Direction::kSending) {}
+
+  // These two return false for a breach of the protocol.
+  bool on_grant(PeerId peer, const wire::Grant& grant);
+  bool on_ack(PeerId peer, const wire::Ack& ack);
+  void on_reset(PeerId peer) { outlets_.erase(peer); }
+
+  void flush();
+  Time deadline() const { return window_.deadline(); }
+  std::uint64_t sent_bytes() const { return sent_bytes_; }
+
+ private:
+  // The kernel sends from the store's own pages, and on one machine the peer reads from them. So
+  // they stay pinned until the peer itself acknowledges; TCP's word is not enough.
+  struct Sent {
+    Sent(Pin pin, Window& window, std::uint64_t length)
+        : copy(std::move(pin)), charge(window, length) {}
+
+    Pin copy;
+    Charge charge;
+  };
+
+  struct Outlet : Turn {
+    explicit Outlet(PeerId id) : peer(id) {}
+
+    PeerId peer;
+    std::deque<wire::Grant> grants;
+    std::deque<Sent> unacknowledged;
+    std::optional<Peers::Wait> wait;  // While anything is unacknowledged.
+  };
+
+  Step send_next(Outlet& outlet);
+
+  Peers& peers_;
+  Store& store_;
+  Leases& leases_;
+  Window window_;
+  Turns<Outlet> turns_;
+  StableMap<PeerId, Outlet> outlets_;
+  std::uint64_t sent_bytes_ = 0;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <list>
+
+#include "base/bitmap.h"
+#include "transfer/peers.h"
+#include "transfer/receiver.h"
+#include "wire/peer_messages.h"
+
+namespace plasmid {
+
+class Fetch;
+
+// A peer that one fetch gets bytes from, or hopes to. The hook lists it with that peer's others.
+struct Source final : Want, ListHook<Source> {
+  enum class State : std::uint8_t { kAsked, kReady, kTurnedAway };
+
+  Source(Fetch& of, Peers& peers, PeerId id, Lane lane)
+      : Want(id, lane), fetch(of), wait(peers, id) {}
+
+  std::optional<Range> choose() override;
+  void on_granted(std::uint32_t block) override;
+
+  // A partial holder is not a location: a fetch that has only those may never end.
+  bool is_whole() const { return holds == wire::Holds::kWhole || holds == wire::Holds::kSeeding; }
+
+  Fetch& fetch;
+  Peers::Wait wait;
+  State state = State::kAsked;
+  wire::Holds holds = wire::Holds::kNothing;
+  std::uint8_t mismatches = 0;  // In a row.
+  bool asked_for_more = false;
+  Bitmap has;  // Of a large object.
+};
+
+using Sources = std::list<Source>;
+
+inline Source* find_source(Sources& sources, PeerId peer) {
+  const auto found = std::ranges::find(sources, peer, &Source::peer);
+  return found == sources.end() ? nullptr : &*found;
+}
+
+}  // namespace plasmid

@@ -1,0 +1,61 @@
+// The part of a fetch that only a large object has: which blocks to ask which source for, and when
+// to look for more neighbours. With one source, this is simply a pipelined transfer.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "store/copy.h"
+#include "transfer/picker.h"
+#include "transfer/seats.h"
+#include "transfer/source.h"
+
+namespace plasmid {
+
+class Swarm {
+ public:
+  struct Tools {
+    Context& context;
+    Peers& peers;
+    Receiver& receiver;
+    Seats& seats;
+  };
+
+  Swarm(const Tools& tools, Copy& copy, Sources& sources, Lane lane);
+
+  std::optional<std::uint32_t> choose(Source& source);
+  void on_granted(Source& source, std::uint32_t block);
+
+  void on_holding(Source& source, wire::Holds holds);
+  void on_have(Source& source, const wire::In<wire::Have>& have);
+  // Before the source is destroyed.
+  void on_leaving(Source& source);
+
+  // A checked block has landed. True if it was the last.
+  bool on_block(std::uint32_t block);
+  // A granted block did not land, or one that had is found damaged.
+  void want_again(std::uint32_t block);
+
+  bool wants_introductions() const;
+  bool has_room_for_neighbour() const { return sources_.size() < Seats::kAtRelay; }
+
+  void tick();
+  Ticks starved_for() const { return tools_.context.ticks - last_block_; }
+
+ private:
+  std::uint64_t share_of(const Source& source) const;
+  void ask_for_more(Source& source);
+  void recruit();
+  void wake_sources();
+
+  const Tools& tools_;
+  Copy& copy_;
+  Sources& sources_;
+  Lane lane_;
+  Layout layout_;
+  Picker picker_;
+  std::uint32_t landed_ = 0;
+  Ticks last_block_;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,152 @@
+#include "transfer/transfer.h"
+
+#include <algorithm>
+
+namespace plasmid {
+
+Transfer::Transfer(const Settings& settings, Bytes memory, Links& links)
+    : context(settings),
+      store(memory),
+      admission(store, settings.full_timeout),
+      peers(context, links),
+      budget(settings.inflight_bytes),
+      leases(context, peers, store),
+      receiver(context, peers, budget),
+      sender(context, peers, budget, store, leases),
+      seats(context, peers, store),
+      fetcher({context, peers, receiver, seats}, store, leases),
+      pushes(context, peers, store),
+      arrivals(context, peers, store, admission, fetcher, leases) {}
+
+bool Transfer::on_message(PeerId peer, const wire::Message& message) {
+  return wire::TransferKinds::include(message) ? on_peer_message(peer, message)
+                                               : on_owner_message(peer, message);
+}
+
+bool Transfer::on_peer_message(PeerId peer, const wire::Message& message) {
+  return wire::TransferKinds::dispatch(
+      message,
+      wire::Cases{
+          [&](const wire::Ping&) { peers.send(peer, wire::Pong{}); },
+          [&](const wire::Pong&) {},
+          [&](const wire::Grant& grant) {
+            seats.on_grant(peer, grant.object);
+            return sender.on_grant(peer, grant);
+          },
+          [&](const wire::Ack& ack) { return sender.on_ack(peer, ack); },
+          [&](const wire::Watch& watch) {
+            if (!seats.on_watch(peer, watch.object)) return;
+            if (Fetch* fetch = fetcher.find(watch.object)) fetch->on_watched_by(peer);
+          },
+          [&](const wire::Unwatch& unwatch) { seats.on_unwatch(peer, unwatch.object); },
+          [&](const wire::More& more) { seats.on_more(peer, more.object); },
+          [&](const wire::In<wire::Holding>& holding) {
+            if (Fetch* fetch = fetcher.find(holding.object)) fetch->on_holding(peer, holding);
+          },
+          [&](const wire::In<wire::Have>& have) {
+            if (Fetch* fetch = fetcher.find(have.object)) fetch->on_have(peer, have);
+          },
+          [&](const wire::Doubt& doubt) { audit(doubt); },
+          [&](const wire::Offer& offer) { return arrivals.on_offer(peer, offer); },
+          [&](const wire::Withdraw& withdraw) { arrivals.on_withdraw(peer, withdraw); },
+          [&](const wire::Stored& stored) { return pushes.on_stored(peer, stored); },
+          [&](const wire::Refused& refused) { return pushes.on_refused(peer, refused); },
+      });
+}
+
+bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
+  return wire::Kinds<wire::Confirm, wire::Drop, wire::Located, wire::OwnerGone>::dispatch(
+      message, wire::Cases{
+                   [&](const wire::In<wire::Confirm>& confirm) {
+                     drop_freed(confirm.route.owner, confirm.items);
+                     leases.on_confirm(confirm);
+                   },
+                   [&](const wire::In<wire::Drop>& drop) {
+                     drop_freed(drop.route.owner, drop.items);
+                     peers.send(peer, wire::Dropped{{drop.route.owner}, drop.batch});
+                   },
+                   [&](const wire::In<wire::Located>& located) {
+                     Fetch* fetch = fetcher.find({located.route.owner, located.number});
+                     if (fetch != nullptr) fetch->on_located(located);
+                   },
+                   [&](const wire::OwnerGone& gone) { leases.on_owner_gone(peer, gone.owner); },
+               });
+}
+
+void Transfer::on_reset(PeerId peer, Cause cause) {
+  peers.on_reset(peer, cause);
+  arrivals.on_reset(peer);
+  seats.on_reset(peer);
+  fetcher.on_reset(peer);
+  receiver.on_reset(peer);
+  sender.on_reset(peer);
+  pushes.on_reset(peer);
+  leases.on_reset(peer);
+}
+
+void Transfer::drop_freed(OwnerId owner, std::span<const std::uint64_t> numbers) {
+  for (const std::uint64_t number : numbers) {
+    if (Fetch* fetch = fetcher.find({owner, number})) {
+      fetch->on_freed();
+    } else if (Copy* copy = store.find({owner, number})) {
+      store.drop(*copy, ErrorCode::kObjectFreed);
+    }
+  }
+}
+
+void Transfer::audit(const wire::Doubt& doubt) {
+  Copy* copy = store.find(doubt.object);
+  if (copy == nullptr || !copy->has(doubt.block)) return;
+  const auto block = static_cast<std::uint32_t>(doubt.block);
+  if (Fetch* fetch = fetcher.find(doubt.object)) return fetch->audit(block);
+  const Layout layout = copy->layout();
+  const Bytes bytes = store.bytes(*copy);
+  if (layout.is_intact(bytes, copy->checksum, layout.root()) &&
+      layout.is_intact(bytes, copy->checksum, block)) {
+    return;
+  }
+  store.drop(*copy, ErrorCode::kObjectCorrupt);
+  leases.note_gone(doubt.object, wire::Change::kDamaged);
+}
+
+std::vector<PeerId> Transfer::tick() {
+  ++context.ticks;
+  const std::vector<PeerId> suspects = peers.tick();
+  leases.tick();
+  fetcher.tick();
+  arrivals.tick();
+  admission.expire(context.now);
+  std::vector<PeerId> silent = pushes.tick();
+  for (const PeerId peer : suspects) {
+    fetcher.on_suspect(peer);
+    // Only a reset gets back the credit and the pins that a silent peer holds.
+    const Ticks silence = peers.silence(peer);
+    const bool listed = std::ranges::find(silent, peer) != silent.end();
+    if (silence > 0 && silence % kGiveUpAfter == 0 && !listed) silent.push_back(peer);
+  }
+  for (const PeerId peer : silent) peers.links().disconnect(peer);
+  return silent;
+}
+
+bool Transfer::needs_ticks() const {
+  return !peers.idle() || !leases.idle() || !admission.idle() || !arrivals.idle();
+}
+
+bool Transfer::flush() {
+  arrivals.flush();
+  fetcher.flush();
+  const bool admitted = admission.admit_waiting(context.now);
+  pushes.flush();
+  receiver.flush();
+  sender.flush();
+  const std::uint64_t releases = store.releases();
+  leases.flush();
+  return admitted || store.releases() != releases || !arrivals.is_flushed() ||
+         !fetcher.is_flushed() || peers.has_sent_to_self();
+}
+
+Time Transfer::deadline() const {
+  return std::min({receiver.deadline(), sender.deadline(), leases.deadline()});
+}
+
+}  // namespace plasmid

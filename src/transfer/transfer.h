@@ -1,0 +1,62 @@
+// Everything in a node that decides about other nodes, joined up: it hands each event to the part
+// that owns the state. docs/architecture.md has the map.
+#pragma once
+
+#include <cstdint>
+
+#include "store/admission.h"
+#include "store/store.h"
+#include "transfer/arrivals.h"
+#include "transfer/budget.h"
+#include "transfer/fetcher.h"
+#include "transfer/leases.h"
+#include "transfer/peers.h"
+#include "transfer/push_queues.h"
+#include "transfer/receiver.h"
+#include "transfer/seats.h"
+#include "transfer/sender.h"
+
+namespace plasmid {
+
+struct Transfer {
+  Transfer(const Settings& settings, Bytes memory, Links& links);
+
+  // Takes wire::TransferKinds, and what owners say to a holder. False for a breach of the protocol.
+  bool on_message(PeerId peer, const wire::Message& message);
+
+  // The link has gone, and all that was on its way with it.
+  void on_reset(PeerId peer, Cause cause);
+
+  void drop_freed(OwnerId owner, std::span<const std::uint64_t> numbers);
+
+  // Hashes a block again, and drops the copy if that fails. Nobody else's word destroys a copy.
+  void audit(const wire::Doubt& doubt);
+
+  // Returns the peers whose links it has disconnected, for on_reset().
+  std::vector<PeerId> tick();
+  bool needs_ticks() const;
+
+  // Acts on the events since the last call. True if that has made more work.
+  bool flush();
+  Time deadline() const;
+
+  // In the order in which they depend on each other.
+  Context context;
+  Store store;
+  Admission admission;
+  Peers peers;
+  Budget budget;
+  Leases leases;
+  Receiver receiver;
+  Sender sender;
+  Seats seats;
+  Fetcher fetcher;
+  PushQueues pushes;
+  Arrivals arrivals;
+
+ private:
+  bool on_peer_message(PeerId peer, const wire::Message& message);
+  bool on_owner_message(PeerId peer, const wire::Message& message);
+};
+
+}  // namespace plasmid

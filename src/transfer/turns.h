@@ -1,0 +1,70 @@
+// Shares a window among peers by deficit round robin, in bytes. The ring holds only peers that may
+// be able to move, so the work for each piece does not depend on how much is queued.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/list.h"
+#include "transfer/budget.h"
+
+namespace plasmid {
+
+// What came of offering a peer the chance to move one piece.
+struct Step {
+  enum class Kind : std::uint8_t {
+    kMoved,
+    kIdle,       // It leaves the ring until it joins again.
+    kAtCeiling,  // It keeps its turn, so that small pieces cannot starve a large one.
+  };
+
+  Kind kind;
+  std::uint64_t length = 0;
+};
+
+struct Turn : ListHook<Turn> {
+  std::int64_t credit = 0;  // A piece may overdraw it. The debt is paid in missed turns.
+};
+
+template <class Member>
+class Turns {
+ public:
+  void join(Member& member) { enlist(ring_, member); }
+
+  // Calls `step(member)` until the window is full or nobody can move. False if it stopped at the
+  // ceiling.
+  template <class TakeStep>
+  bool run(const Window& window, TakeStep step) {
+    if (ring_.empty()) return true;
+    // A turn is worth a packet and a system call.
+    const auto quantum = static_cast<std::int64_t>(std::max(64 * kKiB, window.size() / 8));
+    while (!ring_.empty() && window.has_room()) {
+      Member& member = ring_.front();
+      if (member.credit <= 0) member.credit += quantum;
+      const Step::Kind last = spend(member, step);
+      if (last == Step::Kind::kAtCeiling) return false;
+      ring_.pop_front();
+      if (last == Step::Kind::kMoved) {
+        ring_.push_back(member);
+      } else {
+        member.credit = 0;
+      }
+    }
+    return true;
+  }
+
+ private:
+  template <class TakeStep>
+  static Step::Kind spend(Member& member, TakeStep& step) {
+    while (member.credit > 0) {
+      const Step taken = step(member);
+      if (taken.kind != Step::Kind::kMoved) return taken.kind;
+      member.credit -= static_cast<std::int64_t>(Window::cost_of(taken.length));
+    }
+    return Step::Kind::kMoved;
+  }
+
+  List<Member, Turn> ring_;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,148 @@
+// Messages are plain structs, sent as they lie in memory and read in place.
+//
+// A message is a Prefix, the struct, then any number of its Item type, padded to eight bytes.
+// Decoding checks lengths only; whoever handles a message checks what it says.
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <type_traits>
+
+#include "base/bytes.h"
+
+namespace plasmid::wire {
+
+static_assert(std::endian::native == std::endian::little);
+
+// Peers and workers of any other version are refused.
+inline constexpr std::uint32_t kProtocolVersion = 1;
+
+inline constexpr std::size_t kAlignment = 8;
+
+struct Prefix {
+  std::uint32_t kind;
+  std::uint32_t length;  // Of the struct and its items, without padding.
+
+  std::size_t message_size() const { return sizeof(Prefix) + round_up(length, kAlignment); }
+};
+
+template <class M>
+concept HasItems = requires { typename M::Item; };
+
+template <class M>
+inline constexpr std::size_t kHeadSize = std::is_empty_v<M> ? 0 : sizeof(M);
+
+// A received message. Its items point into the bytes that it was read from.
+template <class M>
+struct In : M {};
+
+template <HasItems M>
+struct In<M> : M {
+  std::span<const typename M::Item> items;
+};
+
+namespace detail {
+
+template <class M>
+void append(Buffer& out, const M& message, Bytes items) {
+  static_assert(std::is_empty_v<M> || (Plain<M> && sizeof(M) % kAlignment == 0));
+  const Prefix prefix{M::kKind, static_cast<std::uint32_t>(kHeadSize<M> + items.size())};
+  const std::size_t start = out.size();
+  out.resize(start + prefix.message_size());
+  std::byte* next = out.data() + start;
+  std::memcpy(next, &prefix, sizeof prefix);
+  std::memcpy(next + sizeof prefix, &message, kHeadSize<M>);
+  if (!items.empty()) std::memcpy(next + sizeof prefix + kHeadSize<M>, items.data(), items.size());
+}
+
+}  // namespace detail
+
+template <class M>
+void append(Buffer& out, const M& message) {
+  detail::append(out, message, {});
+}
+
+template <HasItems M>
+void append(Buffer& out, const M& message, std::span<const typename M::Item> items) {
+  static_assert(Plain<typename M::Item>);
+  detail::append(out, message, std::as_bytes(items));
+}
+
+template <class M>
+void append(Buffer& out, const In<M>& message) {
+  if constexpr (HasItems<M>) {
+    append<M>(out, message, message.items);
+  } else {
+    append<M>(out, static_cast<const M&>(message));
+  }
+}
+
+// One whole message, not yet decoded.
+struct Message {
+  std::uint32_t kind;
+  Bytes body;  // Aligned to kAlignment.
+
+  template <class M>
+  std::optional<In<M>> as() const {
+    if (kind != M::kKind || body.size() < kHeadSize<M>) return std::nullopt;
+    In<M> message{};
+    if constexpr (kHeadSize<M> != 0) static_cast<M&>(message) = load<M>(body);
+    const Bytes rest = body.subspan(kHeadSize<M>);
+    if constexpr (HasItems<M>) {
+      using Item = typename M::Item;
+      if (rest.size() % sizeof(Item) != 0) return std::nullopt;
+      message.items = {reinterpret_cast<const Item*>(rest.data()), rest.size() / sizeof(Item)};
+    } else if (!rest.empty()) {
+      return std::nullopt;
+    }
+    return message;
+  }
+};
+
+// Takes the first message off `bytes`, if all of it is there.
+inline std::optional<Message> take_message(Bytes& bytes) {
+  if (bytes.size() < sizeof(Prefix)) return std::nullopt;
+  const auto prefix = load<Prefix>(bytes);
+  if (bytes.size() < prefix.message_size()) return std::nullopt;
+  const Message message{prefix.kind, bytes.subspan(sizeof prefix, prefix.length)};
+  bytes = bytes.subspan(prefix.message_size());
+  return message;
+}
+
+// The kinds that one party accepts.
+template <class... Ms>
+struct Kinds {
+  static bool include(const Message& message) { return ((message.kind == Ms::kKind) || ...); }
+
+  // Calls `handle` with the decoded message. False if it is of none of these kinds, is malformed,
+  // or `handle` returns false; a handler that returns nothing accepts everything.
+  template <class Handle>
+  static bool dispatch(const Message& message, Handle&& handle) {
+    return ((message.kind == Ms::kKind && call(message.as<Ms>(), handle)) || ...);
+  }
+
+ private:
+  template <class Decoded, class Handle>
+  static bool call(const std::optional<Decoded>& message, Handle& handle) {
+    if (!message) return false;
+    if constexpr (std::is_void_v<decltype(handle(*message))>) {
+      handle(*message);
+      return true;
+    } else {
+      return handle(*message);
+    }
+  }
+};
+
+// Joins lambdas into one handler for Kinds::dispatch.
+template <class... Handlers>
+struct Cases : Handlers... {
+  using Handlers::operator()...;
+};
+
+template <class... Handlers>
+Cases(Handlers...) -> Cases<Handlers...>;
+
+}  // namespace plasmid::wire

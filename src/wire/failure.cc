@@ -1,0 +1,79 @@
+#include "wire/failure.h"
+
+#include <fmt/core.h>
+
+#include "base/units.h"
+
+namespace plasmid {
+
+std::string_view explain(Cause cause) {
+  switch (cause) {
+    case Cause::kSilent:
+      return "it did not answer within the timeout";
+    case Cause::kRefused:
+      return "it cannot be connected to; check that a node is running there";
+    case Cause::kReset:
+      return "the connection to it keeps breaking";
+    case Cause::kWrongSecret:
+      return "it has a different secret; give every node the same --secret-file";
+    case Cause::kWrongVersion:
+      return "it speaks another protocol version; run the same Plasmid on every node";
+    case Cause::kWrongName:
+      return "the node there goes by another name; use its store.node, or set its --advertise";
+    case Cause::kNoDescriptors:
+      return "this node has run out of file descriptors; raise its limit (ulimit -n)";
+    case Cause::kEnded:
+      return "it has closed its connection or exited, or its node was restarted";
+    case Cause::kNoCopy:
+      return "it no longer has a copy";
+    case Cause::kNeverFits:
+      return "the object is larger than its whole store; give it a larger --store";
+    case Cause::kNoRoom:
+      return "nothing made room within --full-timeout; free objects or release views there";
+    case Cause::kWrongRef:
+      return "its size or checksum differs from the object's";
+    case Cause::kNone:
+      break;
+  }
+  return "no cause was given";
+}
+
+namespace {
+
+// {0} is the object, {1} the node and {2} the cause.
+std::string_view pattern(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kObjectLost:
+      return "object {0} has no copy that can be reached; of its holder {1}: {2}";
+    case ErrorCode::kOwnerDied:
+      return "object {0} has lost its owner on {1}: {2}";
+    case ErrorCode::kObjectFreed:
+      return "object {0} was freed, says its owner on {1}; put it again for a new ref";
+    case ErrorCode::kObjectCorrupt:
+      return "object {0} fails its checksum as held by {1}, and no other copy can be reached";
+    case ErrorCode::kStoreFull:
+      return "object {0} does not fit on {1}: {2}";
+    case ErrorCode::kNodeUnreachable:
+      return "object {0} could not be sent to {1}: {2}";
+    case ErrorCode::kCancelled:
+      return "the push of object {0} to {1} was cancelled";
+    default:
+      return "the ref to object {0} was refused by {1}: {2}";
+  }
+}
+
+}  // namespace
+
+Error describe(const Failure& failure, const ObjectId& object) {
+  return {failure.code, fmt::format(fmt::runtime(pattern(failure.code)), object.to_string(),
+                                    failure.node.to_string(), explain(failure.cause))};
+}
+
+Error never_fits(std::uint64_t needed, std::string_view node, std::uint64_t capacity) {
+  return {ErrorCode::kStoreFull,
+          fmt::format("{} can never fit at once in the store of {}, which has {}; ask for less at a "
+                      "time, or start the node with a larger --store",
+                      format_size(needed), node, format_size(capacity))};
+}
+
+}  // namespace plasmid

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <cstdint>
+
+#include "plasmid/address.h"
+#include "plasmid/error.h"
+#include "plasmid/ref.h"
+
+namespace plasmid {
+
+enum class Cause : std::uint8_t {
+  kNone,
+  kSilent,
+  kRefused,
+  kReset,
+  kWrongSecret,
+  kWrongVersion,
+  kWrongName,
+  kNoDescriptors,
+  kEnded,
+  kNoCopy,
+  kNeverFits,
+  kNoRoom,
+  kWrongRef,
+};
+
+// Why something did not work for one object, small enough to send for each of thousands. The
+// default value means that it did work.
+struct Failure {
+  ErrorCode code{};
+  Cause cause{};
+  Address node{};  // Where the trouble is.
+  std::uint32_t unused = 0;
+
+  explicit operator bool() const { return code != ErrorCode{}; }
+};
+
+// In words, with what to do about it where there is something.
+std::string_view explain(Cause cause);
+Error describe(const Failure& failure, const ObjectId& object);
+Error never_fits(std::uint64_t needed, std::string_view node, std::uint64_t capacity);
+
+}  // namespace plasmid

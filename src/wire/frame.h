@@ -1,0 +1,49 @@
+// The stream between two nodes is a series of frames:
+//
+//   FrameHeader | Piece... | message... | padding up to kLeadSize | payload of each piece
+//
+// Everything before the payload is the head. No head is shorter than kLeadSize, so a reader can
+// always ask for that much beyond the frame that it is in without taking a byte of payload into a
+// buffer. A stream of blocks therefore costs one system call each.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+
+#include "base/bytes.h"
+#include "base/checksum.h"
+
+namespace plasmid::wire {
+
+inline constexpr std::size_t kLeadSize = 128;
+inline constexpr std::size_t kMostPiecesInFrame = 256;
+inline constexpr std::size_t kMostMessageBytesInFrame = 131072;
+
+// Answers the oldest unanswered Grant.
+struct Piece {
+  static constexpr std::uint32_t kMissing = std::numeric_limits<std::uint32_t>::max();
+  static constexpr std::uint32_t kAncient = std::numeric_limits<std::uint32_t>::max();
+
+  std::uint32_t length = kMissing;
+  std::uint32_t lease_age_ms = kAncient;  // Since the owner last vouched for the sender's copy.
+
+  bool is_missing() const { return length == kMissing; }
+  std::uint32_t payload_size() const { return is_missing() ? 0 : length; }
+};
+
+struct FrameHeader {
+  std::uint32_t pieces;
+  std::uint32_t message_bytes;
+  std::uint64_t body_check;
+  // Of the fields above. Without it, a damaged length would leave the reader waiting for bytes
+  // that never come.
+  std::uint64_t header_check;
+
+  std::size_t body_size() const { return (pieces * sizeof(Piece)) + message_bytes; }
+
+  std::uint64_t expected_header_check() const {
+    return checksum_of(bytes_of(*this).first(sizeof(FrameHeader) - sizeof header_check));
+  }
+};
+
+}  // namespace plasmid::wire

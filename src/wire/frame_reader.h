@@ -1,0 +1,63 @@
+#pragma once
+
+#include <array>
+#include <boost/container/static_vector.hpp>
+#include <cstdint>
+#include <span>
+
+#include "base/bytes.h"
+#include "wire/codec.h"
+#include "wire/frame.h"
+
+namespace plasmid::wire {
+
+// Takes frames apart. It holds no payload: it says where the stream's next bytes belong, and is
+// told how many were put there.
+class FrameReader {
+ public:
+  class Sink {
+   public:
+    // These two return false for a breach of the protocol.
+    virtual bool on_message(const Message& message) = 0;
+    virtual bool accepts(std::span<const Piece> pieces) = 0;
+
+    // Where the payload of the `index`th piece still to land belongs. Empty if it is no longer
+    // wanted, which it can become between any two reads.
+    virtual MutableBytes place_of(std::size_t index) = 0;
+    virtual void on_landed(const Piece& piece) = 0;
+
+   protected:
+    ~Sink() = default;
+  };
+
+  using Places = boost::container::static_vector<MutableBytes, kMostPiecesInFrame + 1>;
+
+  // Unwanted payload drains into `scratch`.
+  FrameReader(Sink& sink, MutableBytes scratch) : sink_(sink), scratch_(scratch) {}
+
+  // To be filled in order. Never empty, and good only until anything else happens.
+  void next_places(Places& places);
+
+  // False if the stream is damaged or breaks the protocol; the reader is then of no further use.
+  [[nodiscard]] bool mark_filled(std::size_t count);
+
+ private:
+  std::span<const Piece> pieces() const;
+  bool start_frame();
+  bool finish_body();
+  std::size_t land_payload(std::size_t count);
+
+  Sink& sink_;
+  MutableBytes scratch_;
+
+  std::array<std::byte, kLeadSize> lead_{};
+  std::size_t lead_filled_ = 0;
+
+  FrameHeader header_{};
+  Buffer body_;
+  std::size_t body_filled_ = 0;
+  std::size_t pieces_landed_ = 0;
+  std::size_t piece_filled_ = 0;
+};
+
+}  // namespace plasmid::wire

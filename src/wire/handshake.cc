@@ -1,0 +1,124 @@
+#include "wire/handshake.h"
+
+#include <sodium/crypto_generichash.h>
+#include <sodium/crypto_verify_32.h>
+
+#include "wire/codec.h"
+
+namespace plasmid::wire {
+namespace {
+
+constexpr std::uint32_t kMagic = 0x4d534c50;  // "PLSM"
+
+template <Plain T>
+MutableBytes room_in(T& value) {
+  return std::as_writable_bytes(std::span(&value, 1));
+}
+
+}  // namespace
+
+Key key_from_secret(std::string_view secret) {
+  Key key;
+  crypto_generichash(key.data(), key.size(), reinterpret_cast<const std::uint8_t*>(secret.data()),
+                     secret.size(), nullptr, 0);
+  return key;
+}
+
+Handshake Handshake::dial(const Key& key, const Address& self, const Address& peer, Nonce nonce) {
+  Handshake handshake(key, self, Step::kAnswer);
+  handshake.hello_ = {kMagic, kProtocolVersion, self, peer, nonce, {}};
+  handshake.hello_.signature = handshake.sign(Step::kHello);
+  extend(handshake.outbox_, bytes_of(handshake.hello_));
+  return handshake;
+}
+
+Handshake Handshake::accept(const Key& key, const Address& self, Nonce nonce) {
+  Handshake handshake(key, self, Step::kHello);
+  handshake.answer_ = {kMagic, 0, nonce, {}};
+  return handshake;
+}
+
+// Covers the step as well, so that no signature can stand in for another.
+Signature Handshake::sign(Step step) const {
+  struct Transcript {
+    Hello hello;
+    Nonce answer_nonce;
+    std::uint32_t step;
+  } transcript{hello_, step == Step::kHello ? Nonce{} : answer_.nonce,
+               static_cast<std::uint32_t>(step)};
+  static_assert(Plain<Transcript>);
+  transcript.hello.signature = {};
+  Signature signature;
+  crypto_generichash(signature.data(), signature.size(),
+                     reinterpret_cast<const std::uint8_t*>(&transcript), sizeof transcript,
+                     key_.data(), key_.size());
+  return signature;
+}
+
+bool Handshake::is_signed(Step step, const Signature& signature) const {
+  return crypto_verify_32(sign(step).data(), signature.data()) == 0;
+}
+
+MutableBytes Handshake::room() {
+  switch (step_) {
+    case Step::kHello:
+      return room_in(hello_).subspan(filled_);
+    case Step::kAnswer:
+      return room_in(answer_).subspan(filled_);
+    case Step::kProof:
+      return room_in(proof_).subspan(filled_);
+    default:
+      return {};
+  }
+}
+
+void Handshake::mark_filled(std::size_t count) {
+  filled_ += count;
+  if (!room().empty()) return;
+  filled_ = 0;
+  if (step_ == Step::kHello) {
+    on_hello();
+  } else if (step_ == Step::kAnswer) {
+    on_answer();
+  } else if (step_ == Step::kProof) {
+    end(is_signed(Step::kProof, proof_) ? Cause::kNone : Cause::kWrongSecret);
+  }
+}
+
+Cause Handshake::check_hello() const {
+  if (hello_.version != kProtocolVersion) return Cause::kWrongVersion;
+  if (!is_signed(Step::kHello, hello_.signature)) return Cause::kWrongSecret;
+  if (hello_.to != self_ || hello_.from == self_) return Cause::kWrongName;
+  return Cause::kNone;
+}
+
+void Handshake::on_hello() {
+  if (hello_.magic != kMagic) return end(Cause::kRefused);
+  if (const Cause refusal = check_hello(); refusal != Cause::kNone) {
+    extend(outbox_, bytes_of(Answer{kMagic, static_cast<std::uint32_t>(refusal), {}, {}}));
+    return end(refusal);
+  }
+  answer_.signature = sign(Step::kAnswer);
+  extend(outbox_, bytes_of(answer_));
+  step_ = Step::kProof;
+}
+
+void Handshake::on_answer() {
+  if (answer_.magic != kMagic) return end(Cause::kRefused);
+  // A refusal is unsigned, so it is believed only as far as the wording of an error.
+  for (const Cause refusal : {Cause::kWrongVersion, Cause::kWrongName}) {
+    if (answer_.refusal == static_cast<std::uint32_t>(refusal)) return end(refusal);
+  }
+  if (answer_.refusal != 0 || !is_signed(Step::kAnswer, answer_.signature)) {
+    return end(Cause::kWrongSecret);
+  }
+  extend(outbox_, bytes_of(sign(Step::kProof)));
+  end(Cause::kNone);
+}
+
+void Handshake::end(Cause failure) {
+  failure_ = failure;
+  step_ = failure == Cause::kNone ? Step::kSucceeded : Step::kFailed;
+}
+
+}  // namespace plasmid::wire

@@ -1,0 +1,103 @@
+// What nodes and owners say to each other. The owner's node passes these along unchanged, but for
+// the route.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "plasmid/ref.h"
+#include "wire/codec.h"
+
+namespace plasmid::wire {
+
+// Keeps every message well inside one frame.
+inline constexpr std::size_t kMostItems = 4096;
+
+struct Route {
+  OwnerId owner;
+  Address node{};  // The other party, between an owner and its node. Nodes know who they talk to.
+  std::array<std::uint8_t, 6> unused{};
+};
+
+enum class Change : std::uint64_t { kHeld, kGone, kDamaged };
+
+struct Reported {
+  std::uint64_t number;
+  Change change;
+};
+
+// "These copies came or went. Are you still there?" Answered by Confirm.
+struct Report {
+  static constexpr std::uint32_t kKind = 32;
+  using Item = Reported;
+  Route route;
+  std::uint64_t round;
+};
+
+// Items: freed objects that the node may still hold. They travel with the renewal, so that no
+// reset can deliver one without the other.
+struct Confirm {
+  static constexpr std::uint32_t kKind = 33;
+  using Item = std::uint64_t;
+  Route route;
+  std::uint64_t round;
+  std::uint64_t renews;  // Zero: more were freed than fit here, so this is only a sign of life.
+};
+
+// Items: freed objects. Sent until answered by Dropped.
+struct Drop {
+  static constexpr std::uint32_t kKind = 34;
+  using Item = std::uint64_t;
+  Route route;
+  std::uint64_t batch;
+};
+
+struct Dropped {
+  static constexpr std::uint32_t kKind = 35;
+  Route route;
+  std::uint64_t batch;
+};
+
+struct Locate {
+  static constexpr std::uint32_t kKind = 36;
+  Route route;
+  std::uint64_t tag;  // Zero for a fetch; otherwise a worker's call.
+  std::uint64_t number;
+  std::uint64_t limit;
+};
+
+enum class Fate : std::uint64_t { kLive, kDamaged, kFreed };
+
+// Items: holders, a random few if there are more than the limit.
+struct Located {
+  static constexpr std::uint32_t kKind = 37;
+  using Item = Address;
+  Route route;
+  std::uint64_t tag;
+  std::uint64_t number;
+  Fate fate;
+};
+
+struct Free {
+  static constexpr std::uint32_t kKind = 38;
+  using Item = std::uint64_t;
+  Route route;
+  std::uint64_t tag;
+};
+
+struct Freed {
+  static constexpr std::uint32_t kKind = 39;
+  Route route;
+  std::uint64_t tag;
+};
+
+// From the node at the owner's address: proof that the owner has ended.
+struct OwnerGone {
+  static constexpr std::uint32_t kKind = 40;
+  OwnerId owner;
+};
+
+using ToOwnerKinds = Kinds<Report, Dropped, Locate, Free>;
+using FromOwnerKinds = Kinds<Confirm, Drop, Located, Freed>;
+
+}  // namespace plasmid::wire

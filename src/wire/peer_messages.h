@@ -1,0 +1,114 @@
+// What nodes say to each other about moving bytes. docs/protocol.md shows the conversations.
+#pragma once
+
+#include <cstdint>
+
+#include "plasmid/ref.h"
+#include "wire/codec.h"
+#include "wire/failure.h"
+
+namespace plasmid::wire {
+
+// The most that one peer may have unanswered at another. More is a breach of the protocol.
+inline constexpr std::size_t kMostGrants = 2048;
+inline constexpr std::size_t kMostOffers = 4096;
+
+struct Ping {
+  static constexpr std::uint32_t kKind = 1;
+};
+
+struct Pong {
+  static constexpr std::uint32_t kKind = 2;
+};
+
+// "Send me this block; it has a place." Grants are answered in order, by one Piece each.
+struct Grant {
+  static constexpr std::uint32_t kKind = 3;
+  ObjectId object;
+  std::uint32_t block;
+  std::uint32_t length;
+};
+
+// "This many more pieces have left my socket."
+struct Ack {
+  static constexpr std::uint32_t kKind = 4;
+  std::uint64_t pieces;
+};
+
+// "What do you have of this object, and who else wants it? Keep me told."
+struct Watch {
+  static constexpr std::uint32_t kKind = 5;
+  ObjectId object;
+};
+
+struct Unwatch {
+  static constexpr std::uint32_t kKind = 6;
+  ObjectId object;
+};
+
+enum class Holds : std::uint32_t {
+  kNothing,
+  kPart,     // Have says which blocks.
+  kSeeding,  // All of it, but it shows each block to one watcher first, through Have.
+  kWhole,
+};
+
+// Answers Watch, and follows it whenever the answer changes. Items: others who want the object.
+struct Holding {
+  static constexpr std::uint32_t kKind = 7;
+  using Item = Address;
+  ObjectId object;
+  Holds holds;
+  std::uint32_t seated;  // Zero: too busy to serve you now.
+};
+
+// Items: words of the bitmap of blocks that may be granted.
+struct Have {
+  static constexpr std::uint32_t kKind = 8;
+  using Item = std::uint64_t;
+  ObjectId object;
+  std::uint64_t first_word;
+};
+
+// To a seeder: "I have asked for all that you showed me."
+struct More {
+  static constexpr std::uint32_t kKind = 9;
+  ObjectId object;
+};
+
+// "This block failed its checksum. Was it you or the wire?"
+struct Doubt {
+  static constexpr std::uint32_t kKind = 10;
+  ObjectId object;
+  std::uint64_t block;
+};
+
+// One object of a push. Offers are settled in order, by Stored or Refused.
+struct Offer {
+  static constexpr std::uint32_t kKind = 11;
+  Ref ref;
+  std::uint32_t held;     // Zero: fetch it as a reader would, since I have no copy.
+  std::uint32_t primary;  // The owner has recorded you as its holder.
+};
+
+// Takes back one offer, counted from the first on this connection.
+struct Withdraw {
+  static constexpr std::uint32_t kKind = 12;
+  std::uint64_t offer;
+};
+
+struct Stored {
+  static constexpr std::uint32_t kKind = 13;
+  std::uint32_t offers;
+  std::uint32_t window;  // How many may be unsettled from now on.
+};
+
+struct Refused {
+  static constexpr std::uint32_t kKind = 14;
+  Failure failure;
+};
+
+using TransferKinds = Kinds<Ping, Pong, Grant, Ack, Watch, Unwatch, Holding, Have, More, Doubt,
+                            Offer, Withdraw, Stored, Refused>;
+
+}  // namespace plasmid::wire

@@ -1,0 +1,141 @@
+// What a worker and its node say to each other. A tag, chosen by the worker, pairs each request
+// with its one reply.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "plasmid/ref.h"
+#include "wire/codec.h"
+#include "wire/failure.h"
+#include "wire/owner_messages.h"
+#include "wire/peer_messages.h"
+
+namespace plasmid::wire {
+
+using Tag = std::uint64_t;
+
+// The most objects in one request, and a message size that holds them.
+inline constexpr std::size_t kMostObjects = std::size_t{1} << 23;
+inline constexpr std::size_t kLargestWorkerMessage = (kMostObjects + 1) * sizeof(Ref);
+
+// The node's first message, which brings the store's descriptor. Items: the node's name, then the
+// names of its peers, a line each.
+struct Welcome {
+  static constexpr std::uint32_t kKind = 64;
+  using Item = char;
+  std::uint64_t version;
+  Route self;
+  std::uint64_t capacity;
+  std::int64_t timeout_ns;
+};
+
+// Items: sizes. Done gives offsets. The drafts live under this tag until Seal or Cancel.
+struct Allocate {
+  static constexpr std::uint32_t kKind = 65;
+  using Item = std::uint64_t;
+  Tag tag;
+  std::uint64_t page_size;  // If not zero, each draft gets whole pages of this size to itself.
+};
+
+// Items: a ref for each draft. Done comes once each is on the node that its ref calls home.
+struct Seal {
+  static constexpr std::uint32_t kKind = 66;
+  using Item = Ref;
+  Tag tag;
+};
+
+// Answered by Got.
+struct Get {
+  static constexpr std::uint32_t kKind = 67;
+  using Item = Ref;
+  Tag tag;
+};
+
+// Items: offsets.
+struct Release {
+  static constexpr std::uint32_t kKind = 68;
+  using Item = std::uint64_t;
+};
+
+struct Push {
+  static constexpr std::uint32_t kKind = 69;
+  using Item = Ref;
+  Tag tag;
+  Address to;
+  std::array<std::uint8_t, 6> unused{};
+};
+
+// No reply follows, but one may already be on its way.
+struct Cancel {
+  static constexpr std::uint32_t kKind = 70;
+  Tag tag;
+};
+
+struct Contains {
+  static constexpr std::uint32_t kKind = 71;
+  Tag tag;
+  ObjectId object;
+};
+
+struct AskStats {
+  static constexpr std::uint32_t kKind = 72;
+  Tag tag;
+};
+
+// The owner has ended. The connection stays for the sake of views that are still held.
+struct Close {
+  static constexpr std::uint32_t kKind = 73;
+};
+
+struct Outcome {
+  std::uint64_t value = 0;
+  Failure failure{};
+};
+
+// Items: one for each of the request's.
+struct Done {
+  static constexpr std::uint32_t kKind = 74;
+  using Item = Outcome;
+  Tag tag;
+};
+
+// Items: offsets, each pinned until Release.
+struct Got {
+  static constexpr std::uint32_t kKind = 78;
+  using Item = Outcome;
+  Tag tag;
+};
+
+// The whole request failed. Items: why, in words.
+struct Rejected {
+  static constexpr std::uint32_t kKind = 75;
+  using Item = char;
+  Tag tag;
+  std::uint64_t code;
+};
+
+// Answers a worker's Locate.
+struct Holders {
+  static constexpr std::uint32_t kKind = 76;
+  using Item = Address;
+  Tag tag;
+};
+
+struct Stat {
+  std::array<char, 32> name;  // Padded with zeros.
+  std::uint64_t value;
+};
+
+struct Stats {
+  static constexpr std::uint32_t kKind = 77;
+  using Item = Stat;
+  Tag tag;
+};
+
+// In a worker's Locate and Free, the route names the owner's node.
+using RequestKinds = Kinds<Ping, Allocate, Seal, Get, Release, Push, Cancel, Contains,
+                           Close, Doubt, Locate, Free>;
+using ReplyKinds = Kinds<Done, Got, Rejected, Holders, Stats>;
+
+}  // namespace plasmid::wire
