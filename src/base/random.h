@@ -1,7 +1,7 @@
 #pragma once
 
-#include <boost/random/splitmix64.hpp>
 #include <cstdint>
+#include <random>
 
 namespace plasmid {
 
@@ -14,7 +14,7 @@ class Random {
   std::uint64_t below(std::uint64_t bound) { return engine_() % bound; }
 
  private:
-  boost::random::splitmix64 engine_;
+  std::mt19937_64 engine_;
 };
 
 }  // namespace plasmid

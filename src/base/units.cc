@@ -19,12 +19,27 @@ struct Unit {
 };
 
 constexpr double kTiB = 1024.0 * kGiB;
-constexpr auto kSizeUnits = std::to_array<Unit>(
-    {{"", 1}, {"b", 1}, {"kb", 1e3}, {"mb", 1e6}, {"gb", 1e9}, {"tb", 1e12}, {"k", kKiB},
-     {"m", kMiB}, {"g", kGiB}, {"t", kTiB}, {"kib", kKiB}, {"mib", kMiB}, {"gib", kGiB},
-     {"tib", kTiB}});
-constexpr auto kTimeUnits = std::to_array<Unit>(
-    {{"", 1e9}, {"ms", 1e6}, {"s", 1e9}, {"m", 60e9}, {"min", 60e9}, {"h", 3600e9}, {"d", 86400e9}});
+constexpr auto kSizeUnits = std::to_array<Unit>({{"", 1},
+                                                 {"b", 1},
+                                                 {"kb", 1e3},
+                                                 {"mb", 1e6},
+                                                 {"gb", 1e9},
+                                                 {"tb", 1e12},
+                                                 {"k", kKiB},
+                                                 {"m", kMiB},
+                                                 {"g", kGiB},
+                                                 {"t", kTiB},
+                                                 {"kib", kKiB},
+                                                 {"mib", kMiB},
+                                                 {"gib", kGiB},
+                                                 {"tib", kTiB}});
+constexpr auto kTimeUnits = std::to_array<Unit>({{"", 1e9},
+                                                 {"ms", 1e6},
+                                                 {"s", 1e9},
+                                                 {"m", 60e9},
+                                                 {"min", 60e9},
+                                                 {"h", 3600e9},
+                                                 {"d", 86400e9}});
 
 std::optional<std::int64_t> parse_quantity(std::string_view text, std::span<const Unit> units) {
   constexpr double kLargest = 1e18;  // Leaves room to add a few without overflow.

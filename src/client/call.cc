@@ -80,8 +80,9 @@ Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline) {
       }
     }
     if (silence >= kGiveUpAfter) {
-      return fail(ErrorCode::kNodeUnreachable,
-                  fmt::format("this worker's node {}: {}", session_.node(), explain(Cause::kSilent)));
+      return fail(
+          ErrorCode::kNodeUnreachable,
+          fmt::format("this worker's node {}: {}", session_.node(), explain(Cause::kSilent)));
     }
     lock.unlock();
     const std::optional<ErrorCode> ended = deadline.check();

@@ -66,7 +66,8 @@ Result<bool> Client::contains(const Ref& ref, const Wait& wait) {
   return call.wait_for<wire::Done>(deadline, 1).map([](auto done) { return done[0].value != 0; });
 }
 
-// Every owner is asked before any is waited for, and one's failure does not spare another's objects.
+// Every owner is asked before any is waited for, and one's failure does not spare another's
+// objects.
 Result<> Client::free(std::span<const Ref> refs, const Wait& wait) {
   struct Batch {
     const Ref* first;
@@ -85,7 +86,8 @@ Result<> Client::free(std::span<const Ref> refs, const Wait& wait) {
   Deadline deadline(wait);
   std::deque<Call> calls;
   for (const auto& [first, numbers] : batches) {
-    calls.emplace_back(*state_->session).send(wire::Free{{first->id.owner, first->owner_node}}, numbers);
+    calls.emplace_back(*state_->session)
+        .send(wire::Free{{first->id.owner, first->owner_node}}, numbers);
   }
   Result<> result;
   for (std::size_t i = 0; i < calls.size(); ++i) {

@@ -28,8 +28,9 @@ inline tl::unexpected<Error> fail_for(const Ref& ref, const Error& error) {
 
 inline Result<> check_count(std::size_t objects) {
   if (objects <= wire::kMostObjects) return {};
-  return fail(ErrorCode::kInvalidArgument,
-              "one call takes at most " + std::to_string(wire::kMostObjects) + " refs; split it up");
+  return fail(
+      ErrorCode::kInvalidArgument,
+      "one call takes at most " + std::to_string(wire::kMostObjects) + " refs; split it up");
 }
 
 }  // namespace plasmid

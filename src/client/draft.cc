@@ -10,7 +10,8 @@ struct Draft::State {
   State(std::shared_ptr<Session> of, std::uint64_t object_size)
       : session(std::move(of)),
         size(object_size),
-        object(std::in_place, *session, std::vector<Ref>{{.size = size, .home = session->address()}}) {}
+        object(std::in_place, *session,
+               std::vector<Ref>{{.size = size, .home = session->address()}}) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State() { discard(); }
@@ -43,8 +44,9 @@ Result<Ref> Draft::seal(const Wait& wait) {
   }
   Ref& ref = draft.object->refs().front();
   const auto hash = [&] { ref.checksum = add_checksums(draft.mapping.bytes(), draft.size); };
-  Result<Ref> saved = fail(ErrorCode::kNodeUnreachable,
-                           "the connection that made this draft has ended, or is another process's");
+  Result<Ref> saved =
+      fail(ErrorCode::kNodeUnreachable,
+           "the connection that made this draft has ended, or is another process's");
   if (!draft.session->is_inherited() && draft.session->memory().end_draft(draft.mapping, hash)) {
     Deadline deadline(wait);
     draft.object->seal();

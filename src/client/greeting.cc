@@ -45,7 +45,9 @@ Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) 
     poll(&readable, 1, os::milliseconds_until(std::min(give_up, deadline.wake_at())));
     const ssize_t count = os::receive_with_fd(readable.fd, inbox.room(), greeting.store_file);
     if (count > 0) {
-      const auto take = [&](const wire::Message& message) { return take_welcome(message, greeting); };
+      const auto take = [&](const wire::Message& message) {
+        return take_welcome(message, greeting);
+      };
       if (inbox.receive(count, take)) continue;
       return unreachable(socket_path, explain(Cause::kWrongVersion));
     }

@@ -115,7 +115,8 @@ class Saver {
     if (!offsets) return fail(offsets.error());
     ObjectWriter writer(session_.memory());
     for (std::size_t i = 0; i < batch.indexes.size(); ++i) {
-      batch.objects->refs()[i].checksum = writer.add((*offsets)[i].value, buffers_[batch.indexes[i]]);
+      batch.objects->refs()[i].checksum =
+          writer.add((*offsets)[i].value, buffers_[batch.indexes[i]]);
     }
     return writer.finish();
   }

@@ -35,7 +35,8 @@ Result<std::shared_ptr<Session>> Session::open(const std::string& socket_path, D
   os::Fd wake(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (!wake) return os::last_error("open a connection to the node");
   return std::shared_ptr<Session>(
-      new Session(std::move(*greeting), std::move(*mapping), std::move(wake)), [](Session* session) {
+      new Session(std::move(*greeting), std::move(*mapping), std::move(wake)),
+      [](Session* session) {
         if (!session->is_inherited()) delete session;
       });
 }
@@ -177,12 +178,14 @@ bool Session::read() {
   const ssize_t count = recv(greeting_.socket.get(), room.data(), room.size(), 0);
   if (count <= 0) return count < 0 && os::would_block();
   ++reads_;
-  return inbox_.receive(count, [this](const wire::Message& message) { return on_message(message); });
+  return inbox_.receive(count,
+                        [this](const wire::Message& message) { return on_message(message); });
 }
 
 bool Session::on_message(const wire::Message& message) {
   if (message.kind == wire::Pong::kKind) return true;
-  if (wire::ToOwnerKinds::include(message)) return ended_ || directory_.on_message(message, os::now());
+  if (wire::ToOwnerKinds::include(message))
+    return ended_ || directory_.on_message(message, os::now());
   return wire::ReplyKinds::dispatch(message, [&](const auto& reply) {
     const auto call = calls_.find(reply.tag);
     if (call == calls_.end()) return unpin_all(message);

@@ -13,9 +13,7 @@ namespace plasmid {
 
 class Drafts final : public Request, public Claim {
  public:
-  static bool is_page_size(std::uint64_t size) {
-    return size % kGranule == 0 && size <= kMiB;
-  }
+  static bool is_page_size(std::uint64_t size) { return size % kGranule == 0 && size <= kMiB; }
 
   Drafts(Worker& worker, wire::Tag tag, std::span<const std::uint64_t> sizes,
          std::uint64_t page_size);

@@ -47,7 +47,8 @@ bool Link::write() {
   if (!proof_.empty()) {
     // A new socket has room for this much, and the first frame can share its packet.
     const int flags = MSG_NOSIGNAL | (writer().unsent().empty() ? 0 : MSG_MORE);
-    if (send(socket_.get(), proof_.data(), proof_.size(), flags) != std::ssize(proof_)) return false;
+    if (send(socket_.get(), proof_.data(), proof_.size(), flags) != std::ssize(proof_))
+      return false;
     proof_ = Buffer();
   }
   while (!socket_full_) {

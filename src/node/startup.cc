@@ -89,8 +89,10 @@ Result<> take_peers(const NodeOptions& options, Resources& resources) {
 
 tl::unexpected<Error> cannot_listen(const NodeOptions& options) {
   if (errno == EADDRINUSE) {
-    return refuse("cannot listen on {}: the port is already in use; stop what uses it, or choose "
-                  "another with --listen", options.listen);
+    return refuse(
+        "cannot listen on {}: the port is already in use; stop what uses it, or choose "
+        "another with --listen",
+        options.listen);
   }
   return os::last_error("listen on " + options.listen);
 }
@@ -99,9 +101,11 @@ Result<> take_name(const NodeOptions& options, const Address& listen, Resources&
   const std::uint16_t port = os::bound_port(resources.listening.get());
   resources.name = options.advertise;
   if (options.advertise.empty() && listen.is_wildcard()) {
-    resources.name = os::outward_address(port).value_or(Address::from_ipv4(0x7f000001, port)).to_string();
+    resources.name =
+        os::outward_address(port).value_or(Address::from_ipv4(0x7f000001, port)).to_string();
   } else if (options.advertise.empty()) {
-    resources.name = fmt::format("{}:{}", options.listen.substr(0, options.listen.rfind(':')), port);
+    resources.name =
+        fmt::format("{}:{}", options.listen.substr(0, options.listen.rfind(':')), port);
   }
   const Result<Address> self = os::resolve(resources.name);
   if (!self) return fail(self.error());
@@ -116,9 +120,10 @@ Result<> take_port(const NodeOptions& options, Resources& resources) {
   const Result<Address> listen = os::resolve(options.listen);
   if (!listen) return fail(listen.error());
   if (!listen->is_loopback() && options.secret_file.empty()) {
-    return refuse("listening on {} without a secret would open the store to the network; give every "
-                  "node the same --secret-file (head -c 32 /dev/urandom | base64 makes one)",
-                  options.listen);
+    return refuse(
+        "listening on {} without a secret would open the store to the network; give every "
+        "node the same --secret-file (head -c 32 /dev/urandom | base64 makes one)",
+        options.listen);
   }
   resources.listening = os::bind_tcp(*listen, unacknowledged_limit(options.timeout));
   if (!resources.listening) return cannot_listen(options);

@@ -44,7 +44,7 @@ bool Worker::on_request(const wire::Message& message) {
           [&](const wire::Ping&) { wire::append(outbox(), wire::Pong{}); },
           [&](const wire::In<wire::Allocate>& allocate) {
             return Drafts::is_page_size(allocate.page_size) &&
- start<Drafts>(allocate.tag, allocate.items, allocate.page_size);
+                   start<Drafts>(allocate.tag, allocate.items, allocate.page_size);
           },
           [&](const wire::In<wire::Seal>& seal) { return on_seal(seal); },
           [&](const wire::In<wire::Get>& get) { return start<Gather>(get.tag, get.items); },

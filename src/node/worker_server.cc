@@ -53,8 +53,10 @@ void WorkerServer::accept(os::Fd socket) {
 bool WorkerServer::welcome(Connection& connection, const os::Fd& file) {
   const Settings& settings = core_.transfer().context.settings;
   Buffer& buffer = outbox(connection.id);
-  const wire::Welcome message{
-      wire::kProtocolVersion, {connection.id, settings.self}, store_.size, settings.timeout.count()};
+  const wire::Welcome message{wire::kProtocolVersion,
+                              {connection.id, settings.self},
+                              store_.size,
+                              settings.timeout.count()};
   wire::append(buffer, message, options_.names);
   const ssize_t sent = os::send_with_fd(connection.socket.get(), buffer, file.get());
   if (sent > 0) buffer.erase(buffer.begin(), buffer.begin() + sent);

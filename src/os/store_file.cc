@@ -37,7 +37,7 @@ tl::unexpected<Error> too_large(std::uint64_t size, std::string_view why) {
 }
 
 Result<> check_room(std::uint64_t size) {
-  struct statvfs status {};
+  struct statvfs status{};
   if (statvfs(kDirectory, &status) != 0) return last_error(fmt::format("use {}", kDirectory));
   const std::uint64_t free = status.f_bavail * status.f_frsize;
   if (status.f_blocks != 0 && size > free) {

@@ -44,7 +44,8 @@ struct SocketAddress {
 
 Address address_of(const sockaddr& any, std::uint16_t port) {
   if (any.sa_family == AF_INET) {
-    return Address::from_ipv4(ntohl(reinterpret_cast<const sockaddr_in&>(any).sin_addr.s_addr), port);
+    return Address::from_ipv4(ntohl(reinterpret_cast<const sockaddr_in&>(any).sin_addr.s_addr),
+                              port);
   }
   Address address{.port = port};
   std::memcpy(address.ip.data(), &reinterpret_cast<const sockaddr_in6&>(any).sin6_addr, 16);

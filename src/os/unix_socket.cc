@@ -64,9 +64,10 @@ Result<> SocketFile::check_path(const std::string& path, const std::string& grou
   }
   const auto directory = std::filesystem::path(path).parent_path() / ".";
   if (access(directory.c_str(), W_OK) != 0) {
-    return refuse("its directory does not exist or cannot be written; create it, or choose another");
+    return refuse(
+        "its directory does not exist or cannot be written; create it, or choose another");
   }
-  struct stat status {};
+  struct stat status{};
   if (lstat(path.c_str(), &status) == 0 && !S_ISSOCK(status.st_mode)) {
     return refuse("a file that is not a socket is there; choose another path");
   }
@@ -86,7 +87,8 @@ SocketFile::~SocketFile() {
 Result<Fd> SocketFile::listen(const std::string& group) {
   if (auto usable = check_path(path_, group); !usable) return fail(usable.error());
   const std::string unready = path_ + std::string(kUnreadySuffix);
-  if (std::error_code ignored; std::filesystem::is_socket(unready, ignored)) unlink(unready.c_str());
+  if (std::error_code ignored; std::filesystem::is_socket(unready, ignored))
+    unlink(unready.c_str());
   Fd fd = open_unix();
   if (!fd || !at_path(bind, fd, unready)) return last_error("create the socket " + path_);
   const gid_t group_id = group.empty() ? getegid() : find_group(group).value_or(getegid());
@@ -133,7 +135,8 @@ bool SendQueue::send(int socket) {
   const ssize_t count = ::send(socket, buffer_.data() + sent_, size(), MSG_NOSIGNAL);
   if (count < 0) return would_block();
   sent_ += count;
-  if (sent_ < size()) return true;  // Moving the rest up can wait until it costs less than it saves.
+  if (sent_ < size())
+    return true;  // Moving the rest up can wait until it costs less than it saves.
   buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<std::ptrdiff_t>(sent_));
   if (buffer_.empty()) recycle(buffer_, 256 * kKiB);
   sent_ = 0;

@@ -52,8 +52,8 @@ Error Admission::refusal(std::uint64_t needed, const std::string& node) const {
   return {ErrorCode::kStoreFull,
           fmt::format("no room for {} on {} within --full-timeout: of its {}, primary copies hold "
                       "{} and views, drafts and transfers hold {}; free objects or release views",
-                      format_size(needed), node, format_size(store_.capacity()), format_size(store_.primary_bytes()),
-                      format_size(pinned))};
+                      format_size(needed), node, format_size(store_.capacity()),
+                      format_size(store_.primary_bytes()), format_size(pinned))};
 }
 
 }  // namespace plasmid

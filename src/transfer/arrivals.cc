@@ -105,7 +105,8 @@ bool Arrivals::try_start(Arrival& arrival) {
   } else if (arrival.copy->is_whole()) {
     arrival.on_fetched({});
   } else {
-    const Address& holder = arrival.offer.held != 0 ? peers_.address(arrival.stream.peer) : ref.home;
+    const Address& holder =
+        arrival.offer.held != 0 ? peers_.address(arrival.stream.peer) : ref.home;
     fetcher_.fetch(ref, arrival.copy, holder, Lane::kPushes, arrival);
   }
   return true;

@@ -45,7 +45,9 @@ class Window {
       : context_(context), budget_(budget), direction_(direction) {}
 
   // Even an empty piece costs its bookkeeping.
-  static std::uint64_t cost_of(std::uint64_t length) { return std::max<std::uint64_t>(length, 256); }
+  static std::uint64_t cost_of(std::uint64_t length) {
+    return std::max<std::uint64_t>(length, 256);
+  }
 
   // Follows the rate and the delay that were measured.
   std::uint64_t size() const;

@@ -74,7 +74,8 @@ void Fetch::on_holding(PeerId peer, const wire::In<wire::Holding>& holding) {
   const bool whole = holding.holds == wire::Holds::kWhole || holding.holds == wire::Holds::kSeeding;
   const bool relays = swarm_ && holding.holds == wire::Holds::kPart;
   if (!whole && !relays) {
-    return lose_source(*source, {ErrorCode::kObjectLost, Cause::kNoCopy, tools_.peers.address(peer)});
+    return lose_source(*source,
+                       {ErrorCode::kObjectLost, Cause::kNoCopy, tools_.peers.address(peer)});
   }
   if (swarm_) {
     swarm_->on_holding(*source, holding.holds);

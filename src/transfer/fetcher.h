@@ -10,8 +10,7 @@ namespace plasmid {
 
 class Fetcher {
  public:
-  Fetcher(const Swarm::Tools& tools, Store& store, Leases& leases)
-      : tools_{tools, store, leases} {}
+  Fetcher(const Swarm::Tools& tools, Store& store, Leases& leases) : tools_{tools, store, leases} {}
 
   // Starts to fill `copy` from `holder`, or joins the fetch that is filling it.
   // REQUIRES: the copy is arriving, and is not dropped.

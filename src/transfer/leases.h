@@ -37,7 +37,10 @@ class OwnerWatch : public ListHook<OwnerWatch> {
 class Leases {
  public:
   Leases(Context& context, Peers& peers, Store& store)
-      : context_(context), peers_(peers), store_(store), next_round_(context.settings.incarnation) {}
+      : context_(context),
+        peers_(peers),
+        store_(store),
+        next_round_(context.settings.incarnation) {}
 
   void watch(OwnerWatch& watch, OwnerId owner, const Address& node);
   void await_renewal(OwnerWatch& watch, OwnerId owner, const Address& node);

@@ -40,7 +40,7 @@ class Peers {
     Address address;
     std::uint32_t waits = 0;
     Ticks silence = 0;
-    bool heard = false;             // Since the last tick.
+    bool heard = false;              // Since the last tick.
     Cause trouble = Cause::kSilent;  // How its link last failed, unless it was heard since.
   };
 

@@ -96,7 +96,8 @@ void PushQueues::on_reset(PeerId peer) {
   if (queue == nullptr) return;
   queue->offered = queue->offered_bytes = queue->settled_on_link = 0;
   queue->window = kFirstWindow;
-  queued_ -= std::erase_if(queue->entries, [](const Entry& entry) { return entry.order->cancelled; });
+  queued_ -=
+      std::erase_if(queue->entries, [](const Entry& entry) { return entry.order->cancelled; });
   if (++queue->resets == kMostResets) fail_all(*queue);
   enlist(changed_, *queue);
   note_if_empty(*queue);

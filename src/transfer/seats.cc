@@ -61,7 +61,8 @@ std::vector<Address> Seats::introductions(const Table& table, PeerId peer) {
   std::vector<Address> others;
   const std::size_t known = table.askers.size();
   for (std::size_t i = 0; i < std::min(known, kIntroductions); ++i) {
-    const PeerId other = *table.askers.nth(known > kIntroductions ? context_.random.below(known) : i);
+    const PeerId other =
+        *table.askers.nth(known > kIntroductions ? context_.random.below(known) : i);
     if (other != peer) others.push_back(peers_.address(other));
   }
   return others;

@@ -78,7 +78,8 @@ void Swarm::on_have(Source& source, const wire::In<wire::Have>& have) {
   for (std::size_t i = 0; i < have.items.size(); ++i) {
     const std::size_t word = have.first_word + i;
     for (std::uint64_t news = have.items[i] & ~known[word]; news != 0; news &= news - 1) {
-      const auto block = static_cast<std::uint32_t>(word * Bitmap::kWordBits) + std::countr_zero(news);
+      const auto block =
+          static_cast<std::uint32_t>(word * Bitmap::kWordBits) + std::countr_zero(news);
       if (block >= layout_.all_blocks()) break;
       source.has.set(block);
       picker_.count_copy(block);
@@ -134,7 +135,8 @@ void Swarm::tick() {
 void Swarm::recruit() {
   bool asked = false;
   for (const Source& source : sources_) {
-    if (source.state != Source::State::kTurnedAway && source.holds != wire::Holds::kSeeding) continue;
+    if (source.state != Source::State::kTurnedAway && source.holds != wire::Holds::kSeeding)
+      continue;
     tools_.peers.send(source.peer(), wire::Watch{copy_.id});
     asked = true;
   }

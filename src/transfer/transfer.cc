@@ -25,33 +25,33 @@ bool Transfer::on_message(PeerId peer, const wire::Message& message) {
 
 bool Transfer::on_peer_message(PeerId peer, const wire::Message& message) {
   return wire::TransferKinds::dispatch(
-      message,
-      wire::Cases{
-          [&](const wire::Ping&) { peers.send(peer, wire::Pong{}); },
-          [&](const wire::Pong&) {},
-          [&](const wire::Grant& grant) {
-            seats.on_grant(peer, grant.object);
-            return sender.on_grant(peer, grant);
-          },
-          [&](const wire::Ack& ack) { return sender.on_ack(peer, ack); },
-          [&](const wire::Watch& watch) {
-            if (!seats.on_watch(peer, watch.object)) return;
-            if (Fetch* fetch = fetcher.find(watch.object)) fetch->on_watched_by(peer);
-          },
-          [&](const wire::Unwatch& unwatch) { seats.on_unwatch(peer, unwatch.object); },
-          [&](const wire::More& more) { seats.on_more(peer, more.object); },
-          [&](const wire::In<wire::Holding>& holding) {
-            if (Fetch* fetch = fetcher.find(holding.object)) fetch->on_holding(peer, holding);
-          },
-          [&](const wire::In<wire::Have>& have) {
-            if (Fetch* fetch = fetcher.find(have.object)) fetch->on_have(peer, have);
-          },
-          [&](const wire::Doubt& doubt) { audit(doubt); },
-          [&](const wire::Offer& offer) { return arrivals.on_offer(peer, offer); },
-          [&](const wire::Withdraw& withdraw) { arrivals.on_withdraw(peer, withdraw); },
-          [&](const wire::Stored& stored) { return pushes.on_stored(peer, stored); },
-          [&](const wire::Refused& refused) { return pushes.on_refused(peer, refused); },
-      });
+      message, wire::Cases{
+                   [&](const wire::Ping&) { peers.send(peer, wire::Pong{}); },
+                   [&](const wire::Pong&) {},
+                   [&](const wire::Grant& grant) {
+                     seats.on_grant(peer, grant.object);
+                     return sender.on_grant(peer, grant);
+                   },
+                   [&](const wire::Ack& ack) { return sender.on_ack(peer, ack); },
+                   [&](const wire::Watch& watch) {
+                     if (!seats.on_watch(peer, watch.object)) return;
+                     if (Fetch* fetch = fetcher.find(watch.object)) fetch->on_watched_by(peer);
+                   },
+                   [&](const wire::Unwatch& unwatch) { seats.on_unwatch(peer, unwatch.object); },
+                   [&](const wire::More& more) { seats.on_more(peer, more.object); },
+                   [&](const wire::In<wire::Holding>& holding) {
+                     if (Fetch* fetch = fetcher.find(holding.object))
+                       fetch->on_holding(peer, holding);
+                   },
+                   [&](const wire::In<wire::Have>& have) {
+                     if (Fetch* fetch = fetcher.find(have.object)) fetch->on_have(peer, have);
+                   },
+                   [&](const wire::Doubt& doubt) { audit(doubt); },
+                   [&](const wire::Offer& offer) { return arrivals.on_offer(peer, offer); },
+                   [&](const wire::Withdraw& withdraw) { arrivals.on_withdraw(peer, withdraw); },
+                   [&](const wire::Stored& stored) { return pushes.on_stored(peer, stored); },
+                   [&](const wire::Refused& refused) { return pushes.on_refused(peer, refused); },
+               });
 }
 
 bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {

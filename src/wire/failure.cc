@@ -70,10 +70,11 @@ Error describe(const Failure& failure, const ObjectId& object) {
 }
 
 Error never_fits(std::uint64_t needed, std::string_view node, std::uint64_t capacity) {
-  return {ErrorCode::kStoreFull,
-          fmt::format("{} can never fit at once in the store of {}, which has {}; ask for less at a "
-                      "time, or start the node with a larger --store",
-                      format_size(needed), node, format_size(capacity))};
+  return {
+      ErrorCode::kStoreFull,
+      fmt::format("{} can never fit at once in the store of {}, which has {}; ask for less at a "
+                  "time, or start the node with a larger --store",
+                  format_size(needed), node, format_size(capacity))};
 }
 
 }  // namespace plasmid

@@ -134,8 +134,8 @@ struct Stats {
 };
 
 // In a worker's Locate and Free, the route names the owner's node.
-using RequestKinds = Kinds<Ping, Allocate, Seal, Get, Release, Push, Cancel, Contains,
-                           Close, Doubt, Locate, Free>;
+using RequestKinds =
+    Kinds<Ping, Allocate, Seal, Get, Release, Push, Cancel, Contains, Close, Doubt, Locate, Free>;
 using ReplyKinds = Kinds<Done, Got, Rejected, Holders, Stats>;
 
 }  // namespace plasmid::wire
