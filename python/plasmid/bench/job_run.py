@@ -34,7 +34,8 @@ def store_sizes(workload: Workload, batch: int) -> list[int]:
     """Stores that fit each node's part, since many nodes of the real size would fit no machine."""
     produced = workload.produced_bytes()
     largest_batch = batch * workload.profile.jobs * workload.jobs[0].size.mean()
-    staged = 2 * np.minimum(produced, largest_batch)
+    # A scatter stages through a quarter of the store at most. At the real size a whole batch fits.
+    staged = 4 * np.minimum(produced, largest_batch)
     return [store_for(int(size)) for size in workload.stored_bytes() + staged]
 
 
