@@ -1,0 +1,3 @@
+# Bugs found in the system
+
+Each entry gives the symptom, the cause, what found it and the fix.
