@@ -14,8 +14,8 @@ from plasmid.bench.report import BenchError, describe_size, progress
 from plasmid.bench.workers import Role, Worker, answers
 
 _MIB = 1 << 20
-_STORE_SPARE_BYTES = 16 * _MIB
-_STORE_SPARE_SHARE = 0.1
+_STORE_SPARE_BYTES = 8 * _MIB
+_STORE_SPARE_SHARE = 0.03
 _PROCESS_BYTES = 8 * _MIB  # A node or a forked worker, with its page tables and its sockets.
 _PORTS = range(10_000, 30_000)  # Below the ephemeral ones.
 _LOG_LINES_SHOWN = 10
