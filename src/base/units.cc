@@ -45,7 +45,8 @@ std::optional<std::int64_t> parse_quantity(std::string_view text, std::span<cons
   constexpr double kLargest = 1e18;  // Leaves room to add a few without overflow.
   double number = 0;
   const char* end = text.data() + text.size();
-  const auto [rest, error] = std::from_chars(text.data(), end, number, std::chars_format::fixed);
+  const auto [rest, error] =
+      std::from_chars(text.data(), text.data() + text.size(), number, std::chars_format::fixed);
   std::string name;
   for (const unsigned char letter : std::string_view(rest, end)) {
     if (letter != ' ') name += static_cast<char>(std::tolower(letter));
