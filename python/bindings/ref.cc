@@ -22,8 +22,8 @@ bool is_ref(nb::handle object) {
 }
 
 Py_hash_t hash(PyObject* self) {
-  // Never negative, since -1 means failure.
-  return static_cast<Py_hash_t>(hash_value(nb::inst_ptr<Ref>(self)->id) >> 1);
+  const auto value = static_cast<Py_hash_t>(hash_value(nb::inst_ptr<Ref>(self)->id));
+  return value == -1 ? -2 : value;  // -1 means failure.
 }
 
 PyObject* compare(PyObject* self, PyObject* other, int operation) {
