@@ -124,7 +124,11 @@ def scratch_directory() -> Iterator[Path]:
         stderr=subprocess.DEVNULL,
         start_new_session=True,
     )
+    creator = os.getpid()
     try:
         yield Path(path)
     finally:
-        janitor.communicate(b"\n")  # Closing the pipe is not enough: a forked child may hold it.
+        # A forked child comes here too, as it exits. And since it may hold the pipe open instead,
+        # closing the pipe would not be enough.
+        if os.getpid() == creator:
+            janitor.communicate(b"\n")
