@@ -30,7 +30,7 @@ def test_a_malformed_ref_is_a_value_error(text):
 
 
 def test_a_store_larger_than_dev_shm_is_refused(node):
-    complaint = node(store="900TiB")
+    complaint = node(store="15TiB")
     assert "/dev/shm" in complaint and "--store" in complaint
 
 

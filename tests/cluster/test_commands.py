@@ -79,7 +79,7 @@ def test_down_spares_a_process_that_has_a_dead_nodes_pid(command, start_worker):
 
 
 def test_a_failed_up_says_why_and_leaves_nothing(command):
-    failed = command("up", "--store", "900TiB")
+    failed = command("up", "--store", "15TiB")
     assert failed.returncode == 1 and "/dev/shm" in failed.stderr
     assert_nothing_left([])
 

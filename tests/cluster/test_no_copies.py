@@ -50,9 +50,8 @@ def test_every_payload_byte_goes_straight_between_store_and_socket(spied_cluster
 
     here.stats()  # The sender has returned from its last call, and so that call is recorded.
     sender, receiver = (bytes_moved_in_place(node.pid) for node in spied_cluster.nodes)
-    payload = sum(map(len, buffers))
-    assert sender["out"] == payload
-    assert receiver["in"] == payload
+    block_checksums = 8 * 161  # Of the one large object. They are stored and sent with it.
+    assert sender["out"] == receiver["in"] == sum(map(len, buffers)) + block_checksums
 
 
 def test_two_workers_on_a_node_read_the_same_pages(cluster, here, start_worker):
