@@ -70,14 +70,15 @@ class Cluster:
         self._starting: list[Worker] = []
         with contextlib.ExitStack() as cleanup:
             directory = cleanup.enter_context(launch.scratch_directory())
-            self.nodes = launch.plan(
-                directory, self.names, [f"--exit-with={os.getpid()}", *options]
-            )
+            self.nodes = launch.plan(directory, self.names, options)
             cleanup.callback(self._kill_all)
             own_store = any(option.partition("=")[0] == "--store" for option in options)
             for host, node in enumerate(self.nodes):
-                node.command[:0] = (prefixes or {}).get(host, [])
                 node.command += [] if own_store else [f"--store={stores[host]}"]
+                if prefixes and host in prefixes:  # Valgrind lacks the pidfds of --exit-with.
+                    node.command[:0] = ["setpriv", "--pdeathsig=KILL", *prefixes[host]]
+                else:
+                    node.command.append(f"--exit-with={os.getpid()}")
                 with network.inside(host):
                     node.start()
             for node in self.nodes:
