@@ -50,7 +50,7 @@ Session::Session(Greeting greeting, os::Mapping mapping, os::Fd wake)
 
 Session::~Session() {
   close();
-  thread_.join();
+  join_thread();
 }
 
 Result<> Session::check_usable() {
@@ -103,12 +103,21 @@ void Session::doubt(const wire::Doubt& doubt) {
 void Session::close() {
   if (is_inherited()) return;
   memory_.stop_writing();
-  const std::lock_guard lock(mutex_);
-  if (ended_) return;
-  wire::append(outbox(), wire::Close{});
-  end({ErrorCode::kNodeUnreachable, fmt::format("this connection to {} is closed", node())});
-  send();
-  hang_up_if_unused();
+  {
+    const std::lock_guard lock(mutex_);
+    if (!ended_) {
+      wire::append(outbox(), wire::Close{});
+      end({ErrorCode::kNodeUnreachable, fmt::format("this connection to {} is closed", node())});
+      send();
+      hang_up_if_unused();
+    }
+    if (!hung_up_) return;
+  }
+  join_thread();  // It lets go of the store's memory, which the caller may be about to need.
+}
+
+void Session::join_thread() {
+  std::call_once(joined_, [this] { thread_.join(); });
 }
 
 // What was unpinned goes ahead of any request, which may be counting on the room.

@@ -80,6 +80,7 @@ class Session {
 
   void serve();
   bool read();
+  void join_thread();
 
   Greeting greeting_;
   const pid_t process_ = getpid();
@@ -98,6 +99,7 @@ class Session {
   bool hung_up_ = false;
   std::optional<Error> ended_;
 
+  std::once_flag joined_;
   std::thread thread_;
 };
 
