@@ -34,6 +34,7 @@ bool Core::forward_to_owner(PeerId peer, const wire::Message& message) {
     if (worker == nullptr || !worker->is_owner()) {
       transfer_.peers.send(peer, wire::OwnerGone{decoded.route.owner});
     } else {
+      worker->add_holder(peer);
       decoded.route.node = transfer_.peers.address(peer);
       wire::append(worker->outbox(), decoded);
     }

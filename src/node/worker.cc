@@ -75,7 +75,6 @@ bool Worker::forward_from_owner(const wire::Message& message) {
   return wire::FromOwnerKinds::dispatch(message, [&](const auto& decoded) {
     if (decoded.route.owner != id_) return false;
     const PeerId to = tools_.transfer.peers.id_of(decoded.route.node);
-    if (message.kind == wire::Confirm::kKind) holders_.insert(to);
     tools_.transfer.peers.send(to, decoded);
     return true;
   });

@@ -64,6 +64,8 @@ class Worker {
   bool on_message(const wire::Message& message);
 
   bool is_owner() const { return is_owner_; }
+  // For a node that has turned to this owner, which may end before it has answered.
+  void add_holder(PeerId peer) { holders_.insert(peer); }
   // Tells the holders. Views stay pinned for as long as the Worker lives.
   void end_owner();
 

@@ -2,7 +2,9 @@
 
 import array
 import gc
+import os
 import pickle
+import signal
 
 import numpy as np
 import pytest
@@ -127,6 +129,20 @@ def test_objects_end_with_their_owner(cluster, here, there):
     wait_until_empty(here, there)
     with pytest.raises(plasmid.OwnerDied):
         there.get(ref)
+
+
+def test_a_copy_that_its_owner_never_heard_of_ends_with_it_too(cluster, here, there, start_worker):
+    script = "print(plasmid.connect(sys.argv[1]).put(b'unreported')); input()"
+    owner = start_worker(script, cluster.nodes[0].socket)
+    ref = plasmid.Ref.parse(owner.stdout.readline().strip())
+    here.get(ref)
+    owner.send_signal(signal.SIGSTOP)
+    os.waitpid(owner.pid, os.WUNTRACED)
+    there.get(ref)
+    with pytest.raises(plasmid.Timeout):
+        there.locations(ref, timeout=0.1)
+    owner.kill()
+    wait_until_empty(here, there)
 
 
 def test_garbage_collection_does_not_end_an_owner(cluster, there):
