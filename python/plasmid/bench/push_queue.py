@@ -11,6 +11,7 @@ from plasmid.bench import options as parse
 from plasmid.bench.callgrind import Callgrind
 from plasmid.bench.cluster import Cluster, build_network, store_for
 from plasmid.bench.holder import Item, start_holders
+from plasmid.bench.network import Network
 from plasmid.bench.report import BenchError, describe_size, print_table, progress
 from plasmid.bench.workers import Worker, answers, ask_each
 
@@ -20,6 +21,7 @@ _NODES = _DESTINATIONS.stop
 _SMALL = 1000  # Bytes: an object that is one chunk.
 _FAIR_SIZES = (4_000, 64_000, 1_000_000, 32_000_000)
 _PAGE = 4096
+_PATIENCE_SECONDS = 60
 
 
 def add_options(add: Callable[..., object]) -> None:
@@ -124,10 +126,7 @@ def _fair(options: Namespace) -> dict[str, object]:
         sender, *receivers = start_holders(cluster)
         queues = [sender.ask("put", [size] * -(-share // size)) for size in _FAIR_SIZES]
         sender.ask("start_pushes", list(zip(queues, cluster.names[1:], strict=True)))
-        # Measure while all are backlogged: from now until the first has most of its share.
-        before = network.traffic()[1:]
-        while max(received := _received_since(before, network.traffic()[1:])) < 0.75 * share:
-            time.sleep(0.01)
+        received = _watch_links(network, 0.75 * share, options)  # While all are still backlogged.
         sender.ask("finish_pushes")
         ask_each(dict(zip(receivers, queues, strict=True)), "check")
     mean = sum(received) / len(received)
@@ -144,8 +143,16 @@ def _fair(options: Namespace) -> dict[str, object]:
     return {"object_sizes": _FAIR_SIZES, "received_bytes": received, "spread": spread}
 
 
-def _received_since(before: list, after: list) -> list[int]:
-    return [new.received - old.received for old, new in zip(before, after, strict=True)]
+def _watch_links(network: Network, enough: float, options: Namespace) -> list[int]:
+    """What each destination receives from now until one of them has received enough."""
+    before, deadline = network.traffic(), time.monotonic() + options.seconds + _PATIENCE_SECONDS
+    while time.monotonic() < deadline:
+        after = network.traffic()
+        received = [after[node].received - before[node].received for node in _DESTINATIONS]
+        if max(received) >= enough:
+            return received
+        time.sleep(0.005)
+    raise BenchError("the pushes have stalled")
 
 
 def _frozen(options: Namespace) -> dict[str, float]:
@@ -172,8 +179,7 @@ def _time_healthy(options: Namespace, *, with_frozen: bool) -> float:
         if with_frozen:
             # Frozen in mid-transfer, when it holds as much of the sender's credit as it can.
             sender.ask("start_pushes", [(queues[victim], cluster.names[victim])])
-            while network.traffic()[victim].received < share / 4:
-                time.sleep(0.001)
+            _watch_links(network, share / 4, options)
             cluster.nodes[victim].freeze()
         start = time.monotonic()
         sender.ask("start_pushes", [(queues[node], cluster.names[node]) for node in healthy])
