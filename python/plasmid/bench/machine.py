@@ -122,7 +122,8 @@ class Sampler:
         self._read = read
         self._interval = interval
         self._stop = threading.Event()
-        self._thread = threading.Thread(target=self._sample)
+        # A daemon, or a Ctrl-C that lands as it starts would leave the process unable to exit.
+        self._thread = threading.Thread(target=self._sample, daemon=True)
 
     def __enter__(self) -> Self:
         self._thread.start()
