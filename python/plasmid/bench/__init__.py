@@ -9,11 +9,17 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import plasmid
-from plasmid.bench import broadcast, incast, job, machine, push_queue
+from plasmid.bench import broadcast, faults, incast, job, machine, push_queue
 from plasmid.bench.network import NetworkError
 from plasmid.bench.report import BenchError
 
-_SCENARIOS = {"job": job, "incast": incast, "queue": push_queue, "broadcast": broadcast}
+_SCENARIOS = {
+    "job": job,
+    "incast": incast,
+    "queue": push_queue,
+    "broadcast": broadcast,
+    "faults": faults,
+}
 
 
 def main(argv: Sequence[str]) -> int:

@@ -26,6 +26,11 @@ def rate(text: str) -> float:
     return 0 if text == "none" else _quantity(text, _RATE_UNITS, "100Mbit, 25Gbit or none")
 
 
+def seconds(text: str) -> float:
+    """A length of time."""
+    return _quantity(text, {"s": 1, "ms": 1e-3}, "2s or 50ms")
+
+
 def factor(text: str) -> float:
     """A number above zero."""
     return _quantity(text, {"": 1}, "0.5")

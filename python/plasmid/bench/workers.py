@@ -39,7 +39,7 @@ class Worker:
         self.pid = os.fork()
         if self.pid == 0:
             try:
-                _follow(parent)
+                follow(parent)
                 _serve(theirs, socket_path, role)
             finally:
                 os._exit(1)
@@ -75,7 +75,7 @@ class Worker:
         self.connection.close()
 
 
-def _follow(parent: int) -> None:
+def follow(parent: int) -> None:
     """Ties this process's end to the benchmark's, and leaves Ctrl-C to the benchmark."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)

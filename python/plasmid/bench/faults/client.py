@@ -1,0 +1,138 @@
+"""A worker's connection that records every call: what went in, what came back, and when."""
+
+import itertools
+import zlib
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+import plasmid
+from plasmid.bench.faults.plan import Plan, now
+from plasmid.bench.faults.record import Recorder
+
+
+class Item(NamedTuple):
+    """An object, and its name in the record: "OWNER:NUMBER"."""
+
+    name: str
+    ref: plasmid.Ref
+
+
+class Client:
+    """Methods return what succeeded and raise no plasmid.Error. Judging is left to the checker."""
+
+    def __init__(
+        self, store: plasmid.Store, recorder: Recorder, plan: Plan, host: int, worker: str
+    ) -> None:
+        self._store = store
+        self._recorder = recorder
+        self._plan = plan
+        self._host = host
+        self._worker = worker
+        self._numbers = itertools.count()
+
+    def put(self, buffers: Sequence[memoryview]) -> list[Item]:
+        homes = [self._host] * len(buffers)
+        return self._save("put", buffers, homes, lambda: self._store.put_many(buffers))
+
+    def create(self, buffer: memoryview) -> list[Item]:
+        def write_in_place() -> list[plasmid.Ref]:
+            with self._store.create(len(buffer)) as draft:
+                draft.buffer[:] = buffer
+            return [draft.ref]
+
+        return self._save("put", [buffer], [self._host], write_in_place)
+
+    def scatter(self, buffers: Sequence[memoryview], homes: Sequence[int]) -> list[Item]:
+        nodes = [self._plan.node_name(home) for home in homes]
+        return self._save("scatter", buffers, homes, lambda: self._store.scatter(buffers, nodes))
+
+    def get(self, items: Sequence[Item]) -> dict[Item, memoryview]:
+        def fetch() -> list[memoryview]:
+            if len(items) == 1:
+                return [self._store.get(items[0].ref)]
+            return self._store.get_many([item.ref for item in items])
+
+        return _successes(items, self._call("get", _names(items), fetch, zlib.crc32))
+
+    def push(self, items: Sequence[Item], host: int) -> list[Item]:
+        """Pushes in two calls, since order is promised between calls as well as within one."""
+
+        def push_and_wait() -> list[bool]:
+            refs, middle = [item.ref for item in items], len(items) // 2
+            node = self._plan.node_name(host)
+            for push in [self._store.push(part, node) for part in (refs[:middle], refs[middle:])]:
+                push.wait()
+            return [True] * len(items)
+
+        results = self._call("push", _names(items), push_and_wait, to=[host] * len(items))
+        return list(_successes(items, results))
+
+    def look(self, items: Sequence[Item]) -> bool:
+        """Whether all are here. Asks last to first, so that an arrival cannot fake disorder."""
+
+        def ask() -> list[bool]:
+            return [self._store.contains(item.ref) for item in reversed(items)][::-1]
+
+        return all(result is True for result in self._call("look", _names(items), ask))
+
+    def free(self, items: Sequence[Item]) -> bool:
+        def free_all() -> list[bool]:
+            self._store.free([item.ref for item in items])
+            return [True] * len(items)
+
+        return all(result is True for result in self._call("free", _names(items), free_all))
+
+    def locate(self, item: Item) -> None:
+        self._call("locate", [item.name], lambda: [self._store.locations(item.ref)])
+
+    def stats(self) -> None:
+        self._call("stats", [], lambda: [self._store.stats()])
+
+    def close(self) -> None:
+        self._call("close", [], lambda: [self._store.close()])
+
+    def read_again(self, views: dict[Item, memoryview]) -> None:
+        sums = {item.name: zlib.crc32(view) for item, view in views.items()}
+        self._recorder.write("views", worker=self._worker, at=now(), sums=sums)
+
+    def _save(
+        self, verb: str, buffers: Sequence[memoryview], homes: Sequence[int], action: Callable
+    ) -> list[Item]:
+        names = [f"{self._worker}:{next(self._numbers)}" for _ in buffers]
+        sums = [zlib.crc32(buffer) for buffer in buffers]
+        refs = self._call(verb, names, action, lambda ref: ref.size, to=homes, sums=sums)
+        return [Item(*pair) for pair in _successes(names, refs).items()]
+
+    def _call(
+        self,
+        verb: str,
+        names: Sequence[str],
+        action: Callable[[], list],
+        summarize: Callable = lambda result: result,
+        **fields: object,
+    ) -> list:
+        """A value or an error for each name. The record has each value's summary."""
+        call = {"worker": self._worker, "number": next(self._numbers)}
+        self._recorder.write("call", **call, verb=verb, names=names, start=now(), **fields)
+        start = now()  # Again, so that a slow disk is not charged to the call.
+        try:
+            results = action()
+        except plasmid.Error as error:
+            results = error.results or [error.with_traceback(None)] * max(1, len(names))
+            error.results = None  # Or a cycle would keep the views pinned.
+        end = now()
+        said = {type(r).__name__: str(r) for r in results if isinstance(r, plasmid.Error)}
+        summaries = [
+            type(r).__name__ if isinstance(r, plasmid.Error) else summarize(r) for r in results
+        ]
+        self._recorder.write("return", **call, start=start, end=end, results=summaries, said=said)
+        return results
+
+
+def _names(items: Sequence[Item]) -> list[str]:
+    return [item.name for item in items]
+
+
+def _successes(keys: Sequence, results: Sequence) -> dict:
+    pairs = zip(keys, results, strict=True)
+    return {key: result for key, result in pairs if not isinstance(result, plasmid.Error)}

@@ -1,0 +1,166 @@
+"""A record, read into calls, objects and faults. It knows what happened, and judges nothing."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from plasmid.bench.faults.plan import Plan
+from plasmid.bench.faults.spans import Span, Spans
+from plasmid.bench.report import BenchError
+
+
+@dataclass(eq=False)
+class Worker:
+    name: str
+    host: int
+    node_pid: int
+    done: float = math.inf  # From then on it owns nothing, and holds no view.
+    killed: float = math.inf
+    closing: Span = (math.inf, math.inf)
+
+
+@dataclass(eq=False)
+class Call:
+    """`results` has an error's name or a value for each name, or is None if it never ended."""
+
+    worker: Worker
+    number: int
+    verb: str
+    names: list[str]
+    start: float
+    to: list[int]
+    end: float = math.inf
+    results: list | None = None
+    said: dict[str, str] = field(default_factory=dict)
+
+    @property
+    def host(self) -> int:
+        return self.worker.host
+
+
+@dataclass(eq=False)
+class Object:
+    put: Call
+    home: int
+    checksum: int
+    frees: list[Call] = field(default_factory=list)
+    fetches: list[tuple[int, Call, object]] = field(default_factory=list)  # To where, and result.
+
+    @property
+    def owner(self) -> Worker:
+        return self.put.worker
+
+
+@dataclass(frozen=True)
+class Fault:
+    """It was in force for all of `surely`, and never outside `maybe`."""
+
+    kind: str
+    host: int
+    worker: str | None
+    maybe: Span
+    surely: Span
+
+
+class History:
+    def __init__(self, events: Iterable[dict]) -> None:
+        self.workers: dict[str, Worker] = {}
+        self.objects: dict[str, Object] = {}
+        self.faults: list[Fault] = []
+        self.stalls: dict[int, list[Span]] = defaultdict(list)
+        self.births: dict[int, list[tuple[int, float]]] = defaultdict(list)  # A pid, and when.
+        self.ends: dict[int, float] = {}
+        self.views: list[dict] = []
+        self.crashes: list[str] = []
+        self._plans: list[Plan] = []
+        self._calls: dict[tuple[str, int], Call] = {}
+        for event in events:
+            getattr(self, f"_read_{event['event']}")(event)
+        if not self._plans or any(plan != self._plans[0] for plan in self._plans):
+            raise BenchError("this is not the record of one round")
+        self.plan = self._plans[0]
+        if missing := [host for host in self.plan.hosts if host not in self.ends]:
+            raise BenchError(f"the record is incomplete: hosts {missing} did not finish")
+        self.calls = sorted(self._calls.values(), key=lambda call: call.start)
+        for fault in self.faults:
+            if fault.kind == "kill worker" and fault.worker in self.workers:
+                self.workers[fault.worker].killed = fault.maybe[0]
+        for call in self.calls:
+            self._index(call)
+
+    def describe(self, call: Call, complaint: str) -> str:
+        """The evidence: the call, and recent faults where it ran and where its objects live."""
+
+        def during(start: float, end: float) -> str:
+            return f"{start - self.plan.start:.3f} to {end - self.plan.start:.3f} s"
+
+        things = [self.objects[name] for name in call.names]
+        hosts = {call.host, *call.to, *(t.home for t in things), *(t.owner.host for t in things)}
+        recently = call.start - 2 * self.plan.timeout
+        lines = [f"{call.verb} by worker {call.worker.name}, {during(call.start, call.end)}"]
+        lines += [complaint, f"homes {sorted({t.home for t in things})}, to {sorted({*call.to})}"]
+        lines += [
+            f"{fault.kind} {fault.worker or fault.host}, {during(*fault.maybe)}"
+            for fault in sorted(self.faults, key=lambda fault: fault.maybe)
+            if fault.host in hosts and fault.maybe[1] > recently and fault.maybe[0] < call.end
+        ]
+        stalled = {h: round(Spans(self.stalls[h]).seconds(call.start, call.end), 3) for h in hosts}
+        return "\n    ".join([*lines, f"seconds stalled, by host: {stalled}"])
+
+    def _index(self, call: Call) -> None:
+        if call.results is None:
+            call.end = min(call.worker.killed, self.ends[call.host])
+        results = call.results or [None] * len(call.names)
+        if call.verb == "close":
+            call.worker.closing = (call.start, call.end if call.results else math.inf)
+        for position, name in enumerate(call.names):
+            if call.verb == "free":
+                self.objects[name].frees.append(call)
+            elif call.verb in ("get", "push"):
+                host = call.to[position] if call.to else call.host
+                self.objects[name].fetches.append((host, call, results[position]))
+
+    def _read_host(self, event: dict) -> None:
+        self._plans.append(Plan(**event["plan"]))
+
+    def _read_ready(self, event: dict) -> None:
+        self.births[event["host"]].append((event["pid"], event["at"]))
+
+    def _read_fault(self, event: dict) -> None:
+        first, begun, ending, last = event["times"]
+        error = self._plans[0].clock_error
+        maybe, surely = (first - error, last + error), (begun + error, ending - error)
+        self.faults.append(Fault(event["kind"], event["host"], event["worker"], maybe, surely))
+
+    def _read_stall(self, event: dict) -> None:
+        self.stalls[event["host"]].append((event["start"], event["end"]))
+
+    def _read_crash(self, event: dict) -> None:
+        self.crashes.append(f"host {event['host']}: {event['what']}")
+
+    def _read_end(self, event: dict) -> None:
+        self.ends[event["host"]] = event["at"]
+
+    def _read_worker(self, event: dict) -> None:
+        self.workers[event["worker"]] = Worker(event["worker"], event["host"], event["node_pid"])
+
+    def _read_done(self, event: dict) -> None:
+        self.workers[event["worker"]].done = event["at"]
+
+    def _read_views(self, event: dict) -> None:
+        self.views.append(event)
+
+    def _read_call(self, event: dict) -> None:
+        worker, number = self.workers[event["worker"]], event["number"]
+        to = event.get("to", [])
+        call = Call(worker, number, event["verb"], event["names"], event["start"], to)
+        self._calls[worker.name, number] = call
+        if "sums" in event:
+            for name, home, checksum in zip(call.names, to, event["sums"], strict=True):
+                self.objects[name] = Object(call, home, checksum)
+
+    def _read_return(self, event: dict) -> None:
+        call = self._calls[event["worker"], event["number"]]
+        call.start, call.end = event["start"], event["end"]
+        call.results, call.said = event["results"], event["said"]

@@ -1,0 +1,120 @@
+"""When a node or an owner could not be reached, and from where.
+
+Each question has two answers. What *may* have been so is what can justify an error. What *surely*
+was so is what can demand one.
+"""
+
+import functools
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from plasmid.bench.faults.history import Fault, History, Worker
+from plasmid.bench.faults.plan import CUTS
+from plasmid.bench.faults.spans import Span, Spans
+
+_NEVER = (math.inf, math.inf)
+
+
+class Outage(NamedTuple):
+    surely: Spans
+    maybe: Spans
+    maybe_or_stalled: Spans
+    maybe_dead: Spans
+
+
+class Outages:
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._timeout = history.plan.timeout
+        self.of_node = functools.cache(self._of_node)
+        self.of_owner = functools.cache(self._of_owner)
+        self.of_own_node = functools.cache(self._of_own_node)
+        self.pauses = functools.cache(self._pauses)
+        self._faults = functools.cache(self._find_faults)
+
+    def allows_error(self, outage: Outage, start: float, end: float) -> bool:
+        """Whether a call met a death, or silence that had filled half of the last timeout."""
+        if outage.maybe_dead.touching(start, end):
+            return True
+        half = self._timeout / 2
+        for a, b in outage.maybe_or_stalled.touching(start, end):
+            last = min(b, end)
+            first = last - self._timeout
+            if b - a < half and not outage.maybe.touching(max(a, start), last):
+                first = max(first, start)  # A brief stall does not revive a fault that has healed.
+            if outage.maybe_or_stalled.seconds(first, last) >= half:
+                return True
+        return False
+
+    def no_news(self, host: int, owner: Worker, start: float, end: float) -> bool:
+        """Whether no sign of life that the owner gave after `start` could reach the host by `end`.
+
+        It can come by way of another node, even if the host and the owner are never both in reach.
+        """
+        unheard = self.of_owner(host if host == owner.host else None, owner).surely
+        heard = max([start, *(b for _, b in unheard.touching(start, start))])
+        cuts = self._faults(host, CUTS) if host != owner.host else []
+        return heard >= end or any(c.surely[0] <= heard and end <= c.surely[1] for c in cuts)
+
+    def node_death(self, host: int, after: float) -> Span:
+        """When the node that ran at that time may have died, and when it surely had."""
+        kills = (f for f in self._faults(host, ("kill node",)) if f.surely[0] >= after)
+        return next(((kill.maybe[0], kill.surely[0]) for kill in kills), _NEVER)
+
+    def _of_node(self, seen_from: int, host: int) -> Outage:
+        kills = self._faults(host, ("kill node",))
+        born = (-math.inf, self._history.births[host][0][1] + self._history.plan.clock_error)
+        dead = [born, *(kill.maybe for kill in kills)]
+        return self._outage([*self._silences(seen_from, host), *kills], {seen_from, host}, dead)
+
+    def _of_owner(self, seen_from: int | None, owner: Worker) -> Outage:
+        """None sees it from a host that has no faults of its own."""
+        faults = [*self._silences(seen_from, owner.host), *self._of_worker(owner, "freeze worker")]
+        error = self._history.plan.clock_error
+        ends = [(kill.maybe[0], kill.surely[0]) for kill in self._of_worker(owner, "kill worker")]
+        ends += [self._own_node_death(owner), (owner.closing[0] - error, owner.closing[1] + error)]
+        maybe, surely = map(min, zip(*ends, strict=True))
+        return self._outage(faults, {seen_from, owner.host}, [(maybe, math.inf)], surely)
+
+    def _of_own_node(self, worker: Worker) -> Outage:
+        maybe, surely = self._own_node_death(worker)
+        freezes = self._faults(worker.host, ("freeze node",))
+        return self._outage(freezes, {worker.host}, [(maybe, math.inf)], surely)
+
+    def _pauses(self, worker: Worker, *, with_node: bool, stalls_of: int | None = None) -> Spans:
+        """The time that is not counted against a deadline, because the caller did not run."""
+        faults = self._of_worker(worker, "freeze worker")
+        faults += self._faults(worker.host, ("freeze node",)) if with_node else []
+        stalls = (self._history.stalls[host] for host in {worker.host, stalls_of})
+        return Spans((fault.maybe for fault in faults), *stalls)
+
+    def _outage(
+        self,
+        faults: Sequence[Fault],
+        hosts: set[int | None],
+        maybe_dead: Sequence[Span],
+        surely_dead_from: float = math.inf,
+    ) -> Outage:
+        maybe = Spans((fault.maybe for fault in faults), maybe_dead)
+        return Outage(
+            surely=Spans((fault.surely for fault in faults), [(surely_dead_from, math.inf)]),
+            maybe=maybe,
+            maybe_or_stalled=Spans(maybe, *(self._history.stalls[host] for host in hosts)),
+            maybe_dead=Spans(maybe_dead),
+        )
+
+    def _own_node_death(self, worker: Worker) -> Span:
+        births = self._history.births[worker.host]
+        born = next(at for pid, at in births if pid == worker.node_pid)
+        return self.node_death(worker.host, born + self._history.plan.clock_error)
+
+    def _silences(self, seen_from: int | None, host: int) -> list[Fault]:
+        cuts = self._faults(host, CUTS) + self._faults(seen_from, CUTS) if seen_from != host else []
+        return self._faults(host, ("freeze node",)) + cuts
+
+    def _of_worker(self, worker: Worker, kind: str) -> list[Fault]:
+        return [f for f in self._faults(worker.host, (kind,)) if f.worker == worker.name]
+
+    def _find_faults(self, host: int, kinds: tuple[str, ...]) -> list[Fault]:
+        return [f for f in self._history.faults if f.host == host and f.kind in kinds]

@@ -1,0 +1,82 @@
+"""What every host of a round agrees on beforehand, and each host's schedule of faults."""
+
+import random
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import NamedTuple
+
+WORKERS_PER_HOST = 2
+STORE_BYTES = 256 << 20  # Ample, so that StoreFull and eviction are never the explanation.
+INFLIGHT_BYTES = 2 << 20  # Scarce, so that the budget binds.
+
+CUTS = ("cut", "cut sending", "cut receiving")
+_WEIGHTS = {"kill node": 2, "freeze node": 3, "kill worker": 2, "freeze worker": 2}
+_CUT_WEIGHTS = dict(zip(CUTS, (2, 1.5, 1.5), strict=True))
+
+# In timeouts: too short for an error, long enough to allow one, long enough to demand one.
+_LENGTHS = {(0.05, 0.45): 35, (0.5, 1.2): 15, (1.2, 2.2): 50}
+_MEAN_CALM = 2.5
+
+_WALL_CLOCK_AHEAD = time.time() - time.monotonic()
+
+
+def now() -> float:
+    """Unix time that never steps. Forked processes share it exactly."""
+    return time.monotonic() + _WALL_CLOCK_AHEAD
+
+
+class Fault(NamedTuple):
+    kind: str
+    at: float
+    seconds: float
+    slot: int  # Which worker, if the fault is a worker's.
+
+
+@dataclass(frozen=True)
+class Plan:
+    """Host i has a node at addresses[i] and `port`. Its workers get mail on the next UDP ports."""
+
+    addresses: list[str]
+    port: int
+    seed: int
+    start: float
+    seconds: float
+    timeout: float
+    cuts: bool
+    clock_error: float
+
+    @property
+    def hosts(self) -> range:
+        return range(len(self.addresses))
+
+    @property
+    def traffic_ends(self) -> float:
+        """Faults end a timeout before this, so that what failed is tried again in peace."""
+        return self.start + self.seconds + self.timeout
+
+    @property
+    def end(self) -> float:
+        """When the nodes stop, having had time to let go of everything."""
+        return self.traffic_ends + 6 * self.timeout
+
+    def node_name(self, host: int) -> str:
+        return f"{self.addresses[host]}:{self.port}"
+
+    def mail_address(self, host: int, slot: int) -> tuple[str, int]:
+        return self.addresses[host], self.port + 1 + slot
+
+    def faults(self, host: int) -> Iterator[Fault]:
+        """One after another on each host, and so overlapping freely between hosts."""
+        draw = random.Random(f"{self.seed} {host}")
+        weights = _WEIGHTS | (_CUT_WEIGHTS if self.cuts else {})
+        at = self.start
+        while True:
+            at += draw.expovariate(1 / _MEAN_CALM) * self.timeout
+            (kind,) = draw.choices(list(weights), list(weights.values()))
+            (lengths,) = draw.choices(list(_LENGTHS), list(_LENGTHS.values()))
+            seconds = 0 if kind == "kill worker" else draw.uniform(*lengths) * self.timeout
+            if at + seconds > self.start + self.seconds:
+                return
+            yield Fault(kind, at, seconds, draw.randrange(WORKERS_PER_HOST))
+            at += seconds

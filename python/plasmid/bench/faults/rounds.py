@@ -1,0 +1,77 @@
+"""Rounds on this machine: each is a fresh cluster whose hosts are processes."""
+
+import argparse
+import random
+import secrets
+import shutil
+from collections.abc import Iterator
+from functools import partial
+from multiprocessing import Pipe, connection
+from pathlib import Path
+
+from plasmid import launch
+from plasmid.bench.faults import checker, record
+from plasmid.bench.faults.host import fork, run_host
+from plasmid.bench.faults.plan import Plan, now
+from plasmid.bench.faults.verdict import Verdict
+from plasmid.bench.network import Loopback, Network
+from plasmid.bench.report import BenchError, progress
+
+_LINK_RATE = 200e6  # Slow enough that faults often land in the middle of a transfer.
+_SECONDS_TO_START = 2
+
+
+def run_rounds(options: argparse.Namespace, records: Path) -> Iterator[Verdict]:
+    """Runs the rounds, some side by side. Only a round that breaks a promise keeps its record."""
+    seeds = list(range(options.seed, options.seed + options.rounds))
+    running = {}
+    while seeds or running:
+        while seeds and len(running) < options.parallel:
+            seed, (ours, theirs) = seeds.pop(0), Pipe()
+            directory = records / f"seed-{seed}"
+            running[ours] = seed, directory, fork(partial(_round, options, seed, directory, theirs))
+            theirs.close()
+        for ready in connection.wait(running):
+            seed, directory, process = running.pop(ready)
+            try:
+                verdict = ready.recv()
+            except EOFError:
+                raise BenchError(
+                    f"the round with seed {seed} broke down: see {directory}"
+                ) from None
+            process.join()
+            faults, violations = verdict.totals["faults"], len(verdict.violations)
+            progress(f"seed {seed}: {faults} faults, {violations} violations")
+            verdict.violations = [(p, f"seed {seed}: {text}") for p, text in verdict.violations]
+            if not violations and not options.records:
+                shutil.rmtree(directory)
+            yield verdict
+
+
+def _round(
+    options: argparse.Namespace, seed: int, directory: Path, results: connection.Connection
+) -> None:
+    directory.mkdir(parents=True)
+    network = Network([_LINK_RATE] * options.nodes) if options.cuts else Loopback()
+    with network, launch.scratch_directory() as scratch:
+        secret = scratch / "secret"
+        secret.touch(mode=0o600)
+        secret.write_text(secrets.token_hex(32))
+        node_options = [f"--secret-file={secret}", *options.node_options]
+        plan = Plan(
+            addresses=[network.address(host) for host in range(options.nodes)],
+            port=random.SystemRandom().randrange(10_000, 30_000),
+            seed=seed,
+            start=now() + _SECONDS_TO_START,
+            seconds=options.seconds,
+            timeout=options.timeout,
+            cuts=options.cuts,
+            clock_error=0,
+        )
+        hosts = []
+        for rank in plan.hosts:
+            with network.inside(rank):
+                hosts.append(fork(partial(run_host, plan, rank, directory, node_options)))
+        for host in hosts:
+            host.join()
+    results.send(checker.check(record.read(directory)))

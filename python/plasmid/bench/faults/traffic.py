@@ -1,0 +1,197 @@
+"""One worker's load: the main job's kinds of calls, from several threads, without end.
+
+Refs travel between workers in UDP datagrams, which cuts spare. A lost one only means less load.
+"""
+
+import contextlib
+import json
+import math
+import queue
+import random
+import socket
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Sequence
+
+import plasmid
+from plasmid.bench.faults.client import Client, Item
+from plasmid.bench.faults.plan import WORKERS_PER_HOST, Plan, now
+
+NOISE_BYTES = 16 << 20
+
+_ARGUMENT_BYTES = (1_000, 200_000)
+_INDEX_BYTES = (1_000_000, 8_000_000)
+_BATCH = 16
+_REST_SECONDS = 0.25  # The mean, between two calls of a thread.
+_LIFE_TIMEOUTS = (0.5, 4)  # Of an object, before its owner frees it.
+_REMEMBERED = 64
+
+Batch = list[Item]
+
+
+class Traffic:
+    """Objects are stretches of `noise`."""
+
+    def __init__(
+        self, client: Client, plan: Plan, mail: socket.socket, noise: memoryview, worker: str
+    ) -> None:
+        self._client = client
+        self._plan = plan
+        self._mail = mail
+        self._noise = noise
+        self._random = random.Random(f"{plan.seed} {worker}")
+        self._inboxes = {kind: queue.SimpleQueue() for kind in ("arguments", "index", "push")}
+        self._read: deque[Batch] = deque(maxlen=_REMEMBERED)
+        self._failed: deque[Batch] = deque(maxlen=_REMEMBERED)
+        self._owned: list[tuple[float, Batch]] = []
+        self._held: deque[dict[Item, memoryview]] = deque()
+
+    def run(self, goes_on: Callable[[], bool]) -> None:
+        """Returns when goes_on() is false and every call has returned."""
+        threading.Thread(target=self._sort_mail, daemon=True).start()
+        steps = [self._produce, self._produce, self._gather, self._gather, self._revisit]
+        steps += [self._retry, self._fetch_index, self._watch_push, self._keep_house]
+
+        def repeat(step: Callable[[], None]) -> None:
+            while goes_on():
+                with contextlib.suppress(queue.Empty):
+                    step()
+
+        threads = [threading.Thread(target=repeat, args=[step]) for step in steps]
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join()
+
+    def free_all(self) -> None:
+        self._free_due(math.inf)
+
+    def release_views(self, keep: int = 0) -> None:
+        while len(self._held) > keep:
+            self._client.read_again(self._held.popleft())
+
+    def _produce(self) -> None:
+        self._rest()
+        # Every host fetches each index, so a larger cluster makes them more rarely.
+        weights = {self._put: 3, self._scatter: 3, self._push: 2}
+        weights[self._broadcast] = 2 / len(self._plan.hosts)
+        self._random.choices(list(weights), list(weights.values()))[0]()
+
+    def _put(self) -> None:
+        self._offer(self._own(self._client.put(self._arguments())))
+
+    def _scatter(self) -> None:
+        hosts = self._random.choices(self._plan.hosts, k=self._random.choice([1, 1, 4]))
+        homes = self._random.choices(hosts, k=_BATCH)
+        self._offer(self._own(self._client.scatter(self._arguments(), homes)))
+
+    def _push(self) -> None:
+        buffers = self._arguments()
+        buffers[self._random.randrange(_BATCH)] = self._buffer((300_000, 1_000_000))
+        items = self._client.put(buffers)
+        if len(items) == _BATCH:
+            host = self._random.choice(self._plan.hosts)
+            self._send("push", items, host)
+            # Nobody else hears of them before they are there: a reader may make one early.
+            self._offer(self._client.push(items, host))
+        self._own(items)
+
+    def _broadcast(self) -> None:
+        buffer = self._buffer(_INDEX_BYTES)
+        if self._random.random() < 0.5:
+            items = self._client.create(buffer)
+        else:  # So that the source and the owner can fail apart.
+            items = self._client.scatter([buffer], [self._random.choice(self._plan.hosts)])
+        if self._own(items):
+            for host in self._plan.hosts:
+                self._send("index", items, host)
+
+    def _gather(self) -> None:
+        items = self._next("arguments")
+        if self._random.random() < 0.3:
+            items = items[:1]
+        elif self._random.random() < 0.3:
+            with contextlib.suppress(queue.Empty):
+                for _ in range(8):
+                    items = items + self._inboxes["arguments"].get_nowait()
+        self._get(items)
+
+    def _fetch_index(self) -> None:
+        self._get(self._next("index"))
+
+    def _revisit(self) -> None:
+        """Asks again for what is cached here, and by now may be freed or have no owner."""
+        self._rest()
+        if self._read:
+            item = self._random.choice(self._random.choice(self._read))
+            verbs = [self._client.get, self._client.free, lambda _: self._client.locate(item)]
+            self._random.choices(verbs, [8, 1, 1])[0]([item])
+
+    def _retry(self) -> None:
+        self._rest()
+        if self._failed:
+            self._get(self._failed.pop(), may_retry=self._random.random() < 0.7)
+
+    def _watch_push(self) -> None:
+        items, until = self._next("push"), now() + self._plan.timeout / 4
+        while not self._client.look(items) and now() < until:
+            time.sleep(0.015)
+
+    def _keep_house(self) -> None:
+        self._rest()
+        self._client.stats()
+        self.release_views(keep=8)
+        self._free_due(now())
+
+    def _get(self, items: Batch, *, may_retry: bool = True) -> None:
+        views = self._client.get(items)
+        if views:
+            self._read.append(list(views))
+        if views and self._random.random() < 0.2:
+            self._held.append(views)
+        if may_retry and (failed := [item for item in items if item not in views]):
+            self._failed.append(failed)
+
+    def _own(self, items: Batch) -> Batch:
+        if items:
+            life = self._random.uniform(*_LIFE_TIMEOUTS) * self._plan.timeout
+            self._owned.append((now() + life, items))
+        return items
+
+    def _free_due(self, moment: float) -> None:
+        for entry in [entry for entry in self._owned if entry[0] <= moment]:
+            if not self._client.free(entry[1]):
+                return
+            self._owned.remove(entry)
+
+    def _arguments(self) -> list[memoryview]:
+        return [self._buffer(_ARGUMENT_BYTES) for _ in range(_BATCH)]
+
+    def _buffer(self, sizes: tuple[int, int]) -> memoryview:
+        size = int(math.exp(self._random.uniform(*map(math.log, sizes))))
+        start = self._random.randrange(NOISE_BYTES - size)
+        return self._noise[start : start + size]
+
+    def _rest(self) -> None:
+        time.sleep(self._random.uniform(0, 2 * _REST_SECONDS))
+
+    def _offer(self, items: Batch) -> None:
+        if items:
+            for host in self._random.choices(self._plan.hosts, k=self._random.randint(1, 3)):
+                self._send("arguments", items, host)
+
+    def _send(self, kind: str, items: Sequence[Item], host: int) -> None:
+        letter = json.dumps([kind, [(item.name, str(item.ref)) for item in items]])
+        address = self._plan.mail_address(host, self._random.randrange(WORKERS_PER_HOST))
+        with contextlib.suppress(OSError):
+            self._mail.sendto(letter.encode(), socket.MSG_DONTWAIT, address)
+
+    def _sort_mail(self) -> None:
+        while True:
+            kind, pairs = json.loads(self._mail.recv(1 << 16))
+            self._inboxes[kind].put([Item(name, plasmid.Ref.parse(ref)) for name, ref in pairs])
+
+    def _next(self, kind: str) -> Batch:
+        """Raises queue.Empty before long, so that the thread can see whether to stop."""
+        return self._inboxes[kind].get(timeout=_REST_SECONDS)

@@ -1,0 +1,48 @@
+"""What the checker found: how often each promise was put to the test, and each time it broke."""
+
+from collections import Counter
+from dataclasses import dataclass, field
+from enum import StrEnum
+
+
+class Promise(StrEnum):
+    """Numbered as in docs/guarantees.md."""
+
+    RIGHT_BYTES = "1a a get returns what was put"
+    VIEWS = "1d a view outlasts a free or a death"
+    JUSTIFIED = "2b an error has a fault of its type behind it"
+    SHORT_FAULTS = "2b a get rides out a short fault"
+    OTHER_COPY = "2b another copy serves when the home is out"
+    HEALING = "2c a get that failed succeeds after the heal"
+    ENDS = "3  every call ends"
+    OWNER_DEADLINE = "3a OwnerDied within the timeout"
+    LOST_DEADLINE = "3a ObjectLost within the timeout"
+    AFTER_OWNER = "3b no read a timeout after the owner went"
+    AFTER_FREE = "3b no read a timeout after a free"
+    DESTINATION_DEADLINE = "3c a push or scatter fails within the timeout"
+    OWN_NODE_DEADLINE = "3c a call fails in time if its node is out"
+    BUDGET = "4a bytes in flight stay under the budget"
+    ZERO = "4c memory returns to zero"
+    PUSH_ORDER = "5a pushed objects appear in order"
+    PUSH_ARRIVES = "5a what a push confirmed is there"
+    NO_CRASH = "-  no node or worker crashes"
+
+
+@dataclass
+class Verdict:
+    exercised: Counter[Promise] = field(default_factory=Counter)
+    violations: list[tuple[Promise, str]] = field(default_factory=list)
+    longest_waits: dict[Promise, float] = field(default_factory=dict)
+    faults: Counter[str] = field(default_factory=Counter)
+    totals: Counter[str] = field(default_factory=Counter)
+
+    def note_wait(self, promise: Promise, seconds: float) -> None:
+        self.longest_waits[promise] = max(seconds, self.longest_waits.get(promise, 0))
+
+    def add(self, other: "Verdict") -> None:
+        self.exercised.update(other.exercised)
+        self.violations += other.violations
+        self.faults.update(other.faults)
+        self.totals.update(other.totals)
+        for promise, seconds in other.longest_waits.items():
+            self.note_wait(promise, seconds)
