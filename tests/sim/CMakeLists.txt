@@ -1,0 +1,5 @@
+file(GLOB_RECURSE sim_sources CONFIGURE_DEPENDS *.cc)
+add_executable(simulate ${sim_sources})
+set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+target_include_directories(simulate PRIVATE ..)
+target_link_libraries(simulate PRIVATE plasmid::node CLI11::CLI11)

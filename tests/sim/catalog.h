@@ -1,0 +1,92 @@
+// The truth about every owner and object, kept apart from the code under test.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "base/layout.h"
+#include "base/map.h"
+#include "sim/outages.h"
+
+namespace plasmid::sim {
+
+// The bytes of an object as a store holds them.
+class Content {
+ public:
+  Content(std::uint64_t size, Dice& dice);
+
+  std::uint64_t size() const { return data_.size(); }
+  std::uint64_t checksum() const;
+  Bytes block(std::uint32_t block) const;
+
+  void write_to(MutableBytes stored) const;
+  // Leaves out the list of checksums, which no reader sees.
+  bool is_at(Bytes stored) const;
+
+ private:
+  Bytes data_;
+  std::vector<std::uint64_t> sums_;  // Of a large object.
+};
+
+struct Owner {
+  NodeId node;
+  Time ended = kNever;  // When its node knew, or died.
+};
+
+struct Object;
+
+// What has been seen of one object on one node, through all of that node's lives.
+struct Presence {
+  struct Stay {
+    Time begin;
+    Time end = kNever;
+  };
+
+  bool is_visible() const { return !stays.empty() && stays.back().end == kNever; }
+
+  Object& object;
+  NodeId node;
+  std::vector<Stay> stays{};  // While it was visible.
+  Time whole_until{};         // kNever while it is whole, visible or not.
+  Time recorded = kNever;     // Since when the owner has known of it.
+  Time last_block{};          // When any of it last landed.
+  bool is_primary = false;    // Of the current stay.
+  bool was_damaged = false;   // By a flipped bit in this node's memory.
+  bool was_read = false;      // A worker here has asked for it.
+};
+
+struct Object {
+  Path path_to_owner(NodeId from) const { return {from, owner.node, ref.id.owner}; }
+
+  Ref ref;
+  Content content;
+  const Owner& owner;
+  bool is_saved = false;  // Its ref has been handed out.
+  bool is_free_asked = false;
+  Time freed = kNever;  // When the first free returned.
+  std::map<NodeId, Presence> presences{};
+};
+
+class Catalog {
+ public:
+  explicit Catalog(NodeId nodes) : by_node_(nodes) {}
+
+  Owner& add_owner(OwnerId id, NodeId node) { return owners_[id] = {node}; }
+  Object& add(const Ref& ref, Content content);
+  Object& at(const ObjectId& id) { return *by_id_.at(id); }
+  std::deque<Object>& objects() { return objects_; }
+
+  // The checks look for an object on a node from when this is first called.
+  Presence& presence(Object& object, NodeId node);
+  const std::vector<Presence*>& presences_on(NodeId node) const { return by_node_[node]; }
+
+ private:
+  std::map<OwnerId, Owner> owners_;
+  std::deque<Object> objects_;
+  Map<ObjectId, Object*> by_id_;
+  std::vector<std::vector<Presence*>> by_node_;
+};
+
+}  // namespace plasmid::sim

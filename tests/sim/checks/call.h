@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "sim/catalog.h"
+
+namespace plasmid::sim {
+
+// A worker's request, from when its node read it until its node answered.
+struct Call {
+  enum class Kind : std::uint8_t { kAllocate, kSeal, kGet, kPush, kFree, kLocate };
+
+  struct Item {
+    Object& object;
+    NodeId reader;        // The node that is to have it: the caller's, or a destination.
+    bool is_due = false;  // By the promises, it has been settled one way or the other.
+  };
+
+  bool is_sending() const { return kind == Kind::kSeal || kind == Kind::kPush; }
+
+  Kind kind;
+  NodeId node;
+  Time start;
+  std::string name;
+  std::vector<Item> items{};
+  std::uint64_t footprint = 0;  // Of all that it needs at once.
+};
+
+// When each node last had anything waiting for room.
+using Crowding = std::vector<Time>;
+
+}  // namespace plasmid::sim

@@ -1,0 +1,137 @@
+#include "sim/checks/calls.h"
+
+#include <algorithm>
+#include <array>
+
+#include "sim/describe.h"
+
+namespace plasmid::sim {
+
+using Kind = Call::Kind;
+
+Calls::Calls(Run& run, const Outages& outages, Catalog& catalog)
+    : run_(run),
+      outages_(outages),
+      catalog_(catalog),
+      crowding_(run.scenario.nodes),
+      verdicts_(run, outages, crowding_),
+      deadlines_(run, outages, crowding_),
+      push_order_(run) {}
+
+void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message) {
+  if (const auto allocate = message.as<wire::Allocate>()) {
+    Call& call = begin(Kind::kAllocate, node, {worker, allocate->tag});
+    for (const std::uint64_t size : allocate->items) {
+      call.footprint += Layout(size).footprint(std::max(allocate->page_size, kGranule));
+    }
+  } else if (const auto seal = message.as<wire::Seal>()) {
+    Call& call = begin(Kind::kSeal, node, {worker, seal->tag});
+    for (const Ref& ref : seal->items) add_item(call, ref.id, node_at(ref.home));
+    push_order_.on_asked(call);
+  } else if (const auto get = message.as<wire::Get>()) {
+    on_get(begin(Kind::kGet, node, {worker, get->tag}), get->items);
+  } else if (const auto push = message.as<wire::Push>()) {
+    Call& call = begin(Kind::kPush, node, {worker, push->tag});
+    for (const Ref& ref : push->items) add_item(call, ref.id, node_at(push->to));
+    push_order_.on_asked(call);
+  } else if (const auto free = message.as<wire::Free>()) {
+    Call& call = begin(Kind::kFree, node, {worker, free->tag});
+    for (const std::uint64_t number : free->items) {
+      add_item(call, {free->route.owner, number}, node);
+      call.items.back().object.is_free_asked = true;
+    }
+  } else if (const auto locate = message.as<wire::Locate>()) {
+    Call& call = begin(Kind::kLocate, node, {worker, locate->tag});
+    add_item(call, {locate->route.owner, locate->number}, node);
+  } else if (const auto cancel = message.as<wire::Cancel>()) {
+    pending_.erase({worker, cancel->tag});
+  }
+}
+
+Call& Calls::begin(Kind kind, NodeId node, const Key& key) {
+  constexpr std::array kNames{"allocate", "seal", "get", "push", "free", "locate"};
+  std::string name =
+      fmt::format("{} tag={} of {} on n{}", kNames.at(static_cast<std::size_t>(kind)), key.second,
+                  short_name(key.first), node);
+  if (!std::exchange(is_watching_, true)) run_.after({}, [this] { watch_deadlines(); });
+  return pending_.emplace(key, Call{kind, node, run_.now(), std::move(name)}).first->second;
+}
+
+void Calls::add_item(Call& call, const ObjectId& id, NodeId reader) {
+  Object& object = catalog_.at(id);
+  call.items.push_back({object, reader});
+  if (call.kind == Kind::kSeal) catalog_.presence(object, call.node);
+  if (call.kind == Kind::kGet || call.is_sending()) catalog_.presence(object, reader);
+}
+
+void Calls::on_get(Call& call, std::span<const Ref> refs) {
+  Set<ObjectId> named;
+  for (const Ref& ref : refs) {
+    add_item(call, ref.id, call.node);
+    catalog_.presence(catalog_.at(ref.id), call.node).was_read = true;
+    if (named.insert(ref.id).second) call.footprint += Layout(ref.size).footprint();
+  }
+}
+
+void Calls::on_reply(OwnerId worker, const wire::Message& message) {
+  wire::ReplyKinds::dispatch(message, [&]<class M>(const wire::In<M>& reply) {
+    auto entry = pending_.extract({worker, reply.tag});
+    if (entry.empty()) return;  // It was cancelled in the same step.
+    Call& call = entry.mapped();
+    deadlines_.check(call);
+    if constexpr (std::is_same_v<M, wire::Rejected>) {
+      verdicts_.judge_rejection(call, static_cast<ErrorCode>(reply.code));
+    } else if constexpr (std::is_same_v<M, wire::Holders>) {
+      on_holders(call, reply.items);
+    } else if constexpr (std::is_same_v<typename M::Item, wire::Outcome>) {
+      on_outcomes(call, reply.items);
+    }
+  });
+}
+
+void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcomes) {
+  for (std::size_t i = 0; i < call.items.size(); ++i) {
+    const Call::Item& item = call.items[i];
+    const Failure& failure = outcomes[call.kind == Kind::kFree ? 0 : i].failure;
+    verdicts_.judge(call, item, failure);
+    ++answers_;
+    errors_ += failure ? 1 : 0;
+    if (failure) continue;
+    if (call.kind == Kind::kFree) item.object.freed = std::min(item.object.freed, run_.now());
+    if (call.kind == Kind::kPush) push_order_.on_stored(call, item);
+  }
+}
+
+void Calls::on_holders(const Call& call, std::span<const Address> holders) {
+  const Object& object = call.items.front().object;
+  for (const auto& [node, holder] : object.presences) {
+    if (!holder.is_visible() || holder.recorded >= call.start) continue;
+    if (std::ranges::find(holders, address_of(node)) != holders.end()) continue;
+    run_.violate("2a recorded", "{} leaves out n{}", call.name, node);
+  }
+}
+
+void Calls::on_worker_ended(OwnerId worker) {
+  pending_.erase(pending_.lower_bound({worker, 0}), pending_.upper_bound({worker, ~wire::Tag{0}}));
+}
+
+void Calls::on_step(NodeId node, bool is_crowded) {
+  crowding_[node] = is_crowded ? kNever : std::min(crowding_[node], run_.now());
+}
+
+void Calls::watch_deadlines() {
+  for (auto& [key, call] : pending_) deadlines_.check(call);
+  is_watching_ = !pending_.empty();
+  if (is_watching_) run_.after(run_.scenario.tick(), [this] { watch_deadlines(); });
+}
+
+const Call* Calls::unanswered() const {
+  for (const auto& [key, call] : pending_) {
+    if (outages_.broken_since({call.node, call.node}) != kNever) continue;
+    if (call.kind == Kind::kPush && crowding_[call.items.front().reader] == kNever) continue;
+    return &call;
+  }
+  return nullptr;
+}
+
+}  // namespace plasmid::sim

@@ -1,0 +1,60 @@
+#include "sim/checks/census.h"
+
+#include "sim/describe.h"
+
+namespace plasmid::sim {
+
+void Census::take(NodeId node, const Store& store) {
+  for (Presence* presence : catalog_.presences_on(node)) {
+    const Copy* copy = store.find(presence->object.ref.id);
+    const bool whole = copy != nullptr && copy->is_whole();
+    presence->whole_until = whole ? kNever : std::min(presence->whole_until, run_.now());
+    const bool visible = whole && copy->is_visible();
+    if (visible == presence->is_visible()) continue;
+    visible ? on_appeared(*presence, store.bytes(*copy)) : on_vanished(*presence);
+  }
+}
+
+void Census::on_appeared(Presence& presence, Bytes stored) {
+  const Object& object = presence.object;
+  presence.stays.push_back({run_.now()});
+  presence.is_primary = !object.is_saved && presence.node == node_at(object.ref.home);
+  if (presence.is_primary) presence.recorded = run_.now();
+  if (presence.was_damaged || object.content.is_at(stored)) return;
+  run_.violate("1a right bytes", "n{} shows {} with the wrong bytes", presence.node,
+               short_name(object.ref.id));
+}
+
+void Census::on_vanished(Presence& presence) {
+  const Object& object = presence.object;
+  presence.stays.back().end = run_.now();
+  presence.recorded = kNever;
+  if (object.is_free_asked || object.owner.ended != kNever || presence.was_damaged) return;
+  if (!presence.is_primary && !run_.scenario.is_roomy()) return;
+  // An owner that is back may take a timeout to be heard from.
+  const Duration slack = run_.scenario.timeout;
+  const Duration silence =
+      outages_.longest_break(object.path_to_owner(presence.node), run_.now() - slack);
+  if (silence >= run_.scenario.orphan_time - slack) return;
+  run_.violate(presence.is_primary ? "2a primary kept" : "2c copy kept",
+               "n{} dropped {} for no reason", presence.node, short_name(object.ref.id));
+}
+
+void Census::on_node_died(NodeId node) {
+  for (Presence* presence : catalog_.presences_on(node)) {
+    if (presence->is_visible()) presence->stays.back().end = run_.now();
+    presence->whole_until = std::min(presence->whole_until, run_.now());
+    presence->recorded = kNever;
+  }
+}
+
+void Census::on_report(const wire::In<wire::Report>& report) {
+  for (const auto& [number, change] : report.items) {
+    Object& object = catalog_.at({report.route.owner, number});
+    Presence& presence = catalog_.presence(object, node_at(report.route.node));
+    const bool held = change == wire::Change::kHeld && presence.is_visible();
+    presence.recorded = held ? std::min(presence.recorded, run_.now()) : kNever;
+  }
+}
+
+}  // namespace plasmid::sim

@@ -1,0 +1,46 @@
+#include "sim/checks/deadlines.h"
+
+#include <algorithm>
+
+namespace plasmid::sim {
+
+void Deadlines::check(Call& call) {
+  const Time long_ago = run_.now() - run_.scenario.timeout;
+  if (call.start >= long_ago || call.items.empty()) return;
+  // A node's time runs only while it does, and a get's from its admission.
+  if (outages_.longest_break({call.node, call.node}, long_ago) > Duration{}) return;
+  if (call.kind == Call::Kind::kGet && crowding_[call.node] >= long_ago) return;
+  for (Call::Item& item : call.items) {
+    item.is_due = item.is_due || decided_since(call, item) < long_ago;
+  }
+  if (!std::ranges::all_of(call.items, &Call::Item::is_due)) return;
+  run_.violate(call.is_sending() ? "3c deadline" : "3a deadline", "{} is late", call.name);
+}
+
+Time Deadlines::decided_since(const Call& call, const Call::Item& item) const {
+  if (call.is_sending()) return outages_.broken_since({call.node, item.reader});
+  if (call.kind != Call::Kind::kGet) return call.start;  // Its owner answers, or does not.
+  const Object& object = item.object;
+  const Presence& here = object.presences.at(item.reader);
+  return std::min({object.owner.ended, outages_.broken_since(object.path_to_owner(item.reader)),
+                   here.is_visible() ? here.stays.back().begin : kNever, lost_since(item)});
+}
+
+// Since when every copy has been gone or silent, the owner answering and no block landing.
+Time Deadlines::lost_since(const Call::Item& item) const {
+  const Object& object = item.object;
+  const Time long_ago = run_.now() - run_.scenario.timeout;
+  if (outages_.longest_break(object.path_to_owner(item.reader), long_ago) > Duration{}) {
+    return kNever;
+  }
+  Time since = object.presences.at(item.reader).last_block;
+  for (const auto& [node, holder] : object.presences) {
+    if (since >= long_ago) break;
+    if (holder.whole_until <= since) continue;
+    since =
+        std::max(since, std::min(holder.whole_until, outages_.broken_since({item.reader, node})));
+  }
+  return since;
+}
+
+}  // namespace plasmid::sim

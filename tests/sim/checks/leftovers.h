@@ -1,0 +1,28 @@
+#pragma once
+
+#include <fmt/core.h>
+
+#include <string>
+
+#include "node/core.h"
+
+namespace plasmid::sim {
+
+// What a node still holds, of all that must go when the work is over (4c). Empty if nothing.
+inline std::string leftovers_in(Core& core) {
+  std::string text;
+  const auto add = [&](std::string_view name, std::uint64_t value) {
+    if (value != 0) text += fmt::format(" {}={}", name, value);
+  };
+  for (const auto& [name, value] : core.stats()) {
+    for (const char* gauge : {"store_used_bytes", "store_primary_bytes", "store_evictable_bytes",
+                              "objects", "inflight_bytes", "fetches", "queued_pushes"}) {
+      if (name == gauge) add(name, value);
+    }
+  }
+  add("seat_tables", core.transfer().seats.tables());
+  add("needs_ticks", core.transfer().needs_ticks() ? 1 : 0);
+  return text;
+}
+
+}  // namespace plasmid::sim

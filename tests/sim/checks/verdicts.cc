@@ -1,0 +1,84 @@
+#include "sim/checks/verdicts.h"
+
+#include <algorithm>
+
+#include "sim/describe.h"
+
+namespace plasmid::sim {
+
+void Verdicts::judge(const Call& call, const Call::Item& item, const Failure& failure) {
+  if (!failure) return judge_success(call, item);
+  if (has_cause(call, item, failure)) return;
+  run_.violate("2b no false error", "{} gave {} for {}, without cause", call.name,
+               describe(failure), short_name(item.object.ref.id));
+}
+
+void Verdicts::judge_rejection(const Call& call, ErrorCode code) {
+  const bool never_fits = call.footprint > run_.scenario.store_bytes;
+  const Duration waited = run_.now() - call.start;
+  const bool has_waited = !run_.scenario.is_roomy() && waited >= run_.scenario.full_timeout;
+  if (code == ErrorCode::kStoreFull && (never_fits ? waited == Duration{} : has_waited)) return;
+  run_.violate("3e store full", "{} gave {} after {} s", call.name, name_of(code), seconds(waited));
+}
+
+void Verdicts::judge_success(const Call& call, const Call::Item& item) {
+  const Object& object = item.object;
+  const Time long_ago = call.start - run_.scenario.timeout;
+  if (call.kind == Call::Kind::kGet) {
+    const bool silent = outages_.severed_since(object.path_to_owner(call.node)) < long_ago;
+    if (!silent && !was_long_gone(call, object)) return;
+    run_.violate("3b lease", "{} read {} long after its free, or its owner's end or silence",
+                 call.name, short_name(object.ref.id));
+  }
+  // A copy that can be dropped may come and go between two looks at the store.
+  const bool can_drop = object.is_free_asked || object.owner.ended != kNever ||
+                        (call.kind == Call::Kind::kPush && !run_.scenario.is_roomy());
+  if (!call.is_sending() || can_drop) return;
+  const auto& stays = object.presences.at(item.reader).stays;
+  if (!stays.empty() && stays.back().end >= call.start) return;
+  run_.violate("2a saved", "{} succeeded, and n{} never had {}", call.name, item.reader,
+               short_name(object.ref.id));
+}
+
+bool Verdicts::has_cause(const Call& call, const Call::Item& item, const Failure& failure) const {
+  const Object& object = item.object;
+  switch (failure.code) {
+    case ErrorCode::kOwnerDied:
+      return object.owner.ended != kNever ||
+             was_unreachable(object.path_to_owner(item.reader), call.start);
+    case ErrorCode::kObjectFreed:
+      return object.is_free_asked;
+    case ErrorCode::kObjectLost:
+    case ErrorCode::kObjectCorrupt:
+      return is_lost(call, item) && !was_long_gone(call, object);
+    case ErrorCode::kNodeUnreachable:
+      return call.is_sending() && was_unreachable({call.node, item.reader}, call.start);
+    case ErrorCode::kStoreFull:
+      if (Layout(object.ref.size).footprint() > run_.scenario.store_bytes) return true;
+      return call.kind == Call::Kind::kSeal && crowding_[item.reader] >= call.start;
+    default:
+      return false;
+  }
+}
+
+// Not if a holder that the owner had recorded was sound and within reach for all of the call.
+bool Verdicts::is_lost(const Call& call, const Call::Item& item) const {
+  return std::ranges::none_of(item.object.presences, [&](const auto& entry) {
+    const Presence& holder = entry.second;
+    const bool is_staged = call.kind == Call::Kind::kSeal && holder.node == call.node &&
+                           holder.whole_until >= run_.now();
+    const bool is_recorded = holder.is_visible() && holder.recorded <= call.start;
+    return (is_staged || is_recorded) && !holder.was_damaged &&
+           !was_unreachable({item.reader, holder.node}, call.start);
+  });
+}
+
+bool Verdicts::was_unreachable(const Path& path, Time since) const {
+  return outages_.longest_break(path, since) >= run_.scenario.timeout / 2;
+}
+
+bool Verdicts::was_long_gone(const Call& call, const Object& object) const {
+  return std::min(object.freed, object.owner.ended) < call.start - run_.scenario.timeout;
+}
+
+}  // namespace plasmid::sim

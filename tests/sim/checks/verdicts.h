@@ -1,0 +1,30 @@
+// Holds each answer against the truth: every error needs a cause (2b, 2c, 3b, 3e), and a success
+// must not outlive its object (3b).
+#pragma once
+
+#include "sim/checks/call.h"
+#include "wire/failure.h"
+
+namespace plasmid::sim {
+
+class Verdicts {
+ public:
+  Verdicts(Run& run, const Outages& outages, const Crowding& crowding)
+      : run_(run), outages_(outages), crowding_(crowding) {}
+
+  void judge(const Call& call, const Call::Item& item, const Failure& failure);
+  void judge_rejection(const Call& call, ErrorCode code);
+
+ private:
+  void judge_success(const Call& call, const Call::Item& item);
+  bool has_cause(const Call& call, const Call::Item& item, const Failure& failure) const;
+  bool is_lost(const Call& call, const Call::Item& item) const;
+  bool was_unreachable(const Path& path, Time since) const;
+  bool was_long_gone(const Call& call, const Object& object) const;
+
+  Run& run_;
+  const Outages& outages_;
+  const Crowding& crowding_;
+};
+
+}  // namespace plasmid::sim

@@ -1,0 +1,116 @@
+#include "sim/checks/wiretap.h"
+
+#include "sim/describe.h"
+
+namespace plasmid::sim {
+
+Wiretap::Books& Wiretap::books_of(std::uint64_t socket) {
+  if (socket >= books_.size()) books_.resize(socket + 1);
+  return books_[socket];
+}
+
+void Wiretap::on_frame(const End& end, const wire::FrameWriter::Unsent& frame,
+                       const Memory& memory) {
+  const auto header = load<wire::FrameHeader>(frame.head);
+  run_.hash(header.header_check);
+  books_of(end.socket).written += frame.head.size();
+  const Bytes body = frame.head.subspan(sizeof header, header.body_size());
+  Bytes messages = body.last(header.message_bytes);
+  while (const auto message = wire::take_message(messages)) on_message(end, *message);
+
+  auto extent = frame.payload.begin();
+  for (std::size_t i = 0; i < header.pieces; ++i) {
+    const auto piece = load<wire::Piece>(body.subspan(i * sizeof(wire::Piece)));
+    on_piece(end, piece, piece.payload_size() > 0 ? (extent++)->of(*memory) : Bytes());
+  }
+  if (in_flight_[end.node] > run_.scenario.inflight_bytes) {
+    run_.violate("4a budget", "n{} has {} bytes in flight", end.node, in_flight_[end.node]);
+  }
+}
+
+void Wiretap::on_message(const End& end, const wire::Message& message) {
+  if (run_.prints_trace()) run_.note("n{} > n{} {}", end.node, end.far_node, describe(message));
+  const std::uint64_t position = books_of(end.socket).written;
+  auto& coming = books_of(end.socket ^ 1).coming;
+  if (const auto grant = message.as<wire::Grant>()) {
+    coming.push_back({Arrival::Kind::kGrant, position, *grant});
+    charge(end, grant->length);
+  } else if (const auto ack = message.as<wire::Ack>()) {
+    coming.push_back({Arrival::Kind::kAck, position, {}, ack->pieces});
+  }
+}
+
+void Wiretap::on_piece(const End& end, const wire::Piece& piece, Bytes payload) {
+  Books& books = books_of(end.socket);
+  if (books.to_answer.empty() ||
+      (!piece.is_missing() && piece.length != books.to_answer.front().length)) {
+    return run_.violate("4a granted", "n{} sends n{} what was not granted", end.node, end.far_node);
+  }
+  const wire::Grant grant = books.to_answer.front();
+  books.to_answer.pop_front();
+  if (run_.prints_trace()) {
+    run_.note("n{} > n{} {} {} block={} age={}", end.node, end.far_node,
+              piece.is_missing() ? "missing" : "piece", short_name(grant.object), grant.block,
+              piece.lease_age_ms);
+  }
+  books.written += payload.size();
+  const auto kind = piece.is_missing() ? Arrival::Kind::kMissing : Arrival::Kind::kPiece;
+  books_of(end.socket ^ 1).coming.push_back({kind, books.written, grant, 0, payload});
+  if (piece.is_missing()) return;
+  books.unacknowledged.push_back(piece.length);
+  charge(end, piece.length);
+}
+
+void Wiretap::on_read(const End& end, std::uint64_t count) {
+  Books& books = books_of(end.socket);
+  books.read += count;
+  for (; !books.coming.empty() && books.coming.front().position <= books.read;
+       books.coming.pop_front()) {
+    on_arrival(end, books.coming.front());
+  }
+}
+
+void Wiretap::on_arrival(const End& end, const Arrival& arrival) {
+  Books& books = books_of(end.socket);
+  switch (arrival.kind) {
+    case Arrival::Kind::kGrant:
+      return books.to_answer.push_back(arrival.grant);
+    case Arrival::Kind::kAck:
+      for (std::uint64_t i = 0; i < arrival.pieces && !books.unacknowledged.empty(); ++i) {
+        charge(end, -std::int64_t{books.unacknowledged.front()});
+        books.unacknowledged.pop_front();
+      }
+      return;
+    case Arrival::Kind::kPiece:
+      check_payload(end, arrival);
+      [[fallthrough]];
+    case Arrival::Kind::kMissing:
+      return charge(end, -std::int64_t{arrival.grant.length});
+  }
+}
+
+// A sender that has given up the connection has rightly let go of the bytes too.
+void Wiretap::check_payload(const End& end, const Arrival& arrival) {
+  Object& object = catalog_.at(arrival.grant.object);
+  catalog_.presence(object, end.node).last_block = run_.now();
+  landed_bytes_ += arrival.payload.size();
+  if (arrival.payload.empty() || books_of(end.socket ^ 1).is_closed) return;
+  if (catalog_.presence(object, end.far_node).was_damaged) return;
+  const Bytes truth = object.content.block(arrival.grant.block);
+  if (std::memcmp(arrival.payload.data(), truth.data(), truth.size()) == 0) return;
+  run_.violate("1b sent bytes", "what n{} sent n{} as block {} of {} is not that, or has changed",
+               end.far_node, end.node, arrival.grant.block, short_name(object.ref.id));
+}
+
+void Wiretap::charge(const End& end, std::int64_t bytes) {
+  books_of(end.socket).in_flight += bytes;
+  in_flight_[end.node] += bytes;
+}
+
+void Wiretap::on_closed(const End& end) {
+  Books& books = books_of(end.socket);
+  in_flight_[end.node] -= std::exchange(books.in_flight, 0);
+  books.is_closed = true;
+}
+
+}  // namespace plasmid::sim

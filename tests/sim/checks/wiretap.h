@@ -1,0 +1,72 @@
+// Reads every frame as it is written, and keeps its own books: no payload without a grant, none
+// over the budget (4a), and none but the object's own bytes, right up to when they are read (1b).
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <list>
+#include <vector>
+
+#include "sim/catalog.h"
+#include "sim/memory.h"
+#include "wire/frame_writer.h"
+#include "wire/peer_messages.h"
+
+namespace plasmid::sim {
+
+class Wiretap {
+ public:
+  // One end of a connection, by Socket::id().
+  struct End {
+    std::uint64_t socket;
+    NodeId node;
+    NodeId far_node;
+  };
+
+  Wiretap(Run& run, Catalog& catalog)
+      : run_(run), catalog_(catalog), in_flight_(run.scenario.nodes) {}
+
+  // REQUIRES: none of the frame has been sent.
+  void on_frame(const End& end, const wire::FrameWriter::Unsent& frame, const Memory& memory);
+  void on_read(const End& end, std::uint64_t count);
+  void on_closed(const End& end);
+
+  std::uint64_t landed_bytes() const { return landed_bytes_; }
+
+ private:
+  // Something that takes effect when the stream has been read up to `position`.
+  struct Arrival {
+    enum class Kind : std::uint8_t { kGrant, kAck, kPiece, kMissing };
+
+    Kind kind;
+    std::uint64_t position;
+    wire::Grant grant{};
+    std::uint64_t pieces = 0;
+    Bytes payload{};  // In the sender's store.
+  };
+
+  struct Books {
+    std::uint64_t written = 0;
+    std::uint64_t read = 0;
+    std::uint64_t in_flight = 0;
+    bool is_closed = false;
+    std::list<Arrival> coming;
+    std::list<wire::Grant> to_answer;
+    std::list<std::uint32_t> unacknowledged;
+  };
+
+  Books& books_of(std::uint64_t socket);
+  void on_message(const End& end, const wire::Message& message);
+  void on_piece(const End& end, const wire::Piece& piece, Bytes payload);
+  void on_arrival(const End& end, const Arrival& arrival);
+  void check_payload(const End& end, const Arrival& arrival);
+  void charge(const End& end, std::int64_t bytes);
+
+  Run& run_;
+  Catalog& catalog_;
+  std::deque<Books> books_;
+  std::vector<std::uint64_t> in_flight_;
+  std::uint64_t landed_bytes_ = 0;
+};
+
+}  // namespace plasmid::sim

@@ -1,0 +1,185 @@
+#include "sim/client.h"
+
+#include "sim/describe.h"
+
+namespace plasmid::sim {
+namespace {
+
+using Outcomes = std::span<const wire::Outcome>;
+
+std::vector<Ref> refs_of(const std::vector<Object*>& objects) {
+  std::vector<Ref> refs;
+  for (const Object* object : objects) refs.push_back(object->ref);
+  return refs;
+}
+
+std::vector<std::uint64_t> numbers_of(const std::vector<Object*>& objects) {
+  std::vector<std::uint64_t> numbers;
+  for (const Object* object : objects) numbers.push_back(object->ref.id.number);
+  return numbers;
+}
+
+wire::Route route_to_owner(const Object& object) {
+  return {object.ref.id.owner, object.ref.owner_node};
+}
+
+}  // namespace
+
+Client::Client(World& world, OwnerId id, NodeId node, Memory memory, Process& node_process)
+    : Process(world.run),
+      world_(world),
+      id_(id),
+      node_(node),
+      memory_(std::move(memory)),
+      node_process_(node_process),
+      owner_(world.catalog.add_owner(id, node)),
+      directory_(id, world.run.scenario.timeout, to_node) {}
+
+Buffer& Client::outbox() {
+  node_process_.wake();
+  return to_node;
+}
+
+wire::Tag Client::expect(Pending pending) {
+  replies_.emplace(next_tag_, std::move(pending));
+  return next_tag_++;
+}
+
+void Client::save(const std::vector<NewObject>& objects, OnSaved on_saved) {
+  std::vector<std::uint64_t> sizes;
+  for (const NewObject& object : objects) sizes.push_back(object.size);
+  const wire::Tag tag = next_tag_;
+  expect({[=, this](Outcomes offsets) { seal(tag, objects, offsets, on_saved); }});
+  wire::append(outbox(), wire::Allocate{tag, run_.dice.one_in(8) ? 4096U : 0U}, sizes);
+}
+
+void Client::seal(wire::Tag tag, const std::vector<NewObject>& objects, Outcomes offsets,
+                  const OnSaved& on_saved) {
+  std::vector<Object*> sealed;
+  for (const auto& [size, home] : objects) {
+    Content content(size, run_.dice);
+    content.write_to(memory_->subspan(offsets[sealed.size()].value));
+    const Ref ref{directory_.issue(address_of(home)), size, content.checksum(), address_of(node_),
+                  address_of(home)};
+    sealed.push_back(&world_.catalog.add(ref, std::move(content)));
+  }
+  const auto on_outcomes = [=, this](Outcomes outcomes) {
+    std::vector<Object*> failed;
+    for (std::size_t i = 0; i < sealed.size(); ++i) {
+      sealed[i]->is_saved = !outcomes[i].failure;
+      sealed[i]->is_saved ? on_saved(*sealed[i]) : failed.push_back(sealed[i]);
+    }
+    abandon(failed);
+  };
+  replies_[tag] = {on_outcomes, [=, this] { abandon(sealed); }};
+  wire::append(outbox(), wire::Seal{tag}, refs_of(sealed));
+}
+
+void Client::abandon(const std::vector<Object*>& objects) {
+  for (Object* object : objects) object->is_free_asked = true;
+  directory_.abandon(numbers_of(objects), run_.now());
+  wake();
+}
+
+void Client::get(const std::vector<Object*>& objects, bool verify) {
+  const wire::Tag tag = expect({[=, this](Outcomes outcomes) {
+    for (std::size_t i = 0; i < objects.size(); ++i) {
+      if (!outcomes[i].failure) on_got(*objects[i], outcomes[i].value, verify);
+    }
+  }});
+  wire::append(outbox(), wire::Get{tag}, refs_of(objects));
+}
+
+void Client::on_got(Object& object, std::uint64_t offset, bool verify) {
+  check_bytes({&object, offset}, "1a right bytes");
+  const Layout layout(object.ref.size);
+  for (std::uint32_t block = verify ? layout.all_blocks() : 0; block-- > 0;) {
+    if (layout.is_intact(memory_->subspan(offset), object.ref.checksum, block)) continue;
+    wire::append(outbox(), wire::Doubt{object.ref.id, block});
+    wire::append(outbox(), wire::Release{}, std::span(&offset, 1));
+    return get({&object});
+  }
+  views_.push_back({&object, offset});
+}
+
+void Client::check_bytes(const View& view, std::string_view rule) {
+  if (view.object->presences.at(node_).was_damaged) return;
+  if (view.object->content.is_at(memory_->subspan(view.offset))) return;
+  run_.violate(rule, "{} on n{} sees the wrong bytes for {}", short_name(id_), node_,
+               short_name(view.object->ref.id));
+}
+
+void Client::release_views(std::size_t keep) {
+  std::vector<std::uint64_t> offsets;
+  for (; views_.size() > keep; views_.pop_back()) {
+    std::swap(run_.dice.any_of(views_), views_.back());
+    check_bytes(views_.back(), "1d view unchanged");
+    offsets.push_back(views_.back().offset);
+  }
+  if (!offsets.empty()) wire::append(outbox(), wire::Release{}, offsets);
+}
+
+void Client::push(const std::vector<Object*>& objects, NodeId to) {
+  wire::append(outbox(), wire::Push{expect({}), address_of(to)}, refs_of(objects));
+}
+
+void Client::free(const std::vector<Object*>& objects) {
+  wire::append(outbox(), wire::Free{route_to_owner(*objects.front()), expect({})},
+               numbers_of(objects));
+}
+
+void Client::locate(const Object& object) {
+  wire::append(outbox(), wire::Locate{route_to_owner(object), expect({}), object.ref.id.number, 0});
+}
+
+void Client::cancel_any() {
+  if (replies_.empty()) return;
+  auto call = replies_.extract(std::next(replies_.begin(), run_.dice.below(replies_.size())));
+  wire::append(outbox(), wire::Cancel{call.key()});
+  call.mapped().on_cancelled();
+}
+
+void Client::close() {
+  is_closed_ = true;
+  replies_.clear();
+  wire::append(outbox(), wire::Close{});
+}
+
+void Client::die() {
+  for (const View& view : std::exchange(views_, {})) check_bytes(view, "1d view unchanged");
+  is_dead_ = true;
+  replies_.clear();
+  outbox().resize(run_.dice.one_in(2) ? to_node.size() : run_.dice.below(to_node.size() + 1));
+}
+
+Time Client::step() {
+  const Buffer received = std::exchange(from_node, {});
+  if (is_closed_ || is_dead_) return kNever;
+  for (Bytes unread = received; const auto message = wire::take_message(unread);) {
+    if (const auto report = message->as<wire::Report>()) world_.census.on_report(*report);
+    if (!wire::ToOwnerKinds::include(*message)) {
+      on_reply(*message);
+    } else if (!directory_.on_message(*message, run_.now())) {
+      run_.violate("protocol", "{} refuses {}", short_name(id_), describe(*message));
+    }
+  }
+  directory_.on_time(run_.now());
+  if (!to_node.empty()) node_process_.wake();
+  return directory_.deadline();
+}
+
+void Client::on_reply(const wire::Message& message) {
+  wire::ReplyKinds::dispatch(message, [&]<class M>(const wire::In<M>& reply) {
+    auto call = replies_.extract(reply.tag);
+    if constexpr (std::is_same_v<typename M::Item, wire::Outcome>) {
+      if (!call.empty()) return call.mapped().on_outcomes(reply.items);
+    }
+    if constexpr (std::is_same_v<M, wire::Got>) {  // It crossed a Cancel.
+      for (const auto& [offset, failure] : reply.items) {
+        if (!failure) wire::append(outbox(), wire::Release{}, std::span(&offset, 1));
+      }
+    }
+  });
+}
+
+}  // namespace plasmid::sim

@@ -1,0 +1,166 @@
+#include "sim/faults.h"
+
+#include "sim/describe.h"
+
+namespace plasmid::sim {
+
+Faults::Faults(World& world, Machines& machines)
+    : world_(world), run_(world.run), dice_(run_.dice), machines_(machines), menu_(dice_) {
+  menu_.add(3, [this] { reset_connection(); });
+  menu_.add(4, [this] { cut(); });
+  menu_.add(2, [this] { pause_node(); });
+  menu_.add(1, [this] { pause_owner(); });
+  menu_.add(2, [this] { kill_node(); });
+  menu_.add(1, [this] { slow_down(); });
+  menu_.add(2, [this] { damage_wire(); });
+  menu_.add(2, [this] { damage_memory(); });
+}
+
+NodeId Faults::victim() {
+  return dice_.one_in(3) ? static_cast<NodeId>(dice_.below(machines_.size())) : target_;
+}
+
+// Many are just short enough that they must go unnoticed.
+Duration Faults::any_length() {
+  const Duration timeout = run_.scenario.timeout;
+  return dice_.among({dice_.up_to(timeout / 2), timeout / 2 - dice_.up_to(timeout / 10),
+                      dice_.up_to(2 * timeout), 1000 * timeout});
+}
+
+void Faults::until_healed(std::function<void()> undo) {
+  const Duration length = any_length();
+  run_.note("  for {} s", seconds(length));
+  to_undo_.emplace(next_fault_, std::move(undo));
+  run_.after(length, [this, fault = next_fault_++] {
+    if (auto entry = to_undo_.extract(fault)) entry.mapped()();
+  });
+}
+
+void Faults::suffer(Outage outage, std::function<void()> undo) {
+  until_healed([this, &begun = world_.outages.begin(std::move(outage)), undo = std::move(undo)] {
+    run_.note("FAULT of {:.6f} ends", seconds(begun.begin));
+    world_.outages.end(begun);
+    undo();
+  });
+}
+
+void Faults::heal() {
+  for (const auto& [fault, undo] : std::exchange(to_undo_, {})) undo();
+}
+
+// One end finds out now, and the other when it next sends.
+void Faults::reset_connection() {
+  Machine* machine = machines_[victim()].get();
+  if (machine == nullptr) return;
+  const auto sockets = machine->shell().sockets();
+  if (sockets.empty()) return;
+  Socket& socket = *dice_.any_of(sockets);
+  run_.note("FAULT n{} loses its connection to n{}", machine->id(), socket.far_host());
+  socket.abort();
+}
+
+Outage Faults::isolation_of(NodeId node) const {
+  Outage outage{.kind = Outage::Kind::kCut, .from = std::vector<bool>(machines_.size())};
+  outage.from[node] = true;
+  outage.to = outage.from;
+  outage.to.flip();
+  return outage;
+}
+
+// Around one node, between two, or through the middle of the cluster; one way or both.
+void Faults::cut() {
+  Outage outage = isolation_of(victim());
+  const std::uint64_t shape = dice_.below(3);
+  outage.has_detour = shape == 1;
+  std::string sides;
+  for (NodeId node = 0; node < machines_.size(); ++node) {
+    if (shape > 0 && outage.to[node] && dice_.one_in(2)) {
+      outage.to[node] = false;
+      outage.from[node] = !outage.has_detour;
+    }
+    if (run_.prints_trace()) sides += outage.from[node] ? 'a' : outage.to[node] ? 'b' : '.';
+  }
+  const std::uint64_t ways = dice_.below(3);
+  run_.note("FAULT cut {} {}", sides, ways == 0 ? "a>b" : ways == 1 ? "b>a" : "both ways");
+  if (ways == 1) std::swap(outage.from, outage.to);
+  if (ways < 2) return suffer(std::move(outage));
+  Outage& forth = world_.outages.begin(outage);
+  std::swap(outage.from, outage.to);
+  suffer(std::move(outage), [this, &forth] { world_.outages.end(forth); });
+}
+
+void Faults::pause_node() {
+  Machine* machine = machines_[victim()].get();
+  if (machine == nullptr || machine->is_paused()) return;
+  run_.note("FAULT n{} is paused", machine->id());
+  machine->pause();
+  suffer({Outage::Kind::kStopped, machine->id()}, [machine] { machine->resume(); });
+}
+
+void Faults::pause_owner() {
+  Machine* machine = machines_[victim()].get();
+  if (machine == nullptr || machine->clients().empty()) return;
+  Client& client = *dice_.any_of(machine->clients());
+  if (!client.is_usable()) return;
+  run_.note("FAULT {} is paused", short_name(client.id()));
+  client.pause();
+  suffer({Outage::Kind::kOwnerStopped, 0, client.id()},
+         [this, node = machine->id(), id = client.id()] {
+           if (Client* same = machines_[node] ? machines_[node]->find_client(id) : nullptr)
+             same->resume();
+         });
+}
+
+// A killed process closes its connections. A machine that loses power says nothing.
+void Faults::kill_node() {
+  const NodeId node = victim();
+  if (!machines_[node] || machines_[node]->is_paused()) return;
+  const bool loses_power = dice_.one_in(3);
+  run_.note("FAULT n{} {}", node, loses_power ? "loses power" : "is killed");
+  Outage* silence = nullptr;
+  if (loses_power) {
+    for (const auto& socket : machines_[node]->shell().sockets()) socket->abort();
+    silence = &world_.outages.begin(isolation_of(node));
+  }
+  machines_[node].reset();
+  suffer({Outage::Kind::kStopped, node}, [this, node, silence] {
+    if (silence != nullptr) world_.outages.end(*silence);
+    machines_[node] = std::make_unique<Machine>(world_, node);
+  });
+}
+
+// So slow that one block may take longer than the timeout.
+void Faults::slow_down() {
+  const NodeId node = victim();
+  Host& host = world_.fabric.hosts[node];
+  host.bytes_per_second = dice_.spread(100 * kKiB, 2 * kMiB);
+  host.latency = run_.scenario.latency + dice_.up_to(run_.scenario.tick() / 8);
+  run_.note("FAULT n{} is slowed to {} B/s and {} s", node, host.bytes_per_second,
+            seconds(host.latency));
+  until_healed([this, &host] {
+    host.bytes_per_second = run_.scenario.bytes_per_second;
+    host.latency = run_.scenario.latency;
+  });
+}
+
+void Faults::damage_wire() {
+  world_.fabric.hosts[victim()].damage_in = dice_.spread(16, 256 * kKiB);
+}
+
+// In a whole copy, or in a block that has landed and been checked.
+void Faults::damage_memory() {
+  Machine* machine = machines_[victim()].get();
+  if (machine == nullptr || world_.catalog.presences_on(machine->id()).empty()) return;
+  Presence& presence = *dice_.any_of(world_.catalog.presences_on(machine->id()));
+  const Copy* copy = machine->core().transfer().store.find(presence.object.ref.id);
+  if (copy == nullptr || copy->size == 0) return;
+  const auto block = static_cast<std::uint32_t>(dice_.below(copy->layout().all_blocks()));
+  if (!copy->has(block)) return;
+  run_.note("FAULT a bit flips in block {} of {} on n{}", block, short_name(copy->id),
+            presence.node);
+  const MutableBytes bytes = copy->extent_of(block).of(machine->memory());
+  dice_.any_of(bytes) ^= std::byte{1} << dice_.below(8);
+  presence.was_damaged = true;
+}
+
+}  // namespace plasmid::sim

@@ -1,0 +1,47 @@
+// What goes wrong. Most faults end by themselves; some last until heal().
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "sim/machine.h"
+#include "sim/menu.h"
+
+namespace plasmid::sim {
+
+class Faults {
+ public:
+  Faults(World& world, Machines& machines);
+
+  void strike() { menu_.do_any(); }
+  // The next fault is likely to hit this node.
+  void aim_at(NodeId node) { target_ = node; }
+  void heal();
+
+ private:
+  NodeId victim();
+  Duration any_length();
+  void until_healed(std::function<void()> undo);
+  void suffer(Outage outage, std::function<void()> undo = [] {});
+  Outage isolation_of(NodeId node) const;
+
+  void reset_connection();
+  void cut();
+  void pause_node();
+  void pause_owner();
+  void kill_node();
+  void slow_down();
+  void damage_wire();
+  void damage_memory();
+
+  World& world_;
+  Run& run_;
+  Dice& dice_;
+  Machines& machines_;
+  Menu menu_;
+  NodeId target_ = 0;
+  std::map<std::uint64_t, std::function<void()>> to_undo_;
+  std::uint64_t next_fault_ = 0;
+};
+
+}  // namespace plasmid::sim

@@ -1,0 +1,102 @@
+#include "sim/machine.h"
+
+#include <algorithm>
+
+#include "sim/describe.h"
+
+namespace plasmid::sim {
+namespace {
+
+Settings settings_for(NodeId id, Run& run) {
+  return {.self = address_of(id),
+          .incarnation = run.dice.below(~std::uint64_t{0}),
+          .inflight_bytes = run.scenario.inflight_bytes,
+          .timeout = run.scenario.timeout,
+          .full_timeout = run.scenario.full_timeout,
+          .orphan_time = run.scenario.orphan_time};
+}
+
+}  // namespace
+
+Machine::Machine(World& world, NodeId id)
+    : Process(world.run),
+      world_(world),
+      id_(id),
+      memory_(new_memory(world.run.scenario.store_bytes)),
+      shell_(world, id, memory_, core_, [this] { wake(); }),
+      core_(settings_for(id, world.run), *memory_, shell_, *this) {}
+
+Machine::~Machine() {
+  for (const auto& client : clients_) on_owner_ended(*client);
+  world_.census.on_node_died(id_);
+  world_.calls.on_step(id_, false);
+}
+
+Client& Machine::add_client() {
+  return *clients_.emplace_back(
+      std::make_unique<Client>(world_, core_.add_worker(), id_, memory_, *this));
+}
+
+Client* Machine::find_client(OwnerId id) const {
+  const auto found = std::ranges::find(clients_, id, &Client::id);
+  return found == clients_.end() ? nullptr : found->get();
+}
+
+Time Machine::step() {
+  core_.set_time(run_.now());
+  const bool peers_first = run_.dice.one_in(2);
+  if (peers_first) shell_.dispatch();
+  for (const auto& client : clients_) read_from(*client);
+  std::erase_if(clients_, [](const auto& client) { return client->is_dead(); });
+  if (!peers_first) shell_.dispatch();
+  do {
+    core_.flush();
+  } while (shell_.flush());
+
+  world_.census.take(id_, core_.transfer().store);
+  world_.calls.on_step(id_, !core_.transfer().admission.idle());
+  if (core_.transfer().budget.peak() > run_.scenario.inflight_bytes) {
+    run_.violate("4a budget", "n{} admits to a peak over its budget", id_);
+  }
+  send_replies();
+  return std::min(core_.deadline(), shell_.deadline());
+}
+
+void Machine::read_from(Client& client) {
+  const Buffer received = std::exchange(client.to_node, {});
+  for (Bytes unread = received; const auto message = wire::take_message(unread);) {
+    if (run_.prints_trace() && !wire::FromOwnerKinds::include(*message)) {
+      run_.note("n{} < {} {}", id_, short_name(client.id()), describe(*message));
+    }
+    world_.calls.on_request(id_, client.id(), *message);
+    if (message->kind == wire::Close::kKind) on_owner_ended(client);
+    if (core_.on_worker_message(client.id(), *message)) continue;
+    run_.violate("protocol", "n{} refuses {}", id_, describe(*message));
+  }
+  if (!client.is_dead()) return;
+  on_owner_ended(client);
+  core_.remove_worker(client.id());
+}
+
+void Machine::on_owner_ended(Client& client) {
+  client.owner().ended = std::min(client.owner().ended, run_.now());
+  world_.calls.on_worker_ended(client.id());
+}
+
+void Machine::send_replies() {
+  for (const auto& [worker, bytes] : std::exchange(replies_, {})) {
+    Client* client = find_client(worker);
+    if (client == nullptr) continue;
+    run_.hash(checksum_of(bytes));
+    for (Bytes unread = bytes; const auto message = wire::take_message(unread);) {
+      if (run_.prints_trace() && wire::ReplyKinds::include(*message)) {
+        run_.note("n{} > {} {}", id_, short_name(worker), describe(*message));
+      }
+      world_.calls.on_reply(worker, *message);
+    }
+    extend(client->from_node, bytes);
+    client->wake();
+  }
+}
+
+}  // namespace plasmid::sim

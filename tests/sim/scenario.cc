@@ -1,0 +1,90 @@
+#include "sim/scenario.h"
+
+#include <fmt/chrono.h>
+
+#include <array>
+
+#include "base/patience.h"
+
+namespace plasmid::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using Shape = Scenario::Shape;
+
+void draw_mixed(Scenario& scenario, Dice& dice) {
+  scenario.nodes = static_cast<NodeId>(dice.between(2, 7));
+  scenario.calls = dice.between(15, 70);
+  scenario.largest_object = dice.spread(128 * kKiB, dice.one_in(8) ? 6 * kMiB : kMiB);
+  if (dice.one_in(3)) scenario.store_bytes = scenario.largest_object * dice.between(4, 16) / 4;
+}
+
+void draw_crumbs(Scenario& scenario, Dice& dice) {
+  scenario.nodes = static_cast<NodeId>(dice.between(2, 6));
+  scenario.calls = dice.between(6, 20);
+  scenario.largest_object = dice.spread(64, 8 * kKiB);
+  if (dice.one_in(3)) scenario.store_bytes = scenario.largest_object * dice.between(32, 256);
+}
+
+void draw_swarm(Scenario& scenario, Dice& dice) {
+  scenario.nodes = static_cast<NodeId>(dice.spread(8, 40));
+  scenario.calls = dice.between(4, 12);
+  scenario.largest_object = std::max(300 * kKiB, dice.between(4, 16) * kMiB / scenario.nodes);
+  if (dice.one_in(6)) scenario.store_bytes = scenario.largest_object * dice.between(5, 12) / 4;
+}
+
+void draw_thousand(Scenario& scenario, Dice& dice) {
+  scenario.nodes = 1000;
+  scenario.calls = 40;
+  scenario.faults = dice.between(0, 60);
+  scenario.largest_object = dice.between(300, 600) * kKiB;
+}
+
+}  // namespace
+
+Address address_of(NodeId node) { return Address::from_ipv4(0x0a000000 + node, 7000); }
+
+NodeId node_at(const Address& address) { return (address.ip[14] << 8) + address.ip[15]; }
+
+Scenario Scenario::draw(std::uint64_t seed, Dice& dice) {
+  Scenario scenario;
+  scenario.timeout = dice.among<Duration>({2s, 2s, 10s});
+  scenario.full_timeout = scenario.timeout * dice.among({1, 3});
+  scenario.orphan_time = scenario.timeout * dice.among({6, 360, 360});
+  scenario.inflight_bytes = dice.among({kMiB, kMiB, 4 * kMiB, 64 * kMiB});
+  scenario.bytes_per_second = dice.spread(2 * kMiB, 2 * kGiB);
+  scenario.latency = dice.spread(20us, 4ms);
+  scenario.socket_bytes = dice.spread(32 * kKiB, 4 * kMiB);
+  scenario.storm = dice.spread(scenario.timeout / 16, 4 * scenario.timeout);
+  scenario.faults = dice.one_in(10) ? 0 : dice.spread(1, 12);
+  scenario.traffic_bytes = 10 * kMiB;
+  const std::uint64_t roll = dice.below(100);
+  if (seed % 1000 == 999) {
+    scenario.shape = Shape::kSwarm;
+    draw_thousand(scenario, dice);
+  } else if (roll < 15) {
+    scenario.shape = Shape::kSwarm;
+    draw_swarm(scenario, dice);
+  } else if (roll < 23) {
+    scenario.shape = Shape::kCrumbs;
+    draw_crumbs(scenario, dice);
+  } else {
+    draw_mixed(scenario, dice);
+  }
+  return scenario;
+}
+
+Duration Scenario::tick() const { return tick_length(timeout); }
+
+std::string Scenario::to_string() const {
+  constexpr std::array kShapes{"mixed", "crumbs", "swarm", "backlog"};
+  const auto ms = [](Duration length) { return std::chrono::duration<double, std::milli>(length); };
+  return fmt::format(
+      "{}: {} nodes, store {}, inflight {}, timeout {}, full-timeout {}, orphan-time {}; links of "
+      "{}/s and {}; {} calls and {} faults in {}",
+      kShapes.at(static_cast<std::size_t>(shape)), nodes, format_size(store_bytes),
+      format_size(inflight_bytes), ms(timeout), ms(full_timeout), ms(orphan_time),
+      format_size(bytes_per_second), ms(latency), calls, faults, ms(storm));
+}
+
+}  // namespace plasmid::sim

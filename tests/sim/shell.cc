@@ -1,0 +1,201 @@
+#include "sim/shell.h"
+
+#include <algorithm>
+#include <array>
+
+namespace plasmid::sim {
+namespace {
+
+constexpr std::array<std::byte, 1> kGreeting{};
+
+}  // namespace
+
+Shell::Line::Line(Shell& of, std::shared_ptr<Socket> opened, Stage first)
+    : shell(of), socket(std::move(opened)), stage(first) {
+  socket->on_ready = [this] {
+    enlist(shell.ready_, *this);
+    shell.wake_();
+  };
+}
+
+Shell::Line::~Line() {
+  shell.world_.wiretap.on_closed(end());
+  socket->close();
+}
+
+Shell::Shell(World& world, NodeId self, Memory memory, Core& core, std::function<void()> wake)
+    : world_(world),
+      self_(self),
+      memory_(std::move(memory)),
+      core_(core),
+      wake_(std::move(wake)),
+      metronome_(world.run.scenario.timeout),
+      scratch_(world.run.dice.spread(kKiB, 64 * kKiB)) {
+  world.fabric.hosts[self].accept = [this](std::shared_ptr<Socket> socket) {
+    strangers_.push_back(
+        std::make_unique<Line>(*this, std::move(socket), Line::Stage::kAwaitsHello));
+  };
+}
+
+PeerId Shell::peer_of(const Line& line) {
+  return core_.transfer().peers.id_of(address_of(line.socket->far_host()));
+}
+
+Shell::Link& Shell::link_to_flush(PeerId peer) {
+  Link& link = find_or_make(links_, peer, *this, peer);
+  enlist(to_flush_, link);
+  return link;
+}
+
+Buffer& Shell::outbox(PeerId peer) { return link_to_flush(peer).channel.writer().messages(); }
+
+void Shell::send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) {
+  link_to_flush(peer).channel.writer().add_piece(piece, offset);
+}
+
+void Shell::disconnect(PeerId peer) {
+  world_.run.note("n{} drops its link to n{}", self_,
+                  node_at(core_.transfer().peers.address(peer)));
+  dials_.erase(peer);
+  links_.erase(peer);
+}
+
+void Shell::reset(PeerId peer, Cause cause) {
+  disconnect(peer);
+  core_.on_reset(peer, cause);
+  any_reset_ = true;
+}
+
+void Shell::dial(PeerId peer) {
+  if (resting_.contains(peer) || dials_.contains(peer)) return;
+  const NodeId to = node_at(core_.transfer().peers.address(peer));
+  world_.run.note("n{} dials n{}", self_, to);
+  const Line& line = find_or_make(dials_, peer, *this, Socket::dial(world_.fabric, self_, to),
+                                  Line::Stage::kAwaitsAnswer);
+  line.socket->write(kGreeting);
+}
+
+void Shell::greet(Line& line) {
+  std::array<std::byte, 1> step{};
+  const bool failed = line.socket->has_failed();
+  if (!failed && line.socket->read(step) == 0) return;
+  if (line.stage == Line::Stage::kAwaitsAnswer) {
+    if (failed) return on_dial_failed(peer_of(line), Cause::kRefused);
+    line.socket->write(kGreeting);
+    line.is_unanswered_dial = true;
+    return on_greeted(std::move(dials_.at(peer_of(line))));
+  }
+  if (!failed && line.stage == Line::Stage::kAwaitsHello) {
+    line.stage = Line::Stage::kAwaitsProof;
+    line.socket->write(kGreeting);
+    return enlist(ready_, line);
+  }
+  const auto place = std::ranges::find(strangers_, &line, &std::unique_ptr<Line>::get);
+  std::unique_ptr<Line> taken = std::move(*place);
+  strangers_.erase(place);
+  if (!failed) on_greeted(std::move(taken));
+}
+
+void Shell::on_greeted(std::unique_ptr<Line> line) {
+  const PeerId peer = peer_of(*line);
+  dials_.erase(peer);
+  if (const Link* old = find_stable(links_, peer); old != nullptr && old->line) {
+    if (old->line->is_unanswered_dial && self_ < line->socket->far_host()) return;
+    reset(peer, Cause::kReset);
+  }
+  line->stage = Line::Stage::kAttached;
+  enlist(ready_, *line);
+  link_to_flush(peer).line = std::move(line);
+}
+
+void Shell::on_dial_failed(PeerId peer, Cause cause) {
+  resting_.insert(peer);
+  reset(peer, cause);
+}
+
+void Shell::tick() {
+  for (const PeerId peer : std::exchange(resting_, {})) {
+    if (links_.contains(peer)) link_to_flush(peer);
+  }
+  for (const auto& stranger : strangers_) ++stranger->age;
+  strangers_.remove_if([](const auto& stranger) { return stranger->age > kTicksPerTimeout; });
+  std::vector<PeerId> late;
+  for (auto& [peer, line] : dials_) {
+    if (++line->age >= (line->socket->is_established() ? kTicksPerTimeout : kAskAfter)) {
+      late.push_back(peer);
+    }
+  }
+  for (const PeerId peer : late) on_dial_failed(peer, Cause::kSilent);
+}
+
+void Shell::dispatch() {
+  while (!ready_.empty()) {
+    Line& line = take_front(ready_);
+    if (line.stage != Line::Stage::kAttached) {
+      greet(line);
+    } else if (Link& link = link_to_flush(peer_of(line)); !read(link)) {
+      reset(link.peer, Cause::kReset);
+    }
+  }
+}
+
+bool Shell::read(Link& link) {
+  Socket& socket = *link.line->socket;
+  wire::FrameReader::Places places;
+  while (socket.is_readable()) {
+    link.channel.next_places(places);
+    std::size_t count = 0;
+    for (const MutableBytes place : places) count += socket.read(place);
+    link.line->is_unanswered_dial = false;
+    world_.wiretap.on_read(link.line->end(), count);
+    if (!link.channel.mark_filled(count)) return false;
+  }
+  return !socket.has_failed();
+}
+
+// A head goes whole, for the wiretap's sake. The network cuts it up.
+bool Shell::write(Link& link) {
+  Socket& socket = *link.line->socket;
+  wire::FrameWriter& writer = link.channel.writer();
+  while (socket.room() > 0) {
+    const wire::FrameWriter::Unsent unsent = writer.unsent();
+    if (unsent.empty()) break;
+    if (socket.has_failed()) return false;
+    if (!unsent.head.empty()) {
+      world_.wiretap.on_frame(link.line->end(), unsent, memory_);
+      socket.write(unsent.head);
+      writer.mark_sent(unsent.head.size());
+      continue;
+    }
+    const Extent part{unsent.payload[0].offset, std::min(unsent.payload[0].length, socket.room())};
+    socket.write(memory_, part);
+    writer.mark_sent(part.length);
+  }
+  return true;
+}
+
+bool Shell::flush() {
+  if (metronome_.take_tick(world_.run.now())) tick();
+  while (!to_flush_.empty()) {
+    Link& link = take_front(to_flush_);
+    if (!link.line) {
+      dial(link.peer);
+    } else if (!write(link)) {
+      reset(link.peer, Cause::kReset);
+    }
+  }
+  metronome_.run_if(!dials_.empty() || !strangers_.empty() || !resting_.empty(), world_.run.now());
+  return std::exchange(any_reset_, false);
+}
+
+std::vector<std::shared_ptr<Socket>> Shell::sockets() const {
+  std::vector<std::shared_ptr<Socket>> all;
+  for (const auto& [peer, link] : links_) {
+    if (link->line) all.push_back(link->line->socket);
+  }
+  for (const auto& [peer, line] : dials_) all.push_back(line->socket);
+  for (const auto& line : strangers_) all.push_back(line->socket);
+  return all;
+}
+
+}  // namespace plasmid::sim

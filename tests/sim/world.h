@@ -1,0 +1,25 @@
+// All that a simulated node or worker lives in, and is watched by.
+#pragma once
+
+#include "sim/catalog.h"
+#include "sim/checks/calls.h"
+#include "sim/checks/census.h"
+#include "sim/checks/wiretap.h"
+#include "sim/tcp.h"
+
+namespace plasmid::sim {
+
+struct World {
+  World(std::uint64_t seed, bool prints_trace) : run(seed, prints_trace) {}
+
+  Run run;
+  Outages outages{run};
+  Fabric fabric{run, outages};
+  Catalog catalog{run.scenario.nodes};
+
+  Census census{run, outages, catalog};
+  Wiretap wiretap{run, catalog};
+  Calls calls{run, outages, catalog};
+};
+
+}  // namespace plasmid::sim
