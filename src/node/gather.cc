@@ -46,6 +46,7 @@ bool Gather::try_take() {
     for (Entry& entry : entries_) entry.copy = {};
     return false;
   }
+  admitted_ = transfer_.context.ticks;
   for (Entry& entry : entries_) entry.begin();
   count_settled();
   return true;
@@ -84,7 +85,7 @@ void Gather::Entry::on_fetched(const Failure& result) {
   if (copy->is_dropped()) return settle(why_dropped(*copy, ref, transfer.context.settings.self));
   transfer.leases.publish(copy, ref.owner_node);
   if (transfer.leases.is_fresh(*copy)) return settle({});
-  transfer.leases.await_renewal(*this, ref.id.owner, ref.owner_node);
+  transfer.leases.await_renewal(*this, ref.id.owner, ref.owner_node, gather->admitted_);
 }
 
 void Gather::Entry::settle(const Failure& result) {

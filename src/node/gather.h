@@ -37,6 +37,7 @@ class Gather final : public Request, public Claim {
 
   std::vector<Entry> entries_;
   std::size_t unsettled_;
+  Ticks admitted_ = 0;
 };
 
 }  // namespace plasmid

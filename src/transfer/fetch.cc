@@ -108,7 +108,8 @@ void Fetch::on_located(const wire::In<wire::Located>& located) {
   if (!search_) return;
   search_->on_answer();
   if (located.fate == wire::Fate::kDamaged) loss_.code = ErrorCode::kObjectCorrupt;
-  bool any_new = false;
+  bool any_new = search_->note_holder(pusher_) && pusher_ != kSelf;
+  ask(pusher_);
   for (const Address& holder : located.items) {
     const PeerId peer = tools_.peers.id_of(holder);
     any_new = search_->note_holder(peer) || any_new;

@@ -65,6 +65,9 @@ class Fetch final : public OwnerWatch,
   // Starts on a peer that should have a whole copy, without first asking whether it does.
   void try_holder(PeerId peer);
 
+  // The same for a pusher, which is also asked in any search: the owner may not know of its copy.
+  void try_pusher(PeerId peer) { try_holder(pusher_ = peer); }
+
   void on_holding(PeerId peer, const wire::In<wire::Holding>& holding);
   void on_have(PeerId peer, const wire::In<wire::Have>& have);
   void on_watched_by(PeerId peer);
@@ -108,6 +111,7 @@ class Fetch final : public OwnerWatch,
   bool granted_ = false;       // The one block of a small object.
   std::uint8_t setbacks_ = 0;  // Whole sources lost since anything landed.
   Failure loss_;               // What to say if it comes to that.
+  PeerId pusher_ = kSelf;
   List<FetchWaiter> waiters_;
   Sources sources_;
   std::vector<PeerId> barred_;  // They keep sending bad bytes.

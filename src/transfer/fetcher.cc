@@ -8,8 +8,11 @@ void Fetcher::fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane
   const bool is_new = !fetch || fetch->has_ended();
   if (is_new) fetch = std::make_unique<Fetch>(tools_, ref, copy, lane);
   fetch->add_waiter(waiter);
-  // A pusher may have a copy that the owner has not heard of.
-  if (is_new || lane == Lane::kPushes) fetch->try_holder(tools_.peers.id_of(holder));
+  if (lane == Lane::kPushes) {
+    fetch->try_pusher(tools_.peers.id_of(holder));
+  } else if (is_new) {
+    fetch->try_holder(tools_.peers.id_of(holder));
+  }
 }
 
 Fetch* Fetcher::find(const ObjectId& id) const {
@@ -18,6 +21,7 @@ Fetch* Fetcher::find(const ObjectId& id) const {
 }
 
 void Fetcher::on_piece(PeerId peer, const wire::Piece& piece, std::uint64_t checksum) {
+  tools_.peers.on_answered(peer);
   const Receiver::Landed landed = tools_.receiver.land(peer, piece);
   if (landed.want == nullptr) return;
   auto& source = static_cast<Source&>(*landed.want);

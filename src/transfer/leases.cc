@@ -15,17 +15,17 @@ Leases::Lease& Leases::lease_of(OwnerId owner, const Address& node) {
 
 void Leases::watch(OwnerWatch& watch, OwnerId owner, const Address& node) {
   Lease& lease = lease_of(owner, node);
-  add_watch(lease, lease.watches, watch);
+  add_watch(lease, lease.watches, watch, context_.ticks);
 }
 
-void Leases::await_renewal(OwnerWatch& watch, OwnerId owner, const Address& node) {
+void Leases::await_renewal(OwnerWatch& watch, OwnerId owner, const Address& node, Ticks since) {
   Lease& lease = lease_of(owner, node);
-  add_watch(lease, lease.renewals, watch);
+  add_watch(lease, lease.renewals, watch, since);
   if (!lease.round) check_by(lease, context_.now);  // Not at once: others may join the round.
 }
 
-void Leases::add_watch(Lease& lease, List<OwnerWatch>& list, OwnerWatch& watch) {
-  watch.since_ = context_.ticks;
+void Leases::add_watch(Lease& lease, List<OwnerWatch>& list, OwnerWatch& watch, Ticks since) {
+  watch.since_ = since;
   list.push_back(watch);
   if (lease.ListHook<Watched>::is_linked()) return;
   watched_.push_back(lease);
@@ -156,11 +156,18 @@ void Leases::tick(Lease& lease) {
 
 // Each watch gets its full time, so one begun just after a heal is not failed for what went before.
 void Leases::fail_watches(Lease& lease, Ticks older_than, const Failure& failure) const {
-  for (List<OwnerWatch>* list : {&lease.watches, &lease.renewals}) {
-    while (!list->empty() && context_.ticks - list->front().since_ >= older_than) {
-      take_front(*list).on_owner_lost(failure);
-    }
+  const auto is_due = [&](const OwnerWatch& watch) {
+    return context_.ticks - watch.since_ >= older_than;
+  };
+  // Failing a fetch only settles its readers, so it adds no renewal.
+  while (!lease.watches.empty() && is_due(lease.watches.front())) {
+    take_front(lease.watches).on_owner_lost(failure);
   }
+  for_each_member(lease.renewals, [&](OwnerWatch& watch) {
+    if (!is_due(watch)) return;
+    watch.unlink();
+    watch.on_owner_lost(failure);
+  });
 }
 
 void Leases::check_by(Lease& lease, Time time) {

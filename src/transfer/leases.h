@@ -43,7 +43,8 @@ class Leases {
         next_round_(context.settings.incarnation) {}
 
   void watch(OwnerWatch& watch, OwnerId owner, const Address& node);
-  void await_renewal(OwnerWatch& watch, OwnerId owner, const Address& node);
+  // `since` is when the reader began to wait, which may have been for a fetch.
+  void await_renewal(OwnerWatch& watch, OwnerId owner, const Address& node, Ticks since);
 
   // Lets workers read a whole copy. Its owner is told, unless it put a primary here itself.
   void publish(const Pin& copy, const Address& owner_node);
@@ -86,7 +87,7 @@ class Leases {
     Time unanswered_since = kNever;
     Time check_at = kNever;
 
-    List<OwnerWatch> watches;  // Oldest first, as are these.
+    List<OwnerWatch> watches;  // Oldest first.
     List<OwnerWatch> renewals;
     Ticks silence = 0;
     std::optional<Peers::Wait> wait;  // Once it is suspect, in case the link is at fault.
@@ -95,7 +96,7 @@ class Leases {
   };
 
   Lease& lease_of(OwnerId owner, const Address& node);
-  void add_watch(Lease& lease, List<OwnerWatch>& list, OwnerWatch& watch);
+  void add_watch(Lease& lease, List<OwnerWatch>& list, OwnerWatch& watch, Ticks since);
   void add_change(Lease& lease, wire::Reported change);
   Time vouched(const Copy& copy) const;
   void start_round(Lease& lease);

@@ -16,7 +16,7 @@ PeerId Peers::id_of(const Address& address) {
   return entry->second;
 }
 
-void Peers::on_heard(PeerId id) {
+void Peers::on_answered(PeerId id) {
   Peer& peer = at(id);
   peer.heard = true;
   peer.silence = 0;

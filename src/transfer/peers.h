@@ -79,7 +79,8 @@ class Peers {
   Buffer take_sent_to_self() { return std::exchange(to_self_, {}); }
   bool has_sent_to_self() const { return !to_self_.empty(); }
 
-  void on_heard(PeerId id);
+  // Only an answer is a sign of life. A peer's own requests go on arriving when nothing reaches it.
+  void on_answered(PeerId id);
   void on_reset(PeerId id, Cause cause) { at(id).trouble = cause; }
 
   // Counts silence and asks for signs of life. Returns the watched peers that are suspect.

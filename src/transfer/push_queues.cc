@@ -59,7 +59,13 @@ bool PushQueues::on_stored(PeerId peer, const wire::Stored& stored) {
 bool PushQueues::on_refused(PeerId peer, const wire::Refused& refused) {
   Queue* queue = find_stable(queues_, peer);
   if (queue == nullptr || queue->offered == 0 || !refused.failure) return false;
-  settle_offered(*queue, refused.failure);
+  // It gave up on this node during a pause or a cut, and should be offered everything afresh.
+  const Failure& why = refused.failure;
+  const bool took_us_for_dead =
+      why.node == context_.settings.self && why.is_silence() &&
+      (why.code == ErrorCode::kObjectLost || queue->entries.front().item().staged);
+  if (took_us_for_dead) return false;
+  settle_offered(*queue, why);
   return true;
 }
 

@@ -42,7 +42,7 @@ class PushQueues {
   void start(const std::shared_ptr<PushOrder>& order);
   void cancel(PushOrder& order);
 
-  // These two return false for a breach of the protocol.
+  // These two return false if the link must be reset.
   bool on_stored(PeerId peer, const wire::Stored& stored);
   bool on_refused(PeerId peer, const wire::Refused& refused);
   void on_reset(PeerId peer);

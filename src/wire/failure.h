@@ -33,6 +33,11 @@ struct Failure {
   std::uint32_t unused = 0;
 
   explicit operator bool() const { return code != ErrorCode{}; }
+
+  // Nothing was proved: the node only could not be heard from.
+  bool is_silence() const {
+    return cause == Cause::kSilent || cause == Cause::kRefused || cause == Cause::kReset;
+  }
 };
 
 // In words, with what to do about it where there is something.

@@ -38,6 +38,8 @@ class FrameReader {
   // To be filled in order. Never empty, and good only until anything else happens.
   void next_places(Places& places);
 
+  bool awaits_payload() const { return pieces_landed_ < header_.pieces; }
+
   // False if the stream is damaged or breaks the protocol; the reader is then of no further use.
   [[nodiscard]] bool mark_filled(std::size_t count);
 
