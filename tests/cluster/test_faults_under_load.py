@@ -1,0 +1,19 @@
+"""A short run of the fault test. `make soak` has the long one."""
+
+import subprocess
+import sys
+
+from plasmid.bench.faults import checker, record
+from plasmid.bench.faults.verdict import Promise
+
+SHORT_RUN = "bench faults --nodes 4 --seconds 25 --seed 1 --records"
+
+
+def test_the_promises_hold_while_nodes_fail_under_load(tmp_path):
+    subprocess.run([sys.executable, "-m", "plasmid", *SHORT_RUN.split(), tmp_path], check=True)
+
+    events = list(record.read(tmp_path))
+    assert checker.check(events).exercised[Promise.RIGHT_BYTES]
+    # The faults did bite: a checker that is not told of them objects.
+    unexplained = checker.check(e for e in events if e["event"] not in ("fault", "stall"))
+    assert Promise.JUSTIFIED in {promise for promise, _ in unexplained.violations}
