@@ -141,6 +141,13 @@ def a_late_report_that_only_a_bystanders_stall_explains(record, stalled):
     record.get(10, 12.5, "OwnerDied")
 
 
+@story(Promise.OWNER_DEADLINE, 12.49, 12.51)
+def a_late_report_of_the_second_of_two_failures(record, end):
+    record.fault("cut receiving", READER, 10, 10.6)
+    record.fault("freeze node", OWNER, 10.5, 20)
+    record.get(10, end, "OwnerDied")
+
+
 @story(Promise.LOST_DEADLINE, 12.99, 13.01)
 def a_late_report_of_the_last_copys_silence(record, end):
     record.fault("freeze node", HOME, 10, 20)
@@ -176,6 +183,13 @@ def a_read_that_no_relayed_sign_of_life_explains(record, first):
     record.fault(*first)
     record.fault("freeze worker", OWNER, 11, 20)
     record.get(12.1, 12.2, CRC)
+
+
+@story(Promise.AFTER_OWNER, "cut sending", "cut receiving")
+def a_read_on_a_node_that_cannot_have_heard_the_owner_return(record, cut):
+    record.fault("freeze node", OWNER, 10, 13)
+    record.fault(cut, READER, 12.8, 20)
+    record.get(12.5, 13.1, CRC)
 
 
 @story(Promise.AFTER_FREE, 4.9, 5.1)

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 from plasmid.bench.faults.history import Call, History, Object
 from plasmid.bench.faults.outages import Outage, Outages
 from plasmid.bench.faults.plan import INFLIGHT_BYTES, STORE_BYTES
-from plasmid.bench.faults.spans import Spans
+from plasmid.bench.faults.spans import Span, Spans, overlaps
 from plasmid.bench.faults.verdict import Promise, Verdict
 
 # In timeouts. The promises say "eventually"; a test needs a number.
@@ -158,12 +158,12 @@ class _Checker:
         took = call.end - call.start - pauses.seconds(call.start, call.end)
         self._verdict.note_wait(Promise.ENDS, took)
         self._judge(Promise.ENDS, took <= _LONGEST_CALL * self._timeout, call, "it hung")
-        own_node = self._outages.of_own_node(call.worker).surely
+        own_node = self._outages.of_own_node(call.worker).each
         waited = _waited(call, own_node, self._outages.pauses(call.worker, with_node=False))
         self._hold_to_timeout(call, Promise.OWN_NODE_DEADLINE, waited)
         # A call with many objects waits for the last, so it is late only if it is late for each.
         if call.verb in ("push", "scatter"):
-            outs = (self._outages.of_node(call.host, host).surely for host in set(call.to))
+            outs = (self._outages.of_node(call.host, host).each for host in set(call.to))
             waited = min(_waited(call, out, pauses) for out in outs)
             self._hold_to_timeout(call, Promise.DESTINATION_DEADLINE, waited)
         elif call.verb == "get" and (call.said or took > self._timeout):
@@ -180,20 +180,20 @@ class _Checker:
     def _waited_for(self, call: Call, thing: Object, pauses: Spans) -> tuple[float, Promise]:
         owner = self._outages.of_owner(call.host, thing.owner)
         if owner.maybe.touching(call.start, call.end):
-            return _waited(call, owner.surely, pauses), Promise.OWNER_DEADLINE
+            return _waited(call, owner.each, pauses), Promise.OWNER_DEADLINE
         pauses = self._outages.pauses(call.worker, with_node=True, stalls_of=thing.owner.host)
         return _waited(call, self._all_copies_out(call, thing), pauses), Promise.LOST_DEADLINE
 
-    def _all_copies_out(self, call: Call, thing: Object) -> Spans:
+    def _all_copies_out(self, call: Call, thing: Object) -> list[Span]:
         """When no host that might have had a block of the object could give one."""
         latest = {thing.home: thing.put.end}
         for host, fetch, _ in thing.fetches:
             if host != call.host and fetch.start <= call.end + self._clock_error:
                 latest[host] = max(fetch.end, latest.get(host, 0))
-        out = Spans([(call.start, call.end)])
+        out = [(call.start, call.end)]
         for host, since in latest.items():
             emptied = (self._outages.node_death(host, since + self._clock_error)[1], math.inf)
-            out &= Spans(self._outages.of_node(call.host, host).surely, [emptied])
+            out = overlaps(out, [*self._outages.of_node(call.host, host).each, emptied])
         return out
 
     # Pushes
@@ -221,20 +221,18 @@ class _Checker:
 
     def _check_memory_returns(self) -> None:
         history = self._history
-        workers = history.workers.values()
+        workers = {call.worker for call in history.calls if call.names}
         over = max(min(w.done, w.killed, history.ends[w.host]) for w in workers)
         stalls = Spans(*history.stalls.values())
         last_stats = {c.host: c for c in history.calls if c.verb == "stats" and c.results}
-        for call in last_stats.values():
-            if call.said:
-                continue
+        for call in (call for call in last_stats.values() if not call.said):
             (stats,) = call.results
             is_empty = stats["store_used_bytes"] == stats["inflight_bytes"] == 0
             had = call.start - over - stalls.seconds(over, call.start)
             if is_empty or had > _TIME_TO_EMPTY * self._timeout:
                 self._judge(Promise.ZERO, is_empty, call, f"{had:.1f} s after the end: {stats}")
-            else:
-                self._verdict.totals["nodes not empty, but too stalled to judge"] += 1
+        unjudged = len(history.ends) - self._verdict.exercised[Promise.ZERO]
+        self._verdict.totals["nodes too stalled to judge for leaks"] = unjudged
 
     def _count(self) -> None:
         history, totals = self._history, self._verdict.totals
@@ -255,7 +253,7 @@ def _succeeded(result: object) -> bool:
     return isinstance(result, int)
 
 
-def _waited(call: Call, out: Spans, pauses: Spans) -> float:
-    """The longest that the call waited, while it could run, through one unbroken outage."""
-    spans = out.within(call.start, call.end)
+def _waited(call: Call, out: list[Span], pauses: Spans) -> float:
+    """The longest that the call waited, while it could run, through one failure."""
+    spans = overlaps(out, [(call.start, call.end)])
     return max((end - start - pauses.seconds(start, end) for start, end in spans), default=0)

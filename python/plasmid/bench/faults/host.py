@@ -153,7 +153,9 @@ class _Host:
         while True:
             self._reap()
             for slot in range(WORKERS_PER_HOST):
-                if slot not in self._slots and self._plan.start <= now() < self._plan.traffic_ends:
+                # Slot 0 reports the node's memory at the end, even after a slow restart.
+                last = self._plan.end - self._plan.timeout if slot == 0 else self._plan.traffic_ends
+                if slot not in self._slots and self._plan.start <= now() < last:
                     self._start_worker(slot)
             if now() >= moment:
                 return

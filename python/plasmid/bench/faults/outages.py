@@ -17,6 +17,9 @@ _NEVER = (math.inf, math.inf)
 
 
 class Outage(NamedTuple):
+    # Deadlines run from each failure by itself. When one ends inside another, an answer that it
+    # held up can get through, and the silence is not the sum of the two.
+    each: list[Span]
     surely: Spans
     maybe: Spans
     maybe_or_stalled: Spans
@@ -54,7 +57,9 @@ class Outages:
         """
         unheard = self.of_owner(host if host == owner.host else None, owner).surely
         heard = max([start, *(b for _, b in unheard.touching(start, start))])
-        cuts = self._faults(host, CUTS) if host != owner.host else []
+        # A host that only cannot send still hears the late answer of an owner that comes back.
+        kinds = CUTS if heard == start else ("cut", "cut receiving")
+        cuts = self._faults(host, kinds) if host != owner.host else []
         return heard >= end or any(c.surely[0] <= heard and end <= c.surely[1] for c in cuts)
 
     def node_death(self, host: int, after: float) -> Span:
@@ -97,8 +102,10 @@ class Outages:
         surely_dead_from: float = math.inf,
     ) -> Outage:
         maybe = Spans((fault.maybe for fault in faults), maybe_dead)
+        each = [*(fault.surely for fault in faults), (surely_dead_from, math.inf)]
         return Outage(
-            surely=Spans((fault.surely for fault in faults), [(surely_dead_from, math.inf)]),
+            each=each,
+            surely=Spans(each),
             maybe=maybe,
             maybe_or_stalled=Spans(maybe, *(self._history.stalls[host] for host in hosts)),
             maybe_dead=Spans(maybe_dead),

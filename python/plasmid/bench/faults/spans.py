@@ -1,9 +1,15 @@
 """Sets of moments."""
 
 import bisect
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 Span = tuple[float, float]
+
+
+def overlaps(these: Sequence[Span], those: Sequence[Span]) -> list[Span]:
+    """What each of these has in common with each of those."""
+    common = ((max(a, c), min(b, d)) for a, b in these for c, d in those)
+    return [(start, end) for start, end in common if start < end]
 
 
 class Spans:
@@ -22,18 +28,12 @@ class Spans:
     def __iter__(self) -> Iterator[Span]:
         return zip(self._starts, self._ends, strict=True)
 
-    def __and__(self, other: "Spans") -> "Spans":
-        return Spans(*(other.within(*span) for span in self))
-
     def touching(self, start: float, end: float) -> list[Span]:
         first, last = bisect.bisect_left(self._ends, start), bisect.bisect_right(self._starts, end)
         return list(zip(self._starts[first:last], self._ends[first:last], strict=True))
 
-    def within(self, start: float, end: float) -> list[Span]:
-        return [(max(a, start), min(b, end)) for a, b in self.touching(start, end)]
-
     def seconds(self, start: float, end: float) -> float:
-        return sum(b - a for a, b in self.within(start, end))
+        return sum(min(b, end) - max(a, start) for a, b in self.touching(start, end))
 
     def covers(self, start: float, end: float) -> bool:
         return any(a <= start and end <= b for a, b in self.touching(start, end))
