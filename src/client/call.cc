@@ -51,6 +51,12 @@ void Call::send_cancel() {
   session_.send();
 }
 
+bool Call::is_settled() const {
+  if (session_.is_inherited()) return true;
+  const std::lock_guard lock(session_.mutex_);
+  return result_.has_value();
+}
+
 Result<wire::Message> Call::wait(Deadline& deadline) {
   if (session_.is_inherited()) return fail(session_.check_usable().error());
   std::unique_lock lock(session_.mutex_);

@@ -39,6 +39,8 @@ class Call {
     session_.send();
   }
 
+  bool is_settled() const;
+
   // The reply, good until the call sends again or ends. Giving up leaves the request running.
   Result<wire::Message> wait(Deadline& deadline);
 

@@ -27,6 +27,7 @@ class NewObjects {
   Result<std::span<const wire::Outcome>> wait_for_room(Deadline& deadline);
 
   void seal();
+  bool would_wait() const { return !call_.is_settled(); }
   std::vector<Result<Ref>> wait_until_saved(Deadline& deadline);
 
  private:

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <deque>
 #include <numeric>
+#include <tuple>
 
 #include "base/layout.h"
 #include "client/client_state.h"
@@ -28,7 +29,7 @@ std::vector<std::size_t> group_by_home(std::span<const Address> homes) {
   }
   std::vector<std::size_t> order(homes.size());
   std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, {}, [&](std::size_t index) { return rank[index]; });
+  std::ranges::sort(order, {}, [&](std::size_t index) { return std::pair(rank[index], index); });
   return order;
 }
 
@@ -49,10 +50,9 @@ class Saver {
 
   std::vector<Result<Ref>> run() {
     while (next_ < order_.size()) {
+      const auto before = std::pair(next_, kept_here_);
       Batch batch = next_batch();
-      if (batch.indexes.empty()) continue;
-      while (!sealed_.empty() && sealed_bytes_ + batch.bytes > reserve_) settle_oldest();
-      save(std::move(batch));
+      if (!batch.indexes.empty() && !save(std::move(batch))) std::tie(next_, kept_here_) = before;
     }
     while (!sealed_.empty()) settle_oldest();
     return std::move(results_);
@@ -94,15 +94,22 @@ class Saver {
     return {};
   }
 
-  void save(Batch batch) {
+  // False if a home was given up on meanwhile: the batch must then be made again without it.
+  bool save(Batch batch) {
+    const std::size_t known_failures = failed_homes_.size();
+    while (!sealed_.empty() && sealed_bytes_ + batch.bytes > reserve_) settle_oldest();
+    if (failed_homes_.size() > known_failures) return false;
     if (auto written = write(batch); !written) {
       stopped_ = written.error();
       for (const std::size_t index : batch.indexes) results_[index] = fail(*stopped_);
-      return;
+      return true;
     }
+    while (!sealed_.empty() && !sealed_.front().objects->would_wait()) settle_oldest();
+    if (failed_homes_.size() > known_failures) return false;
     batch.objects->seal();
     sealed_bytes_ += batch.bytes;
     sealed_.push_back(std::move(batch));
+    return true;
   }
 
   Result<> write(Batch& batch) {
