@@ -191,7 +191,7 @@ void Fetch::on_suspect(Source& source) {
       return blame(why);
     }
   }
-  lose_source(source, why, std::min(tools_.peers.silence(peer), kSuspectAfter));
+  lose_source(source, why);
 }
 
 void Fetch::on_unreachable(Source& source) {
@@ -211,7 +211,8 @@ void Fetch::remove_source(Source& source) {
   sources_.remove_if([&](const Source& other) { return &other == &source; });
 }
 
-void Fetch::lose_source(Source& source, const Failure& why, Ticks already_waited) {
+void Fetch::lose_source(Source& source, const Failure& why) {
+  const Ticks already_waited = std::min(tools_.peers.silence(source.peer()), kSuspectAfter);
   const bool was_whole = source.is_whole();
   if (was_whole || why.node == ref_.home || why.code == ErrorCode::kObjectCorrupt) blame(why);
   remove_source(source);

@@ -100,7 +100,7 @@ class Fetch final : public OwnerWatch,
   Source& add_source(PeerId peer);
   void ask(PeerId peer);
   void remove_source(Source& source);
-  void lose_source(Source& source, const Failure& why, Ticks already_waited = 0);
+  void lose_source(Source& source, const Failure& why);
   void update_search(Ticks already_waited = 0);
   void blame(const Failure& why);
 
