@@ -19,8 +19,8 @@ class Node final : private os::Poller::Handler {
         exit_with_(poller_, std::move(resources.exit_with), *this),
         network_(resources.settings, resources.key, poller_, std::move(resources.listening),
                  resources.store, core_),
-        workers_({resources.name + '\n' + resources.peer_names, !options.group.empty()}, poller_,
-                 std::move(for_workers), resources.store, core_,
+        workers_({resources.name + '\n' + resources.peer_names, os::find_group(options.group)},
+                 poller_, std::move(for_workers), resources.store, core_,
                  [this] { return network_.make_room(); }),
         core_(resources.settings, resources.store.bytes(), network_, workers_) {}
 

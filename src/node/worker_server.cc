@@ -33,24 +33,26 @@ os::Fd WorkerServer::open_making_room(const std::function<os::Fd()>& open) {
   return !fd && os::is_out_of_descriptors() && make_room_() ? open() : std::move(fd);
 }
 
-// The socket file's mode is what admits a group. This also holds if that mode is loosened.
+// The socket file's mode keeps others out. This holds even if that mode is loosened.
 void WorkerServer::accept(os::Fd socket) {
   const ucred worker = os::credentials_of(socket.get());
-  if (worker.uid != geteuid() && worker.uid != 0 && !options_.admits_group) {
+  const bool is_member = options_.group && os::peer_is_in_group(socket.get(), *options_.group);
+  if (worker.uid != geteuid() && worker.uid != 0 && !is_member) {
     return spdlog::warn("refused a worker of user {}; --group admits other users", worker.uid);
   }
   os::Fd process = open_making_room([&] { return os::watch_process(worker.pid); });
-  const os::Fd file = open_making_room([&] { return store_.open_for_worker(); });
+  os::Fd file = open_making_room([&] { return store_.open_for_worker(); });
   if (!file) return spdlog::warn("refused a worker: {}", explain(Cause::kNoDescriptors));
 
   const OwnerId id = core_.add_worker();
   Connection& connection = find_or_make(connections_, id, *this, id);
   connection.socket = {poller_, std::move(socket), connection};
   connection.exit_watch.process = {poller_, std::move(process), connection.exit_watch};
-  if (!welcome(connection, file)) close(connection);
+  connection.store_file = std::move(file);
+  if (!welcome(connection)) close(connection);
 }
 
-bool WorkerServer::welcome(Connection& connection, const os::Fd& file) {
+bool WorkerServer::welcome(Connection& connection) {
   const Settings& settings = core_.transfer().context.settings;
   Buffer& buffer = outbox(connection.id);
   const wire::Welcome message{wire::kProtocolVersion,
@@ -58,7 +60,8 @@ bool WorkerServer::welcome(Connection& connection, const os::Fd& file) {
                               store_.size,
                               settings.timeout.count()};
   wire::append(buffer, message, options_.names);
-  const ssize_t sent = os::send_with_fd(connection.socket.get(), buffer, file.get());
+  const ssize_t sent =
+      os::send_with_fd(connection.socket.get(), buffer, connection.store_file.get());
   if (sent > 0) buffer.erase(buffer.begin(), buffer.begin() + sent);
   return sent > 0;
 }
@@ -96,6 +99,7 @@ bool WorkerServer::Connection::read() {
 void WorkerServer::close(Connection& connection) {
   const OwnerId id = connection.id;
   core_.remove_worker(id);
+  os::unlock_all(connection.store_file.get(), store_.size);
   connections_.erase(id);
   any_closed_ = true;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "node/core.h"
@@ -15,8 +16,8 @@ namespace plasmid {
 class WorkerServer final : public WorkerLinks {
  public:
   struct Options {
-    std::string names;  // For wire::Welcome.
-    bool admits_group = false;
+    std::string names;           // For wire::Welcome.
+    std::optional<gid_t> group;  // Whose members are admitted too.
   };
 
   // `core` is not used before the first event. See Listener for `make_room`.
@@ -49,6 +50,7 @@ class WorkerServer final : public WorkerLinks {
     WorkerServer& server;
     OwnerId id;
     os::PolledFd socket;
+    os::Fd store_file;  // Shares its locks with the worker's.
     ExitWatch exit_watch{*this};
     wire::Inbox inbox{wire::kLargestWorkerMessage};
     os::SendQueue outbox;
@@ -56,7 +58,7 @@ class WorkerServer final : public WorkerLinks {
 
   void accept(os::Fd socket);
   os::Fd open_making_room(const std::function<os::Fd()>& open);
-  bool welcome(Connection& connection, const os::Fd& file);
+  bool welcome(Connection& connection);
   void close(Connection& connection);
 
   Options options_;

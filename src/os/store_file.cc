@@ -137,6 +137,8 @@ Fd StoreFile::open_for_worker() const {
   return again && set_lock(again.get(), F_RDLCK, {0, size}) ? std::move(again) : Fd();
 }
 
+void unlock_all(int file, std::uint64_t size) { set_lock(file, F_UNLCK, {0, size}); }
+
 bool is_node_alive(int file, std::uint64_t size) {
   return find_lock(file, node_mark(size)).has_value();
 }

@@ -29,6 +29,9 @@ struct StoreFile {
   MutableBytes bytes() const { return mapping.bytes().first(size); }
 };
 
+// For a worker that has gone. Children that it forked would otherwise keep its lock for it.
+void unlock_all(int file, std::uint64_t size);
+
 bool is_node_alive(int file, std::uint64_t size);
 
 // Frees the pages that neither `kept` nor any other worker needs. REQUIRES: `kept` is sorted, and

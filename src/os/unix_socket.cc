@@ -5,9 +5,10 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
+#include <algorithm>
 #include <array>
 #include <filesystem>
-#include <optional>
+#include <vector>
 
 #include "base/units.h"
 
@@ -32,11 +33,6 @@ bool at_path(Call call, const Fd& socket, const std::string& path) {
   return call(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
 }
 
-std::optional<gid_t> find_group(const std::string& name) {
-  const group* entry = getgrnam(name.c_str());  // NOLINT(concurrency-mt-unsafe): at start only
-  return entry == nullptr ? std::nullopt : std::optional(entry->gr_gid);
-}
-
 struct FdMessage {
   explicit FdMessage(Bytes bytes) : vector{const_cast<std::byte*>(bytes.data()), bytes.size()} {}
 
@@ -49,6 +45,12 @@ struct FdMessage {
 };
 
 }  // namespace
+
+std::optional<gid_t> find_group(const std::string& name) {
+  if (name.empty()) return std::nullopt;
+  const group* entry = getgrnam(name.c_str());  // NOLINT(concurrency-mt-unsafe): at start only
+  return entry == nullptr ? std::nullopt : std::optional(entry->gr_gid);
+}
 
 Fd connect_unix(const std::string& path) {
   Fd fd = open_unix();
@@ -91,7 +93,7 @@ Result<Fd> SocketFile::listen(const std::string& group) {
     unlink(unready.c_str());
   Fd fd = open_unix();
   if (!fd || !at_path(bind, fd, unready)) return last_error("create the socket " + path_);
-  const gid_t group_id = group.empty() ? getegid() : find_group(group).value_or(getegid());
+  const gid_t group_id = find_group(group).value_or(getegid());
   created_ = chown(unready.c_str(), geteuid(), group_id) == 0 &&
              chmod(unready.c_str(), group.empty() ? 0600 : 0660) == 0 &&
              ::listen(fd.get(), SOMAXCONN) == 0 && rename(unready.c_str(), path_.c_str()) == 0;
@@ -106,6 +108,15 @@ ucred credentials_of(int socket) {
   socklen_t length = sizeof credentials;
   getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &credentials, &length);
   return credentials;
+}
+
+bool peer_is_in_group(int socket, gid_t group) {
+  socklen_t length = 0;
+  getsockopt(socket, SOL_SOCKET, SO_PEERGROUPS, nullptr, &length);  // Fails, and says how many.
+  std::vector<gid_t> groups(length / sizeof(gid_t));
+  if (getsockopt(socket, SOL_SOCKET, SO_PEERGROUPS, groups.data(), &length) != 0) groups.clear();
+  groups.push_back(credentials_of(socket).gid);
+  return std::ranges::find(groups, group) != groups.end();
 }
 
 ssize_t send_with_fd(int socket, Bytes bytes, int fd) {

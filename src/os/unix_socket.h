@@ -3,6 +3,7 @@
 
 #include <sys/socket.h>
 
+#include <optional>
 #include <string>
 
 #include "base/bytes.h"
@@ -34,6 +35,8 @@ class SocketFile {
 };
 
 ucred credentials_of(int socket);
+bool peer_is_in_group(int socket, gid_t group);
+std::optional<gid_t> find_group(const std::string& name);
 
 // As send() and recv(), with a descriptor beside the first byte.
 ssize_t send_with_fd(int socket, Bytes bytes, int fd);
