@@ -28,7 +28,7 @@ test: lint test-native test-cluster
 test-native: build-tests
 	ctest --test-dir $(BUILD) --output-on-failure --parallel $(JOBS)
 
-test-cluster: needs-test all
+test-cluster: build-tests
 	$(BIN)/python -m pytest --numprocesses $(JOBS)
 
 lint: build-tests

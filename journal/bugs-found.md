@@ -15,3 +15,22 @@ a new wait for the owner, with a new clock. The wait for a renewal now counts fr
 ## A push across a one-way cut failed late
 Found by the fault test (2.36 s with a timeout of 2 s). Any byte from a peer counted as a sign of life, and a peer that
 hears nothing goes on sending pings until its own TCP gives up. Only answers count now.
+
+## A large scatter to a failed node took two timeouts
+Found by `test_sending_to_a_failed_node_fails_in_time_and_delays_no_other` (3.2 s with a timeout of 2 s). A scatter beyond
+its reserve had already made up its next batch when it learned of the failure, and sent that too. From a nearly full
+store it would have waited once for every batch. A batch is now made again if a destination has failed meanwhile.
+
+## `ObjectLost` came late if a silent holder's connection broke
+Seen once as 2.74 s, with a timeout of 2 s, across a one-way cut; the cause was found by reading. TCP gives up on a
+connection at about the moment when a fetch would come to suspect the holder. If the reset came first, the search began
+with a new clock. The silence before it now counts, however the source is lost.
+
+## A forked child kept a dead node's whole store in memory
+Found by `test_a_forked_child_does_not_keep_a_dead_nodes_pages`. A worker's lock on the store's file says which pages it
+may still read, and a child shares that lock. If the parent had closed or exited, nobody was left to narrow it when the
+node died. The node now keeps each worker's open file too, at the cost of a descriptor, and unlocks it when the worker goes.
+
+## With `--group`, only the socket's mode kept other users out
+Found by `test_a_group_admits_its_members_and_no_others`. After a `chmod 666` of the socket, anyone was handed the store.
+The node now checks the groups of whoever connects, as it already checked the user.

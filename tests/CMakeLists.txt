@@ -8,3 +8,6 @@ if(unit_sources)
   add_test(NAME unit COMMAND unit_tests --gtest_brief=1)
 endif()
 add_subdirectory(sim)
+
+add_executable(client_stress cluster/client_stress.cc)
+target_link_libraries(client_stress PRIVATE plasmid::client)

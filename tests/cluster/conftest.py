@@ -4,17 +4,20 @@ To run the nodes under a sanitizer: PLASMID_BINARY=build/asan/plasmid .venv/bin/
 """
 
 import contextlib
+import random
 import shutil
 import signal
 import subprocess
 import sys
 import tempfile
 import textwrap
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 import plasmid
+from faults import DROPS, TIMEOUT, NamespacedTestbed, RelayedTestbed
 from support import run
 
 
@@ -37,6 +40,18 @@ def start_cluster():
 
         def start(nodes: int = 3, store: object = "64MiB", **options) -> plasmid.LocalCluster:
             return clusters.enter_context(checked_cluster(nodes, store=store, **options))
+
+        yield start
+
+
+@pytest.fixture
+def start_testbed(start_cluster):
+    """A cluster that can suffer `fault`, with a short --timeout. See faults.py."""
+    with contextlib.ExitStack() as cleanup:
+
+        def start(nodes: int, fault: str = "cut", timeout: object = TIMEOUT, **options):
+            kind = NamespacedTestbed if fault in DROPS else RelayedTestbed
+            return kind(start_cluster(nodes, timeout=timeout, **options), cleanup)
 
         yield start
 
@@ -79,6 +94,38 @@ def start_worker():
             return worker
 
         yield start
+
+
+@pytest.fixture
+def start_owner(start_worker):
+    """An owner in a process of its own, which places a random object of each size on `home`.
+
+    Gives the process, the refs and the bytes. It then runs each line that is written to it.
+    """
+    script = """
+        import random
+        store = plasmid.connect(sys.argv[1])
+        buffers = [random.Random(size).randbytes(size) for size in map(int, sys.argv[3:])]
+        print(*store.scatter(buffers, [sys.argv[2]] * len(buffers)))
+        for line in sys.stdin:
+            exec(line)
+    """
+
+    def start(node, home, *sizes: int) -> tuple[subprocess.Popen, list[plasmid.Ref], list[bytes]]:
+        owner = start_worker(script, node.socket, home.name, *sizes)
+        refs = list(map(plasmid.Ref.parse, owner.stdout.readline().split()))
+        assert refs, owner.stderr.read()
+        return owner, refs, [random.Random(size).randbytes(size) for size in sizes]
+
+    return start
+
+
+@pytest.fixture
+def background():
+    """Runs a call on another thread and gives its future. One that hangs ends with its cluster."""
+    pool = ThreadPoolExecutor(32)
+    yield pool.submit
+    pool.shutdown(wait=False)
 
 
 @pytest.fixture

@@ -6,6 +6,7 @@ import random
 import subprocess
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import plasmid
@@ -74,3 +75,37 @@ def store_mappings(pid: int | str = "self") -> list[range]:
     lines = Path(f"/proc/{pid}/maps").read_text().splitlines()
     spans = (line.split()[0].split("-") for line in lines if " /dev/shm/" in line)
     return [range(int(start, 16), int(end, 16)) for start, end in spans]
+
+
+def store_file(pid: int) -> Path:
+    """A path to a node's store, which has no name of its own."""
+    return next(fd for fd in descriptors(pid) if link_of(fd).startswith("/dev/shm/"))
+
+
+def descriptors(pid: int) -> list[Path]:
+    return list(Path(f"/proc/{pid}/fd").iterdir())
+
+
+def link_of(descriptor: Path) -> str:
+    """Empty if it has been closed meanwhile."""
+    with contextlib.suppress(FileNotFoundError):
+        return os.readlink(descriptor)
+    return ""
+
+
+def build_preload(source: str, directory: Path) -> Path:
+    """Compiles one of this directory's LD_PRELOAD libraries."""
+    library = directory / Path(source).with_suffix(".so")
+    built = run("c++", "-shared", "-fPIC", "-o", library, Path(__file__).with_name(source))
+    assert built.returncode == 0, built.stderr
+    return library
+
+
+def run_small_job(stores: list[plasmid.Store]) -> None:
+    """The main job in miniature: a broadcast, a scatter to every node, and gathers."""
+    driver, *tasks = stores
+    index, arguments = random_bytes(4 * MIB), random_buffers(60 * len(stores))
+    refs = [driver.put(index), *driver.scatter(arguments, [store.node for store in stores] * 60)]
+    with ThreadPoolExecutor(len(tasks)) as pool:
+        assert all(pool.map(lambda task: task.get_many(refs) == [index, *arguments], tasks))
+    driver.free(refs)

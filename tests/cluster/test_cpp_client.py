@@ -1,5 +1,6 @@
 """The C++ client, as an outside project meets it."""
 
+import os
 import subprocess
 from pathlib import Path
 
@@ -32,3 +33,13 @@ def test_an_outside_project_builds_against_the_installed_client(cluster, here, s
     freed = here.put(b"freed")
     here.free(freed)
     assert run(*command[:2], freed).stderr.startswith("ObjectFreed: ")
+
+
+def test_threads_share_a_client_while_it_is_closed_and_its_node_dies(start_cluster):
+    cluster = start_cluster(2, timeout=4)
+    program = os.environ.get("PLASMID_CLIENT_STRESS", ROOT / "build/release/tests/client_stress")
+    command = [program, *(node.socket for node in cluster.nodes), "20"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as stress:
+        stress.stdout.readline()
+        cluster.nodes[0].kill()
+    assert stress.returncode == 0

@@ -8,16 +8,13 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from support import KIB, MIB, random_buffers, random_bytes, run, store_mappings
+from support import KIB, MIB, build_preload, random_buffers, random_bytes, store_mappings
 
 
 @pytest.fixture
 def spied_cluster(start_cluster, scratch, monkeypatch):
     """Two nodes whose socket calls are recorded from outside, by socket_spy.cc."""
-    library = scratch / "spy.so"
-    built = run("c++", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("socket_spy.cc"))
-    assert built.returncode == 0, built.stderr
-    monkeypatch.setenv("LD_PRELOAD", str(library))
+    monkeypatch.setenv("LD_PRELOAD", str(build_preload("socket_spy.cc", scratch)))
     monkeypatch.setenv("SOCKET_SPY_LOG", str(scratch / "spy"))
     return start_cluster(2)
 

@@ -1,0 +1,143 @@
+"""Clusters whose links can be slowed and cut, and the faults that tests strike them with."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+
+import plasmid
+from plasmid import launch
+from plasmid.bench import network
+from relay import Relays
+from support import GIB, MIB, run
+
+TIMEOUT = 2  # The nodes' --timeout, in seconds.
+SLOW_BYTES_A_SECOND = 2 * MIB
+LONG_TRANSFER = 16 * MIB  # Four timeouts on a slow link.
+
+# Through a relay, the kernel still acknowledges what a cut holds back. In a namespace it does not.
+RELAYED_FAULTS = ["killed", "frozen", "cut"]
+DROPS = {
+    "blackholed": {},
+    "unable to send": {"receiving": False},
+    "unable to receive": {"sending": False},
+}
+NODE_FAULTS = [*RELAYED_FAULTS, *DROPS]
+
+
+def _move(node: launch.Node, listen: str, name: str) -> None:
+    node.command[node.command.index("--listen") + 1] = listen
+    node.command += ["--advertise", name]
+    node.name = name
+    node.restart()
+
+
+class Testbed:
+    def __init__(self, cluster: plasmid.LocalCluster) -> None:
+        self.nodes = cluster.nodes
+        self.connect = cluster.connect
+
+    def strike(self, index: int, fault: str) -> Callable[[], None]:
+        """Returns what undoes the fault, as far as anything can."""
+        node = self.nodes[index]
+        if fault == "killed":
+            node.kill()
+            return node.restart
+        if fault == "frozen":
+            node.freeze()
+            return node.thaw
+        return self.cut(index, fault)
+
+    def cut(self, index: int, fault: str) -> Callable[[], None]:
+        raise NotImplementedError
+
+
+class RelayedTestbed(Testbed):
+    def __init__(self, cluster: plasmid.LocalCluster, cleanup: contextlib.ExitStack) -> None:
+        super().__init__(cluster)
+        listening = launch.claim_names(len(self.nodes), cleanup)
+        for node, listen in zip(self.nodes, listening, strict=True):
+            _move(node, listen, node.name)
+        self.relays = cleanup.enter_context(contextlib.closing(Relays(cluster.names, listening)))
+        self.wires = self.relays.wires
+
+    def slow_down(self, sender: int) -> None:
+        for wire in self.wires[sender]:
+            wire.bytes_a_second = SLOW_BYTES_A_SECOND
+
+    def speed_up(self, sender: int) -> None:
+        for wire in self.wires[sender]:
+            wire.bytes_a_second = None
+
+    def cut(self, index: int, fault: str) -> Callable[[], None]:
+        wires = self.wires[index] + [row[index] for row in self.wires]
+        for wire in wires:
+            wire.open.clear()
+
+        def heal() -> None:
+            for wire in wires:
+                wire.open.set()
+
+        return heal
+
+
+class NamespacedTestbed(Testbed):
+    def __init__(self, cluster: plasmid.LocalCluster, cleanup: contextlib.ExitStack) -> None:
+        super().__init__(cluster)
+        if not network.can_make_namespaces():
+            pytest.skip("dropping packets takes network namespaces, which need root")
+        self._network = cleanup.enter_context(network.Network([None] * len(self.nodes)))
+        for index, node in enumerate(self.nodes):
+            name = f"{self._network.address(index)}:7000"
+            with self._network.inside(index):
+                _move(node, name, name)
+
+    def _cap(self, host: int, bytes_a_second: int) -> None:
+        shape = f"root tbf rate {8 * bytes_a_second} burst 128k latency 50ms"
+        with self._network.inside(host):
+            run("tc", "qdisc", "replace", "dev", "eth0", *shape.split(), check=True)
+
+    def slow_down(self, sender: int) -> None:
+        self._cap(sender, SLOW_BYTES_A_SECOND)
+
+    def speed_up(self, sender: int) -> None:
+        self._cap(sender, GIB)  # Removing the cap would drop the packets that wait for it.
+
+    def cut(self, index: int, fault: str) -> Callable[[], None]:
+        self._network.cut(index, **DROPS[fault])
+        return lambda: self._network.heal(index)
+
+
+def strike_process(process: subprocess.Popen, fault: str) -> Callable[[], None]:
+    """Like Testbed.strike, for a worker that is "killed" or "frozen"."""
+    process.send_signal(signal.SIGKILL if fault == "killed" else signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+    return lambda: process.send_signal(signal.SIGCONT)
+
+
+def _seconds_kept_from_a_processor(pid: int) -> float:
+    with contextlib.suppress(OSError):
+        return int(Path(f"/proc/{pid}/schedstat").read_text().split()[1]) / 1e9
+    return 0
+
+
+@contextlib.contextmanager
+def raises_in_time(error: type[plasmid.Error], testbed: Testbed) -> Iterator:
+    """The block must raise `error` within TIMEOUT. `pytest -rP` shows how long it took.
+
+    Time for which the machine kept the nodes or the test waiting for a processor does not count.
+    """
+    pids = [os.getpid(), *(node.pid for node in testbed.nodes if node.running)]
+    starved = -sum(map(_seconds_kept_from_a_processor, pids))
+    start = time.monotonic()
+    with pytest.raises(error) as raised:
+        yield raised
+    seconds = time.monotonic() - start
+    starved += sum(map(_seconds_kept_from_a_processor, pids))
+    print(f"{error.__name__} after {seconds:.3f} s, with {starved:.3f} s of waiting for a core")
+    assert seconds - starved <= TIMEOUT

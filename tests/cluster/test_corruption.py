@@ -1,0 +1,185 @@
+"""Bits that flip in a store or on the wire never reach a reader on another node."""
+
+import contextlib
+import mmap
+from collections.abc import Iterator
+
+import pytest
+
+import plasmid
+from faults import LONG_TRANSFER, TIMEOUT, raises_in_time
+from support import KIB, MIB, PATIENCE_SECONDS, random_bytes, store_file, wait_until
+
+BLOCK = 64 * KIB
+INTACT, DAMAGED = b"intact-0", b"intact-1"  # One bit apart.
+
+# An object's size, and an offset from its start. A large one is followed by its list of checksums.
+every_place = pytest.mark.parametrize(
+    ("size", "offset"),
+    [(KIB, 500), (MIB, 0), (MIB, MIB - 1), (MIB, MIB + 43)],
+    ids=["small object", "first block", "last block", "checksum list"],
+)
+
+
+@contextlib.contextmanager
+def memory_of(node) -> Iterator[mmap.mmap]:
+    with store_file(node.pid).open("r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+        yield memory
+
+
+def flip_bit(node, data: bytes, offset: int) -> None:
+    with memory_of(node) as memory:
+        start = memory.find(data[:64])
+        assert start >= 0
+        memory[start + offset] ^= 4
+
+
+def marked_bytes(size: int) -> bytes:
+    """Random but for a mark in every 256 bytes, by which a relay can tell payload."""
+    return b"".join(INTACT + random_bytes(248) for _ in range(size // 256))
+
+
+def damage_payload(chunk: bytes, _offset: int) -> bytes:
+    return chunk.replace(INTACT, DAMAGED, 1)
+
+
+def cache_on(store: plasmid.Store, ref: plasmid.Ref) -> None:
+    store.get(ref)
+    wait_until(lambda: store.node in store.locations(ref), "the owner has recorded the copy")
+
+
+@every_place
+def test_a_damaged_last_copy_gives_an_error(start_testbed, size, offset):
+    testbed = start_testbed(3)
+    owner, reader, later = map(testbed.connect, range(3))
+    ref, sound = owner.put_many([data := random_bytes(size), b"sound"])
+    flip_bit(testbed.nodes[0], data, offset)
+    for store in (reader, later, owner):
+        with raises_in_time(plasmid.ObjectCorrupt, testbed):
+            store.get(ref)
+        assert not store.contains(ref)
+        assert store.get(sound) == b"sound"
+
+
+@every_place
+def test_another_copy_serves_for_a_damaged_one(cluster, here, there, size, offset):
+    ref = here.put(data := random_bytes(size))
+    cache_on(there, ref)
+    flip_bit(cluster.nodes[0], data, offset)
+    assert cluster.connect(2).get(ref) == data
+    assert here.get(ref, verify=True) == data
+
+
+@every_place
+def test_a_damaged_copy_is_not_pushed(start_testbed, size, offset):
+    testbed = start_testbed(2)
+    sender, destination = testbed.connect(0), testbed.connect(1)
+    damaged, sound = sender.put_many([data := random_bytes(size), b"sound"])
+    flip_bit(testbed.nodes[0], data, offset)
+    with pytest.raises(plasmid.ObjectCorrupt):
+        sender.push([damaged, sound], destination.node).wait()
+    assert destination.contains(sound) and not destination.contains(damaged)
+
+
+@every_place
+def test_verify_replaces_a_damaged_local_copy(cluster, here, there, size, offset):
+    ref = here.put(data := random_bytes(size))
+    unverified = there.get(ref)
+    flip_bit(cluster.nodes[1], data, offset)
+    assert (unverified == data) == (offset >= size)
+    assert there.get_many([ref, ref], verify=True) == [data, data]
+    assert there.get(ref) == data
+
+
+@every_place
+def test_verify_refuses_a_damaged_last_copy(start_testbed, size, offset):
+    testbed = start_testbed(1)
+    store = testbed.connect(0)
+    ref = store.put(data := random_bytes(size))
+    flip_bit(testbed.nodes[0], data, offset)
+    with raises_in_time(plasmid.ObjectCorrupt, testbed):
+        store.get(ref, verify=True)
+
+
+@pytest.mark.parametrize("where", ["blocks", "checksum list"])
+def test_damage_in_a_relays_memory_goes_no_further(start_testbed, background, where):
+    testbed = start_testbed(3, timeout=10 * TIMEOUT)
+    source, relay, reader = map(testbed.connect, range(3))
+    ref = source.put(data := random_bytes(LONG_TRANSFER))
+    testbed.slow_down(0)
+    relaying = background(relay.get, ref)
+    wait_until(lambda: relay.stats()["received_bytes"] > MIB, "the relay has some blocks")
+    with memory_of(testbed.nodes[1]) as memory:  # The object is the first in this store.
+        landed = [
+            at for at in range(0, len(data), BLOCK) if memory[at : at + 64] == data[at : at + 64]
+        ]
+        assert landed
+        for offset in landed if where == "blocks" else range(len(data), len(data) + 2 * KIB, 8):
+            memory[offset] ^= 4
+    reading = background(reader.get, ref)
+    wait_until(lambda: relay.stats()["sent_bytes"] > 0, "the relay has passed something on")
+    testbed.speed_up(0)
+    assert reading.result(PATIENCE_SECONDS) == data
+    relaying.result(PATIENCE_SECONDS)
+    assert relay.get(ref, verify=True) == data
+
+
+def test_a_relay_passes_on_only_what_it_has_checked(start_testbed, background):
+    testbed = start_testbed(3, timeout=10 * TIMEOUT)
+    source, *readers = map(testbed.connect, range(3))
+    ref = source.put(data := marked_bytes(8 * MIB))
+    testbed.slow_down(0)
+    testbed.wires[0][1].tamper = lambda chunk, at: (
+        damage_payload(chunk, at) if at // BLOCK % 4 == 1 else chunk
+    )
+    for reading in [background(reader.get, ref) for reader in readers]:
+        assert reading.result(PATIENCE_SECONDS) == data
+    received, relayed = (b"".join(testbed.wires[a][b].streams) for a, b in [(0, 1), (1, 2)])
+    assert DAMAGED in received
+    assert INTACT in relayed and DAMAGED not in relayed
+
+
+@pytest.mark.parametrize("size", [KIB, MIB])
+def test_a_wire_that_damages_all_payload_gives_an_error_and_costs_no_copy(start_testbed, size):
+    testbed = start_testbed(3)
+    owner, reader, neighbour = map(testbed.connect, range(3))
+    ref = owner.put(data := marked_bytes(size))
+    wire = testbed.wires[0][1]
+    sound, wire.tamper = wire.tamper, damage_payload
+    with raises_in_time(plasmid.ObjectCorrupt, testbed):
+        reader.get(ref)
+    with pytest.raises(plasmid.ObjectCorrupt):
+        owner.scatter([data], [reader.node])
+    assert owner.contains(ref)
+
+    cache_on(neighbour, ref)
+    assert reader.get(ref) == data
+    wire.tamper = sound
+    assert reader.get(owner.put(data)) == data
+
+
+@pytest.mark.parametrize("how", ["get", "scatter"])
+@pytest.mark.parametrize("sender", [0, 1], ids=["from the holder", "from the reader"])
+def test_one_flipped_bit_anywhere_on_a_connection_costs_only_time(start_testbed, sender, how):
+    """Goes through the handshake, frame heads, messages and payload, a few bytes at a time."""
+    testbed = start_testbed(2, timeout=2 * TIMEOUT)
+    holder, reader = testbed.connect(0), testbed.connect(1)
+    to_flip = []
+
+    def flip(chunk: bytes, at: int) -> bytes:
+        if not to_flip or not at <= to_flip[0] < at + len(chunk):
+            return chunk
+        damaged = bytearray(chunk)
+        damaged[to_flip[0] - at] ^= 1 << to_flip.pop() % 8
+        return bytes(damaged)
+
+    testbed.wires[sender][1 - sender].tamper = flip
+    for offset in range(0, 420, 7):
+        to_flip.append(offset)
+        while to_flip:
+            testbed.relays.break_connections()
+            buffers = [random_bytes(100), random_bytes(300 * KIB)]
+            refs = holder.scatter(buffers, [(holder if how == "get" else reader).node] * 2)
+            assert reader.get_many(refs) == buffers
+            assert how == "scatter" or all(map(holder.contains, refs))
+            holder.free(refs)

@@ -1,0 +1,330 @@
+"""Those who lack the secret, other users, workers that misbehave, and a shortage of descriptors."""
+
+import contextlib
+import grp
+import os
+import random
+import resource
+import socket
+import struct
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+import plasmid
+from faults import TIMEOUT
+from relay import HELLO_BYTES, split_name
+from support import (
+    KIB,
+    MIB,
+    PATIENCE_SECONDS,
+    descriptors,
+    process_status,
+    random_bytes,
+    run_small_job,
+    store_file,
+    wait_until,
+    wait_until_empty,
+)
+
+ANSWER_BYTES = 56
+PING, ALLOCATE, SEAL, RELEASE, ASK_STATS = 1, 65, 66, 68, 72
+
+
+def read_to_end(connection: socket.socket) -> bytes:
+    """Fails unless the node hangs up."""
+    connection.settimeout(PATIENCE_SECONDS)
+    heard = b""
+    with contextlib.suppress(ConnectionResetError):
+        while chunk := connection.recv(64 * KIB):
+            heard += chunk
+    return heard
+
+
+def say_to(node, said: bytes) -> bytes:
+    with socket.create_connection(split_name(node.name)) as connection:
+        with contextlib.suppress(ConnectionError):
+            connection.sendall(said)
+        return read_to_end(connection)
+
+
+def processor_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def limit_descriptors(node, spare: int) -> None:
+    _, most = resource.prlimit(node.pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (len(descriptors(node.pid)) + spare, most))
+
+
+@contextlib.contextmanager
+def strangers(node, count: int, trickling: bool) -> Iterator[list[socket.socket]]:
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    with contextlib.ExitStack() as stack:
+        address, done = split_name(node.name), threading.Event()
+        crowd = [stack.enter_context(socket.create_connection(address)) for _ in range(count)]
+
+        def trickle() -> None:
+            for byte in (b"PLSM" + bytes(HELLO_BYTES))[: HELLO_BYTES - 1]:
+                for stranger in crowd:
+                    with contextlib.suppress(OSError):
+                        stranger.send(bytes([byte]))
+                if done.wait(0.1):
+                    return
+
+        if trickling:
+            (thread := threading.Thread(target=trickle)).start()
+            stack.callback(thread.join)
+            stack.callback(done.set)
+        yield crowd
+
+
+def test_a_node_without_the_secret_learns_nothing_and_changes_nothing(start_cluster):
+    ours, theirs = start_cluster(1), start_cluster(1, timeout=TIMEOUT)
+    owner, outsider = ours.connect(), theirs.connect()
+    ref = owner.put(b"confidential")
+    before = owner.stats()
+    for call in (outsider.get, outsider.free, outsider.locations):
+        with pytest.raises(plasmid.Error, match="secret"):
+            call(ref)
+    with pytest.raises(plasmid.NodeUnreachable, match="secret"):
+        outsider.scatter([b"planted"], [owner.node])
+    assert owner.stats() == before
+    assert owner.get(ref) == b"confidential"
+
+
+def test_a_replayed_connection_learns_nothing_and_changes_nothing(start_testbed):
+    testbed = start_testbed(2)
+    owner, reader = testbed.connect(0), testbed.connect(1)
+    ref = owner.put(b"confidential")
+    reader.get(ref)
+    reader.push(reader.put(b"planted"), owner.node).wait()
+    [recorded], [answered] = (
+        list(wire.streams) for wire in (testbed.wires[1][0], testbed.wires[0][1])
+    )
+    assert b"confidential" in answered
+    wait_until(lambda: owner.stats()["inflight_bytes"] == 0, "all is acknowledged")
+    before = owner.stats()
+
+    for length in (HELLO_BYTES, HELLO_BYTES + 32, len(recorded)):
+        heard = say_to(testbed.nodes[0], recorded[:length])
+        assert len(heard) <= ANSWER_BYTES and heard != answered[:ANSWER_BYTES]
+    assert owner.stats() == before
+    assert reader.get(owner.put(b"still linked")) == b"still linked"
+    assert len(testbed.wires[1][0].streams) == 4  # The replays did not displace the real link.
+
+
+def test_a_node_says_nothing_more_to_one_that_replays_an_answer(start_testbed):
+    testbed = start_testbed(2)
+    sender, destination = testbed.connect(0), testbed.connect(1)
+    sender.push(sender.put(b"first"), destination.node).wait()
+    recorded = bytes(testbed.wires[1][0].streams[0])
+    testbed.wires[1][0].tamper = lambda chunk, at: recorded[at : at + len(chunk)]
+    testbed.relays.break_connections()
+    with pytest.raises(plasmid.NodeUnreachable):
+        sender.push(sender.put(b"confidential"), destination.node).wait()
+    assert max(map(len, testbed.wires[0][1].streams[1:])) == HELLO_BYTES
+
+
+@pytest.mark.parametrize("start", [b"", b"PLSM", b"PLSM\1\0\0\0", b"GET / HTTP/1.1\r\n"])
+def test_garbage_gets_at_most_a_refusal(cluster, here, start):
+    before = here.stats()
+    heard = say_to(cluster.nodes[0], start + random_bytes(64 * KIB))
+    assert len(heard) <= ANSWER_BYTES and not any(heard[8:])
+    assert here.stats() == before
+
+
+@pytest.mark.parametrize("trickling", [False, True], ids=["idle", "trickling"])
+@pytest.mark.parametrize("spare_descriptors", [2000, 200])
+def test_a_thousand_strangers_do_not_stop_a_job(start_cluster, trickling, spare_descriptors):
+    cluster = start_cluster(4)
+    limit_descriptors(cluster.nodes[0], spare_descriptors)
+    with strangers(cluster.nodes[0], 1000, trickling):
+        run_small_job([cluster.connect(index) for index in range(4)])
+
+
+@pytest.mark.parametrize("trickling", [False, True], ids=["idle", "trickling"])
+def test_strangers_get_little_memory_and_little_time(start_cluster, trickling):
+    [node] = start_cluster(1, timeout=TIMEOUT).nodes
+    memory, open_files = process_status(node.pid, "RssAnon"), len(descriptors(node.pid))
+    with strangers(node, 1000, trickling) as crowd:
+        assert not any(map(read_to_end, crowd))
+        wait_until(lambda: len(descriptors(node.pid)) <= open_files, "all are closed")
+    assert process_status(node.pid, "RssAnon") - memory < 4 * 1000  # KiB.
+
+
+NOBODY = """
+    import pwd
+    nobody = pwd.getpwnam("nobody")
+    os.setgroups(list(map(int, sys.argv[3:]))); os.setgid(nobody.pw_gid); os.setuid(nobody.pw_uid)
+    try:
+        open(sys.argv[2]).close()
+        print("opened the store")
+    except PermissionError:
+        pass
+    try:
+        store = plasmid.connect(sys.argv[1])
+        print(bytes(store.get(store.put(b"admitted"))).decode())
+    except plasmid.NodeUnreachable:
+        print("refused")
+"""
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+
+
+@needs_root
+@pytest.mark.parametrize("socket_mode", [None, 0o666], ids=["as made", "socket open to all"])
+def test_another_user_can_neither_connect_nor_open_the_store(cluster, start_worker, socket_mode):
+    node = cluster.nodes[0]
+    cluster.directory.chmod(0o755)
+    if socket_mode:
+        os.chmod(node.socket, socket_mode)
+    assert start_worker(NOBODY, node.socket, store_file(node.pid)).communicate() == (
+        "refused\n",
+        "",
+    )
+
+
+@needs_root
+@pytest.mark.parametrize("socket_mode", [None, 0o666], ids=["as made", "socket open to all"])
+def test_a_group_admits_its_members_and_no_others(start_cluster, start_worker, socket_mode):
+    group = grp.getgrnam("daemon")
+    cluster = start_cluster(1, group=group.gr_name)
+    [node] = cluster.nodes
+    cluster.directory.chmod(0o755)
+    if socket_mode:
+        os.chmod(node.socket, socket_mode)
+    for groups, verdict in [([], "refused\n"), ([group.gr_gid], "admitted\n")]:
+        worker = start_worker(NOBODY, node.socket, store_file(node.pid), *groups)
+        assert worker.communicate() == (verdict, "")
+
+
+def message(kind: int, *words: int) -> bytes:
+    return struct.pack(f"<II{len(words)}Q", kind, 8 * len(words), *words)
+
+
+def raw_worker(node) -> socket.socket:
+    worker = socket.socket(socket.AF_UNIX)
+    worker.connect(node.socket)
+    return worker
+
+
+@pytest.mark.parametrize(
+    "breach",
+    [
+        message(9999),
+        message(ALLOCATE),
+        message(ALLOCATE, 1, 3, MIB),
+        message(ALLOCATE, 1, 0, MIB) * 2,
+        message(ALLOCATE, 1, 0, MIB) + message(SEAL, 1, *[0] * 9),
+        message(SEAL, 1),
+        message(RELEASE, 0),
+        struct.pack("<II", ALLOCATE, 2**32 - 1),
+    ],
+    ids=[
+        "unknown kind",
+        "too short",
+        "odd page size",
+        "tag used twice",
+        "seals another's ref",
+        "seals no draft",
+        "releases another's view",
+        "endless",
+    ],
+)
+def test_a_worker_that_breaks_the_protocol_is_dropped_and_harms_no_other(cluster, here, breach):
+    view = here.get(ref := here.put(b"untouched"))
+    here.free(ref)
+    with raw_worker(cluster.nodes[0]) as worker:
+        worker.sendall(breach)
+        read_to_end(worker)
+    here.free(here.put(b"overwrite"))
+    assert view == b"untouched"
+    del view
+    wait_until_empty(here)
+
+
+def test_workers_that_talk_nonsense_crash_no_node(cluster, here, there):
+    chance = random.Random(1)
+    ref = here.put(data := random_bytes(MIB))
+    values = [0, 1, 2, 64, 4096, MIB, 2**32, 2**44, 2**63, 2**64 - 1]
+    for _ in range(3000):
+        with raw_worker(cluster.nodes[0]) as worker, contextlib.suppress(ConnectionError):
+            worker.recv(KIB)
+            for _ in range(5):  # No addresses can be made of these values, so nothing is dialed.
+                words = chance.choices(values, k=chance.choice([0, 1, 2, 3, 3, 3, 4, 5]))
+                worker.sendall(message(chance.choice([PING, *range(64, 80)]), *words))
+    assert there.get(ref) == data
+    here.free(ref)
+    wait_until_empty(here, there)
+
+
+def test_a_worker_that_never_reads_its_replies_is_made_to_wait(cluster, here, there):
+    with raw_worker(cluster.nodes[0]) as worker:
+        worker.settimeout(1)
+        with pytest.raises(TimeoutError):
+            for _ in range(1000):  # The replies would take gigabytes.
+                worker.sendall(message(ASK_STATS, 1) * 4096)
+        run_small_job([here, there])
+
+
+def test_descriptors_that_a_worker_sends_are_not_kept(cluster, here):
+    with raw_worker(cluster.nodes[0]) as worker:
+        worker.recv(KIB)
+        here.stats()
+        open_files = len(descriptors(cluster.nodes[0].pid))
+        for _ in range(10):
+            socket.send_fds(worker, [message(ASK_STATS, 1)], [0] * 100)
+            worker.recv(64 * KIB)
+        assert len(descriptors(cluster.nodes[0].pid)) <= open_files
+
+
+def test_a_node_with_fewer_descriptors_than_peers_serves_them_all(start_cluster):
+    cluster = start_cluster(12, store="16MiB")
+    stores = [cluster.connect(index) for index in range(12)]
+    limit_descriptors(cluster.nodes[0], 4)
+    run_small_job(stores)
+    run_small_job(stores[::-1])
+    wait_until_empty(*stores)
+
+
+def test_a_node_with_no_descriptors_says_so_rests_and_recovers(start_cluster, background):
+    cluster = start_cluster(2, timeout=TIMEOUT)
+    node, here, there = cluster.nodes[0], cluster.connect(0), cluster.connect(1)
+    local, remote = here.put(b"local"), there.put(b"remote")
+    _, most = resource.prlimit(node.pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (3, most))
+
+    start, used = time.monotonic(), processor_seconds(node.pid)
+    newcomer = background(cluster.connect, 0)
+    with pytest.raises(plasmid.OwnerDied):
+        there.get(local)
+    with pytest.raises(plasmid.Error, match="descriptors"):
+        here.get(remote)
+    assert here.get(local) == b"local"
+    assert processor_seconds(node.pid) - used < (time.monotonic() - start) / 10
+
+    resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (most, most))
+    assert newcomer.result(PATIENCE_SECONDS).get(remote) == b"remote"
+    assert there.get(local) == b"local"
+
+
+@pytest.mark.parametrize("spare", range(3, 7))
+def test_workers_beyond_the_descriptors_are_turned_away_until_others_leave(start_cluster, spare):
+    [node] = (cluster := start_cluster(1)).nodes
+    first = cluster.connect()
+    wait_until(lambda: first.stats()["workers"] == 1, "only one worker is left")
+    limit_descriptors(node, spare)
+    admitted = []
+    with pytest.raises((plasmid.NodeUnreachable, plasmid.Timeout)):
+        while len(admitted) < 10:
+            admitted.append(plasmid.connect(node.socket, timeout=TIMEOUT))
+    for store in admitted:
+        assert store.get(first.put(b"served")) == b"served"
+        store.close()
+    wait_until(lambda: first.stats()["workers"] == 1, "they have left")
+    assert cluster.connect().get(first.put(b"again")) == b"again"
