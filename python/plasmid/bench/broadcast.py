@@ -1,5 +1,6 @@
 """Many nodes want one object: what does its source send, and what if relays or the source fail?"""
 
+import multiprocessing.connection
 import random
 import signal
 import statistics
@@ -32,9 +33,10 @@ def add_options(add: Callable[..., object]) -> None:
     add("--fraction", type=parse.fraction, default=0.05, help="of relays hit; default: 0.05")
     add(
         "--at",
-        type=parse.factor,
+        type=lambda text: text if text == "whole" else parse.factor(text),
         default=0.5,
-        help="strike when the source has sent this many times the size; default: 0.5",
+        help="strike when the source has sent this many times the size (default: 0.5), or, with"
+        " `whole`, when the first receiver has all of it",
     )
     add("--seed", type=parse.at_least(0), default=0, help="picks the relays that are hit")
 
@@ -47,7 +49,7 @@ def run(options: Namespace) -> dict[str, object]:
         results = [_run_case(network, fault, options) for fault in [None, *options.faults]]
     title = (
         f"broadcast: {describe_size(options.size)} to {options.receivers} nodes with"
-        f" {options.workers} workers each, {describe_rate(options.rate)};"
+        f" {options.workers} asking on each, {describe_rate(options.rate)};"
         " traffic in multiples of the size"
     )
     rows = [
@@ -83,7 +85,7 @@ def _run_case(network: Network, fault: str | None, options: Namespace) -> dict:
         start = start_together(readers, "timed_fetch", item)
         struck = None
         if fault:
-            _wait_until_sent(network, before[_SOURCE].sent + options.at * options.size, survivors)
+            _wait_to_strike(network, before[_SOURCE].sent, survivors, options)
             struck = time.monotonic() - start
             for node in victims:
                 cluster.nodes[node].process.send_signal(_SIGNALS[fault.partition("-")[0]])
@@ -116,8 +118,11 @@ def _choose_victims(fault: str | None, receivers: range, options: Namespace) -> 
     return set(random.Random(options.seed).sample(receivers, count))
 
 
-def _wait_until_sent(network: Network, target: float, readers: list[Worker]) -> None:
-    while network.traffic()[_SOURCE].sent < target:
+def _wait_to_strike(network: Network, sent: int, readers: list[Worker], options: Namespace) -> None:
+    if options.at == "whole":
+        multiprocessing.connection.wait([reader.connection for reader in readers])
+        return
+    while network.traffic()[_SOURCE].sent - sent < options.at * options.size:
         if all(reader.connection.poll() for reader in readers):
             raise BenchError("the broadcast ended before the source had sent that much: lower --at")
         time.sleep(_POLL_SECONDS)
