@@ -154,18 +154,24 @@ void Client::die() {
 
 Time Client::step() {
   const Buffer received = std::exchange(from_node, {});
-  if (is_closed_ || is_dead_) return kNever;
+  if (is_dead_) return kNever;
   for (Bytes unread = received; const auto message = wire::take_message(unread);) {
-    if (const auto report = message->as<wire::Report>()) world_.census.on_report(*report);
     if (!wire::ToOwnerKinds::include(*message)) {
       on_reply(*message);
-    } else if (!directory_.on_message(*message, run_.now())) {
-      run_.violate("protocol", "{} refuses {}", short_name(id_), describe(*message));
+    } else if (!is_closed_) {
+      on_owner_message(*message);
     }
   }
+  if (is_closed_) return kNever;
   directory_.on_time(run_.now());
   if (!to_node.empty()) node_process_.wake();
   return directory_.deadline();
+}
+
+void Client::on_owner_message(const wire::Message& message) {
+  if (const auto report = message.as<wire::Report>()) world_.census.on_report(*report);
+  if (directory_.on_message(message, run_.now())) return;
+  run_.violate("protocol", "{} refuses {}", short_name(id_), describe(message));
 }
 
 void Client::on_reply(const wire::Message& message) {

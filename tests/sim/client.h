@@ -57,6 +57,7 @@ class Client final : public Process {
   };
 
   Time step() override;
+  void on_owner_message(const wire::Message& message);
   void on_reply(const wire::Message& message);
   Buffer& outbox();
   wire::Tag expect(Pending pending);

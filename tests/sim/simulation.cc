@@ -24,6 +24,7 @@ class Simulation {
     run_.note("PHASE the lasting faults persist");
     for (std::uint64_t i = 0; i < scenario_.calls / 8; ++i) workload_.make_call();
     await_answers("2b progress under faults");
+    if (!run_.violation().empty()) return outcome();
     run_.note("PHASE healed");
     faults_.heal();
     run_.advance(run_.dice.spread(microseconds(1), 2 * scenario_.timeout));
@@ -31,12 +32,16 @@ class Simulation {
     await_answers("2c progress after healing");
     run_.note("PHASE clean-up");
     await_nothing_left();
+    return outcome();
+  }
+
+ private:
+  Outcome outcome() const {
     return {run_.violation(),       run_.trace_hash(),     run_.events(),
             world_.calls.answers(), world_.calls.errors(), world_.wiretap.landed_bytes()};
   }
 
- private:
-  // Calls come in bursts, and faults follow closely on calls, when there is most to break.
+ // Calls come in bursts, and faults follow closely on calls, when there is most to break.
   void storm() {
     Dice& dice = run_.dice;
     workload_.begin();

@@ -22,6 +22,7 @@ struct Call {
   Kind kind;
   NodeId node;
   Time start;
+  std::uint64_t order;  // Among all calls.
   std::string name;
   std::vector<Item> items{};
   std::uint64_t footprint = 0;  // Of all that it needs at once.

@@ -46,6 +46,7 @@ class Calls {
   Deadlines deadlines_;
   PushOrderCheck push_order_;
   std::map<Key, Call> pending_;
+  std::uint64_t begun_ = 0;
   bool is_watching_ = false;
   std::uint64_t answers_ = 0;
   std::uint64_t errors_ = 0;

@@ -19,9 +19,11 @@ void PushOrderCheck::on_stored(const Call& call, const Call::Item& item) {
   Latest& latest = latest_[{call.node, item.reader}];
   const bool may_be_early =
       stay->begin <= call.start || there.was_read || pushes_.at({id, item.reader}) > 1;
+  // A copy may be evicted in the step that shows it, and then the stay found is someone else's.
+  if (may_be_early && !run_.scenario.is_roomy()) return;
   if (stay->begin >= latest.shown) {
-    latest = {stay->begin, id};
-  } else if (!may_be_early) {
+    latest = {call.order, stay->begin, id};
+  } else if (!may_be_early && latest.call <= call.order) {
     run_.violate("5a push order", "{}: n{} showed {} before {}", call.name, item.reader,
                  short_name(id), short_name(latest.object));
   }

@@ -13,11 +13,11 @@ class PushOrderCheck {
   explicit PushOrderCheck(Run& run) : run_(run) {}
 
   void on_asked(const Call& call);
-  // A sender answers in the order of asking, so this is called in that order too.
   void on_stored(const Call& call, const Call::Item& item);
 
  private:
   struct Latest {
+    std::uint64_t call = 0;
     Time shown;
     ObjectId object;
   };
