@@ -34,3 +34,27 @@ node died. The node now keeps each worker's open file too, at the cost of a desc
 ## With `--group`, only the socket's mode kept other users out
 Found by `test_a_group_admits_its_members_and_no_others`. After a `chmod 666` of the socket, anyone was handed the store.
 The node now checks the groups of whoever connects, as it already checked the user.
+## A call begun after a heal died with an older one
+Found by the simulator and the fault test. Readers of one object share a fetch, and pushes to one node share a queue; when
+silence ended either, it ended every call on it, even one a millisecond old. Each waiter and each push now has its own
+clock, and the fetch goes on for those whose time is not up.
+
+## A cut of less than half the timeout gave errors
+Found by the simulator. A dial that did not open was given four ticks and then a tick's rest, so a heal at the tenth tick
+could go unnoticed until after the sixteenth. Such a dial is now made afresh at every tick.
+
+## A scatter hung behind a waiting push
+Found by the simulator. Offers are settled in order and a push waits for room without limit, so a scatter queued behind
+one could never be refused. A long scatter also waited one `--full-timeout` for each window of offers. The destination now
+says `Full` out of turn, and the sender fails and withdraws all its scatters from that offer on.
+
+## A slow link was taken for a dead owner
+Found by the simulator, with links of 150 to 250 kB/s. The `Confirm` waited in the socket behind payload for longer than
+the timeout, while that same payload was arriving. A lease now sends a `Ping` after its report, and stops counting while
+the node is answering and the `Pong` is not back. The other way round, a sender's pings waited behind its own payload: a
+receiver in the middle of a piece now sends an empty `Ack` at each tick.
+
+## Seats, and copies of a dead owner, outlived a healed cut
+Found by the simulator. One end of a connection timed out during the cut, and the other, having nothing to send, never
+learned of it: it kept the peer's seats for good, and missed an `OwnerGone` until a quarter of `--orphan-time` had passed.
+Connections now have TCP keepalive.

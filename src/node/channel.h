@@ -20,7 +20,7 @@ class Channel final : private wire::FrameReader::Sink {
 
   // False if the link must be reset. REQUIRES: count > 0
   [[nodiscard]] bool mark_filled(std::size_t count) {
-    if (reader_.awaits_payload()) core_.transfer().peers.on_answered(peer_);
+    if (reader_.awaits_payload()) core_.transfer().peers.on_payload(peer_);
     return reader_.mark_filled(count);
   }
 

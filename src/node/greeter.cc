@@ -78,15 +78,15 @@ bool Greeter::shed_stranger() {
   return true;
 }
 
-// A connection that has not even opened is soon tried afresh: TCP's own retries are too far apart
-// to notice a healed network in time.
+// A connection that has not even opened is tried afresh at each tick: TCP's own retries are too far
+// apart to notice a healed network in time.
 void Greeter::tick() {
   for (Greeting& stranger : strangers_) ++stranger.age;
   while (!strangers_.empty() && strangers_.front().age > kTicksPerTimeout) strangers_.pop_front();
   std::vector<Greeting*> late;
   for (auto& [peer, dial] : dials_) {
     const bool opened = dial->handshake.outbox().empty();
-    if (++dial->age >= (opened ? kTicksPerTimeout : kAskAfter)) late.push_back(dial.get());
+    if (!opened || ++dial->age >= kTicksPerTimeout) late.push_back(dial.get());
   }
   for (Greeting* dial : late) end(*dial, Cause::kSilent);
 }

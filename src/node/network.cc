@@ -60,7 +60,7 @@ void Network::on_dial_failed(const Address& peer, Cause cause) {
   if (misconfigured && warned_.insert(id).second) {
     spdlog::warn("cannot connect to {}: {}", peer.to_string(), explain(cause));
   }
-  resting_.insert(id);
+  if (cause != Cause::kSilent) resting_.insert(id);
   reset(id, cause);
 }
 

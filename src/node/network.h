@@ -51,7 +51,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   Buffer scratch_;
   StableMap<PeerId, Link> links_;
   List<Link> to_flush_;
-  Set<PeerId> resting_;  // A dial failed, and the next waits for a tick.
+  Set<PeerId> resting_;  // A dial was refused, and the next waits for a tick.
   Set<PeerId> warned_;
   bool any_reset_ = false;
 };

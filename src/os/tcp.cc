@@ -22,6 +22,8 @@ namespace {
 constexpr std::uint64_t kLeastForSendfile = 64 * kKiB;
 constexpr int kMostUnsent = 256 * kKiB;  // So that little payload lies ahead of a message.
 
+constexpr int kLongestIdle = 32767;  // The most seconds that the kernel takes.
+
 using Vectors = boost::container::static_vector<iovec, 512>;
 
 struct SocketAddress {
@@ -62,6 +64,11 @@ Fd open_tcp(const SocketAddress& address, Duration unacknowledged_limit) {
   if (!fd) return fd;
   const auto limit = std::chrono::ceil<std::chrono::milliseconds>(unacknowledged_limit);
   set_option(fd, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(limit.count()));
+  const auto idle = std::chrono::ceil<std::chrono::seconds>(idle_limit(unacknowledged_limit));
+  const int idle_seconds = static_cast<int>(std::min<std::int64_t>(idle.count(), kLongestIdle));
+  set_option(fd, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(fd, IPPROTO_TCP, TCP_KEEPIDLE, idle_seconds);
+  set_option(fd, IPPROTO_TCP, TCP_KEEPINTVL, 1);
   set_option(fd, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsent);
   set_option(fd, IPPROTO_TCP, TCP_INQ, 1);

@@ -33,6 +33,10 @@ std::optional<Address> outward_address(std::uint16_t port);
 Fd bind_tcp(const Address& address, Duration unacknowledged_limit);
 Fd dial_tcp(const Address& address, Duration unacknowledged_limit);
 
+// After this long an idle connection is probed. Otherwise an end that broke during a cut would
+// never be heard of, and the other would keep its seats and leases.
+inline Duration idle_limit(Duration unacknowledged_limit) { return 12 * unacknowledged_limit; }
+
 std::uint16_t bound_port(int socket);
 
 struct Received {

@@ -24,13 +24,10 @@ bool Arrivals::Stream::try_take() {
   return true;
 }
 
-// A push just waits. A scatter has a caller to answer to.
+// A push just waits. The sender withdraws what has a caller to answer to.
 bool Arrivals::Stream::give_up() {
-  if (offers[started].offer.primary == 0) return false;
-  for (; started < offers.size() && offers[started].offer.primary != 0; ++started) {
-    offers[started].on_fetched(arrivals.failure_here(ErrorCode::kStoreFull, Cause::kNoRoom));
-  }
-  return true;
+  arrivals.peers_.send(peer, wire::Full{settled_on_link + started});
+  return false;
 }
 
 bool Arrivals::on_offer(PeerId peer, const wire::Offer& offer) {

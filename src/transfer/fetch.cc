@@ -33,6 +33,7 @@ Fetch::Fetch(FetchTools& tools, const Ref& ref, Pin copy, Lane lane)
 
 void Fetch::add_waiter(FetchWaiter& waiter) {
   waiter.fetch_ = this;
+  waiter.joined_ = tools_.context.ticks;
   waiters_.push_back(waiter);
 }
 
@@ -117,7 +118,23 @@ void Fetch::on_located(const wire::In<wire::Located>& located) {
   }
   const bool progressing = swarm_ && swarm_->starved_for() < kAskAfter;
   if (any_new || progressing || !search_->has_run_out(!sources_.empty())) return;
-  end(loss_);
+  sources_.empty() ? end(loss_) : give_up(loss_);
+}
+
+void Fetch::on_owner_silent(const Failure& failure) {
+  give_up(failure);
+  if (has_ended()) return;
+  tools_.leases.watch(*this, ref_.id.owner, ref_.owner_node, waiters_.front().joined_);
+}
+
+// Silence fails only those who have sat through it. One who joined later may have come after a
+// heal.
+void Fetch::give_up(const Failure& failure) {
+  const auto is_due = [&](const FetchWaiter& waiter) {
+    return tools_.context.ticks - waiter.joined_ >= kGiveUpAfter;
+  };
+  if (waiters_.empty() || is_due(waiters_.back())) return end(failure);
+  while (is_due(waiters_.front())) take_front(waiters_).on_fetched(failure);
 }
 
 std::optional<Range> Fetch::choose(Source& source) {
@@ -185,13 +202,12 @@ void Fetch::on_missing(Source& source, std::uint32_t block) {
 // It stays on as a holder to be asked, unless it was only a relay or others will do.
 void Fetch::on_suspect(Source& source) {
   const PeerId peer = source.peer();
-  const Failure why = tools_.peers.failure(ErrorCode::kObjectLost, peer);
   if (source.state == Source::State::kAsked && search_) {
     if (!swarm_ || swarm_->has_room_for_neighbour() || peer == tools_.peers.id_of(ref_.home)) {
-      return blame(why);
+      return blame(tools_.peers.failure(ErrorCode::kObjectLost, peer));
     }
   }
-  lose_source(source, why);
+  on_unreachable(source);
 }
 
 void Fetch::on_unreachable(Source& source) {

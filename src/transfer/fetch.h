@@ -37,6 +37,7 @@ class FetchWaiter : public ListHook<FetchWaiter> {
  private:
   friend class Fetch;
   Fetch* fetch_ = nullptr;
+  Ticks joined_ = 0;
 };
 
 // What all of a node's fetches share.
@@ -82,6 +83,7 @@ class Fetch final : public OwnerWatch,
   void on_unreachable(Source& source);
   void on_reset(PeerId peer);
   void on_owner_lost(const Failure& failure) override { end(failure); }
+  void on_owner_silent(const Failure& failure) override;
   void on_freed() { end({ErrorCode::kObjectFreed, Cause::kNone, ref_.owner_node}); }
   void tick();
 
@@ -103,6 +105,7 @@ class Fetch final : public OwnerWatch,
   void lose_source(Source& source, const Failure& why);
   void update_search(Ticks already_waited = 0);
   void blame(const Failure& why);
+  void give_up(const Failure& failure);
 
   FetchTools& tools_;
   Ref ref_;

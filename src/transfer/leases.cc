@@ -13,9 +13,10 @@ Leases::Lease& Leases::lease_of(OwnerId owner, const Address& node) {
   return lease;
 }
 
-void Leases::watch(OwnerWatch& watch, OwnerId owner, const Address& node) {
+void Leases::watch(OwnerWatch& watch, OwnerId owner, const Address& node,
+                   std::optional<Ticks> since) {
   Lease& lease = lease_of(owner, node);
-  add_watch(lease, lease.watches, watch, context_.ticks);
+  add_watch(lease, lease.watches, watch, since.value_or(context_.ticks));
 }
 
 void Leases::await_renewal(OwnerWatch& watch, OwnerId owner, const Address& node, Ticks since) {
@@ -146,28 +147,28 @@ void Leases::tick(Lease& lease) {
     return lease.ListHook<Watched>::unlink();
   }
   ++watched_count_;
+  if (lease.wait && peers_.is_behind_payload(lease.node, lease.ping)) return;  // Slow is not dead.
   ++lease.silence;
   if (lease.silence >= kAskAfter) start_round(lease);
-  if (lease.silence > kAskAfter && !lease.wait) lease.wait.emplace(peers_, lease.node);
-  if (lease.silence >= kGiveUpAfter) {
-    fail_watches(lease, kGiveUpAfter, peers_.failure(ErrorCode::kOwnerDied, lease.node));
+  if (lease.silence > kAskAfter && !lease.wait) {
+    lease.wait.emplace(peers_, lease.node);
+    lease.ping = peers_.ping(lease.node);
   }
+  if (lease.silence >= kGiveUpAfter) give_up_on(lease);
 }
 
 // Each watch gets its full time, so one begun just after a heal is not failed for what went before.
-void Leases::fail_watches(Lease& lease, Ticks older_than, const Failure& failure) const {
-  const auto is_due = [&](const OwnerWatch& watch) {
-    return context_.ticks - watch.since_ >= older_than;
-  };
-  // Failing a fetch only settles its readers, so it adds no renewal.
-  while (!lease.watches.empty() && is_due(lease.watches.front())) {
-    take_front(lease.watches).on_owner_lost(failure);
+void Leases::give_up_on(Lease& lease) {
+  const Failure failure = peers_.failure(ErrorCode::kOwnerDied, lease.node);
+  for (List<OwnerWatch>* list : {&lease.watches, &lease.renewals}) {
+    List<OwnerWatch> due;
+    for_each_member(*list, [&](OwnerWatch& watch) {
+      if (context_.ticks - watch.since_ < kGiveUpAfter) return;
+      watch.unlink();
+      due.push_back(watch);
+    });
+    while (!due.empty()) take_front(due).on_owner_silent(failure);
   }
-  for_each_member(lease.renewals, [&](OwnerWatch& watch) {
-    if (!is_due(watch)) return;
-    watch.unlink();
-    watch.on_owner_lost(failure);
-  });
 }
 
 void Leases::check_by(Lease& lease, Time time) {
@@ -189,7 +190,9 @@ void Leases::check(Lease& lease) {
 
 void Leases::end(Lease& lease, const Failure& failure) {
   const OwnerId owner = lease.owner;
-  fail_watches(lease, 0, failure);
+  for (List<OwnerWatch>* list : {&lease.watches, &lease.renewals}) {
+    while (!list->empty()) take_front(*list).on_owner_lost(failure);
+  }
   store_.drop_all_of(owner, ErrorCode::kOwnerDied);
   checks_.erase({lease.check_at, owner});
   leases_.erase(owner);

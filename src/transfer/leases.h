@@ -24,6 +24,8 @@ namespace plasmid {
 class OwnerWatch : public ListHook<OwnerWatch> {
  public:
   virtual void on_owner_lost(const Failure& failure) = 0;
+  // It may yet come back. A watch that has reason to wait on can be added again.
+  virtual void on_owner_silent(const Failure& failure) { on_owner_lost(failure); }
   virtual void on_renewed() {}  // Only after await_renewal().
 
  protected:
@@ -42,8 +44,9 @@ class Leases {
         store_(store),
         next_round_(context.settings.incarnation) {}
 
-  void watch(OwnerWatch& watch, OwnerId owner, const Address& node);
-  // `since` is when the reader began to wait, which may have been for a fetch.
+  // `since` is when the reader began to wait, which may have been for something else.
+  void watch(OwnerWatch& watch, OwnerId owner, const Address& node,
+             std::optional<Ticks> since = {});
   void await_renewal(OwnerWatch& watch, OwnerId owner, const Address& node, Ticks since);
 
   // Lets workers read a whole copy. Its owner is told, unless it put a primary here itself.
@@ -87,10 +90,11 @@ class Leases {
     Time unanswered_since = kNever;
     Time check_at = kNever;
 
-    List<OwnerWatch> watches;  // Oldest first.
+    List<OwnerWatch> watches;
     List<OwnerWatch> renewals;
     Ticks silence = 0;
     std::optional<Peers::Wait> wait;  // Once it is suspect, in case the link is at fault.
+    std::uint64_t ping = 0;           // Sent then too. The Confirm should be ahead of its Pong.
 
     bool is_needed() const { return !watches.empty() || !renewals.empty(); }
   };
@@ -102,7 +106,7 @@ class Leases {
   void start_round(Lease& lease);
   void finish_round(Lease& lease, bool renews);
   void tick(Lease& lease);
-  void fail_watches(Lease& lease, Ticks older_than, const Failure& failure) const;
+  void give_up_on(Lease& lease);
   void check_by(Lease& lease, Time time);
   void check(Lease& lease);
   void end(Lease& lease, const Failure& failure);

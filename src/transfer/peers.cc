@@ -4,7 +4,9 @@
 
 namespace plasmid {
 
-Peers::Peers(const Context& context, Links& links) : links_(links) { id_of(context.settings.self); }
+Peers::Peers(const Context& context, Links& links) : context_(context), links_(links) {
+  id_of(context.settings.self);
+}
 
 PeerId Peers::id_of(const Address& address) {
   const auto [entry, is_new] = ids_.try_emplace(address, static_cast<PeerId>(peers_.size()));
@@ -21,6 +23,30 @@ void Peers::on_answered(PeerId id) {
   peer.heard = true;
   peer.silence = 0;
   peer.trouble = Cause::kSilent;
+  peer.answered_at = context_.ticks;
+  peer.is_mid_piece = false;
+}
+
+void Peers::on_payload(PeerId id) {
+  on_answered(id);
+  at(id).is_mid_piece = true;
+}
+
+void Peers::on_reset(PeerId id, Cause cause) {
+  Peer& peer = at(id);
+  peer.trouble = cause;
+  peer.pongs = peer.pings;
+  peer.is_mid_piece = false;
+}
+
+std::uint64_t Peers::ping(PeerId id) {
+  send(id, wire::Ping{});
+  return ++at(id).pings;
+}
+
+bool Peers::is_behind_payload(PeerId id, std::uint64_t ping) const {
+  const Peer& peer = at(id);
+  return peer.pongs < ping && context_.ticks - peer.answered_at <= kBriefly;
 }
 
 // One reset proves nothing: it is also how two nodes that dialed each other settle on one link.
@@ -38,8 +64,10 @@ std::vector<PeerId> Peers::tick() {
       peer.heard = false;
       return peer.unlink();
     }
+    // A sender's pings wait behind its payload, so on a slow link it must be answered unasked.
+    if (std::exchange(peer.is_mid_piece, false)) send(peer.id, wire::Ack{0});
     if (std::exchange(peer.heard, false)) return;
-    if (++peer.silence % kAskAfter == 0) send(peer.id, wire::Ping{});
+    if (++peer.silence % kAskAfter == 0) ping(peer.id);
     if (is_suspect(peer.id)) suspects.push_back(peer.id);
   });
   return suspects;

@@ -40,7 +40,11 @@ class Peers {
     Address address;
     std::uint32_t waits = 0;
     Ticks silence = 0;
-    bool heard = false;              // Since the last tick.
+    std::uint64_t pings = 0;
+    std::uint64_t pongs = 0;
+    Ticks answered_at = 0;
+    bool is_mid_piece = false;  // Payload has come since the last tick, but not all of its piece.
+    bool heard = false;         // Since the last tick.
     Cause trouble = Cause::kSilent;  // How its link last failed, unless it was heard since.
   };
 
@@ -81,7 +85,14 @@ class Peers {
 
   // Only an answer is a sign of life. A peer's own requests go on arriving when nothing reaches it.
   void on_answered(PeerId id);
-  void on_reset(PeerId id, Cause cause) { at(id).trouble = cause; }
+  void on_payload(PeerId id);
+  void on_pong(PeerId id) { ++at(id).pongs; }
+  void on_reset(PeerId id, Cause cause);
+
+  // Returns the ping's number.
+  std::uint64_t ping(PeerId id);
+  // The peer is answering, and yet that ping has not come back: so neither can anything sent since.
+  bool is_behind_payload(PeerId id, std::uint64_t ping) const;
 
   // Counts silence and asks for signs of life. Returns the watched peers that are suspect.
   std::vector<PeerId> tick();
@@ -99,6 +110,7 @@ class Peers {
   const Peer& at(PeerId id) const { return peers_[static_cast<std::size_t>(id)]; }
   Buffer& outbox(PeerId id) { return id == kSelf ? to_self_ : links_.outbox(id); }
 
+  const Context& context_;
   Links& links_;
   std::deque<Peer> peers_;
   Map<Address, PeerId> ids_;

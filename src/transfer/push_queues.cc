@@ -13,6 +13,7 @@ constexpr std::uint32_t kMostResets = 100;
 }  // namespace
 
 void PushQueues::start(const std::shared_ptr<PushOrder>& order) {
+  order->since = context_.ticks;
   queued_ += order->items.size();
   for (std::size_t index = 0; index < order->items.size(); ++index) {
     const PeerId to = order->items[index].to;
@@ -21,7 +22,6 @@ void PushQueues::start(const std::shared_ptr<PushOrder>& order) {
     enlist(changed_, queue);
     if (queue.wait) continue;
     queue.wait.emplace(peers_, to);
-    queue.active_since = context_.ticks;
     active_.push_back(queue);
   }
 }
@@ -39,13 +39,16 @@ void PushQueues::cancel(PushOrder& order) {
       if (queue.entries[i].order.get() != &order) continue;
       peers_.send(to, wire::Withdraw{queue.settled_on_link + i});
     }
-    const auto unoffered = queue.entries.begin() + static_cast<std::ptrdiff_t>(queue.offered);
-    const auto kept = std::remove_if(unoffered, queue.entries.end(),
-                                     [](const Entry& entry) { return entry.order->cancelled; });
-    queued_ -= queue.entries.end() - kept;
-    queue.entries.erase(kept, queue.entries.end());
-    note_if_empty(queue);
+    erase_void(queue);
   }
+}
+
+void PushQueues::erase_void(Queue& queue) {
+  const auto unoffered = queue.entries.begin() + static_cast<std::ptrdiff_t>(queue.offered);
+  const auto kept = std::remove_if(unoffered, queue.entries.end(), std::mem_fn(&Entry::is_void));
+  queued_ -= queue.entries.end() - kept;
+  queue.entries.erase(kept, queue.entries.end());
+  note_if_empty(queue);
 }
 
 bool PushQueues::on_stored(PeerId peer, const wire::Stored& stored) {
@@ -69,6 +72,18 @@ bool PushQueues::on_refused(PeerId peer, const wire::Refused& refused) {
   return true;
 }
 
+void PushQueues::on_full(PeerId peer, const wire::Full& full) {
+  Queue* queue = find_stable(queues_, peer);
+  if (queue == nullptr) return;
+  const Failure failure{ErrorCode::kStoreFull, Cause::kNoRoom, peers_.address(peer)};
+  for (std::size_t i = full.offer - queue->settled_on_link; i < queue->entries.size(); ++i) {
+    if (!queue->entries[i].item().staged) continue;
+    if (i < queue->offered) peers_.send(peer, wire::Withdraw{queue->settled_on_link + i});
+    settle(queue->entries[i], failure);
+  }
+  erase_void(*queue);
+}
+
 void PushQueues::settle_offered(Queue& queue, const Failure& failure) {
   --queue.offered;
   queue.offered_bytes -= queue.entries.front().item().ref.size;
@@ -76,12 +91,13 @@ void PushQueues::settle_offered(Queue& queue, const Failure& failure) {
   queue.resets = 0;
   settle(queue.entries.front(), failure);
   queue.entries.pop_front();
+  --queued_;
   enlist(changed_, queue);
   note_if_empty(queue);
 }
 
-void PushQueues::settle(const Entry& entry, const Failure& failure) {
-  --queued_;
+void PushQueues::settle(Entry& entry, const Failure& failure) {
+  if (std::exchange(entry.is_settled, true)) return;
   entry.item().failure = failure;
   entry.item().staged = {};
   PushOrder& order = *entry.order;
@@ -102,28 +118,30 @@ void PushQueues::on_reset(PeerId peer) {
   if (queue == nullptr) return;
   queue->offered = queue->offered_bytes = queue->settled_on_link = 0;
   queue->window = kFirstWindow;
-  queued_ -=
-      std::erase_if(queue->entries, [](const Entry& entry) { return entry.order->cancelled; });
-  if (++queue->resets == kMostResets) fail_all(*queue);
+  if (++queue->resets == kMostResets) fail_older_than(*queue, 0);
   enlist(changed_, *queue);
-  note_if_empty(*queue);
+  erase_void(*queue);
 }
 
+// Each push gets its full time, so one begun just after a heal is not failed for what went before.
 std::vector<PeerId> PushQueues::tick() {
   std::vector<PeerId> silent;
   for (Queue& queue : active_) {
-    const Ticks waited = context_.ticks - queue.active_since;
-    if (std::min(peers_.silence(queue.peer), waited) < kGiveUpAfter) continue;
-    fail_all(queue);
-    silent.push_back(queue.peer);
+    if (peers_.silence(queue.peer) >= kGiveUpAfter && fail_older_than(queue, kGiveUpAfter)) {
+      silent.push_back(queue.peer);
+    }
   }
   return silent;
 }
 
-void PushQueues::fail_all(Queue& queue) {
+// True if there were any.
+bool PushQueues::fail_older_than(Queue& queue, Ticks age) {
   const Failure failure = peers_.failure(ErrorCode::kNodeUnreachable, queue.peer);
-  for (const Entry& entry : std::exchange(queue.entries, {})) settle(entry, failure);
-  queue.offered = 0;
+  auto entry = queue.entries.begin();
+  for (; entry != queue.entries.end() && context_.ticks - entry->order->since >= age; ++entry) {
+    settle(*entry, failure);
+  }
+  return entry != queue.entries.begin();
 }
 
 void PushQueues::flush() {

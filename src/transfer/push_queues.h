@@ -29,6 +29,7 @@ struct PushOrder {
 
   std::vector<Item> items;
   std::function<void()> on_done;  // Not after cancel().
+  Ticks since = 0;
   std::size_t settled = 0;
   bool cancelled = false;
 };
@@ -45,6 +46,7 @@ class PushQueues {
   // These two return false if the link must be reset.
   bool on_stored(PeerId peer, const wire::Stored& stored);
   bool on_refused(PeerId peer, const wire::Refused& refused);
+  void on_full(PeerId peer, const wire::Full& full);
   void on_reset(PeerId peer);
 
   // Fails what waits for silent destinations, and returns them: their links must be reset.
@@ -62,6 +64,9 @@ class PushQueues {
   struct Entry {
     std::shared_ptr<PushOrder> order;
     std::size_t index;
+    bool is_settled = false;  // Early. It keeps its place only while it is on offer.
+
+    bool is_void() const { return is_settled || order->cancelled; }
 
     PushOrder::Item& item() const { return order->items[index]; }
   };
@@ -76,14 +81,15 @@ class PushQueues {
     std::uint64_t settled_on_link = 0;
     std::size_t window = kFirstWindow;
     std::uint32_t resets = 0;  // Since anything was settled.
-    Ticks active_since = 0;
+
     std::optional<Peers::Wait> wait;
   };
 
   void offer_more(Queue& queue);
   void settle_offered(Queue& queue, const Failure& failure);
-  void settle(const Entry& entry, const Failure& failure);
-  void fail_all(Queue& queue);
+  void settle(Entry& entry, const Failure& failure);
+  bool fail_older_than(Queue& queue, Ticks age);
+  void erase_void(Queue& queue);
   void note_if_empty(Queue& queue);
 
   const Context& context_;

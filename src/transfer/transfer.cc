@@ -30,7 +30,7 @@ bool Transfer::on_peer_message(PeerId peer, const wire::Message& message) {
   return wire::TransferKinds::dispatch(
       message, wire::Cases{
                    [&](const wire::Ping&) { peers.send(peer, wire::Pong{}); },
-                   [&](const wire::Pong&) {},
+                   [&](const wire::Pong&) { peers.on_pong(peer); },
                    [&](const wire::Grant& grant) {
                      seats.on_grant(peer, grant.object);
                      return sender.on_grant(peer, grant);
@@ -54,6 +54,7 @@ bool Transfer::on_peer_message(PeerId peer, const wire::Message& message) {
                    [&](const wire::Withdraw& withdraw) { arrivals.on_withdraw(peer, withdraw); },
                    [&](const wire::Stored& stored) { return pushes.on_stored(peer, stored); },
                    [&](const wire::Refused& refused) { return pushes.on_refused(peer, refused); },
+                   [&](const wire::Full& full) { pushes.on_full(peer, full); },
                });
 }
 

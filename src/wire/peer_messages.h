@@ -29,7 +29,7 @@ struct Grant {
   std::uint32_t length;
 };
 
-// "This many more pieces have left my socket."
+// "This many more pieces have left my socket." None, for a piece that is slowly getting through.
 struct Ack {
   static constexpr std::uint32_t kKind = 4;
   std::uint64_t pieces;
@@ -108,7 +108,14 @@ struct Refused {
   Failure failure;
 };
 
+// "This offer has waited for room for the whole --full-timeout." It goes on waiting, but scatters
+// must not, and a Refused cannot overtake it.
+struct Full {
+  static constexpr std::uint32_t kKind = 20;
+  std::uint64_t offer;
+};
+
 using TransferKinds = Kinds<Ping, Pong, Grant, Ack, Watch, Unwatch, Holding, Have, More, Doubt,
-                            Offer, Withdraw, Stored, Refused>;
+                            Offer, Withdraw, Stored, Refused, Full>;
 
 }  // namespace plasmid::wire

@@ -109,7 +109,7 @@ void Shell::on_greeted(std::unique_ptr<Line> line) {
 }
 
 void Shell::on_dial_failed(PeerId peer, Cause cause) {
-  resting_.insert(peer);
+  if (cause != Cause::kSilent) resting_.insert(peer);
   reset(peer, cause);
 }
 
@@ -121,9 +121,7 @@ void Shell::tick() {
   strangers_.remove_if([](const auto& stranger) { return stranger->age > kTicksPerTimeout; });
   std::vector<PeerId> late;
   for (auto& [peer, line] : dials_) {
-    if (++line->age >= (line->socket->is_established() ? kTicksPerTimeout : kAskAfter)) {
-      late.push_back(peer);
-    }
+    if (!line->socket->is_established() || ++line->age >= kTicksPerTimeout) late.push_back(peer);
   }
   for (const PeerId peer : late) on_dial_failed(peer, Cause::kSilent);
 }

@@ -41,7 +41,7 @@ class Simulation {
             world_.calls.answers(), world_.calls.errors(), world_.wiretap.landed_bytes()};
   }
 
- // Calls come in bursts, and faults follow closely on calls, when there is most to break.
+  // Calls come in bursts, and faults follow closely on calls, when there is most to break.
   void storm() {
     Dice& dice = run_.dice;
     workload_.begin();
@@ -92,10 +92,9 @@ class Simulation {
       run_.advance(2 * scenario_.timeout);
     }
     workload_.release_views();
-    const Duration limit = scenario_.faults == 0 ? Duration{} : scenario_.orphan_time / 4;
-    if (run_.advance_until([this] { return leftovers().empty(); }, limit + 3 * scenario_.timeout)) {
-      return;
-    }
+    // News of an owner's end can be lost with a connection, which only a keepalive then reveals.
+    const Duration limit = (scenario_.faults == 0 ? 1 : 8) * scenario_.timeout;
+    if (run_.advance_until([this] { return leftovers().empty(); }, limit)) return;
     run_.violate("4c back to zero", "{}", leftovers());
   }
 

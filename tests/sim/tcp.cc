@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/network.h"
+#include "os/tcp.h"
 
 namespace plasmid::sim {
 namespace {
@@ -71,10 +72,18 @@ void Socket::close() {
 }
 
 void Socket::abort() {
-  state_ = State::kBroken;
+  if (std::exchange(state_, State::kBroken) != State::kBroken) await_keepalive();
   unsent_.clear();
   unread_.clear();
   notify();
+}
+
+// The far end's kernel probes a connection that has been idle.
+void Socket::await_keepalive() {
+  const Duration idle = os::idle_limit(unacknowledged_limit(fabric_.run.scenario.timeout));
+  fabric_.run.after(fabric_.run.dice.up_to(idle), [far = far_] {
+    if (const std::shared_ptr<Socket> socket = far.lock()) socket->abort();
+  });
 }
 
 void Socket::queue(Segment segment) {

@@ -1,6 +1,5 @@
 // TCP, as far as a node can tell: ordered bytes that arrive in any pieces, a bounded buffer,
-// backoff and a limit on unacknowledged data, and two ends that learn of a break separately or not
-// at all.
+// backoff, a limit on unacknowledged data, and two ends that learn of a break at different times.
 #pragma once
 
 #include <cstdint>
@@ -60,7 +59,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   // What was written is still delivered.
   void close();
-  // The kernel forgets the connection. The far end finds out when it next sends.
+  // The kernel forgets the connection. The far end finds out when it next sends, or probes.
   void abort();
 
   std::function<void()> on_ready;
@@ -82,6 +81,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   void transmit();
   void launch(Segment segment);
   void on_arrived(Segment segment);
+  void await_keepalive();
   void await_acknowledgement();
   void retransmit(Time since, Duration waited);
 
