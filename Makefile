@@ -31,6 +31,20 @@ test-native: build-tests
 test-cluster: build-tests
 	$(BIN)/python -m pytest --numprocesses $(JOBS)
 
+.PHONY: test-fuzz soak-fuzz build-fuzzers
+test: test-fuzz
+soak: soak-fuzz
+
+test-fuzz: build-fuzzers
+	tools/fuzz.sh 20000 1
+
+soak-fuzz: build-fuzzers
+	tools/fuzz.sh 10000000 $(JOBS)
+
+build-fuzzers: needs-test
+	@test -f build/fuzz/build.ninja || cmake --preset fuzz
+	@cmake --build build/fuzz --parallel $(JOBS) --target fuzzers
+
 lint: build-tests
 	clang-format-19 --dry-run --Werror $(CXX_SOURCES)
 	$(BIN)/ruff format --check --quiet

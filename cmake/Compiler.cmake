@@ -27,3 +27,10 @@ if(PLASMID_SANITIZE)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=${PLASMID_SANITIZE})
 endif()
+
+# The fuzzers make well-formed input by themselves. Tracing comparisons would only slow them down,
+# and let addresses, which differ from run to run, steer them.
+if(PLASMID_SANITIZE MATCHES fuzzer)
+  add_compile_options(-fno-sanitize-coverage=trace-cmp,stack-depth,indirect-calls
+                      -fsanitize-coverage-allowlist=${PROJECT_SOURCE_DIR}/tests/fuzz/covered.txt)
+endif()

@@ -11,7 +11,7 @@ build_packages=(
   libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libsodium-dev libspdlog-dev libxxhash-dev
 )
 test_packages=(
-  clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev libgmock-dev libgtest-dev
+  clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19
   procps valgrind
 )
 

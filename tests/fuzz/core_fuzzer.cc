@@ -1,0 +1,279 @@
+// Feeds real Cores all that peers and workers can say, while they are busy.
+//
+// Three nodes do honest work with each other, which supplies the checksums, ids and rounds that a
+// fuzzer could not guess. Between any two steps of it the input may forge a message of any kind,
+// tamper with one on its way, damage a copy, reset a link, kill a worker or a node, or let time
+// pass. Whatever it does, no node may crash, take a wrong byte or exceed its budget; and once the
+// workers have gone, every node must come to rest holding nothing.
+#include <memory>
+
+#include "fake_node.h"
+
+namespace plasmid::fuzz {
+namespace {
+
+constexpr std::size_t kNodes = 3;
+constexpr Duration kTimeout = std::chrono::seconds(2);
+constexpr std::size_t kEverything = std::numeric_limits<std::size_t>::max();
+constexpr std::size_t kLargeStore = 1536 * kKiB;
+constexpr std::size_t kSmallStore = 384 * kKiB;
+
+// The limit on an input's own rounds keeps it cheap. The other is far beyond every deadline.
+constexpr int kMostRounds = 100;
+constexpr int kMostRoundsToRest = 5000;
+
+class Scene {
+ public:
+  explicit Scene(Input& input) : input_(input), forge_(input, kNodes, refs_) {
+    for (std::size_t index = 0; index < kNodes; ++index) start_node(index);
+  }
+
+  void take_step() {
+    // Honest work is named more often, so that even random input gets far.
+    static constexpr std::array kSteps{
+        &Scene::put,          &Scene::put,         &Scene::put,           &Scene::get,
+        &Scene::get,          &Scene::get,         &Scene::push,          &Scene::release,
+        &Scene::cancel,       &Scene::run,         &Scene::run,           &Scene::run,
+        &Scene::trickle,      &Scene::trickle,     &Scene::wait,          &Scene::wait,
+        &Scene::forge_peer,   &Scene::forge_peer,  &Scene::forge_peer,    &Scene::forge_peer,
+        &Scene::forge_crowd,  &Scene::forge_owner, &Scene::forge_request, &Scene::forge_request,
+        &Scene::forge_worker, &Scene::forge_piece, &Scene::tamper,        &Scene::damage,
+        &Scene::reset_link,   &Scene::kill_worker, &Scene::restart_node};
+    const std::size_t choice = input_.below(256);
+    (this->*kSteps[choice % kSteps.size()])();
+    if (choice >= 192) return;  // Several events may come before one flush.
+    for (auto& node : nodes_) node->flush();
+  }
+
+  // Forgeries can leave the two ends of a link waiting for each other, so links start afresh.
+  void wind_down() {
+    for (auto& node : nodes_) {
+      for (const Ref& ref : refs_) node->check_copy(ref);
+      for (std::size_t slot = 0; slot < FakeNode::kWorkers; ++slot) node->drop_worker(slot);
+      for (const Address& peer : node->linked_peers()) node->hang_up(peer, Cause::kReset);
+    }
+    for (int rounds = 0;; ++rounds) {
+      check(rounds < kMostRoundsToRest, "nodes without workers come to rest");
+      if (exchange()) continue;
+      Time next = kNever;
+      for (auto& node : nodes_) next = std::min(next, node->core().deadline());
+      if (next == kNever) break;
+      set_time(std::max(next, now_));
+    }
+    for (auto& node : nodes_) node->check_is_empty();
+  }
+
+ private:
+  // Incarnations are small, so that the owners and rounds that count on from them can be guessed.
+  void start_node(std::size_t index) {
+    static std::array<Buffer, kNodes> stores{Buffer(kLargeStore), Buffer(kLargeStore),
+                                             Buffer(kLargeStore)};
+    const Settings settings{.self = address_of(index),
+                            .incarnation = 20 * lives_++,
+                            .inflight_bytes = Budget::kSmallest,
+                            .timeout = kTimeout,
+                            .full_timeout = kTimeout / 4,
+                            .orphan_time = kTimeout};
+    const auto memory = std::span(stores[index]).last(input_.one_in(4) ? kSmallStore : kLargeStore);
+    nodes_[index] = std::make_unique<FakeNode>(settings, memory, refs_, now_);
+  }
+
+  FakeNode& any_node() { return *input_.pick(nodes_); }
+
+  FakeNode* node_at(const Address& address) {
+    const auto found = std::ranges::find(nodes_, address, &FakeNode::address);
+    return found == nodes_.end() ? nullptr : found->get();
+  }
+
+  // The handshake refuses a node's own name.
+  Address any_peer_of(const FakeNode& node) {
+    const auto peer = forge_.make<Address>();
+    return peer == node.address() ? address_of(peer.port % kNodes) : peer;
+  }
+
+  template <class Act>
+  void as_any_worker(Act act) {
+    const std::size_t choice = input_.below(kNodes * FakeNode::kWorkers);
+    FakeNode& node = *nodes_[choice % kNodes];
+    act(node, node.worker(choice / kNodes));
+    node.hear_worker(choice / kNodes);
+  }
+
+  void set_time(Time now) {
+    now_ = now;
+    for (auto& node : nodes_) node->set_time(now);
+  }
+
+  // No byte may move before both ends know of a reset.
+  void spread_resets() {
+    for (auto& node : nodes_) {
+      for (const Address& address : node->take_hung_up_on()) {
+        if (FakeNode* peer = node_at(address)) peer->on_hung_up_by(node->address(), Cause::kReset);
+      }
+    }
+  }
+
+  // Everyone hears all that waits for them. False if there was nothing.
+  bool exchange() {
+    bool any = false;
+    for (auto& node : nodes_) {
+      any = node->serve_workers() || any;
+      node->flush();
+      for (const Address& address : node->linked_peers()) {
+        spread_resets();
+        FakeNode* peer = node_at(address);
+        if (peer == nullptr) node->send_to_nobody(address);
+        any = (peer != nullptr && node->send_to(*peer, kEverything)) || any;
+      }
+    }
+    spread_resets();
+    for (auto& node : nodes_) any = any || node->is_stirred();
+    return any;
+  }
+
+  void put() {
+    as_any_worker([&](FakeNode& node, FakeWorker& worker) {
+      std::vector<Ref> refs(1 + input_.below(2));
+      for (Ref& ref : refs) {
+        ref.size = input_.pick(kObjectSizes);
+        ref.home = input_.one_in(3) ? forge_.make<Address>() : node.address();
+      }
+      worker.put(std::move(refs));
+      if (input_.one_in(4)) return;  // It stays a draft for now.
+      node.serve_workers();
+      node.serve_workers();
+    });
+  }
+
+  void get() {
+    as_any_worker([&](FakeNode& /*node*/, FakeWorker& worker) {
+      worker.request(wire::Get{}, forge_.make_few<Ref>());
+    });
+  }
+
+  void push() {
+    as_any_worker([&](FakeNode& /*node*/, FakeWorker& worker) {
+      const wire::Push push{.to = forge_.make<Address>()};
+      worker.request(push, forge_.make_few<Ref>());
+    });
+  }
+
+  void release() {
+    as_any_worker([](FakeNode& /*node*/, FakeWorker& worker) { worker.release_views(); });
+  }
+
+  void cancel() {
+    as_any_worker(
+        [&](FakeNode& /*node*/, FakeWorker& worker) { worker.cancel_recent(input_.below(3)); });
+  }
+
+  void run() {
+    for (std::size_t left = 1 + input_.below(8); left > 0 && rounds_++ < kMostRounds; --left) {
+      if (!exchange()) return;
+    }
+  }
+
+  // Stops within a head, within a payload, or after a block or two.
+  void trickle() {
+    FakeNode& from = any_node();
+    FakeNode* to = node_at(any_peer_of(from));
+    spread_resets();
+    if (to != nullptr) from.send_to(*to, std::size_t{50} << input_.below(13));
+  }
+
+  void wait() {
+    const bool in_silence = input_.one_in(2);
+    for (std::size_t left = 1 + input_.below(20); left > 0 && rounds_++ < kMostRounds; --left) {
+      set_time(now_ + tick_length(kTimeout));
+      for (auto& node : nodes_) node->flush();
+      if (!in_silence) exchange();
+    }
+  }
+
+  Buffer forge_for_node() {
+    if (input_.one_in(4)) return forge_.any_of(wire::AllKinds{});
+    return forge_.any_of(wire::TransferKinds{});
+  }
+
+  void forge_peer() {
+    FakeNode& node = any_node();
+    const Address peer = any_peer_of(node);
+    node.hear_forged(peer, message_in(forge_for_node()));
+  }
+
+  void forge_crowd() {
+    FakeNode& node = any_node();
+    const Buffer message = forge_for_node();
+    for (std::size_t peer = kNodes + input_.below(kAddresses - kNodes); peer < kAddresses; ++peer) {
+      node.hear_forged(address_of(peer), message_in(message));
+    }
+  }
+
+  template <class Kinds>
+  void forge_from_worker() {
+    as_any_worker(
+        [&](FakeNode& /*node*/, FakeWorker& worker) { worker.say_forged(forge_.any_of(Kinds{})); });
+  }
+  void forge_request() { forge_from_worker<wire::RequestKinds>(); }
+  void forge_owner() { forge_from_worker<wire::FromOwnerKinds>(); }
+  void forge_worker() { forge_from_worker<wire::AllKinds>(); }
+
+  void forge_piece() {
+    FakeNode& node = any_node();
+    const Address peer = any_peer_of(node);
+    const auto piece = forge_.make<wire::Piece>();
+    if (piece.payload_size() <= kSmallStore) node.writer(peer).add_piece(piece, 0);
+  }
+
+  // Before they are framed, so that the frame's checksums vouch for the result.
+  void tamper() {
+    FakeNode& node = any_node();
+    Buffer& messages = node.writer(any_peer_of(node)).messages();
+    if (input_.one_in(4)) return messages.clear();
+    if (input_.one_in(3) && messages.size() < kKiB) return extend(messages, Buffer(messages));
+    input_.flip_a_bit(messages);
+  }
+
+  void damage() {
+    FakeNode& node = any_node();
+    node.damage(forge_.make<ObjectId>(), input_);
+  }
+
+  void reset_link() {
+    FakeNode& node = any_node();
+    const Address peer = any_peer_of(node);
+    node.hang_up(peer, input_.one_in(3) ? Cause::kRefused : Cause::kReset);
+  }
+
+  void kill_worker() {
+    FakeNode& node = any_node();
+    node.drop_worker(input_.below(FakeNode::kWorkers));
+  }
+
+  void restart_node() {
+    const std::size_t index = input_.below(kNodes);
+    spread_resets();
+    start_node(index);
+    for (auto& node : nodes_) {
+      if (node != nodes_[index]) node->on_hung_up_by(address_of(index), Cause::kReset);
+    }
+  }
+
+  Input& input_;
+  std::vector<Ref> refs_;
+  Forge forge_;
+  Time now_{std::chrono::hours(1)};
+  std::uint64_t lives_ = 0;
+  int rounds_ = 0;
+  std::array<std::unique_ptr<FakeNode>, kNodes> nodes_;
+};
+
+}  // namespace
+
+void run(Input& input) {
+  Scene scene(input);
+  while (!input.is_used_up()) scene.take_step();
+  scene.wind_down();
+}
+
+}  // namespace plasmid::fuzz

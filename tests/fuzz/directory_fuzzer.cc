@@ -1,0 +1,134 @@
+// Feeds an owner's Directory any message, and holds its answers against a plain model: it names
+// just the holders that it was told of, and calls an object freed only once it is. When every Drop
+// has been answered, every free must have been, and nothing may be left to wait for.
+#include <map>
+#include <set>
+
+#include "base/patience.h"
+#include "forge.h"
+#include "owner/directory.h"
+
+namespace plasmid::fuzz {
+namespace {
+
+constexpr OwnerId kOwner{1};
+constexpr Duration kTimeout = std::chrono::seconds(2);
+
+class Owner {
+ public:
+  explicit Owner(Input& input) : input_(input), forge_(input, 3, refs_) {}
+
+  void take_step() {
+    const std::size_t choice = input_.below(8);
+    if (choice < 2) {
+      const auto home = forge_.make<Address>();
+      refs_.push_back({.id = directory_.issue(home), .owner_node = home});
+      holders_[refs_.back().id.number] = {home};
+    } else if (choice < 5) {
+      hear(forge_.any_of(wire::ToOwnerKinds{}));
+    } else if (choice == 5) {
+      hear(forge_.any_of(wire::AllKinds{}));
+    } else if (choice == 6) {
+      const auto numbers = forge_.make_few<std::uint64_t>();
+      for (const std::uint64_t number : numbers) holders_.erase(number);
+      directory_.abandon(numbers, now_);
+    } else {
+      pass(tick_length(kTimeout) * static_cast<int>(input_.below(32)));
+    }
+    check_answers();
+    check(directory_.objects() == holders_.size(), "it keeps just the live objects");
+  }
+
+  void wind_down() {
+    answers_drops_ = true;
+    pass(kTimeout);
+    check_answers();
+    check(directory_.deadline() == kNever, "it rests once every Drop is answered");
+    check(unanswered_frees_ == 0, "each free is answered once");
+  }
+
+ private:
+  void pass(Duration time) {
+    directory_.on_time(now_ += time);
+    check(directory_.deadline() > now_, "nothing that is due is left undone");
+  }
+
+  void hear(const Buffer& bytes) {
+    const wire::Message message = message_in(bytes);
+    check(directory_.on_message(message, now_) == wire::ToOwnerKinds::include(message),
+          "it takes just what is meant for owners");
+    if (const auto locate = message.as<wire::Locate>()) limit_ = locate->limit;
+    if (const auto free = message.as<wire::Free>()) {
+      ++unanswered_frees_;
+      for (const std::uint64_t number : free->items) holders_.erase(number);
+    } else if (const auto report = message.as<wire::Report>()) {
+      for (const auto& [number, change] : report->items) {
+        const auto object = holders_.find(number);
+        if (object == holders_.end()) continue;
+        object->second.erase(report->route.node);
+        if (change == wire::Change::kHeld) object->second.insert(report->route.node);
+      }
+    }
+  }
+
+  void check_answers() {
+    const Buffer said = std::exchange(outbox_, {});
+    for (Bytes unread = said; !unread.empty();) {
+      check(wire::FromOwnerKinds::dispatch(wire::take_message(unread).value(),
+                                           [this](const auto& answer) { check_answer(answer); }),
+            "it says only what owners may");
+    }
+  }
+
+  template <class Other>
+  void check_answer(const Other& /*answer*/) {}
+
+  void check_answer(const wire::In<wire::Freed>& /*freed*/) { --unanswered_frees_; }
+
+  void check_answer(const wire::In<wire::Located>& located) {
+    const auto object = holders_.find(located.number);
+    check((located.fate == wire::Fate::kFreed) == (object == holders_.end()), "its fate is true");
+    if (object == holders_.end()) return;
+    const std::set named(located.items.begin(), located.items.end());
+    check(std::ranges::includes(object->second, named), "it names only holders");
+    check(named.size() == std::min(limit_, object->second.size()), "it names as many as it may");
+  }
+
+  void check_answer(const wire::In<wire::Confirm>& confirm) { check_are_freed(confirm.items); }
+
+  void check_answer(const wire::In<wire::Drop>& drop) {
+    check_are_freed(drop.items);
+    if (!answers_drops_) return;
+    Buffer dropped;
+    wire::append(dropped, wire::Dropped{drop.route, drop.batch});
+    hear(dropped);
+  }
+
+  void check_are_freed(std::span<const std::uint64_t> numbers) const {
+    for (const std::uint64_t number : numbers) {
+      check(!holders_.contains(number), "no holder is told to drop a live object");
+    }
+  }
+
+  Input& input_;
+  std::vector<Ref> refs_;
+  Forge forge_;
+  Time now_;
+  Buffer outbox_;
+  Directory directory_{kOwner, kTimeout, outbox_};
+
+  std::map<std::uint64_t, std::set<Address>> holders_;
+  std::uint64_t limit_ = 0;  // Of the last Locate.
+  int unanswered_frees_ = 0;
+  bool answers_drops_ = false;
+};
+
+}  // namespace
+
+void run(Input& input) {
+  Owner owner(input);
+  while (!input.is_used_up()) owner.take_step();
+  owner.wind_down();
+}
+
+}  // namespace plasmid::fuzz

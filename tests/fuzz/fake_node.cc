@@ -1,0 +1,172 @@
+#include "fake_node.h"
+
+namespace plasmid::fuzz {
+
+FakeNode::FakeNode(const Settings& settings, MutableBytes memory, std::vector<Ref>& refs, Time now)
+    : settings_(settings), memory_(memory), refs_(refs), core_(settings, memory, *this, *this) {
+  set_time(now);
+}
+
+void FakeNode::set_time(Time now) {
+  now_ = now;
+  core_.set_time(now);
+}
+
+void FakeNode::flush() {
+  if (!std::exchange(stirred_, false) && now_ < core_.deadline()) return;
+  core_.flush();
+  check(core_.transfer().budget.peak() <= settings_.inflight_bytes, "the budget is kept");
+}
+
+FakeWorker& FakeNode::worker(std::size_t slot) {
+  if (!workers_[slot]) {
+    const OwnerId id = owners_.emplace_back(core_.add_worker());
+    workers_[slot].emplace(wire::Route{id, address()}, settings_.timeout, memory_, refs_);
+  }
+  return *workers_[slot];
+}
+
+void FakeNode::drop_worker(std::size_t slot) {
+  if (!workers_[slot]) return;
+  core_.remove_worker(workers_[slot]->id());
+  workers_[slot].reset();
+  stirred_ = true;
+}
+
+void FakeNode::hear_worker(std::size_t slot) {
+  if (!workers_[slot]) return;
+  const Buffer said = std::exchange(workers_[slot]->outbox(), {});
+  Bytes unread = said;
+  while (const auto message = wire::take_message(unread)) {
+    stirred_ = true;
+    if (!core_.on_worker_message(workers_[slot]->id(), *message)) return drop_worker(slot);
+  }
+}
+
+bool FakeNode::serve_workers() {
+  bool any = false;
+  for (std::size_t slot = 0; slot < kWorkers; ++slot) {
+    if (!workers_[slot]) continue;
+    any = any || !workers_[slot]->inbox().empty();
+    workers_[slot]->read_inbox(now_);
+    any = any || !workers_[slot]->outbox().empty();
+    hear_worker(slot);
+  }
+  return any;
+}
+
+Buffer& FakeNode::outbox(OwnerId worker) {
+  const auto found = std::ranges::find_if(
+      workers_, [&](const auto& slot) { return slot && slot->id() == worker; });
+  check(found != workers_.end(), "nothing is said to a worker that has gone");
+  return (*found)->inbox();
+}
+
+Channel& FakeNode::channel(PeerId peer) {
+  static Buffer scratch(16 * kKiB);
+  check(peer != kSelf, "a node has no link to itself");
+  return channels_.try_emplace(peer, core_, peer, memory_, scratch).first->second;
+}
+
+void FakeNode::send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) {
+  check(offset + piece.payload_size() <= memory_.size(), "a piece lies within the store");
+  channel(peer).writer().add_piece(piece, offset);
+}
+
+void FakeNode::disconnect(PeerId peer) {
+  channels_.erase(peer);
+  hung_up_on_.push_back(core_.transfer().peers.address(peer));
+}
+
+void FakeNode::hang_up(const Address& peer, Cause cause) {
+  hung_up_on_.push_back(peer);
+  on_hung_up_by(peer, cause);
+}
+
+void FakeNode::on_hung_up_by(const Address& peer, Cause cause) {
+  channels_.erase(id_of(peer));
+  core_.on_reset(id_of(peer), cause);
+  stirred_ = true;
+}
+
+std::vector<Address> FakeNode::linked_peers() {
+  std::vector<Address> peers;
+  for (const auto& [id, channel] : channels_) peers.push_back(core_.transfer().peers.address(id));
+  return peers;
+}
+
+void FakeNode::hear_forged(const Address& peer, const wire::Message& message) {
+  const PeerId id = id_of(peer);
+  channel(id);
+  core_.transfer().peers.on_heard(id);
+  stirred_ = true;
+  if (!core_.on_peer_message(id, message)) hang_up(peer, Cause::kReset);
+}
+
+// Takes what fits in the next place, or nothing if it has hung up.
+std::size_t FakeNode::receive(const Address& peer, Bytes bytes) {
+  Channel& link = channel(id_of(peer));
+  wire::FrameReader::Places places;
+  link.next_places(places);
+  const std::size_t count = pour(bytes, places.front());
+  stirred_ = true;
+  if (link.mark_filled(count)) return count;
+  hang_up(peer, Cause::kReset);
+  return 0;
+}
+
+bool FakeNode::send_to(FakeNode& to, std::size_t most) {
+  const auto link = channels_.find(id_of(to.address()));
+  if (link == channels_.end()) return false;
+  wire::FrameWriter& writer = link->second.writer();
+  for (std::size_t left = most; left > 0;) {
+    const auto unsent = writer.unsent();
+    if (unsent.empty()) return left < most;
+    const Bytes next = unsent.head.empty() ? unsent.payload.front().of(memory_) : unsent.head;
+    const std::size_t count = to.receive(address(), next.first(std::min(left, next.size())));
+    if (count == 0) break;
+    writer.mark_sent(count);
+    left -= count;
+  }
+  return true;
+}
+
+void FakeNode::send_to_nobody(const Address& peer) {
+  wire::FrameWriter& link = writer(peer);
+  for (auto unsent = link.unsent(); !unsent.empty(); unsent = link.unsent()) {
+    link.mark_sent(unsent.head.empty() ? unsent.payload.front().length : unsent.head.size());
+  }
+}
+
+void FakeNode::damage(const ObjectId& id, Input& input) {
+  const Copy* copy = core_.transfer().store.find(id);
+  if (copy == nullptr) return;
+  const auto block = static_cast<std::uint32_t>(input.below(copy->layout().all_blocks()));
+  const MutableBytes bytes = copy->extent_of(block).of(memory_);
+  input.flip_a_bit(bytes.first(std::min<std::size_t>(bytes.size(), 64)));
+  damaged_ = true;
+}
+
+// Its own workers can seal whatever they like. What came from a peer must be right.
+void FakeNode::check_copy(const Ref& ref) {
+  const Store& store = core_.transfer().store;
+  const Copy* copy = store.find(ref.id);
+  if (copy == nullptr || damaged_ || std::ranges::count(owners_, ref.id.owner) > 0) return;
+  for (std::uint32_t block = 0; block < copy->layout().all_blocks(); ++block) {
+    check(!copy->has(block) || copy->layout().is_intact(store.bytes(*copy), copy->checksum, block),
+          "every block that was fetched matches its checksum");
+  }
+}
+
+void FakeNode::check_is_empty() {
+  const Transfer& transfer = core_.transfer();
+  check(transfer.store.used() == 0 && transfer.store.objects() == 0, "the store ends empty");
+  check(transfer.store.primary_bytes() == 0 && transfer.store.cache_bytes() == 0,
+        "the store's accounts end at zero");
+  check(transfer.budget.used() == 0, "all credit comes back");
+  check(transfer.fetcher.fetches() == 0, "every fetch ends");
+  check(transfer.pushes.queued() == 0, "every push ends");
+  check(transfer.seats.tables() == 0, "every seat is given up");
+}
+
+}  // namespace plasmid::fuzz

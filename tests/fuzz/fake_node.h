@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "fake_worker.h"
+#include "node/channel.h"
+#include "node/core.h"
+
+namespace plasmid::fuzz {
+
+// A real Core and real Channels, with buffers in place of sockets. It treats a breach of the
+// protocol as a node does: the link is reset, or the worker is dropped.
+class FakeNode final : private Links, private WorkerLinks {
+ public:
+  static constexpr std::size_t kWorkers = 2;
+
+  FakeNode(const Settings& settings, MutableBytes memory, std::vector<Ref>& refs, Time now);
+
+  Core& core() { return core_; }
+  const Address& address() const { return settings_.self; }
+  void set_time(Time now);
+
+  // Connects one if the slot is empty.
+  FakeWorker& worker(std::size_t slot);
+  void drop_worker(std::size_t slot);
+  void hear_worker(std::size_t slot);
+  // Lets every worker read and answer. True if any had something to read or to say.
+  bool serve_workers();
+
+  wire::FrameWriter& writer(const Address& peer) { return channel(id_of(peer)).writer(); }
+  void hear_forged(const Address& peer, const wire::Message& message);
+  // Moves up to `most` bytes of what waits for `to`. True if there were any.
+  bool send_to(FakeNode& to, std::size_t most);
+  // As if the peer had read all that waits for it, and said nothing.
+  void send_to_nobody(const Address& peer);
+
+  std::vector<Address> linked_peers();
+  void hang_up(const Address& peer, Cause cause);
+  void on_hung_up_by(const Address& peer, Cause cause);
+  // The peers that have yet to learn that this node has hung up on them.
+  std::vector<Address> take_hung_up_on() { return std::exchange(hung_up_on_, {}); }
+
+  // Only if something has happened or is due, as in a real node.
+  void flush();
+  bool is_stirred() const { return stirred_; }
+
+  // Flips a bit in this node's copy, if it has one.
+  void damage(const ObjectId& id, Input& input);
+  void check_copy(const Ref& ref);
+  void check_is_empty();
+
+ private:
+  Buffer& outbox(PeerId peer) override { return channel(peer).writer().messages(); }
+  void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) override;
+  void disconnect(PeerId peer) override;
+  Buffer& outbox(OwnerId worker) override;
+
+  PeerId id_of(const Address& peer) { return core_.transfer().peers.id_of(peer); }
+  Channel& channel(PeerId peer);
+  std::size_t receive(const Address& peer, Bytes bytes);
+
+  const Settings settings_;
+  MutableBytes memory_;
+  std::vector<Ref>& refs_;
+  Time now_;
+  bool stirred_ = false;
+  bool damaged_ = false;
+  std::vector<OwnerId> owners_;  // Every worker that it has had.
+  std::array<std::optional<FakeWorker>, kWorkers> workers_;
+  std::map<PeerId, Channel> channels_;
+  std::vector<Address> hung_up_on_;
+  Core core_;  // Last, since its requests may still say something as they are destroyed.
+};
+
+}  // namespace plasmid::fuzz

@@ -1,0 +1,83 @@
+#include "fake_worker.h"
+
+#include "base/checksum.h"
+
+namespace plasmid::fuzz {
+
+void FakeWorker::put(std::vector<Ref> refs) {
+  std::vector<std::uint64_t> sizes;
+  for (const Ref& ref : refs) sizes.push_back(ref.size);
+  drafts_.emplace(next_tag_, std::move(refs));
+  request(wire::Allocate{}, sizes);
+}
+
+void FakeWorker::release_views() {
+  wire::append(outbox_, wire::Release{}, std::exchange(views_, {}));
+}
+
+void FakeWorker::cancel_recent(std::size_t age) {
+  const wire::Tag tag = next_tag_ - 1 - age;
+  drafts_.erase(tag);
+  wire::append(outbox_, wire::Cancel{tag});
+}
+
+void FakeWorker::say_forged(Bytes message) {
+  wire::AllKinds::dispatch(message_in(message), [&](const auto& decoded) {
+    if constexpr (requires { decoded.tag; }) forged_tags_.insert(decoded.tag);
+    closed_ = closed_ || decoded.kKind == wire::Close::kKind;
+  });
+  extend(outbox_, message);
+}
+
+void FakeWorker::read_inbox(Time now) {
+  const Buffer received = std::exchange(inbox_, {});
+  if (closed_) return;
+  for (Bytes unread = received; !unread.empty();) {
+    const wire::Message message = wire::take_message(unread).value();
+    if (wire::ToOwnerKinds::include(message)) {
+      check(directory_.on_message(message, now), "a node passes on only what an owner can read");
+    } else if (const auto done = message.as<wire::Done>()) {
+      on_done(*done);
+    } else if (const auto got = message.as<wire::Got>()) {
+      for (const wire::Outcome& outcome : got->items) {
+        if (!outcome.failure) views_.push_back(outcome.value);
+      }
+    }
+  }
+  directory_.on_time(now);
+}
+
+void FakeWorker::on_done(const wire::In<wire::Done>& done) {
+  auto draft = drafts_.extract(done.tag);
+  if (draft.empty() || forged_tags_.contains(done.tag)) return;
+  std::vector<Ref>& refs = draft.mapped();
+  check(done.items.size() == refs.size(), "each draft is given an offset");
+  for (std::size_t i = 0; i < refs.size(); ++i) {
+    refs[i].id = directory_.issue(refs[i].home);
+    refs[i].owner_node = self_.node;
+    refs[i].checksum = write(done.items[i].value, refs[i].size);
+    refs_.push_back(refs[i]);
+  }
+  wire::append(outbox_, wire::Seal{done.tag}, refs);
+}
+
+// Stores are not cleared between inputs, which would cost more than all the rest. A new number at
+// the start of each block is enough to keep stale bytes from passing for it.
+std::uint64_t FakeWorker::write(std::uint64_t offset, std::uint64_t size) {
+  static std::uint64_t blocks_written = 0;
+  const Layout layout(size);
+  check(offset + layout.stored_size() <= memory_.size(), "a draft lies within the store");
+  const MutableBytes stored = memory_.subspan(offset);
+  MutableBytes list = layout.extent(layout.root()).of(stored);
+  for (std::uint32_t block = 0; block < layout.data_blocks(); ++block) {
+    Bytes stamp = bytes_of(++blocks_written);
+    pour(stamp, layout.extent(block).of(stored));
+    if (layout.is_small()) break;
+    const std::uint64_t sum = checksum_of(layout.extent(block).of(stored));
+    Bytes entry = bytes_of(sum);
+    pour(entry, list.subspan(block * sizeof sum));
+  }
+  return checksum_of(list);
+}
+
+}  // namespace plasmid::fuzz
