@@ -3,13 +3,11 @@ find_package(GTest REQUIRED)
 include(${PROJECT_SOURCE_DIR}/cmake/AllMessages.cmake)
 
 file(GLOB_RECURSE unit_sources CONFIGURE_DEPENDS unit/*.cc)
-if(unit_sources)
 add_executable(unit_tests ${unit_sources})
 target_include_directories(unit_tests PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(unit_tests PRIVATE plasmid::node plasmid::client plasmid::all_messages
                                          GTest::gmock_main)
 add_test(NAME unit COMMAND unit_tests --gtest_brief=1)
-endif()
 
 if(PLASMID_SANITIZE MATCHES fuzzer)
   add_subdirectory(fuzz)

@@ -98,7 +98,6 @@ std::vector<Address> FakeNode::linked_peers() {
 void FakeNode::hear_forged(const Address& peer, const wire::Message& message) {
   const PeerId id = id_of(peer);
   channel(id);
-  core_.transfer().peers.on_heard(id);
   stirred_ = true;
   if (!core_.on_peer_message(id, message)) hang_up(peer, Cause::kReset);
 }

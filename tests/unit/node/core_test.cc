@@ -1,0 +1,62 @@
+// What a node does about peers and workers that break the protocol. The limits here are too large
+// for a fuzzer's inputs to reach.
+#include "unit/core_fixture.h"
+
+namespace plasmid {
+namespace {
+
+using Breaches = CoreFixture;
+
+TEST_F(Breaches, APeerMayNotHaveMoreThanSoManyGrantsUnanswered) {
+  const Buffer grant = encoded(wire::Grant{ref_of(1, 0).id, 0, 0});
+  for (std::size_t i = 0; i < wire::kMostGrants; ++i) {
+    ASSERT_TRUE(core_.on_peer_message(peer(1), first_in(grant)));
+  }
+  EXPECT_FALSE(hear(1, grant));
+}
+
+TEST_F(Breaches, APeerMayNotHaveMoreThanSoManyOffersUnsettled) {
+  const Buffer offer = encoded(wire::Offer{ref_of(1, kKiB), 1, 0});
+  for (std::size_t i = 0; i < wire::kMostOffers; ++i) ASSERT_TRUE(hear(1, offer));
+  EXPECT_FALSE(hear(1, offer));
+  reset(1);
+  EXPECT_EQ(store_.used(), 0);
+}
+
+TEST_F(Breaches, APeerMayNotAcknowledgeOrSettleWhatWasNotSent) {
+  EXPECT_FALSE(hear(1, encoded(wire::Ack{1})));
+  EXPECT_FALSE(hear(1, encoded(wire::Stored{1, 1})));
+}
+
+TEST_F(Breaches, APeerMayNotSpeakAsAWorker) {
+  EXPECT_FALSE(hear(1, encoded(wire::Allocate{1, 0}, {kKiB})));
+}
+
+TEST_F(Breaches, AnOwnerIsNotPassedMoreThanItCouldAnswer) {
+  EXPECT_FALSE(
+      hear(1, encoded(wire::Report{{worker_}}, Items<wire::Report>(wire::kMostItems + 1))));
+}
+
+TEST_F(Breaches, AnOwnerMayNotSayMoreThanFitsInAFrame) {
+  const Items<wire::Drop> numbers(wire::kMostMessageBytesInFrame / 8);
+  EXPECT_FALSE(hear_worker(encoded(wire::Drop{{worker_, node(1)}}, numbers)));
+}
+
+TEST_F(Breaches, AWorkerMayNotSpeakForAnotherOwner) {
+  EXPECT_FALSE(hear_worker(encoded(wire::Drop{{kOwner, node(1)}}, {1})));
+}
+
+TEST_F(Breaches, AWorkerMayNotReleaseWhatItWasNotLent) {
+  const Pin copy = add_copy(ref_of(1, kKiB));
+  EXPECT_FALSE(hear_worker(encoded(wire::Release{}, {copy->extent.offset})));
+}
+
+TEST_F(Breaches, AWorkerMayNotSealMoreThanItWasGiven) {
+  ASSERT_TRUE(hear_worker(encoded(wire::Allocate{1, 0}, {kKiB})));
+  EXPECT_FALSE(hear_worker(encoded(wire::Seal{1}, {Ref{{worker_, 1}, kMiB, 0, node(0), node(0)}})));
+  core_.remove_worker(worker_);
+  EXPECT_EQ(store_.used(), 0);
+}
+
+}  // namespace
+}  // namespace plasmid

@@ -1,0 +1,92 @@
+#include "store/store.h"
+
+#include "unit/support.h"
+
+namespace plasmid {
+namespace {
+
+// It has room for three objects.
+class StoreOfThree : public testing::Test {
+ protected:
+  Pin add(std::uint64_t number, OwnerId owner = kOwner) {
+    Pin copy = store_.pin_or_add({.id = {owner, number}, .size = kKiB});
+    if (copy) copy->stage = Copy::Stage::kVisible;
+    return copy;
+  }
+
+  bool has(std::uint64_t number) const { return store_.find({kOwner, number}) != nullptr; }
+
+  Buffer memory_ = Buffer(3 * kKiB);
+  Store store_{memory_};
+};
+
+TEST_F(StoreOfThree, EvictsWhatWasUsedLeastRecentlyAndSaysSo) {
+  for (const int number : {1, 2, 3, 1, 4}) add(number);
+  EXPECT_TRUE(has(1) && !has(2) && has(3) && has(4));
+  EXPECT_THAT(store_.take_evicted(), ElementsAre(ObjectId{kOwner, 2}));
+  EXPECT_THAT(store_.take_evicted(), IsEmpty());
+}
+
+TEST_F(StoreOfThree, EvictsNeitherAPrimaryNorWhatIsPinned) {
+  store_.make_primary(add(1));
+  const Pin second = add(2);
+  const Pin third = add(3);
+  EXPECT_FALSE(add(4));
+  EXPECT_TRUE(has(1) && has(2) && has(3));
+}
+
+TEST_F(StoreOfThree, EvictsNothingForWhatCouldNotFitAnyway) {
+  add(1);
+  const Pin second = add(2);
+  EXPECT_FALSE(store_.reserve(3 * kKiB));
+  EXPECT_TRUE(has(1));
+}
+
+TEST_F(StoreOfThree, ADroppedCopyKeepsItsMemoryUntilItsLastPinGoes) {
+  Pin first = add(1);
+  Pin second = first;
+  store_.drop(*first, ErrorCode::kObjectFreed);
+  EXPECT_FALSE(has(1));
+  EXPECT_EQ(second->dropped, ErrorCode::kObjectFreed);
+  first = {};
+  EXPECT_EQ(store_.used(), kKiB);
+  second = {};
+  EXPECT_EQ(store_.used(), 0);
+}
+
+TEST_F(StoreOfThree, ANewCopyOfADroppedObjectIsApartFromTheOld) {
+  Pin old = add(1);
+  store_.drop(*old, ErrorCode::kObjectCorrupt);
+  EXPECT_NE(add(1)->extent.offset, old->extent.offset);
+  store_.drop(*old, ErrorCode::kObjectCorrupt);
+  old = {};
+  EXPECT_TRUE(has(1));
+}
+
+TEST_F(StoreOfThree, WhatNeverBecameVisibleGoesWithItsHolder) {
+  store_.pin_or_add(ref_of(1, kKiB));
+  store_.reserve(kKiB);
+  EXPECT_FALSE(has(1));
+  EXPECT_EQ(store_.used(), 0);
+}
+
+TEST_F(StoreOfThree, AnOwnersEndTakesItsObjectsAndNoOthers) {
+  store_.make_primary(add(1));
+  add(2);
+  add(1, OwnerId{8});
+  store_.drop_all_of(kOwner, ErrorCode::kOwnerDied);
+  EXPECT_FALSE(store_.holds_any_of(kOwner));
+  EXPECT_EQ(store_.objects(), 1);
+  EXPECT_EQ(store_.primary_bytes(), 0);
+  EXPECT_EQ(store_.cache_bytes(), kKiB);
+}
+
+TEST(Store, ASumOfAbsurdSizesDoesNotWrapAround) {
+  std::uint64_t bytes = 0;
+  for (int i = 0; i < 1 << 21; ++i) {
+    ASSERT_GE(bytes = Store::add_footprint(bytes, UINT64_MAX), Layout::kLargestObject);
+  }
+}
+
+}  // namespace
+}  // namespace plasmid

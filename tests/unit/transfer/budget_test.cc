@@ -1,0 +1,117 @@
+// How large a window is, is a matter of tuning. These hold whatever it is.
+#include "transfer/budget.h"
+
+#include <deque>
+
+#include "transfer/turns.h"
+#include "unit/support.h"
+
+namespace plasmid {
+namespace {
+
+constexpr std::uint64_t kBlock = 64 * kKiB;
+
+class Windows : public testing::Test {
+ protected:
+  struct Peer : Turn {
+    std::uint64_t piece = 0;  // Zero: it has nothing to move.
+    std::uint64_t moved = 0;
+    int asked = 0;
+  };
+
+  void let_all_go_overdue() {
+    context_.now += kTimeout;
+    window_.expire();
+  }
+
+  bool take_turns() {
+    return turns_.run(window_, [&](Peer& peer) -> Step {
+      ++peer.asked;
+      if (peer.piece == 0) return {Step::Kind::kIdle};
+      if (!window_.is_under_ceiling(peer.piece)) return {Step::Kind::kAtCeiling};
+      charges_.emplace_back(window_, peer.piece);
+      peer.moved += peer.piece;
+      return {Step::Kind::kMoved, peer.piece};
+    });
+  }
+
+  Peer& join(std::uint64_t piece) {
+    Peer& peer = peers_.emplace_back();
+    peer.piece = piece;
+    turns_.join(peer);
+    return peer;
+  }
+
+  void fill_to_the_ceiling() {
+    while (window_.is_under_ceiling(kBlock)) charges_.emplace_back(window_, kBlock);
+    let_all_go_overdue();
+  }
+
+  Context context_{{.timeout = kTimeout}};
+  Budget budget_{16 * kMiB};
+  Window window_{context_, budget_, Direction::kSending};
+  std::deque<Charge> charges_;
+  Turns<Peer> turns_;
+  std::deque<Peer> peers_;
+};
+
+TEST_F(Windows, AChargeIsGivenBackWhenItEndsButThePeakStays) {
+  charges_.emplace_back(window_, kBlock);
+  EXPECT_EQ(budget_.used(), kBlock);
+  charges_.clear();
+  EXPECT_EQ(budget_.used(), 0);
+  EXPECT_EQ(budget_.peak(), kBlock);
+  EXPECT_EQ(window_.deadline(), kNever);
+}
+
+TEST_F(Windows, EvenEmptyPiecesUseUpTheBudget) { EXPECT_GT(Window::cost_of(0), 0); }
+
+TEST_F(Windows, OverduePiecesLeaveTheWindowButNotTheBudget) {
+  while (window_.has_room()) charges_.emplace_back(window_, kBlock);
+  let_all_go_overdue();
+  EXPECT_TRUE(window_.has_room());
+  EXPECT_EQ(budget_.used(), charges_.size() * kBlock);
+}
+
+TEST_F(Windows, OneDirectionAtItsCeilingLeavesTheOtherItsHalf) {
+  fill_to_the_ceiling();
+  EXPECT_EQ(budget_.used(), 8 * kMiB);
+  EXPECT_TRUE(Window(context_, budget_, Direction::kReceiving).is_under_ceiling(8 * kMiB));
+}
+
+TEST_F(Windows, APieceLargerThanTheCeilingGoesAlone) {
+  EXPECT_TRUE(window_.is_under_ceiling(kGiB));
+  charges_.emplace_back(window_, kBlock);
+  EXPECT_FALSE(window_.is_under_ceiling(kGiB));
+}
+
+TEST_F(Windows, PeersGetEqualBytesWhateverTheSizeOfTheirPieces) {
+  for (const std::uint64_t piece : {4 * kKiB, 50 * kKiB, 512 * kKiB}) join(piece);
+  for (; peers_[0].moved < 256 * kMiB; charges_.clear()) take_turns();
+  for (const Peer& peer : peers_) {
+    EXPECT_NEAR(static_cast<double>(peer.moved) / static_cast<double>(peers_[0].moved), 1, 0.02);
+  }
+}
+
+TEST_F(Windows, AnIdlePeerIsNotAskedAgainUntilItJoins) {
+  const Peer& idle = join(0);
+  join(kBlock);
+  for (int i = 0; i < 100; ++i, charges_.clear()) take_turns();
+  EXPECT_EQ(idle.asked, 1);
+}
+
+TEST_F(Windows, AtTheCeilingSmallPiecesDoNotStarveALargeOne) {
+  fill_to_the_ceiling();
+  const Peer& large = join(4 * kBlock);
+  const Peer& small = join(kKiB);
+  for (int i = 0; i < 4; ++i) {
+    EXPECT_FALSE(take_turns());
+    charges_.pop_front();
+  }
+  take_turns();
+  EXPECT_EQ(large.moved, 4 * kBlock);
+  EXPECT_EQ(small.moved, 0);
+}
+
+}  // namespace
+}  // namespace plasmid

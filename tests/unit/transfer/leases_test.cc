@@ -1,0 +1,123 @@
+#include "unit/core_fixture.h"
+
+namespace plasmid {
+namespace {
+
+using wire::Change;
+
+struct Watcher final : OwnerWatch {
+  void on_owner_lost(const Failure& why) override { failure = why; }
+  void on_renewed() override { renewed = true; }
+
+  Failure failure;
+  bool renewed = false;
+};
+
+// A cached copy of one object, whose owner is on node 1.
+class Lease : public CoreFixture {
+ protected:
+  Lease() { add_copy(ref_); }
+
+  Kept<wire::Report> next_report() {
+    for (Ticks waited = 0; waited < 1000; ++waited, pass(1)) {
+      if (auto reports = take<wire::Report>(sent_to(1)); !reports.empty()) return reports.back();
+    }
+    throw std::runtime_error("no report came");
+  }
+
+  void confirm(const wire::Report& report, const Items<wire::Confirm>& freed = {}) {
+    ASSERT_TRUE(hear(1, encoded(wire::Confirm{{kOwner}, report.round, 1}, freed)));
+  }
+
+  bool is_held() const { return store_.find(ref_.id) != nullptr; }
+  bool is_fresh() const { return transfer_.leases.is_fresh(*store_.find(ref_.id)); }
+
+  const Ref ref_ = ref_of(1, kKiB);
+  Watcher watcher_;
+};
+
+TEST_F(Lease, NewCopiesAreReportedTogetherAndSoon) {
+  add_copy(ref_of(2, kKiB));
+  pass(kTicksPerTimeout / 4);
+  EXPECT_THAT(take<wire::Report>(sent_to(1)).at(0).items, SizeIs(2));
+}
+
+TEST_F(Lease, AnEvictionIsReported) {
+  confirm(next_report());
+  for (std::uint64_t number = 2; is_held(); ++number) add_copy(ref_of(number, 256 * kKiB));
+  const auto changes = next_report().items;
+  EXPECT_TRUE(std::ranges::any_of(changes, [](const wire::Reported& reported) {
+    return reported.number == 1 && reported.change == Change::kGone;
+  }));
+}
+
+TEST_F(Lease, AReportThatAResetSwallowedIsSentAgain) {
+  next_report();
+  reset(1);
+  EXPECT_THAT(next_report().items, SizeIs(1));
+}
+
+TEST_F(Lease, ACopyGoesStaleWithinTheTimeoutAndOneRoundTripRenewsIt) {
+  confirm(next_report());
+  EXPECT_TRUE(is_fresh());
+  pass(kTicksPerTimeout);
+  EXPECT_FALSE(is_fresh());
+  transfer_.leases.await_renewal(watcher_, kOwner, node(1), transfer_.context.ticks);
+  confirm(next_report());
+  EXPECT_TRUE(watcher_.renewed && is_fresh());
+}
+
+TEST_F(Lease, ALateAnswerVouchesOnlyForTheTimeOfItsQuestion) {
+  const auto report = next_report();
+  pass(kTicksPerTimeout);
+  confirm(report);
+  EXPECT_FALSE(is_fresh());
+}
+
+TEST_F(Lease, AnAnswerToAnotherRoundIsIgnored) {
+  auto report = next_report();
+  transfer_.leases.await_renewal(watcher_, kOwner, node(1), transfer_.context.ticks);
+  --report.round;
+  confirm(report);
+  EXPECT_FALSE(watcher_.renewed);
+}
+
+TEST_F(Lease, AnAnswerDropsWhatItSaysWasFreed) {
+  confirm(next_report(), {1});
+  EXPECT_FALSE(is_held());
+}
+
+TEST_F(Lease, ASilentOwnerFailsReadersInTimeAndCostsNoCopy) {
+  transfer_.leases.watch(watcher_, kOwner, node(1));
+  pass(kTicksPerTimeout / 2);
+  EXPECT_FALSE(watcher_.failure);
+  pass(kTicksPerTimeout / 2);
+  EXPECT_EQ(watcher_.failure.code, ErrorCode::kOwnerDied);
+  EXPECT_TRUE(is_held());
+}
+
+TEST_F(Lease, AnOwnerThatAnswersIsWaitedOnForAsLongAsItTakes) {
+  transfer_.leases.watch(watcher_, kOwner, node(1));
+  for (const Time end = now_ + (2 * kOrphanTime); now_ < end;) confirm(next_report());
+  EXPECT_FALSE(watcher_.failure);
+  EXPECT_TRUE(is_held());
+}
+
+TEST_F(Lease, OnlyTheOwnersOwnNodeCanProveItsEnd) {
+  ASSERT_TRUE(hear(2, encoded(wire::OwnerGone{kOwner})));
+  EXPECT_TRUE(is_held());
+  ASSERT_TRUE(hear(1, encoded(wire::OwnerGone{kOwner})));
+  EXPECT_FALSE(is_held());
+}
+
+TEST_F(Lease, SilenceForTheWholeOrphanTimeDropsTheCopiesAndLeavesNothingToDo) {
+  next_report();
+  pass((kOrphanTime / tick_length(kTimeout)) - 1);
+  EXPECT_TRUE(is_held());
+  pass(1);
+  EXPECT_FALSE(is_held());
+  EXPECT_EQ(core_.deadline(), kNever);
+}
+
+}  // namespace
+}  // namespace plasmid

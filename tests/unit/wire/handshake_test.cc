@@ -1,0 +1,102 @@
+#include "wire/handshake.h"
+
+#include "unit/support.h"
+
+namespace plasmid::wire {
+namespace {
+
+Handshake dialer(std::string_view secret = "ours", const Address& to = node(2), Nonce nonce = {1}) {
+  return Handshake::dial(key_from_secret(secret), node(1), to, nonce);
+}
+
+Handshake acceptor(Nonce nonce = {2}) {
+  return Handshake::accept(key_from_secret("ours"), node(2), nonce);
+}
+
+// Gives it the bytes one at a time, and returns what it says to them.
+Buffer tell(Handshake& side, const Buffer& bytes = {}) {
+  for (const std::byte byte : bytes) {
+    if (side.room().empty()) break;
+    side.room().front() = byte;
+    side.mark_filled(1);
+  }
+  return std::exchange(side.outbox(), {});
+}
+
+struct Meeting {
+  Handshake calling = dialer();
+  Handshake called = acceptor();
+  Buffer hello = tell(calling);
+  Buffer answer = tell(called, hello);
+  Buffer proof = tell(calling, answer);
+  Buffer afterwards = tell(called, proof);
+};
+
+TEST(Handshake, SucceedsOnBothSidesWithMessagesOfPinnedSizes) {
+  const Meeting meeting;
+  EXPECT_TRUE(meeting.calling.succeeded() && meeting.called.succeeded());
+  EXPECT_EQ(meeting.called.dialer(), node(1));
+  EXPECT_THAT(meeting.hello, SizeIs(92));
+  EXPECT_THAT(meeting.answer, SizeIs(56));
+  EXPECT_THAT(meeting.proof, SizeIs(32));
+  EXPECT_THAT(meeting.afterwards, IsEmpty());
+}
+
+TEST(Handshake, AWrongSecretIsToldOnlyThat) {
+  const Meeting meeting{dialer("theirs")};
+  EXPECT_EQ(meeting.calling.failure(), Cause::kWrongSecret);
+  EXPECT_EQ(meeting.called.failure(), Cause::kWrongSecret);
+  EXPECT_THAT(Bytes(meeting.answer).subspan(8), testing::Each(std::byte{0}));
+}
+
+TEST(Handshake, ANodeRefusesACallMeantForAnother) {
+  EXPECT_EQ(Meeting{dialer("ours", node(3))}.calling.failure(), Cause::kWrongName);
+}
+
+TEST(Handshake, AnotherVersionIsNamedAsTheCause) {
+  Buffer hello = Meeting{}.hello;
+  hello[4] ^= std::byte{0x80};
+  Handshake calling = dialer();
+  Handshake called = acceptor();
+  tell(calling, tell(called, hello));
+  EXPECT_EQ(calling.failure(), Cause::kWrongVersion);
+}
+
+TEST(Handshake, AStrangerWithAnotherProtocolIsToldNothing) {
+  Handshake called = acceptor();
+  EXPECT_THAT(tell(called, Buffer(200, std::byte{'G'})), IsEmpty());
+  EXPECT_EQ(called.failure(), Cause::kRefused);
+}
+
+TEST(Handshake, AReplayedDialerFails) {
+  const Meeting recorded;
+  Handshake called = acceptor({3});
+  tell(called, recorded.hello);
+  tell(called, recorded.proof);
+  EXPECT_EQ(called.failure(), Cause::kWrongSecret);
+}
+
+TEST(Handshake, AReplayedAcceptorFails) {
+  Handshake calling = dialer("ours", node(2), {3});
+  tell(calling, Meeting{}.answer);
+  EXPECT_EQ(calling.failure(), Cause::kWrongSecret);
+}
+
+TEST(Handshake, NoSignatureThatWasSeenStandsInForTheProof) {
+  const Meeting seen;
+  for (const Buffer& message : {seen.hello, seen.answer}) {
+    Handshake called = acceptor();
+    tell(called, seen.hello);
+    tell(called, Buffer(message.end() - sizeof(Signature), message.end()));
+    EXPECT_EQ(called.failure(), Cause::kWrongSecret);
+  }
+}
+
+TEST(Handshake, AHelloReflectedToItsSenderIsRefused) {
+  Handshake itself = Handshake::accept(key_from_secret("ours"), node(1), {3});
+  tell(itself, Meeting{}.hello);
+  EXPECT_EQ(itself.failure(), Cause::kWrongName);
+}
+
+}  // namespace
+}  // namespace plasmid::wire

@@ -1,0 +1,86 @@
+// Structs go on the wire as they lie in memory. If one of these must change, so must
+// kProtocolVersion.
+#include <map>
+
+#include "all_messages.h"
+#include "unit/support.h"
+#include "wire/frame.h"
+
+namespace plasmid::wire {
+namespace {
+
+// Of the struct, and of one item.
+using Sizes = std::pair<std::size_t, std::size_t>;
+
+template <class M>
+Sizes sizes_of() {
+  if constexpr (HasItems<M>) return {kHeadSize<M>, sizeof(typename M::Item)};
+  return {kHeadSize<M>, 0};
+}
+
+template <class... Ms>
+std::multimap<std::uint32_t, Sizes> sizes_by_kind(Kinds<Ms...> /*kinds*/) {
+  return {{Ms::kKind, sizes_of<Ms>()}...};
+}
+
+TEST(Messages, EachKindHasOneStructOfAPinnedSize) {
+  const std::multimap<std::uint32_t, Sizes> pinned{
+      {1, {0, 0}},     // Ping
+      {2, {0, 0}},     // Pong
+      {3, {24, 0}},    // Grant
+      {4, {8, 0}},     // Ack
+      {5, {16, 0}},    // Watch
+      {6, {16, 0}},    // Unwatch
+      {7, {24, 18}},   // Holding
+      {8, {24, 8}},    // Have
+      {9, {16, 0}},    // More
+      {10, {24, 0}},   // Doubt
+      {11, {80, 0}},   // Offer
+      {12, {8, 0}},    // Withdraw
+      {13, {8, 0}},    // Stored
+      {14, {24, 0}},   // Refused
+      {32, {40, 16}},  // Report
+      {33, {48, 8}},   // Confirm
+      {34, {40, 8}},   // Drop
+      {35, {40, 0}},   // Dropped
+      {36, {56, 0}},   // Locate
+      {37, {56, 18}},  // Located
+      {38, {40, 8}},   // Free
+      {39, {40, 0}},   // Freed
+      {40, {8, 0}},    // OwnerGone
+      {64, {56, 1}},   // Welcome
+      {65, {16, 8}},   // Allocate
+      {66, {8, 72}},   // Seal
+      {67, {8, 72}},   // Get
+      {68, {0, 8}},    // Release
+      {69, {32, 72}},  // Push
+      {70, {8, 0}},    // Cancel
+      {71, {24, 0}},   // Contains
+      {72, {8, 0}},    // AskStats
+      {73, {0, 0}},    // Close
+      {74, {8, 32}},   // Done
+      {75, {16, 1}},   // Rejected
+      {76, {8, 18}},   // Holders
+      {77, {8, 40}},   // Stats
+      {78, {8, 32}},   // Got
+  };
+  EXPECT_THAT(sizes_by_kind(AllKinds{}), testing::ContainerEq(pinned));
+}
+
+TEST(Messages, ThePartsOfAFrameHavePinnedSizes) {
+  EXPECT_EQ(sizeof(FrameHeader), 24);
+  EXPECT_EQ(sizeof(Piece), 8);
+  EXPECT_EQ(sizeof(Prefix), 8);
+  EXPECT_EQ(kLeadSize, 128);
+}
+
+TEST(Messages, TheLongestThatAnOwnerSendsOrIsSentFitInAFrame) {
+  for (const Buffer& longest : {encoded(Report{}, Items<Report>(kMostItems)),
+                                encoded(Confirm{}, Items<Confirm>(2 * kMostItems)),
+                                encoded(Located{}, Items<Located>(kMostItems))}) {
+    EXPECT_LE(longest.size(), kMostMessageBytesInFrame);
+  }
+}
+
+}  // namespace
+}  // namespace plasmid::wire
