@@ -71,8 +71,10 @@ std::vector<Address> Seats::introductions(const Table& table, PeerId peer) {
 void Seats::on_more(PeerId peer, const ObjectId& id) {
   Table* table = find_in(tables_, id);
   if (table == nullptr || table->seat_of(peer) == nullptr) return;
+  // A seat can outlive its copy, and a false ref can then give the id to a small one.
   const Copy* copy = store_.find(id);
-  if (copy == nullptr || !copy->is_whole()) return tell(peer, id, wire::Holds::kNothing, false);
+  const bool seedable = copy != nullptr && copy->is_whole() && !copy->layout().is_small();
+  if (!seedable) return tell(peer, id, wire::Holds::kNothing, false);
   show_more(*table, *copy, peer);
 }
 

@@ -137,6 +137,7 @@ class Scene {
       for (Ref& ref : refs) {
         ref.size = input_.pick(kObjectSizes);
         ref.home = input_.one_in(3) ? forge_.make<Address>() : node.address();
+        if (input_.one_in(8)) ref.id.number = 1;
       }
       worker.put(std::move(refs));
       if (input_.one_in(4)) return;  // It stays a draft for now.

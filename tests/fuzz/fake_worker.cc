@@ -53,7 +53,8 @@ void FakeWorker::on_done(const wire::In<wire::Done>& done) {
   std::vector<Ref>& refs = draft.mapped();
   check(done.items.size() == refs.size(), "each draft is given an offset");
   for (std::size_t i = 0; i < refs.size(); ++i) {
-    refs[i].id = directory_.issue(refs[i].home);
+    const ObjectId id = directory_.issue(refs[i].home);
+    refs[i].id = {id.owner, refs[i].id.number != 0 ? refs[i].id.number : id.number};
     refs[i].owner_node = self_.node;
     refs[i].checksum = write(done.items[i].value, refs[i].size);
     refs_.push_back(refs[i]);
