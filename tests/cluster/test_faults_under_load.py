@@ -6,7 +6,7 @@ import sys
 from plasmid.bench.faults import checker, record
 from plasmid.bench.faults.verdict import Promise
 
-SHORT_RUN = "bench faults --nodes 4 --seconds 25 --seed 1 --records"
+SHORT_RUN = "bench faults --nodes 6 --seconds 25 --seed 1 --records"
 
 
 def test_the_promises_hold_while_nodes_fail_under_load(tmp_path):

@@ -48,9 +48,7 @@ def run(options: argparse.Namespace) -> dict[str, object]:
         return {}
     records = Path(options.records or tempfile.mkdtemp(prefix="plasmid-faults-"))
     progress(f"{options.rounds} rounds on {options.nodes} nodes, recorded in {records}")
-    total = Verdict()
-    for verdict in run_rounds(options, records):
-        total.add(verdict)
+    total = run_rounds(options, records)
     with contextlib.suppress(OSError):
         records.rmdir()  # If it is empty.
     return _report(total, records)

@@ -1,10 +1,10 @@
 """Rounds on this machine: each is a fresh cluster whose hosts are processes."""
 
 import argparse
+import contextlib
 import random
 import secrets
 import shutil
-from collections.abc import Iterator
 from functools import partial
 from multiprocessing import Pipe, connection
 from pathlib import Path
@@ -21,31 +21,35 @@ _LINK_RATE = 200e6  # Slow enough that faults often land in the middle of a tran
 _SECONDS_TO_START = 2
 
 
-def run_rounds(options: argparse.Namespace, records: Path) -> Iterator[Verdict]:
+def run_rounds(options: argparse.Namespace, records: Path) -> Verdict:
     """Runs the rounds, some side by side. Only a round that breaks a promise keeps its record."""
     seeds = list(range(options.seed, options.seed + options.rounds))
-    running = {}
-    while seeds or running:
-        while seeds and len(running) < options.parallel:
-            seed, (ours, theirs) = seeds.pop(0), Pipe()
-            directory = records / f"seed-{seed}"
-            running[ours] = seed, directory, fork(partial(_round, options, seed, directory, theirs))
-            theirs.close()
-        for ready in connection.wait(running):
-            seed, directory, process = running.pop(ready)
-            try:
-                verdict = ready.recv()
-            except EOFError:
-                raise BenchError(
-                    f"the round with seed {seed} broke down: see {directory}"
-                ) from None
-            process.join()
-            faults, violations = verdict.totals["faults"], len(verdict.violations)
-            progress(f"seed {seed}: {faults} faults, {violations} violations")
-            verdict.violations = [(p, f"seed {seed}: {text}") for p, text in verdict.violations]
-            if not violations and not options.records:
-                shutil.rmtree(directory)
-            yield verdict
+    running, total = {}, Verdict()
+    with contextlib.ExitStack() as cleanup:
+        while seeds or running:
+            while seeds and len(running) < options.parallel:
+                seed, (ours, theirs) = seeds.pop(0), Pipe()
+                running[ours] = seed, records / f"seed-{seed}"
+                cleanup.callback(fork(partial(_round, options, *running[ours], theirs)).kill)
+                theirs.close()
+            for ready in connection.wait(running):
+                seed, directory = running.pop(ready)
+                verdict = _receive(ready, seed, directory)
+                if not verdict.violations and not options.records:
+                    shutil.rmtree(directory)
+                total.add(verdict)
+    return total
+
+
+def _receive(results: connection.Connection, seed: int, directory: Path) -> Verdict:
+    try:
+        verdict = results.recv()
+    except EOFError:
+        raise BenchError(f"the round with seed {seed} broke down: see {directory}") from None
+    faults, violations = verdict.totals["faults"], len(verdict.violations)
+    progress(f"seed {seed}: {faults} faults, {violations} violations")
+    verdict.violations = [(which, f"seed {seed}: {text}") for which, text in verdict.violations]
+    return verdict
 
 
 def _round(
