@@ -142,5 +142,5 @@ def command(scratch, monkeypatch):
     monkeypatch.setenv("PLASMID_STATE_DIR", str(scratch / "state"))
     monkeypatch.delenv("PLASMID_SOCKET", raising=False)
     program = Path(sys.executable).with_name("plasmid")
-    yield lambda *arguments: run(program, *arguments, cwd=scratch)
+    yield lambda *arguments: run(program, *arguments)
     run(program, "down")
