@@ -27,8 +27,8 @@ def checked_cluster(nodes: int, **options):
     with plasmid.LocalCluster(nodes, **options) as cluster:
         yield cluster
         for node in cluster.nodes:
-            node.process.terminate()
             node.thaw()
+            node.process.terminate()
         for node in cluster.nodes:
             assert node.process.wait() in (0, -signal.SIGKILL), node.log.read_text()
 
