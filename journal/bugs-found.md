@@ -64,3 +64,9 @@ Found by reading `Seats`, and confirmed by `Seeder.HasNothingMoreForASeatThatOut
 core fuzzer had missed it. A watcher's seat outlives the copy of a large object. If a worker then sealed an empty object
 under the same id, the watcher's `More` divided by that one's block size. `More` now gets "nothing" for a small copy, and
 the fuzzer's workers now reuse ids.
+
+## A long push was lost without a word if its worker closed or exited next
+Found by reading `Session::close`, and confirmed: of 1,000 refs all arrived, and of 20,000 none. `push` returned while the
+part of its request that the socket had not taken was still in the worker's memory. It now waits for its own node in
+that case. The node also dropped a closed worker's unread requests if a write to it failed first; it now reads them.
+That window is a few microseconds wide, and no test hits it.

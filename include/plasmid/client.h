@@ -126,9 +126,11 @@ class Client {
   [[nodiscard]] std::vector<Result<View>> get_many(std::span<const Ref> refs,
                                                    const GetOptions& options = {});
 
-  // Returns at once. Objects become visible at `node` in the order in which this node was
-  // asked to push them. They need not be on this node.
-  [[nodiscard]] Result<Push> push(std::span<const Ref> refs, const Address& node);
+  // Returns as soon as this node is sure to get the request, which then outlives the worker.
+  // Objects become visible at `node` in the order in which this node was asked to push them. They
+  // need not be on this node.
+  [[nodiscard]] Result<Push> push(std::span<const Ref> refs, const Address& node,
+                                  const Wait& wait = {});
 
   // Is the object whole on this node now? Fetches nothing.
   [[nodiscard]] Result<bool> contains(const Ref& ref, const Wait& wait = {});

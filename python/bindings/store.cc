@@ -98,7 +98,8 @@ class Store {
   Push push(nb::handle objects, std::string_view name) {
     const std::vector<Ref> refs = one_or_many_refs(objects);
     const Address destination = address_of(name);
-    return unwrap(blocking({}, [&](const Wait&) { return client_->push(refs, destination); }));
+    return unwrap(
+        blocking({}, [&](const Wait& wait) { return client_->push(refs, destination, wait); }));
   }
 
   bool contains(nb::handle object, Timeout timeout) {

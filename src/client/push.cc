@@ -33,15 +33,19 @@ Result<> Push::wait(const Wait& wait) const {
 
 void Push::cancel() const { state_->call.cancel(); }
 
-Result<Push> Client::push(std::span<const Ref> refs, const Address& node) {
+Result<Push> Client::push(std::span<const Ref> refs, const Address& node, const Wait& wait) {
   if (auto allowed = check_count(refs.size()); !allowed) return fail(allowed.error());
   if (auto usable = state_->session->check_usable(); !usable) return fail(usable.error());
   auto push = std::make_shared<Push::State>(state_->session);
   push->to = node;
   push->objects.reserve(refs.size());
   for (const Ref& ref : refs) push->objects.push_back(ref.id);
-  push->call.detach();
   if (!refs.empty()) push->call.send(wire::Push{0, node}, refs);
+  // What the socket has not taken would end with this process. Any later answer shows that it has.
+  if (!refs.empty() && state_->session->has_unsent()) {
+    if (auto heard = contains(refs.front(), wait); !heard) return fail(heard.error());
+  }
+  push->call.detach();
   return Push(std::move(push));
 }
 

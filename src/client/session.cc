@@ -62,6 +62,11 @@ Result<> Session::check_usable() {
   return ended_ ? fail(*ended_) : Result<>();
 }
 
+bool Session::has_unsent() {
+  const std::lock_guard lock(mutex_);
+  return outbox_.size() > 0;
+}
+
 void Session::issue(std::span<Ref> refs) {
   const std::lock_guard lock(mutex_);
   for (Ref& ref : refs) {

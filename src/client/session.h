@@ -54,6 +54,7 @@ class Session {
   bool is_inherited() const { return getpid() != process_; }
 
   Result<> check_usable();
+  bool has_unsent();
 
   // Fills in the ids and the owner of refs whose homes are set.
   void issue(std::span<Ref> refs);

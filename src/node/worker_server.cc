@@ -70,8 +70,7 @@ bool WorkerServer::welcome(Connection& connection) {
 void WorkerServer::ExitWatch::on_ready(bool /*readable*/, bool /*writable*/) {
   pollfd ended{.fd = process.get(), .events = POLLIN};
   if (poll(&ended, 1, 0) != 1) return;
-  connection.read();  // It may have started a push as its last act.
-  connection.server.close(connection);
+  connection.server.close_after_reading(connection);
 }
 
 void WorkerServer::Connection::on_ready(bool readable, bool writable) {
@@ -96,6 +95,12 @@ bool WorkerServer::Connection::read() {
   return true;
 }
 
+// A worker that has gone may have started a push as its last act.
+void WorkerServer::close_after_reading(Connection& connection) {
+  connection.read();
+  close(connection);
+}
+
 void WorkerServer::close(Connection& connection) {
   const OwnerId id = connection.id;
   core_.remove_worker(id);
@@ -111,7 +116,7 @@ bool WorkerServer::flush(Time now) {
     if (connection.outbox.send(connection.socket.get())) {
       connection.socket.watch(connection.outbox.size() < kMostUnread, connection.outbox.size() > 0);
     } else {
-      close(connection);
+      close_after_reading(connection);
     }
   }
   return std::exchange(any_closed_, false);

@@ -59,6 +59,7 @@ class WorkerServer final : public WorkerLinks {
   void accept(os::Fd socket);
   os::Fd open_making_room(const std::function<os::Fd()>& open);
   bool welcome(Connection& connection);
+  void close_after_reading(Connection& connection);
   void close(Connection& connection);
 
   Options options_;

@@ -31,6 +31,13 @@ def test_a_push_goes_on_when_its_handle_is_dropped(here, there):
     wait_until(lambda: there.contains(ref), "it has arrived")
 
 
+def test_a_long_push_goes_on_when_its_connection_is_closed_at_once(cluster, here, there):
+    refs = here.put_many([b"more refs than a socket holds"] * 20_000)
+    with cluster.connect(0) as brief:
+        brief.push(refs, there.node)
+    wait_until(lambda: there.contains(refs[-1]), "the last has arrived")
+
+
 def test_a_worker_may_push_what_its_node_does_not_hold(cluster, here, there):
     ref = here.put(random_bytes(MIB))
     cluster.connect(2).push(ref, there.node).wait()

@@ -28,6 +28,24 @@ TEST_F(Breaches, APeerMayNotAcknowledgeOrSettleWhatWasNotSent) {
   EXPECT_FALSE(hear(1, encoded(wire::Stored{1, 1})));
 }
 
+TEST_F(Breaches, APeerThatKeepsResettingFailsAPushInTheEnd) {
+  ASSERT_TRUE(hear_worker(encoded(wire::Push{1, node(1)}, {ref_of(1, kKiB)})));
+  for (int resets = 0; resets < 10'000 && replies().empty(); ++resets) reset(1);
+  EXPECT_EQ(take<wire::Done>(replies()).at(0).items.at(0).failure.code,
+            ErrorCode::kNodeUnreachable);
+}
+
+TEST_F(Breaches, AHolderThatAlwaysAnswersAndNeverDeliversFailsAGetInTheEnd) {
+  const Ref ref = ref_of(1, kKiB);
+  ASSERT_TRUE(hear_worker(encoded(wire::Get{1}, {ref})));
+  for (int tries = 0; tries < 10'000 && replies().empty(); ++tries) {
+    transfer_.fetcher.on_piece(peer(1), wire::Piece{}, 0);
+    hear(1, encoded(wire::Located{{kOwner}, 0, 1, wire::Fate::kLive}, {node(1)}));
+    hear(1, encoded(wire::Holding{ref.id, wire::Holds::kWhole, 1}));
+  }
+  EXPECT_EQ(take<wire::Got>(replies()).at(0).items.at(0).failure.code, ErrorCode::kObjectLost);
+}
+
 TEST_F(Breaches, APeerMayNotSpeakAsAWorker) {
   EXPECT_FALSE(hear(1, encoded(wire::Allocate{1, 0}, {kKiB})));
 }
