@@ -39,6 +39,7 @@ TEST(Messages, EachKindHasOneStructOfAPinnedSize) {
       {12, {8, 0}},    // Withdraw
       {13, {8, 0}},    // Stored
       {14, {24, 0}},   // Refused
+      {20, {8, 0}},    // Full
       {32, {40, 16}},  // Report
       {33, {48, 8}},   // Confirm
       {34, {40, 8}},   // Drop
