@@ -45,6 +45,13 @@ build-fuzzers: needs-test
 	@test -f build/fuzz/build.ninja || cmake --preset fuzz
 	@cmake --build build/fuzz --parallel $(JOBS) --target fuzzers
 
+.PHONY: soak-faults
+soak: soak-faults
+
+# Over 2,000 faults. A round keeps more than one core busy.
+soak-faults: all
+	$(BIN)/plasmid bench faults --rounds 36 --parallel $$(($(JOBS) * 3 / 4 + ($(JOBS) == 1)))
+
 lint: build-tests
 	clang-format-19 --dry-run --Werror $(CXX_SOURCES)
 	$(BIN)/ruff format --check --quiet
