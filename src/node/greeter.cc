@@ -86,7 +86,7 @@ void Greeter::tick() {
   std::vector<Greeting*> late;
   for (auto& [peer, dial] : dials_) {
     const bool opened = dial->handshake.outbox().empty();
-    if (!opened || ++dial->age >= kTicksPerTimeout) late.push_back(dial.get());
+    if (!opened || ++dial->age >= kSuspectAfter) late.push_back(dial.get());
   }
   for (Greeting* dial : late) end(*dial, Cause::kSilent);
 }

@@ -43,6 +43,7 @@ void Socket::on_syn_arrived() {
   const auto& accept = fabric_.hosts[far_host_].accept;
   if (state_ != State::kOpen || !accept) return abort();
   established_ = unaccepted_->established_ = true;
+ moving_since_ = fabric_.run.now();
   accept(std::move(unaccepted_));
   transmit();
 }
@@ -88,7 +89,8 @@ void Socket::await_keepalive() {
 
 void Socket::queue(Segment segment) {
   if (state_ == State::kBroken) return;
-  buffered_ += segment.bytes.size();
+  segment.written = fabric_.run.now();
+ buffered_ += segment.bytes.size();
   unsent_.push_back(std::move(segment));
   transmit();
 }
@@ -104,6 +106,9 @@ void Socket::transmit() {
   const std::uint64_t largest = std::clamp(host().bytes_per_second / 100, kKiB, 256 * kKiB);
   const std::uint64_t most = run.dice.one_in(8) ? run.dice.spread(1, largest) : largest;
   Segment& next = unsent_.front();
+  if (run.now() - std::max(next.written, moving_since_) > run.scenario.tick()) {
+    for (const NodeId end : {host_, far_host_}) fabric_.outages.note_backlog(end);
+  }
   Segment packet{next.keeper, next.bytes.first(std::min(most, next.bytes.size()))};
   next.bytes = next.bytes.subspan(packet.bytes.size());
   if (next.bytes.empty()) unsent_.pop_front();
@@ -158,6 +163,7 @@ void Socket::retransmit(Time since, Duration waited) {
     const std::shared_ptr<Socket> far = far_.lock();
     if (!far || far->state_ != State::kOpen) return abort();
     is_unacknowledged_ = is_stalled_ = false;
+ moving_since_ = fabric_.run.now();
     transmit();
   });
 }

@@ -71,6 +71,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   struct Segment {
     std::shared_ptr<const void> keeper;
     Bytes bytes;
+ Time written{};
   };
 
   Host& host() const { return fabric_.hosts[host_]; }
@@ -101,7 +102,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   bool is_transmitting_ = false;
   bool is_unacknowledged_ = false;
   bool is_stalled_ = false;  // A packet was lost, and nothing follows it until it is sent again.
-  Time last_arrival_{};
+  Time moving_since_{};
+ Time last_arrival_{};
 };
 
 }  // namespace plasmid::sim

@@ -7,7 +7,9 @@ namespace plasmid::sim {
 void Deadlines::check(Call& call) {
   const Time long_ago = run_.now() - run_.scenario.timeout;
   if (call.start >= long_ago || call.items.empty()) return;
-  // A node's time runs only while it does, and a get's from its admission.
+  // Time runs only while the node does, while its messages are not stuck behind payload, and for
+  // a get from its admission.
+  if (outages_.last_backlog(call.node) >= long_ago) return;
   if (outages_.longest_break({call.node, call.node}, long_ago) > Duration{}) return;
   if (call.kind == Call::Kind::kGet && crowding_[call.node] >= long_ago) return;
   for (Call::Item& item : call.items) {
