@@ -70,3 +70,21 @@ Found by reading `Session::close`, and confirmed: of 1,000 refs all arrived, and
 part of its request that the socket had not taken was still in the worker's memory. It now waits for its own node in
 that case. The node also dropped a closed worker's unread requests if a write to it failed first; it now reads them.
 That window is a few microseconds wide, and no test hits it.
+## Two nodes could not reconnect
+Found by the simulator. A push failed after 100 resets in 35 ms. The lower address had dialed, and that connection had
+died at the far end before it was ever answered; it then took each of the peer's dials for a crossed one and refused it.
+Its own dial now wins only once. Likewise, a handshake whose far end had died was waited on for a whole timeout.
+
+## A new connection did not end the silence
+Found by the simulator. After a cut of 0.48 timeouts the link came back in time, but the ping had been lost with the old
+one, and the push failed before the next. A finished handshake now counts as an answer.
+
+## A healed partition set off a storm of connections
+Found by the simulator at 1,000 nodes: 166,000 `Watch` messages in a quarter of a second. A search asked for four times as
+many holders at each try, also while its owner was out of reach. It now grows only with each answer.
+
+## Smaller ones that the simulator found
+- A push of an object that was being searched for took its lost home for a holder again, and restarted the search's clock.
+- A search ran out while its holder's answer waited behind payload on a slow link.
+- `Stored` and `Refused` counted as signs of life, though they keep coming over a one-way cut: a push failed late.
+- A scatter whose staged copy was damaged, and whose owner was frozen, reset its link over and over instead of failing.

@@ -29,8 +29,8 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   void attach(os::PolledFd socket, Buffer proof);
   bool is_attached() const { return static_cast<bool>(socket_); }
 
-  // This node dialed, and has yet to see the peer use the connection.
-  bool is_unanswered_dial() const { return unanswered_dial_; }
+  // This node dialed, and has yet to see the peer use the connection. True only once.
+  bool take_unanswered_dial() { return std::exchange(unanswered_dial_, false); }
 
   // Has it read or written since the last call?
   bool take_activity() { return std::exchange(active_, false); }

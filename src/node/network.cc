@@ -44,13 +44,15 @@ void Network::reset(PeerId peer, Cause cause) {
 
 // A node dials only when it has no connection, so a second one means that the first is dead at the
 // far end. The exception is two nodes that dialed each other at once: the lower address's wins.
+// It wins only once, since a peer that dials yet again has lost that one too.
 void Network::on_greeted(Greeter::Greeted greeted) {
   const PeerId peer = peers().id_of(greeted.peer);
-  if (const Link* old = find_stable(links_, peer); old != nullptr && old->is_attached()) {
-    if (old->is_unanswered_dial() && settings_.self < greeted.peer) return;
+  if (Link* old = find_stable(links_, peer); old != nullptr && old->is_attached()) {
+    if (old->take_unanswered_dial() && settings_.self < greeted.peer) return;
     reset(peer, Cause::kReset);
   }
   greeter_.hang_up(greeted.peer);
+  peers().on_answered(peer);
   link_to_flush(peer).attach(std::move(greeted.socket), std::move(greeted.proof));
 }
 

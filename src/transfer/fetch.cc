@@ -39,7 +39,7 @@ void Fetch::add_waiter(FetchWaiter& waiter) {
 
 void Fetch::try_holder(PeerId peer) {
   if (!can_add(peer)) return update_search();
-  if (swarm_ || tools_.peers.is_suspect(peer)) {
+  if (swarm_ || search_ || tools_.peers.is_suspect(peer)) {
     ask(peer);
     // A healthy peer's answer is worth waiting for; if none comes, it will become suspect.
     if (tools_.peers.is_suspect(peer)) update_search();
@@ -65,7 +65,7 @@ Source& Fetch::add_source(PeerId peer) {
 
 void Fetch::ask(PeerId peer) {
   if (!can_add(peer)) return;
-  add_source(peer);
+  add_source(peer).asked_at = tools_.context.ticks;
   tools_.peers.send(peer, wire::Watch{ref_.id});
 }
 
@@ -118,7 +118,14 @@ void Fetch::on_located(const wire::In<wire::Located>& located) {
   }
   const bool progressing = swarm_ && swarm_->starved_for() < kAskAfter;
   if (any_new || progressing || !search_->has_run_out(!sources_.empty())) return;
+  if (std::ranges::any_of(sources_, [this](const Source& each) { return is_slow(each); })) return;
   sources_.empty() ? end(loss_) : give_up(loss_);
+}
+
+// Its answer is overdue, but only because it waits behind payload.
+bool Fetch::is_slow(const Source& source) const {
+  return source.state == Source::State::kAsked && source.asked_at < tools_.context.ticks &&
+         tools_.peers.is_answering(source.peer());
 }
 
 void Fetch::on_owner_silent(const Failure& failure) {

@@ -45,8 +45,7 @@ std::uint64_t Peers::ping(PeerId id) {
 }
 
 bool Peers::is_behind_payload(PeerId id, std::uint64_t ping) const {
-  const Peer& peer = at(id);
-  return peer.pongs < ping && context_.ticks - peer.answered_at <= kBriefly;
+  return at(id).pongs < ping && is_answering(id);
 }
 
 // One reset proves nothing: it is also how two nodes that dialed each other settle on one link.

@@ -64,9 +64,10 @@ bool PushQueues::on_refused(PeerId peer, const wire::Refused& refused) {
   if (queue == nullptr || queue->offered == 0 || !refused.failure) return false;
   // It gave up on this node during a pause or a cut, and should be offered everything afresh.
   const Failure& why = refused.failure;
+  const Pin& staged = queue->entries.front().item().staged;
   const bool took_us_for_dead =
       why.node == context_.settings.self && why.is_silence() &&
-      (why.code == ErrorCode::kObjectLost || queue->entries.front().item().staged);
+      (why.code == ErrorCode::kObjectLost || (staged && !staged->is_dropped()));
   if (took_us_for_dead) return false;
   settle_offered(*queue, why);
   return true;

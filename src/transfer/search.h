@@ -23,7 +23,12 @@ class Search {
     if (!asking_) ask();
   }
 
-  void on_answer() { asking_ = false; }
+  // Soon it has asked every holder there is. Not while the owner is out of reach, or a whole swarm
+  // would ask them all at once when it came back.
+  void on_answer() {
+    asking_ = false;
+    limit_ = std::min(4 * limit_, wire::kMostItems);
+  }
 
   void on_reset(PeerId peer) {
     if (peer == owner_node_ && asking_) ask();
@@ -41,7 +46,6 @@ class Search {
   void ask() {
     peers_.send(owner_node_, wire::Locate{{id_.owner}, 0, id_.number, limit_});
     asking_ = true;
-    limit_ = std::min(4 * limit_, wire::kMostItems);  // Soon it has asked every holder there is.
   }
 
   ObjectId id_;

@@ -32,6 +32,7 @@ struct Source final : Want, ListHook<Source> {
   wire::Holds holds = wire::Holds::kNothing;
   std::uint8_t mismatches = 0;  // In a row.
   bool asked_for_more = false;
+  Ticks asked_at = 0;
   Bitmap has;  // Of a large object.
 };
 

@@ -100,9 +100,11 @@ void Shell::on_greeted(std::unique_ptr<Line> line) {
   const PeerId peer = peer_of(*line);
   dials_.erase(peer);
   if (const Link* old = find_stable(links_, peer); old != nullptr && old->line) {
-    if (old->line->is_unanswered_dial && self_ < line->socket->far_host()) return;
+    const bool may_have_crossed = std::exchange(old->line->is_unanswered_dial, false);
+    if (may_have_crossed && self_ < line->socket->far_host()) return;
     reset(peer, Cause::kReset);
   }
+  core_.transfer().peers.on_answered(peer);
   line->stage = Line::Stage::kAttached;
   enlist(ready_, *line);
   link_to_flush(peer).line = std::move(line);
