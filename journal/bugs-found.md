@@ -88,3 +88,12 @@ many holders at each try, also while its owner was out of reach. It now grows on
 - A search ran out while its holder's answer waited behind payload on a slow link.
 - `Stored` and `Refused` counted as signs of life, though they keep coming over a one-way cut: a push failed late.
 - A scatter whose staged copy was damaged, and whose owner was frozen, reset its link over and over instead of failing.
+
+## A cached copy outlived its owner
+Found by `test_objects_end_with_their_owner`, in one run of four. A node learned who held an owner's objects from the
+owner's answers, so a holder whose report reached an owner that then ended was never told, and kept the copy until its
+next check. The node now notes the holder when it forwards the report.
+
+## `close()` returned before the store was unmapped
+Found by `test_a_closed_store_lets_go_of_the_stores_memory`. The connection's thread let go a moment later. Where no view is
+live, `close()` now waits for it.
