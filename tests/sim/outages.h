@@ -52,7 +52,7 @@ class Outages {
   // recover in between counted as one.
   Duration longest_break(const Path& path, Time since) const;
 
- // Not an outage: a connection of this node is moving, but what it sends has waited for a tick.
+  // Not an outage: a connection of this node is moving, but what it sends has waited for a tick.
   void note_backlog(NodeId node) { last_backlog_[node] = run_.now(); }
   Time last_backlog(NodeId node) const { return last_backlog_[node]; }
 
@@ -60,7 +60,7 @@ class Outages {
   const Run& run_;
   std::deque<Outage> all_;  // Oldest first, as are these.
   std::vector<const Outage*> current_;
- std::vector<Time> last_backlog_;
+  std::vector<Time> last_backlog_;
 };
 
 }  // namespace plasmid::sim

@@ -43,7 +43,7 @@ void Socket::on_syn_arrived() {
   const auto& accept = fabric_.hosts[far_host_].accept;
   if (state_ != State::kOpen || !accept) return abort();
   established_ = unaccepted_->established_ = true;
- moving_since_ = fabric_.run.now();
+  moving_since_ = fabric_.run.now();
   accept(std::move(unaccepted_));
   transmit();
 }
@@ -90,7 +90,7 @@ void Socket::await_keepalive() {
 void Socket::queue(Segment segment) {
   if (state_ == State::kBroken) return;
   segment.written = fabric_.run.now();
- buffered_ += segment.bytes.size();
+  buffered_ += segment.bytes.size();
   unsent_.push_back(std::move(segment));
   transmit();
 }
@@ -163,7 +163,7 @@ void Socket::retransmit(Time since, Duration waited) {
     const std::shared_ptr<Socket> far = far_.lock();
     if (!far || far->state_ != State::kOpen) return abort();
     is_unacknowledged_ = is_stalled_ = false;
- moving_since_ = fabric_.run.now();
+    moving_since_ = fabric_.run.now();
     transmit();
   });
 }

@@ -71,7 +71,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   struct Segment {
     std::shared_ptr<const void> keeper;
     Bytes bytes;
- Time written{};
+    Time written{};
   };
 
   Host& host() const { return fabric_.hosts[host_]; }
@@ -103,7 +103,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   bool is_unacknowledged_ = false;
   bool is_stalled_ = false;  // A packet was lost, and nothing follows it until it is sent again.
   Time moving_since_{};
- Time last_arrival_{};
+  Time last_arrival_{};
 };
 
 }  // namespace plasmid::sim

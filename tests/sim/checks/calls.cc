@@ -54,7 +54,8 @@ Call& Calls::begin(Kind kind, NodeId node, const Key& key) {
       fmt::format("{} tag={} of {} on n{}", kNames.at(static_cast<std::size_t>(kind)), key.second,
                   short_name(key.first), node);
   if (!std::exchange(is_watching_, true)) run_.after({}, [this] { watch_deadlines(); });
-  return pending_.emplace(key, Call{kind, node, run_.now(), begun_++, std::move(name)}).first->second;
+  return pending_.emplace(key, Call{kind, node, run_.now(), begun_++, std::move(name)})
+      .first->second;
 }
 
 void Calls::add_item(Call& call, const ObjectId& id, NodeId reader) {
