@@ -1,11 +1,13 @@
 """Bad input gets an error that says what to do, and loses nothing."""
 
+import contextlib
 import socket
 
 import numpy as np
 import pytest
 
 import plasmid
+from plasmid import launch
 from support import MIB
 
 
@@ -14,12 +16,14 @@ def node(command, scratch):
     """Runs `plasmid node`, with workable options but for those given, and returns its complaint."""
 
     def complaint(**options) -> str:
-        options = {"listen": "127.0.0.1:1", "socket": scratch / "s", "store": "8MiB", **options}
+        options = {"listen": free_name, "socket": scratch / "s", "store": "8MiB", **options}
         ended = command("node", *(f"--{k.replace('_', '-')}={v}" for k, v in options.items()))
         assert ended.returncode in (1, 2) and ended.stdout == ""
         return ended.stderr
 
-    return complaint
+    with contextlib.ExitStack() as claims:
+        (free_name,) = launch.claim_names(1, claims)
+        yield complaint
 
 
 @pytest.mark.parametrize("text", ["", "hello", "plasmid:", "\0", "é" * 500])
