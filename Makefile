@@ -52,6 +52,16 @@ soak: soak-faults
 soak-faults: all
 	$(BIN)/plasmid bench faults --rounds 36 --parallel $$(($(JOBS) * 3 / 4 + ($(JOBS) == 1)))
 
+.PHONY: test-sanitized soak-sanitized
+test: test-sanitized
+soak: soak-sanitized
+
+test-sanitized: build-tests
+	tools/sanitize.sh short $(JOBS)
+
+soak-sanitized: build-tests
+	tools/sanitize.sh whole $(JOBS)
+
 lint: build-tests
 	clang-format-19 --dry-run --Werror $(CXX_SOURCES)
 	$(BIN)/ruff format --check --quiet

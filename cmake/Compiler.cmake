@@ -22,7 +22,8 @@ endif()
 add_link_options(LINKER:--as-needed)
 
 if(PLASMID_SANITIZE)
-  add_compile_options(-fsanitize=${PLASMID_SANITIZE} -fno-sanitize-recover=all
+  # The check of vptrs opens a pipe, and cries wolf in a node that is out of descriptors.
+  add_compile_options(-fsanitize=${PLASMID_SANITIZE} -fno-sanitize=vptr -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=${PLASMID_SANITIZE})

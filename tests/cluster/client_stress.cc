@@ -108,6 +108,12 @@ void run_round(const char* path, Client& other, unsigned round, End end) {
 
 }  // namespace
 
+// close() swaps a draft's pages for scratch memory under whoever is writing them. The kernel does
+// that atomically, but TSan takes any new mapping for a write.
+extern "C" [[gnu::visibility("default")]] const char* __tsan_default_suppressions() {
+  return "race:plasmid::os::Mapping::detach";
+}
+
 int main(int count, char** arguments) {
   require(count == 4, "usage: client_stress SOCKET SOCKET ROUNDS");
   Client other = connect(arguments[2]);

@@ -1,6 +1,6 @@
 """Fixtures for the tests on real processes.
 
-To run the nodes under a sanitizer: PLASMID_BINARY=build/asan/plasmid .venv/bin/python -m pytest
+$PLASMID_BINARY and $PLASMID_CLIENT_STRESS choose other builds, as `make test-sanitized` does.
 """
 
 import contextlib
@@ -27,10 +27,21 @@ def checked_cluster(nodes: int, **options):
     with plasmid.LocalCluster(nodes, **options) as cluster:
         yield cluster
         for node in cluster.nodes:
-            node.thaw()
+            node.thaw()  # First: it would cancel the stop that a leak check at exit waits for.
             node.process.terminate()
         for node in cluster.nodes:
             assert node.process.wait() in (0, -signal.SIGKILL), node.log.read_text()
+
+
+@pytest.fixture(autouse=True)
+def no_sanitizer_reports(tmp_path_factory, monkeypatch):
+    """Fails the test for a report from any process, even one that it then killed or restarted."""
+    reports = tmp_path_factory.mktemp("sanitizer")
+    for variable in ("ASAN_OPTIONS", "TSAN_OPTIONS", "UBSAN_OPTIONS"):
+        monkeypatch.setenv(variable, f"log_path={reports}/report")
+    yield
+    if said := "".join(report.read_text() for report in reports.iterdir()):
+        pytest.fail(said, pytrace=False)
 
 
 @pytest.fixture

@@ -9,6 +9,8 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
+
 import plasmid
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -18,6 +20,10 @@ KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
 PATIENCE_SECONDS = 120
 
 random_bytes = os.urandom
+
+measures_memory = pytest.mark.skipif(
+    "PLASMID_BINARY" in os.environ, reason="a sanitizer has memory of its own"
+)
 
 
 def random_buffers(count: int, largest: int = 20 * KIB) -> list[bytes]:
@@ -38,6 +44,15 @@ def wait_until_empty(*stores: plasmid.Store) -> None:
         return stats["objects"] == stats["store_used_bytes"] == stats["inflight_bytes"] == 0
 
     wait_until(lambda: all(map(is_empty, stores)), "the stores are empty")
+
+
+def wait_until_midway(receiver: plasmid.Store) -> None:
+    wait_until(lambda: receiver.stats()["received_bytes"] > MIB, "the transfer is under way")
+
+
+def cache_on(store: plasmid.Store, *refs: plasmid.Ref) -> None:
+    store.get_many(refs)
+    wait_until(lambda: all(store.node in store.locations(r) for r in refs), "the owner knows")
 
 
 @contextlib.contextmanager

@@ -11,7 +11,7 @@ import pytest
 
 import plasmid
 from plasmid import layout
-from support import MIB, is_running, process_status, wait_until
+from support import MIB, is_running, measures_memory, process_status, wait_until
 
 
 def up(command, *options) -> list[int]:
@@ -118,7 +118,7 @@ def test_help_and_version(command):
     assert command("nonsense").returncode == 2
 
 
-@pytest.mark.skipif("PLASMID_BINARY" in os.environ, reason="a sanitizer has memory of its own")
+@measures_memory
 def test_an_idle_node_is_small(start_cluster):
     cluster = start_cluster(10, store="8MiB")
     for node in cluster.nodes:

@@ -8,7 +8,16 @@ import pytest
 
 import plasmid
 from faults import LONG_TRANSFER, TIMEOUT, raises_in_time
-from support import KIB, MIB, PATIENCE_SECONDS, random_bytes, store_file, wait_until
+from support import (
+    KIB,
+    MIB,
+    PATIENCE_SECONDS,
+    cache_on,
+    random_bytes,
+    store_file,
+    wait_until,
+    wait_until_midway,
+)
 
 BLOCK = 64 * KIB
 INTACT, DAMAGED = b"intact-0", b"intact-1"  # One bit apart.
@@ -41,11 +50,6 @@ def marked_bytes(size: int) -> bytes:
 
 def damage_payload(chunk: bytes, _offset: int) -> bytes:
     return chunk.replace(INTACT, DAMAGED, 1)
-
-
-def cache_on(store: plasmid.Store, ref: plasmid.Ref) -> None:
-    store.get(ref)
-    wait_until(lambda: store.node in store.locations(ref), "the owner has recorded the copy")
 
 
 @every_place
@@ -108,7 +112,7 @@ def test_damage_in_a_relays_memory_goes_no_further(start_testbed, background, wh
     ref = source.put(data := random_bytes(LONG_TRANSFER))
     testbed.slow_down(0)
     relaying = background(relay.get, ref)
-    wait_until(lambda: relay.stats()["received_bytes"] > MIB, "the relay has some blocks")
+    wait_until_midway(relay)
     with memory_of(testbed.nodes[1]) as memory:  # The object is the first in this store.
         landed = [
             at for at in range(0, len(data), BLOCK) if memory[at : at + 64] == data[at : at + 64]

@@ -35,7 +35,7 @@ def test_an_outside_project_builds_against_the_installed_client(cluster, here, s
     assert run(*command[:2], freed).stderr.startswith("ObjectFreed: ")
 
 
-def test_threads_share_a_client_while_it_is_closed_and_its_node_dies(start_cluster):
+def test_threads_share_a_client_to_its_end(start_cluster):
     cluster = start_cluster(2, timeout=4)
     program = os.environ.get("PLASMID_CLIENT_STRESS", ROOT / "build/release/tests/client_stress")
     command = [program, *(node.socket for node in cluster.nodes), "20"]

@@ -6,7 +6,16 @@ import pytest
 
 import plasmid
 from faults import LONG_TRANSFER, NODE_FAULTS, TIMEOUT, raises_in_time, strike_process
-from support import KIB, MIB, PATIENCE_SECONDS, random_bytes, wait_until, wait_until_empty
+from support import (
+    KIB,
+    MIB,
+    PATIENCE_SECONDS,
+    cache_on,
+    random_bytes,
+    wait_until,
+    wait_until_empty,
+    wait_until_midway,
+)
 
 READER, OWNER, HOLDER, BYSTANDER = range(4)
 
@@ -32,10 +41,6 @@ def strike(testbed, owner, victim: str, fault: str):
 
 def error_for(victim: str) -> type[plasmid.Error]:
     return plasmid.ObjectLost if victim == "last holder" else plasmid.OwnerDied
-
-
-def wait_until_midway(receiver: plasmid.Store) -> None:
-    wait_until(lambda: receiver.stats()["received_bytes"] > MIB, "the transfer is under way")
 
 
 @both_moments
@@ -123,8 +128,7 @@ def test_another_holder_takes_over(start_testbed, background, fault, midway):
     reader, owner, spare = map(testbed.connect, (READER, OWNER, BYSTANDER))
     buffers = [random_bytes(LONG_TRANSFER), *(random_bytes(100 * KIB) for _ in range(100))]
     refs = owner.scatter(buffers, [testbed.nodes[HOLDER].name] * len(buffers))
-    spare.get_many(refs)
-    wait_until(lambda: all(spare.node in owner.locations(r) for r in refs), "it is recorded")
+    cache_on(spare, *refs)
     testbed.slow_down(HOLDER)
     if midway:
         gather = background(reader.get_many, refs)

@@ -12,21 +12,19 @@ from support import (
     KIB,
     MIB,
     PATIENCE_SECONDS,
+    cache_on,
     descriptors,
     frozen,
     random_buffers,
     random_bytes,
     wait_until,
     wait_until_empty,
+    wait_until_midway,
 )
 
 
 def received(store: plasmid.Store) -> int:
     return store.stats()["received_bytes"]
-
-
-def wait_until_midway(store: plasmid.Store, since: int = 0) -> None:
-    wait_until(lambda: received(store) > since + MIB, "the transfer is under way")
 
 
 @pytest.fixture
@@ -171,6 +169,25 @@ def test_gathers_that_would_each_get_half_take_turns(start_cluster, background):
         assert gathered.result(PATIENCE_SECONDS)
 
 
+def test_a_get_into_a_full_store_completes_once_a_view_is_released(cluster, there, background):
+    view = there.get(cluster.connect(2).put(bytes(40 * MIB)))
+    ref = cluster.connect(0).put(data := random_bytes(40 * MIB))
+    with pytest.raises(plasmid.Timeout):
+        there.get(ref, timeout=0.2)
+    reading = background(there.get, ref)
+    view.release()
+    assert reading.result(PATIENCE_SECONDS) == data
+
+
+def test_a_get_overtakes_a_backlog_of_pushes(slow):
+    sender, reader = slow.connect(0), slow.connect(1)
+    *backlog, wanted = sender.put_many([bytes(100 * KIB)] * 500)
+    sender.push(backlog, reader.node)
+    wait_until_midway(reader)
+    reader.get(wanted)
+    assert not reader.contains(backlog[-1])
+
+
 def test_a_gather_of_a_lost_object_does_not_hold_up_its_rebuilding(start_testbed, background):
     testbed = start_testbed(3)
     owner, reader = testbed.connect(0), testbed.connect(1)
@@ -188,8 +205,7 @@ def test_a_holder_that_no_longer_has_the_object_costs_no_timeout(start_cluster):
     owner, spare, reader = cluster.connect(0), cluster.connect(2), cluster.connect(3)
     buffers = [random_bytes(KIB), random_bytes(MIB)]
     refs = owner.scatter(buffers, [cluster.names[1]] * 2)
-    spare.get_many(refs)
-    wait_until(lambda: all(spare.node in owner.locations(r) for r in refs), "it is recorded")
+    cache_on(spare, *refs)
     cluster.nodes[1].restart()
     assert reader.get_many(refs, timeout=PATIENCE_SECONDS) == buffers
     assert cluster.connect(1).get_many(refs, timeout=PATIENCE_SECONDS) == buffers

@@ -5,7 +5,15 @@ import time
 import pytest
 
 from faults import LONG_TRANSFER, NODE_FAULTS, SLOW_BYTES_A_SECOND, TIMEOUT
-from support import KIB, MIB, PATIENCE_SECONDS, random_buffers, random_bytes, wait_until
+from support import (
+    KIB,
+    MIB,
+    PATIENCE_SECONDS,
+    random_buffers,
+    random_bytes,
+    wait_until,
+    wait_until_midway,
+)
 
 
 @pytest.mark.parametrize("how", ["get", "push", "scatter"])
@@ -59,7 +67,7 @@ def test_a_pause_shorter_than_half_the_timeout_gives_no_error(
     fetched, pushed = (owner.scatter(buffers, [holder.node] * len(buffers)) for _ in range(2))
     testbed.slow_down(2)
     gather, push = background(reader.get_many, fetched), holder.push(pushed, reader.node)
-    wait_until(lambda: reader.stats()["received_bytes"] > MIB, "the transfers are under way")
+    wait_until_midway(reader)
     recover = testbed.strike(victim, fault)
     time.sleep(0.45 * timeout)
     recover()

@@ -22,6 +22,7 @@ from support import (
     MIB,
     PATIENCE_SECONDS,
     descriptors,
+    measures_memory,
     process_status,
     random_bytes,
     run_small_job,
@@ -56,9 +57,15 @@ def processor_seconds(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def limit_descriptors(node, spare: int) -> None:
-    _, most = resource.prlimit(node.pid, resource.RLIMIT_NOFILE)
-    resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (len(descriptors(node.pid)) + spare, most))
+@contextlib.contextmanager
+def few_descriptors(node, spare: int) -> Iterator[None]:
+    usual = resource.prlimit(node.pid, resource.RLIMIT_NOFILE)
+    limit = len(descriptors(node.pid)) + spare if spare else 0
+    resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (limit, usual[1]))
+    try:
+        yield
+    finally:
+        resource.prlimit(node.pid, resource.RLIMIT_NOFILE, usual)
 
 
 @contextlib.contextmanager
@@ -143,11 +150,12 @@ def test_garbage_gets_at_most_a_refusal(cluster, here, start):
 @pytest.mark.parametrize("spare_descriptors", [2000, 200])
 def test_a_thousand_strangers_do_not_stop_a_job(start_cluster, trickling, spare_descriptors):
     cluster = start_cluster(4)
-    limit_descriptors(cluster.nodes[0], spare_descriptors)
-    with strangers(cluster.nodes[0], 1000, trickling):
+    node = cluster.nodes[0]
+    with few_descriptors(node, spare_descriptors), strangers(node, 1000, trickling):
         run_small_job([cluster.connect(index) for index in range(4)])
 
 
+@measures_memory
 @pytest.mark.parametrize("trickling", [False, True], ids=["idle", "trickling"])
 def test_strangers_get_little_memory_and_little_time(start_cluster, trickling):
     [node] = start_cluster(1, timeout=TIMEOUT).nodes
@@ -286,29 +294,26 @@ def test_descriptors_that_a_worker_sends_are_not_kept(cluster, here):
 def test_a_node_with_fewer_descriptors_than_peers_serves_them_all(start_cluster):
     cluster = start_cluster(12, store="16MiB")
     stores = [cluster.connect(index) for index in range(12)]
-    limit_descriptors(cluster.nodes[0], 4)
-    run_small_job(stores)
-    run_small_job(stores[::-1])
-    wait_until_empty(*stores)
+    with few_descriptors(cluster.nodes[0], spare=4):
+        run_small_job(stores)
+        run_small_job(stores[::-1])
+        wait_until_empty(*stores)
 
 
 def test_a_node_with_no_descriptors_says_so_rests_and_recovers(start_cluster, background):
     cluster = start_cluster(2, timeout=TIMEOUT)
     node, here, there = cluster.nodes[0], cluster.connect(0), cluster.connect(1)
     local, remote = here.put(b"local"), there.put(b"remote")
-    _, most = resource.prlimit(node.pid, resource.RLIMIT_NOFILE)
-    resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (3, most))
 
-    start, used = time.monotonic(), processor_seconds(node.pid)
-    newcomer = background(cluster.connect, 0)
-    with pytest.raises(plasmid.OwnerDied):
-        there.get(local)
-    with pytest.raises(plasmid.Error, match="descriptors"):
-        here.get(remote)
-    assert here.get(local) == b"local"
-    assert processor_seconds(node.pid) - used < (time.monotonic() - start) / 10
-
-    resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (most, most))
+    with few_descriptors(node, spare=0):
+        start, used = time.monotonic(), processor_seconds(node.pid)
+        newcomer = background(cluster.connect, 0)
+        with pytest.raises(plasmid.OwnerDied):
+            there.get(local)
+        with pytest.raises(plasmid.Error, match="descriptors"):
+            here.get(remote)
+        assert here.get(local) == b"local"
+        assert processor_seconds(node.pid) - used < (time.monotonic() - start) / 10
     assert newcomer.result(PATIENCE_SECONDS).get(remote) == b"remote"
     assert there.get(local) == b"local"
 
@@ -318,13 +323,13 @@ def test_workers_beyond_the_descriptors_are_turned_away_until_others_leave(start
     [node] = (cluster := start_cluster(1)).nodes
     first = cluster.connect()
     wait_until(lambda: first.stats()["workers"] == 1, "only one worker is left")
-    limit_descriptors(node, spare)
-    admitted = []
-    with pytest.raises((plasmid.NodeUnreachable, plasmid.Timeout)):
-        while len(admitted) < 10:
-            admitted.append(plasmid.connect(node.socket, timeout=TIMEOUT))
-    for store in admitted:
-        assert store.get(first.put(b"served")) == b"served"
-        store.close()
-    wait_until(lambda: first.stats()["workers"] == 1, "they have left")
-    assert cluster.connect().get(first.put(b"again")) == b"again"
+    with few_descriptors(node, spare):
+        admitted = []
+        with pytest.raises((plasmid.NodeUnreachable, plasmid.Timeout)):
+            while len(admitted) < 10:
+                admitted.append(plasmid.connect(node.socket, timeout=TIMEOUT))
+        for store in admitted:
+            assert store.get(first.put(b"served")) == b"served"
+            store.close()
+        wait_until(lambda: first.stats()["workers"] == 1, "they have left")
+        assert cluster.connect().get(first.put(b"again")) == b"again"
