@@ -97,3 +97,8 @@ next check. The node now notes the holder when it forwards the report.
 ## `close()` returned before the store was unmapped
 Found by `test_a_closed_store_lets_go_of_the_stores_memory`. The connection's thread let go a moment later. Where no view is
 live, `close()` now waits for it.
+
+## A ref that understated a size left a seat taken for good
+Found by the core fuzzer after some 3 million inputs: a node without workers still had a table of seats. A fetch of a small
+object watches holders when it searches, but only large fetches said `Unwatch`. If the ref was false and the holder's copy
+was large, the holder had given it a seat. Every `Watch` now has its `Unwatch`.

@@ -65,8 +65,14 @@ Source& Fetch::add_source(PeerId peer) {
 
 void Fetch::ask(PeerId peer) {
   if (!can_add(peer)) return;
-  add_source(peer).asked_at = tools_.context.ticks;
+  Source& source = add_source(peer);
+  source.asked_at = tools_.context.ticks;
+  source.watched = true;
   tools_.peers.send(peer, wire::Watch{ref_.id});
+}
+
+void Fetch::unwatch(const Source& source) {
+  if (source.watched) tools_.peers.send(source.peer(), wire::Unwatch{ref_.id});
 }
 
 void Fetch::on_holding(PeerId peer, const wire::In<wire::Holding>& holding) {
@@ -226,6 +232,7 @@ void Fetch::on_reset(PeerId peer) {
 }
 
 void Fetch::remove_source(Source& source) {
+  unwatch(source);
   if (swarm_) {
     swarm_->on_leaving(source);
   } else if (source.granted_count() > 0) {
@@ -270,10 +277,8 @@ void Fetch::tick() {
 void Fetch::end(const Failure& failure) {
   if (has_ended()) return;
   const Pin copy = std::move(copy_);
-  if (swarm_) {
-    for (const Source& source : sources_) tools_.peers.send(source.peer(), wire::Unwatch{ref_.id});
-    failure ? tools_.seats.announce_gone(ref_.id) : tools_.seats.announce_whole(ref_.id);
-  }
+  for (const Source& source : sources_) unwatch(source);
+  if (swarm_) failure ? tools_.seats.announce_gone(ref_.id) : tools_.seats.announce_whole(ref_.id);
   sources_.clear();
   swarm_.reset();
   search_.reset();

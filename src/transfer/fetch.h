@@ -102,6 +102,7 @@ class Fetch final : public OwnerWatch,
   bool can_add(PeerId peer);
   Source& add_source(PeerId peer);
   void ask(PeerId peer);
+  void unwatch(const Source& source);
   void remove_source(Source& source);
   void lose_source(Source& source, const Failure& why);
   void update_search(Ticks already_waited = 0);

@@ -31,6 +31,7 @@ struct Source final : Want, ListHook<Source> {
   State state = State::kAsked;
   wire::Holds holds = wire::Holds::kNothing;
   std::uint8_t mismatches = 0;  // In a row.
+  bool watched = false;  // It may keep a seat until told, even if the ref says the object is small.
   bool asked_for_more = false;
   Ticks asked_at = 0;
   Bitmap has;  // Of a large object.

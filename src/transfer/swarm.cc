@@ -94,7 +94,6 @@ void Swarm::on_leaving(Source& source) {
     picker_.forget_copies(source.has);
   }
   for (const Granted& grant : source.granted()) picker_.release(grant.block);
-  tools_.peers.send(source.peer(), wire::Unwatch{copy_.id});
   wake_sources();
 }
 

@@ -46,6 +46,15 @@ TEST_F(Breaches, AHolderThatAlwaysAnswersAndNeverDeliversFailsAGetInTheEnd) {
   EXPECT_EQ(take<wire::Got>(replies()).at(0).items.at(0).failure.code, ErrorCode::kObjectLost);
 }
 
+TEST_F(Breaches, ARefThatCallsALargeObjectSmallLeavesNoSeatTaken) {
+  ASSERT_TRUE(hear_worker(encoded(wire::Get{1}, {ref_of(1, kKiB)})));
+  transfer_.fetcher.on_piece(peer(1), wire::Piece{}, 0);
+  hear(1, encoded(wire::Located{{kOwner}, 0, 1, wire::Fate::kLive}, {node(2)}));
+  EXPECT_THAT(take<wire::Watch>(sent_to(2)), SizeIs(1));
+  ASSERT_TRUE(hear_worker(encoded(wire::Cancel{1})));
+  EXPECT_THAT(take<wire::Unwatch>(sent_to(2)), SizeIs(1));
+}
+
 TEST_F(Breaches, APeerMayNotSpeakAsAWorker) {
   EXPECT_FALSE(hear(1, encoded(wire::Allocate{1, 0}, {kKiB})));
 }
