@@ -83,7 +83,12 @@ class _Checker:
         return False
 
     def _met(self, call: Call, outage: Outage) -> bool:
-        return self._outages.allows_error(outage, call.start, call.end)
+        planned = outage._replace(maybe_or_stalled=outage.maybe)
+        if self._outages.allows_error(planned, call.start, call.end):
+            return True
+        stalled = self._outages.allows_error(outage, call.start, call.end)
+        self._verdict.totals["failed objects that took a stall to explain"] += stalled
+        return stalled
 
     def _recorded(self, call: Call, thing: Object) -> Iterator[tuple[int, float]]:
         """Hosts whose copy the owner must know of, each with a time before that copy was made."""
