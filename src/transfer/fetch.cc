@@ -81,6 +81,7 @@ void Fetch::on_holding(PeerId peer, const wire::In<wire::Holding>& holding) {
   const bool whole = holding.holds == wire::Holds::kWhole || holding.holds == wire::Holds::kSeeding;
   const bool relays = swarm_ && holding.holds == wire::Holds::kPart;
   if (!whole && !relays) {
+    if (search_) search_->note_denial(peer);
     return lose_source(*source,
                        {ErrorCode::kObjectLost, Cause::kNoCopy, tools_.peers.address(peer)});
   }
@@ -122,10 +123,14 @@ void Fetch::on_located(const wire::In<wire::Located>& located) {
     any_new = search_->note_holder(peer) || any_new;
     ask(peer);
   }
-  const bool progressing = swarm_ && swarm_->starved_for() < kAskAfter;
-  if (any_new || progressing || !search_->has_run_out(!sources_.empty())) return;
-  if (std::ranges::any_of(sources_, [this](const Source& each) { return is_slow(each); })) return;
-  sources_.empty() ? end(loss_) : give_up(loss_);
+  bool progressing = swarm_ && swarm_->starved_for() < kAskAfter;
+  bool awaits_holders = false;
+  for (const Source& source : sources_) {
+    progressing = progressing || is_slow(source);
+    awaits_holders = !search_->take_denial(source.peer()) || awaits_holders;
+  }
+  if (any_new || progressing || !search_->has_run_out(awaits_holders)) return;
+  awaits_holders ? give_up(loss_) : end(loss_);
 }
 
 // Its answer is overdue, but only because it waits behind payload.

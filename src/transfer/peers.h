@@ -99,7 +99,7 @@ class Peers {
   bool idle() const { return watched_.empty(); }
 
   bool is_awaited(PeerId id) const { return at(id).waits > 0; }
-  bool is_answering(PeerId id) const { return context_.ticks - at(id).answered_at <= kBriefly; }
+  bool is_answering(PeerId id) const { return context_.ticks - at(id).answered_at < kAskAfter; }
   bool is_suspect(PeerId id) const;
   Ticks silence(PeerId id) const { return at(id).silence; }
 

@@ -37,7 +37,11 @@ class Search {
   // True the first time that the owner names this holder.
   bool note_holder(PeerId holder) { return named_.insert(holder).second; }
 
-  // With no holder left even to ask, there is only a report on its way to wait for.
+  // A holder has said that it has no copy. That holds until it is asked again.
+  void note_denial(PeerId holder) { denied_.insert(holder); }
+  bool take_denial(PeerId holder) { return denied_.erase(holder) > 0; }
+
+  // With no holder left to hear from, there is only a report on its way to wait for.
   bool has_run_out(bool awaits_holders) const {
     return age_ >= (awaits_holders ? kGiveUpAfter : kReportWithin + kAskAfter);
   }
@@ -55,6 +59,7 @@ class Search {
   bool asking_ = false;
   std::uint64_t limit_ = 4;
   boost::container::flat_set<PeerId> named_;
+  boost::container::flat_set<PeerId> denied_;
 };
 
 }  // namespace plasmid

@@ -48,6 +48,15 @@ Time Outages::severed_since(const Path& path) const {
   return kNever;
 }
 
+Time Outages::last_thaw(const Path& path) const {
+  Time last;
+  for (const Outage& outage : all_) {
+    const bool has_thawed = outage.kind != Outage::Kind::kCut && outage.end != kNever;
+    if (has_thawed && breaks(outage, path)) last = std::max(last, outage.end);
+  }
+  return last;
+}
+
 Duration Outages::longest_break(const Path& path, Time since) const {
   const Duration recovery = run_.scenario.timeout / 2;
   Duration longest{};

@@ -48,6 +48,10 @@ class Outages {
   // The same, counting only outages that no third node can get around.
   Time severed_since(const Path& path) const;
 
+  // When a paused end of the path last woke. It then answers what it was asked long before, even
+  // over a one-way cut.
+  Time last_thaw(const Path& path) const;
+
   // The longest break in the path that reaches past `since`, with breaks that leave no time to
   // recover in between counted as one.
   Duration longest_break(const Path& path, Time since) const;

@@ -33,6 +33,15 @@ void draw_swarm(Scenario& scenario, Dice& dice) {
   if (dice.one_in(6)) scenario.store_bytes = scenario.largest_object * dice.between(5, 12) / 4;
 }
 
+void draw_backlog(Scenario& scenario, Dice& dice) {
+  scenario.nodes = static_cast<NodeId>(dice.between(3, 5));
+  scenario.faults = 0;
+  scenario.largest_object = kMiB;
+  // The sender's link must be what binds, and not the round trip.
+  scenario.bytes_per_second = dice.spread(8 * kMiB, 200 * kMiB);
+  scenario.latency = dice.spread(20us, 100us);
+}
+
 void draw_thousand(Scenario& scenario, Dice& dice) {
   scenario.nodes = 1000;
   scenario.calls = 40;
@@ -65,7 +74,10 @@ Scenario Scenario::draw(std::uint64_t seed, Dice& dice) {
   } else if (roll < 15) {
     scenario.shape = Shape::kSwarm;
     draw_swarm(scenario, dice);
-  } else if (roll < 23) {
+  } else if (roll < 16) {
+    scenario.shape = Shape::kBacklog;
+    draw_backlog(scenario, dice);
+  } else if (roll < 24) {
     scenario.shape = Shape::kCrumbs;
     draw_crumbs(scenario, dice);
   } else {

@@ -1,5 +1,9 @@
 #include "sim/simulation.h"
 
+#include <algorithm>
+#include <numeric>
+
+#include "sim/checks/fairness.h"
 #include "sim/checks/leftovers.h"
 #include "sim/faults.h"
 #include "sim/workload.h"
@@ -20,7 +24,7 @@ class Simulation {
 
   Outcome play() {
     run_.note("{}", scenario_.to_string());
-    storm();
+    scenario_.shape == Scenario::Shape::kBacklog ? check_fairness(world_, machines_) : storm();
     run_.note("PHASE the lasting faults persist");
     for (std::uint64_t i = 0; i < scenario_.calls / 8; ++i) workload_.make_call();
     await_answers("2b progress under faults");
@@ -37,8 +41,10 @@ class Simulation {
 
  private:
   Outcome outcome() const {
-    return {run_.violation(),       run_.trace_hash(),     run_.events(),
-            world_.calls.answers(), world_.calls.errors(), world_.wiretap.landed_bytes()};
+    const auto& landed = world_.wiretap.landed_bytes();
+    return {run_.violation(),      run_.trace_hash(),
+            run_.events(),         world_.calls.answers(),
+            world_.calls.errors(), std::reduce(landed.begin(), landed.end())};
   }
 
   // Calls come in bursts, and faults follow closely on calls, when there is most to break.

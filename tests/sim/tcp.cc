@@ -104,15 +104,18 @@ void Socket::transmit() {
 
   Run& run = fabric_.run;
   const std::uint64_t largest = std::clamp(host().bytes_per_second / 100, kKiB, 256 * kKiB);
-  const std::uint64_t most = run.dice.one_in(8) ? run.dice.spread(1, largest) : largest;
-  Segment& next = unsent_.front();
-  if (run.now() - std::max(next.written, moving_since_) > run.scenario.tick()) {
+  if (run.now() - std::max(unsent_.front().written, moving_since_) > run.scenario.tick()) {
     for (const NodeId end : {host_, far_host_}) fabric_.outages.note_backlog(end);
   }
-  Segment packet{next.keeper, next.bytes.first(std::min(most, next.bytes.size()))};
-  next.bytes = next.bytes.subspan(packet.bytes.size());
-  if (next.bytes.empty()) unsent_.pop_front();
-  launch(std::move(packet));
+  std::uint64_t room = run.dice.one_in(8) ? run.dice.spread(1, largest) : largest;
+  while (room > 0 && !unsent_.empty()) {
+    Segment& next = unsent_.front();
+    Segment part{next.keeper, next.bytes.first(std::min(room, next.bytes.size()))};
+    next.bytes = next.bytes.subspan(part.bytes.size());
+    room -= part.bytes.size();
+    if (next.bytes.empty()) unsent_.pop_front();
+    launch(std::move(part));
+  }
   if (unsent_.empty() && host().busy_until < run.now() + 20us) return;
   is_transmitting_ = true;
   run.at(host().busy_until, [self = shared_from_this()] {

@@ -20,27 +20,32 @@ void Deadlines::check(Call& call) {
 }
 
 Time Deadlines::decided_since(const Call& call, const Call::Item& item) const {
-  if (call.is_sending()) return outages_.broken_since({call.node, item.reader});
-  if (call.kind != Call::Kind::kGet) return call.start;  // Its owner answers, or does not.
+  if (call.is_sending()) return silent_since({call.node, item.reader});
   const Object& object = item.object;
+  const Path to_owner = object.path_to_owner(item.reader);
+  const Time owner_lost = std::min(object.owner.ended, silent_since(to_owner));
+  if (outages_.longest_break(to_owner, run_.now() - run_.scenario.timeout) > Duration{}) {
+    return owner_lost;
+  }
+  if (call.kind != Call::Kind::kGet) return call.start;  // It needs only the owner.
   const Presence& here = object.presences.at(item.reader);
-  return std::min({object.owner.ended, outages_.broken_since(object.path_to_owner(item.reader)),
-                   here.is_visible() ? here.stays.back().begin : kNever, lost_since(item)});
+  return std::min(
+      {owner_lost, here.is_visible() ? here.stays.back().begin : kNever, lost_since(item)});
 }
 
-// Since when every copy has been gone or silent, the owner answering and no block landing.
+Time Deadlines::silent_since(const Path& path) const {
+  return std::max(outages_.broken_since(path), outages_.last_thaw(path));
+}
+
+// Since when every copy has been gone or silent, and no block has landed.
 Time Deadlines::lost_since(const Call::Item& item) const {
   const Object& object = item.object;
   const Time long_ago = run_.now() - run_.scenario.timeout;
-  if (outages_.longest_break(object.path_to_owner(item.reader), long_ago) > Duration{}) {
-    return kNever;
-  }
   Time since = object.presences.at(item.reader).last_block;
   for (const auto& [node, holder] : object.presences) {
     if (since >= long_ago) break;
     if (holder.whole_until <= since) continue;
-    since =
-        std::max(since, std::min(holder.whole_until, outages_.broken_since({item.reader, node})));
+    since = std::max(since, std::min(holder.whole_until, silent_since({item.reader, node})));
   }
   return since;
 }

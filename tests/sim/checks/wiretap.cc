@@ -93,7 +93,7 @@ void Wiretap::on_arrival(const End& end, const Arrival& arrival) {
 void Wiretap::check_payload(const End& end, const Arrival& arrival) {
   Object& object = catalog_.at(arrival.grant.object);
   catalog_.presence(object, end.node).last_block = run_.now();
-  landed_bytes_ += arrival.payload.size();
+  landed_bytes_[end.node] += arrival.payload.size();
   if (arrival.payload.empty() || books_of(end.socket ^ 1).is_closed) return;
   if (catalog_.presence(object, end.far_node).was_damaged) return;
   const Bytes truth = object.content.block(arrival.grant.block);

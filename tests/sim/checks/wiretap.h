@@ -24,14 +24,17 @@ class Wiretap {
   };
 
   Wiretap(Run& run, Catalog& catalog)
-      : run_(run), catalog_(catalog), in_flight_(run.scenario.nodes) {}
+      : run_(run),
+        catalog_(catalog),
+        in_flight_(run.scenario.nodes),
+        landed_bytes_(run.scenario.nodes) {}
 
   // REQUIRES: none of the frame has been sent.
   void on_frame(const End& end, const wire::FrameWriter::Unsent& frame, const Memory& memory);
   void on_read(const End& end, std::uint64_t count);
   void on_closed(const End& end);
 
-  std::uint64_t landed_bytes() const { return landed_bytes_; }
+  const std::vector<std::uint64_t>& landed_bytes() const { return landed_bytes_; }  // By node.
 
  private:
   // Something that takes effect when the stream has been read up to `position`.
@@ -66,7 +69,7 @@ class Wiretap {
   Catalog& catalog_;
   std::deque<Books> books_;
   std::vector<std::uint64_t> in_flight_;
-  std::uint64_t landed_bytes_ = 0;
+  std::vector<std::uint64_t> landed_bytes_;
 };
 
 }  // namespace plasmid::sim

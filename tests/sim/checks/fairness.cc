@@ -1,0 +1,66 @@
+#include "sim/checks/fairness.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace plasmid::sim {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr std::uint64_t kBacklog = 12 * kMiB;
+constexpr std::uint64_t kMeasured = 8 * kMiB;
+// Shares are equal to within what is in flight.
+constexpr std::uint64_t kTolerance = 2 * kMiB;
+
+using Objects = std::vector<Object*>;
+
+std::vector<Objects> save_backlogs(Run& run, Client& pusher) {
+  std::vector<Objects> backlogs(run.scenario.nodes - 1);
+  for (Objects& backlog : backlogs) {
+    const std::uint64_t size = run.dice.spread(32 * kKiB, run.scenario.largest_object);
+    pusher.save(std::vector(kBacklog / size, Client::NewObject{size, pusher.node()}),
+                [&backlog](Object& object) { backlog.push_back(&object); });
+  }
+  run.advance(milliseconds(2));
+  return backlogs;
+}
+
+}  // namespace
+
+void check_fairness(World& world, Machines& machines) {
+  Run& run = world.run;
+  Client& pusher = machines[0]->add_client();
+  const std::vector<Objects> backlogs = save_backlogs(run, pusher);
+  for (NodeId to = 1; to < machines.size(); ++to) pusher.push(backlogs[to - 1], to);
+
+  const Time start = run.now();
+  auto shares = std::span(world.wiretap.landed_bytes()).subspan(1);
+  Outage* freeze = nullptr;
+  if (shares.size() > 2 && run.dice.one_in(2)) {
+    run.advance(run.dice.up_to(milliseconds(4)));
+    machines.back()->pause();
+    freeze = &world.outages.begin({Outage::Kind::kStopped, machines.back()->id()});
+    shares = shares.first(shares.size() - 1);
+  }
+  while (std::ranges::max(shares) < kMeasured && run.now() - start < 10 * run.scenario.timeout &&
+         run.violation().empty()) {
+    run.advance(milliseconds(1));
+  }
+
+  const auto [least, most] = std::ranges::minmax(shares);
+  if (most - least > kTolerance) {
+    run.violate("5b equal shares", "one destination has {} bytes and another {}", most, least);
+  }
+  const std::uint64_t bytes = std::reduce(shares.begin(), shares.end());
+  const Duration ideal(bytes * std::nano::den / run.scenario.bytes_per_second);
+  if (run.now() - start > ideal * 5 / 4 + 2 * run.scenario.tick()) {
+    run.violate("5b no delay", "the link took {} s for what it can carry in {} s",
+                seconds(run.now() - start), seconds(ideal));
+  }
+  if (freeze == nullptr) return;
+  world.outages.end(*freeze);
+  machines.back()->resume();
+}
+
+}  // namespace plasmid::sim
