@@ -31,6 +31,13 @@ test-native: build-tests
 test-cluster: build-tests
 	$(BIN)/python -m pytest --numprocesses $(JOBS)
 
+.PHONY: soak-sim
+soak: soak-sim
+
+soak-sim: build-tests
+	$(BUILD)/simulate --seeds 100000 --jobs $(JOBS)
+	$(BIN)/python tools/plant_bugs.py --jobs $(JOBS)
+
 .PHONY: test-fuzz soak-fuzz build-fuzzers
 test: test-fuzz
 soak: soak-fuzz

@@ -85,6 +85,7 @@ void Leases::start_round(Lease& lease) {
       change = wire::Change::kGone;
     }
   }
+  lease.ping = 0;
   lease.round = Round{next_round_++, context_.now, {changes.begin(), changes.end()}};
   lease.changes.resize(lease.changes.size() - count);
   if (lease.changes.empty()) lease.changes.shrink_to_fit();
@@ -110,6 +111,7 @@ void Leases::finish_round(Lease& lease, bool renews) {
   }
   if (renews) lease.renewed = lease.round->sent;
   lease.round.reset();
+  lease.ping = 0;
   lease.unanswered_since = kNever;
   lease.silence = 0;
   lease.wait.reset();
@@ -147,12 +149,13 @@ void Leases::tick(Lease& lease) {
     return lease.ListHook<Watched>::unlink();
   }
   ++watched_count_;
-  if (lease.wait && peers_.is_behind_payload(lease.node, lease.ping)) return;  // Slow is not dead.
+  if (peers_.is_behind_payload(lease.node, lease.ping)) return;  // Slow is not dead.
   ++lease.silence;
   if (lease.silence >= kAskAfter) start_round(lease);
-  if (lease.silence > kAskAfter && !lease.wait) {
-    lease.wait.emplace(peers_, lease.node);
-    lease.ping = peers_.ping(lease.node);
+  if (lease.silence > kAskAfter) {
+    if (!lease.wait) lease.wait.emplace(peers_, lease.node);
+    const bool is_last_call = lease.silence == kGiveUpAfter - kBriefly;
+    if (lease.ping == 0 || is_last_call) lease.ping = peers_.ping(lease.node);
   }
   if (lease.silence >= kGiveUpAfter) give_up_on(lease);
 }
@@ -181,11 +184,16 @@ void Leases::check(Lease& lease) {
   const Duration orphan_time = context_.settings.orphan_time;
   const bool unused = !lease.is_needed() && !store_.holds_any_of(lease.owner) &&
                       lease.changes.empty() && !lease.round;
-  if (unused || lease.unanswered_since <= context_.now - orphan_time) {
+  const bool is_in_doubt = peers_.is_behind_payload(lease.node, lease.ping) ||
+                           (lease.is_needed() && lease.silence < kGiveUpAfter);
+  if (unused || (lease.unanswered_since <= context_.now - orphan_time && !is_in_doubt)) {
     return end(lease, peers_.failure(ErrorCode::kOwnerDied, lease.node));
   }
+  if (lease.round && lease.ping == 0) lease.ping = peers_.ping(lease.node);
   start_round(lease);
-  check_by(lease, std::min(context_.now + orphan_time / 4, lease.unanswered_since + orphan_time));
+  const Time orphaned =
+      std::max(lease.unanswered_since + orphan_time, context_.now + context_.length_of(kAskAfter));
+  check_by(lease, std::min(context_.now + orphan_time / 4, orphaned));
 }
 
 void Leases::end(Lease& lease, const Failure& failure) {
@@ -211,7 +219,11 @@ void Leases::flush() {
   for (const ObjectId& id : store_.take_evicted()) note_gone(id, wire::Change::kGone);
   while (!checks_.empty() && checks_.begin()->first <= context_.now) {
     Lease& lease = *leases_.at(checks_.extract(checks_.begin()).value().second);
-    lease.check_at = kNever;
+    // A check is late when this node was frozen, which is no silence of the owner's.
+    const Duration late = context_.now - std::exchange(lease.check_at, kNever);
+    if (lease.unanswered_since != kNever) {
+      lease.unanswered_since = std::min(lease.unanswered_since + late, context_.now);
+    }
     check(lease);
   }
   if (report_time() > context_.now) return;

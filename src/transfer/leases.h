@@ -87,6 +87,7 @@ class Leases {
 
     std::vector<wire::Reported> changes;
     std::optional<Round> round;
+    std::uint64_t ping = 0;  // Sent after an overdue round. The Confirm should precede its Pong.
     Time unanswered_since = kNever;
     Time check_at = kNever;
 
@@ -94,7 +95,6 @@ class Leases {
     List<OwnerWatch> renewals;
     Ticks silence = 0;
     std::optional<Peers::Wait> wait;  // Once it is suspect, in case the link is at fault.
-    std::uint64_t ping = 0;           // Sent then too. The Confirm should be ahead of its Pong.
 
     bool is_needed() const { return !watches.empty() || !renewals.empty(); }
   };

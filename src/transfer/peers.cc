@@ -23,7 +23,7 @@ void Peers::on_answered(PeerId id) {
   peer.heard = true;
   peer.silence = 0;
   peer.trouble = Cause::kSilent;
-  peer.answered_at = context_.ticks;
+  peer.answered_at = context_.now;
   peer.is_mid_piece = false;
 }
 
@@ -42,6 +42,10 @@ void Peers::on_reset(PeerId id, Cause cause) {
 std::uint64_t Peers::ping(PeerId id) {
   send(id, wire::Ping{});
   return ++at(id).pings;
+}
+
+bool Peers::is_answering(PeerId id) const {
+  return context_.now - at(id).answered_at < context_.length_of(kAskAfter);
 }
 
 bool Peers::is_behind_payload(PeerId id, std::uint64_t ping) const {

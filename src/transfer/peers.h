@@ -42,7 +42,7 @@ class Peers {
     Ticks silence = 0;
     std::uint64_t pings = 0;
     std::uint64_t pongs = 0;
-    Ticks answered_at = 0;
+    Time answered_at;
     bool is_mid_piece = false;  // Payload has come since the last tick, but not all of its piece.
     bool heard = false;         // Since the last tick.
     Cause trouble = Cause::kSilent;  // How its link last failed, unless it was heard since.
@@ -99,7 +99,7 @@ class Peers {
   bool idle() const { return watched_.empty(); }
 
   bool is_awaited(PeerId id) const { return at(id).waits > 0; }
-  bool is_answering(PeerId id) const { return context_.ticks - at(id).answered_at < kAskAfter; }
+  bool is_answering(PeerId id) const;
   bool is_suspect(PeerId id) const;
   Ticks silence(PeerId id) const { return at(id).silence; }
 

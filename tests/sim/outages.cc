@@ -48,11 +48,10 @@ Time Outages::severed_since(const Path& path) const {
   return kNever;
 }
 
-Time Outages::last_thaw(const Path& path) const {
+Time Outages::last_heal(const Path& path) const {
   Time last;
   for (const Outage& outage : all_) {
-    const bool has_thawed = outage.kind != Outage::Kind::kCut && outage.end != kNever;
-    if (has_thawed && breaks(outage, path)) last = std::max(last, outage.end);
+    if (outage.end != kNever && breaks(outage, path)) last = std::max(last, outage.end);
   }
   return last;
 }

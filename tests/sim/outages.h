@@ -48,9 +48,9 @@ class Outages {
   // The same, counting only outages that no third node can get around.
   Time severed_since(const Path& path) const;
 
-  // When a paused end of the path last woke. It then answers what it was asked long before, even
-  // over a one-way cut.
-  Time last_thaw(const Path& path) const;
+  // When an outage of the path last ended. Old answers may then arrive, even from a node that has
+  // died or been cut off one way since.
+  Time last_heal(const Path& path) const;
 
   // The longest break in the path that reaches past `since`, with breaks that leave no time to
   // recover in between counted as one.

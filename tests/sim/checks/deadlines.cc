@@ -34,7 +34,7 @@ Time Deadlines::decided_since(const Call& call, const Call::Item& item) const {
 }
 
 Time Deadlines::silent_since(const Path& path) const {
-  return std::max(outages_.broken_since(path), outages_.last_thaw(path));
+  return std::max(outages_.broken_since(path), outages_.last_heal(path));
 }
 
 // Since when every copy has been gone or silent, and no block has landed.
