@@ -1,4 +1,4 @@
-"""`plasmid bench`: measures a real cluster on this machine. See docs/benchmarks.md."""
+"""`plasmid bench`: measures a real cluster. See docs/benchmarks.md."""
 
 import argparse
 import json
@@ -33,7 +33,7 @@ def main(argv: Sequence[str]) -> int:
         results = _SCENARIOS[options.scenario].run(options)
         if options.json:
             document = _describe_run(options) | results
-            options.json.write_text(json.dumps(document, indent=2) + "\n")
+            options.json.write_text(json.dumps(document, indent=2, default=str) + "\n")
     except (BenchError, NetworkError, plasmid.Error, OSError) as error:
         print(f"plasmid bench: {error}", file=sys.stderr)
         return 1
@@ -44,9 +44,7 @@ def main(argv: Sequence[str]) -> int:
 
 
 def _parser() -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(
-        prog="plasmid bench", description="Measure a real cluster on this machine."
-    )
+    parser = argparse.ArgumentParser(prog="plasmid bench", description="Measure a real cluster.")
     scenarios = parser.add_subparsers(dest="scenario", required=True)
     for name, module in _SCENARIOS.items():
         scenario = scenarios.add_parser(

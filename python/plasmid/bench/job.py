@@ -1,13 +1,18 @@
 """The main job: broadcast an index while small arguments are scattered and gathered."""
 
+import contextlib
 import dataclasses
 import math
 import statistics
 from argparse import Namespace
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
 
-from plasmid.bench import cluster, job_run, machine
+from plasmid.bench import cluster, job_host, job_run, machine, meeting
 from plasmid.bench import options as parse
+from plasmid.bench.hosts import Hosts
+from plasmid.bench.network import allow_many_descriptors
 from plasmid.bench.report import BenchError, describe_rate, describe_size, print_table, progress
 from plasmid.bench.workload import FEWEST_NODES, PROFILES, Profile, Workload
 
@@ -23,6 +28,8 @@ _COLUMNS = {
     "peak GB": "peak_memory_gb",
 }
 
+_Measure = Callable[[int, bool], job_run.Figures]  # Takes the run's number, and whether it is warm.
+
 
 def add_options(add: Callable[..., object]) -> None:
     """Declares the scenario's options."""
@@ -32,7 +39,7 @@ def add_options(add: Callable[..., object]) -> None:
     add("--seed", type=parse.at_least(0), default=0, help="fixes sizes and places, not the bytes")
     add("--scale", type=parse.factor, default=1.0, help="multiplies index and arguments a task")
     add("--nodes", type=parse.at_least(FEWEST_NODES), help="instead of the profile's")
-    add("--rate", type=parse.rate, help="instead of the profile's: 25Gbit, 100Mbit, none")
+    add("--rate", type=parse.rate, help="25Gbit, 100Mbit, none; with --hosts, what the links have")
     add("--jobs", type=parse.at_least(1), default=1, help="split the load into jobs run at once")
     add("--slow-links", type=parse.fraction, default=0, help="share of tasks at a quarter rate")
     add("--stagger", action="store_true", help="tasks start at random over two wire limits")
@@ -43,29 +50,68 @@ def add_options(add: Callable[..., object]) -> None:
         default="eager",
         help="gather the refs that have come so far (default), or wait and gather all at once",
     )
+    add("--hosts", type=Path, metavar="FILE", help="run across machines: one HOST[:PORT] a line")
+    add("--rank", type=parse.at_least(0), help="with --hosts: this host's line, from 0")
+    add("--secret-file", type=Path, metavar="FILE", help="with --hosts: the same on all of them")
+    add("--node-log", type=Path, metavar="FILE", help="with --hosts: keep the node's output here")
+    add("--patience", type=parse.seconds, default=600, help="with --hosts: for a step; 600s")
 
 
 def run(options: Namespace) -> dict[str, object]:
     """Runs the job, prints its tables and returns its figures."""
-    profile = _choose_profile(options)
-    _check_machine(profile, options)
+    hosts = _read_hosts(options)
+    profile = _choose_profile(options, hosts)
     modes = ["cold", "warm"] if options.mode == "both" else [options.mode]
     if not profile.index_bytes:
         modes = modes[:1]  # They would be the same.
     runs: dict[str, list[dict]] = {mode: [] for mode in modes}
-    with cluster.build_network(profile.link_rates) as network:
+    place = _across(hosts, profile, options) if hosts else _on_this_machine(profile, options)
+    with place as measure:
         for number in range(options.runs):
             for mode in modes:
                 progress(f"{mode} run {number + 1} of {options.runs}")
-                workload = Workload(profile, options.seed, number, warm=mode == "warm")
-                runs[mode].append(job_run.measure(network, workload, options))
+                runs[mode].append(measure(number, mode == "warm"))
     results = {mode: _summarize(runs[mode]) for mode in modes}
-    _print(_describe(options.profile, profile), results)
+    if not options.rank:
+        _print(_describe(options.profile, profile, hosts), results)
     return {"profile": dataclasses.asdict(profile), **results}
 
 
-def _choose_profile(options: Namespace) -> Profile:
+@contextlib.contextmanager
+def _on_this_machine(profile: Profile, options: Namespace) -> Iterator[_Measure]:
+    _check_machine(profile, options)
+    with cluster.build_network(profile.link_rates) as network:
+        yield lambda number, warm: job_run.measure(
+            network, Workload(profile, options.seed, number, warm=warm), options
+        )
+
+
+@contextlib.contextmanager
+def _across(hosts: Hosts, profile: Profile, options: Namespace) -> Iterator[_Measure]:
+    allow_many_descriptors()
+    progress(f"{hosts.describe(hosts.rank)} of {len(hosts.names):,} waits for the others")
+    with contextlib.closing(meeting.join(hosts, options.patience)) as joined:
+        yield partial(job_host.measure, joined, profile, options)
+
+
+def _read_hosts(options: Namespace) -> Hosts | None:
+    needed = (options.hosts, options.rank, options.secret_file)
+    if all(value is None for value in (*needed, options.node_log)):
+        return None
+    if None in needed:
+        raise BenchError("to run across machines, give all of --hosts, --rank and --secret-file")
+    if options.nodes or options.slow_links or options.jobs > 1:
+        raise BenchError("--nodes, --slow-links and --jobs are for one machine, not for --hosts")
+    hosts = Hosts(*needed)
+    if len(hosts.names) < FEWEST_NODES:
+        raise BenchError(f"the job needs {FEWEST_NODES} hosts or more, not {len(hosts.names)}")
+    return hosts
+
+
+def _choose_profile(options: Namespace, hosts: Hosts | None) -> Profile:
     named = PROFILES[options.profile]
+    if hosts:  # Real machines are as many, and their links as fast, as they are.
+        named = dataclasses.replace(named, nodes=len(hosts.names), rate=0)
     profile = dataclasses.replace(
         named,
         nodes=options.nodes or named.nodes,
@@ -124,10 +170,10 @@ def _summarize(runs: list[dict]) -> dict[str, object]:
     return {"median": over_runs(statistics.median), "worst": over_runs(max), "runs": runs}
 
 
-def _describe(name: str, profile: Profile) -> str:
+def _describe(name: str, profile: Profile, hosts: Hosts | None) -> str:
     parts = [
-        f"{name}: {profile.nodes:,} nodes",
-        describe_rate(profile.rate),
+        f"{name}: {profile.nodes:,} {'hosts' if hosts else 'nodes'}",
+        "links of unknown rate" if hosts and not profile.rate else describe_rate(profile.rate),
         f"{describe_size(profile.index_bytes)} index" if profile.index_bytes else "no index",
         f"{profile.arguments_per_task:,.0f} arguments a task",
     ]

@@ -55,16 +55,12 @@ def measure(network: Network | Loopback, workload: Workload, options: Namespace)
         progress("  the clock runs")
         with machine.Sampler(machine.available_memory, 0.1) as memory:
             phases, cpu = _run_clock(cluster, tasks + producers)
-        figures = _waits(workload, phases[: len(tasks)], phases[len(tasks) :]) | cpu
-        delivered = int(workload.task_bytes().sum())
-        figures |= {
-            "delivered_bytes": delivered,
-            "cpu_seconds_per_gb": cpu["cpu_seconds"] / (delivered / 1e9),
+        figures = figures_of(workload, phases, cpu) | {
             "peak_memory_gb": (memory_before - min(memory.samples)) / 1e9,
             "largest_node_private_bytes": max(map(machine.private_memory, cluster.pids)),
         }
-        progress(f"  {_headline(figures)}; checking")
-        figures["checked_bytes"] = _check(workload, tasks)
+        progress(f"  {headline(figures)}; checking")
+        figures["checked_bytes"] = require_all_bytes(workload, sum(ask_all(tasks, "check")))
         progress(f"  all {describe_size(figures['checked_bytes'])} are right")
         return figures
 
@@ -101,6 +97,17 @@ def _run_clock(cluster: Cluster, workers: list[Worker]) -> tuple[list[dict], Fig
     return phases, cpu | {name: machine.cpu_seconds(groups[name]) - before[name] for name in groups}
 
 
+def figures_of(workload: Workload, phases: list[dict], usage: Figures) -> Figures:
+    """A run's figures, from the phases of its tasks and then its producers, and what it used."""
+    tasks = len(workload.profile.tasks) * workload.profile.jobs
+    delivered = int(workload.task_bytes().sum())
+    cost = {
+        "delivered_bytes": delivered,
+        "cpu_seconds_per_gb": usage["cpu_seconds"] / (delivered / 1e9),
+    }
+    return _waits(workload, phases[:tasks], phases[tasks:]) | usage | cost
+
+
 def _waits(workload: Workload, tasks: list[dict], producers: list[dict]) -> Figures:
     profile = workload.profile
     nodes = np.tile(profile.tasks, profile.jobs)
@@ -129,7 +136,8 @@ def _waits(workload: Workload, tasks: list[dict], producers: list[dict]) -> Figu
     return figures
 
 
-def _headline(figures: Figures) -> str:
+def headline(figures: Figures) -> str:
+    """A run in one line."""
     ratio = figures["over_wire_limit"]
     return (
         f"{figures['seconds']:.2f} s"
@@ -139,8 +147,8 @@ def _headline(figures: Figures) -> str:
     )
 
 
-def _check(workload: Workload, tasks: list[Worker]) -> int:
-    checked = sum(ask_all(tasks, "check"))
+def require_all_bytes(workload: Workload, checked: int) -> int:
+    """Returns the count of bytes that the tasks have checked, if none is missing."""
     task_nodes = len(workload.profile.tasks)
     expected = sum(job.index_bytes * task_nodes + int(job.size.sum()) for job in workload.jobs)
     if checked != expected:

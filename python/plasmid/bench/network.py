@@ -98,7 +98,8 @@ def can_make_namespaces() -> bool:
     return True
 
 
-def _allow_many_descriptors() -> None:
+def allow_many_descriptors() -> None:
+    """Lifts the limit on open files as far as this process may."""
     _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
@@ -118,7 +119,7 @@ class Loopback:
     """
 
     def __init__(self) -> None:
-        _allow_many_descriptors()
+        allow_many_descriptors()
         self._prefix = f"127.{random.SystemRandom().randrange(1, 255)}"
         self._namespace = _Namespace() if can_make_namespaces() else None
         if self._namespace:
@@ -151,7 +152,7 @@ class Network:
             raise NetworkError(f"one bridge joins at most {MAX_HOSTS} hosts, not {len(rates)}")
         if not can_make_namespaces():
             raise NetworkError("capped links need network namespaces: run this as root")
-        _allow_many_descriptors()
+        allow_many_descriptors()
         self._rates = rates
         self._cut: set[int] = set()
         with contextlib.ExitStack() as stack:

@@ -1,6 +1,5 @@
 """Incompressible test data that any process can make again, and so check without the store."""
 
-import secrets
 from collections.abc import Iterator
 
 import numpy as np
@@ -11,10 +10,10 @@ _PIECE = 1 << 18  # Small enough to stay in cache.
 
 
 class Noise:
-    """An endless sequence of random bytes, different for every instance. Not for two threads."""
+    """An endless sequence of random bytes, new unless a key is given. Not for two threads."""
 
-    def __init__(self) -> None:
-        self._generator = np.random.PCG64DXSM(secrets.randbits(128))
+    def __init__(self, key: np.random.SeedSequence | None = None) -> None:
+        self._generator = np.random.PCG64DXSM(key)
         self._word = 0
 
     def read(self, position: int, size: int) -> memoryview:

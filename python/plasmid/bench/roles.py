@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 import plasmid
-from plasmid.bench.mailbox import Mailbox
+from plasmid.bench.mailbox import Inbox, Mailbox, Outbox
 from plasmid.bench.report import BenchError
 from plasmid.bench.workers import sleep_until
 from plasmid.bench.workload import Job
@@ -44,7 +44,7 @@ class Producer:
         job: Job,
         node: int,
         names: Sequence[str],
-        mailboxes: Mapping[int, Mailbox],
+        mailboxes: Mapping[int, Mailbox | Outbox],
         batch: int,
     ) -> None:
         self._store = store
@@ -86,7 +86,7 @@ class Task:
         *,
         job: Job,
         node: int,
-        mailbox: Mailbox,
+        mailbox: Mailbox | Inbox,
         delay: float,
         eager: bool,
     ) -> None:

@@ -18,7 +18,7 @@ class Profile:
     """The size and shape of a benchmark of the main job."""
 
     nodes: int
-    rate: float  # Bits a second, each way. 0 is uncapped loopback.
+    rate: float  # Bits a second, each way. 0 is uncapped, or not known.
     index_bytes: int
     arguments_per_task: float
     largest_argument: int = 200_000
@@ -57,13 +57,16 @@ PROFILES = {
     "wide": Profile(600, 100e6, 96_000_000, 128),
     "swarm": Profile(1000, 100e6, 48_000_000, 64),
     "crumbs": Profile(600, 0, 0, 4000, largest_argument=20_000),
+    "larkspur": Profile(600, 0, 3_000_000_000, 4000),
 }
 
 
 class Job:
     """One job's data. Each array has an entry for every argument, and a producer's are adjacent."""
 
-    def __init__(self, profile: Profile, random: np.random.Generator) -> None:
+    def __init__(
+        self, profile: Profile, random: np.random.Generator, key: np.random.SeedSequence
+    ) -> None:
         tasks, producers = profile.tasks, profile.producers
         count = round(profile.arguments_per_task * len(tasks) / profile.jobs)
         spread = profile.largest_argument / _SMALLEST_ARGUMENT
@@ -73,20 +76,21 @@ class Job:
         self.task = random.integers(tasks.start, tasks.stop, size=count)
         padded = -(-self.size // WORD) * WORD
         self.position = np.cumsum(padded) - padded
-        self.argument_noise = Noise()
-
+        self.argument_noise, self.index_noise = map(Noise, key.spawn(2))
         self.index_bytes = profile.index_bytes // profile.jobs
-        self.index_noise = Noise()
 
 
 class Workload:
-    """All the jobs of one run. The seed fixes sizes and places; the bytes are always new."""
+    """All the jobs of one run. The seed fixes sizes and places, and only a key fixes the bytes."""
 
-    def __init__(self, profile: Profile, seed: int, run: int, *, warm: bool) -> None:
+    def __init__(
+        self, profile: Profile, seed: int, run: int, *, warm: bool, key: int | None = None
+    ) -> None:
         random = np.random.default_rng([seed, run])
         self.profile = profile
         self.warm = warm
-        self.jobs = [Job(profile, random) for _ in range(profile.jobs)]
+        keys = np.random.SeedSequence(key).spawn(profile.jobs)
+        self.jobs = [Job(profile, random, job_key) for job_key in keys]
 
         self._size, self._producer, self._holder, self._task = (
             np.concatenate([getattr(job, column) for job in self.jobs])

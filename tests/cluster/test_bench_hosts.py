@@ -1,0 +1,123 @@
+"""The main job across machines, with processes on loopback for machines."""
+
+import contextlib
+import json
+import os
+import signal
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from plasmid import machine
+from plasmid.bench.hosts import Hosts
+
+JOB = [sys.executable, "-m", "plasmid", "bench", "job", "--profile=larkspur", "--scale=0.005"]
+HOSTS = 13  # The driver, ten tasks and two producers.
+ENDLESS = "--runs=100000"
+
+
+class Launcher:
+    def __init__(self, directory: Path, cleanup: contextlib.ExitStack):
+        self._cleanup = cleanup
+        self.host_file, self.secret = directory / "hosts", directory / "secret"
+        ports = machine.claim_ports(3 * HOSTS, cleanup)
+        pairs = [port for port in ports if port % 2 == 0 and port + 1 in ports][:HOSTS]
+        self.host_file.write_text("".join(f"127.0.0.1:{port}\n" for port in pairs))
+        self.secret.touch(mode=0o600)
+        self.secret.write_text("a secret that is long enough for a node")
+
+    def start(self, rank: int, *options: str) -> subprocess.Popen:
+        place = [f"--hosts={self.host_file}", f"--rank={rank}", f"--secret-file={self.secret}"]
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+        host = self._cleanup.enter_context(subprocess.Popen([*JOB, *place, *options], **pipes))
+        self._cleanup.callback(host.kill)
+        return host
+
+    def start_all(self, *options: str) -> list[subprocess.Popen]:
+        return [self.start(rank, *options) for rank in range(HOSTS)]
+
+
+@pytest.fixture
+def launcher(tmp_path):
+    with contextlib.ExitStack() as cleanup:
+        yield Launcher(tmp_path, cleanup)
+
+
+def wait_for_line(host: subprocess.Popen, text: str) -> None:
+    assert any(text in line for line in host.stderr)
+
+
+def assert_all_report(hosts: list[subprocess.Popen], text: str) -> None:
+    for host in hosts:
+        assert text in host.stderr.read()
+        assert host.wait() == 1
+
+
+def test_hosts_run_the_job_cold_and_warm_and_rank_0_reports(launcher, tmp_path):
+    options = ["--runs=2", "--rate=1Gbit", "--batch=30"]
+    others = [launcher.start(rank, *options) for rank in range(1, HOSTS)]
+    first = launcher.start(0, *options, f"--json={tmp_path}/out", f"--node-log={tmp_path}/log")
+    assert "larkspur: 13 hosts, 1 Gbit/s" in first.communicate()[0]
+    assert [(host.communicate()[0], host.wait()) for host in others] == [("", 0)] * len(others)
+    assert (tmp_path / "log").exists()
+
+    results = json.loads((tmp_path / "out").read_text())
+    for cold, warm in zip(results["cold"]["runs"], results["warm"]["runs"], strict=True):
+        assert cold["checked_bytes"] == warm["checked_bytes"] == cold["delivered_bytes"]
+        assert cold["delivered_bytes"] - warm["delivered_bytes"] == 10 * 15_000_000
+        assert cold["over_wire_limit"] == cold["seconds"] / cold["wire_limit_seconds"] > 0
+
+
+@pytest.mark.parametrize("rank", [0, 3, HOSTS - 1])
+def test_a_host_that_dies_is_named_by_all_the_others(launcher, rank):
+    hosts = launcher.start_all(ENDLESS)
+    wait_for_line(hosts[rank], "the clock runs")
+    hosts.pop(rank).kill()
+    assert_all_report(hosts, f"lost touch with rank {rank} ")
+
+
+def test_a_node_that_cannot_start_is_named_by_all(launcher, tmp_path):
+    log = {4: [f"--node-log={tmp_path}/missing/log"]}
+    hosts = [launcher.start(rank, *log.get(rank, [])) for rank in range(HOSTS)]
+    assert_all_report([hosts.pop(4)], "missing/log")
+    assert_all_report(hosts, "rank 4 (")
+
+
+def test_a_frozen_host_is_named_when_patience_ends(launcher):
+    hosts = launcher.start_all(ENDLESS, "--patience=20s")
+    wait_for_line(hosts[5], "the clock runs")
+    os.kill(hosts.pop(5).pid, signal.SIGSTOP)
+    assert_all_report(hosts, "rank 5 (")
+
+
+def test_hosts_with_different_options_do_not_run(launcher):
+    hosts = [launcher.start(rank, f"--seed={int(rank == 2)}") for rank in range(HOSTS)]
+    assert_all_report(hosts, "seed is 0 here, but 1 on rank 2 ")
+
+
+def test_strangers_are_turned_away_and_the_job_goes_on(launcher, tmp_path):
+    options = ["--runs=1", "--mode=cold"]
+    first = launcher.start(0, *options)
+    with Hosts(launcher.host_file, 1, launcher.secret).connect(0, 60) as stranger:
+        stranger.sendall(b"GET / HTTP/1.0\r\n\r\n")
+        stranger.shutdown(socket.SHUT_WR)
+    (tmp_path / "wrong").write_text("another secret")
+    assert_all_report([launcher.start(1, f"--secret-file={tmp_path}/wrong")], "another secret")
+    others = [launcher.start(rank, *options) for rank in range(1, HOSTS)]
+    assert [host.wait() for host in [first, *others]] == [0] * HOSTS
+
+
+@pytest.mark.parametrize(
+    ("rank", "option", "complaint"),
+    [
+        (HOSTS, "--runs=1", "there is no rank 13"),
+        (0, "--jobs=2", "for one machine"),
+        (0, "--patience=1s", "and 7 more did not finish joining"),
+        (1, "--patience=1s", "could not reach rank 0"),
+    ],
+)
+def test_a_host_that_cannot_begin_says_why(launcher, rank, option, complaint):
+    assert_all_report([launcher.start(rank, option)], complaint)
