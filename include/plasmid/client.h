@@ -29,6 +29,31 @@ struct Wait {
   std::function<bool()> interrupted{};
 };
 
+struct PutOptions {
+  Wait wait{};
+  // Saved on this many nodes before the call returns, and kept so by the owner. The others are
+  // chosen from this node's --peers.
+  std::uint32_t copies = 1;
+  // Owned by the node instead of this Client: it lasts until it is freed or the node stops.
+  bool detached = false;
+};
+
+struct DrainOptions {
+  Wait wait{};
+  bool force = false;  // Even if objects will die with their owners on this node.
+  std::chrono::nanoseconds patience = std::chrono::minutes(1);  // With nothing moved, kTimeout.
+};
+
+// The objects of one owner, wherever they are held.
+struct Owned {
+  OwnerId owner{};
+  bool detached = false;  // It is the node itself.
+  bool silent = false;    // It did not answer, so it may own anything.
+  std::uint64_t objects = 0;
+  std::uint64_t bytes = 0;
+  std::vector<Ref> refs{};  // A thousand at most. Their homes may differ from the originals'.
+};
+
 struct GetOptions {
   Wait wait{};
   bool verify = false;  // Check a copy that is already on this node, too.
@@ -87,9 +112,9 @@ class Push {
   std::shared_ptr<State> state_;
 };
 
-// The connection is the owner of every object that it creates: they end when it is closed or
-// destroyed, or when the process exits. All calls are safe from any thread. In a forked child
-// they fail, and the child connects anew.
+// The connection is the owner of every object that it creates, unless detached: they end when it is
+// closed or destroyed, or when the process exits. All calls are safe from any thread. In a forked
+// child they fail, and the child connects anew.
 //
 // Calls that take many inputs return one result for each, in order.
 class Client {
@@ -113,14 +138,14 @@ class Client {
   std::string name_of(const Address& address) const;
 
   // These return once the objects are saved.
-  [[nodiscard]] Result<Ref> put(Bytes buffer, const Wait& wait = {});
+  [[nodiscard]] Result<Ref> put(Bytes buffer, const PutOptions& options = {});
   [[nodiscard]] std::vector<Result<Ref>> put_many(std::span<const Bytes> buffers,
-                                                  const Wait& wait = {});
+                                                  const PutOptions& options = {});
   // Places buffers[i] on nodes[i]. The whole may be larger than this node's store.
   [[nodiscard]] std::vector<Result<Ref>> scatter(std::span<const Bytes> buffers,
                                                  std::span<const Address> nodes,
-                                                 const Wait& wait = {});
-  [[nodiscard]] Result<Draft> create(std::uint64_t size, const Wait& wait = {});
+                                                 const PutOptions& options = {});
+  [[nodiscard]] Result<Draft> create(std::uint64_t size, const PutOptions& options = {});
 
   [[nodiscard]] Result<View> get(const Ref& ref, const GetOptions& options = {});
   [[nodiscard]] std::vector<Result<View>> get_many(std::span<const Ref> refs,
@@ -134,6 +159,8 @@ class Client {
 
   // Is the object whole on this node now? Fetches nothing.
   [[nodiscard]] Result<bool> contains(const Ref& ref, const Wait& wait = {});
+  // How much of it is, to within a block: the progress of a fetch.
+  [[nodiscard]] Result<std::uint64_t> arrived_bytes(const Ref& ref, const Wait& wait = {});
 
   // Freeing twice, or after the owner has ended, is not an error. A silent owner is.
   [[nodiscard]] Result<> free(std::span<const Ref> refs, const Wait& wait = {});
@@ -142,6 +169,15 @@ class Client {
   [[nodiscard]] Result<std::vector<Address>> locations(const Ref& ref, const Wait& wait = {});
 
   [[nodiscard]] Result<std::map<std::string, std::uint64_t>> stats(const Wait& wait = {});
+
+  // What would end if this node stopped, because its owners are here.
+  [[nodiscard]] Result<std::vector<Owned>> owned_here(const Wait& wait = {});
+
+  // Returns once the primaries that this node keeps for other nodes' owners are saved elsewhere.
+  // Gives kInvalidArgument if owned_here() finds anything, unless forced. Otherwise, even if the
+  // call fails, the node takes no new primaries and no puts until it restarts or resume().
+  [[nodiscard]] Result<> drain(const DrainOptions& options = {});
+  [[nodiscard]] Result<> resume(const Wait& wait = {});
 
  private:
   explicit Client(std::unique_ptr<State> state);

@@ -3,6 +3,7 @@
 
 #include <nanobind/nanobind.h>
 
+#include <span>
 #include <vector>
 
 #include "plasmid/client.h"
@@ -13,6 +14,7 @@ namespace nb = nanobind;
 
 void bind_ref(nb::module_& module);
 void bind_memory(nb::module_& module);
+void bind_scope(nb::module_& module);
 void bind_store(nb::module_& module);
 
 // These raise TypeError for anything else.
@@ -23,7 +25,11 @@ std::vector<Ref> one_or_many_refs(nb::handle object);
 // A read-only memoryview that keeps the object pinned until it is released or collected.
 nb::object to_memoryview(View view);
 
-// `client` must live for as long as the draft does.
-nb::object to_draft(Draft draft, Client& client);
+// `client` must live for as long as these do.
+nb::object to_draft(Draft draft, Client& client, bool detached);
+nb::object to_scope(Client& client);
+
+// Gives new objects to the caller's innermost scope on `client`, if it has one.
+void add_to_scope(const Client& client, std::span<const Result<Ref>> made);
 
 }  // namespace plasmid::python

@@ -24,7 +24,8 @@ nb::object memoryview_of(nb::handle exporter) {
 // A Draft, and what became of it. The GIL guards `open_`, so only one thread ever ends it.
 class PythonDraft {
  public:
-  PythonDraft(Draft draft, Client& client) : draft_(std::move(draft)), client_(&client) {}
+  PythonDraft(Draft draft, Client& client, bool detached)
+      : draft_(std::move(draft)), client_(&client), detached_(detached) {}
 
   Bytes bytes() const { return draft_.buffer(); }
 
@@ -45,6 +46,7 @@ class PythonDraft {
     open_ = false;
     Result<Ref> sealed = blocking(timeout, [&](const Wait& wait) { return draft_.seal(wait); });
     free_if_interrupted(*client_, {&sealed, 1});
+    if (!detached_) add_to_scope(*client_, {&sealed, 1});
     return ref_.emplace(unwrap(std::move(sealed)));
   }
 
@@ -65,6 +67,7 @@ class PythonDraft {
  private:
   Draft draft_;
   Client* client_;
+  bool detached_;
   std::optional<Ref> ref_;
   bool open_ = true;
 };
@@ -90,8 +93,8 @@ const PyType_Slot kBufferSlots[] = {
 
 nb::object to_memoryview(View view) { return memoryview_of(nb::cast(std::move(view))); }
 
-nb::object to_draft(Draft draft, Client& client) {
-  return nb::cast(PythonDraft(std::move(draft), client));
+nb::object to_draft(Draft draft, Client& client, bool detached) {
+  return nb::cast(PythonDraft(std::move(draft), client, detached));
 }
 
 void bind_memory(nb::module_& module) {

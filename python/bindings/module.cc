@@ -14,5 +14,6 @@ NB_MODULE(_native, module) {
   module.def("format_size", &format_size, "A size as the native program prints it.");
   bind_ref(module);
   bind_memory(module);
+  bind_scope(module);
   bind_store(module);
 }

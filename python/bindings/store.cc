@@ -25,6 +25,23 @@ namespace {
 
 using namespace nb::literals;
 
+// A number out of range becomes one that the client refuses, with the range.
+PutOptions to_put_options(const Wait& wait, std::int64_t copies, bool detached) {
+  return {wait, std::in_range<std::uint32_t>(copies) ? static_cast<std::uint32_t>(copies) : 0,
+          detached};
+}
+
+nb::dict to_dict(const Owned& owned) {
+  nb::dict dict;
+  dict["owner"] = fmt::format("{:016x}", static_cast<std::uint64_t>(owned.owner));
+  dict["detached"] = owned.detached;
+  dict["silent"] = owned.silent;
+  dict["objects"] = owned.objects;
+  dict["bytes"] = owned.bytes;
+  dict["refs"] = nb::cast(owned.refs, nb::rv_policy::copy);
+  return dict;
+}
+
 class Store {
  public:
   Store(const std::string& socket_path, Timeout timeout)
@@ -46,21 +63,28 @@ class Store {
   const std::string& node() const { return client_->node(); }
   const std::vector<std::string>& nodes() const { return client_->nodes(); }
 
-  Ref put(nb::handle object, Timeout timeout) {
+  Ref put(nb::handle object, std::int64_t copies, bool detached, Timeout timeout) {
     const Buffer buffer(object);
-    Result<Ref> made =
-        blocking(timeout, [&](const Wait& wait) { return client_->put(buffer.bytes(), wait); });
+    Result<Ref> made = blocking(timeout, [&](const Wait& wait) {
+      return client_->put(buffer.bytes(), to_put_options(wait, copies, detached));
+    });
     free_if_interrupted(*client_, {&made, 1});
+    if (!detached) add_to_scope(*client_, {&made, 1});
     return unwrap(std::move(made));
   }
 
-  nb::list put_many(nb::handle objects, Timeout timeout) {
+  nb::list put_many(nb::handle objects, std::int64_t copies, bool detached, Timeout timeout) {
     const Buffers buffers(objects);
-    return hand_over(blocking(
-        timeout, [&](const Wait& wait) { return client_->put_many(buffers.bytes(), wait); }));
+    return hand_over(blocking(timeout,
+                              [&](const Wait& wait) {
+                                return client_->put_many(buffers.bytes(),
+                                                         to_put_options(wait, copies, detached));
+                              }),
+                     detached);
   }
 
-  nb::list scatter(nb::handle objects, nb::handle names, Timeout timeout) {
+  nb::list scatter(nb::handle objects, nb::handle names, std::int64_t copies, bool detached,
+                   Timeout timeout) {
     const Buffers buffers(objects);
     const std::vector<Address> places = addresses_of(names);
     if (places.size() != buffers.bytes().size()) {
@@ -68,17 +92,23 @@ class Store {
              fmt::format("scatter takes a node for each buffer, but got {} buffers and {} nodes",
                          buffers.bytes().size(), places.size())});
     }
-    return hand_over(blocking(timeout, [&](const Wait& wait) {
-      return client_->scatter(buffers.bytes(), places, wait);
-    }));
+    return hand_over(blocking(timeout,
+                              [&](const Wait& wait) {
+                                return client_->scatter(buffers.bytes(), places,
+                                                        to_put_options(wait, copies, detached));
+                              }),
+                     detached);
   }
 
-  nb::object create(std::int64_t size, Timeout timeout) {
+  nb::object create(std::int64_t size, std::int64_t copies, bool detached, Timeout timeout) {
     if (size < 0) raise({ErrorCode::kInvalidArgument, fmt::format("size {} is negative", size)});
-    Draft draft =
-        unwrap(blocking(timeout, [&](const Wait& wait) { return client_->create(size, wait); }));
-    return to_draft(std::move(draft), *client_);
+    Draft draft = unwrap(blocking(timeout, [&](const Wait& wait) {
+      return client_->create(size, to_put_options(wait, copies, detached));
+    }));
+    return to_draft(std::move(draft), *client_, detached);
   }
+
+  nb::object scope() { return to_scope(*client_); }
 
   nb::object get(nb::handle object, Timeout timeout, bool verify) {
     const Ref& ref = to_ref(object);
@@ -108,6 +138,12 @@ class Store {
         blocking(timeout, [&](const Wait& wait) { return client_->contains(ref, wait); }));
   }
 
+  std::uint64_t arrived_bytes(nb::handle object, Timeout timeout) {
+    const Ref& ref = to_ref(object);
+    return unwrap(
+        blocking(timeout, [&](const Wait& wait) { return client_->arrived_bytes(ref, wait); }));
+  }
+
   void free(nb::handle objects, Timeout timeout) {
     const std::vector<Ref> refs = one_or_many_refs(objects);
     unwrap(blocking(timeout, [&](const Wait& wait) { return client_->free(refs, wait); }));
@@ -125,6 +161,23 @@ class Store {
 
   std::map<std::string, std::uint64_t> stats(Timeout timeout) {
     return unwrap(blocking(timeout, [&](const Wait& wait) { return client_->stats(wait); }));
+  }
+
+  nb::list owned_here(Timeout timeout) {
+    nb::list owners;
+    const auto ask = [&](const Wait& wait) { return client_->owned_here(wait); };
+    for (const Owned& owned : unwrap(blocking(timeout, ask))) owners.append(to_dict(owned));
+    return owners;
+  }
+
+  void drain(bool force, double patience, Timeout timeout) {
+    const auto limit = to_wait(patience).timeout.value_or(std::chrono::nanoseconds::max());
+    unwrap(
+        blocking(timeout, [&](const Wait& wait) { return client_->drain({wait, force, limit}); }));
+  }
+
+  void resume(Timeout timeout) {
+    unwrap(blocking(timeout, [&](const Wait& wait) { return client_->resume(wait); }));
   }
 
   std::string repr() const {
@@ -156,8 +209,9 @@ class Store {
   }
 
   // Every object made reaches the caller, as a value or in an error's `results`, or is freed.
-  nb::list hand_over(std::vector<Result<Ref>> made) {
+  nb::list hand_over(std::vector<Result<Ref>> made, bool detached) {
     free_if_interrupted(*client_, made);
+    if (!detached) add_to_scope(*client_, made);
     try {
       return unwrap_all(made, [](const Ref& ref) { return nb::cast(ref, nb::rv_policy::copy); });
     } catch (const nb::python_error& error) {
@@ -173,18 +227,26 @@ class Store {
 auto timeout_argument() { return "timeout"_a = nb::none(); }
 
 void bind_writing(nb::class_<Store>& store) {
+  const auto copies = "copies"_a = 1;
+  const auto detached = "detached"_a = false;
   store
-      .def("put", &Store::put, "buffer"_a, nb::kw_only(), timeout_argument(),
-           "Copies a contiguous buffer into the store, and returns its ref once it is saved.")
-      .def("put_many", &Store::put_many, "buffers"_a, nb::kw_only(), timeout_argument(),
+      .def("put", &Store::put, "buffer"_a, nb::kw_only(), copies, detached, timeout_argument(),
+           "Copies a contiguous buffer into the store, and returns its ref once it is saved.\n\n"
+           "With `copies`, it is saved on that many nodes, and copied again when one is lost.\n"
+           "If `detached`, this node owns it, and it outlives this connection and any scope.")
+      .def("put_many", &Store::put_many, "buffers"_a, nb::kw_only(), copies, detached,
+           timeout_argument(),
            "Puts each buffer, far faster than one call each, and returns their refs.\n\n"
            "If some fail, the error's `results` has a ref or an error for each buffer.")
-      .def("scatter", &Store::scatter, "buffers"_a, "nodes"_a, nb::kw_only(), timeout_argument(),
+      .def("scatter", &Store::scatter, "buffers"_a, "nodes"_a, nb::kw_only(), copies, detached,
+           timeout_argument(),
            "Places buffers[i] on nodes[i], and returns their refs once all are saved there.\n\n"
            "The whole may be larger than this node's store. If some fail, the error's\n"
            "`results` has a ref or an error for each buffer.")
-      .def("create", &Store::create, "size"_a, nb::kw_only(), timeout_argument(),
+      .def("create", &Store::create, "size"_a, nb::kw_only(), copies, detached, timeout_argument(),
            nb::keep_alive<0, 1>(), "Returns a Draft of `size` bytes, to be written in place.")
+      .def("scope", &Store::scope, nb::keep_alive<0, 1>(),
+           "`with store.scope():` frees what this thread or task puts inside it, unless detached.")
       .def("free", &Store::free, "refs"_a, timeout_argument(),
            "Ends one object or many, whoever owns them. Every copy goes.\n\n"
            "Views that were already handed out stay valid. Freeing twice is not an error.");
@@ -205,8 +267,24 @@ void bind_reading(nb::class_<Store>& store) {
            "Returns a Push at once. The copying goes on if that is dropped.")
       .def("contains", &Store::contains, "ref"_a, timeout_argument(),
            "Is the object whole on this node now? Fetches nothing.")
+      .def("arrived_bytes", &Store::arrived_bytes, "ref"_a, timeout_argument(),
+           "How much of the object is on this node now: the progress of a fetch.")
       .def("locations", &Store::locations, "ref"_a, timeout_argument(),
            "The nodes that the object's owner has recorded as holding it.");
+}
+
+void bind_draining(nb::class_<Store>& store) {
+  store
+      .def("owned_here", &Store::owned_here, timeout_argument(),
+           "What would end with this node: a dict for each owner on it that has objects.\n\n"
+           "The keys are `owner`, `detached`, `silent`, `objects`, `bytes` and `refs` (up to "
+           "1,000).")
+      .def("drain", &Store::drain, nb::kw_only(), "force"_a = false, "patience"_a = 60.0,
+           timeout_argument(),
+           "Returns once this node's primaries are saved on others, so that it can be stopped.\n\n"
+           "Raises InvalidArgument if owned_here() finds anything, unless forced, and Timeout if\n"
+           "nothing moves for `patience` seconds. The node takes no more puts until resume().")
+      .def("resume", &Store::resume, timeout_argument(), "Puts a drained node back in service.");
 }
 
 void bind_push(nb::module_& module) {
@@ -245,6 +323,7 @@ void bind_store(nb::module_& module) {
       .attr("__module__") = "plasmid";
   bind_writing(store);
   bind_reading(store);
+  bind_draining(store);
 }
 
 }  // namespace plasmid::python

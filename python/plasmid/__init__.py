@@ -10,7 +10,7 @@ b'GATTACA'
 import os
 
 from plasmid import layout
-from plasmid._native import Draft, Push, Ref, Store, __version__
+from plasmid._native import Draft, Push, Ref, Scope, Store, __version__
 from plasmid.errors import (
     Cancelled,
     ClusterError,
@@ -40,6 +40,7 @@ __all__ = [
     "OwnerDied",
     "Push",
     "Ref",
+    "Scope",
     "Store",
     "StoreFull",
     "SystemFailure",

@@ -13,6 +13,10 @@ COMMANDS = {
     "up": ("plasmid.commands.updown", "up"),
     "down": ("plasmid.commands.updown", "down"),
     "status": ("plasmid.commands.status", "status"),
+    "put": ("plasmid.commands.objects", "put"),
+    "get": ("plasmid.commands.objects", "get"),
+    "free": ("plasmid.commands.objects", "free"),
+    "drain": ("plasmid.commands.drain", "drain"),
     "bench": ("plasmid.bench", "main"),
 }
 

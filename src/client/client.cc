@@ -66,6 +66,13 @@ Result<bool> Client::contains(const Ref& ref, const Wait& wait) {
   return call.wait_for<wire::Done>(deadline, 1).map([](auto done) { return done[0].value != 0; });
 }
 
+Result<std::uint64_t> Client::arrived_bytes(const Ref& ref, const Wait& wait) {
+  Deadline deadline(wait);
+  Call call(*state_->session);
+  call.send(wire::AskProgress{0, ref.id});
+  return call.wait_for<wire::Done>(deadline, 1).map([](auto done) { return done[0].value; });
+}
+
 // Every owner is asked before any is waited for, and one's failure does not spare another's
 // objects.
 Result<> Client::free(std::span<const Ref> refs, const Wait& wait) {

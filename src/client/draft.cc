@@ -1,17 +1,19 @@
 // Writing an object in place.
 #include "base/layout.h"
 #include "client/client_state.h"
+#include "client/copies.h"
 #include "client/new_objects.h"
 #include "client/object_writer.h"
 
 namespace plasmid {
 
 struct Draft::State {
-  State(std::shared_ptr<Session> of, std::uint64_t object_size)
+  State(std::shared_ptr<Session> of, std::uint64_t object_size, const PutOptions& options)
       : session(std::move(of)),
         size(object_size),
+        copies(options.copies),
         object(std::in_place, *session,
-               std::vector<Ref>{{.size = size, .home = session->address()}}) {}
+               std::vector<Ref>{{.size = size, .home = session->address()}}, options.detached) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State() { discard(); }
@@ -24,6 +26,7 @@ struct Draft::State {
 
   std::shared_ptr<Session> session;
   std::uint64_t size;
+  std::uint32_t copies;
   std::optional<NewObjects> object;
   os::Mapping mapping;
 };
@@ -51,15 +54,18 @@ Result<Ref> Draft::seal(const Wait& wait) {
     Deadline deadline(wait);
     draft.object->seal();
     saved = std::move(draft.object->wait_until_saved(deadline).front());
+    make_copies(*draft.session, std::span(&saved, 1), draft.copies, deadline);
   }
   draft.object.reset();
   return saved;
 }
 
-Result<Draft> Client::create(std::uint64_t size, const Wait& wait) {
-  auto draft = std::make_unique<Draft::State>(state_->session, size);
+Result<Draft> Client::create(std::uint64_t size, const PutOptions& options) {
+  if (auto possible = check_copies(*state_->session, options.copies); !possible)
+    return fail(possible.error());
+  auto draft = std::make_unique<Draft::State>(state_->session, size, options);
   NewObjects& object = draft->object.value();
-  Deadline deadline(wait);
+  Deadline deadline(options.wait);
   object.ask_for_room(os::page_size());
   const auto offsets = object.wait_for_room(deadline);
   if (!offsets) return fail(offsets.error());

@@ -1,5 +1,7 @@
 #include "client/new_objects.h"
 
+#include "client/copies.h"
+
 namespace plasmid {
 
 NewObjects::~NewObjects() {
@@ -9,7 +11,23 @@ NewObjects::~NewObjects() {
   std::vector<std::uint64_t> numbers;
   numbers.reserve(refs_.size());
   for (const Ref& ref : refs_) numbers.push_back(ref.id.number);
-  session_.abandon(numbers);
+  abandon(numbers);
+}
+
+void NewObjects::abandon(std::span<const std::uint64_t> numbers) {
+  detached_ ? start_free(session_, session_.resident(), numbers) : session_.abandon(numbers);
+}
+
+// Ahead of the seal, so that a caller who gives up on that knows what to free.
+Result<> NewObjects::name_as_detached(Deadline& deadline) {
+  Call call(session_);
+  call.send(wire::AskNumbers{0, refs_.size()});
+  return call.wait_for<wire::Done>(deadline, 1).map([this](auto done) {
+    for (std::uint64_t number = done[0].value; Ref & ref : refs_) {
+      ref.id = {session_.resident(), number++};
+      ref.owner_node = session_.address();
+    }
+  });
 }
 
 void NewObjects::ask_for_room(std::uint64_t page_size) {
@@ -21,11 +39,13 @@ void NewObjects::ask_for_room(std::uint64_t page_size) {
 }
 
 Result<std::span<const wire::Outcome>> NewObjects::wait_for_room(Deadline& deadline) {
+  if (auto named = detached_ ? name_as_detached(deadline) : Result<>(); !named)
+    return fail(named.error());
   return call_.wait_for<wire::Done>(deadline, refs_.size());
 }
 
 void NewObjects::seal() {
-  session_.issue(refs_);
+  if (!detached_) session_.issue(refs_);
   call_.send(wire::Seal{}, refs_);
   step_ = Step::kSealed;
 }
@@ -41,7 +61,7 @@ std::vector<Result<Ref>> NewObjects::wait_until_saved(Deadline& deadline) {
     results[i] = fail(describe(failure, refs_[i].id));
     failed.push_back(refs_[i].id.number);
   }
-  session_.abandon(failed);
+  abandon(failed);
   step_ = Step::kSettled;
   return results;
 }

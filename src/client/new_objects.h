@@ -13,8 +13,8 @@ namespace plasmid {
 class NewObjects {
  public:
   // The refs have their sizes and homes.
-  NewObjects(Session& session, std::vector<Ref> refs)
-      : session_(session), call_(session), refs_(std::move(refs)) {}
+  NewObjects(Session& session, std::vector<Ref> refs, bool detached)
+      : session_(session), call_(session), refs_(std::move(refs)), detached_(detached) {}
   NewObjects(const NewObjects&) = delete;
   NewObjects& operator=(const NewObjects&) = delete;
   ~NewObjects();
@@ -33,9 +33,13 @@ class NewObjects {
  private:
   enum class Step : std::uint8_t { kNew, kDrafted, kSealed, kSettled };
 
+  Result<> name_as_detached(Deadline& deadline);
+  void abandon(std::span<const std::uint64_t> numbers);
+
   Session& session_;
   Call call_;
   std::vector<Ref> refs_;
+  bool detached_;
   Step step_ = Step::kNew;
 };
 

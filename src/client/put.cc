@@ -8,6 +8,7 @@
 
 #include "base/layout.h"
 #include "client/client_state.h"
+#include "client/copies.h"
 #include "client/new_objects.h"
 #include "client/object_writer.h"
 
@@ -38,23 +39,27 @@ std::vector<std::size_t> group_by_home(std::span<const Address> homes) {
 class Saver {
  public:
   Saver(Session& session, std::span<const Bytes> buffers, std::span<const Address> homes,
-        const Wait& wait)
+        const PutOptions& options)
       : session_(session),
         buffers_(buffers),
         homes_(homes),
-        deadline_(wait),
+        options_(options),
+        deadline_(options.wait),
         capacity_(session.memory().size()),
         reserve_(std::min(capacity_ / 4, kLargestReserve)),
         order_(group_by_home(homes)),
         results_(buffers.size()) {}
 
   std::vector<Result<Ref>> run() {
+    if (auto possible = check_copies(session_, options_.copies); !possible)
+      stopped_ = possible.error();
     while (next_ < order_.size()) {
       const auto before = std::pair(next_, kept_here_);
       Batch batch = next_batch();
       if (!batch.indexes.empty() && !save(std::move(batch))) std::tie(next_, kept_here_) = before;
     }
     while (!sealed_.empty()) settle_oldest();
+    make_copies(session_, results_, options_.copies, deadline_);
     return std::move(results_);
   }
 
@@ -80,7 +85,7 @@ class Saver {
       batch.indexes.push_back(index);
       batch.bytes += bytes;
     }
-    batch.objects = std::make_unique<NewObjects>(session_, std::move(refs));
+    batch.objects = std::make_unique<NewObjects>(session_, std::move(refs), options_.detached);
     return batch;
   }
 
@@ -145,6 +150,7 @@ class Saver {
   Session& session_;
   std::span<const Bytes> buffers_;
   std::span<const Address> homes_;
+  const PutOptions& options_;
   Deadline deadline_;
   std::uint64_t capacity_;
   std::uint64_t reserve_;
@@ -163,8 +169,9 @@ class Saver {
 }  // namespace
 
 std::vector<Result<Ref>> Client::scatter(std::span<const Bytes> buffers,
-                                         std::span<const Address> nodes, const Wait& wait) {
-  if (buffers.size() == nodes.size()) return Saver(*state_->session, buffers, nodes, wait).run();
+                                         std::span<const Address> nodes,
+                                         const PutOptions& options) {
+  if (buffers.size() == nodes.size()) return Saver(*state_->session, buffers, nodes, options).run();
   const Result<Ref> error =
       fail(ErrorCode::kInvalidArgument,
            fmt::format("scatter takes a node for each buffer, and got {} for {}", nodes.size(),
@@ -172,12 +179,13 @@ std::vector<Result<Ref>> Client::scatter(std::span<const Bytes> buffers,
   return {buffers.size(), error};
 }
 
-std::vector<Result<Ref>> Client::put_many(std::span<const Bytes> buffers, const Wait& wait) {
-  return scatter(buffers, std::vector(buffers.size(), state_->session->address()), wait);
+std::vector<Result<Ref>> Client::put_many(std::span<const Bytes> buffers,
+                                          const PutOptions& options) {
+  return scatter(buffers, std::vector(buffers.size(), state_->session->address()), options);
 }
 
-Result<Ref> Client::put(Bytes buffer, const Wait& wait) {
-  return std::move(put_many(std::span(&buffer, 1), wait).front());
+Result<Ref> Client::put(Bytes buffer, const PutOptions& options) {
+  return std::move(put_many(std::span(&buffer, 1), options).front());
 }
 
 }  // namespace plasmid

@@ -45,7 +45,7 @@ Session::Session(Greeting greeting, os::Mapping mapping, os::Fd wake)
     : greeting_(std::move(greeting)),
       memory_(std::move(greeting_.store_file), std::move(mapping), greeting_.welcome.capacity),
       wake_(std::move(wake)),
-      directory_(greeting_.welcome.self.owner, timeout(), outbox_.buffer()),
+      directory_(greeting_.welcome.self, timeout(), outbox_.buffer()),
       thread_(thread_without_signals([this] { serve(); })) {}
 
 Session::~Session() {
@@ -69,10 +69,7 @@ bool Session::has_unsent() {
 
 void Session::issue(std::span<Ref> refs) {
   const std::lock_guard lock(mutex_);
-  for (Ref& ref : refs) {
-    ref.id = directory_.issue(ref.home);
-    ref.owner_node = address();
-  }
+  for (Ref& ref : refs) directory_.issue(ref);
 }
 
 void Session::abandon(std::span<const std::uint64_t> numbers) {
@@ -198,8 +195,7 @@ bool Session::read() {
 
 bool Session::on_message(const wire::Message& message) {
   if (message.kind == wire::Pong::kKind) return true;
-  if (wire::ToOwnerKinds::include(message))
-    return ended_ || directory_.on_message(message, os::now());
+  if (Directory::takes(message)) return ended_ || directory_.on_message(message, os::now());
   return wire::ReplyKinds::dispatch(message, [&](const auto& reply) {
     const auto call = calls_.find(reply.tag);
     if (call == calls_.end()) return unpin_all(message);

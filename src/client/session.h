@@ -46,6 +46,7 @@ class Session {
   const std::string& node() const { return greeting_.node; }
   const std::vector<std::string>& peers() const { return greeting_.peers; }
   const Address& address() const { return greeting_.welcome.self.node; }
+  OwnerId resident() const { return greeting_.welcome.resident; }
   Duration timeout() const { return Duration(greeting_.welcome.timeout_ns); }
   StoreMemory& memory() { return memory_; }
 
@@ -56,7 +57,7 @@ class Session {
   Result<> check_usable();
   bool has_unsent();
 
-  // Fills in the ids and the owner of refs whose homes are set.
+  // Fills in the ids and the owner of refs that are otherwise complete.
   void issue(std::span<Ref> refs);
   void abandon(std::span<const std::uint64_t> numbers);
 

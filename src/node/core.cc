@@ -9,20 +9,36 @@ namespace plasmid {
 Core::Core(const Settings& settings, Bytes memory, Links& links, WorkerLinks& worker_links)
     : transfer_(settings, memory, links),
       metronome_(settings.timeout),
-      tools_{transfer_, worker_links, {}, (settings.incarnation >> 1) + 1},
-      next_owner_(settings.incarnation) {}
+      resident_({OwnerId{settings.incarnation}, settings.self}, settings.timeout, worker_links),
+      tools_{transfer_, resident_, resident_.directory(), {}, (settings.incarnation >> 1) + 1},
+      next_owner_(settings.incarnation) {
+  add_worker();  // The resident.
+}
 
 bool Core::on_peer_message(PeerId peer, const wire::Message& message) {
+  note_incarnation(peer, message);
   if (wire::ToOwnerKinds::include(message)) return forward_to_owner(peer, message);
-  if (const auto freed = message.as<wire::Freed>()) {
-    if (Errand** errand = find_in(tools_.errands, freed->tag)) (*errand)->on_freed();
-    return true;
-  }
-  if (const auto located = message.as<wire::Located>(); located && located->tag != 0) {
-    if (Errand** errand = find_in(tools_.errands, located->tag)) (*errand)->on_located(*located);
-    return true;
-  }
-  return transfer_.on_message(peer, message);
+  return on_errand_answer(message) || transfer_.on_message(peer, message);
+}
+
+bool Core::on_errand_answer(const wire::Message& message) {
+  return wire::Kinds<wire::Freed, wire::Located, wire::Replicated, wire::Census>::dispatch(
+      message, [&](const auto& answer) {
+        if (Errand** errand = find_in(tools_.errands, answer.tag)) (*errand)->on_answer(answer);
+        return answer.tag != 0;
+      });
+}
+
+// Whatever says that a peer has a copy also says in which life, so no owner counts on a copy from
+// an earlier one for longer than it takes to hear from the peer.
+void Core::note_incarnation(PeerId peer, const wire::Message& message) {
+  wire::Kinds<wire::Stored, wire::Report, wire::Alive>::dispatch(message, [&](const auto& said) {
+    std::uint64_t& known = incarnations_.try_emplace(peer, said.incarnation).first->second;
+    if (std::exchange(known, said.incarnation) == said.incarnation) return;
+    for (auto& [id, worker] : workers_) {
+      worker->notify(peer, wire::Restarted{{id, transfer_.peers.address(peer)}});
+    }
+  });
 }
 
 bool Core::forward_to_owner(PeerId peer, const wire::Message& message) {
@@ -35,6 +51,7 @@ bool Core::forward_to_owner(PeerId peer, const wire::Message& message) {
       transfer_.peers.send(peer, wire::OwnerGone{decoded.route.owner});
     } else {
       worker->add_holder(peer);
+      if (wire::Kinds<wire::Replicate, wire::Leaving>::include(message)) worker->send_roster_once();
       decoded.route.node = transfer_.peers.address(peer);
       wire::append(worker->outbox(), decoded);
     }
@@ -47,12 +64,20 @@ bool Core::on_worker_message(OwnerId worker, const wire::Message& message) {
     send_stats(worker, ask->tag);
     return true;
   }
+  if (const auto ask = message.as<wire::AskOwners>()) {
+    send_owners(worker, ask->tag);
+    return true;
+  }
   return workers_.at(worker)->on_message(message);
 }
 
 void Core::on_reset(PeerId peer, Cause cause) {
   transfer_.on_reset(peer, cause);
   for (auto& [number, errand] : tools_.errands) errand->on_reset(peer);
+  for (auto& [id, worker] : workers_) {
+    worker->notify(peer, wire::LinkLost{{id, transfer_.peers.address(peer)},
+                                        static_cast<std::uint64_t>(cause)});
+  }
 }
 
 OwnerId Core::add_worker() {
@@ -74,8 +99,9 @@ void Core::flush() {
   }
   do {
     deliver_to_self();
+    resident_.flush(*workers_.at(resident()), now);
     answered_.clear();
-  } while (transfer_.flush() || !answered_.empty());
+  } while (transfer_.flush() || !answered_.empty() || !resident_.is_flushed());
   metronome_.run_if(transfer_.needs_ticks(), now);
 }
 
@@ -100,7 +126,17 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
           {"received_bytes", transfer_.receiver.received_bytes()},
           {"fetches", transfer_.fetcher.fetches()},
           {"queued_pushes", transfer_.pushes.queued()},
-          {"workers", workers_.size()}};
+          {"detached_objects", tools_.resident.objects()},
+          {"draining", transfer_.context.draining ? 1 : 0},
+          {"workers", workers_.size() - 1}};
+}
+
+void Core::send_owners(OwnerId worker, wire::Tag tag) {
+  std::vector<wire::Outcome> owners;
+  for (const auto& [id, other] : workers_) {
+    if (other->is_owner()) owners.push_back({static_cast<std::uint64_t>(id)});
+  }
+  wire::append(tools_.links.outbox(worker), wire::Done{tag}, owners);
 }
 
 void Core::send_stats(OwnerId worker, wire::Tag tag) {

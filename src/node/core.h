@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "node/resident.h"
 #include "node/worker.h"
 #include "transfer/transfer.h"
 
@@ -22,7 +23,9 @@ class Core {
 
   void set_time(Time now) { transfer_.context.now = now; }
   void flush();
-  Time deadline() const { return std::min(transfer_.deadline(), metronome_.deadline()); }
+  Time deadline() const {
+    return std::min({transfer_.deadline(), metronome_.deadline(), resident_.deadline()});
+  }
 
   // False for a breach of the protocol: the link must then be reset, or the worker removed.
   [[nodiscard]] bool on_peer_message(PeerId peer, const wire::Message& message);
@@ -30,6 +33,7 @@ class Core {
 
   void on_reset(PeerId peer, Cause cause);
 
+  OwnerId resident() const { return tools_.resident.id(); }
   OwnerId add_worker();
   // Only once the process can no longer touch the store.
   void remove_worker(OwnerId id);
@@ -39,12 +43,17 @@ class Core {
 
  private:
   bool forward_to_owner(PeerId peer, const wire::Message& message);
+  bool on_errand_answer(const wire::Message& message);
+  void note_incarnation(PeerId peer, const wire::Message& message);
+  void send_owners(OwnerId worker, wire::Tag tag);
   void send_stats(OwnerId worker, wire::Tag tag);
   void deliver_to_self();
 
   Transfer transfer_;
   Metronome metronome_;
+  Resident resident_;
   WorkerTools tools_;
+  Map<PeerId, std::uint64_t> incarnations_;  // Of the peers that have held something for an owner.
   std::uint64_t next_owner_;
   StableMap<OwnerId, Worker> workers_;
   std::vector<std::unique_ptr<Request>> answered_;

@@ -45,8 +45,10 @@ std::optional<std::vector<Pin>> Drafts::seal(std::span<const Ref> refs) {
   copies.reserve(refs.size());
   for (const Ref& ref : refs) {
     const std::size_t index = copies.size();
-    if (ref.id.owner != worker_.id() || ref.owner_node != transfer_.context.settings.self ||
-        ref.size != sizes_[index] || transfer_.store.find(ref.id) != nullptr) {
+    const bool detached = ref.id.owner == worker_.tools().resident.id();
+    if ((ref.id.owner != worker_.id() && !detached) ||
+        ref.owner_node != transfer_.context.settings.self || ref.size != sizes_[index] ||
+        transfer_.store.find(ref.id) != nullptr) {
       return std::nullopt;
     }
     const Pin& copy = copies.emplace_back(transfer_.store.add(ref, std::move(spaces_[index])));

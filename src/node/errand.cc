@@ -35,7 +35,7 @@ void FreeErrand::ask() {
 }
 
 // The owner may not have heard of this node's copies yet, and the caller must not see them again.
-void FreeErrand::on_freed() {
+void FreeErrand::on_answer(const wire::Freed& /*freed*/) {
   transfer_.drop_freed(route_.owner, objects_);
   finish({});
 }
@@ -50,12 +50,35 @@ void LocateErrand::ask() {
                        wire::Locate{{route_.owner}, number_, object_, wire::kMostItems});
 }
 
-void LocateErrand::on_located(const wire::In<wire::Located>& located) {
+void LocateErrand::on_answer(const wire::In<wire::Located>& located) {
   if (located.fate == wire::Fate::kFreed) {
     return finish({ErrorCode::kObjectFreed, Cause::kNone, route_.node});
   }
   forget();
   reply<wire::Holders>(located.items);
+}
+
+void ReplicateErrand::ask() {
+  transfer_.peers.send(owner_node_, wire::Replicate{{route_.owner}, number_, copies_}, objects_);
+}
+
+void ReplicateErrand::answer(std::span<const Failure> failures) {
+  forget();
+  std::vector<wire::Outcome> outcomes;
+  outcomes.reserve(failures.size());
+  for (const Failure& failure : failures) outcomes.push_back({0, failure});
+  reply<wire::Done>(outcomes);
+}
+
+void CensusErrand::ask() {
+  transfer_.peers.send(owner_node_, wire::AskCensus{{route_.owner}, number_});
+}
+
+void CensusErrand::on_answer(const wire::In<wire::Census>& census) {
+  forget();
+  wire::append(worker_.outbox(), wire::Census{route_, tag_, census.objects, census.bytes},
+               census.items);
+  worker_.on_answered(tag_);
 }
 
 }  // namespace plasmid

@@ -20,8 +20,10 @@ class Errand : public Request, public OwnerWatch {
   void on_owner_lost(const Failure& failure) override { finish(failure); }
 
   // The wrong kind of answer is ignored.
-  virtual void on_freed() {}
-  virtual void on_located(const wire::In<wire::Located>& /*located*/) {}
+  virtual void on_answer(const wire::Freed& /*freed*/) {}
+  virtual void on_answer(const wire::In<wire::Located>& /*located*/) {}
+  virtual void on_answer(const wire::In<wire::Replicated>& /*replicated*/) {}
+  virtual void on_answer(const wire::In<wire::Census>& /*census*/) {}
 
  protected:
   virtual void ask() = 0;
@@ -42,7 +44,7 @@ class FreeErrand final : public Errand {
              std::span<const std::uint64_t> objects)
       : Errand(worker, tag, route), objects_(objects.begin(), objects.end()) {}
 
-  void on_freed() override;
+  void on_answer(const wire::Freed& freed) override;
   void on_owner_lost(const Failure& failure) override;
 
  private:
@@ -56,12 +58,44 @@ class LocateErrand final : public Errand {
   LocateErrand(Worker& worker, wire::Tag tag, const wire::Route& route, std::uint64_t object)
       : Errand(worker, tag, route), object_(object) {}
 
-  void on_located(const wire::In<wire::Located>& located) override;
+  void on_answer(const wire::In<wire::Located>& located) override;
 
  private:
   void ask() override;
 
   std::uint64_t object_;
+};
+
+class ReplicateErrand final : public Errand {
+ public:
+  ReplicateErrand(Worker& worker, wire::Tag tag, const wire::In<wire::Replicate>& request)
+      : Errand(worker, tag, request.route),
+        copies_(request.copies),
+        objects_(request.items.begin(), request.items.end()) {}
+
+  void on_answer(const wire::In<wire::Replicated>& replicated) override {
+    answer(replicated.items);
+  }
+  void on_owner_lost(const Failure& failure) override {
+    answer(std::vector(objects_.size(), failure));
+  }
+
+ private:
+  void ask() override;
+  void answer(std::span<const Failure> failures);
+
+  std::uint64_t copies_;
+  std::vector<std::uint64_t> objects_;
+};
+
+class CensusErrand final : public Errand {
+ public:
+  using Errand::Errand;
+
+  void on_answer(const wire::In<wire::Census>& census) override;
+
+ private:
+  void ask() override;
 };
 
 }  // namespace plasmid

@@ -7,18 +7,18 @@
 
 namespace plasmid {
 
-// A worker's push, or the second half of its scatter. A push outlives its worker. A scatter does
-// not, since its objects would not.
+// A worker's push, the second half of its scatter, or its directory's placement. A push outlives
+// its worker. The others do not, since their objects would not.
 class PushRequest final : public Request {
  public:
-  PushRequest(Worker& worker, wire::Tag tag, std::vector<PushOrder::Item> items)
+  PushRequest(Worker& worker, wire::Tag tag, std::vector<PushOrder::Item> items, wire::Keep keep)
       : Request(worker, tag),
-        is_scatter_(items.front().staged),
-        order_(std::make_shared<PushOrder>(PushOrder{std::move(items), [this] { answer(); }})) {}
+        order_(
+            std::make_shared<PushOrder>(PushOrder{std::move(items), [this] { answer(); }, keep})) {}
 
   ~PushRequest() override {
     order_->on_done = [] {};
-    if (is_scatter_) cancel();
+    if (order_->keep != wire::Keep::kCache) cancel();
   }
 
   void start() override { transfer_.pushes.start(order_); }
@@ -29,10 +29,9 @@ class PushRequest final : public Request {
     std::vector<wire::Outcome> outcomes;
     outcomes.reserve(order_->items.size());
     for (const PushOrder::Item& item : order_->items) outcomes.push_back({0, item.failure});
-    reply<wire::Done>(outcomes);
+    wire::is_placement(order_->keep) ? reply<wire::Placed>(outcomes) : reply<wire::Done>(outcomes);
   }
 
-  bool is_scatter_;
   std::shared_ptr<PushOrder> order_;
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sodium/core.h>
 #include <sodium/randombytes.h>
+#include <spdlog/spdlog.h>
 
 #include <boost/algorithm/string/trim.hpp>
 #include <fstream>
@@ -83,6 +84,11 @@ Result<> take_peers(const NodeOptions& options, Resources& resources) {
       return refuse("in --peers {}: {}", options.peers_file, parts.error().message);
     }
     resources.peer_names += name + '\n';
+    if (const Result<Address> address = os::resolve(name)) {
+      resources.settings.roster.push_back(*address);
+    } else {
+      spdlog::warn("no copies will be placed on {}: {}", name, address.error().message);
+    }
   }
   return {};
 }

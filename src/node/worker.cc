@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/drafts.h"
+#include "node/drain.h"
 #include "node/errand.h"
 #include "node/gather.h"
 #include "node/push_request.h"
@@ -24,6 +25,7 @@ void Request::reject_as_full(std::uint64_t needed) {
 
 bool Worker::on_message(const wire::Message& message) {
   if (!is_owner_ && message.kind != wire::Release::kKind) return false;
+  if (wire::RepairRequestKinds::include(message)) return on_repair_request(message);
   return wire::FromOwnerKinds::include(message) ? forward_from_owner(message) : on_request(message);
 }
 
@@ -50,14 +52,15 @@ bool Worker::on_request(const wire::Message& message) {
           [&](const wire::In<wire::Get>& get) { return start<Gather>(get.tag, get.items); },
           [&](const wire::In<wire::Release>& release) { return on_release(release.items); },
           [&](const wire::In<wire::Push>& push) {
-            const PeerId to = transfer.peers.id_of(push.to);
-            std::vector<PushOrder::Item> items;
-            items.reserve(push.items.size());
-            for (const Ref& ref : push.items) items.push_back({ref, to});
-            return !items.empty() && start<PushRequest>(push.tag, std::move(items));
+            return start_push(push.tag, push.items, transfer.peers.id_of(push.to),
+                              wire::Keep::kCache);
           },
           [&](const wire::Cancel& cancel) { on_cancel(cancel.tag); },
           [&](const wire::Contains& contains) { on_contains(contains); },
+          [&](const wire::AskProgress& ask) {
+            const Copy* copy = transfer.store.find(ask.object);
+            answer(ask.tag, copy != nullptr ? copy->arrived_bytes() : 0);
+          },
           [&](const wire::Close&) { end_owner(); },
           [&](const wire::Doubt& doubt) { transfer.audit(doubt); },
           [&](const wire::Locate& locate) {
@@ -68,6 +71,50 @@ bool Worker::on_request(const wire::Message& message) {
                    start<FreeErrand>(free.tag, free.route, free.items);
           },
       });
+}
+
+bool Worker::on_repair_request(const wire::Message& message) {
+  return wire::RepairRequestKinds::dispatch(
+      message,
+      wire::Cases{
+          [&](const wire::In<wire::Place>& place) {
+            const PeerId to = tools_.transfer.peers.id_of(place.to);
+            add_holder(to);
+            return wire::is_placement(place.keep) &&
+                   start_push(place.tag, place.items, to, place.keep);
+          },
+          [&](const wire::In<wire::Replicate>& request) {
+            return request.items.size() <= wire::kMostItems &&
+                   start<ReplicateErrand>(request.tag, request);
+          },
+          [&](const wire::AskCensus& ask) { return start<CensusErrand>(ask.tag, ask.route); },
+          [&](const wire::Drain& drain) { on_drain(drain); },
+          [&](const wire::AskNumbers& ask) {
+            if (ask.count > wire::kMostObjects) return false;
+            answer(ask.tag, tools_.resident.reserve(ask.count));
+            return true;
+          },
+      });
+}
+
+bool Worker::start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wire::Keep keep) {
+  std::vector<PushOrder::Item> items;
+  items.reserve(refs.size());
+  for (const Ref& ref : refs) items.push_back({ref, to});
+  return !items.empty() && start<PushRequest>(tag, std::move(items), keep);
+}
+
+void Worker::on_drain(const wire::Drain& drain) {
+  Transfer& transfer = tools_.transfer;
+  transfer.context.draining = drain.draining != 0;
+  const Remaining remaining = transfer.context.draining ? ask_to_leave(transfer) : Remaining{};
+  const std::array<wire::Outcome, 2> outcomes{{{remaining.objects}, {remaining.bytes}}};
+  wire::append(outbox(), wire::Done{drain.tag}, outcomes);
+}
+
+void Worker::send_roster_once() {
+  if (std::exchange(has_roster_, true)) return;
+  wire::append(outbox(), wire::Roster{}, tools_.transfer.context.settings.roster);
 }
 
 bool Worker::forward_from_owner(const wire::Message& message) {
@@ -88,6 +135,14 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
   requests_.erase(seal.tag);
 
   const Address& self = transfer.context.settings.self;
+  if (transfer.context.draining) {
+    const wire::Outcome refused{0, {ErrorCode::kNodeUnreachable, Cause::kDraining, self}};
+    wire::append(outbox(), wire::Done{seal.tag}, std::vector(copies->size(), refused));
+    return true;
+  }
+  for (const Ref& ref : seal.items) {
+    if (ref.id.owner != id_) tools_.resident.record(ref);
+  }
   if (std::ranges::all_of(seal.items, [&](const Ref& ref) { return ref.home == self; })) {
     for (const Pin& copy : *copies) {
       transfer.store.make_primary(copy);
@@ -103,7 +158,7 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
     items.push_back({ref, transfer.peers.id_of(ref.home), std::move(copy)});
     holders_.insert(items.back().to);
   }
-  return start<PushRequest>(seal.tag, std::move(items));
+  return start<PushRequest>(seal.tag, std::move(items), wire::Keep::kScattered);
 }
 
 std::uint64_t Worker::lend(Pin copy) {
@@ -131,8 +186,12 @@ void Worker::on_cancel(wire::Tag tag) {
 
 void Worker::on_contains(const wire::Contains& contains) {
   const Copy* copy = tools_.transfer.store.find(contains.object);
-  const wire::Outcome outcome{copy != nullptr && copy->is_visible() ? 1U : 0U};
-  wire::append(outbox(), wire::Done{contains.tag}, std::span(&outcome, 1));
+  answer(contains.tag, copy != nullptr && copy->is_visible() ? 1U : 0U);
+}
+
+void Worker::answer(wire::Tag tag, std::uint64_t value) {
+  const wire::Outcome outcome{value};
+  wire::append(outbox(), wire::Done{tag}, std::span(&outcome, 1));
 }
 
 void Worker::on_answered(wire::Tag tag) {

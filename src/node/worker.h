@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "owner/directory.h"
 #include "transfer/transfer.h"
 #include "wire/worker_messages.h"
 
@@ -27,6 +28,7 @@ class Errand;
 struct WorkerTools {
   Transfer& transfer;
   WorkerLinks& links;
+  Directory& resident;
   Map<std::uint64_t, Errand*> errands{};
   std::uint64_t next_errand = 0;
 };
@@ -59,13 +61,19 @@ class Worker {
   Worker(WorkerTools& tools, OwnerId id, std::vector<std::unique_ptr<Request>>& answered)
       : tools_(tools), id_(id), answered_(answered) {}
 
-  // Takes wire::RequestKinds but AskStats, and wire::FromOwnerKinds. False for a breach of the
-  // protocol.
+  // Takes both families of requests, and wire::FromOwnerKinds. False for a breach of the protocol.
   bool on_message(const wire::Message& message);
 
   bool is_owner() const { return is_owner_; }
   // For a node that has turned to this owner, which may end before it has answered.
   void add_holder(PeerId peer) { holders_.insert(peer); }
+  // Passes on news of a node, if this owner has had to do with it.
+  template <class Notice>
+  void notify(PeerId peer, const Notice& notice) {
+    const bool concerned = holders_.contains(peer) || id_ == tools_.resident.id();
+    if (is_owner_ && concerned) wire::append(outbox(), notice);
+  }
+  void send_roster_once();
   // Tells the holders. Views stay pinned for as long as the Worker lives.
   void end_owner();
 
@@ -84,11 +92,15 @@ class Worker {
   };
 
   bool on_request(const wire::Message& message);
+  bool on_repair_request(const wire::Message& message);
+  bool start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wire::Keep keep);
+  void on_drain(const wire::Drain& drain);
   bool forward_from_owner(const wire::Message& message);
   template <class Kind, class... Arguments>
   bool start(wire::Tag tag, Arguments&&... arguments);
   bool on_seal(const wire::In<wire::Seal>& seal);
   bool on_release(std::span<const std::uint64_t> offsets);
+  void answer(wire::Tag tag, std::uint64_t value);
   void on_cancel(wire::Tag tag);
   void on_contains(const wire::Contains& contains);
 
@@ -96,6 +108,7 @@ class Worker {
   OwnerId id_;
   std::vector<std::unique_ptr<Request>>& answered_;
   bool is_owner_ = true;
+  bool has_roster_ = false;
   Set<PeerId> holders_{kSelf};  // Every node that may have a copy of something it owns.
   StableMap<wire::Tag, Request> requests_;
   Map<std::uint64_t, Lent> lent_;

@@ -58,7 +58,8 @@ bool WorkerServer::welcome(Connection& connection) {
   const wire::Welcome message{wire::kProtocolVersion,
                               {connection.id, settings.self},
                               store_.size,
-                              settings.timeout.count()};
+                              settings.timeout.count(),
+                              core_.resident()};
   wire::append(buffer, message, options_.names);
   const ssize_t sent =
       os::send_with_fd(connection.socket.get(), buffer, connection.store_file.get());

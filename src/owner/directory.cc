@@ -4,71 +4,172 @@
 
 namespace plasmid {
 
-Directory::Directory(OwnerId self, Duration timeout, Buffer& outbox)
+Directory::Directory(const wire::Route& self, Duration timeout, Buffer& outbox)
     : self_(self),
+      timeout_(timeout),
       outbox_(outbox),
-      random_(static_cast<std::uint64_t>(self)),
-      drops_(self, timeout, outbox) {}
+      random_(static_cast<std::uint64_t>(self.owner)),
+      drops_(self.owner, timeout, outbox),
+      holders_(self, outbox),
+      repairs_(self, records_, holders_, outbox),
+      replications_(records_, holders_, repairs_, outbox),
+      beats_(timeout * static_cast<Duration::rep>(kAskAfter)) {}
 
-ObjectId Directory::issue(const Address& home) {
-  records_[next_number_].holders.push_back(index_of(home));
-  return {self_, next_number_++};
+void Directory::issue(Ref& ref) {
+  ref.id = {self_.owner, reserve(1)};
+  ref.owner_node = self_.node;
+  record(ref);
+}
+
+void Directory::record(const Ref& ref) {
+  const HolderIndex home = holders_.index_of(ref.home);
+  holders_.rely_on(home);
+  Record& record = records_[ref.id.number];
+  record.size = ref.size & Record::kSizeMask;
+  record.checksum = ref.checksum;
+  record.find_or_add(home).set(Role::kKept);
 }
 
 void Directory::abandon(std::span<const std::uint64_t> numbers, Time now) {
   free(numbers, std::nullopt, now);
+  schedule(now);
 }
 
 bool Directory::on_message(const wire::Message& message, Time now) {
-  return wire::ToOwnerKinds::dispatch(
-      message, wire::Cases{
-                   [&](const wire::In<wire::Report>& report) { on_report(report); },
-                   [&](const wire::Dropped& dropped) { drops_.on_dropped(dropped); },
-                   [&](const wire::Locate& locate) { on_locate(locate); },
-                   [&](const wire::In<wire::Free>& request) {
-                     free(request.items, wire::Freed{request.route, request.tag}, now);
-                   },
-               });
+  const bool understood =
+      wire::NoticeKinds::include(message) ? on_notice(message) : on_request(message, now);
+  schedule(now);
+  return understood;
 }
 
-Directory::HolderIndex Directory::index_of(const Address& holder) {
-  const auto [entry, is_new] =
-      holder_indexes_.try_emplace(holder, static_cast<HolderIndex>(holders_.size()));
-  if (is_new) holders_.push_back(holder);
-  return entry->second;
+bool Directory::on_notice(const wire::Message& message) {
+  return wire::NoticeKinds::dispatch(
+      message,
+      wire::Cases{
+          [&](const wire::LinkLost& lost) { holders_.on_link_lost(lost); },
+          [&](const wire::Restarted& restarted) { holders_.on_restarted(restarted.route.node); },
+          [&](const wire::In<wire::Roster>& roster) { holders_.on_roster(roster.items); },
+          [&](const wire::In<wire::Placed>& placed) {
+            apply_news();
+            return repairs_.on_placed(placed);
+          },
+      });
+}
+
+bool Directory::on_request(const wire::Message& message, Time now) {
+  const wire::Cases handle{
+      [&](const wire::In<wire::Report>& report) { on_report(report); },
+      [&](const wire::Dropped& dropped) { drops_.on_dropped(dropped); },
+      [&](const wire::Locate& locate) { on_locate(locate); },
+      [&](const wire::In<wire::Free>& request) {
+        free(request.items, wire::Freed{request.route, request.tag}, now);
+      },
+      [&](const wire::Alive&) {},
+      [&](const wire::In<wire::Replicate>& request) { on_replicate(request); },
+      [&](const wire::In<wire::Leaving>& leaving) { on_leaving(leaving); },
+      [&](const wire::AskCensus& request) { on_census(request); },
+  };
+  return wire::ToOwnerKinds::dispatch(message, [&](const auto& request) {
+    holders_.on_heard(holders_.index_of(request.route.node));
+    apply_news();
+    handle(request);
+  });
 }
 
 void Directory::on_report(const wire::In<wire::Report>& report) {
-  const HolderIndex reporter = index_of(report.route.node);
+  const HolderIndex reporter = holders_.index_of(report.route.node);
   Drops::Numbers freed;
   for (const auto& [number, change] : report.items) {
+    const bool held = change == wire::Change::kHeld || change == wire::Change::kReplaced;
     Record* record = find_in(records_, number);
     if (record == nullptr) {
-      if (change == wire::Change::kHeld) freed.push_back(number);
+      if (held) freed.push_back(number);
       continue;
     }
-    auto& holders = record->holders;
-    holders.erase(std::remove(holders.begin(), holders.end(), reporter), holders.end());
-    if (change == wire::Change::kHeld) holders.push_back(reporter);
+    if (!held) {
+      record->forget(reporter);
+    } else if (change == wire::Change::kReplaced) {
+      record->find_or_add(reporter).set(Role::kSpare);
+    } else if (Location& location = record->find_or_add(reporter); !location.has_copy()) {
+      location.set(location.role() == Role::kUnsure ? Role::kSpare : Role::kCached);
+    }
     if (change == wire::Change::kDamaged) record->damaged = true;
+    repairs_.on_reported(number, reporter, change == wire::Change::kHeld);
+    repairs_.look_at(number, *record);
   }
   const bool renews = drops_.collect_unacknowledged(report.route.node, freed);
   wire::append(outbox_, wire::Confirm{report.route, report.round, renews ? 1U : 0U}, freed);
 }
 
+// A fetch is told of every node that might have a copy, since it may reach one that this owner
+// cannot. That it has to ask is a reason to check on the primaries.
 void Directory::on_locate(const wire::Locate& locate) {
   wire::Located answer{locate.route, locate.tag, locate.number, wire::Fate::kFreed};
   std::vector<Address> chosen;
   if (const Record* record = find_in(records_, locate.number)) {
     answer.fate = record->damaged ? wire::Fate::kDamaged : wire::Fate::kLive;
-    const std::size_t count = record->holders.size();
+    const bool for_fetch = locate.tag == 0;
+    const std::size_t count = record->locations.size();
     const std::size_t wanted = std::min({count, locate.limit, wire::kMostItems});
     const std::size_t first = wanted < count ? random_.below(count) : 0;
-    for (std::size_t i = 0; i < wanted; ++i) {
-      chosen.push_back(holders_[record->holders[(first + i) % count]]);
+    for (std::size_t i = 0; i < count; ++i) {
+      const Location& location = record->locations[(first + i) % count];
+      const bool kept = location.role() == Role::kKept;
+      if (for_fetch && kept) holders_.check(location.holder());
+      const bool credible = kept || (location.has_copy() && !holders_.is_down(location.holder()));
+      if (chosen.size() < wanted && (for_fetch || credible)) {
+        chosen.push_back(holders_.address(location.holder()));
+      }
     }
   }
   wire::append(outbox_, answer, chosen);
+}
+
+// The objects have just been saved at their homes, which is later than what is believed of those.
+void Directory::on_replicate(const wire::In<wire::Replicate>& request) {
+  const auto copies = static_cast<std::uint8_t>(std::min(request.copies, wire::kMostCopies));
+  holders_.check_the_dead();
+  for (const std::uint64_t number : request.items) {
+    Record* record = find_in(records_, number);
+    if (record == nullptr || copies <= record->copies) continue;
+    if (std::exchange(record->copies, copies) == 1) ++replicated_;
+    for (Location& location : record->locations) {
+      if (location.role() == Role::kAbsent) location.set(Role::kUnsure);
+      if (location.role() != Role::kKept) continue;
+      holders_.guard(location.holder());
+      if (holders_.is_down(location.holder())) location.set(Role::kSpare);
+    }
+    repairs_.look_at(number, *record);
+  }
+  replications_.add(request);
+}
+
+void Directory::on_leaving(const wire::In<wire::Leaving>& leaving) {
+  const HolderIndex holder = holders_.index_of(leaving.route.node);
+  holders_.shun(holder);
+  Drops::Numbers freed;
+  for (const std::uint64_t number : leaving.items) {
+    if (Record* record = find_in(records_, number)) {
+      record->find_or_add(holder).set(Role::kSpare);
+      repairs_.look_at(number, *record);
+    } else {
+      freed.push_back(number);
+    }
+  }
+  wire::append_in_parts(outbox_, wire::Demote{leaving.route}, freed);
+}
+
+void Directory::on_census(const wire::AskCensus& request) {
+  wire::Census census{request.route, request.tag, records_.size(), 0};
+  std::vector<Ref> some;
+  for (const auto& [number, record] : records_) {
+    census.bytes += record.size;
+    if (some.size() == wire::kMostInCensus) continue;
+    const Address& home =
+        record.locations.empty() ? self_.node : holders_.address(record.locations[0].holder());
+    some.push_back({{self_.owner, number}, record.size, record.checksum, self_.node, home});
+  }
+  wire::append(outbox_, census, some);
 }
 
 void Directory::free(std::span<const std::uint64_t> numbers, std::optional<wire::Freed> answer,
@@ -77,12 +178,42 @@ void Directory::free(std::span<const std::uint64_t> numbers, std::optional<wire:
   for (const std::uint64_t number : numbers) {
     const auto record = records_.find(number);
     if (record == records_.end()) continue;
-    for (const HolderIndex holder : record->second.holders) {
-      by_holder[holders_[holder]].push_back(number);
+    for (const Location& location : record->second.locations) {
+      by_holder[holders_.address(location.holder())].push_back(number);
     }
+    if (record->second.copies > 1) --replicated_;
+    repairs_.on_freed(number);
     records_.erase(record);
   }
   drops_.send(by_holder, answer, now);
+}
+
+// Before anything that the holders said later.
+void Directory::apply_news() {
+  if (holders_.has_news()) repairs_.sweep();
+}
+
+void Directory::on_time(Time now) {
+  drops_.on_time(now);
+  if (beats_.deadline() < now - timeout_ / 2) holders_.doubt_the_guarded();
+  if (beats_.take_tick(now)) beat();
+  apply_news();
+  repairs_.flush();
+  replications_.flush();
+  schedule(now);
+  due_ = kNever;
+}
+
+void Directory::beat() {
+  if (records_.empty()) holders_.stop_watching();
+  holders_.beat(replicated_ > 0);
+  replications_.beat();
+  if (++beat_count_ % (kTicksPerTimeout / kAskAfter) == 0) repairs_.retry_stuck();
+}
+
+void Directory::schedule(Time now) {
+  if (holders_.has_news() || repairs_.has_work() || !replications_.idle()) due_ = now;
+  beats_.run_if(!holders_.idle() || repairs_.has_stuck() || !replications_.idle(), now);
 }
 
 }  // namespace plasmid

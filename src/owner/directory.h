@@ -2,58 +2,78 @@
 // count up, so one that is absent is gone for good, and nothing about it need be remembered.
 #pragma once
 
-#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <optional>
 #include <span>
-#include <vector>
+#include <utility>
 
-#include "base/map.h"
 #include "base/random.h"
 #include "owner/drops.h"
+#include "owner/holders.h"
+#include "owner/record.h"
+#include "owner/repairs.h"
+#include "owner/replications.h"
 #include "wire/owner_messages.h"
 
 namespace plasmid {
 
 class Directory {
  public:
-  // Messages for the owner's node to pass on are appended to `outbox`.
-  Directory(OwnerId self, Duration timeout, Buffer& outbox);
+  // `self` names the owner and its node. Messages for that node are appended to `outbox`.
+  Directory(const wire::Route& self, Duration timeout, Buffer& outbox);
 
-  // A new object, recorded at `home` before it gets there, so that no copy is ever unknown.
-  ObjectId issue(const Address& home);
+  OwnerId id() const { return self_.owner; }
+
+  // Gives a new object its id and owner, and records it.
+  void issue(Ref& ref);
+
+  // The same in two steps, for objects that another process makes. Returns the first number.
+  std::uint64_t reserve(std::uint64_t count) {
+    return std::exchange(next_number_, next_number_ + count);
+  }
+  // It is recorded at its home before it gets there, so that no copy is ever unknown.
+  void record(const Ref& ref);
 
   // Frees objects whose refs were never handed out.
   void abandon(std::span<const std::uint64_t> numbers, Time now);
 
-  // Takes any of wire::ToOwnerKinds. False if it is malformed.
+  static bool takes(const wire::Message& message) {
+    return wire::ToOwnerKinds::include(message) || wire::NoticeKinds::include(message);
+  }
+  // False if it is malformed.
   bool on_message(const wire::Message& message, Time now);
 
-  void on_time(Time now) { drops_.on_time(now); }
-  Time deadline() const { return drops_.deadline(); }
+  void on_time(Time now);
+  Time deadline() const { return std::min({drops_.deadline(), beats_.deadline(), due_}); }
   std::size_t objects() const { return records_.size(); }
 
  private:
-  using HolderIndex = std::uint32_t;
-
-  struct Record {
-    boost::container::small_vector<HolderIndex, 2> holders;
-    bool damaged = false;  // A copy has failed its checksum, which explains a later loss.
-  };
-
-  HolderIndex index_of(const Address& holder);
+  bool on_notice(const wire::Message& message);
+  bool on_request(const wire::Message& message, Time now);
   void on_report(const wire::In<wire::Report>& report);
   void on_locate(const wire::Locate& locate);
+  void on_replicate(const wire::In<wire::Replicate>& request);
+  void on_leaving(const wire::In<wire::Leaving>& leaving);
+  void on_census(const wire::AskCensus& request);
   void free(std::span<const std::uint64_t> numbers, std::optional<wire::Freed> answer, Time now);
+  void apply_news();
+  void beat();
+  void schedule(Time now);
 
-  OwnerId self_;
+  wire::Route self_;
+  Duration timeout_;
   Buffer& outbox_;
   Random random_;
-  Drops drops_;
   std::uint64_t next_number_ = 1;
-  Map<std::uint64_t, Record> records_;
-  Map<Address, HolderIndex> holder_indexes_;
-  std::vector<Address> holders_;
+  Records records_;
+  std::size_t replicated_ = 0;  // The records that ask for several copies.
+  Drops drops_;
+  Holders holders_;
+  Repairs repairs_;
+  Replications replications_;
+  Metronome beats_;
+  Ticks beat_count_ = 0;
+  Time due_ = kNever;  // Work is put off to on_time(), so that many messages share it.
 };
 
 }  // namespace plasmid

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <cstdint>
 #include <memory>
 
@@ -42,6 +43,13 @@ struct Copy : ListHook<Copy> {
   bool has(std::uint64_t block) const {
     if (block >= layout().all_blocks()) return false;
     return is_whole() || (landed && landed->test(static_cast<std::uint32_t>(block)));
+  }
+
+  std::uint64_t arrived_bytes() const {
+    if (!landed) return is_whole() ? size : 0;
+    std::uint64_t blocks = 0;
+    for (const std::uint64_t word : landed->words()) blocks += std::popcount(word);
+    return std::min(blocks * layout().block_size(), size);
   }
 
   // Where a block lies in the store.

@@ -48,6 +48,10 @@ void Store::make_primary(const Pin& copy) {
   if (!std::exchange(copy->primary, true)) primary_bytes_ += copy->extent.length;
 }
 
+void Store::make_cache(const Pin& copy) {
+  if (std::exchange(copy->primary, false)) primary_bytes_ -= copy->extent.length;
+}
+
 void Store::drop(Copy& copy, ErrorCode why) {
   if (copy.is_dropped()) return;
   const auto owner = owners_.find(copy.id.owner);

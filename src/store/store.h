@@ -86,6 +86,16 @@ class Store {
   // The copy that is here, or else a new one. Empty if there is no room.
   Pin pin_or_add(const Ref& ref);
   void make_primary(const Pin& copy);
+  void make_cache(const Pin& copy);
+
+  template <class Visit>
+  void for_each_primary(Visit visit) const {
+    for (const auto& [owner, copies] : owners_) {
+      for (const auto& [number, copy] : copies) {
+        if (copy->primary) visit(*copy);
+      }
+    }
+  }
 
   // Takes copies out of the table at once, and out of memory when their pins have gone.
   void drop(Copy& copy, ErrorCode why);

@@ -8,6 +8,7 @@ namespace {
 // Shared among the senders, so that the memory for offers does not grow with their number.
 constexpr std::size_t kOffersFromAll = 8192;
 constexpr std::size_t kFewestOffers = 16;
+constexpr std::uint64_t kShareLeftToReaders = 4;
 
 }  // namespace
 
@@ -83,13 +84,28 @@ void Arrivals::flush() {
 
 void Arrivals::start_more(Stream& stream) {
   while (stream.started < stream.offers.size() && !stream.ListHook<Claim>::is_linked()) {
-    const Arrival& next = stream.offers[stream.started];
+    Arrival& next = stream.offers[stream.started];
+    if (const Failure refusal = next.outcome ? Failure{} : decline(next)) next.outcome = refusal;
     if (next.outcome || store_.find(next.offer.ref.id) != nullptr) {
       stream.try_take();  // It needs no room.
     } else {
       admission_.submit(stream, Admission::Rank::kPush, context_.now);
     }
   }
+}
+
+// For a primary that its owner would rather place elsewhere than wait for.
+Failure Arrivals::decline(const Arrival& arrival) const {
+  if (!arrival.is_primary()) return {};
+  if (context_.draining) return failure_here(ErrorCode::kNodeUnreachable, Cause::kDraining);
+  const Ref& ref = arrival.offer.ref;
+  if (arrival.offer.keep == wire::Keep::kPromoted && store_.find(ref.id) == nullptr) {
+    return failure_here(ErrorCode::kObjectLost, Cause::kNoCopy);
+  }
+  const bool crowded =
+      arrival.offer.keep == wire::Keep::kIfRoomy &&
+      store_.obtainable() < Store::add_footprint(store_.capacity() / kShareLeftToReaders, ref.size);
+  return crowded ? failure_here(ErrorCode::kStoreFull, Cause::kCrowded) : Failure{};
 }
 
 bool Arrivals::try_start(Arrival& arrival) {
@@ -111,7 +127,8 @@ bool Arrivals::try_start(Arrival& arrival) {
 
 void Arrivals::settle_front(Stream& stream) {
   const std::size_t share = kOffersFromAll / std::max<std::size_t>(busy_streams_, 1);
-  wire::Stored stored{0, static_cast<std::uint32_t>(std::max(share, kFewestOffers))};
+  wire::Stored stored{0, static_cast<std::uint32_t>(std::max(share, kFewestOffers)),
+                      context_.settings.incarnation};
   const auto send_stored = [&] {
     if (stored.offers > 0) peers_.send(stream.peer, stored);
     stored.offers = 0;
@@ -134,8 +151,13 @@ Failure Arrivals::make_visible(Arrival& arrival) {
   const Ref& ref = arrival.offer.ref;
   if (!arrival.copy) return arrival.outcome.value_or(Failure{});
   if (arrival.copy->is_dropped()) return why_dropped(*arrival.copy, ref, context_.settings.self);
-  if (arrival.offer.primary != 0) store_.make_primary(arrival.copy);
+  if (arrival.is_primary() && context_.draining) {
+    return failure_here(ErrorCode::kNodeUnreachable, Cause::kDraining);
+  }
+  // What is a primary when it is published is not reported.
+  if (arrival.offer.keep == wire::Keep::kScattered) store_.make_primary(arrival.copy);
   leases_.publish(arrival.copy, ref.owner_node);
+  if (arrival.is_primary()) store_.make_primary(arrival.copy);
   return {};
 }
 

@@ -37,6 +37,7 @@ class Arrivals {
   struct Arrival final : FetchWaiter {
     Arrival(Stream& in, const wire::Offer& offered) : stream(in), offer(offered) {}
     void on_fetched(const Failure& failure) override;
+    bool is_primary() const { return offer.keep != wire::Keep::kCache; }
 
     Stream& stream;
     wire::Offer offer;
@@ -66,6 +67,7 @@ class Arrivals {
     Ticks since = 0;
   };
 
+  Failure decline(const Arrival& arrival) const;
   bool try_start(Arrival& arrival);
   void start_more(Stream& stream);
   void settle_front(Stream& stream);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <vector>
 
 #include "base/patience.h"
 #include "base/random.h"
@@ -16,6 +17,7 @@ struct Settings {
   Duration timeout{};
   Duration full_timeout{};
   Duration orphan_time{};
+  std::vector<Address> roster{};  // Where this node's owners may place copies.
 };
 
 // What every decision in a node may look at.
@@ -28,6 +30,7 @@ struct Context {
   Time now;
   Ticks ticks = 0;
   Random random;
+  bool draining = false;  // The node takes no new primaries.
 };
 
 }  // namespace plasmid

@@ -26,6 +26,8 @@ Fetch::Fetch(FetchTools& tools, const Ref& ref, Pin copy, Lane lane)
       lane_(lane),
       loss_{ErrorCode::kObjectLost, Cause::kNoCopy, ref.home} {
   tools.leases.watch(*this, ref.id.owner, ref.owner_node);
+  // Whatever a forged ref says, the node that is asked must be the one whose silence is counted.
+  ref_.owner_node = tools.peers.address(tools.leases.node_of(ref.id.owner));
   if (copy_->layout().is_small()) return;
   swarm_ = std::make_unique<Swarm>(tools, *copy_, sources_, lane);
   tools.ticking.push_back(*this);

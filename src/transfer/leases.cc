@@ -79,10 +79,11 @@ void Leases::start_round(Lease& lease) {
   const auto changes = std::span(lease.changes).last(count);
   for (auto& [number, change] : changes) {
     const Copy* copy = store_.find({lease.owner, number});
+    const bool damaged = change == wire::Change::kDamaged || change == wire::Change::kReplaced;
     if (copy != nullptr && copy->is_visible()) {
-      change = wire::Change::kHeld;
-    } else if (change == wire::Change::kHeld) {
-      change = wire::Change::kGone;
+      change = damaged ? wire::Change::kReplaced : wire::Change::kHeld;
+    } else {
+      change = damaged ? wire::Change::kDamaged : wire::Change::kGone;
     }
   }
   lease.ping = 0;
@@ -90,7 +91,9 @@ void Leases::start_round(Lease& lease) {
   lease.changes.resize(lease.changes.size() - count);
   if (lease.changes.empty()) lease.changes.shrink_to_fit();
   lease.unanswered_since = std::min(lease.unanswered_since, context_.now);
-  peers_.send(lease.node, wire::Report{{lease.owner}, lease.round->number}, lease.round->changes);
+  peers_.send(lease.node,
+              wire::Report{{lease.owner}, lease.round->number, context_.settings.incarnation},
+              lease.round->changes);
 }
 
 void Leases::on_confirm(const wire::Confirm& confirm) {

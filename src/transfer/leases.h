@@ -53,6 +53,9 @@ class Leases {
   void publish(const Pin& copy, const Address& owner_node);
   void note_gone(const ObjectId& id, wire::Change how);
 
+  // REQUIRES: that owner is being watched, or a copy of its is visible.
+  PeerId node_of(OwnerId owner) const { return leases_.at(owner)->node; }
+
   bool is_fresh(const Copy& copy) const;
 
   // For a Piece. Renews a stale lease, so that the next reader need not.

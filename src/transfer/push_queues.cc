@@ -78,7 +78,8 @@ void PushQueues::on_full(PeerId peer, const wire::Full& full) {
   if (queue == nullptr) return;
   const Failure failure{ErrorCode::kStoreFull, Cause::kNoRoom, peers_.address(peer)};
   for (std::size_t i = full.offer - queue->settled_on_link; i < queue->entries.size(); ++i) {
-    if (!queue->entries[i].item().staged) continue;
+    if (queue->entries[i].is_void() || queue->entries[i].order->keep == wire::Keep::kCache)
+      continue;
     if (i < queue->offered) peers_.send(peer, wire::Withdraw{queue->settled_on_link + i});
     settle(queue->entries[i], failure);
   }
@@ -153,11 +154,12 @@ void PushQueues::offer_more(Queue& queue) {
   const std::size_t most = std::min(queue.window, queue.entries.size());
   // Two are always allowed, so that the link does not rest between large objects.
   while (queue.offered < most && (queue.offered < 2 || queue.offered_bytes < kMostOfferedBytes)) {
-    const PushOrder::Item& item = queue.entries[queue.offered++].item();
+    const Entry& entry = queue.entries[queue.offered++];
+    const PushOrder::Item& item = entry.item();
     queue.offered_bytes += item.ref.size;
     const Copy* copy = store_.find(item.ref.id);
     const bool held = copy != nullptr && copy->is_whole();
-    peers_.send(queue.peer, wire::Offer{item.ref, held ? 1U : 0U, item.staged ? 1U : 0U});
+    peers_.send(queue.peer, wire::Offer{item.ref, held ? 1U : 0U, entry.order->keep});
   }
 }
 

@@ -58,22 +58,41 @@ bool Transfer::on_peer_message(PeerId peer, const wire::Message& message) {
 }
 
 bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
-  return wire::Kinds<wire::Confirm, wire::Drop, wire::Located, wire::OwnerGone>::dispatch(
-      message, wire::Cases{
-                   [&](const wire::In<wire::Confirm>& confirm) {
-                     drop_freed(confirm.route.owner, confirm.items);
-                     leases.on_confirm(confirm);
-                   },
-                   [&](const wire::In<wire::Drop>& drop) {
-                     drop_freed(drop.route.owner, drop.items);
-                     peers.send(peer, wire::Dropped{{drop.route.owner}, drop.batch});
-                   },
-                   [&](const wire::In<wire::Located>& located) {
-                     Fetch* fetch = fetcher.find({located.route.owner, located.number});
-                     if (fetch != nullptr) fetch->on_located(located);
-                   },
-                   [&](const wire::OwnerGone& gone) { leases.on_owner_gone(peer, gone.owner); },
-               });
+  return wire::Kinds<wire::Confirm, wire::Drop, wire::Located, wire::OwnerGone, wire::Probe,
+                     wire::Demote>::dispatch(message,
+                                             wire::Cases{
+                                                 [&](const wire::In<wire::Confirm>& confirm) {
+                                                   drop_freed(confirm.route.owner, confirm.items);
+                                                   leases.on_confirm(confirm);
+                                                 },
+                                                 [&](const wire::In<wire::Drop>& drop) {
+                                                   drop_freed(drop.route.owner, drop.items);
+                                                   peers.send(peer,
+                                                              wire::Dropped{{drop.route.owner},
+                                                                            drop.batch});
+                                                 },
+                                                 [&](const wire::In<wire::Located>& located) {
+                                                   Fetch* fetch = fetcher.find(
+                                                       {located.route.owner, located.number});
+                                                   if (fetch != nullptr) fetch->on_located(located);
+                                                 },
+                                                 [&](const wire::OwnerGone& gone) {
+                                                   leases.on_owner_gone(peer, gone.owner);
+                                                 },
+                                                 [&](const wire::Probe& probe) {
+                                                   peers.send(
+                                                       peer,
+                                                       wire::Alive{{probe.route.owner},
+                                                                   context.settings.incarnation});
+                                                 },
+                                                 [&](const wire::In<wire::Demote>& demote) {
+                                                   for (const std::uint64_t number : demote.items) {
+                                                     if (const Pin copy = store.pin(
+                                                             {demote.route.owner, number}))
+                                                       store.make_cache(copy);
+                                                   }
+                                                 },
+                                             });
 }
 
 void Transfer::on_reset(PeerId peer, Cause cause) {

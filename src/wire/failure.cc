@@ -32,6 +32,12 @@ std::string_view explain(Cause cause) {
       return "nothing made room within --full-timeout; free objects or release views there";
     case Cause::kWrongRef:
       return "its size or checksum differs from the object's";
+    case Cause::kDraining:
+      return "it is being drained; use another node, or run `plasmid drain --cancel` there";
+    case Cause::kTooFewNodes:
+      return "too few of the nodes in its --peers answer";
+    case Cause::kCrowded:
+      return "it has little room to spare";
     case Cause::kNone:
       break;
   }
@@ -41,8 +47,9 @@ std::string_view explain(Cause cause) {
 namespace {
 
 // {0} is the object, {1} the node and {2} the cause.
-std::string_view pattern(ErrorCode code) {
-  switch (code) {
+std::string_view pattern(const Failure& failure) {
+  if (failure.cause == Cause::kTooFewNodes) return "object {0} could not be copied from {1}: {2}";
+  switch (failure.code) {
     case ErrorCode::kObjectLost:
       return "object {0} has no copy that can be reached; of its holder {1}: {2}";
     case ErrorCode::kOwnerDied:
@@ -65,7 +72,7 @@ std::string_view pattern(ErrorCode code) {
 }  // namespace
 
 Error describe(const Failure& failure, const ObjectId& object) {
-  return {failure.code, fmt::format(fmt::runtime(pattern(failure.code)), object.to_string(),
+  return {failure.code, fmt::format(fmt::runtime(pattern(failure)), object.to_string(),
                                     failure.node.to_string(), explain(failure.cause))};
 }
 

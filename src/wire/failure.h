@@ -22,6 +22,9 @@ enum class Cause : std::uint8_t {
   kNeverFits,
   kNoRoom,
   kWrongRef,
+  kDraining,
+  kTooFewNodes,
+  kCrowded,
 };
 
 // Why something did not work for one object, small enough to send for each of thousands. The

@@ -2,24 +2,21 @@
 // the route.
 #pragma once
 
-#include <array>
 #include <cstdint>
 
 #include "plasmid/ref.h"
 #include "wire/codec.h"
+#include "wire/repair_messages.h"
+#include "wire/route.h"
 
 namespace plasmid::wire {
 
-// Keeps every message well inside one frame.
-inline constexpr std::size_t kMostItems = 4096;
-
-struct Route {
-  OwnerId owner;
-  Address node{};  // The other party, between an owner and its node. Nodes know who they talk to.
-  std::array<std::uint8_t, 6> unused{};
+enum class Change : std::uint64_t {
+  kHeld,
+  kGone,
+  kDamaged,
+  kReplaced,  // Damaged, and since fetched again. It is held, but perhaps no longer as a primary.
 };
-
-enum class Change : std::uint64_t { kHeld, kGone, kDamaged };
 
 struct Reported {
   std::uint64_t number;
@@ -32,6 +29,7 @@ struct Report {
   using Item = Reported;
   Route route;
   std::uint64_t round;
+  std::uint64_t incarnation = 0;  // The holder's.
 };
 
 // Items: freed objects that the node may still hold. They travel with the renewal, so that no
@@ -97,7 +95,7 @@ struct OwnerGone {
   OwnerId owner;
 };
 
-using ToOwnerKinds = Kinds<Report, Dropped, Locate, Free>;
-using FromOwnerKinds = Kinds<Confirm, Drop, Located, Freed>;
+using ToOwnerKinds = Kinds<Report, Dropped, Locate, Free, Alive, Leaving, Replicate, AskCensus>;
+using FromOwnerKinds = Kinds<Confirm, Drop, Located, Freed, Probe, Demote, Replicated, Census>;
 
 }  // namespace plasmid::wire

@@ -83,12 +83,21 @@ struct Doubt {
   std::uint64_t block;
 };
 
+// What the destination of a push is to make of an object. All but the first are primaries.
+enum class Keep : std::uint32_t {
+  kCache,
+  kScattered,  // The owner has recorded you as its holder.
+  kReplica,    // Report it like any copy, since it may have been freed on its way.
+  kIfRoomy,    // The same, but only if that leaves your readers ample room.
+  kPromoted,   // The same, but only if you have it already.
+};
+
 // One object of a push. Offers are settled in order, by Stored or Refused.
 struct Offer {
   static constexpr std::uint32_t kKind = 11;
   Ref ref;
-  std::uint32_t held;     // Zero: fetch it as a reader would, since I have no copy.
-  std::uint32_t primary;  // The owner has recorded you as its holder.
+  std::uint32_t held;  // Zero: fetch it as a reader would, since I have no copy.
+  Keep keep;
 };
 
 // Takes back one offer, counted from the first on this connection.
@@ -100,7 +109,8 @@ struct Withdraw {
 struct Stored {
   static constexpr std::uint32_t kKind = 13;
   std::uint32_t offers;
-  std::uint32_t window;  // How many may be unsettled from now on.
+  std::uint32_t window;           // How many may be unsettled from now on.
+  std::uint64_t incarnation = 0;  // The life that they will not outlast.
 };
 
 struct Refused {

@@ -13,8 +13,6 @@
 
 namespace plasmid::wire {
 
-using Tag = std::uint64_t;
-
 // The most objects in one request, and a message size that holds them.
 inline constexpr std::size_t kMostObjects = std::size_t{1} << 23;
 inline constexpr std::size_t kLargestWorkerMessage = (kMostObjects + 1) * sizeof(Ref);
@@ -28,6 +26,7 @@ struct Welcome {
   Route self;
   std::uint64_t capacity;
   std::int64_t timeout_ns;
+  OwnerId resident{};  // The owner of detached objects.
 };
 
 // Items: sizes. Done gives offsets. The drafts live under this tag until Seal or Cancel.
@@ -78,6 +77,13 @@ struct Contains {
   ObjectId object;
 };
 
+// Done gives how many of its bytes are on this node.
+struct AskProgress {
+  static constexpr std::uint32_t kKind = 136;
+  Tag tag;
+  ObjectId object;
+};
+
 struct AskStats {
   static constexpr std::uint32_t kKind = 72;
   Tag tag;
@@ -86,11 +92,6 @@ struct AskStats {
 // The owner has ended. The connection stays for the sake of views that are still held.
 struct Close {
   static constexpr std::uint32_t kKind = 73;
-};
-
-struct Outcome {
-  std::uint64_t value = 0;
-  Failure failure{};
 };
 
 // Items: one for each of the request's.
@@ -133,9 +134,10 @@ struct Stats {
   Tag tag;
 };
 
-// In a worker's Locate and Free, the route names the owner's node.
-using RequestKinds =
-    Kinds<Ping, Allocate, Seal, Get, Release, Push, Cancel, Contains, Close, Doubt, Locate, Free>;
-using ReplyKinds = Kinds<Done, Got, Rejected, Holders, Stats>;
+// In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
+using RequestKinds = Kinds<Ping, Allocate, Seal, Get, Release, Push, Cancel, Contains, AskProgress,
+                           Close, Doubt, Locate, Free>;
+using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain, AskNumbers>;
+using ReplyKinds = Kinds<Done, Got, Rejected, Holders, Census, Stats>;
 
 }  // namespace plasmid::wire

@@ -215,7 +215,10 @@ class Scene {
     as_any_worker(
         [&](FakeNode& /*node*/, FakeWorker& worker) { worker.say_forged(forge_.any_of(Kinds{})); });
   }
-  void forge_request() { forge_from_worker<wire::RequestKinds>(); }
+  void forge_request() {
+    input_.one_in(4) ? forge_from_worker<wire::RepairRequestKinds>()
+                     : forge_from_worker<wire::RequestKinds>();
+  }
   void forge_owner() { forge_from_worker<wire::FromOwnerKinds>(); }
   void forge_worker() { forge_from_worker<wire::AllKinds>(); }
 

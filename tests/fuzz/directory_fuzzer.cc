@@ -1,6 +1,6 @@
 // Feeds an owner's Directory any message, and holds its answers against a plain model: it names
 // just the holders that it was told of, and calls an object freed only once it is. When every Drop
-// has been answered, every free must have been, and nothing may be left to wait for.
+// and Probe has been answered, every free must have been, and nothing may be left to wait for.
 #include <map>
 #include <set>
 
@@ -13,6 +13,7 @@ namespace {
 
 constexpr OwnerId kOwner{1};
 constexpr Duration kTimeout = std::chrono::seconds(2);
+constexpr int kMostWindingDown = 100;
 
 class Owner {
  public:
@@ -22,12 +23,12 @@ class Owner {
     const std::size_t choice = input_.below(8);
     if (choice < 2) {
       const auto home = forge_.make<Address>();
-      refs_.push_back({.id = directory_.issue(home), .owner_node = home});
+      directory_.issue(refs_.emplace_back(Ref{.home = home}));
       holders_[refs_.back().id.number] = {home};
     } else if (choice < 5) {
       hear(forge_.any_of(wire::ToOwnerKinds{}));
     } else if (choice == 5) {
-      hear(forge_.any_of(wire::AllKinds{}));
+      hear(input_.one_in(2) ? forge_.any_of(wire::AllKinds{}) : forge_.any_of(wire::NoticeKinds{}));
     } else if (choice == 6) {
       const auto numbers = forge_.make_few<std::uint64_t>();
       for (const std::uint64_t number : numbers) holders_.erase(number);
@@ -40,10 +41,17 @@ class Owner {
   }
 
   void wind_down() {
-    answers_drops_ = true;
-    pass(kTimeout);
+    answers_all_ = true;
+    for (const Ref& ref : refs_) {
+      holders_.erase(ref.id.number);
+      directory_.abandon(std::span(&ref.id.number, 1), now_);
+    }
+    for (int i = 0; i < kMostWindingDown && directory_.deadline() != kNever; ++i) {
+      check_answers();
+      pass(kTimeout / 2);
+    }
     check_answers();
-    check(directory_.deadline() == kNever, "it rests once every Drop is answered");
+    check(directory_.deadline() == kNever, "it rests once all is freed and answered");
     check(unanswered_frees_ == 0, "each free is answered once");
   }
 
@@ -55,7 +63,8 @@ class Owner {
 
   void hear(const Buffer& bytes) {
     const wire::Message message = message_in(bytes);
-    check(directory_.on_message(message, now_) == wire::ToOwnerKinds::include(message),
+    check(directory_.on_message(message, now_) == Directory::takes(message) ||
+              message.as<wire::Placed>(),
           "it takes just what is meant for owners");
     if (const auto locate = message.as<wire::Locate>()) limit_ = locate->limit;
     if (const auto free = message.as<wire::Free>()) {
@@ -66,7 +75,12 @@ class Owner {
         const auto object = holders_.find(number);
         if (object == holders_.end()) continue;
         object->second.erase(report->route.node);
-        if (change == wire::Change::kHeld) object->second.insert(report->route.node);
+        if (change == wire::Change::kHeld || change == wire::Change::kReplaced)
+          object->second.insert(report->route.node);
+      }
+    } else if (const auto leaving = message.as<wire::Leaving>()) {
+      for (const std::uint64_t number : leaving->items) {
+        if (holders_.contains(number)) holders_[number].insert(leaving->route.node);
       }
     }
   }
@@ -74,8 +88,10 @@ class Owner {
   void check_answers() {
     const Buffer said = std::exchange(outbox_, {});
     for (Bytes unread = said; !unread.empty();) {
-      check(wire::FromOwnerKinds::dispatch(wire::take_message(unread).value(),
-                                           [this](const auto& answer) { check_answer(answer); }),
+      const wire::Message message = wire::take_message(unread).value();
+      const auto look = [this](const auto& answer) { check_answer(answer); };
+      check(wire::FromOwnerKinds::dispatch(message, look) ||
+                wire::Kinds<wire::Place, wire::Cancel>::dispatch(message, look),
             "it says only what owners may");
     }
   }
@@ -91,6 +107,7 @@ class Owner {
     if (object == holders_.end()) return;
     const std::set named(located.items.begin(), located.items.end());
     check(std::ranges::includes(object->second, named), "it names only holders");
+    if (located.tag != 0) return;  // A worker is not told of those that are in doubt.
     check(named.size() == std::min(limit_, object->second.size()), "it names as many as it may");
   }
 
@@ -98,10 +115,24 @@ class Owner {
 
   void check_answer(const wire::In<wire::Drop>& drop) {
     check_are_freed(drop.items);
-    if (!answers_drops_) return;
-    Buffer dropped;
-    wire::append(dropped, wire::Dropped{drop.route, drop.batch});
-    hear(dropped);
+    answer(wire::Dropped{drop.route, drop.batch});
+  }
+
+  void check_answer(const wire::In<wire::Probe>& probe) { answer(wire::Alive{probe.route, 0}); }
+
+  void check_answer(const wire::In<wire::Place>& place) {
+    for (const Ref& ref : place.items) {
+      check(holders_.contains(ref.id.number), "only live objects are copied");
+      holders_[ref.id.number].insert(place.to);
+    }
+  }
+
+  template <class M>
+  void answer(const M& message) {
+    if (!answers_all_) return;
+    Buffer bytes;
+    wire::append(bytes, message);
+    hear(bytes);
   }
 
   void check_are_freed(std::span<const std::uint64_t> numbers) const {
@@ -115,12 +146,12 @@ class Owner {
   Forge forge_;
   Time now_;
   Buffer outbox_;
-  Directory directory_{kOwner, kTimeout, outbox_};
+  Directory directory_{{kOwner}, kTimeout, outbox_};
 
   std::map<std::uint64_t, std::set<Address>> holders_;
   std::uint64_t limit_ = 0;  // Of the last Locate.
   int unanswered_frees_ = 0;
-  bool answers_drops_ = false;
+  bool answers_all_ = false;
 };
 
 }  // namespace

@@ -34,7 +34,7 @@ void FakeWorker::read_inbox(Time now) {
   if (closed_) return;
   for (Bytes unread = received; !unread.empty();) {
     const wire::Message message = wire::take_message(unread).value();
-    if (wire::ToOwnerKinds::include(message)) {
+    if (Directory::takes(message)) {
       check(directory_.on_message(message, now), "a node passes on only what an owner can read");
     } else if (const auto done = message.as<wire::Done>()) {
       on_done(*done);
@@ -53,10 +53,10 @@ void FakeWorker::on_done(const wire::In<wire::Done>& done) {
   std::vector<Ref>& refs = draft.mapped();
   check(done.items.size() == refs.size(), "each draft is given an offset");
   for (std::size_t i = 0; i < refs.size(); ++i) {
-    const ObjectId id = directory_.issue(refs[i].home);
-    refs[i].id = {id.owner, refs[i].id.number != 0 ? refs[i].id.number : id.number};
-    refs[i].owner_node = self_.node;
+    const std::uint64_t forged_number = refs[i].id.number;
     refs[i].checksum = write(done.items[i].value, refs[i].size);
+    directory_.issue(refs[i]);
+    if (forged_number != 0) refs[i].id.number = forged_number;
     refs_.push_back(refs[i]);
   }
   wire::append(outbox_, wire::Seal{done.tag}, refs);

@@ -15,7 +15,7 @@ class FakeWorker {
  public:
   // The ref of each object that it seals is added to `refs`.
   FakeWorker(const wire::Route& self, Duration timeout, MutableBytes memory, std::vector<Ref>& refs)
-      : self_(self), memory_(memory), refs_(refs), directory_(self.owner, timeout, outbox_) {}
+      : self_(self), memory_(memory), refs_(refs), directory_(self, timeout, outbox_) {}
 
   OwnerId id() const { return self_.owner; }
   Buffer& inbox() { return inbox_; }

@@ -32,6 +32,7 @@ class Content {
 
 struct Owner {
   NodeId node;
+  bool is_resident = false;
   Time ended = kNever;  // When its node knew, or died.
 };
 
@@ -52,7 +53,9 @@ struct Presence {
   Time whole_until{};         // kNever while it is whole, visible or not.
   Time recorded = kNever;     // Since when the owner has known of it.
   Time last_block{};          // When any of it last landed.
+  Time primary_until{};       // kNever while its node keeps it as a primary.
   bool is_primary = false;    // Of the current stay.
+  bool was_demoted = false;   // That is how it last ceased to be a primary.
   bool was_damaged = false;   // By a flipped bit in this node's memory.
   bool was_read = false;      // A worker here has asked for it.
 };
@@ -63,7 +66,8 @@ struct Object {
   Ref ref;
   Content content;
   const Owner& owner;
-  bool is_saved = false;  // Its ref has been handed out.
+  bool is_saved = false;     // Its ref has been handed out.
+  std::uint64_t copies = 1;  // As confirmed to a caller.
   bool is_free_asked = false;
   Time freed = kNever;  // When the first free returned.
   std::map<NodeId, Presence> presences{};
@@ -74,6 +78,7 @@ class Catalog {
   explicit Catalog(NodeId nodes) : by_node_(nodes) {}
 
   Owner& add_owner(OwnerId id, NodeId node) { return owners_[id] = {node}; }
+  Owner& owner(OwnerId id) { return owners_.at(id); }
   Object& add(const Ref& ref, Content content);
   Object& at(const ObjectId& id) { return *by_id_.at(id); }
   std::deque<Object>& objects() { return objects_; }

@@ -25,15 +25,17 @@ wire::Route route_to_owner(const Object& object) {
 
 }  // namespace
 
-Client::Client(World& world, OwnerId id, NodeId node, Memory memory, Process& node_process)
+Client::Client(World& world, OwnerId id, OwnerId resident, NodeId node, Memory memory,
+               Process& node_process)
     : Process(world.run),
       world_(world),
       id_(id),
+      resident_(resident),
       node_(node),
       memory_(std::move(memory)),
       node_process_(node_process),
       owner_(world.catalog.add_owner(id, node)),
-      directory_(id, world.run.scenario.timeout, to_node) {}
+      directory_({id, address_of(node)}, world.run.scenario.timeout, to_node) {}
 
 Buffer& Client::outbox() {
   node_process_.wake();
@@ -45,38 +47,68 @@ wire::Tag Client::expect(Pending pending) {
   return next_tag_++;
 }
 
-void Client::save(const std::vector<NewObject>& objects, OnSaved on_saved) {
+void Client::save(const std::vector<NewObject>& objects, Saving saving, OnSaved on_saved) {
+  std::vector<Ref> refs;
+  for (const auto& [size, home] : objects) {
+    refs.push_back({.size = size, .owner_node = address_of(node_), .home = address_of(home)});
+  }
+  if (!saving.detached) return allocate(refs, saving.copies, on_saved);
+  const wire::Tag tag = expect({[=, this](Outcomes first) mutable {
+    for (std::uint64_t number = first[0].value; Ref & ref : refs) ref.id = {resident_, number++};
+    allocate(refs, saving.copies, on_saved);
+  }});
+  wire::append(outbox(), wire::AskNumbers{tag, refs.size()});
+}
+
+void Client::allocate(const std::vector<Ref>& refs, std::uint64_t copies, const OnSaved& on_saved) {
   std::vector<std::uint64_t> sizes;
-  for (const NewObject& object : objects) sizes.push_back(object.size);
+  for (const Ref& ref : refs) sizes.push_back(ref.size);
   const wire::Tag tag = next_tag_;
-  expect({[=, this](Outcomes offsets) { seal(tag, objects, offsets, on_saved); }});
+  expect({[=, this](Outcomes offsets) {
+    const std::vector<Object*> sealed = write(refs, offsets);
+    replies_[tag] = expect_saved(sealed, copies, on_saved);
+    wire::append(outbox(), wire::Seal{tag}, refs_of(sealed));
+  }});
   wire::append(outbox(), wire::Allocate{tag, run_.dice.one_in(8) ? 4096U : 0U}, sizes);
 }
 
-void Client::seal(wire::Tag tag, const std::vector<NewObject>& objects, Outcomes offsets,
-                  const OnSaved& on_saved) {
-  std::vector<Object*> sealed;
-  for (const auto& [size, home] : objects) {
-    Content content(size, run_.dice);
-    content.write_to(memory_->subspan(offsets[sealed.size()].value));
-    const Ref ref{directory_.issue(address_of(home)), size, content.checksum(), address_of(node_),
-                  address_of(home)};
-    sealed.push_back(&world_.catalog.add(ref, std::move(content)));
+std::vector<Object*> Client::write(std::vector<Ref> refs, Outcomes offsets) {
+  std::vector<Object*> written;
+  for (Ref& ref : refs) {
+    Content content(ref.size, run_.dice);
+    content.write_to(memory_->subspan(offsets[written.size()].value));
+    ref.checksum = content.checksum();
+    if (ref.id.owner != resident_) directory_.issue(ref);
+    written.push_back(&world_.catalog.add(ref, std::move(content)));
   }
+  return written;
+}
+
+// `copies` are still to be asked for.
+Client::Pending Client::expect_saved(const std::vector<Object*>& objects, std::uint64_t copies,
+                                     const OnSaved& on_saved) {
   const auto on_outcomes = [=, this](Outcomes outcomes) {
+    std::vector<Object*> saved;
     std::vector<Object*> failed;
-    for (std::size_t i = 0; i < sealed.size(); ++i) {
-      sealed[i]->is_saved = !outcomes[i].failure;
-      sealed[i]->is_saved ? on_saved(*sealed[i]) : failed.push_back(sealed[i]);
+    for (std::size_t i = 0; i < objects.size(); ++i) {
+      (outcomes[i].failure ? failed : saved).push_back(objects[i]);
     }
     abandon(failed);
+    for (Object* object : saved) {
+      object->is_saved = true;
+      if (copies == 1) on_saved(*object);
+    }
+    if (copies == 1 || saved.empty()) return;
+    const wire::Tag tag = expect(expect_saved(saved, 1, on_saved));
+    wire::append(outbox(), wire::Replicate{route_to_owner(*saved[0]), tag, copies},
+                 numbers_of(saved));
   };
-  replies_[tag] = {on_outcomes, [=, this] { abandon(sealed); }};
-  wire::append(outbox(), wire::Seal{tag}, refs_of(sealed));
+  return {on_outcomes, [=, this] { abandon(objects); }};
 }
 
 void Client::abandon(const std::vector<Object*>& objects) {
   for (Object* object : objects) object->is_free_asked = true;
+  if (!objects.empty() && objects[0]->owner.is_resident) return free(objects);
   directory_.abandon(numbers_of(objects), run_.now());
   wake();
 }
@@ -132,6 +164,18 @@ void Client::locate(const Object& object) {
   wire::append(outbox(), wire::Locate{route_to_owner(object), expect({}), object.ref.id.number, 0});
 }
 
+void Client::drain(std::uint64_t ticks) {
+  next_drain_ = kNever;
+  const wire::Tag tag = expect({[=, this](Outcomes remaining) {
+    if (remaining[0].value == 0 || ticks == 0) return;
+    drain_ticks_ = ticks - 1;
+    next_drain_ = run_.now() + run_.scenario.tick();
+  }});
+  wire::append(outbox(), wire::Drain{tag, 1});
+}
+
+void Client::end_drain() { wire::append(outbox(), wire::Drain{expect({}), 0}); }
+
 void Client::cancel_any() {
   if (replies_.empty()) return;
   auto call = replies_.extract(std::next(replies_.begin(), run_.dice.below(replies_.size())));
@@ -156,16 +200,17 @@ Time Client::step() {
   const Buffer received = std::exchange(from_node, {});
   if (is_dead_) return kNever;
   for (Bytes unread = received; const auto message = wire::take_message(unread);) {
-    if (!wire::ToOwnerKinds::include(*message)) {
+    if (!Directory::takes(*message)) {
       on_reply(*message);
     } else if (!is_closed_) {
       on_owner_message(*message);
     }
   }
   if (is_closed_) return kNever;
+  if (next_drain_ <= run_.now()) drain(drain_ticks_);
   directory_.on_time(run_.now());
   if (!to_node.empty()) node_process_.wake();
-  return directory_.deadline();
+  return std::min(directory_.deadline(), next_drain_);
 }
 
 void Client::on_owner_message(const wire::Message& message) {

@@ -18,9 +18,14 @@ class Client final : public Process {
     std::uint64_t size;
     NodeId home;
   };
+  struct Saving {
+    std::uint64_t copies = 1;
+    bool detached = false;
+  };
   using OnSaved = std::function<void(Object&)>;
 
-  Client(World& world, OwnerId id, NodeId node, Memory memory, Process& node_process);
+  Client(World& world, OwnerId id, OwnerId resident, NodeId node, Memory memory,
+         Process& node_process);
 
   OwnerId id() const { return id_; }
   NodeId node() const { return node_; }
@@ -30,12 +35,18 @@ class Client final : public Process {
   bool is_idle() const { return replies_.empty(); }
 
   // A put, or a scatter if any home is another node.
-  void save(const std::vector<NewObject>& objects, OnSaved on_saved);
+  void save(const std::vector<NewObject>& objects, OnSaved on_saved) {
+    save(objects, {}, std::move(on_saved));
+  }
+  void save(const std::vector<NewObject>& objects, Saving saving, OnSaved on_saved);
   void get(const std::vector<Object*>& objects, bool verify = false);
   void push(const std::vector<Object*>& objects, NodeId to);
   // REQUIRES: they have one owner.
   void free(const std::vector<Object*>& objects);
   void locate(const Object& object);
+  // Asks again each tick until nothing remains, for so many ticks at most.
+  void drain(std::uint64_t ticks);
+  void end_drain();
   void cancel_any();
   void release_views(std::size_t keep);
   void close();
@@ -61,14 +72,18 @@ class Client final : public Process {
   void on_reply(const wire::Message& message);
   Buffer& outbox();
   wire::Tag expect(Pending pending);
-  void seal(wire::Tag tag, const std::vector<NewObject>& objects,
-            std::span<const wire::Outcome> offsets, const OnSaved& on_saved);
+  // The refs of detached objects have their ids.
+  void allocate(const std::vector<Ref>& refs, std::uint64_t copies, const OnSaved& on_saved);
+  std::vector<Object*> write(std::vector<Ref> refs, std::span<const wire::Outcome> offsets);
+  Pending expect_saved(const std::vector<Object*>& objects, std::uint64_t copies,
+                       const OnSaved& on_saved);
   void abandon(const std::vector<Object*>& objects);
   void on_got(Object& object, std::uint64_t offset, bool verify);
   void check_bytes(const View& view, std::string_view rule);
 
   World& world_;
   OwnerId id_;
+  OwnerId resident_;
   NodeId node_;
   Memory memory_;
   Process& node_process_;
@@ -77,6 +92,8 @@ class Client final : public Process {
   wire::Tag next_tag_ = 1;
   std::map<wire::Tag, Pending> replies_;
   std::vector<View> views_;
+  std::uint64_t drain_ticks_ = 0;
+  Time next_drain_ = kNever;
   bool is_closed_ = false;
   bool is_dead_ = false;
 };

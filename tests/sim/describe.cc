@@ -24,7 +24,7 @@ std::string words(const wire::Outcome& outcome) {
   return outcome.failure ? describe(outcome.failure) : std::to_string(outcome.value);
 }
 std::string words(const wire::Reported& reported) {
-  return fmt::format("{}{}", "+-!"[static_cast<int>(reported.change)], reported.number);
+  return fmt::format("{}{}", "+-!*"[static_cast<int>(reported.change)], reported.number);
 }
 // Numbers that count on from an incarnation are told apart by their last digits.
 std::string words(auto number) {
@@ -50,7 +50,9 @@ std::string show(const wire::In<M>& message) {
   SHOW(seated);
   SHOW(first_word);
   SHOW(held);
-  SHOW(primary);
+  SHOW(keep);
+  SHOW(copies);
+  SHOW(draining);
   SHOW(offer);
   SHOW(offers);
   SHOW(failure);
@@ -91,6 +93,8 @@ std::string describe(const wire::Message& message) {
       wire::TransferKinds::dispatch(message, keep) || wire::ToOwnerKinds::dispatch(message, keep) ||
       wire::FromOwnerKinds::dispatch(message, keep) ||
       wire::RequestKinds::dispatch(message, keep) ||
+      wire::RepairRequestKinds::dispatch(message, keep) ||
+      wire::NoticeKinds::dispatch(message, keep) ||
       wire::Kinds<wire::OwnerGone, wire::Done, wire::Got, wire::Rejected, wire::Holders>::dispatch(
           message, keep);
   return text;

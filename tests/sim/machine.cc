@@ -8,12 +8,15 @@ namespace plasmid::sim {
 namespace {
 
 Settings settings_for(NodeId id, Run& run) {
+  std::vector<Address> roster;
+  for (NodeId node = 0; node < run.scenario.nodes; ++node) roster.push_back(address_of(node));
   return {.self = address_of(id),
           .incarnation = run.dice.below(~std::uint64_t{0}),
           .inflight_bytes = run.scenario.inflight_bytes,
           .timeout = run.scenario.timeout,
           .full_timeout = run.scenario.full_timeout,
-          .orphan_time = run.scenario.orphan_time};
+          .orphan_time = run.scenario.orphan_time,
+          .roster = std::move(roster)};
 }
 
 }  // namespace
@@ -24,17 +27,21 @@ Machine::Machine(World& world, NodeId id)
       id_(id),
       memory_(new_memory(world.run.scenario.store_bytes)),
       shell_(world, id, memory_, core_, [this] { wake(); }),
-      core_(settings_for(id, world.run), *memory_, shell_, *this) {}
+      core_(settings_for(id, world.run), *memory_, shell_, *this) {
+  world.catalog.add_owner(core_.resident(), id).is_resident = true;
+}
 
 Machine::~Machine() {
   for (const auto& client : clients_) on_owner_ended(*client);
+  world_.catalog.owner(core_.resident()).ended = run_.now();
+  world_.primaries.on_node_died(id_);
   world_.census.on_node_died(id_);
   world_.calls.on_step(id_, false);
 }
 
 Client& Machine::add_client() {
   return *clients_.emplace_back(
-      std::make_unique<Client>(world_, core_.add_worker(), id_, memory_, *this));
+      std::make_unique<Client>(world_, core_.add_worker(), core_.resident(), id_, memory_, *this));
 }
 
 Client* Machine::find_client(OwnerId id) const {
@@ -53,6 +60,7 @@ Time Machine::step() {
     core_.flush();
   } while (shell_.flush());
 
+  world_.primaries.take(id_, core_.transfer().store, core_.transfer().context.draining);
   world_.census.take(id_, core_.transfer().store);
   world_.calls.on_step(id_, !core_.transfer().admission.idle());
   if (core_.transfer().budget.peak() > run_.scenario.inflight_bytes) {
@@ -70,12 +78,23 @@ void Machine::read_from(Client& client) {
     }
     world_.calls.on_request(id_, client.id(), *message);
     if (message->kind == wire::Close::kKind) on_owner_ended(client);
-    if (core_.on_worker_message(client.id(), *message)) continue;
-    run_.violate("protocol", "n{} refuses {}", id_, describe(*message));
+    const std::size_t replied = replies_[client.id()].size();
+    if (!core_.on_worker_message(client.id(), *message)) {
+      run_.violate("protocol", "n{} refuses {}", id_, describe(*message));
+    } else if (const auto drain = message->as<wire::Drain>(); drain && drain->draining != 0) {
+      on_drain_answer(Bytes(replies_[client.id()]).subspan(replied));
+    }
   }
   if (!client.is_dead()) return;
   on_owner_ended(client);
   core_.remove_worker(client.id());
+}
+
+void Machine::on_drain_answer(Bytes reply) {
+  const Store& store = core_.transfer().store;
+  world_.primaries.take(id_, store, true);
+  if (wire::take_message(reply)->as<wire::Done>()->items[0].value == 0)
+    world_.primaries.judge_drained(id_, store);
 }
 
 void Machine::on_owner_ended(Client& client) {
@@ -86,10 +105,11 @@ void Machine::on_owner_ended(Client& client) {
 void Machine::send_replies() {
   for (const auto& [worker, bytes] : std::exchange(replies_, {})) {
     Client* client = find_client(worker);
-    if (client == nullptr) continue;
+    if (client == nullptr || bytes.empty()) continue;
     run_.hash(checksum_of(bytes));
     for (Bytes unread = bytes; const auto message = wire::take_message(unread);) {
-      if (run_.prints_trace() && wire::ReplyKinds::include(*message)) {
+      if (run_.prints_trace() &&
+          (wire::ReplyKinds::include(*message) || wire::NoticeKinds::include(*message))) {
         run_.note("n{} > {} {}", id_, short_name(worker), describe(*message));
       }
       world_.calls.on_reply(worker, *message);

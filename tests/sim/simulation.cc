@@ -34,6 +34,7 @@ class Simulation {
     run_.advance(run_.dice.spread(microseconds(1), 2 * scenario_.timeout));
     workload_.read_back();
     await_answers("2c progress after healing");
+    await_repairs();
     run_.note("PHASE clean-up");
     await_nothing_left();
     return outcome();
@@ -80,6 +81,15 @@ class Simulation {
       return;
     }
     run_.violate(rule, "{} hangs", world_.calls.unanswered()->name);
+  }
+
+  void await_repairs() {
+    const auto is_repaired = [this] {
+      workload_.end_drains();
+      return world_.primaries.unrepaired().empty();
+    };
+    if (run_.advance_until(is_repaired, patience())) return;
+    run_.violate("6b repair", "{}", world_.primaries.unrepaired());
   }
 
   std::string leftovers() {

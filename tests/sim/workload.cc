@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/patience.h"
+
 namespace plasmid::sim {
 namespace {
 
@@ -40,6 +42,8 @@ Workload::Workload(World& world, Machines& machines)
   add(4, [this](Client& client) { save(client, true); });
   add(6, [this](Client& client) { client.release_views(dice_.below(3)); });
   add(1, [this](Client& client) { dice_.one_in(2) ? client.close() : client.die(); });
+  add(1, [this](Client& client) { client.drain(dice_.below(kTicksPerTimeout)); });
+  add(1, [](Client& client) { client.end_drain(); });
   add(1, [this](Client& client) { broadcast(client); });
   menu_.add(scenario_.shape == Shape::kSwarm ? 6 : 1, [this] { gather_from_many(); });
 }
@@ -118,7 +122,9 @@ void Workload::save(Client& client, bool scatters) {
   std::vector<Client::NewObject> objects(any_count());
   for (auto& object : objects) object = {any_size(), scatters ? any_node() : client.node()};
   on_involved(objects.front().home);
-  client.save(objects, [this](Object& object) { saved_.push_back(&object); });
+  const std::uint64_t copies = dice_.among({1, 1, 1, 2, 2, 3});
+  client.save(objects, {std::min<std::uint64_t>(copies, machines_.size()), dice_.one_in(5)},
+              [this](Object& object) { saved_.push_back(&object); });
 }
 
 void Workload::broadcast(Client& source) {
@@ -168,6 +174,12 @@ void Workload::read_back() {
   }
 }
 
+void Workload::end_drains() {
+  for (const auto& machine : machines_) {
+    if (machine->core().transfer().context.draining) machine->add_client().end_drain();
+  }
+}
+
 void Workload::release_views() {
   for (const auto& machine : machines_) {
     if (!machine) continue;
@@ -183,6 +195,10 @@ void Workload::clean_up() {
     if (object.owner.ended == kNever) by_owner[object.ref.id.owner].push_back(&object);
   }
   for (const auto& [id, objects] : by_owner) {
+    if (objects.front()->owner.is_resident) {
+      machines_[objects.front()->owner.node]->add_client().free(objects);
+      continue;
+    }
     Client& owner = *machines_[objects.front()->owner.node]->find_client(id);
     if (!owner.is_usable()) continue;
     if (dice_.one_in(3) || !owner.is_idle() || objects.size() > wire::kMostItems) {

@@ -19,6 +19,8 @@ class Workload {
 
   // Reads objects again, to show what survived.
   void read_back();
+  // Puts drained nodes back in service.
+  void end_drains();
   void release_views();
   // Frees each owner's objects, or ends the owner.
   void clean_up();

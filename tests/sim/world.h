@@ -4,6 +4,7 @@
 #include "sim/catalog.h"
 #include "sim/checks/calls.h"
 #include "sim/checks/census.h"
+#include "sim/checks/primaries.h"
 #include "sim/checks/wiretap.h"
 #include "sim/tcp.h"
 
@@ -18,8 +19,9 @@ struct World {
   Catalog catalog{run.scenario.nodes};
 
   Census census{run, outages, catalog};
+  Primaries primaries{run, outages, catalog};
   Wiretap wiretap{run, catalog};
-  Calls calls{run, outages, catalog};
+  Calls calls{run, outages, catalog, primaries};
 };
 
 }  // namespace plasmid::sim

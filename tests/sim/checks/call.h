@@ -9,7 +9,7 @@ namespace plasmid::sim {
 
 // A worker's request, from when its node read it until its node answered.
 struct Call {
-  enum class Kind : std::uint8_t { kAllocate, kSeal, kGet, kPush, kFree, kLocate };
+  enum class Kind : std::uint8_t { kAllocate, kSeal, kGet, kPush, kFree, kLocate, kReplicate };
 
   struct Item {
     Object& object;
@@ -26,6 +26,7 @@ struct Call {
   std::string name;
   std::vector<Item> items{};
   std::uint64_t footprint = 0;  // Of all that it needs at once.
+  std::uint64_t copies = 1;
 };
 
 // When each node last had anything waiting for room.

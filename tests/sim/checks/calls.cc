@@ -9,10 +9,11 @@ namespace plasmid::sim {
 
 using Kind = Call::Kind;
 
-Calls::Calls(Run& run, const Outages& outages, Catalog& catalog)
+Calls::Calls(Run& run, const Outages& outages, Catalog& catalog, Primaries& primaries)
     : run_(run),
       outages_(outages),
       catalog_(catalog),
+      primaries_(primaries),
       crowding_(run.scenario.nodes),
       verdicts_(run, outages, crowding_),
       deadlines_(run, outages, crowding_),
@@ -43,13 +44,18 @@ void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message
   } else if (const auto locate = message.as<wire::Locate>()) {
     Call& call = begin(Kind::kLocate, node, {worker, locate->tag});
     add_item(call, {locate->route.owner, locate->number}, node);
+  } else if (const auto replicate = message.as<wire::Replicate>()) {
+    Call& call = begin(Kind::kReplicate, node, {worker, replicate->tag});
+    call.copies = replicate->copies;
+    for (const std::uint64_t number : replicate->items)
+      add_item(call, {replicate->route.owner, number}, node);
   } else if (const auto cancel = message.as<wire::Cancel>()) {
     pending_.erase({worker, cancel->tag});
   }
 }
 
 Call& Calls::begin(Kind kind, NodeId node, const Key& key) {
-  constexpr std::array kNames{"allocate", "seal", "get", "push", "free", "locate"};
+  constexpr std::array kNames{"allocate", "seal", "get", "push", "free", "locate", "replicate"};
   std::string name =
       fmt::format("{} tag={} of {} on n{}", kNames.at(static_cast<std::size_t>(kind)), key.second,
                   short_name(key.first), node);
@@ -94,7 +100,13 @@ void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcome
   for (std::size_t i = 0; i < call.items.size(); ++i) {
     const Call::Item& item = call.items[i];
     const Failure& failure = outcomes[call.kind == Kind::kFree ? 0 : i].failure;
-    verdicts_.judge(call, item, failure);
+    if (call.kind == Kind::kReplicate) {
+      primaries_.judge_replication(call, item.object, failure);
+    } else if (failure.cause == Cause::kDraining) {
+      primaries_.judge_refusal(call, failure);
+    } else {
+      verdicts_.judge(call, item, failure);
+    }
     ++answers_;
     errors_ += failure ? 1 : 0;
     if (failure) continue;
@@ -108,6 +120,9 @@ void Calls::on_holders(const Call& call, std::span<const Address> holders) {
   for (const auto& [node, holder] : object.presences) {
     if (!holder.is_visible() || holder.recorded >= call.start) continue;
     if (std::ranges::find(holders, address_of(node)) != holders.end()) continue;
+    // The owner leaves out one that it takes for dead, until it hears from it.
+    const Time lately = call.start - run_.scenario.timeout;
+    if (outages_.longest_break(object.path_to_owner(node), lately) > Duration{}) continue;
     run_.violate("2a recorded", "{} leaves out n{}", call.name, node);
   }
 }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "sim/checks/deadlines.h"
+#include "sim/checks/primaries.h"
 #include "sim/checks/push_order.h"
 #include "sim/checks/verdicts.h"
 #include "wire/worker_messages.h"
@@ -14,7 +15,7 @@ namespace plasmid::sim {
 
 class Calls {
  public:
-  Calls(Run& run, const Outages& outages, Catalog& catalog);
+  Calls(Run& run, const Outages& outages, Catalog& catalog, Primaries& primaries);
 
   // As the node reads or writes them.
   void on_request(NodeId node, OwnerId worker, const wire::Message& message);
@@ -41,6 +42,7 @@ class Calls {
   Run& run_;
   const Outages& outages_;
   Catalog& catalog_;
+  Primaries& primaries_;
   Crowding crowding_;
   Verdicts verdicts_;
   Deadlines deadlines_;

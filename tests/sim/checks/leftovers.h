@@ -15,8 +15,9 @@ inline std::string leftovers_in(Core& core) {
     if (value != 0) text += fmt::format(" {}={}", name, value);
   };
   for (const auto& [name, value] : core.stats()) {
-    for (const char* gauge : {"store_used_bytes", "store_primary_bytes", "store_evictable_bytes",
-                              "objects", "inflight_bytes", "fetches", "queued_pushes"}) {
+    for (const char* gauge :
+         {"store_used_bytes", "store_primary_bytes", "store_evictable_bytes", "objects",
+          "inflight_bytes", "fetches", "queued_pushes", "detached_objects"}) {
       if (name == gauge) add(name, value);
     }
   }

@@ -17,8 +17,8 @@ void PushOrderCheck::on_stored(const Call& call, const Call::Item& item) {
   if (stay == there.stays.end()) return;
 
   Latest& latest = latest_[{call.node, item.reader}];
-  const bool may_be_early =
-      stay->begin <= call.start || there.was_read || pushes_.at({id, item.reader}) > 1;
+  const bool may_be_early = stay->begin <= call.start || there.was_read ||
+                            there.primary_until != Time{} || pushes_.at({id, item.reader}) > 1;
   // A copy may be evicted in the step that shows it, and then the stay found is someone else's.
   if (may_be_early && !run_.scenario.is_roomy()) return;
   if (stay->begin >= latest.shown) {

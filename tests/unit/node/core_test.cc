@@ -16,7 +16,7 @@ TEST_F(Breaches, APeerMayNotHaveMoreThanSoManyGrantsUnanswered) {
 }
 
 TEST_F(Breaches, APeerMayNotHaveMoreThanSoManyOffersUnsettled) {
-  const Buffer offer = encoded(wire::Offer{ref_of(1, kKiB), 1, 0});
+  const Buffer offer = encoded(wire::Offer{ref_of(1, kKiB), 1, wire::Keep::kCache});
   for (std::size_t i = 0; i < wire::kMostOffers; ++i) ASSERT_TRUE(hear(1, offer));
   EXPECT_FALSE(hear(1, offer));
   reset(1);

@@ -13,7 +13,13 @@ using wire::Fate;
 // It starts with object 1, at home on node 1.
 class Owner : public testing::Test {
  protected:
-  Owner() { directory_.issue(node(1)); }
+  Owner() { issue(1); }
+
+  std::uint64_t issue(int home) {
+    Ref ref{.home = node(home)};
+    directory_.issue(ref);
+    return ref.id.number;
+  }
 
   void hear(const Buffer& message) { ASSERT_TRUE(directory_.on_message(first_in(message), now_)); }
   void pass(Duration time) { directory_.on_time(now_ += time); }
@@ -36,7 +42,7 @@ class Owner : public testing::Test {
 
   Time now_;
   Buffer outbox_;
-  Directory directory_{kOwner, kTimeout, outbox_};
+  Directory directory_{{kOwner, node(0)}, kTimeout, outbox_};
 };
 
 TEST_F(Owner, KnowsTheHomeBeforeAnyReport) {
@@ -68,7 +74,7 @@ TEST_F(Owner, SpreadsReadersOverAllItsHolders) {
 
 TEST_F(Owner, NeverReusesTheNumberOfAFreedObject) {
   free({1});
-  EXPECT_EQ(directory_.issue(node(1)).number, 2);
+  EXPECT_EQ(issue(1), 2);
   EXPECT_EQ(locate(1).fate, Fate::kFreed);
 }
 
@@ -115,7 +121,7 @@ TEST_F(Owner, RenewsALeaseOnlyTogetherWithWhatTheHolderHasMissed) {
 
 TEST_F(Owner, RenewsNoLeaseWhileMoreIsMissedThanOneMessageHolds) {
   std::vector<std::uint64_t> numbers(wire::kMostItems + 1);
-  for (std::uint64_t& number : numbers) number = directory_.issue(node(2)).number;
+  for (std::uint64_t& number : numbers) number = issue(2);
   directory_.abandon(numbers, now_);
   outbox_.clear();
   EXPECT_EQ(report(2).renews, 0);

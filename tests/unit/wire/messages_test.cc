@@ -23,49 +23,67 @@ std::multimap<std::uint32_t, Sizes> sizes_by_kind(Kinds<Ms...> /*kinds*/) {
   return {{Ms::kKind, sizes_of<Ms>()}...};
 }
 
+const std::multimap<std::uint32_t, Sizes> kPinned{
+    {1, {0, 0}},      // Ping
+    {2, {0, 0}},      // Pong
+    {3, {24, 0}},     // Grant
+    {4, {8, 0}},      // Ack
+    {5, {16, 0}},     // Watch
+    {6, {16, 0}},     // Unwatch
+    {7, {24, 18}},    // Holding
+    {8, {24, 8}},     // Have
+    {9, {16, 0}},     // More
+    {10, {24, 0}},    // Doubt
+    {11, {80, 0}},    // Offer
+    {12, {8, 0}},     // Withdraw
+    {13, {16, 0}},    // Stored
+    {14, {24, 0}},    // Refused
+    {20, {8, 0}},     // Full
+    {32, {48, 16}},   // Report
+    {33, {48, 8}},    // Confirm
+    {34, {40, 8}},    // Drop
+    {35, {40, 0}},    // Dropped
+    {36, {56, 0}},    // Locate
+    {37, {56, 18}},   // Located
+    {38, {40, 8}},    // Free
+    {39, {40, 0}},    // Freed
+    {40, {8, 0}},     // OwnerGone
+    {64, {64, 1}},    // Welcome
+    {65, {16, 8}},    // Allocate
+    {66, {8, 72}},    // Seal
+    {67, {8, 72}},    // Get
+    {68, {0, 8}},     // Release
+    {69, {32, 72}},   // Push
+    {70, {8, 0}},     // Cancel
+    {71, {24, 0}},    // Contains
+    {72, {8, 0}},     // AskStats
+    {73, {0, 0}},     // Close
+    {74, {8, 32}},    // Done
+    {75, {16, 1}},    // Rejected
+    {76, {8, 18}},    // Holders
+    {77, {8, 40}},    // Stats
+    {78, {8, 32}},    // Got
+    {120, {32, 0}},   // Probe
+    {121, {40, 0}},   // Alive
+    {122, {40, 0}},   // LinkLost
+    {123, {32, 0}},   // Restarted
+    {124, {0, 18}},   // Roster
+    {125, {32, 72}},  // Place
+    {126, {8, 32}},   // Placed
+    {127, {32, 8}},   // Demote
+    {128, {32, 8}},   // Leaving
+    {129, {48, 8}},   // Replicate
+    {130, {40, 24}},  // Replicated
+    {131, {40, 0}},   // AskCensus
+    {132, {56, 72}},  // Census
+    {133, {16, 0}},   // Drain
+    {134, {8, 0}},    // AskOwners
+    {135, {16, 0}},   // AskNumbers
+    {136, {24, 0}},   // AskProgress
+};
+
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {
-  const std::multimap<std::uint32_t, Sizes> pinned{
-      {1, {0, 0}},     // Ping
-      {2, {0, 0}},     // Pong
-      {3, {24, 0}},    // Grant
-      {4, {8, 0}},     // Ack
-      {5, {16, 0}},    // Watch
-      {6, {16, 0}},    // Unwatch
-      {7, {24, 18}},   // Holding
-      {8, {24, 8}},    // Have
-      {9, {16, 0}},    // More
-      {10, {24, 0}},   // Doubt
-      {11, {80, 0}},   // Offer
-      {12, {8, 0}},    // Withdraw
-      {13, {8, 0}},    // Stored
-      {14, {24, 0}},   // Refused
-      {20, {8, 0}},    // Full
-      {32, {40, 16}},  // Report
-      {33, {48, 8}},   // Confirm
-      {34, {40, 8}},   // Drop
-      {35, {40, 0}},   // Dropped
-      {36, {56, 0}},   // Locate
-      {37, {56, 18}},  // Located
-      {38, {40, 8}},   // Free
-      {39, {40, 0}},   // Freed
-      {40, {8, 0}},    // OwnerGone
-      {64, {56, 1}},   // Welcome
-      {65, {16, 8}},   // Allocate
-      {66, {8, 72}},   // Seal
-      {67, {8, 72}},   // Get
-      {68, {0, 8}},    // Release
-      {69, {32, 72}},  // Push
-      {70, {8, 0}},    // Cancel
-      {71, {24, 0}},   // Contains
-      {72, {8, 0}},    // AskStats
-      {73, {0, 0}},    // Close
-      {74, {8, 32}},   // Done
-      {75, {16, 1}},   // Rejected
-      {76, {8, 18}},   // Holders
-      {77, {8, 40}},   // Stats
-      {78, {8, 32}},   // Got
-  };
-  EXPECT_THAT(sizes_by_kind(AllKinds{}), testing::ContainerEq(pinned));
+  EXPECT_THAT(sizes_by_kind(AllKinds{}), testing::ContainerEq(kPinned));
 }
 
 TEST(Messages, ThePartsOfAFrameHavePinnedSizes) {
@@ -78,7 +96,9 @@ TEST(Messages, ThePartsOfAFrameHavePinnedSizes) {
 TEST(Messages, TheLongestThatAnOwnerSendsOrIsSentFitInAFrame) {
   for (const Buffer& longest : {encoded(Report{}, Items<Report>(kMostItems)),
                                 encoded(Confirm{}, Items<Confirm>(2 * kMostItems)),
-                                encoded(Located{}, Items<Located>(kMostItems))}) {
+                                encoded(Located{}, Items<Located>(kMostItems)),
+                                encoded(Replicated{}, Items<Replicated>(kMostItems)),
+                                encoded(Census{}, Items<Census>(kMostInCensus))}) {
     EXPECT_LE(longest.size(), kMostMessageBytesInFrame);
   }
 }

@@ -1,0 +1,145 @@
+#include "owner/holders.h"
+
+#include <utility>
+
+namespace plasmid {
+namespace {
+
+// Long, since finding out that a node is full costs a whole --full-timeout.
+constexpr Ticks kBeatsShunned = 60;
+constexpr std::size_t kScoutedForDead = 8;
+
+// The others are what any busy link may suffer.
+bool is_refusal(Cause cause) {
+  return cause != Cause::kReset && cause != Cause::kSilent && cause != Cause::kNoDescriptors;
+}
+
+}  // namespace
+
+Holders::Holders(const wire::Route& self, Buffer& outbox) : self_(self.owner), outbox_(outbox) {
+  index_of(self.node);
+}
+
+HolderIndex Holders::index_of(const Address& address) {
+  const auto [entry, is_new] =
+      indexes_.try_emplace(address, static_cast<HolderIndex>(holders_.size()));
+  if (is_new) holders_.push_back({address});
+  return entry->second;
+}
+
+void Holders::on_roster(std::span<const Address> roster) {
+  roster_ = {kOwnNode};
+  for (const Address& address : roster) roster_.push_back(index_of(address));
+  std::ranges::sort(roster_, {}, [this](HolderIndex index) { return address(index); });
+}
+
+void Holders::on_heard(HolderIndex index) {
+  Holder& holder = holders_[index];
+  holder.awaited = holder.refused = false;
+  holder.silence = 0;
+  if (!std::exchange(holder.down, false)) return;
+  --down_count_;
+  has_news_ = true;
+}
+
+void Holders::on_link_lost(const wire::LinkLost& notice) {
+  const HolderIndex* index = find_in(indexes_, notice.route.node);
+  if (index == nullptr) return;
+  Holder& holder = holders_[*index];
+  if (!holder.relied_on && !holder.awaited) return;
+  if (is_refusal(static_cast<Cause>(notice.cause))) {
+    // One may be a handshake that broke, so it is tried again at once.
+    if (std::exchange(holder.refused, true)) return take_for_dead(*index);
+    holder.probed = false;
+  }
+  check(*index);
+}
+
+void Holders::on_restarted(const Address& address) {
+  const HolderIndex* index = find_in(indexes_, address);
+  if (index == nullptr) return;
+  on_heard(*index);
+  holders_[*index].shunned_for = 0;
+  add_news(holders_[*index], News::kRestarted);
+}
+
+void Holders::take_for_dead(HolderIndex index) {
+  if (index == kOwnNode || std::exchange(holders_[index].down, true)) return;
+  ++down_count_;
+  idle_ = false;
+  add_news(holders_[index], News::kDown);
+}
+
+void Holders::doubt_the_guarded() {
+  for (Holder& holder : holders_) {
+    if (holder.guarded) add_news(holder, News::kDown);
+  }
+}
+
+void Holders::add_news(Holder& holder, News news) {
+  holder.news = std::max(holder.news, news);
+  has_news_ = true;
+}
+
+void Holders::clear_news() {
+  for (Holder& holder : holders_) holder.news = News::kNone;
+  has_news_ = false;
+}
+
+void Holders::check(HolderIndex index) {
+  if (index == kOwnNode) return;
+  Holder& holder = holders_[index];
+  holder.awaited = true;
+  idle_ = false;
+  if (!std::exchange(holder.probed, true)) wire::append(outbox_, wire::Probe{route_to(index)});
+}
+
+void Holders::check_the_dead() {
+  for (HolderIndex index = 0; any_down() && index < holders_.size(); ++index) {
+    if (is_down(index)) check(index);
+  }
+}
+
+void Holders::scout_beyond(HolderIndex dead) {
+  const std::size_t first = place_after(dead);
+  for (std::size_t i = 0; i < std::min(roster_.size(), kScoutedForDead * down_count_); ++i) {
+    check(roster_[(first + i) % roster_.size()]);
+  }
+}
+
+std::size_t Holders::place_after(HolderIndex index) const {
+  const auto by_address = [this](HolderIndex other) { return address(other); };
+  return std::ranges::upper_bound(roster_, address(index), {}, by_address) - roster_.begin();
+}
+
+void Holders::guard(HolderIndex index) {
+  holders_[index].guarded = true;
+  idle_ = idle_ && index == kOwnNode;
+}
+
+void Holders::shun(HolderIndex index) {
+  holders_[index].shunned_for = kBeatsShunned;
+  idle_ = false;
+}
+
+void Holders::stop_watching() {
+  for (HolderIndex index = 0; index < holders_.size(); ++index) {
+    if (is_down(index)) shun(index);
+    holders_[index].relied_on = false;
+    on_heard(index);
+  }
+}
+
+void Holders::beat(bool anything_to_guard) {
+  idle_ = true;
+  for (HolderIndex index = 0; index < holders_.size(); ++index) {
+    Holder& holder = holders_[index];
+    holder.probed = false;
+    holder.guarded = holder.guarded && anything_to_guard;
+    if (holder.awaited && ++holder.silence >= kBeatsToGiveUp) take_for_dead(index);
+    if (holder.awaited || holder.guarded || holder.down) check(index);
+    if (holder.shunned_for > 0 && --holder.shunned_for > 0) idle_ = false;
+  }
+}
+
+}  // namespace plasmid

@@ -1,0 +1,118 @@
+// The nodes that one owner deals with, and which of them it takes for dead.
+//
+// A holder is probed at every beat only while it keeps an object that has several copies, or is
+// taken for dead. Otherwise it takes a reason: a broken link, or a reader that cannot find a copy.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/patience.h"
+#include "owner/record.h"
+#include "wire/repair_messages.h"
+
+namespace plasmid {
+
+// A beat is kAskAfter ticks.
+inline constexpr Ticks kBeatsToGiveUp = kGiveUpAfter / kAskAfter;
+
+class Holders {
+ public:
+  // What has befallen a holder since the records were last gone through.
+  enum class News : std::uint8_t { kNone, kDown, kRestarted };
+
+  Holders(const wire::Route& self, Buffer& outbox);
+
+  HolderIndex index_of(const Address& address);
+  const Address& address(HolderIndex index) const { return holders_[index].address; }
+  wire::Route route_to(HolderIndex index) const { return {self_, address(index)}; }
+
+  void on_roster(std::span<const Address> roster);
+  void on_heard(HolderIndex index);
+  void on_link_lost(const wire::LinkLost& notice);
+  void on_restarted(const Address& address);
+  void take_for_dead(HolderIndex index);
+
+  // For an owner that was itself silent for so long that its holders may have given up on it.
+  void doubt_the_guarded();
+
+  // It has been given a primary, so its fate matters.
+  void rely_on(HolderIndex index) { holders_[index].relied_on = true; }
+  // Probes it now, or at the next beat if it has been probed in this one.
+  void check(HolderIndex index);
+  void check_the_dead();
+  // Checks those that would be chosen after a dead one: the more are dead, the more of them. So a
+  // silent rack costs a few timeouts, and not one for each of its nodes.
+  void scout_beyond(HolderIndex dead);
+  // Probes it at every beat, until beat() is told that there is nothing to guard.
+  void guard(HolderIndex index);
+  // Makes it a last choice for a while.
+  void shun(HolderIndex index);
+
+  bool is_down(HolderIndex index) const { return holders_[index].down; }
+  bool is_shunned(HolderIndex index) const { return holders_[index].shunned_for > 0; }
+  bool any_down() const { return down_count_ > 0; }
+
+  // The first live node that is `acceptable`, going round the roster from `after`. So one node's
+  // copies go to the same few others, and it has few to probe.
+  template <class Acceptable>
+  std::optional<HolderIndex> choose(HolderIndex after, Acceptable acceptable) const;
+
+  // Also true when a holder has come back.
+  bool has_news() const { return has_news_; }
+  News news_of(HolderIndex index) const { return holders_[index].news; }
+  void clear_news();
+
+  // For an owner with nothing left to lose. The dead become last choices, and are not probed.
+  void stop_watching();
+  void beat(bool anything_to_guard);
+  bool idle() const { return idle_; }
+
+ private:
+  static constexpr HolderIndex kOwnNode = 0;
+
+  struct Holder {
+    Address address;
+    bool relied_on = false;
+    bool guarded = false;
+    bool down = false;
+    bool awaited = false;
+    bool refused = false;  // A connection, since it was last heard.
+    bool probed = false;   // In this beat.
+    News news = News::kNone;
+    Ticks silence = 0;  // In beats, as is this.
+    Ticks shunned_for = 0;
+  };
+
+  std::size_t place_after(HolderIndex index) const;
+  void add_news(Holder& holder, News news);
+
+  OwnerId self_;
+  Buffer& outbox_;
+  std::vector<Holder> holders_;
+  Map<Address, HolderIndex> indexes_;
+  std::vector<HolderIndex> roster_;  // By address.
+  std::size_t down_count_ = 0;
+  bool has_news_ = false;
+  bool idle_ = true;
+};
+
+template <class Acceptable>
+std::optional<HolderIndex> Holders::choose(HolderIndex after, Acceptable acceptable) const {
+  const std::size_t first = place_after(after);
+  std::optional<HolderIndex> last_choice;
+  for (std::size_t i = 0; i < roster_.size(); ++i) {
+    const HolderIndex index = roster_[(first + i) % roster_.size()];
+    if (is_down(index) || !acceptable(index)) continue;
+    if (!is_shunned(index)) return index;
+    if (!last_choice || holders_[index].shunned_for < holders_[*last_choice].shunned_for) {
+      last_choice = index;
+    }
+  }
+  return last_choice;
+}
+
+}  // namespace plasmid

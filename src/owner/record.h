@@ -1,0 +1,75 @@
+#pragma once
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <cstdint>
+
+#include "base/map.h"
+
+namespace plasmid {
+
+using HolderIndex = std::uint32_t;
+
+// What an owner knows of one node's copy. Only kKept counts as saved, and only the holder's own
+// confirmation gives it. Every role is told of a free, so a wrong guess never leaks a copy.
+enum class Role : std::uint8_t {
+  kKept,    // A primary.
+  kSpare,   // Perhaps a primary: its holder is leaving, was taken for dead, or has yet to confirm.
+  kCached,  // It may be evicted.
+  kUnsure,  // As kSpare, but there may be no copy at all.
+  kAbsent,  // There was none when the holder last said.
+};
+
+class Location {
+ public:
+  Location(HolderIndex holder, Role as) : packed_(holder << kRoleBits) { set(as); }
+
+  HolderIndex holder() const { return packed_ >> kRoleBits; }
+  Role role() const { return static_cast<Role>(packed_ & kRoleMask); }
+  void set(Role role) { packed_ = (packed_ & ~kRoleMask) | static_cast<std::uint32_t>(role); }
+
+  bool has_copy() const { return role() <= Role::kCached; }
+  bool may_be_surplus() const { return role() == Role::kSpare || role() == Role::kUnsure; }
+
+ private:
+  static constexpr std::uint32_t kRoleBits = 3;
+  static constexpr std::uint32_t kRoleMask = (1U << kRoleBits) - 1;
+
+  std::uint32_t packed_;
+};
+
+// One object. There may be millions, so it is packed.
+struct Record {
+  static constexpr std::uint64_t kSizeMask = (std::uint64_t{1} << 48) - 1;
+
+  boost::container::small_vector<Location, 2> locations;
+  std::uint64_t checksum = 0;
+  std::uint64_t size : 48 = 0;
+  std::uint8_t copies = 1;  // The primaries that it should have.
+  bool damaged = false;     // A copy has failed its checksum, which explains a later loss.
+
+  Location* find(HolderIndex holder) {
+    const auto found = std::ranges::find(locations, holder, &Location::holder);
+    return found == locations.end() ? nullptr : &*found;
+  }
+
+  Location& find_or_add(HolderIndex holder) {
+    Location* known = find(holder);
+    return known != nullptr ? *known : locations.emplace_back(holder, Role::kAbsent);
+  }
+
+  void forget(HolderIndex holder) {
+    const auto found = std::ranges::find(locations, holder, &Location::holder);
+    if (found != locations.end()) locations.erase(found);
+  }
+
+  bool is_saved() const {
+    return std::ranges::count(locations, Role::kKept, &Location::role) >= copies;
+  }
+};
+
+static_assert(sizeof(Record) <= 48);
+
+using Records = Map<std::uint64_t, Record>;
+
+}  // namespace plasmid

@@ -1,0 +1,242 @@
+#include "owner/repairs.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "base/units.h"
+#include "wire/worker_messages.h"
+
+namespace plasmid {
+namespace {
+
+// A placement is answered as a whole, so this is how much can be copied and not yet count.
+constexpr std::uint64_t kLargestPlacement = 32 * kMiB;
+// How many are asked before their answer is taken to be everyone's.
+constexpr std::size_t kFewNodes = 8;
+
+// After a restart, a scatter that was under way may still put its primary there.
+Role role_after(Holders::News news, Role role) {
+  if (news == Holders::News::kDown) return role == Role::kKept ? Role::kSpare : role;
+  if (news == Holders::News::kNone) return role;
+  return role == Role::kCached || role == Role::kAbsent ? Role::kAbsent : Role::kUnsure;
+}
+
+}  // namespace
+
+bool Repairs::needs_work(const Record& record) const {
+  const bool saved = record.is_saved();
+  return std::ranges::any_of(record.locations, [&](const Location& location) {
+    const bool matters = saved ? location.may_be_surplus() : location.role() != Role::kAbsent;
+    return matters && !holders_.is_down(location.holder());
+  });
+}
+
+void Repairs::look_at(std::uint64_t number, const Record& record) {
+  if (!needs_work(record) || stuck_.contains(number)) return;
+  if (tasks_.try_emplace(number).second) queue_.push_back(number);
+}
+
+void Repairs::on_reported(std::uint64_t number, HolderIndex holder, bool held) {
+  stuck_.erase(number);
+  Task* task = find_in(tasks_, number);
+  if (task == nullptr || task->placement == 0) return;
+  const Placement& placement = placements_.at(task->placement);
+  const bool expected = held && placement.keep != wire::Keep::kPromoted;
+  if (placement.to == holder && !expected) requeue(number, *task);
+}
+
+// A copy that lands after this is reported by its holder, which is then told to drop it.
+void Repairs::on_freed(std::uint64_t number) {
+  if (!tasks_.empty()) tasks_.erase(number);
+  if (!stuck_.empty()) stuck_.erase(number);
+}
+
+void Repairs::requeue(std::uint64_t number, Task& task) {
+  task.placement = 0;
+  queue_.push_back(number);
+}
+
+void Repairs::sweep() {
+  cancel_placements_with_news();
+  stuck_.clear();
+  for (auto& [number, record] : records_) {
+    for (Location& location : record.locations) {
+      location.set(role_after(holders_.news_of(location.holder()), location.role()));
+    }
+    look_at(number, record);
+  }
+  holders_.clear_news();
+}
+
+void Repairs::cancel_placements_with_news() {
+  std::erase_if(placements_, [this](const auto& entry) {
+    const auto& [tag, placement] = entry;
+    if (holders_.news_of(placement.to) == Holders::News::kNone) return false;
+    wire::append(outbox_, wire::Cancel{tag});
+    if (holders_.is_down(placement.to)) holders_.scout_beyond(placement.to);
+    placing_ -= placement.numbers.size();
+    for (const std::uint64_t number : placement.numbers) {
+      Task* task = find_in(tasks_, number);
+      if (task != nullptr && task->placement == tag) requeue(number, *task);
+    }
+    return true;
+  });
+}
+
+void Repairs::retry_stuck() {
+  for (const auto& [number, why] : std::exchange(stuck_, {})) look_at(number, records_.at(number));
+}
+
+Failure Repairs::why_stuck(std::uint64_t number) const {
+  const auto stuck = stuck_.find(number);
+  if (stuck != stuck_.end()) return stuck->second;
+  const Record& record = records_.at(number);
+  const bool known = !record.locations.empty();
+  return {record.damaged ? ErrorCode::kObjectCorrupt : ErrorCode::kObjectLost, Cause::kNoCopy,
+          known ? holders_.address(record.locations.front().holder()) : self_.node};
+}
+
+void Repairs::flush() {
+  if (!has_work()) return;
+  for (; has_work(); queue_.pop_front()) {
+    const std::uint64_t number = queue_.front();
+    if (Task* task = find_in(tasks_, number)) advance(number, *task, records_.at(number));
+  }
+  for (auto& [to, batch] : std::exchange(batches_, {})) send(batch);
+  for (const auto& [holder, numbers] : std::exchange(demotions_, {})) {
+    wire::append_in_parts(outbox_, wire::Demote{holders_.route_to(holder)}, numbers);
+  }
+  if (tasks_.empty()) tasks_ = decltype(tasks_)();
+}
+
+void Repairs::advance(std::uint64_t number, Task& task, Record& record) {
+  if (record.is_saved()) demote_spares(number, record);
+  if (!needs_work(record)) return static_cast<void>(tasks_.erase(number));
+
+  const auto promotable = [&](const Location& location) { return may_promote(location, task); };
+  if (const Location* copy = best_of(record, promotable)) {
+    return place(number, record, copy->holder(), copy->holder(), wire::Keep::kPromoted);
+  }
+  const Location* source = best_of(record, std::mem_fn(&Location::has_copy));
+  if (source == nullptr) return give_up(number, why_stuck(number));
+  copy_elsewhere(number, task, record, source->holder());
+}
+
+// Filling the first node in line to the brim would fail its readers, so that is the last resort.
+void Repairs::copy_elsewhere(std::uint64_t number, Task& task, Record& record, HolderIndex from) {
+  const auto acceptable = [&](HolderIndex holder) {
+    const Location* location = record.find(holder);
+    return (location == nullptr || location->role() != Role::kKept) && !task.was_refused_by(holder);
+  };
+  std::optional<HolderIndex> to = holders_.choose(from, acceptable);
+  if (!task.insists && (!to || task.refused_by.size() >= kFewNodes)) {
+    task.insists = true;
+    task.refused_by.clear();
+    to = holders_.choose(from, acceptable);
+  }
+  const wire::Keep keep = task.insists ? wire::Keep::kReplica : wire::Keep::kIfRoomy;
+  if (to) return place(number, record, from, *to, keep);
+  const Failure too_few{ErrorCode::kNodeUnreachable, Cause::kTooFewNodes, self_.node};
+  give_up(number, task.last_refusal ? task.last_refusal : too_few);
+}
+
+// The surest of the suitable ones that are on live nodes, or null.
+template <class Suitable>
+const Location* Repairs::best_of(const Record& record, Suitable suitable) const {
+  const Location* best = nullptr;
+  for (const Location& location : record.locations) {
+    if (holders_.is_down(location.holder()) || !suitable(location)) continue;
+    if (best == nullptr || location.role() < best->role()) best = &location;
+  }
+  return best;
+}
+
+// A shunned holder's copy will do as a source. One that is unsure has to be asked about.
+bool Repairs::may_promote(const Location& location, const Task& task) const {
+  if (location.role() == Role::kKept || task.was_refused_by(location.holder())) return false;
+  return location.has_copy() ? !holders_.is_shunned(location.holder())
+                             : location.role() == Role::kUnsure;
+}
+
+// Recorded before it is asked for, since it may come about even if no answer does.
+void Repairs::place(std::uint64_t number, Record& record, HolderIndex from, HolderIndex to,
+                    wire::Keep keep) {
+  Location& location = record.find_or_add(to);
+  location.set(location.has_copy() ? Role::kSpare : Role::kUnsure);
+  holders_.rely_on(to);
+
+  Batch& batch = batches_[{to, keep}];
+  if (batch.refs.empty()) placements_.emplace(batch.tag = next_tag_++, Placement{to, keep});
+  placements_.at(batch.tag).numbers.push_back(number);
+  tasks_.at(number).placement = batch.tag;
+  ++placing_;
+  batch.refs.push_back(
+      {{self_.owner, number}, record.size, record.checksum, self_.node, holders_.address(from)});
+  if (keep != wire::Keep::kPromoted) batch.bytes += record.size;
+  if (batch.refs.size() == wire::kMostItems || batch.bytes >= kLargestPlacement) send(batch);
+}
+
+void Repairs::send(Batch& batch) {
+  if (batch.refs.empty()) return;
+  const Placement& placement = placements_.at(batch.tag);
+  wire::append(outbox_, wire::Place{batch.tag, placement.keep, holders_.address(placement.to)},
+               batch.refs);
+  batch = {};
+}
+
+void Repairs::demote_spares(std::uint64_t number, Record& record) {
+  for (Location& location : record.locations) {
+    if (!location.may_be_surplus() || holders_.is_down(location.holder())) continue;
+    location.set(location.has_copy() ? Role::kCached : Role::kAbsent);
+    demotions_[location.holder()].push_back(number);
+  }
+}
+
+bool Repairs::on_placed(const wire::In<wire::Placed>& placed) {
+  const auto found = placements_.find(placed.tag);
+  if (found == placements_.end()) return true;  // It was cancelled.
+  if (placed.items.size() != found->second.numbers.size()) return false;
+  const Placement placement = std::move(placements_.extract(found).mapped());
+  placing_ -= placement.numbers.size();
+  for (std::size_t i = 0; i < placed.items.size(); ++i) {
+    const Task* task = find_in(tasks_, placement.numbers[i]);
+    if (task == nullptr || task->placement != placed.tag) continue;
+    settle(placement.numbers[i], placement, placed.items[i].failure);
+  }
+  return true;
+}
+
+void Repairs::settle(std::uint64_t number, const Placement& placement, const Failure& failure) {
+  Record& record = records_.at(number);
+  Location& location = record.find_or_add(placement.to);
+  Task& task = tasks_.at(number);
+  const bool was_sources_fault =
+      failure.code != ErrorCode::kNodeUnreachable && failure.code != ErrorCode::kStoreFull;
+  if (!failure) {
+    location.set(Role::kKept);
+    if (record.copies > 1) holders_.guard(placement.to);
+  } else if (placement.keep == wire::Keep::kPromoted && failure.cause == Cause::kNoCopy) {
+    location.set(Role::kAbsent);
+  } else {
+    holders_.shun(placement.to);
+    task.refused_by.push_back(placement.to);
+    task.last_refusal = failure;
+    const bool is_dead =
+        failure.code == ErrorCode::kNodeUnreachable && failure.cause != Cause::kDraining;
+    if (is_dead && !holders_.is_down(placement.to)) {
+      holders_.take_for_dead(placement.to);
+      holders_.scout_beyond(placement.to);
+    }
+    // All the others might fail alike. The retry starts with one that is not shunned.
+    if (was_sources_fault && task.refused_by.size() >= kFewNodes) return give_up(number, failure);
+  }
+  requeue(number, task);
+}
+
+void Repairs::give_up(std::uint64_t number, const Failure& failure) {
+  stuck_[number] = failure;
+  tasks_.erase(number);
+}
+
+}  // namespace plasmid

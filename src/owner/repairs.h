@@ -1,0 +1,108 @@
+// Brings each object to the number of primaries that it should have. The first copies of a put, a
+// repair, a promotion and a drain are all this one job.
+//
+// An object that has too few gets one more at a time: a copy that exists is promoted, or else a new
+// one is pushed. Only when it has enough are the spare ones demoted to cache. Nothing here destroys
+// a copy, so taking a live holder for dead costs some copying and no more.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "owner/holders.h"
+#include "owner/record.h"
+
+namespace plasmid {
+
+class Repairs {
+ public:
+  Repairs(const wire::Route& self, Records& records, Holders& holders, Buffer& outbox)
+      : self_(self), records_(records), holders_(holders), outbox_(outbox) {}
+
+  // After any change to a record.
+  void look_at(std::uint64_t number, const Record& record);
+  // The holder has reported on its copy. That may be newer than the answer that is on its way.
+  void on_reported(std::uint64_t number, HolderIndex holder, bool held);
+  void on_freed(std::uint64_t number);
+  // False if it is malformed.
+  bool on_placed(const wire::In<wire::Placed>& placed);
+
+  // Applies the holders' news to every record. Those are rare, and an index by holder would cost
+  // every object memory.
+  void sweep();
+  void retry_stuck();
+
+  void flush();
+  bool has_work() const { return !queue_.empty() && placing_ < kMostPlacing; }
+  bool has_stuck() const { return !stuck_.empty(); }
+
+  bool is_working_on(std::uint64_t number) const { return tasks_.contains(number); }
+  // For an object that has too few copies and is not being worked on.
+  Failure why_stuck(std::uint64_t number) const;
+
+ private:
+  // Bounds the memory for a repair of any size, and what a new put has to wait behind.
+  static constexpr std::size_t kMostPlacing = 4 * wire::kMostItems;
+
+  struct Task {
+    wire::Tag placement = 0;  // Zero while it is in the queue.
+    std::vector<HolderIndex> refused_by{};
+    Failure last_refusal{};
+    bool insists = false;  // It has given up on finding a node with room to spare.
+
+    bool was_refused_by(HolderIndex holder) const {
+      return std::ranges::count(refused_by, holder) > 0;
+    }
+  };
+
+  struct Placement {
+    HolderIndex to;
+    wire::Keep keep;
+    std::vector<std::uint64_t> numbers{};
+  };
+
+  // A placement that has not been sent yet.
+  struct Batch {
+    wire::Tag tag = 0;
+    std::vector<Ref> refs;
+    std::uint64_t bytes = 0;
+  };
+
+  bool needs_work(const Record& record) const;
+  void advance(std::uint64_t number, Task& task, Record& record);
+  void copy_elsewhere(std::uint64_t number, Task& task, Record& record, HolderIndex from);
+  template <class Suitable>
+  const Location* best_of(const Record& record, Suitable suitable) const;
+  bool may_promote(const Location& location, const Task& task) const;
+  void place(std::uint64_t number, Record& record, HolderIndex from, HolderIndex to,
+             wire::Keep keep);
+  void send(Batch& batch);
+  void demote_spares(std::uint64_t number, Record& record);
+  void settle(std::uint64_t number, const Placement& placement, const Failure& failure);
+  void give_up(std::uint64_t number, const Failure& failure);
+  void requeue(std::uint64_t number, Task& task);
+  void cancel_placements_with_news();
+
+  wire::Route self_;
+  Records& records_;
+  Holders& holders_;
+  Buffer& outbox_;
+
+  Map<std::uint64_t, Task> tasks_;
+  std::deque<std::uint64_t> queue_;
+  Map<std::uint64_t, Failure> stuck_;
+
+  std::map<wire::Tag, Placement> placements_;
+  std::size_t placing_ = 0;                   // The objects in them.
+  wire::Tag next_tag_ = wire::Tag{1} << 63U;  // Clear of the tags of the worker's own calls.
+
+  // Both are empty but during flush().
+  std::map<std::tuple<HolderIndex, wire::Keep>, Batch> batches_;
+  std::map<HolderIndex, std::vector<std::uint64_t>> demotions_;
+};
+
+}  // namespace plasmid

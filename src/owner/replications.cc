@@ -1,0 +1,37 @@
+#include "owner/replications.h"
+
+namespace plasmid {
+
+void Replications::add(const wire::In<wire::Replicate>& request) {
+  calls_.push_back({{request.route, request.tag}, {request.items.begin(), request.items.end()}});
+}
+
+void Replications::beat() {
+  for (Waiting& call : calls_) ++call.beats;
+}
+
+void Replications::flush() {
+  calls_.remove_if([this](Waiting& call) {
+    while (call.outcomes.size() < call.numbers.size()) {
+      const std::optional<Failure> outcome = outcome_of(call.numbers[call.outcomes.size()], call);
+      if (!outcome) return false;
+      call.outcomes.push_back(*outcome);
+    }
+    wire::append(outbox_, call.answer, call.outcomes);
+    return true;
+  });
+}
+
+std::optional<Failure> Replications::outcome_of(std::uint64_t number, const Waiting& call) const {
+  const auto record = records_.find(number);
+  if (record == records_.end()) {
+    return Failure{ErrorCode::kObjectFreed, Cause::kNone, call.answer.route.node};
+  }
+  if (record->second.is_saved()) return Failure{};
+  // A node that is taken for dead may be back, and gets the time to say so.
+  const bool hopeful = holders_.any_down() && call.beats < kBeatsToGiveUp;
+  if (hopeful || repairs_.is_working_on(number)) return std::nullopt;
+  return repairs_.why_stuck(number);
+}
+
+}  // namespace plasmid

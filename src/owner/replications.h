@@ -1,0 +1,41 @@
+// The calls that wait for their objects to have all their copies.
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <vector>
+
+#include "owner/repairs.h"
+
+namespace plasmid {
+
+class Replications {
+ public:
+  Replications(const Records& records, const Holders& holders, const Repairs& repairs,
+               Buffer& outbox)
+      : records_(records), holders_(holders), repairs_(repairs), outbox_(outbox) {}
+
+  void add(const wire::In<wire::Replicate>& request);
+  void beat();
+  // Answers those whose objects are each saved or given up on.
+  void flush();
+  bool idle() const { return calls_.empty(); }
+
+ private:
+  struct Waiting {
+    wire::Replicated answer;
+    std::vector<std::uint64_t> numbers;
+    std::vector<Failure> outcomes{};  // Of so many at the front.
+    Ticks beats = 0;
+  };
+
+  std::optional<Failure> outcome_of(std::uint64_t number, const Waiting& call) const;
+
+  const Records& records_;
+  const Holders& holders_;
+  const Repairs& repairs_;
+  Buffer& outbox_;
+  std::list<Waiting> calls_;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,122 @@
+#include "sim/checks/primaries.h"
+
+#include <algorithm>
+
+#include "sim/describe.h"
+
+namespace plasmid::sim {
+namespace {
+
+std::uint64_t count_holders(const Object& object, auto counts) {
+  return std::ranges::count_if(object.presences, [&](const auto& at) { return counts(at.second); });
+}
+
+// The owner cannot know of a loss at once, so primaries that were lost count too.
+std::uint64_t count_saved(const Object& object) {
+  return count_holders(object, [](const Presence& holder) {
+    return holder.primary_until != Time{} && !holder.was_demoted;
+  });
+}
+
+bool is_live(const Object& object) {
+  return object.is_saved && !object.is_free_asked && object.owner.ended == kNever;
+}
+
+}  // namespace
+
+// A demoted copy stays in the table, unless it is evicted in the same step. The Census judges any
+// other that goes.
+void Primaries::take(NodeId node, const Store& store, bool is_draining) {
+  drained_until_[node] = is_draining ? kNever : std::min(drained_until_[node], run_.now());
+  store.for_each_primary([&](const Copy& copy) {
+    Presence& presence = catalog_.presence(catalog_.at(copy.id), node);
+    presence.primary_until = kNever;
+    presence.is_primary = true;
+    presence.was_demoted = false;
+  });
+  for (Presence* presence : catalog_.presences_on(node)) {
+    if (presence->primary_until != kNever) continue;
+    const Copy* copy = store.find(presence->object.ref.id);
+    if (copy != nullptr && copy->primary) continue;
+    presence->primary_until = run_.now();
+    const Object& object = presence->object;
+    const bool is_spare = count_saved(object) > object.copies;
+    const bool is_cache = copy != nullptr && !presence->was_damaged;
+    presence->was_demoted =
+        is_cache || (is_spare && !run_.scenario.is_roomy() && !presence->was_damaged);
+    if (presence->was_demoted) presence->is_primary = false;
+    if (!is_cache || is_spare || !is_live(object)) continue;
+    run_.violate("2a stand-in", "n{} demoted {} too soon", node, short_name(object.ref.id));
+  }
+}
+
+void Primaries::on_node_died(NodeId node) {
+  drained_until_[node] = std::min(drained_until_[node], run_.now());
+  for (Presence* presence : catalog_.presences_on(node)) {
+    presence->primary_until = std::min(presence->primary_until, run_.now());
+  }
+}
+
+void Primaries::judge_refusal(const Call& call, const Failure& failure) {
+  if (call.kind == Call::Kind::kSeal && was_draining(node_at(failure.node), call.start)) return;
+  run_.violate("8b draining", "{} gave {}, without cause", call.name, describe(failure));
+}
+
+void Primaries::judge_replication(const Call& call, Object& object, const Failure& failure) {
+  if (!is_live(object)) return;
+  if (failure) {
+    if (!could_be_replicated(call, object)) return;
+    return run_.violate("6a no false error", "{} gave {} for {}, without cause", call.name,
+                        describe(failure), short_name(object.ref.id));
+  }
+  object.copies = call.copies;
+  const std::uint64_t saved = count_saved(object);
+  if (saved >= call.copies) return;
+  run_.violate("6a copies", "{} succeeded with {} primaries of {}", call.name, saved,
+               short_name(object.ref.id));
+}
+
+bool Primaries::could_be_replicated(const Call& call, const Object& object) const {
+  const Time since = call.start - run_.scenario.timeout;
+  const NodeId home = node_at(object.ref.home);
+  const auto was_sound = [&](NodeId node) {
+    return !was_draining(node, since) &&
+           outages_.longest_break(object.path_to_owner(node), since) == Duration{} &&
+           outages_.longest_break({node, home}, since) == Duration{};
+  };
+  const auto is_damaged = [](const Presence& holder) { return holder.was_damaged; };
+  if (!run_.scenario.is_roomy() || !was_sound(home) || count_holders(object, is_damaged) > 0) {
+    return false;
+  }
+  std::uint64_t sound = 0;
+  for (NodeId node = 0; node < run_.scenario.nodes && sound < call.copies; ++node) {
+    sound += was_sound(node) ? 1 : 0;
+  }
+  return sound == call.copies;
+}
+
+void Primaries::judge_drained(NodeId node, const Store& store) {
+  store.for_each_primary([&](const Copy& copy) {
+    if (catalog_.at(copy.id).owner.node == node) return;
+    run_.violate("8a drained", "n{} is said to be drained, and keeps {}", node,
+                 short_name(copy.id));
+  });
+}
+
+// Damage is found only by reading, and a full store may take no copy.
+std::string Primaries::unrepaired() {
+  if (!run_.scenario.is_roomy()) return {};
+  for (const Object& object : catalog_.objects()) {
+    if (!is_live(object) || object.copies == 1) continue;
+    const std::uint64_t primaries = count_holders(
+        object, [](const Presence& holder) { return holder.primary_until == kNever; });
+    const std::uint64_t sources = count_holders(
+        object, [](const Presence& holder) { return holder.is_visible() && !holder.was_damaged; });
+    if (sources == 0 || primaries >= object.copies) continue;
+    return fmt::format("{} has {} of {} primaries", short_name(object.ref.id), primaries,
+                       object.copies);
+  }
+  return {};
+}
+
+}  // namespace plasmid::sim

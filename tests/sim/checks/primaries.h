@@ -1,0 +1,39 @@
+// Follows which copies are primaries: there are as many as a call confirmed (6a), none is demoted
+// before others stand in for it (2a, 8a), and lost ones are replaced (6b).
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "sim/checks/call.h"
+#include "store/store.h"
+
+namespace plasmid::sim {
+
+class Primaries {
+ public:
+  Primaries(Run& run, const Outages& outages, Catalog& catalog)
+      : run_(run), outages_(outages), catalog_(catalog), drained_until_(run.scenario.nodes) {}
+
+  // After each of a node's steps, and ahead of the Census.
+  void take(NodeId node, const Store& store, bool is_draining);
+  void on_node_died(NodeId node);
+
+  void judge_refusal(const Call& call, const Failure& failure);
+  void judge_replication(const Call& call, Object& object, const Failure& failure);
+  void judge_drained(NodeId node, const Store& store);
+
+  // An object that lacks a primary which its owner could give it, or empty.
+  std::string unrepaired();
+
+ private:
+  bool was_draining(NodeId node, Time since) const { return drained_until_[node] >= since; }
+  bool could_be_replicated(const Call& call, const Object& object) const;
+
+  Run& run_;
+  const Outages& outages_;
+  Catalog& catalog_;
+  std::vector<Time> drained_until_;
+};
+
+}  // namespace plasmid::sim
