@@ -20,7 +20,7 @@ fuzz() {
   local log=runs/$name/$seed.log
   "tests/fuzz/${name}_fuzzer" "runs/$name/corpus" -seed="$seed" -reload=$((processes > 1 ? 10 : 0)) \
     -runs=$(((inputs + processes - 1) / processes)) -max_len=100 -len_control=0 -timeout=60 \
-    -entropic=0 -print_funcs=0 -detect_leaks=0 \
+    -use_cmp=0 -entropic=0 -print_funcs=0 -detect_leaks=0 \
     -artifact_prefix="$PWD/runs/$name/" 2>"$log" || { tail --lines 50 "$log" && return 1; }
   echo "$name: $(grep --only-matching 'DONE.* ft: [0-9]*' "$log" | cut -d' ' -f4-), $(tail -1 "$log")"
 }
