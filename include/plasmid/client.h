@@ -95,6 +95,29 @@ class Draft {
   std::unique_ptr<State> state_;
 };
 
+// Objects as they arrive, a bounded number of bytes ahead of the caller. For one thread at a time.
+// Destroying it gives up the rest.
+class Stream {
+ public:
+  struct Item {
+    Ref ref;
+    Result<View> view;
+  };
+
+  struct State;
+  explicit Stream(std::unique_ptr<State> state);
+  Stream(Stream&&) noexcept;
+  Stream& operator=(Stream&&) noexcept;
+  ~Stream();
+
+  // Nothing after the last object. One object's failure is in its item, and the stream goes on. An
+  // error is the call's own, such as kTimeout, and it may be called again.
+  [[nodiscard]] Result<std::optional<Item>> next(const Wait& wait = {});
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
 // A push in progress. It goes on if the handle is destroyed.
 class Push {
  public:
@@ -150,6 +173,12 @@ class Client {
   [[nodiscard]] Result<View> get(const Ref& ref, const GetOptions& options = {});
   [[nodiscard]] std::vector<Result<View>> get_many(std::span<const Ref> refs,
                                                    const GetOptions& options = {});
+  // For more than fits in the store at once. Each ref comes once for each time that it is named.
+  [[nodiscard]] Result<Stream> stream(std::span<const Ref> refs);
+
+  // A new object, owned by this client, that shares the bytes of `ref` on this node. It is fetched
+  // if it is not here. Either object can be freed, or lose its owner, without harm to the other.
+  [[nodiscard]] Result<Ref> adopt(const Ref& ref, const Wait& wait = {});
 
   // Returns as soon as this node is sure to get the request, which then outlives the worker.
   // Objects become visible at `node` in the order in which this node was asked to push them. They

@@ -3,6 +3,7 @@
 
 #include <nanobind/nanobind.h>
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -15,6 +16,7 @@ namespace nb = nanobind;
 void bind_ref(nb::module_& module);
 void bind_memory(nb::module_& module);
 void bind_scope(nb::module_& module);
+void bind_stream(nb::module_& module);
 void bind_store(nb::module_& module);
 
 // These raise TypeError for anything else.
@@ -24,6 +26,9 @@ std::vector<Ref> one_or_many_refs(nb::handle object);
 
 // A read-only memoryview that keeps the object pinned until it is released or collected.
 nb::object to_memoryview(View view);
+
+// An iterator of (ref, view). `timeout` is for each step.
+nb::object to_iterator(Stream stream, std::optional<double> timeout);
 
 // `client` must live for as long as these do.
 nb::object to_draft(Draft draft, Client& client, bool detached);

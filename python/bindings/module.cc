@@ -15,5 +15,6 @@ NB_MODULE(_native, module) {
   bind_ref(module);
   bind_memory(module);
   bind_scope(module);
+  bind_stream(module);
   bind_store(module);
 }

@@ -125,6 +125,22 @@ class Store {
     return unwrap_all(views, to_memoryview);
   }
 
+  nb::object stream(nb::handle objects, Timeout timeout) {
+    to_wait(timeout);  // A bad timeout is reported here, not at the first step.
+    const std::vector<Ref> refs = to_refs(objects);
+    return to_iterator(unwrap(blocking({}, [&](const Wait&) { return client_->stream(refs); })),
+                       timeout);
+  }
+
+  Ref adopt(nb::handle object, Timeout timeout) {
+    const Ref& ref = to_ref(object);
+    Result<Ref> made =
+        blocking(timeout, [&](const Wait& wait) { return client_->adopt(ref, wait); });
+    free_if_interrupted(*client_, {&made, 1});
+    add_to_scope(*client_, {&made, 1});
+    return unwrap(std::move(made));
+  }
+
   Push push(nb::handle objects, std::string_view name) {
     const std::vector<Ref> refs = one_or_many_refs(objects);
     const Address destination = address_of(name);
@@ -247,6 +263,10 @@ void bind_writing(nb::class_<Store>& store) {
            nb::keep_alive<0, 1>(), "Returns a Draft of `size` bytes, to be written in place.")
       .def("scope", &Store::scope, nb::keep_alive<0, 1>(),
            "`with store.scope():` frees what this thread or task puts inside it, unless detached.")
+      .def("adopt", &Store::adopt, "ref"_a, timeout_argument(),
+           "Returns a new ref, owned by this worker, to the same bytes on this node.\n\n"
+           "Nothing is copied, though the object is fetched if it is not here. The new object\n"
+           "outlives the first and its owner.")
       .def("free", &Store::free, "refs"_a, timeout_argument(),
            "Ends one object or many, whoever owns them. Every copy goes.\n\n"
            "Views that were already handed out stay valid. Freeing twice is not an error.");
@@ -262,6 +282,11 @@ void bind_reading(nb::class_<Store>& store) {
            "verify"_a = false,
            "Gets all the objects at once, and returns their views in order.\n\n"
            "If some fail, the error's `results` has a view or an error for each ref.")
+      .def("stream", &Store::stream, "refs"_a, timeout_argument(),
+           "Yields (ref, view) for each object as it arrives, in bounded memory.\n\n"
+           "For gathers larger than the store: let go of each view when done with it. A step\n"
+           "raises the error of an object that failed, which has its `ref`, and the iterator\n"
+           "can then go on with the rest. `timeout` is for each step.")
       .def("push", &Store::push, "refs"_a, "node"_a,
            "Starts to copy one object or many to `node`, where they appear in order.\n\n"
            "Returns a Push at once. The copying goes on if that is dropped.")

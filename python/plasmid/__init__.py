@@ -10,7 +10,7 @@ b'GATTACA'
 import os
 
 from plasmid import layout
-from plasmid._native import Draft, Push, Ref, Scope, Store, __version__
+from plasmid._native import Draft, Push, Ref, Scope, Store, Stream, __version__
 from plasmid.errors import (
     Cancelled,
     ClusterError,
@@ -43,6 +43,7 @@ __all__ = [
     "Scope",
     "Store",
     "StoreFull",
+    "Stream",
     "SystemFailure",
     "Timeout",
     "__version__",

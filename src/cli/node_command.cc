@@ -47,6 +47,14 @@ void add_options(CLI::App& app, NodeOptions& options) {
       ->required();
   add_size(app, "--store", options.store_bytes, "Shared memory for objects, under /dev/shm");
   add_size(app, "--inflight", options.inflight_bytes, "The budget for bytes in transfer");
+  app.add_option("--spill-dir", options.spill_dir, "Where primary copies go when the store is full")
+      ->type_name("DIR");
+  add_parsed(app, "--spill-limit", options.spill_bytes, parse_size,
+             "The most to keep there (default: 90% of what is free)")
+      ->type_name("SIZE");
+  add_parsed(app, "--quota", options.quota_bytes, parse_size,
+             "The most that one owner may keep on this node (default: no limit)")
+      ->type_name("SIZE");
   add_duration(app, "--timeout", options.timeout, "From a failure to a waiting reader's error");
   add_duration(app, "--full-timeout", options.full_timeout,
                "How long a call waits for room before StoreFull");

@@ -6,6 +6,14 @@
 
 namespace plasmid {
 
+namespace {
+
+bool has_pins(const wire::Message& reply) {
+  return wire::Kinds<wire::Got, wire::Streamed>::include(reply);
+}
+
+}  // namespace
+
 Call::Call(Session& session) : session_(session) {}
 
 Call::~Call() {
@@ -16,7 +24,7 @@ Call::~Call() {
   const std::lock_guard lock(session_.mutex_);
   if (session_.calls_.erase(tag_) > 0) {
     if (!detached_) send_cancel();
-  } else if (result_ && *result_ && !kept_pins_ && (*result_)->message().kind == wire::Got::kKind) {
+  } else if (result_ && *result_ && !kept_pins_ && has_pins((*result_)->message())) {
     session_.unpin_all((*result_)->message());
     session_.wake_thread();
   }
@@ -29,6 +37,7 @@ bool Call::begin() {
   }
   if (tag_ == 0) tag_ = session_.next_tag_++;
   result_.reset();
+  kept_pins_ = false;
   session_.calls_.emplace(tag_, this);
   return true;
 }

@@ -59,7 +59,7 @@ class Call {
   void cancel();
   // Lets the request run on after the call has been destroyed.
   void detach() { detached_ = true; }
-  // The caller has taken over the pins of a wire::Got.
+  // The caller has taken over the pins of this reply.
   void keep_pins() { kept_pins_ = true; }
 
  private:

@@ -1,4 +1,6 @@
 // Reading: views, and the calls that give them.
+#include <deque>
+
 #include "base/layout.h"
 #include "client/call.h"
 #include "client/client_state.h"
@@ -28,6 +30,8 @@ Bytes View::bytes() const { return state_->stored.first(state_->size); }
 namespace {
 
 using Pinned = Result<std::unique_ptr<View::State>>;
+
+View to_view(std::unique_ptr<View::State> state) { return View(std::move(state)); }
 
 Pinned take_pin(const std::shared_ptr<Session>& session, const Ref& ref,
                 const wire::Outcome& outcome) {
@@ -83,9 +87,84 @@ std::vector<Result<View>> Client::get_many(std::span<const Ref> refs, const GetO
   views.reserve(refs.size());
   for (Pinned& pinned : gather(state_->session, refs, deadline)) {
     if (options.verify) verify(state_->session, refs[views.size()], pinned, deadline);
-    views.push_back(std::move(pinned).map([](auto state) { return View(std::move(state)); }));
+    views.push_back(std::move(pinned).map(to_view));
   }
   return views;
+}
+
+struct Stream::State {
+  State(std::shared_ptr<Session> of, std::span<const Ref> objects)
+      : session(std::move(of)), call(*session), refs(objects.begin(), objects.end()) {}
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+  ~State() {
+    if (received < refs.size()) call.cancel();
+  }
+
+  Result<> receive(const Wait& wait);
+
+  std::shared_ptr<Session> session;
+  Call call;
+  std::vector<Ref> refs;
+  std::size_t received = 0;
+  bool is_asking = true;
+  std::deque<Item> ready;
+};
+
+// More is asked for only now, so that what the node holds for this stream stays bounded.
+Result<> Stream::State::receive(const Wait& wait) {
+  if (!std::exchange(is_asking, true)) call.send(wire::Next{});
+  Deadline deadline(wait);
+  const auto items = call.wait_for<wire::Streamed>(deadline, std::nullopt);
+  if (!items) return fail(items.error());
+  call.keep_pins();
+  is_asking = false;
+  for (const auto& [index, outcome] : *items) {
+    const Ref& ref = refs.at(index);
+    ready.push_back({ref, take_pin(session, ref, outcome).map(to_view)});
+  }
+  received += items->size();
+  return {};
+}
+
+Stream::Stream(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Stream::Stream(Stream&&) noexcept = default;
+Stream& Stream::operator=(Stream&&) noexcept = default;
+Stream::~Stream() = default;
+
+Result<std::optional<Stream::Item>> Stream::next(const Wait& wait) {
+  State& stream = *state_;
+  while (stream.ready.empty()) {
+    if (stream.received == stream.refs.size()) return std::nullopt;
+    if (auto received = stream.receive(wait); !received) return fail(received.error());
+  }
+  Item item = std::move(stream.ready.front());
+  stream.ready.pop_front();
+  return item;
+}
+
+Result<Stream> Client::stream(std::span<const Ref> refs) {
+  if (auto allowed = check_count(refs.size()); !allowed) return fail(allowed.error());
+  if (auto usable = state_->session->check_usable(); !usable) return fail(usable.error());
+  auto stream = std::make_unique<Stream::State>(state_->session, refs);
+  if (!refs.empty()) stream->call.send(wire::Stream{}, refs);
+  return Stream(std::move(stream));
+}
+
+// The view keeps the bytes in place until the node has given them their second id.
+Result<Ref> Client::adopt(const Ref& ref, const Wait& wait) {
+  Session& session = *state_->session;
+  Deadline deadline(wait);
+  const Pinned source = std::move(gather(state_->session, std::span(&ref, 1), deadline).front());
+  if (!source) return fail(source.error());
+  Ref mine{.size = ref.size, .checksum = ref.checksum, .home = session.address()};
+  session.issue(std::span(&mine, 1));
+  Call call(session);
+  call.send(wire::Adopt{0, (*source)->offset, mine});
+  const auto done = call.wait_for<wire::Done>(deadline, 1);
+  if (done && !done->front().failure) return mine;
+  session.abandon(std::span(&mine.id.number, 1));
+  return done ? fail(describe(done->front().failure, ref.id)) : fail_for(ref, done.error());
 }
 
 Result<View> Client::get(const Ref& ref, const GetOptions& options) {

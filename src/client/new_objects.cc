@@ -1,5 +1,7 @@
 #include "client/new_objects.h"
 
+#include <algorithm>
+
 #include "client/copies.h"
 
 namespace plasmid {
@@ -34,7 +36,9 @@ void NewObjects::ask_for_room(std::uint64_t page_size) {
   std::vector<std::uint64_t> sizes;
   sizes.reserve(refs_.size());
   for (const Ref& ref : refs_) sizes.push_back(ref.size);
-  call_.send(wire::Allocate{0, page_size}, sizes);
+  const bool staged =
+      std::ranges::any_of(refs_, [&](const Ref& ref) { return ref.home != session_.address(); });
+  call_.send(wire::Allocate{0, page_size, staged ? 1U : 0U}, sizes);
   step_ = Step::kDrafted;
 }
 

@@ -45,7 +45,7 @@ class Saver {
         homes_(homes),
         options_(options),
         deadline_(options.wait),
-        capacity_(session.memory().size()),
+        capacity_(session.capacity()),
         reserve_(std::min(capacity_ / 4, kLargestReserve)),
         order_(group_by_home(homes)),
         results_(buffers.size()) {}
@@ -93,7 +93,10 @@ class Saver {
   Result<> check_hopeless(const Address& home, std::uint64_t bytes) {
     if (stopped_) return fail(*stopped_);
     if (const Error* error = find_in(failed_homes_, home)) return fail(*error);
-    const std::uint64_t needed = bytes + kept_here_;
+    if (const auto* full = find_in(full_homes_, home); full != nullptr && bytes >= full->first) {
+      return fail(full->second);
+    }
+    const std::uint64_t needed = bytes + kept_here_ - std::min(kept_here_, session_.spill_bytes());
     if (needed > capacity_) return fail(never_fits(needed, session_.node(), capacity_));
     if (home == session_.address()) kept_here_ += bytes;
     return {};
@@ -141,6 +144,12 @@ class Saver {
       if (!saved[i] && saved[i].error().code == ErrorCode::kNodeUnreachable) {
         failed_homes_.try_emplace(homes_[index], saved[i].error());
       }
+      if (!saved[i] && saved[i].error().code == ErrorCode::kStoreFull) {
+        const std::uint64_t bytes = Layout(buffers_[index].size()).footprint();
+        auto& [least, error] =
+            full_homes_.try_emplace(homes_[index], bytes, saved[i].error()).first->second;
+        least = std::min(least, bytes);
+      }
       results_[index] = std::move(saved[i]);
     }
     sealed_bytes_ -= batch.bytes;
@@ -163,6 +172,7 @@ class Saver {
 
   std::optional<Error> stopped_;
   Map<Address, Error> failed_homes_;
+  Map<Address, std::pair<std::uint64_t, Error>> full_homes_;  // With the least that did not fit.
   std::vector<Result<Ref>> results_;
 };
 

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/eventfd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 
@@ -29,7 +30,7 @@ std::thread thread_without_signals(Work work) {
 Result<std::shared_ptr<Session>> Session::open(const std::string& socket_path, Deadline& deadline) {
   Result<Greeting> greeting = greet_node(socket_path, deadline);
   if (!greeting) return fail(greeting.error());
-  auto mapping = os::Mapping::map(greeting->store_file.get(), {0, greeting->welcome.capacity},
+  auto mapping = os::Mapping::map(greeting->store_file.get(), {0, greeting->welcome.file_size},
                                   os::Mapping::Access::kRead);
   if (!mapping) return fail(mapping.error());
   os::Fd wake(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
@@ -43,7 +44,7 @@ Result<std::shared_ptr<Session>> Session::open(const std::string& socket_path, D
 
 Session::Session(Greeting greeting, os::Mapping mapping, os::Fd wake)
     : greeting_(std::move(greeting)),
-      memory_(std::move(greeting_.store_file), std::move(mapping), greeting_.welcome.capacity),
+      memory_(std::move(greeting_.store_file), std::move(mapping), greeting_.welcome.file_size),
       wake_(std::move(wake)),
       directory_(greeting_.welcome.self, timeout(), outbox_.buffer()),
       thread_(thread_without_signals([this] { serve(); })) {}
@@ -206,10 +207,12 @@ bool Session::on_message(const wire::Message& message) {
 
 // For a reply that nobody waits for any more.
 void Session::unpin_all(const wire::Message& reply) {
-  const auto got = reply.as<wire::Got>();
-  if (!got) return;
-  for (const wire::Outcome& outcome : got->items) {
+  const auto unpin = [&](const wire::Outcome& outcome) {
     if (!outcome.failure) unpinned_.push_back(outcome.value);
+  };
+  if (const auto got = reply.as<wire::Got>()) std::ranges::for_each(got->items, unpin);
+  if (const auto streamed = reply.as<wire::Streamed>()) {
+    std::ranges::for_each(streamed->items, unpin, &wire::IndexedOutcome::outcome);
   }
 }
 

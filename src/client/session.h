@@ -48,6 +48,8 @@ class Session {
   const Address& address() const { return greeting_.welcome.self.node; }
   OwnerId resident() const { return greeting_.welcome.resident; }
   Duration timeout() const { return Duration(greeting_.welcome.timeout_ns); }
+  std::uint64_t capacity() const { return greeting_.welcome.capacity; }
+  std::uint64_t spill_bytes() const { return greeting_.welcome.spill_bytes; }
   StoreMemory& memory() { return memory_; }
 
   // A forked child has a copy of this object, with locks that nobody will release and no thread.

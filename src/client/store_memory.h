@@ -22,8 +22,6 @@ class StoreMemory {
   StoreMemory(os::Fd file, os::Mapping mapping, std::uint64_t size)
       : file_(std::move(file)), mapping_(std::move(mapping)), size_(size) {}
 
-  std::uint64_t size() const { return size_; }
-
   // Consumes `parts`.
   Result<> write(std::uint64_t offset, std::span<iovec> parts);
 

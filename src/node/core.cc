@@ -6,11 +6,13 @@ namespace plasmid {
 
 // Owners and errands count on from the incarnation, so nothing from an earlier life matches them.
 // An errand's number is never zero, which is a fetch's tag.
-Core::Core(const Settings& settings, Bytes memory, Links& links, WorkerLinks& worker_links)
-    : transfer_(settings, memory, links),
+Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLinks& worker_links,
+           Disk* disk)
+    : transfer_(settings, memory, links, disk),
       metronome_(settings.timeout),
       resident_({OwnerId{settings.incarnation}, settings.self}, settings.timeout, worker_links),
-      tools_{transfer_, resident_, resident_.directory(), {}, (settings.incarnation >> 1) + 1},
+      tools_{transfer_, resident_, resident_.directory(),
+             workers_,  {},        (settings.incarnation >> 1) + 1},
       next_owner_(settings.incarnation) {
   add_worker();  // The resident.
 }
@@ -80,9 +82,9 @@ void Core::on_reset(PeerId peer, Cause cause) {
   }
 }
 
-OwnerId Core::add_worker() {
+OwnerId Core::add_worker(int process) {
   const OwnerId id{next_owner_++};
-  workers_.emplace(id, std::make_unique<Worker>(tools_, id, answered_));
+  workers_.emplace(id, std::make_unique<Worker>(tools_, id, process, answered_));
   return id;
 }
 
@@ -99,9 +101,11 @@ void Core::flush() {
   }
   do {
     deliver_to_self();
+    while (!tools_.deferred.empty()) take_front(tools_.deferred).flush();
     resident_.flush(*workers_.at(resident()), now);
     answered_.clear();
-  } while (transfer_.flush() || !answered_.empty() || !resident_.is_flushed());
+  } while (transfer_.flush() || !answered_.empty() || !resident_.is_flushed() ||
+           !tools_.deferred.empty());
   metronome_.run_if(transfer_.needs_ticks(), now);
 }
 
@@ -118,6 +122,11 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
           {"store_used_bytes", store.used()},
           {"store_primary_bytes", store.primary_bytes()},
           {"store_evictable_bytes", store.cache_bytes()},
+          {"store_moved_bytes", transfer_.admission.moved_bytes()},
+          {"waiting_for_room", transfer_.admission.waiting()},
+          {"spill_limit_bytes", transfer_.spill_file.limit()},
+          {"spilled_bytes", transfer_.spill_file.used()},
+          {"spill_failures", transfer_.spill_file.failures()},
           {"objects", store.objects()},
           {"inflight_budget_bytes", transfer_.context.settings.inflight_bytes},
           {"inflight_bytes", transfer_.budget.used()},

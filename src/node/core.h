@@ -19,7 +19,9 @@ namespace plasmid {
 
 class Core {
  public:
-  Core(const Settings& settings, Bytes memory, Links& links, WorkerLinks& worker_links);
+  // Without a `disk`, nothing spills.
+  Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLinks& worker_links,
+       Disk* disk = nullptr);
 
   void set_time(Time now) { transfer_.context.now = now; }
   void flush();
@@ -33,8 +35,12 @@ class Core {
 
   void on_reset(PeerId peer, Cause cause);
 
+  // The oldest of the Disk's writes and reads is over.
+  void on_disk_done(bool succeeded) { transfer_.spill_file.on_done(succeeded); }
+
   OwnerId resident() const { return tools_.resident.id(); }
-  OwnerId add_worker();
+  // `process` is only for naming it to people.
+  OwnerId add_worker(int process = 0);
   // Only once the process can no longer touch the store.
   void remove_worker(OwnerId id);
 

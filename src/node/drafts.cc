@@ -2,36 +2,56 @@
 
 #include <algorithm>
 
+#include "node/refusal.h"
+
 namespace plasmid {
 
-Drafts::Drafts(Worker& worker, wire::Tag tag, std::span<const std::uint64_t> sizes,
-               std::uint64_t page_size)
+Drafts::Drafts(Worker& worker, wire::Tag tag, const wire::In<wire::Allocate>& allocate)
     : Request(worker, tag),
-      sizes_(sizes.begin(), sizes.end()),
-      alignment_(std::max(page_size, kGranule)) {
-  for (const std::uint64_t size : sizes) needed_ = Store::add_footprint(needed_, size, alignment_);
+      sizes_(allocate.items.begin(), allocate.items.end()),
+      alignment_(std::max(allocate.page_size, kGranule)),
+      staged_(allocate.staged != 0) {
+  for (const std::uint64_t size : sizes_) needed_ = Store::add_footprint(needed_, size, alignment_);
 }
 
 void Drafts::start() {
   if (needed_ > transfer_.store.capacity()) return reject_as_full(needed_);
-  transfer_.admission.submit(*this, Admission::Rank::kWorker, transfer_.context.now);
+  // The seal is where each object is held to the quota. This spares writing one that cannot be.
+  const std::uint64_t least = sizes_.empty() ? 0 : std::ranges::min(sizes_);
+  if (!staged_ && !transfer_.store.is_within_quota(worker_.id(), least)) {
+    return reject(over_quota(worker_.tools(), worker_.id(), least));
+  }
+  transfer_.admission.submit(*this, staged_ ? Admission::Rank::kStaging : Admission::Rank::kWorker);
 }
 
-bool Drafts::try_take() {
-  if (needed_ > transfer_.store.obtainable()) return false;
+// What is staged leaves as much again to everything else. If it could fill the store, two nodes
+// that scatter to each other would have nowhere to put what they are sent.
+std::uint64_t Drafts::wanted() const {
+  if (!staged_) return transfer_.admission.with_headroom(needed_);
+  const std::uint64_t staged = transfer_.store.staged_bytes();
+  return staged == 0 ? needed_ : staged + 2 * needed_;
+}
+
+std::optional<Shortfall> Drafts::try_take() {
+  Store& store = transfer_.store;
+  if (wanted() > store.obtainable()) return Shortfall::of_bytes(wanted() - store.obtainable());
   std::vector<Space> spaces;
   std::vector<wire::Outcome> offsets;
   spaces.reserve(sizes_.size());
   offsets.reserve(sizes_.size());
   for (const std::uint64_t size : sizes_) {
-    std::optional<Space> space = transfer_.store.reserve(size, alignment_);
-    if (!space) return false;
+    std::optional<Space> space = store.reserve(size, alignment_);
+    if (!space) {
+      return Shortfall::of_holes(needed_ + alignment_ - kGranule,
+                                 Layout(size).footprint(alignment_));
+    }
+    if (staged_) store.mark_staged(*space);
     offsets.push_back({space->extent().offset});
     spaces.push_back(std::move(*space));
   }
   spaces_ = std::move(spaces);
   wire::append(worker_.outbox(), wire::Done{tag_}, offsets);
-  return true;
+  return std::nullopt;
 }
 
 bool Drafts::give_up() {

@@ -15,19 +15,21 @@ class Drafts final : public Request, public Claim {
  public:
   static bool is_page_size(std::uint64_t size) { return size % kGranule == 0 && size <= kMiB; }
 
-  Drafts(Worker& worker, wire::Tag tag, std::span<const std::uint64_t> sizes,
-         std::uint64_t page_size);
+  Drafts(Worker& worker, wire::Tag tag, const wire::In<wire::Allocate>& allocate);
 
   void start() override;
-  bool try_take() override;
+  std::optional<Shortfall> try_take() override;
   bool give_up() override;
 
   // Whole copies that are not visible yet. Nothing if the refs are not those of these drafts.
   std::optional<std::vector<Pin>> seal(std::span<const Ref> refs);
 
  private:
+  std::uint64_t wanted() const;
+
   std::vector<std::uint64_t> sizes_;
   std::uint64_t alignment_;
+  bool staged_;
   std::uint64_t needed_ = 0;
   std::vector<Space> spaces_;
 };

@@ -1,43 +1,33 @@
 // A worker's get. It is admitted whole, pins everything from then on, and answers when each object
-// is either readable under a fresh lease or has failed.
+// is either readable or has failed.
 #pragma once
 
 #include <span>
 #include <vector>
 
+#include "node/read.h"
 #include "node/worker.h"
 
 namespace plasmid {
 
-class Gather final : public Request, public Claim {
+class Gather final : public Request, public Claim, private Reader {
  public:
   Gather(Worker& worker, wire::Tag tag, std::span<const Ref> refs);
 
   void start() override;
-  bool try_take() override;
+  std::optional<Shortfall> try_take() override;
   bool give_up() override;
 
  private:
-  struct Entry final : FetchWaiter, OwnerWatch {
-    void begin();
-    void on_fetched(const Failure& result) override;
-    void on_renewed() override { on_fetched({}); }
-    void on_owner_lost(const Failure& result) override { settle(result); }
-    void settle(const Failure& result);
+  Transfer& transfer() override { return transfer_; }
+  void on_settled(Read& /*read*/) override { count_settled(); }
 
-    Gather* gather = nullptr;
-    Ref ref;
-    Pin copy;
-    Failure failure;
-  };
-
-  std::uint64_t bytes_not_pinned(std::uint64_t exact_above) const;
-  bool reserve_missing();
+  std::uint64_t bytes_without_room(std::uint64_t exact_above) const;
+  std::optional<Shortfall> take_room();
   void count_settled();
 
-  std::vector<Entry> entries_;
+  std::vector<Read> reads_;
   std::size_t unsettled_;
-  Ticks admitted_ = 0;
 };
 
 }  // namespace plasmid

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/core.h"
+#include "node/disk_thread.h"
 #include "node/network.h"
 #include "node/startup.h"
 #include "node/worker_server.h"
@@ -22,7 +23,11 @@ class Node final : private os::Poller::Handler {
         workers_({resources.name + '\n' + resources.peer_names, os::find_group(options.group)},
                  poller_, std::move(for_workers), resources.store, core_,
                  [this] { return network_.make_room(); }),
-        core_(resources.settings, resources.store.bytes(), network_, workers_) {}
+        disk_(resources.spill_file
+                  ? std::make_unique<DiskThread>(poller_, std::move(resources.spill_file),
+                                                 resources.store.bytes(), core_)
+                  : nullptr),
+        core_(resources.settings, resources.store.bytes(), network_, workers_, disk_.get()) {}
 
   void run() {
     while (!stopping_) {
@@ -52,6 +57,7 @@ class Node final : private os::Poller::Handler {
   os::PolledFd exit_with_;
   Network network_;
   WorkerServer workers_;
+  std::unique_ptr<DiskThread> disk_;
   Core core_;  // Last, since its requests may still say something as they are destroyed.
 };
 

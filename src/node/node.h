@@ -18,6 +18,9 @@ struct NodeOptions {
   std::string group;  // A Unix group whose members may connect, beside the node's own user.
   std::string secret_file;
   std::string peers_file;
+  std::string spill_dir;
+  std::uint64_t spill_bytes = 0;  // Zero: most of what is free there.
+  std::uint64_t quota_bytes = 0;  // Zero: none.
   std::uint64_t store_bytes = 64 * kGiB;
   std::uint64_t inflight_bytes = 64 * kMiB;
   Duration timeout = std::chrono::seconds(10);

@@ -10,6 +10,8 @@
 #include <sstream>
 
 #include "node/network.h"
+#include "os/disk_file.h"
+#include "os/memory_limit.h"
 #include "os/process.h"
 #include "os/tcp.h"
 #include "os/unix_socket.h"
@@ -19,6 +21,7 @@ namespace plasmid {
 namespace {
 
 constexpr std::uint64_t kSmallestStore = 4 * kKiB;
+constexpr std::uint64_t kProcessBytes = 16 * kMiB;
 constexpr Duration kShortestTimeout = std::chrono::milliseconds(100);
 constexpr Duration kLongestTimeout = std::chrono::hours(24);
 
@@ -54,6 +57,7 @@ Result<> take_limits(const NodeOptions& options, Resources& resources) {
   Settings& settings = resources.settings;
   randombytes_buf(&settings.incarnation, sizeof settings.incarnation);
   settings.inflight_bytes = options.inflight_bytes;
+  settings.quota_bytes = options.quota_bytes;
   settings.timeout = options.timeout;
   settings.full_timeout = options.full_timeout;
   settings.orphan_time = options.orphan_time;
@@ -147,8 +151,38 @@ Result<> take_exit_with(const NodeOptions& options, Resources& resources) {
   return os::last_error(fmt::format("watch process {} for --exit-with", options.exit_with));
 }
 
+Result<> take_spill_file(const NodeOptions& options, Resources& resources) {
+  if (options.spill_dir.empty()) {
+    if (options.spill_bytes != 0) return refuse("--spill-limit needs a --spill-dir");
+    return {};
+  }
+  resources.spill_file = os::open_nameless_file(options.spill_dir);
+  if (!resources.spill_file)
+    return os::last_error("make a file in --spill-dir " + options.spill_dir);
+  const std::uint64_t most_of_free = os::free_space(resources.spill_file.get()) / 10 * 9;
+  resources.settings.spill_bytes = options.spill_bytes != 0 ? options.spill_bytes : most_of_free;
+  resources.settings.excerpt_bytes = Excerpts::bytes_for(options.store_bytes);
+  return {};
+}
+
+// The kernel would not refuse the pages: it would kill something. See docs/memory.md.
+Result<> check_memory_limit(const NodeOptions& options, Resources& resources) {
+  const std::uint64_t page_tables = options.store_bytes / 256;
+  const std::uint64_t beside =
+      kProcessBytes + page_tables + options.inflight_bytes + 2 * resources.settings.excerpt_bytes;
+  const std::optional<os::MemoryLimit> group = os::tightest_memory_limit();
+  if (!group || options.store_bytes + beside <= group->free()) return {};
+  return fail(
+      ErrorCode::kSystem,
+      fmt::format("a store of {} and {} beside it do not fit in the memory cgroup {}, which "
+                  "has {} left of its limit of {}; choose a smaller --store or --inflight, "
+                  "or ask for more memory",
+                  format_size(options.store_bytes), format_size(beside), group->path,
+                  format_size(group->free()), format_size(group->limit)));
+}
+
 Result<> take_store(const NodeOptions& options, Resources& resources) {
-  auto store = os::StoreFile::create(options.store_bytes);
+  auto store = os::StoreFile::create(options.store_bytes + resources.settings.excerpt_bytes);
   if (!store) return fail(store.error());
   resources.store = std::move(*store);
   return {};
@@ -165,8 +199,9 @@ Result<> start_listening(const NodeOptions& options, Resources& resources) {
 Result<Resources> acquire_resources(const NodeOptions& options) {
   os::raise_descriptor_limit();
   Resources resources;
-  for (const auto step : {take_limits, take_secret, take_peers, take_port, check_socket,
-                          take_exit_with, take_store, start_listening}) {
+  for (const auto step :
+       {take_limits, take_secret, take_peers, take_port, check_socket, take_exit_with,
+        take_spill_file, check_memory_limit, take_store, start_listening}) {
     if (auto taken = step(options, resources); !taken) return fail(taken.error());
   }
   return resources;

@@ -18,6 +18,7 @@ struct Resources {
   std::string peer_names;  // A line each.
   os::Fd listening;
   os::Fd exit_with;
+  os::Fd spill_file;  // Empty if nothing spills.
   os::StoreFile store;
 };
 

@@ -7,6 +7,8 @@
 #include "node/errand.h"
 #include "node/gather.h"
 #include "node/push_request.h"
+#include "node/refusal.h"
+#include "node/stream.h"
 
 namespace plasmid {
 
@@ -19,9 +21,7 @@ void Request::reject(const Error& error) {
   worker_.on_answered(tag_);
 }
 
-void Request::reject_as_full(std::uint64_t needed) {
-  reject(transfer_.admission.refusal(needed, transfer_.context.settings.self.to_string()));
-}
+void Request::reject_as_full(std::uint64_t needed) { reject(no_room(worker_.tools(), needed)); }
 
 bool Worker::on_message(const wire::Message& message) {
   if (!is_owner_ && message.kind != wire::Release::kKind) return false;
@@ -46,10 +46,15 @@ bool Worker::on_request(const wire::Message& message) {
           [&](const wire::Ping&) { wire::append(outbox(), wire::Pong{}); },
           [&](const wire::In<wire::Allocate>& allocate) {
             return Drafts::is_page_size(allocate.page_size) &&
-                   start<Drafts>(allocate.tag, allocate.items, allocate.page_size);
+                   start<Drafts>(allocate.tag, allocate);
           },
           [&](const wire::In<wire::Seal>& seal) { return on_seal(seal); },
           [&](const wire::In<wire::Get>& get) { return start<Gather>(get.tag, get.items); },
+          [&](const wire::In<wire::Stream>& stream) {
+            return !stream.items.empty() && start<Stream>(stream.tag, stream.items);
+          },
+          [&](const wire::Next& next) { return on_next(next.tag); },
+          [&](const wire::Adopt& adopt) { return on_adopt(adopt); },
           [&](const wire::In<wire::Release>& release) { return on_release(release.items); },
           [&](const wire::In<wire::Push>& push) {
             return start_push(push.tag, push.items, transfer.peers.id_of(push.to),
@@ -135,20 +140,12 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
   requests_.erase(seal.tag);
 
   const Address& self = transfer.context.settings.self;
-  if (transfer.context.draining) {
-    const wire::Outcome refused{0, {ErrorCode::kNodeUnreachable, Cause::kDraining, self}};
-    wire::append(outbox(), wire::Done{seal.tag}, std::vector(copies->size(), refused));
-    return true;
-  }
+  if (refuse_if_draining(seal.tag, copies->size())) return true;
   for (const Ref& ref : seal.items) {
     if (ref.id.owner != id_) tools_.resident.record(ref);
   }
   if (std::ranges::all_of(seal.items, [&](const Ref& ref) { return ref.home == self; })) {
-    for (const Pin& copy : *copies) {
-      transfer.store.make_primary(copy);
-      transfer.leases.publish(copy, self);
-    }
-    wire::append(outbox(), wire::Done{seal.tag}, std::vector<wire::Outcome>(copies->size()));
+    save_here(seal.tag, *copies);
     return true;
   }
   std::vector<PushOrder::Item> items;
@@ -161,11 +158,54 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
   return start<PushRequest>(seal.tag, std::move(items), wire::Keep::kScattered);
 }
 
+bool Worker::refuse_if_draining(wire::Tag tag, std::size_t objects) {
+  const Context& context = tools_.transfer.context;
+  if (!context.draining) return false;
+  const Failure refused{ErrorCode::kNodeUnreachable, Cause::kDraining, context.settings.self};
+  wire::append(outbox(), wire::Done{tag}, std::vector(objects, wire::Outcome{0, refused}));
+  return true;
+}
+
+void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
+  Transfer& transfer = tools_.transfer;
+  const Address& self = transfer.context.settings.self;
+  std::vector<wire::Outcome> outcomes(copies.size());
+  for (std::size_t i = 0; i < copies.size(); ++i) {
+    if (transfer.store.is_within_quota(copies[i]->id.owner, copies[i]->layout().footprint())) {
+      transfer.store.make_primary(copies[i]);
+      transfer.leases.publish(copies[i], self);
+    } else {
+      outcomes[i].failure = {ErrorCode::kStoreFull, Cause::kOverQuota, self};
+    }
+  }
+  wire::append(outbox(), wire::Done{tag}, outcomes);
+}
+
+bool Worker::on_adopt(const wire::Adopt& adopt) {
+  Store& store = tools_.transfer.store;
+  const Ref& ref = adopt.ref;
+  const Lent* lent = find_in(lent_, adopt.offset);
+  if (lent == nullptr || !lent->copy->matches(ref) || ref.id.owner != id_ ||
+      store.find(ref.id) != nullptr) {
+    return false;
+  }
+  if (refuse_if_draining(adopt.tag, 1)) return true;
+  const Pin copy = store.adopt(ref, lent->copy);
+  copy->vouched = tools_.transfer.context.now;
+  save_here(adopt.tag, std::span(&copy, 1));
+  return true;
+}
+
+bool Worker::on_next(wire::Tag tag) {
+  auto* stream = dynamic_cast<Stream*>(find_stable(requests_, tag));
+  return stream != nullptr && stream->on_next();
+}
+
 std::uint64_t Worker::lend(Pin copy) {
-  const std::uint64_t offset = copy->extent.offset;
+  const auto [offset, length] = copy->storage().extent;
   Lent& lent = lent_[offset];
   lent.copy = std::move(copy);
-  ++lent.views;
+  if (lent.views++ == 0) lent_bytes_ += length;
   return offset;
 }
 
@@ -173,7 +213,9 @@ bool Worker::on_release(std::span<const std::uint64_t> offsets) {
   for (const std::uint64_t offset : offsets) {
     const auto lent = lent_.find(offset);
     if (lent == lent_.end()) return false;
-    if (--lent->second.views == 0) lent_.erase(lent);
+    if (--lent->second.views > 0) continue;
+    lent_bytes_ -= lent->second.copy->storage().extent.length;
+    lent_.erase(lent);
   }
   if (lent_.empty() && lent_.bucket_count() > wire::kMostItems) lent_ = decltype(lent_)();
   return true;

@@ -24,13 +24,24 @@ class WorkerLinks {
 class Worker;
 class Errand;
 
+// A request that acts once on all the events of a round, rather than on each.
+class Deferred : public ListHook<Deferred> {
+ public:
+  virtual void flush() = 0;
+
+ protected:
+  ~Deferred() = default;
+};
+
 // What all of a node's workers share.
 struct WorkerTools {
   Transfer& transfer;
   WorkerLinks& links;
   Directory& resident;
+  const StableMap<OwnerId, Worker>& workers;
   Map<std::uint64_t, Errand*> errands{};
   std::uint64_t next_errand = 0;
+  List<Deferred> deferred{};
 };
 
 // A call that has not been answered yet. Destroying it undoes what it holds.
@@ -58,8 +69,9 @@ class Request {
 
 class Worker {
  public:
-  Worker(WorkerTools& tools, OwnerId id, std::vector<std::unique_ptr<Request>>& answered)
-      : tools_(tools), id_(id), answered_(answered) {}
+  Worker(WorkerTools& tools, OwnerId id, int process,
+         std::vector<std::unique_ptr<Request>>& answered)
+      : tools_(tools), id_(id), process_(process), answered_(answered) {}
 
   // Takes both families of requests, and wire::FromOwnerKinds. False for a breach of the protocol.
   bool on_message(const wire::Message& message);
@@ -78,12 +90,14 @@ class Worker {
   void end_owner();
 
   OwnerId id() const { return id_; }
+  int process() const { return process_; }
   WorkerTools& tools() { return tools_; }
   Buffer& outbox() { return tools_.links.outbox(id_); }
 
   void on_answered(wire::Tag tag);
   // Keeps the pin until the worker releases the offset that this returns.
   std::uint64_t lend(Pin copy);
+  std::uint64_t lent_bytes() const { return lent_bytes_; }
 
  private:
   struct Lent {
@@ -99,6 +113,10 @@ class Worker {
   template <class Kind, class... Arguments>
   bool start(wire::Tag tag, Arguments&&... arguments);
   bool on_seal(const wire::In<wire::Seal>& seal);
+  bool refuse_if_draining(wire::Tag tag, std::size_t objects);
+  void save_here(wire::Tag tag, std::span<const Pin> copies);
+  bool on_adopt(const wire::Adopt& adopt);
+  bool on_next(wire::Tag tag);
   bool on_release(std::span<const std::uint64_t> offsets);
   void answer(wire::Tag tag, std::uint64_t value);
   void on_cancel(wire::Tag tag);
@@ -106,12 +124,14 @@ class Worker {
 
   WorkerTools& tools_;
   OwnerId id_;
+  int process_;
   std::vector<std::unique_ptr<Request>>& answered_;
   bool is_owner_ = true;
   bool has_roster_ = false;
   Set<PeerId> holders_{kSelf};  // Every node that may have a copy of something it owns.
   StableMap<wire::Tag, Request> requests_;
   Map<std::uint64_t, Lent> lent_;
+  std::uint64_t lent_bytes_ = 0;
 };
 
 template <class Reply>

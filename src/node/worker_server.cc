@@ -44,7 +44,7 @@ void WorkerServer::accept(os::Fd socket) {
   os::Fd file = open_making_room([&] { return store_.open_for_worker(); });
   if (!file) return spdlog::warn("refused a worker: {}", explain(Cause::kNoDescriptors));
 
-  const OwnerId id = core_.add_worker();
+  const OwnerId id = core_.add_worker(worker.pid);
   Connection& connection = find_or_make(connections_, id, *this, id);
   connection.socket = {poller_, std::move(socket), connection};
   connection.exit_watch.process = {poller_, std::move(process), connection.exit_watch};
@@ -59,7 +59,9 @@ bool WorkerServer::welcome(Connection& connection) {
                               {connection.id, settings.self},
                               store_.size,
                               settings.timeout.count(),
-                              core_.resident()};
+                              core_.resident(),
+                              core_.transfer().store.capacity(),
+                              settings.spill_bytes};
   wire::append(buffer, message, options_.names);
   const ssize_t sent =
       os::send_with_fd(connection.socket.get(), buffer, connection.store_file.get());

@@ -1,59 +1,166 @@
 #include "store/admission.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 
-#include "base/units.h"
-
 namespace plasmid {
+namespace {
 
-void Admission::submit(Claim& claim, Rank rank, Time now) {
-  const bool is_first = rank == Rank::kWorker ? workers_.empty() : idle();
-  if (is_first && claim.try_take()) return;
-  claim.since_ = now;
-  (rank == Rank::kWorker ? workers_ : pushes_).push_back(claim);
-  if (blocked_ == &claim) blocked_ = nullptr;  // A new claim where an old one was.
+constexpr Duration kFirstPatience = std::chrono::milliseconds(20);
+constexpr Duration kBetweenTurns = std::chrono::milliseconds(250);
+
+}  // namespace
+
+bool Admission::is_clear_for(Rank rank) const {
+  return std::none_of(lines_.begin(), lines_.begin() + static_cast<int>(rank) + 1,
+                      [](const Line& line) { return line.is_closed(); });
 }
 
-bool Admission::admit_waiting(Time now) {
+void Admission::submit(Claim& claim, Rank rank) {
+  if (!is_clear_for(rank) || claim.try_take()) queue(claim, rank);
+}
+
+void Admission::queue(Claim& claim, Rank rank) {
+  claim.since_ = now_;
+  claim.leads_ = false;
+  claim.hopeless_below_ = 0;
+  Line& line = lines_[static_cast<std::size_t>(rank)];
+  if (line.claims.empty()) line.turn_at = now_ + kBetweenTurns;
+  line.open = line.open && !line.claims.empty();
+  line.claims.push_back(claim);
+  changed_ = true;
+}
+
+bool Admission::admit_waiting() {
+  const Store::News news = store_.take_news();
+  changed_ = changed_ || store_.releases() != releases_seen_;
   bool admitted = false;
-  while (!idle()) {
-    List<Claim>& queue = first_queue();
-    if (&queue.front() == blocked_ && store_.releases() == releases_when_blocked_) break;
-    if (store_.obtainable() > obtainable_when_blocked_) last_gain_ = now;
-    Claim& claim = take_front(queue);
-    if (claim.try_take()) {
-      admitted = true;
-      last_gain_ = now;
-      continue;
+  bool outranked = false;
+  for (Line& line : lines_) {
+    if (line.claims.empty()) continue;
+    follow(line, news, outranked);
+    const bool has_turn = now_ >= line.turn_at;
+    if (has_turn) line.turn_at = now_ + kBetweenTurns;
+    if (has_turn || (changed_ && !outranked)) {
+      admitted = admit_heads(line) || admitted;
+      admitted = (line.open && admit_the_rest(line, has_turn)) || admitted;
     }
-    queue.push_front(claim);
-    blocked_ = &claim;
-    releases_when_blocked_ = store_.releases();
-    obtainable_when_blocked_ = store_.obtainable();
+    changed_ = changed_ || line.claims.empty();
+    outranked = outranked || line.is_closed();
   }
+  changed_ = false;
+  releases_seen_ = store_.releases();
   return admitted;
 }
 
-void Admission::expire(Time now) {
-  for (List<Claim>* queue : {&workers_, &pushes_}) {
-    for_each_member(*queue, [&](Claim& claim) {
-      if (now - std::max(claim.since_, last_gain_) < full_timeout_) return;
+void Admission::close(Line& line, Duration patience) {
+  line.open = line.just_opened = false;
+  line.closed_in = store_.begin_era();
+  line.patience = std::max(std::min(patience, full_timeout_ / 2), kFirstPatience);
+  line.opens_at = now_ + line.patience;
+}
+
+// Brings the line up to date with what has become of the memory that its head waits for.
+void Admission::follow(Line& line, const Store::News& news, bool outranked) {
+  if (!std::exchange(line.claims.front().leads_, true)) {
+    close(line, kFirstPatience);
+    line.relieved = false;
+    line.last_hope = last_stir_;
+    changed_ = true;
+    return;
+  }
+  if (outranked) {
+    line.relieved = false;
+    line.last_hope = last_stir_;
+  }
+  const bool draining = line.relieved || news.released < line.closed_in;
+  if (draining || news.progressed < line.closed_in) line.last_hope = last_stir_ = now_;
+  if (draining && line.open) {
+    close(line, 2 * line.patience);
+  } else if (draining) {
+    line.opens_at = now_ + line.patience;
+  } else if (!line.open && now_ >= line.opens_at) {
+    line.open = line.just_opened = changed_ = true;
+  }
+}
+
+bool Admission::admit_heads(Line& line) {
+  for (bool admitted = false;; admitted = true) {
+    if (line.claims.empty()) return admitted;
+    if (admitted) follow(line, {}, false);
+    const std::optional<Shortfall> shortfall = attempt(line.claims.front(), line);
+    if (!shortfall) continue;
+    if (std::exchange(line.just_opened, false) && &line == &lines_.front()) plea_ = shortfall;
+    return admitted;
+  }
+}
+
+bool Admission::admit_the_rest(Line& line, bool retry_all) {
+  bool admitted = false;
+  for_each_member(line.claims, [&](Claim& claim) {
+    if (claim.leads_ || (!retry_all && unpinned() < claim.hopeless_below_)) return;
+    admitted = !attempt(claim, line) || admitted;
+  });
+  return admitted;
+}
+
+// Meets the claim, or else sets about making room for it.
+std::optional<Shortfall> Admission::attempt(Claim& claim, Line& line) {
+  std::optional<Shortfall> shortfall = claim.try_take();
+  bool relieved = false;
+  if (shortfall && shortfall->lacking == 0) {
+    const bool rested = now_ >= compactor_.rested_at();
+    relieved = rested && compactor_.step(shortfall->total, shortfall->footprint, now_);
+    if (relieved) shortfall = claim.try_take();
+    if (relieved || !rested) line.turn_at = std::min(line.turn_at, compactor_.rested_at());
+    // Pins are in the way. If they stay, only spilling can clear a stretch between them.
+    if (shortfall && !relieved && rested && (line.open || line.relieved)) {
+      relieved = spiller_.make_room(
+          std::clamp<std::uint64_t>(spiller_.spillable(), 1, shortfall->footprint));
+    }
+    if (!rested) relieved = line.relieved;
+  } else if (shortfall) {
+    relieved = spiller_.make_room(shortfall->lacking);
+  }
+  if (claim.leads_) line.relieved = relieved;
+  if (shortfall) {
+    claim.hopeless_below_ = store_.obtainable() + shortfall->lacking;
+  } else {
+    claim.unlink();
+    last_stir_ = now_;
+  }
+  return shortfall;
+}
+
+void Admission::expire() {
+  for (Line& line : lines_) {
+    for_each_member(line.claims, [&](Claim& claim) {
+      const Time hope = claim.leads_ ? line.last_hope : last_stir_;
+      if (now_ - std::max(claim.since_, hope) < full_timeout_) return;
       // One that would fit has only been waiting behind one that does not.
-      if (claim.try_take() || claim.give_up()) claim.unlink();
+      if (!attempt(claim, line) || (claim.leads_ && line.relieved)) return;
+      if (claim.give_up()) claim.unlink();
+      changed_ = true;
     });
   }
 }
 
-Error Admission::refusal(std::uint64_t needed, const std::string& node) const {
-  if (needed > store_.capacity()) return never_fits(needed, node, store_.capacity());
-  const std::uint64_t pinned = store_.used() - store_.primary_bytes() - store_.cache_bytes();
-  return {ErrorCode::kStoreFull,
-          fmt::format("no room for {} on {} within --full-timeout: of its {}, primary copies hold "
-                      "{} and views, drafts and transfers hold {}; free objects or release views",
-                      format_size(needed), node, format_size(store_.capacity()),
-                      format_size(store_.primary_bytes()), format_size(pinned))};
+bool Admission::idle() const {
+  return std::ranges::all_of(lines_, [](const Line& line) { return line.claims.empty(); });
+}
+
+Time Admission::deadline() const {
+  Time deadline = kNever;
+  for (const Line& line : lines_) {
+    if (line.claims.empty()) continue;
+    deadline = std::min({deadline, line.turn_at, line.open ? kNever : line.opens_at});
+  }
+  return deadline;
+}
+
+std::uint64_t Admission::waiting() const {
+  std::uint64_t count = 0;
+  for (const Line& line : lines_) count += line.claims.size();
+  return count;
 }
 
 }  // namespace plasmid

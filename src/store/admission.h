@@ -1,24 +1,46 @@
-// Who gets memory next. Claims are met whole and in order, so two never hold half each and a large
-// one is not starved by small ones. Workers go before pushes.
+// Who gets memory next.
+//
+// Claims are met whole, so two never hold half each. They stand in a line for each rank, and the
+// one at its head has room made for it: by eviction, then by spilling, or by joining holes.
+//
+// Strict order would deadlock, since the head may be waiting for a worker who is waiting behind it.
+// No order would starve a large claim. So a line is *closed* while the memory that was held when it
+// closed is draining, and *open* to whatever fits once that has stalled. If more of that memory is
+// released after all, the line was opened too soon: it closes again, with twice the patience.
 #pragma once
 
+#include <array>
 #include <cstdint>
-#include <string>
+#include <optional>
 
 #include "base/list.h"
 #include "base/time.h"
-#include "plasmid/error.h"
+#include "store/compactor.h"
+#include "store/spiller.h"
 #include "store/store.h"
 
 namespace plasmid {
 
+// Why a claim could not be met.
+struct Shortfall {
+  static Shortfall of_bytes(std::uint64_t lacking) { return {.lacking = lacking}; }
+  // Enough is free for the `total`, but no hole takes an object of this footprint.
+  static Shortfall of_holes(std::uint64_t total, std::uint64_t footprint) {
+    return {.total = total, .footprint = footprint};
+  }
+
+  std::uint64_t lacking = 0;
+  std::uint64_t total = 0;
+  std::uint64_t footprint = 0;
+};
+
 // Destroying a claim withdraws it.
 class Claim : public ListHook<Claim> {
  public:
-  // Takes all that it needs from the store, or nothing.
-  virtual bool try_take() = 0;
+  // Takes all that it needs from the store, or else nothing and says why. It must not submit.
+  virtual std::optional<Shortfall> try_take() = 0;
 
-  // Nothing has been released for the whole --full-timeout. True to stop waiting.
+  // What it waits for has not stirred for the whole --full-timeout. True to stop waiting.
   virtual bool give_up() = 0;
 
  protected:
@@ -27,40 +49,76 @@ class Claim : public ListHook<Claim> {
  private:
   friend class Admission;
   Time since_;
+  bool leads_ = false;
+  std::uint64_t hopeless_below_ = 0;  // Of memory that is not pinned.
 };
 
 class Admission {
  public:
-  enum class Rank : std::uint8_t { kWorker, kPush };
+  // A line waits while one before it is closed, but for a turn now and then.
+  enum class Rank : std::uint8_t { kWorker, kPush, kStaging };
 
-  Admission(const Store& store, Duration full_timeout)
-      : store_(store), full_timeout_(full_timeout) {}
+  Admission(Store& store, Spiller& spiller, Duration full_timeout, const Time& now)
+      : store_(store), spiller_(spiller), full_timeout_(full_timeout), now_(now) {}
 
-  // Meets the claim now if it fits and none is ahead of it, or else queues it.
-  void submit(Claim& claim, Rank rank, Time now);
+  // Meets the claim now if it fits and no closed line is in its way, or else queues it.
+  void submit(Claim& claim, Rank rank);
+  void queue(Claim& claim, Rank rank);
+  bool is_clear_for(Rank rank) const;
+
+  // With eviction and spilling.
+  std::uint64_t to_be_had() const { return store_.obtainable() + spiller_.spillable(); }
+  // What must be obtainable before new primaries take `bytes`, so that they leave room to read.
+  std::uint64_t with_headroom(std::uint64_t bytes) const {
+    return std::max(bytes, std::min(bytes + spiller_.headroom(), to_be_had()));
+  }
 
   // Meets the queued claims that have come to fit. True if there were any.
-  bool admit_waiting(Time now);
+  bool admit_waiting();
 
-  void expire(Time now);
-  bool idle() const { return workers_.empty() && pushes_.empty(); }
+  // What the first worker lacked when its line opened, for pushes to give up.
+  std::optional<Shortfall> take_plea() { return std::exchange(plea_, {}); }
 
-  // Says what holds the memory.
-  Error refusal(std::uint64_t needed, const std::string& node) const;
+  void expire();
+  bool idle() const;
+  Time deadline() const;
+  std::uint64_t waiting() const;
+  std::uint64_t moved_bytes() const { return compactor_.moved_bytes(); }
 
  private:
-  List<Claim>& first_queue() { return workers_.empty() ? pushes_ : workers_; }
+  struct Line {
+    List<Claim> claims;
+    bool open = false;
+    bool just_opened = false;
+    bool relieved = false;  // Room is being made for its head.
+    Era closed_in = 0;
+    Duration patience{};
+    Time opens_at;
+    Time turn_at;
+    Time last_hope;  // For its head.
 
-  const Store& store_;
+    bool is_closed() const { return !open && !claims.empty(); }
+  };
+
+  void close(Line& line, Duration patience);
+  void follow(Line& line, const Store::News& news, bool outranked);
+  bool admit_heads(Line& line);
+  bool admit_the_rest(Line& line, bool retry_all);
+  std::optional<Shortfall> attempt(Claim& claim, Line& line);
+  std::uint64_t unpinned() const { return store_.obtainable() + store_.idle_bytes(); }
+
+  Store& store_;
+  Spiller& spiller_;
+  Compactor compactor_{store_};
   Duration full_timeout_;
-  List<Claim> workers_;
-  List<Claim> pushes_;
+  const Time& now_;
+  std::array<Line, 3> lines_;
+  std::optional<Shortfall> plea_;
 
-  // The last attempt that failed. It is not made again until something has changed.
-  const Claim* blocked_ = nullptr;
-  std::uint64_t releases_when_blocked_ = 0;
-  std::uint64_t obtainable_when_blocked_ = 0;
-  Time last_gain_;
+  // Attempts that failed are not made again until something has changed.
+  bool changed_ = false;
+  std::uint64_t releases_seen_ = 0;
+  Time last_stir_;  // When a claim was last met, or a head had reason to hope.
 };
 
 }  // namespace plasmid

@@ -25,7 +25,7 @@ std::optional<Extent> Allocator::allocate(std::uint64_t length, std::uint64_t al
   return taken;
 }
 
-void Allocator::release(Extent extent) {
+Extent Allocator::release(Extent extent) {
   used_ -= extent.length;
   if (auto after = length_by_offset_.find(extent.end()); after != length_by_offset_.end()) {
     extent.length += after->second;
@@ -39,6 +39,15 @@ void Allocator::release(Extent extent) {
     }
   }
   add_hole(extent);
+  return extent;
+}
+
+Extent Allocator::slide_down(Extent extent) {
+  const Extent hole = release(extent);
+  remove_hole(hole);
+  add_hole({hole.offset + extent.length, hole.length - extent.length});
+  used_ += extent.length;
+  return {hole.offset, extent.length};
 }
 
 void Allocator::add_hole(Extent hole) {

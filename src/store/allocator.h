@@ -19,7 +19,12 @@ class Allocator {
 
   // REQUIRES: both are multiples of kGranule, and neither is zero.
   std::optional<Extent> allocate(std::uint64_t length, std::uint64_t alignment = kGranule);
-  void release(Extent extent);
+  // Returns the hole that it has become part of.
+  Extent release(Extent extent);
+  // Moves an allocated extent to the start of the hole before it. REQUIRES: there is such a hole.
+  Extent slide_down(Extent extent);
+
+  const std::map<std::uint64_t, std::uint64_t>& holes() const { return length_by_offset_; }
 
   std::uint64_t capacity() const { return capacity_; }
   std::uint64_t used() const { return used_; }

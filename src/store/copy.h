@@ -14,7 +14,22 @@
 
 namespace plasmid {
 
-// This node's copy of an object. The hook is its place in the order of eviction.
+// Counts up. It tells memory that was taken before some claim began to wait from that taken after.
+using Era = std::uint64_t;
+
+// Where an object's bytes are. Several ids share one after an adoption.
+struct Storage {
+  Extent extent;  // Empty while they are only on disk.
+  std::uint64_t spilled_at = kNotSpilled;
+  Era held_since = 0;
+
+  static constexpr std::uint64_t kNotSpilled = ~std::uint64_t{0};
+
+  bool has_room() const { return extent.length > 0; }
+  bool is_spilled() const { return spilled_at != kNotSpilled; }
+};
+
+// This node's copy of an object. The hook is its place in the order of eviction or of spilling.
 struct Copy : ListHook<Copy> {
   enum class Stage : std::uint8_t {
     kArriving,  // Served to peers as far as `landed` goes.
@@ -25,19 +40,30 @@ struct Copy : ListHook<Copy> {
   ObjectId id;
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;
-  Extent extent;
+  Storage own;                     // Unused if it has a lender.
+  Copy* lender = nullptr;          // What this was adopted from. It lasts while it has adopters.
   std::unique_ptr<Bitmap> landed;  // The checked blocks of a large object that is arriving.
   Time vouched = Time::min();      // When the object was last known to be live.
   std::uint32_t pins = 0;
+  std::uint32_t adopters = 0;
   Stage stage = Stage::kArriving;
   bool primary = false;   // Never evicted.
   bool recorded = false;  // The owner knows of it, and will say when it is freed.
-  ErrorCode dropped{};    // Why it is out of the table. Pins alone keep its bytes.
+  bool staged = false;    // Only passing through, on its way to its home.
+  bool unloaded = false;  // Its bytes are on disk, and not or not yet in the room that it has.
+  ErrorCode dropped{};    // Why it is out of the table. Pins and adopters alone keep its bytes.
+
+  // The copy whose storage this one uses.
+  Copy& host() { return lender != nullptr ? *lender : *this; }
+  const Copy& host() const { return lender != nullptr ? *lender : *this; }
+  const Storage& storage() const { return host().own; }
 
   Layout layout() const { return Layout(size); }
   bool is_whole() const { return stage != Stage::kArriving; }
   bool is_visible() const { return stage == Stage::kVisible; }
   bool is_dropped() const { return dropped != ErrorCode{}; }
+  bool is_in_memory() const { return !host().unloaded; }
+  bool must_be_kept() const { return (primary && !is_dropped()) || adopters > 0; }
   bool matches(const Ref& ref) const { return size == ref.size && checksum == ref.checksum; }
 
   bool has(std::uint64_t block) const {
@@ -55,7 +81,7 @@ struct Copy : ListHook<Copy> {
   // Where a block lies in the store.
   Extent extent_of(std::uint32_t block) const {
     const Extent within = layout().extent(block);
-    return {extent.offset + within.offset, within.length};
+    return {storage().extent.offset + within.offset, within.length};
   }
 };
 

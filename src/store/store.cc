@@ -1,12 +1,23 @@
 #include "store/store.h"
 
+#include <functional>
+
 #include "base/check.h"
 
 namespace plasmid {
 
+// A dropped copy that still has adopters belongs to the list that it is in.
+Store::~Store() {
+  for (List<Copy>* list : {&cache_, &idle_, &on_disk_}) {
+    list->clear_and_dispose([](const Copy* copy) {
+      if (copy->is_dropped()) delete copy;
+    });
+  }
+}
+
 Copy* Store::find(const ObjectId& id) const {
   const auto owner = owners_.find(id.owner);
-  return owner == owners_.end() ? nullptr : find_stable(owner->second, id.number);
+  return owner == owners_.end() ? nullptr : find_stable(owner->second.copies, id.number);
 }
 
 Pin Store::pin(const ObjectId& id) {
@@ -18,24 +29,44 @@ std::optional<Space> Store::reserve(std::uint64_t size, std::uint64_t alignment)
   const std::uint64_t bytes = Layout(size).footprint(alignment);
   if (bytes > obtainable()) return std::nullopt;
   while (true) {
-    if (auto extent = allocator_.allocate(bytes, alignment)) return Space(*this, *extent);
+    if (auto extent = allocator_.allocate(bytes, alignment)) return Space(*this, *extent, era_);
     if (cache_.empty()) return std::nullopt;
-    evicted_.push_back(cache_.front().id);
-    drop(cache_.front(), ErrorCode::kObjectLost);
+    const Pin coldest(*this, cache_.front());
+    coldest->must_be_kept() ? unload(*coldest) : evict(*coldest);
   }
 }
 
-Pin Store::add(const Ref& ref, Space space) {
-  auto& copy = owners_[ref.id.owner][ref.id.number];
+void Store::mark_staged(Space& space) {
+  space.staged_ = true;
+  staged_bytes_ += space.extent_.length;
+}
+
+Copy& Store::enter(const Ref& ref) {
+  auto& copy = owners_[ref.id.owner].copies[ref.id.number];
   check(copy == nullptr, "a store has one copy of an object");
   copy = std::make_unique<Copy>();
   copy->id = ref.id;
   copy->size = ref.size;
   copy->checksum = ref.checksum;
-  copy->extent = space.extent_;
-  space.store_ = nullptr;
   ++objects_;
-  return {*this, *copy};
+  return *copy;
+}
+
+Pin Store::add(const Ref& ref, Space space) {
+  Copy& copy = enter(ref);
+  copy.own.extent = space.extent_;
+  copy.own.held_since = space.held_since_;
+  copy.staged = space.staged_;
+  space.store_ = nullptr;
+  return {*this, copy};
+}
+
+Pin Store::adopt(const Ref& ref, const Pin& source) {
+  Copy& copy = enter(ref);
+  copy.stage = Copy::Stage::kWhole;
+  copy.lender = &source->host();
+  ++copy.lender->adopters;
+  return {*this, copy};
 }
 
 Pin Store::pin_or_add(const Ref& ref) {
@@ -45,60 +76,150 @@ Pin Store::pin_or_add(const Ref& ref) {
 }
 
 void Store::make_primary(const Pin& copy) {
-  if (!std::exchange(copy->primary, true)) primary_bytes_ += copy->extent.length;
+  if (std::exchange(copy->primary, true)) return;
+  const std::uint64_t bytes = copy->layout().footprint();
+  primary_bytes_ += bytes;
+  owners_.at(copy->id.owner).primary_bytes += bytes;
 }
 
 void Store::make_cache(const Pin& copy) {
-  if (std::exchange(copy->primary, false)) primary_bytes_ -= copy->extent.length;
+  if (!std::exchange(copy->primary, false)) return;
+  const std::uint64_t bytes = copy->layout().footprint();
+  primary_bytes_ -= bytes;
+  owners_.at(copy->id.owner).primary_bytes -= bytes;
 }
 
 void Store::drop(Copy& copy, ErrorCode why) {
   if (copy.is_dropped()) return;
-  const auto owner = owners_.find(copy.id.owner);
-  const auto entry = owner->second.find(copy.id.number);
-  std::unique_ptr<Copy> taken = std::move(entry->second);
-  owner->second.erase(entry);
-  if (owner->second.empty()) owners_.erase(owner);
-  retire(std::move(taken), why);
+  const Pin last(*this, copy);
+  strike(copy, why);
 }
 
 void Store::drop_all_of(OwnerId owner, ErrorCode why) {
-  auto* copies = find_in(owners_, owner);
-  if (copies == nullptr) return;
-  for (auto& [number, copy] : *copies) retire(std::move(copy), why);
+  Holdings* found = find_in(owners_, owner);
+  if (found == nullptr) return;
+  // Pinned all at once, since the end of one copy can be the end of its lender.
+  std::vector<Pin> last;
+  last.reserve(found->copies.size());
+  for (auto& [number, copy] : found->copies) {
+    last.emplace_back(*this, *copy.release())->dropped = why;
+  }
+  objects_ -= last.size();
+  primary_bytes_ -= found->primary_bytes;
   owners_.erase(owner);
 }
 
-void Store::retire(std::unique_ptr<Copy> copy, ErrorCode why) {
+// Takes it out of the table. From here on it belongs to its pins and adopters.
+void Store::strike(Copy& copy, ErrorCode why) {
+  const auto owner = owners_.find(copy.id.owner);
+  auto& [copies, primary_bytes] = owner->second;
+  if (copy.primary) {
+    const std::uint64_t bytes = copy.layout().footprint();
+    primary_bytes -= bytes;
+    primary_bytes_ -= bytes;
+  }
+  const auto entry = copies.find(copy.id.number);
+  entry->second.release()->dropped = why;
+  copies.erase(entry);
+  if (copies.empty()) owners_.erase(owner);
   --objects_;
-  if (copy->primary) primary_bytes_ -= copy->extent.length;
-  if (copy->is_linked()) cache_bytes_ -= copy->extent.length;
-  if (copy->pins == 0) return release(copy->extent);
-  copy.release()->dropped = why;  // Its pins own it now.
+}
+
+void Store::evict(Copy& copy) {
+  evicted_.push_back(copy.id);
+  strike(copy, ErrorCode::kObjectLost);
+}
+
+Pin Store::pin_idlest() { return idle_.empty() ? Pin() : Pin(*this, idle_.front()); }
+
+bool Store::find_room_for(const Pin& copy) {
+  if (copy->storage().has_room()) return true;
+  std::optional<Space> space = reserve(copy->size);
+  if (!space) return false;
+  copy->host().own.extent = space->extent_;
+  copy->host().own.held_since = era_;
+  space->store_ = nullptr;
+  return true;
+}
+
+void Store::unload(Copy& copy) {
+  Copy& host = copy.host();
+  host.unloaded = true;
+  if (host.own.has_room()) release(std::exchange(host.own.extent, {}), host.own.held_since);
 }
 
 void Store::on_first_pin(Copy& copy) {
+  if (copy.lender != nullptr && copy.lender->pins++ == 0) return on_first_pin(*copy.lender);
   if (!copy.is_linked()) return;
   copy.unlink();
-  cache_bytes_ -= copy.extent.length;
-}
-
-void Store::on_last_unpin(Copy& copy) {
-  if (copy.is_dropped()) {
-    const std::unique_ptr<Copy> unowned(&copy);
-    release(copy.extent);
-  } else if (!copy.is_visible()) {
-    drop(copy, ErrorCode::kCancelled);
-  } else if (!copy.primary) {
-    cache_.push_back(copy);
-    cache_bytes_ += copy.extent.length;
-    ++releases_;
+  if (copy.must_be_kept() && !copy.own.is_spilled()) {
+    idle_bytes_ -= copy.own.extent.length;
+  } else {
+    cache_bytes_ -= copy.own.extent.length;
+    copy.own.held_since = era_;
   }
 }
 
-void Store::release(Extent extent) {
+void Store::on_last_unpin(Copy& copy) {
+  if (std::exchange(copy.staged, false)) staged_bytes_ -= copy.own.extent.length;
+  if (copy.unloaded) unload(copy);  // It was given room, and then not read.
+  if (!copy.is_dropped() && !copy.is_visible()) strike(copy, ErrorCode::kCancelled);
+  // Without memory of its own, it would be cache that nothing ever evicts.
+  if (!copy.is_dropped() && !copy.must_be_kept() && !copy.own.has_room()) evict(copy);
+
+  Copy* lender = copy.lender;
+  if (copy.is_dropped() && copy.adopters == 0) {
+    destroy(copy);
+  } else if (lender == nullptr) {
+    shelve(copy);
+  }
+  if (lender != nullptr && --lender->pins == 0) on_last_unpin(*lender);
+}
+
+void Store::shelve(Copy& copy) {
+  if (!copy.own.has_room()) return on_disk_.push_back(copy);
+  ++releases_;
+  if (copy.must_be_kept() && !copy.own.is_spilled()) {
+    idle_.push_back(copy);
+    idle_bytes_ += copy.own.extent.length;
+  } else {
+    cache_.push_back(copy);
+    cache_bytes_ += copy.own.extent.length;
+    news_.released = std::min(news_.released, copy.own.held_since);
+  }
+}
+
+void Store::destroy(Copy& copy) {
+  const std::unique_ptr<Copy> unowned(&copy);
+  if (copy.lender != nullptr) --copy.lender->adopters;
+  if (copy.own.has_room()) release(copy.own.extent, copy.own.held_since);
+  if (copy.own.is_spilled()) unspilled_.push_back({copy.own.spilled_at, copy.layout().footprint()});
+}
+
+void Store::release(const Space& space) {
+  if (space.staged_) staged_bytes_ -= space.extent_.length;
+  release(space.extent_, space.held_since_);
+}
+
+void Store::release(Extent extent, Era held_since) {
   allocator_.release(extent);
   ++releases_;
+  news_.released = std::min(news_.released, held_since);
+}
+
+std::uint64_t Store::primary_bytes_of(OwnerId owner) const {
+  const auto found = owners_.find(owner);
+  return found == owners_.end() ? 0 : found->second.primary_bytes;
+}
+
+std::vector<std::pair<std::uint64_t, OwnerId>> Store::largest_owners(std::size_t count) const {
+  std::vector<std::pair<std::uint64_t, OwnerId>> largest;
+  for (const auto& [owner, holdings] : owners_) {
+    if (holdings.primary_bytes > 0) largest.emplace_back(holdings.primary_bytes, owner);
+  }
+  std::ranges::sort(largest, std::greater());
+  largest.resize(std::min(count, largest.size()));
+  return largest;
 }
 
 }  // namespace plasmid

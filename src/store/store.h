@@ -1,11 +1,13 @@
 // The table of this node's copies, and the memory under them.
 //
-// Memory is reused only when nothing pins it. What happens to a copy when its last pin goes
-// depends on what it is: a primary stays, a visible one becomes cache, and any other is gone.
+// Memory is reused or moved only when nothing pins it. A copy changes only while it is pinned, and
+// what it has become is settled when its last pin goes: a primary stays, a visible copy is cache,
+// and any other is gone. A primary that is also on disk gives up its memory as cache does.
 #pragma once
 
 #include <algorithm>
 #include <cstdint>
+#include <limits>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -22,7 +24,10 @@ class Store;
 class Space {
  public:
   Space(Space&& other) noexcept
-      : store_(std::exchange(other.store_, nullptr)), extent_(other.extent_) {}
+      : store_(std::exchange(other.store_, nullptr)),
+        extent_(other.extent_),
+        held_since_(other.held_since_),
+        staged_(other.staged_) {}
   Space& operator=(Space&&) = delete;
   ~Space();
 
@@ -30,10 +35,12 @@ class Space {
 
  private:
   friend class Store;
-  Space(Store& store, Extent extent) : store_(&store), extent_(extent) {}
+  Space(Store& store, Extent extent, Era era) : store_(&store), extent_(extent), held_since_(era) {}
 
   Store* store_;
   Extent extent_;
+  Era held_since_;
+  bool staged_ = false;
 };
 
 // Keeps a copy's bytes where they are. Copying it takes another pin.
@@ -63,10 +70,19 @@ class Pin {
 
 class Store {
  public:
-  // The store only ever reads `memory`, and only to check it.
-  explicit Store(Bytes memory) : memory_(memory), allocator_(memory.size()) {}
+  // The oldest memory that has been given up, and the oldest whose contents are on the move.
+  struct News {
+    static constexpr Era kNone = std::numeric_limits<Era>::max();
+    Era released = kNone;
+    Era progressed = kNone;
+  };
+
+  // A `quota` of zero is none.
+  explicit Store(MutableBytes memory, std::uint64_t quota = 0)
+      : memory_(memory), quota_(quota), allocator_(memory.size()) {}
   Store(const Store&) = delete;
   Store& operator=(const Store&) = delete;
+  ~Store();
 
   Copy* find(const ObjectId& id) const;
   Pin pin(const ObjectId& id);  // Empty if there is no copy.
@@ -74,6 +90,8 @@ class Store {
 
   // Room for an object of `size`, evicting cache if it must.
   std::optional<Space> reserve(std::uint64_t size, std::uint64_t alignment = kGranule);
+  // Counts it in staged_bytes() until it is released, or the copy made of it is first unpinned.
+  void mark_staged(Space& space);
 
   // Stops far beyond any capacity, rather than overflow.
   static std::uint64_t add_footprint(std::uint64_t bytes, std::uint64_t size,
@@ -81,8 +99,10 @@ class Store {
     return std::min(bytes + Layout(size).footprint(alignment), std::uint64_t{1} << 62);
   }
 
-  // A new copy, arriving. REQUIRES: the store has none of this object.
+  // These two REQUIRE that the store has no copy of this object. The first gives one that is
+  // arriving, and the second one that is whole, since it shares the bytes of `source`.
   Pin add(const Ref& ref, Space space);
+  Pin adopt(const Ref& ref, const Pin& source);
   // The copy that is here, or else a new one. Empty if there is no room.
   Pin pin_or_add(const Ref& ref);
   void make_primary(const Pin& copy);
@@ -90,8 +110,8 @@ class Store {
 
   template <class Visit>
   void for_each_primary(Visit visit) const {
-    for (const auto& [owner, copies] : owners_) {
-      for (const auto& [number, copy] : copies) {
+    for (const auto& [owner, holdings] : owners_) {
+      for (const auto& [number, copy] : holdings.copies) {
         if (copy->primary) visit(*copy);
       }
     }
@@ -101,44 +121,91 @@ class Store {
   void drop(Copy& copy, ErrorCode why);
   void drop_all_of(OwnerId owner, ErrorCode why);
 
-  Bytes bytes(const Copy& copy) const { return copy.extent.of(memory_); }
+  // The next primary to spill, if any: the one least recently used.
+  Pin pin_idlest();
+  // Gives a copy that is only on disk the room to be read into. False if there is none.
+  bool find_room_for(const Pin& copy);
+  // REQUIRES: the copy is spilled, and nothing reads its memory.
+  void unload(Copy& copy);
 
-  // The copies evicted since the last call, for their owners to be told.
+  Bytes bytes(const Copy& copy) const { return copy.storage().extent.of(memory_); }
+
+  // Since the last call: the copies evicted, for their owners to be told, and the ranges of the
+  // spill file that have lost their objects.
   std::vector<ObjectId> take_evicted() { return std::exchange(evicted_, {}); }
+  std::vector<Extent> take_unspilled() { return std::exchange(unspilled_, {}); }
+  bool has_unspilled() const { return !unspilled_.empty(); }
 
   std::uint64_t capacity() const { return allocator_.capacity(); }
   std::uint64_t used() const { return allocator_.used(); }
-  std::uint64_t primary_bytes() const { return primary_bytes_; }
   std::uint64_t cache_bytes() const { return cache_bytes_; }
+  std::uint64_t idle_bytes() const { return idle_bytes_; }  // Could be spilled or moved.
+  std::uint64_t staged_bytes() const { return staged_bytes_; }
   std::uint64_t obtainable() const { return capacity() - used() + cache_bytes_; }
   std::uint64_t objects() const { return objects_; }
 
-  // Grows whenever memory is released or becomes evictable.
+  // These count each id, whether its bytes are in memory, on disk or shared.
+  std::uint64_t primary_bytes() const { return primary_bytes_; }
+  std::uint64_t primary_bytes_of(OwnerId owner) const;
+  std::vector<std::pair<std::uint64_t, OwnerId>> largest_owners(std::size_t count) const;
+  bool is_within_quota(OwnerId owner, std::uint64_t more) const {
+    return quota_ == 0 || primary_bytes_of(owner) + more <= quota_;
+  }
+
+  // Grows whenever memory is released, or loses its last pin.
   std::uint64_t releases() const { return releases_; }
+
+  Era begin_era() { return ++era_; }
+  News take_news() { return std::exchange(news_, {}); }
+  // A block has moved. That is news if it brings the end of a pin nearer.
+  void note_progress(const Copy& copy) {
+    if (copy.is_visible() && (copy.is_in_memory() || !copy.storage().has_room())) return;
+    news_.progressed = std::min(news_.progressed, copy.storage().held_since);
+  }
 
  private:
   friend class Space;
   friend class Pin;
+  friend class Compactor;
 
+  struct Holdings {
+    StableMap<std::uint64_t, Copy> copies;
+    std::uint64_t primary_bytes = 0;
+  };
+
+  Copy& enter(const Ref& ref);
+  void strike(Copy& copy, ErrorCode why);
+  void evict(Copy& copy);
   void on_first_pin(Copy& copy);
   void on_last_unpin(Copy& copy);
-  void release(Extent extent);
-  void retire(std::unique_ptr<Copy> copy, ErrorCode why);
+  void shelve(Copy& copy);
+  void destroy(Copy& copy);
+  void release(Extent extent, Era held_since);
+  void release(const Space& space);
 
-  Bytes memory_;
+  MutableBytes memory_;
+  std::uint64_t quota_;
   Allocator allocator_;
   // By owner first, so that one owner's end costs no more than its own objects.
-  Map<OwnerId, StableMap<std::uint64_t, Copy>> owners_;
-  List<Copy> cache_;  // Visible, unpinned and not primary; least recently used first.
+  Map<OwnerId, Holdings> owners_;
+  // Each unpinned copy that has storage of its own is in one of these, least recently used first.
+  List<Copy> cache_;
+  List<Copy> idle_;
+  List<Copy> on_disk_;
   std::vector<ObjectId> evicted_;
+  std::vector<Extent> unspilled_;
   std::uint64_t objects_ = 0;
   std::uint64_t primary_bytes_ = 0;
   std::uint64_t cache_bytes_ = 0;
+  std::uint64_t idle_bytes_ = 0;
+  std::uint64_t staged_bytes_ = 0;
   std::uint64_t releases_ = 0;
+  Era era_ = 0;
+  News news_;
 };
 
 inline Space::~Space() {
-  if (store_ != nullptr) store_->release(extent_);
+  if (store_ != nullptr) store_->release(*this);
 }
 
 inline Pin::Pin(Store& store, Copy& copy) : store_(&store), copy_(&copy) {

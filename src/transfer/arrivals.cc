@@ -18,11 +18,13 @@ void Arrivals::Arrival::on_fetched(const Failure& failure) {
   stream.note_change();
 }
 
-bool Arrivals::Stream::try_take() {
-  if (!arrivals.try_start(offers[started])) return false;
-  ++started;
+std::optional<Shortfall> Arrivals::Stream::try_take() {
+  if (auto shortfall = arrivals.try_start(offers[started])) return shortfall;
+  for (++started; started < offers.size(); ++started) {
+    if (arrivals.decline(offers[started]) || arrivals.try_start(offers[started])) break;
+  }
   note_change();
-  return true;
+  return std::nullopt;
 }
 
 // A push just waits. The sender withdraws what has a caller to answer to.
@@ -87,9 +89,9 @@ void Arrivals::start_more(Stream& stream) {
     Arrival& next = stream.offers[stream.started];
     if (const Failure refusal = next.outcome ? Failure{} : decline(next)) next.outcome = refusal;
     if (next.outcome || store_.find(next.offer.ref.id) != nullptr) {
-      stream.try_take();  // It needs no room.
+      try_start(stream.offers[stream.started++]);  // It needs no room.
     } else {
-      admission_.submit(stream, Admission::Rank::kPush, context_.now);
+      admission_.submit(stream, Admission::Rank::kPush);
     }
   }
 }
@@ -102,17 +104,22 @@ Failure Arrivals::decline(const Arrival& arrival) const {
   if (arrival.offer.keep == wire::Keep::kPromoted && store_.find(ref.id) == nullptr) {
     return failure_here(ErrorCode::kObjectLost, Cause::kNoCopy);
   }
-  const bool crowded =
-      arrival.offer.keep == wire::Keep::kIfRoomy &&
-      store_.obtainable() < Store::add_footprint(store_.capacity() / kShareLeftToReaders, ref.size);
+  const bool crowded = arrival.offer.keep == wire::Keep::kIfRoomy &&
+                       admission_.to_be_had() <
+                           Store::add_footprint(store_.capacity() / kShareLeftToReaders, ref.size);
   return crowded ? failure_here(ErrorCode::kStoreFull, Cause::kCrowded) : Failure{};
 }
 
-bool Arrivals::try_start(Arrival& arrival) {
-  if (arrival.outcome) return true;
+std::optional<Shortfall> Arrivals::try_start(Arrival& arrival) {
+  if (arrival.outcome) return std::nullopt;
   const Ref& ref = arrival.offer.ref;
+  const std::uint64_t bytes = Layout(ref.size).footprint();
+  const std::uint64_t wanted = arrival.is_primary() ? admission_.with_headroom(bytes) : bytes;
+  if (wanted > store_.obtainable() && store_.find(ref.id) == nullptr) {
+    return Shortfall::of_bytes(wanted - store_.obtainable());
+  }
   arrival.copy = store_.pin_or_add(ref);
-  if (!arrival.copy) return false;
+  if (!arrival.copy) return Shortfall::of_holes(bytes, bytes);
   if (!arrival.copy->matches(ref)) {
     arrival.on_fetched(failure_here(ErrorCode::kInvalidArgument, Cause::kWrongRef));
   } else if (arrival.copy->is_whole()) {
@@ -122,7 +129,46 @@ bool Arrivals::try_start(Arrival& arrival) {
         arrival.offer.held != 0 ? peers_.address(arrival.stream.peer) : ref.home;
     fetcher_.fetch(ref, arrival.copy, holder, Lane::kPushes, arrival);
   }
-  return true;
+  return std::nullopt;
+}
+
+// What has landed is thrown away only once, so that a push ends however busy the readers are.
+std::size_t Arrivals::first_to_give_way(const Stream& stream) {
+  std::size_t first = stream.started;
+  for (; first > 0; --first) {
+    const Arrival& arrival = stream.offers[first - 1];
+    const bool has_landed = arrival.copy && arrival.copy->has(arrival.copy->layout().root());
+    if (arrival.gave_way && has_landed) break;
+  }
+  return first;
+}
+
+void Arrivals::give_way(std::uint64_t bytes) {
+  std::uint64_t held = 0;
+  std::vector<Stream*> yielding;
+  for (auto& [peer, stream] : streams_) {
+    if (bytes > 0 && held >= bytes) break;
+    const std::uint64_t before = held;
+    for (std::size_t i = first_to_give_way(*stream); i < stream->started; ++i) {
+      const Pin& copy = stream->offers[i].copy;
+      if (copy && !copy->is_visible()) held += copy->own.extent.length;
+    }
+    if (held > before) yielding.push_back(stream.get());
+  }
+  if (held < bytes) return;
+  for (Stream* stream : yielding) {
+    for (const std::size_t first = first_to_give_way(*stream); stream->started > first;) {
+      Arrival& arrival = stream->offers[--stream->started];
+      if (!arrival.copy) continue;  // It has failed, and stays so.
+      arrival.gave_way = arrival.gave_way || arrival.copy->has(arrival.copy->layout().root());
+      arrival.stop_waiting();
+      arrival.copy = {};
+      arrival.outcome.reset();
+    }
+    stream->ListHook<Claim>::unlink();
+    admission_.queue(*stream, Admission::Rank::kPush);
+  }
+  fetcher_.flush();
 }
 
 void Arrivals::settle_front(Stream& stream) {
@@ -153,6 +199,10 @@ Failure Arrivals::make_visible(Arrival& arrival) {
   if (arrival.copy->is_dropped()) return why_dropped(*arrival.copy, ref, context_.settings.self);
   if (arrival.is_primary() && context_.draining) {
     return failure_here(ErrorCode::kNodeUnreachable, Cause::kDraining);
+  }
+  if (arrival.is_primary() && !arrival.copy->primary &&
+      !store_.is_within_quota(ref.id.owner, arrival.copy->layout().footprint())) {
+    return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
   }
   // What is a primary when it is published is not reported.
   if (arrival.offer.keep == wire::Keep::kScattered) store_.make_primary(arrival.copy);

@@ -26,6 +26,10 @@ class Arrivals {
   void on_withdraw(PeerId peer, const wire::Withdraw& withdraw);
   void on_reset(PeerId peer);
 
+  // Gives up the room of unfinished pushes, if that comes to `bytes`, and queues them again. For
+  // zero, which means that they are merely in the way, it gives up all.
+  void give_way(std::uint64_t bytes);
+
   void tick();
   bool idle() const { return interrupted_.empty(); }
   void flush();
@@ -43,12 +47,14 @@ class Arrivals {
     wire::Offer offer;
     Pin copy;
     std::optional<Failure> outcome;
+    bool gave_way = false;
   };
 
-  // One sender's offers. It claims room for one at a time, so senders take turns at that too.
+  // One sender's offers. It claims room for those that it has, and then goes to the back of the
+  // line.
   struct Stream final : Claim, ListHook<Stream> {
     Stream(Arrivals& of, PeerId id) : arrivals(of), peer(id) {}
-    bool try_take() override;
+    std::optional<Shortfall> try_take() override;
     bool give_up() override;
     void note_change() { enlist(arrivals.changed_, *this); }
 
@@ -68,7 +74,8 @@ class Arrivals {
   };
 
   Failure decline(const Arrival& arrival) const;
-  bool try_start(Arrival& arrival);
+  std::optional<Shortfall> try_start(Arrival& arrival);
+  static std::size_t first_to_give_way(const Stream& stream);
   void start_more(Stream& stream);
   void settle_front(Stream& stream);
   Failure make_visible(Arrival& arrival);

@@ -17,7 +17,10 @@ struct Settings {
   Duration timeout{};
   Duration full_timeout{};
   Duration orphan_time{};
-  std::vector<Address> roster{};  // Where this node's owners may place copies.
+  std::vector<Address> roster{};    // Where this node's owners may place copies.
+  std::uint64_t quota_bytes = 0;    // Of one owner's primaries. Zero: no limit.
+  std::uint64_t spill_bytes = 0;    // The limit of the spill file, if there is a Disk.
+  std::uint64_t excerpt_bytes = 0;  // So much at the end of the memory is for Excerpts.
 };
 
 // What every decision in a node may look at.

@@ -186,6 +186,7 @@ void Fetch::on_piece(Source& source, std::uint32_t block, std::uint64_t checksum
     return on_mismatch(source, block);
   }
   source.mismatches = setbacks_ = 0;
+  tools_.store.note_progress(*copy_);
   copy_->vouched = std::max(copy_->vouched, vouched);
   if (!swarm_ || swarm_->on_block(block)) return end({});
   tools_.receiver.queue(source);

@@ -41,6 +41,12 @@ void Leases::publish(const Pin& copy, const Address& owner_node) {
   if (!copy->recorded) add_change(lease, {copy->id.number, wire::Change::kHeld});
 }
 
+void Leases::condemn(Copy& copy) {
+  if (copy.is_dropped()) return;
+  note_gone(copy.id, wire::Change::kDamaged);
+  store_.drop(copy, ErrorCode::kObjectCorrupt);
+}
+
 void Leases::note_gone(const ObjectId& id, wire::Change how) {
   if (Lease* lease = find_stable(leases_, id.owner)) add_change(*lease, {id.number, how});
 }

@@ -51,7 +51,8 @@ class Leases {
 
   // Lets workers read a whole copy. Its owner is told, unless it put a primary here itself.
   void publish(const Pin& copy, const Address& owner_node);
-  void note_gone(const ObjectId& id, wire::Change how);
+  // Drops a copy that this node has seen to fail its checksum, and tells the owner.
+  void condemn(Copy& copy);
 
   // REQUIRES: that owner is being watched, or a copy of its is visible.
   PeerId node_of(OwnerId owner) const { return leases_.at(owner)->node; }
@@ -104,6 +105,7 @@ class Leases {
 
   Lease& lease_of(OwnerId owner, const Address& node);
   void add_watch(Lease& lease, List<OwnerWatch>& list, OwnerWatch& watch, Ticks since);
+  void note_gone(const ObjectId& id, wire::Change how);
   void add_change(Lease& lease, wire::Reported change);
   Time vouched(const Copy& copy) const;
   void start_round(Lease& lease);

@@ -11,7 +11,7 @@ bool can_serve(const Copy* copy, const wire::Grant& grant) {
 }  // namespace
 
 bool Sender::on_grant(PeerId peer, const wire::Grant& grant) {
-  Outlet& outlet = find_or_make(outlets_, peer, peer);
+  Outlet& outlet = find_or_make(outlets_, peer, *this, peer);
   if (outlet.grants.size() == wire::kMostGrants) return false;
   outlet.grants.push_back(grant);
   turns_.join(outlet);
@@ -35,6 +35,14 @@ void Sender::flush() {
   turns_.run(window_, [this](Outlet& outlet) { return send_next(outlet); });
 }
 
+// Where the bytes for the first grant are. Nothing while they are being read from disk.
+std::optional<Excerpts::Excerpt> Sender::locate(Outlet& outlet, const Copy* copy) {
+  const wire::Grant& grant = outlet.grants.front();
+  if (!can_serve(copy, grant)) return Excerpts::Excerpt{};
+  if (!copy->is_in_memory()) return outlet.spilled.find(outlet.grants);
+  return Excerpts::Excerpt{copy->extent_of(grant.block).offset};
+}
+
 Step Sender::send_next(Outlet& outlet) {
   const auto& sent = outlet.unacknowledged;
   const bool stalled = !sent.empty() && sent.front().charge.is_overdue();
@@ -42,18 +50,22 @@ Step Sender::send_next(Outlet& outlet) {
 
   const wire::Grant grant = outlet.grants.front();
   Copy* copy = store_.find(grant.object);
-  if (!can_serve(copy, grant)) {
-    outlet.grants.pop_front();
+  std::optional<Excerpts::Excerpt> bytes = locate(outlet, copy);
+  if (!bytes) return {Step::Kind::kIdle};
+  if (!bytes->offset) {
+    outlet.pop_grant();
     peers_.links().send_piece(outlet.peer, wire::Piece{}, 0);
     return {Step::Kind::kMoved};
   }
   if (!window_.is_under_ceiling(grant.length)) return {Step::Kind::kAtCeiling};
 
-  outlet.grants.pop_front();
+  outlet.pop_grant();
   if (!outlet.wait) outlet.wait.emplace(peers_, outlet.peer);
-  outlet.unacknowledged.emplace_back(Pin(store_, *copy), window_, grant.length);
+  outlet.unacknowledged.emplace_back(Pin(store_, *copy), window_, grant.length).excerpt =
+      std::move(bytes->hold);
+  store_.note_progress(*copy);
   peers_.links().send_piece(outlet.peer, {grant.length, leases_.age_for_peer(*copy)},
-                            copy->extent_of(grant.block).offset);
+                            *bytes->offset);
   sent_bytes_ += grant.length;
   return {Step::Kind::kMoved, grant.length};
 }

@@ -7,6 +7,7 @@
 
 #include "store/store.h"
 #include "transfer/budget.h"
+#include "transfer/excerpts.h"
 #include "transfer/leases.h"
 #include "transfer/peers.h"
 #include "transfer/turns.h"
@@ -16,10 +17,12 @@ namespace plasmid {
 
 class Sender {
  public:
-  Sender(const Context& context, Peers& peers, Budget& budget, Store& store, Leases& leases)
+  Sender(const Context& context, Peers& peers, Budget& budget, Store& store, Leases& leases,
+         Excerpts& excerpts)
       : peers_(peers),
         store_(store),
         leases_(leases),
+        excerpts_(excerpts),
         window_(context, budget, Direction::kSending) {}
 
   // These two return false for a breach of the protocol.
@@ -40,22 +43,32 @@ class Sender {
 
     Pin copy;
     Charge charge;
+    Excerpts::Hold excerpt;  // If it is sent from the spill file.
   };
 
   struct Outlet : Turn {
-    explicit Outlet(PeerId id) : peer(id) {}
+    Outlet(Sender& sender, PeerId id)
+        : peer(id), spilled(sender.excerpts_, [&sender, this] { sender.turns_.join(*this); }) {}
+
+    void pop_grant() {
+      grants.pop_front();
+      spilled.advance();
+    }
 
     PeerId peer;
     std::deque<wire::Grant> grants;
+    Excerpts::Reader spilled;
     std::deque<Sent> unacknowledged;
     std::optional<Peers::Wait> wait;  // While anything is unacknowledged.
   };
 
   Step send_next(Outlet& outlet);
+  static std::optional<Excerpts::Excerpt> locate(Outlet& outlet, const Copy* copy);
 
   Peers& peers_;
   Store& store_;
   Leases& leases_;
+  Excerpts& excerpts_;
   Window window_;
   Turns<Outlet> turns_;
   StableMap<PeerId, Outlet> outlets_;

@@ -4,15 +4,20 @@
 
 namespace plasmid {
 
-Transfer::Transfer(const Settings& settings, Bytes memory, Links& links)
+Transfer::Transfer(const Settings& settings, MutableBytes memory, Links& links, Disk* disk)
     : context(settings),
-      store(memory),
-      admission(store, settings.full_timeout),
+      store(memory.first(memory.size() - settings.excerpt_bytes), settings.quota_bytes),
+      spill_file(disk, settings.spill_bytes, std::max(settings.full_timeout, settings.timeout),
+                 context.now),
+      spiller(store, spill_file, context.now),
+      restorer(store, spill_file),
+      admission(store, spiller, settings.full_timeout, context.now),
       peers(context, links),
       budget(settings.inflight_bytes),
       leases(context, peers, store),
+      excerpts(memory, settings.excerpt_bytes, store, spill_file, leases),
       receiver(context, peers, budget),
-      sender(context, peers, budget, store, leases),
+      sender(context, peers, budget, store, leases, excerpts),
       seats(context, peers, store),
       fetcher({context, peers, receiver, seats}, store, leases),
       pushes(context, peers, store),
@@ -118,7 +123,8 @@ void Transfer::drop_freed(OwnerId owner, std::span<const std::uint64_t> numbers)
 
 void Transfer::audit(const wire::Doubt& doubt) {
   Copy* copy = store.find(doubt.object);
-  if (copy == nullptr || !copy->has(doubt.block)) return;
+  // One that is on disk is checked each time that it is read.
+  if (copy == nullptr || !copy->has(doubt.block) || !copy->is_in_memory()) return;
   const auto block = static_cast<std::uint32_t>(doubt.block);
   if (Fetch* fetch = fetcher.find(doubt.object)) return fetch->audit(block);
   const Layout layout = copy->layout();
@@ -127,8 +133,7 @@ void Transfer::audit(const wire::Doubt& doubt) {
       layout.is_intact(bytes, copy->checksum, block)) {
     return;
   }
-  store.drop(*copy, ErrorCode::kObjectCorrupt);
-  leases.note_gone(doubt.object, wire::Change::kDamaged);
+  leases.condemn(*copy);
 }
 
 std::vector<PeerId> Transfer::tick() {
@@ -137,7 +142,9 @@ std::vector<PeerId> Transfer::tick() {
   leases.tick();
   fetcher.tick();
   arrivals.tick();
-  admission.expire(context.now);
+  restorer.tick();
+  excerpts.tick();
+  admission.expire();
   std::vector<PeerId> silent = pushes.tick();
   for (const PeerId peer : suspects) {
     fetcher.on_suspect(peer);
@@ -151,24 +158,31 @@ std::vector<PeerId> Transfer::tick() {
 }
 
 bool Transfer::needs_ticks() const {
-  return !peers.idle() || !leases.idle() || !admission.idle() || !arrivals.idle();
+  return !peers.idle() || !leases.idle() || !admission.idle() || !arrivals.idle() ||
+         !spill_file.idle();
 }
 
 bool Transfer::flush() {
   arrivals.flush();
   fetcher.flush();
-  const bool admitted = admission.admit_waiting(context.now);
+  spiller.flush();
+  const bool admitted = admission.admit_waiting();
+  const std::uint64_t releases = store.releases();
+  if (const auto plea = admission.take_plea()) arrivals.give_way(plea->lacking);
+  restorer.flush();
   pushes.flush();
   receiver.flush();
+  excerpts.flush();
   sender.flush();
-  const std::uint64_t releases = store.releases();
   leases.flush();
   return admitted || store.releases() != releases || !arrivals.is_flushed() ||
-         !fetcher.is_flushed() || peers.has_sent_to_self();
+         !fetcher.is_flushed() || !excerpts.is_flushed() || store.has_unspilled() ||
+         peers.has_sent_to_self();
 }
 
 Time Transfer::deadline() const {
-  return std::min({receiver.deadline(), sender.deadline(), leases.deadline()});
+  return std::min(
+      {receiver.deadline(), sender.deadline(), leases.deadline(), admission.deadline()});
 }
 
 }  // namespace plasmid

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "store/admission.h"
+#include "store/restorer.h"
 #include "store/store.h"
 #include "transfer/arrivals.h"
 #include "transfer/budget.h"
@@ -19,7 +20,7 @@
 namespace plasmid {
 
 struct Transfer {
-  Transfer(const Settings& settings, Bytes memory, Links& links);
+  Transfer(const Settings& settings, MutableBytes memory, Links& links, Disk* disk);
 
   // Takes wire::TransferKinds, and what owners say to a holder. False for a breach of the protocol.
   bool on_message(PeerId peer, const wire::Message& message);
@@ -43,10 +44,14 @@ struct Transfer {
   // In the order in which they depend on each other.
   Context context;
   Store store;
+  SpillFile spill_file;
+  Spiller spiller;
+  Restorer restorer;
   Admission admission;
   Peers peers;
   Budget budget;
   Leases leases;
+  Excerpts excerpts;
   Receiver receiver;
   Sender sender;
   Seats seats;

@@ -38,6 +38,10 @@ std::string_view explain(Cause cause) {
       return "too few of the nodes in its --peers answer";
     case Cause::kCrowded:
       return "it has little room to spare";
+    case Cause::kOverQuota:
+      return "its owner has used up its --quota there; free some of that owner's objects";
+    case Cause::kDiskFailed:
+      return "it cannot read the copy in its --spill-dir; its log says why";
     case Cause::kNone:
       break;
   }
@@ -80,7 +84,7 @@ Error never_fits(std::uint64_t needed, std::string_view node, std::uint64_t capa
   return {
       ErrorCode::kStoreFull,
       fmt::format("{} can never fit at once in the store of {}, which has {}; ask for less at a "
-                  "time, or start the node with a larger --store",
+                  "time (stream does), or start the node with a larger --store",
                   format_size(needed), node, format_size(capacity))};
 }
 

@@ -25,6 +25,8 @@ enum class Cause : std::uint8_t {
   kDraining,
   kTooFewNodes,
   kCrowded,
+  kOverQuota,
+  kDiskFailed,
 };
 
 // Why something did not work for one object, small enough to send for each of thousands. The

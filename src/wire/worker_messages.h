@@ -24,9 +24,11 @@ struct Welcome {
   using Item = char;
   std::uint64_t version;
   Route self;
-  std::uint64_t capacity;
+  std::uint64_t file_size;
   std::int64_t timeout_ns;
-  OwnerId resident{};  // The owner of detached objects.
+  OwnerId resident{};         // The owner of detached objects.
+  std::uint64_t capacity;     // Of the store, which is at the start of the file.
+  std::uint64_t spill_bytes;  // What it can keep beyond that.
 };
 
 // Items: sizes. Done gives offsets. The drafts live under this tag until Seal or Cancel.
@@ -34,7 +36,8 @@ struct Allocate {
   static constexpr std::uint32_t kKind = 65;
   using Item = std::uint64_t;
   Tag tag;
-  std::uint64_t page_size;  // If not zero, each draft gets whole pages of this size to itself.
+  std::uint64_t page_size;   // If not zero, each draft gets whole pages of this size to itself.
+  std::uint64_t staged = 0;  // Not zero: some are only passing through, to homes elsewhere.
 };
 
 // Items: a ref for each draft. Done comes once each is on the node that its ref calls home.
@@ -94,6 +97,27 @@ struct Close {
   static constexpr std::uint32_t kKind = 73;
 };
 
+// Items: objects to be read in bounded memory. Answered as Next is.
+struct Stream {
+  static constexpr std::uint32_t kKind = 100;
+  using Item = Ref;
+  Tag tag;
+};
+
+// Under the tag of a Stream. Answered by Streamed, as soon as there is anything to say.
+struct Next {
+  static constexpr std::uint32_t kKind = 101;
+  Tag tag;
+};
+
+// Gives the bytes that this worker has pinned at `offset` a second id, its own. Answered by Done.
+struct Adopt {
+  static constexpr std::uint32_t kKind = 103;
+  Tag tag;
+  std::uint64_t offset;
+  Ref ref;
+};
+
 // Items: one for each of the request's.
 struct Done {
   static constexpr std::uint32_t kKind = 74;
@@ -105,6 +129,18 @@ struct Done {
 struct Got {
   static constexpr std::uint32_t kKind = 78;
   using Item = Outcome;
+  Tag tag;
+};
+
+struct IndexedOutcome {
+  std::uint64_t index;  // Among the request's items.
+  Outcome outcome;
+};
+
+// Items: offsets as in Got, for some of a Stream's objects. The stream ends with the last of them.
+struct Streamed {
+  static constexpr std::uint32_t kKind = 102;
+  using Item = IndexedOutcome;
   Tag tag;
 };
 
@@ -136,8 +172,8 @@ struct Stats {
 
 // In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
 using RequestKinds = Kinds<Ping, Allocate, Seal, Get, Release, Push, Cancel, Contains, AskProgress,
-                           Close, Doubt, Locate, Free>;
+                           Close, Doubt, Locate, Free, Stream, Next, Adopt>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain, AskNumbers>;
-using ReplyKinds = Kinds<Done, Got, Rejected, Holders, Census, Stats>;
+using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats>;
 
 }  // namespace plasmid::wire

@@ -124,3 +124,18 @@ def run_small_job(stores: list[plasmid.Store]) -> None:
     with ThreadPoolExecutor(len(tasks)) as pool:
         assert all(pool.map(lambda task: task.get_many(refs) == [index, *arguments], tasks))
     driver.free(refs)
+
+
+def pattern(seed: int, size: int) -> bytes:
+    """Bytes that a test can make again, rather than keep."""
+    return (random.Random(seed).randbytes(4099) * (size // 4099 + 1))[:size]
+
+
+def in_parallel(*jobs: Callable[[], object]) -> list:
+    """Runs each in a thread. Returns their results, or raises the first error."""
+    with ThreadPoolExecutor(len(jobs)) as threads:
+        return [job.result() for job in list(map(threads.submit, jobs))]
+
+
+def wait_until_queued(store: plasmid.Store, count: int = 1) -> None:
+    wait_until(lambda: store.stats()["waiting_for_room"] >= count, "a claim waits for room")

@@ -75,7 +75,7 @@ TEST_F(Breaches, AWorkerMayNotSpeakForAnotherOwner) {
 
 TEST_F(Breaches, AWorkerMayNotReleaseWhatItWasNotLent) {
   const Pin copy = add_copy(ref_of(1, kKiB));
-  EXPECT_FALSE(hear_worker(encoded(wire::Release{}, {copy->extent.offset})));
+  EXPECT_FALSE(hear_worker(encoded(wire::Release{}, {copy->storage().extent.offset})));
 }
 
 TEST_F(Breaches, AWorkerMayNotSealMoreThanItWasGiven) {

@@ -7,15 +7,18 @@
 namespace plasmid {
 namespace {
 
+using std::chrono::milliseconds;
 using Rank = Admission::Rank;
 
 struct Asker final : Claim {
   Asker(Store& of, std::uint64_t bytes) : store(of), size(bytes) {}
 
-  bool try_take() override {
+  std::optional<Shortfall> try_take() override {
     ++tries;
     if (auto taken = store.reserve(size)) space.emplace(std::move(*taken));
-    return space.has_value();
+    if (space) return std::nullopt;
+    return size > store.obtainable() ? Shortfall::of_bytes(size - store.obtainable())
+                                     : Shortfall::of_holes(size, size);
   }
   bool give_up() override { return gave_up = true; }
 
@@ -34,24 +37,29 @@ class FullStore : public testing::Test {
   }
 
   Asker& ask(std::uint64_t size, Rank rank = Rank::kWorker) {
-    admission_.submit(askers_.emplace_back(store_, size), rank, now_);
+    admission_.submit(askers_.emplace_back(store_, size), rank);
+    admission_.admit_waiting();
     return askers_.back();
   }
 
   void release_one() {
     askers_.pop_front();
-    admission_.admit_waiting(now_);
+    admission_.admit_waiting();
   }
 
   void pass(Duration time) {
-    admission_.admit_waiting(now_);
-    admission_.expire(now_ += time);
+    admission_.admit_waiting();
+    now_ += time;
+    admission_.admit_waiting();
+    admission_.expire();
   }
 
   Time now_{std::chrono::hours(1)};
   Buffer memory_ = Buffer(4 * kKiB);
   Store store_{memory_};
-  Admission admission_{store_, kTimeout};
+  SpillFile no_file_{nullptr, 0, kTimeout, now_};
+  Spiller spiller_{store_, no_file_, now_};
+  Admission admission_{store_, spiller_, kTimeout, now_};
   std::deque<Asker> askers_;
 };
 
@@ -75,19 +83,19 @@ TEST_F(FullStore, WorkersGoBeforePushes) {
 
 TEST_F(FullStore, AClaimIsNotTriedAgainUntilSomethingIsReleased) {
   const Asker& blocked = ask(kKiB);
-  admission_.admit_waiting(now_);
+  admission_.admit_waiting();
   const int tries = blocked.tries;
-  admission_.admit_waiting(now_);
+  admission_.admit_waiting();
   EXPECT_EQ(blocked.tries, tries);
 }
 
 TEST_F(FullStore, AWithdrawnClaimLetsTheNextOneIn) {
   std::optional<Asker> large(std::in_place, store_, 4 * kKiB);
-  admission_.submit(*large, Rank::kWorker, now_);
+  admission_.submit(*large, Rank::kWorker);
   const Asker& small = ask(kKiB);
   release_one();
   large.reset();
-  admission_.admit_waiting(now_);
+  admission_.admit_waiting();
   EXPECT_TRUE(small.space);
 }
 
@@ -110,9 +118,48 @@ TEST_F(FullStore, AClaimThatFitsIsNotFailedWithTheOneAheadOfIt) {
   EXPECT_TRUE(large.gave_up && small.space && !small.gave_up);
 }
 
-TEST_F(FullStore, ARefusalSaysWhatHoldsTheMemoryOrThatItCanNeverFit) {
-  EXPECT_THAT(admission_.refusal(kKiB, "here").message, HasSubstr("transfers hold 4.0 KiB"));
-  EXPECT_THAT(admission_.refusal(kMiB, "here").message, HasSubstr("can never fit"));
+TEST_F(FullStore, WhatFitsOvertakesAClaimThatHasStalled) {
+  const Asker& large = ask(4 * kKiB);
+  release_one();
+  const Asker& small = ask(kKiB);
+  EXPECT_FALSE(small.space);
+  pass(milliseconds(20));
+  EXPECT_TRUE(small.space && !large.space);
+  EXPECT_THAT(admission_.take_plea(),
+              testing::Optional(testing::Field(&Shortfall::lacking, 3 * kKiB)));
+}
+
+TEST_F(FullStore, ALineThatOpenedTooSoonClosesForTwiceAsLong) {
+  ask(4 * kKiB);
+  pass(milliseconds(20));
+  release_one();
+  const Asker& small = ask(kKiB);
+  pass(milliseconds(39));
+  EXPECT_FALSE(small.space);
+  pass(milliseconds(1));
+  EXPECT_TRUE(small.space);
+}
+
+TEST_F(FullStore, APushGetsATurnWhileWorkersKeepTheirLineClosed) {
+  ask(4 * kKiB);
+  const Asker& push = ask(kKiB, Rank::kPush);
+  now_ += milliseconds(250);
+  release_one();
+  EXPECT_TRUE(push.space);
+  EXPECT_FALSE(admission_.is_clear_for(Rank::kWorker));
+}
+
+TEST_F(FullStore, AClaimThatWaitsForATransferIsNotFailedWhileThatMoves) {
+  release_one();
+  const Pin arriving = store_.pin_or_add({.id = {kOwner, 1}, .size = kKiB});
+  const Asker& blocked = ask(kKiB);
+  for (int block = 0; block < 10; ++block) {
+    store_.note_progress(*arriving);
+    pass(kTimeout / 2);
+  }
+  EXPECT_FALSE(blocked.gave_up);
+  pass(kTimeout / 2);
+  EXPECT_TRUE(blocked.gave_up);
 }
 
 }  // namespace

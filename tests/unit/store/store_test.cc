@@ -57,7 +57,7 @@ TEST_F(StoreOfThree, ADroppedCopyKeepsItsMemoryUntilItsLastPinGoes) {
 TEST_F(StoreOfThree, ANewCopyOfADroppedObjectIsApartFromTheOld) {
   Pin old = add(1);
   store_.drop(*old, ErrorCode::kObjectCorrupt);
-  EXPECT_NE(add(1)->extent.offset, old->extent.offset);
+  EXPECT_NE(add(1)->storage().extent.offset, old->storage().extent.offset);
   store_.drop(*old, ErrorCode::kObjectCorrupt);
   old = {};
   EXPECT_TRUE(has(1));

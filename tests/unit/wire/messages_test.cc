@@ -23,7 +23,9 @@ std::multimap<std::uint32_t, Sizes> sizes_by_kind(Kinds<Ms...> /*kinds*/) {
   return {{Ms::kKind, sizes_of<Ms>()}...};
 }
 
-const std::multimap<std::uint32_t, Sizes> kPinned{
+using Table = std::multimap<std::uint32_t, Sizes>;
+
+const Table kOfNodesAndOwners{
     {1, {0, 0}},      // Ping
     {2, {0, 0}},      // Pong
     {3, {24, 0}},     // Grant
@@ -48,21 +50,6 @@ const std::multimap<std::uint32_t, Sizes> kPinned{
     {38, {40, 8}},    // Free
     {39, {40, 0}},    // Freed
     {40, {8, 0}},     // OwnerGone
-    {64, {64, 1}},    // Welcome
-    {65, {16, 8}},    // Allocate
-    {66, {8, 72}},    // Seal
-    {67, {8, 72}},    // Get
-    {68, {0, 8}},     // Release
-    {69, {32, 72}},   // Push
-    {70, {8, 0}},     // Cancel
-    {71, {24, 0}},    // Contains
-    {72, {8, 0}},     // AskStats
-    {73, {0, 0}},     // Close
-    {74, {8, 32}},    // Done
-    {75, {16, 1}},    // Rejected
-    {76, {8, 18}},    // Holders
-    {77, {8, 40}},    // Stats
-    {78, {8, 32}},    // Got
     {120, {32, 0}},   // Probe
     {121, {40, 0}},   // Alive
     {122, {40, 0}},   // LinkLost
@@ -82,8 +69,32 @@ const std::multimap<std::uint32_t, Sizes> kPinned{
     {136, {24, 0}},   // AskProgress
 };
 
+const Table kOfWorkers{
+    {64, {80, 1}},   // Welcome
+    {65, {24, 8}},   // Allocate
+    {66, {8, 72}},   // Seal
+    {67, {8, 72}},   // Get
+    {68, {0, 8}},    // Release
+    {69, {32, 72}},  // Push
+    {70, {8, 0}},    // Cancel
+    {71, {24, 0}},   // Contains
+    {72, {8, 0}},    // AskStats
+    {73, {0, 0}},    // Close
+    {74, {8, 32}},   // Done
+    {75, {16, 1}},   // Rejected
+    {76, {8, 18}},   // Holders
+    {77, {8, 40}},   // Stats
+    {78, {8, 32}},   // Got
+    {100, {8, 72}},  // Stream
+    {101, {8, 0}},   // Next
+    {102, {8, 40}},  // Streamed
+    {103, {88, 0}},  // Adopt
+};
+
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {
-  EXPECT_THAT(sizes_by_kind(AllKinds{}), testing::ContainerEq(kPinned));
+  Table pinned = kOfNodesAndOwners;
+  pinned.insert(kOfWorkers.begin(), kOfWorkers.end());
+  EXPECT_THAT(sizes_by_kind(AllKinds{}), testing::ContainerEq(pinned));
 }
 
 TEST(Messages, ThePartsOfAFrameHavePinnedSizes) {

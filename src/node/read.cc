@@ -1,0 +1,56 @@
+#include "node/read.h"
+
+namespace plasmid {
+
+bool Read::take_room(Store& store) {
+  if (!copy) copy = store.pin_or_add(ref);
+  return copy && (!needs_room() || store.find_room_for(copy));
+}
+
+void Read::begin(Reader& reader) {
+  reader_ = &reader;
+  Transfer& transfer = reader.transfer();
+  began_ = transfer.context.ticks;
+  if (!copy->matches(ref)) {
+    settle({ErrorCode::kInvalidArgument, Cause::kWrongRef, transfer.context.settings.self});
+  } else if (!copy->is_in_memory()) {
+    transfer.restorer.restore(copy, *this);
+  } else if (copy->is_whole()) {
+    on_fetched({});
+  } else {
+    const Lane lane = copy->layout().is_small() ? Lane::kSmallReads : Lane::kLargeReads;
+    transfer.fetcher.fetch(ref, copy, ref.home, lane, *this);
+  }
+}
+
+// A damaged copy has just given up its room, which a fetch of another can take.
+void Read::on_restored(Restored result) {
+  Transfer& transfer = reader_->transfer();
+  const Address& self = transfer.context.settings.self;
+  const bool has_ended = copy->is_dropped() && copy->dropped != ErrorCode::kObjectCorrupt;
+  if (result == Restored::kIntact || has_ended) return on_fetched({});
+  if (result == Restored::kUnreadable) {
+    return settle({ErrorCode::kObjectLost, Cause::kDiskFailed, self});
+  }
+  transfer.leases.condemn(*copy);
+  copy = {};
+  if (take_room(transfer.store)) return begin(*reader_);
+  settle({ErrorCode::kObjectCorrupt, Cause::kNone, self});
+}
+
+void Read::on_fetched(const Failure& result) {
+  Transfer& transfer = reader_->transfer();
+  if (result) return settle(result);
+  if (copy->is_dropped()) return settle(why_dropped(*copy, ref, transfer.context.settings.self));
+  transfer.leases.publish(copy, ref.owner_node);
+  if (transfer.leases.is_fresh(*copy)) return settle({});
+  transfer.leases.await_renewal(*this, ref.id.owner, ref.owner_node, began_);
+}
+
+void Read::settle(const Failure& result) {
+  failure = result;
+  if (failure) copy = {};
+  reader_->on_settled(*this);
+}
+
+}  // namespace plasmid

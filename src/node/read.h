@@ -1,0 +1,45 @@
+// One object that a worker wants, from the moment that it has room until it is readable under a
+// fresh lease or has failed. It is fetched, or restored from disk, or is already here.
+#pragma once
+
+#include "transfer/transfer.h"
+
+namespace plasmid {
+
+class Read;
+
+class Reader {
+ public:
+  virtual Transfer& transfer() = 0;
+  // It must not destroy any Read.
+  virtual void on_settled(Read& read) = 0;
+
+ protected:
+  ~Reader() = default;
+};
+
+class Read final : private FetchWaiter, private OwnerWatch, private RestoreWaiter {
+ public:
+  Ref ref;
+  Pin copy;  // Empty once it has failed.
+  Failure failure;
+
+  // REQUIRES of both: `copy` is what the store has of this object, if anything.
+  bool needs_room() const { return !copy || (!copy->storage().has_room() && copy->matches(ref)); }
+  bool take_room(Store& store);
+
+  // REQUIRES: it needs no room.
+  void begin(Reader& reader);
+
+ private:
+  void on_fetched(const Failure& result) override;
+  void on_restored(Restored result) override;
+  void on_renewed() override { on_fetched({}); }
+  void on_owner_lost(const Failure& result) override { settle(result); }
+  void settle(const Failure& result);
+
+  Reader* reader_ = nullptr;
+  Ticks began_ = 0;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,82 @@
+#include "node/refusal.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+
+namespace plasmid {
+namespace {
+
+constexpr std::size_t kNamed = 3;
+
+using Shares = std::vector<std::pair<std::uint64_t, OwnerId>>;
+
+std::string name_of(const WorkerTools& tools, OwnerId owner) {
+  if (owner == tools.resident.id()) return "detached objects";
+  if (const Worker* worker = find_stable(tools.workers, owner)) {
+    return fmt::format("process {}", worker->process());
+  }
+  const Address& node = tools.transfer.peers.address(tools.transfer.leases.node_of(owner));
+  return fmt::format("owner {:x} on {}", static_cast<std::uint64_t>(owner), node.to_string());
+}
+
+std::string list(const WorkerTools& tools, std::string_view lead, const Shares& shares) {
+  std::vector<std::string> parts;
+  parts.reserve(shares.size());
+  for (const auto& [bytes, owner] : shares) {
+    parts.push_back(fmt::format("{} of {}", format_size(bytes), name_of(tools, owner)));
+  }
+  return parts.empty() ? "" : fmt::format(" {}: {}.", lead, fmt::join(parts, ", "));
+}
+
+Shares largest_viewers(const WorkerTools& tools) {
+  Shares shares;
+  for (const auto& [id, worker] : tools.workers) {
+    if (worker->lent_bytes() > 0) shares.emplace_back(worker->lent_bytes(), id);
+  }
+  std::ranges::sort(shares, std::greater());
+  shares.resize(std::min(shares.size(), kNamed));
+  return shares;
+}
+
+std::string holders(const WorkerTools& tools) {
+  return list(tools, "Most primary copies", tools.transfer.store.largest_owners(kNamed)) +
+         list(tools, "Most views", largest_viewers(tools));
+}
+
+std::string state_of_disk(const Transfer& transfer) {
+  const SpillFile& file = transfer.spill_file;
+  if (file.limit() == 0) return "With no --spill-dir, nothing spills";
+  if (transfer.spiller.is_failing()) return "Writing to --spill-dir fails, as the node's log says";
+  return fmt::format("{} is spilled, of a --spill-limit of {}", format_size(file.used()),
+                     format_size(file.limit()));
+}
+
+}  // namespace
+
+Error no_room(const WorkerTools& tools, std::uint64_t needed) {
+  const Store& store = tools.transfer.store;
+  const std::string node = tools.transfer.context.settings.self.to_string();
+  if (needed > store.capacity()) return never_fits(needed, node, store.capacity());
+  const std::uint64_t pinned = store.used() - store.idle_bytes() - store.cache_bytes();
+  return {ErrorCode::kStoreFull,
+          fmt::format("no room for {} on {} within --full-timeout; free objects or release views. "
+                      "Of its {}, idle primary copies hold {}, and views, drafts and transfers "
+                      "hold {}.{} {}",
+                      format_size(needed), node, format_size(store.capacity()),
+                      format_size(store.idle_bytes()), format_size(pinned), holders(tools),
+                      state_of_disk(tools.transfer))};
+}
+
+Error over_quota(const WorkerTools& tools, OwnerId owner, std::uint64_t needed) {
+  const Settings& settings = tools.transfer.context.settings;
+  return {ErrorCode::kStoreFull,
+          fmt::format("no room for {} on {}: this owner keeps {} there, of a --quota of {}; free "
+                      "some of its objects",
+                      format_size(needed), settings.self.to_string(),
+                      format_size(tools.transfer.store.primary_bytes_of(owner)),
+                      format_size(settings.quota_bytes))};
+}
+
+}  // namespace plasmid

@@ -1,0 +1,13 @@
+// StoreFull in words: what was wanted, who has the memory, and what to do about it.
+#pragma once
+
+#include <cstdint>
+
+#include "node/worker.h"
+
+namespace plasmid {
+
+Error no_room(const WorkerTools& tools, std::uint64_t needed);
+Error over_quota(const WorkerTools& tools, OwnerId owner, std::uint64_t needed);
+
+}  // namespace plasmid

@@ -1,0 +1,52 @@
+// A worker's stream. It reads a window ahead, and hands over whatever is ready each time that the
+// worker asks. It stands in line for room only when it has nothing else coming, and then for one
+// object, so any number of streams get through any store.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "node/read.h"
+#include "node/worker.h"
+
+namespace plasmid {
+
+class Stream final : public Request, public Claim, public Deferred, private Reader {
+ public:
+  Stream(Worker& worker, wire::Tag tag, std::span<const Ref> refs);
+
+  void start() override { note_change(); }
+  std::optional<Shortfall> try_take() override;
+  bool give_up() override;
+
+  // False if the worker is already waiting for an answer.
+  bool on_next();
+  // Answers, and reads on.
+  void flush() override;
+
+ private:
+  Transfer& transfer() override { return transfer_; }
+  void on_settled(Read& read) override;
+  void note_change() { enlist(worker_.tools().deferred, *this); }
+
+  std::uint64_t next_footprint() const { return Layout(refs_[begun_].size).footprint(); }
+  std::optional<Shortfall> begin_next();
+  void fail_next(Cause cause);
+  Read& track(std::unique_ptr<Read> read);
+  void read_ahead();
+  void answer();
+
+  struct Tracked {
+    std::unique_ptr<Read> read;
+    std::size_t index;
+  };
+
+  std::vector<Ref> refs_;
+  std::size_t begun_ = 0;
+  Map<const Read*, Tracked> reads_;  // Begun and not handed over.
+  std::uint64_t bytes_ = 0;          // Of those.
+  std::vector<Read*> settled_;
+  bool is_asked_ = true;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,98 @@
+#include "os/disk_file.h"
+
+#include <fcntl.h>
+#include <sys/statvfs.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <climits>
+#include <cstdlib>
+#include <filesystem>
+
+namespace plasmid::os {
+
+Fd open_nameless_file(const std::string& directory) {
+  std::error_code ignored;  // Opening the file gives the better error.
+  std::filesystem::create_directories(directory, ignored);
+  Fd file(open(directory.c_str(), O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC, 0600));
+  if (file || errno != EOPNOTSUPP) return file;
+  std::string path = directory + "/plasmid-XXXXXX";  // On NFS, say. It is named only while empty.
+  file = Fd(mkostemp(path.data(), O_CLOEXEC));
+  if (file) unlink(path.c_str());
+  return file;
+}
+
+std::uint64_t free_space(int file) {
+  struct statvfs status{};
+  return fstatvfs(file, &status) == 0 ? status.f_bavail * status.f_frsize : 0;
+}
+
+DiskFile::DiskFile(Fd file, MutableBytes memory) : file_(std::move(file)), memory_(memory) {
+  posix_fadvise(file_.get(), 0, 0, POSIX_FADV_RANDOM);
+}
+
+// Spans that are neighbours in the file share a system call.
+template <class Move>
+bool DiskFile::move_all(Spans spans, Move move) {
+  std::vector<iovec> parts;
+  for (std::uint64_t done = 0; !spans.empty();) {  // So much of the first span.
+    parts.clear();
+    const std::uint64_t start = spans.front().in_file + done;
+    for (std::uint64_t end = spans.front().in_file; const auto& [in_file, in_memory] : spans) {
+      if (in_file != end || parts.size() == IOV_MAX) break;
+      const MutableBytes rest = in_memory.of(memory_).subspan(parts.empty() ? done : 0);
+      parts.push_back({rest.data(), rest.size()});
+      end += in_memory.length;
+    }
+    const ssize_t count =
+        move(file_.get(), parts.data(), static_cast<int>(parts.size()), static_cast<off_t>(start));
+    if (count < 0 && errno == EINTR) continue;
+    if (count < 0) return false;
+    if (count == 0 && parts.front().iov_len > 0) {
+      errno = ENODATA;  // Something has cut the file short.
+      return false;
+    }
+    for (done += count; !spans.empty() && done >= spans.front().in_memory.length;) {
+      done -= spans.front().in_memory.length;
+      spans = spans.subspan(1);
+    }
+  }
+  return true;
+}
+
+bool DiskFile::write(Spans spans) {
+  constexpr unsigned kAndWait =
+      SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+  const bool written =
+      move_all(spans, pwritev) && sync_file_range(file_.get(), 0, 0, kAndWait) == 0;
+  drop_cached();
+  return written;
+}
+
+// The kernel is told of them all first, so that the device has more than one to work on.
+bool DiskFile::read(Spans spans) {
+  for (const auto& [in_file, in_memory] : spans) {
+    if (in_memory.length == 0) continue;  // Which would mean the whole file.
+    posix_fadvise(file_.get(), static_cast<off_t>(in_file), static_cast<off_t>(in_memory.length),
+                  POSIX_FADV_WILLNEED);
+  }
+  const bool read = move_all(spans, preadv);
+  drop_cached();
+  return read;
+}
+
+void DiskFile::drop_cached() { posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED); }
+
+// A file system that cannot punch holes keeps the blocks, and later objects use them again.
+void DiskFile::erase(std::vector<Extent> ranges) {
+  std::ranges::sort(ranges, {}, &Extent::offset);
+  for (auto next = ranges.begin(); next != ranges.end();) {
+    const std::uint64_t from = next->offset;
+    std::uint64_t to = from;
+    for (; next != ranges.end() && next->offset <= to; ++next) to = std::max(to, next->end());
+    fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(from),
+              static_cast<off_t>(to - from));
+  }
+}
+
+}  // namespace plasmid::os

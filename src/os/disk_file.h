@@ -1,0 +1,40 @@
+// A file on disk that has no name, so that nothing is left of it however its process ends. It
+// leaves nothing in the page cache either: what is spilled must stop costing memory.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "os/fd.h"
+#include "store/spill_file.h"
+
+namespace plasmid::os {
+
+// Makes the directory if need be. Empty, with errno, if that or the file cannot be made.
+Fd open_nameless_file(const std::string& directory);
+std::uint64_t free_space(int file);
+
+class DiskFile {
+ public:
+  using Spans = std::span<const Disk::Span>;
+
+  DiskFile(Fd file, MutableBytes memory);
+
+  // These block, and give false with errno. A write has reached the device, so its errors are
+  // known.
+  bool write(Spans spans);
+  bool read(Spans spans);
+  void erase(std::vector<Extent> ranges);
+
+ private:
+  template <class Move>
+  bool move_all(Spans spans, Move move);
+  void drop_cached();
+
+  Fd file_;
+  MutableBytes memory_;
+};
+
+}  // namespace plasmid::os

@@ -1,0 +1,57 @@
+// Reads spilled objects back into the store for workers, and checks every block. Small objects
+// share a job, and large ones take turns with them.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "store/spill_file.h"
+#include "store/store.h"
+
+namespace plasmid {
+
+enum class Restored : std::uint8_t { kIntact, kDamaged, kUnreadable };
+
+class RestoreWaiter : public ListHook<RestoreWaiter> {
+ public:
+  // Unless it is intact, the copy is only on disk again. It must not destroy any waiter.
+  virtual void on_restored(Restored result) = 0;
+
+ protected:
+  ~RestoreWaiter() = default;
+};
+
+class Restorer {
+ public:
+  Restorer(Store& store, SpillFile& file) : store_(store), file_(file) {}
+
+  // REQUIRES: the copy is not in memory, and has room there.
+  void restore(const Pin& copy, RestoreWaiter& waiter);
+
+  void flush();
+  // Fails those who wait for a disk that is stuck.
+  void tick();
+
+ private:
+  struct Entry : ListHook<Entry> {
+    Pin copy;
+    List<RestoreWaiter> waiters;
+    // Data blocks that have been checked, and those that have been asked for.
+    std::uint32_t checked = 0;
+    std::uint32_t asked = 0;
+  };
+
+  static std::uint64_t ask(Entry& entry, std::uint64_t bytes, Disk::Spans& spans);
+  void on_read(bool succeeded);
+  bool check(Entry& entry);
+  void finish(Entry& entry, Restored result);
+
+  Store& store_;
+  SpillFile& file_;
+  StableMap<const Copy*, Entry> entries_;
+  List<Entry> queued_;
+  List<Entry> reading_;
+  std::size_t one_at_a_time_ = 0;  // After a job has failed, to find out whose fault that was.
+};
+
+}  // namespace plasmid

@@ -1,0 +1,211 @@
+"""Primaries on disk, and disks that fill up, fail or lie."""
+
+import contextlib
+import os
+import random
+import resource
+from pathlib import Path
+
+import pytest
+
+import plasmid
+from support import KIB, MIB, PATIENCE_SECONDS, in_parallel, pattern, wait_until, wait_until_empty
+
+STORE = 16 * MIB
+
+
+@pytest.fixture
+def start_spilling(start_cluster, scratch):
+    def start(nodes: int = 2, **options) -> plasmid.LocalCluster:
+        return start_cluster(nodes, store=STORE, spill_dir=scratch, **options)
+
+    return start
+
+
+@pytest.fixture
+def spill_file(scratch):
+    """A path to a node's file, which has no name of its own."""
+
+    def find(node) -> Path:
+        for link in Path(f"/proc/{node.pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if link.readlink().is_relative_to(scratch):
+                    return link
+        raise AssertionError("the node has no spill file")
+
+    return find
+
+
+def fill(store, total: int, sizes=(0, 700, 9 * KIB, 200 * KIB, 300 * KIB, 3 * MIB)) -> dict:
+    choices, buffers = random.Random(total), []
+    while sum(map(len, buffers)) < total:
+        buffers.append(pattern(len(buffers), choices.choice(sizes)))
+    return dict(zip(store.put_many(buffers), buffers, strict=True))
+
+
+def put_until_full(store) -> tuple[dict, plasmid.StoreFull]:
+    saved = {}
+    with pytest.raises(plasmid.StoreFull) as caught:
+        for seed in range(1000):
+            saved[store.put(pattern(seed, MIB))] = pattern(seed, MIB)
+    return saved, caught.value
+
+
+def assert_readable(store, objects: dict, refs=None) -> None:
+    for ref in objects if refs is None else refs:
+        assert bytes(store.get(ref, timeout=PATIENCE_SECONDS)) == objects[ref]
+
+
+def test_random_reads_over_five_times_the_store_are_right(start_spilling):
+    cluster = start_spilling()
+    objects = fill(cluster.connect(0), 5 * STORE)
+
+    def read(index, seed):
+        refs = random.Random(seed).choices(list(objects), k=200)
+        return lambda: assert_readable(cluster.connect(index), objects, refs)
+
+    in_parallel(*(read(seed % 2, seed) for seed in range(6)))
+    assert {ref: bytes(view) for ref, view in cluster.connect(0).stream(objects)} == objects
+
+
+def test_small_objects_are_written_many_at_a_time(start_spilling):
+    cluster = start_spilling(1)
+    store = cluster.connect()
+    refs = store.put_many([bytes(KIB)] * (3 * STORE // KIB))
+    writes = Path(f"/proc/{cluster.nodes[0].pid}/io").read_text().partition("syscw:")[2].split()[0]
+    assert store.stats()["spilled_bytes"] >= 2 * STORE
+    assert int(writes) < len(refs) / 100
+
+
+def test_cache_is_evicted_before_anything_spills(start_spilling):
+    cluster = start_spilling(3)
+    store = cluster.connect(0)
+    fill(store, STORE // 2, sizes=[MIB])
+    for index in (1, 2):
+        assert_readable(store, fill(cluster.connect(index), STORE - 2 * MIB, sizes=[MIB]))
+    assert store.stats()["spilled_bytes"] == 0
+
+
+def test_peers_are_served_from_the_file_while_views_fill_the_store(start_spilling):
+    cluster = start_spilling()
+    store = cluster.connect(0)
+    objects = fill(store, 2 * STORE)
+    view = store.get(store.put(bytes(STORE - 8 * KIB)))
+    assert_readable(cluster.connect(1), objects)
+    view.release()
+
+
+def test_two_full_nodes_scatter_to_each_other_and_read_what_the_other_spilled(start_spilling):
+    cluster = start_spilling(full_timeout="1h")
+    stores = [cluster.connect(index) for index in (0, 1)]
+    kept = [fill(store, 2 * STORE) for store in stores]
+
+    def exchange(mine, other):
+        buffers = [pattern(seed, 500 * KIB) for seed in range(60)]
+        homes = [stores[other].node] * len(buffers)
+        refs = stores[mine].scatter(buffers, homes, timeout=PATIENCE_SECONDS)
+        assert_readable(stores[mine], kept[other] | dict(zip(refs, buffers, strict=True)))
+
+    in_parallel(lambda: exchange(0, 1), lambda: exchange(1, 0))
+
+
+def test_adopted_pages_are_spilled_once_and_outlive_their_first_id(start_spilling):
+    cluster = start_spilling()
+    store = cluster.connect(0)
+    ref = store.put(pattern(1, 10 * MIB))
+    adopted = {store.adopt(ref): pattern(1, 10 * MIB) for _ in range(2)}
+    store.free(ref)
+    store.create(STORE - MIB).discard()
+    assert 10 * MIB <= store.stats()["spilled_bytes"] < 11 * MIB
+    assert_readable(cluster.connect(1), adopted)
+    assert_readable(store, adopted)
+
+
+def test_the_disk_is_given_back_when_objects_end(start_spilling, spill_file, scratch):
+    cluster = start_spilling(1)
+    store, file = cluster.connect(), spill_file(cluster.nodes[0])
+    refs = list(fill(store, 4 * STORE))
+    assert file.stat().st_blocks * 512 >= 3 * STORE
+    store.free(refs[::2])
+    store.close()
+    wait_until_empty(cluster.connect())
+    wait_until(lambda: file.stat().st_blocks * 512 <= 64 * KIB, "the file has no blocks")
+
+    fill(cluster.connect(), 2 * STORE)
+    cluster.nodes[0].kill()
+    assert list(scratch.iterdir()) == []
+
+
+def test_at_the_spill_limit_puts_fail_and_all_that_was_saved_can_be_read(start_spilling):
+    cluster = start_spilling(spill_limit=STORE, timeout=4, full_timeout=1)
+    store = cluster.connect(0)
+    saved, error = put_until_full(store)
+    assert "--spill-limit" in str(error) and 28 <= len(saved) <= 32
+    assert_readable(store, saved)
+    assert_readable(cluster.connect(1), saved)
+
+
+def test_a_failing_disk_loses_nothing_and_is_used_again_once_it_works(start_spilling):
+    cluster = start_spilling(timeout=4, full_timeout=2)
+    store, pid = cluster.connect(0), cluster.nodes[0].pid
+    before = resource.prlimit(pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (10 * MIB, before[1]))
+    saved, error = put_until_full(store)
+    assert "--spill-dir fails" in str(error) and "too large" in cluster.nodes[0].log.read_text()
+    assert_readable(store, saved)
+    assert_readable(cluster.connect(1), saved)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, before)
+    assert_readable(store, saved | fill(store, 2 * STORE))
+
+
+def spill_first(store, size: int) -> tuple[plasmid.Ref, dict]:
+    """An object at the start of the spill file, and others after it."""
+    first = store.put(pattern(7, size))
+    others = fill(store, 2 * STORE)
+    store.create(STORE - MIB).discard()
+    return first, others
+
+
+@pytest.mark.parametrize("size", [5 * KIB, 2 * MIB])
+@pytest.mark.parametrize("reader", [0, 1], ids=["here", "elsewhere"])
+def test_a_damaged_file_costs_only_the_object_that_was_hit(
+    start_spilling, spill_file, size, reader
+):
+    cluster = start_spilling(timeout=4)
+    damaged, others = spill_first(cluster.connect(0), size)
+    with spill_file(cluster.nodes[0]).open("r+b") as file:
+        file.seek(size - 10)
+        file.write(b"rot")
+    with pytest.raises(plasmid.ObjectCorrupt):
+        cluster.connect(reader).get(damaged)
+    assert_readable(cluster.connect(reader), others)
+
+
+def test_another_copy_stands_in_for_a_damaged_one(start_spilling, spill_file):
+    cluster = start_spilling()
+    store = cluster.connect(0)
+    damaged, _ = spill_first(store, 2 * MIB)
+    cluster.connect(1).get(damaged).release()
+    with spill_file(cluster.nodes[0]).open("r+b") as file:
+        file.write(b"rot")
+    assert store.get(damaged) == pattern(7, 2 * MIB)
+
+
+@pytest.mark.parametrize("reader", [0, 1], ids=["here", "elsewhere"])
+def test_a_file_that_cannot_be_read_gives_an_error_and_destroys_nothing(
+    start_spilling, spill_file, reader
+):
+    cluster = start_spilling(timeout=4)
+    ref, _ = spill_first(cluster.connect(0), 2 * MIB)
+    file = spill_file(cluster.nodes[0])
+    contents = file.read_bytes()
+    os.truncate(file, 0)
+    with pytest.raises(plasmid.ObjectLost):
+        cluster.connect(reader).get(ref)
+    file.write_bytes(contents)
+    assert cluster.connect(reader).get(ref) == pattern(7, 2 * MIB)
+
+
+def test_a_spill_dir_that_cannot_be_used_is_refused(start_cluster):
+    with pytest.raises(plasmid.ClusterError, match="--spill-dir /dev/null/below"):
+        start_cluster(1, spill_dir="/dev/null/below")
