@@ -141,7 +141,7 @@ def a_late_report_that_only_a_bystanders_stall_explains(record, stalled):
     record.get(10, 12.5, "OwnerDied")
 
 
-@story(Promise.OWNER_DEADLINE, 12.49, 12.51)
+@story(Promise.OWNER_DEADLINE, 12.59, 12.61)
 def a_late_report_of_the_second_of_two_failures(record, end):
     record.fault("cut receiving", READER, 10, 10.6)
     record.fault("freeze node", OWNER, 10.5, 20)
@@ -218,6 +218,28 @@ def a_push_out_of_order(record, seen):
 def a_push_confirmed_too_soon(record, looked):
     record.push(2, 3, True)
     record.call(READER, "look", "ab", looked, 3.2, [True, False])
+
+
+@story(Promise.TWO_COPIES, [HOME, OTHER], [HOME])
+def one_copy_where_two_were_confirmed(record, holders):
+    record.call(OWNER, "scatter", "c", 2, 2.1, [9], to=[HOME], sums=[CRC], copies=2)
+    record.call(OWNER, "locate", "c", 2.2, 2.3, [holders])
+
+
+@story(Promise.JUSTIFIED, [HOME, OTHER], [HOME])
+def lost_with_one_of_two_copies(record, killed):
+    record.call(OWNER, "scatter", "c", 2, 2.1, [9], to=[HOME], sums=[CRC], copies=2)
+    record.call(OWNER, "locate", "c", 2.2, 2.3, [[HOME, OTHER]])
+    for host in killed:
+        record.fault("kill node", host, 10, 11)
+    record.call(READER, "get", "c", 12, 12.1, ["ObjectLost"])
+
+
+@story(Promise.JUSTIFIED, "kill node", "kill worker")
+def a_detached_object_that_dies_with_its_creator(record, kill):
+    record.call(OWNER, "scatter", "c", 2, 2.1, [9], to=[HOME], sums=[CRC], detached=True)
+    record.fault(kill, OWNER, 10, 10)
+    record.call(READER, "get", "c", 12, 12.1, ["OwnerDied"])
 
 
 @story(Promise.NO_CRASH, False, True)

@@ -54,6 +54,8 @@ class _Checker:
                 self._judge(Promise.JUSTIFIED, justified, call, complaint)
             if call.verb == "get":
                 self._check_get(call, name, result)
+        if call.verb == "locate" and not call.said:
+            self._check_copies(call)
         if call.verb == "look" and not call.said:
             self._check_look(call)
         if call.verb == "stats" and not call.said:
@@ -63,13 +65,20 @@ class _Checker:
             if not kept or peak >= INFLIGHT_BYTES / 2:
                 self._judge(Promise.BUDGET, kept, call, str(stats))
 
+    def _check_copies(self, call: Call) -> None:
+        thing = self._history.objects[call.names[0]]
+        deaths = (self._outages.node_death(h, thing.put.start)[0] for h in self._history.plan.hosts)
+        none_can_be_missed = call.end < min(thing.put.start + self._timeout / 2, *deaths)
+        if thing.copies > 1 and none_can_be_missed:
+            kept = len(call.results[0]) >= thing.copies
+            self._judge(Promise.TWO_COPIES, kept, call, f"{call.names} is on {call.results}")
+
     # Errors
 
     def _is_justified(self, call: Call, position: int, error: str) -> bool:
         if error == "NodeUnreachable":
             return self._met(call, self._outages.of_own_node(call.worker)) or (
-                call.verb in ("push", "scatter")
-                and self._met(call, self._outages.of_node(call.host, call.to[position]))
+                call.verb in ("push", "scatter") and self._had_nowhere_to_go(call, position)
             )
         if call.verb not in ("get", "free", "locate", "push", "scatter"):
             return False
@@ -82,6 +91,14 @@ class _Checker:
             return not any(self._could_serve(call, *copy) for copy in self._recorded(call, thing))
         return False
 
+    def _had_nowhere_to_go(self, call: Call, position: int) -> bool:
+        def is_out(host: int) -> bool:
+            return self._met(call, self._outages.of_node(call.host, host))
+
+        others = (host for host in self._history.plan.hosts if host != call.to[position])
+        wants_two = self._history.objects[call.names[position]].copies > 1
+        return is_out(call.to[position]) or (wants_two and all(map(is_out, others)))
+
     def _met(self, call: Call, outage: Outage) -> bool:
         planned = outage._replace(maybe_or_stalled=outage.maybe)
         if self._outages.allows_error(planned, call.start, call.end):
@@ -92,7 +109,11 @@ class _Checker:
 
     def _recorded(self, call: Call, thing: Object) -> Iterator[tuple[int, float]]:
         """Hosts whose copy the owner must know of, each with a time before that copy was made."""
-        yield thing.home, thing.put.start
+        if thing.copies == 1:
+            yield thing.home, thing.put.start
+        for locate in thing.locates:
+            if locate.end + self._clock_error < call.start:
+                yield from ((host, thing.put.start) for host in locate.results[0])
         for host, fetch, result in thing.fetches:
             known = fetch.end + self._timeout / 2
             if _succeeded(result) and known + self._clock_error < call.start:
@@ -127,6 +148,9 @@ class _Checker:
 
     def _count_survival(self, call: Call, thing: Object, owner: Outage) -> None:
         """These promises break as an error without a cause. Here is how often they held."""
+        creator = self._outages.of_owner(thing.owner.host, thing.put.worker).maybe_dead
+        outlived = creator.covers(call.start - self._timeout, call.end)
+        self._verdict.exercised[Promise.DETACHED] += outlived
         earlier = [
             result
             for host, fetch, result in thing.fetches
@@ -138,7 +162,7 @@ class _Checker:
         exercised[Promise.HEALING] += "OwnerDied" in earlier or "ObjectLost" in earlier
         home_is_dead = self._outages.node_death(thing.home, thing.put.end)[1] < call.start
         if home_is_dead or home.surely.covers(call.start, call.end):
-            exercised[Promise.OTHER_COPY] += 1
+            exercised[Promise.SECOND_COPY if thing.copies > 1 else Promise.OTHER_COPY] += 1
         else:
             met = (span for o in (home, owner) for span in o.surely.touching(call.start, call.end))
             exercised[Promise.SHORT_FAULTS] += any(b - a < self._timeout / 2 for a, b in met)
@@ -167,7 +191,7 @@ class _Checker:
         waited = _waited(call, own_node, self._outages.pauses(call.worker, with_node=False))
         self._hold_to_timeout(call, Promise.OWN_NODE_DEADLINE, waited)
         # A call with many objects waits for the last, so it is late only if it is late for each.
-        if call.verb in ("push", "scatter"):
+        if call.verb in ("push", "scatter") and self._history.objects[call.names[0]].copies == 1:
             outs = (self._outages.of_node(call.host, host).each for host in set(call.to))
             waited = min(_waited(call, out, pauses) for out in outs)
             self._hold_to_timeout(call, Promise.DESTINATION_DEADLINE, waited)
@@ -191,6 +215,8 @@ class _Checker:
 
     def _all_copies_out(self, call: Call, thing: Object) -> list[Span]:
         """When no host that might have had a block of the object could give one."""
+        if thing.copies > 1:
+            return []  # A repair may have put it anywhere.
         latest = {thing.home: thing.put.end}
         for host, fetch, _ in thing.fetches:
             if host != call.host and fetch.start <= call.end + self._clock_error:

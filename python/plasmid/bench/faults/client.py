@@ -3,6 +3,7 @@
 import itertools
 import zlib
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import plasmid
@@ -26,12 +27,12 @@ class Client:
         self._store = store
         self._recorder = recorder
         self._plan = plan
-        self._host = host
+        self.host = host
         self._worker = worker
         self._numbers = itertools.count()
 
     def put(self, buffers: Sequence[memoryview]) -> list[Item]:
-        homes = [self._host] * len(buffers)
+        homes = [self.host] * len(buffers)
         return self._save("put", buffers, homes, lambda: self._store.put_many(buffers))
 
     def create(self, buffer: memoryview) -> list[Item]:
@@ -40,11 +41,13 @@ class Client:
                 draft.buffer[:] = buffer
             return [draft.ref]
 
-        return self._save("put", [buffer], [self._host], write_in_place)
+        return self._save("put", [buffer], [self.host], write_in_place)
 
-    def scatter(self, buffers: Sequence[memoryview], homes: Sequence[int]) -> list[Item]:
+    def scatter(self, buffers: Sequence[memoryview], homes: Sequence[int], **how) -> list[Item]:
+        """`how` may have `copies` and `detached`."""
         nodes = [self._plan.node_name(home) for home in homes]
-        return self._save("scatter", buffers, homes, lambda: self._store.scatter(buffers, nodes))
+        action = partial(self._store.scatter, buffers, nodes, **how)
+        return self._save("scatter", buffers, homes, action, **how)
 
     def get(self, items: Sequence[Item]) -> dict[Item, memoryview]:
         def fetch() -> list[memoryview]:
@@ -83,7 +86,7 @@ class Client:
         return all(result is True for result in self._call("free", _names(items), free_all))
 
     def locate(self, item: Item) -> None:
-        self._call("locate", [item.name], lambda: [self._store.locations(item.ref)])
+        self._call("locate", [item.name], lambda: [self._store.locations(item.ref)], self._hosts_of)
 
     def stats(self) -> None:
         self._call("stats", [], lambda: [self._store.stats()])
@@ -95,12 +98,20 @@ class Client:
         sums = {item.name: zlib.crc32(view) for item, view in views.items()}
         self._recorder.write("views", worker=self._worker, at=now(), sums=sums)
 
+    def _hosts_of(self, nodes: Sequence[str]) -> list[int]:
+        return [host for host in self._plan.hosts if self._plan.node_name(host) in nodes]
+
     def _save(
-        self, verb: str, buffers: Sequence[memoryview], homes: Sequence[int], action: Callable
+        self,
+        verb: str,
+        buffers: Sequence[memoryview],
+        homes: Sequence[int],
+        action: Callable,
+        **how,
     ) -> list[Item]:
         names = [f"{self._worker}:{next(self._numbers)}" for _ in buffers]
         sums = [zlib.crc32(buffer) for buffer in buffers]
-        refs = self._call(verb, names, action, lambda ref: ref.size, to=homes, sums=sums)
+        refs = self._call(verb, names, action, lambda ref: ref.size, to=homes, sums=sums, **how)
         return [Item(*pair) for pair in _successes(names, refs).items()]
 
     def _call(

@@ -42,14 +42,13 @@ class Call:
 @dataclass(eq=False)
 class Object:
     put: Call
+    owner: Worker  # Of a detached object, a stand-in that only its node's faults can touch.
+    copies: int
     home: int
     checksum: int
     frees: list[Call] = field(default_factory=list)
     fetches: list[tuple[int, Call, object]] = field(default_factory=list)  # To where, and result.
-
-    @property
-    def owner(self) -> Worker:
-        return self.put.worker
+    locates: list[Call] = field(default_factory=list)  # Those that were answered.
 
 
 @dataclass(frozen=True)
@@ -74,6 +73,7 @@ class History:
         self.views: list[dict] = []
         self.crashes: list[str] = []
         self._plans: list[Plan] = []
+        self._nodes: dict[Worker, Worker] = {}
         self._calls: dict[tuple[str, int], Call] = {}
         for event in events:
             getattr(self, f"_read_{event['event']}")(event)
@@ -117,6 +117,8 @@ class History:
         for position, name in enumerate(call.names):
             if call.verb == "free":
                 self.objects[name].frees.append(call)
+            elif call.verb == "locate" and isinstance(results[position], list):
+                self.objects[name].locates.append(call)
             elif call.verb in ("get", "push"):
                 host = call.to[position] if call.to else call.host
                 self.objects[name].fetches.append((host, call, results[position]))
@@ -157,8 +159,10 @@ class History:
         call = Call(worker, number, event["verb"], event["names"], event["start"], to)
         self._calls[worker.name, number] = call
         if "sums" in event:
+            node = self._nodes.setdefault(worker, Worker("node", worker.host, worker.node_pid))
+            owner, copies = node if event.get("detached") else worker, event.get("copies", 1)
             for name, home, checksum in zip(call.names, to, event["sums"], strict=True):
-                self.objects[name] = Object(call, home, checksum)
+                self.objects[name] = Object(call, owner, copies, home, checksum)
 
     def _read_return(self, event: dict) -> None:
         call = self._calls[event["worker"], event["number"]]

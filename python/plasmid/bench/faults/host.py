@@ -54,6 +54,9 @@ def run_host(plan: Plan, rank: int, records: Path, node_options: Sequence[str]) 
     with launch.scratch_directory() as scratch, contextlib.ExitStack() as cleanup:
         options = [f"--timeout={plan.timeout * 1000:.0f}ms", f"--exit-with={os.getpid()}"]
         options += [f"--store={STORE_BYTES}", f"--inflight={INFLIGHT_BYTES}", *node_options]
+        peers = scratch / "peers"
+        peers.write_text("".join(f"{plan.node_name(host)}\n" for host in plan.hosts))
+        options.append(f"--peers={peers}")
         node = launch.Node(scratch, rank, plan.node_name(rank), options)
         node.log = records / node.log.name
         host = _Host(plan, rank, records, node)

@@ -5,6 +5,7 @@ was so is what can demand one.
 """
 
 import functools
+import itertools
 import math
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -17,13 +18,18 @@ _NEVER = (math.inf, math.inf)
 
 
 class Outage(NamedTuple):
-    # Deadlines run from each failure by itself. When one ends inside another, an answer that it
-    # held up can get through, and the silence is not the sum of the two.
-    each: list[Span]
+    each: list[Span]  # The failures one by one, each with a deadline of its own.
     surely: Spans
     maybe: Spans
     maybe_or_stalled: Spans
     maybe_dead: Spans
+
+
+def _after_old_answers(failure: Span, faults: Sequence[Fault]) -> list[Span]:
+    """Splits a failure where an older one ends, and may let through the answers that it held up."""
+    start, end = failure
+    older = [f for f in faults if f.kind != "kill node" and f.surely[0] < start < f.maybe[1] < end]
+    return list(itertools.pairwise([start, *sorted(f.maybe[1] for f in older), end]))
 
 
 class Outages:
@@ -104,7 +110,7 @@ class Outages:
         maybe = Spans((fault.maybe for fault in faults), maybe_dead)
         each = [*(fault.surely for fault in faults), (surely_dead_from, math.inf)]
         return Outage(
-            each=each,
+            each=[part for span in each for part in _after_old_answers(span, faults)],
             surely=Spans(each),
             maybe=maybe,
             maybe_or_stalled=Spans(maybe, *(self._history.stalls[host] for host in hosts)),

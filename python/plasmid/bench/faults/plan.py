@@ -66,6 +66,10 @@ class Plan:
     def mail_address(self, host: int, slot: int) -> tuple[str, int]:
         return self.addresses[host], self.port + 1 + slot
 
+    def last_node_kill(self, host: int) -> float:
+        kills = (fault.at for fault in self.faults(host) if fault.kind == "kill node")
+        return max(kills, default=self.start)
+
     def faults(self, host: int) -> Iterator[Fault]:
         """One after another on each host, and so overlapping freely between hosts."""
         draw = random.Random(f"{self.seed} {host}")

@@ -26,6 +26,7 @@ _BATCH = 16
 _REST_SECONDS = 0.25  # The mean, between two calls of a thread.
 _LIFE_TIMEOUTS = (0.5, 4)  # Of an object, before its owner frees it.
 _REMEMBERED = 64
+_KINDS_OF_MAIL = ("arguments", "index", "push", "later")
 
 Batch = list[Item]
 
@@ -40,8 +41,10 @@ class Traffic:
         self._plan = plan
         self._mail = mail
         self._noise = noise
+        # A killed worker cannot free what it detached, so only its node's death can clear that up.
+        self._may_detach_until = plan.last_node_kill(client.host)
         self._random = random.Random(f"{plan.seed} {worker}")
-        self._inboxes = {kind: queue.SimpleQueue() for kind in ("arguments", "index", "push")}
+        self._inboxes = {kind: queue.SimpleQueue() for kind in _KINDS_OF_MAIL}
         self._read: deque[Batch] = deque(maxlen=_REMEMBERED)
         self._failed: deque[Batch] = deque(maxlen=_REMEMBERED)
         self._owned: list[tuple[float, Batch]] = []
@@ -51,7 +54,13 @@ class Traffic:
         """Returns when goes_on() is false and every call has returned."""
         threading.Thread(target=self._sort_mail, daemon=True).start()
         steps = [self._produce, self._produce, self._gather, self._gather, self._revisit]
-        steps += [self._retry, self._fetch_index, self._watch_push, self._keep_house]
+        steps += [
+            self._retry,
+            self._read_later,
+            self._fetch_index,
+            self._watch_push,
+            self._keep_house,
+        ]
 
         def repeat(step: Callable[[], None]) -> None:
             while goes_on():
@@ -74,7 +83,7 @@ class Traffic:
     def _produce(self) -> None:
         self._rest()
         # Every host fetches each index, so a larger cluster makes them more rarely.
-        weights = {self._put: 3, self._scatter: 3, self._push: 2}
+        weights = {self._put: 3, self._scatter: 3, self._push: 2, self._scatter_to_last: 2}
         weights[self._broadcast] = 2 / len(self._plan.hosts)
         self._random.choices(list(weights), list(weights.values()))[0]()
 
@@ -85,6 +94,19 @@ class Traffic:
         hosts = self._random.choices(self._plan.hosts, k=self._random.choice([1, 1, 4]))
         homes = self._random.choices(hosts, k=_BATCH)
         self._offer(self._own(self._client.scatter(self._arguments(), homes)))
+
+    def _scatter_to_last(self) -> None:
+        """With two copies, or detached, or both."""
+        detached = now() < self._may_detach_until and self._random.random() < 0.5
+        copies = self._random.choice([1, 2]) if detached else 2
+        buffers = self._arguments()[:4]
+        homes = [self._random.choice(self._plan.hosts)] * len(buffers)
+        items = self._own(self._client.scatter(buffers, homes, copies=copies, detached=detached))
+        for item in items:
+            self._client.locate(item)  # Tells the checker where the copies are.
+        self._offer(items)
+        if items:  # For a reader that comes late, when a holder may have died.
+            self._send("later", items, self._random.choice(self._plan.hosts))
 
     def _push(self) -> None:
         buffers = self._arguments()
@@ -119,6 +141,11 @@ class Traffic:
 
     def _fetch_index(self) -> None:
         self._get(self._next("index"))
+
+    def _read_later(self) -> None:
+        for item in self._next("later"):
+            self._rest()
+            self._get([item])
 
     def _revisit(self) -> None:
         """Asks again for what is cached here, and by now may be freed or have no owner."""

@@ -25,6 +25,9 @@ class Promise(StrEnum):
     ZERO = "4c memory returns to zero"
     PUSH_ORDER = "5a pushed objects appear in order"
     PUSH_ARRIVES = "5a what a push confirmed is there"
+    TWO_COPIES = "6a copies=2 is on two nodes when it returns"
+    SECOND_COPY = "6b with two copies, losing one loses nothing"
+    DETACHED = "7a a detached object outlives its creator"
     NO_CRASH = "-  no node or worker crashes"
 
 
