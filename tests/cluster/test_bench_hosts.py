@@ -79,11 +79,10 @@ def test_a_host_that_dies_is_named_by_all_the_others(launcher, rank):
     assert_all_report(hosts, f"lost touch with rank {rank} ")
 
 
-def test_a_node_that_cannot_start_is_named_by_all(launcher, tmp_path):
+def test_all_hosts_say_why_one_could_not_start_its_node(launcher, tmp_path):
     log = {4: [f"--node-log={tmp_path}/missing/log"]}
     hosts = [launcher.start(rank, *log.get(rank, [])) for rank in range(HOSTS)]
-    assert_all_report([hosts.pop(4)], "missing/log")
-    assert_all_report(hosts, "rank 4 (")
+    assert_all_report(hosts, "missing/log")
 
 
 def test_a_frozen_host_is_named_when_patience_ends(launcher):

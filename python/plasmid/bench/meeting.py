@@ -253,8 +253,11 @@ class _Guest(Meeting):
 
     def _fail(self, reason: str) -> None:
         self._line.send(failure=reason)
-        with contextlib.suppress(BenchError):  # This host reports its own error.
+        try:
             self._attend(lambda: False, _VERDICT_SECONDS)
+        except _Verdict as verdict:  # The error here may be a mere consequence.
+            here = "" if reason in str(verdict) else f"\nhere: {reason}"
+            raise _Verdict(f"{verdict}{here}") from None
 
     def _answer(self, name: str) -> Any:
         # Twice, for rank 0 may begin to wait for the others only when its own part is done.
