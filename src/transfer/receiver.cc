@@ -44,6 +44,7 @@ Receiver::Landed Receiver::land(PeerId peer, const wire::Piece& piece) {
     enlist(to_acknowledge_, inlet);
   }
   inlet.granted.pop_front();
+  inlet.has_delivered = true;
   if (inlet.granted.empty()) inlet.wait.reset();
   for (std::size_t lane = 0; lane < kLanes; ++lane) {
     if (!inlet.queues[lane].wants.empty()) turns_[lane].join(inlet.queues[lane]);
@@ -75,7 +76,7 @@ void Receiver::flush() {
 
 Step Receiver::grant_next(Queue& queue, Window& window) {
   Inlet& inlet = *queue.inlet;
-  const bool stalled = !inlet.granted.empty() && inlet.granted.front().charge.is_overdue();
+  const bool stalled = is_stalled(inlet.granted, inlet.has_delivered);
   if (stalled || inlet.granted.size() == wire::kMostGrants) return {Step::Kind::kIdle};
   for (; !queue.wants.empty(); queue.wants.pop_front()) {
     Want& want = queue.wants.front();
@@ -94,6 +95,7 @@ void Receiver::grant(Inlet& inlet, Want& want, const Range& range, Window& windo
   if (!inlet.wait) inlet.wait.emplace(peers_, inlet.peer);
   want.granted_.push_back(inlet.granted.emplace_back(want, range, window));
   ++want.granted_count_;
+  inlet.has_delivered = false;
   const auto length = static_cast<std::uint32_t>(range.place.length);
   peers_.send(inlet.peer, wire::Grant{range.object, range.block, length});
   want.on_granted(range.block);

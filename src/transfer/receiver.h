@@ -111,6 +111,7 @@ class Receiver {
     std::deque<Granted> granted;
     std::optional<Peers::Wait> wait;  // While anything is granted, even if it is revoked.
     std::uint64_t to_acknowledge = 0;
+    bool has_delivered = false;  // Since the last grant.
   };
 
   Step grant_next(Queue& queue, Window& window);

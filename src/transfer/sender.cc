@@ -24,6 +24,7 @@ bool Sender::on_ack(PeerId peer, const wire::Ack& ack) {
   for (std::uint64_t i = 0; i < ack.pieces; ++i) {
     outlet->unacknowledged.front().charge.note_delivery();
     outlet->unacknowledged.pop_front();
+    outlet->has_delivered = true;
   }
   if (outlet->unacknowledged.empty()) outlet->wait.reset();
   if (!outlet->grants.empty()) turns_.join(*outlet);
@@ -44,8 +45,7 @@ std::optional<Excerpts::Excerpt> Sender::locate(Outlet& outlet, const Copy* copy
 }
 
 Step Sender::send_next(Outlet& outlet) {
-  const auto& sent = outlet.unacknowledged;
-  const bool stalled = !sent.empty() && sent.front().charge.is_overdue();
+  const bool stalled = is_stalled(outlet.unacknowledged, outlet.has_delivered);
   if (stalled || outlet.grants.empty()) return {Step::Kind::kIdle};
 
   const wire::Grant grant = outlet.grants.front();
@@ -59,6 +59,7 @@ Step Sender::send_next(Outlet& outlet) {
   }
   if (!window_.is_under_ceiling(grant.length)) return {Step::Kind::kAtCeiling};
 
+  outlet.has_delivered = false;
   outlet.pop_grant();
   if (!outlet.wait) outlet.wait.emplace(peers_, outlet.peer);
   outlet.unacknowledged.emplace_back(Pin(store_, *copy), window_, grant.length).excerpt =

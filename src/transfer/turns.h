@@ -26,6 +26,15 @@ struct Turn : ListHook<Turn> {
   std::int64_t credit = 0;  // A piece may overdraw it. The debt is paid in missed turns.
 };
 
+// A peer with an overdue piece gets no more, unless it is still delivering and about to run dry. On
+// a slow link large pieces are always overdue, and it would lose its share between rounds.
+template <class Pieces>
+bool is_stalled(const Pieces& in_flight, bool has_delivered_since_last) {
+  constexpr std::size_t kEnoughToKeepBusy = 4;
+  if (in_flight.empty() || !in_flight.front().charge.is_overdue()) return false;
+  return !has_delivered_since_last || in_flight.size() >= kEnoughToKeepBusy;
+}
+
 template <class Member>
 class Turns {
  public:

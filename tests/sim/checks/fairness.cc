@@ -9,9 +9,9 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr std::uint64_t kBacklog = 12 * kMiB;
-constexpr std::uint64_t kMeasured = 8 * kMiB;
+constexpr std::uint64_t kMeasured = 6 * kMiB;
 // Shares are equal to within what is in flight.
-constexpr std::uint64_t kTolerance = 2 * kMiB;
+constexpr std::uint64_t kTolerance = kMeasured / 4;
 
 using Objects = std::vector<Object*>;
 
@@ -43,14 +43,22 @@ void check_fairness(World& world, Machines& machines) {
     freeze = &world.outages.begin({Outage::Kind::kStopped, machines.back()->id()});
     shares = shares.first(shares.size() - 1);
   }
-  while (std::ranges::max(shares) < kMeasured && run.now() - start < 10 * run.scenario.timeout &&
-         run.violation().empty()) {
-    run.advance(milliseconds(1));
-  }
+  const auto advance_while = [&](auto holds) {
+    const Time limit = start + 10 * run.scenario.timeout;
+    while (holds() && run.now() < limit && run.violation().empty()) run.advance(milliseconds(1));
+  };
+  // The first to ask has the window to itself for a moment.
+  advance_while([&] { return std::ranges::min(shares) < kMiB; });
+  const std::vector before(shares.begin(), shares.end());
+  std::vector<std::uint64_t> gains(shares.size());
+  advance_while([&] {
+    std::ranges::transform(shares, before, gains.begin(), std::minus());
+    return std::ranges::max(gains) < kMeasured;
+  });
 
-  const auto [least, most] = std::ranges::minmax(shares);
+  const auto [least, most] = std::ranges::minmax(gains);
   if (most - least > kTolerance) {
-    run.violate("5b equal shares", "one destination has {} bytes and another {}", most, least);
+    run.violate("5b equal shares", "one destination gains {} bytes and another {}", most, least);
   }
   const std::uint64_t bytes = std::reduce(shares.begin(), shares.end());
   const Duration ideal(bytes * std::nano::den / run.scenario.bytes_per_second);
