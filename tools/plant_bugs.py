@@ -66,6 +66,8 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=2)
     args = parser.parse_args()
     copy_source()
+    if failure := first_failure(args.jobs):
+        sys.exit(f"nothing is planted, and yet: {failure}")
     caught = [is_caught(name, bugs[name], args.jobs) for name in args.names]
     return 0 if all(caught) else 1
 

@@ -180,7 +180,8 @@ void Arrivals::settle_front(Stream& stream) {
     stored.offers = 0;
   };
   for (; stream.started > 0 && stream.offers.front().outcome; --stream.started) {
-    if (const Failure failure = make_visible(stream.offers.front())) {
+    if (restart_if_damaged(stream.offers.front())) break;
+ if (const Failure failure = make_visible(stream.offers.front())) {
       send_stored();
       peers_.send(stream.peer, wire::Refused{failure});
     } else {
@@ -191,6 +192,15 @@ void Arrivals::settle_front(Stream& stream) {
     if (stream.offers.empty()) --busy_streams_;
   }
   send_stored();
+}
+
+// The copy here went bad while it waited for its turn. True if another is being fetched.
+bool Arrivals::restart_if_damaged(Arrival& arrival) {
+  if (!arrival.copy || arrival.copy->dropped != ErrorCode::kObjectCorrupt) return false;
+  arrival.copy = {};
+  arrival.outcome.reset();
+  if (!try_start(arrival)) arrival.outcome = failure_here(ErrorCode::kObjectCorrupt, Cause::kNoCopy);
+  return !arrival.outcome;
 }
 
 Failure Arrivals::make_visible(Arrival& arrival) {

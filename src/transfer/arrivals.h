@@ -78,7 +78,8 @@ class Arrivals {
   static std::size_t first_to_give_way(const Stream& stream);
   void start_more(Stream& stream);
   void settle_front(Stream& stream);
-  Failure make_visible(Arrival& arrival);
+  bool restart_if_damaged(Arrival& arrival);
+ Failure make_visible(Arrival& arrival);
   Failure failure_here(ErrorCode code, Cause cause) const {
     return {code, cause, context_.settings.self};
   }
