@@ -200,8 +200,8 @@ void Leases::check(Lease& lease) {
   }
   if (lease.round && lease.ping == 0) lease.ping = peers_.ping(lease.node);
   start_round(lease);
-  const Time orphaned =
-      std::max(lease.unanswered_since + orphan_time, context_.now + context_.length_of(kAskAfter));
+  Time orphaned = lease.unanswered_since + orphan_time;
+  if (orphaned <= context_.now) orphaned = context_.now + context_.length_of(kAskAfter);
   check_by(lease, std::min(context_.now + orphan_time / 4, orphaned));
 }
 
@@ -228,10 +228,10 @@ void Leases::flush() {
   for (const ObjectId& id : store_.take_evicted()) note_gone(id, wire::Change::kGone);
   while (!checks_.empty() && checks_.begin()->first <= context_.now) {
     Lease& lease = *leases_.at(checks_.extract(checks_.begin()).value().second);
-    // A check is late when this node was frozen, which is no silence of the owner's.
+    // A check is this late when this node was frozen, which is no silence of the owner's.
     const Duration late = context_.now - std::exchange(lease.check_at, kNever);
-    if (lease.unanswered_since != kNever) {
-      lease.unanswered_since = std::min(lease.unanswered_since + late, context_.now);
+    if (late > context_.length_of(kBriefly) && lease.unanswered_since != kNever) {
+ lease.unanswered_since = std::min(lease.unanswered_since + late, context_.now);
     }
     check(lease);
   }
