@@ -102,3 +102,19 @@ live, `close()` now waits for it.
 Found by the core fuzzer after some 3 million inputs: a node without workers still had a table of seats. A fetch of a small
 object watches holders when it searches, but only large fetches said `Unwatch`. If the ref was false and the holder's copy
 was large, the holder had given it a seat. Every `Watch` now has its `Unwatch`.
+
+## A slow link, or a node's own freeze, orphaned copies
+Found by the simulator with a short `--orphan-time`. The time was read off the clock, so a node that woke from a long
+freeze, or whose `Confirm` was behind payload, dropped primaries of a living owner. Neither counts as silence now.
+
+## `ObjectLost` was late when the holder said that it had nothing
+Found by the simulator. A restarted holder was asked again at each tick, and so was waited for as long as a silent one. After
+a short cut that came to more than the timeout. A denial now counts as an answer.
+
+## `ObjectCorrupt` although a good copy was in reach
+Found by the simulator. A local copy that was found damaged while a get waited for its lease, or a push for its turn, failed
+that call. It is now fetched again if there is room.
+
+## Large pieces got less than their share of a slow link
+Found by the simulator: up to 30% less at 15 MB/s. They were always overdue, so their peer was treated as stalled until its
+pipeline had run dry. A peer that is still delivering now keeps a few pieces in flight.

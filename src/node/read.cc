@@ -23,7 +23,6 @@ void Read::begin(Reader& reader) {
   }
 }
 
-// A damaged copy has just given up its room, which a fetch of another can take.
 void Read::on_restored(Restored result) {
   Transfer& transfer = reader_->transfer();
   const Address& self = transfer.context.settings.self;
@@ -33,14 +32,21 @@ void Read::on_restored(Restored result) {
     return settle({ErrorCode::kObjectLost, Cause::kDiskFailed, self});
   }
   transfer.leases.condemn(*copy);
+  begin_again();
+}
+
+// A damaged copy gives up its room, which a fetch of another can take.
+void Read::begin_again() {
+  Transfer& transfer = reader_->transfer();
   copy = {};
   if (take_room(transfer.store)) return begin(*reader_);
-  settle({ErrorCode::kObjectCorrupt, Cause::kNone, self});
+  settle({ErrorCode::kObjectCorrupt, Cause::kNone, transfer.context.settings.self});
 }
 
 void Read::on_fetched(const Failure& result) {
   Transfer& transfer = reader_->transfer();
   if (result) return settle(result);
+  if (copy->dropped == ErrorCode::kObjectCorrupt) return begin_again();
   if (copy->is_dropped()) return settle(why_dropped(*copy, ref, transfer.context.settings.self));
   transfer.leases.publish(copy, ref.owner_node);
   if (transfer.leases.is_fresh(*copy)) return settle({});

@@ -36,6 +36,7 @@ class Read final : private FetchWaiter, private OwnerWatch, private RestoreWaite
   void on_restored(Restored result) override;
   void on_renewed() override { on_fetched({}); }
   void on_owner_lost(const Failure& result) override { settle(result); }
+  void begin_again();
   void settle(const Failure& result);
 
   Reader* reader_ = nullptr;

@@ -181,7 +181,7 @@ void Arrivals::settle_front(Stream& stream) {
   };
   for (; stream.started > 0 && stream.offers.front().outcome; --stream.started) {
     if (restart_if_damaged(stream.offers.front())) break;
- if (const Failure failure = make_visible(stream.offers.front())) {
+    if (const Failure failure = make_visible(stream.offers.front())) {
       send_stored();
       peers_.send(stream.peer, wire::Refused{failure});
     } else {
@@ -199,7 +199,8 @@ bool Arrivals::restart_if_damaged(Arrival& arrival) {
   if (!arrival.copy || arrival.copy->dropped != ErrorCode::kObjectCorrupt) return false;
   arrival.copy = {};
   arrival.outcome.reset();
-  if (!try_start(arrival)) arrival.outcome = failure_here(ErrorCode::kObjectCorrupt, Cause::kNoCopy);
+  if (!try_start(arrival))
+    arrival.outcome = failure_here(ErrorCode::kObjectCorrupt, Cause::kNoCopy);
   return !arrival.outcome;
 }
 

@@ -231,7 +231,7 @@ void Leases::flush() {
     // A check is this late when this node was frozen, which is no silence of the owner's.
     const Duration late = context_.now - std::exchange(lease.check_at, kNever);
     if (late > context_.length_of(kBriefly) && lease.unanswered_since != kNever) {
- lease.unanswered_since = std::min(lease.unanswered_since + late, context_.now);
+      lease.unanswered_since = std::min(lease.unanswered_since + late, context_.now);
     }
     check(lease);
   }
