@@ -118,3 +118,7 @@ that call. It is now fetched again if there is room.
 ## Large pieces got less than their share of a slow link
 Found by the simulator: up to 30% less at 15 MB/s. They were always overdue, so their peer was treated as stalled until its
 pipeline had run dry. A peer that is still delivering now keeps a few pieces in flight.
+## A get that raced a push and a free waited for the next tick
+Found by `test_a_free_that_races_fetches_gives_the_bytes_or_says_freed`, where a tick is 30 s; about one race in 700. A push
+that joined a fetch began a search although the home had been asked and had yet to answer. The owner said "live", the
+home then "not here", and a search asks again only once a tick. A push now starts no search for a holder already asked.

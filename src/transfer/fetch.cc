@@ -40,6 +40,7 @@ void Fetch::add_waiter(FetchWaiter& waiter) {
 }
 
 void Fetch::try_holder(PeerId peer) {
+  if (find_source(sources_, peer) != nullptr) return;
   if (!can_add(peer)) return update_search();
   if (swarm_ || search_ || tools_.peers.is_suspect(peer)) {
     ask(peer);

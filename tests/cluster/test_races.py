@@ -70,6 +70,21 @@ def test_a_free_in_mid_transfer_leaves_no_copy_and_no_wrong_bytes(slow, backgrou
     wait_until_empty(*stores)
 
 
+def test_a_get_that_a_push_has_joined_hears_of_a_free_at_once(start_testbed, background):
+    testbed = start_testbed(3, timeout="1h")
+    owner, reader = testbed.connect(0), testbed.connect(2)
+    [ref] = owner.scatter([bytes(MIB)], [testbed.nodes[1].name])
+    testbed.wires[2][1].open.clear()
+    reading = background(reader.get, ref)
+    wait_until(lambda: reader.stats()["fetches"] == 1, "the home has been asked")
+    owner.push(ref, reader.node)
+    for _ in range(2):  # These follow the offer, and whatever the reader's node says to it.
+        reader.locations(ref)
+    owner.free(ref)
+    testbed.wires[2][1].open.set()
+    assert type(reading.exception(PATIENCE_SECONDS)) is plasmid.ObjectFreed
+
+
 def test_blocks_that_come_after_a_cancel_land_in_no_other_object(slow):
     holder, reader = slow.connect(0), slow.connect(1)
     ref = holder.put(data := random_bytes(LONG_TRANSFER))
