@@ -80,14 +80,14 @@ class _Checker:
             return self._met(call, self._outages.of_own_node(call.worker)) or (
                 call.verb in ("push", "scatter") and self._had_nowhere_to_go(call, position)
             )
-        if call.verb not in ("get", "free", "locate", "push", "scatter"):
+        if call.verb not in ("get", "adopt", "free", "locate", "push", "scatter"):
             return False
-        thing = self._history.objects[call.names[position]]
+        thing = self._history.objects[call.source or call.names[position]]
         if error == "ObjectFreed":
             return any(free.start <= call.end + self._clock_error for free in thing.frees)
         if error == "OwnerDied":
             return self._met(call, self._outages.of_owner(call.host, thing.owner))
-        if error == "ObjectLost" and call.verb == "get":
+        if error == "ObjectLost" and call.verb in ("get", "adopt"):
             return not any(self._could_serve(call, *copy) for copy in self._recorded(call, thing))
         return False
 

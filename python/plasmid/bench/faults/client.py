@@ -57,6 +57,28 @@ class Client:
 
         return _successes(items, self._call("get", _names(items), fetch, zlib.crc32))
 
+    def stream(self, items: Sequence[Item]) -> dict[Item, memoryview]:
+        """Recorded as a get: it makes the same promises."""
+
+        def take_all() -> list[memoryview | plasmid.Error]:
+            steps, results = iter(self._store.stream([item.ref for item in items])), {}
+            for _ in items:
+                try:
+                    results.update([next(steps)])
+                except plasmid.NodeUnreachable:
+                    raise
+                except plasmid.Error as error:
+                    results[error.ref] = error.with_traceback(None)
+            return [results[item.ref] for item in items]
+
+        return _successes(items, self._call("get", _names(items), take_all, zlib.crc32))
+
+    def adopt(self, item: Item, view: memoryview) -> list[Item]:
+        def action() -> list[plasmid.Ref]:
+            return [self._store.adopt(item.ref)]
+
+        return self._save("adopt", [view], [self.host], action, source=item.name)
+
     def push(self, items: Sequence[Item], host: int) -> list[Item]:
         """Pushes in two calls, since order is promised between calls as well as within one."""
 

@@ -30,6 +30,7 @@ class Call:
     names: list[str]
     start: float
     to: list[int]
+    source: str | None  # What an adopt was of.
     end: float = math.inf
     results: list | None = None
     said: dict[str, str] = field(default_factory=dict)
@@ -114,6 +115,8 @@ class History:
         results = call.results or [None] * len(call.names)
         if call.verb == "close":
             call.worker.closing = (call.start, call.end if call.results else math.inf)
+        if call.source:
+            self.objects[call.source].fetches.append((call.host, call, None))
         for position, name in enumerate(call.names):
             if call.verb == "free":
                 self.objects[name].frees.append(call)
@@ -156,7 +159,9 @@ class History:
     def _read_call(self, event: dict) -> None:
         worker, number = self.workers[event["worker"]], event["number"]
         to = event.get("to", [])
-        call = Call(worker, number, event["verb"], event["names"], event["start"], to)
+        call = Call(
+            worker, number, event["verb"], event["names"], event["start"], to, event.get("source")
+        )
         self._calls[worker.name, number] = call
         if "sums" in event:
             node = self._nodes.setdefault(worker, Worker("node", worker.host, worker.node_pid))

@@ -47,6 +47,7 @@ class Traffic:
         self._inboxes = {kind: queue.SimpleQueue() for kind in _KINDS_OF_MAIL}
         self._read: deque[Batch] = deque(maxlen=_REMEMBERED)
         self._failed: deque[Batch] = deque(maxlen=_REMEMBERED)
+        self._lasting: deque[Item] = deque(maxlen=_BATCH)
         self._owned: list[tuple[float, Batch]] = []
         self._held: deque[dict[Item, memoryview]] = deque()
 
@@ -143,9 +144,11 @@ class Traffic:
         self._get(self._next("index"))
 
     def _read_later(self) -> None:
-        for item in self._next("later"):
-            self._rest()
-            self._get([item])
+        self._rest()
+        with contextlib.suppress(queue.Empty):
+            self._lasting.extend(self._inboxes["later"].get_nowait())
+        if self._lasting:
+            self._get([self._random.choice(self._lasting)], may_retry=False)
 
     def _revisit(self) -> None:
         """Asks again for what is cached here, and by now may be freed or have no owner."""
@@ -172,9 +175,11 @@ class Traffic:
         self._free_due(now())
 
     def _get(self, items: Batch, *, may_retry: bool = True) -> None:
-        views = self._client.get(items)
+        views = (self._client.stream if self._random.random() < 0.15 else self._client.get)(items)
         if views:
             self._read.append(list(views))
+        if views and self._random.random() < 0.03:
+            self._offer(self._own(self._client.adopt(*next(iter(views.items())))))
         if views and self._random.random() < 0.2:
             self._held.append(views)
         if may_retry and (failed := [item for item in items if item not in views]):
