@@ -38,7 +38,7 @@ class Scene {
         &Scene::forge_peer,   &Scene::forge_peer,  &Scene::forge_peer,    &Scene::forge_peer,
         &Scene::forge_crowd,  &Scene::forge_owner, &Scene::forge_request, &Scene::forge_request,
         &Scene::forge_worker, &Scene::forge_piece, &Scene::tamper,        &Scene::damage,
-        &Scene::reset_link,   &Scene::kill_worker, &Scene::restart_node};
+        &Scene::reset_link,   &Scene::kill_worker, &Scene::restart_node,  &Scene::replicate};
     const std::size_t choice = input_.below(256);
     (this->*kSteps[choice % kSteps.size()])();
     if (choice >= 192) return;  // Several events may come before one flush.
@@ -46,7 +46,13 @@ class Scene {
   }
 
   // Forgeries can leave the two ends of a link waiting for each other, so links start afresh.
+  // Detached objects end only with their node.
   void wind_down() {
+    for (std::size_t index = 0; index < kNodes; ++index) {
+      const OwnerId resident = nodes_[index]->core().resident();
+      const auto is_detached = [&](const Ref& ref) { return ref.id.owner == resident; };
+      if (std::ranges::any_of(refs_, is_detached)) restart(index);
+    }
     for (auto& node : nodes_) {
       for (const Ref& ref : refs_) node->check_copy(ref);
       for (std::size_t slot = 0; slot < FakeNode::kWorkers; ++slot) node->drop_worker(slot);
@@ -69,11 +75,12 @@ class Scene {
     static std::array<Buffer, kNodes> stores{Buffer(kLargeStore), Buffer(kLargeStore),
                                              Buffer(kLargeStore)};
     const Settings settings{.self = address_of(index),
-                            .incarnation = 20 * lives_++,
+                            .incarnation = 1 + (20 * lives_++),
                             .inflight_bytes = Budget::kSmallest,
                             .timeout = kTimeout,
                             .full_timeout = kTimeout / 4,
-                            .orphan_time = kTimeout};
+                            .orphan_time = kTimeout,
+                            .roster = {address_of(0), address_of(1), address_of(2), address_of(3)}};
     const auto memory = std::span(stores[index]).last(input_.one_in(4) ? kSmallStore : kLargeStore);
     nodes_[index] = std::make_unique<FakeNode>(settings, memory, refs_, now_);
   }
@@ -138,6 +145,7 @@ class Scene {
         ref.size = input_.pick(kObjectSizes);
         ref.home = input_.one_in(3) ? forge_.make<Address>() : node.address();
         if (input_.one_in(8)) ref.id.number = 1;
+        if (input_.one_in(6)) ref.id = {node.core().resident(), 1 + input_.below(3)};
       }
       worker.put(std::move(refs));
       if (input_.one_in(4)) return;  // It stays a draft for now.
@@ -156,6 +164,14 @@ class Scene {
     as_any_worker([&](FakeNode& /*node*/, FakeWorker& worker) {
       const wire::Push push{.to = forge_.make<Address>()};
       worker.request(push, forge_.make_few<Ref>());
+    });
+  }
+
+  void replicate() {
+    as_any_worker([&](FakeNode& /*node*/, FakeWorker& worker) {
+      const auto ref = forge_.make<Ref>();
+      const wire::Replicate request{{ref.id.owner, ref.owner_node}, 0, 2 + input_.below(3)};
+      worker.request(request, std::span(&ref.id.number, 1));
     });
   }
 
@@ -254,8 +270,9 @@ class Scene {
     node.drop_worker(input_.below(FakeNode::kWorkers));
   }
 
-  void restart_node() {
-    const std::size_t index = input_.below(kNodes);
+  void restart_node() { restart(input_.below(kNodes)); }
+
+  void restart(std::size_t index) {
     spread_resets();
     start_node(index);
     for (auto& node : nodes_) {

@@ -4,6 +4,7 @@ namespace plasmid::fuzz {
 
 FakeNode::FakeNode(const Settings& settings, MutableBytes memory, std::vector<Ref>& refs, Time now)
     : settings_(settings), memory_(memory), refs_(refs), core_(settings, memory, *this, *this) {
+  owners_.push_back(core_.resident());
   set_time(now);
 }
 

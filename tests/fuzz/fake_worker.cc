@@ -53,10 +53,11 @@ void FakeWorker::on_done(const wire::In<wire::Done>& done) {
   std::vector<Ref>& refs = draft.mapped();
   check(done.items.size() == refs.size(), "each draft is given an offset");
   for (std::size_t i = 0; i < refs.size(); ++i) {
-    const std::uint64_t forged_number = refs[i].id.number;
+    const ObjectId given = refs[i].id;
     refs[i].checksum = write(done.items[i].value, refs[i].size);
     directory_.issue(refs[i]);
-    if (forged_number != 0) refs[i].id.number = forged_number;
+    if (given.number != 0) refs[i].id.number = given.number;
+    if (given.owner != OwnerId{}) refs[i].id.owner = given.owner;
     refs_.push_back(refs[i]);
   }
   wire::append(outbox_, wire::Seal{done.tag}, refs);

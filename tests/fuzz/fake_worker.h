@@ -21,8 +21,8 @@ class FakeWorker {
   Buffer& inbox() { return inbox_; }
   Buffer& outbox() { return outbox_; }
 
-  // The refs have their sizes and homes. One that has a number too is sealed under that, even if
-  // other nodes know another object by it.
+  // The refs have their sizes and homes. One that has a number or an owner too is sealed under
+  // that, even if other nodes know another object by it.
   void put(std::vector<Ref> refs);
   void release_views();
   void cancel_recent(std::size_t age);

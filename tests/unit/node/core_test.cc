@@ -55,6 +55,15 @@ TEST_F(Breaches, ARefThatCallsALargeObjectSmallLeavesNoSeatTaken) {
   EXPECT_THAT(take<wire::Unwatch>(sent_to(2)), SizeIs(1));
 }
 
+TEST_F(Breaches, APeerThatHasBlocksBeyondTheObjectIsGrantedNone) {
+  const Ref ref = ref_of(1, kLarge);
+  ASSERT_TRUE(hear_worker(encoded(wire::Get{1}, {ref})));
+  hear(1, encoded(wire::Holding{ref.id, wire::Holds::kPart, 1}));
+  hear(1, encoded(wire::Have{ref.id, 0}, {std::uint64_t{1} << 63}));
+  hear(1, encoded(wire::Have{ref.id, std::uint64_t{1} << 40}, {UINT64_MAX}));
+  EXPECT_THAT(take<wire::Grant>(sent_to(1)), IsEmpty());
+}
+
 TEST_F(Breaches, APeerMayNotSpeakAsAWorker) {
   EXPECT_FALSE(hear(1, encoded(wire::Allocate{1, 0}, {kKiB})));
 }

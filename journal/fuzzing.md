@@ -1,0 +1,52 @@
+# Fuzzing a node with other real nodes
+
+## The problem
+Almost all of a node's code runs only for an object that exists, with a checksum that matches, in answer to a grant or a
+round that is out. Random bytes reach none of it. And the protocol was still growing, so a fuzzer with a hand-written case
+for each message would have been out of date within the hour.
+
+## The choice
+One `Core` with scripted peers would be cheaper for each input, but the script would be a second copy of the protocol. It
+was not built. Instead three real `Core`s talk to each other, and the input interferes. Forged messages are filled from
+the types of their fields, and the build finds the list of messages. When replication arrived, with 16 new messages, all
+were forged with no change. But the nodes needed a roster, and workers a step that asks for copies, before the honest
+side of it ran: new *honest* work still has to be added by hand.
+
+## Speed
+Inputs a second for one process of the core fuzzer, on a machine with a load of about 200:
+
+| Setting | Inputs a second |
+|---|---|
+| libFuzzer's defaults but for tracing comparisons, inputs of up to 256 bytes | 230 |
+| no entropic schedule, which was 40% of a profile; coverage only of our own functions | 830 |
+| a quarantine of 2 MB, not 16 | 1,050 |
+| inputs of up to 128 bytes | 1,900 at first, 950 once the corpus had grown |
+| up to 100 bytes | 1,800 at first, 1,250 later |
+
+Stores are not cleared between inputs; a new number at the start of each block keeps stale bytes from passing.
+
+The short run was meant to be the same every time and was not: two runs ended with 4,864 and 4,794 edges. With
+`-use_cmp=0`, three runs agreed exactly.
+
+## Does it reach anything?
+Before replication, the corpus of 1.5 million inputs covered 2,285 of the 2,287 lines of `src/store`, `src/transfer` and
+`Core`'s part of `src/node`, and 98% of their branches (`llvm-cov`). Most of the branches missed are limits that take
+hundreds or thousands of messages, and got unit tests. Coverage is not depth, though: that same corpus had missed a
+division by zero that needed two objects under one id (see [bugs-found](bugs-found.md)).
+
+Twelve bugs were planted, one at a time, for the 20,000 inputs of the short run to find:
+
+| Fuzzer | Planted | Caught after about | By |
+|---|---|---|---|
+| `core` | a block's checksum is not compared | 2,800 inputs | the check of fetched blocks |
+| `core` | a reset does not return the sender's credit | 140 | never coming to rest |
+| `core` | a source's grants are not revoked with it | 640 | AddressSanitizer |
+| `core` | a reset does not give up seats | 950 | the check for leftovers |
+| `core` | `Have`'s first word is not bounded | not caught | |
+| `core` | the division by zero, put back | not caught | |
+| `handshake` | the acceptor's nonce is not signed | 60 | a replay succeeded |
+| `frame` | places follow a drained piece too early | 50 | the plain parser |
+| `directory` | a timed-out free is kept | 900 | it was answered twice |
+| `inbox` | a short remainder is not moved down | 110 | the plain parser |
+| `ref` | the check is skipped | 300 | an altered ref was taken |
+| `units` | the ceiling is 100 times too high | 4,400 | the check for overflow |
