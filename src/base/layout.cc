@@ -1,7 +1,6 @@
 #include "base/layout.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "base/checksum.h"
 
@@ -13,10 +12,14 @@ constexpr std::uint64_t kSumBytes = sizeof(std::uint64_t);
 // A swarm wants thousands of blocks, each large enough to be worth its messages and small enough
 // to be hashed while it is still in cache. Only the very largest objects outgrow that.
 std::uint64_t block_size_for(std::uint64_t size) {
-  constexpr std::uint64_t kWantedBlocks = 8192;
+  // With its frame's head this fits the largest packet that the kernel builds, where 64 KiB would
+  // leave a tail for a second one.
+  constexpr std::uint64_t kUnit = 60 * kKiB;
+  constexpr std::uint64_t kWantedBlocks = 6000;
   constexpr std::uint64_t kMostBlocks = 65536;
-  const std::uint64_t usual = std::clamp(size / kWantedBlocks, 64 * kKiB, 512 * kKiB);
-  return std::bit_ceil(std::max(usual, (size + kMostBlocks - 1) / kMostBlocks));
+  const std::uint64_t units = (size + kUnit - 1) / kUnit;
+  const std::uint64_t usual = std::clamp<std::uint64_t>(units / kWantedBlocks, 1, 8);
+  return kUnit * std::max(usual, (units + kMostBlocks - 1) / kMostBlocks);
 }
 
 }  // namespace

@@ -5,6 +5,8 @@
 
 #include <vector>
 
+#include "os/tcp.h"
+
 namespace plasmid {
 namespace {
 
@@ -35,7 +37,14 @@ Cause Greeter::Greeting::write() {
   if (count < 0 && !os::would_block()) return Cause::kRefused;
   outbox.erase(outbox.begin(), outbox.begin() + std::max<ssize_t>(count, 0));
   socket.watch(true, !outbox.empty());
+  if (count > 0) hedge.socket = {};
   return Cause::kNone;
+}
+
+void Greeter::Hedge::on_ready(bool readable, bool writable) {
+  greeting.socket = std::move(socket);
+  greeting.socket.hand_to(greeting);
+  greeting.on_ready(readable, writable);
 }
 
 void Greeter::dial(const Address& peer, os::Fd connecting) {
@@ -78,15 +87,18 @@ bool Greeter::shed_stranger() {
   return true;
 }
 
-// A connection that has not even opened is tried afresh at each tick: TCP's own retries are too far
-// apart to notice a healed network in time.
+// A connection that has not opened gets a fresh hedge at each tick: TCP's own retries are too far
+// apart to notice a healed network in time. The first try stays, in case the way is merely long.
 void Greeter::tick() {
   for (Greeting& stranger : strangers_) ++stranger.age;
   while (!strangers_.empty() && strangers_.front().age > kTicksPerTimeout) strangers_.pop_front();
   std::vector<Greeting*> late;
   for (auto& [peer, dial] : dials_) {
-    const bool opened = dial->handshake.outbox().empty();
-    if (!opened || ++dial->age >= kSuspectAfter) late.push_back(dial.get());
+    if (++dial->age >= kSuspectAfter) late.push_back(dial.get());
+    if (dial->age == 1 || dial->handshake.outbox().empty()) continue;
+    dial->hedge.socket = {poller_, os::dial_tcp(peer, unacknowledged_limit(settings_.timeout)),
+                          dial->hedge};
+    if (dial->hedge.socket) dial->hedge.socket.watch(true, true);
   }
   for (Greeting* dial : late) end(*dial, Cause::kSilent);
 }

@@ -12,6 +12,11 @@
 
 namespace plasmid {
 
+// How long a connection may go unacknowledged by the peer's kernel. See os::dial_tcp().
+inline Duration unacknowledged_limit(Duration timeout) {
+  return ticks_length(timeout, kSuspectAfter);
+}
+
 class Greeter {
  public:
   struct Greeted {
@@ -45,6 +50,17 @@ class Greeter {
   bool idle() const { return dials_.empty() && strangers_.empty(); }
 
  private:
+  struct Greeting;
+
+  // A second try at a connection that is slow to open. Whichever opens first is kept.
+  struct Hedge final : os::Poller::Handler {
+    explicit Hedge(Greeting& of) : greeting(of) {}
+    void on_ready(bool readable, bool writable) override;
+
+    Greeting& greeting;
+    os::PolledFd socket;
+  };
+
   struct Greeting final : os::Poller::Handler {
     Greeting(Greeter& of, os::Fd fd, wire::Handshake begun)
         : greeter(of), socket(of.poller_, std::move(fd), *this), handshake(std::move(begun)) {}
@@ -56,6 +72,7 @@ class Greeter {
     Greeter& greeter;
     os::PolledFd socket;
     wire::Handshake handshake;
+    Hedge hedge{*this};
     Ticks age = 0;
     std::optional<Address> dialed;
     std::list<Greeting>::iterator place;  // Among the strangers, if it is one.

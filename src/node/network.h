@@ -8,11 +8,6 @@
 
 namespace plasmid {
 
-// How long a connection may go unacknowledged by the peer's kernel. See os::dial_tcp().
-inline Duration unacknowledged_limit(Duration timeout) {
-  return ticks_length(timeout, kSuspectAfter);
-}
-
 class Network final : public Links, private Greeter::Host, private Link::Host {
  public:
   // `core` is not used before the first event.
@@ -49,6 +44,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   Listener listener_;
   Metronome metronome_;
   Buffer scratch_;
+  SendThread send_thread_;
   StableMap<PeerId, Link> links_;
   List<Link> to_flush_;
   Set<PeerId> resting_;  // A dial was refused, and the next waits for a tick.

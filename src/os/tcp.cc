@@ -19,7 +19,7 @@ namespace plasmid::os {
 namespace {
 
 // Below this, a system call and a packet of its own cost more than the kernel's copy does.
-constexpr std::uint64_t kLeastForSendfile = 64 * kKiB;
+constexpr std::uint64_t kLeastForSendfile = 48 * kKiB;
 constexpr int kMostUnsent = 256 * kKiB;  // So that little payload lies ahead of a message.
 
 constexpr int kLongestIdle = 32767;  // The most seconds that the kernel takes.

@@ -28,9 +28,7 @@ void Leases::await_renewal(OwnerWatch& watch, OwnerId owner, const Address& node
 void Leases::add_watch(Lease& lease, List<OwnerWatch>& list, OwnerWatch& watch, Ticks since) {
   watch.since_ = since;
   list.push_back(watch);
-  if (lease.ListHook<Watched>::is_linked()) return;
-  watched_.push_back(lease);
-  ++watched_count_;
+  enlist(watched_, lease);
 }
 
 void Leases::publish(const Pin& copy, const Address& owner_node) {
@@ -55,6 +53,10 @@ void Leases::add_change(Lease& lease, wire::Reported change) {
   lease.changes.push_back(change);
   if (unreported_.empty()) unreported_since_ = context_.now;
   enlist(unreported_, lease);
+  if (std::exchange(last_changed_, lease.owner) == lease.owner) return;
+  const bool recent = last_switch_ > context_.now - context_.length_of(kReportWithin);
+  owner_switches_ = recent ? owner_switches_ + 1 : 0;
+  last_switch_ = context_.now;
 }
 
 Time Leases::vouched(const Copy& copy) const {
@@ -66,16 +68,22 @@ bool Leases::is_fresh(const Copy& copy) const {
   return vouched(copy) > context_.now - context_.length_of(kGiveUpAfter);
 }
 
+void Leases::note_alive(OwnerId owner, Time then) {
+  Lease* lease = find_stable(leases_, owner);
+  if (lease == nullptr || then < context_.now - context_.length_of(lease->silence)) return;
+  lease->silence =
+      std::min<Ticks>(lease->silence, ((context_.now - then) / context_.length_of(1)) + 1);
+}
+
 std::uint32_t Leases::age_for_peer(const Copy& copy) {
-  if (is_fresh(copy)) {
-    const auto age = std::chrono::ceil<milliseconds>(context_.now - vouched(copy)).count();
-    return static_cast<std::uint32_t>(std::min<std::int64_t>(age, wire::Piece::kAncient));
+  const Time since = vouched(copy);
+  const bool seeds = copy.primary && !copy.layout().is_small();
+  if (copy.is_visible() && since <= context_.now - context_.length_of(seeds ? 1 : kGiveUpAfter)) {
+    Lease* lease = find_stable(leases_, copy.id.owner);
+    if (lease != nullptr && lease->unanswered_since == kNever) start_round(*lease);
   }
-  Lease* lease = find_stable(leases_, copy.id.owner);
-  if (lease != nullptr && copy.is_visible() && lease->unanswered_since == kNever) {
-    start_round(*lease);
-  }
-  return wire::Piece::kAncient;
+  if (!is_fresh(copy)) return wire::Piece::kAncient;
+  return static_cast<std::uint32_t>(std::chrono::ceil<milliseconds>(context_.now - since).count());
 }
 
 // Each change is reported as the copy stands now, so their order does not matter.
@@ -147,7 +155,6 @@ void Leases::on_reset(PeerId peer) {
 }
 
 void Leases::tick() {
-  watched_count_ = 0;
   for_each_member(watched_, [this](Lease& lease) { tick(lease); });
 }
 
@@ -157,7 +164,6 @@ void Leases::tick(Lease& lease) {
     lease.wait.reset();
     return lease.ListHook<Watched>::unlink();
   }
-  ++watched_count_;
   if (peers_.is_behind_payload(lease.node, lease.ping)) return;  // Slow is not dead.
   ++lease.silence;
   if (lease.silence >= kAskAfter) start_round(lease);
@@ -215,13 +221,12 @@ void Leases::end(Lease& lease, const Failure& failure) {
   leases_.erase(owner);
 }
 
-// A lone reader's copy is reported almost at once. A gather from many owners holds its reports
-// back, so that they do not compete with it.
+// A reader of one owner's objects is reported almost at once. A gather from many owners holds its
+// reports back: each may need a connection of its own, and would compete with the gather.
 Time Leases::report_time() const {
   if (unreported_.empty()) return kNever;
-  const auto others = static_cast<Duration::rep>(std::max<std::size_t>(watched_count_, 1) - 1);
-  const Duration delay = milliseconds(2) + milliseconds(20) * others;
-  return unreported_since_ + std::min(delay, context_.length_of(kReportWithin));
+  return unreported_since_ +
+         (owner_switches_ < 3 ? milliseconds(2) : context_.length_of(kReportWithin));
 }
 
 void Leases::flush() {

@@ -59,7 +59,11 @@ class Leases {
 
   bool is_fresh(const Copy& copy) const;
 
-  // For a Piece. Renews a stale lease, so that the next reader need not.
+  // A holder's word that the owner lived then. It spares the owner a question from every node of a
+  // swarm.
+  void note_alive(OwnerId owner, Time then);
+
+  // For a Piece. Renews an ageing lease, so that the next reader need not.
   std::uint32_t age_for_peer(const Copy& copy);
 
   // REQUIRES: the objects that it lists have been dropped.
@@ -123,9 +127,11 @@ class Leases {
   std::uint64_t next_round_;  // Starts at random, so an answer to an earlier life matches nothing.
   StableMap<OwnerId, Lease> leases_;
   List<Lease, Watched> watched_;
-  std::size_t watched_count_ = 0;  // As of the last tick, and those added since.
   List<Lease, Unreported> unreported_;
   Time unreported_since_;
+  OwnerId last_changed_{};
+  Time last_switch_ = Time::min();
+  std::uint64_t owner_switches_ = 0;  // In close succession.
   std::set<std::pair<Time, OwnerId>> checks_;
 };
 

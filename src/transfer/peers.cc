@@ -18,6 +18,20 @@ PeerId Peers::id_of(const Address& address) {
   return entry->second;
 }
 
+Buffer& Peers::outbox(PeerId id) {
+  Buffer& out = id == kSelf ? to_self_ : links_.outbox(id);
+  if (Buffer& held = at(id).held; !held.empty()) {
+    extend(out, held);
+    held.clear();
+  }
+  return out;
+}
+
+void Peers::send_piece(PeerId id, wire::Piece piece, std::uint64_t offset) {
+  if (!at(id).held.empty()) outbox(id);
+  links_.send_piece(id, piece, offset);
+}
+
 void Peers::on_answered(PeerId id) {
   Peer& peer = at(id);
   peer.heard = true;
@@ -35,6 +49,7 @@ void Peers::on_payload(PeerId id) {
 void Peers::on_reset(PeerId id, Cause cause) {
   Peer& peer = at(id);
   peer.trouble = cause;
+  peer.held.clear();
   peer.pongs = peer.pings;
   peer.is_mid_piece = false;
 }

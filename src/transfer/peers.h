@@ -39,6 +39,8 @@ class Peers {
     PeerId id{};
     Address address;
     std::uint32_t waits = 0;
+    Buffer held;  // To go with whatever is sent next.
+    std::uint32_t exchanges = 0;
     Ticks silence = 0;
     std::uint64_t pings = 0;
     std::uint64_t pongs = 0;
@@ -64,6 +66,22 @@ class Peers {
     Peer& peer_;
   };
 
+  // Pieces are on their way to or from the peer, so something will soon be sent to it anyway.
+  class Exchange {
+   public:
+    Exchange(Peers& peers, PeerId id) : peers_(peers), wait_(peers, id), peer_(peers.at(id)) {
+      ++peer_.exchanges;
+    }
+    ~Exchange() {
+      if (--peer_.exchanges == 0 && !peer_.held.empty()) peers_.outbox(peer_.id);
+    }
+
+   private:
+    Peers& peers_;
+    Wait wait_;
+    Peer& peer_;
+  };
+
   Peers(const Context& context, Links& links);
 
   PeerId id_of(const Address& address);
@@ -77,7 +95,14 @@ class Peers {
   void send(PeerId id, const M& message, std::span<const typename M::Item> items) {
     wire::append(outbox(id), message, items);
   }
+  void send_piece(PeerId id, wire::Piece piece, std::uint64_t offset);
   Links& links() { return links_; }
+
+  // For news that is not worth a packet of its own: during an Exchange, it waits for the next.
+  template <wire::HasItems M>
+  void send_soon(PeerId id, const M& message, std::span<const typename M::Item> items) {
+    wire::append(at(id).exchanges > 0 ? at(id).held : outbox(id), message, items);
+  }
 
   // A node is its own peer too, so that nothing else has a case for it.
   Buffer take_sent_to_self() { return std::exchange(to_self_, {}); }
@@ -109,7 +134,7 @@ class Peers {
  private:
   Peer& at(PeerId id) { return peers_[static_cast<std::size_t>(id)]; }
   const Peer& at(PeerId id) const { return peers_[static_cast<std::size_t>(id)]; }
-  Buffer& outbox(PeerId id) { return id == kSelf ? to_self_ : links_.outbox(id); }
+  Buffer& outbox(PeerId id);
 
   const Context& context_;
   Links& links_;

@@ -45,7 +45,7 @@ Receiver::Landed Receiver::land(PeerId peer, const wire::Piece& piece) {
   }
   inlet.granted.pop_front();
   inlet.has_delivered = true;
-  if (inlet.granted.empty()) inlet.wait.reset();
+  if (inlet.granted.empty()) inlet.exchange.reset();
   for (std::size_t lane = 0; lane < kLanes; ++lane) {
     if (!inlet.queues[lane].wants.empty()) turns_[lane].join(inlet.queues[lane]);
   }
@@ -92,7 +92,7 @@ Step Receiver::grant_next(Queue& queue, Window& window) {
 }
 
 void Receiver::grant(Inlet& inlet, Want& want, const Range& range, Window& window) {
-  if (!inlet.wait) inlet.wait.emplace(peers_, inlet.peer);
+  if (!inlet.exchange) inlet.exchange.emplace(peers_, inlet.peer);
   want.granted_.push_back(inlet.granted.emplace_back(want, range, window));
   ++want.granted_count_;
   inlet.has_delivered = false;

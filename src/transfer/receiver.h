@@ -109,7 +109,7 @@ class Receiver {
     PeerId peer;
     std::array<Queue, kLanes> queues;
     std::deque<Granted> granted;
-    std::optional<Peers::Wait> wait;  // While anything is granted, even if it is revoked.
+    std::optional<Peers::Exchange> exchange;  // While anything is granted, even if it is revoked.
     std::uint64_t to_acknowledge = 0;
     bool has_delivered = false;  // Since the last grant.
   };

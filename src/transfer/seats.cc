@@ -1,17 +1,12 @@
 #include "transfer/seats.h"
 
 #include <algorithm>
+#include <map>
 
 namespace plasmid {
 namespace {
 
 constexpr std::size_t kIntroductions = 3;
-
-wire::Holds holds_of(const Copy& copy, std::uint32_t unshown) {
-  if (!copy.is_whole()) return wire::Holds::kPart;
-  const bool seeding = copy.primary && unshown < copy.layout().data_blocks();
-  return seeding ? wire::Holds::kSeeding : wire::Holds::kWhole;
-}
 
 // What a seeder shows in one round trip, to all its watchers together: enough to fill a fast link,
 // and little enough that the first to come does not get it all.
@@ -24,6 +19,11 @@ Seats::Seat* Seats::Table::seat_of(PeerId peer) {
   return seat == seats.end() ? nullptr : &*seat;
 }
 
+wire::Holds Seats::Table::holds(const Copy& copy) const {
+  if (!copy.is_whole()) return wire::Holds::kPart;
+  return seeding && !seeding->is_over() ? wire::Holds::kSeeding : wire::Holds::kWhole;
+}
+
 bool Seats::on_watch(PeerId peer, const ObjectId& id) {
   const Copy* copy = store_.find(id);
   if (copy == nullptr || copy->layout().is_small()) {
@@ -32,9 +32,10 @@ bool Seats::on_watch(PeerId peer, const ObjectId& id) {
     return false;
   }
   Table& table = tables_[id];
+  if (table.seats.empty() && copy->primary) table.seeding.emplace(copy->layout().data_blocks());
   const bool was_seated = table.seat_of(peer) != nullptr;
   const bool seated = was_seated || take_seat(table, *copy, peer);
-  const wire::Holds holds = holds_of(*copy, table.unshown);
+  const wire::Holds holds = table.holds(*copy);
   tell(peer, id, holds, seated, introductions(table, peer));
   table.askers.insert(peer);
   if (seated && !was_seated) {
@@ -52,7 +53,7 @@ bool Seats::take_seat(Table& table, const Copy& copy, PeerId peer) {
   }
   Seat& stalest = *std::ranges::min_element(table.seats, {}, &Seat::last_used);
   if (context_.ticks - stalest.last_used < kBriefly) return false;
-  tell(stalest.peer, copy.id, holds_of(copy, table.unshown), false);
+  tell(stalest.peer, copy.id, table.holds(copy), false);
   stalest = {peer, context_.ticks};
   return true;
 }
@@ -79,24 +80,26 @@ void Seats::on_more(PeerId peer, const ObjectId& id) {
 }
 
 void Seats::show_more(Table& table, const Copy& copy, PeerId peer) {
-  const Layout layout = copy.layout();
-  const std::uint64_t share = shown_at_once(copy.size) / table.seats.size() / layout.block_size();
-  const std::uint32_t first = table.unshown;
-  const std::uint32_t end = first + std::max(static_cast<std::uint32_t>(share), 1U);
-  table.unshown = std::min(end, layout.data_blocks());
-  if (end >= layout.data_blocks()) return tell(peer, copy.id, wire::Holds::kWhole, true);
-
-  const std::uint32_t skipped = first / Bitmap::kWordBits * Bitmap::kWordBits;
-  Bitmap shown(end - skipped);
-  for (std::uint32_t block = first; block < end; ++block) shown.set(block - skipped);
-  peers_.send(peer, wire::Have{copy.id, skipped / Bitmap::kWordBits}, shown.words());
+  const std::uint64_t share = shown_at_once(copy.size) / table.seats.size();
+  std::map<std::uint32_t, std::uint64_t> words;
+  for (std::uint64_t shown = 0; table.seeding && shown < share;
+       shown += copy.layout().block_size()) {
+    const std::optional<std::uint32_t> block = table.seeding->next();
+    if (!block) break;
+    words[*block / Bitmap::kWordBits] |= Bitmap::mask(*block);
+  }
+  if (table.holds(copy) == wire::Holds::kWhole)
+    return tell(peer, copy.id, wire::Holds::kWhole, true);
+  for (const auto& [index, word] : words) {
+    peers_.send(peer, wire::Have{copy.id, index}, std::span(&word, 1));
+  }
 }
 
-void Seats::on_grant(PeerId peer, const ObjectId& id) {
-  Table* table = find_in(tables_, id);
-  if (Seat* seat = table == nullptr ? nullptr : table->seat_of(peer)) {
-    seat->last_used = context_.ticks;
-  }
+void Seats::on_grant(PeerId peer, const wire::Grant& grant) {
+  Table* table = find_in(tables_, grant.object);
+  if (table == nullptr) return;
+  if (table->seeding) table->seeding->note_taken(grant.block);
+  if (Seat* seat = table->seat_of(peer)) seat->last_used = context_.ticks;
 }
 
 void Seats::on_unwatch(PeerId peer, const ObjectId& id) {

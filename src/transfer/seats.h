@@ -7,10 +7,12 @@
 
 #include <boost/container/flat_set.hpp>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "store/store.h"
 #include "transfer/peers.h"
+#include "transfer/seeding.h"
 #include "wire/peer_messages.h"
 
 namespace plasmid {
@@ -27,7 +29,7 @@ class Seats {
   bool on_watch(PeerId peer, const ObjectId& id);
   void on_unwatch(PeerId peer, const ObjectId& id);
   void on_more(PeerId peer, const ObjectId& id);
-  void on_grant(PeerId peer, const ObjectId& id);
+  void on_grant(PeerId peer, const wire::Grant& grant);
   void on_reset(PeerId peer);
 
   // Tells the watchers of a checked block, but for those that `has_it(peer)`.
@@ -38,7 +40,7 @@ class Seats {
     const std::uint64_t word = Bitmap::mask(block);
     for (const Seat& seat : table->seats) {
       if (has_it(seat.peer)) continue;
-      peers_.send(seat.peer, wire::Have{id, block / Bitmap::kWordBits}, std::span(&word, 1));
+      peers_.send_soon(seat.peer, wire::Have{id, block / Bitmap::kWordBits}, std::span(&word, 1));
     }
   }
   void announce_whole(const ObjectId& id) { tell_all(id, wire::Holds::kWhole); }
@@ -55,9 +57,10 @@ class Seats {
   struct Table {
     std::vector<Seat> seats;
     boost::container::flat_set<PeerId> askers;
-    std::uint32_t unshown = 0;  // The first block that a seeder has shown to nobody.
+    std::optional<Seeding> seeding;  // If the copy was a primary when it was first watched.
 
     Seat* seat_of(PeerId peer);
+    wire::Holds holds(const Copy& copy) const;
   };
 
   bool take_seat(Table& table, const Copy& copy, PeerId peer);

@@ -26,7 +26,7 @@ bool Sender::on_ack(PeerId peer, const wire::Ack& ack) {
     outlet->unacknowledged.pop_front();
     outlet->has_delivered = true;
   }
-  if (outlet->unacknowledged.empty()) outlet->wait.reset();
+  if (outlet->unacknowledged.empty()) outlet->exchange.reset();
   if (!outlet->grants.empty()) turns_.join(*outlet);
   return true;
 }
@@ -54,18 +54,18 @@ Step Sender::send_next(Outlet& outlet) {
   if (!bytes) return {Step::Kind::kIdle};
   if (!bytes->offset) {
     outlet.pop_grant();
-    peers_.links().send_piece(outlet.peer, wire::Piece{}, 0);
+    peers_.send_piece(outlet.peer, wire::Piece{}, 0);
     return {Step::Kind::kMoved};
   }
   if (!window_.is_under_ceiling(grant.length)) return {Step::Kind::kAtCeiling};
 
   outlet.has_delivered = false;
   outlet.pop_grant();
-  if (!outlet.wait) outlet.wait.emplace(peers_, outlet.peer);
+  if (!outlet.exchange) outlet.exchange.emplace(peers_, outlet.peer);
   outlet.unacknowledged.emplace_back(Pin(store_, *copy), window_, grant.length).excerpt =
       std::move(bytes->hold);
   store_.note_progress(*copy);
-  peers_.links().send_piece(outlet.peer, {grant.length, leases_.age_for_peer(*copy)},
+  peers_.send_piece(outlet.peer, {grant.length, leases_.age_for_peer(*copy)},
                             *bytes->offset);
   sent_bytes_ += grant.length;
   return {Step::Kind::kMoved, grant.length};

@@ -59,7 +59,7 @@ class Sender {
     std::deque<wire::Grant> grants;
     Excerpts::Reader spilled;
     std::deque<Sent> unacknowledged;
-    std::optional<Peers::Wait> wait;  // While anything is unacknowledged.
+    std::optional<Peers::Exchange> exchange;  // While anything is unacknowledged.
     bool has_delivered = false;       // Since the last piece was sent.
   };
 

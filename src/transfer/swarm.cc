@@ -27,7 +27,8 @@ Swarm::Swarm(const Tools& tools, Copy& copy, Sources& sources, Lane lane)
 // the whole swarm waits for what it sends.
 std::uint64_t Swarm::share_of(const Source& source) const {
   const std::uint64_t window = tools_.receiver.window(lane_).pieces_of(layout_.block_size());
-  const std::uint64_t share = window / std::ranges::count_if(sources_, is_ready);
+  const std::uint64_t ready = std::ranges::count_if(sources_, is_ready);
+  const std::uint64_t share = (window + ready - 1) / ready;
   return std::max<std::uint64_t>(share, source.holds == wire::Holds::kSeeding ? 2 : 1);
 }
 

@@ -36,7 +36,7 @@ bool Transfer::on_peer_message(PeerId peer, const wire::Message& message) {
                    [&](const wire::Ping&) { peers.send(peer, wire::Pong{}); },
                    [&](const wire::Pong&) { peers.on_pong(peer); },
                    [&](const wire::Grant& grant) {
-                     seats.on_grant(peer, grant.object);
+                     seats.on_grant(peer, grant);
                      return sender.on_grant(peer, grant);
                    },
                    [&](const wire::Ack& ack) { return sender.on_ack(peer, ack); },

@@ -46,7 +46,7 @@ class Turns {
   bool run(const Window& window, TakeStep step) {
     if (ring_.empty()) return true;
     // A turn is worth a packet and a system call.
-    const auto quantum = static_cast<std::int64_t>(std::max(64 * kKiB, window.size() / 8));
+    const auto quantum = static_cast<std::int64_t>(std::max(60 * kKiB, window.size() / 8));
     while (!ring_.empty() && window.has_room()) {
       Member& member = ring_.front();
       if (member.credit <= 0) member.credit += quantum;

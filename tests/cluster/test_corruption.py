@@ -19,7 +19,7 @@ from support import (
     wait_until_midway,
 )
 
-BLOCK = 64 * KIB
+BLOCK = 60 * KIB
 INTACT, DAMAGED = b"intact-0", b"intact-1"  # One bit apart.
 
 # An object's size, and an offset from its start. A large one is followed by its list of checksums.

@@ -12,8 +12,8 @@ import pytest
 import plasmid
 from support import GIB, KIB, MIB, random_buffers, random_bytes, wait_until, wait_until_empty
 
-# Up to 256 KiB an object is one chunk. Larger ones are cut into chunks of 64 KiB.
-EDGES = [4 * KIB, 64 * KIB, 256 * KIB, 320 * KIB, 8 * MIB]
+# Up to 256 KiB an object is one chunk. Larger ones are cut into chunks of 60 KiB.
+EDGES = [4 * KIB, 60 * KIB, 256 * KIB, 300 * KIB, 8 * MIB]
 SIZES = [0, 1, *(edge + step for edge in EDGES for step in (-1, 0, 1))]
 
 

@@ -32,10 +32,10 @@ TEST(Layout, BlocksCoverALargeObjectExactlyAndTheListFollowsThem) {
   }
 }
 
-TEST(Layout, NoBlockOfUpTo32GiBIsOver512KiB) {
-  const Layout layout(32 * kGiB);
-  EXPECT_LE(layout.block_size(), 512 * kKiB);
-  EXPECT_LE(layout.extent(layout.root()).length, 512 * kKiB);
+TEST(Layout, NoBlockOfUpTo30GiBIsOver480KiB) {
+  const Layout layout(30 * kGiB);
+  EXPECT_LE(layout.block_size(), 480 * kKiB);
+  EXPECT_LE(layout.extent(layout.root()).length, 480 * kKiB);
 }
 
 TEST(Layout, AnEmptyObjectStillTakesRoom) { EXPECT_EQ(Layout(0).footprint(), kGranule); }
