@@ -12,10 +12,6 @@ constexpr std::uint64_t kMostReadAtOnce = kMiB;
 
 }  // namespace
 
-Link::~Link() {
-  if (lent_) send_thread_.recall(*this);
-}
-
 void Link::attach(os::PolledFd socket, Buffer proof) {
   socket_ = std::move(socket);
   socket_.hand_to(*this);
@@ -29,13 +25,6 @@ void Link::on_ready(bool readable, bool writable) {
     host_.on_writable(*this);
   }
   if (readable && !read()) host_.on_broken(*this);
-}
-
-void Link::on_sent(int error) {
-  lent_ = false;
-  socket_full_ = error == EAGAIN;
-  if (error != 0 && !socket_full_) return host_.on_broken(*this);
-  host_.on_writable(*this);
 }
 
 bool Link::read() {
@@ -62,15 +51,14 @@ bool Link::write() {
       return false;
     proof_ = Buffer();
   }
-  while (!socket_full_ && !lent_ && !writer().unsent().empty()) {
-    auto& frame = writer().unsent();
-    if (frame.payload_size() >= 200 * kKiB) {
-      lent_ = true;
-      send_thread_.lend(*this, socket_.get(), frame);
-    } else if (const int error = send_frame(socket_.get(), frame, store_); error != 0) {
-      if (error != EAGAIN) return false;
-      socket_full_ = true;
-    }
+  while (!socket_full_) {
+    const auto unsent = writer().unsent();
+    if (unsent.empty()) break;
+    const ssize_t count = os::send_from(socket_.get(), unsent.head, unsent.payload,
+                                        store_.file.get(), store_.bytes());
+    if (count < 0 && !os::would_block()) return false;
+    socket_full_ = count <= 0;
+    if (count > 0) writer().mark_sent(count);
   }
   socket_.watch(true, socket_full_);
   return true;

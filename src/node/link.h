@@ -1,7 +1,6 @@
 #pragma once
 
 #include "node/channel.h"
-#include "node/send_thread.h"
 #include "os/poller.h"
 #include "os/store_file.h"
 
@@ -9,7 +8,7 @@ namespace plasmid {
 
 // Moves bytes between one peer's socket and its Channel. Messages can be queued before there is a
 // socket.
-class Link final : public ListHook<Link>, private os::Poller::Handler, private SendThread::Job {
+class Link final : public ListHook<Link>, private os::Poller::Handler {
  public:
   class Host {
    public:
@@ -20,15 +19,8 @@ class Link final : public ListHook<Link>, private os::Poller::Handler, private S
     ~Host() = default;
   };
 
-  Link(Host& host, Core& core, PeerId peer, const os::StoreFile& store, MutableBytes scratch,
-       SendThread& send_thread)
-      : host_(host),
-        peer_(peer),
-        store_(store),
-        send_thread_(send_thread),
-        channel_(core, peer, store.bytes(), scratch) {}
-
-  ~Link();
+  Link(Host& host, Core& core, PeerId peer, const os::StoreFile& store, MutableBytes scratch)
+      : host_(host), peer_(peer), store_(store), channel_(core, peer, store.bytes(), scratch) {}
 
   PeerId peer() const { return peer_; }
   wire::FrameWriter& writer() { return channel_.writer(); }
@@ -48,20 +40,17 @@ class Link final : public ListHook<Link>, private os::Poller::Handler, private S
 
  private:
   void on_ready(bool readable, bool writable) override;
-  void on_sent(int error) override;
   bool read();
 
   Host& host_;
   PeerId peer_;
   const os::StoreFile& store_;
-  SendThread& send_thread_;
   Channel channel_;
   os::PolledFd socket_;
   Buffer proof_;
   bool unanswered_dial_ = false;
   bool active_ = true;
   bool socket_full_ = false;
-  bool lent_ = false;  // To the send thread.
 };
 
 }  // namespace plasmid

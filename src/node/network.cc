@@ -16,12 +16,11 @@ Network::Network(const Settings& settings, const wire::Key& key, os::Poller& pol
           poller, std::move(listening), [this](os::Fd fd) { greeter_.accept(std::move(fd)); },
           [this] { return make_room(); }),
       metronome_(settings.timeout),
-      scratch_(64 * kKiB),
-      send_thread_(poller, store) {}
+      scratch_(64 * kKiB) {}
 
 Link& Network::link_to_flush(PeerId peer) {
   Link& link = find_or_make(links_, peer, static_cast<Link::Host&>(*this), core_, peer, store_,
-                            MutableBytes(scratch_), send_thread_);
+                            MutableBytes(scratch_));
   enlist(to_flush_, link);
   return link;
 }
@@ -83,8 +82,7 @@ bool Network::make_room() {
   if (greeter_.shed_stranger()) return true;
   for (int pass = 0; pass < 2; ++pass) {
     for (auto& [peer, link] : links_) {
-      if (!link->is_attached() || link->ListHook<Link>::is_linked() || peers().is_awaited(peer))
-        continue;
+      if (!link->is_attached() || link->is_linked() || peers().is_awaited(peer)) continue;
       if (link->take_activity()) continue;
       reset(peer, Cause::kReset);
       return true;

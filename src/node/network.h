@@ -44,7 +44,6 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   Listener listener_;
   Metronome metronome_;
   Buffer scratch_;
-  SendThread send_thread_;
   StableMap<PeerId, Link> links_;
   List<Link> to_flush_;
   Set<PeerId> resting_;  // A dial was refused, and the next waits for a tick.

@@ -14,32 +14,30 @@ constexpr std::size_t kKeptBuffer = 2 * kKiB;  // A node may have a thousand of 
 
 }  // namespace
 
-std::uint64_t FrameWriter::Unsent::payload_size() const {
-  std::uint64_t size = 0;
-  for (const Extent& extent : payload) size += extent.length;
-  return size;
+FrameWriter::Unsent FrameWriter::rest_of_frame() const {
+  return {Bytes(head_).subspan(head_sent_), std::span(payload_).subspan(payload_sent_)};
 }
 
-void FrameWriter::Unsent::skip(std::size_t count) {
-  const std::size_t of_head = std::min(count, head.size());
-  head = head.subspan(of_head);
+FrameWriter::Unsent FrameWriter::unsent() {
+  if (rest_of_frame().empty()) {
+    recycle(head_, kKeptBuffer);
+    payload_.clear();
+    head_sent_ = payload_sent_ = 0;
+    if (!messages_.empty() || !pieces_.empty()) start_frame();
+  }
+  return rest_of_frame();
+}
+
+void FrameWriter::mark_sent(std::size_t count) {
+  const std::size_t of_head = std::min(count, head_.size() - head_sent_);
+  head_sent_ += of_head;
   for (count -= of_head; count > 0;) {
-    Extent& extent = payload.front();
+    Extent& extent = payload_[payload_sent_];
     const std::uint64_t sent = std::min(count, extent.length);
     extent = {extent.offset + sent, extent.length - sent};
     count -= sent;
-    if (extent.length == 0) payload = payload.subspan(1);
+    if (extent.length == 0) ++payload_sent_;
   }
-}
-
-FrameWriter::Unsent& FrameWriter::unsent() {
-  if (unsent_.empty()) {
-    recycle(head_, kKeptBuffer);
-    payload_.clear();
-    if (!messages_.empty() || !pieces_.empty()) start_frame();
-    unsent_ = {head_, payload_};
-  }
-  return unsent_;
 }
 
 void FrameWriter::start_frame() {

@@ -17,19 +17,17 @@ class FrameWriter {
   // What is left of the current frame: `head`, then those parts of the store.
   struct Unsent {
     Bytes head;
-    std::span<Extent> payload;
+    std::span<const Extent> payload;
 
     bool empty() const { return head.empty() && payload.empty(); }
-    std::uint64_t payload_size() const;
-    void skip(std::size_t count);
   };
 
   Buffer& messages() { return messages_; }
   void add_piece(Piece piece, std::uint64_t offset) { pieces_.push_back({piece, offset}); }
 
   // Empty only if nothing is waiting.
-  Unsent& unsent();
-  void mark_sent(std::size_t count) { unsent_.skip(count); }
+  Unsent unsent();
+  void mark_sent(std::size_t count);
 
  private:
   struct Queued {
@@ -37,6 +35,7 @@ class FrameWriter {
     std::uint64_t offset;
   };
 
+  Unsent rest_of_frame() const;
   void start_frame();
   std::uint32_t move_pieces_to_frame();
   std::uint32_t move_messages_to_frame();
@@ -46,8 +45,9 @@ class FrameWriter {
   std::deque<Queued> pieces_;
 
   Buffer head_;
+  std::size_t head_sent_ = 0;
   std::vector<Extent> payload_;
-  Unsent unsent_;
+  std::size_t payload_sent_ = 0;
 };
 
 }  // namespace plasmid::wire
