@@ -122,3 +122,8 @@ pipeline had run dry. A peer that is still delivering now keeps a few pieces in 
 Found by `test_a_free_that_races_fetches_gives_the_bytes_or_says_freed`, where a tick is 30 s; about one race in 700. A push
 that joined a fetch began a search although the home had been asked and had yet to answer. The owner said "live", the
 home then "not here", and a search asks again only once a tick. A push now starts no search for a holder already asked.
+## A cached copy was served 2.8 s after its owner's node was killed
+Found by the fault test, once in 2,501 faults, with a timeout of 2 s. The reader's node had been frozen meanwhile. The node
+read the clock once when it woke, so if it was frozen between that and reading a worker's socket, a get sent during the
+freeze was judged by the time before it, when the lease was still fresh. The clock is now read after each such read. The
+cause was found by reading the code; the window is microseconds wide, and no test hits it at will.

@@ -16,9 +16,11 @@ std::uint64_t block_size_for(std::uint64_t size) {
   // leave a tail for a second one.
   constexpr std::uint64_t kUnit = 60 * kKiB;
   constexpr std::uint64_t kWantedBlocks = 6000;
-  constexpr std::uint64_t kMostBlocks = 65536;
+  constexpr std::uint64_t kUsualMostUnits = 8;
+  constexpr std::uint64_t kMostBlocks =
+      kUsualMostUnits * kUnit / kSumBytes;  // The list is a block too.
   const std::uint64_t units = (size + kUnit - 1) / kUnit;
-  const std::uint64_t usual = std::clamp<std::uint64_t>(units / kWantedBlocks, 1, 8);
+  const std::uint64_t usual = std::clamp<std::uint64_t>(units / kWantedBlocks, 1, kUsualMostUnits);
   return kUnit * std::max(usual, (units + kMostBlocks - 1) / kMostBlocks);
 }
 

@@ -89,6 +89,8 @@ bool WorkerServer::Connection::read() {
     const MutableBytes room = inbox.room();
     const ssize_t count = recv(socket.get(), room.data(), room.size(), 0);
     if (count <= 0) return count < 0 && os::would_block();
+    // After the read: were the node frozen just before it, old leases would look fresh to new gets.
+    server.core_.set_time(os::now());
     if (!inbox.receive(count, handle)) {
       spdlog::warn("dropped a worker that broke the protocol");
       return false;

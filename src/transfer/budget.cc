@@ -30,7 +30,7 @@ bool Window::has_room() const {
   return bytes_ < size() || (count_ < kFewestPieces && bytes_ < largest_window(budget_));
 }
 
-// A piece larger than the whole ceiling goes alone. That takes an object of over 30 GiB.
+// A piece larger than the whole ceiling goes alone. That takes an object of over 28 GiB.
 bool Window::is_under_ceiling(std::uint64_t length) const {
   const std::uint64_t used = budget_.used(direction_);
   return used == 0 || used + cost_of(length) <= budget_.half();

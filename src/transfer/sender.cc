@@ -65,8 +65,7 @@ Step Sender::send_next(Outlet& outlet) {
   outlet.unacknowledged.emplace_back(Pin(store_, *copy), window_, grant.length).excerpt =
       std::move(bytes->hold);
   store_.note_progress(*copy);
-  peers_.send_piece(outlet.peer, {grant.length, leases_.age_for_peer(*copy)},
-                            *bytes->offset);
+  peers_.send_piece(outlet.peer, {grant.length, leases_.age_for_peer(*copy)}, *bytes->offset);
   sent_bytes_ += grant.length;
   return {Step::Kind::kMoved, grant.length};
 }

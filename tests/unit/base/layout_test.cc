@@ -32,8 +32,8 @@ TEST(Layout, BlocksCoverALargeObjectExactlyAndTheListFollowsThem) {
   }
 }
 
-TEST(Layout, NoBlockOfUpTo30GiBIsOver480KiB) {
-  const Layout layout(30 * kGiB);
+TEST(Layout, NoBlockOfUpTo28GiBIsOver480KiB) {
+  const Layout layout(28 * kGiB);
   EXPECT_LE(layout.block_size(), 480 * kKiB);
   EXPECT_LE(layout.extent(layout.root()).length, 480 * kKiB);
 }
