@@ -38,7 +38,8 @@ class Scene {
         &Scene::forge_peer,   &Scene::forge_peer,  &Scene::forge_peer,    &Scene::forge_peer,
         &Scene::forge_crowd,  &Scene::forge_owner, &Scene::forge_request, &Scene::forge_request,
         &Scene::forge_worker, &Scene::forge_piece, &Scene::tamper,        &Scene::damage,
-        &Scene::reset_link,   &Scene::kill_worker, &Scene::restart_node,  &Scene::replicate};
+        &Scene::reset_link,   &Scene::kill_worker, &Scene::restart_node,  &Scene::replicate,
+        &Scene::turn_disk};
     const std::size_t choice = input_.below(256);
     (this->*kSteps[choice % kSteps.size()])();
     if (choice >= 192) return;  // Several events may come before one flush.
@@ -72,16 +73,20 @@ class Scene {
  private:
   // Incarnations are small, so that the owners and rounds that count on from them can be guessed.
   void start_node(std::size_t index) {
-    static std::array<Buffer, kNodes> stores{Buffer(kLargeStore), Buffer(kLargeStore),
-                                             Buffer(kLargeStore)};
+    static const std::uint64_t for_excerpts = Excerpts::bytes_for(kLargeStore);
+    static std::vector stores(kNodes, Buffer(kLargeStore + for_excerpts));
+    const bool spills = input_.one_in(2);
     const Settings settings{.self = address_of(index),
                             .incarnation = 1 + (20 * lives_++),
                             .inflight_bytes = Budget::kSmallest,
                             .timeout = kTimeout,
                             .full_timeout = kTimeout / 4,
                             .orphan_time = kTimeout,
-                            .roster = {address_of(0), address_of(1), address_of(2), address_of(3)}};
-    const auto memory = std::span(stores[index]).last(input_.one_in(4) ? kSmallStore : kLargeStore);
+                            .roster = {address_of(0), address_of(1), address_of(2), address_of(3)},
+                            .spill_bytes = spills ? kLargeStore : 0,
+                            .excerpt_bytes = spills ? for_excerpts : 0};
+    const std::size_t store_bytes = input_.one_in(4) ? kSmallStore : kLargeStore;
+    const auto memory = std::span(stores[index]).last(store_bytes + settings.excerpt_bytes);
     nodes_[index] = std::make_unique<FakeNode>(settings, memory, refs_, now_);
   }
 
@@ -125,6 +130,7 @@ class Scene {
     bool any = false;
     for (auto& node : nodes_) {
       any = node->serve_workers() || any;
+      node->turn_disk(true);
       node->flush();
       for (const Address& address : node->linked_peers()) {
         spread_resets();
@@ -263,6 +269,11 @@ class Scene {
     FakeNode& node = any_node();
     const Address peer = any_peer_of(node);
     node.hang_up(peer, input_.one_in(3) ? Cause::kRefused : Cause::kReset);
+  }
+
+  void turn_disk() {
+    FakeNode& node = any_node();
+    node.turn_disk(input_.one_in(2));
   }
 
   void kill_worker() {

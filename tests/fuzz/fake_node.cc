@@ -3,7 +3,10 @@
 namespace plasmid::fuzz {
 
 FakeNode::FakeNode(const Settings& settings, MutableBytes memory, std::vector<Ref>& refs, Time now)
-    : settings_(settings), memory_(memory), refs_(refs), core_(settings, memory, *this, *this) {
+    : settings_(settings),
+      memory_(memory),
+      refs_(refs),
+      core_(settings, memory, *this, *this, settings.spill_bytes > 0 ? &disk_ : nullptr) {
   owners_.push_back(core_.resident());
   set_time(now);
 }
@@ -138,9 +141,16 @@ void FakeNode::send_to_nobody(const Address& peer) {
   }
 }
 
+bool FakeNode::turn_disk(bool succeeds) {
+  if (!disk_.is_busy()) return false;
+  disk_.finish_oldest(succeeds);
+  core_.on_disk_done(succeeds);
+  return stirred_ = true;
+}
+
 void FakeNode::damage(const ObjectId& id, Input& input) {
   const Copy* copy = core_.transfer().store.find(id);
-  if (copy == nullptr) return;
+  if (copy == nullptr || !copy->is_in_memory()) return;
   const auto block = static_cast<std::uint32_t>(input.below(copy->layout().all_blocks()));
   const MutableBytes bytes = copy->extent_of(block).of(memory_);
   input.flip_a_bit(bytes.first(std::min<std::size_t>(bytes.size(), 64)));
@@ -151,7 +161,8 @@ void FakeNode::damage(const ObjectId& id, Input& input) {
 void FakeNode::check_copy(const Ref& ref) {
   const Store& store = core_.transfer().store;
   const Copy* copy = store.find(ref.id);
-  if (copy == nullptr || damaged_ || std::ranges::count(owners_, ref.id.owner) > 0) return;
+  if (copy == nullptr || !copy->is_in_memory()) return;
+  if (damaged_ || std::ranges::count(owners_, ref.id.owner) > 0) return;
   for (std::uint32_t block = 0; block < copy->layout().all_blocks(); ++block) {
     check(!copy->has(block) || copy->layout().is_intact(store.bytes(*copy), copy->checksum, block),
           "every block that was fetched matches its checksum");
@@ -163,6 +174,7 @@ void FakeNode::check_is_empty() {
   check(transfer.store.used() == 0 && transfer.store.objects() == 0, "the store ends empty");
   check(transfer.store.primary_bytes() == 0 && transfer.store.cache_bytes() == 0,
         "the store's accounts end at zero");
+  check(transfer.spill_file.used() == 0, "the disk ends empty");
   check(transfer.budget.used() == 0, "all credit comes back");
   check(transfer.fetcher.fetches() == 0, "every fetch ends");
   check(transfer.pushes.queued() == 0, "every push ends");

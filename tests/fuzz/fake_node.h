@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "fake_disk.h"
 #include "fake_worker.h"
 #include "node/channel.h"
 #include "node/core.h"
@@ -47,6 +48,9 @@ class FakeNode final : private Links, private WorkerLinks {
   void flush();
   bool is_stirred() const { return stirred_; }
 
+  // Ends the disk's oldest job. False if it has none.
+  bool turn_disk(bool succeeds);
+
   // Flips a bit in this node's copy, if it has one.
   void damage(const ObjectId& id, Input& input);
   void check_copy(const Ref& ref);
@@ -72,6 +76,7 @@ class FakeNode final : private Links, private WorkerLinks {
   std::array<std::optional<FakeWorker>, kWorkers> workers_;
   std::map<PeerId, Channel> channels_;
   std::vector<Address> hung_up_on_;
+  FakeDisk disk_{memory_};
   Core core_;  // Last, since its requests may still say something as they are destroyed.
 };
 

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "input.h"
+#include "store/spill_file.h"
+
+namespace plasmid::fuzz {
+
+// A job touches memory only as it finishes, which is as late as a real one may.
+class FakeDisk final : public Disk {
+ public:
+  explicit FakeDisk(MutableBytes memory) : memory_(memory) {}
+
+  bool is_busy() const { return !jobs_.empty(); }
+
+  // REQUIRES: is_busy()
+  void finish_oldest(bool succeeds) {
+    for (const Span& span : succeeds ? jobs_.front().spans : Spans()) {
+      const MutableBytes place = span.in_memory.of(memory_);
+      Bytes from = jobs_.front().writes ? place : in_file(span);
+      pour(from, jobs_.front().writes ? in_file(span) : place);
+    }
+    jobs_.pop_front();
+  }
+
+ private:
+  struct Job {
+    bool writes;
+    Spans spans;
+  };
+
+  void write(Spans spans) override { jobs_.push_back({true, std::move(spans)}); }
+  void read(Spans spans) override { jobs_.push_back({false, std::move(spans)}); }
+  void erase(std::vector<Extent> /*ranges*/) override {}
+
+  // Each store's file is kept between inputs, as the store is.
+  MutableBytes in_file(const Span& span) const {
+    static std::map<const std::byte*, Buffer> files;
+    Buffer& file = files[memory_.data()];
+    file.resize(std::max(file.size(), span.in_file + span.in_memory.length));
+    return std::span(file).subspan(span.in_file, span.in_memory.length);
+  }
+
+  MutableBytes memory_;
+  std::deque<Job> jobs_;
+};
+
+}  // namespace plasmid::fuzz
