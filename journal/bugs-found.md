@@ -127,3 +127,7 @@ Found by the fault test, once in 2,501 faults, with a timeout of 2 s. The reader
 read the clock once when it woke, so if it was frozen between that and reading a worker's socket, a get sent during the
 freeze was judged by the time before it, when the lease was still fresh. The clock is now read after each such read. The
 cause was found by reading the code; the window is microseconds wide, and no test hits it at will.
+## A forged ref could make a fetch search for ever
+Found by the core fuzzer once nodes had a resident owner, which never ends. The fetch counted the silence of the owner's
+node as its lease knew it, which answered, but sent its questions to the node named in the ref, which did not exist. It
+now asks the lease's node.

@@ -83,7 +83,7 @@ Result<> start_unless_objects_would_die(Session& session, Deadline& deadline) {
 
 // Each round names all that remains, so many objects get longer to move in.
 Result<> pause(const Session& session, std::uint64_t objects, Deadline& deadline) {
-  const Time until = os::now() + milliseconds(20) + microseconds(10) * objects;
+  const Time until = os::now() + milliseconds(20) + microseconds(2) * objects;
   while (os::now() < until) {
     std::this_thread::sleep_until(std::min(until, deadline.wake_at()));
     if (const auto ended = deadline.check()) return fail(gave_up(*ended, session.node()));

@@ -38,6 +38,7 @@ void Repairs::look_at(std::uint64_t number, const Record& record) {
 }
 
 void Repairs::on_reported(std::uint64_t number, HolderIndex holder, bool held) {
+  if (idle()) return;
   stuck_.erase(number);
   Task* task = find_in(tasks_, number);
   if (task == nullptr || task->placement == 0) return;
@@ -48,8 +49,9 @@ void Repairs::on_reported(std::uint64_t number, HolderIndex holder, bool held) {
 
 // A copy that lands after this is reported by its holder, which is then told to drop it.
 void Repairs::on_freed(std::uint64_t number) {
-  if (!tasks_.empty()) tasks_.erase(number);
-  if (!stuck_.empty()) stuck_.erase(number);
+  if (idle()) return;
+  tasks_.erase(number);
+  stuck_.erase(number);
 }
 
 void Repairs::requeue(std::uint64_t number, Task& task) {

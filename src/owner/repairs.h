@@ -72,6 +72,7 @@ class Repairs {
     std::uint64_t bytes = 0;
   };
 
+  bool idle() const { return tasks_.empty() && stuck_.empty(); }
   bool needs_work(const Record& record) const;
   void advance(std::uint64_t number, Task& task, Record& record);
   void copy_elsewhere(std::uint64_t number, Task& task, Record& record, HolderIndex from);

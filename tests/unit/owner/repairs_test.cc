@@ -1,0 +1,149 @@
+// The races of repair, played out against a Directory one message at a time.
+#include "owner/directory.h"
+#include "unit/support.h"
+#include "wire/worker_messages.h"
+
+namespace plasmid {
+namespace {
+
+using wire::Change;
+using wire::Keep;
+
+// The owner is on node 0, of nodes 0 to 40. It starts with object 1, kept on nodes 1 and 2.
+class Repair : public testing::Test {
+ protected:
+  Repair() {
+    Items<wire::Roster> roster;
+    for (int number = 0; number <= 40; ++number) roster.push_back(node(number));
+    hear(encoded(wire::Roster{}, roster));
+    Ref ref{.size = 1, .home = node(1)};
+    directory_.issue(ref);
+    hear(encoded(wire::Replicate{from(0), 9, 2}, {1}));
+    answer(placement_on(2));
+    outbox_.clear();
+  }
+
+  static wire::Route from(int number) { return {kOwner, node(number)}; }
+
+  void hear(const Buffer& message) {
+    ASSERT_TRUE(directory_.on_message(first_in(message), now_));
+    directory_.on_time(now_);
+  }
+
+  wire::Place placement_on(int number) {
+    const auto places = take<wire::Place>(outbox_);
+    EXPECT_THAT(places, SizeIs(1));
+    EXPECT_EQ(places.at(0).to, node(number));
+    return places.at(0);
+  }
+
+  void answer(const wire::Place& place, Failure failure = {}) {
+    hear(encoded(wire::Placed{place.tag}, {{0, failure}}));
+  }
+
+  void refuse_connection(int number) {
+    hear(encoded(wire::LinkLost{from(number), static_cast<std::uint64_t>(Cause::kRefused)}));
+  }
+
+  void kill(int number) {
+    refuse_connection(number);
+    refuse_connection(number);
+  }
+
+  // Returns the nodes that were probed.
+  std::vector<Address> beat(std::optional<int> silent = {}) {
+    directory_.on_time(now_ += ticks_length(kTimeout, kAskAfter));
+    std::vector<Address> probed;
+    for (const wire::Probe& probe : take<wire::Probe>(outbox_)) {
+      probed.push_back(probe.route.node);
+      if (!silent || probe.route.node != node(*silent)) hear(encoded(wire::Alive{probe.route, 0}));
+    }
+    return probed;
+  }
+
+  Time now_;
+  Buffer outbox_;
+  Directory directory_{from(0), kTimeout, outbox_};
+};
+
+TEST_F(Repair, OnlyTheHoldersOfSeveralCopiesAreProbedAndOnlyWhileThereAreAny) {
+  Ref single{.home = node(7)};
+  directory_.issue(single);
+  EXPECT_THAT(beat(), UnorderedElementsAre(node(1), node(2)));
+  hear(encoded(wire::Free{from(0), 3}, {1}));
+  EXPECT_THAT(beat(), IsEmpty());
+}
+
+TEST_F(Repair, OneRefusedConnectionIsNoDeath) {
+  refuse_connection(2);
+  hear(encoded(wire::Alive{from(2), 0}));
+  refuse_connection(2);
+  EXPECT_THAT(take<wire::Place>(outbox_), IsEmpty());
+}
+
+TEST_F(Repair, ASilentHolderIsReplacedAndDemotedWhenItReturns) {
+  for (Ticks i = 0; i < kBeatsToGiveUp; ++i) beat(2);
+  EXPECT_THAT(take<wire::Place>(outbox_), IsEmpty());
+  beat(2);
+  answer(placement_on(3));
+  beat();
+  EXPECT_EQ(take<wire::Demote>(outbox_).at(0).route.node, node(2));
+}
+
+TEST_F(Repair, ACachedCopyIsPromotedUnlessItTurnsOutToBeEvicted) {
+  hear(encoded(wire::Report{from(7), 1}, {{1, Change::kHeld}}));
+  kill(2);
+  const wire::Place promotion = placement_on(7);
+  EXPECT_EQ(promotion.keep, Keep::kPromoted);
+  answer(promotion, {ErrorCode::kObjectLost, Cause::kNoCopy, node(7)});
+  EXPECT_EQ(placement_on(3).keep, Keep::kIfRoomy);
+}
+
+TEST_F(Repair, AConfirmationFromBeforeARestartDoesNotCount) {
+  kill(2);
+  const wire::Place before = placement_on(3);
+  hear(encoded(wire::Restarted{from(3)}));
+  answer(before);
+  answer(placement_on(3), {ErrorCode::kObjectLost, Cause::kNoCopy, node(3)});
+  EXPECT_EQ(placement_on(3).keep, Keep::kIfRoomy);
+}
+
+TEST_F(Repair, AConfirmationThatDamageHasOvertakenDoesNotCount) {
+  kill(2);
+  const wire::Place before = placement_on(3);
+  hear(encoded(wire::Report{from(3), 1}, {{1, Change::kDamaged}}));
+  const wire::Place again = placement_on(3);
+  answer(before);
+  answer(again, {ErrorCode::kStoreFull, Cause::kCrowded, node(3)});
+  placement_on(4);
+}
+
+TEST_F(Repair, APrimaryThatWasDamagedAndFetchedAgainIsPromoted) {
+  hear(encoded(wire::Report{from(2), 1}, {{1, Change::kReplaced}}));
+  EXPECT_EQ(placement_on(2).keep, Keep::kPromoted);
+}
+
+TEST_F(Repair, ALeavingHolderIsDemotedOnlyOnceAnotherHasConfirmed) {
+  hear(encoded(wire::Leaving{from(2)}, {1}));
+  const wire::Place place = placement_on(3);
+  EXPECT_THAT(take<wire::Demote>(outbox_), IsEmpty());
+  answer(place);
+  EXPECT_EQ(take<wire::Demote>(outbox_).at(0).route.node, node(2));
+}
+
+TEST_F(Repair, TheNodesAfterADeadCandidateAreProbedTogether) {
+  kill(2);
+  placement_on(3);
+  take<wire::Probe>(outbox_);
+  kill(3);
+  EXPECT_GT(take<wire::Probe>(outbox_).size(), 8);
+}
+
+TEST_F(Repair, AnOwnerThatWasFrozenAsksWhetherItsHoldersGaveUpOnIt) {
+  directory_.on_time(now_ += 10 * kTimeout);
+  answer(placement_on(1));
+  EXPECT_EQ(placement_on(2).keep, Keep::kPromoted);
+}
+
+}  // namespace
+}  // namespace plasmid
