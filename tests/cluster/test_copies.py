@@ -75,6 +75,17 @@ def test_a_full_node_is_passed_over(start_cluster):
     assert other_holder(here, here.put(bytes(8 * MIB), copies=2)) != first_choice
 
 
+def test_a_crowded_node_is_the_last_resort_and_a_full_one_is_an_error(start_cluster):
+    cluster = start_cluster(2, full_timeout=0.5)
+    here, there = cluster.connect(0), cluster.connect(1)
+    there.put(bytes(52 * MIB))
+    buffers = random_buffers(1000)
+    objects = dict(zip(here.put_many(buffers), buffers, strict=True))
+    assert len(here.locations(here.put(bytes(8 * MIB), copies=2))) == 2
+    with load(reading(there, objects)), pytest.raises(plasmid.StoreFull, match="2 copies"):
+        here.put(bytes(8 * MIB), copies=2)
+
+
 def test_with_too_few_nodes_up_a_put_fails_and_leaves_nothing(start_cluster):
     cluster = start_cluster(3, timeout=3)
     here, there = cluster.connect(0), cluster.connect(1)

@@ -69,3 +69,14 @@ def test_a_primary_stays_until_its_owner_has_recorded_another(cluster, here, the
         assert primary_bytes(here) > 0
     here.drain()
     assert primary_bytes(here) == 0
+
+
+def test_spilled_primaries_are_drained_too(start_cluster, scratch):
+    cluster = start_cluster(3, store="8MiB", spill_dir=scratch)
+    owner, leaving = cluster.connect(0), cluster.connect(1)
+    buffers = mixed_buffers(1000)
+    refs = owner.scatter(buffers, [leaving.node] * len(buffers))
+    leaving.drain()
+    assert primary_bytes(leaving) == 0
+    cluster.nodes[1].kill()
+    assert all(owner.get(ref) == data for ref, data in zip(refs, buffers, strict=True))
