@@ -131,3 +131,8 @@ cause was found by reading the code; the window is microseconds wide, and no tes
 Found by the core fuzzer once nodes had a resident owner, which never ends. The fetch counted the silence of the owner's
 node as its lease knew it, which answered, but sent its questions to the node named in the ref, which did not exist. It
 now asks the lease's node.
+
+## A scatter with two copies raised `ObjectLost`
+Found by the fault test, 24 times in 254 faults. The chosen node died or froze between the first copy and the second, and
+the call passed on the repair's own verdict, with a cause that was untrue of a silent node. It now raises
+`NodeUnreachable`, as a scatter of one copy does.

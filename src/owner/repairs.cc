@@ -94,9 +94,10 @@ Failure Repairs::why_stuck(std::uint64_t number) const {
   const auto stuck = stuck_.find(number);
   if (stuck != stuck_.end()) return stuck->second;
   const Record& record = records_.at(number);
-  const bool known = !record.locations.empty();
-  return {record.damaged ? ErrorCode::kObjectCorrupt : ErrorCode::kObjectLost, Cause::kNoCopy,
-          known ? holders_.address(record.locations.front().holder()) : self_.node};
+  const ErrorCode code = record.damaged ? ErrorCode::kObjectCorrupt : ErrorCode::kObjectLost;
+  if (record.locations.empty()) return {code, Cause::kNoCopy, self_.node};
+  const HolderIndex home = record.locations.front().holder();
+  return {code, holders_.is_down(home) ? Cause::kSilent : Cause::kNoCopy, holders_.address(home)};
 }
 
 void Repairs::flush() {

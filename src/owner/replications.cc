@@ -31,7 +31,12 @@ std::optional<Failure> Replications::outcome_of(std::uint64_t number, const Wait
   // A node that is taken for dead may be back, and gets the time to say so.
   const bool hopeful = holders_.any_down() && call.beats < kBeatsToGiveUp;
   if (hopeful || repairs_.is_working_on(number)) return std::nullopt;
-  return repairs_.why_stuck(number);
+  Failure failure = repairs_.why_stuck(number);
+  // The caller has the bytes and is alive. To it, these mean that a node has failed.
+  if (failure.code == ErrorCode::kObjectLost || failure.code == ErrorCode::kOwnerDied) {
+    failure.code = ErrorCode::kNodeUnreachable;
+  }
+  return failure;
 }
 
 }  // namespace plasmid

@@ -139,6 +139,17 @@ TEST_F(Repair, TheNodesAfterADeadCandidateAreProbedTogether) {
   EXPECT_GT(take<wire::Probe>(outbox_).size(), 8);
 }
 
+TEST_F(Repair, ACallWhoseOnlyCopyIsLostIsToldThatItsNodeIsUnreachable) {
+  Ref scattered{.home = node(7)};
+  directory_.issue(scattered);
+  kill(7);
+  hear(encoded(wire::Replicate{from(0), 9, 2}, {scattered.id.number}));
+  for (Ticks i = 0; i < kBeatsToGiveUp; ++i) beat(7);
+  const Failure failure = take<wire::Replicated>(outbox_).at(0).items.at(0);
+  EXPECT_EQ(failure.code, ErrorCode::kNodeUnreachable);
+  EXPECT_EQ(failure.cause, Cause::kSilent);
+}
+
 TEST_F(Repair, AnOwnerThatWasFrozenAsksWhetherItsHoldersGaveUpOnIt) {
   directory_.on_time(now_ += 10 * kTimeout);
   answer(placement_on(1));
