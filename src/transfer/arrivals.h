@@ -79,7 +79,7 @@ class Arrivals {
   void start_more(Stream& stream);
   void settle_front(Stream& stream);
   bool restart_if_damaged(Arrival& arrival);
- Failure make_visible(Arrival& arrival);
+  Failure make_visible(Arrival& arrival);
   Failure failure_here(ErrorCode code, Cause cause) const {
     return {code, cause, context_.settings.self};
   }

@@ -60,7 +60,7 @@ class Sender {
     Excerpts::Reader spilled;
     std::deque<Sent> unacknowledged;
     std::optional<Peers::Exchange> exchange;  // While anything is unacknowledged.
-    bool has_delivered = false;       // Since the last piece was sent.
+    bool has_delivered = false;               // Since the last piece was sent.
   };
 
   Step send_next(Outlet& outlet);
