@@ -59,19 +59,11 @@ def test_a_worker_killed_at_any_step_leaves_nothing(
 
 def test_a_worker_killed_while_it_waits_for_room_holds_up_nobody(cluster, here, start_worker):
     ballast = here.put(bytes(40 * MIB))
-    script = """
-        store = plasmid.connect(sys.argv[1])
-        import threading
-        threading.Thread(target=store.put, args=[bytes(40 << 20)]).start()
-        while True:
-            try:
-                store.free(store.put(b"behind it", timeout=0.1))
-            except plasmid.Timeout:
-                print()
-    """
+    script = "plasmid.connect(sys.argv[1]).put(bytes(40 << 20))"
     worker = start_worker(script, cluster.nodes[0].socket)
-    worker.stdout.readline()
+    wait_until(lambda: here.stats()["waiting_for_room"] == 1, "it waits")
     worker.kill()
+    wait_until(lambda: here.stats()["waiting_for_room"] == 0, "its claim has gone")
     here.free([ballast, here.put(bytes(20 * MIB))])
     wait_until_empty(here)
 
