@@ -21,6 +21,7 @@ class Content {
   std::uint64_t checksum() const;
   Bytes block(std::uint32_t block) const;
 
+  bool is_same_as(const Content& other) const { return data_.data() == other.data_.data(); }
   void write_to(MutableBytes stored) const;
   // Leaves out the list of checksums, which no reader sees.
   bool is_at(Bytes stored) const;
@@ -49,15 +50,16 @@ struct Presence {
 
   Object& object;
   NodeId node;
-  std::vector<Stay> stays{};  // While it was visible.
-  Time whole_until{};         // kNever while it is whole, visible or not.
-  Time recorded = kNever;     // Since when the owner has known of it.
-  Time last_block{};          // When any of it last landed.
-  Time primary_until{};       // kNever while its node keeps it as a primary.
-  bool is_primary = false;    // Of the current stay.
-  bool was_demoted = false;   // That is how it last ceased to be a primary.
-  bool was_damaged = false;   // By a flipped bit in this node's memory.
-  bool was_read = false;      // A worker here has asked for it.
+  std::vector<Stay> stays{};    // While it was visible.
+  Time whole_until{};           // kNever while it is whole, visible or not.
+  Time recorded = kNever;       // Since when the owner has known of it.
+  Time last_block{};            // When any of it last landed.
+  Time primary_until{};         // kNever while its node keeps it as a primary.
+  bool is_primary = false;      // Of the current stay.
+  bool was_demoted = false;     // That is how it last ceased to be a primary.
+  bool was_damaged = false;     // By a flipped bit in this node's memory or file, or a failed read.
+  bool may_look_wrong = false;  // The bit was in memory, where nothing checks it unasked.
+  bool was_read = false;        // A worker here has asked for it.
 };
 
 struct Object {

@@ -69,7 +69,10 @@ void Client::allocate(const std::vector<Ref>& refs, std::uint64_t copies, const 
     replies_[tag] = expect_saved(sealed, copies, on_saved);
     wire::append(outbox(), wire::Seal{tag}, refs_of(sealed));
   }});
-  wire::append(outbox(), wire::Allocate{tag, run_.dice.one_in(8) ? 4096U : 0U}, sizes);
+  const bool staged =
+      std::ranges::any_of(refs, [&](const Ref& ref) { return ref.home != address_of(node_); });
+  wire::append(outbox(), wire::Allocate{tag, run_.dice.one_in(8) ? 4096U : 0U, staged ? 1U : 0U},
+               sizes);
 }
 
 std::vector<Object*> Client::write(std::vector<Ref> refs, Outcomes offsets) {
@@ -122,6 +125,34 @@ void Client::get(const std::vector<Object*>& objects, bool verify) {
   wire::append(outbox(), wire::Get{tag}, refs_of(objects));
 }
 
+void Client::stream(const std::vector<Object*>& objects) {
+  wire::append(outbox(), wire::Stream{expect({.streamed = objects})}, refs_of(objects));
+}
+
+void Client::on_streamed(const wire::In<wire::Streamed>& streamed, Pending pending) {
+  for (const auto& [index, outcome] : streamed.items) {
+    Object* object = std::exchange(pending.streamed.at(index), nullptr);
+    if (object == nullptr) return run_.violate("9b once", "{} is sent one twice", short_name(id_));
+    if (!outcome.failure) on_got(*object, outcome.value, false);
+  }
+  if (!run_.dice.one_in(4)) release_views(1);
+  if (std::ranges::count(pending.streamed, nullptr) == std::ssize(pending.streamed)) return;
+  replies_.emplace(streamed.tag, std::move(pending));
+  wire::append(outbox(), wire::Next{streamed.tag});
+}
+
+void Client::adopt(const OnSaved& on_saved) {
+  if (views_.empty()) return;
+  const auto [source, offset] = run_.dice.any_of(views_);
+  Ref ref{.size = source->ref.size, .checksum = source->ref.checksum, .home = address_of(node_)};
+  directory_.issue(ref);
+  Object& mine = world_.catalog.add(ref, source->content);
+  Presence& presence = world_.catalog.presence(mine, node_);
+  presence.was_damaged = source->presences.at(node_).was_damaged;
+  presence.may_look_wrong = source->presences.at(node_).may_look_wrong;
+  wire::append(outbox(), wire::Adopt{expect(expect_saved({&mine}, 1, on_saved)), offset, ref});
+}
+
 void Client::on_got(Object& object, std::uint64_t offset, bool verify) {
   check_bytes({&object, offset}, "1a right bytes");
   const Layout layout(object.ref.size);
@@ -135,7 +166,7 @@ void Client::on_got(Object& object, std::uint64_t offset, bool verify) {
 }
 
 void Client::check_bytes(const View& view, std::string_view rule) {
-  if (view.object->presences.at(node_).was_damaged) return;
+  if (view.object->presences.at(node_).may_look_wrong) return;
   if (view.object->content.is_at(memory_->subspan(view.offset))) return;
   run_.violate(rule, "{} on n{} sees the wrong bytes for {}", short_name(id_), node_,
                short_name(view.object->ref.id));
@@ -225,10 +256,14 @@ void Client::on_reply(const wire::Message& message) {
     if constexpr (std::is_same_v<typename M::Item, wire::Outcome>) {
       if (!call.empty()) return call.mapped().on_outcomes(reply.items);
     }
-    if constexpr (std::is_same_v<M, wire::Got>) {  // It crossed a Cancel.
-      for (const auto& [offset, failure] : reply.items) {
-        if (!failure) wire::append(outbox(), wire::Release{}, std::span(&offset, 1));
-      }
+    const auto release = [&](const wire::Outcome& crossed_cancel) {
+      if (crossed_cancel.failure) return;
+      wire::append(outbox(), wire::Release{}, std::span(&crossed_cancel.value, 1));
+    };
+    if constexpr (std::is_same_v<M, wire::Got>) std::ranges::for_each(reply.items, release);
+    if constexpr (std::is_same_v<M, wire::Streamed>) {
+      if (!call.empty()) return on_streamed(reply, std::move(call.mapped()));
+      std::ranges::for_each(reply.items, release, &wire::IndexedOutcome::outcome);
     }
   });
 }

@@ -40,6 +40,9 @@ class Client final : public Process {
   }
   void save(const std::vector<NewObject>& objects, Saving saving, OnSaved on_saved);
   void get(const std::vector<Object*>& objects, bool verify = false);
+  void stream(const std::vector<Object*>& objects);
+  // Whatever it has a view of, if anything.
+  void adopt(const OnSaved& on_saved);
   void push(const std::vector<Object*>& objects, NodeId to);
   // REQUIRES: they have one owner.
   void free(const std::vector<Object*>& objects);
@@ -65,6 +68,7 @@ class Client final : public Process {
   struct Pending {
     std::function<void(std::span<const wire::Outcome>)> on_outcomes = [](auto) {};
     std::function<void()> on_cancelled = [] {};
+    std::vector<Object*> streamed{};  // Null once it has come.
   };
 
   Time step() override;
@@ -78,6 +82,7 @@ class Client final : public Process {
   Pending expect_saved(const std::vector<Object*>& objects, std::uint64_t copies,
                        const OnSaved& on_saved);
   void abandon(const std::vector<Object*>& objects);
+  void on_streamed(const wire::In<wire::Streamed>& streamed, Pending pending);
   void on_got(Object& object, std::uint64_t offset, bool verify);
   void check_bytes(const View& view, std::string_view rule);
 

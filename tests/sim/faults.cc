@@ -13,7 +13,10 @@ Faults::Faults(World& world, Machines& machines)
   menu_.add(2, [this] { kill_node(); });
   menu_.add(1, [this] { slow_down(); });
   menu_.add(2, [this] { damage_wire(); });
-  menu_.add(2, [this] { damage_memory(); });
+  menu_.add(2, [this] { damage_copy(); });
+  if (run_.scenario.spill_bytes == 0) return;
+  menu_.add(6, [this] { damage_copy(); });
+  menu_.add(4, [this] { fail_disk(); });
 }
 
 NodeId Faults::victim() {
@@ -147,8 +150,8 @@ void Faults::damage_wire() {
   world_.fabric.hosts[victim()].damage_in = dice_.spread(16, 256 * kKiB);
 }
 
-// In a whole copy, or in a block that has landed and been checked.
-void Faults::damage_memory() {
+// In a whole copy, in memory or on disk, or in a block that has landed and been checked.
+void Faults::damage_copy() {
   Machine* machine = machines_[victim()].get();
   if (machine == nullptr || world_.catalog.presences_on(machine->id()).empty()) return;
   Presence& presence = *dice_.any_of(world_.catalog.presences_on(machine->id()));
@@ -158,9 +161,29 @@ void Faults::damage_memory() {
   if (!copy->has(block)) return;
   run_.note("FAULT a bit flips in block {} of {} on n{}", block, short_name(copy->id),
             presence.node);
-  const MutableBytes bytes = copy->extent_of(block).of(machine->memory());
+  const MutableBytes stored = copy->is_in_memory()
+                                  ? copy->storage().extent.of(machine->memory())
+                                  : machine->drive().file().subspan(copy->storage().spilled_at);
+  const MutableBytes bytes = copy->layout().extent(block).of(stored);
   dice_.any_of(bytes) ^= std::byte{1} << dice_.below(8);
-  presence.was_damaged = true;
+  for (Presence* sharer : world_.catalog.presences_on(machine->id())) {
+    if (!sharer->object.content.is_same_as(presence.object.content)) continue;
+    sharer->was_damaged = true;
+    sharer->may_look_wrong = sharer->may_look_wrong || copy->is_in_memory();
+  }
+}
+
+void Faults::fail_disk() {
+  Machine* machine = machines_[victim()].get();
+  if (machine == nullptr) return;
+  const bool of_reads = dice_.one_in(2);
+  Drive& drive = machine->drive();
+  (of_reads ? drive.reads_to_fail : drive.writes_to_fail) = dice_.among({1, 3, 1'000'000});
+  run_.note("FAULT {} fail on n{}", of_reads ? "reads" : "writes", machine->id());
+  until_healed([this, node = machine->id()] {
+    if (Machine* same = machines_[node].get())
+      same->drive().reads_to_fail = same->drive().writes_to_fail = 0;
+  });
 }
 
 }  // namespace plasmid::sim

@@ -32,7 +32,8 @@ class Faults {
   void kill_node();
   void slow_down();
   void damage_wire();
-  void damage_memory();
+  void damage_copy();
+  void fail_disk();
 
   World& world_;
   Run& run_;

@@ -7,6 +7,10 @@
 namespace plasmid::sim {
 namespace {
 
+std::uint64_t excerpt_bytes(const Scenario& scenario) {
+  return scenario.spill_bytes == 0 ? 0 : Excerpts::bytes_for(scenario.store_bytes);
+}
+
 Settings settings_for(NodeId id, Run& run) {
   std::vector<Address> roster;
   for (NodeId node = 0; node < run.scenario.nodes; ++node) roster.push_back(address_of(node));
@@ -16,7 +20,9 @@ Settings settings_for(NodeId id, Run& run) {
           .timeout = run.scenario.timeout,
           .full_timeout = run.scenario.full_timeout,
           .orphan_time = run.scenario.orphan_time,
-          .roster = std::move(roster)};
+          .roster = std::move(roster),
+          .spill_bytes = run.scenario.spill_bytes,
+          .excerpt_bytes = excerpt_bytes(run.scenario)};
 }
 
 }  // namespace
@@ -25,9 +31,16 @@ Machine::Machine(World& world, NodeId id)
     : Process(world.run),
       world_(world),
       id_(id),
-      memory_(new_memory(world.run.scenario.store_bytes)),
+      memory_(new_memory(world.run.scenario.store_bytes + excerpt_bytes(world.run.scenario))),
       shell_(world, id, memory_, core_, [this] { wake(); }),
-      core_(settings_for(id, world.run), *memory_, shell_, *this) {
+      drive_(world.run, memory_),
+      core_(settings_for(id, world.run), *memory_, shell_, *this, &drive_) {
+  drive_.on_failed_read = [this] {
+    for (Presence* presence : world_.catalog.presences_on(id_)) {
+      const Copy* copy = core_.transfer().store.find(presence->object.ref.id);
+      if (copy != nullptr && copy->storage().is_spilled()) presence->was_damaged = true;
+    }
+  };
   world.catalog.add_owner(core_.resident(), id).is_resident = true;
 }
 
@@ -51,6 +64,7 @@ Client* Machine::find_client(OwnerId id) const {
 
 Time Machine::step() {
   core_.set_time(run_.now());
+  drive_.dispatch(core_);
   const bool peers_first = run_.dice.one_in(2);
   if (peers_first) shell_.dispatch();
   for (const auto& client : clients_) read_from(*client);
@@ -66,8 +80,11 @@ Time Machine::step() {
   if (core_.transfer().budget.peak() > run_.scenario.inflight_bytes) {
     run_.violate("4a budget", "n{} admits to a peak over its budget", id_);
   }
+  if (core_.transfer().spill_file.used() > run_.scenario.spill_bytes) {
+    run_.violate("9h spill limit", "n{} has spilled more than its limit", id_);
+  }
   send_replies();
-  return std::min(core_.deadline(), shell_.deadline());
+  return std::min({core_.deadline(), shell_.deadline(), drive_.deadline()});
 }
 
 void Machine::read_from(Client& client) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "sim/client.h"
+#include "sim/drive.h"
 #include "sim/shell.h"
 
 namespace plasmid::sim {
@@ -17,6 +18,7 @@ class Machine final : public Process, private WorkerLinks {
   NodeId id() const { return id_; }
   Core& core() { return core_; }
   Shell& shell() { return shell_; }
+  Drive& drive() { return drive_; }
   MutableBytes memory() const { return *memory_; }
 
   Client& add_client();
@@ -37,6 +39,7 @@ class Machine final : public Process, private WorkerLinks {
   std::vector<std::unique_ptr<Client>> clients_;
   std::map<OwnerId, Buffer> replies_;
   Shell shell_;
+  Drive drive_;
   Core core_;  // Last, since its requests may still say something as they are destroyed.
 };
 

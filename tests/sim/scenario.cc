@@ -83,6 +83,8 @@ Scenario Scenario::draw(std::uint64_t seed, Dice& dice) {
   } else {
     draw_mixed(scenario, dice);
   }
+  scenario.is_thrifty = !scenario.is_roomy() && seed % 2 == 1;
+  if (scenario.is_thrifty) scenario.spill_bytes = scenario.store_bytes * dice.among({0, 1, 50, 50});
   return scenario;
 }
 
@@ -92,11 +94,12 @@ std::string Scenario::to_string() const {
   constexpr std::array kShapes{"mixed", "crumbs", "swarm", "backlog"};
   const auto ms = [](Duration length) { return std::chrono::duration<double, std::milli>(length); };
   return fmt::format(
-      "{}: {} nodes, store {}, inflight {}, timeout {}, full-timeout {}, orphan-time {}; links of "
+      "{}: {} nodes, store {}, spill {}, inflight {}, timeout {}, full-timeout {}, orphan-time {}; "
+      "links of "
       "{}/s and {}; {} calls and {} faults in {}",
       kShapes.at(static_cast<std::size_t>(shape)), nodes, format_size(store_bytes),
-      format_size(inflight_bytes), ms(timeout), ms(full_timeout), ms(orphan_time),
-      format_size(bytes_per_second), ms(latency), calls, faults, ms(storm));
+      format_size(spill_bytes), format_size(inflight_bytes), ms(timeout), ms(full_timeout),
+      ms(orphan_time), format_size(bytes_per_second), ms(latency), calls, faults, ms(storm));
 }
 
 }  // namespace plasmid::sim

@@ -37,6 +37,8 @@ struct Scenario {
   Shape shape = Shape::kMixed;
   NodeId nodes = 0;
   std::uint64_t store_bytes = kRoomyStore;
+  bool is_thrifty = false;  // Its workers stream and adopt, and its nodes may spill.
+  std::uint64_t spill_bytes = 0;
   std::uint64_t inflight_bytes = 0;
   Duration timeout{};
   Duration full_timeout{};

@@ -46,6 +46,11 @@ Workload::Workload(World& world, Machines& machines)
   add(1, [](Client& client) { client.end_drain(); });
   add(1, [this](Client& client) { broadcast(client); });
   menu_.add(scenario_.shape == Shape::kSwarm ? 6 : 1, [this] { gather_from_many(); });
+  if (!scenario_.is_thrifty) return;
+  add_reading(8, [](Client& client, const Objects& all) { client.stream(all); });
+  add(4,
+      [this](Client& client) { client.adopt([this](Object& mine) { saved_.push_back(&mine); }); });
+  add(4, [this](Client& client) { save(client, false); });
 }
 
 void Workload::begin() {

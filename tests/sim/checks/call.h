@@ -27,6 +27,7 @@ struct Call {
   std::vector<Item> items{};
   std::uint64_t footprint = 0;  // Of all that it needs at once.
   std::uint64_t copies = 1;
+  bool is_stream = false;  // A get whose objects are admitted and answered a few at a time.
 };
 
 // When each node last had anything waiting for room.

@@ -31,6 +31,12 @@ void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message
     push_order_.on_asked(call);
   } else if (const auto get = message.as<wire::Get>()) {
     on_get(begin(Kind::kGet, node, {worker, get->tag}), get->items);
+  } else if (const auto stream = message.as<wire::Stream>()) {
+    Call& call = begin(Kind::kGet, node, {worker, stream->tag});
+    call.is_stream = true;
+    on_get(call, stream->items);
+  } else if (const auto next = message.as<wire::Next>()) {
+    pending_.insert(streams_.extract({worker, next->tag}));
   } else if (const auto push = message.as<wire::Push>()) {
     Call& call = begin(Kind::kPush, node, {worker, push->tag});
     for (const Ref& ref : push->items) add_item(call, ref.id, node_at(push->to));
@@ -88,6 +94,11 @@ void Calls::on_reply(OwnerId worker, const wire::Message& message) {
     deadlines_.check(call);
     if constexpr (std::is_same_v<M, wire::Rejected>) {
       verdicts_.judge_rejection(call, static_cast<ErrorCode>(reply.code));
+    } else if constexpr (std::is_same_v<M, wire::Streamed>) {
+      for (const auto& [index, outcome] : reply.items) {
+        verdicts_.judge(call, call.items.at(index), outcome.failure);
+      }
+      streams_.insert(std::move(entry));
     } else if constexpr (std::is_same_v<M, wire::Holders>) {
       on_holders(call, reply.items);
     } else if constexpr (std::is_same_v<typename M::Item, wire::Outcome>) {

@@ -20,7 +20,7 @@ void Census::on_appeared(Presence& presence, Bytes stored) {
   presence.stays.push_back({run_.now()});
   presence.is_primary = !object.is_saved && presence.node == node_at(object.ref.home);
   if (presence.is_primary) presence.recorded = run_.now();
-  if (presence.was_damaged || object.content.is_at(stored)) return;
+  if (presence.may_look_wrong || object.content.is_at(stored)) return;
   run_.violate("1a right bytes", "n{} shows {} with the wrong bytes", presence.node,
                short_name(object.ref.id));
 }

@@ -7,6 +7,7 @@ namespace plasmid::sim {
 void Deadlines::check(Call& call) {
   const Time long_ago = run_.now() - run_.scenario.timeout;
   if (call.start >= long_ago || call.items.empty() || call.kind == Call::Kind::kReplicate) return;
+  if (call.is_stream) return;  // The time of each object runs from when it is begun.
   // Time runs only while the node does, while its messages are not stuck behind payload, and for
   // a get from its admission.
   if (outages_.last_backlog(call.node) >= long_ago) return;

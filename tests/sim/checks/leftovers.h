@@ -17,10 +17,12 @@ inline std::string leftovers_in(Core& core) {
   for (const auto& [name, value] : core.stats()) {
     for (const char* gauge :
          {"store_used_bytes", "store_primary_bytes", "store_evictable_bytes", "objects",
-          "inflight_bytes", "fetches", "queued_pushes", "detached_objects"}) {
+          "inflight_bytes", "fetches", "queued_pushes", "detached_objects", "spilled_bytes"}) {
       if (name == gauge) add(name, value);
     }
   }
+  add("staged_bytes", core.transfer().store.staged_bytes());
+  add("idle_bytes", core.transfer().store.idle_bytes());
   add("seat_tables", core.transfer().seats.tables());
   add("needs_ticks", core.transfer().needs_ticks() ? 1 : 0);
   return text;

@@ -53,12 +53,14 @@ bool Verdicts::has_cause(const Call& call, const Call::Item& item, const Failure
       if (!run_.scenario.is_roomy() && object.presences.at(item.reader).was_damaged) return true;
       [[fallthrough]];
     case ErrorCode::kObjectLost:
+      if (failure.cause == Cause::kDiskFailed) return object.presences.at(item.reader).was_damaged;
       return is_lost(call, item) && !was_long_gone(call, object);
     case ErrorCode::kNodeUnreachable:
       return call.is_sending() && was_unreachable({call.node, item.reader}, call.start);
     case ErrorCode::kStoreFull:
       if (Layout(object.ref.size).footprint() > run_.scenario.store_bytes) return true;
-      return call.kind == Call::Kind::kSeal && crowding_[item.reader] >= call.start;
+      return (call.kind == Call::Kind::kSeal || call.is_stream) &&
+             crowding_[item.reader] >= call.start;
     default:
       return false;
   }

@@ -95,7 +95,7 @@ void Wiretap::check_payload(const End& end, const Arrival& arrival) {
   catalog_.presence(object, end.node).last_block = run_.now();
   landed_bytes_[end.node] += arrival.payload.size();
   if (arrival.payload.empty() || books_of(end.socket ^ 1).is_closed) return;
-  if (catalog_.presence(object, end.far_node).was_damaged) return;
+  if (catalog_.presence(object, end.far_node).may_look_wrong) return;
   const Bytes truth = object.content.block(arrival.grant.block);
   if (std::memcmp(arrival.payload.data(), truth.data(), truth.size()) == 0) return;
   run_.violate("1b sent bytes", "what n{} sent n{} as block {} of {} is not that, or has changed",
