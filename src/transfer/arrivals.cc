@@ -199,8 +199,8 @@ bool Arrivals::restart_if_damaged(Arrival& arrival) {
   if (!arrival.copy || arrival.copy->dropped != ErrorCode::kObjectCorrupt) return false;
   arrival.copy = {};
   arrival.outcome.reset();
-  if (!try_start(arrival))
-    arrival.outcome = failure_here(ErrorCode::kObjectCorrupt, Cause::kNoCopy);
+  const bool lacks_room = try_start(arrival).has_value();
+  if (lacks_room) arrival.outcome = failure_here(ErrorCode::kObjectCorrupt, Cause::kNoCopy);
   return !arrival.outcome;
 }
 
