@@ -26,8 +26,7 @@ std::uint64_t block_size_for(std::uint64_t size) {
 
 }  // namespace
 
-Layout::Layout(std::uint64_t size) : size_(std::min(size, kLargestObject)), block_size_(size_) {
-  if (is_small()) return;
+void Layout::cut_into_blocks() {
   block_size_ = block_size_for(size_);
   data_blocks_ = static_cast<std::uint32_t>((size_ + block_size_ - 1) / block_size_);
 }

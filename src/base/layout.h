@@ -22,7 +22,9 @@ class Layout {
   static constexpr std::uint64_t kLargestObject = std::uint64_t{1} << 44;
 
   // A size beyond kLargestObject is laid out as that, which no store holds.
-  explicit Layout(std::uint64_t size);
+  explicit Layout(std::uint64_t size) : size_(std::min(size, kLargestObject)), block_size_(size_) {
+    if (!is_small()) cut_into_blocks();
+  }
 
   bool is_small() const { return size_ <= kLargestSmallObject; }
   std::uint64_t block_size() const { return block_size_; }
@@ -36,7 +38,7 @@ class Layout {
   Extent extent(std::uint32_t block) const;
 
   // With the list.
-  std::uint64_t stored_size() const { return extent(root()).end(); }
+  std::uint64_t stored_size() const { return is_small() ? size_ : extent(root()).end(); }
 
   // What it takes of a store. Never nothing, so that an offset names one object.
   std::uint64_t footprint(std::uint64_t alignment = kGranule) const {
@@ -49,6 +51,8 @@ class Layout {
   bool is_intact(Bytes stored, std::uint64_t ref_checksum, std::uint32_t block) const;
 
  private:
+  void cut_into_blocks();
+
   std::uint64_t size_;
   std::uint64_t block_size_;
   std::uint32_t data_blocks_ = 1;
