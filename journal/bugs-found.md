@@ -136,3 +136,11 @@ now asks the lease's node.
 Found by the fault test, 24 times in 254 faults. The chosen node died or froze between the first copy and the second, and
 the call passed on the repair's own verdict, with a cause that was untrue of a silent node. It now raises
 `NodeUnreachable`, as a scatter of one copy does.
+
+## A node span for ever when a push gave way to a read that still did not fit
+Found by the simulator, before it was merged. The push was admitted again in the same flush, and asked to give way again.
+A line now asks that once each time that it opens.
+
+## A pushed copy that went bad was not fetched again, or hung
+Found by reading a merge. `try_start` had changed from giving true for success to giving a shortfall for failure, while a new
+caller was being written against the old meaning, and both compile as a condition. The caller now names what it tests.

@@ -21,7 +21,8 @@ void Drafts::start() {
   if (!staged_ && !transfer_.store.is_within_quota(worker_.id(), least)) {
     return reject(over_quota(worker_.tools(), worker_.id(), least));
   }
-  transfer_.admission.submit(*this, staged_ ? Admission::Rank::kStaging : Admission::Rank::kWorker);
+  if (staged_) return transfer_.admission.submit(*this, Admission::Rank::kStaging);
+  transfer_.admission.submit_for_worker(*this, needed_);
 }
 
 // What is staged leaves as much again to everything else. If it could fill the store, two nodes

@@ -21,7 +21,7 @@ void Gather::start() {
   } else if (const auto needed = bytes_without_room(store.capacity()); needed > store.capacity()) {
     reject_as_full(needed);
   } else {
-    transfer_.admission.submit(*this, Admission::Rank::kWorker);
+    transfer_.admission.submit_for_worker(*this, needed);
   }
 }
 

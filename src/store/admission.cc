@@ -6,6 +6,7 @@ namespace plasmid {
 namespace {
 
 constexpr Duration kFirstPatience = std::chrono::milliseconds(20);
+constexpr std::uint64_t kShareToSlipPast = 256;
 constexpr Duration kBetweenTurns = std::chrono::milliseconds(250);
 
 }  // namespace
@@ -17,6 +18,16 @@ bool Admission::is_clear_for(Rank rank) const {
 
 void Admission::submit(Claim& claim, Rank rank) {
   if (!is_clear_for(rank) || claim.try_take()) queue(claim, rank);
+}
+
+void Admission::submit_for_worker(Claim& claim, std::uint64_t bytes) {
+  Line& line = lines_.front();
+  const std::uint64_t allowance = store_.capacity() / kShareToSlipPast;
+  const bool may_slip =
+      line.is_closed() && bytes <= allowance / 4 && line.slipped_past + bytes <= allowance;
+  if (!may_slip) return submit(claim, Rank::kWorker);
+  line.slipped_past += bytes;
+  if (claim.try_take()) queue(claim, Rank::kWorker);
 }
 
 void Admission::queue(Claim& claim, Rank rank) {
@@ -54,6 +65,7 @@ bool Admission::admit_waiting() {
 
 void Admission::close(Line& line, Duration patience) {
   line.open = line.just_opened = false;
+  line.slipped_past = 0;
   line.closed_in = store_.begin_era();
   line.patience = std::max(std::min(patience, full_timeout_ / 2), kFirstPatience);
   line.opens_at = now_ + line.patience;

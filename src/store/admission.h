@@ -63,6 +63,9 @@ class Admission {
 
   // Meets the claim now if it fits and no closed line is in its way, or else queues it.
   void submit(Claim& claim, Rank rank);
+  // The same for a worker. A claim of very few `bytes` slips past a closed line, as long as those
+  // that did so come to very little too.
+  void submit_for_worker(Claim& claim, std::uint64_t bytes);
   void queue(Claim& claim, Rank rank);
   bool is_clear_for(Rank rank) const;
 
@@ -93,6 +96,7 @@ class Admission {
     bool relieved = false;  // Room is being made for its head.
     Era closed_in = 0;
     Duration patience{};
+    std::uint64_t slipped_past = 0;  // Bytes, since it closed.
     Time opens_at;
     Time turn_at;
     Time last_hope;  // For its head.

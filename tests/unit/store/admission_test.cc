@@ -129,6 +129,15 @@ TEST_F(FullStore, WhatFitsOvertakesAClaimThatHasStalled) {
               testing::Optional(testing::Field(&Shortfall::lacking, 3 * kKiB)));
 }
 
+TEST_F(FullStore, TinyClaimsSlipPastAClosedLineUntilTheyAddUp) {
+  ask(4 * kKiB);
+  release_one();
+  for (int i = 0; i < 5; ++i) {
+    admission_.submit_for_worker(askers_.emplace_back(store_, 4), 4);
+    EXPECT_EQ(askers_.back().space.has_value(), i < 4);
+  }
+}
+
 TEST_F(FullStore, ALineThatOpenedTooSoonClosesForTwiceAsLong) {
   ask(4 * kKiB);
   pass(milliseconds(20));
