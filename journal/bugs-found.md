@@ -144,3 +144,7 @@ A line now asks that once each time that it opens.
 ## A pushed copy that went bad was not fetched again, or hung
 Found by reading a merge. `try_start` had changed from giving true for success to giving a shortfall for failure, while a new
 caller was being written against the old meaning, and both compile as a condition. The caller now names what it tests.
+## `ObjectLost` before a living holder had answered
+Found by the fault test and the simulator. When the owner answered late, or a reset had just dropped the question, the
+search ran out in the very tick in which it asked a holder. A newly named holder now gets four ticks of its own, and one that
+is answering is waited for. An unasked `Holding` no longer counts as a sign of life: it made a push over a one-way cut late.

@@ -68,9 +68,7 @@ Source& Fetch::add_source(PeerId peer) {
 
 void Fetch::ask(PeerId peer) {
   if (!can_add(peer)) return;
-  Source& source = add_source(peer);
-  source.asked_at = tools_.context.ticks;
-  source.watched = true;
+  add_source(peer).watched = true;
   tools_.peers.send(peer, wire::Watch{ref_.id});
 }
 
@@ -81,6 +79,7 @@ void Fetch::unwatch(const Source& source) {
 void Fetch::on_holding(PeerId peer, const wire::In<wire::Holding>& holding) {
   Source* source = find_source(sources_, peer);
   if (source == nullptr) return;
+  if (source->state == Source::State::kAsked) tools_.peers.on_answered(peer);
   const bool whole = holding.holds == wire::Holds::kWhole || holding.holds == wire::Holds::kSeeding;
   const bool relays = swarm_ && holding.holds == wire::Holds::kPart;
   if (!whole && !relays) {
@@ -129,16 +128,17 @@ void Fetch::on_located(const wire::In<wire::Located>& located) {
   bool progressing = swarm_ && swarm_->starved_for() < kAskAfter;
   bool awaits_holders = false;
   for (const Source& source : sources_) {
-    progressing = progressing || is_slow(source);
-    awaits_holders = !search_->take_denial(source.peer()) || awaits_holders;
+    if (search_->take_denial(source.peer())) continue;
+    awaits_holders = true;
+    progressing = progressing || is_about_to_answer(source);
   }
   if (any_new || progressing || !search_->has_run_out(awaits_holders)) return;
   awaits_holders ? give_up(loss_) : end(loss_);
 }
 
-// Its answer is overdue, but only because it waits behind payload.
-bool Fetch::is_slow(const Source& source) const {
-  return source.state == Source::State::kAsked && source.asked_at < tools_.context.ticks &&
+// A holder that is alive is waited for, however late it was asked and however slow its link.
+bool Fetch::is_about_to_answer(const Source& source) const {
+  return source.state == Source::State::kAsked && search_->has_named(source.peer()) &&
          tools_.peers.is_answering(source.peer());
 }
 

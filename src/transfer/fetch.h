@@ -98,7 +98,7 @@ class Fetch final : public OwnerWatch,
   void want_again(std::uint32_t block);
   void on_mismatch(Source& source, std::uint32_t block);
 
-  bool is_slow(const Source& source) const;
+  bool is_about_to_answer(const Source& source) const;
   bool can_add(PeerId peer);
   Source& add_source(PeerId peer);
   void ask(PeerId peer);

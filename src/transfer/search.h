@@ -35,7 +35,12 @@ class Search {
   }
 
   // True the first time that the owner names this holder.
-  bool note_holder(PeerId holder) { return named_.insert(holder).second; }
+  bool note_holder(PeerId holder) {
+    const bool is_new = named_.insert(holder).second;
+    if (is_new) last_named_ = age_;
+    return is_new;
+  }
+  bool has_named(PeerId holder) const { return named_.contains(holder); }
 
   // A holder has said that it has no copy. That holds until it is asked again.
   void note_denial(PeerId holder) { denied_.insert(holder); }
@@ -43,7 +48,9 @@ class Search {
 
   // With no holder left to hear from, there is only a report on its way to wait for.
   bool has_run_out(bool awaits_holders) const {
-    return age_ >= (awaits_holders ? kGiveUpAfter : kReportWithin + kAskAfter);
+    if (!awaits_holders) return age_ >= kReportWithin + kAskAfter;
+    return age_ >=
+           std::max(kGiveUpAfter, last_named_ + kAskAfter);  // The owner may have been late.
   }
 
  private:
@@ -56,6 +63,7 @@ class Search {
   Peers& peers_;
   PeerId owner_node_;
   Ticks age_;
+  Ticks last_named_ = 0;
   bool asking_ = false;
   std::uint64_t limit_ = 4;
   boost::container::flat_set<PeerId> named_;

@@ -33,7 +33,6 @@ struct Source final : Want, ListHook<Source> {
   std::uint8_t mismatches = 0;  // In a row.
   bool watched = false;  // It may keep a seat until told, even if the ref says the object is small.
   bool asked_for_more = false;
-  Ticks asked_at = 0;
   Bitmap has;  // Of a large object.
 };
 

@@ -24,7 +24,7 @@ Transfer::Transfer(const Settings& settings, MutableBytes memory, Links& links, 
       arrivals(context, peers, store, admission, fetcher, leases) {}
 
 bool Transfer::on_message(PeerId peer, const wire::Message& message) {
-  using Answers = wire::Kinds<wire::Pong, wire::Ack, wire::Holding, wire::Confirm, wire::Located>;
+  using Answers = wire::Kinds<wire::Pong, wire::Ack, wire::Confirm, wire::Located>;
   if (Answers::include(message)) peers.on_answered(peer);
   return wire::TransferKinds::include(message) ? on_peer_message(peer, message)
                                                : on_owner_message(peer, message);

@@ -49,7 +49,7 @@ Machine::~Machine() {
   world_.catalog.owner(core_.resident()).ended = run_.now();
   world_.primaries.on_node_died(id_);
   world_.census.on_node_died(id_);
-  world_.calls.on_step(id_, false);
+  world_.calls.on_step(id_, false, false);
 }
 
 Client& Machine::add_client() {
@@ -76,8 +76,11 @@ Time Machine::step() {
 
   world_.primaries.take(id_, core_.transfer().store, core_.transfer().context.draining);
   world_.census.take(id_, core_.transfer().store);
-  world_.calls.on_step(id_, !core_.transfer().admission.idle());
-  if (core_.transfer().budget.peak() > run_.scenario.inflight_bytes) {
+  const Budget& budget = core_.transfer().budget;
+  const bool is_at_ceiling =
+      budget.used(Direction::kReceiving) + Layout::kLargestSmallObject > budget.half();
+  world_.calls.on_step(id_, !core_.transfer().admission.idle(), is_at_ceiling);
+  if (budget.peak() > run_.scenario.inflight_bytes) {
     run_.violate("4a budget", "n{} admits to a peak over its budget", id_);
   }
   if (core_.transfer().spill_file.used() > run_.scenario.spill_bytes) {

@@ -123,7 +123,8 @@ void Shell::tick() {
   strangers_.remove_if([](const auto& stranger) { return stranger->age > kTicksPerTimeout; });
   std::vector<PeerId> late;
   for (auto& [peer, line] : dials_) {
-    if (!line->socket->is_established() || ++line->age >= kSuspectAfter) late.push_back(peer);
+    if (++line->age >= kSuspectAfter) late.push_back(peer);
+    if (line->age > 1) line->socket->hedge();
   }
   for (const PeerId peer : late) on_dial_failed(peer, Cause::kSilent);
 }

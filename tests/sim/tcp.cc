@@ -29,17 +29,26 @@ std::shared_ptr<Socket> Socket::dial(Fabric& fabric, NodeId from, NodeId to) {
   return socket;
 }
 
-void Socket::send_syn(Duration retry_after) {
-  if (state_ != State::kOpen) return;
-  if (fabric_.outages.is_cut(host_, far_host_) || fabric_.outages.is_cut(far_host_, host_)) {
-    return fabric_.run.after(
-        retry_after, [self = shared_from_this(), retry_after] { self->send_syn(2 * retry_after); });
-  }
+void Socket::hedge() { try_syn(); }
+
+// False if it was lost.
+bool Socket::try_syn() {
+  if (state_ != State::kOpen || established_) return true;
+  const Outages& outages = fabric_.outages;
+  if (outages.is_cut(host_, far_host_) || outages.is_cut(far_host_, host_)) return false;
   fabric_.run.after(host().latency + fabric_.hosts[far_host_].latency,
                     [self = shared_from_this()] { self->on_syn_arrived(); });
+  return true;
+}
+
+void Socket::send_syn(Duration retry_after) {
+  if (try_syn()) return;
+  fabric_.run.after(retry_after,
+                    [self = shared_from_this(), retry_after] { self->send_syn(2 * retry_after); });
 }
 
 void Socket::on_syn_arrived() {
+  if (established_) return;
   const auto& accept = fabric_.hosts[far_host_].accept;
   if (state_ != State::kOpen || !accept) return abort();
   established_ = unaccepted_->established_ = true;

@@ -44,8 +44,11 @@ class Socket : public std::enable_shared_from_this<Socket> {
   // The two ends of a connection differ in the lowest bit.
   std::uint64_t id() const { return id_; }
   NodeId far_host() const { return far_host_; }
-  bool is_established() const { return established_; }
+
   bool has_failed() const { return state_ == State::kBroken || (far_closed_ && unread_.empty()); }
+
+  // Stands for a second socket that is dialed beside one that has not opened.
+  void hedge();
 
   // How much more it takes.
   std::uint64_t room() const;
@@ -76,6 +79,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   Host& host() const { return fabric_.hosts[host_]; }
   void notify() const;
+  bool try_syn();
   void send_syn(Duration retry_after);
   void on_syn_arrived();
   void queue(Segment segment);

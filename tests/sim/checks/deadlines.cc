@@ -4,6 +4,12 @@
 
 namespace plasmid::sim {
 
+void Deadlines::on_step(NodeId node, bool is_at_ceiling) {
+  Ceiling& ceiling = ceilings_[node];
+  if (ceiling.reached < run_.now() - run_.scenario.tick()) ceiling.last_held_up = run_.now();
+  ceiling.reached = is_at_ceiling ? std::min(ceiling.reached, run_.now()) : kNever;
+}
+
 void Deadlines::check(Call& call) {
   const Time long_ago = run_.now() - run_.scenario.timeout;
   if (call.start >= long_ago || call.items.empty() || call.kind == Call::Kind::kReplicate) return;
@@ -38,11 +44,13 @@ Time Deadlines::silent_since(const Path& path) const {
   return std::max(outages_.broken_since(path), outages_.last_heal(path));
 }
 
-// Since when every copy has been gone or silent, and no block has landed.
+// Since when every copy has been gone or silent, no block has landed, and the budget has let it
+// ask.
 Time Deadlines::lost_since(const Call::Item& item) const {
   const Object& object = item.object;
   const Time long_ago = run_.now() - run_.scenario.timeout;
-  Time since = object.presences.at(item.reader).last_block;
+  Time since =
+      std::max(object.presences.at(item.reader).last_block, ceilings_[item.reader].last_held_up);
   for (const auto& [node, holder] : object.presences) {
     if (since >= long_ago) break;
     if (holder.whole_until <= since) continue;
