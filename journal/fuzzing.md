@@ -50,3 +50,11 @@ Twelve bugs were planted, one at a time, for the 20,000 inputs of the short run 
 | `inbox` | a short remainder is not moved down | 110 | the plain parser |
 | `ref` | the check is skipped | 300 | an altered ref was taken |
 | `units` | the ceiling is 100 times too high | 4,400 | the check for overflow |
+
+With replication and spilling in, and a disk for the nodes, 200,000 inputs covered 97.5% of the lines of those directories
+and `src/owner`, and 92% of their branches. Without the disk it had been 90% of the lines.
+
+## The long run
+The first run of the core fuzzer was stopped at 3.7 million inputs by a leaked seat. After that fix, 10 million passed
+in 25 minutes on six processes. That was before replication and spilling, and the code that has them has had only
+200,000. The other fuzzers take from 15 seconds to 3 minutes for their 10 million.
