@@ -59,6 +59,7 @@ struct Presence {
   bool was_demoted = false;     // That is how it last ceased to be a primary.
   bool was_damaged = false;     // By a flipped bit in this node's memory or file, or a failed read.
   bool may_look_wrong = false;  // The bit was in memory, where nothing checks it unasked.
+  std::uint32_t offers = 0;     // Of it to this node. A reset has one made again.
   bool was_read = false;        // A worker here has asked for it.
 };
 

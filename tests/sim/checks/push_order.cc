@@ -20,7 +20,7 @@ void PushOrderCheck::on_stored(const Call& call, const Call::Item& item) {
   const bool may_be_early = stay->begin <= call.start || there.was_read ||
                             there.primary_until != Time{} || pushes_.at({id, item.reader}) > 1;
   // A copy may be evicted in the step that shows it, and then the stay found is someone else's.
-  if (may_be_early && !run_.scenario.is_roomy()) return;
+  if ((may_be_early || there.offers > 1) && !run_.scenario.is_roomy()) return;
   if (stay->begin >= latest.shown) {
     latest = {call.order, stay->begin, id};
   } else if (!may_be_early && latest.call <= call.order) {

@@ -35,6 +35,8 @@ void Wiretap::on_message(const End& end, const wire::Message& message) {
   if (const auto grant = message.as<wire::Grant>()) {
     coming.push_back({Arrival::Kind::kGrant, position, *grant});
     charge(end, grant->length);
+  } else if (const auto offer = message.as<wire::Offer>()) {
+    ++catalog_.presence(catalog_.at(offer->ref.id), end.far_node).offers;
   } else if (const auto ack = message.as<wire::Ack>()) {
     coming.push_back({Arrival::Kind::kAck, position, {}, ack->pieces});
   }

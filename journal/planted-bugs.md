@@ -1,0 +1,34 @@
+# Planted bugs
+
+A check that cannot fail shows nothing, so realistic bugs were put into the system one at a time to see which check of the
+simulator catches each. They are in `tests/sim/planted_bugs.toml`, and `tools/plant_bugs.py` repeats the experiment. Seeds
+run from zero upward; the seed that first fails changes with any change to the code. These are from the first run, before
+replicas and spilling.
+
+| Bug | Caught by | First at seed |
+|---|---|---|
+| skipped checksum | 1a right bytes | 7 |
+| relay serves unchecked blocks | 1b sent bytes | 7 |
+| doubt drops a good copy | 2a primary kept | 1 |
+| late piece lands in reused memory | 1a right bytes | 101 |
+| pin released before the ack | 1b sent bytes | 301 |
+| view not pinned | 1d view unchanged | 0 |
+| credit leaked on reset | 4c back to zero | 22 |
+| overdue pieces escape the budget | 4a budget | 44 |
+| reordered push | 5a push order | 4 |
+| turns counted in pieces | 5b equal shares | 183 |
+| stalled peer holds the window | 3a deadline | 1040 |
+| stale incarnation believed | 1a right bytes | 1 |
+| lease never expires | 3b lease | 71 |
+| lease age not passed on | 3b lease | 71 |
+| primary evicted | 2a saved | 0 |
+| silence destroys copies | 2a primary kept | 34 |
+| question not repeated after reset | 3a deadline | 18 |
+| free lost with a reset | 4c back to zero | 18 |
+| seat kept after reset | 4c back to zero | 16 |
+| deadline restarted by search | 3a deadline | 1 |
+| impatient with owners | 2b no false error | 433 |
+
+All 21 were caught at the first try, so no check had to be added. The hardest need a rare coincidence: a pin released early
+matters only if the memory is reused before the receiver reads it. A stalled peer that holds the window was caught as a
+missed deadline, and not by the check on shares that was meant for it.

@@ -1,0 +1,35 @@
+# The simulator
+
+## The problem
+The node had been written in one go, and its failure handling depends on timing that tests on real processes reach
+rarely: a cut that ends one tick before a deadline, a dial that crosses a reset. The first 990 seeds had 47 failures, and
+the first evening gave some twenty bugs, which [bugs-found.md](bugs-found.md) lists. [docs/simulator.md](../docs/simulator.md)
+says how to use it.
+
+## Choices
+- **Real frames and real bytes.** Passing messages as values would have been cheaper, but the bugs that give wrong bytes
+  live in where a piece lands and when a pin goes. Payload is read from the sender's store only when the receiver reads
+  it. Two things keep this cheap: each object is a slice of one block of noise, and stores' pages are reused between seeds.
+  A seed took about 9 ms of one core, before replicas and spilling were added.
+- **The shell is imitated, not run.** `Network` and `Greeter` call the kernel directly, so `tests/sim/shell.cc` repeats
+  their rules. That is a copy to keep in step, and it has been out of step once. It was worth modelling the handshake and
+  TCP's timers all the same: five of the bugs were there.
+- **Checks see only what crosses a node's edge, and its table of copies.** They keep their own record of outages, and ask
+  of each error whether that record explains it. This found more than all the checks on bytes, which found nothing.
+- **Faults aim.** They follow closely on calls and hit the nodes that those involve, and a quarter of them last just under
+  half the timeout, the longest that must go unnoticed.
+
+## Where a promise had to be reworded
+These could not be kept as they were written. Each is now under "Not promised", and the checks allow exactly that.
+- On a link so slow that messages wait behind payload, 2b (slow is not dead) and 3a (an error within `T`) conflict.
+- A second holder that falls silent while the first is being given up on cannot have `T/2` of grace too.
+- A thaw or a heal delivers old answers, and a node cannot tell them from new ones.
+- One frozen peer can fill the smallest budget, and hold up the fetches behind it.
+
+## Wrong guesses
+- The simulated link first sent one write for each turn, so a queue of tiny messages crawled and looked like a dead node.
+- Unequal shares were first measured from the start, where the first destination to ask takes a whole window: 2.9 MB of
+  the difference was that. Of what remained, a smoother estimate of latency made it worse (the 98th percentile rose from
+  1.8 to 2.3 MB), and carrying credit over a stall changed little. Keeping a few pieces in flight to a peer that still
+  delivers took the 98th percentile from 1.0 to 0.74 MB in 6 MB. It did not remove the tail: 2 of 990 such runs
+  still differed by more than a quarter, on a link of 49 MiB/s with objects just under 256 KiB in the one that was traced.
