@@ -213,6 +213,7 @@ def test_a_node_that_shuts_down_is_not_taken_for_an_owners_death(start_testbed, 
     waiting = background(reader.get, ref)
     wait_until_midway(reader)
     testbed.nodes[0].process.terminate()
+    testbed.nodes[0].process.wait()
     assert type(waiting.exception(PATIENCE_SECONDS)) is plasmid.NodeUnreachable
 
 
