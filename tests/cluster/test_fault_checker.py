@@ -235,6 +235,14 @@ def lost_with_one_of_two_copies(record, killed):
     record.call(READER, "get", "c", 12, 12.1, ["ObjectLost"])
 
 
+@story(Promise.JUSTIFIED, "freeze node", "kill node")
+def lost_to_a_short_fault_with_no_silence_before_it(record, first):
+    record.get(4, 5, CRC, host=OTHER)
+    record.fault(first, HOME, 10, 20)
+    record.fault("cut", OTHER, 12, 12.7)
+    record.get(11, 12.6, "ObjectLost")
+
+
 @story(Promise.JUSTIFIED, "kill node", "kill worker")
 def a_detached_object_that_dies_with_its_creator(record, kill):
     record.call(OWNER, "scatter", "c", 2, 2.1, [9], to=[HOME], sums=[CRC], detached=True)

@@ -88,7 +88,7 @@ class _Checker:
         if error == "OwnerDied":
             return self._met(call, self._outages.of_owner(call.host, thing.owner))
         if error == "ObjectLost" and call.verb in ("get", "adopt"):
-            return not any(self._could_serve(call, *copy) for copy in self._recorded(call, thing))
+            return self._may_be_lost(call, list(self._recorded(call, thing)))
         return False
 
     def _had_nowhere_to_go(self, call: Call, position: int) -> bool:
@@ -121,10 +121,14 @@ class _Checker:
                 if way.maybe_or_stalled.seconds(fetch.end, known) < self._timeout / 10:
                     yield host, fetch.start
 
-    def _could_serve(self, call: Call, host: int, since: float) -> bool:
-        if self._outages.node_death(host, since)[0] <= call.end:
-            return False
-        return not self._met(call, self._outages.of_node(call.host, host))
+    def _may_be_lost(self, call: Call, copies: list[tuple[int, float]]) -> bool:
+        kept = {h for h, since in copies if self._outages.node_death(h, since)[0] > call.end}
+        outages = [self._outages.of_node(call.host, host) for host in kept]
+        others = [outage for outage in outages if not self._met(call, outage)]
+        if len(others) == len(outages):
+            return not others
+        # After one holder's silence, the next has no T/2 of grace: a short fault is enough.
+        return all(o.maybe.touching(call.start + self._timeout / 2, call.end) for o in others)
 
     # Reads
 
