@@ -208,6 +208,12 @@ def a_leak(record, used):
     record.stats(60, used=used)
 
 
+@story(Promise.ZERO, 52.1, 51.9)
+def a_leak_after_a_late_heal(record, healed):
+    record.fault("cut", OWNER, 40, healed)
+    record.stats(60, used=64)
+
+
 @story(Promise.PUSH_ORDER, [True, False], [False, True])
 def a_push_out_of_order(record, seen):
     record.push(2, 3, True)

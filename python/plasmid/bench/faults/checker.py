@@ -258,6 +258,8 @@ class _Checker:
         history = self._history
         workers = {call.worker for call in history.calls if call.names}
         over = max(min(w.done, w.killed, history.ends[w.host]) for w in workers)
+        # A fault outlasts its schedule when `tc` has to wait for the kernel.
+        over = max([over, *(fault.maybe[1] for fault in history.faults)])
         stalls = Spans(*history.stalls.values())
         last_stats = {c.host: c for c in history.calls if c.verb == "stats" and c.results}
         for call in (call for call in last_stats.values() if not call.said):
@@ -267,7 +269,7 @@ class _Checker:
             if is_empty or had > _TIME_TO_EMPTY * self._timeout:
                 self._judge(Promise.ZERO, is_empty, call, f"{had:.1f} s after the end: {stats}")
         unjudged = len(history.ends) - self._verdict.exercised[Promise.ZERO]
-        self._verdict.totals["nodes too stalled to judge for leaks"] = unjudged
+        self._verdict.totals["nodes with too little calm to judge for leaks"] = unjudged
 
     def _count(self) -> None:
         history, totals = self._history, self._verdict.totals
