@@ -47,6 +47,7 @@ void WorkerServer::accept(os::Fd socket) {
   const OwnerId id = core_.add_worker(worker.pid);
   Connection& connection = find_or_make(connections_, id, *this, id);
   connection.socket = {poller_, std::move(socket), connection};
+  connection.socket.make_prompt();
   connection.exit_watch.process = {poller_, std::move(process), connection.exit_watch};
   connection.store_file = std::move(file);
   if (!welcome(connection)) close(connection);

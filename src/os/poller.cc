@@ -18,8 +18,9 @@ void control(int epoll, int operation, int fd, bool reading, bool writing) {
 
 }  // namespace
 
-Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)) {
-  check(static_cast<bool>(epoll_), "a starting process has a descriptor to spare");
+Poller::Poller()
+    : epoll_(epoll_create1(EPOLL_CLOEXEC)), prompt_epoll_(epoll_create1(EPOLL_CLOEXEC)) {
+  check(epoll_ && prompt_epoll_, "a starting process has descriptors to spare");
 }
 
 void Poller::wait(Time deadline) {
@@ -31,6 +32,12 @@ void Poller::wait(Time deadline) {
     const std::uint32_t flags = events[i].events;
     ready_.push_back({events[i].data.fd, (flags & ~EPOLLOUT) != 0, (flags & EPOLLOUT) != 0});
   }
+}
+
+void Poller::rest(Duration length) {
+  const auto whole = std::chrono::floor<std::chrono::milliseconds>(length).count();
+  epoll_event ignored{};
+  if (whole > 0) epoll_wait(prompt_epoll_.get(), &ignored, 1, static_cast<int>(whole));
 }
 
 void Poller::dispatch() {
@@ -60,6 +67,10 @@ PolledFd& PolledFd::operator=(PolledFd&& other) noexcept {
 // Closing the descriptor takes it out of epoll, since it is never duplicated.
 void PolledFd::forget() {
   if (fd_) poller_->handlers_[get()] = nullptr;
+}
+
+void PolledFd::make_prompt() {
+  control(poller_->prompt_epoll_.get(), EPOLL_CTL_ADD, get(), true, false);
 }
 
 void PolledFd::watch(bool reading, bool writing) {

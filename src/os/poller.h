@@ -24,6 +24,8 @@ class Poller {
 
   // Sleeps until something is ready, or the deadline.
   void wait(Time deadline);
+  // Sleeps for whole milliseconds of `length`, or until a prompt descriptor is readable.
+  void rest(Duration length);
   // Calls the handlers of what wait() found.
   void dispatch();
 
@@ -37,6 +39,7 @@ class Poller {
   };
 
   Fd epoll_;
+  Fd prompt_epoll_;
   std::vector<Handler*> handlers_;  // By descriptor, so that handing one over costs no system call.
   std::vector<Ready> ready_;
 };
@@ -55,6 +58,8 @@ class PolledFd {
 
   void hand_to(Poller::Handler& handler) { poller_->handlers_[get()] = &handler; }
   void watch(bool reading, bool writing);
+  // Lets it cut Poller::rest() short.
+  void make_prompt();
 
  private:
   void forget();

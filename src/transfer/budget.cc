@@ -40,6 +40,11 @@ std::uint64_t Window::pieces_of(std::uint64_t length) const {
   return std::max(kFewestPieces, size() / cost_of(length));
 }
 
+Window::Pace Window::pace() const {
+  if (charges_.empty()) return {};
+  return {context_.now - charges_.front().since_, bytes_per_second_};
+}
+
 Duration Window::patience() const {
   return std::min(std::max(4 * usual_latency_, kLeastPatience), context_.length_of(kBriefly));
 }

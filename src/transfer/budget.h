@@ -57,6 +57,13 @@ class Window {
   // How many pieces of this length it holds.
   std::uint64_t pieces_of(std::uint64_t length) const;
 
+  // Of what is in flight and not overdue. Zeros if there is none.
+  struct Pace {
+    Duration longest_wait{};
+    double bytes_per_second = 0;
+  };
+  Pace pace() const;
+
   void expire();
   Time deadline() const;
 

@@ -31,6 +31,7 @@ class Sender {
   void on_reset(PeerId peer) { outlets_.erase(peer); }
 
   void flush();
+  const Window& window() const { return window_; }
   Time deadline() const { return window_.deadline(); }
   std::uint64_t sent_bytes() const { return sent_bytes_; }
 

@@ -180,6 +180,23 @@ bool Transfer::flush() {
          peers.has_sent_to_self();
 }
 
+// A part of what pieces are waiting now, and no more than two small blocks' time on the link.
+Duration Transfer::time_to_spare() const {
+  constexpr Duration kLongest = std::chrono::milliseconds(10);
+  constexpr double kMostBytesMissed = 128 * kKiB;
+  Duration longest_wait{};
+  double fastest = 1;
+  for (const Window* window :
+       {&sender.window(), &receiver.window(Lane::kSmallReads), &receiver.window(Lane::kLargeReads),
+        &receiver.window(Lane::kPushes)}) {
+    longest_wait = std::max(longest_wait, window->pace().longest_wait);
+    fastest = std::max(fastest, window->pace().bytes_per_second);
+  }
+  const auto on_the_link = std::chrono::duration_cast<Duration>(
+      std::chrono::duration<double>(kMostBytesMissed / fastest));
+  return std::min({longest_wait / 3, on_the_link, kLongest, context.length_of(1) / 10});
+}
+
 Time Transfer::deadline() const {
   return std::min(
       {receiver.deadline(), sender.deadline(), leases.deadline(), admission.deadline()});

@@ -41,6 +41,10 @@ struct Transfer {
   bool flush();
   Time deadline() const;
 
+  // How long peers' messages may be left to pile up, so that one waking handles several. Waking is
+  // most of what a slow link costs, and there a piece queues for far longer than this anyway.
+  Duration time_to_spare() const;
+
   // In the order in which they depend on each other.
   Context context;
   Store store;
