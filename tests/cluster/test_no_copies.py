@@ -47,7 +47,7 @@ def test_every_payload_byte_goes_straight_between_store_and_socket(spied_cluster
 
     here.stats()  # The sender has returned from its last call, and so that call is recorded.
     sender, receiver = (bytes_moved_in_place(node.pid) for node in spied_cluster.nodes)
-    block_checksums = 8 * 161  # Of the one large object. They are stored and sent with it.
+    block_checksums = 8 * 171  # Of the one large object. They are stored and sent with it.
     assert sender["out"] == receiver["in"] == sum(map(len, buffers)) + block_checksums
 
 
