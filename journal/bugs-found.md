@@ -148,3 +148,9 @@ caller was being written against the old meaning, and both compile as a conditio
 Found by the fault test and the simulator. When the owner answered late, or a reset had just dropped the question, the
 search ran out in the very tick in which it asked a holder. A newly named holder now gets four ticks of its own, and one that
 is answering is waited for. An unasked `Holding` no longer counts as a sign of life: it made a push over a one-way cut late.
+## A pushed copy was shown before it had arrived
+Found by reading the code. Two changes crossed: one fetched a pushed object again if its copy went bad before its turn, and
+the other made `try_start` return what it lacked instead of whether it had started. The test of that result still compiled,
+inverted. The new, empty copy was published and the sender told that it was stored. The stream now goes back and claims its
+room afresh. That, and a get that waits for room likewise, also let the simulator drop its excuse for `ObjectCorrupt` in a
+full store, which 2b never allowed.

@@ -35,12 +35,25 @@ void Read::on_restored(Restored result) {
   begin_again();
 }
 
-// A damaged copy gives up its room, which a fetch of another can take.
+// A damaged copy gives up its room for a fetch of another, but only when its last pin has gone.
 void Read::begin_again() {
-  Transfer& transfer = reader_->transfer();
   copy = {};
-  if (take_room(transfer.store)) return begin(*reader_);
-  settle({ErrorCode::kObjectCorrupt, Cause::kNone, transfer.context.settings.self});
+  if (try_take()) reader_->transfer().admission.queue(*this, Admission::Rank::kWorker);
+}
+
+std::optional<Shortfall> Read::try_take() {
+  Store& store = reader_->transfer().store;
+  if (take_room(store)) {
+    begin(*reader_);
+    return std::nullopt;
+  }
+  copy = {};
+  return Shortfall::of_object(store, ref.size);
+}
+
+bool Read::give_up() {
+  settle({ErrorCode::kStoreFull, Cause::kNoRoom, reader_->transfer().context.settings.self});
+  return true;
 }
 
 void Read::on_fetched(const Failure& result) {

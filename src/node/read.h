@@ -18,7 +18,7 @@ class Reader {
   ~Reader() = default;
 };
 
-class Read final : private FetchWaiter, private OwnerWatch, private RestoreWaiter {
+class Read final : private FetchWaiter, private OwnerWatch, private RestoreWaiter, private Claim {
  public:
   Ref ref;
   Pin copy;  // Empty once it has failed.
@@ -32,6 +32,8 @@ class Read final : private FetchWaiter, private OwnerWatch, private RestoreWaite
   void begin(Reader& reader);
 
  private:
+  std::optional<Shortfall> try_take() override;
+  bool give_up() override;
   void on_fetched(const Failure& result) override;
   void on_restored(Restored result) override;
   void on_renewed() override { on_fetched({}); }

@@ -67,9 +67,7 @@ std::optional<Shortfall> Stream::begin_next() {
     track(std::move(read)).begin(*this);
     return std::nullopt;
   }
-  const std::uint64_t bytes = next_footprint();
-  return bytes > store.obtainable() ? Shortfall::of_bytes(bytes - store.obtainable())
-                                    : Shortfall::of_holes(bytes, bytes);
+  return Shortfall::of_object(store, refs_[begun_].size);
 }
 
 void Stream::fail_next(Cause cause) {

@@ -28,6 +28,12 @@ struct Shortfall {
   static Shortfall of_holes(std::uint64_t total, std::uint64_t footprint) {
     return {.total = total, .footprint = footprint};
   }
+  // The store has refused room for one object of this size.
+  static Shortfall of_object(const Store& store, std::uint64_t size) {
+    const std::uint64_t bytes = Layout(size).footprint();
+    return bytes > store.obtainable() ? of_bytes(bytes - store.obtainable())
+                                      : of_holes(bytes, bytes);
+  }
 
   std::uint64_t lacking = 0;
   std::uint64_t total = 0;

@@ -156,19 +156,21 @@ void Arrivals::give_way(std::uint64_t bytes) {
     if (held > before) yielding.push_back(stream.get());
   }
   if (held < bytes) return;
-  for (Stream* stream : yielding) {
-    for (const std::size_t first = first_to_give_way(*stream); stream->started > first;) {
-      Arrival& arrival = stream->offers[--stream->started];
-      if (!arrival.copy) continue;  // It has failed, and stays so.
-      arrival.gave_way = arrival.gave_way || arrival.copy->has(arrival.copy->layout().root());
-      arrival.stop_waiting();
-      arrival.copy = {};
-      arrival.outcome.reset();
-    }
-    stream->ListHook<Claim>::unlink();
-    admission_.queue(*stream, Admission::Rank::kPush);
-  }
+  for (Stream* stream : yielding) start_again_from(*stream, first_to_give_way(*stream));
   fetcher_.flush();
+}
+
+void Arrivals::start_again_from(Stream& stream, std::size_t first) {
+  while (stream.started > first) {
+    Arrival& arrival = stream.offers[--stream.started];
+    if (!arrival.copy) continue;  // It has failed, and stays so.
+    arrival.gave_way = arrival.gave_way || arrival.copy->has(arrival.copy->layout().root());
+    arrival.stop_waiting();
+    arrival.copy = {};
+    arrival.outcome.reset();
+  }
+  stream.ListHook<Claim>::unlink();
+  admission_.queue(stream, Admission::Rank::kPush);
 }
 
 void Arrivals::settle_front(Stream& stream) {
@@ -180,7 +182,11 @@ void Arrivals::settle_front(Stream& stream) {
     stored.offers = 0;
   };
   for (; stream.started > 0 && stream.offers.front().outcome; --stream.started) {
-    if (restart_if_damaged(stream.offers.front())) break;
+    // It went bad while it waited for its turn. Those behind it may have the room for another.
+    if (stream.offers.front().is_damaged()) {
+      start_again_from(stream, 0);
+      break;
+    }
     if (const Failure failure = make_visible(stream.offers.front())) {
       send_stored();
       peers_.send(stream.peer, wire::Refused{failure});
@@ -192,16 +198,6 @@ void Arrivals::settle_front(Stream& stream) {
     if (stream.offers.empty()) --busy_streams_;
   }
   send_stored();
-}
-
-// The copy here went bad while it waited for its turn. True if another is being fetched.
-bool Arrivals::restart_if_damaged(Arrival& arrival) {
-  if (!arrival.copy || arrival.copy->dropped != ErrorCode::kObjectCorrupt) return false;
-  arrival.copy = {};
-  arrival.outcome.reset();
-  const bool lacks_room = try_start(arrival).has_value();
-  if (lacks_room) arrival.outcome = failure_here(ErrorCode::kObjectCorrupt, Cause::kNoCopy);
-  return !arrival.outcome;
 }
 
 Failure Arrivals::make_visible(Arrival& arrival) {

@@ -42,6 +42,7 @@ class Arrivals {
     Arrival(Stream& in, const wire::Offer& offered) : stream(in), offer(offered) {}
     void on_fetched(const Failure& failure) override;
     bool is_primary() const { return offer.keep != wire::Keep::kCache; }
+    bool is_damaged() const { return copy && copy->dropped == ErrorCode::kObjectCorrupt; }
 
     Stream& stream;
     wire::Offer offer;
@@ -76,9 +77,9 @@ class Arrivals {
   Failure decline(const Arrival& arrival) const;
   std::optional<Shortfall> try_start(Arrival& arrival);
   static std::size_t first_to_give_way(const Stream& stream);
+  void start_again_from(Stream& stream, std::size_t first);
   void start_more(Stream& stream);
   void settle_front(Stream& stream);
-  bool restart_if_damaged(Arrival& arrival);
   Failure make_visible(Arrival& arrival);
   Failure failure_here(ErrorCode code, Cause cause) const {
     return {code, cause, context_.settings.self};

@@ -13,6 +13,7 @@ from support import (
     MIB,
     PATIENCE_SECONDS,
     cache_on,
+    frozen,
     random_bytes,
     store_file,
     wait_until,
@@ -93,6 +94,20 @@ def test_verify_replaces_a_damaged_local_copy(cluster, here, there, size, offset
     assert (unverified == data) == (offset >= size)
     assert there.get_many([ref, ref], verify=True) == [data, data]
     assert there.get(ref) == data
+
+
+def test_a_pushed_copy_that_goes_bad_before_its_turn_is_fetched_again(cluster, here, there):
+    elsewhere = cluster.connect(2).put(b"ahead in the queue")
+    ref = here.put(data := random_bytes(MIB))
+    cache_on(there, ref)
+    flip_bit(cluster.nodes[1], data, 0)
+    with frozen(cluster.nodes[2]):
+        push = here.push([elsewhere, ref], there.node)
+        wait_until(lambda: there.stats()["fetches"] == 1, "both have been offered")
+        with frozen(cluster.nodes[0]), pytest.raises(plasmid.Timeout):
+            there.get(ref, verify=True, timeout=0.5)
+    push.wait()
+    assert there.contains(ref) and there.get(ref) == data
 
 
 @every_place

@@ -48,12 +48,10 @@ bool Verdicts::has_cause(const Call& call, const Call::Item& item, const Failure
              was_unreachable(object.path_to_owner(item.reader), call.start);
     case ErrorCode::kObjectFreed:
       return object.is_free_asked;
-    case ErrorCode::kObjectCorrupt:
-      // A full store may have no room for another try, and 1b does not promise one.
-      if (!run_.scenario.is_roomy() && object.presences.at(item.reader).was_damaged) return true;
-      [[fallthrough]];
     case ErrorCode::kObjectLost:
       if (failure.cause == Cause::kDiskFailed) return object.presences.at(item.reader).was_damaged;
+      [[fallthrough]];
+    case ErrorCode::kObjectCorrupt:
       return is_lost(call, item) && !was_long_gone(call, object);
     case ErrorCode::kNodeUnreachable:
       return call.is_sending() && was_unreachable({call.node, item.reader}, call.start);
