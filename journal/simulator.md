@@ -3,7 +3,7 @@
 ## The problem
 The node had been written in one go, and its failure handling depends on timing that tests on real processes reach
 rarely: a cut that ends one tick before a deadline, a dial that crosses a reset. The first 990 seeds had 47 failures, and
-the first evening gave some twenty bugs, which [bugs-found.md](bugs-found.md) lists. [docs/simulator.md](../docs/simulator.md)
+the first hour gave some twenty bugs, which [bugs-found.md](bugs-found.md) lists. [docs/simulator.md](../docs/simulator.md)
 says how to use it.
 
 ## Choices
@@ -28,7 +28,7 @@ These could not be kept as they were written. Each is now under "Not promised", 
 
 ## Wrong guesses
 - The simulated link first sent one write for each turn, so a queue of tiny messages crawled and looked like a dead node.
-- Unequal shares were first measured from the start, where the first destination to ask takes a whole window: 2.9 MB of
+- Unequal shares were first measured from the start, where the first destination to ask takes a whole window: 2.6 MB of
   the difference was that. Of what remained, a smoother estimate of latency made it worse (the 98th percentile rose from
   1.8 to 2.3 MB), and carrying credit over a stall changed little. Keeping a few pieces in flight to a peer that still
   delivers took the 98th percentile from 1.0 to 0.74 MB in 6 MB. It did not remove the tail: 2 of 990 such runs
