@@ -154,3 +154,7 @@ the other made `try_start` return what it lacked instead of whether it had start
 inverted. The new, empty copy was published and the sender told that it was stored. The stream now goes back and claims its
 room afresh. That, and a get that waits for room likewise, also let the simulator drop its excuse for `ObjectCorrupt` in a
 full store, which 2b never allowed.
+
+## An owner took a holder on a slow link for dead
+Found by the simulator: `copies=2` raised `NodeUnreachable` on a link of 130 kB/s, because each `Probe` waited behind the
+payload of the copy itself. The owner's node now answers for a holder that it hears from while its pings are held up.

@@ -126,8 +126,14 @@ bool Worker::forward_from_owner(const wire::Message& message) {
   if (sizeof(wire::Prefix) + message.body.size() > wire::kMostMessageBytesInFrame) return false;
   return wire::FromOwnerKinds::dispatch(message, [&](const auto& decoded) {
     if (decoded.route.owner != id_) return false;
-    const PeerId to = tools_.transfer.peers.id_of(decoded.route.node);
-    tools_.transfer.peers.send(to, decoded);
+    Peers& peers = tools_.transfer.peers;
+    const PeerId to = peers.id_of(decoded.route.node);
+    peers.send(to, decoded);
+    // Slow is not dead: if the ping that went with the last probe is behind payload, so is that
+    // probe.
+    if (message.kind == wire::Probe::kKind && peers.is_behind_payload(to, peers.ping(to) - 1)) {
+      wire::append(outbox(), wire::Alive{decoded.route});
+    }
     return true;
   });
 }

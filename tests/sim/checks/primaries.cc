@@ -41,7 +41,8 @@ void Primaries::take(NodeId node, const Store& store, bool is_draining) {
     presence->primary_until = run_.now();
     const Object& object = presence->object;
     const bool is_spare = count_saved(object) > object.copies;
-    const bool is_cache = copy != nullptr && !presence->was_damaged;
+    // One that is arriving is a new copy, begun in the step in which the primary went.
+    const bool is_cache = copy != nullptr && copy->is_whole() && !presence->was_damaged;
     presence->was_demoted =
         is_cache || (is_spare && !run_.scenario.is_roomy() && !presence->was_damaged);
     if (presence->was_demoted) presence->is_primary = false;
