@@ -18,34 +18,35 @@ std::optional<Extent> Allocator::allocate(std::uint64_t length, std::uint64_t al
 
   const Extent hole{best->second, best->first};
   const Extent taken{round_up(hole.offset, alignment), length};
-  remove_hole(hole);
+  reshape_hole(hole, {taken.end(), hole.end() - taken.end()});
   add_hole({hole.offset, taken.offset - hole.offset});
-  add_hole({taken.end(), hole.end() - taken.end()});
   used_ += length;
   return taken;
 }
 
 Extent Allocator::release(Extent extent) {
   used_ -= extent.length;
-  if (auto after = length_by_offset_.find(extent.end()); after != length_by_offset_.end()) {
-    extent.length += after->second;
-    remove_hole({after->first, after->second});
+  const auto next = length_by_offset_.lower_bound(extent.offset);
+  Extent before{extent.offset, 0};
+  Extent after{extent.end(), 0};
+  if (next != length_by_offset_.end() && next->first == after.offset) after.length = next->second;
+  if (next != length_by_offset_.begin()) {
+    const Extent previous{std::prev(next)->first, std::prev(next)->second};
+    if (previous.end() == extent.offset) before = previous;
   }
-  if (auto next = length_by_offset_.lower_bound(extent.offset); next != length_by_offset_.begin()) {
-    const Extent before{std::prev(next)->first, std::prev(next)->second};
-    if (before.end() == extent.offset) {
-      extent = {before.offset, before.length + extent.length};
-      remove_hole(before);
-    }
+  const Extent joined{before.offset, after.end() - before.offset};
+  if (before.length > 0 && after.length > 0) remove_hole(after);
+  if (joined.length == extent.length) {
+    add_hole(joined);
+  } else {
+    reshape_hole(before.length > 0 ? before : after, joined);
   }
-  add_hole(extent);
-  return extent;
+  return joined;
 }
 
 Extent Allocator::slide_down(Extent extent) {
   const Extent hole = release(extent);
-  remove_hole(hole);
-  add_hole({hole.offset + extent.length, hole.length - extent.length});
+  reshape_hole(hole, {hole.offset + extent.length, hole.length - extent.length});
   used_ += extent.length;
   return {hole.offset, extent.length};
 }
@@ -54,6 +55,18 @@ void Allocator::add_hole(Extent hole) {
   if (hole.length == 0) return;
   length_by_offset_.emplace(hole.offset, hole.length);
   by_length_.emplace(hole.length, hole.offset);
+}
+
+// As removing one and adding the other, but without a trip to the heap.
+void Allocator::reshape_hole(Extent from, Extent to) {
+  if (to.length == 0) return remove_hole(from);
+  auto by_offset = length_by_offset_.extract(from.offset);
+  by_offset.key() = to.offset;
+  by_offset.mapped() = to.length;
+  length_by_offset_.insert(std::move(by_offset));
+  auto by_length = by_length_.extract({from.length, from.offset});
+  by_length.value() = {to.length, to.offset};
+  by_length_.insert(std::move(by_length));
 }
 
 void Allocator::remove_hole(Extent hole) {

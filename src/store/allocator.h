@@ -31,6 +31,7 @@ class Allocator {
 
  private:
   void add_hole(Extent hole);
+  void reshape_hole(Extent from, Extent to);
   void remove_hole(Extent hole);
 
   std::uint64_t capacity_;
