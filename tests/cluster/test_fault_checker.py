@@ -148,6 +148,13 @@ def a_late_report_of_the_second_of_two_failures(record, end):
     record.get(10, end, "OwnerDied")
 
 
+@story(Promise.OWNER_DEADLINE, "cut sending", "cut receiving")
+def a_late_report_of_two_failures_with_no_answer_between(record, cut):
+    record.fault("freeze node", OWNER, 10, 11.5)
+    record.fault(cut, READER, 11, 20)
+    record.get(10, 12.5, "OwnerDied")
+
+
 @story(Promise.LOST_DEADLINE, 12.99, 13.01)
 def a_late_report_of_the_last_copys_silence(record, end):
     record.fault("freeze node", HOME, 10, 20)

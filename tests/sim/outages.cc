@@ -51,7 +51,12 @@ Time Outages::severed_since(const Path& path) const {
 Time Outages::last_heal(const Path& path) const {
   Time last;
   for (const Outage& outage : all_) {
-    if (outage.end != kNever && breaks(outage, path)) last = std::max(last, outage.end);
+    if (outage.end == kNever || outage.end <= last || !breaks(outage, path)) continue;
+    const auto bars_answers = [&](const Outage& other) {
+      return other.begin <= outage.end && outage.end < other.end &&
+             cuts(other, path.far, path.near);
+    };
+    if (std::ranges::none_of(all_, bars_answers)) last = outage.end;
   }
   return last;
 }

@@ -48,8 +48,8 @@ class Outages {
   // The same, counting only outages that no third node can get around.
   Time severed_since(const Path& path) const;
 
-  // When an outage of the path last ended. Old answers may then arrive, even from a node that has
-  // died or been cut off one way since.
+  // When an outage of the path last ended with the way back open. Old answers may then arrive, even
+  // from a node that has died or been cut off one way since.
   Time last_heal(const Path& path) const;
 
   // The longest break in the path that reaches past `since`, with breaks that leave no time to

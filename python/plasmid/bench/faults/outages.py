@@ -7,7 +7,7 @@ was so is what can demand one.
 import functools
 import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from plasmid.bench.faults.history import Fault, History, Worker
@@ -18,18 +18,30 @@ _NEVER = (math.inf, math.inf)
 
 
 class Outage(NamedTuple):
-    each: list[Span]  # The failures one by one, each with a deadline of its own.
+    each: list[Span]  # The silences that no answer can have broken, each with a deadline.
     surely: Spans
     maybe: Spans
     maybe_or_stalled: Spans
     maybe_dead: Spans
 
 
-def _after_old_answers(failure: Span, faults: Sequence[Fault]) -> list[Span]:
-    """Splits a failure where an older one ends, and may let through the answers that it held up."""
-    start, end = failure
-    older = [f for f in faults if f.kind != "kill node" and f.surely[0] < start < f.maybe[1] < end]
-    return list(itertools.pairwise([start, *sorted(f.maybe[1] for f in older), end]))
+def _bars_answers(fault: Fault, caller: int | None) -> bool:
+    return fault.kind in ("cut", "cut receiving" if fault.host == caller else "cut sending")
+
+
+def _old_answers(faults: Sequence[Fault], caller: int | None, death: float) -> Iterator[float]:
+    """When a fault ends and lets through the answers that it held up, despite newer faults."""
+    for fault in faults:
+        began, ended = fault.surely[0], fault.maybe[1]
+        going_on = (f for f in faults if f.surely[0] < ended < f.surely[1])
+        barred = any(f.surely[0] <= began or _bars_answers(f, caller) for f in going_on)
+        if fault.kind != "kill node" and began < death and not barred:
+            yield ended
+
+
+def _split(silences: Spans, moments: Sequence[float]) -> list[Span]:
+    edges = ([start, *(at for at in moments if start < at < end), end] for start, end in silences)
+    return [part for of_one in edges for part in itertools.pairwise(of_one)]
 
 
 class Outages:
@@ -77,7 +89,7 @@ class Outages:
         kills = self._faults(host, ("kill node",))
         born = (-math.inf, self._history.births[host][0][1] + self._history.plan.clock_error)
         dead = [born, *(kill.maybe for kill in kills)]
-        return self._outage([*self._silences(seen_from, host), *kills], {seen_from, host}, dead)
+        return self._outage([*self._silences(seen_from, host), *kills], seen_from, host, dead)
 
     def _of_owner(self, seen_from: int | None, owner: Worker) -> Outage:
         """None sees it from a host that has no faults of its own."""
@@ -86,12 +98,12 @@ class Outages:
         ends = [(kill.maybe[0], kill.surely[0]) for kill in self._of_worker(owner, "kill worker")]
         ends += [self._own_node_death(owner), (owner.closing[0] - error, owner.closing[1] + error)]
         maybe, surely = map(min, zip(*ends, strict=True))
-        return self._outage(faults, {seen_from, owner.host}, [(maybe, math.inf)], surely)
+        return self._outage(faults, seen_from, owner.host, [(maybe, math.inf)], surely)
 
     def _of_own_node(self, worker: Worker) -> Outage:
         maybe, surely = self._own_node_death(worker)
         freezes = self._faults(worker.host, ("freeze node",))
-        return self._outage(freezes, {worker.host}, [(maybe, math.inf)], surely)
+        return self._outage(freezes, worker.host, worker.host, [(maybe, math.inf)], surely)
 
     def _pauses(self, worker: Worker, *, with_node: bool, stalls_of: int | None = None) -> Spans:
         """The time that is not counted against a deadline, because the caller did not run."""
@@ -103,17 +115,20 @@ class Outages:
     def _outage(
         self,
         faults: Sequence[Fault],
-        hosts: set[int | None],
+        seen_from: int | None,
+        host: int,
         maybe_dead: Sequence[Span],
         surely_dead_from: float = math.inf,
     ) -> Outage:
         maybe = Spans((fault.maybe for fault in faults), maybe_dead)
-        each = [*(fault.surely for fault in faults), (surely_dead_from, math.inf)]
+        surely = Spans((fault.surely for fault in faults), [(surely_dead_from, math.inf)])
         return Outage(
-            each=[part for span in each for part in _after_old_answers(span, faults)],
-            surely=Spans(each),
+            each=_split(surely, sorted(_old_answers(faults, seen_from, surely_dead_from))),
+            surely=surely,
             maybe=maybe,
-            maybe_or_stalled=Spans(maybe, *(self._history.stalls[host] for host in hosts)),
+            maybe_or_stalled=Spans(
+                maybe, *(self._history.stalls[end] for end in {seen_from, host})
+            ),
             maybe_dead=Spans(maybe_dead),
         )
 
