@@ -77,7 +77,8 @@ Time Machine::step() {
   world_.primaries.take(id_, core_.transfer().store, core_.transfer().context.draining);
   world_.census.take(id_, core_.transfer().store);
   const Budget& budget = core_.transfer().budget;
-  const bool is_at_ceiling =
+  const bool is_at_ceiling =  // Which excuses a delay only under the smallest budget.
+      run_.scenario.inflight_bytes == kMiB &&
       budget.used(Direction::kReceiving) + Layout::kLargestSmallObject > budget.half();
   world_.calls.on_step(id_, !core_.transfer().admission.idle(), is_at_ceiling);
   if (budget.peak() > run_.scenario.inflight_bytes) {

@@ -12,6 +12,8 @@ constexpr std::uint64_t kBacklog = 12 * kMiB;
 constexpr std::uint64_t kMeasured = 6 * kMiB;
 // Shares are equal to within what is in flight.
 constexpr std::uint64_t kTolerance = kMeasured / 4;
+// The first to ask has the window to itself for a moment: twelve of the largest pieces.
+constexpr std::uint64_t kHeadStart = 12 * 256 * kKiB;
 
 using Objects = std::vector<Object*>;
 
@@ -47,9 +49,11 @@ void check_fairness(World& world, Machines& machines) {
     const Time limit = start + 10 * run.scenario.timeout;
     while (holds() && run.now() < limit && run.violation().empty()) run.advance(milliseconds(1));
   };
-  // The first to ask has the window to itself for a moment.
   advance_while([&] { return std::ranges::min(shares) < kMiB; });
   const std::vector before(shares.begin(), shares.end());
+  if (const auto [least, most] = std::ranges::minmax(before); most - least > kHeadStart) {
+    run.violate("5b equal shares", "one destination has {} bytes and another {}", most, least);
+  }
   std::vector<std::uint64_t> gains(shares.size());
   advance_while([&] {
     std::ranges::transform(shares, before, gains.begin(), std::minus());
