@@ -1,6 +1,7 @@
 # make          installs what the build needs; leaves .venv/bin/plasmid and .venv/bin/python
 # make demo     runs a small main job on a local cluster
-# make test     lint, the C++ tests and the tests on a real local cluster
+# make test     lint, unit tests, tests on real local clusters, and a little of all that soak does
+# make soak     the long runs: simulator, fuzzers, real faults, sanitizers
 # make lint     checks formatting, static analysis and the shape of the code
 # make format   rewrites the sources in the project's style
 #
@@ -13,7 +14,9 @@ CXX_SOURCES = $(shell find $(wildcard include src python tests bench examples) \
                            -name '*.h' -o -name '*.cc')
 
 .NOTPARALLEL:
-.PHONY: all demo test test-native test-cluster lint format clean needs-build needs-test build-tests
+.PHONY: all demo lint format clean needs-build needs-test build-tests build-fuzzers \
+        test test-native test-cluster test-fuzz test-sanitized \
+        soak soak-sim soak-fuzz soak-faults soak-sanitized
 
 all: needs-build $(BUILD)/configured
 	@cmake --build $(BUILD) --parallel $(JOBS) --target plasmid _native
@@ -23,7 +26,9 @@ all: needs-build $(BUILD)/configured
 demo: all
 	$(BIN)/plasmid bench job --profile demo
 
-test: lint test-native test-cluster
+test: lint test-native test-cluster test-fuzz test-sanitized
+
+soak: soak-sim soak-fuzz soak-faults soak-sanitized
 
 test-native: build-tests
 	ctest --test-dir $(BUILD) --output-on-failure --parallel $(JOBS)
@@ -31,40 +36,22 @@ test-native: build-tests
 test-cluster: build-tests
 	$(BIN)/python -m pytest --numprocesses $(JOBS)
 
-.PHONY: soak-sim
-soak: soak-sim
+test-fuzz: build-fuzzers
+	tools/fuzz.sh 20000 1
+
+test-sanitized: build-tests
+	tools/sanitize.sh short $(JOBS)
 
 soak-sim: build-tests
 	$(BUILD)/simulate --seeds 100000 --jobs $(JOBS)
 	$(BIN)/python tools/plant_bugs.py --jobs $(JOBS)
 
-.PHONY: test-fuzz soak-fuzz build-fuzzers
-test: test-fuzz
-soak: soak-fuzz
-
-test-fuzz: build-fuzzers
-	tools/fuzz.sh 20000 1
-
 soak-fuzz: build-fuzzers
 	tools/fuzz.sh 10000000 $(JOBS)
-
-build-fuzzers: needs-test
-	@test -f build/fuzz/build.ninja || cmake --preset fuzz
-	@cmake --build build/fuzz --parallel $(JOBS) --target fuzzers
-
-.PHONY: soak-faults
-soak: soak-faults
 
 # Over 2,000 faults. A round keeps more than one core busy.
 soak-faults: all
 	$(BIN)/plasmid bench faults --rounds 36 --parallel $$(($(JOBS) * 3 / 4 + ($(JOBS) == 1)))
-
-.PHONY: test-sanitized soak-sanitized
-test: test-sanitized
-soak: soak-sanitized
-
-test-sanitized: build-tests
-	tools/sanitize.sh short $(JOBS)
 
 soak-sanitized: build-tests
 	tools/sanitize.sh whole $(JOBS)
@@ -92,6 +79,10 @@ needs-test:
 
 build-tests: needs-test all $(BUILD)/configured-tests
 	@cmake --build $(BUILD) --parallel $(JOBS)
+
+build-fuzzers: needs-test
+	@test -f build/fuzz/build.ninja || cmake --preset fuzz
+	@cmake --build build/fuzz --parallel $(JOBS) --target fuzzers
 
 $(BUILD)/configured: CMakePresets.json
 	cmake --preset release -DPLASMID_PYTHON=ON -DPython_EXECUTABLE=$(CURDIR)/$(BIN)/python

@@ -10,6 +10,10 @@ namespace {
 // After this much the node turns to other links, and sends the grants that keep this one busy.
 constexpr std::uint64_t kMostReadAtOnce = kMiB;
 
+// Pings and grants for missing objects are answered without credit, so a peer that asks and never
+// reads could fill the node. Honest backlogs are smaller: dropping 16 million objects is half this.
+constexpr std::size_t kLongestBacklog = 256 * kMiB;
+
 }  // namespace
 
 void Link::attach(os::PolledFd socket, Buffer proof) {
@@ -61,7 +65,7 @@ bool Link::write() {
     if (count > 0) writer().mark_sent(count);
   }
   socket_.watch(true, socket_full_);
-  return true;
+  return writer().backlog() < kLongestBacklog;
 }
 
 }  // namespace plasmid

@@ -35,7 +35,7 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   // Has it read or written since the last call?
   bool take_activity() { return std::exchange(active_, false); }
 
-  // Sends what the socket takes. False if it is broken.
+  // Sends what the socket takes. False if it is broken, or the peer has stopped reading.
   bool write();
 
  private:

@@ -225,8 +225,9 @@ void Leases::end(Lease& lease, const Failure& failure) {
 // reports back: each may need a connection of its own, and would compete with the gather.
 Time Leases::report_time() const {
   if (unreported_.empty()) return kNever;
-  return unreported_since_ +
-         (owner_switches_ < 3 ? milliseconds(2) : context_.length_of(kReportWithin));
+  constexpr std::uint64_t kManyOwners = 3;
+  if (owner_switches_ < kManyOwners) return unreported_since_ + milliseconds(2);
+  return unreported_since_ + context_.length_of(kReportWithin);
 }
 
 void Leases::flush() {

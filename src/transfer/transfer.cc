@@ -31,73 +31,63 @@ bool Transfer::on_message(PeerId peer, const wire::Message& message) {
 }
 
 bool Transfer::on_peer_message(PeerId peer, const wire::Message& message) {
-  return wire::TransferKinds::dispatch(
-      message, wire::Cases{
-                   [&](const wire::Ping&) { peers.send(peer, wire::Pong{}); },
-                   [&](const wire::Pong&) { peers.on_pong(peer); },
-                   [&](const wire::Grant& grant) {
-                     seats.on_grant(peer, grant);
-                     return sender.on_grant(peer, grant);
-                   },
-                   [&](const wire::Ack& ack) { return sender.on_ack(peer, ack); },
-                   [&](const wire::Watch& watch) {
-                     if (!seats.on_watch(peer, watch.object)) return;
-                     if (Fetch* fetch = fetcher.find(watch.object)) fetch->on_watched_by(peer);
-                   },
-                   [&](const wire::Unwatch& unwatch) { seats.on_unwatch(peer, unwatch.object); },
-                   [&](const wire::More& more) { seats.on_more(peer, more.object); },
-                   [&](const wire::In<wire::Holding>& holding) {
-                     if (Fetch* fetch = fetcher.find(holding.object))
-                       fetch->on_holding(peer, holding);
-                   },
-                   [&](const wire::In<wire::Have>& have) {
-                     if (Fetch* fetch = fetcher.find(have.object)) fetch->on_have(peer, have);
-                   },
-                   [&](const wire::Doubt& doubt) { audit(doubt); },
-                   [&](const wire::Offer& offer) { return arrivals.on_offer(peer, offer); },
-                   [&](const wire::Withdraw& withdraw) { arrivals.on_withdraw(peer, withdraw); },
-                   [&](const wire::Stored& stored) { return pushes.on_stored(peer, stored); },
-                   [&](const wire::Refused& refused) { return pushes.on_refused(peer, refused); },
-                   [&](const wire::Full& full) { pushes.on_full(peer, full); },
-               });
+  const wire::Cases cases{
+      [&](const wire::Ping&) { peers.send(peer, wire::Pong{}); },
+      [&](const wire::Pong&) { peers.on_pong(peer); },
+      [&](const wire::Grant& grant) {
+        seats.on_grant(peer, grant);
+        return sender.on_grant(peer, grant);
+      },
+      [&](const wire::Ack& ack) { return sender.on_ack(peer, ack); },
+      [&](const wire::Watch& watch) {
+        if (!seats.on_watch(peer, watch.object)) return;
+        if (Fetch* fetch = fetcher.find(watch.object)) fetch->on_watched_by(peer);
+      },
+      [&](const wire::Unwatch& unwatch) { seats.on_unwatch(peer, unwatch.object); },
+      [&](const wire::More& more) { seats.on_more(peer, more.object); },
+      [&](const wire::In<wire::Holding>& holding) {
+        if (Fetch* fetch = fetcher.find(holding.object)) fetch->on_holding(peer, holding);
+      },
+      [&](const wire::In<wire::Have>& have) {
+        if (Fetch* fetch = fetcher.find(have.object)) fetch->on_have(peer, have);
+      },
+      [&](const wire::Doubt& doubt) { audit(doubt); },
+      [&](const wire::Offer& offer) { return arrivals.on_offer(peer, offer); },
+      [&](const wire::Withdraw& withdraw) { arrivals.on_withdraw(peer, withdraw); },
+      [&](const wire::Stored& stored) { return pushes.on_stored(peer, stored); },
+      [&](const wire::Refused& refused) { return pushes.on_refused(peer, refused); },
+      [&](const wire::Full& full) { pushes.on_full(peer, full); },
+  };
+  return wire::TransferKinds::dispatch(message, cases);
 }
 
 bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
-  return wire::Kinds<wire::Confirm, wire::Drop, wire::Located, wire::OwnerGone, wire::Probe,
-                     wire::Demote>::dispatch(message,
-                                             wire::Cases{
-                                                 [&](const wire::In<wire::Confirm>& confirm) {
-                                                   drop_freed(confirm.route.owner, confirm.items);
-                                                   leases.on_confirm(confirm);
-                                                 },
-                                                 [&](const wire::In<wire::Drop>& drop) {
-                                                   drop_freed(drop.route.owner, drop.items);
-                                                   peers.send(peer,
-                                                              wire::Dropped{{drop.route.owner},
-                                                                            drop.batch});
-                                                 },
-                                                 [&](const wire::In<wire::Located>& located) {
-                                                   Fetch* fetch = fetcher.find(
-                                                       {located.route.owner, located.number});
-                                                   if (fetch != nullptr) fetch->on_located(located);
-                                                 },
-                                                 [&](const wire::OwnerGone& gone) {
-                                                   leases.on_owner_gone(peer, gone.owner);
-                                                 },
-                                                 [&](const wire::Probe& probe) {
-                                                   peers.send(
-                                                       peer,
-                                                       wire::Alive{{probe.route.owner},
-                                                                   context.settings.incarnation});
-                                                 },
-                                                 [&](const wire::In<wire::Demote>& demote) {
-                                                   for (const std::uint64_t number : demote.items) {
-                                                     if (const Pin copy = store.pin(
-                                                             {demote.route.owner, number}))
-                                                       store.make_cache(copy);
-                                                   }
-                                                 },
-                                             });
+  using ToHolder = wire::Kinds<wire::Confirm, wire::Drop, wire::Located, wire::OwnerGone,
+                               wire::Probe, wire::Demote>;
+  const wire::Cases cases{
+      [&](const wire::In<wire::Confirm>& confirm) {
+        drop_freed(confirm.route.owner, confirm.items);
+        leases.on_confirm(confirm);
+      },
+      [&](const wire::In<wire::Drop>& drop) {
+        drop_freed(drop.route.owner, drop.items);
+        peers.send(peer, wire::Dropped{{drop.route.owner}, drop.batch});
+      },
+      [&](const wire::In<wire::Located>& located) {
+        Fetch* fetch = fetcher.find({located.route.owner, located.number});
+        if (fetch != nullptr) fetch->on_located(located);
+      },
+      [&](const wire::OwnerGone& gone) { leases.on_owner_gone(peer, gone.owner); },
+      [&](const wire::Probe& probe) {
+        peers.send(peer, wire::Alive{{probe.route.owner}, context.settings.incarnation});
+      },
+      [&](const wire::In<wire::Demote>& demote) {
+        for (const std::uint64_t number : demote.items) {
+          if (const Pin copy = store.pin({demote.route.owner, number})) store.make_cache(copy);
+        }
+      },
+  };
+  return ToHolder::dispatch(message, cases);
 }
 
 void Transfer::on_reset(PeerId peer, Cause cause) {

@@ -25,6 +25,9 @@ class FrameWriter {
   Buffer& messages() { return messages_; }
   void add_piece(Piece piece, std::uint64_t offset) { pieces_.push_back({piece, offset}); }
 
+  // The memory that waiting messages and pieces take.
+  std::size_t backlog() const { return messages_.size() + (pieces_.size() * sizeof(Queued)); }
+
   // Empty only if nothing is waiting.
   Unsent unsent();
   void mark_sent(std::size_t count);
