@@ -79,7 +79,10 @@ void Fetch::unwatch(const Source& source) {
 void Fetch::on_holding(PeerId peer, const wire::In<wire::Holding>& holding) {
   Source* source = find_source(sources_, peer);
   if (source == nullptr) return;
-  if (source->state == Source::State::kAsked) tools_.peers.on_answered(peer);
+  // Only the answer to a Watch has introductions. Any other Holding may have come unasked.
+  if (source->state == Source::State::kAsked || !holding.items.empty()) {
+    tools_.peers.on_answered(peer);
+  }
   const bool whole = holding.holds == wire::Holds::kWhole || holding.holds == wire::Holds::kSeeding;
   const bool relays = swarm_ && holding.holds == wire::Holds::kPart;
   if (!whole && !relays) {
