@@ -34,6 +34,9 @@ Only the first option of each was built. The others lost on paper, so they have 
   are now tried.
 - **An owner with no objects left probed the dead for ever.** The fuzzer requires nodes to come to rest; reading the code for
   its failure showed this, though that input turned out to be a forged ref (see [bugs found](bugs-found.md)).
+- **The simulator misses one planted bug:** a replica that is not reported, which leaks only if a free overtakes it. It
+  seemed to catch it, but that seed had found a real bug, with slow links. 5,000 seeds pass with it planted, so a unit
+  test holds that rule.
 
 ## Cost
 Scatter, gather and free of 100,000 objects of 1 KB with one copy, in instructions under callgrind, start-up included:

@@ -42,6 +42,15 @@ TEST_F(Lease, NewCopiesAreReportedTogetherAndSoon) {
   EXPECT_THAT(take<wire::Report>(sent_to(1)).at(0).items, SizeIs(2));
 }
 
+TEST_F(Lease, AReplicaIsReportedSinceAFreeMayHaveOvertakenIt) {
+  confirm(next_report());
+  const Pin landed = store_.pin_or_add(ref_of(2, kKiB));
+  landed->stage = Copy::Stage::kWhole;
+  ASSERT_TRUE(hear(1, encoded(wire::Offer{ref_of(2, kKiB), 1, wire::Keep::kReplica})));
+  EXPECT_TRUE(landed->primary);
+  EXPECT_THAT(next_report().items, SizeIs(1));
+}
+
 TEST_F(Lease, AnEvictionIsReported) {
   confirm(next_report());
   for (std::uint64_t number = 2; is_held(); ++number) add_copy(ref_of(number, 256 * kKiB));
