@@ -11,15 +11,25 @@ void Census::take(NodeId node, const Store& store) {
     presence->whole_until = whole ? kNever : std::min(presence->whole_until, run_.now());
     const bool visible = whole && copy->is_visible();
     if (visible == presence->is_visible()) continue;
-    visible ? on_appeared(*presence, store.bytes(*copy)) : on_vanished(*presence);
+    if (!visible) {
+      on_vanished(*presence);
+      continue;
+    }
+    on_appeared(*presence);
+    // An adopted copy may have nothing but a spill file under it. Its reader checks that one.
+    if (copy->is_in_memory()) check_bytes(*presence, store.bytes(*copy));
   }
 }
 
-void Census::on_appeared(Presence& presence, Bytes stored) {
+void Census::on_appeared(Presence& presence) {
   const Object& object = presence.object;
   presence.stays.push_back({run_.now()});
   presence.is_primary = !object.is_saved && presence.node == node_at(object.ref.home);
   if (presence.is_primary) presence.recorded = run_.now();
+}
+
+void Census::check_bytes(const Presence& presence, Bytes stored) {
+  const Object& object = presence.object;
   if (presence.may_look_wrong || object.content.is_at(stored)) return;
   run_.violate("1a right bytes", "n{} shows {} with the wrong bytes", presence.node,
                short_name(object.ref.id));

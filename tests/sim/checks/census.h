@@ -19,7 +19,8 @@ class Census {
   void on_report(const wire::In<wire::Report>& report);
 
  private:
-  void on_appeared(Presence& presence, Bytes stored);
+  void on_appeared(Presence& presence);
+  void check_bytes(const Presence& presence, Bytes stored);
   void on_vanished(Presence& presence);
 
   Run& run_;
