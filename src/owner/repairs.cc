@@ -231,8 +231,12 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, const Fai
       holders_.take_for_dead(placement.to);
       holders_.scout_beyond(placement.to);
     }
-    // All the others might fail alike. The retry starts with one that is not shunned.
-    if (was_sources_fault && task.refused_by.size() >= kFewNodes) return give_up(number, failure);
+    // All the others might fail alike, a full one only after --full-timeout. The retry starts with
+    // one that is not shunned.
+    const bool was_full =
+        task.insists && failure.code == ErrorCode::kStoreFull && failure.cause != Cause::kNeverFits;
+    if ((was_sources_fault || was_full) && task.refused_by.size() >= kFewNodes)
+      return give_up(number, failure);
   }
   requeue(number, task);
 }

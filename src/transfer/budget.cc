@@ -26,8 +26,12 @@ std::uint64_t Window::size() const {
   return std::min(kSmallestWindow + static_cast<std::uint64_t>(in_flight), largest_window(budget_));
 }
 
+// A sender stays close to its size whatever the pieces. With much more in flight, a destination of
+// small objects could not grant enough to keep up its share.
 bool Window::has_room() const {
-  return bytes_ < size() || (count_ < kFewestPieces && bytes_ < largest_window(budget_));
+  if (bytes_ < size()) return true;
+  if (direction_ == Direction::kSending && bytes_ >= size() * 3 / 2) return false;
+  return count_ < kFewestPieces && bytes_ < largest_window(budget_);
 }
 
 // A piece larger than the whole ceiling goes alone. That takes an object of over 28 GiB.
