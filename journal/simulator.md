@@ -33,3 +33,21 @@ These could not be kept as they were written. Each is now under "Not promised", 
   1.8 to 2.3 MB), and carrying credit over a stall changed little. Keeping a few pieces in flight to a peer that still
   delivers took the 98th percentile from 1.0 to 0.74 MB in 6 MB. It did not remove the tail: 2 of 990 such runs
   still differed by more than a quarter, on a link of 49 MiB/s with objects just under 256 KiB in the one that was traced.
+
+## The long runs
+`simulate --seeds 100000 --jobs 8`, which has 100 seeds of 1,000 nodes, was run twice. The first run had 20 failures. One
+was "wrong bytes", and was the check's own error: it looked in memory for an adopted copy that was on disk. Eight were
+slow holders taken for dead. After those and other fixes, the second had **13 failures**, in 145 s, over 450 million events,
+19.9 million answers and 567 GB of payload. None is of bytes, views, the budget, leases or leftovers. They are open:
+
+| Seeds | What happens |
+|---|---|
+| 31261, 52004 | `copies=2` among full nodes waits one `--full-timeout` for each node in turn (traced in the first) |
+| 23807, 75834, 86780, 93467 | a false `OwnerDied`. In the first, a swarm's `Watch` and `Locate` traffic alone fills a link of 190 kB/s |
+| 55798, 87500, 95521 | a late error from a `get`; not traced |
+| 9606 | a push's error is just late, since payload kept arriving over a one-way cut |
+| 6671 | a false `NodeUnreachable`: a pause of 0.49 timeouts, and then a handshake silently lost |
+| 95924 | a pushed object failed, its `Refused` was lost in a reset, and it then arrived after a later one |
+| 10221 | two destinations' shares are 28% apart over 6 MB |
+
+Any change to the code changes what a seed does, so these numbers may no longer fail.
