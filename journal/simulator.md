@@ -36,8 +36,9 @@ These could not be kept as they were written. Each is now under "Not promised", 
 
 ## The long runs
 `simulate --seeds 100000 --jobs 8`, which has 100 seeds of 1,000 nodes, was run twice. The first run had 20 failures. One
-was "wrong bytes", and was the check's own error: it looked in memory for an adopted copy that was on disk. Eight were
-slow holders taken for dead. After those and other fixes, the second had **13 failures**, in 145 s, over 450 million events,
+was "wrong bytes", and was the check's own error: it looked in memory for an adopted copy that was on disk. Nine were
+false errors from `copies=2`; the one that was traced took a slow holder for dead.
+After those and other fixes, the second had **13 failures**, in 145 s, over 450 million events,
 19.9 million answers and 567 GB of payload. None is of bytes, views, the budget, leases or leftovers. They are open:
 
 | Seeds | What happens |
