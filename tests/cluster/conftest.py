@@ -20,6 +20,9 @@ import plasmid
 from faults import DROPS, TIMEOUT, NamespacedTestbed, RelayedTestbed
 from support import run
 
+# A shell starts background jobs with Ctrl-C ignored, and what the tests start would inherit that.
+signal.signal(signal.SIGINT, signal.default_int_handler)
+
 
 @contextlib.contextmanager
 def checked_cluster(nodes: int, **options):

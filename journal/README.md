@@ -1,0 +1,18 @@
+# Journal
+
+One file for each decision: the problem, the options with their numbers, and the wrong guesses.
+
+| | |
+|---|---|
+| [first-design](first-design.md) | choices made before anything ran |
+| [baseline](baseline.md) | the commit that speed is measured against, and the figures since |
+| [swarm-cost](swarm-cost.md) | packets and wakings in a broadcast |
+| [send-thread](send-thread.md) | a second thread, built and removed |
+| [sender-window](sender-window.md) | why equal turns did not give equal bytes |
+| [slow-dials](slow-dials.md) | noticing a healed network |
+| [real-machines](real-machines.md) | the main job on 30 and 600 machines |
+| [admission](admission.md), [spilling](spilling.md), [fragmentation](fragmentation.md) | a store that is short of room |
+| [durability](durability.md) | copies, repair and draining |
+| [local-clusters](local-clusters.md), [benchmark-harness](benchmark-harness.md) | the tools |
+| [simulator](simulator.md), [fault-test](fault-test.md), [failure-tests](failure-tests.md), [fuzzing](fuzzing.md) | the checks |
+| [planted-bugs](planted-bugs.md), [bugs-found](bugs-found.md) | what they catch |
