@@ -1,0 +1,56 @@
+# The main job on real machines
+
+**`larkspur` has run with its full load on each node, but on 30 machines, not on 600.** We asked for
+600 machines of 2 cores. After 15 minutes the provider answered that it could start none, and no time
+was left to ask again. All that we say about 600 real machines is extrapolated.
+
+## Choices
+The benchmark forked its workers and spoke to them through pipes, so it could not leave one machine.
+These were decided by reasoning; none was raced.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who starts the hosts? | Any launcher; all run the same command | A daemon that runs what it is sent: a remote shell to be secured |
+| The workload | Every host draws it from the seed; rank 0 sends only the key of the bytes | Sending 2 million rows to each |
+| Refs | A connection from each producer to each task, 49,500 at full size | A relay: 210 MB through one link is 8 s at 200 Mbit/s, on the clock |
+| The start | Rank 0 names a moment, and each host converts it by the fastest of five round trips | "Go" on receipt, which hides a late message; wall clocks, which need not agree |
+| A silent host | TCP keepalive, and a deadline for each step | Heartbeats, which need a thread in a process that forks |
+
+## 30 machines
+Commit 8c81aa7, which is before the swarm's tuning (4839297). Virtual machines with 2 cores, 8 GiB
+and 4 GiB of `/dev/shm`; BBR; packets of up to 60,000 bytes; links capped at 200 Mbit/s each way. Their
+traffic goes through tunnels that use the same two cores, and their processors may differ twofold.
+Default `--timeout`, cold, **one run each**. On every host:
+
+    plasmid bench job --profile larkspur --rate 200Mbit --runs 1 --mode cold \
+        --hosts hosts --secret-file secret --rank $RANK --node-log node.log --json result.json
+
+| Load | Seconds | Wire limit | Over limit | p50 wait | p99 wait | CPU s/GB |
+|---|---|---|---|---|---|---|
+| `--scale 0.1` | 15.26 | 13.22 | 1.15 | 14.15 | 15.22 | 17.9 |
+| 3 GB to 25 tasks, 100,000 arguments | 153.63 | 131.16 | **1.17** | 145.61 | 153.61 | 10.3 |
+
+In the full run all 78.7 GB were right, and no node logged a warning.
+- Scatters ended at 60 s and gathers at 66 s. The index set the time: the first task had it at 142 s.
+- The source's link was full almost to the end, and carried 3.55 GB with headers and arguments. The
+  median task received 172 to 184 Mbit/s.
+- Of 808 CPU seconds, the nodes spent 70 and the workers 5: 0.95 for each GB. The rest is the machines'
+  other work, which includes the tunnels and our sampling of counters; we did not split it further.
+- The links are not quite even. Bare TCP round a ring for 10 s gave a median of 197 Mbit/s, but three
+  of the 30 got 109 to 127.
+
+**A machine destroyed on the clock** (a producer, `--scale 0.2`): the other 29 had all ended with
+status 1 about 13 s later. The report was the other producers' `NodeUnreachable`, with its address.
+
+## 600 hosts on one machine
+To try the benchmark's own coordination at full width, we ran 600 copies of the command on loopback
+with `--scale 0.003`. At 8c81aa7 that took 6.9 s on the clock, and all 4.72 GB were right. At 8d9f4e4,
+on an overloaded machine, starting up used nearly all of the 120 s that we had allowed, and the run
+was cut off unfinished. The same load in the one-machine form then passed twice, in 4.8 and 5.7 s.
+
+## What broke, and what is not known
+Nothing in the store broke. In the benchmark, a host with an error of its own printed only that, though
+it may be a consequence of another's; it now prints rank 0's verdict too.
+
+Never run: 3 GB to 500 real nodes; 2 million arguments of the real sizes; and the default `--timeout`
+while 600 machines all dial each other for the first time.
