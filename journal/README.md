@@ -10,7 +10,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [send-thread](send-thread.md) | a second thread, built and removed |
 | [sender-window](sender-window.md) | why equal turns did not give equal bytes |
 | [slow-dials](slow-dials.md) | noticing a healed network |
-| [real-machines](real-machines.md) | the main job on 30 and 600 machines |
+| [real-machines](real-machines.md) | the main job on 30 machines; 600 could not be had |
 | [admission](admission.md), [spilling](spilling.md), [fragmentation](fragmentation.md) | a store that is short of room |
 | [durability](durability.md) | copies, repair and draining |
 | [local-clusters](local-clusters.md), [benchmark-harness](benchmark-harness.md) | the tools |
