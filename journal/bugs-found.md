@@ -158,3 +158,19 @@ full store, which 2b never allowed.
 ## An owner took a holder on a slow link for dead
 Found by the simulator: `copies=2` raised `NodeUnreachable` on a link of 130 kB/s, because each `Probe` waited behind the
 payload of the copy itself. The owner's node now answers for a holder that it hears from while its pings are held up.
+
+## A pushed object arrived after a later one
+Found by the simulator. The object had failed, the `Refused` was lost in a reset, and the second offer succeeded. After a
+refusal the destination now shows nothing more until a ping proves that the sender has heard of it.
+
+## A swarm's word for the owner delayed another fetch's `OwnerDied`
+Found by the simulator, soon after pieces began to count as signs of the owner's life. A node cut off from the owner, but not
+from the swarm, kept hearing that the owner lived, while a second fetch waited for the owner itself. Second-hand word now
+counts only while that one fetch is all that waits.
+
+## A swarm buried a slow source in questions
+Found by the simulator, as a false `OwnerDied`. Every starved reader sent a `Watch` at each tick, answered or not. It now
+waits for the answer.
+
+## `copies=2` among full nodes waited for each in turn
+Found by the simulator: one `--full-timeout` for every node, which is ten hours at 600. It now gives up after eight.

@@ -55,6 +55,14 @@ void Arrivals::on_withdraw(PeerId peer, const wire::Withdraw& withdraw) {
   stream->offers[index].on_fetched(failure_here(ErrorCode::kCancelled, Cause::kNone));
 }
 
+void Arrivals::on_pong(PeerId peer) {
+  Stream* stream = find_stable(streams_, peer);
+  if (stream == nullptr || !stream->wait || !peers_.has_ponged(peer, stream->ping_after_refusal))
+    return;
+  stream->wait.reset();
+  stream->note_change();
+}
+
 void Arrivals::on_reset(PeerId peer) {
   const Stream* stream = find_stable(streams_, peer);
   if (stream == nullptr) return;
@@ -182,6 +190,7 @@ void Arrivals::settle_front(Stream& stream) {
     stored.offers = 0;
   };
   for (; stream.started > 0 && stream.offers.front().outcome; --stream.started) {
+    if (stream.wait && stream.offers.front().copy) break;
     // It went bad while it waited for its turn. Those behind it may have the room for another.
     if (stream.offers.front().is_damaged()) {
       start_again_from(stream, 0);
@@ -189,7 +198,7 @@ void Arrivals::settle_front(Stream& stream) {
     }
     if (const Failure failure = make_visible(stream.offers.front())) {
       send_stored();
-      peers_.send(stream.peer, wire::Refused{failure});
+      refuse(stream, failure);
     } else {
       ++stored.offers;
     }
@@ -198,6 +207,13 @@ void Arrivals::settle_front(Stream& stream) {
     if (stream.offers.empty()) --busy_streams_;
   }
   send_stored();
+}
+
+void Arrivals::refuse(Stream& stream, const Failure& failure) {
+  peers_.send(stream.peer, wire::Refused{failure});
+  if (failure.code == ErrorCode::kCancelled) return;  // The sender knows.
+  stream.ping_after_refusal = peers_.ping(stream.peer);
+  if (!stream.wait) stream.wait.emplace(peers_, stream.peer);
 }
 
 Failure Arrivals::make_visible(Arrival& arrival) {

@@ -24,6 +24,7 @@ class Arrivals {
   // False for a breach of the protocol.
   bool on_offer(PeerId peer, const wire::Offer& offer);
   void on_withdraw(PeerId peer, const wire::Withdraw& withdraw);
+  void on_pong(PeerId peer);
   void on_reset(PeerId peer);
 
   // Gives up the room of unfinished pushes, if that comes to `bytes`, and queues them again. For
@@ -64,6 +65,11 @@ class Arrivals {
     std::deque<Arrival> offers;
     std::size_t started = 0;  // So many at the front.
     std::uint64_t settled_on_link = 0;
+
+    // Nothing is shown after a refusal until this ping shows that the sender has heard of it. Were
+    // it lost in a reset, that object would be offered again, and might then arrive out of order.
+    std::uint64_t ping_after_refusal = 0;
+    std::optional<Peers::Wait> wait;
   };
 
   // Keeps a large fetch going after a reset, for the same offer to join when it is made again.
@@ -80,6 +86,7 @@ class Arrivals {
   void start_again_from(Stream& stream, std::size_t first);
   void start_more(Stream& stream);
   void settle_front(Stream& stream);
+  void refuse(Stream& stream, const Failure& failure);
   Failure make_visible(Arrival& arrival);
   Failure failure_here(ErrorCode code, Cause cause) const {
     return {code, cause, context_.settings.self};

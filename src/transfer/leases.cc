@@ -71,6 +71,9 @@ bool Leases::is_fresh(const Copy& copy) const {
 void Leases::note_alive(OwnerId owner, Time then) {
   Lease* lease = find_stable(leases_, owner);
   if (lease == nullptr || then < context_.now - context_.length_of(lease->silence)) return;
+  // Whatever else waits may need the owner itself, which others can reach and this node cannot.
+  const auto& watches = lease->watches;
+  if (watches.empty() || &watches.front() != &watches.back() || !lease->renewals.empty()) return;
   lease->silence =
       std::min<Ticks>(lease->silence, ((context_.now - then) / context_.length_of(1)) + 1);
 }

@@ -59,8 +59,8 @@ class Leases {
 
   bool is_fresh(const Copy& copy) const;
 
-  // A holder's word that the owner lived then. It spares the owner a question from every node of a
-  // swarm.
+  // A holder's word, to a fetch, that the owner lived then. It spares the owner a question from
+  // every node of a swarm.
   void note_alive(OwnerId owner, Time then);
 
   // For a Piece. Renews an ageing lease, so that the next reader need not.

@@ -64,7 +64,7 @@ bool Peers::is_answering(PeerId id) const {
 }
 
 bool Peers::is_behind_payload(PeerId id, std::uint64_t ping) const {
-  return at(id).pongs < ping && is_answering(id);
+  return !has_ponged(id, ping) && is_answering(id);
 }
 
 // One reset proves nothing: it is also how two nodes that dialed each other settle on one link.

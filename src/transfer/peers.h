@@ -116,6 +116,7 @@ class Peers {
 
   // Returns the ping's number.
   std::uint64_t ping(PeerId id);
+  bool has_ponged(PeerId id, std::uint64_t ping) const { return at(id).pongs >= ping; }
   // The peer is answering, and yet that ping has not come back: so neither can anything sent since.
   bool is_behind_payload(PeerId id, std::uint64_t ping) const;
 

@@ -33,7 +33,8 @@ struct Source final : Want, ListHook<Source> {
   std::uint8_t mismatches = 0;  // In a row.
   bool watched = false;  // It may keep a seat until told, even if the ref says the object is small.
   bool asked_for_more = false;
-  Bitmap has;  // Of a large object.
+  bool asked_again = false;  // For a seat or for introductions, and it has not answered.
+  Bitmap has;                // Of a large object.
 };
 
 using Sources = std::list<Source>;

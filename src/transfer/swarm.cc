@@ -59,6 +59,7 @@ void Swarm::ask_for_more(Source& source) {
 }
 
 void Swarm::on_holding(Source& source, wire::Holds holds) {
+  source.asked_again = false;
   if (source.state == Source::State::kAsked) source.has = Bitmap(layout_.all_blocks());
   if (source.state != Source::State::kReady) source.asked_for_more = false;
   if (source.holds == wire::Holds::kWhole) return;  // If that changes, a grant will find out.
@@ -134,16 +135,22 @@ void Swarm::tick() {
 // by now. Failing those, any neighbour.
 void Swarm::recruit() {
   bool asked = false;
-  for (const Source& source : sources_) {
+  for (Source& source : sources_) {
     if (source.state != Source::State::kTurnedAway && source.holds != wire::Holds::kSeeding)
       continue;
-    tools_.peers.send(source.peer(), wire::Watch{copy_.id});
+    ask_again(source);
     asked = true;
   }
   if (asked || sources_.empty()) return;
   const auto index = static_cast<std::ptrdiff_t>(tools_.context.random.below(sources_.size()));
-  const Source& any = *std::next(sources_.begin(), index);
-  if (is_ready(any)) tools_.peers.send(any.peer(), wire::Watch{copy_.id});
+  Source& any = *std::next(sources_.begin(), index);
+  if (is_ready(any)) ask_again(any);
+}
+
+// One question at a time, or a whole swarm's would bury a source whose link is slow.
+void Swarm::ask_again(Source& source) {
+  if (!std::exchange(source.asked_again, true))
+    tools_.peers.send(source.peer(), wire::Watch{copy_.id});
 }
 
 void Swarm::wake_sources() {

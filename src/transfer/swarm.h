@@ -46,6 +46,7 @@ class Swarm {
   std::uint64_t share_of(const Source& source) const;
   void ask_for_more(Source& source);
   void recruit();
+  void ask_again(Source& source);
   void wake_sources();
 
   const Tools& tools_;

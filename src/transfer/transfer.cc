@@ -33,7 +33,10 @@ bool Transfer::on_message(PeerId peer, const wire::Message& message) {
 bool Transfer::on_peer_message(PeerId peer, const wire::Message& message) {
   const wire::Cases cases{
       [&](const wire::Ping&) { peers.send(peer, wire::Pong{}); },
-      [&](const wire::Pong&) { peers.on_pong(peer); },
+      [&](const wire::Pong&) {
+        peers.on_pong(peer);
+        arrivals.on_pong(peer);
+      },
       [&](const wire::Grant& grant) {
         seats.on_grant(peer, grant);
         return sender.on_grant(peer, grant);
