@@ -76,6 +76,20 @@ TEST_F(Lease, ACopyGoesStaleWithinTheTimeoutAndOneRoundTripRenewsIt) {
   EXPECT_TRUE(watcher_.renewed && is_fresh());
 }
 
+TEST_F(Lease, AGetWhoseCopyGoesBadBeforeTheRenewalWaitsForRoomToFetchAnother) {
+  const Ref large = ref_of(2, 3 * kLarge);
+  Pin view = add_copy(large);
+  confirm(next_report());
+  pass(kTicksPerTimeout);
+  ASSERT_TRUE(hear_worker(encoded(wire::Get{1}, {large})));
+  transfer_.leases.condemn(*view);
+  confirm(next_report());
+  EXPECT_THAT(take<wire::Got>(replies()), IsEmpty());
+  view = {};
+  pass(1);
+  EXPECT_THAT(take<wire::Watch>(sent_to(1)), SizeIs(1));
+}
+
 TEST_F(Lease, ALateAnswerVouchesOnlyForTheTimeOfItsQuestion) {
   const auto report = next_report();
   pass(kTicksPerTimeout);
