@@ -33,6 +33,8 @@ These could not be kept as they were written. Each is now under "Not promised", 
   1.8 to 2.3 MB), and carrying credit over a stall changed little. Keeping a few pieces in flight to a peer that still
   delivers took the 98th percentile from 1.0 to 0.74 MB in 6 MB. It did not remove the tail: 2 of 990 such runs
   still differed by more than a quarter, on a link of 49 MiB/s with objects just under 256 KiB in the one that was traced.
+  Measuring only after the start hid that head start, so the first check is back beside the second. With the sender's
+  window kept near its size, it fails 1 seed in 30,000 (27770: 8.45 against 6.35 MB).
 
 ## The long runs
 `simulate --seeds 100000 --jobs 8`, which has 100 seeds of 1,000 nodes, was run twice. The first run had 20 failures. One

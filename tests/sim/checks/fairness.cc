@@ -12,8 +12,8 @@ constexpr std::uint64_t kBacklog = 12 * kMiB;
 constexpr std::uint64_t kMeasured = 6 * kMiB;
 // Shares are equal to within what is in flight.
 constexpr std::uint64_t kTolerance = kMeasured / 4;
-// The first to ask has the window to itself for a moment: twelve of the largest pieces.
-constexpr std::uint64_t kHeadStart = 12 * 256 * kKiB;
+// The same from the very start, when the first to ask has the window to itself for a moment.
+constexpr std::uint64_t kMeasuredInAll = 8 * kMiB;
 
 using Objects = std::vector<Object*>;
 
@@ -51,9 +51,6 @@ void check_fairness(World& world, Machines& machines) {
   };
   advance_while([&] { return std::ranges::min(shares) < kMiB; });
   const std::vector before(shares.begin(), shares.end());
-  if (const auto [least, most] = std::ranges::minmax(before); most - least > kHeadStart) {
-    run.violate("5b equal shares", "one destination has {} bytes and another {}", most, least);
-  }
   std::vector<std::uint64_t> gains(shares.size());
   advance_while([&] {
     std::ranges::transform(shares, before, gains.begin(), std::minus());
@@ -63,6 +60,10 @@ void check_fairness(World& world, Machines& machines) {
   const auto [least, most] = std::ranges::minmax(gains);
   if (most - least > kTolerance) {
     run.violate("5b equal shares", "one destination gains {} bytes and another {}", most, least);
+  }
+  advance_while([&] { return std::ranges::max(shares) < kMeasuredInAll; });
+  if (const auto [low, high] = std::ranges::minmax(shares); high - low > kMeasuredInAll / 4) {
+    run.violate("5b equal shares", "one destination has {} bytes and another {}", high, low);
   }
   const std::uint64_t bytes = std::reduce(shares.begin(), shares.end());
   const Duration ideal(bytes * std::nano::den / run.scenario.bytes_per_second);
