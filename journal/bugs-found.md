@@ -174,3 +174,7 @@ waits for the answer.
 
 ## `copies=2` among full nodes waited for each in turn
 Found by the simulator: one `--full-timeout` for every node, which is ten hours at 600. It now gives up after eight.
+
+## Damage in memory cost the sound copy on disk
+Found by reading. A primary that had been spilled and read back was dropped whole when its memory failed a checksum. It now
+gives up only the memory. `test_a_copy_damaged_in_memory_is_served_from_its_spill_file` fails without the fix.

@@ -148,6 +148,11 @@ void Store::unload(Copy& copy) {
   if (host.own.has_room()) release(std::exchange(host.own.extent, {}), host.own.held_since);
 }
 
+void Store::fall_back_on_disk(Copy& copy) {
+  const Pin pin(*this, copy);
+  pin->host().unloaded = true;
+}
+
 void Store::on_first_pin(Copy& copy) {
   if (copy.lender != nullptr && copy.lender->pins++ == 0) return on_first_pin(*copy.lender);
   if (!copy.is_linked()) return;

@@ -127,6 +127,8 @@ class Store {
   bool find_room_for(const Pin& copy);
   // REQUIRES: the copy is spilled, and nothing reads its memory.
   void unload(Copy& copy);
+  // For a spilled copy that is damaged in memory. Its room goes with its last pin.
+  void fall_back_on_disk(Copy& copy);
 
   Bytes bytes(const Copy& copy) const { return copy.storage().extent.of(memory_); }
 

@@ -126,7 +126,7 @@ void Transfer::audit(const wire::Doubt& doubt) {
       layout.is_intact(bytes, copy->checksum, block)) {
     return;
   }
-  leases.condemn(*copy);
+  copy->storage().is_spilled() ? store.fall_back_on_disk(*copy) : leases.condemn(*copy);
 }
 
 std::vector<PeerId> Transfer::tick() {

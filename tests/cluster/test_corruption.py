@@ -202,3 +202,18 @@ def test_one_flipped_bit_anywhere_on_a_connection_costs_only_time(start_testbed,
             assert reader.get_many(refs) == buffers
             assert how == "scatter" or all(map(holder.contains, refs))
             holder.free(refs)
+
+
+@every_place
+def test_a_copy_damaged_in_memory_is_served_from_its_spill_file(
+    start_cluster, scratch, size, offset
+):
+    cluster = start_cluster(2, store=16 * MIB, spill_dir=scratch)
+    owner, reader = cluster.connect(0), cluster.connect(1)
+    ref = owner.put(data := random_bytes(size))
+    owner.free([owner.put(random_bytes(MIB)) for _ in range(48)])
+    assert owner.stats()["spilled_bytes"] >= size
+    assert bytes(owner.get(ref)) == data
+    flip_bit(cluster.nodes[0], data, offset)
+    assert bytes(reader.get(ref)) == data
+    assert bytes(owner.get(ref, verify=True)) == data
