@@ -178,3 +178,8 @@ Found by the simulator: one `--full-timeout` for every node, which is ten hours 
 ## Damage in memory cost the sound copy on disk
 Found by reading. A primary that had been spilled and read back was dropped whole when its memory failed a checksum. It now
 gives up only the memory. `test_a_copy_damaged_in_memory_is_served_from_its_spill_file` fails without the fix.
+
+## A view's memory was given to another object
+Found by reading the code, minutes after a spilled copy that is damaged in memory was made to fall back on its file. That
+was the first way for a copy to be read from disk while views pinned its room, and a read that failed or was cancelled
+released the room at once. The room now goes only with the last pin.

@@ -92,15 +92,13 @@ bool Restorer::check(Entry& entry) {
 }
 
 void Restorer::finish(Entry& entry, Restored result) {
-  const Pin copy = std::move(entry.copy);
+  Pin copy = std::move(entry.copy);
   List<RestoreWaiter> waiters;
   waiters.swap(entry.waiters);
   entries_.erase(&*copy);
-  if (result == Restored::kIntact) {
-    copy->unloaded = false;
-  } else {
-    store_.unload(*copy);
-  }
+  // Otherwise its room goes with its last pin, which may be a view from before it was damaged.
+  if (result == Restored::kIntact) copy->unloaded = false;
+  copy = {};
   tell(waiters, result);
 }
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import mmap
+import os
 from collections.abc import Iterator
 
 import pytest
@@ -13,7 +14,9 @@ from support import (
     MIB,
     PATIENCE_SECONDS,
     cache_on,
+    descriptors,
     frozen,
+    link_of,
     random_bytes,
     store_file,
     wait_until,
@@ -217,3 +220,18 @@ def test_a_copy_damaged_in_memory_is_served_from_its_spill_file(
     flip_bit(cluster.nodes[0], data, offset)
     assert bytes(reader.get(ref)) == data
     assert bytes(owner.get(ref, verify=True)) == data
+
+
+def test_a_view_keeps_its_room_when_the_spill_file_fails_too(start_cluster, scratch):
+    [node] = (cluster := start_cluster(1, store=16 * MIB, spill_dir=scratch)).nodes
+    store = cluster.connect()
+    ref = store.put(data := random_bytes(MIB))
+    store.free([store.put(random_bytes(MIB)) for _ in range(48)])
+    view = store.get(ref)
+    flip_bit(node, data, 100)
+    seen = bytes(view)
+    os.truncate(next(fd for fd in descriptors(node.pid) if str(scratch) in link_of(fd)), 0)
+    with pytest.raises(plasmid.ObjectLost):
+        store.get(ref, verify=True)
+    store.put_many([bytes(MIB)] * 10)
+    assert view == seen
