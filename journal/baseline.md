@@ -1,0 +1,68 @@
+# The baseline
+
+Speed is measured against **8195d46**, the first commit on which all five profiles of the main job
+complete. The earlier c2ba8de failed `crumbs` with a false `ObjectLost`.
+
+    make
+    for profile in demo rack wide swarm crumbs; do
+        sudo .venv/bin/plasmid bench job --profile $profile --runs 1 --seed 1
+    done
+
+The machine was a virtual one with 32 AMD EPYC cores and 128 GB, and ran nothing else. The loop ran
+three times for each commit, in turn, the baseline first. Every run completed and every byte was
+checked. [Benchmarks](../docs/benchmarks.md#the-number) explains the columns.
+
+On `wide`, `swarm` and `crumbs`, the slowest run of c212537 beats the baseline's fastest. On `demo`
+and `rack` the two cannot be told apart. `swarm` is still far from the wire limit.
+
+The host had other tenants, and they did not weigh on both commits alike. Summed over the cores,
+the machine waited for the host's CPUs for 369, 226 and 122 s in the baseline's three loops, and for
+193, 120 and 5 s in those of c212537, beside 1,900 to 2,800 s of work. So the medians probably
+overstate the gain. The fairest pair is the baseline's third loop and c212537's second: cold, `wide`
+took 12.84 against 10.95 s, `swarm` 9.91 against 8.12 s, and `crumbs` 8.82 against 6.95 s.
+
+## Medians
+
+| Profile | Wire limit, s | 8195d46, s | c212537, s | 8195d46, over limit | c212537, over limit |
+|---|---|---|---|---|---|
+| `demo` cold | - | 0.22 | 0.22 | - | - |
+| `demo` warm | - | 0.20 | 0.20 | - | - |
+| `rack` cold | 2.62 | 3.15 | 3.24 | 1.20 | 1.24 |
+| `rack` warm | 0.95 | 1.07 | 1.06 | 1.12 | 1.11 |
+| `wide` cold | 8.62 | 13.42 | 11.04 | 1.56 | 1.28 |
+| `wide` warm | 2.58 | 3.53 | 3.19 | 1.37 | 1.24 |
+| `swarm` cold | 4.36 | 10.88 | 8.12 | 2.49 | 1.86 |
+| `swarm` warm | 1.31 | 2.59 | 2.12 | 1.97 | 1.62 |
+| `crumbs` cold | - | 9.45 | 7.11 | - | - |
+
+## Every run
+
+Each cell has the three runs in the order in which they ran, with the median in bold.
+
+### 8195d46, the baseline
+
+| Profile | Seconds | Over limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
+|---|---|---|---|---|---|---|
+| `demo` cold | **0.22**, 0.23, 0.20 | - | **1.13**, 1.17, 1.01 | **0.22**, 0.23, 0.20 | **0.22**, 0.23, 0.20 | 2.95, 3.15, **3.13** |
+| `demo` warm | **0.20**, 0.20, 0.19 | - | 2.00, **1.87**, 1.66 | **0.20**, 0.20, 0.18 | **0.20**, 0.20, 0.19 | 2.92, 3.04, **2.96** |
+| `rack` cold | 3.30, **3.15**, 3.12 | 1.26, **1.20**, 1.19 | **1.08**, 1.10, 1.01 | **3.00**, 3.04, 2.84 | 3.29, **3.15**, 3.10 | 58.13, **57.95**, 57.94 |
+| `rack` warm | 1.08, **1.07**, 1.04 | 1.13, **1.12**, 1.09 | 3.05, **3.03**, 2.65 | 1.07, **1.06**, 1.04 | 1.08, **1.07**, 1.04 | 57.76, **57.35**, 57.33 |
+| `wide` cold | **13.42**, 15.08, 12.84 | **1.56**, 1.75, 1.49 | **6.20**, 6.35, 6.13 | **12.26**, 13.74, 11.29 | **13.17**, 14.58, 12.16 | 75.83, 75.67, **75.70** |
+| `wide` warm | 3.41, **3.53**, 3.91 | 1.32, **1.37**, 1.51 | 28.14, **30.02**, 30.55 | 3.24, **3.30**, 3.72 | 3.36, **3.45**, 3.87 | **75.79**, 75.79, 75.81 |
+| `swarm` cold | 13.46, **10.88**, 9.91 | 3.09, **2.49**, 2.27 | **6.21**, 6.10, 6.23 | 11.69, **9.83**, 8.88 | 13.12, **10.57**, 9.37 | 69.87, 69.95, **69.88** |
+| `swarm` warm | 3.40, **2.59**, 2.56 | 2.59, **1.97**, 1.95 | 37.61, 33.87, **34.43** | 3.20, **2.39**, 2.39 | 3.37, **2.51**, 2.50 | **70.04**, 70.04, 70.01 |
+| `crumbs` cold | 12.54, **9.45**, 8.82 | - | 26.07, **22.90**, 21.88 | 12.49, **9.41**, 8.80 | 12.53, **9.45**, 8.82 | 63.31, **63.32**, 63.33 |
+
+### c212537
+
+| Profile | Seconds | Over limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
+|---|---|---|---|---|---|---|
+| `demo` cold | **0.22**, 0.22, 0.23 | - | 1.04, **0.94**, 0.91 | **0.22**, 0.22, 0.23 | **0.22**, 0.22, 0.23 | 3.15, 3.13, **3.14** |
+| `demo` warm | **0.20**, 0.21, 0.20 | - | 1.76, 2.08, **1.87** | **0.20**, 0.21, 0.20 | **0.20**, 0.21, 0.20 | **3.01**, 3.03, 2.96 |
+| `rack` cold | 3.06, **3.24**, 3.25 | 1.17, **1.24**, 1.24 | 1.06, **1.08**, 1.09 | 2.96, **2.97**, 3.01 | 3.06, **3.23**, 3.24 | 57.96, **57.93**, 57.91 |
+| `rack` warm | **1.06**, 1.06, 1.06 | **1.11**, 1.12, 1.11 | 3.11, **2.96**, 2.96 | **1.06**, 1.06, 1.06 | **1.06**, 1.06, 1.06 | 57.08, **57.19**, 57.19 |
+| `wide` cold | 11.26, 10.95, **11.04** | 1.31, 1.27, **1.28** | **4.71**, 4.54, 4.87 | 10.58, 9.98, **10.32** | 11.15, 10.59, **10.85** | **75.81**, 75.79, 75.81 |
+| `wide` warm | **3.19**, 3.22, 3.05 | **1.24**, 1.25, 1.18 | 24.14, **23.09**, 19.35 | 3.07, **3.02**, 2.83 | 3.18, **3.14**, 2.98 | **75.78**, 75.78, 75.75 |
+| `swarm` cold | 8.72, **8.12**, 6.98 | 2.00, **1.86**, 1.60 | **4.94**, 5.04, 4.81 | 7.65, **7.32**, 6.52 | 8.34, **7.67**, 6.78 | 70.03, 70.10, **70.09** |
+| `swarm` warm | **2.12**, 2.33, 2.10 | **1.62**, 1.77, 1.60 | 24.93, 28.18, **25.06** | **2.01**, 2.24, 1.97 | **2.10**, 2.32, 2.07 | 69.79, **69.80**, 69.83 |
+| `crumbs` cold | 8.22, 6.95, **7.11** | - | 20.12, 17.15, **17.72** | 8.19, 6.92, **7.05** | 8.22, 6.95, **7.11** | **63.77**, 63.87, 63.76 |
