@@ -41,7 +41,7 @@ These could not be kept as they were written. Each is now under "Not promised", 
 was "wrong bytes", and was the check's own error: it looked in memory for an adopted copy that was on disk. Nine were
 false errors from `copies=2`; the one that was traced took a slow holder for dead.
 After those and other fixes, the second had **13 failures**, in 145 s, over 450 million events,
-19.9 million answers and 567 GB of payload. None is of bytes, views, the budget, leases or leftovers. They are open:
+19.9 million answers and 567 GB of payload. None is of bytes, views, the budget, leases or leftovers. They were:
 
 | Seeds | What happens |
 |---|---|
@@ -53,4 +53,17 @@ After those and other fixes, the second had **13 failures**, in 145 s, over 450 
 | 95924 | a pushed object failed, its `Refused` was lost in a reset, and it then arrived after a later one |
 | 10221 | two destinations' shares are 28% apart over 6 MB |
 
-Any change to the code changes what a seed does, so these numbers may no longer fail.
+The first two rows, one cause of the third (seed 87500), the lost `Refused` and one cause of uneven shares have since been
+fixed; see [bugs found](bugs-found.md) and [the sender's window](sender-window.md). Any change to the code changes what a
+seed does, so that 9606 and 6671 now pass proves nothing.
+
+At 9828ce7, with the check of equal shares made strict again, the run stopped at its tenth failure, after 79,046 seeds.
+**These are open.** None is of bytes, views, the budget, leases or leftovers.
+
+| Seeds | What happens |
+|---|---|
+| 10728, 27770, 41238, 55231 | two destinations' shares are about 2 MB apart after 6 to 8 MB |
+| 23871, 53304 | an error is late, after several overlapping cuts. So are 80592 and 97108, in a run just before |
+| 28050, 58307 | `copies=2` fails because the scatter's node was killed earlier; the check may be at fault |
+| 75834 | a false `OwnerDied`, with the owner's link slowed to 290 kB/s after three cuts |
+| 79043 | `copies=2` succeeds on an old `Stored`, after a pause so long that the replica was dropped as an orphan |

@@ -7,7 +7,8 @@ kernel, spread over packets, timers and wakings, and under 3% in hashing.
 
 All figures are single runs of `plasmid bench job --mode cold --runs 1 --seed 1`. Those for 600 or 1,000 nodes are from an
 otherwise idle 32-core virtual machine (AMD EPYC). Smaller ones are from a busy machine, where only packet counts and the
-nodes' own CPU time mean much. Runs of the same code differ by about 0.05. [The baseline](baseline.md) has repeated runs.
+nodes' own CPU time mean much. Runs of the same code differ by about 0.05 on `wide`, but by 0.4 on `swarm` cold, so
+there only the CPU time tells variants apart. [The baseline](baseline.md) has repeated runs.
 
 ## Fewer packets
 A capture on one node showed 11 packets leaving for each block.
@@ -55,6 +56,9 @@ queueing for 50 ms anyway. So the node was made to sleep between rounds.
 A fixed sleep would ruin fast links and lone gets. `Transfer::time_to_spare` instead takes a third of how long the oldest
 piece in flight has waited, at most 128 KiB of the link's time, and at most 10 ms. That is nothing at 10 Gbit/s or on an idle
 node, and a worker's request cuts it short. The cost is up to 10 ms at each end for a small remote get on a slow, busy link.
+
+Over three runs this gave 1.27 to 1.31 on `wide`, against 1.24 and 1.25 in single runs of a fixed 10 ms, and the machine used
+about 235 CPU s against 203 and 222. So it keeps only part of the gain: it does not sleep after a fresh grant.
 
 `swarm` would like a longer sleep and a deeper window than `wide` does, because there the cores are the limit and not the
 links. One set of defaults serves both, and it is `wide`'s.
