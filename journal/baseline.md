@@ -66,3 +66,73 @@ Each cell has the three runs in the order in which they ran, with the median in 
 | `swarm` cold | 8.72, **8.12**, 6.98 | 2.00, **1.86**, 1.60 | **4.94**, 5.04, 4.81 | 7.65, **7.32**, 6.52 | 8.34, **7.67**, 6.78 | 70.03, 70.10, **70.09** |
 | `swarm` warm | **2.12**, 2.33, 2.10 | **1.62**, 1.77, 1.60 | 24.93, 28.18, **25.06** | **2.01**, 2.24, 1.97 | **2.10**, 2.32, 2.07 | 69.79, **69.80**, 69.83 |
 | `crumbs` cold | 8.22, 6.95, **7.11** | - | 20.12, 17.15, **17.72** | 8.19, 6.92, **7.05** | 8.22, 6.95, **7.11** | **63.77**, 63.87, 63.76 |
+
+## Single runs of 32651b4
+
+Each of these ran once, on a machine of the same kind that hardly waited for its host (under 9 s in
+all for any command). Every command ended with status 0, so every byte was right.
+
+### Variations of the main job
+
+    sudo .venv/bin/plasmid bench job --profile wide --mode cold --runs 1 --seed 1 OPTION
+    sudo .venv/bin/plasmid bench job --profile crumbs --gather once --runs 1 --seed 1
+
+| Run | Seconds | Wire limit | Over limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
+|---|---|---|---|---|---|---|---|
+| `wide --slow-links 0.01` | 11.15 | 8.62 | 1.29 | 4.97 | 10.21 | 10.93 | 76.21 |
+| `wide --stagger` | 25.39 | 8.62 | 1.33 | 6.19 | 8.34 | 10.69 | 75.87 |
+| `wide --jobs 8` | 18.39 | 8.64 | 2.13 | 9.97 | 15.65 | 17.36 | 91.67 |
+| `crumbs --gather once` | 6.05 | - | - | 14.37 | 5.70 | 5.81 | 65.23 |
+
+With `--stagger` the number is the 99th percentile of a task's own wait over the time for its own
+bytes. Eight jobs are the weak case, and the indexes are what is late: the last gather ended at
+7.74 s, but the median task held its index only at 15.65 s.
+
+### Broadcast
+
+    sudo .venv/bin/plasmid bench broadcast --workers 1 --timeout 2s \
+        --faults kill-relays freeze-relays kill-source freeze-source
+    sudo .venv/bin/plasmid bench broadcast --workers 1 --timeout 2s --faults kill-source --at whole
+
+48 MB go to 500 nodes at 100 Mbit/s. Traffic is in multiples of the object's size.
+
+| Fault | Struck at, s | Seconds | Over limit | Source sent | Most received | Workers |
+|---|---|---|---|---|---|---|
+| none | - | 5.59 | 1.46 | 1.19 | 1.03 | 500 ok |
+| `kill-relays` | 1.98 | 5.09 | 1.33 | 1.14 | 1.03 | 475 ok |
+| `freeze-relays` | 2.03 | 5.66 | 1.47 | 1.21 | 1.03 | 475 ok |
+| `kill-source` | 2.06 | 3.63 | 0.95 | 0.52 | 0.51 | 500 `ObjectLost` |
+| `freeze-source` | 1.95 | 3.60 | 0.94 | 0.51 | 0.51 | 500 `ObjectLost` |
+| none (second command) | - | 5.30 | 1.38 | 1.19 | 1.03 | 500 ok |
+| `kill-source --at whole` | 4.73 | 5.74 | 1.49 | 1.14 | 1.03 | 500 ok |
+
+### Incast
+
+    .venv/bin/plasmid bench incast
+
+One node and 300 others, with four objects of 5 MB each, on loopback. Memory is in MiB.
+
+| Case | Budget | Seconds | Private growth | Socket queues | Both at once |
+|---|---|---|---|---|---|
+| `push-in` | 64 | 1.45 | 3.22 | 7.69 | 10.89 |
+| `pull-in` | 64 | 1.39 | 3.25 | 7.20 | 10.42 |
+| `push-out` | 64 | 1.20 | 2.62 | 7.27 | 9.89 |
+| `pull-out` | 64 | 1.25 | 2.30 | 6.12 | 8.42 |
+| `push-in` | 16 | 1.99 | 2.84 | 2.31 | 5.15 |
+| `pull-in` | 16 | 1.98 | 2.92 | 2.76 | 5.68 |
+| `push-out` | 16 | 1.84 | 2.40 | 2.88 | 5.23 |
+| `pull-out` | 16 | 5.41 | 1.81 | 2.92 | 4.69 |
+
+All are under the budget. We have not looked into why `pull-out` at 16 MiB was so slow.
+
+### Queue
+
+    sudo .venv/bin/plasmid bench queue --cases order fair frozen
+    .venv/bin/plasmid bench queue --cases work
+
+| Case | Result |
+|---|---|
+| `work` | 3,485 instructions a chunk with 1,000 pushes queued, 3,506 with 100,000: a ratio of 1.01 |
+| `order` | None of 1,812 objects out of order, in 62,747 looks |
+| `fair` | 102.09, 99.36, 99.30 and 99.25% of the mean, for objects of 4 KB, 64 KB, 1 MB and 32 MB |
+| `frozen` | 3.03 s alone, 3.04 s beside a frozen destination |
