@@ -124,3 +124,6 @@ one worker. Besides what [the rules](../docs/fault-test.md) list, `--orphan-time
 ## Left
 Checking 240 s of 20 hosts takes two minutes of CPU, against a few seconds for an ordinary round. Spilling, drains, scopes
 and the time that a repair takes are not covered.
+
+## After the last fix
+`plasmid bench faults --rounds 36 --parallel 6` at e416a73, with `make test` running beside it: 2,501 faults, no violation.

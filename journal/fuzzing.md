@@ -58,3 +58,7 @@ and `src/owner`, and 92% of their branches. Without the disk it had been 90% of 
 The first run of the core fuzzer was stopped at 3.7 million inputs by a leaked seat. After that fix, 10 million passed
 in 25 minutes on six processes. That was before replication and spilling, and the code that has them has had only
 200,000. The other fuzzers take from 15 seconds to 3 minutes for their 10 million.
+
+## With spilling and replicas
+`make soak-fuzz JOBS=12` gave each of the seven targets 10 million inputs once those had been added, and found nothing. The
+core's took 13 minutes. A few small fixes to `src/transfer` and `src/store` came after it.
