@@ -59,8 +59,17 @@ import pathlib, sys, sysconfig, tomllib
 
 project = tomllib.loads(pathlib.Path("pyproject.toml").read_text())
 extras = project["project"]["optional-dependencies"]
-wanted = project["build-system"]["requires"] + extras["bench"]
-print(*wanted, *(extras["test"] if sys.argv[1] == "test" else []), sep="\n")
+
+def requirements(extra):
+    for wanted in extras[extra]:
+        if wanted.startswith("plasmid["):  # One extra that includes others.
+            for other in wanted.removeprefix("plasmid[").removesuffix("]").split(","):
+                yield from requirements(other.strip())
+        else:
+            yield wanted
+
+extra = "test" if sys.argv[1] == "test" else "bench"
+print(*project["build-system"]["requires"], *requirements(extra), sep="\n")
 link = pathlib.Path(sysconfig.get_path("purelib"), "plasmid.pth")
 link.write_text(f"{pathlib.Path('python').resolve()}\n")
 PYTHON
