@@ -183,3 +183,8 @@ gives up only the memory. `test_a_copy_damaged_in_memory_is_served_from_its_spil
 Found by reading the code, minutes after a spilled copy that is damaged in memory was made to fall back on its file. That
 was the first way for a copy to be read from disk while views pinned its room, and a read that failed or was cancelled
 released the room at once. The room now goes only with the last pin.
+
+## `copies=2` succeeded with one copy
+Found by the simulator. The owner's node froze with the replica's `Stored` unread in its socket, for so long that the holder
+dropped the replica as an orphan. The owner then believed the old answer, and went on believing it, since that holder answered
+every probe. A holder is now probed from when it is asked for a copy, so a silence or a freeze voids the placement.

@@ -36,6 +36,7 @@ void Directory::abandon(std::span<const std::uint64_t> numbers, Time now) {
 }
 
 bool Directory::on_message(const wire::Message& message, Time now) {
+  if (has_been_frozen(now)) on_time(now);
   const bool understood =
       wire::NoticeKinds::include(message) ? on_notice(message) : on_request(message, now);
   schedule(now);
@@ -195,7 +196,10 @@ void Directory::apply_news() {
 
 void Directory::on_time(Time now) {
   drops_.on_time(now);
-  if (beats_.deadline() < now - timeout_ / 2) holders_.doubt_the_guarded();
+  if (has_been_frozen(now)) {
+    holders_.doubt_the_guarded();
+    for (const HolderIndex holder : repairs_.destinations()) holders_.doubt(holder);
+  }
   if (beats_.take_tick(now)) beat();
   apply_news();
   repairs_.flush();
@@ -207,13 +211,15 @@ void Directory::on_time(Time now) {
 void Directory::beat() {
   if (records_.empty()) holders_.stop_watching();
   holders_.beat(replicated_ > 0);
+  // Were this owner's node frozen, their answers might be read long after they gave up on it.
+  for (const HolderIndex holder : repairs_.destinations()) holders_.check(holder);
   replications_.beat();
   if (++beat_count_ % (kTicksPerTimeout / kAskAfter) == 0) repairs_.retry_stuck();
 }
 
 void Directory::schedule(Time now) {
   if (holders_.has_news() || repairs_.has_work() || !replications_.idle()) due_ = now;
-  beats_.run_if(!holders_.idle() || repairs_.has_stuck() || !replications_.idle(), now);
+  beats_.run_if(!holders_.idle() || repairs_.needs_beats() || !replications_.idle(), now);
 }
 
 }  // namespace plasmid

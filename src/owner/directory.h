@@ -57,6 +57,7 @@ class Directory {
   void on_census(const wire::AskCensus& request);
   void free(std::span<const std::uint64_t> numbers, std::optional<wire::Freed> answer, Time now);
   void apply_news();
+  bool has_been_frozen(Time now) const { return beats_.deadline() < now - timeout_ / 2; }
   void beat();
   void schedule(Time now);
 

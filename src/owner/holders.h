@@ -1,7 +1,8 @@
 // The nodes that one owner deals with, and which of them it takes for dead.
 //
-// A holder is probed at every beat only while it keeps an object that has several copies, or is
-// taken for dead. Otherwise it takes a reason: a broken link, or a reader that cannot find a copy.
+// A holder is probed at every beat only while it keeps an object that has several copies, is being
+// given one, or is taken for dead. Otherwise it takes a reason: a broken link, or a reader that
+// cannot find a copy.
 #pragma once
 
 #include <algorithm>
@@ -37,6 +38,7 @@ class Holders {
   void take_for_dead(HolderIndex index);
 
   // For an owner that was itself silent for so long that its holders may have given up on it.
+  void doubt(HolderIndex index) { add_news(holders_[index], News::kDown); }
   void doubt_the_guarded();
 
   // It has been given a primary, so its fate matters.

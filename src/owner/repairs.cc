@@ -90,6 +90,12 @@ void Repairs::retry_stuck() {
   for (const auto& [number, why] : std::exchange(stuck_, {})) look_at(number, records_.at(number));
 }
 
+std::vector<HolderIndex> Repairs::destinations() const {
+  std::vector<HolderIndex> holders;
+  for (const auto& [tag, placement] : placements_) holders.push_back(placement.to);
+  return holders;
+}
+
 Failure Repairs::why_stuck(std::uint64_t number) const {
   const auto stuck = stuck_.find(number);
   if (stuck != stuck_.end()) return stuck->second;

@@ -38,7 +38,10 @@ class Repairs {
 
   void flush();
   bool has_work() const { return !queue_.empty() && placing_ < kMostPlacing; }
-  bool has_stuck() const { return !stuck_.empty(); }
+  bool needs_beats() const { return !stuck_.empty() || !placements_.empty(); }
+
+  // The holders that have yet to answer a placement.
+  std::vector<HolderIndex> destinations() const;
 
   bool is_working_on(std::uint64_t number) const { return tasks_.contains(number); }
   // For an object that has too few copies and is not being worked on.

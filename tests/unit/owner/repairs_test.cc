@@ -118,6 +118,27 @@ TEST_F(Repair, AConfirmationThatDamageHasOvertakenDoesNotCount) {
   placement_on(4);
 }
 
+TEST_F(Repair, AConfirmationThatLayInAFrozenNodeDoesNotCount) {
+  kill(2);
+  const wire::Place before = placement_on(3);
+  for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat(3);
+  answer(before);
+  EXPECT_EQ(placement_on(2).keep, Keep::kPromoted);
+  EXPECT_THAT(take<wire::Demote>(outbox_), IsEmpty());
+}
+
+TEST_F(Repair, AConfirmationThatWaitedForAFrozenOwnerDoesNotCount) {
+  hear(encoded(wire::Free{from(0), 3}, {1}));
+  beat();
+  Ref single{.home = node(7)};
+  directory_.issue(single);
+  hear(encoded(wire::Leaving{from(7)}, {single.id.number}));
+  const wire::Place before = placement_on(8);
+  now_ += 10 * kTimeout;
+  answer(before);
+  EXPECT_THAT(take<wire::Demote>(outbox_), IsEmpty());
+}
+
 TEST_F(Repair, APrimaryThatWasDamagedAndFetchedAgainIsPromoted) {
   hear(encoded(wire::Report{from(2), 1}, {{1, Change::kReplaced}}));
   EXPECT_EQ(placement_on(2).keep, Keep::kPromoted);
