@@ -188,3 +188,10 @@ released the room at once. The room now goes only with the last pin.
 Found by the simulator. The owner's node froze with the replica's `Stored` unread in its socket, for so long that the holder
 dropped the replica as an orphan. The owner then believed the old answer, and went on believing it, since that holder answered
 every probe. A holder is now probed from when it is asked for a copy, so a silence or a freeze voids the placement.
+## A copy that the disk would not give back still counted
+Found by reading. Its readers got `ObjectLost`, but the owner was never told, so `copies=2` could be one copy for good. The
+holder now reports it, and refuses to confirm it until it has read it back whole. It is let go only once it is replaced.
+
+## A view changed when its object was read back from disk
+Found by reading. A copy that was damaged in memory was restored into the same room, under its views. Now it is dropped, with
+its room and its views, and a new copy takes over the bytes in the file.

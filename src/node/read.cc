@@ -29,6 +29,7 @@ void Read::on_restored(Restored result) {
   const bool has_ended = copy->is_dropped() && copy->dropped != ErrorCode::kObjectCorrupt;
   if (result == Restored::kIntact || has_ended) return on_fetched({});
   if (result == Restored::kUnreadable) {
+    transfer.leases.report_unreadable(*copy);
     return settle({ErrorCode::kObjectLost, Cause::kDiskFailed, self});
   }
   transfer.leases.condemn(*copy);

@@ -81,7 +81,7 @@ void Directory::on_report(const wire::In<wire::Report>& report) {
   const HolderIndex reporter = holders_.index_of(report.route.node);
   Drops::Numbers freed;
   for (const auto& [number, change] : report.items) {
-    const bool held = change == wire::Change::kHeld || change == wire::Change::kReplaced;
+    const bool held = change != wire::Change::kGone && change != wire::Change::kDamaged;
     Record* record = find_in(records_, number);
     if (record == nullptr) {
       if (held) freed.push_back(number);
@@ -89,7 +89,7 @@ void Directory::on_report(const wire::In<wire::Report>& report) {
     }
     if (!held) {
       record->forget(reporter);
-    } else if (change == wire::Change::kReplaced) {
+    } else if (change != wire::Change::kHeld) {
       record->find_or_add(reporter).set(Role::kSpare);
     } else if (Location& location = record->find_or_add(reporter); !location.has_copy()) {
       location.set(location.role() == Role::kUnsure ? Role::kSpare : Role::kCached);

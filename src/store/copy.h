@@ -47,11 +47,12 @@ struct Copy : ListHook<Copy> {
   std::uint32_t pins = 0;
   std::uint32_t adopters = 0;
   Stage stage = Stage::kArriving;
-  bool primary = false;   // Never evicted.
-  bool recorded = false;  // The owner knows of it, and will say when it is freed.
-  bool staged = false;    // Only passing through, on its way to its home.
-  bool unloaded = false;  // Its bytes are on disk, and not or not yet in the room that it has.
-  ErrorCode dropped{};    // Why it is out of the table. Pins and adopters alone keep its bytes.
+  bool primary = false;     // Never evicted.
+  bool recorded = false;    // The owner knows of it, and will say when it is freed.
+  bool staged = false;      // Only passing through, on its way to its home.
+  bool unloaded = false;    // Its bytes are on disk, and not or not yet in the room that it has.
+  bool unreadable = false;  // The disk has failed to give them, and not given them all since.
+  ErrorCode dropped{};      // Why it is out of the table. Pins and adopters alone keep its bytes.
 
   // The copy whose storage this one uses.
   Copy& host() { return lender != nullptr ? *lender : *this; }
@@ -63,6 +64,7 @@ struct Copy : ListHook<Copy> {
   bool is_visible() const { return stage == Stage::kVisible; }
   bool is_dropped() const { return dropped != ErrorCode{}; }
   bool is_in_memory() const { return !host().unloaded; }
+  bool is_unreadable() const { return host().unreadable; }
   bool must_be_kept() const { return (primary && !is_dropped()) || adopters > 0; }
   bool matches(const Ref& ref) const { return size == ref.size && checksum == ref.checksum; }
 

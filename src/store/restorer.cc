@@ -15,11 +15,21 @@ void tell(List<RestoreWaiter>& waiters, Restored result) {
 }  // namespace
 
 void Restorer::restore(const Pin& copy, RestoreWaiter& waiter) {
+  entry_for(copy).waiters.push_back(waiter);
+}
+
+void Restorer::try_again(const ObjectId& id) {
+  const Pin copy = store_.pin(id);
+  if (!copy || !copy->is_unreadable() || file_.is_stuck()) return;
+  if (store_.find_room_for(copy)) entry_for(copy).is_retry = true;
+}
+
+Restorer::Entry& Restorer::entry_for(const Pin& copy) {
   Entry& entry = find_or_make(entries_, &std::as_const(*copy).host());
-  entry.waiters.push_back(waiter);
-  if (entry.copy) return;
+  if (entry.copy) return entry;
   entry.copy = Pin(store_, copy->host());
   queued_.push_back(entry);
+  return entry;
 }
 
 void Restorer::flush() {
@@ -27,7 +37,7 @@ void Restorer::flush() {
   Disk::Spans spans;
   for (std::uint64_t bytes = 0; !queued_.empty() && bytes < kBytesInJob;) {
     Entry& entry = take_front(queued_);
-    if (entry.waiters.empty()) {
+    if (entry.waiters.empty() && !entry.is_retry) {
       finish(entry, Restored::kUnreadable);
       continue;
     }
@@ -96,8 +106,7 @@ void Restorer::finish(Entry& entry, Restored result) {
   List<RestoreWaiter> waiters;
   waiters.swap(entry.waiters);
   entries_.erase(&*copy);
-  // Otherwise its room goes with its last pin, which may be a view from before it was damaged.
-  if (result == Restored::kIntact) copy->unloaded = false;
+  if (result == Restored::kIntact) copy->unloaded = copy->unreadable = false;
   copy = {};
   tell(waiters, result);
 }

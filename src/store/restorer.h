@@ -27,6 +27,8 @@ class Restorer {
 
   // REQUIRES: the copy is not in memory, and has room there.
   void restore(const Pin& copy, RestoreWaiter& waiter);
+  // Reads an unreadable copy back, if there is room, to see whether the disk has recovered.
+  void try_again(const ObjectId& id);
 
   void flush();
   // Fails those who wait for a disk that is stuck.
@@ -39,8 +41,10 @@ class Restorer {
     // Data blocks that have been checked, and those that have been asked for.
     std::uint32_t checked = 0;
     std::uint32_t asked = 0;
+    bool is_retry = false;  // So it is read though nobody waits.
   };
 
+  Entry& entry_for(const Pin& copy);
   static std::uint64_t ask(Entry& entry, std::uint64_t bytes, Disk::Spans& spans);
   void on_read(bool succeeded);
   bool check(Entry& entry);

@@ -149,8 +149,33 @@ void Store::unload(Copy& copy) {
 }
 
 void Store::fall_back_on_disk(Copy& copy) {
-  const Pin pin(*this, copy);
-  pin->host().unloaded = true;
+  const Pin host(*this, copy.host());
+  Pin new_host;
+  for (const Pin& old : pin_sharers(*host)) {
+    strike(*old, ErrorCode::kObjectCorrupt);
+    const Ref ref{.id = old->id, .size = old->size, .checksum = old->checksum};
+    const Pin heir = new_host ? adopt(ref, new_host) : Pin(*this, enter(ref));
+    heir->stage = old->stage;
+    heir->vouched = old->vouched;
+    heir->recorded = old->recorded;
+    if (old->primary) make_primary(heir);
+    if (new_host) continue;
+    heir->own.spilled_at = std::exchange(host->own.spilled_at, Storage::kNotSpilled);
+    heir->unloaded = true;
+    new_host = heir;
+  }
+}
+
+// The copies in the table that use its storage. Nothing lists adopters, since only damage asks.
+std::vector<Pin> Store::pin_sharers(Copy& host) {
+  if (host.adopters == 0) return {Pin(*this, host)};
+  std::vector<Pin> sharers;
+  for (const auto& [owner, holdings] : owners_) {
+    for (const auto& [number, copy] : holdings.copies) {
+      if (&copy->host() == &host) sharers.emplace_back(*this, *copy);
+    }
+  }
+  return sharers;
 }
 
 void Store::on_first_pin(Copy& copy) {

@@ -127,7 +127,8 @@ class Store {
   bool find_room_for(const Pin& copy);
   // REQUIRES: the copy is spilled, and nothing reads its memory.
   void unload(Copy& copy);
-  // For a spilled copy that is damaged in memory. Its room goes with its last pin.
+  // For a spilled copy that is damaged in memory. Views may be reading that memory, so it is never
+  // read into again: the copy is dropped as corrupt, and a new one takes over its bytes on disk.
   void fall_back_on_disk(Copy& copy);
 
   Bytes bytes(const Copy& copy) const { return copy.storage().extent.of(memory_); }
@@ -176,6 +177,7 @@ class Store {
   };
 
   Copy& enter(const Ref& ref);
+  std::vector<Pin> pin_sharers(Copy& host);
   void strike(Copy& copy, ErrorCode why);
   void evict(Copy& copy);
   void on_first_pin(Copy& copy);

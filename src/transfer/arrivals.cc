@@ -223,6 +223,9 @@ Failure Arrivals::make_visible(Arrival& arrival) {
   if (arrival.is_primary() && context_.draining) {
     return failure_here(ErrorCode::kNodeUnreachable, Cause::kDraining);
   }
+  if (arrival.is_primary() && arrival.copy->is_unreadable()) {
+    return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
+  }
   if (arrival.is_primary() && !arrival.copy->primary &&
       !store_.is_within_quota(ref.id.owner, arrival.copy->layout().footprint())) {
     return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);

@@ -41,7 +41,10 @@ std::optional<Excerpts::Excerpt> Excerpts::Reader::find(const std::deque<wire::G
   }
   if (batch_ && !batch_->items[next_].included) batch_.reset();  // It has left memory since.
   if (batch_ && batch_->is_read) return Excerpt{batch_->items[next_].offset, batch_};
-  if (excerpts_.file_.is_stuck()) return Excerpt{};
+  if (excerpts_.file_.is_stuck()) {
+    excerpts_.leases_.report_unreadable(*excerpts_.store_.find(grants.front().object));
+    return Excerpt{};
+  }
 
   std::erase_if(begun_, [](const auto& batch) { return batch.expired(); });
   if (!batch_ && begun_.size() < kSlotsForPeer && !excerpts_.free_slots_.empty()) {
@@ -96,6 +99,7 @@ void Excerpts::on_read(bool succeeded) {
     if (!item.included) continue;
     const bool damaged = succeeded && !is_intact(item);
     if (damaged) leases_.condemn(*item.copy);
+    if (!succeeded && batch->items.size() == 1) leases_.report_unreadable(*item.copy);
     if (damaged || !succeeded) item.offset.reset();
     item.copy = {};
   }

@@ -45,6 +45,13 @@ void Leases::condemn(Copy& copy) {
   store_.drop(copy, ErrorCode::kObjectCorrupt);
 }
 
+void Leases::report_unreadable(Copy& copy) {
+  if (copy.is_dropped() || copy.is_in_memory()) return;
+  Copy& host = copy.host();
+  if (std::exchange(host.unreadable, true) && host.adopters == 0) return;
+  note_gone(copy.id, wire::Change::kUnreadable);
+}
+
 void Leases::note_gone(const ObjectId& id, wire::Change how) {
   if (Lease* lease = find_stable(leases_, id.owner)) add_change(*lease, {id.number, how});
 }
@@ -97,7 +104,9 @@ void Leases::start_round(Lease& lease) {
   for (auto& [number, change] : changes) {
     const Copy* copy = store_.find({lease.owner, number});
     const bool damaged = change == wire::Change::kDamaged || change == wire::Change::kReplaced;
-    if (copy != nullptr && copy->is_visible()) {
+    if (copy != nullptr && copy->is_unreadable()) {
+      change = wire::Change::kUnreadable;
+    } else if (copy != nullptr && copy->is_visible()) {
       change = damaged ? wire::Change::kReplaced : wire::Change::kHeld;
     } else {
       change = damaged ? wire::Change::kDamaged : wire::Change::kGone;
@@ -126,7 +135,8 @@ void Leases::on_confirm(const wire::Confirm& confirm) {
 
 void Leases::finish_round(Lease& lease, bool renews) {
   for (const auto& [number, change] : lease.round->changes) {
-    Copy* copy = change == wire::Change::kHeld ? store_.find({lease.owner, number}) : nullptr;
+    const bool held = change == wire::Change::kHeld || change == wire::Change::kUnreadable;
+    Copy* copy = held ? store_.find({lease.owner, number}) : nullptr;
     if (copy != nullptr && copy->is_visible()) copy->recorded = true;
   }
   if (renews) lease.renewed = lease.round->sent;

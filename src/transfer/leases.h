@@ -53,6 +53,8 @@ class Leases {
   void publish(const Pin& copy, const Address& owner_node);
   // Drops a copy that this node has seen to fail its checksum, and tells the owner.
   void condemn(Copy& copy);
+  // Tells the owner that the disk would not give a copy back, so that it makes another.
+  void report_unreadable(Copy& copy);
 
   // REQUIRES: that owner is being watched, or a copy of its is visible.
   PeerId node_of(OwnerId owner) const { return leases_.at(owner)->node; }

@@ -55,7 +55,10 @@ bool Transfer::on_peer_message(PeerId peer, const wire::Message& message) {
         if (Fetch* fetch = fetcher.find(have.object)) fetch->on_have(peer, have);
       },
       [&](const wire::Doubt& doubt) { audit(doubt); },
-      [&](const wire::Offer& offer) { return arrivals.on_offer(peer, offer); },
+      [&](const wire::Offer& offer) {
+        if (wire::is_placement(offer.keep)) restorer.try_again(offer.ref.id);
+        return arrivals.on_offer(peer, offer);
+      },
       [&](const wire::Withdraw& withdraw) { arrivals.on_withdraw(peer, withdraw); },
       [&](const wire::Stored& stored) { return pushes.on_stored(peer, stored); },
       [&](const wire::Refused& refused) { return pushes.on_refused(peer, refused); },

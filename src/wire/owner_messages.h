@@ -15,7 +15,8 @@ enum class Change : std::uint64_t {
   kHeld,
   kGone,
   kDamaged,
-  kReplaced,  // Damaged, and since fetched again. It is held, but perhaps no longer as a primary.
+  kReplaced,    // Damaged, and since fetched again. It is held, but perhaps no longer as a primary.
+  kUnreadable,  // It is kept, in case the disk recovers, but must not be counted on.
 };
 
 struct Reported {

@@ -20,6 +20,7 @@ from support import (
     random_bytes,
     store_file,
     wait_until,
+    wait_until_empty,
     wait_until_midway,
 )
 
@@ -235,3 +236,22 @@ def test_a_view_keeps_its_room_when_the_spill_file_fails_too(start_cluster, scra
         store.get(ref, verify=True)
     store.put_many([bytes(MIB)] * 10)
     assert view == seen
+
+
+@pytest.mark.parametrize("adopted", [False, True], ids=["its own", "adopted"])
+def test_a_damaged_view_is_not_mended_from_the_spill_file(start_cluster, scratch, adopted):
+    [node] = (cluster := start_cluster(1, store=16 * MIB, spill_dir=scratch)).nodes
+    store = cluster.connect()
+    refs = [store.put(data := random_bytes(MIB))]
+    refs += [store.adopt(refs[0]) for _ in range(2 * adopted)]
+    store.free([store.put(random_bytes(MIB)) for _ in range(48)])
+    view = store.get(refs[-1])
+    flip_bit(node, data, 100)
+    seen = bytes(view)
+    assert store.get(refs[0], verify=True) == data
+    assert store.get_many(refs) == [data] * len(refs)
+    assert view == seen != data
+    view.release()
+    store.free(refs)
+    wait_until_empty(store)
+    wait_until(lambda: store.stats()["spilled_bytes"] == 0, "the file is empty")

@@ -206,6 +206,47 @@ def test_a_file_that_cannot_be_read_gives_an_error_and_destroys_nothing(
     assert cluster.connect(reader).get(ref) == pattern(7, 2 * MIB)
 
 
+def spill_all(store) -> None:
+    store.create(STORE - 8 * KIB).discard()
+
+
+def primary_bytes(store) -> int:
+    return store.stats()["store_primary_bytes"]
+
+
+@pytest.mark.parametrize("found_by", ["its node", "a peer"])
+def test_a_copy_that_cannot_be_read_is_replaced(start_spilling, spill_file, found_by):
+    cluster = start_spilling(4, timeout=4)
+    owner, home, *_ = stores = [cluster.connect(index) for index in range(4)]
+    [ref] = owner.scatter([data := pattern(7, 200 * KIB)], [home.node], copies=2)
+    spill_all(home)
+    os.truncate(spill_file(cluster.nodes[1]), 0)
+    if found_by == "a peer":
+        assert owner.get(ref) == data
+    else:
+        with pytest.raises(plasmid.ObjectLost, match="--spill-dir"):
+            home.get(ref)
+    wait_until(lambda: primary_bytes(home) == 0, "the unreadable copy is let go")
+    assert sum(primary_bytes(store) > 0 for store in stores) == 2
+    assert home.get(ref) == data
+
+
+def test_a_copy_counts_again_when_its_disk_recovers(start_spilling, spill_file):
+    cluster = start_spilling(2, timeout=2)
+    owner, holder = cluster.connect(0), cluster.connect(1)
+    ref = owner.put(data := pattern(7, 2 * MIB), copies=2)
+    spill_all(holder)
+    file = spill_file(cluster.nodes[1])
+    contents = file.read_bytes()
+    os.truncate(file, 0)
+    with pytest.raises(plasmid.ObjectLost):
+        holder.get(ref)
+    wait_until(lambda: holder.stats()["spill_failures"] > 1, "the owner has it tried again")
+    file.write_bytes(contents)
+    wait_until(lambda: holder.stats()["store_evictable_bytes"] > 0, "it is read back unasked")
+    assert primary_bytes(holder) > 0 and holder.get(ref) == data
+
+
 def test_a_spill_dir_that_cannot_be_used_is_refused(start_cluster):
     with pytest.raises(plasmid.ClusterError, match="--spill-dir /dev/null/below"):
         start_cluster(1, spill_dir="/dev/null/below")

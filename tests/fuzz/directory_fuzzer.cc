@@ -75,7 +75,7 @@ class Owner {
         const auto object = holders_.find(number);
         if (object == holders_.end()) continue;
         object->second.erase(report->route.node);
-        if (change == wire::Change::kHeld || change == wire::Change::kReplaced)
+        if (change != wire::Change::kGone && change != wire::Change::kDamaged)
           object->second.insert(report->route.node);
       }
     } else if (const auto leaving = message.as<wire::Leaving>()) {
