@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import plasmid
-from plasmid.bench import broadcast, faults, incast, job, machine, push_queue
+from plasmid.bench import broadcast, faults, incast, job, machine, objects, push_queue, waits
 from plasmid.bench.network import NetworkError
 from plasmid.bench.report import BenchError
 
@@ -18,6 +18,8 @@ _SCENARIOS = {
     "incast": incast,
     "queue": push_queue,
     "broadcast": broadcast,
+    "objects": objects,
+    "waits": waits,
     "faults": faults,
 }
 

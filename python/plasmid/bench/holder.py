@@ -27,17 +27,28 @@ class Holder:
         self._noise = noise
         self._position = node << 48  # Each node has a stretch of the noise to itself.
         self._pushes: list[plasmid.Push] = []
+        self._learned: list[plasmid.Ref] = []
+        self._seconds_making_bytes = 0.0
 
     def put(self, sizes: Sequence[int], node: str | None = None) -> list[Item]:
         """Saves new objects here, or on the given node."""
+        return self.spread(sizes, [node or self._store.node])
+
+    def spread(self, sizes: Sequence[int], nodes: Sequence[str]) -> list[Item]:
+        """Saves new objects on the nodes in turn."""
+        start = time.monotonic()
         positions = []
         for size in sizes:
             positions.append(self._position)
             self._position += -(-size // WORD) * WORD
         buffers = list(map(self._noise.read, positions, sizes))
-        if node is None:
-            return list(map(Item, self._store.put_many(buffers), positions))
-        return list(map(Item, self._store.scatter(buffers, [node] * len(buffers)), positions))
+        homes = [nodes[i % len(nodes)] for i in range(len(sizes))]
+        self._seconds_making_bytes = time.monotonic() - start
+        return list(map(Item, self._store.scatter(buffers, homes), positions))
+
+    def seconds_making_bytes(self) -> float:
+        """The part of the last call to save objects that was not the store's."""
+        return self._seconds_making_bytes
 
     def start_pushes(self, pushes: Sequence[tuple[Sequence[Item], str]]) -> None:
         """Pushes each list of objects to its node, and returns once this node has queued all."""
@@ -49,9 +60,21 @@ class Holder:
         for push in self._pushes:
             push.wait()
 
-    def fetch(self, items: Sequence[Item]) -> None:
-        """Brings the objects to this node."""
-        self._store.get_many([item.ref for item in items])
+    def fetch(self, items: Sequence[Item]) -> float:
+        """Brings the objects to this node, and returns the seconds that it took."""
+        self.learn(items)
+        return self.fetch_learned(0)
+
+    def learn(self, items: Sequence[Item]) -> None:
+        """Keeps refs for fetch_learned()."""
+        self._learned = [item.ref for item in items]
+
+    def fetch_learned(self, start: float) -> float:
+        """Like fetch(), at `start`."""
+        sleep_until(start)
+        began = time.monotonic()
+        _views = self._store.get_many(self._learned)
+        return time.monotonic() - began
 
     def timed_fetch(self, start: float, item: Item) -> tuple[str, float]:
         """Fetches at `start`. Returns "ok" or the error's name, and the seconds that it took."""

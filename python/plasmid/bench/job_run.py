@@ -22,7 +22,7 @@ Figures = dict[str, float | None]
 
 
 @dataclass
-class _Crew:
+class Crew:
     """The workers of one job."""
 
     driver: Worker
@@ -43,7 +43,7 @@ def measure(network: Network | Loopback, workload: Workload, options: Namespace)
     """Runs the workload once."""
     memory_before = machine.available_memory()
     with Cluster(network, store_sizes(workload, options.batch), options.node_options) as cluster:
-        crews = [_start_crew(cluster, workload, job, options) for job in workload.jobs]
+        crews = [start_crew(cluster, workload, job, options) for job in workload.jobs]
         cluster.wait_for_workers()
         if workload.warm:
             progress("  fetching the index before the clock")
@@ -65,7 +65,8 @@ def measure(network: Network | Loopback, workload: Workload, options: Namespace)
         return figures
 
 
-def _start_crew(cluster: Cluster, workload: Workload, job: Job, options: Namespace) -> _Crew:
+def start_crew(cluster: Cluster, workload: Workload, job: Job, options: Namespace) -> Crew:
+    """Forks one job's workers."""
     profile = workload.profile
     driver = cluster.start_worker(DRIVER, partial(Driver, job=job))
     expected = np.bincount(job.task, minlength=profile.nodes).tolist()
@@ -84,7 +85,7 @@ def _start_crew(cluster: Cluster, workload: Workload, job: Job, options: Namespa
             cluster.start_worker(n, partial(task, node=n, mailbox=mailboxes[n], delay=delays[n]))
             for n in profile.tasks
         ]
-    return _Crew(driver, producers, tasks)
+    return Crew(driver, producers, tasks)
 
 
 def _run_clock(cluster: Cluster, workers: list[Worker]) -> tuple[list[dict], Figures]:

@@ -5,9 +5,12 @@ import os
 import socket
 import struct
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Self
+
+import numpy as np
 
 _TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 
@@ -49,16 +52,18 @@ def private_memory(pid: int) -> int:
 
 
 def busy_seconds() -> float:
-    """CPU time that the whole machine has spent, in the kernel and its interrupts too."""
-    with Path("/proc/stat").open() as stat:
-        user, nice, system, _idle, _iowait, irq, softirq = map(int, stat.readline().split()[1:8])
+    """CPU time spent on the cores that this process may use, in the kernel and interrupts too."""
+    usable = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
+    ticks = np.sum([list(map(int, row[1:8])) for row in rows if row[0] in usable], axis=0)
+    user, nice, system, _idle, _iowait, irq, softirq = ticks.tolist()
     return (user + nice + system + irq + softirq) / _TICKS_PER_SECOND
 
 
 def cpu_seconds(pids: Iterable[int]) -> float:
     """CPU time that these processes have spent, in the kernel too."""
-    rows = (Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids)
-    return sum(int(row[11]) + int(row[12]) for row in rows) / _TICKS_PER_SECOND
+    # The clock of clock_getcpuclockid(3). /proc rounds each process down to a whole tick.
+    return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)
 
 
 class SocketQueues:

@@ -20,9 +20,15 @@ def print_table(title: str, rows: Sequence[Mapping[str, object]]) -> None:
     """Prints rows under their keys. None is a figure that does not apply."""
     lines = [list(rows[0]), *([_cell(value) for value in row.values()] for row in rows)]
     widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
-    print(f"\n{title}")
+    print(f"\n{title}".rstrip())
     for first, *rest in lines:
         print(first.ljust(widths[0]), *map(str.rjust, rest, widths[1:]), sep="  ", flush=True)
+
+
+def print_figures(title: str, figures: Mapping[str, object]) -> None:
+    """Prints one figure a line, under its key in words."""
+    rows = [{title: key.replace("_", " "), "": value} for key, value in figures.items()]
+    print_table("", rows)
 
 
 def _cell(value: object) -> str:
