@@ -27,6 +27,10 @@ struct Wait {
   // Polled on the calling thread some twenty times a second, with no lock held. True gives
   // kCancelled.
   std::function<bool()> interrupted{};
+  // For event loops. If the wait of a PendingGet, Stream or Push gives kTimeout, this is called
+  // once when the node has answered. That is on the library's thread: it must not block or use the
+  // Client.
+  std::function<void()> ready{};
 };
 
 struct PutOptions {
@@ -70,6 +74,26 @@ class View {
   ~View();
 
   Bytes bytes() const;
+
+  // The same bytes, writable, for as long as the View lives. Pages are shared until they are
+  // written, and nobody else sees what is written. Not for two threads at once.
+  [[nodiscard]] Result<std::span<std::byte>> copy_on_write();
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+// A get_many in progress. For one thread at a time. Destroying it gives up.
+class PendingGet {
+ public:
+  struct State;
+  explicit PendingGet(std::unique_ptr<State> state);
+  PendingGet(PendingGet&&) noexcept;
+  PendingGet& operator=(PendingGet&&) noexcept;
+  ~PendingGet();
+
+  // Gives the views once. An error is the call's own, such as kTimeout, and it may be called again.
+  [[nodiscard]] Result<std::vector<Result<View>>> wait(const Wait& wait = {});
 
  private:
   std::unique_ptr<State> state_;
@@ -164,6 +188,9 @@ class Client {
   [[nodiscard]] Result<Ref> put(Bytes buffer, const PutOptions& options = {});
   [[nodiscard]] std::vector<Result<Ref>> put_many(std::span<const Bytes> buffers,
                                                   const PutOptions& options = {});
+  // One object, of all the parts one after another.
+  [[nodiscard]] Result<Ref> put_joined(std::span<const Bytes> parts,
+                                       const PutOptions& options = {});
   // Places buffers[i] on nodes[i]. The whole may be larger than this node's store.
   [[nodiscard]] std::vector<Result<Ref>> scatter(std::span<const Bytes> buffers,
                                                  std::span<const Address> nodes,
@@ -173,6 +200,8 @@ class Client {
   [[nodiscard]] Result<View> get(const Ref& ref, const GetOptions& options = {});
   [[nodiscard]] std::vector<Result<View>> get_many(std::span<const Ref> refs,
                                                    const GetOptions& options = {});
+  // The same without blocking, so that one thread can have many under way.
+  [[nodiscard]] Result<PendingGet> start_get(std::span<const Ref> refs);
   // For more than fits in the store at once. Each ref comes once for each time that it is named.
   [[nodiscard]] Result<Stream> stream(std::span<const Ref> refs);
 

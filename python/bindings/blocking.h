@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 
+#include "bindings/waking.h"
 #include "plasmid/client.h"
 
 namespace plasmid::python {
@@ -40,6 +41,7 @@ auto blocking(Timeout timeout, Call call) {
   Wait wait = to_wait(timeout);
   Unlocked unlocked;
   wait.interrupted = [&unlocked] { return unlocked.signal_raised(); };
+  attach_ticket(wait);
   return call(wait);
 }
 

@@ -72,6 +72,19 @@ class PythonDraft {
   bool open_ = true;
 };
 
+// A view's copy-on-write pages, which last as long as its Pin.
+struct OwnPages {
+  Bytes bytes() const { return pages; }
+
+  nb::object pin;
+  Bytes pages;
+};
+
+nb::object copy_on_write(nb::handle view) {
+  const nb::object pin = view.attr("obj");
+  return memoryview_of(nb::cast(OwnPages{pin, unwrap(nb::cast<View&>(pin).copy_on_write())}));
+}
+
 // The buffer protocol. A memoryview holds on to its exporter, and so to the memory.
 template <class Exporter, bool kReadOnly>
 int export_buffer(PyObject* self, Py_buffer* buffer, int flags) {
@@ -100,6 +113,11 @@ nb::object to_draft(Draft draft, Client& client, bool detached) {
 void bind_memory(nb::module_& module) {
   const nb::class_<View> pin(module, "Pin", nb::type_slots(kBufferSlots<View, true>),
                              "Keeps an object in place for the memoryviews of it.");
+  const nb::class_<OwnPages> own_pages(module, "OwnPages",
+                                       nb::type_slots(kBufferSlots<OwnPages, false>),
+                                       "Keeps copy-on-write pages for the memoryviews of them.");
+  module.def("copy_on_write", &copy_on_write, "view"_a,
+             "A writable memoryview of the object that a get gave. Nobody else sees the writes.");
 
   nb::class_<PythonDraft>(module, "Draft", nb::type_slots(kBufferSlots<PythonDraft, false>),
                           "An object being written in place, from Store.create.\n\n"

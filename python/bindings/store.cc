@@ -68,9 +68,7 @@ class Store {
     Result<Ref> made = blocking(timeout, [&](const Wait& wait) {
       return client_->put(buffer.bytes(), to_put_options(wait, copies, detached));
     });
-    free_if_interrupted(*client_, {&made, 1});
-    if (!detached) add_to_scope(*client_, {&made, 1});
-    return unwrap(std::move(made));
+    return hand_over(std::move(made), detached);
   }
 
   nb::list put_many(nb::handle objects, std::int64_t copies, bool detached, Timeout timeout) {
@@ -81,6 +79,14 @@ class Store {
                                                          to_put_options(wait, copies, detached));
                               }),
                      detached);
+  }
+
+  Ref put_joined(nb::handle objects, std::int64_t copies, bool detached, Timeout timeout) {
+    const Buffers parts(objects);
+    Result<Ref> made = blocking(timeout, [&](const Wait& wait) {
+      return client_->put_joined(parts.bytes(), to_put_options(wait, copies, detached));
+    });
+    return hand_over(std::move(made), detached);
   }
 
   nb::list scatter(nb::handle objects, nb::handle names, std::int64_t copies, bool detached,
@@ -125,6 +131,8 @@ class Store {
     return unwrap_all(views, to_memoryview);
   }
 
+  PendingGet start_get(nb::handle objects) { return unwrap(client_->start_get(to_refs(objects))); }
+
   nb::object stream(nb::handle objects, Timeout timeout) {
     to_wait(timeout);  // A bad timeout is reported here, not at the first step.
     const std::vector<Ref> refs = to_refs(objects);
@@ -136,9 +144,7 @@ class Store {
     const Ref& ref = to_ref(object);
     Result<Ref> made =
         blocking(timeout, [&](const Wait& wait) { return client_->adopt(ref, wait); });
-    free_if_interrupted(*client_, {&made, 1});
-    add_to_scope(*client_, {&made, 1});
-    return unwrap(std::move(made));
+    return hand_over(std::move(made), false);
   }
 
   Push push(nb::handle objects, std::string_view name) {
@@ -224,6 +230,12 @@ class Store {
     return addresses;
   }
 
+  Ref hand_over(Result<Ref> made, bool detached) {
+    free_if_interrupted(*client_, {&made, 1});
+    if (!detached) add_to_scope(*client_, {&made, 1});
+    return unwrap(std::move(made));
+  }
+
   // Every object made reaches the caller, as a value or in an error's `results`, or is freed.
   nb::list hand_over(std::vector<Result<Ref>> made, bool detached) {
     free_if_interrupted(*client_, made);
@@ -254,6 +266,8 @@ void bind_writing(nb::class_<Store>& store) {
            timeout_argument(),
            "Puts each buffer, far faster than one call each, and returns their refs.\n\n"
            "If some fail, the error's `results` has a ref or an error for each buffer.")
+      .def("put_joined", &Store::put_joined, "parts"_a, nb::kw_only(), copies, detached,
+           timeout_argument(), "The same as put(b''.join(parts)), without making that copy.")
       .def("scatter", &Store::scatter, "buffers"_a, "nodes"_a, nb::kw_only(), copies, detached,
            timeout_argument(),
            "Places buffers[i] on nodes[i], and returns their refs once all are saved there.\n\n"
@@ -282,6 +296,7 @@ void bind_reading(nb::class_<Store>& store) {
            "verify"_a = false,
            "Gets all the objects at once, and returns their views in order.\n\n"
            "If some fail, the error's `results` has a view or an error for each ref.")
+      .def("_start_get", &Store::start_get, "refs"_a)
       .def("stream", &Store::stream, "refs"_a, timeout_argument(),
            "Yields (ref, view) for each object as it arrives, in bounded memory.\n\n"
            "For gathers larger than the store: let go of each view when done with it. A step\n"

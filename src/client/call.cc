@@ -45,6 +45,7 @@ bool Call::begin() {
 void Call::settle(Result<Reply> result) {
   result_ = std::move(result);
   settled_->notify_all();
+  for (const auto& ready : std::exchange(listeners_, {})) ready();
 }
 
 void Call::cancel() {
@@ -102,7 +103,9 @@ Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline) {
     lock.unlock();
     const std::optional<ErrorCode> ended = deadline.check();
     lock.lock();
-    if (ended) return fail(gave_up(*ended, session_.node()));
+    if (!ended || result_) continue;
+    if (deadline.ready()) listeners_.push_back(deadline.ready());
+    return fail(gave_up(*ended, session_.node()));
   }
   return {};
 }

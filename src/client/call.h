@@ -75,6 +75,7 @@ class Call {
   bool detached_ = false;
   bool kept_pins_ = false;
   std::optional<Result<Reply>> result_;
+  std::vector<std::function<void()>> listeners_;  // Each Wait::ready that is still owed its call.
   // A forked child must not destroy one that a thread of its parent was waiting on.
   std::unique_ptr<std::condition_variable> settled_ = std::make_unique<std::condition_variable>();
 };

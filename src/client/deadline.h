@@ -16,6 +16,8 @@ class Deadline {
   // When check() should next be called.
   Time wake_at() const { return wait_.interrupted ? std::min(until_, next_poll_) : until_; }
 
+  const std::function<void()>& ready() const { return wait_.ready; }
+
   // Once it has failed, it goes on failing. REQUIRES: no lock is held.
   std::optional<ErrorCode> check() {
     const Time now = os::now();

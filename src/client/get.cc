@@ -18,6 +18,8 @@ struct View::State {
   std::uint64_t offset;
   Bytes stored;
   std::uint64_t size;
+  os::Mapping own_pages;
+  MutableBytes writable;
 };
 
 View::View(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -26,6 +28,15 @@ View& View::operator=(View&&) noexcept = default;
 View::~View() = default;
 
 Bytes View::bytes() const { return state_->stored.first(state_->size); }
+
+Result<MutableBytes> View::copy_on_write() {
+  State& view = *state_;
+  if (view.writable.size() == view.size) return view.writable;
+  if (auto usable = view.session->check_usable(); !usable) return fail(usable.error());
+  return view.session->memory()
+      .map_copy_on_write({view.offset, view.size}, view.own_pages)
+      .map([&](MutableBytes bytes) { return view.writable = bytes; });
+}
 
 namespace {
 
@@ -90,6 +101,40 @@ std::vector<Result<View>> Client::get_many(std::span<const Ref> refs, const GetO
     views.push_back(std::move(pinned).map(to_view));
   }
   return views;
+}
+
+struct PendingGet::State {
+  State(std::shared_ptr<Session> of, std::span<const Ref> objects)
+      : session(std::move(of)), call(*session), refs(objects.begin(), objects.end()) {}
+
+  std::shared_ptr<Session> session;
+  Call call;
+  std::vector<Ref> refs;  // Until their views have been given.
+};
+
+PendingGet::PendingGet(std::unique_ptr<State> state) : state_(std::move(state)) {}
+PendingGet::PendingGet(PendingGet&&) noexcept = default;
+PendingGet& PendingGet::operator=(PendingGet&&) noexcept = default;
+PendingGet::~PendingGet() = default;
+
+Result<std::vector<Result<View>>> PendingGet::wait(const Wait& wait) {
+  std::vector<Result<View>> views;
+  if (state_->refs.empty()) return views;
+  Deadline deadline(wait);
+  const auto outcomes = state_->call.wait_for<wire::Got>(deadline, state_->refs.size());
+  if (!outcomes) return fail_for(state_->refs.front(), outcomes.error());
+  state_->call.keep_pins();
+  for (const Ref& ref : std::exchange(state_->refs, {})) {
+    views.push_back(take_pin(state_->session, ref, (*outcomes)[views.size()]).map(to_view));
+  }
+  return views;
+}
+
+Result<PendingGet> Client::start_get(std::span<const Ref> refs) {
+  if (auto allowed = check_count(refs.size()); !allowed) return fail(allowed.error());
+  auto gather = std::make_unique<PendingGet::State>(state_->session, refs);
+  if (!refs.empty()) gather->call.send(wire::Get{}, refs);
+  return PendingGet(std::move(gather));
 }
 
 struct Stream::State {

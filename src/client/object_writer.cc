@@ -26,6 +26,36 @@ std::vector<std::uint64_t> hash_blocks(Bytes object, Visit after_each) {
   return sums;
 }
 
+// Reads parts as if they were one buffer.
+class Joined {
+ public:
+  explicit Joined(std::span<const Bytes> parts) : parts_(parts) {}
+
+  // In place if one part has it all, and otherwise good until the next call.
+  Bytes take(std::uint64_t length) {
+    const Bytes first = take_at_most(length);
+    if (first.size() == length) return first;
+    seam_.assign(first.begin(), first.end());
+    while (seam_.size() < length) {
+      const Bytes more = take_at_most(length - seam_.size());
+      seam_.insert(seam_.end(), more.begin(), more.end());
+    }
+    return seam_;
+  }
+
+ private:
+  Bytes take_at_most(std::uint64_t length) {
+    for (; rest_.empty() && !parts_.empty(); parts_ = parts_.subspan(1)) rest_ = parts_.front();
+    const Bytes taken = rest_.first(std::min(length, rest_.size()));
+    rest_ = rest_.subspan(taken.size());
+    return taken;
+  }
+
+  std::span<const Bytes> parts_;
+  Bytes rest_;
+  std::vector<std::byte> seam_;
+};
+
 }  // namespace
 
 std::uint64_t ObjectWriter::add(std::uint64_t offset, Bytes object) {
@@ -37,8 +67,27 @@ std::uint64_t ObjectWriter::add(std::uint64_t offset, Bytes object) {
   }
   const auto sums =
       hash_blocks(object, [&](Extent block) { write(offset + block.offset, block.of(object)); });
-  const Bytes list = std::as_bytes(std::span(sums));
-  write(offset + layout.extent(layout.root()).offset, list);
+  return add_list(offset + layout.extent(layout.root()).offset, sums);
+}
+
+std::uint64_t ObjectWriter::add_joined(std::uint64_t offset, std::uint64_t size,
+                                       std::span<const Bytes> parts) {
+  const Layout layout(size);
+  Joined joined(parts);
+  std::vector<std::uint64_t> sums(layout.data_blocks());
+  for (std::uint32_t block = 0; block < sums.size(); ++block) {
+    const Bytes bytes = joined.take(layout.extent(block).length);
+    sums[block] = checksum_of(bytes);
+    write(offset + layout.extent(block).offset, bytes);
+    flush();
+  }
+  if (layout.is_small()) return sums.front();
+  return add_list(offset + layout.extent(layout.root()).offset, sums);
+}
+
+std::uint64_t ObjectWriter::add_list(std::uint64_t offset, std::span<const std::uint64_t> sums) {
+  const Bytes list = std::as_bytes(sums);
+  write(offset, list);
   flush();
   return checksum_of(list);
 }

@@ -17,9 +17,12 @@ class ObjectWriter {
 
   // Returns the checksum for its ref. `object` must stay as it is until finish().
   std::uint64_t add(std::uint64_t offset, Bytes object);
+  // The same for an object in parts, which come to `size`.
+  std::uint64_t add_joined(std::uint64_t offset, std::uint64_t size, std::span<const Bytes> parts);
   Result<> finish();
 
  private:
+  std::uint64_t add_list(std::uint64_t offset, std::span<const std::uint64_t> sums);
   void write(std::uint64_t offset, Bytes bytes);
   void flush();
 

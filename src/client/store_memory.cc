@@ -79,6 +79,19 @@ bool StoreMemory::has_views() {
   return !views_.empty();
 }
 
+// The file is open for as long as the store can be written.
+Result<MutableBytes> StoreMemory::map_copy_on_write(Extent extent, os::Mapping& pages) {
+  const std::shared_lock lock(writing_);
+  if (!writable_) return fail(ErrorCode::kNodeUnreachable, "the connection to the node has ended");
+  const std::uint64_t lead = extent.offset % os::page_size();
+  return os::Mapping::map(file_.get(), {extent.offset - lead, lead + extent.length},
+                          os::Mapping::Access::kCopyOnWrite)
+      .map([&](os::Mapping mapped) {
+        pages = std::move(mapped);
+        return pages.bytes().subspan(lead, extent.length);
+      });
+}
+
 void StoreMemory::let_go(bool node_is_ending) {
   stop_writing();
   std::vector<Extent> kept;

@@ -44,6 +44,8 @@ class StoreMemory {
   Bytes add_view(Extent extent);
   void remove_view(std::uint64_t offset);
   bool has_views();
+  // Maps a view's extent again, into `pages`, and returns its place there.
+  Result<MutableBytes> map_copy_on_write(Extent extent, os::Mapping& pages);
 
   // Gives up all but the live views, for good. See os/store_file.h.
   void let_go(bool node_is_ending);

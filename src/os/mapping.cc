@@ -31,8 +31,9 @@ Result<Mapping> Mapping::map(int file, Extent extent, Access access) {
   std::byte* start = reserve_aligned(extent);
   if (start == nullptr) return last_error("find addresses for the store");
   Mapping mapping({start, extent.length});
-  const int protection = access == Access::kWrite ? PROT_READ | PROT_WRITE : PROT_READ;
-  if (mmap(start, extent.length, protection, MAP_SHARED | MAP_FIXED, file,
+  const int protection = access == Access::kRead ? PROT_READ : PROT_READ | PROT_WRITE;
+  const int sharing = access == Access::kCopyOnWrite ? MAP_PRIVATE | MAP_NORESERVE : MAP_SHARED;
+  if (mmap(start, extent.length, protection, sharing | MAP_FIXED, file,
            static_cast<off_t>(extent.offset)) == MAP_FAILED) {
     return last_error("map the store");
   }

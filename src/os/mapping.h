@@ -13,10 +13,10 @@ inline constexpr std::uint64_t kHugePage = 2 * kMiB;
 
 std::uint64_t page_size();
 
-// Part of a file, mapped shared. A writable one is not inherited by a forked child.
+// Part of a file, mapped. One that can write to the file is not inherited by a forked child.
 class Mapping {
  public:
-  enum class Access : std::uint8_t { kRead, kWrite };
+  enum class Access : std::uint8_t { kRead, kWrite, kCopyOnWrite };
 
   // REQUIRES: the extent starts on a page, and is not empty.
   static Result<Mapping> map(int file, Extent extent, Access access);

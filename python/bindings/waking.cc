@@ -1,0 +1,106 @@
+#include "bindings/waking.h"
+
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/vector.h>
+#include <sys/eventfd.h>
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <mutex>
+#include <utility>
+#include <vector>
+
+#include "bindings/bindings.h"
+#include "bindings/blocking.h"
+#include "bindings/errors.h"
+#include "os/fd.h"
+
+namespace plasmid::python {
+namespace {
+
+using namespace nb::literals;
+
+// Carries numbers from the client's thread, which must never wait for the GIL, to an event loop.
+class Bell {
+ public:
+  Bell() {
+    if (!state_->event) raise(os::last_error("open an eventfd").value());
+  }
+
+  int fileno() const { return state_->event.get(); }
+
+  void ring(std::uint64_t number) const {
+    const std::lock_guard lock(state_->mutex);
+    if (state_->rung.empty()) eventfd_write(fileno(), 1);
+    state_->rung.push_back(number);
+  }
+
+  std::vector<std::uint64_t> take() const {
+    const std::lock_guard lock(state_->mutex);
+    eventfd_t count = 0;
+    eventfd_read(fileno(), &count);
+    return std::exchange(state_->rung, {});
+  }
+
+ private:
+  struct State {
+    os::Fd event{eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)};
+    std::mutex mutex;
+    std::vector<std::uint64_t> rung;
+  };
+
+  std::shared_ptr<State> state_ = std::make_shared<State>();  // A call may outlive the loop.
+};
+
+struct Ticket {
+  Ticket(Bell to_ring, std::uint64_t own) : bell(std::move(to_ring)), number(own) {}
+
+  Bell bell;
+  std::uint64_t number;
+  std::atomic<bool> cancelled = false;
+};
+
+thread_local const Ticket* current_ticket = nullptr;
+
+nb::object run(const Ticket& ticket, const nb::callable& call) {
+  const Ticket* outer = std::exchange(current_ticket, &ticket);
+  PyObject* result = PyObject_CallNoArgs(call.ptr());
+  current_ticket = outer;
+  if (result == nullptr) throw nb::python_error();
+  return nb::steal(result);
+}
+
+nb::list wait_for_views(PendingGet& gather, Timeout timeout) {
+  auto views = unwrap(blocking(timeout, [&](const Wait& wait) { return gather.wait(wait); }));
+  return unwrap_all(views, to_memoryview);
+}
+
+}  // namespace
+
+void attach_ticket(Wait& wait) {
+  const Ticket* ticket = current_ticket;
+  if (ticket == nullptr) return;
+  wait.interrupted = [ticket] { return ticket->cancelled.load(); };
+  wait.ready = [bell = ticket->bell, number = ticket->number] { bell.ring(number); };
+}
+
+void bind_waking(nb::module_& module) {
+  nb::class_<Bell>(module, "Bell", "A descriptor that is readable while tickets have rung.")
+      .def(nb::init<>())
+      .def("fileno", &Bell::fileno)
+      .def("take", &Bell::take, "The numbers of the tickets that have rung since the last time.");
+
+  nb::class_<Ticket>(module, "Ticket", "Ties the store's calls to an event loop.")
+      .def(nb::init<Bell, std::uint64_t>(), "bell"_a, "number"_a)
+      .def("run", &run, "call"_a,
+           "Returns call(). A wait in it that raises Timeout rings the bell when it would not.")
+      .def(
+          "cancel", [](Ticket& ticket) { ticket.cancelled = true; },
+          "From any thread, makes the waits in run() raise Cancelled.");
+
+  nb::class_<PendingGet>(module, "PendingGet", "A get_many in progress. Dropping it gives up.")
+      .def("wait", &wait_for_views, "timeout"_a = nb::none());
+}
+
+}  // namespace plasmid::python
