@@ -10,7 +10,7 @@ b'GATTACA'
 import os
 
 from plasmid import layout
-from plasmid._native import Draft, Push, Ref, Scope, Store, Stream, __version__
+from plasmid._native import Draft, Push, Ref, Scope, Stream, __version__
 from plasmid.errors import (
     Cancelled,
     ClusterError,
@@ -25,6 +25,7 @@ from plasmid.errors import (
     SystemFailure,
     Timeout,
 )
+from plasmid.store import Store
 
 __all__ = [
     "Cancelled",

@@ -5,8 +5,8 @@ import contextlib
 import os
 
 from plasmid import launch, machine
-from plasmid._native import Store
 from plasmid.errors import InvalidArgument
+from plasmid.store import Store
 
 DEFAULT_STORE_BYTES = 256 * machine.MIB
 

@@ -1,0 +1,40 @@
+"""The calls of a Store that are written in Python. The rest are in python/bindings/store.cc."""
+
+from collections.abc import Iterable
+from typing import Any
+
+from plasmid import _native, values
+from plasmid._native import Ref
+
+
+class Store(_native.Store):
+    __doc__ = _native.Store.__doc__
+    __module__ = "plasmid"
+
+    def put_value(
+        self,
+        value: object,
+        *,
+        copies: int = 1,
+        detached: bool = False,
+        timeout: float | None = None,
+    ) -> Ref:
+        """Puts anything that pickles. The bytes of its arrays go straight into the store."""
+        parts = values.to_parts(value)
+        return self.put_joined(parts, copies=copies, detached=detached, timeout=timeout)
+
+    def get_value(self, ref: Ref, timeout: float | None = None, *, writable: bool = False) -> Any:
+        """Returns what put_value was given. NumPy and Arrow data stay in the store, pinned.
+
+        They are read-only, unless `writable`: then pages are shared until they are written, and
+        nobody else sees what is written.
+
+        WARNING: this unpickles, so it runs whatever code the object's maker chose.
+        """
+        return values.loads(self.get(ref, timeout), writable=writable)
+
+    def get_values(
+        self, refs: Iterable[Ref], timeout: float | None = None, *, writable: bool = False
+    ) -> list[Any]:
+        """Like get_value, but fetches all at once, and fails as get_many does."""
+        return [values.loads(view, writable=writable) for view in self.get_many(refs, timeout)]

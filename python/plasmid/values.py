@@ -1,0 +1,100 @@
+"""Python values as objects: a pickle, and after it the buffers that it left out (protocol 5).
+
+    magic, count, `count` lengths | the pickle | a buffer | a buffer ...
+
+Each section starts on a multiple of 64 bytes, as objects do, so that arrays can be used in place.
+
+WARNING: loading a value unpickles it, which runs whatever code its maker chose. Load only from
+refs that come from someone you trust. The checksum guards against damage, not against malice.
+"""
+
+import pickle
+import struct
+import sys
+import types
+from typing import TYPE_CHECKING, Any
+
+from plasmid import _native
+from plasmid.errors import InvalidArgument
+
+if TYPE_CHECKING:
+    from typing_extensions import Buffer
+
+_MAGIC = b"\x89value1\n"
+_HEADER = struct.Struct("<8sQ")
+_ALIGNMENT = 64
+
+
+def reduce_array(array: Any) -> Any:
+    """For Pickler.reducer_override: keeps out of the pickle the arrays that NumPy would put in."""
+    numpy = sys.modules.get("numpy")
+    if numpy is None or type(array) is not numpy.ndarray or array.dtype.hasobject:
+        return NotImplemented
+    if array.dtype.kind in "mM":  # Times have no buffer.
+        return numpy.ndarray.view, (array.view(numpy.int64), array.dtype)
+    return NotImplemented if array.flags.forc else array.copy().__reduce_ex__(5)
+
+
+class _Pickler(pickle.Pickler):
+    def reducer_override(self, value: Any) -> Any:
+        return reduce_array(value)
+
+
+def to_parts(value: object, pickler: type[pickle.Pickler] = _Pickler) -> list["Buffer"]:
+    """The buffers that, one after another, are the value's object. Its own are not copied."""
+    stream: list[Any] = []
+    buffers: list[pickle.PickleBuffer] = []
+    file = types.SimpleNamespace(write=stream.append)  # It is handed large bytes as they are.
+    pickler(file, 5, buffer_callback=buffers.append).dump(value)
+    sections = [stream, *([buffer.raw()] for buffer in buffers)]
+    lengths = [sum(map(len, section)) for section in sections]
+    header = _HEADER.pack(_MAGIC, len(lengths)) + struct.pack(f"<{len(lengths)}Q", *lengths)
+    parts: list[Buffer] = [header]
+    end = len(header)
+    for section, length in zip(sections, lengths, strict=True):
+        padding = -end % _ALIGNMENT
+        parts += [bytes(padding), *section]
+        end += padding + length
+    return parts
+
+
+def dumps(value: object) -> bytes:
+    """The value's object as bytes, for `put_many` and `scatter`. Store.put_value needs no copy."""
+    return b"".join(to_parts(value))
+
+
+def loads(view: "Buffer", *, writable: bool = False) -> Any:
+    """The value in a view. Its arrays use the view's memory, and keep it pinned.
+
+    They are read-only, unless `writable`: then pages are shared until they are written, and nobody
+    else sees what is written.
+
+    WARNING: this unpickles, so it runs whatever code the object's maker chose.
+    """
+    data = memoryview(view)
+    if writable and data.readonly:
+        whole = isinstance(data.obj, _native.Pin) and len(data) == len(memoryview(data.obj))
+        data = _native.copy_on_write(data) if whole else memoryview(bytearray(data))
+    stream, *buffers = sections_of(data)
+    return pickle.loads(stream, buffers=buffers)
+
+
+def sections_of(data: memoryview) -> list[memoryview]:
+    """The pickle, and then its buffers."""
+    try:
+        magic, count = _HEADER.unpack_from(data)
+        lengths = struct.unpack_from(f"<{count}Q", data, _HEADER.size) if magic == _MAGIC else ()
+    except struct.error:
+        lengths = ()
+    sections = []
+    end = _HEADER.size + 8 * len(lengths)
+    for length in lengths:
+        start = end + -end % _ALIGNMENT
+        end = start + length
+        sections.append(data[start:end])
+    if not sections or end != len(data):
+        raise InvalidArgument(
+            f"these {len(data)} bytes are not a Python value: read them with get(), "
+            "or write them with put_value()"
+        )
+    return sections

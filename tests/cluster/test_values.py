@@ -1,0 +1,131 @@
+"""Python values, whose arrays are used where they lie."""
+
+import pickle
+import random
+import tracemalloc
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+import plasmid
+from plasmid import values
+from support import KIB, MIB, random_bytes, store_mappings, wait_until_empty
+
+GRID = np.arange(600 * 500).reshape(600, 500)
+ARRAYS = {
+    "plain": GRID,
+    "fortran": np.asfortranarray(GRID),
+    "strided": GRID[::2, ::3],
+    "times": GRID.astype("datetime64[s]")[:, ::2],
+    "records": np.ones(1001, dtype=[("base", "S1"), ("depth", "<u4")]),
+    "odd length": np.ones(3, np.uint8),
+}
+
+
+def is_in_store(address: int) -> bool:
+    return any(address in mapping for mapping in store_mappings())
+
+
+@pytest.mark.parametrize(
+    "value", [None, "", {"reads": [1, 2.5, b"AC"]}, bytes(MIB), bytearray(MIB), "é" * MIB], ids=type
+)
+def test_a_value_comes_back_on_another_node(here, there, value):
+    got = there.get_value(here.put_value(value))
+    assert got == value and type(got) is type(value)
+
+
+def test_arrays_come_back_in_place_aligned_and_read_only(here, there):
+    for name, array in there.get_value(here.put_value(ARRAYS)).items():
+        assert np.array_equal(array, ARRAYS[name]) and array.dtype == ARRAYS[name].dtype, name
+        assert is_in_store(array.ctypes.data) and array.ctypes.data % 64 == 0, name
+        with pytest.raises(ValueError):
+            array.flags.writeable = True
+
+
+def test_arrays_with_no_buffer_of_their_own_come_back_too(here):
+    arrays = [np.array([{}, "a"]), np.empty((0, 3)), np.ma.array([1, 2], mask=[0, 1])]
+    assert repr(here.get_value(here.put_value(arrays))) == repr(arrays)
+
+
+def test_an_arrow_table_comes_back_in_place_aligned_and_read_only(here, there):
+    table = pa.table({"position": GRID.ravel(), "base": ["A", None, "GT"] * (GRID.size // 3)})
+    got = there.get_value(here.put_value(table))
+    assert got.equals(table)
+    buffers = [b for column in got.columns for b in column.chunk(0).buffers() if b]
+    assert all(is_in_store(b.address) and b.address % 64 == 0 for b in buffers)
+    assert not any(buffer.is_mutable for buffer in buffers)
+
+
+def test_a_data_frame_comes_back_in_place(here, there):
+    frame = pd.DataFrame({"depth": GRID.ravel(), "when": GRID.ravel().astype("datetime64[s]")})
+    got = there.get_value(here.put_value(frame))
+    assert got.equals(frame)
+    assert all(is_in_store(got[name].to_numpy().ctypes.data) for name in got)
+
+
+def test_large_buffers_are_not_copied_on_the_way_in_or_out(here):
+    array, blob = np.ones(16 * MIB, np.uint8), bytes(16 * MIB)
+    tracemalloc.start()
+    try:
+        here.put_value(blob)
+        here.get_value(here.put_value({"array": array}))
+        _, peak = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak < MIB
+
+
+def test_an_array_keeps_its_object_pinned_until_it_goes(here):
+    ref = here.put_value(GRID)
+    rows = [here.get_value(ref, writable=writable)[-1] for writable in (False, True)]
+    here.free(ref)
+    while rows:
+        here.free(here.put(bytes(GRID.nbytes)))
+        assert np.array_equal(rows.pop(), GRID[-1])
+    wait_until_empty(here)
+
+
+def test_nobody_else_sees_writes_to_a_writable_value(here, there):
+    before, ref, after = here.put(b"before"), here.put_value(GRID), here.put(b"after")
+    mine = here.get_value(ref, writable=True)
+    assert is_in_store(mine.ctypes.data) and mine.ctypes.data % 64 == 0
+    mine += 1
+    assert np.array_equal(mine, GRID + 1)
+    assert np.array_equal(here.get_value(ref, writable=True), GRID)
+    assert np.array_equal(there.get_value(ref), GRID)
+    assert here.get_many([before, after], verify=True) == [b"before", b"after"]
+
+
+def test_many_values_can_be_scattered_and_gathered(here, there):
+    refs = here.scatter(map(values.dumps, range(100)), [there.node] * 100)
+    assert here.get_values(refs) == list(range(100))
+
+
+@pytest.mark.parametrize(
+    "data",
+    [b"", pickle.dumps("plain"), values.dumps(GRID)[:-1], values.dumps(1)[:8] + b"\xff" * 8],
+    ids=["empty", "pickle", "cut short", "absurd count"],
+)
+def test_bytes_that_are_no_value_are_refused(here, data):
+    with pytest.raises(plasmid.InvalidArgument, match="not a Python value"):
+        here.get_value(here.put(data))
+
+
+def test_what_cannot_be_pickled_or_cannot_fit_leaves_nothing(here):
+    with pytest.raises(TypeError):
+        here.put_value([GRID, (n for n in ())])
+    with pytest.raises(plasmid.StoreFull):
+        here.put_value(np.zeros(65 * MIB, np.uint8))
+    wait_until_empty(here)
+
+
+@pytest.mark.parametrize("largest", [0, 100, 40 * KIB, MIB])
+def test_joined_parts_make_one_object(here, there, largest):
+    sizes = random.Random(largest)
+    parts = [random_bytes(sizes.choice([0, sizes.randint(0, largest)])) for _ in range(40)]
+    ref = here.put_joined(parts, copies=2, detached=True)
+    here.close()
+    assert there.get(ref, verify=True) == b"".join(parts)
+    assert len(there.locations(ref)) >= 2
