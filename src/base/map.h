@@ -30,6 +30,15 @@ Value* find_stable(const StableMap<Key, Value>& map, const Key& key) {
   return found == map.end() ? nullptr : found->second.get();
 }
 
+// Gives back the memory of a table that has mostly emptied. Call it after erasing.
+template <class Table>
+void shrink_if_sparse(Table& table) {
+  constexpr std::size_t kNotWorthIt = 128;
+  if (table.bucket_count() > kNotWorthIt && table.size() < table.bucket_count() / 8) {
+    table.rehash(2 * table.size());
+  }
+}
+
 // The value at `key`, made from `arguments` if there is none.
 template <class Key, class Value, class... Arguments>
 Value& find_or_make(StableMap<Key, Value>& map, const Key& key, Arguments&&... arguments) {

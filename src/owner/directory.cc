@@ -82,7 +82,7 @@ void Directory::on_report(const wire::In<wire::Report>& report) {
   Drops::Numbers freed;
   for (const auto& [number, change] : report.items) {
     const bool held = change != wire::Change::kGone && change != wire::Change::kDamaged;
-    Record* record = find_in(records_, number);
+    Record* record = records_.find(number);
     if (record == nullptr) {
       if (held) freed.push_back(number);
       continue;
@@ -107,7 +107,7 @@ void Directory::on_report(const wire::In<wire::Report>& report) {
 void Directory::on_locate(const wire::Locate& locate) {
   wire::Located answer{locate.route, locate.tag, locate.number, wire::Fate::kFreed};
   std::vector<Address> chosen;
-  if (const Record* record = find_in(records_, locate.number)) {
+  if (const Record* record = records_.find(locate.number)) {
     answer.fate = record->damaged ? wire::Fate::kDamaged : wire::Fate::kLive;
     const bool for_fetch = locate.tag == 0;
     const std::size_t count = record->locations.size();
@@ -131,7 +131,7 @@ void Directory::on_replicate(const wire::In<wire::Replicate>& request) {
   const auto copies = static_cast<std::uint8_t>(std::min(request.copies, wire::kMostCopies));
   holders_.check_the_dead();
   for (const std::uint64_t number : request.items) {
-    Record* record = find_in(records_, number);
+    Record* record = records_.find(number);
     if (record == nullptr || copies <= record->copies) continue;
     if (std::exchange(record->copies, copies) == 1) ++replicated_;
     for (Location& location : record->locations) {
@@ -150,7 +150,7 @@ void Directory::on_leaving(const wire::In<wire::Leaving>& leaving) {
   holders_.shun(holder);
   Drops::Numbers freed;
   for (const std::uint64_t number : leaving.items) {
-    if (Record* record = find_in(records_, number)) {
+    if (Record* record = records_.find(number)) {
       record->find_or_add(holder).set(Role::kSpare);
       repairs_.look_at(number, *record);
     } else {
@@ -163,13 +163,13 @@ void Directory::on_leaving(const wire::In<wire::Leaving>& leaving) {
 void Directory::on_census(const wire::AskCensus& request) {
   wire::Census census{request.route, request.tag, records_.size(), 0};
   std::vector<Ref> some;
-  for (const auto& [number, record] : records_) {
+  records_.for_each([&](std::uint64_t number, const Record& record) {
     census.bytes += record.size;
-    if (some.size() == wire::kMostInCensus) continue;
+    if (some.size() == wire::kMostInCensus) return;
     const Address& home =
         record.locations.empty() ? self_.node : holders_.address(record.locations[0].holder());
     some.push_back({{self_.owner, number}, record.size, record.checksum, self_.node, home});
-  }
+  });
   wire::append(outbox_, census, some);
 }
 
@@ -177,14 +177,14 @@ void Directory::free(std::span<const std::uint64_t> numbers, std::optional<wire:
                      Time now) {
   Map<Address, Drops::Numbers> by_holder;
   for (const std::uint64_t number : numbers) {
-    const auto record = records_.find(number);
-    if (record == records_.end()) continue;
-    for (const Location& location : record->second.locations) {
+    const Record* record = records_.find(number);
+    if (record == nullptr) continue;
+    for (const Location& location : record->locations) {
       by_holder[holders_.address(location.holder())].push_back(number);
     }
-    if (record->second.copies > 1) --replicated_;
+    if (record->copies > 1) --replicated_;
     repairs_.on_freed(number);
-    records_.erase(record);
+    records_.erase(number);
   }
   drops_.send(by_holder, answer, now);
 }

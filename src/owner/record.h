@@ -4,7 +4,7 @@
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 
-#include "base/map.h"
+#include "base/number_map.h"
 
 namespace plasmid {
 
@@ -70,6 +70,6 @@ struct Record {
 
 static_assert(sizeof(Record) <= 48);
 
-using Records = Map<std::uint64_t, Record>;
+using Records = NumberMap<Record>;
 
 }  // namespace plasmid

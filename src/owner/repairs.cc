@@ -62,12 +62,12 @@ void Repairs::requeue(std::uint64_t number, Task& task) {
 void Repairs::sweep() {
   cancel_placements_with_news();
   stuck_.clear();
-  for (auto& [number, record] : records_) {
+  records_.for_each([this](std::uint64_t number, Record& record) {
     for (Location& location : record.locations) {
       location.set(role_after(holders_.news_of(location.holder()), location.role()));
     }
     look_at(number, record);
-  }
+  });
   holders_.clear_news();
 }
 

@@ -23,11 +23,11 @@ void Replications::flush() {
 }
 
 std::optional<Failure> Replications::outcome_of(std::uint64_t number, const Waiting& call) const {
-  const auto record = records_.find(number);
-  if (record == records_.end()) {
+  const Record* record = records_.find(number);
+  if (record == nullptr) {
     return Failure{ErrorCode::kObjectFreed, Cause::kNone, call.answer.route.node};
   }
-  if (record->second.is_saved()) return Failure{};
+  if (record->is_saved()) return Failure{};
   // A node that is taken for dead may be back, and gets the time to say so.
   const bool hopeful = holders_.any_down() && call.beats < kBeatsToGiveUp;
   if (hopeful || repairs_.is_working_on(number)) return std::nullopt;

@@ -9,15 +9,16 @@ namespace plasmid {
 // A dropped copy that still has adopters belongs to the list that it is in.
 Store::~Store() {
   for (List<Copy>* list : {&cache_, &idle_, &on_disk_}) {
-    list->clear_and_dispose([](const Copy* copy) {
-      if (copy->is_dropped()) delete copy;
+    list->clear_and_dispose([](Copy* copy) {
+      if (copy->is_dropped()) Pool<Copy>::Deleter()(copy);
     });
   }
 }
 
 Copy* Store::find(const ObjectId& id) const {
   const auto owner = owners_.find(id.owner);
-  return owner == owners_.end() ? nullptr : find_stable(owner->second.copies, id.number);
+  const auto* copy = owner == owners_.end() ? nullptr : owner->second.copies.find(id.number);
+  return copy == nullptr ? nullptr : copy->get();
 }
 
 Pin Store::pin(const ObjectId& id) {
@@ -44,7 +45,7 @@ void Store::mark_staged(Space& space) {
 Copy& Store::enter(const Ref& ref) {
   auto& copy = owners_[ref.id.owner].copies[ref.id.number];
   check(copy == nullptr, "a store has one copy of an object");
-  copy = std::make_unique<Copy>();
+  copy = pool_.make();
   copy->id = ref.id;
   copy->size = ref.size;
   copy->checksum = ref.checksum;
@@ -95,18 +96,15 @@ void Store::drop(Copy& copy, ErrorCode why) {
   strike(copy, why);
 }
 
-void Store::drop_all_of(OwnerId owner, ErrorCode why) {
-  Holdings* found = find_in(owners_, owner);
-  if (found == nullptr) return;
-  // Pinned all at once, since the end of one copy can be the end of its lender.
-  std::vector<Pin> last;
-  last.reserve(found->copies.size());
-  for (auto& [number, copy] : found->copies) {
-    last.emplace_back(*this, *copy.release())->dropped = why;
+bool Store::drop_up_to(std::size_t count, OwnerId owner, ErrorCode why) {
+  while (count > 0 && holds_any_of(owner)) {
+    for (const std::uint64_t number : owners_.at(owner).copies.lowest(count)) {
+      --count;
+      // The end of one copy can be the end of its lender.
+      if (Copy* copy = find({owner, number})) drop(*copy, why);
+    }
   }
-  objects_ -= last.size();
-  primary_bytes_ -= found->primary_bytes;
-  owners_.erase(owner);
+  return holds_any_of(owner);
 }
 
 // Takes it out of the table. From here on it belongs to its pins and adopters.
@@ -118,9 +116,8 @@ void Store::strike(Copy& copy, ErrorCode why) {
     primary_bytes -= bytes;
     primary_bytes_ -= bytes;
   }
-  const auto entry = copies.find(copy.id.number);
-  entry->second.release()->dropped = why;
-  copies.erase(entry);
+  copies.at(copy.id.number).release()->dropped = why;
+  copies.erase(copy.id.number);
   if (copies.empty()) owners_.erase(owner);
   --objects_;
 }
@@ -171,9 +168,9 @@ std::vector<Pin> Store::pin_sharers(Copy& host) {
   if (host.adopters == 0) return {Pin(*this, host)};
   std::vector<Pin> sharers;
   for (const auto& [owner, holdings] : owners_) {
-    for (const auto& [number, copy] : holdings.copies) {
+    holdings.copies.for_each([&](std::uint64_t /*number*/, const Pool<Copy>::Pointer& copy) {
       if (&copy->host() == &host) sharers.emplace_back(*this, *copy);
-    }
+    });
   }
   return sharers;
 }
@@ -220,7 +217,7 @@ void Store::shelve(Copy& copy) {
 }
 
 void Store::destroy(Copy& copy) {
-  const std::unique_ptr<Copy> unowned(&copy);
+  const Pool<Copy>::Pointer unowned(&copy);
   if (copy.lender != nullptr) --copy.lender->adopters;
   if (copy.own.has_room()) release(copy.own.extent, copy.own.held_since);
   if (copy.own.is_spilled()) unspilled_.push_back({copy.own.spilled_at, copy.layout().footprint()});

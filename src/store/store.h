@@ -13,6 +13,8 @@
 #include <vector>
 
 #include "base/map.h"
+#include "base/number_map.h"
+#include "base/pool.h"
 #include "store/allocator.h"
 #include "store/copy.h"
 
@@ -111,15 +113,16 @@ class Store {
   template <class Visit>
   void for_each_primary(Visit visit) const {
     for (const auto& [owner, holdings] : owners_) {
-      for (const auto& [number, copy] : holdings.copies) {
+      holdings.copies.for_each([&](std::uint64_t /*number*/, const Pool<Copy>::Pointer& copy) {
         if (copy->primary) visit(*copy);
-      }
+      });
     }
   }
 
   // Takes copies out of the table at once, and out of memory when their pins have gone.
   void drop(Copy& copy, ErrorCode why);
-  void drop_all_of(OwnerId owner, ErrorCode why);
+  // The oldest of them first, which keeps the holes few. True if any are left.
+  bool drop_up_to(std::size_t count, OwnerId owner, ErrorCode why);
 
   // The next primary to spill, if any: the one least recently used.
   Pin pin_idlest();
@@ -172,7 +175,7 @@ class Store {
   friend class Compactor;
 
   struct Holdings {
-    StableMap<std::uint64_t, Copy> copies;
+    NumberMap<Pool<Copy>::Pointer> copies;
     std::uint64_t primary_bytes = 0;
   };
 
@@ -190,6 +193,7 @@ class Store {
   MutableBytes memory_;
   std::uint64_t quota_;
   Allocator allocator_;
+  Pool<Copy> pool_;
   // By owner first, so that one owner's end costs no more than its own objects.
   Map<OwnerId, Holdings> owners_;
   // Each unpinned copy that has storage of its own is in one of these, least recently used first.

@@ -17,10 +17,11 @@ struct Settings {
   Duration timeout{};
   Duration full_timeout{};
   Duration orphan_time{};
-  std::vector<Address> roster{};    // Where this node's owners may place copies.
-  std::uint64_t quota_bytes = 0;    // Of one owner's primaries. Zero: no limit.
-  std::uint64_t spill_bytes = 0;    // The limit of the spill file, if there is a Disk.
-  std::uint64_t excerpt_bytes = 0;  // So much at the end of the memory is for Excerpts.
+  std::vector<Address> roster{};     // Where this node's owners may place copies.
+  std::uint64_t quota_bytes = 0;     // Of one owner's primaries. Zero: no limit.
+  std::uint64_t spill_bytes = 0;     // The limit of the spill file, if there is a Disk.
+  std::uint64_t excerpt_bytes = 0;   // So much at the end of the memory is for Excerpts.
+  std::size_t drops_in_step = 8192;  // Of an owner that has ended. Others are served in between.
 };
 
 // What every decision in a node may look at.

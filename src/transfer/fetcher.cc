@@ -6,7 +6,7 @@ void Fetcher::fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane
                     FetchWaiter& waiter) {
   auto& fetch = fetches_[ref.id];
   const bool is_new = !fetch || fetch->has_ended();
-  if (is_new) fetch = std::make_unique<Fetch>(tools_, ref, copy, lane);
+  if (is_new) fetch = pool_.make(tools_, ref, copy, lane);
   fetch->add_waiter(waiter);
   if (lane == Lane::kPushes) {
     fetch->try_pusher(tools_.peers.id_of(holder));
@@ -16,8 +16,8 @@ void Fetcher::fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane
 }
 
 Fetch* Fetcher::find(const ObjectId& id) const {
-  Fetch* fetch = find_stable(fetches_, id);
-  return fetch == nullptr || fetch->has_ended() ? nullptr : fetch;
+  const auto found = fetches_.find(id);
+  return found == fetches_.end() || found->second->has_ended() ? nullptr : found->second.get();
 }
 
 void Fetcher::on_piece(PeerId peer, const wire::Piece& piece, std::uint64_t checksum) {
@@ -53,6 +53,7 @@ void Fetcher::flush() {
     fetch.end({ErrorCode::kCancelled});
     fetches_.erase(ObjectId(fetch.id()));
   }
+  shrink_if_sparse(fetches_);
 }
 
 }  // namespace plasmid

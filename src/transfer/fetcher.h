@@ -4,6 +4,7 @@
 
 #include <cstdint>
 
+#include "base/pool.h"
 #include "transfer/fetch.h"
 
 namespace plasmid {
@@ -40,7 +41,8 @@ class Fetcher {
   }
 
   FetchTools tools_;
-  StableMap<ObjectId, Fetch> fetches_;
+  Pool<Fetch> pool_;
+  Map<ObjectId, Pool<Fetch>::Pointer> fetches_;
 };
 
 }  // namespace plasmid

@@ -150,6 +150,7 @@ void Leases::finish_round(Lease& lease, bool renews) {
 void Leases::on_owner_gone(PeerId peer, OwnerId owner) {
   Lease* lease = find_stable(leases_, owner);
   if (lease == nullptr || lease->node != peer) return;
+  lease->has_ended = true;
   end(*lease, {ErrorCode::kOwnerDied, Cause::kEnded, peers_.address(peer)});
 }
 
@@ -209,6 +210,7 @@ void Leases::check_by(Lease& lease, Time time) {
 }
 
 void Leases::check(Lease& lease) {
+  if (lease.has_ended) return on_owner_gone(lease.node, lease.owner);
   const Duration orphan_time = context_.settings.orphan_time;
   const bool unused = !lease.is_needed() && !store_.holds_any_of(lease.owner) &&
                       lease.changes.empty() && !lease.round;
@@ -229,7 +231,11 @@ void Leases::end(Lease& lease, const Failure& failure) {
   for (List<OwnerWatch>* list : {&lease.watches, &lease.renewals}) {
     while (!list->empty()) take_front(*list).on_owner_lost(failure);
   }
-  store_.drop_all_of(owner, ErrorCode::kOwnerDied);
+  // An orphan's go at once: its owner could come back and save more between two steps.
+  const std::size_t step = lease.has_ended ? context_.settings.drops_in_step : SIZE_MAX;
+  if (store_.drop_up_to(step, owner, ErrorCode::kOwnerDied)) {
+    return check_by(lease, context_.now + milliseconds(1));
+  }
   checks_.erase({lease.check_at, owner});
   leases_.erase(owner);
 }

@@ -100,6 +100,7 @@ class Leases {
     std::uint64_t ping = 0;  // Sent after an overdue round. The Confirm should precede its Pong.
     Time unanswered_since = kNever;
     Time check_at = kNever;
+    bool has_ended = false;  // It lasts while its copies are being dropped.
 
     List<OwnerWatch> watches;
     List<OwnerWatch> renewals;

@@ -190,3 +190,9 @@ def test_a_broadcast_outlives_its_relays_but_not_half_a_source(bench):
     assert clean["most_received_bytes"] < 1.5 * 16e6
     assert relays["outcomes"] == {"ok": 14}
     assert source["outcomes"] == {"ObjectLost": 16}
+
+
+def test_an_object_costs_at_most_256_bytes_of_bookkeeping(bench):
+    results = bench("objects --nodes 3 --scale 0.02")
+    assert results["scatter"]["objects"] == 40_000
+    assert 64 < results["tables"]["bytes_an_object"] <= 256

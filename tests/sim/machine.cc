@@ -22,7 +22,8 @@ Settings settings_for(NodeId id, Run& run) {
           .orphan_time = run.scenario.orphan_time,
           .roster = std::move(roster),
           .spill_bytes = run.scenario.spill_bytes,
-          .excerpt_bytes = excerpt_bytes(run.scenario)};
+          .excerpt_bytes = excerpt_bytes(run.scenario),
+          .drops_in_step = 1 + (run.scenario.calls % 8)};
 }
 
 }  // namespace

@@ -74,7 +74,9 @@ TEST_F(StoreOfThree, AnOwnersEndTakesItsObjectsAndNoOthers) {
   store_.make_primary(add(1));
   add(2);
   add(1, OwnerId{8});
-  store_.drop_all_of(kOwner, ErrorCode::kOwnerDied);
+  EXPECT_TRUE(store_.drop_up_to(1, kOwner, ErrorCode::kOwnerDied));
+  EXPECT_FALSE(has(1));
+  EXPECT_FALSE(store_.drop_up_to(5, kOwner, ErrorCode::kOwnerDied));
   EXPECT_FALSE(store_.holds_any_of(kOwner));
   EXPECT_EQ(store_.objects(), 1);
   EXPECT_EQ(store_.primary_bytes(), 0);

@@ -1,0 +1,87 @@
+// A table for millions of one owner's objects, by their numbers.
+//
+// Numbers count up, so it keeps a small hash table for each run of them. It therefore grows and
+// shrinks a run at a time and never pauses, and what was made together is in cache together.
+#pragma once
+
+#include <algorithm>
+#include <boost/container/flat_map.hpp>
+#include <cstdint>
+#include <vector>
+
+#include "base/check.h"
+#include "base/map.h"
+
+namespace plasmid {
+
+// Any insertion or erasure may move the values.
+template <class Value>
+class NumberMap {
+ public:
+  // A run with every number present all but fills a Map of 30,720 places.
+  static constexpr std::uint64_t kRunLength = 26'000;
+
+  std::size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
+
+  Value* find(std::uint64_t number) {
+    const auto run = runs_.find(number / kRunLength);
+    return run == runs_.end() ? nullptr : find_in(run->second, number);
+  }
+  const Value* find(std::uint64_t number) const {
+    return const_cast<NumberMap*>(this)->find(number);
+  }
+
+  Value& at(std::uint64_t number) {
+    Value* value = find(number);
+    check(value != nullptr, "the table has this number");
+    return *value;
+  }
+
+  Value& operator[](std::uint64_t number) {
+    const auto [entry, is_new] = runs_[number / kRunLength].try_emplace(number);
+    size_ += is_new ? 1 : 0;
+    return entry->second;
+  }
+
+  // REQUIRES: it is present.
+  void erase(std::uint64_t number) {
+    const auto run = runs_.find(number / kRunLength);
+    size_ -= run->second.erase(number);
+    if (run->second.empty()) {
+      runs_.erase(run);
+    } else {
+      shrink_if_sparse(run->second);
+    }
+  }
+
+  // Calls `visit(number, value)`, which must not insert or erase.
+  template <class Visit>
+  void for_each(Visit visit) {
+    for (auto& [index, run] : runs_) {
+      for (auto& [number, value] : run) visit(number, value);
+    }
+  }
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for (const auto& [index, run] : runs_) {
+      for (const auto& [number, value] : run) visit(number, value);
+    }
+  }
+
+  // The lowest numbers, in order: at least one unless it is empty, and at most `count`.
+  std::vector<std::uint64_t> lowest(std::size_t count) const {
+    std::vector<std::uint64_t> numbers;
+    if (empty()) return numbers;
+    for (const auto& [number, value] : runs_.begin()->second) numbers.push_back(number);
+    std::ranges::sort(numbers);
+    numbers.resize(std::min(count, numbers.size()));
+    return numbers;
+  }
+
+ private:
+  boost::container::flat_map<std::uint64_t, Map<std::uint64_t, Value>> runs_;
+  std::size_t size_ = 0;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,68 @@
+#include <gmock/gmock.h>
+#include <malloc.h>
+
+#include <array>
+#include <map>
+
+#include "base/number_map.h"
+#include "base/pool.h"
+#include "base/random.h"
+
+namespace plasmid {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr std::uint64_t kRun = NumberMap<int>::kRunLength;
+
+std::size_t heap_in_use() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
+
+TEST(NumberMap, AgreesWithAnOrdinaryMap) {
+  NumberMap<std::uint64_t> table;
+  std::map<std::uint64_t, std::uint64_t> model;
+  Random random(1);
+  for (std::uint64_t step = 0; step < 100'000; ++step) {
+    const std::uint64_t number = (random.below(5) * kRun) - random.below(400);
+    const bool is_growing = step / 10'000 % 2 == 0;
+    ASSERT_EQ(table.find(number) != nullptr, model.contains(number));
+    if (is_growing) {
+      table[number] = model[number] = step;
+    } else if (model.contains(number)) {
+      ASSERT_EQ(table.at(number), model.extract(number).mapped());
+      table.erase(number);
+    }
+    ASSERT_EQ(table.size(), model.size());
+  }
+}
+
+TEST(NumberMap, GivesItsLowestNumbersInOrder) {
+  NumberMap<int> table;
+  for (const std::uint64_t number : {3 * kRun, kRun + 9, kRun + 2, kRun + 5}) table[number] = 0;
+  EXPECT_THAT(table.lowest(2), ElementsAre(kRun + 2, kRun + 5));
+}
+
+TEST(NumberMap, AFewSurvivorsKeepLittleMemory) {
+  const std::size_t before = heap_in_use();
+  NumberMap<int> table;
+  for (std::uint64_t number = 0; number < 10 * kRun; ++number) table[number] = 0;
+  for (std::uint64_t number = 0; number < 10 * kRun; ++number) {
+    if (number % 100 != 0) table.erase(number);
+  }
+  EXPECT_LT(heap_in_use(), before + (table.size() * 160));
+}
+
+TEST(Pool, KeepsObjectsApartAndGivesBackWhatHasEmptied) {
+  using Block = std::array<std::size_t, 12>;
+  std::vector<Pool<Block>::Pointer> made(20'000);
+  const std::size_t before = heap_in_use();
+  Pool<Block> pool;
+  for (std::size_t stride = 1; stride <= 3; ++stride) {
+    for (std::size_t i = 0; i < made.size(); i += stride) (made[i] = pool.make())->fill(i);
+  }
+  for (std::size_t i = 0; i < made.size(); ++i) EXPECT_THAT(*made[i], testing::Each(i));
+  made.clear();
+  EXPECT_LT(heap_in_use(), before + 65536);
+}
+
+}  // namespace
+}  // namespace plasmid
