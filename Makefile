@@ -50,8 +50,10 @@ soak-fuzz: build-fuzzers
 	tools/fuzz.sh 10000000 $(JOBS)
 
 # Over 2,000 faults. A round keeps more than one core busy.
+soak-faults: ROUNDS_AT_ONCE = $$(($(JOBS) * 3 / 4 + ($(JOBS) == 1)))
 soak-faults: all
-	$(BIN)/plasmid bench faults --rounds 36 --parallel $$(($(JOBS) * 3 / 4 + ($(JOBS) == 1)))
+	$(BIN)/plasmid bench faults --rounds 36 --parallel $(ROUNDS_AT_ONCE)
+	$(BIN)/plasmid bench faults --rounds 18 --parallel $(ROUNDS_AT_ONCE) --scarce
 
 soak-sanitized: build-tests
 	tools/sanitize.sh whole $(JOBS)

@@ -6,7 +6,7 @@ import itertools
 import pytest
 
 from plasmid.bench.faults.checker import check
-from plasmid.bench.faults.plan import INFLIGHT_BYTES, Plan
+from plasmid.bench.faults.plan import INFLIGHT_BYTES, QUOTA_BYTES, Plan
 from plasmid.bench.faults.verdict import Promise
 from plasmid.bench.report import BenchError
 
@@ -17,8 +17,8 @@ CRC, END = 1234, 100
 class Record:
     """Host i has worker "i", and the timeout is 2 s. OWNER has scattered "a" and "b" to HOME."""
 
-    def __init__(self) -> None:
-        plan = Plan(["host"] * 4, 1, 1, start=0, seconds=50, timeout=2, cuts=True, clock_error=0)
+    def __init__(self, *, scarce: bool = False) -> None:
+        plan = Plan(["host"] * 4, 1, 1, 0, 50, timeout=2, cuts=True, clock_error=0, scarce=scarce)
         self.events = []
         self._numbers = itertools.count()
         for host in plan.hosts:
@@ -27,7 +27,8 @@ class Record:
             self.add("worker", worker=str(host), host=host, node_pid=host)
             self.add("done", worker=str(host), at=50)
             self.add("end", host=host, at=END)
-        self.call(OWNER, "scatter", "ab", 1, 1.1, [9, 9], to=[HOME] * 2, sums=[CRC] * 2)
+        self.save("a", at=1)
+        self.save("b", at=1)
 
     def add(self, event, **fields):
         self.events.append({"event": event, **fields})
@@ -40,26 +41,40 @@ class Record:
         call = {"worker": str(host), "number": next(self._numbers), "start": start}
         self.add("call", **call, verb=verb, names=list(names), **fields)
         if results is not None:
-            said = {result: "" for result in results if isinstance(result, str)}
+            said = {
+                result: fields.get("message", "") for result in results if isinstance(result, str)
+            }
             self.add("return", **call, end=end, results=results, said=said)
 
-    def get(self, start, end, result, host=READER):
-        self.call(host, "get", "a", start, end, [result])
+    def save(self, name, at=2, result=9, size=9, home=HOME, owner=OWNER, **how):
+        facts = {"to": [home], "sums": [CRC], "sizes": [size], "tags": how.pop("tags", [name])}
+        self.call(owner, "scatter", name, at, at + 0.1, [result], **facts, **how)
+
+    def locate(self, at, holders):
+        self.call(OWNER, "locate", "c", at, at + 0.1, [holders])
+
+    def flip(self, host, at, tag="a", in_memory=True):
+        self.add("flip", host=host, tag=tag, in_memory=in_memory, start=at, end=at)
+
+    def get(self, start, end, result, host=READER, name="a", **how):
+        self.call(host, "get", name, start, end, [result], **how)
 
     def push(self, start, end, result):
         self.call(OWNER, "push", "ab", start, end, [result] * 2, to=[READER] * 2)
 
-    def stats(self, at, used=0, peak=0):
+    def stats(self, at, used=0, peak=0, spilled=0):
         stats = {"store_used_bytes": used, "inflight_bytes": 0, "inflight_peak_bytes": peak}
-        self.call(READER, "stats", "", at, at, [stats])
+        self.call(READER, "stats", "", at, at, [stats | {"spilled_bytes": spilled}])
 
 
 STORIES = []
 
 
-def story(promise, true, false):
+def story(promise, true, false, *, scarce=False):
     """The story keeps every promise when told with `true`, and breaks this one with `false`."""
-    return lambda tell: STORIES.append(pytest.param(tell, promise, true, false, id=tell.__name__))
+    return lambda tell: STORIES.append(
+        pytest.param(tell, promise, true, false, scarce, id=tell.__name__)
+    )
 
 
 @story(Promise.RIGHT_BYTES, CRC, CRC + 1)
@@ -141,11 +156,68 @@ def a_late_report_that_only_a_bystanders_stall_explains(record, stalled):
     record.get(10, 12.5, "OwnerDied")
 
 
-@story(Promise.OWNER_DEADLINE, 12.59, 12.61)
+@story(Promise.OWNER_DEADLINE, 12.49, 12.51)
 def a_late_report_of_the_second_of_two_failures(record, end):
     record.fault("cut receiving", READER, 10, 10.6)
     record.fault("freeze node", OWNER, 10.5, 20)
     record.get(10, end, "OwnerDied")
+
+
+@story(Promise.OWNER_DEADLINE, 12.99, 13.01)
+def a_late_report_after_an_old_answer(record, end):
+    record.fault("freeze node", OWNER, 10, 11.5)
+    record.fault("cut sending", READER, 11, 20)
+    record.get(10, end, "OwnerDied")
+
+
+@story(Promise.OWNER_DEADLINE, 11.5, 18)
+def a_report_long_after_the_owner_came_back(record, end):
+    record.fault("freeze worker", OWNER, 5, 10)
+    record.get(9.99, end, "OwnerDied")
+
+
+@story(Promise.LOST_DEADLINE, 11.9, 19)
+def a_late_report_of_a_loss_while_the_owner_pauses(record, end):
+    record.fault("kill node", HOME, 9, 9.5)
+    record.fault("freeze worker", OWNER, 11, 11.1)
+    record.get(10, end, "ObjectLost")
+
+
+@story(Promise.LOST_DEADLINE, 11.9, 12.5)
+def a_late_report_of_the_owner_when_the_last_copy_went_first(record, end):
+    record.fault("freeze node", HOME, 9, 20)
+    record.fault("kill worker", OWNER, 11.5, 11.5)
+    record.get(10, end, "OwnerDied")
+
+
+@story(Promise.LOST_DEADLINE, 11.9, 19)
+def a_late_report_that_another_reader_missed_too(record, end):
+    record.fault("kill node", HOME, 9, 9.5)
+    record.get(9.6, 9.7, "ObjectLost", host=OTHER)
+    record.get(10, end, "ObjectLost")
+
+
+@story(Promise.LOST_DEADLINE, 11.9, 19)
+def a_late_report_of_the_loss_of_two_copies(record, end):
+    record.save("c", copies=2)
+    record.fault("kill node", HOME, 9, 9.5)
+    record.fault("kill node", OTHER, 9, 9.5)
+    record.get(10, end, "ObjectLost", name="c")
+
+
+@story(Promise.OWNER_DEADLINE, 11.9, 19)
+def a_late_report_in_a_gather_with_a_healthy_object(record, end):
+    record.save("c", owner=OTHER)
+    record.fault("kill worker", OWNER, 9, 9)
+    record.call(READER, "get", "ac", 10, end, ["OwnerDied", CRC])
+
+
+@story(Promise.GATHER_DEADLINE, 12.9, 13.1)
+def a_failed_gather_that_outlasts_another_objects_trouble(record, end):
+    record.save("c", owner=OTHER)
+    record.fault("kill worker", OWNER, 9, 9)
+    record.fault("freeze worker", OTHER, 10.5, 11)
+    record.call(READER, "get", "ac", 10, end, ["OwnerDied", CRC])
 
 
 @story(Promise.OWNER_DEADLINE, "cut sending", "cut receiving")
@@ -235,30 +307,135 @@ def a_push_confirmed_too_soon(record, looked):
 
 @story(Promise.TWO_COPIES, [HOME, OTHER], [HOME])
 def one_copy_where_two_were_confirmed(record, holders):
-    record.call(OWNER, "scatter", "c", 2, 2.1, [9], to=[HOME], sums=[CRC], copies=2)
-    record.call(OWNER, "locate", "c", 2.2, 2.3, [holders])
+    record.save("c", copies=2)
+    record.locate(2.2, holders)
 
 
 @story(Promise.JUSTIFIED, [HOME, OTHER], [HOME])
 def lost_with_one_of_two_copies(record, killed):
-    record.call(OWNER, "scatter", "c", 2, 2.1, [9], to=[HOME], sums=[CRC], copies=2)
-    record.call(OWNER, "locate", "c", 2.2, 2.3, [[HOME, OTHER]])
+    record.save("c", copies=2)
+    record.locate(2.2, [HOME, OTHER])
     for host in killed:
         record.fault("kill node", host, 10, 11)
     record.call(READER, "get", "c", 12, 12.1, ["ObjectLost"])
 
 
-@story(Promise.JUSTIFIED, "freeze node", "kill node")
-def lost_to_a_short_fault_with_no_silence_before_it(record, first):
+@story(Promise.JUSTIFIED, [HOME, OTHER], [])
+def lost_with_two_copies_and_no_fault(record, killed):
+    record.save("c", copies=2)
+    for host in killed:
+        record.fault("kill node", host, 10, 11)
+    record.get(12, 12.1, "ObjectLost", name="c")
+
+
+@story(Promise.JUSTIFIED, 11, 30)
+def lost_although_there_was_time_for_a_repair(record, second):
+    record.save("c", copies=2)
+    record.locate(2.2, [HOME, OTHER])
+    record.fault("kill node", HOME, 10, 11)
+    record.fault("kill node", OTHER, second, second + 1)
+    record.get(32, 32.1, "ObjectLost", name="c")
+
+
+@story(Promise.REPAIR, 17, 20)
+def a_slow_repair(record, repaired):
+    record.save("c", copies=2)
+    record.fault("freeze node", HOME, 10, 30)
+    for at in range(3, 25):
+        record.locate(at, [OTHER, HOME if at <= repaired else READER])
+
+
+@story(Promise.REPAIR, OWNER, OTHER)
+def a_slow_repair_that_a_cut_of_the_only_holder_explains(record, cut):
+    record.save("c", copies=2, home=OWNER)
+    record.fault("cut", cut, 14, 17)
+    for at in range(10, 21):
+        record.locate(at, [OWNER])
+
+
+@story(Promise.JUSTIFIED, 11.5, 12.5)
+def lost_to_a_short_fault_of_the_second_holder(record, start):
     record.get(4, 5, CRC, host=OTHER)
-    record.fault(first, HOME, 10, 20)
-    record.fault("cut", OTHER, 12, 12.7)
+    record.fault("freeze node", HOME, 10, 20)
+    record.fault("cut", OTHER, start, 12.6)
     record.get(11, 12.6, "ObjectLost")
+
+
+@story(Promise.SCOPE, "ObjectFreed", CRC)
+def a_read_long_after_the_scope(record, result):
+    record.call(OWNER, "free", "a", 2, 3, [True], by_scope=True)
+    record.get(6, 6.1, result)
+
+
+@story(Promise.DAMAGE, READER, HOME, scarce=True)
+def damage_that_reaches_another_node(record, damaged):
+    record.flip(damaged, 2)
+    record.get(3, 4, CRC + 1)
+
+
+@story(Promise.DAMAGE, False, True, scarce=True)
+def damage_that_verify_misses(record, verify):
+    record.flip(READER, 2)
+    record.get(3, 4, CRC + 1, verify=verify)
+
+
+@story(Promise.DAMAGE, True, False, scarce=True)
+def damage_that_comes_out_of_the_spill_file(record, in_memory):
+    record.flip(READER, 2, in_memory=in_memory)
+    record.get(3, 4, CRC + 1)
+
+
+@story(Promise.JUSTIFIED, "a", "b", scarce=True)
+def corrupt_for_damage_to_another_object(record, damaged):
+    record.flip(HOME, 2, damaged)
+    record.get(3, 4, "ObjectCorrupt")
+
+
+@story(Promise.JUSTIFIED, "ObjectCorrupt", "ObjectLost", scarce=True)
+def the_wrong_error_for_damage(record, error):
+    record.flip(HOME, 2)
+    record.get(3, 4, error)
+
+
+@story(Promise.JUSTIFIED, [HOME, OTHER], [HOME], scarce=True)
+def corrupt_although_one_of_two_copies_is_sound(record, damaged):
+    record.save("c", copies=2)
+    for host in damaged:
+        record.flip(host, 3, "c")
+    record.get(4, 5, "ObjectCorrupt", name="c")
+
+
+@story(Promise.JUSTIFIED, "failed drain", "drain", scarce=True)
+def lost_with_a_drained_node(record, drain):
+    record.fault(drain, HOME, 9, 11)
+    record.fault("kill node", HOME, 10, 11)
+    record.get(10.5, 10.6, "ObjectLost")
+
+
+@story(Promise.DRAINING, "NodeUnreachable", 9, scarce=True)
+def a_primary_on_a_drained_node(record, result):
+    record.fault("drain", HOME, 9, 11)
+    record.save("c", at=10, result=result)
+
+
+@story(Promise.QUOTA, QUOTA_BYTES, QUOTA_BYTES + 1, scarce=True)
+def a_byte_over_the_quota(record, size):
+    record.save("c", size=size, home=OWNER, tags=[None])
+
+
+@story(Promise.JUSTIFIED, QUOTA_BYTES, QUOTA_BYTES // 2, scarce=True)
+def refused_well_under_the_quota(record, size):
+    record.save("c", size=size, result="StoreFull", message="over --quota")
+
+
+@story(Promise.ZERO, 0, 64, scarce=True)
+def a_leak_in_the_spill_file(record, spilled):
+    record.stats(60, spilled=spilled)
 
 
 @story(Promise.JUSTIFIED, "kill node", "kill worker")
 def a_detached_object_that_dies_with_its_creator(record, kill):
-    record.call(OWNER, "scatter", "c", 2, 2.1, [9], to=[HOME], sums=[CRC], detached=True)
+    record.save("c", detached=True)
     record.fault(kill, OWNER, 10, 10)
     record.call(READER, "get", "c", 12, 12.1, ["OwnerDied"])
 
@@ -269,10 +446,10 @@ def a_crash(record, crashed):
         record.add("crash", host=HOME, what="the node ended with status -11")
 
 
-@pytest.mark.parametrize(("tell", "promise", "true", "false"), STORIES)
-def test_the_checker_catches(tell, promise, true, false):
+@pytest.mark.parametrize(("tell", "promise", "true", "false", "scarce"), STORIES)
+def test_the_checker_catches(tell, promise, true, false, scarce):
     def broken(detail) -> list[Promise]:
-        record = Record()
+        record = Record(scarce=scarce)
         tell(record, detail)
         return [which for which, _ in check(record.events).violations]
 

@@ -3,14 +3,18 @@
 import subprocess
 import sys
 
+import pytest
+
 from plasmid.bench.faults import checker, record
 from plasmid.bench.faults.verdict import Promise
 
 SHORT_RUN = "bench faults --nodes 6 --seconds 25 --seed 1 --records"
 
 
-def test_the_promises_hold_while_nodes_fail_under_load(tmp_path):
-    subprocess.run([sys.executable, "-m", "plasmid", *SHORT_RUN.split(), tmp_path], check=True)
+@pytest.mark.parametrize("stores", [[], ["--scarce"]], ids=["ample", "scarce"])
+def test_the_promises_hold_while_nodes_fail_under_load(tmp_path, stores):
+    command = [sys.executable, "-m", "plasmid", *SHORT_RUN.split(), tmp_path, *stores]
+    subprocess.run(command, check=True)
 
     events = list(record.read(tmp_path))
     assert checker.check(events).exercised[Promise.RIGHT_BYTES]

@@ -28,6 +28,7 @@ def add_options(add: Callable[..., object]) -> None:
     add("--seed", type=parse.at_least(0), default=1, help="of the schedule of faults (default: 1)")
     add("--timeout", type=parse.seconds, default=2, help="of the nodes (default: 2s)")
     add("--no-cuts", dest="cuts", action="store_false", help="leave the network alone")
+    add("--scarce", action="store_true", help="full stores, spilling, quotas, drains, flipped bits")
     add("--records", metavar="DIR", help="keep every record here, not only those that fail")
     add("--check", metavar="DIR", help="run nothing, and check the record of one round")
     add("--hosts", metavar="A,B,...", help="be one of these machines; see docs/fault-test.md")
@@ -58,7 +59,7 @@ def _be_one_host(options: argparse.Namespace) -> None:
     addresses = [socket.gethostbyname(host) for host in options.hosts.split(",")]
     if None in (options.rank, options.start, options.records) or options.rank >= len(addresses):
         raise BenchError("--hosts needs --start, --records, and the --rank of one of them")
-    shared = ("port", "seed", "start", "seconds", "timeout", "cuts", "clock_error")
+    shared = ("port", "seed", "start", "seconds", "timeout", "cuts", "clock_error", "scarce")
     plan = Plan(addresses, **{name: getattr(options, name) for name in shared})
     Path(options.records).mkdir(parents=True, exist_ok=True)
     run_host(plan, options.rank, Path(options.records), options.node_options)

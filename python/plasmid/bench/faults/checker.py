@@ -1,17 +1,18 @@
 """Holds a record against each promise. docs/fault-test.md gives the rules in words."""
 
-import math
-from collections.abc import Iterable, Iterator
+import itertools
+from collections import defaultdict
+from collections.abc import Iterable
 
-from plasmid.bench.faults.history import Call, History, Object
+from plasmid.bench.faults.causes import REPAIR_TIME, Causes
+from plasmid.bench.faults.deadlines import Deadlines
+from plasmid.bench.faults.history import Call, History, Object, succeeded
 from plasmid.bench.faults.outages import Outage, Outages
-from plasmid.bench.faults.plan import INFLIGHT_BYTES, STORE_BYTES
-from plasmid.bench.faults.spans import Span, Spans, overlaps
+from plasmid.bench.faults.plan import DRAINS, INFLIGHT_BYTES, LONGEST_CALL, QUOTA_BYTES
+from plasmid.bench.faults.spans import Spans
 from plasmid.bench.faults.verdict import Promise, Verdict
 
-# In timeouts. The promises say "eventually"; a test needs a number.
-_LONGEST_CALL = 5
-_TIME_TO_EMPTY = 4
+_TIME_TO_EMPTY = 4  # In timeouts.
 
 
 def check(events: Iterable[dict]) -> Verdict:
@@ -22,6 +23,10 @@ class _Checker:
     def __init__(self, history: History) -> None:
         self._history = history
         self._outages = Outages(history)
+        self._deadlines = Deadlines(history, self._outages)
+        self._faults = Causes(history, self._outages, stalls_count=False)
+        self._faults_and_stalls = Causes(history, self._outages, stalls_count=True)
+        self._spilling: dict[int, bool] = defaultdict(bool)  # By each host's latest stats.
         self._timeout = history.plan.timeout
         self._clock_error = history.plan.clock_error
         self._verdict = Verdict()
@@ -32,6 +37,9 @@ class _Checker:
             self._check_deadlines(call)
             if call.results is not None:
                 self._check_results(call)
+        for thing in self._history.objects.values():
+            self._check_repair(thing)
+        self._check_quotas()
         self._check_views()
         self._check_memory_returns()
         self._verdict.exercised[Promise.NO_CRASH] = len(self._history.faults)
@@ -49,86 +57,102 @@ class _Checker:
         for position, result in enumerate(call.results):
             name = call.names[position] if call.names else ""
             if isinstance(result, str):
-                justified = self._is_justified(call, position, result)
-                complaint = f"{name} {result}: {call.said.get(result)}"
-                self._judge(Promise.JUSTIFIED, justified, call, complaint)
+                self._check_error(call, position, result)
             if call.verb == "get":
                 self._check_get(call, name, result)
+            elif call.saves and succeeded(result):
+                self._check_not_drained(call, call.to[position])
         if call.verb == "locate" and not call.said:
             self._check_copies(call)
         if call.verb == "look" and not call.said:
             self._check_look(call)
         if call.verb == "stats" and not call.said:
-            (stats,) = call.results
-            peak = max(stats["inflight_bytes"], stats["inflight_peak_bytes"])
-            kept = peak <= INFLIGHT_BYTES and stats["store_used_bytes"] <= STORE_BYTES
-            if not kept or peak >= INFLIGHT_BYTES / 2:
-                self._judge(Promise.BUDGET, kept, call, str(stats))
+            self._check_stats(call, *call.results)
+
+    def _check_error(self, call: Call, position: int, error: str) -> None:
+        has_cause = self._faults.explain(call, position, error)
+        if not has_cause:
+            has_cause = self._faults_and_stalls.explain(call, position, error)
+            self._verdict.totals["failed objects that took a stall to explain"] += has_cause
+        complaint = f"{call.names[position : position + 1]} {error}: {call.said.get(error)}"
+        self._judge(Promise.JUSTIFIED, has_cause, call, complaint)
+        if error == "StoreFull":
+            self._verdict.exercised[Promise.QUOTA] += 1
+        if error == "NodeUnreachable" and call.saves:
+            draining = self._outages.had(call.to[position], DRAINS, call.start, call.end)
+            self._verdict.exercised[Promise.DRAINING] += draining
+
+    def _check_deadlines(self, call: Call) -> None:
+        if call.stepwise and (call.results or call.worker.killed <= call.end):
+            return  # A step that took too long has raised Timeout.
+        took = self._deadlines.running_time(call)
+        self._verdict.note_wait(Promise.ENDS, took)
+        self._judge(Promise.ENDS, took <= LONGEST_CALL * self._timeout, call, "it hung")
+        for waited, promise in self._deadlines.waits(call):
+            if waited > self._timeout or (waited > 0 and call.said):
+                self._verdict.note_wait(promise, waited)
+                complaint = f"waited {waited:.3f} s, for {len(call.names)} objects: {call.said}"
+                self._judge(promise, waited <= self._timeout, call, complaint)
+
+    # Primaries
+
+    def _check_not_drained(self, call: Call, home: int) -> None:
+        if any(self._outages.is_drained(host, call.start, call.end) for host in {call.host, home}):
+            self._judge(Promise.DRAINING, False, call, "it succeeded")
+
+    def _check_repair(self, thing: Object) -> None:
+        """Follows the answers of `locations` for as long as they name only one sound holder."""
+        if thing.copies == 1 or self._history.plan.scarce:
+            return
+        owner, outages, since = thing.owner, self._outages, None
+        for before, locate in itertools.pairwise(thing.locates):
+            sound = [
+                host
+                for host in before.results[0]
+                if not outages.of_node(owner.host, host).surely.covers(before.start, before.end)
+            ]
+            since = since or before.end
+            can_repair = (
+                len(sound) == 1
+                and locate.start - before.end < self._timeout
+                and outages.loss(sound[0], thing.put.start) > locate.end
+                and outages.in_touch(owner, sound[0], since, locate.end)
+            )
+            if not can_repair:
+                since = None
+                continue
+            waited = max(0, before.start - since)
+            self._verdict.note_wait(Promise.REPAIR, waited)
+            complaint = f"{before.names} was only on {sound} for {waited:.3f} s"
+            self._judge(Promise.REPAIR, waited <= REPAIR_TIME * self._timeout, thing.put, complaint)
+
+    def _check_quotas(self) -> None:
+        """Adds up what each worker surely has on its own node, which nothing moves or damages."""
+        changes = []
+        for thing in self._history.objects.values() if self._history.plan.scarce else ():
+            put = thing.put
+            if thing.is_saved and (thing.owner, thing.home, thing.tag) == (
+                put.worker,
+                put.host,
+                None,
+            ):
+                changes.append((put.end, thing.size, put))
+                if thing.frees:
+                    changes.append((thing.frees[0].start - self._clock_error, -thing.size, put))
+        held = defaultdict(int)
+        for _, size, put in sorted(changes, key=lambda change: change[:2]):
+            held[put.worker] += size
+            if size > 0 and held[put.worker] > QUOTA_BYTES:
+                self._judge(Promise.QUOTA, False, put, f"its owner has {held[put.worker]} bytes")
 
     def _check_copies(self, call: Call) -> None:
         thing = self._history.objects[call.names[0]]
         deaths = (self._outages.node_death(h, thing.put.start)[0] for h in self._history.plan.hosts)
         none_can_be_missed = call.end < min(thing.put.start + self._timeout / 2, *deaths)
-        if thing.copies > 1 and none_can_be_missed:
+        is_sound = not self._history.damage_to(thing, call.end)
+        if thing.copies > 1 and none_can_be_missed and is_sound:
             kept = len(call.results[0]) >= thing.copies
             self._judge(Promise.TWO_COPIES, kept, call, f"{call.names} is on {call.results}")
-
-    # Errors
-
-    def _is_justified(self, call: Call, position: int, error: str) -> bool:
-        if error == "NodeUnreachable":
-            return self._met(call, self._outages.of_own_node(call.worker)) or (
-                call.verb in ("push", "scatter") and self._had_nowhere_to_go(call, position)
-            )
-        if call.verb not in ("get", "adopt", "free", "locate", "push", "scatter"):
-            return False
-        thing = self._history.objects[call.source or call.names[position]]
-        if error == "ObjectFreed":
-            return any(free.start <= call.end + self._clock_error for free in thing.frees)
-        if error == "OwnerDied":
-            return self._met(call, self._outages.of_owner(call.host, thing.owner))
-        if error == "ObjectLost" and call.verb in ("get", "adopt"):
-            return self._may_be_lost(call, list(self._recorded(call, thing)))
-        return False
-
-    def _had_nowhere_to_go(self, call: Call, position: int) -> bool:
-        def is_out(host: int) -> bool:
-            return self._met(call, self._outages.of_node(call.host, host))
-
-        others = (host for host in self._history.plan.hosts if host != call.to[position])
-        wants_two = self._history.objects[call.names[position]].copies > 1
-        return is_out(call.to[position]) or (wants_two and all(map(is_out, others)))
-
-    def _met(self, call: Call, outage: Outage) -> bool:
-        planned = outage._replace(maybe_or_stalled=outage.maybe)
-        if self._outages.allows_error(planned, call.start, call.end):
-            return True
-        stalled = self._outages.allows_error(outage, call.start, call.end)
-        self._verdict.totals["failed objects that took a stall to explain"] += stalled
-        return stalled
-
-    def _recorded(self, call: Call, thing: Object) -> Iterator[tuple[int, float]]:
-        """Hosts whose copy the owner must know of, each with a time before that copy was made."""
-        if thing.copies == 1:
-            yield thing.home, thing.put.start
-        for locate in thing.locates:
-            if locate.end + self._clock_error < call.start:
-                yield from ((host, thing.put.start) for host in locate.results[0])
-        for host, fetch, result in thing.fetches:
-            known = fetch.end + self._timeout / 2
-            if _succeeded(result) and known + self._clock_error < call.start:
-                way = self._outages.of_owner(host, thing.owner)
-                if way.maybe_or_stalled.seconds(fetch.end, known) < self._timeout / 10:
-                    yield host, fetch.start
-
-    def _may_be_lost(self, call: Call, copies: list[tuple[int, float]]) -> bool:
-        kept = {h for h, since in copies if self._outages.node_death(h, since)[0] > call.end}
-        outages = [self._outages.of_node(call.host, host) for host in kept]
-        others = [outage for outage in outages if not self._met(call, outage)]
-        if len(others) == len(outages):
-            return not others
-        # After one holder's silence, the next has no T/2 of grace: a short fault is enough.
-        return all(o.maybe.touching(call.start + self._timeout / 2, call.end) for o in others)
 
     # Reads
 
@@ -136,36 +160,49 @@ class _Checker:
         thing = self._history.objects[name]
         owner = self._outages.of_owner(call.host, thing.owner)
         refused = result in ("OwnerDied", "ObjectFreed", "NodeUnreachable")
-        complaint = f"{name} gave {'bytes' if _succeeded(result) else result}"
+        complaint = f"{name} gave {'bytes' if succeeded(result) else result}"
         if self._outages.no_news(call.host, thing.owner, call.start - self._timeout, call.end):
             self._judge(Promise.AFTER_OWNER, refused, call, complaint)
-        if self._freed_by(thing) + self._timeout < call.start:
-            self._judge(Promise.AFTER_FREE, refused, call, complaint)
-        if _succeeded(result):
-            complaint = f"{name} has CRC {result}, and was put with {thing.checksum}"
-            self._judge(Promise.RIGHT_BYTES, result == thing.checksum, call, complaint)
+        if thing.ended_by + self._clock_error + self._timeout < call.start:
+            promise = Promise.SCOPE if thing.frees[0].by_scope else Promise.AFTER_FREE
+            self._judge(promise, refused, call, complaint)
+        if succeeded(result):
+            self._check_bytes(call, name, result)
             self._count_survival(call, thing, owner)
+        if result == "ObjectCorrupt":
+            self._verdict.exercised[Promise.DAMAGE] += 1
 
-    def _freed_by(self, thing: Object) -> float:
-        ends = [free.end for free in thing.frees if free.results and not free.said]
-        return min(ends, default=math.inf) + self._clock_error
+    def _check_bytes(self, call: Call, name: str, checksum: int) -> None:
+        thing = self._history.objects[name]
+        flips = self._history.damage_to(thing, call.end + self._timeout)
+        # The reader's own memory is checked only when it asks, and then only up to that moment.
+        at_home = [flip for flip in flips if flip.host == call.host and flip.in_memory]
+        if not any(not call.verify or flip.end > call.start for flip in at_home):
+            promise = Promise.DAMAGE if flips and thing.tag else Promise.RIGHT_BYTES
+            complaint = f"{name} has CRC {checksum}, and was put with {thing.checksum}"
+            self._judge(promise, checksum == thing.checksum, call, complaint)
 
     def _count_survival(self, call: Call, thing: Object, owner: Outage) -> None:
         """These promises break as an error without a cause. Here is how often they held."""
         creator = self._outages.of_owner(thing.owner.host, thing.put.worker).maybe_dead
         outlived = creator.covers(call.start - self._timeout, call.end)
         self._verdict.exercised[Promise.DETACHED] += outlived
+        self._verdict.exercised[Promise.SPILL] += self._spilling[thing.home]
+        if first := self._history.objects.get(thing.put.source):
+            self._verdict.exercised[Promise.ADOPTED] += first.ended_by < call.start
         earlier = [
             result
             for host, fetch, result in thing.fetches
             if host == call.host and fetch.start < call.start
         ]
-        if thing.home == call.host or any(map(_succeeded, earlier)):
+        if thing.home == call.host or any(map(succeeded, earlier)):
             return
         exercised, home = self._verdict.exercised, self._outages.of_node(call.host, thing.home)
         exercised[Promise.HEALING] += "OwnerDied" in earlier or "ObjectLost" in earlier
         home_is_dead = self._outages.node_death(thing.home, thing.put.end)[1] < call.start
-        if home_is_dead or home.surely.covers(call.start, call.end):
+        if home_is_dead and self._outages.loss(thing.home, thing.put.end) > call.end:
+            exercised[Promise.DRAINED] += 1
+        elif home_is_dead or home.surely.covers(call.start, call.end):
             exercised[Promise.SECOND_COPY if thing.copies > 1 else Promise.OTHER_COPY] += 1
         else:
             met = (span for o in (home, owner) for span in o.surely.touching(call.start, call.end))
@@ -178,58 +215,12 @@ class _Checker:
             for name, checksum in event["sums"].items():
                 thing, at = self._history.objects[name], event["at"]
                 orphaned = self._outages.of_owner(reader.host, thing.owner).maybe_dead.touching
-                at_risk = self._freed_by(thing) < at or orphaned(at, at) or ended(at, at)
+                at_risk = thing.ended_by < at or orphaned(at, at) or ended(at, at)
                 self._verdict.exercised[Promise.VIEWS] += bool(at_risk)
-                if checksum != thing.checksum:
+                flips = self._history.damage_to(thing, at)
+                if checksum != thing.checksum and all(f.host != reader.host for f in flips):
                     complaint = f"worker {reader.name}'s view of {name} changed"
                     self._verdict.violations.append((Promise.VIEWS, complaint))
-
-    # Deadlines
-
-    def _check_deadlines(self, call: Call) -> None:
-        pauses = self._outages.pauses(call.worker, with_node=True)
-        took = call.end - call.start - pauses.seconds(call.start, call.end)
-        self._verdict.note_wait(Promise.ENDS, took)
-        self._judge(Promise.ENDS, took <= _LONGEST_CALL * self._timeout, call, "it hung")
-        own_node = self._outages.of_own_node(call.worker).each
-        waited = _waited(call, own_node, self._outages.pauses(call.worker, with_node=False))
-        self._hold_to_timeout(call, Promise.OWN_NODE_DEADLINE, waited)
-        # A call with many objects waits for the last, so it is late only if it is late for each.
-        if call.verb in ("push", "scatter") and self._history.objects[call.names[0]].copies == 1:
-            outs = (self._outages.of_node(call.host, host).each for host in set(call.to))
-            waited = min(_waited(call, out, pauses) for out in outs)
-            self._hold_to_timeout(call, Promise.DESTINATION_DEADLINE, waited)
-        elif call.verb == "get" and (call.said or took > self._timeout):
-            things = (self._history.objects[name] for name in call.names)
-            waited, promise = min(self._waited_for(call, thing, pauses) for thing in things)
-            self._hold_to_timeout(call, promise, waited)
-
-    def _hold_to_timeout(self, call: Call, promise: Promise, waited: float) -> None:
-        if waited > self._timeout or (waited > 0 and call.said):
-            self._verdict.note_wait(promise, waited)
-            complaint = f"waited {waited:.3f} s after the failure, for {call.names[:1]} {call.said}"
-            self._judge(promise, waited <= self._timeout, call, complaint)
-
-    def _waited_for(self, call: Call, thing: Object, pauses: Spans) -> tuple[float, Promise]:
-        owner = self._outages.of_owner(call.host, thing.owner)
-        if owner.maybe.touching(call.start, call.end):
-            return _waited(call, owner.each, pauses), Promise.OWNER_DEADLINE
-        pauses = self._outages.pauses(call.worker, with_node=True, stalls_of=thing.owner.host)
-        return _waited(call, self._all_copies_out(call, thing), pauses), Promise.LOST_DEADLINE
-
-    def _all_copies_out(self, call: Call, thing: Object) -> list[Span]:
-        """When no host that might have had a block of the object could give one."""
-        if thing.copies > 1:
-            return []  # A repair may have put it anywhere.
-        latest = {thing.home: thing.put.end}
-        for host, fetch, _ in thing.fetches:
-            if host != call.host and fetch.start <= call.end + self._clock_error:
-                latest[host] = max(fetch.end, latest.get(host, 0))
-        out = [(call.start, call.end)]
-        for host, since in latest.items():
-            emptied = (self._outages.node_death(host, since + self._clock_error)[1], math.inf)
-            out = overlaps(out, [*self._outages.of_node(call.host, host).each, emptied])
-        return out
 
     # Pushes
 
@@ -244,7 +235,7 @@ class _Checker:
             or self._outages.allows_error(owner, push.start, call.end)
             or self._outages.node_death(call.host, push.start)[0] <= call.end
         )
-        if may_be_gone:
+        if may_be_gone or self._history.plan.scarce:
             return
         seen = "".join("x" if is_here else "." for is_here in call.results)
         if push.end + self._clock_error < call.start:
@@ -253,6 +244,15 @@ class _Checker:
             self._judge(Promise.PUSH_ORDER, ".x" not in seen, call, f"saw {seen}")
 
     # Memory
+
+    def _check_stats(self, call: Call, stats: dict[str, int]) -> None:
+        self._spilling[call.host] = stats["spilled_bytes"] > 0
+        peak = max(stats["inflight_bytes"], stats["inflight_peak_bytes"])
+        kept = (
+            peak <= INFLIGHT_BYTES and stats["store_used_bytes"] <= self._history.plan.store_bytes
+        )
+        if not kept or peak >= INFLIGHT_BYTES / 2:
+            self._judge(Promise.BUDGET, kept, call, str(stats))
 
     def _check_memory_returns(self) -> None:
         history = self._history
@@ -264,7 +264,9 @@ class _Checker:
         last_stats = {c.host: c for c in history.calls if c.verb == "stats" and c.results}
         for call in (call for call in last_stats.values() if not call.said):
             (stats,) = call.results
-            is_empty = stats["store_used_bytes"] == stats["inflight_bytes"] == 0
+            is_empty = not any(
+                stats[f"{what}_bytes"] for what in ("store_used", "inflight", "spilled")
+            )
             had = call.start - over - stalls.seconds(over, call.start)
             if is_empty or had > _TIME_TO_EMPTY * self._timeout:
                 self._judge(Promise.ZERO, is_empty, call, f"{had:.1f} s after the end: {stats}")
@@ -275,6 +277,8 @@ class _Checker:
         history, totals = self._history, self._verdict.totals
         self._verdict.faults.update(fault.kind for fault in history.faults)
         busy = Spans((call.start, call.end) for call in history.calls if call.verb == "get")
+        for flip in itertools.chain(*history.flips.values()):
+            totals[f"bits flipped in {'memory' if flip.in_memory else 'spill files'}"] += 1
         totals["faults"] = len(history.faults)
         totals["faults during a get"] = sum(bool(busy.touching(*f.maybe)) for f in history.faults)
         totals["calls"] = len(history.calls)
@@ -284,13 +288,3 @@ class _Checker:
             end - start for stalls in history.stalls.values() for start, end in Spans(stalls)
         )
         totals["host seconds stalled"] = round(sum(stalled))
-
-
-def _succeeded(result: object) -> bool:
-    return isinstance(result, int)
-
-
-def _waited(call: Call, out: list[Span], pauses: Spans) -> float:
-    """The longest that the call waited, while it could run, through one failure."""
-    spans = overlaps(out, [(call.start, call.end)])
-    return max((end - start - pauses.seconds(start, end) for start, end in spans), default=0)

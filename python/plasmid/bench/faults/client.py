@@ -1,13 +1,15 @@
 """A worker's connection that records every call: what went in, what came back, and when."""
 
+import contextlib
 import itertools
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 from typing import NamedTuple
 
 import plasmid
-from plasmid.bench.faults.plan import Plan, now
+from plasmid.bench.faults import damage
+from plasmid.bench.faults.plan import LONGEST_CALL, Plan, now
 from plasmid.bench.faults.record import Recorder
 
 
@@ -43,35 +45,53 @@ class Client:
 
         return self._save("put", [buffer], [self.host], write_in_place)
 
-    def scatter(self, buffers: Sequence[memoryview], homes: Sequence[int], **how) -> list[Item]:
+    def scatter(
+        self, buffers: Sequence[memoryview], homes: Sequence[int], *, marked: bool = False, **how
+    ) -> list[Item]:
         """`how` may have `copies` and `detached`."""
         nodes = [self._plan.node_name(home) for home in homes]
         action = partial(self._store.scatter, buffers, nodes, **how)
-        return self._save("scatter", buffers, homes, action, **how)
+        tags = {"tags": [damage.tag_of(buffer) for buffer in buffers]} if marked else {}
+        return self._save("scatter", buffers, homes, action, **how, **tags)
 
-    def get(self, items: Sequence[Item]) -> dict[Item, memoryview]:
+    @contextlib.contextmanager
+    def put_in_scope(self, buffers: Sequence[memoryview]) -> Iterator[list[Item]]:
+        """Keeps the first object. The scope's end is recorded as a free of the others."""
+        with contextlib.ExitStack() as stack:
+            scope = stack.enter_context(self._store.scope())
+            items = self.put(buffers)
+            scope.keep([item.ref for item in items[:1]])
+            yield items
+            if names := _names(items[1:]):
+                self._call("free", names, lambda: [stack.close()] * len(names), by_scope=True)
+
+    def get(self, items: Sequence[Item], *, verify: bool = False) -> dict[Item, memoryview]:
         def fetch() -> list[memoryview]:
             if len(items) == 1:
-                return [self._store.get(items[0].ref)]
-            return self._store.get_many([item.ref for item in items])
+                return [self._store.get(items[0].ref, verify=verify)]
+            return self._store.get_many([item.ref for item in items], verify=verify)
 
-        return _successes(items, self._call("get", _names(items), fetch, zlib.crc32))
+        return _successes(items, self._call("get", _names(items), fetch, zlib.crc32, verify=verify))
 
-    def stream(self, items: Sequence[Item]) -> dict[Item, memoryview]:
-        """Recorded as a get: it makes the same promises."""
+    def stream(self, items: Sequence[Item], *, stepwise: bool = False) -> dict[Item, memoryview]:
+        """Recorded as a get: it makes the same promises. A scarce store gets its room back."""
 
         def take_all() -> list[memoryview | plasmid.Error]:
-            steps, results = iter(self._store.stream([item.ref for item in items])), {}
+            timeout = LONGEST_CALL * self._plan.timeout if stepwise else None
+            steps, results = iter(self._store.stream([item.ref for item in items], timeout)), {}
             for _ in items:
                 try:
-                    results.update([next(steps)])
-                except plasmid.NodeUnreachable:
+                    ref, view = next(steps)
+                    results[ref] = memoryview(bytes(view)) if self._plan.scarce else view
+                    del view
+                except (plasmid.NodeUnreachable, plasmid.Timeout):
                     raise
                 except plasmid.Error as error:
                     results[error.ref] = error.with_traceback(None)
             return [results[item.ref] for item in items]
 
-        return _successes(items, self._call("get", _names(items), take_all, zlib.crc32))
+        results = self._call("get", _names(items), take_all, zlib.crc32, stepwise=stepwise)
+        return _successes(items, results)
 
     def adopt(self, item: Item, view: memoryview) -> list[Item]:
         def action() -> list[plasmid.Ref]:
@@ -107,8 +127,11 @@ class Client:
 
         return all(result is True for result in self._call("free", _names(items), free_all))
 
-    def locate(self, item: Item) -> None:
-        self._call("locate", [item.name], lambda: [self._store.locations(item.ref)], self._hosts_of)
+    def locate(self, item: Item) -> bool:
+        """False once the object is known to be freed."""
+        action = partial(self._store.locations, item.ref)
+        (result,) = self._call("locate", [item.name], lambda: [action()], self._hosts_of)
+        return not isinstance(result, plasmid.ObjectFreed)
 
     def stats(self) -> None:
         self._call("stats", [], lambda: [self._store.stats()])
@@ -133,7 +156,8 @@ class Client:
     ) -> list[Item]:
         names = [f"{self._worker}:{next(self._numbers)}" for _ in buffers]
         sums = [zlib.crc32(buffer) for buffer in buffers]
-        refs = self._call(verb, names, action, lambda ref: ref.size, to=homes, sums=sums, **how)
+        how |= {"to": homes, "sums": sums, "sizes": [len(buffer) for buffer in buffers]}
+        refs = self._call(verb, names, action, lambda ref: ref.size, **how)
         return [Item(*pair) for pair in _successes(names, refs).items()]
 
     def _call(

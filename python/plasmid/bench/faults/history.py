@@ -1,10 +1,12 @@
 """A record, read into calls, objects and faults. It knows what happened, and judges nothing."""
 
+import functools
 import math
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from plasmid.bench.faults.damage import ANY_OBJECT
 from plasmid.bench.faults.plan import Plan
 from plasmid.bench.faults.spans import Span, Spans
 from plasmid.bench.report import BenchError
@@ -31,6 +33,9 @@ class Call:
     start: float
     to: list[int]
     source: str | None  # What an adopt was of.
+    verify: bool
+    by_scope: bool
+    stepwise: bool  # A stream larger than the store, which meets one fault after another.
     end: float = math.inf
     results: list | None = None
     said: dict[str, str] = field(default_factory=dict)
@@ -38,6 +43,10 @@ class Call:
     @property
     def host(self) -> int:
         return self.worker.host
+
+    @property
+    def saves(self) -> bool:
+        return self.verb in ("put", "scatter", "adopt")
 
 
 @dataclass(eq=False)
@@ -47,9 +56,28 @@ class Object:
     copies: int
     home: int
     checksum: int
+    size: int
+    tag: str | None  # By which damage names it.
+    is_saved: bool = False
     frees: list[Call] = field(default_factory=list)
     fetches: list[tuple[int, Call, object]] = field(default_factory=list)  # To where, and result.
     locates: list[Call] = field(default_factory=list)  # Those that were answered.
+
+    @functools.cached_property
+    def ended_by(self) -> float:
+        """When a free had returned, or its put had failed."""
+        if not self.is_saved and self.put.results:
+            return self.put.end
+        ends = (free.end for free in self.frees if free.results and not free.said)
+        return min(ends, default=math.inf)
+
+
+@dataclass(frozen=True)
+class Flip:
+    host: int
+    in_memory: bool  # Or in the spill file.
+    start: float
+    end: float
 
 
 @dataclass(frozen=True)
@@ -63,11 +91,17 @@ class Fault:
     surely: Span
 
 
+def succeeded(result: object) -> bool:
+    return isinstance(result, int)
+
+
 class History:
     def __init__(self, events: Iterable[dict]) -> None:
         self.workers: dict[str, Worker] = {}
         self.objects: dict[str, Object] = {}
+        self.objects_from: dict[int, list[Object]] = defaultdict(list)  # By their creator's host.
         self.faults: list[Fault] = []
+        self.flips: dict[str, list[Flip]] = defaultdict(list)  # By tag.
         self.stalls: dict[int, list[Span]] = defaultdict(list)
         self.births: dict[int, list[tuple[int, float]]] = defaultdict(list)  # A pid, and when.
         self.ends: dict[int, float] = {}
@@ -90,6 +124,11 @@ class History:
         for call in self.calls:
             self._index(call)
 
+    def damage_to(self, thing: Object, until: float) -> list[Flip]:
+        flips = self.flips.get(thing.tag, []) + self.flips.get(ANY_OBJECT, [])
+        error = self.plan.clock_error
+        return [f for f in flips if thing.put.start - error < f.end and f.start < until + error]
+
     def describe(self, call: Call, complaint: str) -> str:
         """The evidence: the call, and recent faults where it ran and where its objects live."""
 
@@ -106,6 +145,11 @@ class History:
             for fault in sorted(self.faults, key=lambda fault: fault.maybe)
             if fault.host in hosts and fault.maybe[1] > recently and fault.maybe[0] < call.end
         ]
+        lines += [
+            f"flip in {name} on {flip.host}, {during(flip.start, flip.end)}"
+            for name, thing in zip(call.names, things, strict=True)
+            for flip in self.damage_to(thing, call.end)
+        ]
         stalled = {h: round(Spans(self.stalls[h]).seconds(call.start, call.end), 3) for h in hosts}
         return "\n    ".join([*lines, f"seconds stalled, by host: {stalled}"])
 
@@ -118,7 +162,9 @@ class History:
         if call.source:
             self.objects[call.source].fetches.append((call.host, call, None))
         for position, name in enumerate(call.names):
-            if call.verb == "free":
+            if call.saves:
+                self.objects[name].is_saved = succeeded(results[position])
+            elif call.verb == "free":
                 self.objects[name].frees.append(call)
             elif call.verb == "locate" and isinstance(results[position], list):
                 self.objects[name].locates.append(call)
@@ -137,6 +183,10 @@ class History:
         error = self._plans[0].clock_error
         maybe, surely = (first - error, last + error), (begun + error, ending - error)
         self.faults.append(Fault(event["kind"], event["host"], event["worker"], maybe, surely))
+
+    def _read_flip(self, event: dict) -> None:
+        flip = Flip(event["host"], event["in_memory"], event["start"], event["end"])
+        self.flips[event["tag"]].append(flip)
 
     def _read_stall(self, event: dict) -> None:
         self.stalls[event["host"]].append((event["start"], event["end"]))
@@ -158,16 +208,21 @@ class History:
 
     def _read_call(self, event: dict) -> None:
         worker, number = self.workers[event["worker"]], event["number"]
-        to = event.get("to", [])
+        to, source = event.get("to", []), event.get("source")
+        flags = (event.get(flag, False) for flag in ("verify", "by_scope", "stepwise"))
         call = Call(
-            worker, number, event["verb"], event["names"], event["start"], to, event.get("source")
+            worker, number, event["verb"], event["names"], event["start"], to, source, *flags
         )
         self._calls[worker.name, number] = call
         if "sums" in event:
             node = self._nodes.setdefault(worker, Worker("node", worker.host, worker.node_pid))
             owner, copies = node if event.get("detached") else worker, event.get("copies", 1)
-            for name, home, checksum in zip(call.names, to, event["sums"], strict=True):
-                self.objects[name] = Object(call, owner, copies, home, checksum)
+            tags = event.get("tags", [None] * len(to))
+            for name, *facts in zip(
+                call.names, to, event["sums"], event["sizes"], tags, strict=True
+            ):
+                self.objects[name] = Object(call, owner, copies, *facts)
+                self.objects_from[worker.host].append(self.objects[name])
 
     def _read_return(self, event: dict) -> None:
         call = self._calls[event["worker"], event["number"]]

@@ -8,6 +8,7 @@ import os
 import random
 import signal
 import socket
+import tempfile
 import threading
 import time
 import traceback
@@ -17,13 +18,14 @@ from typing import NamedTuple
 
 import plasmid
 from plasmid import launch
-from plasmid.bench.faults import stalls
+from plasmid.bench.faults import damage, stalls
 from plasmid.bench.faults.client import Client
 from plasmid.bench.faults.cut import Cutter
 from plasmid.bench.faults.plan import (
     CUTS,
+    DRAIN_PATIENCE,
     INFLIGHT_BYTES,
-    STORE_BYTES,
+    QUOTA_BYTES,
     WORKERS_PER_HOST,
     Fault,
     Plan,
@@ -31,9 +33,11 @@ from plasmid.bench.faults.plan import (
 )
 from plasmid.bench.faults.record import Recorder
 from plasmid.bench.faults.traffic import NOISE_BYTES, Traffic
+from plasmid.bench.report import progress
 from plasmid.bench.workers import follow
 
 _POLL_SECONDS = 0.05
+_FLIPS_PER_POLL = 0.15
 
 
 def fork(target: Callable[[], object]) -> multiprocessing.Process:
@@ -53,7 +57,10 @@ def run_host(plan: Plan, rank: int, records: Path, node_options: Sequence[str]) 
     """Returns at the plan's end."""
     with launch.scratch_directory() as scratch, contextlib.ExitStack() as cleanup:
         options = [f"--timeout={plan.timeout * 1000:.0f}ms", f"--exit-with={os.getpid()}"]
-        options += [f"--store={STORE_BYTES}", f"--inflight={INFLIGHT_BYTES}", *node_options]
+        options += [f"--store={plan.store_bytes}", f"--inflight={INFLIGHT_BYTES}", *node_options]
+        if plan.scarce:  # In memory, since the stalls of a shared disk could not be measured.
+            spill_dir = cleanup.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
+            options += [f"--spill-dir={spill_dir}", f"--quota={QUOTA_BYTES}"]
         peers = scratch / "peers"
         peers.write_text("".join(f"{plan.node_name(host)}\n" for host in plan.hosts))
         options.append(f"--peers={peers}")
@@ -81,6 +88,7 @@ class _Host:
         self._mail = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(WORKERS_PER_HOST)]
         for slot, mail in enumerate(self._mail):
             mail.bind(plan.mail_address(rank, slot))
+        self._draw = random.Random(f"{plan.seed} {rank} damage")
         self._serials = itertools.count()
         self._workers: list[_Worker] = []
         self._slots: dict[int, _Worker] = {}
@@ -91,7 +99,7 @@ class _Host:
         threading.Thread(target=self._watch_stalls, daemon=True).start()
         for fault in self._plan.faults(self._rank):
             self._wait_until(fault.at)
-            self._inflict(fault)
+            self._drain(fault) if fault.kind == "drain" else self._inflict(fault)
         self._wait_until(self._plan.end)
         self._write("end", at=now())
         self._node.process.terminate()
@@ -113,17 +121,44 @@ class _Host:
             lambda start, end: self._write("stall", start=start, end=end),
         )
 
-    def _inflict(self, fault: Fault) -> None:
-        """Records when the fault may have begun, had begun, may have ended and had ended."""
+    def _inflict(self, fault: Fault) -> float | None:
+        """Records when the fault may have begun, had begun, may have ended and had ended.
+
+        Returns the third of these.
+        """
         worker = self._slots.get(fault.slot) if fault.kind.endswith("worker") else None
         if fault.kind.endswith("worker") and worker is None:
-            return
+            return None
         times = [now()]
         with self._cutter.cut(fault.kind) if fault.kind in CUTS else self._harm(fault.kind, worker):
             times.append(now())
             time.sleep(fault.seconds)
             times.append(now())
         self._write("fault", kind=fault.kind, worker=worker and worker.name, times=[*times, now()])
+        return times[-1]
+
+    def _drain(self, fault: Fault) -> None:
+        """Restarts the node if its drain succeeds, and otherwise puts it back in service."""
+        times, kind = [now()], "drain"
+        with plasmid.connect(self._node.socket) as store:
+            try:
+                store.drain(force=True, patience=DRAIN_PATIENCE * self._plan.timeout)
+            except plasmid.Error as error:
+                kind = "failed drain"
+                progress(f"host {self._rank}: {error}")
+                store.resume()
+        times.append(now())
+        if kind == "drain":
+            time.sleep(self._draw.choice([0, self._plan.timeout / 4]))
+            times.append(self._inflict(fault._replace(kind="kill node")))
+        self._write("fault", kind=kind, worker=None, times=[*times[:2], times[-1], now()])
+
+    def _flip_bit(self) -> None:
+        if files := damage.nameless_files(self._node.pid):
+            (path, directory), start = self._draw.choice(files), now()
+            if tag := damage.flip_bit(path, self._draw):
+                in_memory = directory == Path("/dev/shm")
+                self._write("flip", tag=tag, in_memory=in_memory, start=start, end=now())
 
     @contextlib.contextmanager
     def _harm(self, kind: str, worker: _Worker | None) -> Iterator[None]:
@@ -155,6 +190,8 @@ class _Host:
     def _wait_until(self, moment: float) -> None:
         while True:
             self._reap()
+            if self._plan.scarce and self._draw.random() < _FLIPS_PER_POLL:
+                self._flip_bit()
             for slot in range(WORKERS_PER_HOST):
                 # Slot 0 reports the node's memory at the end, even after a slow restart.
                 last = self._plan.end - self._plan.timeout if slot == 0 else self._plan.traffic_ends

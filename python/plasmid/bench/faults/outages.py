@@ -18,11 +18,18 @@ _NEVER = (math.inf, math.inf)
 
 
 class Outage(NamedTuple):
-    each: list[Span]  # The silences that no answer can have broken, each with a deadline.
+    each: list[Span]  # With a deadline: each fault, and each silence that no answer can break.
+    onsets: list[Span]  # When each fault may have begun, and when it had.
     surely: Spans
     maybe: Spans
     maybe_or_stalled: Spans
     maybe_dead: Spans
+
+    def last_began(self, by: float) -> float:
+        return max((surely for maybe, surely in self.onsets if maybe <= by), default=-math.inf)
+
+    def calm_since(self, moment: float) -> float:
+        return max((end for _, end in self.maybe.touching(-math.inf, moment)), default=-math.inf)
 
 
 def _bars_answers(fault: Fault, caller: int | None) -> bool:
@@ -49,9 +56,11 @@ class Outages:
         self._history = history
         self._timeout = history.plan.timeout
         self.of_node = functools.cache(self._of_node)
+        self.of_holder = functools.cache(self._of_holder)
         self.of_owner = functools.cache(self._of_owner)
         self.of_own_node = functools.cache(self._of_own_node)
         self.pauses = functools.cache(self._pauses)
+        self._crashes = functools.cache(self._find_crashes)
         self._faults = functools.cache(self._find_faults)
 
     def allows_error(self, outage: Outage, start: float, end: float) -> bool:
@@ -85,8 +94,33 @@ class Outages:
         kills = (f for f in self._faults(host, ("kill node",)) if f.surely[0] >= after)
         return next(((kill.maybe[0], kill.surely[0]) for kill in kills), _NEVER)
 
-    def _of_node(self, seen_from: int, host: int) -> Outage:
-        kills = self._faults(host, ("kill node",))
+    def loss(self, host: int, after: float) -> float:
+        """When a node may next have died with its primaries."""
+        return next((f.maybe[0] for f in self._crashes(host) if f.surely[0] >= after), math.inf)
+
+    def had(self, host: int, kinds: tuple[str, ...], start: float, end: float) -> bool:
+        return any(f.maybe[0] <= end and start <= f.maybe[1] for f in self._faults(host, kinds))
+
+    def is_drained(self, host: int, start: float, end: float) -> bool:
+        drains = self._faults(host, ("drain",))
+        return any(drain.surely[0] <= start and end <= drain.surely[1] for drain in drains)
+
+    def in_touch(self, owner: Worker, host: int, start: float, end: float) -> bool:
+        """Whether an owner and a holder could reach each other, and the other nodes."""
+        return all(
+            way.maybe.seconds(start, end) == 0
+            and way.maybe_or_stalled.seconds(start, end) < (end - start) / 2
+            for way in (self.of_owner(None, owner), self.of_node(None, host))
+        )
+
+    def _of_holder(self, seen_from: int, host: int) -> Outage:
+        """A node that was stopped after a drain is not missed as a holder."""
+        return self._with_kills(seen_from, host, self._crashes(host))
+
+    def _of_node(self, seen_from: int | None, host: int) -> Outage:
+        return self._with_kills(seen_from, host, self._faults(host, ("kill node",)))
+
+    def _with_kills(self, seen_from: int | None, host: int, kills: list[Fault]) -> Outage:
         born = (-math.inf, self._history.births[host][0][1] + self._history.plan.clock_error)
         dead = [born, *(kill.maybe for kill in kills)]
         return self._outage([*self._silences(seen_from, host), *kills], seen_from, host, dead)
@@ -105,11 +139,11 @@ class Outages:
         freezes = self._faults(worker.host, ("freeze node",))
         return self._outage(freezes, worker.host, worker.host, [(maybe, math.inf)], surely)
 
-    def _pauses(self, worker: Worker, *, with_node: bool, stalls_of: int | None = None) -> Spans:
+    def _pauses(self, worker: Worker, *stalls_of: int, with_node: bool = True) -> Spans:
         """The time that is not counted against a deadline, because the caller did not run."""
         faults = self._of_worker(worker, "freeze worker")
         faults += self._faults(worker.host, ("freeze node",)) if with_node else []
-        stalls = (self._history.stalls[host] for host in {worker.host, stalls_of})
+        stalls = (self._history.stalls[host] for host in {worker.host, *stalls_of})
         return Spans((fault.maybe for fault in faults), *stalls)
 
     def _outage(
@@ -121,9 +155,13 @@ class Outages:
         surely_dead_from: float = math.inf,
     ) -> Outage:
         maybe = Spans((fault.maybe for fault in faults), maybe_dead)
-        surely = Spans((fault.surely for fault in faults), [(surely_dead_from, math.inf)])
+        failures = [*(fault.surely for fault in faults), (surely_dead_from, math.inf)]
+        surely = Spans(failures)
+        answers = sorted(_old_answers(faults, seen_from, surely_dead_from))
+        deaths = [(start, surely_dead_from) for start, end in maybe_dead if end == math.inf]
         return Outage(
-            each=_split(surely, sorted(_old_answers(faults, seen_from, surely_dead_from))),
+            each=list({*failures, *_split(surely, answers)}),
+            onsets=[*((fault.maybe[0], fault.surely[0]) for fault in faults), *deaths],
             surely=surely,
             maybe=maybe,
             maybe_or_stalled=Spans(
@@ -143,6 +181,10 @@ class Outages:
 
     def _of_worker(self, worker: Worker, kind: str) -> list[Fault]:
         return [f for f in self._faults(worker.host, (kind,)) if f.worker == worker.name]
+
+    def _find_crashes(self, host: int) -> list[Fault]:
+        kills = self._faults(host, ("kill node",))
+        return [kill for kill in kills if not self.is_drained(host, *kill.surely)]
 
     def _find_faults(self, host: int, kinds: tuple[str, ...]) -> list[Fault]:
         return [f for f in self._history.faults if f.host == host and f.kind in kinds]

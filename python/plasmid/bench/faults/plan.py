@@ -7,16 +7,20 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 WORKERS_PER_HOST = 2
-STORE_BYTES = 256 << 20  # Ample, so that StoreFull and eviction are never the explanation.
 INFLIGHT_BYTES = 2 << 20  # Scarce, so that the budget binds.
+QUOTA_BYTES = 16 << 20  # Of a scarce round: about what a worker keeps on its own node.
+INDEX_BYTES = (1_000_000, 8_000_000)
 
 CUTS = ("cut", "cut sending", "cut receiving")
+DRAINS = ("drain", "failed drain")
 _WEIGHTS = {"kill node": 2, "freeze node": 3, "kill worker": 2, "freeze worker": 2}
 _CUT_WEIGHTS = dict(zip(CUTS, (2, 1.5, 1.5), strict=True))
 
 # In timeouts: too short for an error, long enough to allow one, long enough to demand one.
 _LENGTHS = {(0.05, 0.45): 35, (0.5, 1.2): 15, (1.2, 2.2): 50}
 _MEAN_CALM = 2.5
+DRAIN_PATIENCE = 2
+LONGEST_CALL = 5  # The promises say "eventually"; a test needs a number.
 
 _WALL_CLOCK_AHEAD = time.time() - time.monotonic()
 
@@ -45,6 +49,12 @@ class Plan:
     timeout: float
     cuts: bool
     clock_error: float
+    scarce: bool  # Stores are full, spill and have a quota; bits flip; nodes are drained.
+
+    @property
+    def store_bytes(self) -> int:
+        """Half of what a node's primaries come to, or so much that nothing is ever evicted."""
+        return (24 if self.scarce else 256) << 20
 
     @property
     def hosts(self) -> range:
@@ -74,13 +84,15 @@ class Plan:
         """One after another on each host, and so overlapping freely between hosts."""
         draw = random.Random(f"{self.seed} {host}")
         weights = _WEIGHTS | (_CUT_WEIGHTS if self.cuts else {})
+        weights |= {"drain": 4} if self.scarce else {}
         at = self.start
         while True:
             at += draw.expovariate(1 / _MEAN_CALM) * self.timeout
             (kind,) = draw.choices(list(weights), list(weights.values()))
             (lengths,) = draw.choices(list(_LENGTHS), list(_LENGTHS.values()))
             seconds = 0 if kind == "kill worker" else draw.uniform(*lengths) * self.timeout
-            if at + seconds > self.start + self.seconds:
+            takes = seconds + (DRAIN_PATIENCE * self.timeout if kind == "drain" else 0)
+            if at + takes > self.start + self.seconds:
                 return
             yield Fault(kind, at, seconds, draw.randrange(WORKERS_PER_HOST))
-            at += seconds
+            at += takes

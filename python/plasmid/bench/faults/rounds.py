@@ -71,6 +71,7 @@ def _round(
             timeout=options.timeout,
             cuts=options.cuts,
             clock_error=0,
+            scarce=options.scarce,
         )
         hosts = []
         for rank in plan.hosts:

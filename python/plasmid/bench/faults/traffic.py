@@ -4,6 +4,7 @@ Refs travel between workers in UDP datagrams, which cuts spare. A lost one only 
 """
 
 import contextlib
+import itertools
 import json
 import math
 import queue
@@ -15,18 +16,20 @@ from collections import deque
 from collections.abc import Callable, Sequence
 
 import plasmid
+from plasmid.bench.faults import damage
 from plasmid.bench.faults.client import Client, Item
-from plasmid.bench.faults.plan import WORKERS_PER_HOST, Plan, now
+from plasmid.bench.faults.plan import INDEX_BYTES, WORKERS_PER_HOST, Plan, now
 
 NOISE_BYTES = 16 << 20
 
 _ARGUMENT_BYTES = (1_000, 200_000)
-_INDEX_BYTES = (1_000_000, 8_000_000)
+_LARGE_BYTES = (300_000, 1_000_000)
 _BATCH = 16
 _REST_SECONDS = 0.25  # The mean, between two calls of a thread.
 _LIFE_TIMEOUTS = (0.5, 4)  # Of an object, before its owner frees it.
+_RESULT_LIFE_TIMEOUTS = (4, 10)
 _REMEMBERED = 64
-_KINDS_OF_MAIL = ("arguments", "index", "push", "later")
+_KINDS_OF_MAIL = ("arguments", "index", "push", "later", "results")
 
 Batch = list[Item]
 
@@ -48,6 +51,8 @@ class Traffic:
         self._read: deque[Batch] = deque(maxlen=_REMEMBERED)
         self._failed: deque[Batch] = deque(maxlen=_REMEMBERED)
         self._lasting: deque[Item] = deque(maxlen=_BATCH)
+        self._results: deque[Batch] = deque(maxlen=_BATCH)
+        self._watched: list[tuple[float, Item]] = []
         self._owned: list[tuple[float, Batch]] = []
         self._held: deque[dict[Item, memoryview]] = deque()
 
@@ -61,6 +66,9 @@ class Traffic:
             self._fetch_index,
             self._watch_push,
             self._keep_house,
+            self._save_results,
+            self._read_results,
+            self._watch_copies,
         ]
 
         def repeat(step: Callable[[], None]) -> None:
@@ -71,8 +79,9 @@ class Traffic:
         threads = [threading.Thread(target=repeat, args=[step]) for step in steps]
         for thread in threads:
             thread.start()
-        for thread in threads:
-            thread.join()
+        while any(thread.is_alive() for thread in threads):
+            self._rest()  # Here, where no call can delay it: others may be waiting for the room.
+            self.release_views(keep=0 if self._plan.scarce else 8)
 
     def free_all(self) -> None:
         self._free_due(math.inf)
@@ -111,7 +120,7 @@ class Traffic:
 
     def _push(self) -> None:
         buffers = self._arguments()
-        buffers[self._random.randrange(_BATCH)] = self._buffer((300_000, 1_000_000))
+        buffers[self._random.randrange(_BATCH)] = self._buffer(_LARGE_BYTES)
         items = self._client.put(buffers)
         if len(items) == _BATCH:
             host = self._random.choice(self._plan.hosts)
@@ -121,7 +130,7 @@ class Traffic:
         self._own(items)
 
     def _broadcast(self) -> None:
-        buffer = self._buffer(_INDEX_BYTES)
+        buffer = self._buffer(INDEX_BYTES)
         if self._random.random() < 0.5:
             items = self._client.create(buffer)
         else:  # So that the source and the owner can fail apart.
@@ -130,8 +139,46 @@ class Traffic:
             for host in self._plan.hosts:
                 self._send("index", items, host)
 
+    def _save_results(self) -> None:
+        """Objects that live long enough to be spilled, damaged, drained and repaired."""
+        self._rest()
+        with self._client.put_in_scope(self._arguments()[:4]) as items:
+            self._offer(items)
+            self._rest()
+        self._own(items[:1])
+        sizes = [_ARGUMENT_BYTES] * 3 + [self._random.choice([_ARGUMENT_BYTES, _LARGE_BYTES])]
+        buffers = [damage.marked(self._size(between), self._random) for between in sizes]
+        homes, copies = [self._random.choice(self._plan.hosts)] * 4, self._random.choice([1, 2])
+        items = self._client.scatter(buffers, homes, marked=True, copies=copies)
+        if self._own(items, _RESULT_LIFE_TIMEOUTS):
+            # One has no readers at times, so that only a repair can give it another copy.
+            for host in self._random.choices(self._plan.hosts, k=2):
+                self._send("results", items[self._random.randrange(2) :], host)
+            if copies > 1:
+                until = now() + max(_RESULT_LIFE_TIMEOUTS) * self._plan.timeout
+                self._watched.append((until, items[0]))
+        self._rest()
+
+    def _read_results(self) -> None:
+        self._rest()
+        with contextlib.suppress(queue.Empty):
+            while True:
+                self._results.append(self._inboxes["results"].get_nowait())
+        if any(self._results):
+            items = self._random.choice([batch for batch in self._results if batch])
+            some = self._random.sample(items, self._random.choice([1, len(items)]))
+            self._client.get(some, verify=self._random.random() < 0.5)
+
+    def _watch_copies(self) -> None:
+        self._rest()
+        for until, item in list(self._watched):
+            if not self._client.locate(item) or until < now():
+                self._watched.remove((until, item))
+
     def _gather(self) -> None:
         items = self._next("arguments")
+        if self._plan.scarce and self._random.random() < 0.01:  # More than the store holds.
+            self._client.stream(list(itertools.chain(items, *self._read)), stepwise=True)
         if self._random.random() < 0.3:
             items = items[:1]
         elif self._random.random() < 0.3:
@@ -171,7 +218,6 @@ class Traffic:
     def _keep_house(self) -> None:
         self._rest()
         self._client.stats()
-        self.release_views(keep=8)
         self._free_due(now())
 
     def _get(self, items: Batch, *, may_retry: bool = True) -> None:
@@ -185,9 +231,9 @@ class Traffic:
         if may_retry and (failed := [item for item in items if item not in views]):
             self._failed.append(failed)
 
-    def _own(self, items: Batch) -> Batch:
+    def _own(self, items: Batch, timeouts: tuple[float, float] = _LIFE_TIMEOUTS) -> Batch:
         if items:
-            life = self._random.uniform(*_LIFE_TIMEOUTS) * self._plan.timeout
+            life = self._random.uniform(*timeouts) * self._plan.timeout
             self._owned.append((now() + life, items))
         return items
 
@@ -201,9 +247,12 @@ class Traffic:
         return [self._buffer(_ARGUMENT_BYTES) for _ in range(_BATCH)]
 
     def _buffer(self, sizes: tuple[int, int]) -> memoryview:
-        size = int(math.exp(self._random.uniform(*map(math.log, sizes))))
+        size = self._size(sizes)
         start = self._random.randrange(NOISE_BYTES - size)
         return self._noise[start : start + size]
+
+    def _size(self, between: tuple[int, int]) -> int:
+        return int(math.exp(self._random.uniform(*map(math.log, between))))
 
     def _rest(self) -> None:
         time.sleep(self._random.uniform(0, 2 * _REST_SECONDS))

@@ -1,0 +1,85 @@
+"""How long a call waited after a failure, or after its own start if that was later."""
+
+import math
+from collections.abc import Iterator
+
+from plasmid.bench.faults.history import Call, History, Object, succeeded
+from plasmid.bench.faults.outages import Outages
+from plasmid.bench.faults.plan import DRAINS, INDEX_BYTES
+from plasmid.bench.faults.spans import Span, Spans, overlaps
+from plasmid.bench.faults.verdict import Promise
+
+Wait = tuple[float, Promise]
+
+
+class Deadlines:
+    def __init__(self, history: History, outages: Outages) -> None:
+        self._history = history
+        self._outages = outages
+        self._plan = history.plan
+
+    def running_time(self, call: Call) -> float:
+        return _waited(call, [(call.start, call.end)], self._outages.pauses(call.worker))
+
+    def waits(self, call: Call) -> Iterator[Wait]:
+        """A call with many objects waits for the last, so it is late only if it is for each."""
+        own_node = self._outages.of_own_node(call.worker).each
+        pauses = self._outages.pauses(call.worker, with_node=False)
+        yield _waited(call, own_node, pauses), Promise.OWN_NODE_DEADLINE
+        if call.verb in ("push", "scatter") and self._history.objects[call.names[0]].copies == 1:
+            outs = (self._outages.of_node(call.host, host).each for host in set(call.to))
+            pauses = self._outages.pauses(call.worker)
+            yield min(_waited(call, out, pauses) for out in outs), Promise.DESTINATION_DEADLINE
+        elif call.verb == "get" and (call.said or self.running_time(call) > self._plan.timeout):
+            things = (self._history.objects[name] for name in call.names)
+            results = call.results or [None] * len(call.names)
+            yield min(max(self._for(call, *pair)) for pair in zip(things, results, strict=True))
+
+    def _for(self, call: Call, thing: Object, result: object) -> Iterator[Wait]:
+        def since(moment: float) -> float:
+            pauses = self._outages.pauses(call.worker, thing.owner.host, thing.home)
+            return _waited(call, [(moment, math.inf)], pauses)
+
+        owner = self._outages.of_owner(call.host, thing.owner)
+        holders = self._possible_holders(call, thing)
+        ways = [self._outages.of_node(call.host, host) for host in holders]
+        # While the failure lasts. No answer that comes out of the past gives more time.
+        yield _waited(call, owner.each, self._outages.pauses(call.worker)), Promise.OWNER_DEADLINE
+        pauses = self._outages.pauses(call.worker, thing.owner.host)
+        yield _waited(call, self._all_out(call, holders), pauses), Promise.LOST_DEADLINE
+        # Nor does the failure's end, if the call fails all the same. But the parts of an index
+        # can go on arriving after its last whole copy has gone.
+        if result == "OwnerDied":
+            yield since(owner.last_began(call.end)), Promise.OWNER_DEADLINE
+        elif result == "ObjectLost" and thing.size < INDEX_BYTES[0]:
+            yield since(max(way.last_began(call.end) for way in ways)), Promise.LOST_DEADLINE
+        elif call.said and not self._plan.scarce:
+            calm = max(way.calm_since(call.end) for way in [owner, *ways])
+            yield since(calm), Promise.GATHER_DEADLINE
+
+    def _possible_holders(self, call: Call, thing: Object) -> dict[int, float]:
+        """Each host that might have a block of the object, and when it last might have got one."""
+        latest = {thing.home: thing.put.end}
+        for host, fetch, result in thing.fetches:
+            may_await_room = self._plan.scarce and succeeded(result) and fetch is not call
+            if fetch.start <= call.end + self._plan.clock_error and (
+                host != call.host or may_await_room
+            ):
+                latest[host] = max(fetch.end, latest.get(host, 0))
+        drained = (self._outages.had(host, DRAINS, thing.put.start, call.end) for host in latest)
+        if thing.copies > 1 or any(drained):  # The owner may have put it anywhere.
+            return dict.fromkeys(self._plan.hosts, math.inf)
+        return latest
+
+    def _all_out(self, call: Call, holders: dict[int, float]) -> list[Span]:
+        out = [(call.start, call.end)]
+        for host, since in holders.items():
+            emptied = (self._outages.node_death(host, since + self._plan.clock_error)[1], math.inf)
+            out = set(overlaps(out, [*self._outages.of_node(call.host, host).each, emptied]))
+        return list(out)
+
+
+def _waited(call: Call, out: list[Span], pauses: Spans) -> float:
+    """The longest that the call waited, while it could run, through one failure."""
+    spans = overlaps(out, [(call.start, call.end)])
+    return max((end - start - pauses.seconds(start, end) for start, end in spans), default=0)
