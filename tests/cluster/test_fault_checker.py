@@ -46,9 +46,9 @@ class Record:
             }
             self.add("return", **call, end=end, results=results, said=said)
 
-    def save(self, name, at=2, result=9, size=9, home=HOME, owner=OWNER, **how):
+    def save(self, name, at=2, end=None, result=9, size=9, home=HOME, owner=OWNER, **how):
         facts = {"to": [home], "sums": [CRC], "sizes": [size], "tags": how.pop("tags", [name])}
-        self.call(owner, "scatter", name, at, at + 0.1, [result], **facts, **how)
+        self.call(owner, "scatter", name, at, end or at + 0.1, [result], **facts, **how)
 
     def locate(self, at, holders):
         self.call(OWNER, "locate", "c", at, at + 0.1, [holders])
@@ -237,6 +237,12 @@ def a_late_report_of_the_last_copys_silence(record, end):
 def a_push_that_fails_late(record, end):
     record.fault("cut receiving", READER, 10, 20)
     record.push(11, end, "NodeUnreachable")
+
+
+@story(Promise.DESTINATION_DEADLINE, 12.99, 13.01)
+def a_scatter_of_two_copies_that_fails_late(record, end):
+    record.fault("freeze node", HOME, 10, 20)
+    record.save("c", at=11, end=end, result="NodeUnreachable", copies=2)
 
 
 @story(Promise.OWN_NODE_DEADLINE, 12.99, 13.01)

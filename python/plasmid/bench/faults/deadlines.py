@@ -26,8 +26,11 @@ class Deadlines:
         own_node = self._outages.of_own_node(call.worker).each
         pauses = self._outages.pauses(call.worker, with_node=False)
         yield _waited(call, own_node, pauses), Promise.OWN_NODE_DEADLINE
-        if call.verb in ("push", "scatter") and self._history.objects[call.names[0]].copies == 1:
-            outs = (self._outages.of_node(call.host, host).each for host in set(call.to))
+        if call.verb in ("push", "scatter"):
+            outs = [self._outages.of_node(call.host, host).each for host in set(call.to)]
+            if self._history.objects[call.names[0]].copies > 1:
+                # Once the second copy is made, the destination can be replaced like any holder.
+                outs = [[span for span in out if span[0] <= call.start] for out in outs]
             pauses = self._outages.pauses(call.worker)
             yield min(_waited(call, out, pauses) for out in outs), Promise.DESTINATION_DEADLINE
         elif call.verb == "get" and (call.said or self.running_time(call) > self._plan.timeout):
