@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import plasmid
-from plasmid.bench import broadcast, faults, incast, job, machine, objects, push_queue, waits
+from plasmid.bench import broadcast, calls, faults, incast, job, machine, objects, push_queue, waits
 from plasmid.bench.network import NetworkError
 from plasmid.bench.report import BenchError
 
@@ -20,6 +20,7 @@ _SCENARIOS = {
     "broadcast": broadcast,
     "objects": objects,
     "waits": waits,
+    "calls": calls,
     "faults": faults,
 }
 

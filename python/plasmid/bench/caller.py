@@ -1,0 +1,99 @@
+"""The role of a worker that times its own calls, on Plasmid or on anything that looks like it."""
+
+import os
+import statistics
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+
+from plasmid.bench.workers import sleep_until
+
+_KEPT = 256  # The objects that a thread reads in turn.
+
+
+def _time_each(call: Callable, arguments: Iterable, pause: float = 0) -> tuple[float, list]:
+    """The median seconds of a call, and all the results."""
+    seconds, results = [], []
+    for argument in arguments:
+        if pause:
+            time.sleep(pause)
+        start = time.perf_counter()
+        results.append(call(argument))
+        seconds.append(time.perf_counter() - start)
+    return statistics.median(seconds), results
+
+
+class Caller:
+    """Object number i has the same bytes in every worker, so that each can check what it gets."""
+
+    def __init__(self, store, size: int, noise: bytes) -> None:
+        self._store = store
+        self._size = size
+        self._noise = noise
+        self._made: list = []
+
+    @staticmethod
+    def noise_for(objects: int, size: int) -> bytes:
+        """Enough to cut that many different objects from."""
+        return os.urandom(max(objects, _KEPT) + size)
+
+    def _objects(self, count: int) -> list[bytes]:
+        return [self._noise[number : number + self._size] for number in range(count)]
+
+    def _check(self, views: list) -> None:
+        if views != self._objects(len(views)):
+            raise AssertionError("a get gave the wrong bytes")
+
+    def put(self, count: int, pause: float = 0) -> tuple[float, list]:
+        """The median seconds, and the refs."""
+        return _time_each(self._store.put, self._objects(count), pause)
+
+    def get(self, refs: list, pause: float = 0) -> float:
+        """The median seconds."""
+        seconds, views = _time_each(self._store.get, refs, pause)
+        self._check(views)
+        return seconds
+
+    def free(self, refs: list) -> float:
+        """The median seconds."""
+        return _time_each(self._store.free, refs)[0]
+
+    def put_many(self, count: int) -> tuple[float, list]:
+        """The seconds, and the refs."""
+        seconds, [refs] = _time_each(self._store.put_many, [self._objects(count)])
+        return seconds, refs
+
+    def get_many(self, refs: list) -> tuple[float, float]:
+        """The seconds to get the views, and to let go of them."""
+        seconds, [views] = _time_each(self._store.get_many, [refs])
+        self._check(views)
+        return seconds, _time_each(list.clear, [views])[0]
+
+    def free_many(self, refs: list) -> float:
+        """The seconds."""
+        return _time_each(self._store.free, [refs])[0]
+
+    def prepare(self) -> None:
+        """Puts the objects that repeat() reads."""
+        self._made = self._store.put_many(self._objects(_KEPT))
+
+    def repeat(self, start: float, call: str, threads: int, count: int) -> float:
+        """Each thread puts, or gets, `count` times from `start` on. Says when the last ended."""
+        objects, refs = self._objects(_KEPT), self._made[:_KEPT]
+
+        def work(_thread: int) -> float:
+            sleep_until(start)
+            if call == "put":
+                self._made.extend([self._store.put(objects[i % _KEPT]) for i in range(count)])
+            else:
+                for i in range(count):
+                    self._store.get(refs[i % _KEPT])
+            return time.monotonic()
+
+        with ThreadPoolExecutor(threads) as pool:
+            return max(pool.map(work, range(threads)))
+
+    def clean_up(self) -> None:
+        """Frees what prepare() and repeat() made."""
+        self._store.free(self._made)
+        self._made = []
