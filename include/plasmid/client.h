@@ -28,9 +28,12 @@ struct Wait {
   // kCancelled.
   std::function<bool()> interrupted{};
   // For event loops. If the wait of a PendingGet, Stream or Push gives kTimeout, this is called
-  // once when the node has answered. That is on the library's thread: it must not block or use the
+  // once when the node has answered. That is on any thread: it must not block or use the
   // Client.
   std::function<void()> ready{};
+  // Called on the calling thread, at most once and with no lock held, before it waits for the node
+  // for more than a moment. An interpreter lets go of its lock here, which a quick call need not.
+  std::function<void()> before_waiting{};
 };
 
 struct PutOptions {

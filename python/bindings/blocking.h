@@ -14,13 +14,21 @@ namespace plasmid::python {
 // Seconds, or None for no limit.
 using Timeout = std::optional<double>;
 
-// Lets go of the GIL for its lifetime.
+// Lets go of the GIL, at once or when told to, for the rest of its lifetime.
 class Unlocked {
  public:
-  Unlocked() : thread_(PyEval_SaveThread()) {}
+  explicit Unlocked(bool at_once = true) {
+    if (at_once) unlock();
+  }
   Unlocked(const Unlocked&) = delete;
   Unlocked& operator=(const Unlocked&) = delete;
-  ~Unlocked() { lock(); }
+  ~Unlocked() {
+    if (thread_ != nullptr) lock();
+  }
+
+  void unlock() {
+    if (thread_ == nullptr) thread_ = PyEval_SaveThread();
+  }
 
   // Runs Python's signal handlers. If one raises, its exception stays set on this thread.
   bool signal_raised();
@@ -28,7 +36,7 @@ class Unlocked {
  private:
   void lock();
 
-  PyThreadState* thread_;
+  PyThreadState* thread_ = nullptr;
 };
 
 // Raises InvalidArgument for a timeout that is negative or not a number.
@@ -36,10 +44,14 @@ Wait to_wait(Timeout timeout);
 
 // Runs `call(wait)` without the GIL. Its result must go through unwrap() or unwrap_all(), which
 // raise the exception of an interrupted call.
+//
+// A call that has little work of its own, and so `may_be_quick`, keeps the GIL until it has to
+// wait: handing that to another thread and back costs many times what such a call does.
 template <class Call>
-auto blocking(Timeout timeout, Call call) {
+auto blocking(Timeout timeout, Call call, bool may_be_quick = false) {
   Wait wait = to_wait(timeout);
-  Unlocked unlocked;
+  Unlocked unlocked(!may_be_quick);
+  wait.before_waiting = [&unlocked] { unlocked.unlock(); };
   wait.interrupted = [&unlocked] { return unlocked.signal_raised(); };
   attach_ticket(wait);
   return call(wait);

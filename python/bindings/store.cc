@@ -25,6 +25,8 @@ namespace {
 
 using namespace nb::literals;
 
+constexpr std::size_t kLargestQuickPut = 65536;
+
 // A number out of range becomes one that the client refuses, with the range.
 PutOptions to_put_options(const Wait& wait, std::int64_t copies, bool detached) {
   return {wait, std::in_range<std::uint32_t>(copies) ? static_cast<std::uint32_t>(copies) : 0,
@@ -65,10 +67,10 @@ class Store {
 
   Ref put(nb::handle object, std::int64_t copies, bool detached, Timeout timeout) {
     const Buffer buffer(object);
-    Result<Ref> made = blocking(timeout, [&](const Wait& wait) {
+    const auto put = [&](const Wait& wait) {
       return client_->put(buffer.bytes(), to_put_options(wait, copies, detached));
-    });
-    return hand_over(std::move(made), detached);
+    };
+    return hand_over(blocking(timeout, put, buffer.bytes().size() <= kLargestQuickPut), detached);
   }
 
   nb::list put_many(nb::handle objects, std::int64_t copies, bool detached, Timeout timeout) {
@@ -118,9 +120,10 @@ class Store {
 
   nb::object get(nb::handle object, Timeout timeout, bool verify) {
     const Ref& ref = to_ref(object);
-    return to_memoryview(unwrap(blocking(timeout, [&](const Wait& wait) {
+    const auto get = [&](const Wait& wait) {
       return client_->get(ref, {.wait = wait, .verify = verify});
-    })));
+    };
+    return to_memoryview(unwrap(blocking(timeout, get, !verify)));
   }
 
   nb::list get_many(nb::handle objects, Timeout timeout, bool verify) {

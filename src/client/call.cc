@@ -26,7 +26,7 @@ Call::~Call() {
     if (!detached_) send_cancel();
   } else if (result_ && *result_ && !kept_pins_ && has_pins((*result_)->message())) {
     session_.unpin_all((*result_)->message());
-    session_.wake_thread();
+    session_.release_soon();
   }
 }
 
@@ -44,8 +44,9 @@ bool Call::begin() {
 
 void Call::settle(Result<Reply> result) {
   result_ = std::move(result);
-  settled_->notify_all();
   for (const auto& ready : std::exchange(listeners_, {})) ready();
+  if (settled_) settled_->notify_all();
+  if (session_.reader_ == this && session_.reader_sleeps_) session_.line_.wake_caller();
 }
 
 void Call::cancel() {
@@ -80,6 +81,14 @@ Result<wire::Message> Call::wait(Deadline& deadline) {
   return result->message();
 }
 
+void Call::wait_for_reader(std::unique_lock<std::mutex>& lock, Deadline& deadline, Time until) {
+  lock.unlock();
+  deadline.before_sleeping();
+  lock.lock();
+  if (!settled_) settled_ = std::make_unique<std::condition_variable>();
+  settled_->wait_until(lock, until, [&] { return result_.has_value(); });
+}
+
 // A waiting caller watches its node as a node watches its peers.
 Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline) {
   Metronome metronome(session_.timeout());
@@ -87,7 +96,9 @@ Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline) {
   std::uint64_t reads = session_.reads_;
   for (Ticks silence = 0; !result_;) {
     const Time wake_at = std::min(metronome.deadline(), deadline.wake_at());
-    if (settled_->wait_until(lock, wake_at, [&] { return result_.has_value(); })) break;
+    session_.can_read() ? session_.read_for(*this, lock, deadline, wake_at)
+                        : wait_for_reader(lock, deadline, wake_at);
+    if (result_) break;
     if (metronome.take_tick(os::now())) {
       silence = std::exchange(reads, session_.reads_) == session_.reads_ ? silence + 1 : 0;
       if (silence == kAskAfter) {

@@ -68,6 +68,7 @@ class Call {
   bool begin();
   void settle(Result<Reply> result);
   Result<> block(std::unique_lock<std::mutex>& lock, Deadline& deadline);
+  void wait_for_reader(std::unique_lock<std::mutex>& lock, Deadline& deadline, Time until);
   void send_cancel();
 
   Session& session_;
@@ -77,7 +78,7 @@ class Call {
   std::optional<Result<Reply>> result_;
   std::vector<std::function<void()>> listeners_;  // Each Wait::ready that is still owed its call.
   // A forked child must not destroy one that a thread of its parent was waiting on.
-  std::unique_ptr<std::condition_variable> settled_ = std::make_unique<std::condition_variable>();
+  std::unique_ptr<std::condition_variable> settled_;
 };
 
 }  // namespace plasmid

@@ -8,9 +8,9 @@ namespace plasmid {
 // A caller's Wait, from the moment of the call. It spans all the requests that the call makes.
 class Deadline {
  public:
-  explicit Deadline(const Wait& wait) : wait_(wait), next_poll_(os::now() + kPollEvery) {
+  explicit Deadline(const Wait& wait) : wait_(wait) {
     const Duration longest = std::chrono::years(100);
-    if (wait.timeout && *wait.timeout < longest) until_ = os::now() + *wait.timeout;
+    if (wait.timeout && *wait.timeout < longest) until_ = began_ + *wait.timeout;
   }
 
   // When check() should next be called.
@@ -18,8 +18,18 @@ class Deadline {
 
   const std::function<void()>& ready() const { return wait_.ready; }
 
-  // Once it has failed, it goes on failing. REQUIRES: no lock is held.
+  // These three REQUIRE that no lock is held.
+  void before_spinning() {
+    if (os::now() >= began_ + kBrief) before_sleeping();
+  }
+
+  void before_sleeping() {
+    if (!std::exchange(has_waited_, true) && wait_.before_waiting) wait_.before_waiting();
+  }
+
+  // Once it has failed, it goes on failing.
   std::optional<ErrorCode> check() {
+    before_sleeping();
     const Time now = os::now();
     if (!ended_ && now >= until_) ended_ = ErrorCode::kTimeout;
     if (!ended_ && wait_.interrupted && now >= next_poll_) {
@@ -31,10 +41,13 @@ class Deadline {
 
  private:
   static constexpr Duration kPollEvery = std::chrono::milliseconds(50);
+  static constexpr Duration kBrief = std::chrono::microseconds(30);
 
   const Wait& wait_;
+  Time began_ = os::now();
   Time until_ = kNever;
-  Time next_poll_;
+  Time next_poll_ = began_ + kPollEvery;
+  bool has_waited_ = false;
   std::optional<ErrorCode> ended_;
 };
 

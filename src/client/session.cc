@@ -1,17 +1,17 @@
 #include "client/session.h"
 
 #include <fmt/core.h>
-#include <poll.h>
-#include <sys/eventfd.h>
 
 #include <algorithm>
-#include <array>
 #include <csignal>
 
 #include "client/call.h"
 
 namespace plasmid {
 namespace {
+
+// Views end in bursts, which share a message.
+constexpr Duration kReleaseWithin = std::chrono::milliseconds(1);
 
 // Signals are the program's business, and are left to its own threads.
 template <class Work>
@@ -33,19 +33,19 @@ Result<std::shared_ptr<Session>> Session::open(const std::string& socket_path, D
   auto mapping = os::Mapping::map(greeting->store_file.get(), {0, greeting->welcome.file_size},
                                   os::Mapping::Access::kRead);
   if (!mapping) return fail(mapping.error());
-  os::Fd wake(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  if (!wake) return os::last_error("open a connection to the node");
+  Result<Line> line = Line::open(std::move(greeting->socket));
+  if (!line) return fail(line.error());
   return std::shared_ptr<Session>(
-      new Session(std::move(*greeting), std::move(*mapping), std::move(wake)),
+      new Session(std::move(*greeting), std::move(*mapping), std::move(*line)),
       [](Session* session) {
         if (!session->is_inherited()) delete session;
       });
 }
 
-Session::Session(Greeting greeting, os::Mapping mapping, os::Fd wake)
+Session::Session(Greeting greeting, os::Mapping mapping, Line line)
     : greeting_(std::move(greeting)),
       memory_(std::move(greeting_.store_file), std::move(mapping), greeting_.welcome.file_size),
-      wake_(std::move(wake)),
+      line_(std::move(line)),
       directory_(greeting_.welcome.self, timeout(), outbox_.buffer()),
       thread_(thread_without_signals([this] { serve(); })) {}
 
@@ -78,7 +78,8 @@ void Session::abandon(std::span<const std::uint64_t> numbers) {
   const std::lock_guard lock(mutex_);
   if (ended_) return;
   directory_.abandon(numbers, os::now());
-  wake_thread();
+  send();
+  line_.wake_thread_by(directory_.deadline());
 }
 
 // Under the lock, so that a view cannot appear after the session has let go for want of any.
@@ -86,6 +87,7 @@ Result<Bytes> Session::add_view(Extent extent) {
   const std::lock_guard lock(mutex_);
   if (!ended_) return memory_.add_view(extent);
   unpinned_.push_back(extent.offset);
+  release_soon();
   return fail(*ended_);
 }
 
@@ -95,7 +97,7 @@ void Session::end_view(std::uint64_t offset) {
   const std::lock_guard lock(mutex_);
   if (hung_up_) return;
   unpinned_.push_back(offset);
-  wake_thread();
+  if (unpinned_.size() == 1) release_soon();
 }
 
 void Session::doubt(const wire::Doubt& doubt) {
@@ -134,15 +136,17 @@ Buffer& Session::outbox() {
   return outbox_.buffer();
 }
 
-// A broken socket is left for the thread to find.
+// A broken socket is left for whoever reads to find.
 void Session::send() {
   if (hung_up_) return;
-  outbox_.send(greeting_.socket.get());
-  if (outbox_.size() > 0) wake_thread();
+  outbox_.send(line_.socket());
+  watch();
 }
 
-void Session::wake_thread() {
-  if (!hung_up_ && !std::exchange(woken_, true)) eventfd_write(wake_.get(), 1);
+void Session::watch() { line_.watch(reader_ == nullptr, outbox_.size() > 0); }
+
+void Session::release_soon() {
+  if (!hung_up_) line_.wake_thread_by(os::now() + kReleaseWithin);
 }
 
 void Session::end(const Error& error) {
@@ -155,39 +159,71 @@ void Session::end(const Error& error) {
 void Session::hang_up_if_unused() {
   if (!ended_ || hung_up_ || memory_.has_views()) return;
   hung_up_ = true;
-  shutdown(greeting_.socket.get(), SHUT_RDWR);
+  shutdown(line_.socket(), SHUT_RDWR);
+}
+
+void Session::exchange() {
+  if (!connected_ || hung_up_) return;
+  connected_ = read();
+  const Time now = os::now();
+  if (!ended_ && directory_.deadline() <= now) directory_.on_time(now);
+  outbox();
+  connected_ = connected_ && outbox_.send(line_.socket());
+  watch();
+  if (!connected_) return line_.wake_thread_by(now);
+  if (!ended_) line_.wake_thread_by(directory_.deadline());
+}
+
+void Session::read_for(const Call& call, std::unique_lock<std::mutex>& lock, Deadline& deadline,
+                       Time until) {
+  reader_ = &call;
+  const auto is_over = [&] {
+    exchange();
+    return call.result_ || !connected_ || os::now() >= until;
+  };
+  const auto give_way = [&] {
+    lock.unlock();
+    deadline.before_spinning();
+    sched_yield();
+    lock.lock();
+  };
+  for (bool over = spinner_.spin(is_over, give_way); !over; over = is_over()) {
+    watch();
+    reader_sleeps_ = true;
+    lock.unlock();
+    deadline.before_sleeping();
+    line_.sleep_as_caller(until);
+    lock.lock();
+    reader_sleeps_ = false;
+  }
+  reader_ = nullptr;
+  hung_up_ ? reader_left_.notify_one() : watch();
 }
 
 void Session::serve() {
   std::unique_lock lock(mutex_);
-  for (bool connected = true; connected && !hung_up_;) {
-    const short events = outbox_.size() > 0 ? POLLIN | POLLOUT : POLLIN;
-    std::array<pollfd, 2> polled{{{greeting_.socket.get(), events}, {wake_.get(), POLLIN}}};
-    const Time deadline = ended_ ? kNever : directory_.deadline();
+  while (connected_ && !hung_up_) {
     lock.unlock();
-    poll(polled.data(), polled.size(), os::milliseconds_until(deadline));
+    line_.sleep_as_thread();
     lock.lock();
-    if (eventfd_t count = 0; std::exchange(woken_, false)) eventfd_read(wake_.get(), &count);
-    connected = polled[0].revents == 0 || read();
-    if (!ended_) directory_.on_time(os::now());
-    outbox();
-    connected = connected && outbox_.send(greeting_.socket.get());
-    if (connected) hang_up_if_unused();
+    line_.clear_alarm_if_past(os::now());
+    exchange();
+    if (connected_) hang_up_if_unused();
   }
   const bool node_is_ending = !std::exchange(hung_up_, true);
   end({ErrorCode::kNodeUnreachable,
        fmt::format("the node {} has gone, and the objects that this connection owned with it; "
                    "connect again once it is back",
                    node())});
+  reader_left_.wait(lock, [this] { return reader_ == nullptr; });
+  line_ = {};
   lock.unlock();
   memory_.let_go(node_is_ending);
-  greeting_.socket = {};
-  wake_ = {};
 }
 
 bool Session::read() {
   const MutableBytes room = inbox_.room();
-  const ssize_t count = recv(greeting_.socket.get(), room.data(), room.size(), 0);
+  const ssize_t count = recv(line_.socket(), room.data(), room.size(), 0);
   if (count <= 0) return count < 0 && os::would_block();
   ++reads_;
   return inbox_.receive(count,

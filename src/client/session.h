@@ -1,10 +1,12 @@
 // One connection to the node, shared by a Client and by the views, drafts and pushes that it made.
 //
-// Callers write their requests themselves. The session's own thread reads: it hands replies to
-// their calls and serves the owner's directory, so that a busy program never makes its objects
+// Callers write their requests themselves. Whoever reads hands replies to their calls and serves the
+// owner's directory. That is the first caller to wait, so that its reply needs no second waking, and
+// at all other times the session's own thread, so that a busy program never makes its objects
 // unreadable.
 #pragma once
 
+#include <condition_variable>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -14,7 +16,9 @@
 #include <vector>
 
 #include "client/deadline.h"
+#include "client/line.h"
 #include "client/store_memory.h"
+#include "os/spinner.h"
 #include "os/unix_socket.h"
 #include "owner/directory.h"
 #include "wire/inbox.h"
@@ -38,7 +42,7 @@ Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline);
 class Session {
  public:
   static Result<std::shared_ptr<Session>> open(const std::string& socket_path, Deadline& deadline);
-  Session(Greeting greeting, os::Mapping mapping, os::Fd wake);
+  Session(Greeting greeting, os::Mapping mapping, Line line);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session();
@@ -54,7 +58,7 @@ class Session {
 
   // A forked child has a copy of this object, with locks that nobody will release and no thread.
   // It must leave it alone; the calls here that change something check for that.
-  bool is_inherited() const { return getpid() != process_; }
+  bool is_inherited() const { return os::this_process() != process_; }
 
   Result<> check_usable();
   bool has_unsent();
@@ -76,7 +80,13 @@ class Session {
   // These REQUIRE the lock.
   Buffer& outbox();
   void send();
-  void wake_thread();
+  void release_soon();
+  void exchange();
+  // Reads in the thread's stead, until `call` is settled or the time has come.
+  void read_for(const Call& call, std::unique_lock<std::mutex>& lock, Deadline& deadline,
+                Time until);
+  bool can_read() const { return reader_ == nullptr && connected_ && !hung_up_; }
+  void watch();
   void end(const Error& error);
   void hang_up_if_unused();
   bool on_message(const wire::Message& message);
@@ -87,19 +97,23 @@ class Session {
   void join_thread();
 
   Greeting greeting_;
-  const pid_t process_ = getpid();
+  const pid_t process_ = os::this_process();
   StoreMemory memory_;
-  os::Fd wake_;
-  wire::Inbox inbox_{wire::kLargestWorkerMessage};
+  Line line_;
 
   std::mutex mutex_;
+  wire::Inbox inbox_{wire::kLargestWorkerMessage};
   os::SendQueue outbox_;
   std::vector<std::uint64_t> unpinned_;  // Not told yet: they go in batches.
   Directory directory_;
   Map<wire::Tag, Call*> calls_;
   wire::Tag next_tag_ = 1;
   std::uint64_t reads_ = 0;  // Any growth is a sign of the node's life.
-  bool woken_ = false;
+  const Call* reader_ = nullptr;  // Whose caller is reading, if any.
+  bool reader_sleeps_ = false;
+  std::condition_variable reader_left_;
+  os::Spinner spinner_{std::chrono::microseconds(250)};  // Enough for a small remote get.
+  bool connected_ = true;
   bool hung_up_ = false;
   std::optional<Error> ended_;
 

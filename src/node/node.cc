@@ -31,8 +31,10 @@ class Node final : private os::Poller::Handler {
 
   void run() {
     while (!stopping_) {
-      poller_.rest(core_.transfer().time_to_spare());
-      poller_.wait(std::min({core_.deadline(), network_.deadline(), workers_.deadline()}));
+      if (!workers_.linger()) {
+        poller_.rest(core_.transfer().time_to_spare());
+        poller_.wait(std::min({core_.deadline(), network_.deadline(), workers_.deadline()}));
+      }
       core_.set_time(os::now());
       poller_.dispatch();
       flush();

@@ -90,6 +90,7 @@ bool WorkerServer::Connection::read() {
     const MutableBytes room = inbox.room();
     const ssize_t count = recv(socket.get(), room.data(), room.size(), 0);
     if (count <= 0) return count < 0 && os::would_block();
+    server.any_served_ = true;
     // After the read: were the node frozen just before it, old leases would look fresh to new gets.
     server.core_.set_time(os::now());
     if (!inbox.receive(count, handle)) {
@@ -115,10 +116,16 @@ void WorkerServer::close(Connection& connection) {
   any_closed_ = true;
 }
 
+bool WorkerServer::linger() {
+  return std::exchange(any_served_, false) &&
+         spinner_.spin([this] { return poller_.wait(os::now()); });
+}
+
 bool WorkerServer::flush(Time now) {
   listener_.on_time(now);
   while (!to_flush_.empty()) {
     Connection& connection = take_front(to_flush_);
+    any_served_ = true;
     if (connection.outbox.send(connection.socket.get())) {
       connection.socket.watch(connection.outbox.size() < kMostUnread, connection.outbox.size() > 0);
     } else {

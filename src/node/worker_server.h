@@ -7,6 +7,7 @@
 
 #include "node/core.h"
 #include "node/listener.h"
+#include "os/spinner.h"
 #include "os/store_file.h"
 #include "os/unix_socket.h"
 #include "wire/inbox.h"
@@ -29,6 +30,10 @@ class WorkerServer final : public WorkerLinks {
   // Writes. True if a worker has gone, which gives the Core more to do.
   bool flush(Time now);
   Time deadline() const { return listener_.deadline(); }
+
+  // After a round with a worker, whose next call may be on its way, polls for a moment. True if the
+  // poller has found something.
+  bool linger();
 
  private:
   struct Connection;
@@ -71,6 +76,8 @@ class WorkerServer final : public WorkerLinks {
   StableMap<OwnerId, Connection> connections_;
   List<Connection> to_flush_;
   bool any_closed_ = false;
+  bool any_served_ = false;
+  os::Spinner spinner_{std::chrono::microseconds(150)};
 };
 
 }  // namespace plasmid

@@ -23,7 +23,7 @@ Poller::Poller()
   check(epoll_ && prompt_epoll_, "a starting process has descriptors to spare");
 }
 
-void Poller::wait(Time deadline) {
+bool Poller::wait(Time deadline) {
   std::array<epoll_event, 256> events;
   const int count = epoll_wait(epoll_.get(), events.data(), static_cast<int>(events.size()),
                                milliseconds_until(deadline));
@@ -32,6 +32,7 @@ void Poller::wait(Time deadline) {
     const std::uint32_t flags = events[i].events;
     ready_.push_back({events[i].data.fd, (flags & ~EPOLLOUT) != 0, (flags & EPOLLOUT) != 0});
   }
+  return count > 0;
 }
 
 void Poller::rest(Duration length) {

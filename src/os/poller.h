@@ -22,8 +22,8 @@ class Poller {
 
   Poller();
 
-  // Sleeps until something is ready, or the deadline.
-  void wait(Time deadline);
+  // Sleeps until something is ready, or the deadline. True if something is.
+  bool wait(Time deadline);
   // Sleeps for whole milliseconds of `length`, or until a prompt descriptor is readable.
   void rest(Duration length);
   // Calls the handlers of what wait() found.

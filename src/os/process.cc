@@ -1,14 +1,30 @@
 #include "os/process.h"
 
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <limits>
 
 namespace plasmid::os {
+
+// The kernel zeroes the page in a child, however that was made.
+pid_t this_process() {
+  static pid_t* const known = [] {
+    void* page =
+        mmap(nullptr, sizeof(pid_t), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    const bool is_wiped = page != MAP_FAILED && madvise(page, sizeof(pid_t), MADV_WIPEONFORK) == 0;
+    return is_wiped ? static_cast<pid_t*>(page) : nullptr;
+  }();
+  if (known == nullptr) return getpid();
+  const std::atomic_ref process(*known);
+  if (process == 0) process = getpid();
+  return process;
+}
 
 int milliseconds_until(Time deadline) {
   if (deadline == kNever) return -1;

@@ -9,6 +9,9 @@ namespace plasmid::os {
 
 inline Time now() { return std::chrono::steady_clock::now(); }
 
+// As getpid(), without the system call.
+pid_t this_process();
+
 // For poll() and its kin: rounded up, and -1 for kNever.
 int milliseconds_until(Time deadline);
 

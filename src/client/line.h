@@ -1,0 +1,37 @@
+// A session's socket, and the two that may sleep on it: the session's own thread, and one caller.
+#pragma once
+
+#include "base/time.h"
+#include "os/fd.h"
+
+namespace plasmid {
+
+// The two sleeps need no lock. All else REQUIRES the session's.
+class Line {
+ public:
+  static Result<Line> open(os::Fd socket);
+
+  int socket() const { return socket_.get(); }
+
+  // Until the socket is broken or ready for what is watched, or until the alarm.
+  void sleep_as_thread() const;
+  void watch(bool reading, bool writing);
+  // Does not disturb the thread before then.
+  void wake_thread_by(Time time);
+  void clear_alarm_if_past(Time now);
+
+  // Until the socket is readable, wake_caller(), or the time.
+  void sleep_as_caller(Time until) const;
+  void wake_caller() const;
+
+ private:
+  os::Fd socket_;
+  os::Fd epoll_;
+  os::Fd timer_;
+  os::Fd bell_;
+  Time alarm_ = kNever;
+  bool reading_ = true;
+  bool writing_ = false;
+};
+
+}  // namespace plasmid
