@@ -1,9 +1,9 @@
 // One connection to the node, shared by a Client and by the views, drafts and pushes that it made.
 //
-// Callers write their requests themselves. Whoever reads hands replies to their calls and serves the
-// owner's directory. That is the first caller to wait, so that its reply needs no second waking, and
-// at all other times the session's own thread, so that a busy program never makes its objects
-// unreadable.
+// Callers write their requests themselves. Whoever reads hands replies to their calls and serves
+// the owner's directory. That is the first caller to wait, so that its reply needs no second
+// waking, and at all other times the session's own thread, so that a busy program never makes its
+// objects unreadable.
 #pragma once
 
 #include <condition_variable>
@@ -108,7 +108,7 @@ class Session {
   Directory directory_;
   Map<wire::Tag, Call*> calls_;
   wire::Tag next_tag_ = 1;
-  std::uint64_t reads_ = 0;  // Any growth is a sign of the node's life.
+  std::uint64_t reads_ = 0;       // Any growth is a sign of the node's life.
   const Call* reader_ = nullptr;  // Whose caller is reading, if any.
   bool reader_sleeps_ = false;
   std::condition_variable reader_left_;

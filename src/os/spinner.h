@@ -15,8 +15,8 @@ class Spinner {
  public:
   explicit Spinner(Duration longest) : longest_(longest) {}
 
-  // Calls `look` until it gives true, the time is up, or not at all. It gives way between two looks,
-  // since the one that it waits for may need this processor. True if it was found.
+  // Calls `look` until it gives true, the time is up, or not at all. It gives way between two
+  // looks, since the one that it waits for may need this processor. True if it was found.
   template <class Look, class GiveWay>
   bool spin(Look look, GiveWay give_way) {
     if (credit_ == 0 && ++skipped_ % kTryEvery != 0) return false;

@@ -129,4 +129,6 @@ def _print(ours: _Figures, ray: _Figures | None, options: Namespace) -> None:
     objects = f"objects of {describe_size(options.size)}, {options.many:,} in a call on many"
     print_table(f"calls: {objects}; microseconds", calls)
     if crowds:
-        print_table("calls a second, of all threads on one connection or workers on one node", crowds)
+        print_table(
+            "calls a second, of all threads on one connection or workers on one node", crowds
+        )
