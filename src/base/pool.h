@@ -6,8 +6,8 @@
 
 #include <sanitizer/asan_interface.h>
 
+#include <array>
 #include <cstddef>
-#include <cstdint>
 #include <memory>
 #include <new>
 #include <utility>
@@ -23,8 +23,8 @@ class Pool {
   struct Deleter {
     void operator()(T* object) const {
       object->~T();
-      Slab& slab = Slab::around(object);
-      slab.pool.give_back(slab, object);
+      auto& place = *reinterpret_cast<Place*>(object);
+      place.slab->pool.give_back(place);
     }
   };
   using Pointer = std::unique_ptr<T, Deleter>;
@@ -32,64 +32,53 @@ class Pool {
   Pool() = default;
   Pool(const Pool&) = delete;
   Pool& operator=(const Pool&) = delete;
-  ~Pool() { with_room_.clear_and_dispose(release); }
+  ~Pool() { with_room_.clear_and_dispose(std::default_delete<Slab>()); }
 
   template <class... Arguments>
   Pointer make(Arguments&&... arguments) {
-    if (with_room_.empty())
-      with_room_.push_back(*new (::operator new(kUsable, kAlign)) Slab(*this));
-    Slab& slab = with_room_.front();
-    void* place = slab.take();
-    if (slab.used == kPlaces) slab.unlink();
-    return Pointer(new (place) T(std::forward<Arguments>(arguments)...));
+    return Pointer(new (take().bytes.data()) T(std::forward<Arguments>(arguments)...));
   }
 
  private:
-  static constexpr std::size_t kSlabSize = 32768;
-  static constexpr std::align_val_t kAlign{kSlabSize};
-  static constexpr std::size_t kHead = 64;
-  // The rest is for the heap's own books, so that the next slab can lie right behind this one.
-  static constexpr std::size_t kUsable = kSlabSize - 16;
-  static constexpr std::size_t kPlaces = (kUsable - kHead) / sizeof(T);
+  struct Slab;
+
+  struct Place {
+    alignas(T) std::array<std::byte, sizeof(T)> bytes;
+    union {
+      Slab* slab;  // While it is in use.
+      Place* next_freed;
+    };
+  };
 
   struct Slab : ListHook<Slab> {
     explicit Slab(Pool& of) : pool(of) {}
 
-    static Slab& around(T* object) {
-      auto* bytes = reinterpret_cast<std::byte*>(object);
-      return *reinterpret_cast<Slab*>(bytes -
-                                      (reinterpret_cast<std::uintptr_t>(bytes) % kSlabSize));
-    }
-
-    void* take() {
-      void* fresh = reinterpret_cast<std::byte*>(this) + kHead + (used++ * sizeof(T));
-      if (freed == nullptr) return unpoisoned(fresh);
-      return std::exchange(freed, *static_cast<void**>(unpoisoned(freed)));
-    }
-
     Pool& pool;
-    void* freed = nullptr;  // A chain through the places that have been given back.
+    Place* freed = nullptr;
     std::size_t used = 0;
+    std::array<Place, 32768 / sizeof(Place)> places;
   };
 
-  static void* unpoisoned(void* place) {
-    ASAN_UNPOISON_MEMORY_REGION(place, sizeof(T));
+  Place& take() {
+    if (with_room_.empty()) with_room_.push_back(*new Slab(*this));
+    Slab& slab = with_room_.front();
+    Place& place = slab.freed != nullptr ? *std::exchange(slab.freed, slab.freed->next_freed)
+                                         : slab.places[slab.used];
+    if (++slab.used == slab.places.size()) slab.unlink();
+    place.slab = &slab;
+    ASAN_UNPOISON_MEMORY_REGION(&place.bytes, sizeof place.bytes);
     return place;
   }
 
-  static void release(Slab* slab) {
-    slab->~Slab();
-    ::operator delete(slab, kAlign);
-  }
-
   // The last slab with room is kept, or making and ending one object would cost a slab each time.
-  void give_back(Slab& slab, void* place) {
-    *static_cast<void**>(place) = std::exchange(slab.freed, place);
-    ASAN_POISON_MEMORY_REGION(place, sizeof(T));
+  void give_back(Place& place) {
+    Slab& slab = *place.slab;
+    place.next_freed = std::exchange(slab.freed, &place);
+    ASAN_POISON_MEMORY_REGION(&place.bytes, sizeof place.bytes);
     enlist(with_room_, slab);
     if (--slab.used > 0) return;
     slab.freed = nullptr;
-    if (&with_room_.front() != &with_room_.back()) release(&slab);
+    if (&with_room_.front() != &with_room_.back()) delete &slab;
   }
 
   List<Slab> with_room_;
