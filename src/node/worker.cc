@@ -129,9 +129,8 @@ bool Worker::forward_from_owner(const wire::Message& message) {
     Peers& peers = tools_.transfer.peers;
     const PeerId to = peers.id_of(decoded.route.node);
     peers.send(to, decoded);
-    // Slow is not dead: if the ping that went with the last probe is behind payload, so is that
-    // probe.
-    if (message.kind == wire::Probe::kKind && peers.is_behind_payload(to, peers.ping(to) - 1)) {
+    // Slow is not dead: a probe that is queued behind payload is answered from here.
+    if (message.kind == wire::Probe::kKind && peers.lag(to) > 0 && !peers.is_doubted(to)) {
       wire::append(outbox(), wire::Alive{decoded.route});
     }
     return true;

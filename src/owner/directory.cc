@@ -112,6 +112,7 @@ void Directory::on_locate(const wire::Locate& locate) {
     const bool for_fetch = locate.tag == 0;
     const std::size_t count = record->locations.size();
     const std::size_t wanted = std::min({count, locate.limit, wire::kMostItems});
+    answer.unnamed = count - wanted;
     const std::size_t first = wanted < count ? random_.below(count) : 0;
     for (std::size_t i = 0; i < count; ++i) {
       const Location& location = record->locations[(first + i) % count];

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -30,9 +32,25 @@ struct Context {
 
   Duration length_of(Ticks count) const { return ticks_length(settings.timeout, count); }
 
+  void tick() { ticked_at[++ticks % ticked_at.size()] = now; }
+
+  // Those that this node has lived through, as far back as it remembers, and by the clock beyond.
+  Ticks ticks_since(Time then) const {
+    Ticks count = 0;
+    for (; count < std::min(ticks, ticked_at.size()); ++count) {
+      if (ticked_at[(ticks - count) % ticked_at.size()] <= then) return count;
+    }
+    return count == ticks ? count : std::max<Ticks>(count, (now - then) / length_of(1));
+  }
+
+  // Silence fails only those who have sat through it. One who came later may have come after a
+  // heal.
+  bool has_waited_out(Ticks since) const { return ticks - since >= kGiveUpAfter; }
+
   const Settings settings;
   Time now;
   Ticks ticks = 0;
+  std::array<Time, 32> ticked_at{};  // The latest of them.
   Random random;
   bool draining = false;  // The node takes no new primaries.
 };

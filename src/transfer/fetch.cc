@@ -79,14 +79,10 @@ void Fetch::unwatch(const Source& source) {
 void Fetch::on_holding(PeerId peer, const wire::In<wire::Holding>& holding) {
   Source* source = find_source(sources_, peer);
   if (source == nullptr) return;
-  // Only the answer to a Watch has introductions. Any other Holding may have come unasked.
-  if (source->state == Source::State::kAsked || !holding.items.empty()) {
-    tools_.peers.on_answered(peer);
-  }
   const bool whole = holding.holds == wire::Holds::kWhole || holding.holds == wire::Holds::kSeeding;
   const bool relays = swarm_ && holding.holds == wire::Holds::kPart;
+  if (search_) whole ? search_->on_claimed(peer) : search_->on_denied(peer);
   if (!whole && !relays) {
-    if (search_) search_->note_denial(peer);
     return lose_source(*source,
                        {ErrorCode::kObjectLost, Cause::kNoCopy, tools_.peers.address(peer)});
   }
@@ -119,30 +115,12 @@ void Fetch::on_watched_by(PeerId peer) {
 void Fetch::on_located(const wire::In<wire::Located>& located) {
   if (located.fate == wire::Fate::kFreed) return on_freed();
   if (!search_) return;
-  search_->on_answer();
   if (located.fate == wire::Fate::kDamaged) loss_.code = ErrorCode::kObjectCorrupt;
-  bool any_new = search_->note_holder(pusher_) && pusher_ != kSelf;
-  ask(pusher_);
-  for (const Address& holder : located.items) {
-    const PeerId peer = tools_.peers.id_of(holder);
-    any_new = search_->note_holder(peer) || any_new;
-    ask(peer);
-  }
-  bool progressing = swarm_ && swarm_->starved_for() < kAskAfter;
-  bool awaits_holders = false;
-  for (const Source& source : sources_) {
-    if (search_->take_denial(source.peer())) continue;
-    awaits_holders = true;
-    progressing = progressing || is_about_to_answer(source);
-  }
-  if (any_new || progressing || !search_->has_run_out(awaits_holders)) return;
-  awaits_holders ? give_up(loss_) : end(loss_);
-}
-
-// A holder that is alive is waited for, however late it was asked and however slow its link.
-bool Fetch::is_about_to_answer(const Source& source) const {
-  return source.state == Source::State::kAsked && search_->has_named(source.peer()) &&
-         tools_.peers.is_answering(source.peer());
+  search_->on_located(located);
+  search_->add_lead(pusher_);
+  for (const PeerId peer : barred_) search_->on_denied(peer);
+  if (sources_.empty() && search_->is_refuted() && !is_progressing()) return end(loss_);
+  for (const PeerId peer : search_->leads()) ask(peer);
 }
 
 void Fetch::on_owner_silent(const Failure& failure) {
@@ -151,11 +129,9 @@ void Fetch::on_owner_silent(const Failure& failure) {
   tools_.leases.watch(*this, ref_.id.owner, ref_.owner_node, waiters_.front().joined_);
 }
 
-// Silence fails only those who have sat through it. One who joined later may have come after a
-// heal.
 void Fetch::give_up(const Failure& failure) {
   const auto is_due = [&](const FetchWaiter& waiter) {
-    return tools_.context.ticks - waiter.joined_ >= kGiveUpAfter;
+    return tools_.context.has_waited_out(waiter.joined_);
   };
   if (waiters_.empty() || is_due(waiters_.back())) return end(failure);
   while (is_due(waiters_.front())) take_front(waiters_).on_fetched(failure);
@@ -226,9 +202,10 @@ void Fetch::on_missing(Source& source, std::uint32_t block) {
   lose_source(source, {code, Cause::kNoCopy, tools_.peers.address(source.peer())});
 }
 
-// It stays on as a holder to be asked, unless it was only a relay or others will do.
-void Fetch::on_suspect(Source& source) {
+// A suspect stays on as a holder to be asked, unless it was only a relay or others will do.
+void Fetch::on_doubted(Source& source) {
   const PeerId peer = source.peer();
+  if (!tools_.peers.is_suspect(peer)) return update_search(tools_.peers.silence(peer));
   if (source.state == Source::State::kAsked && search_) {
     if (!swarm_ || swarm_->has_room_for_neighbour() || peer == tools_.peers.id_of(ref_.home)) {
       return blame(tools_.peers.failure(ErrorCode::kObjectLost, peer));
@@ -256,7 +233,7 @@ void Fetch::remove_source(Source& source) {
 }
 
 void Fetch::lose_source(Source& source, const Failure& why) {
-  const Ticks already_waited = std::min(tools_.peers.silence(source.peer()), kSuspectAfter);
+  const Ticks already_waited = tools_.peers.silence(source.peer());
   const bool was_whole = source.is_whole();
   if (was_whole || why.node == ref_.home || why.code == ErrorCode::kObjectCorrupt) blame(why);
   remove_source(source);
@@ -269,23 +246,44 @@ void Fetch::blame(const Failure& why) {
   if (loss_.code != ErrorCode::kObjectCorrupt) loss_ = why;
 }
 
+// A doubt is no reason to search while blocks are landing, or if it is about the owner's own node.
+bool Fetch::is_in_good_hands(const Source& source) const {
+  const PeerId peer = source.peer();
+  if (!source.is_whole()) return false;
+  if (!tools_.peers.is_doubted(peer)) return true;
+  if (search_) return false;
+  return tools_.peers.address(peer) == ref_.owner_node ||
+         (swarm_ && swarm_->starved_for() < kDoubtAfter);
+}
+
 void Fetch::update_search(Ticks already_waited) {
-  if (std::ranges::any_of(sources_, &Source::is_whole)) {
+  const auto suffices = [this](const Source& source) { return is_in_good_hands(source); };
+  if (std::ranges::any_of(sources_, suffices)) {
     search_.reset();
   } else if (!search_) {
     search_ = std::make_unique<Search>(ref_, tools_.peers, already_waited);
     enlist(tools_.ticking, *this);
+    for (const Source& source : sources_) {
+      if (source.is_whole()) search_->add_lead(source.peer());
+    }
   }
 }
 
-void Fetch::tick() {
-  if (search_) search_->tick();
-  if (swarm_) {
-    swarm_->tick();
-    update_search();
-  } else if (!search_) {
-    ListHook<FetchTools::Ticking>::unlink();
+// Leads are asked again without waiting for the owner, who may be away for a moment itself.
+void Fetch::continue_search() {
+  search_->tick();
+  for (const PeerId peer : search_->leads()) {
+    if (!search_->is_denied(peer)) ask(peer);
   }
+  if (search_->is_exhausted() && !is_progressing()) give_up(loss_);
+}
+
+void Fetch::tick() {
+  if (search_) continue_search();
+  if (has_ended()) return;
+  if (swarm_) swarm_->tick();
+  update_search(swarm_ ? swarm_->starved_for() : 0);
+  if (!swarm_ && !search_) ListHook<FetchTools::Ticking>::unlink();
 }
 
 void Fetch::end(const Failure& failure) {

@@ -79,7 +79,7 @@ class Fetch final : public OwnerWatch,
   // Checks a block that has landed once more, and fetches it again if it has gone bad.
   void audit(std::uint32_t block);
 
-  void on_suspect(Source& source);
+  void on_doubted(Source& source);
   void on_unreachable(Source& source);
   void on_reset(PeerId peer);
   void on_owner_lost(const Failure& failure) override { end(failure); }
@@ -98,14 +98,16 @@ class Fetch final : public OwnerWatch,
   void want_again(std::uint32_t block);
   void on_mismatch(Source& source, std::uint32_t block);
 
-  bool is_about_to_answer(const Source& source) const;
   bool can_add(PeerId peer);
   Source& add_source(PeerId peer);
   void ask(PeerId peer);
   void unwatch(const Source& source);
   void remove_source(Source& source);
   void lose_source(Source& source, const Failure& why);
+  bool is_in_good_hands(const Source& source) const;
+  bool is_progressing() const { return swarm_ && swarm_->starved_for() < kSuspectAfter; }
   void update_search(Ticks already_waited = 0);
+  void continue_search();
   void blame(const Failure& why);
   void give_up(const Failure& failure);
 

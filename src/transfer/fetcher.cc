@@ -21,8 +21,8 @@ Fetch* Fetcher::find(const ObjectId& id) const {
 }
 
 void Fetcher::on_piece(PeerId peer, const wire::Piece& piece, std::uint64_t checksum) {
-  tools_.peers.on_answered(peer);
   const Receiver::Landed landed = tools_.receiver.land(peer, piece);
+  tools_.peers.on_piece(peer, landed.granted_at);
   if (landed.want == nullptr) return;
   auto& source = static_cast<Source&>(*landed.want);
   if (piece.is_missing()) return source.fetch.on_missing(source, landed.block);
@@ -33,8 +33,8 @@ void Fetcher::on_piece(PeerId peer, const wire::Piece& piece, std::uint64_t chec
   source.fetch.on_piece(source, landed.block, checksum, vouched);
 }
 
-void Fetcher::on_suspect(PeerId peer) {
-  for_each_source(peer, [](Source& source) { source.fetch.on_suspect(source); });
+void Fetcher::on_doubted(PeerId peer) {
+  for_each_source(peer, [](Source& source) { source.fetch.on_doubted(source); });
 }
 
 void Fetcher::on_reset(PeerId peer) {

@@ -23,7 +23,7 @@ class Fetcher {
   // `checksum` is of the bytes that were put at Receiver::place_of(), if there was such a place.
   void on_piece(PeerId peer, const wire::Piece& piece, std::uint64_t checksum);
 
-  void on_suspect(PeerId peer);
+  void on_doubted(PeerId peer);
   void on_reset(PeerId peer);
   void tick();
 

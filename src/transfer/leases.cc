@@ -8,7 +8,7 @@ using std::chrono::milliseconds;
 
 Leases::Lease& Leases::lease_of(OwnerId owner, const Address& node) {
   if (Lease* known = find_stable(leases_, owner)) return *known;
-  Lease& lease = find_or_make(leases_, owner, owner, peers_.id_of(node));
+  Lease& lease = find_or_make(leases_, owner, context_, owner, peers_.id_of(node));
   check_by(lease, context_.now + context_.settings.orphan_time / 4);
   return lease;
 }
@@ -77,12 +77,11 @@ bool Leases::is_fresh(const Copy& copy) const {
 
 void Leases::note_alive(OwnerId owner, Time then) {
   Lease* lease = find_stable(leases_, owner);
-  if (lease == nullptr || then < context_.now - context_.length_of(lease->silence)) return;
+  if (lease == nullptr) return;
   // Whatever else waits may need the owner itself, which others can reach and this node cannot.
   const auto& watches = lease->watches;
   if (watches.empty() || &watches.front() != &watches.back() || !lease->renewals.empty()) return;
-  lease->silence =
-      std::min<Ticks>(lease->silence, ((context_.now - then) / context_.length_of(1)) + 1);
+  lease->silence.on_proof(then);
 }
 
 std::uint32_t Leases::age_for_peer(const Copy& copy) {
@@ -112,19 +111,24 @@ void Leases::start_round(Lease& lease) {
       change = damaged ? wire::Change::kDamaged : wire::Change::kGone;
     }
   }
-  lease.ping = 0;
-  lease.round = Round{next_round_++, context_.now, {changes.begin(), changes.end()}};
+  lease.round = Round{send_report(lease, changes), context_.now, {changes.begin(), changes.end()}};
   lease.changes.resize(lease.changes.size() - count);
   if (lease.changes.empty()) lease.changes.shrink_to_fit();
   lease.unanswered_since = std::min(lease.unanswered_since, context_.now);
-  peers_.send(lease.node,
-              wire::Report{{lease.owner}, lease.round->number, context_.settings.incarnation},
-              lease.round->changes);
+}
+
+std::uint64_t Leases::send_report(Lease& lease, std::span<const wire::Reported> changes) {
+  peers_.send(lease.node, wire::Report{{lease.owner}, next_round_, context_.settings.incarnation},
+              changes);
+  lease.silence.on_asked(next_round_);
+  return next_round_++;
 }
 
 void Leases::on_confirm(const wire::Confirm& confirm) {
   Lease* lease = find_stable(leases_, confirm.route.owner);
-  if (lease == nullptr || !lease->round || lease->round->number != confirm.round) return;
+  if (lease == nullptr) return;
+  lease->silence.on_answered(confirm.round);
+  if (!lease->round || lease->round->number != confirm.round) return;
   finish_round(*lease, confirm.renews != 0);
 
   List<OwnerWatch> renewals;
@@ -141,10 +145,7 @@ void Leases::finish_round(Lease& lease, bool renews) {
   }
   if (renews) lease.renewed = lease.round->sent;
   lease.round.reset();
-  lease.ping = 0;
   lease.unanswered_since = kNever;
-  lease.silence = 0;
-  lease.wait.reset();
 }
 
 void Leases::on_owner_gone(PeerId peer, OwnerId owner) {
@@ -158,6 +159,7 @@ void Leases::on_owner_gone(PeerId peer, OwnerId owner) {
 void Leases::on_reset(PeerId peer) {
   for (auto& [owner, lease] : leases_) {
     if (lease->node != peer) continue;
+    lease->silence.on_reset();
     const bool urgent = lease->round && (lease->is_needed() || !peers_.is_suspect(peer));
     if (lease->round) {
       const auto& unconfirmed = lease->round->changes;
@@ -174,28 +176,31 @@ void Leases::tick() {
 
 void Leases::tick(Lease& lease) {
   if (!lease.is_needed()) {
-    lease.silence = 0;
+    lease.silence.restart();
     lease.wait.reset();
     return lease.ListHook<Watched>::unlink();
   }
-  if (peers_.is_behind_payload(lease.node, lease.ping)) return;  // Slow is not dead.
-  ++lease.silence;
-  if (lease.silence >= kAskAfter) start_round(lease);
-  if (lease.silence > kAskAfter) {
-    if (!lease.wait) lease.wait.emplace(peers_, lease.node);
-    const bool is_last_call = lease.silence == kGiveUpAfter - kBriefly;
-    if (lease.ping == 0 || is_last_call) lease.ping = peers_.ping(lease.node);
+  lease.silence.tick();
+  if (lease.silence.is_time_to_ask(kAskAfter)) {
+    lease.round ? static_cast<void>(send_report(lease, {})) : start_round(lease);
   }
-  if (lease.silence >= kGiveUpAfter) give_up_on(lease);
+  if (lease.silence.length() <= kAskAfter) return lease.wait.reset();
+  if (!lease.wait) lease.wait.emplace(peers_, lease.node);
+  if (is_given_up(lease)) give_up_on(lease);
 }
 
-// Each watch gets its full time, so one begun just after a heal is not failed for what went before.
+// The owner's answers share a link with its node's, so it is not blamed for that link's lag.
+bool Leases::is_given_up(const Lease& lease) const {
+  const Ticks lag = peers_.is_given_up(lease.node) ? 0 : peers_.lag(lease.node);
+  return lease.silence.length() >= kSilentAfter + lag;
+}
+
 void Leases::give_up_on(Lease& lease) {
   const Failure failure = peers_.failure(ErrorCode::kOwnerDied, lease.node);
   for (List<OwnerWatch>* list : {&lease.watches, &lease.renewals}) {
     List<OwnerWatch> due;
     for_each_member(*list, [&](OwnerWatch& watch) {
-      if (context_.ticks - watch.since_ < kGiveUpAfter) return;
+      if (!context_.has_waited_out(watch.since_)) return;
       watch.unlink();
       due.push_back(watch);
     });
@@ -214,12 +219,11 @@ void Leases::check(Lease& lease) {
   const Duration orphan_time = context_.settings.orphan_time;
   const bool unused = !lease.is_needed() && !store_.holds_any_of(lease.owner) &&
                       lease.changes.empty() && !lease.round;
-  const bool is_in_doubt = peers_.is_behind_payload(lease.node, lease.ping) ||
-                           (lease.is_needed() && lease.silence < kGiveUpAfter);
-  if (unused || (lease.unanswered_since <= context_.now - orphan_time && !is_in_doubt)) {
+  const Time long_ago = context_.now - orphan_time - context_.length_of(peers_.lag(lease.node));
+  const bool is_in_doubt = lease.is_needed() && !is_given_up(lease);
+  if (unused || (lease.unanswered_since <= long_ago && !is_in_doubt)) {
     return end(lease, peers_.failure(ErrorCode::kOwnerDied, lease.node));
   }
-  if (lease.round && lease.ping == 0) lease.ping = peers_.ping(lease.node);
   start_round(lease);
   Time orphaned = lease.unanswered_since + orphan_time;
   if (orphaned <= context_.now) orphaned = context_.now + context_.length_of(kAskAfter);

@@ -89,7 +89,7 @@ class Leases {
   };
 
   struct Lease : ListHook<Watched>, ListHook<Unreported> {
-    Lease(OwnerId id, PeerId at) : owner(id), node(at) {}
+    Lease(const Context& context, OwnerId id, PeerId at) : owner(id), node(at), silence(context) {}
 
     OwnerId owner;
     PeerId node;
@@ -97,15 +97,14 @@ class Leases {
 
     std::vector<wire::Reported> changes;
     std::optional<Round> round;
-    std::uint64_t ping = 0;  // Sent after an overdue round. The Confirm should precede its Pong.
     Time unanswered_since = kNever;
     Time check_at = kNever;
     bool has_ended = false;  // It lasts while its copies are being dropped.
 
     List<OwnerWatch> watches;
     List<OwnerWatch> renewals;
-    Ticks silence = 0;
-    std::optional<Peers::Wait> wait;  // Once it is suspect, in case the link is at fault.
+    Silence silence;
+    std::optional<Peers::Wait> wait;  // Once it is overdue, in case the link is at fault.
 
     bool is_needed() const { return !watches.empty() || !renewals.empty(); }
   };
@@ -116,8 +115,10 @@ class Leases {
   void add_change(Lease& lease, wire::Reported change);
   Time vouched(const Copy& copy) const;
   void start_round(Lease& lease);
+  std::uint64_t send_report(Lease& lease, std::span<const wire::Reported> changes);
   void finish_round(Lease& lease, bool renews);
   void tick(Lease& lease);
+  bool is_given_up(const Lease& lease) const;
   void give_up_on(Lease& lease);
   void check_by(Lease& lease, Time time);
   void check(Lease& lease);

@@ -10,11 +10,7 @@ Peers::Peers(const Context& context, Links& links) : context_(context), links_(l
 
 PeerId Peers::id_of(const Address& address) {
   const auto [entry, is_new] = ids_.try_emplace(address, static_cast<PeerId>(peers_.size()));
-  if (is_new) {
-    Peer& peer = peers_.emplace_back();
-    peer.id = entry->second;
-    peer.address = address;
-  }
+  if (is_new) peers_.emplace_back(context_, entry->second, address);
   return entry->second;
 }
 
@@ -32,63 +28,70 @@ void Peers::send_piece(PeerId id, wire::Piece piece, std::uint64_t offset) {
   links_.send_piece(id, piece, offset);
 }
 
-void Peers::on_answered(PeerId id) {
+void Peers::on_heard(PeerId id) {
   Peer& peer = at(id);
-  peer.heard = true;
-  peer.silence = 0;
+  peer.silence.on_heard();
+  peer.heard = context_.ticks;
   peer.trouble = Cause::kSilent;
-  peer.answered_at = context_.now;
-  peer.is_mid_piece = false;
 }
 
 void Peers::on_payload(PeerId id) {
-  on_answered(id);
+  on_heard(id);
   at(id).is_mid_piece = true;
 }
 
+void Peers::on_piece(PeerId id, Time granted) {
+  on_proof(id, granted);
+  on_heard(id);
+  at(id).is_mid_piece = false;
+}
+
+void Peers::on_pong(PeerId id) {
+  Peer& peer = at(id);
+  peer.silence.on_answered(++peer.pongs);
+  on_heard(id);
+}
+
+// A lost ping is replaced at once: after a cut, there is no time left to wait for the next.
 void Peers::on_reset(PeerId id, Cause cause) {
   Peer& peer = at(id);
   peer.trouble = cause;
   peer.held.clear();
-  peer.pongs = peer.pings;
   peer.is_mid_piece = false;
+  peer.silence.on_reset();
+  const bool lost_a_ping = std::exchange(peer.pongs, peer.pings) < peer.pings;
+  if (lost_a_ping && peer.waits > 0) ping(id);
 }
 
 std::uint64_t Peers::ping(PeerId id) {
+  Peer& peer = at(id);
   send(id, wire::Ping{});
-  return ++at(id).pings;
+  peer.silence.on_asked(++peer.pings);
+  return peer.pings;
 }
 
-bool Peers::is_answering(PeerId id) const {
-  return context_.now - at(id).answered_at < context_.length_of(kAskAfter);
-}
-
-bool Peers::is_behind_payload(PeerId id, std::uint64_t ping) const {
-  return !has_ponged(id, ping) && is_answering(id);
-}
-
-// One reset proves nothing: it is also how two nodes that dialed each other settle on one link.
+// Suspicion costs a transfer its place, so even an old answer puts it off. And one reset proves
+// nothing: it is also how two nodes that dialed each other settle on one link.
 bool Peers::is_suspect(PeerId id) const {
   const Peer& peer = at(id);
-  return peer.silence >= kSuspectAfter ||
-         (peer.trouble != Cause::kSilent && peer.trouble != Cause::kReset);
+  return std::min(peer.silence.length(), context_.ticks - peer.heard) >= kSuspectAfter ||
+         is_given_up(id) || (peer.trouble != Cause::kSilent && peer.trouble != Cause::kReset);
 }
 
 std::vector<PeerId> Peers::tick() {
-  std::vector<PeerId> suspects;
+  std::vector<PeerId> doubted;
   for_each_member(watched_, [&](Peer& peer) {
     if (peer.waits == 0) {
-      peer.silence = 0;
-      peer.heard = false;
+      peer.silence.restart();
       return peer.unlink();
     }
     // A sender's pings wait behind its payload, so on a slow link it must be answered unasked.
     if (std::exchange(peer.is_mid_piece, false)) send(peer.id, wire::Ack{0});
-    if (std::exchange(peer.heard, false)) return;
-    if (++peer.silence % kAskAfter == 0) ping(peer.id);
-    if (is_suspect(peer.id)) suspects.push_back(peer.id);
+    peer.silence.tick();
+    if (peer.silence.is_time_to_ask(kPingAfter)) ping(peer.id);
+    if (is_doubted(peer.id)) doubted.push_back(peer.id);
   });
-  return suspects;
+  return doubted;
 }
 
 }  // namespace plasmid

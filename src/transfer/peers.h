@@ -9,7 +9,7 @@
 
 #include "base/list.h"
 #include "base/map.h"
-#include "transfer/context.h"
+#include "transfer/silence.h"
 #include "wire/codec.h"
 #include "wire/failure.h"
 #include "wire/frame.h"
@@ -36,17 +36,19 @@ class Links {
 
 class Peers {
   struct Peer : ListHook<Peer> {
-    PeerId id{};
+    Peer(const Context& context, PeerId number, const Address& at)
+        : id(number), address(at), silence(context) {}
+
+    PeerId id;
     Address address;
     std::uint32_t waits = 0;
     Buffer held;  // To go with whatever is sent next.
     std::uint32_t exchanges = 0;
-    Ticks silence = 0;
+    Silence silence;
+    Ticks heard = 0;
     std::uint64_t pings = 0;
     std::uint64_t pongs = 0;
-    Time answered_at;
     bool is_mid_piece = false;  // Payload has come since the last tick, but not all of its piece.
-    bool heard = false;         // Since the last tick.
     Cause trouble = Cause::kSilent;  // How its link last failed, unless it was heard since.
   };
 
@@ -108,26 +110,32 @@ class Peers {
   Buffer take_sent_to_self() { return std::exchange(to_self_, {}); }
   bool has_sent_to_self() const { return !to_self_.empty(); }
 
-  // Only an answer is a sign of life. A peer's own requests go on arriving when nothing reaches it.
-  void on_answered(PeerId id);
+  // Only answers count, and Silence says for how much.
+  void on_heard(PeerId id);
+  void on_proof(PeerId id, Time asked) { at(id).silence.on_proof(asked); }
   void on_payload(PeerId id);
-  void on_pong(PeerId id) { ++at(id).pongs; }
+  void on_piece(PeerId id, Time granted);
+  void on_pong(PeerId id);
   void on_reset(PeerId id, Cause cause);
 
   // Returns the ping's number.
   std::uint64_t ping(PeerId id);
   bool has_ponged(PeerId id, std::uint64_t ping) const { return at(id).pongs >= ping; }
-  // The peer is answering, and yet that ping has not come back: so neither can anything sent since.
-  bool is_behind_payload(PeerId id, std::uint64_t ping) const;
 
-  // Counts silence and asks for signs of life. Returns the watched peers that are suspect.
+  // Counts silence and asks for signs of life. Returns the watched peers that are doubted.
   std::vector<PeerId> tick();
   bool idle() const { return watched_.empty(); }
 
   bool is_awaited(PeerId id) const { return at(id).waits > 0; }
-  bool is_answering(PeerId id) const;
+  bool holds_credit(PeerId id) const { return at(id).exchanges > 0; }
+  Ticks silence(PeerId id) const { return at(id).silence.length(); }
+  // For how long messages to or from it have been queued behind others.
+  Ticks lag(PeerId id) const { return at(id).silence.lag(); }
+
+  // Each implies those before it.
+  bool is_doubted(PeerId id) const { return silence(id) >= kDoubtAfter || is_suspect(id); }
   bool is_suspect(PeerId id) const;
-  Ticks silence(PeerId id) const { return at(id).silence; }
+  bool is_given_up(PeerId id) const { return silence(id) >= kSilentAfter; }
 
   // Blames a peer that does not answer.
   Failure failure(ErrorCode code, PeerId id) const { return {code, at(id).trouble, address(id)}; }

@@ -129,7 +129,7 @@ void PushQueues::on_reset(PeerId peer) {
 std::vector<PeerId> PushQueues::tick() {
   std::vector<PeerId> silent;
   for (Queue& queue : active_) {
-    if (peers_.silence(queue.peer) >= kGiveUpAfter && fail_older_than(queue, kGiveUpAfter)) {
+    if (peers_.is_given_up(queue.peer) && fail_older_than(queue, kGiveUpAfter)) {
       silent.push_back(queue.peer);
     }
   }

@@ -1,9 +1,11 @@
-// A fetch's questions to the owner, for as long as it knows of no whole copy that answers.
+// The hunt for a whole copy, for as long as a fetch knows of none that answers. It asks the owner
+// who might have one, and keeps count of which of those leads may still come good.
 #pragma once
 
-#include <algorithm>
-#include <boost/container/flat_set.hpp>
 #include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
 
 #include "transfer/peers.h"
 #include "wire/owner_messages.h"
@@ -13,61 +15,52 @@ namespace plasmid {
 class Search {
  public:
   // One deadline serves the whole fetch, so the silence that led here counts toward it.
-  Search(const Ref& ref, Peers& peers, Ticks already_waited)
-      : id_(ref.id), peers_(peers), owner_node_(peers.id_of(ref.owner_node)), age_(already_waited) {
-    ask();
-  }
+  Search(const Ref& ref, Peers& peers, Ticks already_waited);
 
-  void tick() {
-    ++age_;
-    if (!asking_) ask();
-  }
+  void tick();
+  void on_reset(PeerId peer);
+  // Its items become leads.
+  void on_located(const wire::In<wire::Located>& located);
 
-  // Soon it has asked every holder there is. Not while the owner is out of reach, or a whole swarm
-  // would ask them all at once when it came back.
-  void on_answer() {
-    asking_ = false;
-    limit_ = std::min(4 * limit_, wire::kMostItems);
-  }
+  void add_lead(PeerId peer);
+  // It has no whole copy, or only a bad one. That holds until it says otherwise.
+  void on_denied(PeerId peer);
+  void on_claimed(PeerId peer);
 
-  void on_reset(PeerId peer) {
-    if (peer == owner_node_ && asking_) ask();
-  }
+  std::vector<PeerId> leads() const;
+  bool is_denied(PeerId peer) const { return leads_.at(peer).denied; }
 
-  // True the first time that the owner names this holder.
-  bool note_holder(PeerId holder) {
-    const bool is_new = named_.insert(holder).second;
-    if (is_new) last_named_ = age_;
-    return is_new;
-  }
-  bool has_named(PeerId holder) const { return named_.contains(holder); }
-
-  // A holder has said that it has no copy. That holds until it is asked again.
-  void note_denial(PeerId holder) { denied_.insert(holder); }
-  bool take_denial(PeerId holder) { return denied_.erase(holder) > 0; }
-
-  // With no holder left to hear from, there is only a report on its way to wait for.
-  bool has_run_out(bool awaits_holders) const {
-    if (!awaits_holders) return age_ >= kReportWithin + kAskAfter;
-    return age_ >=
-           std::max(kGiveUpAfter, last_named_ + kAskAfter);  // The owner may have been late.
-  }
+  // The owner has named every holder, and each has denied having a copy...
+  bool is_refuted() const;
+  // ...or has had its time to answer.
+  bool is_exhausted() const;
 
  private:
-  void ask() {
-    peers_.send(owner_node_, wire::Locate{{id_.owner}, 0, id_.number, limit_});
-    asking_ = true;
-  }
+  static constexpr std::uint64_t kFirstLimit = 4;
+
+  struct Lead {
+    Lead(Peers& peers, PeerId id, Ticks now, Ticks spent)
+        : wait(peers, id), found_at(now), head_start(spent) {}
+
+    Peers::Wait wait;
+    Ticks found_at;
+    Ticks head_start;  // Of silence, since it may have failed together with the first holder.
+    bool denied = false;
+  };
+
+  void ask();
+  bool knows_every_holder() const;
+  bool has_had_its_time(PeerId peer, const Lead& lead) const;
 
   ObjectId id_;
   Peers& peers_;
   PeerId owner_node_;
   Ticks age_;
-  Ticks last_named_ = 0;
-  bool asking_ = false;
-  std::uint64_t limit_ = 4;
-  boost::container::flat_set<PeerId> named_;
-  boost::container::flat_set<PeerId> denied_;
+  std::optional<Ticks> asked_at_;   // While a question is open.
+  std::optional<Ticks> listed_at_;  // When the last question that got the whole list was sent.
+  std::uint64_t limit_ = kFirstLimit;
+  Ticks partial_lists_ = 0;
+  std::map<PeerId, Lead> leads_;
 };
 
 }  // namespace plasmid

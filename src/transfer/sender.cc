@@ -23,6 +23,7 @@ bool Sender::on_ack(PeerId peer, const wire::Ack& ack) {
   if (outlet == nullptr || ack.pieces > outlet->unacknowledged.size()) return false;
   for (std::uint64_t i = 0; i < ack.pieces; ++i) {
     outlet->unacknowledged.front().charge.note_delivery();
+    peers_.on_proof(peer, outlet->unacknowledged.front().charge.since());
     outlet->unacknowledged.pop_front();
     outlet->has_delivered = true;
   }

@@ -24,8 +24,8 @@ Transfer::Transfer(const Settings& settings, MutableBytes memory, Links& links, 
       arrivals(context, peers, store, admission, fetcher, leases) {}
 
 bool Transfer::on_message(PeerId peer, const wire::Message& message) {
-  using Answers = wire::Kinds<wire::Pong, wire::Ack, wire::Confirm, wire::Located>;
-  if (Answers::include(message)) peers.on_answered(peer);
+  using Answers = wire::Kinds<wire::Ack, wire::Confirm, wire::Located>;
+  if (Answers::include(message)) peers.on_heard(peer);
   return wire::TransferKinds::include(message) ? on_peer_message(peer, message)
                                                : on_owner_message(peer, message);
 }
@@ -133,8 +133,8 @@ void Transfer::audit(const wire::Doubt& doubt) {
 }
 
 std::vector<PeerId> Transfer::tick() {
-  ++context.ticks;
-  const std::vector<PeerId> suspects = peers.tick();
+  context.tick();
+  const std::vector<PeerId> doubted = peers.tick();
   leases.tick();
   fetcher.tick();
   arrivals.tick();
@@ -142,15 +142,25 @@ std::vector<PeerId> Transfer::tick() {
   excerpts.tick();
   admission.expire();
   std::vector<PeerId> silent = pushes.tick();
-  for (const PeerId peer : suspects) {
-    fetcher.on_suspect(peer);
-    // Only a reset gets back the credit and the pins that a silent peer holds.
-    const Ticks silence = peers.silence(peer);
-    const bool listed = std::ranges::find(silent, peer) != silent.end();
-    if (silence > 0 && silence % kGiveUpAfter == 0 && !listed) silent.push_back(peer);
+  for (const PeerId peer : doubted) {
+    fetcher.on_doubted(peer);
+    if (needs_reset(peer) && std::ranges::find(silent, peer) == silent.end())
+      silent.push_back(peer);
   }
   for (const PeerId peer : silent) peers.links().disconnect(peer);
   return silent;
+}
+
+// Only a reset gets back the credit and the pins that a silent peer holds. If others may be waiting
+// for that credit, it comes early.
+bool Transfer::needs_reset(PeerId peer) const {
+  const auto is_short = [this](Direction direction) {
+    return budget.used(direction) + Budget::kSmallest / 2 > budget.half();
+  };
+  if (peers.is_suspect(peer) && peers.holds_credit(peer)) {
+    if (is_short(Direction::kSending) || is_short(Direction::kReceiving)) return true;
+  }
+  return peers.is_given_up(peer) && peers.silence(peer) % kSilentAfter == 0;
 }
 
 bool Transfer::needs_ticks() const {

@@ -66,6 +66,7 @@ struct Transfer {
  private:
   bool on_peer_message(PeerId peer, const wire::Message& message);
   bool on_owner_message(PeerId peer, const wire::Message& message);
+  bool needs_reset(PeerId peer) const;
 };
 
 }  // namespace plasmid

@@ -75,6 +75,7 @@ struct Located {
   std::uint64_t tag;
   std::uint64_t number;
   Fate fate;
+  std::uint64_t unnamed = 0;  // Because of the limit.
 };
 
 struct Free {

@@ -46,7 +46,7 @@ const Table kOfNodesAndOwners{
     {34, {40, 8}},    // Drop
     {35, {40, 0}},    // Dropped
     {36, {56, 0}},    // Locate
-    {37, {56, 18}},   // Located
+    {37, {64, 18}},   // Located
     {38, {40, 8}},    // Free
     {39, {40, 0}},    // Freed
     {40, {8, 0}},     // OwnerGone

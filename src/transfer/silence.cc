@@ -1,0 +1,47 @@
+#include "transfer/silence.h"
+
+#include <algorithm>
+
+namespace plasmid {
+
+void Silence::tick() {
+  ++proof_age_;
+  ++length_;
+}
+
+void Silence::restart() {
+  proof_age_ = length_ = 0;
+  queued_since_ = kNever;
+}
+
+bool Silence::is_time_to_ask(Ticks interval) const {
+  return proof_age_ >= interval &&
+         (open_.empty() || context_.ticks_since(open_.back().sent) >= interval);
+}
+
+void Silence::on_answered(std::uint64_t question) {
+  const auto answered = std::ranges::find(open_, question, &Question::number);
+  if (answered == open_.end()) return;
+  on_proof(answered->sent);
+  open_.erase(open_.begin(), answered + 1);
+  if (open_.empty()) queued_since_ = kNever;
+  on_heard();
+}
+
+void Silence::on_reset() {
+  open_.clear();
+  queued_since_ = kNever;
+}
+
+void Silence::on_proof(Time asked) {
+  proof_age_ = std::min(proof_age_, context_.ticks_since(asked));
+  length_ = std::min(length_, proof_age_);
+}
+
+void Silence::on_heard() {
+  if (open_.empty()) return;
+  queued_since_ = std::min(queued_since_, context_.now);
+  if (context_.now - queued_since_ > context_.length_of(3) / 2) length_ = 0;
+}
+
+}  // namespace plasmid
