@@ -1,6 +1,7 @@
 #include "sim/checks/primaries.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "sim/describe.h"
 
@@ -89,6 +90,7 @@ bool Primaries::could_be_replicated(const Call& call, const Object& object) cons
   if (!run_.scenario.is_roomy() || !was_sound(home) || count_holders(object, is_damaged) > 0) {
     return false;
   }
+  if (count_holders(object, std::mem_fn(&Presence::is_visible)) == 0) return false;
   std::uint64_t sound = 0;
   for (NodeId node = 0; node < run_.scenario.nodes && sound < call.copies; ++node) {
     sound += was_sound(node) ? 1 : 0;
