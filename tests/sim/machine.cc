@@ -50,7 +50,7 @@ Machine::~Machine() {
   world_.catalog.owner(core_.resident()).ended = run_.now();
   world_.primaries.on_node_died(id_);
   world_.census.on_node_died(id_);
-  world_.calls.on_step(id_, false, false);
+  world_.calls.on_step(id_, false);
 }
 
 Client& Machine::add_client() {
@@ -78,10 +78,7 @@ Time Machine::step() {
   world_.primaries.take(id_, core_.transfer().store, core_.transfer().context.draining);
   world_.census.take(id_, core_.transfer().store);
   const Budget& budget = core_.transfer().budget;
-  const bool is_at_ceiling =  // Which excuses a delay only under the smallest budget.
-      run_.scenario.inflight_bytes == kMiB &&
-      budget.used(Direction::kReceiving) + Layout::kLargestSmallObject > budget.half();
-  world_.calls.on_step(id_, !core_.transfer().admission.idle(), is_at_ceiling);
+  world_.calls.on_step(id_, !core_.transfer().admission.idle());
   if (budget.peak() > run_.scenario.inflight_bytes) {
     run_.violate("4a budget", "n{} admits to a peak over its budget", id_);
   }

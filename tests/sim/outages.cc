@@ -48,15 +48,11 @@ Time Outages::severed_since(const Path& path) const {
   return kNever;
 }
 
-Time Outages::last_heal(const Path& path) const {
+Time Outages::last_broken(const Path& path, Time until) const {
   Time last;
   for (const Outage& outage : all_) {
-    if (outage.end == kNever || outage.end <= last || !breaks(outage, path)) continue;
-    const auto bars_answers = [&](const Outage& other) {
-      return other.begin <= outage.end && outage.end < other.end &&
-             cuts(other, path.far, path.near);
-    };
-    if (std::ranges::none_of(all_, bars_answers)) last = outage.end;
+    if (outage.begin > until || !breaks(outage, path)) continue;
+    last = std::max(last, std::min(outage.end, until));
   }
   return last;
 }

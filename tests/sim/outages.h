@@ -48,9 +48,8 @@ class Outages {
   // The same, counting only outages that no third node can get around.
   Time severed_since(const Path& path) const;
 
-  // When an outage of the path last ended with the way back open. Old answers may then arrive, even
-  // from a node that has died or been cut off one way since.
-  Time last_heal(const Path& path) const;
+  // The last moment, up to `until`, at which the path was broken.
+  Time last_broken(const Path& path, Time until) const;
 
   // The longest break in the path that reaches past `since`, with breaks that leave no time to
   // recover in between counted as one.

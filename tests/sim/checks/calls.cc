@@ -142,8 +142,7 @@ void Calls::on_worker_ended(OwnerId worker) {
   pending_.erase(pending_.lower_bound({worker, 0}), pending_.upper_bound({worker, ~wire::Tag{0}}));
 }
 
-void Calls::on_step(NodeId node, bool is_crowded, bool is_at_ceiling) {
-  deadlines_.on_step(node, is_at_ceiling);
+void Calls::on_step(NodeId node, bool is_crowded) {
   crowding_[node] = is_crowded ? kNever : std::min(crowding_[node], run_.now());
 }
 

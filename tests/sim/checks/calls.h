@@ -21,7 +21,7 @@ class Calls {
   void on_request(NodeId node, OwnerId worker, const wire::Message& message);
   void on_reply(OwnerId worker, const wire::Message& message);
   void on_worker_ended(OwnerId worker);
-  void on_step(NodeId node, bool is_crowded, bool is_at_ceiling);
+  void on_step(NodeId node, bool is_crowded);
 
   // One that a running node should still answer, if there is any. A push may wait for room forever.
   const Call* unanswered() const;

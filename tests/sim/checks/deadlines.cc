@@ -4,12 +4,6 @@
 
 namespace plasmid::sim {
 
-void Deadlines::on_step(NodeId node, bool is_at_ceiling) {
-  Ceiling& ceiling = ceilings_[node];
-  if (ceiling.reached < run_.now() - run_.scenario.tick()) ceiling.last_held_up = run_.now();
-  ceiling.reached = is_at_ceiling ? std::min(ceiling.reached, run_.now()) : kNever;
-}
-
 void Deadlines::check(Call& call) {
   const Time long_ago = run_.now() - run_.scenario.timeout;
   if (call.start >= long_ago || call.items.empty() || call.kind == Call::Kind::kReplicate) return;
@@ -27,34 +21,32 @@ void Deadlines::check(Call& call) {
 }
 
 Time Deadlines::decided_since(const Call& call, const Call::Item& item) const {
-  if (call.is_sending()) return silent_since({call.node, item.reader});
+  if (call.is_sending()) return outages_.broken_since({call.node, item.reader});
   const Object& object = item.object;
   const Path to_owner = object.path_to_owner(item.reader);
-  const Time owner_lost = std::min(object.owner.ended, silent_since(to_owner));
-  if (outages_.longest_break(to_owner, run_.now() - run_.scenario.timeout) > Duration{}) {
-    return owner_lost;
-  }
-  if (call.kind != Call::Kind::kGet) return call.start;  // It needs only the owner.
+  const Time owner_lost = std::min(object.owner.ended, outages_.broken_since(to_owner));
+  const Duration timeout = run_.scenario.timeout;
+  const Time owner_back = outages_.last_broken(to_owner, run_.now());
+  if (call.kind != Call::Kind::kGet) return std::min(owner_lost, owner_back);  // It needs no more.
   const Presence& here = object.presences.at(item.reader);
-  return std::min(
-      {owner_lost, here.is_visible() ? here.stays.back().begin : kNever, lost_since(item)});
+  if (here.is_visible()) return std::min(owner_lost, std::max(here.stays.back().begin, owner_back));
+  // Only the owner knows the holders. It has half a timeout to name them, and may then be away.
+  const Time lost = std::max(lost_since(item), call.start);
+  if (lost == kNever) return owner_lost;
+  const bool was_away = outages_.last_broken(to_owner, lost + timeout / 2) > lost - timeout / 10;
+  return std::min(owner_lost, was_away ? std::max(lost, owner_back) : lost);
 }
 
-Time Deadlines::silent_since(const Path& path) const {
-  return std::max(outages_.broken_since(path), outages_.last_heal(path));
-}
-
-// Since when every copy has been gone or silent, no block has landed, and the budget has let it
-// ask.
+// Since when every copy has been gone or silent, and no block has landed.
 Time Deadlines::lost_since(const Call::Item& item) const {
   const Object& object = item.object;
   const Time long_ago = run_.now() - run_.scenario.timeout;
-  Time since =
-      std::max(object.presences.at(item.reader).last_block, ceilings_[item.reader].last_held_up);
+  Time since = object.presences.at(item.reader).last_block;
   for (const auto& [node, holder] : object.presences) {
     if (since >= long_ago) break;
     if (holder.whole_until <= since) continue;
-    since = std::max(since, std::min(holder.whole_until, silent_since({item.reader, node})));
+    const Time silent = outages_.broken_since({item.reader, node});
+    since = std::max(since, std::min(holder.whole_until, silent));
   }
   return since;
 }

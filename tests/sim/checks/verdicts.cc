@@ -64,20 +64,15 @@ bool Verdicts::has_cause(const Call& call, const Call::Item& item, const Failure
   }
 }
 
-// Not if a holder that the owner had recorded was sound and within reach for all of the call. A
-// short break is forgiven, unless another holder's silence has used up the time.
+// Not if a holder that the owner had recorded was sound, and within reach but for a short break.
 bool Verdicts::is_lost(const Call& call, const Call::Item& item) const {
-  const bool is_time_spent = std::ranges::any_of(item.object.presences, [&](const auto& entry) {
-    return was_unreachable({item.reader, entry.first}, call.start);
-  });
-  const Duration forgiven = is_time_spent ? Duration(1) : run_.scenario.timeout / 2;
   return std::ranges::none_of(item.object.presences, [&](const auto& entry) {
     const Presence& holder = entry.second;
     const bool is_staged = call.kind == Call::Kind::kSeal && holder.node == call.node &&
                            holder.whole_until >= run_.now();
     const bool is_recorded = holder.is_visible() && holder.recorded <= call.start;
     return (is_staged || is_recorded) && !holder.was_damaged &&
-           outages_.longest_break({item.reader, holder.node}, call.start) < forgiven;
+           !was_unreachable({item.reader, holder.node}, call.start);
   });
 }
 
