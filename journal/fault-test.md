@@ -57,7 +57,8 @@ Each correction has a test with a record that must still be caught.
    Of the 31 violations in the older record, it still caught 30.
 4. It looked for leaks while a cut was still in force: `tc` had taken over 30 s, and the schedule ran past the round's end.
 
-Twice it was loosened to follow a new line under "Not promised": old answers, and no second `T/2` of grace.
+Twice it was loosened to follow a new line under "Not promised": old answers, and no second `T/2` of grace. Both were
+[taken back](#holding-it-to-the-timeout-itself).
 
 ## The repeat on 9828ce7
 After the later fixes, someone who wrote neither the system nor the checker ran this once, with the test unchanged:
@@ -95,8 +96,8 @@ After the later fixes, someone who wrote neither the system nor the checker ran 
 The run on 20 machines was **not repeated**, as none could be had. So the last result on separate machines is still the one with
 51 violations, whose fixes have been checked on one machine only. `32651b4`, on restoring spilled copies, came after this run.
 
-### Where the rules are weaker than the README's promises
-Each made-up record below passes the checker. Where a stricter rule could be written, a throwaway script held this run's records to it.
+### Where the rules were weaker than the README's promises
+Each made-up record below passed the checker of that time. Where a stricter rule could be written, a throwaway script held this run's records to it.
 
 | A made-up record that passes | In this run |
 |---|---|
@@ -121,9 +122,84 @@ Of the README's five promises, equal shares are not checked at all, and the budg
 senders at most. No bits are flipped, so the checksum never has to catch anything. Order is checked only within two calls of
 one worker. Besides what [the rules](../docs/fault-test.md) list, `--orphan-time`, promotion (6c) and quotas are not checked.
 
-## Left
-Checking 240 s of 20 hosts takes two minutes of CPU, against a few seconds for an ordinary round. Spilling, drains, scopes
-and the time that a repair takes are not covered.
-
 ## After the last fix
 `plasmid bench faults --rounds 36 --parallel 6` at e416a73, with `make test` running beside it: 2,501 faults, no violation.
+
+## Holding it to the timeout itself
+The guarantees had been narrowed until the test passed. So the promises were listed once more, by someone who had neither
+read the system nor written the checker, and the rule became: an error within `T` of the failure, or of the call's start.
+
+| The made-up record | Now caught because | Its story in `test_fault_checker.py` |
+|---|---|---|
+| lost with two copies and no fault | as many nodes must be gone as there were copies | `lost_with_two_copies_and_no_fault` |
+| two copies lost, reported after 9 s | an error must come within `T` of the last failure's start | `a_late_report_of_the_loss_of_two_copies` |
+| holders died 20 s apart | a loss that there was `4 T` to repair does not count | `lost_although_there_was_time_for_a_repair` |
+| late, with a pause of the owner | the owner's and the holders' deadlines both apply | `a_late_report_of_a_loss_while_the_owner_pauses` |
+| 8 s after the owner came back | as the second | `a_report_long_after_the_owner_came_back` |
+| the second holder paused for 0.1 s | every holder has `T/2` | `lost_to_a_short_fault_of_the_second_holder` |
+| a gather with a healthy object | that object has `T` after its own last fault | `a_late_report_in_a_gather_with_a_healthy_object` |
+
+The last rule and the `4 T` are a test's numbers for "eventually". They suit this load, and are not promises. An eighth gap turned
+up: any other reader that had asked for a lost object counted as a possible holder for good, and switched its deadline off.
+
+The earlier loosenings, reviewed:
+
+| Commit | Verdict |
+|---|---|
+| `729fb4a`, `4ee656d`: a new deadline after an old answer | Taken back. Each fault has `T` from its own start. Two faults with an answer between them are still not added up: no node could tell that from a heal |
+| `e294249`: no grace for a second holder | Taken back |
+| `729fb4a`: a node that cannot send still hears | Kept: it is true |
+| `4bfb755`: leaks are looked for after the last fault | Kept: nodes that could not be judged are counted |
+
+### Scarce rounds
+Full stores make eviction an explanation for much, so they got rounds of their own, and the ample ones kept their schedules.
+Bits are flipped only in objects that carry a mark: a flip at random could not be traced to its object, and would have
+excused any `ObjectCorrupt`. The spill file is in `/dev/shm`, since a shared disk's stalls cannot be told from a node's. Neither
+alternative was built.
+
+To see that the new rules bite on real traffic, one true record (seed 4, 6 violations, all of deadlines) was falsified:
+
+| Lie | New violations |
+|---|---|
+| no bits were flipped | 81 errors without a cause, 12 of wrong bytes |
+| every get had `verify=True` | 6 |
+| every flip was in the spill file | 12 |
+| every kill followed a drain | 2 |
+| every scatter had `copies=2` | 125 |
+| objects were twice as large; half as large | 407 over the quota; 25 refused under it |
+
+### Runs
+`plasmid bench faults --rounds 6 --parallel 3`, with and without `--scarce`, both at once, on a machine busy with other work.
+
+| Stores | Faults | Hosts stalled | Violations |
+|---|---|---|---|
+| ample, the old checker and load | 407 | 2% | 0 |
+| ample | 407 | 13% | 8 late errors, and 1 by the mistake on repairs below |
+| scarce | 471 | 12% | 55 late errors, and 3 long calls by the mistakes below |
+| ample, mistakes mended | 407 | 53% | 0 |
+| scarce, mistakes mended | 410 | 52% | 7 late errors |
+| ample again | 406 | 55% | 0 |
+| scarce again | 407 | 54% | 0 |
+
+No deadline was fixed between these. **The zeros come from the stalls**, which are taken off every wait; the report now warns of
+that. No run had wrong bytes, a lost object, an error without a cause, a leak or a crash, with 10,095 bits flipped and 205 nodes
+drained and killed.
+
+| Found, with `T` = 2 s | Error after |
+|---|---|
+| The last holder goes, and the owner a little later: the get waits `T` for the owner anew | 2.25 to 2.66 s |
+| A get or scatter that waits for room does not hear of a death or a free | up to 4.1 s; 48 of the 55 had calls waiting for room on their node |
+| `verify=True` on a damaged copy, with the owner's node dead: once | 2.96 s |
+| A stream in a tight store, with the owner's node dead: once | 2.84 s |
+| `ObjectFreed`, for a get begun just before the owner's cut healed: once, in a trial round of 30 s | 2.37 s |
+
+The test's own mistakes, each mended after its first run:
+
+1. It demanded a repair while the only holder, on the owner's node, was cut off from all the others.
+2. It gave a stream larger than the store `5 T` in all, though it meets one fault after another. Each step has that now.
+3. Workers kept their views when the traffic ended, and a 5 MB get found no room between 3 MiB of them. It was still waiting
+   11 s after its object was freed, which is the second finding again.
+4. Drains were given no time in the schedule, so it overran, and 7 of 48 nodes could not be judged for leaks.
+
+Left: [what the rules do not check](../docs/fault-test.md), and a run of the new rules on separate machines. Checking 240 s of 20
+hosts took two minutes of CPU with the old rules, against a few seconds for an ordinary round.

@@ -17,7 +17,9 @@ def test_the_promises_hold_while_nodes_fail_under_load(tmp_path, stores):
     subprocess.run(command, check=True)
 
     events = list(record.read(tmp_path))
-    assert checker.check(events).exercised[Promise.RIGHT_BYTES]
+    exercised = checker.check(events).exercised
+    assert exercised[Promise.RIGHT_BYTES]
+    assert not stores or (exercised[Promise.DAMAGE] and exercised[Promise.SPILL])
     # The faults did bite: a checker that is not told of them objects.
     unexplained = checker.check(e for e in events if e["event"] not in ("fault", "stall"))
     assert Promise.JUSTIFIED in {promise for promise, _ in unexplained.violations}

@@ -18,6 +18,7 @@ from plasmid.bench.network import can_make_namespaces
 from plasmid.bench.report import BenchError, print_table, progress
 
 _SHOWN_PER_PROMISE = 8
+_BUSY = 0.2  # Of the hosts' time.
 
 
 def add_options(add: Callable[..., object]) -> None:
@@ -82,6 +83,8 @@ def _report(verdict: Verdict, records: Path | str) -> dict[str, object]:
         for promise in Promise
     ]
     print_table("Promises", promises)
+    if verdict.totals["host seconds stalled"] > _BUSY * verdict.totals["host seconds"]:
+        print("\nThis machine was so busy that its stalls may have excused late errors.")
     for promise in broken:
         print(f"\nViolated: {promise}")
         texts = [text for which, text in verdict.violations if which == promise]
