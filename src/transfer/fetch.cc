@@ -12,6 +12,9 @@ constexpr std::uint8_t kMostSetbacks = 100;
 
 std::optional<Range> Source::choose() { return fetch.choose(*this); }
 void Source::on_granted(std::uint32_t block) { fetch.on_granted(*this, block); }
+std::uint64_t Source::share() const {
+  return fetch.swarm_ ? fetch.swarm_->share_of(*this) : Want::share();
+}
 
 void FetchWaiter::stop_waiting() {
   if (!is_linked()) return;
@@ -29,7 +32,7 @@ Fetch::Fetch(FetchTools& tools, const Ref& ref, Pin copy, Lane lane)
   // Whatever a forged ref says, the node that is asked must be the one whose silence is counted.
   ref_.owner_node = tools.peers.address(tools.leases.node_of(ref.id.owner));
   if (copy_->layout().is_small()) return;
-  swarm_ = std::make_unique<Swarm>(tools, *copy_, sources_, lane);
+  swarm_ = std::make_unique<Swarm>(tools, ref, *copy_, sources_, lane);
   tools.ticking.push_back(*this);
 }
 
@@ -97,8 +100,10 @@ void Fetch::on_holding(PeerId peer, const wire::In<wire::Holding>& holding) {
   } else if (!whole) {
     remove_source(*source);
   }
-  for (const Address& other : holding.items) {
-    if (swarm_ && swarm_->wants_introductions()) ask(tools_.peers.id_of(other));
+  if (swarm_) {
+    for (const PeerId other : swarm_->neighbours().choose(holding.items, swarm_->is_starving())) {
+      if (swarm_->neighbours().has_room()) ask(other);
+    }
   }
   if (whole || search_ || sources_.empty()) update_search();
 }
@@ -109,7 +114,8 @@ void Fetch::on_have(PeerId peer, const wire::In<wire::Have>& have) {
 }
 
 void Fetch::on_watched_by(PeerId peer) {
-  if (swarm_ && swarm_->has_room_for_neighbour()) ask(peer);
+  if (swarm_ && swarm_->neighbours().has_room() && swarm_->neighbours().would_choose(peer))
+    ask(peer);
 }
 
 void Fetch::on_located(const wire::In<wire::Located>& located) {
@@ -172,6 +178,7 @@ void Fetch::on_piece(Source& source, std::uint32_t block, std::uint64_t checksum
   copy_->vouched = std::max(copy_->vouched, vouched);
   if (!swarm_ || swarm_->on_block(block)) return end({});
   tools_.receiver.queue(source);
+  while (Source* displaced = swarm_->neighbours().find_displaced()) remove_source(*displaced);
 }
 
 // The bytes are discarded. The holder checks its copy before it sees the next grant, so asking it
@@ -207,7 +214,7 @@ void Fetch::on_doubted(Source& source) {
   const PeerId peer = source.peer();
   if (!tools_.peers.is_suspect(peer)) return update_search(tools_.peers.silence(peer));
   if (source.state == Source::State::kAsked && search_) {
-    if (!swarm_ || swarm_->has_room_for_neighbour() || peer == tools_.peers.id_of(ref_.home)) {
+    if (!swarm_ || swarm_->neighbours().has_room() || peer == tools_.peers.id_of(ref_.home)) {
       return blame(tools_.peers.failure(ErrorCode::kObjectLost, peer));
     }
   }

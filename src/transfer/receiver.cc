@@ -43,6 +43,9 @@ Receiver::Landed Receiver::land(PeerId peer, const wire::Piece& piece) {
     ++inlet.to_acknowledge;
     enlist(to_acknowledge_, inlet);
   }
+  Queue& queue = inlet.queues[static_cast<std::size_t>(grant.lane)];
+  queue.owed_bytes -= grant.place.length;
+  queue.wants.splice(queue.wants.begin(), queue.at_share);
   inlet.granted.pop_front();
   inlet.has_delivered = true;
   if (inlet.granted.empty()) inlet.exchange.reset();
@@ -78,22 +81,31 @@ Step Receiver::grant_next(Queue& queue, Window& window) {
   Inlet& inlet = *queue.inlet;
   const bool stalled = is_stalled(inlet.granted, inlet.has_delivered);
   if (stalled || inlet.granted.size() == wire::kMostGrants) return {Step::Kind::kIdle};
-  for (; !queue.wants.empty(); queue.wants.pop_front()) {
+  while (!queue.wants.empty()) {
     Want& want = queue.wants.front();
+    if (queue.owed_bytes >= want.share()) {
+      queue.at_share.push_back(take_front(queue.wants));
+      continue;
+    }
     const std::optional<Range> range = want.choose();
-    if (!range) continue;
+    if (!range) {
+      queue.wants.pop_front();
+      continue;
+    }
     if (!window.is_under_ceiling(range->place.length)) return {Step::Kind::kAtCeiling};
     // Large reads from one peer share it. Pushes keep their order.
     if (want.lane_ == Lane::kLargeReads) queue.wants.push_back(take_front(queue.wants));
-    grant(inlet, want, *range, window);
+    grant(queue, want, *range, window);
     return {Step::Kind::kMoved, range->place.length};
   }
   return {Step::Kind::kIdle};
 }
 
-void Receiver::grant(Inlet& inlet, Want& want, const Range& range, Window& window) {
+void Receiver::grant(Queue& queue, Want& want, const Range& range, Window& window) {
+  Inlet& inlet = *queue.inlet;
+  queue.owed_bytes += range.place.length;
   if (!inlet.exchange) inlet.exchange.emplace(peers_, inlet.peer);
-  want.granted_.push_back(inlet.granted.emplace_back(want, range, window));
+  want.granted_.push_back(inlet.granted.emplace_back(want, want.lane_, range, window));
   ++want.granted_count_;
   inlet.has_delivered = false;
   const auto length = static_cast<std::uint32_t>(range.place.length);

@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdint>
 #include <deque>
+#include <limits>
 #include <optional>
 #include <span>
 
@@ -27,10 +28,15 @@ struct Range {
 class Want;
 
 struct Granted : ListHook<Granted> {
-  Granted(Want& for_want, const Range& range, Window& window)
-      : want(&for_want), block(range.block), place(range.place), charge(window, place.length) {}
+  Granted(Want& for_want, Lane in, const Range& range, Window& window)
+      : want(&for_want),
+        lane(in),
+        block(range.block),
+        place(range.place),
+        charge(window, place.length) {}
 
   Want* want;  // Null once revoked: its bytes then drain to scratch, so a range has one writer.
+  Lane lane;
   std::uint32_t block;
   Extent place;
   Charge charge;
@@ -50,6 +56,8 @@ class Want : public ListHook<Want> {
   // What it would ask for now. With nothing, it is not asked again until it is queued again.
   virtual std::optional<Range> choose() = 0;
   virtual void on_granted(std::uint32_t block) = 0;
+  // It asks for nothing while its peer owes so many bytes in its lane, to it or to other wants.
+  virtual std::uint64_t share() const { return std::numeric_limits<std::uint64_t>::max(); }
 
  protected:
   ~Want() {
@@ -99,6 +107,8 @@ class Receiver {
   struct Queue : Turn {
     Inlet* inlet = nullptr;
     List<Want> wants;
+    List<Want> at_share;  // Until a piece lands.
+    std::uint64_t owed_bytes = 0;
   };
 
   struct Inlet : ListHook<Inlet> {
@@ -115,7 +125,7 @@ class Receiver {
   };
 
   Step grant_next(Queue& queue, Window& window);
-  void grant(Inlet& inlet, Want& want, const Range& range, Window& window);
+  void grant(Queue& queue, Want& want, const Range& range, Window& window);
 
   Peers& peers_;
   std::array<Window, kLanes> windows_;

@@ -6,7 +6,7 @@
 namespace plasmid {
 namespace {
 
-constexpr std::size_t kIntroductions = 3;
+constexpr int kStrangers = 3;
 
 // What a seeder shows in one round trip, to all its watchers together: enough to fill a fast link,
 // and little enough that the first to come does not get it all.
@@ -31,13 +31,13 @@ bool Seats::on_watch(PeerId peer, const ObjectId& id) {
     tell(peer, id, whole ? wire::Holds::kWhole : wire::Holds::kNothing, whole);
     return false;
   }
-  Table& table = tables_[id];
+  Table& table = tables_.try_emplace(id, peers_).first->second;
   if (table.seats.empty() && copy->primary) table.seeding.emplace(copy->layout().data_blocks());
   const bool was_seated = table.seat_of(peer) != nullptr;
   const bool seated = was_seated || take_seat(table, *copy, peer);
   const wire::Holds holds = table.holds(*copy);
   tell(peer, id, holds, seated, introductions(table, peer));
-  table.askers.insert(peer);
+  table.askers.add(peer);
   if (seated && !was_seated) {
     if (holds == wire::Holds::kSeeding) show_more(table, *copy, peer);
     if (copy->landed) peers_.send(peer, wire::Have{id, 0}, copy->landed->words());
@@ -58,12 +58,15 @@ bool Seats::take_seat(Table& table, const Copy& copy, PeerId peer) {
   return true;
 }
 
+// One who asks again has found its neighbours wanting, so it gets the next ones, and a few others.
 std::vector<Address> Seats::introductions(const Table& table, PeerId peer) {
+  const bool again = table.askers.contains(peer);
   std::vector<Address> others;
-  const std::size_t known = table.askers.size();
-  for (std::size_t i = 0; i < std::min(known, kIntroductions); ++i) {
-    const PeerId other =
-        *table.askers.nth(known > kIntroductions ? context_.random.below(known) : i);
+  for (const PeerId other : table.askers.around(peer, again ? 2 : 1)) {
+    others.push_back(peers_.address(other));
+  }
+  for (int i = 0; again && i < kStrangers; ++i) {
+    const PeerId other = table.askers.any(context_.random);
     if (other != peer) others.push_back(peers_.address(other));
   }
   return others;
@@ -112,6 +115,7 @@ void Seats::on_unwatch(PeerId peer, const ObjectId& id) {
 void Seats::on_reset(PeerId peer) {
   std::vector<ObjectId> watched;
   for (auto& [id, table] : tables_) {
+    table.askers.remove(peer);
     if (table.seat_of(peer) != nullptr) watched.push_back(id);
   }
   for (const ObjectId& id : watched) on_unwatch(peer, id);

@@ -1,17 +1,17 @@
 // The serving side of a swarm: who is being told about each large object's blocks.
 //
 // Seats are few, which is what spares the source of a broadcast. Everyone who asks, seated or not,
-// is introduced to others who did. A primary is a seeder: it shows each block to one watcher before
-// it shows any to two, so that its link carries each block once.
+// is introduced to its neighbours among those who did. A primary is a seeder: it shows each block
+// to one watcher before it shows any to two, so that its link carries each block once.
 #pragma once
 
-#include <boost/container/flat_set.hpp>
 #include <cstdint>
 #include <optional>
 #include <vector>
 
 #include "store/store.h"
 #include "transfer/peers.h"
+#include "transfer/rings.h"
 #include "transfer/seeding.h"
 #include "wire/peer_messages.h"
 
@@ -55,8 +55,10 @@ class Seats {
   };
 
   struct Table {
+    explicit Table(const Peers& peers) : askers(peers) {}
+
     std::vector<Seat> seats;
-    boost::container::flat_set<PeerId> askers;
+    Rings askers;
     std::optional<Seeding> seeding;  // If the copy was a primary when it was first watched.
 
     Seat* seat_of(PeerId peer);

@@ -22,6 +22,7 @@ struct Source final : Want, ListHook<Source> {
 
   std::optional<Range> choose() override;
   void on_granted(std::uint32_t block) override;
+  std::uint64_t share() const override;
 
   // A partial holder is not a location: a fetch that has only those may never end.
   bool is_whole() const { return holds == wire::Holds::kWhole || holds == wire::Holds::kSeeding; }
@@ -34,6 +35,8 @@ struct Source final : Want, ListHook<Source> {
   bool watched = false;  // It may keep a seat until told, even if the ref says the object is small.
   bool asked_for_more = false;
   bool asked_again = false;  // For a seat or for introductions, and it has not answered.
+  bool displaced = false;    // By nearer neighbours. It goes once its pieces have landed.
+  std::uint32_t blocks = 0;  // How many it `has`.
   Bitmap has;                // Of a large object.
 };
 

@@ -3,23 +3,16 @@
 #include <bit>
 
 namespace plasmid {
-namespace {
 
-// A node looks for this many, and accepts more who come to it.
-constexpr std::ptrdiff_t kNeighbours = 8;
-
-bool is_ready(const Source& source) { return source.state == Source::State::kReady; }
-
-}  // namespace
-
-Swarm::Swarm(const Tools& tools, Copy& copy, Sources& sources, Lane lane)
+Swarm::Swarm(const Tools& tools, const Ref& ref, Copy& copy, Sources& sources, Lane lane)
     : tools_(tools),
       copy_(copy),
       sources_(sources),
       lane_(lane),
       layout_(copy.layout()),
       picker_(layout_.all_blocks()),
-      last_block_(tools.context.ticks) {
+      last_block_(tools.context.ticks),
+      neighbours_(tools.peers, tools.context.random, sources, ref, landed_) {
   copy.landed = std::make_unique<Bitmap>(layout_.all_blocks());
 }
 
@@ -27,13 +20,13 @@ Swarm::Swarm(const Tools& tools, Copy& copy, Sources& sources, Lane lane)
 // the whole swarm waits for what it sends.
 std::uint64_t Swarm::share_of(const Source& source) const {
   const std::uint64_t window = tools_.receiver.window(lane_).pieces_of(layout_.block_size());
-  const std::uint64_t ready = std::ranges::count_if(sources_, is_ready);
-  const std::uint64_t share = (window + ready - 1) / ready;
-  return std::max<std::uint64_t>(share, source.holds == wire::Holds::kSeeding ? 2 : 1);
+  const std::uint64_t feeders = std::max<std::size_t>(neighbours_.feeders(), 1);
+  const std::uint64_t least = source.holds == wire::Holds::kSeeding ? 2 : 1;
+  return std::max((window + feeders - 1) / feeders, least) * layout_.block_size();
 }
 
 std::optional<std::uint32_t> Swarm::choose(Source& source) {
-  if (source.granted_count() >= share_of(source)) return std::nullopt;
+  if (source.displaced) return std::nullopt;
   // No block can be checked before the root is here, or is ahead of it on the same link.
   const std::uint32_t root = layout_.root();
   if (!copy_.landed->test(root)) {
@@ -60,6 +53,7 @@ void Swarm::ask_for_more(Source& source) {
 
 void Swarm::on_holding(Source& source, wire::Holds holds) {
   source.asked_again = false;
+  neighbours_.on_changed();
   if (source.state == Source::State::kAsked) source.has = Bitmap(layout_.all_blocks());
   if (source.state != Source::State::kReady) source.asked_for_more = false;
   if (source.holds == wire::Holds::kWhole) return;  // If that changes, a grant will find out.
@@ -67,6 +61,7 @@ void Swarm::on_holding(Source& source, wire::Holds holds) {
   if (holds == wire::Holds::kWhole) {
     picker_.forget_copies(source.has);
     source.has = Bitmap::full(layout_.all_blocks());
+    source.blocks = layout_.all_blocks();
   } else if (holds == wire::Holds::kSeeding && !source.has.test(layout_.root())) {
     source.has.set(layout_.root());
     picker_.count_copy(layout_.root());
@@ -84,6 +79,7 @@ void Swarm::on_have(Source& source, const wire::In<wire::Have>& have) {
           static_cast<std::uint32_t>(word * Bitmap::kWordBits) + std::countr_zero(news);
       if (block >= layout_.all_blocks()) break;
       source.has.set(block);
+      ++source.blocks;
       picker_.count_copy(block);
     }
   }
@@ -92,6 +88,7 @@ void Swarm::on_have(Source& source, const wire::In<wire::Have>& have) {
 }
 
 void Swarm::on_leaving(Source& source) {
+  neighbours_.on_leaving(source);
   if (source.state != Source::State::kAsked && source.holds != wire::Holds::kWhole) {
     picker_.forget_copies(source.has);
   }
@@ -108,8 +105,7 @@ bool Swarm::on_block(std::uint32_t block) {
     return source != nullptr && source->holds == wire::Holds::kPart && source->has.test(block);
   });
   if (block == layout_.root()) wake_sources();
-  // Often at first, while the swarm is forming. Counting blocks suits a link of any speed.
-  if (std::has_single_bit(landed_) && wants_introductions()) recruit();
+  neighbours_.recruit(false);
   return false;
 }
 
@@ -120,42 +116,14 @@ void Swarm::want_again(std::uint32_t block) {
   wake_sources();
 }
 
-bool Swarm::wants_introductions() const {
-  if (starved_for() >= kBriefly) return has_room_for_neighbour();
-  return std::ranges::count_if(sources_, [](const Source& source) {
-           return source.state != Source::State::kTurnedAway;
-         }) < kNeighbours;
-}
-
 void Swarm::tick() {
-  if (starved_for() >= kBriefly || wants_introductions()) recruit();
-}
-
-// Asks again those that everyone goes to first, since they know the whole swarm and may have a seat
-// by now. Failing those, any neighbour.
-void Swarm::recruit() {
-  bool asked = false;
-  for (Source& source : sources_) {
-    if (source.state != Source::State::kTurnedAway && source.holds != wire::Holds::kSeeding)
-      continue;
-    ask_again(source);
-    asked = true;
-  }
-  if (asked || sources_.empty()) return;
-  const auto index = static_cast<std::ptrdiff_t>(tools_.context.random.below(sources_.size()));
-  Source& any = *std::next(sources_.begin(), index);
-  if (is_ready(any)) ask_again(any);
-}
-
-// One question at a time, or a whole swarm's would bury a source whose link is slow.
-void Swarm::ask_again(Source& source) {
-  if (!std::exchange(source.asked_again, true))
-    tools_.peers.send(source.peer(), wire::Watch{copy_.id});
+  neighbours_.on_changed();
+  neighbours_.recruit(is_starving());
 }
 
 void Swarm::wake_sources() {
   for (Source& source : sources_) {
-    if (is_ready(source)) tools_.receiver.queue(source);
+    if (source.state == Source::State::kReady) tools_.receiver.queue(source);
   }
 }
 

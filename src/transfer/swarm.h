@@ -1,11 +1,12 @@
-// The part of a fetch that only a large object has: which blocks to ask which source for, and when
-// to look for more neighbours. With one source, this is simply a pipelined transfer.
+// The part of a fetch that only a large object has: which blocks to ask which source for.
+// With one source, this is simply a pipelined transfer.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 
 #include "store/copy.h"
+#include "transfer/neighbours.h"
 #include "transfer/picker.h"
 #include "transfer/seats.h"
 #include "transfer/source.h"
@@ -21,8 +22,9 @@ class Swarm {
     Seats& seats;
   };
 
-  Swarm(const Tools& tools, Copy& copy, Sources& sources, Lane lane);
+  Swarm(const Tools& tools, const Ref& ref, Copy& copy, Sources& sources, Lane lane);
 
+  std::uint64_t share_of(const Source& source) const;
   std::optional<std::uint32_t> choose(Source& source);
   void on_granted(Source& source, std::uint32_t block);
 
@@ -36,17 +38,14 @@ class Swarm {
   // A granted block did not land, or one that had is found damaged.
   void want_again(std::uint32_t block);
 
-  bool wants_introductions() const;
-  bool has_room_for_neighbour() const { return sources_.size() < Seats::kAtRelay; }
+  Neighbours& neighbours() { return neighbours_; }
+  bool is_starving() const { return starved_for() >= kBriefly; }
 
   void tick();
   Ticks starved_for() const { return tools_.context.ticks - last_block_; }
 
  private:
-  std::uint64_t share_of(const Source& source) const;
   void ask_for_more(Source& source);
-  void recruit();
-  void ask_again(Source& source);
   void wake_sources();
 
   const Tools& tools_;
@@ -57,6 +56,7 @@ class Swarm {
   Picker picker_;
   std::uint32_t landed_ = 0;
   Ticks last_block_;
+  Neighbours neighbours_;
 };
 
 }  // namespace plasmid
