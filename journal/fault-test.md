@@ -185,6 +185,9 @@ No deadline was fixed between these. **The zeros come from the stalls**, which a
 that. No run had wrong bytes, a lost object, an error without a cause, a leak or a crash, with 10,095 bits flipped and 205 nodes
 drained and killed.
 
+On `abe72ad`, which dates every proof of life by its question, the same commands gave 0 violations in 407 faults with ample stores,
+and 6 late errors (4 scatters, 2 gets) in 409 with scarce ones. Hosts were stalled 58% and 56% of the time, so that clears nothing.
+
 | Found, with `T` = 2 s | Error after |
 |---|---|
 | The last holder goes, and the owner a little later: the get waits `T` for the owner anew | 2.25 to 2.66 s |
