@@ -1,6 +1,9 @@
 // plasmid.Scope. The open scopes form a chain in a context variable, so threads and asyncio tasks
 // that share a store do not free each other's objects.
+#include <nanobind/stl/string.h>
+
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -76,6 +79,11 @@ class Scope {
     raise_if_interrupted();
   }
 
+  std::string repr() const {
+    if (!open_) return "<plasmid.Scope, not open>";
+    return fmt::format("<plasmid.Scope of {} objects, {} kept>", refs_.size(), kept_.size());
+  }
+
  private:
   Client* client_;
   nb::object outer_;
@@ -103,6 +111,7 @@ void bind_scope(nb::module_& module) {
            "Spares one object or many, and returns them. They pass to the enclosing scope, if any.")
       .def("__enter__", [](const nb::object& self) { return nb::cast<Scope&>(self).enter(self); })
       .def("__exit__", [](nb::handle self, const nb::args&) { nb::cast<Scope&>(self).exit(self); })
+      .def("__repr__", &Scope::repr)
       .attr("__module__") = "plasmid";
 }
 

@@ -330,6 +330,14 @@ void bind_draining(nb::class_<Store>& store) {
       .def("resume", &Store::resume, timeout_argument(), "Puts a drained node back in service.");
 }
 
+std::string describe_push(const Push& push) {
+  const Result<> ended = blocking(0.0, [&](const Wait& wait) { return push.wait(wait); });
+  raise_if_interrupted();
+  if (ended) return "<plasmid.Push, done>";
+  if (ended.error().code == ErrorCode::kTimeout) return "<plasmid.Push, under way>";
+  return fmt::format("<plasmid.Push, ended by {}>", name_of(ended.error().code));
+}
+
 void bind_push(nb::module_& module) {
   nb::class_<Push>(module, "Push", "A push in progress, from Store.push.")
       .def(
@@ -342,6 +350,7 @@ void bind_push(nb::module_& module) {
           "After Timeout the push goes on, and can be waited for again.")
       .def("cancel", &Push::cancel, nb::call_guard<Unlocked>(),
            "Stops what has not arrived. wait() then raises Cancelled, unless everything had.")
+      .def("__repr__", &describe_push)
       .attr("__module__") = "plasmid";
 }
 

@@ -1,5 +1,8 @@
 // plasmid.Stream: the iterator that Store.stream returns.
+#include <nanobind/stl/string.h>
+
 #include <optional>
+#include <string>
 #include <utility>
 
 #include "bindings/bindings.h"
@@ -17,6 +20,7 @@ class Iterator {
   nb::tuple next() {
     if (!item_ && stream_) take_item();
     if (!item_) throw nb::stop_iteration();
+    ++given_;
     auto [ref, view] = std::exchange(item_, {}).value();
     const nb::object name = nb::cast(ref, nb::rv_policy::copy);
     if (view) return nb::make_tuple(name, to_memoryview(std::move(*view)));
@@ -30,6 +34,10 @@ class Iterator {
     require_idle();
     stream_.reset();
     item_.reset();
+  }
+
+  std::string repr() const {
+    return fmt::format("<plasmid.Stream, {} objects given{}>", given_, stream_ ? "" : ", closed");
   }
 
  private:
@@ -49,6 +57,7 @@ class Iterator {
   std::optional<Stream> stream_;
   Timeout timeout_;
   std::optional<Stream::Item> item_;
+  std::size_t given_ = 0;
   bool busy_ = false;
 };
 
@@ -63,6 +72,7 @@ void bind_stream(nb::module_& module) {
       .def("__iter__", [](nb::object self) { return self; })
       .def("__next__", &Iterator::next)
       .def("close", &Iterator::close, "Gives up the rest, as dropping the stream does.")
+      .def("__repr__", &Iterator::repr)
       .attr("__module__") = "plasmid";
 }
 

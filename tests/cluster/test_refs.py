@@ -38,3 +38,15 @@ def test_a_ref_with_any_bit_flipped_or_any_tail_cut_is_refused(here):
     for bad in (*flipped, *(good[:end] for end in range(len(good))), good + b"\0"):
         with pytest.raises(plasmid.InvalidArgument):
             Ref.from_bytes(bad)
+
+
+def test_handles_say_what_state_they_are_in(here, there):
+    with here.scope() as scope:
+        refs = here.put_many([b"AC", b"GT"])
+        stream, push = here.stream(refs), here.push(refs, there.node)
+        next(stream), push.wait(), scope.keep(refs[0])
+        assert list(map(repr, [scope, stream, push])) == [
+            "<plasmid.Scope of 2 objects, 1 kept>",
+            "<plasmid.Stream, 1 objects given>",
+            "<plasmid.Push, done>",
+        ]

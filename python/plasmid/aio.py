@@ -1,0 +1,323 @@
+"""The waiting calls of a Store, for asyncio.
+
+Reads and pushes wait without a thread, however many there are: the client rings a descriptor when
+the node has answered. Writes copy and hash, so they take turns on a few threads.
+"""
+
+import asyncio
+import contextlib
+import contextvars
+import itertools
+import os
+from collections.abc import AsyncIterator, Callable, Iterable
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
+from typing import TYPE_CHECKING, Any, Self, TypeVar
+
+import plasmid
+from plasmid import Draft, Push, Ref, Store, _native, values
+from plasmid.errors import Error, InvalidArgument, Timeout
+
+if TYPE_CHECKING:
+    from typing_extensions import Buffer
+
+__all__ = ["AsyncPush", "AsyncStore", "AsyncStream", "connect"]
+
+T = TypeVar("T")
+
+_THREADS = 8
+_WATCH_SECONDS = 0.1
+
+
+async def connect(
+    socket_path: str | os.PathLike[str] | None = None, timeout: float | None = None
+) -> "AsyncStore":
+    """As plasmid.connect."""
+    return AsyncStore(await asyncio.to_thread(plasmid.connect, socket_path, timeout))
+
+
+@contextlib.asynccontextmanager
+async def _limit(timeout: float | None, store: Store) -> AsyncIterator[None]:
+    if timeout is not None and not timeout >= 0:
+        raise InvalidArgument(f"timeout is {timeout}: give zero or more seconds, or None")
+    try:
+        async with asyncio.timeout(timeout):
+            yield
+    except TimeoutError:
+        raise Timeout(f"the timeout passed while waiting on {store.node}") from None
+
+
+class _Waiting:
+    """The tasks that wait for the node's answers."""
+
+    def __init__(self, store: Store) -> None:
+        self.bell = _native.Bell()
+        self._store = store
+        self._numbers = itertools.count()
+        self._woken: dict[int, asyncio.Future[Error | None]] = {}
+        self._watching: asyncio.Task[None] | None = None
+        self._watcher = ThreadPoolExecutor(1, "plasmid-watch")
+
+    async def until(self, attempt: Callable[[], T], timeout: float | None) -> T:
+        """Returns attempt() once it no longer raises Timeout."""
+        number = next(self._numbers)
+        ticket = _native.Ticket(self.bell, number)
+        async with _limit(timeout, self._store):
+            while True:
+                with contextlib.suppress(Timeout):
+                    return ticket.run(attempt)
+                if error := await self._rung(number):
+                    raise type(error)(*error.args)
+
+    async def _rung(self, number: int) -> Error | None:
+        loop = asyncio.get_running_loop()
+        if not self._woken:
+            loop.add_reader(self.bell, self._wake)
+        if not self._watching or self._watching.done():
+            self._watching = loop.create_task(self._watch_node())
+        self._woken[number] = loop.create_future()
+        try:
+            return await self._woken[number]
+        finally:
+            del self._woken[number]
+            if not self._woken:
+                loop.remove_reader(self.bell)
+                self._watching.cancel()
+                self._watching = None
+
+    def _wake(self) -> None:
+        for woken in map(self._woken.get, self.bell.take()):
+            if woken and not woken.done():
+                woken.set_result(None)
+
+    # Only a blocked call notices that its node is silent, so one is made for all who wait.
+    async def _watch_node(self) -> None:
+        try:
+            while True:
+                await asyncio.sleep(_WATCH_SECONDS)
+                await asyncio.wrap_future(self._watcher.submit(self._store.stats))
+        except Error as error:
+            for woken in self._woken.values():
+                if not woken.done():
+                    woken.set_result(error)
+
+
+class AsyncStore:
+    """A Store for one event loop at a time. Each call does what the Store's of that name does.
+
+    Any call can be cancelled. A read then gives up its pins, and a write leaves no object. A
+    timeout is a cancellation that raises Timeout. `store` is the same connection, for blocking use.
+    """
+
+    def __init__(self, store: Store) -> None:
+        self.store = store
+        self._waiting = _Waiting(store)
+        # Apart, since writes may be waiting for the room that a free would make.
+        self._writers = ThreadPoolExecutor(_THREADS, "plasmid-write")
+        self._askers = ThreadPoolExecutor(_THREADS, "plasmid-ask")
+
+    def __repr__(self) -> str:
+        return repr(self.store).replace("plasmid.Store", "plasmid.aio.AsyncStore", 1)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        self.close()
+
+    @property
+    def node(self) -> str:
+        """'HOST:PORT', the name that others use for this node."""
+        return self.store.node
+
+    def close(self) -> None:
+        """Ends this owner and its objects, and fails the calls that wait. It does not wait."""
+        self.store.close()
+
+    async def get(
+        self, ref: Ref, timeout: float | None = None, *, verify: bool = False
+    ) -> memoryview:
+        """Returns a read-only view of the object, fetching it to this node if need be."""
+        try:
+            return (await self.get_many([ref], timeout, verify=verify))[0]
+        except Error as error:
+            raise (error.results[0] if error.results else error) from None
+
+    async def get_many(
+        self, refs: Iterable[Ref], timeout: float | None = None, *, verify: bool = False
+    ) -> list[memoryview]:
+        """Gets all the objects at once, and returns their views in order."""
+        refs = list(refs)
+        pending = [self.store._start_get(refs)]
+        try:
+            async with _limit(timeout, self.store):
+                views = await self._waiting.until(lambda: pending[0].wait(0), None)
+                if verify:
+                    views.clear()  # A damaged copy can be replaced only if nothing pins it.
+                    return await self.run(partial(self.store.get_many, refs, verify=True))
+                return views
+        finally:
+            pending.clear()  # Or an error's traceback would keep the request alive.
+
+    async def get_value(
+        self, ref: Ref, timeout: float | None = None, *, writable: bool = False
+    ) -> Any:
+        """Returns what put_value was given. WARNING: this unpickles, as Store.get_value does."""
+        return values.loads(await self.get(ref, timeout), writable=writable)
+
+    async def get_values(
+        self, refs: Iterable[Ref], timeout: float | None = None, *, writable: bool = False
+    ) -> list[Any]:
+        """Like get_value, but fetches all at once."""
+        views = await self.get_many(refs, timeout)
+        return [values.loads(view, writable=writable) for view in views]
+
+    def stream(self, refs: Iterable[Ref], timeout: float | None = None) -> "AsyncStream":
+        """`async for ref, view in store.stream(refs)`: as they arrive, in bounded memory."""
+        return AsyncStream(self.store.stream(refs, timeout=0), self._waiting, timeout)
+
+    async def push(self, refs: Ref | Iterable[Ref], node: str) -> "AsyncPush":
+        """Starts to copy one object or many to `node`. The AsyncPush tells when they are there."""
+        return AsyncPush(await self.run(partial(self.store.push, refs, node)), self._waiting)
+
+    async def put(self, buffer: "Buffer", *, timeout: float | None = None, **options: Any) -> Ref:
+        """Copies a buffer into the store. The options are `copies` and `detached`."""
+        return await self._write(partial(self.store.put, buffer, **options), timeout)
+
+    async def put_many(
+        self, buffers: Iterable["Buffer"], *, timeout: float | None = None, **options: Any
+    ) -> list[Ref]:
+        """Puts each buffer, and returns their refs."""
+        return await self._write(partial(self.store.put_many, buffers, **options), timeout)
+
+    async def put_value(
+        self, value: object, *, timeout: float | None = None, **options: Any
+    ) -> Ref:
+        """Puts anything that pickles. It must not change until this returns."""
+        return await self._write(partial(self.store.put_value, value, **options), timeout)
+
+    async def scatter(
+        self,
+        buffers: Iterable["Buffer"],
+        nodes: Iterable[str],
+        *,
+        timeout: float | None = None,
+        **options: Any,
+    ) -> list[Ref]:
+        """Places buffers[i] on nodes[i], and returns their refs once all are saved there."""
+        return await self._write(partial(self.store.scatter, buffers, nodes, **options), timeout)
+
+    @contextlib.asynccontextmanager
+    async def create(
+        self, size: int, *, timeout: float | None = None, **options: Any
+    ) -> AsyncIterator[Draft]:
+        """`async with store.create(size) as draft`: sealed on leaving, dropped on an exception."""
+        draft = await self._write(partial(self.store.create, size, **options), timeout)
+        try:
+            yield draft
+            await self._call(self._askers, draft.seal, None, self._undo)
+        finally:
+            draft.discard()
+
+    async def adopt(self, ref: Ref, timeout: float | None = None) -> Ref:
+        """Returns a new ref, owned by this worker, to the same bytes on this node."""
+        async with _limit(timeout, self.store):
+            with await self.get(ref):
+                return await self._write(partial(self.store.adopt, ref), None)
+
+    async def free(self, refs: Ref | Iterable[Ref], timeout: float | None = None) -> None:
+        """Ends one object or many, whoever owns them."""
+        await self.run(partial(self.store.free, refs), timeout)
+
+    async def contains(self, ref: Ref, timeout: float | None = None) -> bool:
+        """Is the object whole on this node now? Fetches nothing."""
+        return await self.run(partial(self.store.contains, ref), timeout)
+
+    async def locations(self, ref: Ref, timeout: float | None = None) -> list[str]:
+        """The nodes that the object's owner has recorded as holding it."""
+        return await self.run(partial(self.store.locations, ref), timeout)
+
+    async def stats(self, timeout: float | None = None) -> dict[str, int]:
+        """This node's counters, by name."""
+        return await self.run(self.store.stats, timeout)
+
+    async def run(self, call: Callable[[], T], timeout: float | None = None) -> T:
+        """Makes any other blocking call on a thread, cancellably: `run(store.store.drain)`."""
+        return await self._call(self._askers, call, timeout, None)
+
+    async def _write(self, call: Callable[[], T], timeout: float | None) -> T:
+        return await self._call(self._writers, call, timeout, self._undo)
+
+    async def _call(
+        self,
+        threads: ThreadPoolExecutor,
+        call: Callable[[], T],
+        timeout: float | None,
+        undo: Callable[[Future[T]], None] | None,
+    ) -> T:
+        ticket = _native.Ticket(self._waiting.bell, 0)
+        async with _limit(timeout, self.store):
+            running = threads.submit(contextvars.copy_context().run, ticket.run, call)
+            try:
+                return await asyncio.wrap_future(running)
+            except asyncio.CancelledError:
+                ticket.cancel()
+                if undo:
+                    running.add_done_callback(undo)
+                raise
+
+    def _undo(self, write: Future[Any]) -> None:
+        """Gets rid of what a cancelled write made all the same, since nobody will see it."""
+        if write.cancelled():
+            return
+        error = write.exception()
+        made = getattr(error, "results", None) if error else write.result()
+        if isinstance(made, Draft):
+            made.discard()
+        elif made:
+            refs = [made] if isinstance(made, Ref) else [r for r in made if isinstance(r, Ref)]
+            self._askers.submit(self.store.free, refs)
+
+
+class AsyncStream:
+    """From AsyncStore.stream. A step raises the error of an object, and the rest can follow."""
+
+    def __init__(self, stream: plasmid.Stream, waiting: _Waiting, timeout: float | None) -> None:
+        self._stream = stream
+        self._waiting = waiting
+        self._timeout = timeout
+
+    def __repr__(self) -> str:
+        return repr(self._stream).replace("plasmid.Stream", "plasmid.aio.AsyncStream", 1)
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> tuple[Ref, memoryview]:
+        item = await self._waiting.until(lambda: next(self._stream, None), self._timeout)
+        if item is None:
+            raise StopAsyncIteration
+        return item
+
+    async def aclose(self) -> None:
+        """Gives up the rest, as dropping the stream does."""
+        self._stream.close()
+
+
+class AsyncPush:
+    """A push in progress, from AsyncStore.push."""
+
+    def __init__(self, push: Push, waiting: _Waiting) -> None:
+        self._push = push
+        self._waiting = waiting
+
+    def __repr__(self) -> str:
+        return repr(self._push).replace("plasmid.Push", "plasmid.aio.AsyncPush", 1)
+
+    async def wait(self, timeout: float | None = None) -> None:
+        """Returns once every object has arrived. If this is cancelled, the push goes on."""
+        await self._waiting.until(lambda: self._push.wait(0), timeout)
+
+    def cancel(self) -> None:
+        """Stops what has not arrived. wait() then raises Cancelled, unless everything had."""
+        self._push.cancel()
