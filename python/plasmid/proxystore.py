@@ -1,0 +1,180 @@
+"""A ProxyStore connector, and so a way in for Parsl and whatever else takes proxies.
+
+store = proxystore.store.Store("lab", plasmid.proxystore.Connector())
+"""
+
+import contextlib
+import os
+import threading
+import uuid
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, NamedTuple, Self
+
+import plasmid
+from plasmid import Ref
+
+if TYPE_CHECKING:
+    from typing_extensions import Buffer
+
+__all__ = ["Connector", "Key"]
+
+DEFAULT_DIRECTORY = "~/.cache/plasmid/proxystore"
+
+
+class Key(NamedTuple):
+    """A ref as text; or, from new_key(), the name of the file that will hold one."""
+
+    ref: str = ""
+    file: str = ""
+
+
+class Connector:
+    """Keeps ProxyStore's objects in Plasmid. Each process that gets a proxy uses its own node.
+
+    socket: this process's node. The default is that of plasmid.connect.
+    default_socket: the node of a process that has no $PLASMID_SOCKET. It travels with proxies.
+    copies: on how many nodes each object is kept.
+    detached: objects last until they are evicted or their node stops. If false, they also end when
+        this connector is closed or its process ends.
+    directory: for `Store.future` alone, one that all the processes see. A ref holds its object's
+        checksum, so a key that is made first needs a file in which to find the ref later.
+    """
+
+    def __init__(
+        self,
+        socket: str | os.PathLike[str] | None = None,
+        *,
+        default_socket: str | None = None,
+        copies: int = 1,
+        detached: bool = True,
+        directory: str | os.PathLike[str] = DEFAULT_DIRECTORY,
+    ) -> None:
+        self._socket = socket or os.environ.get("PLASMID_SOCKET") or default_socket
+        self._default_socket = default_socket or (socket and os.path.abspath(socket))
+        self._options: dict[str, Any] = {"copies": copies, "detached": detached}
+        self._directory = Path(directory).expanduser().absolute()
+        self._lock = threading.Lock()
+        self._store = plasmid.connect(self._socket)
+        self._process: int | None = os.getpid()  # The one for which `_store` works.
+
+    def __repr__(self) -> str:
+        return f"<plasmid.proxystore.Connector on {self._store.node}>"
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Ends the connection. Detached objects stay."""
+        self._store.close()
+
+    def config(self) -> dict[str, Any]:
+        """What a process on any node needs to make a connector like this one."""
+        places = {"default_socket": self._default_socket, "directory": str(self._directory)}
+        return places | self._options
+
+    @classmethod
+    def from_config(cls, config: dict[str, Any]) -> Self:
+        """Connects with what config() gave."""
+        return cls(**config)
+
+    def put(self, obj: "Buffer") -> Key:
+        """Saves an object, and returns its key."""
+        with self._connected() as store:
+            return Key(str(store.put(obj, **self._options)))
+
+    def put_batch(self, objs: Sequence["Buffer"]) -> list[Key]:
+        """Saves all the objects or none, and returns their keys."""
+        with self._connected() as store:
+            try:
+                return [Key(str(ref)) for ref in store.put_many(objs, **self._options)]
+            except plasmid.Error as error:
+                store.free([ref for ref in error.results or () if isinstance(ref, Ref)])
+                raise
+
+    def get(self, key: Key) -> memoryview | None:
+        """The object, in place; or None if it is evicted or not set. Other failures raise."""
+        return self.get_batch([key])[0]
+
+    def get_batch(self, keys: Sequence[Key]) -> list[memoryview | None]:
+        """Like get(), but fetches all at once."""
+        refs = list(map(self._ref, keys))
+        with self._connected() as store:
+            try:
+                got: Iterator[Any] = iter(store.get_many(filter(None, refs)))
+            except plasmid.Error as error:
+                if error.results is None:
+                    raise
+                got = map(_none_if_freed, error.results)
+            return [next(got) if ref else None for ref in refs]
+
+    def exists(self, key: Key) -> bool:
+        """Asks the object's owner, and fetches nothing."""
+        ref = self._ref(key)
+        with self._connected() as store:
+            try:
+                return ref is not None and bool(store.locations(ref))
+            except (plasmid.ObjectFreed, plasmid.ObjectLost, plasmid.OwnerDied):
+                return False
+
+    def evict(self, key: Key) -> None:
+        """Frees the object, or does nothing. Other nodes' copies go within their --timeout."""
+        if ref := self._ref(key):
+            with self._connected() as store:
+                store.free(ref)
+        if key.file:
+            self._file(key).unlink(missing_ok=True)
+
+    def new_key(self, obj: "Buffer | None" = None) -> Key:
+        """A key for an object that any process can set() later."""
+        key = Key(file=uuid.uuid4().hex)
+        self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._file(key).touch()
+        return key
+
+    def set(self, key: Key, obj: "Buffer") -> None:
+        """Saves the object of a key from new_key(), once."""
+        if not key.file or not self._file(key).exists() or self._ref(key):
+            raise plasmid.InvalidArgument(
+                f"{key} is not waiting to be set: it is set or evicted already, or this process "
+                f"does not see the same {self._directory} as the one that called new_key()"
+            )
+        unseen = self._file(key).with_suffix(".new")
+        unseen.write_text(self.put(obj).ref)
+        unseen.replace(self._file(key))
+
+    def _file(self, key: Key) -> Path:
+        return self._directory / uuid.UUID(key.file).hex
+
+    def _ref(self, key: Key) -> Ref | None:
+        try:
+            text = self._file(key).read_text() if key.file else key.ref
+        except FileNotFoundError:
+            return None
+        return Ref.parse(text) if text else None
+
+    @contextlib.contextmanager
+    def _connected(self) -> Iterator[plasmid.Store]:
+        """Connects anew in a forked child, and for the call after one that lost its node."""
+        with self._lock:
+            if self._process != os.getpid():
+                self._store, self._process = plasmid.connect(self._socket), os.getpid()
+            store = self._store
+        try:
+            yield store
+        except plasmid.NodeUnreachable:
+            if self._options["detached"]:  # Otherwise the connection's objects would end with it.
+                store.close()
+                self._process = None
+            raise
+
+
+def _none_if_freed(got: memoryview | plasmid.Error) -> memoryview | None:
+    if isinstance(got, plasmid.ObjectFreed):
+        return None
+    if isinstance(got, plasmid.Error):
+        raise got
+    return got

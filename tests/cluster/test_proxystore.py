@@ -1,0 +1,145 @@
+"""The connector, under the real ProxyStore, and under Parsl."""
+
+import os
+import pickle
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+from proxystore.connectors import protocols
+from proxystore.store import Store
+
+import plasmid
+from plasmid.proxystore import Connector
+from support import MIB, random_buffers, wait_until, wait_until_empty
+
+
+@pytest.fixture
+def cluster(start_cluster, monkeypatch):
+    monkeypatch.delenv("PLASMID_SOCKET", raising=False)
+    return start_cluster(2, timeout=20)
+
+
+@pytest.fixture
+def connectors(cluster, tmp_path):
+    """One on each node."""
+    first, second = (Connector(node.socket, directory=tmp_path) for node in cluster.nodes)
+    with first, second:
+        yield first, second
+
+
+def test_it_meets_both_protocols_and_survives_its_config(connectors):
+    first, _ = connectors
+    assert isinstance(first, protocols.Connector)
+    assert isinstance(first, protocols.DeferrableConnector)
+    with Connector.from_config(first.config()) as twin:
+        assert twin.config() == first.config() and repr(twin) == repr(first)
+        twin.close()
+
+
+@pytest.mark.parametrize("evictor", [0, 1])
+def test_an_object_exists_everywhere_until_it_is_evicted(connectors, here, there, evictor):
+    key = connectors[0].put(b"GATTACA")
+    assert pickle.loads(pickle.dumps(key)) == key
+    assert all(one.exists(key) and one.get(key) == b"GATTACA" for one in connectors)
+    for _ in range(2):
+        connectors[evictor].evict(key)
+        assert not any(one.exists(key) for one in connectors)
+        assert connectors[evictor].get(key) is None
+    wait_until(lambda: connectors[1 - evictor].get(key) is None, "the other node has heard")
+    wait_until_empty(here, there)
+
+
+def test_a_batch_keeps_its_order_around_missing_objects(connectors):
+    first, second = connectors
+    buffers = [b"", *random_buffers(500)]
+    keys = first.put_batch(buffers)
+    first.evict(keys[7])
+    buffers[7] = None
+    assert second.get_batch([first.new_key(), *keys]) == [None, *buffers]
+    assert second.get_batch([]) == first.put_batch([]) == []
+
+
+def test_a_batch_that_does_not_fit_leaves_nothing(connectors, here):
+    with pytest.raises(plasmid.StoreFull):
+        connectors[0].put_batch([bytes(40 * MIB)] * 2)
+    wait_until_empty(here)
+
+
+def test_objects_outlive_their_connector_unless_told_otherwise(cluster, connectors):
+    keys = {}
+    for detached in (True, False):
+        with Connector(cluster.nodes[0].socket, detached=detached) as producer:
+            keys[detached] = producer.put(b"AC")
+    wait_until(lambda: not connectors[1].exists(keys[False]), "it has ended")
+    assert connectors[1].get(keys[True]) == b"AC"
+
+
+def test_a_lost_object_raises_and_a_restarted_node_serves_again(cluster, connectors):
+    first, second = connectors
+    key = first.put(b"AC")
+    cluster.nodes[0].kill()
+    cluster.nodes[0].restart()
+    with pytest.raises(plasmid.OwnerDied):
+        second.get(key)
+    with pytest.raises(plasmid.NodeUnreachable):
+        first.put(b"GT")
+    assert second.get(first.put(b"GT")) == b"GT"
+
+
+def test_a_key_is_set_once_from_any_node(connectors, here, there, tmp_path):
+    first, second = connectors
+    key = first.new_key()
+    assert not first.exists(key) and first.get(key) is None
+    second.set(key, b"later")
+    assert first.exists(key) and first.get(key) == b"later"
+    with pytest.raises(plasmid.InvalidArgument):
+        first.set(key, b"again")
+    first.evict(key)
+    assert second.get(key) is None and not any(tmp_path.iterdir())
+    wait_until_empty(here, there)
+
+
+def test_proxies_resolve_on_the_node_of_the_process_that_uses_them(
+    cluster, connectors, there, start_worker, monkeypatch
+):
+    store = Store("resolving", connectors[0], populate_target=False)
+    future = store.future(polling_interval=0.01)
+    proxies = [store.proxy(np.ones(MIB, np.uint8)), future.proxy()]
+    monkeypatch.setenv("PLASMID_SOCKET", str(cluster.nodes[1].socket))
+    script = """
+        import pickle
+        ones, later = pickle.loads(bytes.fromhex(sys.argv[1]))
+        print(ones.sum())
+        if os.fork() == 0:
+            print(later.upper())
+            os._exit(0)
+        os.wait()
+    """
+    worker = start_worker(script, pickle.dumps(proxies).hex())
+    assert worker.stdout.readline() == f"{MIB}\n", worker.stderr.read()
+    future.set_result("set")
+    assert worker.stdout.readline() == "SET\n", worker.stderr.read()
+    assert there.stats()["received_bytes"] > MIB
+
+
+def test_parsl_tasks_read_their_arguments_through_the_store(
+    cluster, connectors, there, tmp_path, monkeypatch
+):
+    import parsl
+    from parsl.providers import LocalProvider
+
+    monkeypatch.setenv("PATH", f"{Path(sys.executable).parent}:{os.environ['PATH']}")
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parent))
+    executor = parsl.HighThroughputExecutor(
+        address="127.0.0.1",
+        max_workers_per_node=2,
+        provider=LocalProvider(worker_init=f"export PLASMID_SOCKET={cluster.nodes[1].socket}"),
+    )
+    config = parsl.Config([executor], run_dir=str(tmp_path / "parsl"), usage_tracking=False)
+    index = Store("parsl", connectors[0], populate_target=False).proxy(np.arange(MIB))
+    with parsl.load(config):
+        look_up = parsl.python_app(lambda table, place: int(table[place]))
+        assert [task.result() for task in [look_up(index, n) for n in range(4)]] == [0, 1, 2, 3]
+    assert 8 * MIB < there.stats()["received_bytes"] < 9 * MIB
