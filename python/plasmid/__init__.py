@@ -8,6 +8,7 @@ b'GATTACA'
 
 # A thousand workers may import this at once, so it loads only what a worker needs.
 import os
+from typing import TYPE_CHECKING
 
 from plasmid import layout
 from plasmid._native import Draft, Push, Ref, Scope, Stream, __version__
@@ -26,6 +27,9 @@ from plasmid.errors import (
     Timeout,
 )
 from plasmid.store import Store
+
+if TYPE_CHECKING:
+    from plasmid.cluster import LocalCluster as LocalCluster
 
 __all__ = [
     "Cancelled",
@@ -61,12 +65,14 @@ def connect(socket_path: str | os.PathLike | None = None, timeout: float | None 
     return Store(path, timeout)
 
 
-def __getattr__(name: str):
-    if name == "LocalCluster":
-        from plasmid.cluster import LocalCluster
+if not TYPE_CHECKING:  # Or a checker would accept any name.
 
-        return LocalCluster
-    raise AttributeError(f"module 'plasmid' has no attribute {name!r}")
+    def __getattr__(name):
+        if name == "LocalCluster":
+            from plasmid.cluster import LocalCluster
+
+            return LocalCluster
+        raise AttributeError(f"module 'plasmid' has no attribute {name!r}")
 
 
 def __dir__() -> list[str]:

@@ -20,6 +20,8 @@ from plasmid.errors import InvalidArgument
 if TYPE_CHECKING:
     from typing_extensions import Buffer
 
+__all__ = ["dumps", "loads"]
+
 _MAGIC = b"\x89value1\n"
 _HEADER = struct.Struct("<8sQ")
 _ALIGNMENT = 64

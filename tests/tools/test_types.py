@@ -1,0 +1,80 @@
+"""The stubs are true of the compiled module, and all that is public says what it is for."""
+
+import ast
+import importlib
+import re
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from plasmid import _native
+
+STUB = Path(__file__).resolve().parents[2] / "python/plasmid/_native.pyi"
+PUBLIC_MODULES = ["plasmid", "plasmid.aio", "plasmid.dask", "plasmid.proxystore", "plasmid.values"]
+
+# Every object has these, so a stub need not list them.
+IMPLIED = {*vars(object), "__dict__", "__module__", "__weakref__"} - {"__init__"}
+
+
+def shape_of(function: ast.FunctionDef) -> str:
+    """Its parameters with their defaults. The binding knows most of them only as objects."""
+    for node in ast.walk(function.args):
+        if isinstance(node, ast.arg):
+            node.annotation = None
+    return ast.unparse(function.args)
+
+
+def stubbed(body: list[ast.stmt], prefix: str = "") -> Iterator[tuple[str, str | None]]:
+    for node in body:
+        if isinstance(node, ast.ClassDef):
+            yield node.name, None
+            yield from stubbed(node.body, f"{node.name}.")
+        elif isinstance(node, ast.FunctionDef):
+            is_property = "property" in map(ast.unparse, node.decorator_list)
+            if node.name not in IMPLIED:
+                yield prefix + node.name, None if is_property else shape_of(node)
+
+
+def compiled(namespace: object, prefix: str = "") -> Iterator[tuple[str, str | None]]:
+    for name, member in vars(namespace).items():
+        if isinstance(member, type) and not prefix:
+            yield name, None
+            yield from compiled(member, f"{name}.")
+        elif isinstance(member, property):
+            yield prefix + name, None
+        elif hasattr(member, "__nb_signature__") and name not in IMPLIED:
+            ((text, _, defaults),) = member.__nb_signature__
+            for number, default in enumerate(defaults or ()):
+                text = text.replace(f"\\{number}", repr(default))
+            text = re.sub(r" -> .*", "", text)
+            yield prefix + name, shape_of(ast.parse(f"{text}: ...").body[0])
+
+
+def test_the_stub_has_the_names_parameters_and_defaults_of_the_module():
+    assert dict(stubbed(ast.parse(STUB.read_text()).body)) == dict(compiled(_native))
+
+
+def test_the_public_modules_pass_a_type_check(tmp_path):
+    command = [sys.executable, "-m", "mypy", f"--cache-dir={tmp_path}"]
+    command += [f"--module={module}" for module in [*PUBLIC_MODULES, "plasmid._native"]]
+    checked = subprocess.run(command, capture_output=True, text=True, cwd=STUB.parents[2])
+    assert checked.returncode == 0, checked.stdout
+
+
+@pytest.mark.parametrize("name", PUBLIC_MODULES)
+def test_all_that_is_public_has_a_docstring(name):
+    module = importlib.import_module(name)
+    public = {name: getattr(module, name) for name in module.__all__ if name != "__version__"}
+    for name, kind in list(public.items()):
+        ours = [c for c in getattr(kind, "__mro__", ()) if c.__module__.startswith("plasmid")]
+        if name not in ("Worker", "Key"):  # Their members are Dask's, and a tuple's.
+            public |= {
+                f"{name}.{m}": getattr(kind, m) for c in ours for m in vars(c) if m[0] != "_"
+            }
+    for name, member in public.items():
+        if callable(member) or isinstance(member, property):
+            lines = (member.__doc__ or "").splitlines()  # A binding's begin with its signature.
+            assert any(line and not re.match(r"\w*\(", line) for line in lines), name
