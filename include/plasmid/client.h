@@ -102,6 +102,22 @@ class PendingGet {
   std::unique_ptr<State> state_;
 };
 
+// A sealed object as a read-only file, which is the store's own memory. It is pinned as by a View.
+class File {
+ public:
+  struct State;
+  explicit File(std::unique_ptr<State> state);
+  File(File&&) noexcept;
+  File& operator=(File&&) noexcept;
+  ~File();
+
+  // Under /proc. Any process of this user can open it, for as long as the File lives.
+  std::string path() const;
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
 // An object being written in place. Dropped if it is destroyed unsealed.
 class Draft {
  public:
@@ -198,13 +214,17 @@ class Client {
   [[nodiscard]] std::vector<Result<Ref>> scatter(std::span<const Bytes> buffers,
                                                  std::span<const Address> nodes,
                                                  const PutOptions& options = {});
-  [[nodiscard]] Result<Draft> create(std::uint64_t size, const PutOptions& options = {});
+  [[nodiscard]] Result<Draft> create(std::uint64_t size, const PutOptions& options = {},
+                                     Ref::Kind kind = Ref::Kind::kBytes);
 
   [[nodiscard]] Result<View> get(const Ref& ref, const GetOptions& options = {});
   [[nodiscard]] std::vector<Result<View>> get_many(std::span<const Ref> refs,
                                                    const GetOptions& options = {});
   // The same without blocking, so that one thread can have many under way.
   [[nodiscard]] Result<PendingGet> start_get(std::span<const Ref> refs);
+  // As get_many, for objects that were created as Ref::Kind::kFile. Each takes a descriptor.
+  [[nodiscard]] std::vector<Result<File>> open(std::span<const Ref> refs,
+                                               const GetOptions& options = {});
   // For more than fits in the store at once. Each ref comes once for each time that it is named.
   [[nodiscard]] Result<Stream> stream(std::span<const Ref> refs);
 

@@ -5,6 +5,7 @@
 
 #include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "plasmid/client.h"
@@ -25,8 +26,13 @@ const Ref& to_ref(nb::handle object);
 std::vector<Ref> to_refs(nb::handle iterable);
 std::vector<Ref> one_or_many_refs(nb::handle object);
 
+// From "bytes", "file" or "bundle". Raises InvalidArgument for anything else.
+Ref::Kind to_kind(std::string_view name);
+
 // A read-only memoryview that keeps the object pinned until it is released or collected.
 nb::object to_memoryview(View view);
+
+nb::object to_file(File file);
 
 // An iterator of (ref, view). `timeout` is for each step.
 nb::object to_iterator(Stream stream, std::optional<double> timeout);

@@ -3,6 +3,8 @@
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/string_view.h>
 
+#include <algorithm>
+#include <array>
 #include <new>
 #include <string>
 #include <string_view>
@@ -15,6 +17,8 @@ namespace plasmid::python {
 namespace {
 
 using namespace nb::literals;
+
+constexpr std::array<std::string_view, 3> kKindNames{"bytes", "file", "bundle"};
 
 bool is_ref(nb::handle object) {
   static const nb::handle type = nb::type<Ref>();
@@ -54,6 +58,13 @@ const Ref& to_ref(nb::handle object) {
   return *nb::inst_ptr<Ref>(object);
 }
 
+Ref::Kind to_kind(std::string_view name) {
+  const auto* found = std::ranges::find(kKindNames, name);
+  if (found != kKindNames.end()) return static_cast<Ref::Kind>(found - kKindNames.begin());
+  raise({ErrorCode::kInvalidArgument,
+         fmt::format("kind is 'bytes', 'file' or 'bundle', not '{}'", name)});
+}
+
 std::vector<Ref> to_refs(nb::handle iterable) {
   std::vector<Ref> refs;
   refs.reserve(nb::len_hint(iterable));
@@ -78,6 +89,9 @@ void bind_ref(nb::module_& module) {
           "parse", [](std::string_view text) { return unwrap(Ref::parse(text)); }, "text"_a,
           "Reads what str(ref) gave.")
       .def_ro("size", &Ref::size, "The object's size in bytes.")
+      .def_prop_ro(
+          "kind", [](const Ref& ref) { return kKindNames.at(static_cast<std::size_t>(ref.kind)); },
+          "'bytes'; 'file' if it can be opened by path; 'bundle' if it lists files.")
       .def("__bytes__", &to_bytes)
       .def("__str__", &Ref::to_string)
       .def("__reduce__",

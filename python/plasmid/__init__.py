@@ -11,7 +11,7 @@ import os
 from typing import TYPE_CHECKING
 
 from plasmid import layout
-from plasmid._native import Draft, Push, Ref, Scope, Stream, __version__
+from plasmid._native import Draft, File, Push, Ref, Scope, Stream, __version__
 from plasmid.errors import (
     Cancelled,
     ClusterError,
@@ -29,6 +29,7 @@ from plasmid.errors import (
 from plasmid.store import Store
 
 if TYPE_CHECKING:
+    from plasmid import files
     from plasmid.cluster import LocalCluster as LocalCluster
 
 __all__ = [
@@ -36,6 +37,7 @@ __all__ = [
     "ClusterError",
     "Draft",
     "Error",
+    "File",
     "InvalidArgument",
     "LocalCluster",
     "NodeUnreachable",
@@ -53,6 +55,7 @@ __all__ = [
     "Timeout",
     "__version__",
     "connect",
+    "files",
 ]
 
 
@@ -72,6 +75,10 @@ if not TYPE_CHECKING:  # Or a checker would accept any name.
             from plasmid.cluster import LocalCluster
 
             return LocalCluster
+        if name == "files":
+            import plasmid.files
+
+            return plasmid.files
         raise AttributeError(f"module 'plasmid' has no attribute {name!r}")
 
 

@@ -16,6 +16,7 @@ COMMANDS = {
     "put": ("plasmid.commands.objects", "put"),
     "get": ("plasmid.commands.objects", "get"),
     "free": ("plasmid.commands.objects", "free"),
+    "run": ("plasmid.commands.run", "run"),
     "drain": ("plasmid.commands.drain", "drain"),
     "bench": ("plasmid.bench", "main"),
 }

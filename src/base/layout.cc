@@ -32,7 +32,7 @@ void Layout::cut_into_blocks() {
 }
 
 Extent Layout::extent(std::uint32_t block) const {
-  if (block == data_blocks_) return {round_up(size_, kSumBytes), data_blocks_ * kSumBytes};
+  if (block == data_blocks_) return {round_up(size_, kPage), data_blocks_ * kSumBytes};
   const std::uint64_t offset = block * block_size_;
   return {offset, std::min(block_size_, size_ - offset)};
 }

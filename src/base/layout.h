@@ -2,7 +2,8 @@
 //
 // A small object is one block, and the ref's checksum is that block's. A large one is followed in
 // the store by the list of its blocks' checksums, and the ref's checksum covers the list. The list
-// is numbered as one more block, so it is announced, granted and checked like the others.
+// is numbered as one more block, so it is announced, granted and checked like the others. It starts
+// on a new page, so that the bytes before it can be a file.
 #pragma once
 
 #include <algorithm>
@@ -15,6 +16,8 @@ namespace plasmid {
 
 // Every object starts on a multiple of this: a cache line.
 inline constexpr std::uint64_t kGranule = 64;
+inline constexpr std::uint64_t kPage = 4 * kKiB;
+inline constexpr std::uint64_t kHugePage = 2 * kMiB;
 
 class Layout {
  public:

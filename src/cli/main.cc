@@ -23,9 +23,10 @@ constexpr std::array kCommands{
     Command{"up", "Start a cluster on this machine", python_command},
     Command{"down", "Stop the cluster that `up` started", python_command},
     Command{"status", "Show what nodes hold and move", python_command},
-    Command{"put", "Save a file as an object, and print its ref", python_command},
+    Command{"put", "Save a file or a directory, and print its ref", python_command},
     Command{"get", "Fetch an object, and write its bytes", python_command},
     Command{"free", "End objects", python_command},
+    Command{"run", "Run a command with objects as read-only paths", python_command},
     Command{"drain", "Move a node's primaries away, so that it can be stopped", python_command},
     Command{"bench", "Run a benchmark", python_command},
 };

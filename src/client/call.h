@@ -35,10 +35,16 @@ class Call {
     const std::lock_guard lock(session_.mutex_);
     if (!begin()) return;
     request.tag = tag_;
-    wire::append(session_.outbox(), request, items...);
+    Buffer& outbox = session_.outbox();
+    if (attached_) session_.outbox_.attach(std::move(attached_));
+    wire::append(outbox, request, items...);
     session_.send();
   }
 
+  // It goes with the next request.
+  void attach(os::Fd fd) { attached_ = std::move(fd); }
+
+  wire::Tag tag() const { return tag_; }
   bool is_settled() const;
 
   // The reply, good until the call sends again or ends. Giving up leaves the request running.
@@ -73,6 +79,7 @@ class Call {
 
   Session& session_;
   wire::Tag tag_ = 0;
+  os::Fd attached_;
   bool detached_ = false;
   bool kept_pins_ = false;
   std::optional<Result<Reply>> result_;

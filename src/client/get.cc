@@ -1,4 +1,6 @@
 // Reading: views, and the calls that give them.
+#include <fmt/core.h>
+
 #include <deque>
 
 #include "base/layout.h"
@@ -14,13 +16,42 @@ struct View::State {
   State& operator=(const State&) = delete;
   ~State() { session->end_view(offset); }
 
+  Result<os::Fd> open_file() const;
+  Result<os::Mapping> map_file(std::uint64_t length, os::Mapping::Access access) const;
+  Result<> turn_to_file();
+
   std::shared_ptr<Session> session;
   std::uint64_t offset;
   Bytes stored;
   std::uint64_t size;
   os::Mapping own_pages;
   MutableBytes writable;
+  std::unique_ptr<os::Mapping> file;
 };
+
+// Not under the caller's timeout, which may be zero: a node that lives answers at once.
+Result<os::Fd> View::State::open_file() const {
+  const Wait no_limit;
+  Deadline deadline(no_limit);
+  return session->open_file({.offset = offset}, deadline);
+}
+
+Result<os::Mapping> View::State::map_file(std::uint64_t length, os::Mapping::Access access) const {
+  return open_file().and_then(
+      [&](const os::Fd& opened) { return os::Mapping::map(opened.get(), {0, length}, access); });
+}
+
+// A file's bytes are not in the store's pages. It is mapped with a copy of its list of checksums.
+Result<> View::State::turn_to_file() {
+  if (size == 0) return {};
+  auto mapping = map_file(stored.size(), os::Mapping::Access::kRead);
+  if (!mapping) return fail(mapping.error());
+  const std::uint64_t list_at = std::min(round_up(size, kPage), stored.size());
+  mapping->put_copy(list_at, stored.subspan(list_at));
+  file = std::make_unique<os::Mapping>(std::move(*mapping));
+  stored = file->bytes().first(stored.size());
+  return {};
+}
 
 View::View(std::unique_ptr<State> state) : state_(std::move(state)) {}
 View::View(View&&) noexcept = default;
@@ -33,6 +64,12 @@ Result<MutableBytes> View::copy_on_write() {
   State& view = *state_;
   if (view.writable.size() == view.size) return view.writable;
   if (auto usable = view.session->check_usable(); !usable) return fail(usable.error());
+  if (view.file) {
+    return view.map_file(view.size, os::Mapping::Access::kCopyOnWrite).map([&](os::Mapping pages) {
+      view.own_pages = std::move(pages);
+      return view.writable = view.own_pages.bytes().first(view.size);
+    });
+  }
   return view.session->memory()
       .map_copy_on_write({view.offset, view.size}, view.own_pages)
       .map([&](MutableBytes bytes) { return view.writable = bytes; });
@@ -49,7 +86,11 @@ Pinned take_pin(const std::shared_ptr<Session>& session, const Ref& ref,
   if (outcome.failure) return fail(describe(outcome.failure, ref.id));
   const auto stored = session->add_view({outcome.value, Layout(ref.size).stored_size()});
   if (!stored) return fail_for(ref, stored.error());
-  return std::make_unique<View::State>(session, outcome.value, *stored, ref.size);
+  auto view = std::make_unique<View::State>(session, outcome.value, *stored, ref.size);
+  if (const auto mapped = ref.is_file() ? view->turn_to_file() : Result<>(); !mapped) {
+    return fail_for(ref, mapped.error());
+  }
+  return view;
 }
 
 std::vector<Pinned> gather(const std::shared_ptr<Session>& session, std::span<const Ref> refs,
@@ -137,6 +178,37 @@ Result<PendingGet> Client::start_get(std::span<const Ref> refs) {
   return PendingGet(std::move(gather));
 }
 
+struct File::State {
+  std::unique_ptr<View::State> pin;
+  os::Fd descriptor;
+};
+
+File::File(std::unique_ptr<State> state) : state_(std::move(state)) {}
+File::File(File&&) noexcept = default;
+File& File::operator=(File&&) noexcept = default;
+File::~File() = default;
+
+std::string File::path() const {
+  return fmt::format("/proc/{}/fd/{}", getpid(), state_->descriptor.get());
+}
+
+std::vector<Result<File>> Client::open(std::span<const Ref> refs, const GetOptions& options) {
+  Deadline deadline(options.wait);
+  std::vector<Result<File>> files;
+  for (Pinned& pinned : gather(state_->session, refs, deadline)) {
+    const Ref& ref = refs[files.size()];
+    if (!ref.is_file())
+      pinned = fail_for(ref, {ErrorCode::kInvalidArgument, "it was not created as a file"});
+    if (options.verify) verify(state_->session, ref, pinned, deadline);
+    files.push_back(std::move(pinned).and_then([&](auto pin) -> Result<File> {
+      Result<os::Fd> opened = pin->open_file();
+      if (!opened) return fail_for(ref, opened.error());
+      return File(std::make_unique<File::State>(std::move(pin), std::move(*opened)));
+    }));
+  }
+  return files;
+}
+
 struct Stream::State {
   State(std::shared_ptr<Session> of, std::span<const Ref> objects)
       : session(std::move(of)), call(*session), refs(objects.begin(), objects.end()) {}
@@ -202,7 +274,7 @@ Result<Ref> Client::adopt(const Ref& ref, const Wait& wait) {
   Deadline deadline(wait);
   const Pinned source = std::move(gather(state_->session, std::span(&ref, 1), deadline).front());
   if (!source) return fail(source.error());
-  Ref mine{.size = ref.size, .checksum = ref.checksum, .home = session.address()};
+  Ref mine{.size = ref.size, .checksum = ref.checksum, .home = session.address(), .kind = ref.kind};
   session.issue(std::span(&mine, 1));
   Call call(session);
   call.send(wire::Adopt{0, (*source)->offset, mine});

@@ -12,7 +12,7 @@ namespace plasmid {
 // any point short of that, all of it is undone.
 class NewObjects {
  public:
-  // The refs have their sizes and homes.
+  // The refs have their sizes and homes, and are all of one kind.
   NewObjects(Session& session, std::vector<Ref> refs, bool detached)
       : session_(session), call_(session), refs_(std::move(refs)), detached_(detached) {}
   NewObjects(const NewObjects&) = delete;
@@ -25,6 +25,11 @@ class NewObjects {
   void ask_for_room(std::uint64_t page_size = 0);
   // The offsets, good until seal().
   Result<std::span<const wire::Outcome>> wait_for_room(Deadline& deadline);
+
+  // For the draft of a file, at one of those offsets.
+  Result<os::Fd> open_file(std::uint64_t offset, Deadline& deadline) {
+    return session_.open_file({.offset = offset, .draft = call_.tag()}, deadline);
+  }
 
   void seal();
   bool would_wait() const { return !call_.is_settled(); }

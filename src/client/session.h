@@ -71,6 +71,9 @@ class Session {
   Result<Bytes> add_view(Extent extent);
   void end_view(std::uint64_t offset);
 
+  // Asks the node for a descriptor. In open_file.cc.
+  Result<os::Fd> open_file(const wire::Open& request, Deadline& deadline);
+
   void doubt(const wire::Doubt& doubt);
   void close();
 
@@ -100,6 +103,9 @@ class Session {
   const pid_t process_ = os::this_process();
   StoreMemory memory_;
   Line line_;
+
+  std::mutex opening_;  // The outbox takes the socket of one Open at a time.
+  Time silent_until_;   // A call on many files waits for a silent node once, and not for each.
 
   std::mutex mutex_;
   wire::Inbox inbox_{wire::kLargestWorkerMessage};

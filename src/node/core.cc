@@ -128,6 +128,7 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
           {"spilled_bytes", transfer_.spill_file.used()},
           {"spill_failures", transfer_.spill_file.failures()},
           {"objects", store.objects()},
+          {"files", store.files().count()},
           {"inflight_budget_bytes", transfer_.context.settings.inflight_bytes},
           {"inflight_bytes", transfer_.budget.used()},
           {"inflight_peak_bytes", transfer_.budget.peak()},

@@ -1,21 +1,15 @@
-// The real Disk: a thread that does the spill file's jobs in order, so that the node never waits
-// for one.
+// The real Disk: a thread that does the spill file's jobs.
 #pragma once
 
-#include <condition_variable>
-#include <deque>
-#include <functional>
-#include <mutex>
-#include <thread>
 #include <vector>
 
 #include "node/core.h"
+#include "node/job_thread.h"
 #include "os/disk_file.h"
-#include "os/poller.h"
 
 namespace plasmid {
 
-class DiskThread final : public Disk, private os::Poller::Handler {
+class DiskThread final : public Disk {
  public:
   // `core` is not used before the first event.
   DiskThread(os::Poller& poller, os::Fd file, MutableBytes memory, Core& core);
@@ -25,27 +19,12 @@ class DiskThread final : public Disk, private os::Poller::Handler {
   void erase(std::vector<Extent> ranges) override;
 
  private:
-  struct Finished {
-    const char* attempt;
-    int error;  // Zero, or an errno.
-  };
-
-  void on_ready(bool readable, bool writable) override;
-  void submit(std::function<void()> job);
-  void work(const std::stop_token& stop);
   void finish(const char* attempt, bool succeeded);
 
   os::DiskFile file_;
   Core& core_;
-  os::PolledFd wake_;
   int last_logged_ = 0;
-
-  std::mutex mutex_;
-  std::condition_variable_any has_jobs_;
-  std::deque<std::function<void()>> jobs_;
-  std::vector<Finished> finished_;
-
-  std::jthread thread_;
+  JobThread thread_;
 };
 
 }  // namespace plasmid

@@ -10,8 +10,17 @@ Drafts::Drafts(Worker& worker, wire::Tag tag, const wire::In<wire::Allocate>& al
     : Request(worker, tag),
       sizes_(allocate.items.begin(), allocate.items.end()),
       alignment_(std::max(allocate.page_size, kGranule)),
-      staged_(allocate.staged != 0) {
-  for (const std::uint64_t size : sizes_) needed_ = Store::add_footprint(needed_, size, alignment_);
+      staged_(allocate.staged != 0),
+      are_files_(allocate.files != 0) {
+  for (const std::uint64_t size : sizes_) {
+    needed_ = are_files_
+                  ? transfer_.store.add_footprint(needed_, {.size = size, .kind = Ref::Kind::kFile})
+                  : Store::add_footprint(needed_, size, alignment_);
+  }
+}
+
+std::uint64_t Drafts::footprint(std::uint64_t size) const {
+  return are_files_ ? transfer_.store.files().footprint(size) : Layout(size).footprint(alignment_);
 }
 
 void Drafts::start() {
@@ -41,18 +50,33 @@ std::optional<Shortfall> Drafts::try_take() {
   spaces.reserve(sizes_.size());
   offsets.reserve(sizes_.size());
   for (const std::uint64_t size : sizes_) {
-    std::optional<Space> space = store.reserve(size, alignment_);
-    if (!space) {
-      return Shortfall::of_holes(needed_ + alignment_ - kGranule,
-                                 Layout(size).footprint(alignment_));
-    }
+    std::optional<Space> space =
+        are_files_ ? store.reserve_file(size) : store.reserve(size, alignment_);
+    if (!space) return Shortfall::of_holes(needed_ + alignment_ - kGranule, footprint(size));
     if (staged_) store.mark_staged(*space);
     offsets.push_back({space->extent().offset});
     spaces.push_back(std::move(*space));
   }
+  if (are_files_ && !make_files(spaces)) {
+    reject({ErrorCode::kStoreFull, std::string(explain(Cause::kNoDescriptors))});
+    return std::nullopt;
+  }
   spaces_ = std::move(spaces);
   wire::append(worker_.outbox(), wire::Done{tag_}, offsets);
   return std::nullopt;
+}
+
+bool Drafts::make_files(std::span<const Space> spaces) {
+  for (std::size_t i = 0; i < spaces.size(); ++i) {
+    if (!transfer_.store.files().make(spaces[i].extent(), sizes_[i])) return false;
+  }
+  return true;
+}
+
+bool Drafts::has_file_at(std::uint64_t offset) const {
+  return are_files_ && std::ranges::any_of(spaces_, [&](const Space& space) {
+           return space.extent().offset == offset;
+         });
 }
 
 bool Drafts::give_up() {
@@ -69,7 +93,7 @@ std::optional<std::vector<Pin>> Drafts::seal(std::span<const Ref> refs) {
     const bool detached = ref.id.owner == worker_.tools().resident.id();
     if ((ref.id.owner != worker_.id() && !detached) ||
         ref.owner_node != transfer_.context.settings.self || ref.size != sizes_[index] ||
-        transfer_.store.find(ref.id) != nullptr) {
+        ref.is_file() != are_files_ || transfer_.store.find(ref.id) != nullptr) {
       return std::nullopt;
     }
     const Pin& copy = copies.emplace_back(transfer_.store.add(ref, std::move(spaces_[index])));

@@ -24,12 +24,17 @@ class Drafts final : public Request, public Claim {
   // Whole copies that are not visible yet. Nothing if the refs are not those of these drafts.
   std::optional<std::vector<Pin>> seal(std::span<const Ref> refs);
 
+  bool has_file_at(std::uint64_t offset) const;
+
  private:
+  std::uint64_t footprint(std::uint64_t size) const;
+  bool make_files(std::span<const Space> spaces);
   std::uint64_t wanted() const;
 
   std::vector<std::uint64_t> sizes_;
   std::uint64_t alignment_;
   bool staged_;
+  bool are_files_;
   std::uint64_t needed_ = 0;
   std::vector<Space> spaces_;
 };

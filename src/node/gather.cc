@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "node/refusal.h"
+
 namespace plasmid {
 
 // The gather counts as unsettled itself until every read has begun.
@@ -19,7 +21,8 @@ void Gather::start() {
   if (has_room) {
     try_take();  // It waits for nobody.
   } else if (const auto needed = bytes_without_room(store.capacity()); needed > store.capacity()) {
-    reject_as_full(needed);
+    const bool for_files = std::ranges::any_of(reads_, &Ref::is_file, &Read::ref);
+    reject(no_room(worker_.tools(), needed, for_files));
   } else {
     transfer_.admission.submit_for_worker(*this, needed);
   }
@@ -30,7 +33,7 @@ std::uint64_t Gather::bytes_without_room(std::uint64_t exact_above) const {
   const auto total = [&](auto counts) {
     std::uint64_t bytes = 0;
     for (const Read& read : reads_) {
-      if (read.needs_room() && counts(read)) bytes = Store::add_footprint(bytes, read.ref.size);
+      if (read.needs_room() && counts(read)) bytes = transfer_.store.add_footprint(bytes, read.ref);
     }
     return bytes;
   };
@@ -57,8 +60,7 @@ std::optional<Shortfall> Gather::take_room() {
   const std::uint64_t needed = bytes_without_room(store.obtainable());
   if (needed > store.obtainable()) return Shortfall::of_bytes(needed - store.obtainable());
   for (Read& read : reads_) {
-    if (!read.take_room(store))
-      return Shortfall::of_holes(needed, Layout(read.ref.size).footprint());
+    if (!read.take_room(store)) return Shortfall::of_holes(needed, store.footprint(read.ref));
   }
   return std::nullopt;
 }

@@ -58,8 +58,7 @@ bool Link::write() {
   while (!socket_full_) {
     const auto unsent = writer().unsent();
     if (unsent.empty()) break;
-    const ssize_t count = os::send_from(socket_.get(), unsent.head, unsent.payload,
-                                        store_.file.get(), store_.bytes());
+    const ssize_t count = os::send_from(socket_.get(), unsent.head, unsent.payload, store_);
     if (count < 0 && !os::would_block()) return false;
     socket_full_ = count <= 0;
     if (count > 0) writer().mark_sent(count);

@@ -6,6 +6,7 @@
 #include "node/core.h"
 #include "node/disk_thread.h"
 #include "node/network.h"
+#include "node/page_thread.h"
 #include "node/startup.h"
 #include "node/worker_server.h"
 
@@ -27,7 +28,10 @@ class Node final : private os::Poller::Handler {
                   ? std::make_unique<DiskThread>(poller_, std::move(resources.spill_file),
                                                  resources.store.bytes(), core_)
                   : nullptr),
-        core_(resources.settings, resources.store.bytes(), network_, workers_, disk_.get()) {}
+        pages_(poller_, resources.store, core_),
+        core_(resources.settings, resources.store.bytes(), network_, workers_, disk_.get()) {
+    core_.transfer().store.files().set_host(pages_);
+  }
 
   void run() {
     while (!stopping_) {
@@ -61,6 +65,7 @@ class Node final : private os::Poller::Handler {
   Network network_;
   WorkerServer workers_;
   std::unique_ptr<DiskThread> disk_;
+  PageThread pages_;
   Core core_;  // Last, since its requests may still say something as they are destroyed.
 };
 

@@ -13,6 +13,8 @@ void Read::begin(Reader& reader) {
   began_ = transfer.context.ticks;
   if (!copy->matches(ref)) {
     settle({ErrorCode::kInvalidArgument, Cause::kWrongRef, transfer.context.settings.self});
+  } else if (!transfer.store.prepare(*copy)) {
+    settle({ErrorCode::kStoreFull, Cause::kNoDescriptors, transfer.context.settings.self});
   } else if (!copy->is_in_memory()) {
     transfer.restorer.restore(copy, *this);
   } else if (copy->is_whole()) {
@@ -49,7 +51,7 @@ std::optional<Shortfall> Read::try_take() {
     return std::nullopt;
   }
   copy = {};
-  return Shortfall::of_object(store, ref.size);
+  return Shortfall::of_object(store, ref);
 }
 
 bool Read::give_up() {

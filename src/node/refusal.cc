@@ -53,20 +53,31 @@ std::string state_of_disk(const Transfer& transfer) {
                      format_size(file.limit()));
 }
 
+// Otherwise a store that is full of small files would be a riddle.
+std::string rule_for_files(const Files& files, bool asked_for) {
+  if (!asked_for && files.count() == 0) return "";
+  return fmt::format(". It has room for {} files, by its ulimit -n, so each takes at least {}",
+                     files.most(), format_size(files.length_for(0)));
+}
+
 }  // namespace
 
-Error no_room(const WorkerTools& tools, std::uint64_t needed) {
+Error no_room(const WorkerTools& tools, std::uint64_t needed, bool for_files) {
   const Store& store = tools.transfer.store;
   const std::string node = tools.transfer.context.settings.self.to_string();
-  if (needed > store.capacity()) return never_fits(needed, node, store.capacity());
+  if (needed > store.capacity()) {
+    Error error = never_fits(needed, node, store.capacity());
+    error.message += rule_for_files(store.files(), for_files);
+    return error;
+  }
   const std::uint64_t pinned = store.used() - store.idle_bytes() - store.cache_bytes();
   return {ErrorCode::kStoreFull,
           fmt::format("no room for {} on {} within --full-timeout; free objects or release views. "
                       "Of its {}, idle primary copies hold {}, and views, drafts and transfers "
-                      "hold {}.{} {}",
+                      "hold {}.{} {}{}",
                       format_size(needed), node, format_size(store.capacity()),
                       format_size(store.idle_bytes()), format_size(pinned), holders(tools),
-                      state_of_disk(tools.transfer))};
+                      state_of_disk(tools.transfer), rule_for_files(store.files(), for_files))};
 }
 
 Error over_quota(const WorkerTools& tools, OwnerId owner, std::uint64_t needed) {

@@ -7,7 +7,7 @@
 
 namespace plasmid {
 
-Error no_room(const WorkerTools& tools, std::uint64_t needed);
+Error no_room(const WorkerTools& tools, std::uint64_t needed, bool for_files = false);
 Error over_quota(const WorkerTools& tools, OwnerId owner, std::uint64_t needed);
 
 }  // namespace plasmid

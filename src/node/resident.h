@@ -15,6 +15,9 @@ class Resident final : public WorkerLinks {
   Buffer& outbox(OwnerId worker) override {
     return worker == directory_.id() ? heard_ : others_.outbox(worker);
   }
+  bool send_file(OwnerId worker, std::uint64_t offset, bool writable) override {
+    return others_.send_file(worker, offset, writable);
+  }
 
   // Passes messages both ways between the directory and `self`, its place among the workers.
   void flush(Worker& self, Time now);

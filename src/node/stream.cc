@@ -67,7 +67,7 @@ std::optional<Shortfall> Stream::begin_next() {
     track(std::move(read)).begin(*this);
     return std::nullopt;
   }
-  return Shortfall::of_object(store, refs_[begun_].size);
+  return Shortfall::of_object(store, refs_[begun_]);
 }
 
 void Stream::fail_next(Cause cause) {
@@ -89,7 +89,7 @@ void Stream::answer() {
   for (Read* read : std::exchange(settled_, {})) {
     const std::size_t index = reads_.at(read).index;
     items.push_back({index, {read->copy ? worker_.lend(std::move(read->copy)) : 0, read->failure}});
-    bytes_ -= Layout(refs_[index].size).footprint();
+    bytes_ -= transfer_.store.footprint(refs_[index]);
     reads_.erase(read);
   }
   is_asked_ = false;

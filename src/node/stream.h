@@ -29,7 +29,7 @@ class Stream final : public Request, public Claim, public Deferred, private Read
   void on_settled(Read& read) override;
   void note_change() { enlist(worker_.tools().deferred, *this); }
 
-  std::uint64_t next_footprint() const { return Layout(refs_[begun_].size).footprint(); }
+  std::uint64_t next_footprint() const { return transfer_.store.footprint(refs_[begun_]); }
   std::optional<Shortfall> begin_next();
   void fail_next(Cause cause);
   Read& track(std::unique_ptr<Read> read);

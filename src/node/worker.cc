@@ -55,6 +55,7 @@ bool Worker::on_request(const wire::Message& message) {
           },
           [&](const wire::Next& next) { return on_next(next.tag); },
           [&](const wire::Adopt& adopt) { return on_adopt(adopt); },
+          [&](const wire::Open& open) { return on_open(open); },
           [&](const wire::In<wire::Release>& release) { return on_release(release.items); },
           [&](const wire::In<wire::Push>& push) {
             return start_push(push.tag, push.items, transfer.peers.id_of(push.to),
@@ -198,6 +199,15 @@ bool Worker::on_adopt(const wire::Adopt& adopt) {
   const Pin copy = store.adopt(ref, lent->copy);
   copy->vouched = tools_.transfer.context.now;
   save_here(adopt.tag, std::span(&copy, 1));
+  return true;
+}
+
+bool Worker::on_open(const wire::Open& open) {
+  const auto* drafts = dynamic_cast<Drafts*>(find_stable(requests_, open.draft));
+  const bool is_draft = drafts != nullptr && drafts->has_file_at(open.offset);
+  const Lent* lent = find_in(lent_, open.offset);
+  if (!is_draft && (lent == nullptr || !lent->copy->is_file)) return false;
+  answer(open.tag, tools_.links.send_file(id_, open.offset, is_draft) ? 1 : 0);
   return true;
 }
 

@@ -16,6 +16,8 @@ class WorkerLinks {
  public:
   // Where to append messages.
   virtual Buffer& outbox(OwnerId worker) = 0;
+  // The descriptor of the file at `offset`. False if it was not sent.
+  virtual bool send_file(OwnerId worker, std::uint64_t offset, bool writable) = 0;
 
  protected:
   ~WorkerLinks() = default;
@@ -116,6 +118,7 @@ class Worker {
   bool refuse_if_draining(wire::Tag tag, std::size_t objects);
   void save_here(wire::Tag tag, std::span<const Pin> copies);
   bool on_adopt(const wire::Adopt& adopt);
+  bool on_open(const wire::Open& open);
   bool on_next(wire::Tag tag);
   bool on_release(std::span<const std::uint64_t> offsets);
   void answer(wire::Tag tag, std::uint64_t value);

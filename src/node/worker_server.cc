@@ -28,6 +28,12 @@ Buffer& WorkerServer::outbox(OwnerId worker) {
   return connection.outbox.buffer();
 }
 
+bool WorkerServer::send_file(OwnerId worker, std::uint64_t offset, bool writable) {
+  const os::Fd socket = std::move(connections_.at(worker)->for_file);
+  const int file = writable ? store_.files->for_writer(offset) : store_.files->for_reader(offset);
+  return os::send_with_fd(socket.get(), bytes_of(offset), file) > 0;
+}
+
 os::Fd WorkerServer::open_making_room(const std::function<os::Fd()>& open) {
   os::Fd fd = open();
   return !fd && os::is_out_of_descriptors() && make_room_() ? open() : std::move(fd);
@@ -88,7 +94,7 @@ bool WorkerServer::Connection::read() {
   };
   for (int i = 0; i < kMostReadsAtOnce; ++i) {
     const MutableBytes room = inbox.room();
-    const ssize_t count = recv(socket.get(), room.data(), room.size(), 0);
+    const ssize_t count = os::receive_with_fd(socket.get(), room, for_file);
     if (count <= 0) return count < 0 && os::would_block();
     server.any_served_ = true;
     // After the read: were the node frozen just before it, old leases would look fresh to new gets.
@@ -97,6 +103,7 @@ bool WorkerServer::Connection::read() {
       spdlog::warn("dropped a worker that broke the protocol");
       return false;
     }
+    if (!inbox.has_part_of_message()) for_file = {};
     if (count < std::ssize(room)) break;
   }
   return true;

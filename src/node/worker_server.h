@@ -26,6 +26,7 @@ class WorkerServer final : public WorkerLinks {
                Core& core, std::function<bool()> make_room);
 
   Buffer& outbox(OwnerId worker) override;
+  bool send_file(OwnerId worker, std::uint64_t offset, bool writable) override;
 
   // Writes. True if a worker has gone, which gives the Core more to do.
   bool flush(Time now);
@@ -56,6 +57,7 @@ class WorkerServer final : public WorkerLinks {
     OwnerId id;
     os::PolledFd socket;
     os::Fd store_file;  // Shares its locks with the worker's.
+    os::Fd for_file;    // The socket that came with an Open.
     ExitWatch exit_watch{*this};
     wire::Inbox inbox{wire::kLargestWorkerMessage};
     os::SendQueue outbox;

@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "os/fd.h"
 
@@ -22,6 +24,12 @@ std::byte* reserve_aligned(Extent extent) {
   return aligned;
 }
 
+void make_private(MutableBytes pages) {
+  check(mmap(pages.data(), pages.size(), PROT_READ | PROT_WRITE, kAnonymous | MAP_FIXED, -1, 0) !=
+            MAP_FAILED,
+        "a mapping can be replaced");
+}
+
 }  // namespace
 
 std::uint64_t page_size() { return sysconf(_SC_PAGESIZE); }
@@ -31,25 +39,34 @@ Result<Mapping> Mapping::map(int file, Extent extent, Access access) {
   std::byte* start = reserve_aligned(extent);
   if (start == nullptr) return last_error("find addresses for the store");
   Mapping mapping({start, extent.length});
-  const int protection = access == Access::kRead ? PROT_READ : PROT_READ | PROT_WRITE;
-  const int sharing = access == Access::kCopyOnWrite ? MAP_PRIVATE | MAP_NORESERVE : MAP_SHARED;
-  if (mmap(start, extent.length, protection, sharing | MAP_FIXED, file,
-           static_cast<off_t>(extent.offset)) == MAP_FAILED) {
-    return last_error("map the store");
-  }
-  if (access == Access::kWrite) madvise(start, extent.length, MADV_DONTFORK);
-  madvise(start, extent.length, MADV_DONTDUMP);
+  if (!map_over(mapping.bytes(), file, extent.offset, access)) return last_error("map the store");
   return mapping;
+}
+
+bool map_over(MutableBytes pages, int file, std::uint64_t offset, Mapping::Access access) {
+  if (pages.empty()) return true;
+  using enum Mapping::Access;
+  const int protection = access == kRead ? PROT_READ : PROT_READ | PROT_WRITE;
+  const int sharing = access == kCopyOnWrite ? MAP_PRIVATE | MAP_NORESERVE : MAP_SHARED;
+  if (mmap(pages.data(), pages.size(), protection, sharing | MAP_FIXED, file,
+           static_cast<off_t>(offset)) == MAP_FAILED) {
+    return false;
+  }
+  if (access == kWrite) madvise(pages.data(), pages.size(), MADV_DONTFORK);
+  madvise(pages.data(), pages.size(), MADV_DONTDUMP);
+  return true;
 }
 
 Mapping::~Mapping() {
   if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
 }
 
-void Mapping::detach() const {
-  check(mmap(bytes_.data(), bytes_.size(), PROT_READ | PROT_WRITE, kAnonymous | MAP_FIXED, -1, 0) !=
-            MAP_FAILED,
-        "a mapping can be replaced");
+void Mapping::put_copy(std::uint64_t offset, Bytes bytes) const {
+  if (bytes.empty()) return;
+  make_private(bytes_.subspan(offset));
+  std::ranges::copy(bytes, bytes_.subspan(offset).begin());
 }
+
+void Mapping::detach() const { make_private(bytes_); }
 
 }  // namespace plasmid::os

@@ -4,12 +4,10 @@
 #include <utility>
 
 #include "base/bytes.h"
-#include "base/units.h"
+#include "base/layout.h"
 #include "plasmid/error.h"
 
 namespace plasmid::os {
-
-inline constexpr std::uint64_t kHugePage = 2 * kMiB;
 
 std::uint64_t page_size();
 
@@ -31,6 +29,9 @@ class Mapping {
 
   MutableBytes bytes() const { return bytes_; }
 
+  // Puts a private copy of `bytes` in the place of the pages from `offset` on.
+  void put_copy(std::uint64_t offset, Bytes bytes) const;
+
   // Puts private, zeroed memory at the same addresses, so that pointers that were kept stay safe to
   // use and no longer reach the file.
   void detach() const;
@@ -40,5 +41,8 @@ class Mapping {
 
   MutableBytes bytes_;
 };
+
+// Puts `file`, from `offset` on, in the place of mapped `pages`. False, with errno, if it cannot.
+bool map_over(MutableBytes pages, int file, std::uint64_t offset, Mapping::Access access);
 
 }  // namespace plasmid::os

@@ -22,5 +22,6 @@ Fd watch_process(pid_t pid);
 Fd watch_stop_signals();
 
 void raise_descriptor_limit();
+std::uint64_t descriptor_limit();
 
 }  // namespace plasmid::os

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <atomic>
 #include <fstream>
+#include <functional>
 #include <limits>
 #include <optional>
 #include <thread>
@@ -52,33 +53,34 @@ Result<> check_room(std::uint64_t size) {
 
 // Huge pages are quicker to commit, to send and for a worker to map. Collapsing gets them even
 // where /dev/shm is not set to give them; where it fails, ordinary pages do.
-bool commit_slice(const StoreFile& store, Extent slice) {
-  std::byte* start = store.bytes().data() + slice.offset;
-  for (std::uint64_t page = 0; page + kHugePage <= slice.length; page += kHugePage) {
-    madvise(start + page, 1, MADV_POPULATE_WRITE);
-    if (madvise(start + page, kHugePage, kCollapse) != 0) break;
+bool populate_slice(MutableBytes memory, Extent slice) {
+  for (std::uint64_t page = round_up(slice.offset, kHugePage); page + kHugePage <= slice.end();
+       page += kHugePage) {
+    madvise(memory.data() + page, 1, MADV_POPULATE_WRITE);
+    // It is busy if bytes are landing in it, which says nothing about the next.
+    if (madvise(memory.data() + page, kHugePage, kCollapse) != 0 && errno != EAGAIN) break;
   }
-  if (madvise(start, slice.length, MADV_POPULATE_WRITE) == 0) return true;
-  return errno == EINVAL && fallocate(store.file.get(), 0, static_cast<off_t>(slice.offset),
-                                      static_cast<off_t>(slice.length)) == 0;
+  return madvise(memory.data() + slice.offset, slice.length, MADV_POPULATE_WRITE) == 0;
 }
 
-bool commit(const StoreFile& store) {
+// On several threads if there is much to do. Stops at the first slice that fails.
+bool for_each_slice(Extent part, const std::function<bool(Extent)>& act) {
   constexpr std::uint64_t kSlice = 64 * kMiB;
   constexpr std::uint64_t kMostHelpers = 7;
-  std::atomic<std::uint64_t> next = 0;
-  std::atomic<bool> committed = true;
+  std::atomic<std::uint64_t> next = part.offset / kSlice * kSlice;
+  std::atomic<bool> succeeded = true;
   const auto work = [&] {
-    for (std::uint64_t at = 0; committed && (at = next.fetch_add(kSlice)) < store.size;) {
-      if (!commit_slice(store, {at, std::min(kSlice, store.size - at)})) committed = false;
+    for (std::uint64_t at = 0; succeeded && (at = next.fetch_add(kSlice)) < part.end();) {
+      const std::uint64_t from = std::max(at, part.offset);
+      if (!act({from, std::min(at + kSlice, part.end()) - from})) succeeded = false;
     }
   };
   {
-    std::vector<std::jthread> helpers(std::min(store.size / kGiB, kMostHelpers));
+    std::vector<std::jthread> helpers(std::min(part.length / kGiB, kMostHelpers));
     for (std::jthread& helper : helpers) helper = std::jthread(work);
     work();
   }
-  return committed;
+  return succeeded;
 }
 
 flock lock_of(short type, Extent extent) {
@@ -128,8 +130,22 @@ Result<StoreFile> StoreFile::create(std::uint64_t size) {
   auto mapping = Mapping::map(file.get(), {0, size}, Mapping::Access::kWrite);
   if (!mapping) return fail(mapping.error());
   StoreFile store{std::move(file), size, std::move(*mapping)};
-  if (!commit(store)) return too_large(size, fmt::format("{} filled up meanwhile", kDirectory));
+  if (!store.commit({0, size}))
+    return too_large(size, fmt::format("{} filled up meanwhile", kDirectory));
+  store.files = std::make_unique<OwnFiles>(store.file.get(), store.bytes());
   return store;
+}
+
+bool StoreFile::commit(Extent part) const {
+  return for_each_slice(part, [this](Extent slice) {
+    if (populate_slice(bytes(), slice)) return true;
+    return errno == EINVAL && fallocate(file.get(), 0, static_cast<off_t>(slice.offset),
+                                        static_cast<off_t>(slice.length)) == 0;
+  });
+}
+
+bool StoreFile::populate(Extent part) const {
+  return for_each_slice(part, [this](Extent slice) { return populate_slice(bytes(), slice); });
 }
 
 Fd StoreFile::open_for_worker() const {

@@ -8,10 +8,12 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <span>
 
 #include "os/fd.h"
 #include "os/mapping.h"
+#include "os/own_files.h"
 
 namespace plasmid::os {
 
@@ -22,9 +24,15 @@ struct StoreFile {
   // The same file with locks of its own, for a worker. Empty, with errno, if it cannot be opened.
   Fd open_for_worker() const;
 
+  // Both are safe on any thread. False if there are no pages to be had.
+  bool commit(Extent part) const;
+  // The same for whatever is mapped there, on kernels since 5.14.
+  bool populate(Extent part) const;
+
   Fd file;
   std::uint64_t size = 0;
   Mapping mapping;
+  std::unique_ptr<OwnFiles> files{};
 
   MutableBytes bytes() const { return mapping.bytes().first(size); }
 };

@@ -166,15 +166,16 @@ Received receive_into(int socket, std::span<const MutableBytes> places) {
   return {count, left > 0};
 }
 
-ssize_t send_from(int socket, Bytes head, std::span<const Extent> payload, int file, Bytes memory) {
+ssize_t send_from(int socket, Bytes head, std::span<const Extent> payload, const StoreFile& store) {
   Vectors vectors;
   if (!head.empty()) vectors.push_back(vector_of(head));
   for (; !payload.empty() && payload.front().length < kLeastForSendfile;
        payload = payload.subspan(1)) {
-    vectors.push_back(vector_of(payload.front().of(memory)));
+    vectors.push_back(vector_of(payload.front().of(store.bytes())));
   }
   if (vectors.empty()) {
-    auto offset = static_cast<off_t>(payload.front().offset);
+    const auto [file, start] = store.files->locate(payload.front().offset);
+    auto offset = static_cast<off_t>(start);
     return sendfile(socket, file, &offset, payload.front().length);
   }
   const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};

@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "os/fd.h"
+#include "os/store_file.h"
 #include "plasmid/address.h"
 
 namespace plasmid::os {
@@ -48,6 +49,6 @@ Received receive_into(int socket, std::span<const MutableBytes> places);
 
 // Sends `head`, then those parts of `file`, which is mapped at `memory`, or as much of them as one
 // system call takes. No payload is copied in user space.
-ssize_t send_from(int socket, Bytes head, std::span<const Extent> payload, int file, Bytes memory);
+ssize_t send_from(int socket, Bytes head, std::span<const Extent> payload, const StoreFile& store);
 
 }  // namespace plasmid::os

@@ -119,6 +119,12 @@ bool peer_is_in_group(int socket, gid_t group) {
   return std::ranges::find(groups, group) != groups.end();
 }
 
+std::array<Fd, 2> open_socket_pair() {
+  std::array ends{-1, -1};
+  socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data());
+  return {Fd(ends[0]), Fd(ends[1])};
+}
+
 ssize_t send_with_fd(int socket, Bytes bytes, int fd) {
   FdMessage message(bytes);
   cmsghdr* header = CMSG_FIRSTHDR(&message.header);
@@ -126,14 +132,16 @@ ssize_t send_with_fd(int socket, Bytes bytes, int fd) {
   header->cmsg_level = SOL_SOCKET;
   header->cmsg_type = SCM_RIGHTS;
   std::memcpy(CMSG_DATA(header), &fd, sizeof fd);
-  return sendmsg(socket, &message.header, MSG_NOSIGNAL);
+  return sendmsg(socket, &message.header, MSG_NOSIGNAL | MSG_DONTWAIT);
 }
 
 ssize_t receive_with_fd(int socket, MutableBytes room, Fd& fd) {
   FdMessage message(room);
+  message.header.msg_controllen = CMSG_LEN(sizeof(int));  // Any more are closed.
   const ssize_t count = recvmsg(socket, &message.header, MSG_CMSG_CLOEXEC);
   const cmsghdr* header = count > 0 ? CMSG_FIRSTHDR(&message.header) : nullptr;
-  if (header != nullptr && header->cmsg_type == SCM_RIGHTS) {
+  if (header != nullptr && header->cmsg_type == SCM_RIGHTS &&
+      header->cmsg_len == CMSG_LEN(sizeof(int))) {
     int received = -1;
     std::memcpy(&received, CMSG_DATA(header), sizeof received);
     fd = Fd(received);
@@ -141,9 +149,22 @@ ssize_t receive_with_fd(int socket, MutableBytes room, Fd& fd) {
   return count;
 }
 
+ssize_t SendQueue::send_some(int socket) {
+  const Bytes unsent = Bytes(buffer_).subspan(sent_);
+  if (!attached_) return ::send(socket, unsent.data(), unsent.size(), MSG_NOSIGNAL);
+  if (before_attached_ > 0) {
+    const ssize_t count = ::send(socket, unsent.data(), before_attached_, MSG_NOSIGNAL);
+    if (count > 0) before_attached_ -= count;
+    return count;
+  }
+  const ssize_t count = send_with_fd(socket, unsent, attached_.get());
+  if (count > 0) attached_ = {};
+  return count;
+}
+
 bool SendQueue::send(int socket) {
   if (size() == 0) return true;
-  const ssize_t count = ::send(socket, buffer_.data() + sent_, size(), MSG_NOSIGNAL);
+  const ssize_t count = send_some(socket);
   if (count < 0) return would_block();
   sent_ += count;
   if (sent_ < size())

@@ -27,6 +27,7 @@ void Directory::record(const Ref& ref) {
   Record& record = records_[ref.id.number];
   record.size = ref.size & Record::kSizeMask;
   record.checksum = ref.checksum;
+  record.kind = ref.kind;
   record.find_or_add(home).set(Role::kKept);
 }
 
@@ -169,7 +170,8 @@ void Directory::on_census(const wire::AskCensus& request) {
     if (some.size() == wire::kMostInCensus) return;
     const Address& home =
         record.locations.empty() ? self_.node : holders_.address(record.locations[0].holder());
-    some.push_back({{self_.owner, number}, record.size, record.checksum, self_.node, home});
+    some.push_back(
+        {{self_.owner, number}, record.size, record.checksum, self_.node, home, record.kind});
   });
   wire::append(outbox_, census, some);
 }

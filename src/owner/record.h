@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "base/number_map.h"
+#include "plasmid/ref.h"
 
 namespace plasmid {
 
@@ -46,7 +47,8 @@ struct Record {
   std::uint64_t checksum = 0;
   std::uint64_t size : 48 = 0;
   std::uint8_t copies = 1;  // The primaries that it should have.
-  bool damaged = false;     // A copy has failed its checksum, which explains a later loss.
+  Ref::Kind kind : 2 = Ref::Kind::kBytes;
+  bool damaged : 1 = false;  // A copy has failed its checksum, which explains a later loss.
 
   Location* find(HolderIndex holder) {
     const auto found = std::ranges::find(locations, holder, &Location::holder);

@@ -119,7 +119,10 @@ bool Admission::admit_the_rest(Line& line, bool retry_all) {
 std::optional<Shortfall> Admission::attempt(Claim& claim, Line& line) {
   std::optional<Shortfall> shortfall = claim.try_take();
   bool relieved = false;
-  if (shortfall && shortfall->lacking == 0) {
+  if (shortfall && store_.files().refilling() > 0) {
+    store_.evict_toward(shortfall->total);
+    relieved = true;
+  } else if (shortfall && shortfall->lacking == 0) {
     const bool rested = now_ >= compactor_.rested_at();
     relieved = rested && compactor_.step(shortfall->total, shortfall->footprint, now_);
     if (relieved) shortfall = claim.try_take();

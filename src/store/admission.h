@@ -28,9 +28,9 @@ struct Shortfall {
   static Shortfall of_holes(std::uint64_t total, std::uint64_t footprint) {
     return {.total = total, .footprint = footprint};
   }
-  // The store has refused room for one object of this size.
-  static Shortfall of_object(const Store& store, std::uint64_t size) {
-    const std::uint64_t bytes = Layout(size).footprint();
+  // The store has refused room for one object.
+  static Shortfall of_object(const Store& store, const Ref& ref) {
+    const std::uint64_t bytes = store.footprint(ref);
     return bytes > store.obtainable() ? of_bytes(bytes - store.obtainable())
                                       : of_holes(bytes, bytes);
   }

@@ -18,10 +18,14 @@ std::optional<Extent> Allocator::allocate(std::uint64_t length, std::uint64_t al
 
   const Extent hole{best->second, best->first};
   const Extent taken{round_up(hole.offset, alignment), length};
-  reshape_hole(hole, {taken.end(), hole.end() - taken.end()});
-  add_hole({hole.offset, taken.offset - hole.offset});
-  used_ += length;
+  take(hole, taken);
   return taken;
+}
+
+void Allocator::take(Extent hole, Extent part) {
+  reshape_hole(hole, {part.end(), hole.end() - part.end()});
+  add_hole({hole.offset, part.offset - hole.offset});
+  used_ += part.length;
 }
 
 Extent Allocator::release(Extent extent) {

@@ -19,6 +19,8 @@ class Allocator {
 
   // REQUIRES: both are multiples of kGranule, and neither is zero.
   std::optional<Extent> allocate(std::uint64_t length, std::uint64_t alignment = kGranule);
+  // REQUIRES: `part` lies within `hole`, which is one.
+  void take(Extent hole, Extent part);
   // Returns the hole that it has become part of.
   Extent release(Extent extent);
   // Moves an allocated extent to the start of the hole before it. REQUIRES: there is such a hole.

@@ -41,7 +41,21 @@ std::vector<Compactor::Part> Compactor::survey() {
     for (Copy& copy : *unpinned) parts.push_back({copy.own.extent, &copy});
   }
   std::ranges::sort(parts, {}, [](const Part& part) { return part.extent.offset; });
+  if (store_.files_.count() > 0) give_gaps_to_files(parts);
   return parts;
+}
+
+// A file starts on a page, so a hole before it that does not reach the previous page is no use.
+void Compactor::give_gaps_to_files(std::vector<Part>& parts) {
+  for (std::size_t i = 1; i < parts.size(); ++i) {
+    Part& gap = parts[i - 1];
+    Part& file = parts[i];
+    if (gap.copy != nullptr || file.copy == nullptr || !file.copy->is_file) continue;
+    if (gap.extent.end() != file.extent.offset || gap.extent.length >= kPage) continue;
+    file.extent = {gap.extent.offset, gap.extent.length + file.extent.length};
+    gap.extent.length = 0;
+  }
+  std::erase_if(parts, [](const Part& part) { return part.extent.length == 0; });
 }
 
 std::vector<Compactor::Run> Compactor::stretches_of(Run parts) {
@@ -81,10 +95,19 @@ void Compactor::slide(Run run, std::uint64_t until_moved) {
   for (const auto& [from, copy] : run) {
     if (moved_bytes_ >= until_moved) return;
     if (copy == nullptr) continue;
+    if (copy->is_file) return slide_file(*copy);
     const Extent to = copy->own.extent = store_.allocator_.slide_down(from);
     std::memmove(to.of(store_.memory_).data(), from.of(store_.memory_).data(), from.length);
     moved_bytes_ += from.length;
   }
+}
+
+// Nothing can follow it until the room that it has left is refilled.
+void Compactor::slide_file(Copy& copy) {
+  const std::optional<Extent> to = store_.files_.slide_down(copy.own.extent);
+  if (!to) return;
+  copy.own.extent = *to;
+  moved_bytes_ += to->length;
 }
 
 }  // namespace plasmid

@@ -38,9 +38,11 @@ class Compactor {
   using Run = std::span<const Part>;
 
   std::vector<Part> survey();
+  static void give_gaps_to_files(std::vector<Part>& parts);
   static std::vector<Run> stretches_of(Run parts);
   static Run cheapest_run(std::span<const Run> stretches, std::uint64_t wanted);
   void slide(Run run, std::uint64_t until_moved);
+  void slide_file(Copy& copy);
 
   Store& store_;
   Time rested_at_ = Time::min();

@@ -52,6 +52,7 @@ struct Copy : ListHook<Copy> {
   bool staged = false;      // Only passing through, on its way to its home.
   bool unloaded = false;    // Its bytes are on disk, and not or not yet in the room that it has.
   bool unreadable = false;  // The disk has failed to give them, and not given them all since.
+  bool is_file = false;     // See store/files.h.
   ErrorCode dropped{};      // Why it is out of the table. Pins and adopters alone keep its bytes.
 
   // The copy whose storage this one uses.
@@ -66,7 +67,9 @@ struct Copy : ListHook<Copy> {
   bool is_in_memory() const { return !host().unloaded; }
   bool is_unreadable() const { return host().unreadable; }
   bool must_be_kept() const { return (primary && !is_dropped()) || adopters > 0; }
-  bool matches(const Ref& ref) const { return size == ref.size && checksum == ref.checksum; }
+  bool matches(const Ref& ref) const {
+    return size == ref.size && checksum == ref.checksum && is_file == ref.is_file();
+  }
 
   bool has(std::uint64_t block) const {
     if (block >= layout().all_blocks()) return false;

@@ -26,15 +26,37 @@ Pin Store::pin(const ObjectId& id) {
   return copy == nullptr ? Pin() : Pin(*this, *copy);
 }
 
+template <class Allocate>
+std::optional<Space> Store::reserve_by(std::uint64_t bytes, Allocate allocate) {
+  while (bytes <= obtainable()) {
+    if (const std::optional<Extent> extent = allocate()) return Space(*this, *extent, era_);
+    if (cache_.empty() || files_.refilling() > 0) break;
+    evict_coldest();
+  }
+  return std::nullopt;
+}
+
 std::optional<Space> Store::reserve(std::uint64_t size, std::uint64_t alignment) {
   const std::uint64_t bytes = Layout(size).footprint(alignment);
-  if (bytes > obtainable()) return std::nullopt;
-  while (true) {
-    if (auto extent = allocator_.allocate(bytes, alignment)) return Space(*this, *extent, era_);
-    if (cache_.empty()) return std::nullopt;
-    const Pin coldest(*this, cache_.front());
-    coldest->must_be_kept() ? unload(*coldest) : evict(*coldest);
-  }
+  return reserve_by(bytes, [&] { return allocator_.allocate(bytes, alignment); });
+}
+
+std::optional<Space> Store::reserve_file(std::uint64_t size) {
+  return reserve_by(files_.length_for(size), [&] { return files_.allocate(size); });
+}
+
+void Store::evict_toward(std::uint64_t bytes) {
+  while (!cache_.empty() && capacity() - used() + files_.refilling() < bytes) evict_coldest();
+}
+
+void Store::evict_coldest() {
+  const Pin coldest(*this, cache_.front());
+  coldest->must_be_kept() ? unload(*coldest) : evict(*coldest);
+}
+
+void Store::on_refilled(Extent room) {
+  files_.on_refilled(room);
+  ++releases_;
 }
 
 void Store::mark_staged(Space& space) {
@@ -49,6 +71,7 @@ Copy& Store::enter(const Ref& ref) {
   copy->id = ref.id;
   copy->size = ref.size;
   copy->checksum = ref.checksum;
+  copy->is_file = ref.is_file();
   ++objects_;
   return *copy;
 }
@@ -72,7 +95,7 @@ Pin Store::adopt(const Ref& ref, const Pin& source) {
 
 Pin Store::pin_or_add(const Ref& ref) {
   if (Pin here = pin(ref.id)) return here;
-  std::optional<Space> space = reserve(ref.size);
+  std::optional<Space> space = ref.is_file() ? reserve_file(ref.size) : reserve(ref.size);
   return space ? add(ref, std::move(*space)) : Pin();
 }
 
@@ -131,7 +154,7 @@ Pin Store::pin_idlest() { return idle_.empty() ? Pin() : Pin(*this, idle_.front(
 
 bool Store::find_room_for(const Pin& copy) {
   if (copy->storage().has_room()) return true;
-  std::optional<Space> space = reserve(copy->size);
+  std::optional<Space> space = copy->is_file ? reserve_file(copy->size) : reserve(copy->size);
   if (!space) return false;
   copy->host().own.extent = space->extent_;
   copy->host().own.held_since = era_;
@@ -229,7 +252,7 @@ void Store::release(const Space& space) {
 }
 
 void Store::release(Extent extent, Era held_since) {
-  allocator_.release(extent);
+  if (!files_.begin_refill(extent)) allocator_.release(extent);
   ++releases_;
   news_.released = std::min(news_.released, held_since);
 }

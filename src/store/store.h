@@ -17,6 +17,7 @@
 #include "base/pool.h"
 #include "store/allocator.h"
 #include "store/copy.h"
+#include "store/files.h"
 
 namespace plasmid {
 
@@ -92,14 +93,32 @@ class Store {
 
   // Room for an object of `size`, evicting cache if it must.
   std::optional<Space> reserve(std::uint64_t size, std::uint64_t alignment = kGranule);
+  std::optional<Space> reserve_file(std::uint64_t size);
+  // Evicts cache until so much is free, or will be once it has been refilled.
+  void evict_toward(std::uint64_t bytes);
   // Counts it in staged_bytes() until it is released, or the copy made of it is first unpinned.
   void mark_staged(Space& space);
 
   // Stops far beyond any capacity, rather than overflow.
   static std::uint64_t add_footprint(std::uint64_t bytes, std::uint64_t size,
                                      std::uint64_t alignment = kGranule) {
-    return std::min(bytes + Layout(size).footprint(alignment), std::uint64_t{1} << 62);
+    return std::min(bytes + Layout(size).footprint(alignment), kFarBeyondCapacity);
   }
+  std::uint64_t add_footprint(std::uint64_t bytes, const Ref& ref) const {
+    return std::min(bytes + footprint(ref), kFarBeyondCapacity);
+  }
+  // The hole that is sure to take it.
+  std::uint64_t footprint(const Ref& ref) const {
+    return ref.is_file() ? files_.footprint(ref.size) : Layout(ref.size).footprint();
+  }
+
+  Files& files() { return files_; }
+  const Files& files() const { return files_; }
+  // To be called before bytes are put in a copy's room. False if it needs a file and can have none.
+  bool prepare(const Copy& copy) {
+    return !copy.is_file || files_.make(copy.storage().extent, copy.size);
+  }
+  void on_refilled(Extent room);
 
   // These two REQUIRE that the store has no copy of this object. The first gives one that is
   // arriving, and the second one that is whole, since it shares the bytes of `source`.
@@ -147,7 +166,9 @@ class Store {
   std::uint64_t cache_bytes() const { return cache_bytes_; }
   std::uint64_t idle_bytes() const { return idle_bytes_; }  // Could be spilled or moved.
   std::uint64_t staged_bytes() const { return staged_bytes_; }
-  std::uint64_t obtainable() const { return capacity() - used() + cache_bytes_; }
+  std::uint64_t obtainable() const {
+    return capacity() - used() + files_.refilling() + cache_bytes_;
+  }
   std::uint64_t objects() const { return objects_; }
 
   // These count each id, whether its bytes are in memory, on disk or shared.
@@ -174,11 +195,16 @@ class Store {
   friend class Pin;
   friend class Compactor;
 
+  static constexpr std::uint64_t kFarBeyondCapacity = std::uint64_t{1} << 62;
+
   struct Holdings {
     NumberMap<Pool<Copy>::Pointer> copies;
     std::uint64_t primary_bytes = 0;
   };
 
+  template <class Allocate>
+  std::optional<Space> reserve_by(std::uint64_t bytes, Allocate allocate);
+  void evict_coldest();
   Copy& enter(const Ref& ref);
   std::vector<Pin> pin_sharers(Copy& host);
   void strike(Copy& copy, ErrorCode why);
@@ -194,6 +220,7 @@ class Store {
   std::uint64_t quota_;
   Allocator allocator_;
   Pool<Copy> pool_;
+  Files files_{allocator_};
   // By owner first, so that one owner's end costs no more than its own objects.
   Map<OwnerId, Holdings> owners_;
   // Each unpinned copy that has storage of its own is in one of these, least recently used first.

@@ -38,7 +38,7 @@ bool Arrivals::on_offer(PeerId peer, const wire::Offer& offer) {
   if (stream.offers.size() == wire::kMostOffers) return false;
   if (stream.offers.empty()) ++busy_streams_;
   Arrival& arrival = stream.offers.emplace_back(stream, offer);
-  if (Layout(offer.ref.size).footprint() > store_.capacity()) {
+  if (store_.footprint(offer.ref) > store_.capacity()) {
     arrival.outcome = failure_here(ErrorCode::kStoreFull, Cause::kNeverFits);
   }
   stream.note_change();
@@ -112,16 +112,16 @@ Failure Arrivals::decline(const Arrival& arrival) const {
   if (arrival.offer.keep == wire::Keep::kPromoted && store_.find(ref.id) == nullptr) {
     return failure_here(ErrorCode::kObjectLost, Cause::kNoCopy);
   }
-  const bool crowded = arrival.offer.keep == wire::Keep::kIfRoomy &&
-                       admission_.to_be_had() <
-                           Store::add_footprint(store_.capacity() / kShareLeftToReaders, ref.size);
+  const bool crowded =
+      arrival.offer.keep == wire::Keep::kIfRoomy &&
+      admission_.to_be_had() < store_.add_footprint(store_.capacity() / kShareLeftToReaders, ref);
   return crowded ? failure_here(ErrorCode::kStoreFull, Cause::kCrowded) : Failure{};
 }
 
 std::optional<Shortfall> Arrivals::try_start(Arrival& arrival) {
   if (arrival.outcome) return std::nullopt;
   const Ref& ref = arrival.offer.ref;
-  const std::uint64_t bytes = Layout(ref.size).footprint();
+  const std::uint64_t bytes = store_.footprint(ref);
   const std::uint64_t wanted = arrival.is_primary() ? admission_.with_headroom(bytes) : bytes;
   if (wanted > store_.obtainable() && store_.find(ref.id) == nullptr) {
     return Shortfall::of_bytes(wanted - store_.obtainable());
@@ -132,6 +132,8 @@ std::optional<Shortfall> Arrivals::try_start(Arrival& arrival) {
     arrival.on_fetched(failure_here(ErrorCode::kInvalidArgument, Cause::kWrongRef));
   } else if (arrival.copy->is_whole()) {
     arrival.on_fetched({});
+  } else if (!store_.prepare(*arrival.copy)) {
+    arrival.on_fetched(failure_here(ErrorCode::kStoreFull, Cause::kNoDescriptors));
   } else {
     const Address& holder =
         arrival.offer.held != 0 ? peers_.address(arrival.stream.peer) : ref.home;

@@ -20,6 +20,8 @@ class Inbox {
     return MutableBytes(buffer_).subspan(filled_);
   }
 
+  bool has_part_of_message() const { return filled_ > 0; }
+
   // Takes `count` bytes written to room(), and hands over each message that is now whole. False
   // if `handle` refuses one, or one is too large; the Inbox is then of no further use.
   template <class Handle>

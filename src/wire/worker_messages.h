@@ -37,7 +37,8 @@ struct Allocate {
   using Item = std::uint64_t;
   Tag tag;
   std::uint64_t page_size;   // If not zero, each draft gets whole pages of this size to itself.
-  std::uint64_t staged = 0;  // Not zero: some are only passing through, to homes elsewhere.
+  std::uint32_t staged = 0;  // Not zero: some are only passing through, to homes elsewhere.
+  std::uint32_t files = 0;   // Not zero: each gets a file of its own.
 };
 
 // Items: a ref for each draft. Done comes once each is on the node that its ref calls home.
@@ -118,6 +119,16 @@ struct Adopt {
   Ref ref;
 };
 
+// Asks for the file of what this worker has pinned, or is drafting, at `offset`. A socket comes
+// with it, which the file's descriptor is sent over. Then Done gives one, or zero if it could not
+// be.
+struct Open {
+  static constexpr std::uint32_t kKind = 160;
+  Tag tag;
+  std::uint64_t offset;
+  Tag draft = 0;  // The tag of its Allocate, if it is a draft.
+};
+
 // Items: one for each of the request's.
 struct Done {
   static constexpr std::uint32_t kKind = 74;
@@ -172,7 +183,7 @@ struct Stats {
 
 // In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
 using RequestKinds = Kinds<Ping, Allocate, Seal, Get, Release, Push, Cancel, Contains, AskProgress,
-                           Close, Doubt, Locate, Free, Stream, Next, Adopt>;
+                           Close, Doubt, Locate, Free, Stream, Next, Adopt, Open>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain, AskNumbers>;
 using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats>;
 

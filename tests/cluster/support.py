@@ -139,3 +139,19 @@ def in_parallel(*jobs: Callable[[], object]) -> list:
 
 def wait_until_queued(store: plasmid.Store, count: int = 1) -> None:
     wait_until(lambda: store.stats()["waiting_for_room"] >= count, "a claim waits for room")
+
+
+def write_tree(root: Path, tree: dict[str, bytes | None]) -> Path:
+    """Makes files by their relative names, and a directory for each None."""
+    for name, data in tree.items():
+        (root / name if data is None else (root / name).parent).mkdir(parents=True, exist_ok=True)
+        if data is not None:
+            (root / name).write_bytes(data)
+    return root
+
+
+def contents_of(root: Path) -> dict[str, bytes | None]:
+    return {
+        str(path.relative_to(root)): None if path.is_dir() else path.read_bytes()
+        for path in root.rglob("*")
+    }

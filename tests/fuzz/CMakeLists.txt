@@ -13,4 +13,5 @@ foreach(source IN LISTS fuzzer_sources)
 endforeach()
 
 target_sources(core_fuzzer PRIVATE fake_node.cc fake_worker.cc)
+target_include_directories(core_fuzzer PRIVATE ..)
 target_link_libraries(core_fuzzer PRIVATE plasmid::node)

@@ -9,6 +9,7 @@
 #include "fake_worker.h"
 #include "node/channel.h"
 #include "node/core.h"
+#include "sim/fake_files.h"
 
 namespace plasmid::fuzz {
 
@@ -46,9 +47,10 @@ class FakeNode final : private Links, private WorkerLinks {
 
   // Only if something has happened or is due, as in a real node.
   void flush();
-  bool is_stirred() const { return stirred_; }
+  bool is_stirred() const { return stirred_ || files_.is_refilling(); }
 
-  // Ends the disk's oldest job. False if it has none.
+  // Ends the disk's oldest job, and the oldest refill. False if there is neither. After a failure,
+  // files are refused until the next success.
   bool turn_disk(bool succeeds);
 
   // Flips a bit in this node's copy, if it has one.
@@ -61,6 +63,7 @@ class FakeNode final : private Links, private WorkerLinks {
   void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) override;
   void disconnect(PeerId peer) override;
   Buffer& outbox(OwnerId worker) override;
+  bool send_file(OwnerId worker, std::uint64_t offset, bool writable) override;
 
   PeerId id_of(const Address& peer) { return core_.transfer().peers.id_of(peer); }
   Channel& channel(PeerId peer);
@@ -77,6 +80,7 @@ class FakeNode final : private Links, private WorkerLinks {
   std::map<PeerId, Channel> channels_;
   std::vector<Address> hung_up_on_;
   FakeDisk disk_{memory_};
+  sim::FakeFiles files_{memory_, 8};
   Core core_;  // Last, since its requests may still say something as they are destroyed.
 };
 

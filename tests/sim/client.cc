@@ -48,9 +48,13 @@ wire::Tag Client::expect(Pending pending) {
 }
 
 void Client::save(const std::vector<NewObject>& objects, Saving saving, OnSaved on_saved) {
+  const bool are_files = run_.scenario.has_files && run_.dice.one_in(2);
   std::vector<Ref> refs;
   for (const auto& [size, home] : objects) {
-    refs.push_back({.size = size, .owner_node = address_of(node_), .home = address_of(home)});
+    refs.push_back({.size = size,
+                    .owner_node = address_of(node_),
+                    .home = address_of(home),
+                    .kind = are_files ? Ref::Kind::kFile : Ref::Kind::kBytes});
   }
   if (!saving.detached) return allocate(refs, saving.copies, on_saved);
   const wire::Tag tag = expect({[=, this](Outcomes first) mutable {
@@ -71,7 +75,9 @@ void Client::allocate(const std::vector<Ref>& refs, std::uint64_t copies, const 
   }});
   const bool staged =
       std::ranges::any_of(refs, [&](const Ref& ref) { return ref.home != address_of(node_); });
-  wire::append(outbox(), wire::Allocate{tag, run_.dice.one_in(8) ? 4096U : 0U, staged ? 1U : 0U},
+  wire::append(outbox(),
+               wire::Allocate{tag, run_.dice.one_in(8) ? 4096U : 0U, staged ? 1U : 0U,
+                              refs.front().is_file() ? 1U : 0U},
                sizes);
 }
 
@@ -144,7 +150,10 @@ void Client::on_streamed(const wire::In<wire::Streamed>& streamed, Pending pendi
 void Client::adopt(const OnSaved& on_saved) {
   if (views_.empty()) return;
   const auto [source, offset] = run_.dice.any_of(views_);
-  Ref ref{.size = source->ref.size, .checksum = source->ref.checksum, .home = address_of(node_)};
+  Ref ref{.size = source->ref.size,
+          .checksum = source->ref.checksum,
+          .home = address_of(node_),
+          .kind = source->ref.kind};
   directory_.issue(ref);
   Object& mine = world_.catalog.add(ref, source->content);
   Presence& presence = world_.catalog.presence(mine, node_);
@@ -155,6 +164,7 @@ void Client::adopt(const OnSaved& on_saved) {
 
 void Client::on_got(Object& object, std::uint64_t offset, bool verify) {
   check_bytes({&object, offset}, "1a right bytes");
+  if (object.ref.is_file()) wire::append(outbox(), wire::Open{next_tag_++, offset});
   const Layout layout(object.ref.size);
   for (std::uint32_t block = verify ? layout.all_blocks() : 0; block-- > 0;) {
     if (layout.is_intact(memory_->subspan(offset), object.ref.checksum, block)) continue;

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <string>
 
-#include "base/units.h"
+#include "base/layout.h"
 #include "plasmid/address.h"
 #include "sim/dice.h"
 
@@ -31,6 +31,10 @@ struct Scenario {
 
   // Nothing is ever evicted from a roomy store, and nothing waits for it.
   bool is_roomy() const { return store_bytes == kRoomyStore; }
+  std::uint64_t most_files() const { return is_roomy() ? 16384 : 16; }
+  // The room that a node looks for, which is more for a file.
+  std::uint64_t footprint(std::uint64_t size, bool is_file,
+                          std::uint64_t alignment = kGranule) const;
   Duration tick() const;
   std::string to_string() const;
 
@@ -38,6 +42,7 @@ struct Scenario {
   NodeId nodes = 0;
   std::uint64_t store_bytes = kRoomyStore;
   bool is_thrifty = false;  // Its workers stream and adopt, and its nodes may spill.
+  bool has_files = false;   // Half of its objects have files of their own.
   std::uint64_t spill_bytes = 0;
   std::uint64_t inflight_bytes = 0;
   Duration timeout{};

@@ -56,7 +56,9 @@ bool Verdicts::has_cause(const Call& call, const Call::Item& item, const Failure
     case ErrorCode::kNodeUnreachable:
       return call.is_sending() && was_unreachable({call.node, item.reader}, call.start);
     case ErrorCode::kStoreFull:
-      if (Layout(object.ref.size).footprint() > run_.scenario.store_bytes) return true;
+      if (run_.scenario.footprint(object.ref.size, object.ref.is_file()) >
+          run_.scenario.store_bytes)
+        return true;
       return (call.kind == Call::Kind::kSeal || call.is_stream) &&
              crowding_[item.reader] >= call.start;
     default:

@@ -27,7 +27,7 @@ TEST(Layout, BlocksCoverALargeObjectExactlyAndTheListFollowsThem) {
       covered = layout.extent(block).end();
     }
     EXPECT_EQ(covered, size);
-    EXPECT_EQ(layout.extent(layout.root()).offset, round_up(size, 8));
+    EXPECT_EQ(layout.extent(layout.root()).offset, round_up(size, kPage));
     EXPECT_EQ(layout.extent(layout.root()).length, layout.data_blocks() * 8);
   }
 }

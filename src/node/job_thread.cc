@@ -1,0 +1,45 @@
+#include "node/job_thread.h"
+
+#include <sys/eventfd.h>
+
+namespace plasmid {
+
+JobThread::JobThread(os::Poller& poller)
+    : wake_(poller, os::Fd(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)), *this) {}
+
+// The thread starts with its first job: most nodes never have one.
+void JobThread::submit(Job job) {
+  const std::lock_guard lock(mutex_);
+  jobs_.push_back(std::move(job));
+  has_jobs_.notify_one();
+  if (std::exchange(is_started_, true)) return;
+  thread_ = std::jthread([this](const std::stop_token& stop) { work(stop); });
+}
+
+void JobThread::work(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (has_jobs_.wait(lock, stop, [&] { return !jobs_.empty(); }) && !stop.stop_requested()) {
+    Job job = std::move(jobs_.front());
+    jobs_.pop_front();
+    lock.unlock();
+    std::exchange(job, {})();
+    lock.lock();
+  }
+}
+
+void JobThread::hand_back(Job ending) {
+  const std::lock_guard lock(mutex_);
+  endings_.push_back(std::move(ending));
+  eventfd_write(wake_.get(), 1);
+}
+
+void JobThread::on_ready(bool /*readable*/, bool /*writable*/) {
+  eventfd_t count = 0;
+  eventfd_read(wake_.get(), &count);
+  std::unique_lock lock(mutex_);
+  const std::vector<Job> endings = std::exchange(endings_, {});
+  lock.unlock();
+  for (const Job& ending : endings) ending();
+}
+
+}  // namespace plasmid

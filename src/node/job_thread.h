@@ -1,0 +1,38 @@
+// A thread that does slow jobs in order, so that the node never waits for one.
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "os/poller.h"
+
+namespace plasmid {
+
+class JobThread final : private os::Poller::Handler {
+ public:
+  using Job = std::function<void()>;
+
+  explicit JobThread(os::Poller& poller);
+
+  void submit(Job job);
+  // For a job to call: `ending` is run as an event of the node.
+  void hand_back(Job ending);
+
+ private:
+  void on_ready(bool readable, bool writable) override;
+  void work(const std::stop_token& stop);
+
+  os::PolledFd wake_;
+  std::mutex mutex_;
+  std::condition_variable_any has_jobs_;
+  std::deque<Job> jobs_;
+  std::vector<Job> endings_;
+  bool is_started_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace plasmid
