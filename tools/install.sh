@@ -12,7 +12,7 @@ build_packages=(
 )
 test_packages=(
   clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19
-  procps valgrind
+  iperf3 procps valgrind
 )
 
 # Prints those of its arguments that are not installed.

@@ -9,7 +9,18 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import plasmid
-from plasmid.bench import broadcast, calls, faults, incast, job, machine, objects, push_queue, waits
+from plasmid.bench import (
+    broadcast,
+    calls,
+    faults,
+    incast,
+    job,
+    links,
+    machine,
+    objects,
+    push_queue,
+    waits,
+)
 from plasmid.bench.network import NetworkError
 from plasmid.bench.report import BenchError
 
@@ -21,6 +32,7 @@ _SCENARIOS = {
     "objects": objects,
     "waits": waits,
     "calls": calls,
+    "links": links,
     "faults": faults,
 }
 

@@ -47,7 +47,8 @@ def memory_room() -> int:
 class Cluster:
     """Node i runs on host i with a store of stores[i] bytes, under the command prefixes[i] if any.
 
-    `options` go to every node. Nodes and workers end with this process, even by `kill -9`.
+    `options` go to every node. Those in `relayed` listen on the port after their name's, which is
+    left for a relay. Nodes and workers end with this process, even by `kill -9`.
     """
 
     def __init__(
@@ -56,6 +57,7 @@ class Cluster:
         stores: Sequence[int],
         options: Sequence[str],
         prefixes: Mapping[int, Sequence[str]] | None = None,
+        relayed: Sequence[int] = (),
     ) -> None:
         needed, room = memory_needed(stores, workers=len(stores)), memory_room()
         if needed > room:
@@ -75,6 +77,10 @@ class Cluster:
             own_store = any(option.partition("=")[0] == "--store" for option in options)
             for host, node in enumerate(self.nodes):
                 node.command += [] if own_store else [f"--store={stores[host]}"]
+                if host in relayed:
+                    listen = f"{network.address(host)}:{port + 1}"
+                    node.command[node.command.index(node.name)] = listen
+                    node.command.append(f"--advertise={node.name}")
                 if prefixes and host in prefixes:  # Valgrind lacks the pidfds of --exit-with.
                     node.command[:0] = ["setpriv", "--pdeathsig=KILL", *prefixes[host]]
                 else:
