@@ -42,10 +42,10 @@ test_bindings() {
 }
 
 case "${1:-}" in
-  short) # The fuzzers' build has ASan and UBSan, and is there already. Only the client has threads.
+  short) # The fuzzers' build has ASan and UBSan, and is there already.
     test_node_and_client fuzz $client_stress \
-      tests/cluster/test_{corruption,races,strangers,worker_deaths}.py
-    test_client tsan $client_stress
+      tests/cluster/test_{corruption,races,strangers,threads,worker_deaths}.py
+    test_node_and_client tsan $client_stress tests/cluster/test_threads.py
     ;;
   whole)
     test_node_and_client asan tests/cluster --ignore tests/cluster/test_bench.py

@@ -69,6 +69,10 @@ void add_options(CLI::App& app, NodeOptions& options) {
       ->type_name("HOST:PORT");
   app.add_option("--group", options.group, "A Unix group whose members may connect too")
       ->type_name("NAME");
+  app.add_option("--threads", options.threads,
+                 "That move payload (default: one, and more while it cannot keep up)")
+      ->type_name("N")
+      ->check(CLI::Range(1, 64).description(""));
   app.add_option("--exit-with", options.exit_with, "Stop when this process ends")->type_name("PID");
   app.set_config("--config", "", "Options in TOML, such as store = \"64GiB\"; flags override it")
       ->type_name("FILE");

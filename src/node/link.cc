@@ -9,62 +9,84 @@ namespace {
 
 // After this much the node turns to other links, and sends the grants that keep this one busy.
 constexpr std::uint64_t kMostReadAtOnce = kMiB;
+// Other threads may queue pieces as fast as one sends them, and it has links of its own to read.
+constexpr std::uint64_t kMostWrittenAtOnce = 4 * kMiB;
 
 // Pings and grants for missing objects are answered without credit, so a peer that asks and never
 // reads could fill the node. Honest backlogs are smaller: dropping 16 million objects is half this.
 constexpr std::size_t kLongestBacklog = 256 * kMiB;
 
+thread_local std::array<std::byte, 64 * kKiB> scratch;
+
 }  // namespace
 
 void Link::attach(os::PolledFd socket, Buffer proof) {
-  socket_ = std::move(socket);
-  socket_.hand_to(*this);
+  post_.socket = std::move(socket);
+  post_.socket.hand_to(*this);
   proof_ = std::move(proof);
   unanswered_dial_ = !proof_.empty();
 }
 
 void Link::on_ready(bool readable, bool writable) {
   if (writable) {
-    socket_full_ = false;
+    awaits_writable_ = false;
     host_.on_writable(*this);
   }
-  if (readable && !read()) host_.on_broken(*this);
+  // The link may have come from a thread that is still reading it.
+  if (readable && !reading_.is_under_way()) read();
 }
 
-bool Link::read() {
-  wire::FrameReader::Places places;
+void Link::read() {
+  const int socket = post_.socket.get();
   for (std::uint64_t total = 0; total < kMostReadAtOnce;) {
-    channel_.next_places(places);
-    const auto [count, more] = os::receive_into(socket_.get(), {places.data(), places.size()});
-    if (count <= 0) return count < 0 && os::would_block();
+    Channel::Read read(channel_, scratch);
+    os::Received got{};
+    bool would_block = false;
+    const auto receive = [&] {
+      got = os::receive_into(socket, read.places());
+      would_block = got.count < 0 && os::would_block();
+      if (got.count > 0) read.mark_filled(got.count);
+    };
+    if (!reading_.run(crew_.baton(), receive) || would_block) return;
     active_ = true;
     unanswered_dial_ = false;
-    if (!channel_.mark_filled(count)) return false;
-    if (!more) break;
-    total += count;
+    if (got.count <= 0 || !channel_.report(read)) return host_.on_broken(*this);
+    crew_.note_moved(post_, got.count);
+    if (!got.more) return;
+    total += got.count;
   }
-  return true;
 }
 
-bool Link::write() {
+// A new socket has room for this much, and the first frame can share its packet.
+bool Link::send_proof() {
+  const Buffer proof = std::exchange(proof_, {});
+  const int flags = MSG_NOSIGNAL | (writer().unsent().empty() ? 0 : MSG_MORE);
+  return send(post_.socket.get(), proof.data(), proof.size(), flags) == std::ssize(proof);
+}
+
+void Link::write() {
   active_ = true;
-  if (!proof_.empty()) {
-    // A new socket has room for this much, and the first frame can share its packet.
-    const int flags = MSG_NOSIGNAL | (writer().unsent().empty() ? 0 : MSG_MORE);
-    if (send(socket_.get(), proof_.data(), proof_.size(), flags) != std::ssize(proof_))
-      return false;
-    proof_ = Buffer();
-  }
-  while (!socket_full_) {
+  // The thread that is writing goes on to what has been queued since.
+  if (writing_.is_under_way()) return post_.socket.watch(true, false);
+  if (!proof_.empty() && !send_proof()) return host_.on_broken(*this);
+  const int socket = post_.socket.get();
+  for (std::uint64_t total = 0; !awaits_writable_;) {
     const auto unsent = writer().unsent();
     if (unsent.empty()) break;
-    const ssize_t count = os::send_from(socket_.get(), unsent.head, unsent.payload, store_);
-    if (count < 0 && !os::would_block()) return false;
-    socket_full_ = count <= 0;
-    if (count > 0) writer().mark_sent(count);
+    ssize_t count = 0;
+    const auto send = [&] {
+      count = os::send_from(socket, unsent.head, unsent.payload, store_);
+      if (count < 0 && os::would_block()) count = 0;
+    };
+    if (!writing_.run(crew_.baton(), send)) return;
+    if (count < 0) return host_.on_broken(*this);
+    writer().mark_sent(count);
+    crew_.note_moved(post_, count);
+    total += count;
+    awaits_writable_ = count == 0 || total >= kMostWrittenAtOnce;
   }
-  socket_.watch(true, socket_full_);
-  return writer().backlog() < kLongestBacklog;
+  post_.socket.watch(true, awaits_writable_);
+  if (writer().backlog() >= kLongestBacklog) host_.on_broken(*this);
 }
 
 }  // namespace plasmid

@@ -7,20 +7,20 @@
 namespace plasmid {
 
 Network::Network(const Settings& settings, const wire::Key& key, os::Poller& poller,
-                 os::Fd listening, const os::StoreFile& store, Core& core)
+                 os::Fd listening, const os::StoreFile& store, Crew& crew, Core& core)
     : settings_(settings),
       store_(store),
+      crew_(crew),
       core_(core),
       greeter_(settings, key, poller, *this),
       listener_(
           poller, std::move(listening), [this](os::Fd fd) { greeter_.accept(std::move(fd)); },
           [this] { return make_room(); }),
-      metronome_(settings.timeout),
-      scratch_(64 * kKiB) {}
+      metronome_(settings.timeout) {}
 
 Link& Network::link_to_flush(PeerId peer) {
-  Link& link = find_or_make(links_, peer, static_cast<Link::Host&>(*this), core_, peer, store_,
-                            MutableBytes(scratch_));
+  Link& link =
+      find_or_make(links_, peer, static_cast<Link::Host&>(*this), crew_, core_, peer, store_);
   enlist(to_flush_, link);
   return link;
 }
@@ -34,6 +34,10 @@ void Network::send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) {
 void Network::disconnect(PeerId peer) {
   greeter_.hang_up(peers().address(peer));
   links_.erase(peer);
+}
+
+void Network::finish_reading(PeerId peer) {
+  if (Link* link = find_stable(links_, peer)) link->finish_reading();
 }
 
 void Network::reset(PeerId peer, Cause cause) {
@@ -103,11 +107,7 @@ bool Network::flush(Time now) {
   if (metronome_.take_tick(now)) tick();
   while (!to_flush_.empty()) {
     Link& link = take_front(to_flush_);
-    if (!link.is_attached()) {
-      dial(link.peer());
-    } else if (!link.write()) {
-      on_broken(link);
-    }
+    link.is_attached() ? link.write() : dial(link.peer());
   }
   metronome_.run_if(!greeter_.idle() || !resting_.empty(), now);
   return std::exchange(any_reset_, false);

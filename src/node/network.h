@@ -12,11 +12,12 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
  public:
   // `core` is not used before the first event.
   Network(const Settings& settings, const wire::Key& key, os::Poller& poller, os::Fd listening,
-          const os::StoreFile& store, Core& core);
+          const os::StoreFile& store, Crew& crew, Core& core);
 
   Buffer& outbox(PeerId peer) override;
   void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) override;
   void disconnect(PeerId peer) override;
+  void finish_reading(PeerId peer) override;
 
   // Dials and writes. True if a link failed, which gives the Core more to do.
   bool flush(Time now);
@@ -39,11 +40,11 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
 
   const Settings& settings_;
   const os::StoreFile& store_;
+  Crew& crew_;
   Core& core_;
   Greeter greeter_;
   Listener listener_;
   Metronome metronome_;
-  Buffer scratch_;
   StableMap<PeerId, Link> links_;
   List<Link> to_flush_;
   Set<PeerId> resting_;  // A dial was refused, and the next waits for a tick.

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/core.h"
+#include "node/crew.h"
 #include "node/disk_thread.h"
 #include "node/network.h"
 #include "node/page_thread.h"
@@ -13,14 +14,16 @@
 namespace plasmid {
 namespace {
 
-// One thread: wait, hand the events to the Core, let it decide, send what it queued.
-class Node final : private os::Poller::Handler {
+// Each thread of the crew goes round: wait, hand the events to the Core, let it decide, send what
+// it queued.
+class Node final : private Crew::Host, private os::Poller::Handler {
  public:
   Node(const NodeOptions& options, Resources& resources, os::Fd signals, os::Fd for_workers)
-      : signals_(poller_, std::move(signals), *this),
+      : crew_(*this, poller_, options.threads),
+        signals_(poller_, std::move(signals), *this),
         exit_with_(poller_, std::move(resources.exit_with), *this),
         network_(resources.settings, resources.key, poller_, std::move(resources.listening),
-                 resources.store, core_),
+                 resources.store, crew_, core_),
         workers_({resources.name + '\n' + resources.peer_names, os::find_group(options.group)},
                  poller_, std::move(for_workers), resources.store, core_,
                  [this] { return network_.make_room(); }),
@@ -33,20 +36,23 @@ class Node final : private os::Poller::Handler {
     core_.transfer().store.files().set_host(pages_);
   }
 
-  void run() {
-    while (!stopping_) {
-      if (!workers_.linger()) {
-        poller_.rest(core_.transfer().time_to_spare());
-        poller_.wait(std::min({core_.deadline(), network_.deadline(), workers_.deadline()}));
-      }
-      core_.set_time(os::now());
-      poller_.dispatch();
-      flush();
-    }
-  }
+  void run() { crew_.run(); }
 
  private:
-  void on_ready(bool /*readable*/, bool /*writable*/) override { stopping_ = true; }
+  void on_ready(bool /*readable*/, bool /*writable*/) override { crew_.stop(); }
+
+  bool linger() override { return workers_.linger(); }
+  Duration time_to_spare() override { return core_.transfer().time_to_spare(); }
+
+  Time deadline() override {
+    return std::min({core_.deadline(), network_.deadline(), workers_.deadline()});
+  }
+
+  void serve(os::Poller& poller) override {
+    core_.set_time(os::now());
+    poller.dispatch();
+    flush();
+  }
 
   void flush() {
     for (bool again = true; again;) {
@@ -58,8 +64,8 @@ class Node final : private os::Poller::Handler {
     }
   }
 
-  bool stopping_ = false;
   os::Poller poller_;
+  Crew crew_;
   os::PolledFd signals_;
   os::PolledFd exit_with_;
   Network network_;

@@ -26,7 +26,8 @@ struct NodeOptions {
   Duration timeout = std::chrono::seconds(10);
   Duration full_timeout = std::chrono::seconds(60);
   Duration orphan_time = std::chrono::hours(1);
-  int exit_with = 0;  // A process whose end stops the node.
+  std::size_t threads = 0;  // Zero: as many as the payload needs.
+  int exit_with = 0;        // A process whose end stops the node.
 };
 
 // Checks the options, then serves until SIGTERM or SIGINT. An error says what to do about it.

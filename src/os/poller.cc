@@ -19,9 +19,7 @@ void control(int epoll, int operation, int fd, bool reading, bool writing) {
 }  // namespace
 
 Poller::Poller()
-    : epoll_(epoll_create1(EPOLL_CLOEXEC)), prompt_epoll_(epoll_create1(EPOLL_CLOEXEC)) {
-  check(epoll_ && prompt_epoll_, "a starting process has descriptors to spare");
-}
+    : epoll_(epoll_create1(EPOLL_CLOEXEC)), prompt_epoll_(epoll_create1(EPOLL_CLOEXEC)) {}
 
 bool Poller::wait(Time deadline) {
   std::array<epoll_event, 256> events;
@@ -49,11 +47,14 @@ void Poller::dispatch() {
 
 PolledFd::PolledFd(Poller& poller, Fd fd, Poller::Handler& handler)
     : poller_(&poller), fd_(std::move(fd)) {
-  if (!fd_) return;
+  if (fd_) enter(handler);
+}
+
+void PolledFd::enter(Poller::Handler& handler) {
   const auto index = static_cast<std::size_t>(get());
-  if (poller.handlers_.size() <= index) poller.handlers_.resize(index + 1);
+  if (poller_->handlers_.size() <= index) poller_->handlers_.resize(index + 1);
   hand_to(handler);
-  control(poller.epoll_.get(), EPOLL_CTL_ADD, get(), reading_, writing_);
+  control(poller_->epoll_.get(), EPOLL_CTL_ADD, get(), reading_, writing_);
 }
 
 PolledFd& PolledFd::operator=(PolledFd&& other) noexcept {
@@ -68,6 +69,14 @@ PolledFd& PolledFd::operator=(PolledFd&& other) noexcept {
 // Closing the descriptor takes it out of epoll, since it is never duplicated.
 void PolledFd::forget() {
   if (fd_) poller_->handlers_[get()] = nullptr;
+}
+
+void PolledFd::move_to(Poller& poller) {
+  Poller::Handler& handler = *poller_->handlers_[get()];
+  forget();
+  control(poller_->epoll_.get(), EPOLL_CTL_DEL, get(), false, false);
+  poller_ = &poller;
+  enter(handler);
 }
 
 void PolledFd::make_prompt() {

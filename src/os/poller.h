@@ -8,7 +8,7 @@
 namespace plasmid::os {
 
 // Level-triggered epoll. A handler may be called when there is nothing to do, and may close any
-// descriptor, its own included.
+// descriptor, its own included. While one thread waits or rests, another may change what is polled.
 class Poller {
  public:
   class Handler {
@@ -21,6 +21,8 @@ class Poller {
   };
 
   Poller();
+  // False if it could not get its descriptors.
+  explicit operator bool() const { return epoll_ && prompt_epoll_; }
 
   // Sleeps until something is ready, or the deadline. True if something is.
   bool wait(Time deadline);
@@ -58,10 +60,12 @@ class PolledFd {
 
   void hand_to(Poller::Handler& handler) { poller_->handlers_[get()] = &handler; }
   void watch(bool reading, bool writing);
+  void move_to(Poller& poller);
   // Lets it cut Poller::rest() short.
   void make_prompt();
 
  private:
+  void enter(Poller::Handler& handler);
   void forget();
 
   Poller* poller_ = nullptr;

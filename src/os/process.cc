@@ -1,5 +1,6 @@
 #include "os/process.h"
 
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
@@ -48,6 +49,19 @@ std::uint64_t descriptor_limit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   return limit.rlim_cur;
+}
+
+std::size_t usable_cores() {
+  cpu_set_t allowed;
+  const bool fits = sched_getaffinity(0, sizeof allowed, &allowed) == 0;
+  return fits ? CPU_COUNT(&allowed) : CPU_SETSIZE;
+}
+
+Duration cpu_time_of(pthread_t thread) {
+  clockid_t clock = 0;
+  timespec used{};
+  if (pthread_getcpuclockid(thread, &clock) == 0) clock_gettime(clock, &used);
+  return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
 }
 
 void raise_descriptor_limit() {

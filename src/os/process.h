@@ -1,5 +1,6 @@
 #pragma once
 
+#include <pthread.h>
 #include <sys/types.h>
 
 #include "base/time.h"
@@ -20,6 +21,9 @@ Fd watch_process(pid_t pid);
 
 // Readable at SIGTERM or SIGINT, which then do nothing else. Also ignores SIGPIPE.
 Fd watch_stop_signals();
+
+std::size_t usable_cores();
+Duration cpu_time_of(pthread_t thread);
 
 void raise_descriptor_limit();
 std::uint64_t descriptor_limit();

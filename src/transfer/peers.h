@@ -29,6 +29,9 @@ class Links {
   virtual void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) = 0;
   // Forgets the link and all that waits on it, without reporting a reset.
   virtual void disconnect(PeerId peer) = 0;
+  // Returns once no other thread is writing this peer's payload to the store. Its next read will
+  // ask the Receiver again where that belongs.
+  virtual void finish_reading(PeerId /*peer*/) {}
 
  protected:
   ~Links() = default;

@@ -4,6 +4,8 @@
 
 namespace plasmid {
 
+void Granted::revoke() { links.finish_reading(std::exchange(want, nullptr)->peer()); }
+
 Receiver::Receiver(const Context& context, Peers& peers, Budget& budget)
     : peers_(peers),
       windows_{Window(context, budget, Direction::kReceiving),
@@ -105,7 +107,8 @@ void Receiver::grant(Queue& queue, Want& want, const Range& range, Window& windo
   Inlet& inlet = *queue.inlet;
   queue.owed_bytes += range.place.length;
   if (!inlet.exchange) inlet.exchange.emplace(peers_, inlet.peer);
-  want.granted_.push_back(inlet.granted.emplace_back(want, want.lane_, range, window));
+  want.granted_.push_back(
+      inlet.granted.emplace_back(want, want.lane_, range, window, peers_.links()));
   ++want.granted_count_;
   inlet.has_delivered = false;
   const auto length = static_cast<std::uint32_t>(range.place.length);

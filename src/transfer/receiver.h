@@ -28,14 +28,19 @@ struct Range {
 class Want;
 
 struct Granted : ListHook<Granted> {
-  Granted(Want& for_want, Lane in, const Range& range, Window& window)
+  Granted(Want& for_want, Lane in, const Range& range, Window& window, Links& over)
       : want(&for_want),
+        links(over),
         lane(in),
         block(range.block),
         place(range.place),
         charge(window, place.length) {}
 
-  Want* want;  // Null once revoked: its bytes then drain to scratch, so a range has one writer.
+  // From here on its bytes drain to scratch, so a range has one writer.
+  void revoke();
+
+  Want* want;  // Null once revoked.
+  Links& links;
   Lane lane;
   std::uint32_t block;
   Extent place;
@@ -61,7 +66,7 @@ class Want : public ListHook<Want> {
 
  protected:
   ~Want() {
-    for (Granted& grant : granted_) grant.want = nullptr;
+    for (Granted& grant : granted_) grant.revoke();
   }
 
  private:

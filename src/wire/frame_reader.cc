@@ -13,7 +13,7 @@ std::span<const Piece> FrameReader::pieces() const {
   return {reinterpret_cast<const Piece*>(body_.data()), header_.pieces};
 }
 
-void FrameReader::next_places(Places& places) {
+void FrameReader::next_places(Places& places, MutableBytes scratch) {
   places.clear();
   if (body_filled_ < body_.size()) {
     places.push_back(MutableBytes(body_).subspan(body_filled_));
@@ -24,7 +24,7 @@ void FrameReader::next_places(Places& places) {
     const std::size_t left = pieces()[index].payload_size() - filled;
     if (left == 0) continue;
     const MutableBytes place = sink_.place_of(index - pieces_landed_);
-    places.push_back(place.empty() ? scratch_.first(std::min(left, scratch_.size()))
+    places.push_back(place.empty() ? scratch.first(std::min(left, scratch.size()))
                                    : place.subspan(filled));
     if (places.back().size() < left) return;
   }

@@ -32,11 +32,11 @@ class FrameReader {
 
   using Places = boost::container::static_vector<MutableBytes, kMostPiecesInFrame + 1>;
 
-  // Unwanted payload drains into `scratch`.
-  FrameReader(Sink& sink, MutableBytes scratch) : sink_(sink), scratch_(scratch) {}
+  explicit FrameReader(Sink& sink) : sink_(sink) {}
 
-  // To be filled in order. Never empty, and good only until anything else happens.
-  void next_places(Places& places);
+  // To be filled in order. Never empty, and good for as long as the Sink's answers are. Unwanted
+  // payload drains into `scratch`.
+  void next_places(Places& places, MutableBytes scratch);
 
   bool awaits_payload() const { return pieces_landed_ < header_.pieces; }
 
@@ -50,7 +50,6 @@ class FrameReader {
   std::size_t land_payload(std::size_t count);
 
   Sink& sink_;
-  MutableBytes scratch_;
 
   std::array<std::byte, kLeadSize> lead_{};
   std::size_t lead_filled_ = 0;

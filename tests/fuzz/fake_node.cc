@@ -73,9 +73,8 @@ bool FakeNode::send_file(OwnerId /*worker*/, std::uint64_t offset, bool /*writab
 }
 
 Channel& FakeNode::channel(PeerId peer) {
-  static Buffer scratch(16 * kKiB);
   check(peer != kSelf, "a node has no link to itself");
-  return channels_.try_emplace(peer, core_, peer, memory_, scratch).first->second;
+  return channels_.try_emplace(peer, core_, peer, memory_).first->second;
 }
 
 void FakeNode::send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) {
@@ -114,12 +113,13 @@ void FakeNode::hear_forged(const Address& peer, const wire::Message& message) {
 
 // Takes what fits in the next place, or nothing if it has hung up.
 std::size_t FakeNode::receive(const Address& peer, Bytes bytes) {
+  static Buffer scratch(16 * kKiB);
   Channel& link = channel(id_of(peer));
-  wire::FrameReader::Places places;
-  link.next_places(places);
-  const std::size_t count = pour(bytes, places.front());
+  Channel::Read read(link, scratch);
+  const std::size_t count = pour(bytes, read.places().front());
+  read.mark_filled(count);
   stirred_ = true;
-  if (link.mark_filled(count)) return count;
+  if (link.report(read)) return count;
   hang_up(peer, Cause::kReset);
   return 0;
 }

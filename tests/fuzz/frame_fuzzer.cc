@@ -161,11 +161,11 @@ class Sink final : public wire::FrameReader::Sink {
 Seen read_in_parts(Bytes stream, std::span<const std::size_t> read_sizes) {
   Sink sink;
   Buffer scratch(100);
-  wire::FrameReader reader(sink, scratch);
+  wire::FrameReader reader(sink);
   wire::FrameReader::Places places;
   for (std::size_t reads = 0; !stream.empty() && !sink.seen.broken; ++reads) {
     sink.count_read();
-    reader.next_places(places);
+    reader.next_places(places, scratch);
     Bytes part = stream.first(std::min(stream.size(), read_sizes[reads % read_sizes.size()]));
     std::size_t count = 0;
     for (const MutableBytes place : places) count += pour(part, place);

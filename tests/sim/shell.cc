@@ -30,7 +30,8 @@ Shell::Shell(World& world, NodeId self, Memory memory, Core& core, std::function
       core_(core),
       wake_(std::move(wake)),
       metronome_(world.run.scenario.timeout),
-      scratch_(world.run.dice.spread(kKiB, 64 * kKiB)) {
+      scratch_(world.run.dice.spread(kKiB, 64 * kKiB)),
+      has_threads_(world.run.dice.one_in(2)) {
   world.fabric.hosts[self].accept = [this](std::shared_ptr<Socket> socket) {
     strangers_.push_back(
         std::make_unique<Line>(*this, std::move(socket), Line::Stage::kAwaitsHello));
@@ -58,6 +59,10 @@ void Shell::disconnect(PeerId peer) {
                   node_at(core_.transfer().peers.address(peer)));
   dials_.erase(peer);
   links_.erase(peer);
+}
+
+void Shell::finish_reading(PeerId peer) {
+  if (Link* link = find_stable(links_, peer); link != nullptr && link->read) fill(*link);
 }
 
 void Shell::reset(PeerId peer, Cause cause) {
@@ -130,6 +135,7 @@ void Shell::tick() {
 }
 
 void Shell::dispatch() {
+  ready_.splice(ready_.end(), overtaken_);
   while (!ready_.empty()) {
     Line& line = take_front(ready_);
     if (line.stage != Line::Stage::kAttached) {
@@ -142,16 +148,27 @@ void Shell::dispatch() {
 
 bool Shell::read(Link& link) {
   Socket& socket = *link.line->socket;
-  wire::FrameReader::Places places;
-  while (socket.is_readable()) {
-    link.channel.next_places(places);
-    std::size_t count = 0;
-    for (const MutableBytes place : places) count += socket.read(place);
+  while (link.read || socket.is_readable()) {
+    if (!link.read) link.read = std::make_unique<Channel::Read>(link.channel, scratch_);
+    if (has_threads_ && world_.run.dice.one_in(4)) {
+      enlist(overtaken_, *link.line);
+      wake_();
+      return true;
+    }
+    fill(link);
+    if (link.filled == 0) return false;  // The connection broke meanwhile.
     link.line->is_unanswered_dial = false;
-    world_.wiretap.on_read(link.line->end(), count);
-    if (!link.channel.mark_filled(count)) return false;
+    world_.wiretap.on_read(link.line->end(), std::exchange(link.filled, 0));
+    if (!link.channel.report(*std::exchange(link.read, nullptr))) return false;
   }
   return !socket.has_failed();
+}
+
+void Shell::fill(Link& link) {
+  if (link.filled > 0) return;
+  for (const MutableBytes place : link.read->places())
+    link.filled += link.line->socket->read(place);
+  link.read->mark_filled(link.filled);
 }
 
 // A head goes whole, for the wiretap's sake. The network cuts it up.

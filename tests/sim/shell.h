@@ -1,6 +1,9 @@
 // A node's Links over simulated sockets. It dials, greets and resets by the rules of
 // node/network.cc and node/greeter.cc, and must be kept in step with them. A byte stands for each
 // step of the handshake.
+//
+// Half of the nodes act as if they had several threads (node/crew.h): whole steps pass between the
+// start of a read and its report, and its bytes reach the store as late as the real node allows.
 #pragma once
 
 #include <functional>
@@ -21,6 +24,7 @@ class Shell final : public Links {
   Buffer& outbox(PeerId peer) override;
   void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) override;
   void disconnect(PeerId peer) override;
+  void finish_reading(PeerId peer) override;
 
   // Serves the sockets that are ready.
   void dispatch();
@@ -48,12 +52,13 @@ class Shell final : public Links {
   };
 
   struct Link : ListHook<Link> {
-    Link(Shell& shell, PeerId id)
-        : peer(id), channel(shell.core_, id, *shell.memory_, shell.scratch_) {}
+    Link(Shell& shell, PeerId id) : peer(id), channel(shell.core_, id, *shell.memory_) {}
 
     PeerId peer;
     Channel channel;
     std::unique_ptr<Line> line;
+    std::unique_ptr<Channel::Read> read;  // Begun, and not yet reported.
+    std::size_t filled = 0;
   };
 
   PeerId peer_of(const Line& line);
@@ -65,6 +70,7 @@ class Shell final : public Links {
   void on_dial_failed(PeerId peer, Cause cause);
   void tick();
   bool read(Link& link);
+  static void fill(Link& link);
   bool write(Link& link);
 
   World& world_;
@@ -74,7 +80,9 @@ class Shell final : public Links {
   std::function<void()> wake_;
   Metronome metronome_;
   Buffer scratch_;
+  bool has_threads_;
   List<Line> ready_;
+  List<Line> overtaken_;  // In mid-read.
   List<Link> to_flush_;
   StableMap<PeerId, Link> links_;
   StableMap<PeerId, Line> dials_;

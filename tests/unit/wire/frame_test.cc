@@ -39,7 +39,7 @@ class Frames : public testing::Test, private FrameReader::Sink {
     for (FrameReader::Places places; !stream.empty();) {
       const std::size_t most = std::min(stream.size(), 1 + random_.below(1 << random_.below(17)));
       std::size_t count = 0;
-      reader.next_places(places);
+      reader.next_places(places, scratch_);
       for (const MutableBytes place : places) {
         const Bytes part = stream.subspan(count, std::min(place.size(), most - count));
         count += std::ranges::copy(part, place.begin()).out - place.begin();
@@ -51,7 +51,7 @@ class Frames : public testing::Test, private FrameReader::Sink {
   }
 
   bool read(Bytes stream) { return read(reader_, stream); }
-  FrameReader new_reader() { return {*this, scratch_}; }
+  FrameReader new_reader() { return FrameReader(*this); }
   bool has_arrived(Extent extent) const {
     return std::ranges::equal(extent.of(Bytes(from_)), extent.of(Bytes(to_)));
   }
