@@ -5,6 +5,13 @@ option(PLASMID_PYTHON "Build the Python module (needs nanobind)" OFF)
 option(PLASMID_TESTS "Build the C++ tests (needs GoogleTest)" OFF)
 option(PLASMID_WERROR "Treat warnings as errors" OFF)
 set(PLASMID_SANITIZE "" CACHE STRING "The argument of -fsanitize=, if any")
+set(PLASMID_PREBUILT "" CACHE PATH "For a wheel: a build to pack, in the place of a new one")
+
+if(SKBUILD AND PLASMID_PREBUILT)
+  set(built ${PLASMID_PREBUILT})
+  include(cmake/Wheel.cmake)
+  return()
+endif()
 
 include(GNUInstallDirs)
 include(cmake/Compiler.cmake)
@@ -34,10 +41,18 @@ target_include_directories(plasmid_base PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
   $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 
+# Where a program looks first for the libraries that a wheel carries. The older kind of search path
+# also serves those libraries' own needs.
+function(plasmid_find_carried_libraries target)
+  set_target_properties(${target} PROPERTIES INSTALL_RPATH "${ARGN}" BUILD_WITH_INSTALL_RPATH ON)
+  target_link_options(${target} PRIVATE LINKER:--disable-new-dtags)
+endfunction()
+
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
 add_executable(plasmid ${cli_sources})
 target_compile_definitions(plasmid PRIVATE PLASMID_VERSION="${PROJECT_VERSION}")
 target_link_libraries(plasmid PRIVATE plasmid::node CLI11::CLI11)
+plasmid_find_carried_libraries(plasmid "$ORIGIN/../lib/plasmid")
 
 if(PLASMID_PYTHON)
   add_subdirectory(python)
@@ -48,4 +63,9 @@ if(PLASMID_TESTS)
   add_subdirectory(tests)
 endif()
 
-include(cmake/Install.cmake)
+if(SKBUILD)
+  set(built ${PROJECT_BINARY_DIR})
+  include(cmake/Wheel.cmake)
+else()
+  include(cmake/Install.cmake)
+endif()

@@ -1,7 +1,9 @@
 # make          installs what the build needs; leaves .venv/bin/plasmid and .venv/bin/python
 # make demo     runs a small main job on a local cluster
+# make example  aligns real reads with bowtie2 under Dask, on a local cluster
 # make test     lint, unit tests, tests on real local clusters, and a little of all that soak does
 # make soak     the long runs: simulator, fuzzers, real faults, sanitizers
+# make wheel    leaves in dist/ a wheel with the package and the command
 # make lint     checks formatting, static analysis and the shape of the code
 # make format   rewrites the sources in the project's style
 #
@@ -9,12 +11,13 @@
 
 JOBS ?= $(shell n=$$(nproc); echo $$((n < 8 ? n : 8)))
 BUILD := build/release
+DIST := dist
 BIN := .venv/bin
 CXX_SOURCES = $(shell find $(wildcard include src python tests bench examples) \
                            -name '*.h' -o -name '*.cc')
 
 .NOTPARALLEL:
-.PHONY: all demo lint format clean needs-build needs-test build-tests build-fuzzers \
+.PHONY: all demo example wheel lint format clean needs-build needs-test build-tests build-fuzzers \
         test test-native test-cluster test-fuzz test-sanitized \
         soak soak-sim soak-fuzz soak-faults soak-sanitized
 
@@ -25,6 +28,13 @@ all: needs-build $(BUILD)/configured
 
 demo: all
 	$(BIN)/plasmid bench job --profile demo
+
+example: needs-test all
+	$(BIN)/python examples/align.py
+
+wheel: all
+	$(BIN)/pip wheel . --quiet --no-deps --no-build-isolation --disable-pip-version-check \
+	    --config-settings cmake.define.PLASMID_PREBUILT=$(CURDIR)/$(BUILD) --wheel-dir $(DIST)
 
 test: lint test-native test-cluster test-fuzz test-sanitized
 
@@ -71,7 +81,7 @@ format: needs-test
 	$(BIN)/ruff format --quiet
 
 clean:
-	rm -rf build .venv python/plasmid/*.so
+	rm -rf build dist .venv python/plasmid/*.so
 
 needs-build:
 	@tools/install.sh build

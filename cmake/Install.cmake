@@ -1,7 +1,4 @@
-# The component `command`: the plasmid program. A wheel has a place of its own for programs.
-if(SKBUILD)
-  set(CMAKE_INSTALL_BINDIR ${SKBUILD_SCRIPTS_DIR})
-endif()
+# The component `command`: the plasmid program.
 install(TARGETS plasmid COMPONENT command)
 
 # The component `client`: headers, libraries and the CMake package for outside programs.

@@ -13,6 +13,7 @@ build_packages=(
 test_packages=(
   clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19
   iperf3 procps valgrind
+  bowtie2 bowtie2-examples
 )
 
 # Prints those of its arguments that are not installed.

@@ -1,4 +1,4 @@
-"""The C++ client, as an outside project meets it."""
+"""The C++ client, as an outside project meets it: examples/cpp."""
 
 import os
 import subprocess
@@ -10,7 +10,7 @@ from support import MIB, ROOT, random_bytes, run
 
 def build_outside_project(directory: Path) -> Path:
     prefix, build = directory / "prefix", directory / "build"
-    source = Path(__file__).with_name("outside_project")
+    source = ROOT / "examples/cpp"
     for arguments in (
         ["--install", ROOT / "build/release", "--component", "client", "--prefix", prefix],
         ["-S", source, "-B", build, "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={prefix}"],

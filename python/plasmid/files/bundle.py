@@ -39,6 +39,7 @@ class Bundle:
         return json.dumps({"directories": self.directories, "files": files}).encode()
 
     def make_directories(self, root: Path) -> None:
+        """Makes its directories, empty, under `root`."""
         for name in self.directories:
             (root / name).mkdir()
 

@@ -6,7 +6,6 @@ import os
 import stat
 from collections.abc import Callable
 from pathlib import Path
-from typing import BinaryIO
 
 from plasmid._native import Ref, Store
 from plasmid.errors import Error, InvalidArgument
@@ -75,7 +74,7 @@ class Saver:
                 self._store.free(bundle.files.values())
             raise
 
-    def save_open(self, file: BinaryIO, name: object) -> Ref:
+    def save_open(self, file: io.BufferedIOBase, name: object) -> Ref:
         status = os.fstat(file.fileno())
         if stat.S_ISREG(status.st_mode) and status.st_blocks > 0:
             size = status.st_size - file.tell()
@@ -89,12 +88,11 @@ class Saver:
             return self.save_open(file, path)
 
     def _create(self, size: int, kind: str, fill: Callable[[memoryview], object]) -> Ref:
-        options = {"copies": self._copies, "detached": self._detached, "kind": kind}
-        with self._store.create(size, **options) as draft:
+        with self._store.create(size, copies=self._copies, detached=self._detached, kind=kind) as draft:
             fill(draft.buffer)
         return draft.ref
 
-    def _read_into(self, buffer: memoryview, file: BinaryIO, name: object) -> None:
+    def _read_into(self, buffer: memoryview, file: io.BufferedIOBase, name: object) -> None:
         done = 0
         while count := file.readinto(buffer[done : done + CHUNK_BYTES]):
             done += count

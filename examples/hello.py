@@ -1,0 +1,32 @@
+"""Objects, a gather and a file, on a cluster that lasts for as long as this script.
+
+.venv/bin/python examples/hello.py
+"""
+
+import subprocess
+
+import plasmid
+
+with plasmid.LocalCluster(nodes=3, store="16MiB") as cluster:
+    driver, producer, task = (cluster.connect(index) for index in range(3))
+
+    # A ref is a small value. Hand it to any process on any node, by any means.
+    genome = driver.put(b"GATTACA" * 100_000)
+    reads = producer.scatter([b"TTAC", b"ACAG", b"CCCC"], cluster.names)
+
+    # Views are read-only, and point into the shared memory of the task's node.
+    reference, *views = task.get_many([genome, *reads])
+    for read in map(bytes, views):
+        print(read.decode(), "occurs", bytes(reference).count(read), "times")
+
+    # A tool that knows nothing of the store gets a path to the same memory.
+    script = plasmid.files.put(driver, __file__)
+    with plasmid.files.paths(task, {"script": script}) as paths:
+        same = subprocess.run(["cmp", paths["script"], __file__]).returncode == 0
+    print("cmp finds the file", "the same" if same else "different")
+
+    driver.free(genome)
+    try:
+        task.get(genome)
+    except plasmid.ObjectFreed as error:
+        print(error)

@@ -1,0 +1,39 @@
+"""`make wheel`, installed in a clean environment."""
+
+import re
+import sys
+from pathlib import Path
+
+from support import ROOT, run
+
+RUNTIME = re.compile(r"ld-linux|lib(c|m|gcc_s|stdc\+\+)\.so")
+
+
+def test_the_wheel_brings_the_package_the_command_and_their_libraries(scratch):
+    venv = scratch / "venv"
+    pip = [sys.executable, "-m", "pip", "--disable-pip-version-check", "--python", venv]
+    for step in (
+        ["make", "-C", ROOT, "--old-file=all", "wheel", f"DIST={scratch}"],
+        [sys.executable, "-m", "venv", "--without-pip", venv],
+        [*pip, "install", "--no-index", "--find-links", scratch, "plasmid"],
+    ):
+        done = run(*step)
+        assert done.returncode == 0, done.stdout + done.stderr
+
+    (module,) = venv.rglob("_native*.so")
+    for native in (venv / "bin/plasmid", module):
+        needed = re.findall(r"(\S+) => (\S+)", run("ldd", native).stdout)
+        carried = [Path(path).resolve() for name, path in needed if not RUNTIME.match(name)]
+        assert carried and all(path.is_relative_to(venv) for path in carried), needed
+
+    script = """
+        trap 'plasmid down' EXIT
+        plasmid up --nodes 2 --store 8MiB >&2
+        readlink /proc/$(head -n 1 state/plasmid-cluster/processes | cut -d ' ' -f 1)/exe
+        plasmid run --input greeting=$(echo hello | plasmid put -) -- cat {greeting}
+        python -c 'import plasmid; print(plasmid.__file__)'
+    """
+    clean = {"PATH": f"{venv}/bin:/usr/bin:/bin", "PLASMID_STATE_DIR": f"{scratch}/state"}
+    done = run("sh", "-ec", script, env=clean, cwd=scratch)
+    expected = [f"{venv}/bin/plasmid", "hello", f"{module.parent}/__init__.py"]
+    assert done.stdout.splitlines()[:3] == expected, done.stderr
