@@ -37,19 +37,20 @@ def bowtie2(index: Path, reads: bytes | memoryview) -> bytes:
 
 def align(index: plasmid.Ref, reads: plasmid.Ref) -> plasmid.Ref:
     """The task. The first on each node fetches the index, from whichever nodes have parts of it."""
-    store = distributed.get_worker().store
-    with plasmid.files.paths(store, {"index": index}) as paths, store.get(reads) as view:
-        return store.put(bowtie2(paths["index"], view))
+    with plasmid.connect() as store, plasmid.files.paths(store, {"index": index}) as paths:
+        # Detached, it belongs to the node, and outlives this connection.
+        return store.put(bowtie2(paths["index"], store.get(reads)), detached=True)
 
 
-def node_of(dask_worker: plasmid.dask.Worker) -> str:
-    return dask_worker.store.node
+def local_node() -> str:
+    with plasmid.connect() as store:
+        return store.node
 
 
 def align_everywhere(
     store: plasmid.Store, client: distributed.Client, index: Path, shards: list[bytes]
 ) -> bytes:
-    places = list(itertools.islice(itertools.cycle(client.run(node_of).items()), len(shards)))
+    places = list(itertools.islice(itertools.cycle(client.run(local_node).items()), len(shards)))
     with store.scope():  # Frees the index and the reads.
         bundle = plasmid.files.put(store, index)
         reads = store.scatter(shards, [node for _, node in places])
@@ -85,7 +86,7 @@ def dask_beside(cluster: plasmid.LocalCluster) -> Iterator[distributed.Client]:
     workers = {
         node.name: {
             "cls": plasmid.dask.Nanny,
-            "options": {"plasmid_socket": node.socket, "nthreads": 2, **local},
+            "options": {"env": {"PLASMID_SOCKET": str(node.socket)}, "nthreads": 2, **local},
         }
         for node in cluster.nodes[1:]
     }

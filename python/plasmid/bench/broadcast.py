@@ -29,6 +29,7 @@ def add_options(add: Callable[..., object]) -> None:
     add("--workers", type=parse.at_least(1), default=3, help="on each receiver; default: 3")
     add("--size", type=parse.size, default=48_000_000, help="default: 48MB")
     add("--rate", type=parse.rate, default=100e6, help="of every link; default: 100Mbit")
+    add("--file", action="store_true", help="an object that is a file; its owner is on the source")
     add("--faults", choices=_FAULTS, nargs="+", default=[], help="run these after a clean run")
     add("--fraction", type=parse.fraction, default=0.05, help="of relays hit; default: 0.05")
     add(
@@ -75,8 +76,11 @@ def _run_case(network: Network, fault: str | None, options: Namespace) -> dict:
     stores = [store_for(options.size)] * receivers.stop
     with Cluster(network, stores, options.node_options) as cluster:
         homes = [node for node in receivers for _ in range(options.workers)]
-        owner, *readers = start_holders(cluster, [_OWNER, *homes])
-        (item,) = owner.ask("put", [options.size], cluster.names[_SOURCE])
+        owner, *readers = start_holders(cluster, [_SOURCE if options.file else _OWNER, *homes])
+        if options.file:
+            item = owner.ask("put_file", options.size)
+        else:
+            (item,) = owner.ask("put", [options.size], cluster.names[_SOURCE])
         victims = _choose_victims(fault, receivers, options)
         survivors = [r for r, node in zip(readers, homes, strict=True) if node not in victims]
 
