@@ -13,6 +13,7 @@ import argparse
 import contextlib
 import gzip
 import itertools
+import logging
 import subprocess
 import sys
 import tempfile
@@ -67,7 +68,9 @@ def align_everywhere(
 
 def split(path: Path) -> list[bytes]:
     with gzip.open(path) if path.suffix == ".gz" else path.open("rb") as lines:
-        return list(iter(lambda: b"".join(itertools.islice(lines, READS_IN_SHARD * FASTQ_LINES)), b""))
+        return list(
+            iter(lambda: b"".join(itertools.islice(lines, READS_IN_SHARD * FASTQ_LINES)), b"")
+        )
 
 
 @contextlib.contextmanager
@@ -86,12 +89,17 @@ def dask_beside(cluster: plasmid.LocalCluster) -> Iterator[distributed.Client]:
     workers = {
         node.name: {
             "cls": plasmid.dask.Nanny,
-            "options": {"env": {"PLASMID_SOCKET": str(node.socket)}, "nthreads": 2, **local},
+            "options": {
+                "env": {"PLASMID_SOCKET": str(node.socket)},
+                "nthreads": 2,
+                "silence_logs": logging.ERROR,
+                **local,
+            },
         }
         for node in cluster.nodes[1:]
     }
     with (
-        distributed.SpecCluster(workers, scheduler, silence_logs=40) as dask_cluster,
+        distributed.SpecCluster(workers, scheduler, silence_logs=logging.ERROR) as dask_cluster,
         distributed.Client(dask_cluster) as client,
     ):
         yield client
@@ -121,7 +129,9 @@ def main() -> int:
     if args.output:
         args.output.write_bytes(records)
     verdict = "the same as" if is_same else "NOT the same as"
-    print(f"{len(records.splitlines())} records from {len(shards)} shards, {verdict} bowtie2's alone")
+    print(
+        f"{len(records.splitlines())} records from {len(shards)} shards, {verdict} bowtie2's alone"
+    )
     return 0 if is_same else 1
 
 

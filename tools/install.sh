@@ -12,8 +12,7 @@ build_packages=(
 )
 test_packages=(
   clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19
-  iperf3 procps valgrind
-  bowtie2 bowtie2-examples
+  bowtie2 bowtie2-examples iperf3 procps valgrind
 )
 
 # Prints those of its arguments that are not installed.
@@ -38,7 +37,9 @@ install_system_packages() {
   mapfile -t missing < <(missing_packages "$@")
   ((${#missing[@]})) || return 0
 
-  local command="apt-get update && apt-get install -y --no-install-recommends ${missing[*]}"
+  # Slim container images leave out /usr/share/doc, where bowtie2 keeps its sample reads.
+  local samples="-o 'Dpkg::Options::=--path-include=/usr/share/doc/bowtie2/*'"
+  local command="apt-get update && apt-get install -y --no-install-recommends $samples ${missing[*]}"
   if ((EUID != 0)); then
     if ! can_sudo; then
       printf 'Some packages are missing, and you may not install them. As root, run:\n\n' >&2

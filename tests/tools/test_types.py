@@ -13,7 +13,14 @@ import pytest
 from plasmid import _native
 
 STUB = Path(__file__).resolve().parents[2] / "python/plasmid/_native.pyi"
-PUBLIC_MODULES = ["plasmid", "plasmid.aio", "plasmid.dask", "plasmid.files", "plasmid.proxystore", "plasmid.values"]
+PUBLIC_MODULES = [
+    "plasmid",
+    "plasmid.aio",
+    "plasmid.dask",
+    "plasmid.files",
+    "plasmid.proxystore",
+    "plasmid.values",
+]
 
 # Every object has these, so a stub need not list them.
 IMPLIED = {*vars(object), "__dict__", "__module__", "__weakref__"} - {"__init__"}

@@ -88,7 +88,9 @@ class Saver:
             return self.save_open(file, path)
 
     def _create(self, size: int, kind: str, fill: Callable[[memoryview], object]) -> Ref:
-        with self._store.create(size, copies=self._copies, detached=self._detached, kind=kind) as draft:
+        with self._store.create(
+            size, copies=self._copies, detached=self._detached, kind=kind
+        ) as draft:
             fill(draft.buffer)
         return draft.ref
 
