@@ -52,7 +52,7 @@ class Channel final : private wire::FrameReader::Sink {
   }
 
   bool accepts(std::span<const wire::Piece> pieces) override {
-    return core_.transfer().receiver.expects(peer_, pieces);
+    return core_.transfer().receiver.match(peer_, pieces);
   }
 
   MutableBytes granted_place(std::size_t index);

@@ -20,6 +20,7 @@ class Gather final : public Request, public Claim, private Reader {
 
  private:
   Transfer& transfer() override { return transfer_; }
+  Lane lane_for_small() const override { return is_lone_ ? Lane::kLoneReads : Lane::kSmallReads; }
   void on_settled(Read& /*read*/) override { count_settled(); }
 
   std::uint64_t bytes_without_room(std::uint64_t exact_above) const;
@@ -28,6 +29,7 @@ class Gather final : public Request, public Claim, private Reader {
 
   std::vector<Read> reads_;
   std::size_t unsettled_;
+  bool is_lone_ = false;
 };
 
 }  // namespace plasmid

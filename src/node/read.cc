@@ -20,7 +20,7 @@ void Read::begin(Reader& reader) {
   } else if (copy->is_whole()) {
     on_fetched({});
   } else {
-    const Lane lane = copy->layout().is_small() ? Lane::kSmallReads : Lane::kLargeReads;
+    const Lane lane = copy->layout().is_small() ? reader.lane_for_small() : Lane::kLargeReads;
     transfer.fetcher.fetch(ref, copy, ref.home, lane, *this);
   }
 }

@@ -11,6 +11,7 @@ class Read;
 class Reader {
  public:
   virtual Transfer& transfer() = 0;
+  virtual Lane lane_for_small() const { return Lane::kSmallReads; }
   // It must not destroy any Read.
   virtual void on_settled(Read& read) = 0;
 

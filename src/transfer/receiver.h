@@ -10,14 +10,16 @@
 #include <optional>
 #include <span>
 
+#include "base/pool.h"
 #include "transfer/budget.h"
 #include "transfer/peers.h"
 #include "transfer/turns.h"
 
 namespace plasmid {
 
-// Each has a window of its own, so that none waits in the queue of another.
-enum class Lane : std::uint8_t { kSmallReads, kLargeReads, kPushes };
+// Each has a window of its own, so that none waits in the queue of another. A lone read is
+// one of a get that is small as a whole.
+enum class Lane : std::uint8_t { kLoneReads, kSmallReads, kLargeReads, kPushes };
 
 struct Range {
   ObjectId object;
@@ -43,6 +45,7 @@ struct Granted : ListHook<Granted> {
   Links& links;
   Lane lane;
   std::uint32_t block;
+  bool is_express = false;
   Extent place;
   Charge charge;
 };
@@ -91,9 +94,9 @@ class Receiver {
   void queue(Want& want);
   const Window& window(Lane lane) const { return windows_[static_cast<std::size_t>(lane)]; }
 
-  // Do these pieces answer the oldest grants?
-  bool expects(PeerId peer, std::span<const wire::Piece> pieces) const;
-  // These two REQUIRE that the piece was expected.
+  // Puts the grants that these pieces answer first, in their order. False if there are none such.
+  bool match(PeerId peer, std::span<const wire::Piece> pieces);
+  // These two REQUIRE that the piece was matched.
   std::optional<Extent> place_of(PeerId peer, std::size_t index) const;
   Landed land(PeerId peer, const wire::Piece& piece);
 
@@ -106,7 +109,7 @@ class Receiver {
   std::uint64_t received_bytes() const { return received_bytes_; }
 
  private:
-  static constexpr std::size_t kLanes = 3;
+  static constexpr std::size_t kLanes = 4;
   struct Inlet;
 
   struct Queue : Turn {
@@ -123,19 +126,23 @@ class Receiver {
 
     PeerId peer;
     std::array<Queue, kLanes> queues;
-    std::deque<Granted> granted;
+    std::deque<Pool<Granted>::Pointer> granted;
+    std::uint64_t express_bytes = 0;
     std::optional<Peers::Exchange> exchange;  // While anything is granted, even if it is revoked.
     std::uint64_t to_acknowledge = 0;
+    bool ack_may_wait = true;
     bool has_delivered = false;  // Since the last grant.
   };
 
   Step grant_next(Queue& queue, Window& window);
-  void grant(Queue& queue, Want& want, const Range& range, Window& window);
+  void grant(Queue& queue, Want& want, const Range& range, Window& window, bool express);
+  void acknowledge(Inlet& inlet);
 
   Peers& peers_;
   std::array<Window, kLanes> windows_;
   std::array<Turns<Queue>, kLanes> turns_;
   std::size_t first_lane_ = 0;
+  Pool<Granted> pool_;
   StableMap<PeerId, Inlet> inlets_;
   List<Inlet> to_acknowledge_;
   std::uint64_t received_bytes_ = 0;

@@ -1,4 +1,5 @@
 // Answers grants with pieces of the store: in order for each peer, and equal bytes among peers.
+// An express grant is answered at once instead, as long as such pieces come to little.
 #pragma once
 
 #include <cstdint>
@@ -23,14 +24,19 @@ class Sender {
         store_(store),
         leases_(leases),
         excerpts_(excerpts),
-        window_(context, budget, Direction::kSending) {}
+        budget_(budget),
+        window_(context, budget, Direction::kSending),
+        express_(context, budget, Direction::kSending) {}
 
   // These two return false for a breach of the protocol.
   bool on_grant(PeerId peer, const wire::Grant& grant);
   bool on_ack(PeerId peer, const wire::Ack& ack);
   void on_reset(PeerId peer) { outlets_.erase(peer); }
 
-  void flush();
+  // `short_of_memory`: something waits for pins to go, so no Ack may be put off.
+  void flush(bool short_of_memory);
+  // Asks for the Acks that were allowed to wait.
+  void hurry();
   const Window& window() const { return window_; }
   Time deadline() const { return window_.deadline(); }
   std::uint64_t sent_bytes() const { return sent_bytes_; }
@@ -45,9 +51,10 @@ class Sender {
     Pin copy;
     Charge charge;
     Excerpts::Hold excerpt;  // If it is sent from the spill file.
+    bool is_express = false;
   };
 
-  struct Outlet : Turn {
+  struct Outlet : Turn, ListHook<Outlet> {
     Outlet(Sender& sender, PeerId id)
         : peer(id), spilled(sender.excerpts_, [&sender, this] { sender.turns_.join(*this); }) {}
 
@@ -60,10 +67,14 @@ class Sender {
     std::deque<wire::Grant> grants;
     Excerpts::Reader spilled;
     std::deque<Sent> unacknowledged;
-    std::optional<Peers::Exchange> exchange;  // While anything is unacknowledged.
+    std::optional<Peers::Wait> wait;          // While anything is unacknowledged.
+    std::optional<Peers::Exchange> exchange;  // The same, for all but express pieces.
+    std::size_t express = 0;                  // So many at the front, which cannot be overdue.
     bool has_delivered = false;               // Since the last piece was sent.
   };
 
+  bool send_express(Outlet& outlet, const wire::Grant& grant);
+  Sent& send(Outlet& outlet, Copy& copy, wire::Piece piece, std::uint64_t offset, Window& window);
   Step send_next(Outlet& outlet);
   static std::optional<Excerpts::Excerpt> locate(Outlet& outlet, const Copy* copy);
 
@@ -71,7 +82,11 @@ class Sender {
   Store& store_;
   Leases& leases_;
   Excerpts& excerpts_;
+  const Budget& budget_;
   Window window_;
+  Window express_;  // Only keeps count: an Ack that waits says nothing about the link.
+  List<Outlet> unhurried_;
+  bool short_of_memory_ = false;
   Turns<Outlet> turns_;
   StableMap<PeerId, Outlet> outlets_;
   std::uint64_t sent_bytes_ = 0;

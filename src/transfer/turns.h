@@ -28,11 +28,9 @@ struct Turn : ListHook<Turn> {
 
 // A peer with an overdue piece gets no more, unless it is still delivering and about to run dry. On
 // a slow link large pieces are always overdue, and it would lose its share between rounds.
-template <class Pieces>
-bool is_stalled(const Pieces& in_flight, bool has_delivered_since_last) {
+inline bool is_stalled(const Charge& oldest, std::size_t in_flight, bool has_delivered_since_last) {
   constexpr std::size_t kEnoughToKeepBusy = 4;
-  if (in_flight.empty() || !in_flight.front().charge.is_overdue()) return false;
-  return !has_delivered_since_last || in_flight.size() >= kEnoughToKeepBusy;
+  return oldest.is_overdue() && (!has_delivered_since_last || in_flight >= kEnoughToKeepBusy);
 }
 
 template <class Member>

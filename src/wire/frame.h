@@ -19,13 +19,15 @@ inline constexpr std::size_t kLeadSize = 128;
 inline constexpr std::size_t kMostPiecesInFrame = 256;
 inline constexpr std::size_t kMostMessageBytesInFrame = 131072;
 
-// Answers the oldest unanswered Grant.
+// Answers a Grant: the oldest unanswered one, unless it overtakes some.
 struct Piece {
   static constexpr std::uint32_t kMissing = std::numeric_limits<std::uint32_t>::max();
   static constexpr std::uint32_t kAncient = std::numeric_limits<std::uint32_t>::max();
 
   std::uint32_t length = kMissing;
   std::uint32_t lease_age_ms = kAncient;  // Since the owner last vouched for the sender's copy.
+  std::uint32_t overtakes = 0;
+  std::uint32_t ack_may_wait = 0;  // For up to kBriefly ticks, or until the next message.
 
   bool is_missing() const { return length == kMissing; }
   std::uint32_t payload_size() const { return is_missing() ? 0 : length; }

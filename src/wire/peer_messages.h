@@ -13,6 +13,9 @@ namespace plasmid::wire {
 inline constexpr std::size_t kMostGrants = 2048;
 inline constexpr std::size_t kMostOffers = 4096;
 
+// What one get may ask of one peer in express grants.
+inline constexpr std::uint64_t kMostExpressBytes = 65536;
+
 struct Ping {
   static constexpr std::uint32_t kKind = 1;
 };
@@ -21,12 +24,13 @@ struct Pong {
   static constexpr std::uint32_t kKind = 2;
 };
 
-// "Send me this block; it has a place." Grants are answered in order, by one Piece each.
+// "Send me this block; it has a place." Each is answered by one Piece, in order unless express.
 struct Grant {
   static constexpr std::uint32_t kKind = 3;
   ObjectId object;
   std::uint32_t block;
   std::uint32_t length;
+  std::uint64_t express = 0;  // A reader waits for little from you: it need not wait its turn.
 };
 
 // "This many more pieces have left my socket." None, for a piece that is slowly getting through.

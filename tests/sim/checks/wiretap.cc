@@ -44,12 +44,17 @@ void Wiretap::on_message(const End& end, const wire::Message& message) {
 
 void Wiretap::on_piece(const End& end, const wire::Piece& piece, Bytes payload) {
   Books& books = books_of(end.socket);
-  if (books.to_answer.empty() ||
-      (!piece.is_missing() && piece.length != books.to_answer.front().length)) {
+  const auto answered =
+      std::ranges::next(books.to_answer.begin(), piece.overtakes, books.to_answer.end());
+  if (answered == books.to_answer.end() ||
+      (!piece.is_missing() && piece.length != answered->length)) {
     return run_.violate("4a granted", "n{} sends n{} what was not granted", end.node, end.far_node);
   }
-  const wire::Grant grant = books.to_answer.front();
-  books.to_answer.pop_front();
+  const wire::Grant grant = *answered;
+  books.to_answer.erase(answered);
+  if (piece.overtakes > 0 && grant.express == 0) {
+    run_.violate("4a granted", "n{} answers n{} out of turn", end.node, end.far_node);
+  }
   if (run_.prints_trace()) {
     run_.note("n{} > n{} {} {} block={} age={}", end.node, end.far_node,
               piece.is_missing() ? "missing" : "piece", short_name(grant.object), grant.block,

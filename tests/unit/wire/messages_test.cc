@@ -28,7 +28,7 @@ using Table = std::multimap<std::uint32_t, Sizes>;
 const Table kOfNodesAndOwners{
     {1, {0, 0}},      // Ping
     {2, {0, 0}},      // Pong
-    {3, {24, 0}},     // Grant
+    {3, {32, 0}},     // Grant
     {4, {8, 0}},      // Ack
     {5, {16, 0}},     // Watch
     {6, {16, 0}},     // Unwatch
@@ -100,7 +100,7 @@ TEST(Messages, EachKindHasOneStructOfAPinnedSize) {
 
 TEST(Messages, ThePartsOfAFrameHavePinnedSizes) {
   EXPECT_EQ(sizeof(FrameHeader), 24);
-  EXPECT_EQ(sizeof(Piece), 8);
+  EXPECT_EQ(sizeof(Piece), 16);
   EXPECT_EQ(sizeof(Prefix), 8);
   EXPECT_EQ(kLeadSize, 128);
 }
