@@ -58,7 +58,7 @@ std::optional<Shortfall> Gather::try_take() {
 std::optional<Shortfall> Gather::take_room() {
   Store& store = transfer_.store;
   const std::uint64_t needed = bytes_without_room(store.obtainable());
-  is_lone_ = needed <= wire::kMostExpressBytes;
+  is_lone_ = needed <= kLargestLoneRead;
   if (needed > store.obtainable()) return Shortfall::of_bytes(needed - store.obtainable());
   for (Read& read : reads_) {
     if (!read.take_room(store)) return Shortfall::of_holes(needed, store.footprint(read.ref));

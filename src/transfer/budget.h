@@ -51,7 +51,6 @@ class Window {
 
   // Follows the rate and the delay that were measured.
   std::uint64_t size() const;
-  std::uint64_t bytes() const { return bytes_; }
   bool has_room() const;
   bool is_under_ceiling(std::uint64_t length) const;
 

@@ -20,28 +20,11 @@ Buffer& Peers::outbox(PeerId id) {
     extend(out, held);
     held.clear();
   }
-  if (at(id).unacknowledged > 0)
-    wire::append(out, wire::Ack{std::exchange(at(id).unacknowledged, 0)});
   return out;
 }
 
-void Peers::acknowledge_later(PeerId id, std::uint64_t pieces) {
-  Peer& peer = at(id);
-  if (std::exchange(peer.unacknowledged, peer.unacknowledged + pieces) > 0) return;
-  const Ticks due = context_.ticks + kBriefly;
-  if (std::exchange(peer.ack_by, due) != due) owed_acks_.emplace_back(due, id);
-}
-
-void Peers::send_overdue_acks() {
-  for (; !owed_acks_.empty() && owed_acks_.front().first <= context_.ticks;
-       owed_acks_.pop_front()) {
-    const Peer& peer = at(owed_acks_.front().second);
-    if (peer.unacknowledged > 0 && peer.ack_by <= context_.ticks) outbox(peer.id);
-  }
-}
-
 void Peers::send_piece(PeerId id, wire::Piece piece, std::uint64_t offset) {
-  if (!at(id).held.empty() || at(id).unacknowledged > 0) outbox(id);
+  if (!at(id).held.empty()) outbox(id);
   links_.send_piece(id, piece, offset);
 }
 
@@ -74,7 +57,6 @@ void Peers::on_reset(PeerId id, Cause cause) {
   Peer& peer = at(id);
   peer.trouble = cause;
   peer.held.clear();
-  peer.unacknowledged = 0;
   peer.is_mid_piece = false;
   peer.silence.on_reset();
   const bool lost_a_ping = std::exchange(peer.pongs, peer.pings) < peer.pings;
@@ -97,7 +79,6 @@ bool Peers::is_suspect(PeerId id) const {
 }
 
 std::vector<PeerId> Peers::tick() {
-  send_overdue_acks();
   std::vector<PeerId> doubted;
   for_each_member(watched_, [&](Peer& peer) {
     if (peer.waits == 0) {

@@ -45,9 +45,7 @@ class Peers {
     PeerId id;
     Address address;
     std::uint32_t waits = 0;
-    Buffer held;                       // To go with whatever is sent next.
-    std::uint64_t unacknowledged = 0;  // Pieces whose Ack goes with that too, or at `ack_by`.
-    Ticks ack_by = 0;
+    Buffer held;  // To go with whatever is sent next.
     std::uint32_t exchanges = 0;
     Silence silence;
     Ticks heard = 0;
@@ -111,10 +109,6 @@ class Peers {
     wire::append(at(id).exchanges > 0 ? at(id).held : outbox(id), message, items);
   }
 
-  // Most small reads are all that a node wants of a peer for a while, and an Ack of their own would
-  // be one packet in three.
-  void acknowledge_later(PeerId id, std::uint64_t pieces);
-
   // A node is its own peer too, so that nothing else has a case for it.
   Buffer take_sent_to_self() { return std::exchange(to_self_, {}); }
   bool has_sent_to_self() const { return !to_self_.empty(); }
@@ -133,7 +127,7 @@ class Peers {
 
   // Counts silence and asks for signs of life. Returns the watched peers that are doubted.
   std::vector<PeerId> tick();
-  bool idle() const { return watched_.empty() && owed_acks_.empty(); }
+  bool idle() const { return watched_.empty(); }
 
   bool is_awaited(PeerId id) const { return at(id).waits > 0; }
   bool holds_credit(PeerId id) const { return at(id).exchanges > 0; }
@@ -153,14 +147,12 @@ class Peers {
   Peer& at(PeerId id) { return peers_[static_cast<std::size_t>(id)]; }
   const Peer& at(PeerId id) const { return peers_[static_cast<std::size_t>(id)]; }
   Buffer& outbox(PeerId id);
-  void send_overdue_acks();
 
   const Context& context_;
   Links& links_;
   std::deque<Peer> peers_;
   Map<Address, PeerId> ids_;
   List<Peer> watched_;
-  std::deque<std::pair<Ticks, PeerId>> owed_acks_;
   Buffer to_self_;
 };
 

@@ -5,14 +5,6 @@
 #include "wire/peer_messages.h"
 
 namespace plasmid {
-namespace {
-
-// A large gather leaves as much again to lone reads.
-std::uint64_t express_limit(Lane lane) {
-  return lane == Lane::kLoneReads ? 2 * wire::kMostExpressBytes : wire::kMostExpressBytes;
-}
-
-}  // namespace
 
 void Granted::revoke() { links.finish_reading(std::exchange(want, nullptr)->peer()); }
 
@@ -36,8 +28,9 @@ bool Receiver::match(PeerId peer, std::span<const wire::Piece> pieces) {
   if (inlet == nullptr) return false;
   auto next = inlet->granted.begin();
   for (const wire::Piece& piece : pieces) {
-    if (piece.overtakes >= inlet->granted.end() - next) return false;
-    std::rotate(next, next + piece.overtakes, next + piece.overtakes + 1);
+    if (std::cmp_greater_equal(piece.overtakes, inlet->granted.end() - next)) return false;
+    const auto answered = next + static_cast<std::ptrdiff_t>(piece.overtakes);
+    std::rotate(next, answered, answered + 1);
     if (!piece.is_missing() && piece.length != (*next)->place.length) return false;
     ++next;
   }
@@ -54,12 +47,10 @@ Receiver::Landed Receiver::land(PeerId peer, const wire::Piece& piece) {
   Granted& grant = *inlet.granted.front();
   const Landed landed{grant.want, grant.block, grant.charge.since()};
   if (grant.want != nullptr) --grant.want->granted_count_;
-  if (grant.is_express) inlet.express_bytes -= Window::cost_of(grant.place.length);
   if (!piece.is_missing()) {
     grant.charge.note_delivery();
     received_bytes_ += piece.length;
     ++inlet.to_acknowledge;
-    inlet.ack_may_wait = inlet.ack_may_wait && piece.ack_may_wait != 0;
     enlist(to_acknowledge_, inlet);
   }
   Queue& queue = inlet.queues[static_cast<std::size_t>(grant.lane)];
@@ -74,14 +65,11 @@ Receiver::Landed Receiver::land(PeerId peer, const wire::Piece& piece) {
   return landed;
 }
 
-void Receiver::acknowledge(Inlet& inlet) {
-  const std::uint64_t pieces = std::exchange(inlet.to_acknowledge, 0);
-  if (std::exchange(inlet.ack_may_wait, true)) return peers_.acknowledge_later(inlet.peer, pieces);
-  peers_.send(inlet.peer, wire::Ack{pieces});
-}
-
 void Receiver::flush() {
-  while (!to_acknowledge_.empty()) acknowledge(take_front(to_acknowledge_));
+  while (!to_acknowledge_.empty()) {
+    Inlet& inlet = take_front(to_acknowledge_);
+    peers_.send(inlet.peer, wire::Ack{std::exchange(inlet.to_acknowledge, 0)});
+  }
   for (Window& window : windows_) window.expire();
   // When the ceiling is what binds, the lane that met it is first next time, and then last.
   for (std::size_t i = 0; i < kLanes; ++i) {
@@ -107,7 +95,8 @@ Step Receiver::grant_next(Queue& queue, Window& window) {
       granted > 0 && is_stalled(inlet.granted.front()->charge, granted, inlet.has_delivered);
   while (!queue.wants.empty()) {
     Want& want = queue.wants.front();
-    if (stalled && want.lane_ != Lane::kLoneReads) break;
+    // A lone read would not wait behind what is overdue, unless that is another of its kind.
+    if (stalled && (want.lane_ != Lane::kLoneReads || queue.owed_bytes > 0)) break;
     if (queue.owed_bytes >= want.share()) {
       queue.at_share.push_back(take_front(queue.wants));
       continue;
@@ -117,31 +106,25 @@ Step Receiver::grant_next(Queue& queue, Window& window) {
       queue.wants.pop_front();
       continue;
     }
-    const bool express =
-        (want.lane_ == Lane::kLoneReads || want.lane_ == Lane::kSmallReads) &&
-        inlet.express_bytes + Window::cost_of(range->place.length) <= express_limit(want.lane_);
-    if (stalled && !express) break;
     if (!window.is_under_ceiling(range->place.length)) return {Step::Kind::kAtCeiling};
     // Large reads from one peer share it. Pushes keep their order.
     if (want.lane_ == Lane::kLargeReads) queue.wants.push_back(take_front(queue.wants));
-    grant(queue, want, *range, window, express);
+    grant(queue, want, *range, window);
     return {Step::Kind::kMoved, range->place.length};
   }
   return {Step::Kind::kIdle};
 }
 
-void Receiver::grant(Queue& queue, Want& want, const Range& range, Window& window, bool express) {
+void Receiver::grant(Queue& queue, Want& want, const Range& range, Window& window) {
   Inlet& inlet = *queue.inlet;
   queue.owed_bytes += range.place.length;
   if (!inlet.exchange) inlet.exchange.emplace(peers_, inlet.peer);
-  Granted& granted =
-      *inlet.granted.emplace_back(pool_.make(want, want.lane_, range, window, peers_.links()));
-  granted.is_express = express;
-  if (express) inlet.express_bytes += Window::cost_of(range.place.length);
-  want.granted_.push_back(granted);
+  want.granted_.push_back(
+      *inlet.granted.emplace_back(pool_.make(want, want.lane_, range, window, peers_.links())));
   ++want.granted_count_;
   inlet.has_delivered = false;
   const auto length = static_cast<std::uint32_t>(range.place.length);
+  const bool express = want.lane_ == Lane::kLoneReads;
   peers_.send(inlet.peer, wire::Grant{range.object, range.block, length, express ? 1U : 0U});
   want.on_granted(range.block);
 }

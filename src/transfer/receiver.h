@@ -18,8 +18,10 @@
 namespace plasmid {
 
 // Each has a window of its own, so that none waits in the queue of another. A lone read is
-// one of a get that is small as a whole.
+// one of a get that is small as a whole. Its grant is express.
 enum class Lane : std::uint8_t { kLoneReads, kSmallReads, kLargeReads, kPushes };
+
+inline constexpr std::uint64_t kLargestLoneRead = 64 * kKiB;
 
 struct Range {
   ObjectId object;
@@ -45,7 +47,6 @@ struct Granted : ListHook<Granted> {
   Links& links;
   Lane lane;
   std::uint32_t block;
-  bool is_express = false;
   Extent place;
   Charge charge;
 };
@@ -127,16 +128,13 @@ class Receiver {
     PeerId peer;
     std::array<Queue, kLanes> queues;
     std::deque<Pool<Granted>::Pointer> granted;
-    std::uint64_t express_bytes = 0;
     std::optional<Peers::Exchange> exchange;  // While anything is granted, even if it is revoked.
     std::uint64_t to_acknowledge = 0;
-    bool ack_may_wait = true;
     bool has_delivered = false;  // Since the last grant.
   };
 
   Step grant_next(Queue& queue, Window& window);
-  void grant(Queue& queue, Want& want, const Range& range, Window& window, bool express);
-  void acknowledge(Inlet& inlet);
+  void grant(Queue& queue, Want& want, const Range& range, Window& window);
 
   Peers& peers_;
   std::array<Window, kLanes> windows_;

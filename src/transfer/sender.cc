@@ -3,9 +3,6 @@
 namespace plasmid {
 namespace {
 
-// Of the sending half of the budget. Up to this much may lie in front of everything else.
-constexpr std::uint64_t kExpressShare = 8;
-
 bool can_serve(const Copy* copy, const wire::Grant& grant) {
   return copy != nullptr && copy->has(grant.block) &&
          copy->extent_of(grant.block).length == grant.length;
@@ -23,37 +20,25 @@ bool Sender::on_grant(PeerId peer, const wire::Grant& grant) {
 }
 
 bool Sender::send_express(Outlet& outlet, const wire::Grant& grant) {
-  const std::uint64_t limit = budget_.half() / kExpressShare;
-  const std::uint64_t bytes = express_.bytes() + grant.length;
   // It leaves room for any block, so that express pieces cannot starve one.
-  const bool fits = budget_.used(Direction::kSending) + grant.length + kMiB <= budget_.half();
-  if (bytes > limit || !fits) return false;
+  const bool fits = express_.is_under_ceiling(grant.length + (Budget::kSmallest / 2));
+  if (!fits || !express_.has_room()) return false;
   Copy* copy = store_.find(grant.object);
   if (!can_serve(copy, grant) || !copy->is_in_memory()) return false;
-
-  const bool may_wait = bytes <= limit * 3 / 4 && !short_of_memory_;
-  if (may_wait) enlist(unhurried_, outlet);
-  if (outlet.express == outlet.unacknowledged.size()) ++outlet.express;
-  const wire::Piece piece{.length = grant.length,
-                          .overtakes = static_cast<std::uint32_t>(outlet.grants.size()),
-                          .ack_may_wait = may_wait ? 1U : 0U};
-  send(outlet, *copy, piece, copy->extent_of(grant.block).offset, express_).is_express = true;
+  const wire::Piece piece{.length = grant.length, .overtakes = outlet.grants.size()};
+  send(outlet, *copy, piece, copy->extent_of(grant.block).offset, express_);
   return true;
 }
 
 Sender::Sent& Sender::send(Outlet& outlet, Copy& copy, wire::Piece piece, std::uint64_t offset,
                            Window& window) {
-  if (!outlet.wait) outlet.wait.emplace(peers_, outlet.peer);
+  if (!outlet.exchange) outlet.exchange.emplace(peers_, outlet.peer);
   Sent& sent = outlet.unacknowledged.emplace_back(Pin(store_, copy), window, piece.length);
   store_.note_progress(copy);
   piece.lease_age_ms = leases_.age_for_peer(copy);
   peers_.send_piece(outlet.peer, piece, offset);
   sent_bytes_ += piece.length;
   return sent;
-}
-
-void Sender::hurry() {
-  while (!unhurried_.empty()) peers_.ping(take_front(unhurried_).peer);
 }
 
 bool Sender::on_ack(PeerId peer, const wire::Ack& ack) {
@@ -65,22 +50,14 @@ bool Sender::on_ack(PeerId peer, const wire::Ack& ack) {
     outlet->unacknowledged.pop_front();
     outlet->has_delivered = true;
   }
-  const auto& rest = outlet->unacknowledged;
-  const auto first_in_turn = std::ranges::find(rest, false, &Sent::is_express);
-  outlet->express = first_in_turn - rest.begin();
-  if (first_in_turn == rest.end()) outlet->exchange.reset();
-  if (rest.empty()) {
-    outlet->wait.reset();
-    outlet->ListHook<Outlet>::unlink();
-  }
+  if (outlet->unacknowledged.empty()) outlet->exchange.reset();
   if (!outlet->grants.empty()) turns_.join(*outlet);
   return true;
 }
 
-void Sender::flush(bool short_of_memory) {
-  short_of_memory_ = short_of_memory;
-  if (short_of_memory) hurry();
+void Sender::flush() {
   window_.expire();
+  express_.expire();
   turns_.run(window_, [this](Outlet& outlet) { return send_next(outlet); });
 }
 
@@ -93,9 +70,9 @@ std::optional<Excerpts::Excerpt> Sender::locate(Outlet& outlet, const Copy* copy
 }
 
 Step Sender::send_next(Outlet& outlet) {
-  const std::size_t in_flight = outlet.unacknowledged.size() - outlet.express;
-  const bool stalled = in_flight > 0 && is_stalled(outlet.unacknowledged[outlet.express].charge,
-                                                   in_flight, outlet.has_delivered);
+  const auto& sent = outlet.unacknowledged;
+  const bool stalled =
+      !sent.empty() && is_stalled(sent.front().charge, sent.size(), outlet.has_delivered);
   if (stalled || outlet.grants.empty()) return {Step::Kind::kIdle};
 
   const wire::Grant grant = outlet.grants.front();
@@ -111,7 +88,6 @@ Step Sender::send_next(Outlet& outlet) {
 
   outlet.has_delivered = false;
   outlet.pop_grant();
-  if (!outlet.exchange) outlet.exchange.emplace(peers_, outlet.peer);
   send(outlet, *copy, {grant.length}, *bytes->offset, window_).excerpt = std::move(bytes->hold);
   return {Step::Kind::kMoved, grant.length};
 }

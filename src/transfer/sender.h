@@ -1,5 +1,5 @@
 // Answers grants with pieces of the store: in order for each peer, and equal bytes among peers.
-// An express grant is answered at once instead, as long as such pieces come to little.
+// An express grant is answered at once instead, while such pieces fit in a window of their own.
 #pragma once
 
 #include <cstdint>
@@ -24,7 +24,6 @@ class Sender {
         store_(store),
         leases_(leases),
         excerpts_(excerpts),
-        budget_(budget),
         window_(context, budget, Direction::kSending),
         express_(context, budget, Direction::kSending) {}
 
@@ -33,10 +32,7 @@ class Sender {
   bool on_ack(PeerId peer, const wire::Ack& ack);
   void on_reset(PeerId peer) { outlets_.erase(peer); }
 
-  // `short_of_memory`: something waits for pins to go, so no Ack may be put off.
-  void flush(bool short_of_memory);
-  // Asks for the Acks that were allowed to wait.
-  void hurry();
+  void flush();
   const Window& window() const { return window_; }
   Time deadline() const { return window_.deadline(); }
   std::uint64_t sent_bytes() const { return sent_bytes_; }
@@ -51,10 +47,9 @@ class Sender {
     Pin copy;
     Charge charge;
     Excerpts::Hold excerpt;  // If it is sent from the spill file.
-    bool is_express = false;
   };
 
-  struct Outlet : Turn, ListHook<Outlet> {
+  struct Outlet : Turn {
     Outlet(Sender& sender, PeerId id)
         : peer(id), spilled(sender.excerpts_, [&sender, this] { sender.turns_.join(*this); }) {}
 
@@ -67,9 +62,7 @@ class Sender {
     std::deque<wire::Grant> grants;
     Excerpts::Reader spilled;
     std::deque<Sent> unacknowledged;
-    std::optional<Peers::Wait> wait;          // While anything is unacknowledged.
-    std::optional<Peers::Exchange> exchange;  // The same, for all but express pieces.
-    std::size_t express = 0;                  // So many at the front, which cannot be overdue.
+    std::optional<Peers::Exchange> exchange;  // While anything is unacknowledged.
     bool has_delivered = false;               // Since the last piece was sent.
   };
 
@@ -82,11 +75,8 @@ class Sender {
   Store& store_;
   Leases& leases_;
   Excerpts& excerpts_;
-  const Budget& budget_;
   Window window_;
-  Window express_;  // Only keeps count: an Ack that waits says nothing about the link.
-  List<Outlet> unhurried_;
-  bool short_of_memory_ = false;
+  Window express_;
   Turns<Outlet> turns_;
   StableMap<PeerId, Outlet> outlets_;
   std::uint64_t sent_bytes_ = 0;

@@ -112,7 +112,6 @@ void Transfer::drop_freed(OwnerId owner, std::span<const std::uint64_t> numbers)
     if (Fetch* fetch = fetcher.find({owner, number})) {
       fetch->on_freed();
     } else if (Copy* copy = store.find({owner, number})) {
-      if (copy->pins > 0) sender.hurry();
       store.drop(*copy, ErrorCode::kObjectFreed);
     }
   }
@@ -180,7 +179,7 @@ bool Transfer::flush() {
   pushes.flush();
   receiver.flush();
   excerpts.flush();
-  sender.flush(!admission.idle());
+  sender.flush();
   leases.flush();
   return admitted || store.releases() != releases || !arrivals.is_flushed() ||
          !fetcher.is_flushed() || !excerpts.is_flushed() || store.has_unspilled() ||
@@ -194,8 +193,8 @@ Duration Transfer::time_to_spare() const {
   Duration longest_wait{};
   double fastest = 1;
   for (const Window* window :
-       {&sender.window(), &receiver.window(Lane::kLoneReads), &receiver.window(Lane::kSmallReads),
-        &receiver.window(Lane::kLargeReads), &receiver.window(Lane::kPushes)}) {
+       {&sender.window(), &receiver.window(Lane::kSmallReads), &receiver.window(Lane::kLargeReads),
+        &receiver.window(Lane::kPushes)}) {
     longest_wait = std::max(longest_wait, window->pace().longest_wait);
     fastest = std::max(fastest, window->pace().bytes_per_second);
   }

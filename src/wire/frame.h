@@ -26,8 +26,7 @@ struct Piece {
 
   std::uint32_t length = kMissing;
   std::uint32_t lease_age_ms = kAncient;  // Since the owner last vouched for the sender's copy.
-  std::uint32_t overtakes = 0;
-  std::uint32_t ack_may_wait = 0;  // For up to kBriefly ticks, or until the next message.
+  std::uint64_t overtakes = 0;
 
   bool is_missing() const { return length == kMissing; }
   std::uint32_t payload_size() const { return is_missing() ? 0 : length; }

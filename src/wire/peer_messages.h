@@ -13,9 +13,6 @@ namespace plasmid::wire {
 inline constexpr std::size_t kMostGrants = 2048;
 inline constexpr std::size_t kMostOffers = 4096;
 
-// What one get may ask of one peer in express grants.
-inline constexpr std::uint64_t kMostExpressBytes = 65536;
-
 struct Ping {
   static constexpr std::uint32_t kKind = 1;
 };
@@ -30,7 +27,7 @@ struct Grant {
   ObjectId object;
   std::uint32_t block;
   std::uint32_t length;
-  std::uint64_t express = 0;  // A reader waits for little from you: it need not wait its turn.
+  std::uint64_t express = 0;  // It is all that a reader waits for, so it need not wait its turn.
 };
 
 // "This many more pieces have left my socket." None, for a piece that is slowly getting through.

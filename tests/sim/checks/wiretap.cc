@@ -44,8 +44,8 @@ void Wiretap::on_message(const End& end, const wire::Message& message) {
 
 void Wiretap::on_piece(const End& end, const wire::Piece& piece, Bytes payload) {
   Books& books = books_of(end.socket);
-  const auto answered =
-      std::ranges::next(books.to_answer.begin(), piece.overtakes, books.to_answer.end());
+  const auto answered = std::ranges::next(
+      books.to_answer.begin(), static_cast<std::ptrdiff_t>(piece.overtakes), books.to_answer.end());
   if (answered == books.to_answer.end() ||
       (!piece.is_missing() && piece.length != answered->length)) {
     return run_.violate("4a granted", "n{} sends n{} what was not granted", end.node, end.far_node);
