@@ -6,7 +6,6 @@
 #include <numeric>
 #include <tuple>
 
-#include "base/checksum.h"
 #include "base/layout.h"
 #include "client/client_state.h"
 #include "client/copies.h"
@@ -196,19 +195,6 @@ std::vector<Result<Ref>> Client::put_many(std::span<const Bytes> buffers,
 }
 
 Result<Ref> Client::put(Bytes buffer, const PutOptions& options) {
-  Session& session = *state_->session;
-  if (buffer.size() <= 16 * kKiB && options.copies == 1 && !options.detached &&
-      !session.is_inherited()) {
-    Ref ref{.size = buffer.size(), .checksum = checksum_of(buffer), .home = session.address()};
-    session.issue(std::span(&ref, 1));
-    Deadline deadline(options.wait);
-    Call call(session);
-    call.send(wire::Put{0, ref}, buffer);
-    const auto done = call.wait_for<wire::Done>(deadline, std::nullopt);
-    if (done && done->size() == 1 && !done->front().failure) return ref;
-    session.abandon(std::span(&ref.id.number, 1));
-    if (!done) return fail(done.error());
-  }
   return std::move(put_many(std::span(&buffer, 1), options).front());
 }
 

@@ -48,7 +48,6 @@ bool Worker::on_request(const wire::Message& message) {
             return Drafts::is_page_size(allocate.page_size) &&
                    start<Drafts>(allocate.tag, allocate);
           },
-          [&](const wire::In<wire::Put>& put) { return on_put(put); },
           [&](const wire::In<wire::Seal>& seal) { return on_seal(seal); },
           [&](const wire::In<wire::Get>& get) { return start<Gather>(get.tag, get.items); },
           [&](const wire::In<wire::Stream>& stream) {
@@ -186,28 +185,6 @@ void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
     }
   }
   wire::append(outbox(), wire::Done{tag}, outcomes);
-}
-
-bool Worker::on_put(const wire::In<wire::Put>& put) {
-  Store& store = tools_.transfer.store;
-  const Ref& ref = put.ref;
-  if (ref.id.owner != id_ || ref.size != put.items.size() || !Layout(ref.size).is_small() ||
-      store.find(ref.id) != nullptr) {
-    return false;
-  }
-  if (refuse_if_draining(put.tag, 1)) return true;
-  std::optional<Space> space =
-      tools_.transfer.admission.idle() ? store.reserve(ref.size) : std::nullopt;
-  if (!space) {
-    wire::append(outbox(), wire::Done{put.tag});
-    return true;
-  }
-  std::ranges::copy(put.items, store.bytes(*space).begin());
-  const Pin copy = store.add(ref, std::move(*space));
-  copy->stage = Copy::Stage::kWhole;
-  copy->vouched = tools_.transfer.context.now;
-  save_here(put.tag, std::span(&copy, 1));
-  return true;
 }
 
 bool Worker::on_adopt(const wire::Adopt& adopt) {

@@ -117,7 +117,6 @@ class Worker {
   bool on_seal(const wire::In<wire::Seal>& seal);
   bool refuse_if_draining(wire::Tag tag, std::size_t objects);
   void save_here(wire::Tag tag, std::span<const Pin> copies);
-  bool on_put(const wire::In<wire::Put>& put);
   bool on_adopt(const wire::Adopt& adopt);
   bool on_open(const wire::Open& open);
   bool on_next(wire::Tag tag);

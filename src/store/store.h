@@ -153,7 +153,6 @@ class Store {
   // read into again: the copy is dropped as corrupt, and a new one takes over its bytes on disk.
   void fall_back_on_disk(Copy& copy);
 
-  MutableBytes bytes(const Space& space) { return space.extent().of(memory_); }
   Bytes bytes(const Copy& copy) const { return copy.storage().extent.of(memory_); }
 
   // Since the last call: the copies evicted, for their owners to be told, and the ranges of the

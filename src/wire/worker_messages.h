@@ -48,14 +48,6 @@ struct Seal {
   Tag tag;
 };
 
-// Items: the bytes of a small object. Done says as for Seal, or has no item if there is no room now.
-struct Put {
-  static constexpr std::uint32_t kKind = 170;
-  using Item = std::byte;
-  Tag tag;
-  Ref ref;
-};
-
 // Answered by Got.
 struct Get {
   static constexpr std::uint32_t kKind = 67;
@@ -190,7 +182,7 @@ struct Stats {
 };
 
 // In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
-using RequestKinds = Kinds<Ping, Put, Allocate, Seal, Get, Release, Push, Cancel, Contains, AskProgress,
+using RequestKinds = Kinds<Ping, Allocate, Seal, Get, Release, Push, Cancel, Contains, AskProgress,
                            Close, Doubt, Locate, Free, Stream, Next, Adopt, Open>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain, AskNumbers>;
 using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats>;

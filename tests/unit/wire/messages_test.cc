@@ -90,7 +90,6 @@ const Table kOfWorkers{
     {102, {8, 40}},  // Streamed
     {160, {24, 0}},  // Open
     {103, {88, 0}},  // Adopt
-    {170, {80, 1}},  // Put
 };
 
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {
