@@ -5,6 +5,7 @@
 #include <mutex>
 #include <string>
 
+#include "client/quick_puts.h"
 #include "client/session.h"
 #include "plasmid/client.h"
 
@@ -14,6 +15,7 @@ struct Client::State {
   explicit State(std::shared_ptr<Session> opened) : session(std::move(opened)) {}
 
   std::shared_ptr<Session> session;
+  QuickPuts quick_puts{*session};
 
   std::mutex names_mutex;
   std::map<std::string, Address, std::less<>> addresses;

@@ -34,6 +34,11 @@ Result<Line> Line::open(os::Fd socket) {
   return os::last_error("open a connection to the node");
 }
 
+bool Line::is_broken() const {
+  pollfd polled{socket_.get(), POLLRDHUP};
+  return poll(&polled, 1, 0) > 0;
+}
+
 void Line::sleep_as_thread() const {
   epoll_event ignored{};
   epoll_wait(epoll_.get(), &ignored, 1, -1);

@@ -12,6 +12,7 @@ class Line {
   static Result<Line> open(os::Fd socket);
 
   int socket() const { return socket_.get(); }
+  bool is_broken() const;
 
   // Until the socket is broken or ready for what is watched, or until the alarm.
   void sleep_as_thread() const;

@@ -191,6 +191,10 @@ std::vector<Result<Ref>> Client::scatter(std::span<const Bytes> buffers,
 
 std::vector<Result<Ref>> Client::put_many(std::span<const Bytes> buffers,
                                           const PutOptions& options) {
+  if (buffers.size() <= QuickPuts::kMostObjects) {
+    std::vector<Ref> refs(buffers.size());
+    if (state_->quick_puts.put(buffers, options, refs)) return {refs.begin(), refs.end()};
+  }
   return scatter(buffers, std::vector(buffers.size(), state_->session->address()), options);
 }
 

@@ -63,6 +63,11 @@ Result<> Session::check_usable() {
   return ended_ ? fail(*ended_) : Result<>();
 }
 
+bool Session::is_connected() {
+  const std::lock_guard lock(mutex_);
+  return !ended_ && !line_.is_broken();
+}
+
 bool Session::has_unsent() {
   const std::lock_guard lock(mutex_);
   return outbox_.size() > 0;

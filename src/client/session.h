@@ -32,6 +32,7 @@ class Call;
 struct Greeting {
   os::Fd socket;
   os::Fd store_file;
+  os::Mapping ledger;
   wire::Welcome welcome{};
   std::string node;
   std::vector<std::string> peers;
@@ -54,6 +55,7 @@ class Session {
   Duration timeout() const { return Duration(greeting_.welcome.timeout_ns); }
   std::uint64_t capacity() const { return greeting_.welcome.capacity; }
   std::uint64_t spill_bytes() const { return greeting_.welcome.spill_bytes; }
+  MutableBytes ledger() const { return greeting_.ledger.bytes(); }
   StoreMemory& memory() { return memory_; }
 
   // A forked child has a copy of this object, with locks that nobody will release and no thread.
@@ -61,6 +63,8 @@ class Session {
   bool is_inherited() const { return os::this_process() != process_; }
 
   Result<> check_usable();
+  // Asks the kernel, which knows of a node's death before the thread has read of it.
+  bool is_connected();
   bool has_unsent();
 
   // Fills in the ids and the owner of refs that are otherwise complete.

@@ -26,7 +26,7 @@ class Core {
   void set_time(Time now) { transfer_.context.now = now; }
   void flush();
   Time deadline() const {
-    return std::min({transfer_.deadline(), metronome_.deadline(), resident_.deadline()});
+    return std::min({transfer_.deadline(), metronome_.deadline(), resident_.deadline(), tools_.allotments.deadline()});
   }
 
   // False for a breach of the protocol: the link must then be reset, or the worker removed.
@@ -39,8 +39,8 @@ class Core {
   void on_disk_done(bool succeeded) { transfer_.spill_file.on_done(succeeded); }
 
   OwnerId resident() const { return tools_.resident.id(); }
-  // `process` is only for naming it to people.
-  OwnerId add_worker(int process = 0);
+  // `process` is only for naming it to people. `ledger` must last until the worker is removed.
+  OwnerId add_worker(int process = 0, MutableBytes ledger = {});
   // Only once the process can no longer touch the store.
   void remove_worker(OwnerId id);
 

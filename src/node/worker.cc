@@ -48,6 +48,7 @@ bool Worker::on_request(const wire::Message& message) {
             return Drafts::is_page_size(allocate.page_size) &&
                    start<Drafts>(allocate.tag, allocate);
           },
+          [&](const wire::Allot& allot) { on_allot(allot); },
           [&](const wire::In<wire::Seal>& seal) { return on_seal(seal); },
           [&](const wire::In<wire::Get>& get) { return start<Gather>(get.tag, get.items); },
           [&](const wire::In<wire::Stream>& stream) {
@@ -138,6 +139,12 @@ bool Worker::forward_from_owner(const wire::Message& message) {
   });
 }
 
+void Worker::on_allot(const wire::Allot& allot) {
+  const Extent room = allotment_.renew(allot.bytes);
+  const std::array<wire::Outcome, 2> outcomes{{{room.offset}, {room.length}}};
+  wire::append(outbox(), wire::Done{allot.tag}, outcomes);
+}
+
 bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
   Transfer& transfer = tools_.transfer;
   auto* drafts = dynamic_cast<Drafts*>(find_stable(requests_, seal.tag));
@@ -175,6 +182,7 @@ bool Worker::refuse_if_draining(wire::Tag tag, std::size_t objects) {
 void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
   Transfer& transfer = tools_.transfer;
   const Address& self = transfer.context.settings.self;
+  if (transfer.context.settings.quota_bytes != 0) allotment_.close();  // It counts on the same.
   std::vector<wire::Outcome> outcomes(copies.size());
   for (std::size_t i = 0; i < copies.size(); ++i) {
     if (transfer.store.is_within_quota(copies[i]->id.owner, copies[i]->layout().footprint())) {
@@ -259,6 +267,7 @@ void Worker::on_answered(wire::Tag tag) {
 void Worker::end_owner() {
   if (!std::exchange(is_owner_, false)) return;
   requests_.clear();
+  allotment_.end();
   for (const PeerId holder : std::exchange(holders_, {})) {
     tools_.transfer.peers.send(holder, wire::OwnerGone{id_});
   }

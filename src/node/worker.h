@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "node/allotment.h"
 #include "owner/directory.h"
 #include "transfer/transfer.h"
 #include "wire/worker_messages.h"
@@ -44,6 +45,7 @@ struct WorkerTools {
   Map<std::uint64_t, Errand*> errands{};
   std::uint64_t next_errand = 0;
   List<Deferred> deferred{};
+  Allotments allotments{transfer};
 };
 
 // A call that has not been answered yet. Destroying it undoes what it holds.
@@ -71,9 +73,9 @@ class Request {
 
 class Worker {
  public:
-  Worker(WorkerTools& tools, OwnerId id, int process,
+  Worker(WorkerTools& tools, OwnerId id, int process, MutableBytes ledger,
          std::vector<std::unique_ptr<Request>>& answered)
-      : tools_(tools), id_(id), process_(process), answered_(answered) {}
+      : tools_(tools), id_(id), process_(process), answered_(answered), allotment_(tools.allotments, id, ledger) {}
 
   // Takes both families of requests, and wire::FromOwnerKinds. False for a breach of the protocol.
   bool on_message(const wire::Message& message);
@@ -114,6 +116,7 @@ class Worker {
   bool forward_from_owner(const wire::Message& message);
   template <class Kind, class... Arguments>
   bool start(wire::Tag tag, Arguments&&... arguments);
+  void on_allot(const wire::Allot& allot);
   bool on_seal(const wire::In<wire::Seal>& seal);
   bool refuse_if_draining(wire::Tag tag, std::size_t objects);
   void save_here(wire::Tag tag, std::span<const Pin> copies);
@@ -129,6 +132,7 @@ class Worker {
   OwnerId id_;
   int process_;
   std::vector<std::unique_ptr<Request>>& answered_;
+  Allotment allotment_;
   bool is_owner_ = true;
   bool has_roster_ = false;
   Set<PeerId> holders_{kSelf};  // Every node that may have a copy of something it owns.

@@ -48,18 +48,22 @@ void WorkerServer::accept(os::Fd socket) {
   }
   os::Fd process = open_making_room([&] { return os::watch_process(worker.pid); });
   os::Fd file = open_making_room([&] { return store_.open_for_worker(); });
-  if (!file) return spdlog::warn("refused a worker: {}", explain(Cause::kNoDescriptors));
+  const os::Fd shared = open_making_room([] { return os::make_shared_memory(wire::Ledger::kSize); });
+  if (!file || !shared) return spdlog::warn("refused a worker: {}", explain(Cause::kNoDescriptors));
+  auto ledger = os::Mapping::map(shared.get(), {0, wire::Ledger::kSize}, os::Mapping::Access::kWrite);
+  if (!ledger) return spdlog::warn("refused a worker: {}", ledger.error().message);
 
-  const OwnerId id = core_.add_worker(worker.pid);
+  const OwnerId id = core_.add_worker(worker.pid, ledger->bytes());
   Connection& connection = find_or_make(connections_, id, *this, id);
   connection.socket = {poller_, std::move(socket), connection};
   connection.socket.make_prompt();
   connection.exit_watch.process = {poller_, std::move(process), connection.exit_watch};
   connection.store_file = std::move(file);
-  if (!welcome(connection)) close(connection);
+  connection.ledger = std::move(*ledger);
+  if (!welcome(connection, shared)) close(connection);
 }
 
-bool WorkerServer::welcome(Connection& connection) {
+bool WorkerServer::welcome(Connection& connection, const os::Fd& ledger) {
   const Settings& settings = core_.transfer().context.settings;
   Buffer& buffer = outbox(connection.id);
   const wire::Welcome message{wire::kProtocolVersion,
@@ -70,10 +74,12 @@ bool WorkerServer::welcome(Connection& connection) {
                               core_.transfer().store.capacity(),
                               settings.spill_bytes};
   wire::append(buffer, message, options_.names);
-  const ssize_t sent =
-      os::send_with_fd(connection.socket.get(), buffer, connection.store_file.get());
-  if (sent > 0) buffer.erase(buffer.begin(), buffer.begin() + sent);
-  return sent > 0;
+  for (const os::Fd* file : {&std::as_const(connection.store_file), &ledger}) {
+    const Bytes one_byte = Bytes(buffer).first(1);
+    if (os::send_with_fd(connection.socket.get(), one_byte, file->get()) != 1) return false;
+    buffer.erase(buffer.begin());
+  }
+  return true;
 }
 
 // The poller may call for nothing, and to be wrong here would free memory that is being written.

@@ -58,6 +58,7 @@ class WorkerServer final : public WorkerLinks {
     os::PolledFd socket;
     os::Fd store_file;  // Shares its locks with the worker's.
     os::Fd for_file;    // The socket that came with an Open.
+    os::Mapping ledger;
     ExitWatch exit_watch{*this};
     wire::Inbox inbox{wire::kLargestWorkerMessage};
     os::SendQueue outbox;
@@ -65,7 +66,7 @@ class WorkerServer final : public WorkerLinks {
 
   void accept(os::Fd socket);
   os::Fd open_making_room(const std::function<os::Fd()>& open);
-  bool welcome(Connection& connection);
+  bool welcome(Connection& connection, const os::Fd& ledger);
   void close_after_reading(Connection& connection);
   void close(Connection& connection);
 

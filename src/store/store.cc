@@ -45,6 +45,14 @@ std::optional<Space> Store::reserve_file(std::uint64_t size) {
   return reserve_by(files_.length_for(size), [&] { return files_.allocate(size); });
 }
 
+std::optional<Space> Store::reserve_if_cheap(std::uint64_t bytes) {
+  for (const std::uint64_t spared = cache_bytes_ - std::min(cache_bytes_, 2 * bytes);;) {
+    if (const auto extent = allocator_.allocate(bytes)) return Space(*this, *extent, era_);
+    if (cache_bytes_ <= spared) return std::nullopt;
+    evict_coldest();
+  }
+}
+
 void Store::evict_toward(std::uint64_t bytes) {
   while (!cache_.empty() && capacity() - used() + files_.refilling() < bytes) evict_coldest();
 }

@@ -36,6 +36,13 @@ class Space {
 
   Extent extent() const { return extent_; }
 
+  // Gives up its first bytes. REQUIRES: they are whole granules, and it is not staged.
+  Space split_off(std::uint64_t bytes) {
+    const Extent first{extent_.offset, bytes};
+    extent_ = {first.end(), extent_.length - bytes};
+    return {*store_, first, held_since_};
+  }
+
  private:
   friend class Store;
   Space(Store& store, Extent extent, Era era) : store_(&store), extent_(extent), held_since_(era) {}
@@ -96,6 +103,8 @@ class Store {
   std::optional<Space> reserve_file(std::uint64_t size);
   // Evicts cache until so much is free, or will be once it has been refilled.
   void evict_toward(std::uint64_t bytes);
+  // Room that can be done without, so eviction stops at twice as much.
+  std::optional<Space> reserve_if_cheap(std::uint64_t bytes);
   // Counts it in staged_bytes() until it is released, or the copy made of it is first unpinned.
   void mark_staged(Space& space);
 
@@ -240,7 +249,7 @@ class Store {
 };
 
 inline Space::~Space() {
-  if (store_ != nullptr) store_->release(*this);
+  if (store_ != nullptr && extent_.length > 0) store_->release(*this);
 }
 
 inline Pin::Pin(Store& store, Copy& copy) : store_(&store), copy_(&copy) {

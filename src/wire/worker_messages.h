@@ -17,7 +17,7 @@ namespace plasmid::wire {
 inline constexpr std::size_t kMostObjects = std::size_t{1} << 23;
 inline constexpr std::size_t kLargestWorkerMessage = (kMostObjects + 1) * sizeof(Ref);
 
-// The node's first message, which brings the store's descriptor. Items: the node's name, then the
+// The node's first message, which brings the descriptors of the store and of a Ledger. Items: the node's name, then the
 // names of its peers, a line each.
 struct Welcome {
   static constexpr std::uint32_t kKind = 64;
@@ -46,6 +46,14 @@ struct Seal {
   static constexpr std::uint32_t kKind = 66;
   using Item = Ref;
   Tag tag;
+};
+
+// Ends this worker's allotment, and asks for another of up to `bytes`. Done gives its offset and its
+// length, which may be zero. See ledger.h.
+struct Allot {
+  static constexpr std::uint32_t kKind = 170;
+  Tag tag;
+  std::uint64_t bytes;
 };
 
 // Answered by Got.
@@ -182,7 +190,7 @@ struct Stats {
 };
 
 // In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
-using RequestKinds = Kinds<Ping, Allocate, Seal, Get, Release, Push, Cancel, Contains, AskProgress,
+using RequestKinds = Kinds<Ping, Allot, Allocate, Seal, Get, Release, Push, Cancel, Contains, AskProgress,
                            Close, Doubt, Locate, Free, Stream, Next, Adopt, Open>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain, AskNumbers>;
 using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats>;

@@ -90,6 +90,7 @@ const Table kOfWorkers{
     {102, {8, 40}},  // Streamed
     {160, {24, 0}},  // Open
     {103, {88, 0}},  // Adopt
+    {170, {16, 0}},  // Allot
 };
 
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {
