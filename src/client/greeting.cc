@@ -61,7 +61,8 @@ Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) 
     if (os::now() >= give_up) return unreachable(socket_path, explain(Cause::kSilent));
   }
   if (!ledger) return unreachable(socket_path, "this process is out of descriptors");
-  auto mapping = os::Mapping::map(ledger.get(), {0, wire::Ledger::kSize}, os::Mapping::Access::kWrite);
+  auto mapping =
+      os::Mapping::map(ledger.get(), {0, wire::Ledger::kSize}, os::Mapping::Access::kWrite);
   if (!mapping) return fail(mapping.error());
   greeting.ledger = std::move(*mapping);
   return greeting;

@@ -52,7 +52,8 @@ bool QuickPuts::save(std::uint64_t offset, std::span<const Bytes> buffers, std::
   ObjectWriter writer(session_.memory());
   for (std::size_t i = 0; i < buffers.size(); ++i) {
     const std::uint64_t size = buffers[i].size();
-    refs[i] = {.size = size, .checksum = writer.add(offset, buffers[i]), .home = session_.address()};
+    refs[i] = {
+        .size = size, .checksum = writer.add(offset, buffers[i]), .home = session_.address()};
     offset += Layout(size).footprint();
   }
   if (!writer.finish() || !session_.is_connected()) return false;

@@ -35,8 +35,8 @@ void Allotment::close() {
   unlink();
   const wire::Ledger::State last = ledger_->exchange({});
   collect(last);
-  const std::uint64_t unsealed = std::max<std::uint64_t>(last.claimed_bytes, collected_bytes_) -
-                                 collected_bytes_;
+  const std::uint64_t unsealed =
+      std::max<std::uint64_t>(last.claimed_bytes, collected_bytes_) - collected_bytes_;
   Space being_written = room_->split_off(std::min(round_up(unsealed, kGranule), unfilled()));
   room_.emplace(std::move(being_written));
 }
@@ -77,6 +77,7 @@ void Allotments::collect() {
 
 bool Allotments::flush() {
   if (open_.empty()) return false;
+  collect();
   const Time opened_by =
       transfer_.context.now - wire::allotment_life(transfer_.context.settings.timeout);
   bool any = false;

@@ -106,9 +106,9 @@ void Core::flush() {
     while (!tools_.deferred.empty()) take_front(tools_.deferred).flush();
     resident_.flush(*workers_.at(resident()), now);
     answered_.clear();
-    tools_.allotments.flush();
-  } while (transfer_.flush() || tools_.allotments.flush() || !answered_.empty() || !resident_.is_flushed() ||
-           !tools_.deferred.empty());
+    tools_.allotments.flush();  // Before anything is spilled or moved for want of their room.
+  } while (transfer_.flush() || tools_.allotments.flush() || !answered_.empty() ||
+           !resident_.is_flushed() || !tools_.deferred.empty());
   metronome_.run_if(transfer_.needs_ticks(), now);
 }
 
@@ -124,7 +124,7 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
   const std::uint64_t allotted = tools_.allotments.unfilled_bytes();
   return {{"store_capacity_bytes", store.capacity()},
           {"store_used_bytes", store.used() - allotted},
-{"store_allotted_bytes", allotted},
+          {"store_allotted_bytes", allotted},
           {"store_primary_bytes", store.primary_bytes()},
           {"store_evictable_bytes", store.cache_bytes()},
           {"store_moved_bytes", transfer_.admission.moved_bytes()},

@@ -26,7 +26,8 @@ class Core {
   void set_time(Time now) { transfer_.context.now = now; }
   void flush();
   Time deadline() const {
-    return std::min({transfer_.deadline(), metronome_.deadline(), resident_.deadline(), tools_.allotments.deadline()});
+    return std::min({transfer_.deadline(), metronome_.deadline(), resident_.deadline(),
+                     tools_.allotments.deadline()});
   }
 
   // False for a breach of the protocol: the link must then be reset, or the worker removed.

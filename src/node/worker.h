@@ -75,7 +75,11 @@ class Worker {
  public:
   Worker(WorkerTools& tools, OwnerId id, int process, MutableBytes ledger,
          std::vector<std::unique_ptr<Request>>& answered)
-      : tools_(tools), id_(id), process_(process), answered_(answered), allotment_(tools.allotments, id, ledger) {}
+      : tools_(tools),
+        id_(id),
+        process_(process),
+        answered_(answered),
+        allotment_(tools.allotments, id, ledger) {}
 
   // Takes both families of requests, and wire::FromOwnerKinds. False for a breach of the protocol.
   bool on_message(const wire::Message& message);

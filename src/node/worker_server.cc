@@ -46,21 +46,23 @@ void WorkerServer::accept(os::Fd socket) {
   if (worker.uid != geteuid() && worker.uid != 0 && !is_member) {
     return spdlog::warn("refused a worker of user {}; --group admits other users", worker.uid);
   }
-  os::Fd process = open_making_room([&] { return os::watch_process(worker.pid); });
   os::Fd file = open_making_room([&] { return store_.open_for_worker(); });
-  const os::Fd shared = open_making_room([] { return os::make_shared_memory(wire::Ledger::kSize); });
+  os::Fd shared =
+      open_making_room([] { return os::make_shared_memory(wire::Ledger::kSize); });
   if (!file || !shared) return spdlog::warn("refused a worker: {}", explain(Cause::kNoDescriptors));
-  auto ledger = os::Mapping::map(shared.get(), {0, wire::Ledger::kSize}, os::Mapping::Access::kWrite);
+  auto ledger =
+      os::Mapping::map(shared.get(), {0, wire::Ledger::kSize}, os::Mapping::Access::kWrite);
   if (!ledger) return spdlog::warn("refused a worker: {}", ledger.error().message);
 
   const OwnerId id = core_.add_worker(worker.pid, ledger->bytes());
   Connection& connection = find_or_make(connections_, id, *this, id);
   connection.socket = {poller_, std::move(socket), connection};
   connection.socket.make_prompt();
-  connection.exit_watch.process = {poller_, std::move(process), connection.exit_watch};
   connection.store_file = std::move(file);
   connection.ledger = std::move(*ledger);
-  if (!welcome(connection, shared)) close(connection);
+  if (!welcome(connection, shared)) return close(connection);
+  shared = {};  // First, so that a descriptor is sure to be free.
+  connection.exit_watch.process = {poller_, os::watch_process(worker.pid), connection.exit_watch};
 }
 
 bool WorkerServer::welcome(Connection& connection, const os::Fd& ledger) {

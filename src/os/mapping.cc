@@ -36,8 +36,9 @@ std::uint64_t page_size() { return sysconf(_SC_PAGESIZE); }
 
 Fd make_shared_memory(std::uint64_t size) {
   Fd file(memfd_create("plasmid", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  const bool is_made = file && ftruncate(file.get(), static_cast<off_t>(size)) == 0 &&
-                       fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) == 0;
+  const bool is_made =
+      file && ftruncate(file.get(), static_cast<off_t>(size)) == 0 &&
+      fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) == 0;
   return is_made ? std::move(file) : Fd();
 }
 

@@ -3,8 +3,8 @@
 // The node allots it a stretch of the store. For each put the worker *claims* the next bytes of
 // that, writes them, and *seals* by adding an entry. Claiming and sealing are each one
 // compare-and-swap on a word that the node can *close* at any instant. After that neither succeeds,
-// so the node knows exactly what was sealed and what may still be being written, without a word from
-// a worker that may be frozen or dead.
+// so the node knows exactly what was sealed and what may still be being written, without a word
+// from a worker that may be frozen or dead.
 #pragma once
 
 #include <atomic>
@@ -61,7 +61,8 @@ class Ledger {
   }
 
   void set_entry(std::size_t index, const Entry& entry) {
-    for (std::size_t n = 0; const std::uint64_t field : {entry.number, entry.size, entry.checksum}) {
+    for (std::size_t n = 0;
+         const std::uint64_t field : {entry.number, entry.size, entry.checksum}) {
       word((3 * index) + ++n).store(field, kOrderedByState);
     }
   }

@@ -17,8 +17,8 @@ namespace plasmid::wire {
 inline constexpr std::size_t kMostObjects = std::size_t{1} << 23;
 inline constexpr std::size_t kLargestWorkerMessage = (kMostObjects + 1) * sizeof(Ref);
 
-// The node's first message, which brings the descriptors of the store and of a Ledger. Items: the node's name, then the
-// names of its peers, a line each.
+// The node's first message, which brings the descriptors of the store and of a Ledger. Items: the
+// node's name, then the names of its peers, a line each.
 struct Welcome {
   static constexpr std::uint32_t kKind = 64;
   using Item = char;
@@ -48,8 +48,8 @@ struct Seal {
   Tag tag;
 };
 
-// Ends this worker's allotment, and asks for another of up to `bytes`. Done gives its offset and its
-// length, which may be zero. See ledger.h.
+// Ends this worker's allotment, and asks for another of up to `bytes`. Done gives its offset and
+// its length, which may be zero. See ledger.h.
 struct Allot {
   static constexpr std::uint32_t kKind = 170;
   Tag tag;

@@ -1,5 +1,6 @@
 // An LD_PRELOAD library that kills its process, as kill -9 would, at step $DIE_AT_STEP. Each call
 // that writes to the node or to the store is three steps: before it, halfway, and after it.
+// Steps are counted from when that variable is set.
 #include <dlfcn.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
@@ -13,8 +14,9 @@
 namespace {
 
 bool is_last_step() {
-  static std::atomic<int> steps_left = atoi(getenv("DIE_AT_STEP"));
-  return steps_left-- == 0;
+  static std::atomic<int> steps = 0;
+  const char* last = getenv("DIE_AT_STEP");
+  return last != nullptr && steps++ == atoi(last);
 }
 
 template <class Half, class Whole>

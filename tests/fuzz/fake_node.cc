@@ -25,8 +25,10 @@ void FakeNode::flush() {
 
 FakeWorker& FakeNode::worker(std::size_t slot) {
   if (!workers_[slot]) {
-    const OwnerId id = owners_.emplace_back(core_.add_worker());
-    workers_[slot].emplace(wire::Route{id, address()}, settings_.timeout, memory_, refs_);
+    ledgers_[slot].assign(wire::Ledger::kSize, {});
+    const OwnerId id = owners_.emplace_back(core_.add_worker(0, ledgers_[slot]));
+    workers_[slot].emplace(wire::Route{id, address()}, settings_.timeout, memory_, ledgers_[slot],
+                           refs_);
   }
   return *workers_[slot];
 }

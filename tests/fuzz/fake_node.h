@@ -27,6 +27,10 @@ class FakeNode final : private Links, private WorkerLinks {
 
   // Connects one if the slot is empty.
   FakeWorker& worker(std::size_t slot);
+  bool has_worker(OwnerId id) const {
+    return std::ranges::any_of(workers_,
+                               [&](const auto& slot) { return slot && slot->id() == id; });
+  }
   void drop_worker(std::size_t slot);
   void hear_worker(std::size_t slot);
   // Lets every worker read and answer. True if any had something to read or to say.
@@ -76,6 +80,7 @@ class FakeNode final : private Links, private WorkerLinks {
   bool stirred_ = false;
   bool damaged_ = false;
   std::vector<OwnerId> owners_;  // Every worker that it has had.
+  std::array<Buffer, kWorkers> ledgers_;
   std::array<std::optional<FakeWorker>, kWorkers> workers_;
   std::map<PeerId, Channel> channels_;
   std::vector<Address> hung_up_on_;

@@ -26,13 +26,14 @@ wire::Route route_to_owner(const Object& object) {
 }  // namespace
 
 Client::Client(World& world, OwnerId id, OwnerId resident, NodeId node, Memory memory,
-               Process& node_process)
+               Buffer ledger, Process& node_process)
     : Process(world.run),
       world_(world),
       id_(id),
       resident_(resident),
       node_(node),
       memory_(std::move(memory)),
+      ledger_(std::move(ledger)),
       node_process_(node_process),
       owner_(world.catalog.add_owner(id, node)),
       directory_({id, address_of(node)}, world.run.scenario.timeout, to_node) {}
@@ -249,9 +250,10 @@ Time Client::step() {
   }
   if (is_closed_) return kNever;
   if (next_drain_ <= run_.now()) drain(drain_ticks_);
+  if (next_put_step_ <= run_.now()) take_put_step();
   directory_.on_time(run_.now());
   if (!to_node.empty()) node_process_.wake();
-  return std::min(directory_.deadline(), next_drain_);
+  return std::min({directory_.deadline(), next_drain_, next_put_step_});
 }
 
 void Client::on_owner_message(const wire::Message& message) {

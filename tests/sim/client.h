@@ -9,6 +9,7 @@
 #include "owner/directory.h"
 #include "sim/process.h"
 #include "sim/world.h"
+#include "wire/ledger.h"
 
 namespace plasmid::sim {
 
@@ -24,7 +25,7 @@ class Client final : public Process {
   };
   using OnSaved = std::function<void(Object&)>;
 
-  Client(World& world, OwnerId id, OwnerId resident, NodeId node, Memory memory,
+  Client(World& world, OwnerId id, OwnerId resident, NodeId node, Memory memory, Buffer ledger,
          Process& node_process);
 
   OwnerId id() const { return id_; }
@@ -32,13 +33,15 @@ class Client final : public Process {
   Owner& owner() { return owner_; }
   bool is_usable() const { return !is_closed_ && !is_dead_ && !is_paused(); }
   bool is_dead() const { return is_dead_; }
-  bool is_idle() const { return replies_.empty(); }
+  bool is_idle() const { return replies_.empty() && !put_run_; }
 
   // A put, or a scatter if any home is another node.
   void save(const std::vector<NewObject>& objects, OnSaved on_saved) {
     save(objects, {}, std::move(on_saved));
   }
   void save(const std::vector<NewObject>& objects, Saving saving, OnSaved on_saved);
+  // Small ones, one at a time, unless it is in such a run already.
+  void put_in_a_run(std::vector<std::uint64_t> sizes, OnSaved on_saved);
   void get(const std::vector<Object*>& objects, bool verify = false);
   void stream(const std::vector<Object*>& objects);
   // Whatever it has a view of, if anything.
@@ -71,7 +74,18 @@ class Client final : public Process {
     std::vector<Object*> streamed{};  // Null once it has come.
   };
 
+  struct PutRun {
+    std::vector<std::uint64_t> sizes;  // The next is the last.
+    OnSaved on_saved;
+    std::optional<wire::LedgerWriter> writer{};
+    std::optional<std::uint64_t> claimed{};
+    Object* written = nullptr;
+  };
+
   Time step() override;
+  void take_put_step();
+  void seal_put();
+  void end_put_run();
   void on_owner_message(const wire::Message& message);
   void on_reply(const wire::Message& message);
   Buffer& outbox();
@@ -91,12 +105,15 @@ class Client final : public Process {
   OwnerId resident_;
   NodeId node_;
   Memory memory_;
+  Buffer ledger_;
   Process& node_process_;
   Owner& owner_;
   Directory directory_;
   wire::Tag next_tag_ = 1;
   std::map<wire::Tag, Pending> replies_;
   std::vector<View> views_;
+  std::optional<PutRun> put_run_;
+  Time next_put_step_ = kNever;
   std::uint64_t drain_ticks_ = 0;
   Time next_drain_ = kNever;
   bool is_closed_ = false;

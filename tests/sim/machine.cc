@@ -56,8 +56,10 @@ Machine::~Machine() {
 }
 
 Client& Machine::add_client() {
-  return *clients_.emplace_back(
-      std::make_unique<Client>(world_, core_.add_worker(), core_.resident(), id_, memory_, *this));
+  Buffer ledger(wire::Ledger::kSize);
+  const OwnerId id = core_.add_worker(0, ledger);
+  return *clients_.emplace_back(std::make_unique<Client>(world_, id, core_.resident(), id_, memory_,
+                                                         std::move(ledger), *this));
 }
 
 Client* Machine::find_client(OwnerId id) const {

@@ -40,6 +40,7 @@ Workload::Workload(World& world, Machines& machines)
   add_reading(1, [](Client& client, const Objects& all) { client.locate(*all.front()); });
   add(4, [this](Client& client) { save(client, false); });
   add(4, [this](Client& client) { save(client, true); });
+  add(4, [this](Client& client) { put_in_a_run(client); });
   add(6, [this](Client& client) { client.release_views(dice_.below(3)); });
   add(1, [this](Client& client) { dice_.one_in(2) ? client.close() : client.die(); });
   add(1, [this](Client& client) { client.drain(dice_.below(kTicksPerTimeout)); });
@@ -130,6 +131,17 @@ void Workload::save(Client& client, bool scatters) {
   const std::uint64_t copies = dice_.among({1, 1, 1, 2, 2, 3});
   client.save(objects, {std::min<std::uint64_t>(copies, machines_.size()), dice_.one_in(5)},
               [this](Object& object) { saved_.push_back(&object); });
+}
+
+// Some are asked for at once, when their node may not have looked at its ledgers yet.
+void Workload::put_in_a_run(Client& client) {
+  std::vector<std::uint64_t> sizes(dice_.spread(1, 40));
+  for (std::uint64_t& size : sizes) size = any_size() % kAlwaysAffordable;
+  client.put_in_a_run(std::move(sizes), [this, home = client.node()](Object& object) {
+    saved_.push_back(&object);
+    if (!dice_.one_in(4)) return;
+    if (Client* reader = client_on(dice_.one_in(2) ? home : any_node())) reader->get({&object});
+  });
 }
 
 void Workload::broadcast(Client& source) {

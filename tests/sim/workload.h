@@ -41,6 +41,7 @@ class Workload {
   Objects any_objects();
 
   void save(Client& client, bool scatters);
+  void put_in_a_run(Client& client);
   void broadcast(Client& source);
   void gather_from_many();
   void free(Client& client, Objects objects);

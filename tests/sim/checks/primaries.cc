@@ -64,6 +64,11 @@ void Primaries::judge_refusal(const Call& call, const Failure& failure) {
   run_.violate("8b draining", "{} gave {}, without cause", call.name, describe(failure));
 }
 
+void Primaries::judge_sealed_alone(const Object& object) {
+  if (drained_until_[node_at(object.ref.home)] != kNever) return;
+  run_.violate("8b draining", "{} was put on a draining node", short_name(object.ref.id));
+}
+
 void Primaries::judge_replication(const Call& call, Object& object, const Failure& failure) {
   if (!is_live(object)) return;
   if (failure) {

@@ -20,6 +20,7 @@ class Primaries {
   void on_node_died(NodeId node);
 
   void judge_refusal(const Call& call, const Failure& failure);
+  void judge_sealed_alone(const Object& object);
   void judge_replication(const Call& call, Object& object, const Failure& failure);
   void judge_drained(NodeId node, const Store& store);
 
