@@ -47,8 +47,7 @@ void WorkerServer::accept(os::Fd socket) {
     return spdlog::warn("refused a worker of user {}; --group admits other users", worker.uid);
   }
   os::Fd file = open_making_room([&] { return store_.open_for_worker(); });
-  os::Fd shared =
-      open_making_room([] { return os::make_shared_memory(wire::Ledger::kSize); });
+  os::Fd shared = open_making_room([] { return os::make_shared_memory(wire::Ledger::kSize); });
   if (!file || !shared) return spdlog::warn("refused a worker: {}", explain(Cause::kNoDescriptors));
   auto ledger =
       os::Mapping::map(shared.get(), {0, wire::Ledger::kSize}, os::Mapping::Access::kWrite);
@@ -62,7 +61,9 @@ void WorkerServer::accept(os::Fd socket) {
   connection.ledger = std::move(*ledger);
   if (!welcome(connection, shared)) return close(connection);
   shared = {};  // First, so that a descriptor is sure to be free.
-  connection.exit_watch.process = {poller_, os::watch_process(worker.pid), connection.exit_watch};
+  os::Fd process = os::watch_process(worker.pid);
+  if (!process && errno == ESRCH) return close_after_reading(connection);
+  connection.exit_watch.process = {poller_, std::move(process), connection.exit_watch};
 }
 
 bool WorkerServer::welcome(Connection& connection, const os::Fd& ledger) {
