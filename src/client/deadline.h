@@ -13,6 +13,8 @@ class Deadline {
     if (wait.timeout && *wait.timeout < longest) until_ = began_ + *wait.timeout;
   }
 
+  Time began() const { return began_; }
+
   // When check() should next be called.
   Time wake_at() const { return wait_.interrupted ? std::min(until_, next_poll_) : until_; }
 

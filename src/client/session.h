@@ -122,7 +122,7 @@ class Session {
   const Call* reader_ = nullptr;  // Whose caller is reading, if any.
   bool reader_sleeps_ = false;
   std::condition_variable reader_left_;
-  os::Spinner spinner_{std::chrono::microseconds(250)};  // Enough for a small remote get.
+  os::Spinner spinner_;
   bool connected_ = true;
   bool hung_up_ = false;
   std::optional<Error> ended_;

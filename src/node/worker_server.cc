@@ -99,13 +99,13 @@ void WorkerServer::Connection::on_ready(bool readable, bool writable) {
 
 bool WorkerServer::Connection::read() {
   const auto handle = [&](const wire::Message& message) {
+    if (!wire::FromOwnerKinds::include(message)) server.note_call();
     return server.core_.on_worker_message(id, message);
   };
   for (int i = 0; i < kMostReadsAtOnce; ++i) {
     const MutableBytes room = inbox.room();
     const ssize_t count = os::receive_with_fd(socket.get(), room, for_file);
     if (count <= 0) return count < 0 && os::would_block();
-    server.any_served_ = true;
     // After the read: were the node frozen just before it, old leases would look fresh to new gets.
     server.core_.set_time(os::now());
     if (!inbox.receive(count, handle)) {
@@ -132,16 +132,20 @@ void WorkerServer::close(Connection& connection) {
   any_closed_ = true;
 }
 
+// Calls that are read together count once.
+void WorkerServer::note_call() {
+  const Time now = core_.transfer().context.now;
+  if (now != last_call_) spinner_.note_wait(now - std::exchange(last_call_, now));
+}
+
 bool WorkerServer::linger() {
-  return std::exchange(any_served_, false) &&
-         spinner_.spin([this] { return poller_.wait(os::now()); });
+  return spinner_.spin(last_call_, [this] { return poller_.wait(os::now()); }, sched_yield);
 }
 
 bool WorkerServer::flush(Time now) {
   listener_.on_time(now);
   while (!to_flush_.empty()) {
     Connection& connection = take_front(to_flush_);
-    any_served_ = true;
     if (connection.outbox.send(connection.socket.get())) {
       connection.socket.watch(connection.outbox.size() < kMostUnread, connection.outbox.size() > 0);
     } else {

@@ -32,8 +32,7 @@ class WorkerServer final : public WorkerLinks {
   bool flush(Time now);
   Time deadline() const { return listener_.deadline(); }
 
-  // After a round with a worker, whose next call may be on its way, polls for a moment. True if the
-  // poller has found something.
+  // In a run of calls, polls for a moment after the last. True if the poller has found something.
   bool linger();
 
  private:
@@ -67,6 +66,7 @@ class WorkerServer final : public WorkerLinks {
   void accept(os::Fd socket);
   os::Fd open_making_room(const std::function<os::Fd()>& open);
   bool welcome(Connection& connection, const os::Fd& ledger);
+  void note_call();
   void close_after_reading(Connection& connection);
   void close(Connection& connection);
 
@@ -79,8 +79,8 @@ class WorkerServer final : public WorkerLinks {
   StableMap<OwnerId, Connection> connections_;
   List<Connection> to_flush_;
   bool any_closed_ = false;
-  bool any_served_ = false;
-  os::Spinner spinner_{std::chrono::microseconds(150)};
+  os::Spinner spinner_;
+  Time last_call_;
 };
 
 }  // namespace plasmid

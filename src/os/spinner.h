@@ -1,6 +1,6 @@
 // Waking a thread whose processor has gone idle takes 20 to 80 µs on a virtual machine, and a node
-// answers a small call in 2. So both ends look for the other's next message for a moment before
-// they sleep, but only for as long as that has been paying. See journal/small-calls.md.
+// answers a small call in 2. So in a run of short waits, and only then, each end looks for the
+// other's next message for a moment before it sleeps. See journal/small-calls.md.
 #pragma once
 
 #include <sched.h>
@@ -13,35 +13,29 @@ namespace plasmid::os {
 
 class Spinner {
  public:
-  explicit Spinner(Duration longest) : longest_(longest) {}
+  static constexpr Duration kLongest = std::chrono::microseconds(250);
 
-  // Calls `look` until it gives true, the time is up, or not at all. It gives way between two
-  // looks, since the one that it waits for may need this processor. True if it was found.
-  template <class Look, class GiveWay>
-  bool spin(Look look, GiveWay give_way) {
-    if (credit_ == 0 && ++skipped_ % kTryEvery != 0) return false;
-    const Time until = now() + longest_;
-    bool found = look();
-    if (found) return true;  // Sleeping would have found it too, so that proves nothing.
-    for (; !found && now() < until; found = look()) give_way();
-    const bool paid = found && now() < until;
-    credit_ = std::clamp(credit_ + (paid ? 1 : -kCostOfMiss), 0, kMostCredit);
-    return found;
+  // Of every wait, spun or slept. One that was slept is allowed as much again for the waking.
+  void note_wait(Duration length) {
+    credit_ = length < 2 * kLongest ? std::min(credit_ + 1, 4 * kCredit) : credit_ / 2;
   }
 
-  template <class Look>
-  bool spin(Look look) {
-    return spin(look, sched_yield);
+  // Calls `look` until it gives true or kLongest has passed `since`, or not at all. It gives way
+  // between two looks, as whatever it waits for may need this processor. True if it was found.
+  template <class Look, class GiveWay>
+  bool spin(Time since, Look look, GiveWay give_way) {
+    if (credit_ < kCredit || now() >= since + kLongest) return false;
+    for (; now() < since + kLongest; give_way()) {
+      if (look()) return true;
+    }
+    credit_ -= std::min(credit_, kCredit);
+    return false;
   }
 
  private:
-  static constexpr int kMostCredit = 16;
-  static constexpr int kCostOfMiss = 2;
-  static constexpr unsigned kTryEvery = 16;
+  static constexpr int kCredit = 8;  // The short waits that earn a spin, and that a miss costs.
 
-  Duration longest_;
-  int credit_ = kCostOfMiss;
-  unsigned skipped_ = 0;
+  int credit_ = 0;
 };
 
 }  // namespace plasmid::os

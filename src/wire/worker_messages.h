@@ -190,8 +190,8 @@ struct Stats {
 };
 
 // In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
-using RequestKinds = Kinds<Ping, Allot, Allocate, Seal, Get, Release, Push, Cancel, Contains, AskProgress,
-                           Close, Doubt, Locate, Free, Stream, Next, Adopt, Open>;
+using RequestKinds = Kinds<Ping, Allot, Allocate, Seal, Get, Release, Push, Cancel, Contains,
+                           AskProgress, Close, Doubt, Locate, Free, Stream, Next, Adopt, Open>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain, AskNumbers>;
 using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats>;
 

@@ -39,7 +39,8 @@ class Scene {
         &Scene::forge_crowd,  &Scene::forge_owner, &Scene::forge_request, &Scene::forge_request,
         &Scene::forge_worker, &Scene::forge_piece, &Scene::tamper,        &Scene::damage,
         &Scene::reset_link,   &Scene::kill_worker, &Scene::restart_node,  &Scene::replicate,
-        &Scene::turn_disk, &Scene::open_view, &Scene::put_alone, &Scene::put_alone, &Scene::scribble};
+        &Scene::turn_disk,    &Scene::open_view,   &Scene::put_alone,     &Scene::put_alone,
+        &Scene::scribble};
     const std::size_t choice = input_.below(256);
     (this->*kSteps[choice % kSteps.size()])();
     if (choice >= 192) return;  // Several events may come before one flush.
