@@ -52,7 +52,7 @@ file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
 add_executable(plasmid ${cli_sources})
 target_compile_definitions(plasmid PRIVATE PLASMID_VERSION="${PROJECT_VERSION}")
 target_link_libraries(plasmid PRIVATE plasmid::node CLI11::CLI11)
-plasmid_find_carried_libraries(plasmid "$ORIGIN/../lib/plasmid")
+plasmid_find_carried_libraries(plasmid "$ORIGIN/../libexec/plasmid")
 
 if(PLASMID_PYTHON)
   add_subdirectory(python)

@@ -4,7 +4,7 @@ set(command ${built}/plasmid)
 set(module ${built}/python/_native.${SKBUILD_SOABI}.so)
 
 file(CONFIGURE OUTPUT fill_wheel.cmake @ONLY CONTENT [[
-set(carried "@SKBUILD_DATA_DIR@/lib/plasmid")
+set(carried "@SKBUILD_DATA_DIR@/libexec/plasmid")
 file(MAKE_DIRECTORY "${carried}" "@SKBUILD_PLATLIB_DIR@/plasmid")
 execute_process(COMMAND "@CMAKE_STRIP@" "@command@" -o "@SKBUILD_SCRIPTS_DIR@/plasmid"
                 COMMAND_ERROR_IS_FATAL ANY)
