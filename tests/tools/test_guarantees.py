@@ -12,7 +12,7 @@ def sources(pattern: str) -> str:
 
 
 def test_every_promise_names_a_check():
-    promises = re.findall(r"^- \*\*\d[a-z]\.\*\*.*(?:\n  .*)*", GUARANTEES, re.MULTILINE)
+    promises = re.findall(r"^- \*\*\d+[a-z]\.\*\*.*(?:\n  .*)*", GUARANTEES, re.MULTILINE)
     assert promises
     assert [promise for promise in promises if "*Checked by" not in promise] == []
 
