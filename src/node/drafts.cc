@@ -42,9 +42,9 @@ std::uint64_t Drafts::wanted() const {
   return staged == 0 ? needed_ : staged + 2 * needed_;
 }
 
-std::optional<Shortfall> Drafts::try_take() {
+Taken Drafts::try_take() {
   Store& store = transfer_.store;
-  if (wanted() > store.obtainable()) return Shortfall::of_bytes(wanted() - store.obtainable());
+  if (wanted() > store.obtainable()) return short_of_bytes(wanted() - store.obtainable());
   std::vector<Space> spaces;
   std::vector<wire::Outcome> offsets;
   spaces.reserve(sizes_.size());
@@ -52,18 +52,18 @@ std::optional<Shortfall> Drafts::try_take() {
   for (const std::uint64_t size : sizes_) {
     std::optional<Space> space =
         are_files_ ? store.reserve_file(size) : store.reserve(size, alignment_);
-    if (!space) return Shortfall::of_holes(needed_ + alignment_ - kGranule, footprint(size));
+    if (!space) return short_of_holes(needed_ + alignment_ - kGranule, footprint(size));
     if (staged_) store.mark_staged(*space);
     offsets.push_back({space->extent().offset});
     spaces.push_back(std::move(*space));
   }
   if (are_files_ && !make_files(spaces)) {
     reject({ErrorCode::kStoreFull, std::string(explain(Cause::kNoDescriptors))});
-    return std::nullopt;
+    return {};
   }
   spaces_ = std::move(spaces);
   wire::append(worker_.outbox(), wire::Done{tag_}, offsets);
-  return std::nullopt;
+  return {};
 }
 
 bool Drafts::make_files(std::span<const Space> spaces) {

@@ -18,7 +18,7 @@ class Drafts final : public Request, public Claim {
   Drafts(Worker& worker, wire::Tag tag, const wire::In<wire::Allocate>& allocate);
 
   void start() override;
-  std::optional<Shortfall> try_take() override;
+  Taken try_take() override;
   bool give_up() override;
 
   // Whole copies that are not visible yet. Nothing if the refs are not those of these drafts.

@@ -43,27 +43,27 @@ std::uint64_t Gather::bytes_without_room(std::uint64_t exact_above) const {
   return total([&](const Read& read) { return seen.insert(read.ref.id).second; });
 }
 
-std::optional<Shortfall> Gather::try_take() {
+Taken Gather::try_take() {
   // What is here is pinned first, so that making room for the rest cannot evict it.
   for (Read& read : reads_) read.copy = transfer_.store.pin(read.ref.id);
-  if (auto shortfall = take_room()) {
+  if (Taken taken = take_room(); !taken) {
     for (Read& read : reads_) read.copy = {};
-    return shortfall;
+    return taken;
   }
   for (Read& read : reads_) read.begin(*this);
   count_settled();
-  return std::nullopt;
+  return {};
 }
 
-std::optional<Shortfall> Gather::take_room() {
+Taken Gather::take_room() {
   Store& store = transfer_.store;
   const std::uint64_t needed = bytes_without_room(store.obtainable());
   is_lone_ = needed <= kLargestLoneRead;
-  if (needed > store.obtainable()) return Shortfall::of_bytes(needed - store.obtainable());
+  if (needed > store.obtainable()) return short_of_bytes(needed - store.obtainable());
   for (Read& read : reads_) {
-    if (!read.take_room(store)) return Shortfall::of_holes(needed, store.footprint(read.ref));
+    if (!read.take_room(store)) return short_of_holes(needed, store.footprint(read.ref));
   }
-  return std::nullopt;
+  return {};
 }
 
 bool Gather::give_up() {

@@ -15,7 +15,7 @@ class Gather final : public Request, public Claim, private Reader {
   Gather(Worker& worker, wire::Tag tag, std::span<const Ref> refs);
 
   void start() override;
-  std::optional<Shortfall> try_take() override;
+  Taken try_take() override;
   bool give_up() override;
 
  private:
@@ -24,7 +24,7 @@ class Gather final : public Request, public Claim, private Reader {
   void on_settled(Read& /*read*/) override { count_settled(); }
 
   std::uint64_t bytes_without_room(std::uint64_t exact_above) const;
-  std::optional<Shortfall> take_room();
+  Taken take_room();
   void count_settled();
 
   std::vector<Read> reads_;

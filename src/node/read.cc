@@ -41,17 +41,17 @@ void Read::on_restored(Restored result) {
 // A damaged copy gives up its room for a fetch of another, but only when its last pin has gone.
 void Read::begin_again() {
   copy = {};
-  if (try_take()) reader_->transfer().admission.queue(*this, Admission::Rank::kWorker);
+  if (!try_take()) reader_->transfer().admission.queue(*this, Admission::Rank::kWorker);
 }
 
-std::optional<Shortfall> Read::try_take() {
+Taken Read::try_take() {
   Store& store = reader_->transfer().store;
   if (take_room(store)) {
     begin(*reader_);
-    return std::nullopt;
+    return {};
   }
   copy = {};
-  return Shortfall::of_object(store, ref);
+  return short_of_room(store, ref);
 }
 
 bool Read::give_up() {

@@ -33,7 +33,7 @@ class Read final : private FetchWaiter, private OwnerWatch, private RestoreWaite
   void begin(Reader& reader);
 
  private:
-  std::optional<Shortfall> try_take() override;
+  Taken try_take() override;
   bool give_up() override;
   void on_fetched(const Failure& result) override;
   void on_restored(Restored result) override;

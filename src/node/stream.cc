@@ -37,10 +37,10 @@ void Stream::flush() {
   }
 }
 
-std::optional<Shortfall> Stream::try_take() {
-  const std::optional<Shortfall> shortfall = begin_next();
-  if (!shortfall) read_ahead();
-  return shortfall;
+Taken Stream::try_take() {
+  const Taken taken = begin_next();
+  if (taken) read_ahead();
+  return taken;
 }
 
 bool Stream::give_up() {
@@ -55,19 +55,20 @@ void Stream::read_ahead() {
   while (begun_ < refs_.size() && reads_.size() < kMostObjectsAhead) {
     const std::uint64_t bytes = next_footprint();
     const std::uint64_t to_be_had = transfer_.admission.to_be_had();
-    if (bytes_ + bytes > window || bytes + store.capacity() / 4 > to_be_had || begin_next()) return;
+    if (bytes_ + bytes > window || bytes + store.capacity() / 4 > to_be_had || !begin_next())
+      return;
   }
 }
 
-std::optional<Shortfall> Stream::begin_next() {
+Taken Stream::begin_next() {
   Store& store = transfer_.store;
   auto read = std::make_unique<Read>();
   read->ref = refs_[begun_];
   if (read->take_room(store)) {
     track(std::move(read)).begin(*this);
-    return std::nullopt;
+    return {};
   }
-  return Shortfall::of_object(store, refs_[begun_]);
+  return short_of_room(store, refs_[begun_]);
 }
 
 void Stream::fail_next(Cause cause) {

@@ -16,7 +16,7 @@ class Stream final : public Request, public Claim, public Deferred, private Read
   Stream(Worker& worker, wire::Tag tag, std::span<const Ref> refs);
 
   void start() override { note_change(); }
-  std::optional<Shortfall> try_take() override;
+  Taken try_take() override;
   bool give_up() override;
 
   // False if the worker is already waiting for an answer.
@@ -30,7 +30,7 @@ class Stream final : public Request, public Claim, public Deferred, private Read
   void note_change() { enlist(worker_.tools().deferred, *this); }
 
   std::uint64_t next_footprint() const { return transfer_.store.footprint(refs_[begun_]); }
-  std::optional<Shortfall> begin_next();
+  Taken begin_next();
   void fail_next(Cause cause);
   Read& track(std::unique_ptr<Read> read);
   void read_ahead();

@@ -73,6 +73,7 @@ bool Directory::on_request(const wire::Message& message, Time now) {
   };
   return wire::ToOwnerKinds::dispatch(message, [&](const auto& request) {
     holders_.on_heard(holders_.index_of(request.route.node));
+    drops_.on_heard(request.route.node, now);
     apply_news();
     handle(request);
   });

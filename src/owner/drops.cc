@@ -1,10 +1,16 @@
 #include "owner/drops.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/patience.h"
 
 namespace plasmid {
+namespace {
+
+constexpr int kMostResends = 30;
+
+}  // namespace
 
 Drops::Drops(OwnerId self, Duration timeout, Buffer& outbox)
     : self_(self),
@@ -17,8 +23,8 @@ void Drops::send(const Map<Address, Numbers>& by_holder, std::optional<wire::Fre
   const std::uint64_t free = next_id_++;
   std::size_t batches = 0;
   for (const auto& [address, numbers] : by_holder) {
-    auto [holder, is_new] = holders_.try_emplace(address, Holder{{}, now + resend_after_});
-    if (is_new) resends_.emplace(holder->second.resend_at, address);
+    auto [holder, is_new] = holders_.try_emplace(address);
+    if (is_new) resend_at(address, holder->second, now + resend_after_);
     for (std::span rest(numbers); !rest.empty(); ++batches) {
       const auto part = rest.first(std::min(rest.size(), wire::kMostItems));
       rest = rest.subspan(part.size());
@@ -46,6 +52,12 @@ void Drops::on_dropped(const wire::Dropped& message) {
   frees_.erase(free);
 }
 
+void Drops::on_heard(const Address& holder, Time now) {
+  Holder* behind = find_in(holders_, holder);
+  if (behind == nullptr) return;
+  if (std::exchange(behind->resends, 0) == kMostResends) resend_at(holder, *behind, now);
+}
+
 bool Drops::collect_unacknowledged(const Address& holder, Numbers& numbers) {
   const Holder* behind = find_in(holders_, holder);
   if (behind == nullptr) return true;
@@ -69,14 +81,17 @@ void Drops::on_time(Time now) {
     const Address address = resends_.extract(resends_.begin()).value().second;
     Holder& holder = holders_.at(address);
     resend(address, holder);
-    holder.resend_at = now + resend_after_;
-    resends_.emplace(holder.resend_at, address);
+    if (++holder.resends < kMostResends) resend_at(address, holder, now + resend_after_);
   }
 }
 
 Time Drops::deadline() const {
   return std::min(frees_.empty() ? kNever : frees_.begin()->second.until,
                   resends_.empty() ? kNever : resends_.begin()->first);
+}
+
+void Drops::resend_at(const Address& address, Holder& holder, Time time) {
+  resends_.emplace(holder.resend_at = time, address);
 }
 
 void Drops::post(const Address& holder, std::uint64_t id, const Batch& batch) {

@@ -1,4 +1,5 @@
-// Tells holders to drop freed objects, again and again until each has said that it did.
+// Tells holders to drop freed objects, again and again until each has said that it did. One that
+// stays silent is left alone after a while, but what it has missed is kept for when it speaks.
 #pragma once
 
 #include <cstdint>
@@ -24,6 +25,7 @@ class Drops {
   // returns. A silent holder delays it only briefly: its lease will run out.
   void send(const Map<Address, Numbers>& by_holder, std::optional<wire::Freed> answer, Time now);
   void on_dropped(const wire::Dropped& message);
+  void on_heard(const Address& holder, Time now);
 
   // Adds what `holder` has not acknowledged to `numbers`. False if that is too much for one
   // message, in which case it is sent again instead.
@@ -39,7 +41,8 @@ class Drops {
   };
   struct Holder {
     std::map<std::uint64_t, Batch> batches;
-    Time resend_at;
+    Time resend_at = kNever;
+    int resends = 0;  // Since it was last heard.
   };
   struct Waiting {
     wire::Freed answer;
@@ -47,6 +50,7 @@ class Drops {
     Time until;
   };
 
+  void resend_at(const Address& address, Holder& holder, Time time);
   void post(const Address& holder, std::uint64_t id, const Batch& batch);
   void resend(const Address& address, const Holder& holder);
 

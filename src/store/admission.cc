@@ -8,26 +8,34 @@ namespace {
 constexpr Duration kFirstPatience = std::chrono::milliseconds(20);
 constexpr std::uint64_t kShareToSlipPast = 256;
 constexpr Duration kBetweenTurns = std::chrono::milliseconds(250);
+constexpr Duration kLongestOutranked = std::chrono::seconds(1);
 
 }  // namespace
 
 bool Admission::is_clear_for(Rank rank) const {
-  return std::none_of(lines_.begin(), lines_.begin() + static_cast<int>(rank) + 1,
+  return overdue_line() == nullptr &&
+         std::none_of(lines_.begin(), lines_.begin() + static_cast<int>(rank) + 1,
                       [](const Line& line) { return line.is_closed(); });
 }
 
+const Admission::Line* Admission::overdue_line() const {
+  for (const Line& line : lines_) {
+    if (line.overdue && line.is_closed()) return &line;
+  }
+  return nullptr;
+}
+
 void Admission::submit(Claim& claim, Rank rank) {
-  if (!is_clear_for(rank) || claim.try_take()) queue(claim, rank);
+  if (!is_clear_for(rank) || !claim.try_take()) queue(claim, rank);
 }
 
 void Admission::submit_for_worker(Claim& claim, std::uint64_t bytes) {
-  Line& line = lines_.front();
   const std::uint64_t allowance = store_.capacity() / kShareToSlipPast;
   const bool may_slip =
-      line.is_closed() && bytes <= allowance / 4 && line.slipped_past + bytes <= allowance;
+      !is_clear_for(Rank::kWorker) && bytes <= allowance / 4 && slipped_past_ + bytes <= allowance;
   if (!may_slip) return submit(claim, Rank::kWorker);
-  line.slipped_past += bytes;
-  if (claim.try_take()) queue(claim, Rank::kWorker);
+  slipped_past_ += bytes;
+  if (!claim.try_take()) queue(claim, Rank::kWorker);
 }
 
 void Admission::queue(Claim& claim, Rank rank) {
@@ -37,6 +45,7 @@ void Admission::queue(Claim& claim, Rank rank) {
   Line& line = lines_[static_cast<std::size_t>(rank)];
   if (line.claims.empty()) line.turn_at = now_ + kBetweenTurns;
   line.open = line.open && !line.claims.empty();
+  line.overdue = line.overdue && !line.claims.empty();
   line.claims.push_back(claim);
   changed_ = true;
 }
@@ -44,28 +53,32 @@ void Admission::queue(Claim& claim, Rank rank) {
 bool Admission::admit_waiting() {
   const Store::News news = store_.take_news();
   changed_ = changed_ || store_.releases() != releases_seen_;
+  const Line* overdue = overdue_line();
   bool admitted = false;
   bool outranked = false;
   for (Line& line : lines_) {
     if (line.claims.empty()) continue;
-    follow(line, news, outranked);
+    const bool yields = overdue != nullptr && overdue != &line;
+    const bool is_behind = yields || (outranked && overdue != &line);
+    follow(line, news, is_behind);
     const bool has_turn = now_ >= line.turn_at;
     if (has_turn) line.turn_at = now_ + kBetweenTurns;
-    if (has_turn || (changed_ && !outranked)) {
+    if ((has_turn && !yields) || (changed_ && !is_behind)) {
       admitted = admit_heads(line) || admitted;
       admitted = (line.open && admit_the_rest(line, has_turn)) || admitted;
     }
     changed_ = changed_ || line.claims.empty();
     outranked = outranked || line.is_closed();
   }
-  changed_ = false;
+  // Those that have yielded get their chance as soon as they no longer must.
+  changed_ = std::exchange(was_overdue_, overdue_line() != nullptr) && !was_overdue_;
   releases_seen_ = store_.releases();
-  return admitted;
+  return admitted || changed_;
 }
 
 void Admission::close(Line& line, Duration patience) {
   line.open = line.just_opened = false;
-  line.slipped_past = 0;
+  slipped_past_ = 0;
   line.closed_in = store_.begin_era();
   line.patience = std::max(std::min(patience, full_timeout_ / 2), kFirstPatience);
   line.opens_at = now_ + line.patience;
@@ -75,10 +88,17 @@ void Admission::close(Line& line, Duration patience) {
 void Admission::follow(Line& line, const Store::News& news, bool outranked) {
   if (!std::exchange(line.claims.front().leads_, true)) {
     close(line, kFirstPatience);
-    line.relieved = false;
+    line.relieved = line.overdue = false;
+    line.overdue_at = &line == &lines_.front() ? kNever : now_ + kLongestOutranked;
     line.last_hope = last_stir_;
     changed_ = true;
     return;
+  }
+  // Again now and then, since what it waits for may have changed hands while the line was open.
+  if (now_ >= line.overdue_at) {
+    close(line, kFirstPatience);
+    line.overdue = true;
+    line.overdue_at = now_ + std::max(full_timeout_, kLongestOutranked);
   }
   if (outranked) {
     line.relieved = false;
@@ -99,9 +119,9 @@ bool Admission::admit_heads(Line& line) {
   for (bool admitted = false;; admitted = true) {
     if (line.claims.empty()) return admitted;
     if (admitted) follow(line, {}, false);
-    const std::optional<Shortfall> shortfall = attempt(line.claims.front(), line);
-    if (!shortfall) continue;
-    if (std::exchange(line.just_opened, false) && &line == &lines_.front()) plea_ = shortfall;
+    const Taken taken = attempt(line.claims.front(), line);
+    if (taken) continue;
+    if (std::exchange(line.just_opened, false) && &line == &lines_.front()) plea_ = taken.error();
     return admitted;
   }
 }
@@ -110,40 +130,44 @@ bool Admission::admit_the_rest(Line& line, bool retry_all) {
   bool admitted = false;
   for_each_member(line.claims, [&](Claim& claim) {
     if (claim.leads_ || (!retry_all && unpinned() < claim.hopeless_below_)) return;
-    admitted = !attempt(claim, line) || admitted;
+    admitted = attempt(claim, line) || admitted;
   });
   return admitted;
 }
 
 // Meets the claim, or else sets about making room for it.
-std::optional<Shortfall> Admission::attempt(Claim& claim, Line& line) {
-  std::optional<Shortfall> shortfall = claim.try_take();
-  bool relieved = false;
-  if (shortfall && store_.files().refilling() > 0) {
-    store_.evict_toward(shortfall->total);
-    relieved = true;
-  } else if (shortfall && shortfall->lacking == 0) {
-    const bool rested = now_ >= compactor_.rested_at();
-    relieved = rested && compactor_.step(shortfall->total, shortfall->footprint, now_);
-    if (relieved) shortfall = claim.try_take();
-    if (relieved || !rested) line.turn_at = std::min(line.turn_at, compactor_.rested_at());
-    // Pins are in the way. If they stay, only spilling can clear a stretch between them.
-    if (shortfall && !relieved && rested && (line.open || line.relieved)) {
-      relieved = spiller_.make_room(
-          std::clamp<std::uint64_t>(spiller_.spillable(), 1, shortfall->footprint));
-    }
-    if (!rested) relieved = line.relieved;
-  } else if (shortfall) {
-    relieved = spiller_.make_room(shortfall->lacking);
-  }
+Taken Admission::attempt(Claim& claim, Line& line) {
+  const Taken taken = claim.try_take();
+  const bool relieved = !taken && make_room(taken.error(), line);
   if (claim.leads_) line.relieved = relieved;
-  if (shortfall) {
-    claim.hopeless_below_ = store_.obtainable() + shortfall->lacking;
-  } else {
+  if (taken) {
     claim.unlink();
     last_stir_ = now_;
+  } else {
+    claim.hopeless_below_ = store_.obtainable() + taken.error().lacking;
   }
-  return shortfall;
+  return taken;
+}
+
+// True if that is under way.
+bool Admission::make_room(const Shortfall& shortfall, Line& line) {
+  if (store_.files().refilling() > 0) {
+    store_.evict_toward(shortfall.total);
+    return true;
+  }
+  if (shortfall.lacking > 0) return spiller_.make_room(shortfall.lacking);
+  if (store_.has_more_to_evict()) {
+    line.turn_at = std::min(line.turn_at, now_ + Compactor::kRest);
+    return true;
+  }
+  const Compactor::Progress progress = compactor_.step(shortfall.total, shortfall.footprint, now_);
+  if (progress == Compactor::Progress::kStuck) {
+    // Pins are in the way. If they stay, only spilling can clear a stretch between them.
+    const auto bytes = std::clamp<std::uint64_t>(spiller_.spillable(), 1, shortfall.footprint);
+    return (line.open || line.relieved) && spiller_.make_room(bytes);
+  }
+  line.turn_at = std::min(line.turn_at, compactor_.rested_at());
+  return progress == Compactor::Progress::kMoved || line.relieved;
 }
 
 void Admission::expire() {
@@ -152,7 +176,7 @@ void Admission::expire() {
       const Time hope = claim.leads_ ? line.last_hope : last_stir_;
       if (now_ - std::max(claim.since_, hope) < full_timeout_) return;
       // One that would fit has only been waiting behind one that does not.
-      if (!attempt(claim, line) || (claim.leads_ && line.relieved)) return;
+      if (attempt(claim, line) || (claim.leads_ && line.relieved)) return;
       if (claim.give_up()) claim.unlink();
       changed_ = true;
     });

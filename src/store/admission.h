@@ -12,6 +12,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <tl/expected.hpp>
 
 #include "base/list.h"
 #include "base/time.h"
@@ -23,28 +24,33 @@ namespace plasmid {
 
 // Why a claim could not be met.
 struct Shortfall {
-  static Shortfall of_bytes(std::uint64_t lacking) { return {.lacking = lacking}; }
-  // Enough is free for the `total`, but no hole takes an object of this footprint.
-  static Shortfall of_holes(std::uint64_t total, std::uint64_t footprint) {
-    return {.total = total, .footprint = footprint};
-  }
-  // The store has refused room for one object.
-  static Shortfall of_object(const Store& store, const Ref& ref) {
-    const std::uint64_t bytes = store.footprint(ref);
-    return bytes > store.obtainable() ? of_bytes(bytes - store.obtainable())
-                                      : of_holes(bytes, bytes);
-  }
-
-  std::uint64_t lacking = 0;
+  std::uint64_t lacking = 0;  // Zero if the bytes are free, but no hole takes one of its objects.
   std::uint64_t total = 0;
-  std::uint64_t footprint = 0;
+  std::uint64_t footprint = 0;  // Of that object.
 };
+
+using Taken = tl::expected<void, Shortfall>;
+
+inline Taken short_of_bytes(std::uint64_t lacking) {
+  return tl::unexpected(Shortfall{.lacking = lacking});
+}
+
+inline Taken short_of_holes(std::uint64_t total, std::uint64_t footprint) {
+  return tl::unexpected(Shortfall{.total = total, .footprint = footprint});
+}
+
+// The store has refused room for one object.
+inline Taken short_of_room(const Store& store, const Ref& ref) {
+  const std::uint64_t bytes = store.footprint(ref);
+  return bytes > store.obtainable() ? short_of_bytes(bytes - store.obtainable())
+                                    : short_of_holes(bytes, bytes);
+}
 
 // Destroying a claim withdraws it.
 class Claim : public ListHook<Claim> {
  public:
   // Takes all that it needs from the store, or else nothing and says why. It must not submit.
-  virtual std::optional<Shortfall> try_take() = 0;
+  virtual Taken try_take() = 0;
 
   // What it waits for has not stirred for the whole --full-timeout. True to stop waiting.
   virtual bool give_up() = 0;
@@ -61,7 +67,8 @@ class Claim : public ListHook<Claim> {
 
 class Admission {
  public:
-  // A line waits while one before it is closed, but for a turn now and then.
+  // A line waits while one before it is closed, but for a turn now and then. A turn keeps no room,
+  // so a head that has waited for a second is *overdue*, and the others wait for it instead.
   enum class Rank : std::uint8_t { kWorker, kPush, kStaging };
 
   Admission(Store& store, Spiller& spiller, Duration full_timeout, const Time& now)
@@ -82,7 +89,7 @@ class Admission {
     return std::max(bytes, std::min(bytes + spiller_.headroom(), to_be_had()));
   }
 
-  // Meets the queued claims that have come to fit. True if there were any.
+  // Meets the queued claims that have come to fit. True if that may have made more work.
   bool admit_waiting();
 
   // What the first worker lacked when its line opened, for pushes to give up.
@@ -100,21 +107,24 @@ class Admission {
     bool open = false;
     bool just_opened = false;
     bool relieved = false;  // Room is being made for its head.
+    bool overdue = false;   // While it is closed, it goes before all others.
     Era closed_in = 0;
     Duration patience{};
-    std::uint64_t slipped_past = 0;  // Bytes, since it closed.
     Time opens_at;
     Time turn_at;
+    Time overdue_at;
     Time last_hope;  // For its head.
 
     bool is_closed() const { return !open && !claims.empty(); }
   };
 
+  const Line* overdue_line() const;
   void close(Line& line, Duration patience);
   void follow(Line& line, const Store::News& news, bool outranked);
   bool admit_heads(Line& line);
   bool admit_the_rest(Line& line, bool retry_all);
-  std::optional<Shortfall> attempt(Claim& claim, Line& line);
+  Taken attempt(Claim& claim, Line& line);
+  bool make_room(const Shortfall& shortfall, Line& line);
   std::uint64_t unpinned() const { return store_.obtainable() + store_.idle_bytes(); }
 
   Store& store_;
@@ -124,9 +134,11 @@ class Admission {
   const Time& now_;
   std::array<Line, 3> lines_;
   std::optional<Shortfall> plea_;
+  std::uint64_t slipped_past_ = 0;  // Bytes, since a line last closed.
 
   // Attempts that failed are not made again until something has changed.
   bool changed_ = false;
+  bool was_overdue_ = false;
   std::uint64_t releases_seen_ = 0;
   Time last_stir_;  // When a claim was last met, or a head had reason to hope.
 };

@@ -48,11 +48,11 @@ Extent Allocator::release(Extent extent) {
   return joined;
 }
 
-Extent Allocator::slide_down(Extent extent) {
-  const Extent hole = release(extent);
-  reshape_hole(hole, {hole.offset + extent.length, hole.length - extent.length});
-  used_ += extent.length;
-  return {hole.offset, extent.length};
+Extent Allocator::hole_before(std::uint64_t offset) const {
+  const auto next = length_by_offset_.lower_bound(offset);
+  if (next == length_by_offset_.begin()) return {offset, 0};
+  const Extent hole{std::prev(next)->first, std::prev(next)->second};
+  return hole.end() == offset ? hole : Extent{offset, 0};
 }
 
 void Allocator::add_hole(Extent hole) {

@@ -23,9 +23,9 @@ class Allocator {
   void take(Extent hole, Extent part);
   // Returns the hole that it has become part of.
   Extent release(Extent extent);
-  // Moves an allocated extent to the start of the hole before it. REQUIRES: there is such a hole.
-  Extent slide_down(Extent extent);
 
+  // The one that ends there. Empty if there is none.
+  Extent hole_before(std::uint64_t offset) const;
   const std::map<std::uint64_t, std::uint64_t>& holes() const { return length_by_offset_; }
 
   std::uint64_t capacity() const { return capacity_; }

@@ -1,113 +1,179 @@
 #include "store/compactor.h"
 
 #include <algorithm>
-#include <cstring>
+#include <functional>
 
 namespace plasmid {
 namespace {
 
-// A step ends with the copy that takes it past this much, so that the node can turn to its peers.
-// A long survey buys a longer step.
-constexpr std::uint64_t kBytesInStep = 32 * kMiB;
-constexpr std::uint64_t kBytesForEachPart = kKiB;
-constexpr Duration kLeastRest = std::chrono::milliseconds(1);
-constexpr Duration kRestForEachPart = std::chrono::microseconds(1);
+constexpr std::uint64_t kEffortToLook = kKiB;  // At one region, hole or copy.
+constexpr std::uint64_t kEffortToSlide = 2 * kKiB;
+// Looking in vain should take a small part of the node's time.
+constexpr Duration kRestForVainStep = std::chrono::milliseconds(20);
+
+std::uint64_t effort_in_step(const Store& store) {
+  return std::clamp(store.capacity() / 4, 64 * kKiB, 32 * kMiB);
+}
 
 }  // namespace
 
-bool Compactor::step(std::uint64_t wanted, std::uint64_t least, Time now) {
-  const std::vector<Part> parts = survey();
-  rested_at_ = now + kLeastRest + kRestForEachPart * std::ssize(parts);
+Compactor::Progress Compactor::step(std::uint64_t wanted, std::uint64_t least, Time now) {
+  if (now < rested_at_) return Progress::kNotYet;
+  const bool is_under_way = rested_at_ > now - std::chrono::seconds(1);
+  const std::uint64_t releases =
+      store_.releases() - std::exchange(releases_seen_, store_.releases());
+  rested_at_ = now + kRest;
+  effort_left_ = effort_in_step(store_);
+  ++steps_;
+  if (store_.move_.copy != nullptr) {
+    move_on();
+    return Progress::kMoved;
+  }
+  if (!file(is_under_way ? releases : 0)) return Progress::kNotYet;
+
   const std::uint64_t before = moved_bytes_;
-  const std::uint64_t until = before + kBytesInStep + kBytesForEachPart * parts.size();
+  while (to_slide_.empty() && survey_.next < store_.capacity()) {
+    if (effort_left_ == 0) return Progress::kNotYet;
+    survey_region();
+  }
+  if (to_slide_.empty()) plan(wanted, least);
+  while (!to_slide_.empty() && effort_left_ > 0) slide_region();
 
-  const std::vector<Run> stretches = stretches_of(parts);
-  if (const Run run = cheapest_run(stretches, wanted); !run.empty()) {
-    slide(run, until);
-    return moved_bytes_ > before;
+  if (to_slide_.empty() && !has_moved_) {
+    rested_at_ += kRestForVainStep * (std::exchange(steps_, 0) - 1);
+    return Progress::kStuck;
   }
-  for (const Run stretch : stretches) {
-    if (!cheapest_run(std::span(&stretch, 1), least).empty()) slide(stretch, until);
-  }
-  return moved_bytes_ > before;
+  if (to_slide_.empty()) steps_ = 0;
+  return moved_bytes_ > before ? Progress::kMoved : Progress::kNotYet;
 }
 
-std::vector<Compactor::Part> Compactor::survey() {
-  std::vector<Part> parts;
-  for (const auto& [offset, length] : store_.allocator_.holes()) {
-    parts.push_back({{offset, length}, nullptr});
-  }
-  for (List<Copy>* unpinned : {&store_.idle_, &store_.cache_}) {
-    for (Copy& copy : *unpinned) parts.push_back({copy.own.extent, &copy});
-  }
-  std::ranges::sort(parts, {}, [](const Part& part) { return part.extent.offset; });
-  if (store_.files_.count() > 0) give_gaps_to_files(parts);
-  return parts;
+// True once all is filed. It keeps up with what has been used since the last step, since a gather
+// pins all that it has here each time that it is tried.
+bool Compactor::file(std::uint64_t used_since) {
+  const std::uint64_t most = used_since + effort_left_ / kEffortToLook;
+  std::uint64_t filed = store_.cache_.file_oldest(most);
+  filed += store_.idle_.file_oldest(most - filed);
+  if (filed > used_since) spend((filed - used_since) * kEffortToLook);
+  return store_.cache_.is_filed() && store_.idle_.is_filed();
 }
 
-// A file starts on a page, so a hole before it that does not reach the previous page is no use.
-void Compactor::give_gaps_to_files(std::vector<Part>& parts) {
-  for (std::size_t i = 1; i < parts.size(); ++i) {
-    Part& gap = parts[i - 1];
-    Part& file = parts[i];
-    if (gap.copy != nullptr || file.copy == nullptr || !file.copy->is_file) continue;
-    if (gap.extent.end() != file.extent.offset || gap.extent.length >= kPage) continue;
-    file.extent = {gap.extent.offset, gap.extent.length + file.extent.length};
-    gap.extent.length = 0;
-  }
-  std::erase_if(parts, [](const Part& part) { return part.extent.length == 0; });
+// In order, up to the end of that region.
+std::vector<Copy*> Compactor::movable_from(std::uint64_t offset) {
+  std::vector<Copy*> copies;
+  store_.cache_.collect_from(offset, copies);
+  store_.idle_.collect_from(offset, copies);
+  std::ranges::sort(copies, {}, [](const Copy* copy) { return copy->own.extent.offset; });
+  spend(kEffortToLook * (copies.size() + 1));
+  return copies;
 }
 
-std::vector<Compactor::Run> Compactor::stretches_of(Run parts) {
-  std::vector<Run> stretches;
-  std::size_t first = parts.size();  // Of the holes in this stretch, as is `last`.
-  std::size_t last = 0;
-  for (std::size_t i = 0; i < parts.size(); ++i) {
-    if (parts[i].copy == nullptr) first = std::min(first, last = i);
-    if (i + 1 < parts.size() && parts[i + 1].extent.offset == parts[i].extent.end()) continue;
-    if (first <= last) stretches.push_back(parts.subspan(first, last - first + 1));
-    first = parts.size();
-  }
-  return stretches;
-}
-
-// Of the runs whose holes add up to `wanted`, the one with the fewest bytes to move.
-Compactor::Run Compactor::cheapest_run(std::span<const Run> stretches, std::uint64_t wanted) {
-  Run best;
-  std::uint64_t best_cost = 0;
-  for (const Run stretch : stretches) {
-    std::uint64_t free = 0;
-    for (std::size_t first = 0, last = 0; last < stretch.size(); ++last) {
-      free += stretch[last].free();
-      if (free < wanted) continue;
-      while (first < last && free - stretch[first].free() >= wanted)
-        free -= stretch[first++].free();
-      const std::uint64_t cost = stretch[last].extent.end() - stretch[first].extent.offset - free;
-      if (!best.empty() && cost >= best_cost) continue;
-      best = stretch.subspan(first, last - first + 1);
-      best_cost = cost;
+// What is neither a hole nor a copy that can move is a pin: a draft, say.
+void Compactor::survey_region() {
+  const std::uint64_t end = store_.idle_.region_end(survey_.next);
+  const std::vector<Copy*> copies = movable_from(survey_.next);
+  const auto& holes = store_.allocator_.holes();
+  const auto pass = [this](Extent unpinned) {
+    survey_.passed_pin = survey_.passed_pin || unpinned.offset > survey_.unpinned_end;
+    survey_.unpinned_end = unpinned.end();
+  };
+  auto copy = copies.begin();
+  const auto pass_copies_before = [&](std::uint64_t offset) {
+    for (; copy != copies.end() && (*copy)->own.extent.offset < offset; ++copy) {
+      pass((*copy)->own.extent);
     }
+  };
+  const std::size_t runs_before = survey_.runs.size();
+  for (auto at = holes.lower_bound(survey_.next); at != holes.end() && at->first < end; ++at) {
+    const Extent hole{at->first, at->second};
+    pass_copies_before(hole.offset);
+    pass(hole);
+    // A file starts on a page, so a hole before it that does not reach the previous page is no use.
+    const bool is_before_file =
+        copy != copies.end() && (*copy)->is_file && (*copy)->own.extent.offset == hole.end();
+    if (is_before_file && hole.length < kPage) continue;
+    if (survey_.passed_pin || survey_.runs.size() == runs_before) {
+      survey_.runs.push_back({hole, 0, std::exchange(survey_.passed_pin, false)});
+    }
+    Run& run = survey_.runs.back();
+    run.extent.length = hole.end() - run.extent.offset;
+    run.free += hole.length;
+    spend(kEffortToLook);
+  }
+  pass_copies_before(end);
+  survey_.next = end;
+}
+
+void Compactor::plan(std::uint64_t wanted, std::uint64_t least) {
+  const std::vector<Run> runs = std::exchange(survey_, {}).runs;
+  wanted_ = wanted;
+  has_moved_ = false;
+  Run best;
+  for (auto first = runs.begin(); first != runs.end();) {
+    const auto last = std::find_if(first + 1, runs.end(), std::mem_fn(&Run::begins_stretch));
+    const std::span stretch(std::exchange(first, last), last);
+    const Run run = cheapest_in(stretch, wanted);
+    if (run.free > 0 && (best.free == 0 || run.cost() < best.cost())) best = run;
+    const std::uint64_t from = stretch.front().extent.offset;
+    if (cheapest_in(stretch, least).free > 0) {
+      to_slide_.push_back({from, stretch.back().extent.end() - from});
+    }
+  }
+  if (best.free > 0) to_slide_ = {best.extent};
+}
+
+// Of the runs whose holes add up to `wanted`, the one with the fewest bytes to move. Empty if none.
+Compactor::Run Compactor::cheapest_in(std::span<const Run> stretch, std::uint64_t wanted) {
+  Run best;
+  std::uint64_t free = 0;
+  for (std::size_t first = 0, last = 0; last < stretch.size(); ++last) {
+    free += stretch[last].free;
+    if (free < wanted) continue;
+    while (first < last && free - stretch[first].free >= wanted) free -= stretch[first++].free;
+    const std::uint64_t from = stretch[first].extent.offset;
+    const Run run{{from, std::max(stretch[last].extent.end(), from + free) - from}, free};
+    if (best.free == 0 || run.cost() < best.cost()) best = run;
   }
   return best;
 }
 
-void Compactor::slide(Run run, std::uint64_t until_moved) {
-  for (const auto& [from, copy] : run) {
-    if (moved_bytes_ >= until_moved) return;
-    if (copy == nullptr) continue;
-    if (copy->is_file) return slide_file(*copy);
-    const Extent to = copy->own.extent = store_.allocator_.slide_down(from);
-    std::memmove(to.of(store_.memory_).data(), from.of(store_.memory_).data(), from.length);
-    moved_bytes_ += from.length;
+void Compactor::slide_region() {
+  Extent& rest = to_slide_.front();
+  const std::uint64_t end = std::min(store_.idle_.region_end(rest.offset), rest.end());
+  const std::vector<Copy*> copies = movable_from(rest.offset);
+  for (Copy* copy : copies) {
+    const std::uint64_t offset = copy->own.extent.offset;
+    if (offset >= end) break;
+    const Extent hole = store_.allocator_.hole_before(offset);
+    if (hole.length >= wanted_) return to_slide_.clear();
+    if (hole.length == 0) continue;
+    rest = {offset + 1, rest.end() - offset - 1};
+    if (!slide(*copy, hole)) return;
   }
+  rest = {end, rest.end() - end};
+  if (rest.length == 0) to_slide_.pop_front();
 }
 
-// Nothing can follow it until the room that it has left is refilled.
-void Compactor::slide_file(Copy& copy) {
-  const std::optional<Extent> to = store_.files_.slide_down(copy.own.extent);
-  if (!to) return;
-  copy.own.extent = *to;
-  moved_bytes_ += to->length;
+// False if nothing can follow it yet.
+bool Compactor::slide(Copy& copy, Extent hole) {
+  spend(kEffortToSlide);
+  if (!copy.is_file) {
+    store_.begin_slide(copy, hole);
+    has_moved_ = true;
+    return move_on();
+  }
+  if (!store_.slide_file(copy)) return true;
+  has_moved_ = true;
+  moved_bytes_ += copy.own.extent.length;
+  effort_left_ = 0;  // The room that it has left must be refilled first.
+  return false;
+}
+
+// False if a copy is still on its way. A small one always arrives, so that a region is sorted once.
+bool Compactor::move_on() {
+  const std::uint64_t moved = store_.slide_on(std::max(effort_left_, effort_in_step(store_) / 32));
+  moved_bytes_ += moved;
+  spend(moved);
+  return store_.move_.copy == nullptr;
 }
 
 }  // namespace plasmid

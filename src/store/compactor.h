@@ -1,11 +1,13 @@
 // Joins holes by sliding unpinned copies toward the start of the store. Nobody else knows their
 // offsets, so that takes no message. Pins cut the store into stretches that nothing moves between.
 //
-// It keeps no index, which every put would pay for. It surveys the store when a claim has found the
-// bytes that it needs free but scattered, and then rests for several times what that took.
+// It surveys the store, picks the run of holes that is cheapest to join, and slides what lies
+// between them, all in steps of a few milliseconds. The store changes meanwhile, so the survey only
+// guides it: each move is decided on what is there at the time.
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <span>
 #include <vector>
 
@@ -16,35 +18,55 @@ namespace plasmid {
 
 class Compactor {
  public:
+  enum class Progress : std::uint8_t { kMoved, kNotYet, kStuck };
+
+  // Between steps, for the node to turn to its peers.
+  static constexpr Duration kRest = std::chrono::milliseconds(1);
+
   explicit Compactor(Store& store) : store_(store) {}
 
   // One step toward a hole of `wanted` bytes. If no stretch has that much free, it joins the holes
-  // of those that have `least`. False if there was nothing to move.
-  bool step(std::uint64_t wanted, std::uint64_t least, Time now);
+  // of those that have `least`. It does nothing before rested_at().
+  Progress step(std::uint64_t wanted, std::uint64_t least, Time now);
 
-  // REQUIRES of step(): it is no earlier than this.
   Time rested_at() const { return rested_at_; }
   std::uint64_t moved_bytes() const { return moved_bytes_; }
 
  private:
-  struct Part {
+  // From a hole to a hole, with no pin between.
+  struct Run {
     Extent extent;
-    Copy* copy;  // Null for a hole.
+    std::uint64_t free = 0;
+    bool begins_stretch = false;
 
-    std::uint64_t free() const { return copy == nullptr ? extent.length : 0; }
+    std::uint64_t cost() const { return extent.length - free; }
   };
 
-  // Neighbouring parts, from a hole to a hole.
-  using Run = std::span<const Part>;
+  struct Survey {
+    std::uint64_t next = 0;          // The offset of the next region.
+    std::uint64_t unpinned_end = 0;  // Of the last hole or movable copy.
+    bool passed_pin = true;          // Since the last hole.
+    std::vector<Run> runs{};         // None reaches beyond the holes of one region.
+  };
 
-  std::vector<Part> survey();
-  static void give_gaps_to_files(std::vector<Part>& parts);
-  static std::vector<Run> stretches_of(Run parts);
-  static Run cheapest_run(std::span<const Run> stretches, std::uint64_t wanted);
-  void slide(Run run, std::uint64_t until_moved);
-  void slide_file(Copy& copy);
+  bool file(std::uint64_t used_since);
+  std::vector<Copy*> movable_from(std::uint64_t offset);
+  void survey_region();
+  void plan(std::uint64_t wanted, std::uint64_t least);
+  static Run cheapest_in(std::span<const Run> stretch, std::uint64_t wanted);
+  void slide_region();
+  bool slide(Copy& copy, Extent hole);
+  bool move_on();
+  void spend(std::uint64_t effort) { effort_left_ -= std::min(effort, effort_left_); }
 
   Store& store_;
+  Survey survey_;
+  std::deque<Extent> to_slide_;
+  std::uint64_t wanted_ = 0;
+  bool has_moved_ = false;         // Since the survey.
+  std::uint64_t effort_left_ = 0;  // Of this step, in bytes that could be moved with it.
+  Duration::rep steps_ = 0;        // Since the survey began.
+  std::uint64_t releases_seen_ = 0;
   Time rested_at_ = Time::min();
   std::uint64_t moved_bytes_ = 0;
 };

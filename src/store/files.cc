@@ -1,7 +1,6 @@
 #include "store/files.h"
 
 #include <algorithm>
-#include <iterator>
 
 namespace plasmid {
 namespace {
@@ -31,11 +30,8 @@ bool Files::make(Extent room, std::uint64_t size) {
 }
 
 std::optional<Extent> Files::slide_down(Extent room) {
-  const auto after = allocator_.holes().lower_bound(room.offset);
-  if (host_ == nullptr || after == allocator_.holes().begin()) return std::nullopt;
-  const Extent before{std::prev(after)->first, std::prev(after)->second};
-  const Extent to{round_up(before.offset, kPage), room.length};
-  if (before.end() != room.offset || to.offset == room.offset) return std::nullopt;
+  const Extent to{round_up(allocator_.hole_before(room.offset).offset, kPage), room.length};
+  if (host_ == nullptr || to.offset == room.offset) return std::nullopt;
   if (!host_->move(room.offset, to.offset)) return std::nullopt;
   made_.erase(room.offset);
   made_.insert(to.offset);

@@ -1,19 +1,19 @@
 #include "store/store.h"
 
+#include <cstring>
 #include <functional>
 
 #include "base/check.h"
 
 namespace plasmid {
+namespace {
 
-// A dropped copy that still has adopters belongs to the list that it is in.
-Store::~Store() {
-  for (List<Copy>* list : {&cache_, &idle_, &on_disk_}) {
-    list->clear_and_dispose([](Copy* copy) {
-      if (copy->is_dropped()) Pool<Copy>::Deleter()(copy);
-    });
-  }
-}
+constexpr std::size_t kMostEvictedAtOnce = 16384;
+
+// Its memory can be had only by spilling or moving it.
+bool is_idle(const Copy& copy) { return copy.must_be_kept() && !copy.own.is_spilled(); }
+
+}  // namespace
 
 Copy* Store::find(const ObjectId& id) const {
   const auto owner = owners_.find(id.owner);
@@ -28,10 +28,12 @@ Pin Store::pin(const ObjectId& id) {
 
 template <class Allocate>
 std::optional<Space> Store::reserve_by(std::uint64_t bytes, Allocate allocate) {
-  while (bytes <= obtainable()) {
+  has_more_to_evict_ = false;
+  for (std::size_t evicted = 0; bytes <= obtainable() && !has_more_to_evict_;) {
     if (const std::optional<Extent> extent = allocate()) return Space(*this, *extent, era_);
-    if (cache_.empty() || files_.refilling() > 0) break;
+    if (cache_.oldest() == nullptr || files_.refilling() > 0) break;
     evict_coldest();
+    has_more_to_evict_ = ++evicted == kMostEvictedAtOnce;
   }
   return std::nullopt;
 }
@@ -54,11 +56,14 @@ std::optional<Space> Store::reserve_if_cheap(std::uint64_t bytes) {
 }
 
 void Store::evict_toward(std::uint64_t bytes) {
-  while (!cache_.empty() && capacity() - used() + files_.refilling() < bytes) evict_coldest();
+  for (std::size_t evicted = 0; evicted < kMostEvictedAtOnce; ++evicted) {
+    if (cache_.oldest() == nullptr || capacity() - used() + files_.refilling() >= bytes) return;
+    evict_coldest();
+  }
 }
 
 void Store::evict_coldest() {
-  const Pin coldest(*this, cache_.front());
+  const Pin coldest(*this, *cache_.oldest());
   coldest->must_be_kept() ? unload(*coldest) : evict(*coldest);
 }
 
@@ -86,11 +91,15 @@ Copy& Store::enter(const Ref& ref) {
 
 Pin Store::add(const Ref& ref, Space space) {
   Copy& copy = enter(ref);
+  copy.staged = space.staged_;
+  give_room(copy, std::move(space));
+  return {*this, copy};
+}
+
+void Store::give_room(Copy& copy, Space space) {
   copy.own.extent = space.extent_;
   copy.own.held_since = space.held_since_;
-  copy.staged = space.staged_;
   space.store_ = nullptr;
-  return {*this, copy};
 }
 
 Pin Store::adopt(const Ref& ref, const Pin& source) {
@@ -158,15 +167,16 @@ void Store::evict(Copy& copy) {
   strike(copy, ErrorCode::kObjectLost);
 }
 
-Pin Store::pin_idlest() { return idle_.empty() ? Pin() : Pin(*this, idle_.front()); }
+Pin Store::pin_idlest() {
+  Copy* idlest = idle_.oldest();
+  return idlest == nullptr ? Pin() : Pin(*this, *idlest);
+}
 
 bool Store::find_room_for(const Pin& copy) {
   if (copy->storage().has_room()) return true;
   std::optional<Space> space = copy->is_file ? reserve_file(copy->size) : reserve(copy->size);
   if (!space) return false;
-  copy->host().own.extent = space->extent_;
-  copy->host().own.held_since = era_;
-  space->store_ = nullptr;
+  give_room(copy->host(), std::move(*space));
   return true;
 }
 
@@ -184,6 +194,7 @@ void Store::fall_back_on_disk(Copy& copy) {
     const Ref ref{.id = old->id, .size = old->size, .checksum = old->checksum};
     const Pin heir = new_host ? adopt(ref, new_host) : Pin(*this, enter(ref));
     heir->stage = old->stage;
+    heir->is_file = old->is_file;
     heir->vouched = old->vouched;
     heir->recorded = old->recorded;
     if (old->primary) make_primary(heir);
@@ -210,7 +221,8 @@ void Store::on_first_pin(Copy& copy) {
   if (copy.lender != nullptr && copy.lender->pins++ == 0) return on_first_pin(*copy.lender);
   if (!copy.is_linked()) return;
   copy.unlink();
-  if (copy.must_be_kept() && !copy.own.is_spilled()) {
+  if (move_.copy == &copy) slide_on(copy.own.extent.length);
+  if (is_idle(copy)) {
     idle_bytes_ -= copy.own.extent.length;
   } else {
     cache_bytes_ -= copy.own.extent.length;
@@ -221,9 +233,7 @@ void Store::on_first_pin(Copy& copy) {
 void Store::on_last_unpin(Copy& copy) {
   if (std::exchange(copy.staged, false)) staged_bytes_ -= copy.own.extent.length;
   if (copy.unloaded) unload(copy);  // It was given room, and then not read.
-  if (!copy.is_dropped() && !copy.is_visible()) strike(copy, ErrorCode::kCancelled);
-  // Without memory of its own, it would be cache that nothing ever evicts.
-  if (!copy.is_dropped() && !copy.must_be_kept() && !copy.own.has_room()) evict(copy);
+  if (!copy.is_dropped()) strike_if_useless(copy);
 
   Copy* lender = copy.lender;
   if (copy.is_dropped() && copy.adopters == 0) {
@@ -234,14 +244,20 @@ void Store::on_last_unpin(Copy& copy) {
   if (lender != nullptr && --lender->pins == 0) on_last_unpin(*lender);
 }
 
+void Store::strike_if_useless(Copy& copy) {
+  if (!copy.is_visible()) return strike(copy, ErrorCode::kCancelled);
+  // Without memory of its own, it would be cache that nothing ever evicts.
+  if (!copy.must_be_kept() && !copy.own.has_room()) evict(copy);
+}
+
 void Store::shelve(Copy& copy) {
-  if (!copy.own.has_room()) return on_disk_.push_back(copy);
+  if (!copy.own.has_room()) return on_disk_.add(copy);
   ++releases_;
-  if (copy.must_be_kept() && !copy.own.is_spilled()) {
-    idle_.push_back(copy);
+  if (is_idle(copy)) {
+    idle_.add(copy);
     idle_bytes_ += copy.own.extent.length;
   } else {
-    cache_.push_back(copy);
+    cache_.add(copy);
     cache_bytes_ += copy.own.extent.length;
     news_.released = std::min(news_.released, copy.own.held_since);
   }
@@ -252,6 +268,33 @@ void Store::destroy(Copy& copy) {
   if (copy.lender != nullptr) --copy.lender->adopters;
   if (copy.own.has_room()) release(copy.own.extent, copy.own.held_since);
   if (copy.own.is_spilled()) unspilled_.push_back({copy.own.spilled_at, copy.layout().footprint()});
+}
+
+void Store::begin_slide(Copy& copy, Extent hole) {
+  allocator_.take(hole, hole);
+  note_moved(copy, hole.offset);
+  move_ = {&copy, hole.length};
+}
+
+bool Store::slide_file(Copy& copy) {
+  const std::optional<Extent> to = files_.slide_down(copy.own.extent);
+  if (to) note_moved(copy, to->offset);
+  return to.has_value();
+}
+
+void Store::note_moved(Copy& copy, std::uint64_t offset) {
+  copy.own.extent.offset = offset;
+  (is_idle(copy) ? idle_ : cache_).file(copy);
+}
+
+std::uint64_t Store::slide_on(std::uint64_t bytes) {
+  const Extent to = move_.copy->own.extent;
+  bytes = std::min(bytes, to.length - move_.done);
+  std::byte* next = memory_.subspan(to.offset + move_.done).data();
+  std::memmove(next, next + move_.distance, bytes);
+  move_.done += bytes;
+  if (move_.done == to.length) allocator_.release({to.end(), std::exchange(move_, {}).distance});
+  return bytes;
 }
 
 void Store::release(const Space& space) {

@@ -1,8 +1,12 @@
 // The table of this node's copies, and the memory under them.
 //
 // Memory is reused or moved only when nothing pins it. A copy changes only while it is pinned, and
-// what it has become is settled when its last pin goes: a primary stays, a visible copy is cache,
-// and any other is gone. A primary that is also on disk gives up its memory as cache does.
+// what it has become is settled when its last pin goes:
+//
+//                                 in memory    in memory and on disk    only on disk
+//     a primary, or adopted from  idle         cache                    on disk
+//     any other that is visible   cache        cache                    gone
+//     the rest                    gone
 #pragma once
 
 #include <algorithm>
@@ -18,6 +22,7 @@
 #include "store/allocator.h"
 #include "store/copy.h"
 #include "store/files.h"
+#include "store/shelf.h"
 
 namespace plasmid {
 
@@ -92,7 +97,6 @@ class Store {
       : memory_(memory), quota_(quota), allocator_(memory.size()) {}
   Store(const Store&) = delete;
   Store& operator=(const Store&) = delete;
-  ~Store();
 
   Copy* find(const ObjectId& id) const;
   Pin pin(const ObjectId& id);  // Empty if there is no copy.
@@ -101,6 +105,8 @@ class Store {
   // Room for an object of `size`, evicting cache if it must.
   std::optional<Space> reserve(std::uint64_t size, std::uint64_t alignment = kGranule);
   std::optional<Space> reserve_file(std::uint64_t size);
+  // The last reserve() gave up only so that the node would not pause for long.
+  bool has_more_to_evict() const { return has_more_to_evict_; }
   // Evicts cache until so much is free, or will be once it has been refilled.
   void evict_toward(std::uint64_t bytes);
   // Room that can be done without, so eviction stops at twice as much.
@@ -162,6 +168,9 @@ class Store {
   // read into again: the copy is dropped as corrupt, and a new one takes over its bytes on disk.
   void fall_back_on_disk(Copy& copy);
 
+  // A large copy is moved in steps. Pinning it finishes that at once.
+  bool is_moving(const Copy& copy) const { return move_.copy == &copy.host(); }
+  // REQUIRES: it is not moving.
   Bytes bytes(const Copy& copy) const { return copy.storage().extent.of(memory_); }
 
   // Since the last call: the copies evicted, for their owners to be told, and the ranges of the
@@ -171,7 +180,7 @@ class Store {
   bool has_unspilled() const { return !unspilled_.empty(); }
 
   std::uint64_t capacity() const { return allocator_.capacity(); }
-  std::uint64_t used() const { return allocator_.used(); }
+  std::uint64_t used() const { return allocator_.used() - move_.distance; }
   std::uint64_t cache_bytes() const { return cache_bytes_; }
   std::uint64_t idle_bytes() const { return idle_bytes_; }  // Could be spilled or moved.
   std::uint64_t staged_bytes() const { return staged_bytes_; }
@@ -214,14 +223,30 @@ class Store {
   template <class Allocate>
   std::optional<Space> reserve_by(std::uint64_t bytes, Allocate allocate);
   void evict_coldest();
+  // The copy has its new extent already, and keeps the rest of its old one until it has arrived.
+  struct Move {
+    Copy* copy = nullptr;
+    std::uint64_t distance = 0;
+    std::uint64_t done = 0;
+  };
+
   Copy& enter(const Ref& ref);
   std::vector<Pin> pin_sharers(Copy& host);
   void strike(Copy& copy, ErrorCode why);
   void evict(Copy& copy);
+  void give_room(Copy& copy, Space space);
   void on_first_pin(Copy& copy);
   void on_last_unpin(Copy& copy);
+  void strike_if_useless(Copy& copy);
   void shelve(Copy& copy);
   void destroy(Copy& copy);
+  // REQUIRES: it is not pinned, this hole ends where it starts, and nothing else is moving.
+  void begin_slide(Copy& copy, Extent hole);
+  // Moves at most so many bytes, and says how many.
+  std::uint64_t slide_on(std::uint64_t bytes);
+  // All at once, since that copies nothing. False if it stays.
+  bool slide_file(Copy& copy);
+  void note_moved(Copy& copy, std::uint64_t offset);
   void release(Extent extent, Era held_since);
   void release(const Space& space);
 
@@ -230,12 +255,14 @@ class Store {
   Allocator allocator_;
   Pool<Copy> pool_;
   Files files_{allocator_};
+  Move move_;
+  bool has_more_to_evict_ = false;
   // By owner first, so that one owner's end costs no more than its own objects.
   Map<OwnerId, Holdings> owners_;
-  // Each unpinned copy that has storage of its own is in one of these, least recently used first.
-  List<Copy> cache_;
-  List<Copy> idle_;
-  List<Copy> on_disk_;
+  // Each unpinned copy that has storage of its own is in one of these.
+  Shelf cache_{memory_.size()};
+  Shelf idle_{memory_.size()};
+  Shelf on_disk_{memory_.size()};
   std::vector<ObjectId> evicted_;
   std::vector<Extent> unspilled_;
   std::uint64_t objects_ = 0;

@@ -18,13 +18,13 @@ void Arrivals::Arrival::on_fetched(const Failure& failure) {
   stream.note_change();
 }
 
-std::optional<Shortfall> Arrivals::Stream::try_take() {
-  if (auto shortfall = arrivals.try_start(offers[started])) return shortfall;
+Taken Arrivals::Stream::try_take() {
+  if (Taken taken = arrivals.try_start(offers[started]); !taken) return taken;
   for (++started; started < offers.size(); ++started) {
-    if (arrivals.decline(offers[started]) || arrivals.try_start(offers[started])) break;
+    if (arrivals.decline(offers[started]) || !arrivals.try_start(offers[started])) break;
   }
   note_change();
-  return std::nullopt;
+  return {};
 }
 
 // A push just waits. The sender withdraws what has a caller to answer to.
@@ -118,16 +118,16 @@ Failure Arrivals::decline(const Arrival& arrival) const {
   return crowded ? failure_here(ErrorCode::kStoreFull, Cause::kCrowded) : Failure{};
 }
 
-std::optional<Shortfall> Arrivals::try_start(Arrival& arrival) {
-  if (arrival.outcome) return std::nullopt;
+Taken Arrivals::try_start(Arrival& arrival) {
+  if (arrival.outcome) return {};
   const Ref& ref = arrival.offer.ref;
   const std::uint64_t bytes = store_.footprint(ref);
   const std::uint64_t wanted = arrival.is_primary() ? admission_.with_headroom(bytes) : bytes;
   if (wanted > store_.obtainable() && store_.find(ref.id) == nullptr) {
-    return Shortfall::of_bytes(wanted - store_.obtainable());
+    return short_of_bytes(wanted - store_.obtainable());
   }
   arrival.copy = store_.pin_or_add(ref);
-  if (!arrival.copy) return Shortfall::of_holes(bytes, bytes);
+  if (!arrival.copy) return short_of_holes(bytes, bytes);
   if (!arrival.copy->matches(ref)) {
     arrival.on_fetched(failure_here(ErrorCode::kInvalidArgument, Cause::kWrongRef));
   } else if (arrival.copy->is_whole()) {
@@ -139,7 +139,7 @@ std::optional<Shortfall> Arrivals::try_start(Arrival& arrival) {
         arrival.offer.held != 0 ? peers_.address(arrival.stream.peer) : ref.home;
     fetcher_.fetch(ref, arrival.copy, holder, Lane::kPushes, arrival);
   }
-  return std::nullopt;
+  return {};
 }
 
 // What has landed is thrown away only once, so that a push ends however busy the readers are.

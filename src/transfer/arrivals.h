@@ -56,7 +56,7 @@ class Arrivals {
   // line.
   struct Stream final : Claim, ListHook<Stream> {
     Stream(Arrivals& of, PeerId id) : arrivals(of), peer(id) {}
-    std::optional<Shortfall> try_take() override;
+    Taken try_take() override;
     bool give_up() override;
     void note_change() { enlist(arrivals.changed_, *this); }
 
@@ -81,7 +81,7 @@ class Arrivals {
   };
 
   Failure decline(const Arrival& arrival) const;
-  std::optional<Shortfall> try_start(Arrival& arrival);
+  Taken try_start(Arrival& arrival);
   static std::size_t first_to_give_way(const Stream& stream);
   void start_again_from(Stream& stream, std::size_t first);
   void start_more(Stream& stream);

@@ -118,9 +118,9 @@ void Transfer::drop_freed(OwnerId owner, std::span<const std::uint64_t> numbers)
 }
 
 void Transfer::audit(const wire::Doubt& doubt) {
-  Copy* copy = store.find(doubt.object);
+  const Pin copy = store.pin(doubt.object);
   // One that is on disk is checked each time that it is read.
-  if (copy == nullptr || !copy->has(doubt.block) || !copy->is_in_memory()) return;
+  if (!copy || !copy->has(doubt.block) || !copy->is_in_memory()) return;
   const auto block = static_cast<std::uint32_t>(doubt.block);
   if (Fetch* fetch = fetcher.find(doubt.object)) return fetch->audit(block);
   const Layout layout = copy->layout();

@@ -72,7 +72,8 @@ def test_a_worker_is_not_stuck_behind_a_claim_that_waits_for_it(patient, backgro
     assert len(blocked.result(PATIENCE_SECONDS)) == 40 * MIB
 
 
-def test_a_large_claim_is_not_starved_by_small_ones(patient):
+@pytest.mark.parametrize("way", ["put", "push", "scatter"])
+def test_a_large_claim_is_not_starved_by_small_ones(patient, way):
     done = threading.Event()
 
     def hog(seconds):
@@ -83,10 +84,15 @@ def test_a_large_claim_is_not_starved_by_small_ones(patient):
             draft.discard()
 
     def claim():
-        store = patient.connect(0)
+        store, other, large = patient.connect(0), patient.connect(1), bytes(60 * MIB)
+        ways = {
+            "put": lambda: store.put(large, timeout=PATIENCE_SECONDS),
+            "push": lambda: other.push(other.put(large), store.node).wait(PATIENCE_SECONDS),
+            "scatter": lambda: store.scatter([large], [other.node], timeout=PATIENCE_SECONDS),
+        }
         try:
             wait_until(lambda: store.stats()["store_used_bytes"] > 30 * MIB, "the hogs have begun")
-            return store.put(bytes(60 * MIB), timeout=PATIENCE_SECONDS)
+            ways[way]()
         finally:
             done.set()
             store.close()

@@ -16,8 +16,8 @@ void Census::take(NodeId node, const Store& store) {
       continue;
     }
     on_appeared(*presence);
-    // An adopted copy may have nothing but a spill file under it. Its reader checks that one.
-    if (copy->is_in_memory()) check_bytes(*presence, store.bytes(*copy));
+    // It may be on the move already, or adopted from one on disk. Its reader checks that one.
+    if (copy->is_in_memory() && !store.is_moving(*copy)) check_bytes(*presence, store.bytes(*copy));
   }
 }
 

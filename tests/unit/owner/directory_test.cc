@@ -113,6 +113,16 @@ TEST_F(Owner, ASilentHolderDelaysAFreeOnlyBrieflyAndIsToldAgain) {
   EXPECT_THAT(outbox_, IsEmpty());
 }
 
+TEST_F(Owner, ADeadHolderIsLeftAloneUntilItSpeaksAndThenToldAll) {
+  free({1});
+  for (int i = 0; i < 100; ++i) pass(kTimeout);
+  outbox_.clear();
+  EXPECT_EQ(directory_.deadline(), kNever);
+  EXPECT_THAT(report(1).items, ElementsAre(1));
+  pass({});
+  EXPECT_THAT(take<wire::Drop>(outbox_), SizeIs(1));
+}
+
 TEST_F(Owner, RenewsALeaseOnlyTogetherWithWhatTheHolderHasMissed) {
   free({1});
   EXPECT_THAT(report(1).items, ElementsAre(1));

@@ -13,12 +13,10 @@ using Rank = Admission::Rank;
 struct Asker final : Claim {
   Asker(Store& of, std::uint64_t bytes) : store(of), size(bytes) {}
 
-  std::optional<Shortfall> try_take() override {
+  Taken try_take() override {
     ++tries;
     if (auto taken = store.reserve(size)) space.emplace(std::move(*taken));
-    if (space) return std::nullopt;
-    return size > store.obtainable() ? Shortfall::of_bytes(size - store.obtainable())
-                                     : Shortfall::of_holes(size, size);
+    return space ? Taken() : short_of_room(store, {.size = size});
   }
   bool give_up() override { return gave_up = true; }
 
@@ -156,6 +154,25 @@ TEST_F(FullStore, APushGetsATurnWhileWorkersKeepTheirLineClosed) {
   release_one();
   EXPECT_TRUE(push.space);
   EXPECT_FALSE(admission_.is_clear_for(Rank::kWorker));
+}
+
+TEST_F(FullStore, RoomIsKeptForAPushThatHasWaitedForASecond) {
+  const Asker& push = ask(2 * kKiB, Rank::kPush);
+  pass(milliseconds(1000));
+  release_one();
+  const Asker& worker = ask(kKiB);
+  release_one();
+  EXPECT_TRUE(push.space && !worker.space);
+}
+
+TEST_F(FullStore, AnOverduePushThatHasStalledLetsWorkersPass) {
+  ask(4 * kKiB, Rank::kPush);
+  pass(milliseconds(1000));
+  release_one();
+  const Asker& worker = ask(kKiB);
+  pass(milliseconds(20));
+  admission_.admit_waiting();
+  EXPECT_TRUE(worker.space);
 }
 
 TEST_F(FullStore, AClaimThatWaitsForATransferIsNotFailedWhileThatMoves) {

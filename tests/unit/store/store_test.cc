@@ -83,6 +83,17 @@ TEST_F(StoreOfThree, AnOwnersEndTakesItsObjectsAndNoOthers) {
   EXPECT_EQ(store_.cache_bytes(), kKiB);
 }
 
+TEST(Store, MuchCacheIsEvictedInSeveralGoes) {
+  Buffer memory(4 * kMiB);
+  Store store(memory);
+  for (std::uint64_t number = 0; store.used() < store.capacity(); ++number) {
+    store.pin_or_add(ref_of(number, kGranule))->stage = Copy::Stage::kVisible;
+  }
+  int goes = 1;
+  for (; !store.reserve(3 * kMiB); ++goes) ASSERT_TRUE(store.has_more_to_evict());
+  EXPECT_GT(goes, 1);
+}
+
 TEST(Store, ASumOfAbsurdSizesDoesNotWrapAround) {
   std::uint64_t bytes = 0;
   for (int i = 0; i < 1 << 21; ++i) {
