@@ -195,3 +195,9 @@ holder now reports it, and refuses to confirm it until it has read it back whole
 ## A view changed when its object was read back from disk
 Found by reading. A copy that was damaged in memory was restored into the same room, under its views. Now it is dropped, with
 its room and its views, and a new copy takes over the bytes in the file.
+
+## Workers behind a large claim waited twice as long at each step
+Found when the test of eight streams hung, twice in about nine runs on a loaded machine; the cause is from reading, since the
+nodes had gone by the time I looked. Workers that held views were let past a stalled claim, released one view each, and so
+closed the line again with twice the patience, up to half of `--full-timeout`. A line that has held others up now stays open
+for as long as it was closed.

@@ -77,7 +77,7 @@ bool Admission::admit_waiting() {
 }
 
 void Admission::close(Line& line, Duration patience) {
-  line.open = line.just_opened = false;
+  line.open = line.just_opened = line.opened_too_soon = false;
   slipped_past_ = 0;
   line.closed_in = store_.begin_era();
   line.patience = std::max(std::min(patience, full_timeout_ / 2), kFirstPatience);
@@ -106,13 +106,22 @@ void Admission::follow(Line& line, const Store::News& news, bool outranked) {
   }
   const bool draining = line.relieved || news.released < line.closed_in;
   if (draining || news.progressed < line.closed_in) line.last_hope = last_stir_ = now_;
-  if (draining && line.open) {
-    close(line, 2 * line.patience);
+  if (line.open) {
+    line.opened_too_soon = line.opened_too_soon || draining;
+    if (line.opened_too_soon && now_ >= line.open_until) close(line, 2 * line.patience);
   } else if (draining) {
     line.opens_at = now_ + line.patience;
-  } else if (!line.open && now_ >= line.opens_at) {
-    line.open = line.just_opened = changed_ = true;
+  } else if (now_ >= line.opens_at) {
+    open(line);
   }
+}
+
+// What is released next may be the doing of those that it lets past. Were it to close on that at
+// once, each of their steps would take twice as long as the last.
+void Admission::open(Line& line) {
+  line.open = line.just_opened = changed_ = true;
+  const bool holds_up_others = line.overdue || &line.claims.front() != &line.claims.back();
+  line.open_until = holds_up_others ? now_ + line.patience : now_;
 }
 
 bool Admission::admit_heads(Line& line) {

@@ -106,11 +106,13 @@ class Admission {
     List<Claim> claims;
     bool open = false;
     bool just_opened = false;
+    bool opened_too_soon = false;
     bool relieved = false;  // Room is being made for its head.
     bool overdue = false;   // While it is closed, it goes before all others.
     Era closed_in = 0;
     Duration patience{};
     Time opens_at;
+    Time open_until;  // At least.
     Time turn_at;
     Time overdue_at;
     Time last_hope;  // For its head.
@@ -120,6 +122,7 @@ class Admission {
 
   const Line* overdue_line() const;
   void close(Line& line, Duration patience);
+  void open(Line& line);
   void follow(Line& line, const Store::News& news, bool outranked);
   bool admit_heads(Line& line);
   bool admit_the_rest(Line& line, bool retry_all);

@@ -147,6 +147,17 @@ TEST_F(FullStore, ALineThatOpenedTooSoonClosesForTwiceAsLong) {
   EXPECT_TRUE(small.space);
 }
 
+TEST_F(FullStore, ThoseLetPastHaveAsLongAsTheyWaited) {
+  ask(4 * kKiB);
+  release_one();
+  ask(kKiB);
+  pass(milliseconds(20));
+  release_one();
+  EXPECT_TRUE(ask(kKiB).space);
+  pass(milliseconds(20));
+  EXPECT_FALSE(admission_.is_clear_for(Rank::kWorker));
+}
+
 TEST_F(FullStore, APushGetsATurnWhileWorkersKeepTheirLineClosed) {
   ask(4 * kKiB);
   const Asker& push = ask(kKiB, Rank::kPush);
