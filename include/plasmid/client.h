@@ -234,7 +234,7 @@ class Client {
 
   // Returns as soon as this node is sure to get the request, which then outlives the worker.
   // Objects become visible at `node` in the order in which this node was asked to push them. They
-  // need not be on this node.
+  // need not be on this node. It waits first if this client has some 200,000 pushes unfinished.
   [[nodiscard]] Result<Push> push(std::span<const Ref> refs, const Address& node,
                                   const Wait& wait = {});
 

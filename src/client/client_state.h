@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -16,6 +17,8 @@ struct Client::State {
 
   std::shared_ptr<Session> session;
   QuickPuts quick_puts{*session};
+
+  std::atomic<std::uint64_t> unthrottled = 0;  // The backlog of the pushes since the last Throttle.
 
   std::mutex names_mutex;
   std::map<std::string, Address, std::less<>> addresses;

@@ -1,7 +1,23 @@
 #include "client/call.h"
 #include "client/client_state.h"
+#include "wire/backlog.h"
 
 namespace plasmid {
+namespace {
+
+Result<> throttle(Client::State& client, std::span<const Ref> refs, const Wait& wait) {
+  if (client.unthrottled >= wire::kMostBacklog / 16) {
+    Deadline deadline(wait);
+    Call call(*client.session);
+    call.send(wire::Throttle{});
+    if (auto done = call.wait_for<wire::Done>(deadline, 0); !done) return fail(done.error());
+    client.unthrottled = 0;
+  }
+  client.unthrottled += wire::backlog_of(refs.size_bytes());
+  return {};
+}
+
+}  // namespace
 
 struct Push::State {
   explicit State(std::shared_ptr<Session> of) : session(std::move(of)), call(*session) {}
@@ -36,6 +52,7 @@ void Push::cancel() const { state_->call.cancel(); }
 Result<Push> Client::push(std::span<const Ref> refs, const Address& node, const Wait& wait) {
   if (auto allowed = check_count(refs.size()); !allowed) return fail(allowed.error());
   if (auto usable = state_->session->check_usable(); !usable) return fail(usable.error());
+  if (auto allowed = throttle(*state_, refs, wait); !allowed) return fail(allowed.error());
   auto push = std::make_shared<Push::State>(state_->session);
   push->to = node;
   push->objects.reserve(refs.size());

@@ -104,12 +104,13 @@ void Core::flush() {
   do {
     deliver_to_self();
     while (!tools_.deferred.empty()) take_front(tools_.deferred).flush();
+    for_each_member(tools_.throttles, [](Deferred& throttle) { throttle.flush(); });
     resident_.flush(*workers_.at(resident()), now);
     answered_.clear();
     tools_.allotments.flush();  // Before anything is spilled or moved for want of their room.
   } while (transfer_.flush() || tools_.allotments.flush() || !answered_.empty() ||
            !resident_.is_flushed() || !tools_.deferred.empty());
-  metronome_.run_if(transfer_.needs_ticks(), now);
+  metronome_.run_if(transfer_.needs_ticks() || !tools_.throttles.empty(), now);
 }
 
 // All that can breach the protocol here is a worker's word as an owner, which harms only itself.

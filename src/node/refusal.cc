@@ -80,6 +80,13 @@ Error no_room(const WorkerTools& tools, std::uint64_t needed, bool for_files) {
                       state_of_disk(tools.transfer), rule_for_files(store.files(), for_files))};
 }
 
+Error too_much_pending(const WorkerTools& tools, std::uint64_t backlog) {
+  return {ErrorCode::kStoreFull,
+          fmt::format("this connection's unfinished calls of that kind hold {} on {} already; wait "
+                      "for some of them, or cancel them",
+                      format_size(backlog), tools.transfer.context.settings.self.to_string())};
+}
+
 Error over_quota(const WorkerTools& tools, OwnerId owner, std::uint64_t needed) {
   const Settings& settings = tools.transfer.context.settings;
   return {ErrorCode::kStoreFull,

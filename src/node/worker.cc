@@ -9,6 +9,8 @@
 #include "node/push_request.h"
 #include "node/refusal.h"
 #include "node/stream.h"
+#include "node/throttle.h"
+#include "wire/backlog.h"
 
 namespace plasmid {
 
@@ -25,6 +27,7 @@ void Request::reject_as_full(std::uint64_t needed) { reject(no_room(worker_.tool
 
 bool Worker::on_message(const wire::Message& message) {
   if (!is_owner_ && message.kind != wire::Release::kKind) return false;
+  handling_ = message;
   if (wire::RepairRequestKinds::include(message)) return on_repair_request(message);
   return wire::FromOwnerKinds::include(message) ? forward_from_owner(message) : on_request(message);
 }
@@ -34,7 +37,16 @@ bool Worker::start(wire::Tag tag, Arguments&&... arguments) {
   auto [entry, is_new] = requests_.try_emplace(tag);
   if (!is_new) return false;
   entry->second = std::make_unique<Kind>(*this, tag, std::forward<Arguments>(arguments)...);
-  entry->second->start();
+  Request& request = *entry->second;
+  std::uint64_t& backlog = backlogs_[handling_.kind];
+  if (backlog >= wire::kMostBacklog) {
+    request.reject(too_much_pending(tools_, backlog));
+    return true;
+  }
+  // A stream keeps its refs, and little else.
+  const std::uint64_t items = handling_.body.size() / (std::is_same_v<Kind, Stream> ? 3 : 1);
+  request.charge(backlog, wire::backlog_of(items));
+  request.start();
   return true;
 }
 
@@ -62,6 +74,7 @@ bool Worker::on_request(const wire::Message& message) {
             return start_push(push.tag, push.items, transfer.peers.id_of(push.to),
                               wire::Keep::kCache);
           },
+          [&](const wire::Throttle& throttle) { return start<Throttle>(throttle.tag); },
           [&](const wire::Cancel& cancel) { on_cancel(cancel.tag); },
           [&](const wire::Contains& contains) { on_contains(contains); },
           [&](const wire::AskProgress& ask) {

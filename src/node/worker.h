@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -45,6 +46,7 @@ struct WorkerTools {
   Map<std::uint64_t, Errand*> errands{};
   std::uint64_t next_errand = 0;
   List<Deferred> deferred{};
+  List<Deferred> throttles{};  // Flushed at every round, until they leave.
   Allotments allotments{transfer};
 };
 
@@ -54,21 +56,36 @@ class Request {
   Request(Worker& worker, wire::Tag tag);
   Request(const Request&) = delete;
   Request& operator=(const Request&) = delete;
-  virtual ~Request() = default;
+  virtual ~Request() {
+    if (account_ != nullptr) *account_ -= charge_;
+  }
+
+  // Counts it in one of its worker's backlogs, for as long as it lasts.
+  void charge(std::uint64_t& account, std::uint64_t bytes) {
+    account_ = &account;
+    charge_ = bytes;
+    account += bytes;
+  }
 
   virtual void start() = 0;
   virtual void cancel() {}
 
+  // These three end the request. It is destroyed later, when nothing is in the middle of calling
+  // it.
+  void reject(const Error& error);
+
  protected:
-  // These end the request. It is destroyed later, when nothing is in the middle of calling it.
   template <class Reply>
   void reply(std::span<const typename Reply::Item> items);
-  void reject(const Error& error);
   void reject_as_full(std::uint64_t needed);
 
   Worker& worker_;
   Transfer& transfer_;
   const wire::Tag tag_;
+
+ private:
+  std::uint64_t* account_ = nullptr;
+  std::uint64_t charge_ = 0;
 };
 
 class Worker {
@@ -105,6 +122,8 @@ class Worker {
   void on_answered(wire::Tag tag);
   // Keeps the pin until the worker releases the offset that this returns.
   std::uint64_t lend(Pin copy);
+  // Roughly, the memory of its unanswered requests of one kind.
+  std::uint64_t backlog(std::uint32_t kind) { return backlogs_[kind]; }
   std::uint64_t lent_bytes() const { return lent_bytes_; }
 
  private:
@@ -140,6 +159,8 @@ class Worker {
   bool is_owner_ = true;
   bool has_roster_ = false;
   Set<PeerId> holders_{kSelf};  // Every node that may have a copy of something it owns.
+  wire::Message handling_{};
+  std::map<std::uint32_t, std::uint64_t> backlogs_;
   StableMap<wire::Tag, Request> requests_;
   Map<std::uint64_t, Lent> lent_;
   std::uint64_t lent_bytes_ = 0;

@@ -96,6 +96,13 @@ struct AskProgress {
   ObjectId object;
 };
 
+// Answered by Done once this worker's pushes hold under half of kMostBacklog. Nobody need wait for
+// a push, so its caller asks this now and then, and is slowed down rather than rejected unawares.
+struct Throttle {
+  static constexpr std::uint32_t kKind = 150;
+  Tag tag;
+};
+
 struct AskStats {
   static constexpr std::uint32_t kKind = 72;
   Tag tag;
@@ -190,8 +197,9 @@ struct Stats {
 };
 
 // In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
-using RequestKinds = Kinds<Ping, Allot, Allocate, Seal, Get, Release, Push, Cancel, Contains,
-                           AskProgress, Close, Doubt, Locate, Free, Stream, Next, Adopt, Open>;
+using RequestKinds =
+    Kinds<Ping, Allot, Allocate, Seal, Get, Release, Push, Cancel, Contains, AskProgress, Close,
+          Doubt, Locate, Free, Stream, Next, Adopt, Open, Throttle>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain, AskNumbers>;
 using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats>;
 

@@ -192,3 +192,18 @@ def test_a_quota_limits_each_owner_on_each_node(start_cluster):
     greedy.close()
     other.close()
     wait_until_empty(cluster.connect(0), cluster.connect(1))
+
+
+def test_a_worker_with_too_many_pushes_queued_waits_and_loses_none(start_cluster):
+    cluster = start_cluster(2, timeout="10m", full_timeout=0.2)
+    store, pushes = cluster.connect(0), []
+    refs = [store.put(b"x")] * 100_000
+    with frozen(cluster.nodes[1]):
+        with pytest.raises(plasmid.StoreFull, match="unfinished calls"):
+            for _ in range(100):
+                pushes.append(store.push(refs, cluster.names[1]))
+        assert store.stats()["queued_pushes"] == len(pushes) * len(refs) < 1_000_000
+        assert store.get(store.put(b"all else goes on")) == b"all else goes on"
+    for push in pushes:
+        push.wait(PATIENCE_SECONDS)
+    store.push(refs[0], cluster.names[1]).wait(PATIENCE_SECONDS)

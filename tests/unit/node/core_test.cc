@@ -1,6 +1,7 @@
 // What a node does about peers and workers that break the protocol. The limits here are too large
 // for a fuzzer's inputs to reach.
 #include "unit/core_fixture.h"
+#include "wire/backlog.h"
 
 namespace plasmid {
 namespace {
@@ -92,6 +93,21 @@ TEST_F(Breaches, AWorkerMayNotSealMoreThanItWasGiven) {
   EXPECT_FALSE(hear_worker(encoded(wire::Seal{1}, {Ref{{worker_, 1}, kMiB, 0, node(0), node(0)}})));
   core_.remove_worker(worker_);
   EXPECT_EQ(store_.used(), 0);
+}
+
+using Backlog = CoreFixture;
+
+TEST_F(Backlog, RequestsBeyondItAreRejectedUntilSomeEnd) {
+  const std::vector<std::uint64_t> numbers(wire::kMostItems, 1);
+  const auto is_rejected = [&](wire::Tag tag) {
+    EXPECT_TRUE(hear_worker(encoded(wire::Free{{kOwner, node(1)}, tag}, numbers)));
+    sent_to(1).clear();
+    return !take<wire::Rejected>(replies()).empty();
+  };
+  wire::Tag tag = 1;
+  while (!is_rejected(tag)) ASSERT_LT(++tag * std::span(numbers).size_bytes(), wire::kMostBacklog);
+  hear_worker(encoded(wire::Cancel{1}));
+  EXPECT_FALSE(is_rejected(tag));
 }
 
 }  // namespace

@@ -67,6 +67,7 @@ const Table kOfNodesAndOwners{
     {134, {8, 0}},    // AskOwners
     {135, {16, 0}},   // AskNumbers
     {136, {24, 0}},   // AskProgress
+    {150, {8, 0}},    // Throttle
 };
 
 const Table kOfWorkers{

@@ -1,0 +1,19 @@
+// How much of a node's private memory one worker's unanswered requests may hold.
+//
+// Each kind of request has an account of its own, so that pushes which wait never cost a worker the
+// gets and frees that would let them go on.
+#pragma once
+
+#include <cstdint>
+
+#include "base/units.h"
+
+namespace plasmid::wire {
+
+// A request is rejected if those of its kind hold this much already.
+inline constexpr std::uint64_t kMostBacklog = 256 * kMiB;
+
+// About what the node keeps for a request with this many bytes of items.
+inline constexpr std::uint64_t backlog_of(std::uint64_t item_bytes) { return 512 + 3 * item_bytes; }
+
+}  // namespace plasmid::wire
