@@ -95,10 +95,11 @@ void Admission::follow(Line& line, const Store::News& news, bool outranked) {
     return;
   }
   // Again now and then, since what it waits for may have changed hands while the line was open.
+  // That gives new hope, so the hopeless must have had time to fail in between.
   if (now_ >= line.overdue_at) {
     close(line, kFirstPatience);
     line.overdue = true;
-    line.overdue_at = now_ + std::max(full_timeout_, kLongestOutranked);
+    line.overdue_at = now_ + kLongestOutranked + 3 * full_timeout_;
   }
   if (outranked) {
     line.relieved = false;

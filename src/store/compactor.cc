@@ -10,6 +10,7 @@ constexpr std::uint64_t kEffortToLook = kKiB;  // At one region, hole or copy.
 constexpr std::uint64_t kEffortToSlide = 2 * kKiB;
 // Looking in vain should take a small part of the node's time.
 constexpr Duration kRestForVainStep = std::chrono::milliseconds(20);
+constexpr Duration kDeadEndLasts = std::chrono::milliseconds(200);
 
 std::uint64_t effort_in_step(const Store& store) {
   return std::clamp(store.capacity() / 4, 64 * kKiB, 32 * kMiB);
@@ -18,6 +19,7 @@ std::uint64_t effort_in_step(const Store& store) {
 }  // namespace
 
 Compactor::Progress Compactor::step(std::uint64_t wanted, std::uint64_t least, Time now) {
+  if (is_known_to_be_stuck(least, now)) return Progress::kStuck;
   if (now < rested_at_) return Progress::kNotYet;
   const bool is_under_way = rested_at_ > now - std::chrono::seconds(1);
   const std::uint64_t releases =
@@ -41,10 +43,17 @@ Compactor::Progress Compactor::step(std::uint64_t wanted, std::uint64_t least, T
 
   if (to_slide_.empty() && !has_moved_) {
     rested_at_ += kRestForVainStep * (std::exchange(steps_, 0) - 1);
+    dead_end_ = {least, store_.used(), store_.idle_bytes(), rested_at_ + kDeadEndLasts};
     return Progress::kStuck;
   }
   if (to_slide_.empty()) steps_ = 0;
   return moved_bytes_ > before ? Progress::kMoved : Progress::kNotYet;
+}
+
+// Or else the first claim in line would use up every step in vain, and those behind it get none.
+bool Compactor::is_known_to_be_stuck(std::uint64_t least, Time now) const {
+  return now < dead_end_.until && least >= dead_end_.least && store_.used() == dead_end_.used &&
+         store_.idle_bytes() == dead_end_.idle;
 }
 
 // True once all is filed. It keeps up with what has been used since the last step, since a gather

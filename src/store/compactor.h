@@ -49,6 +49,15 @@ class Compactor {
     std::vector<Run> runs{};         // None reaches beyond the holes of one region.
   };
 
+  // The last survey that led to nothing, and the store as it was then.
+  struct DeadEnd {
+    std::uint64_t least = 0;
+    std::uint64_t used = 0;
+    std::uint64_t idle = 0;
+    Time until = Time::min();
+  };
+
+  bool is_known_to_be_stuck(std::uint64_t least, Time now) const;
   bool file(std::uint64_t used_since);
   std::vector<Copy*> movable_from(std::uint64_t offset);
   void survey_region();
@@ -61,6 +70,7 @@ class Compactor {
 
   Store& store_;
   Survey survey_;
+  DeadEnd dead_end_;
   std::deque<Extent> to_slide_;
   std::uint64_t wanted_ = 0;
   bool has_moved_ = false;         // Since the survey.
