@@ -1,6 +1,7 @@
 // reverse SOCKET REF: stores the object's bytes backwards, prints the new ref, and owns that
 // object until its input ends.
 #include <plasmid/client.h>
+#include <plasmid/scope.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -20,6 +21,7 @@ int main(int argc, char** argv) {
   const plasmid::View view = or_exit(client.get(or_exit(plasmid::Ref::parse(argv[2]))));
   plasmid::Draft draft = or_exit(client.create(view.bytes().size()));
   std::ranges::reverse_copy(view.bytes(), draft.buffer().begin());
-  std::cout << or_exit(draft.seal()).to_string() << std::endl;
+  plasmid::Scope scope(client);
+  std::cout << or_exit(scope.add(draft.seal())).to_string() << std::endl;
   std::cin.get();
 }

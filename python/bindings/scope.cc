@@ -1,11 +1,11 @@
 // plasmid.Scope. The open scopes form a chain in a context variable, so threads and asyncio tasks
 // that share a store do not free each other's objects.
+#include "plasmid/scope.h"
+
 #include <nanobind/stl/string.h>
 
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <string>
 #include <utility>
-#include <vector>
 
 #include "bindings/bindings.h"
 #include "bindings/blocking.h"
@@ -35,7 +35,10 @@ void set_innermost(nb::handle scope) {
 
 class Scope {
  public:
-  explicit Scope(Client& client) : client_(&client) {}
+  explicit Scope(Client& client) : client_(&client), objects_(client) {}
+  Scope(Scope&&) = default;
+  // One that was never left frees nothing: the collector must not wait for the node.
+  ~Scope() { objects_.release(); }
 
   // The first that is open on `client`, from `scope` outward. A task can outlast its scope.
   static Scope* find(nb::handle scope, const Client& client) {
@@ -47,7 +50,7 @@ class Scope {
     return nullptr;
   }
 
-  void add(const Ref& ref) { refs_.push_back(ref); }
+  void add(const Ref& ref) { std::ignore = objects_.add(ref); }
 
   nb::object enter(nb::object self) {
     if (outer_.is_valid()) raise({ErrorCode::kInvalidArgument, "a scope can be entered only once"});
@@ -58,38 +61,32 @@ class Scope {
   }
 
   nb::object keep(nb::object refs) {
-    for (const Ref& ref : one_or_many_refs(refs)) kept_.insert(ref.id);
+    for (const Ref& ref : one_or_many_refs(refs)) objects_.keep(ref);
     return refs;
   }
 
   void exit(nb::handle self) {
     if (!std::exchange(open_, false)) return;
     if (innermost().is(self)) set_innermost(outer_);
-    std::vector<Ref> ending;
-    Scope* outer = find(outer_, *client_);
-    for (const Ref& ref : std::exchange(refs_, {})) {
-      if (!kept_.contains(ref.id)) {
-        ending.push_back(ref);
-      } else if (outer != nullptr) {
-        outer->add(ref);
-      }
+    const plasmid::Scope::Contents had = objects_.release();
+    if (Scope* outer = find(outer_, *client_)) {
+      for (const Ref& ref : had.kept) outer->add(ref);
     }
     // The owner is this connection, so only its end fails this, and the objects end with it.
-    std::ignore = blocking({}, [&](const Wait& wait) { return client_->free(ending, wait); });
+    std::ignore = blocking({}, [&](const Wait& wait) { return client_->free(had.ending, wait); });
     raise_if_interrupted();
   }
 
   std::string repr() const {
     if (!open_) return "<plasmid.Scope, not open>";
-    return fmt::format("<plasmid.Scope of {} objects, {} kept>", refs_.size(), kept_.size());
+    return fmt::format("<plasmid.Scope of {} objects, {} kept>", objects_.added(), objects_.kept());
   }
 
  private:
   Client* client_;
   nb::object outer_;
   bool open_ = false;
-  std::vector<Ref> refs_;
-  boost::unordered_flat_set<ObjectId> kept_;
+  plasmid::Scope objects_;
 };
 
 }  // namespace

@@ -18,6 +18,8 @@ class DiskThread final : public Disk {
   void read(Spans spans) override;
   void erase(std::vector<Extent> ranges) override;
 
+  bool is_busy() { return thread_.is_busy(); }
+
  private:
   void finish(const char* attempt, bool succeeded);
 

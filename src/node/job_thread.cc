@@ -21,10 +21,17 @@ void JobThread::work(const std::stop_token& stop) {
   while (has_jobs_.wait(lock, stop, [&] { return !jobs_.empty(); }) && !stop.stop_requested()) {
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
+    is_in_job_ = true;
     lock.unlock();
     std::exchange(job, {})();
     lock.lock();
+    is_in_job_ = false;
   }
+}
+
+bool JobThread::is_busy() {
+  const std::lock_guard lock(mutex_);
+  return is_in_job_ || !jobs_.empty();
 }
 
 void JobThread::hand_back(Job ending) {

@@ -21,6 +21,8 @@ class JobThread final : private os::Poller::Handler {
   void submit(Job job);
   // For a job to call: `ending` is run as an event of the node.
   void hand_back(Job ending);
+  // Destroying it would wait for a job.
+  bool is_busy();
 
  private:
   void on_ready(bool readable, bool writable) override;
@@ -31,6 +33,7 @@ class JobThread final : private os::Poller::Handler {
   std::condition_variable_any has_jobs_;
   std::deque<Job> jobs_;
   std::vector<Job> endings_;
+  bool is_in_job_ = false;
   bool is_started_ = false;
   std::jthread thread_;
 };

@@ -3,6 +3,9 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include <cstdlib>
+#include <optional>
+
 #include "node/core.h"
 #include "node/crew.h"
 #include "node/disk_thread.h"
@@ -13,6 +16,9 @@
 
 namespace plasmid {
 namespace {
+
+// With nothing to do for this long, a node gives back the private memory that its last job left.
+constexpr Duration kTrimAfter = std::chrono::seconds(1);
 
 // Each thread of the crew goes round: wait, hand the events to the Core, let it decide, send what
 // it queued.
@@ -37,6 +43,7 @@ class Node final : private Crew::Host, private os::Poller::Handler {
   }
 
   void run() { crew_.run(); }
+  bool is_using_disk() { return disk_ && disk_->is_busy(); }
 
  private:
   void on_ready(bool /*readable*/, bool /*writable*/) override { crew_.stop(); }
@@ -45,13 +52,20 @@ class Node final : private Crew::Host, private os::Poller::Handler {
   Duration time_to_spare() override { return core_.transfer().time_to_spare(); }
 
   Time deadline() override {
-    return std::min({core_.deadline(), network_.deadline(), workers_.deadline()});
+    return std::min({core_.deadline(), network_.deadline(), workers_.deadline(), trim_at_});
   }
 
   void serve(os::Poller& poller) override {
-    core_.set_time(os::now());
+    const Time now = os::now();
+    core_.set_time(now);
     poller.dispatch();
     flush();
+    if (now < trim_at_) {
+      trim_at_ = now + kTrimAfter;
+    } else {
+      os::trim_heap();
+      trim_at_ = kNever;
+    }
   }
 
   void flush() {
@@ -64,6 +78,7 @@ class Node final : private Crew::Host, private os::Poller::Handler {
     }
   }
 
+  Time trim_at_ = kNever;
   os::Poller poller_;
   Crew crew_;
   os::PolledFd signals_;
@@ -84,14 +99,18 @@ Result<> run_node(const NodeOptions& options) {
 
   // Until here a signal may simply kill the process: there was no file to leave behind.
   os::Fd signals = os::watch_stop_signals();
-  os::SocketFile socket_file(options.socket);
-  Result<os::Fd> for_workers = socket_file.listen(options.group);
+  std::optional<os::SocketFile> socket_file(std::in_place, options.socket);
+  Result<os::Fd> for_workers = socket_file->listen(options.group);
   if (!for_workers) return fail(for_workers.error());
 
   spdlog::info("{} is ready, with a store of {}, for workers at {}", resources->name,
                format_size(options.store_bytes), options.socket);
-  Node(options, *resources, std::move(signals), std::move(*for_workers)).run();
-  return {};
+  Node node(options, *resources, std::move(signals), std::move(*for_workers));
+  node.run();
+  if (!node.is_using_disk()) return {};
+  // The disk may hang, and nothing in the spill file outlives the node anyway.
+  socket_file.reset();
+  std::_Exit(0);
 }
 
 }  // namespace plasmid

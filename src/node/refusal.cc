@@ -48,6 +48,7 @@ std::string holders(const WorkerTools& tools) {
 std::string state_of_disk(const Transfer& transfer) {
   const SpillFile& file = transfer.spill_file;
   if (file.limit() == 0) return "With no --spill-dir, nothing spills";
+  if (file.is_stuck()) return "The disk of --spill-dir hangs";
   if (transfer.spiller.is_failing()) return "Writing to --spill-dir fails, as the node's log says";
   return fmt::format("{} is spilled, of a --spill-limit of {}", format_size(file.used()),
                      format_size(file.limit()));

@@ -38,18 +38,18 @@ std::optional<MemoryLimit> limit_of(const fs::path& group, const Version& versio
 
 }  // namespace
 
-std::optional<MemoryLimit> tightest_memory_limit() {
-  const Version first{":memory:/", "/sys/fs/cgroup/memory", "memory.limit_in_bytes",
+std::optional<MemoryLimit> tightest_memory_limit(const fs::path& root) {
+  const Version first{":memory:/", "sys/fs/cgroup/memory", "memory.limit_in_bytes",
                       "memory.usage_in_bytes", "total_"};
-  const Version second{"0::/", "/sys/fs/cgroup", "memory.max", "memory.current", ""};
+  const Version second{"0::/", "sys/fs/cgroup", "memory.max", "memory.current", ""};
   std::optional<MemoryLimit> tightest;
-  std::ifstream groups("/proc/self/cgroup");
+  std::ifstream groups(root / "proc/self/cgroup");
   for (std::string line; std::getline(groups, line);) {
     const Version& version = line.starts_with(second.mark) ? second : first;
     if (line.find(version.mark) == std::string::npos) continue;
     // In a container, only the end of this walk may exist: its own group is what is mounted.
     for (fs::path group = line.substr(line.find('/') + 1);; group = group.parent_path()) {
-      const auto found = limit_of(version.mount / group, version);
+      const auto found = limit_of(root / version.mount / group, version);
       if (found && (!tightest || found->free() < tightest->free())) tightest = found;
       if (!group.has_relative_path()) break;
     }

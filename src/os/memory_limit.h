@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <filesystem>
 #include <optional>
 #include <string>
 
@@ -17,6 +18,6 @@ struct MemoryLimit {
 };
 
 // Of this process's cgroup and those above it, the one with the least left.
-std::optional<MemoryLimit> tightest_memory_limit();
+std::optional<MemoryLimit> tightest_memory_limit(const std::filesystem::path& root = "/");
 
 }  // namespace plasmid::os

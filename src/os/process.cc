@@ -1,5 +1,6 @@
 #include "os/process.h"
 
+#include <malloc.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -70,5 +71,7 @@ void raise_descriptor_limit() {
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
 }
+
+void trim_heap() { malloc_trim(0); }
 
 }  // namespace plasmid::os

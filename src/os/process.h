@@ -28,4 +28,7 @@ Duration cpu_time_of(pthread_t thread);
 void raise_descriptor_limit();
 std::uint64_t descriptor_limit();
 
+// Gives the free pages of the heap back to the system.
+void trim_heap();
+
 }  // namespace plasmid::os

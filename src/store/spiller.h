@@ -27,7 +27,7 @@ class Spiller {
     return file_.used() == 0 ? 0 : std::min(largest_, store_.capacity() / 4);
   }
 
-  bool is_failing() const { return failed_ || file_.is_stuck(); }
+  bool is_failing() const { return failed_; }
 
   // Gives back the ranges of objects that have gone.
   void flush() { file_.release(store_.take_unspilled()); }

@@ -41,7 +41,7 @@ std::string_view explain(Cause cause) {
     case Cause::kOverQuota:
       return "its owner has used up its --quota there; free some of that owner's objects";
     case Cause::kDiskFailed:
-      return "it cannot read the copy in its --spill-dir; its log says why";
+      return "it cannot read the copy in its --spill-dir: the disk hangs, or its log says why";
     case Cause::kNone:
       break;
   }

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "plasmid/client.h"
+#include "plasmid/scope.h"
 
 namespace {
 
@@ -86,6 +87,16 @@ Client connect(const char* path) {
   return std::move(*client);
 }
 
+void check_scope(Client& client) {
+  std::vector<Result<Ref>> made;
+  {
+    Scope scope(client);
+    made = scope.add(client.put_many(std::array<Bytes, 2>{}));
+    scope.keep(made[0].value());
+  }
+  require(client.get(*made[0]) && !client.get(*made[1]), "a scope frees all that it does not keep");
+}
+
 template <class End>
 void run_round(const char* path, Client& other, unsigned round, End end) {
   Client shared = connect(path);
@@ -117,6 +128,7 @@ extern "C" [[gnu::visibility("default")]] const char* __tsan_default_suppression
 int main(int count, char** arguments) {
   require(count == 4, "usage: client_stress SOCKET SOCKET ROUNDS");
   Client other = connect(arguments[2]);
+  check_scope(other);
   const auto rounds = static_cast<unsigned>(std::stoul(arguments[3]));
   for (unsigned round = 0; round < rounds; ++round) {
     run_round(arguments[1], other, round, [](Client& shared) { shared.close(); });

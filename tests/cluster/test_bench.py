@@ -196,3 +196,10 @@ def test_an_object_costs_at_most_256_bytes_of_bookkeeping(bench):
     results = bench("objects --nodes 3 --scale 0.02")
     assert results["scatter"]["objects"] == 40_000
     assert 64 < results["tables"]["bytes_an_object"] <= 256
+
+
+def test_memory_runs_every_case(bench):
+    results = bench("memory --store 16MiB")
+    assert results["fragments"]["mixed_all_moved_mib"] > 0
+    assert results["jobs"]["store_bytes_after_job_20"] == 0
+    assert results["repair"]["reads_all_right"] > 0

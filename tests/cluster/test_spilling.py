@@ -9,7 +9,16 @@ from pathlib import Path
 import pytest
 
 import plasmid
-from support import KIB, MIB, PATIENCE_SECONDS, in_parallel, pattern, wait_until, wait_until_empty
+from support import (
+    KIB,
+    MIB,
+    PATIENCE_SECONDS,
+    build_preload,
+    in_parallel,
+    pattern,
+    wait_until,
+    wait_until_empty,
+)
 
 STORE = 16 * MIB
 
@@ -245,6 +254,44 @@ def test_a_copy_counts_again_when_its_disk_recovers(start_spilling, spill_file):
     file.write_bytes(contents)
     wait_until(lambda: holder.stats()["store_evictable_bytes"] > 0, "it is read back unasked")
     assert primary_bytes(holder) > 0 and holder.get(ref) == data
+
+
+@pytest.fixture
+def hanging(start_spilling, tmp_path):
+    """Three nodes, and a file. The first node's disk hangs while that exists."""
+    if "PLASMID_BINARY" in os.environ:
+        pytest.skip("a sanitizer must be the first library")
+    cluster, switch = start_spilling(3, timeout=2, full_timeout=1), tmp_path / "hang"
+    preload = build_preload("hang_disk.cc", tmp_path)
+    cluster.nodes[0].command[:0] = ["env", f"LD_PRELOAD={preload}", f"HANG_WHILE={switch}"]
+    cluster.nodes[0].restart()
+    return cluster, switch
+
+
+def test_a_disk_that_hangs_gives_errors_and_loses_nothing(hanging):
+    cluster, switch = hanging
+    store, peer = cluster.connect(0), cluster.connect(1)
+    spilled, twice = store.put(pattern(1, MIB)), store.put(pattern(2, MIB), copies=2)
+    spill_all(store)
+    switch.touch()
+    saved, error = put_until_full(store)
+    assert "--spill-dir hangs" in str(error)
+    assert_readable(peer, saved)
+    for reader in (store, peer):
+        with pytest.raises(plasmid.ObjectLost):
+            reader.get(spilled, timeout=PATIENCE_SECONDS)
+    assert cluster.connect(2).get(twice) == pattern(2, MIB)
+    switch.unlink()
+    wait_until(lambda: store.stats()["store_evictable_bytes"] > 0, "the write has ended")
+    assert_readable(store, saved | {spilled: pattern(1, MIB)} | fill(store, 2 * STORE))
+
+
+def test_a_node_whose_disk_hangs_can_be_stopped(hanging):
+    cluster, switch = hanging
+    switch.touch()
+    put_until_full(cluster.connect(0))
+    cluster.nodes[0].process.terminate()
+    assert cluster.nodes[0].process.wait(PATIENCE_SECONDS) == 0
 
 
 def test_a_spill_dir_that_cannot_be_used_is_refused(start_cluster):

@@ -21,6 +21,7 @@ Settings settings_for(NodeId id, Run& run) {
           .full_timeout = run.scenario.full_timeout,
           .orphan_time = run.scenario.orphan_time,
           .roster = std::move(roster),
+          .quota_bytes = run.scenario.quota_bytes,
           .spill_bytes = run.scenario.spill_bytes,
           .excerpt_bytes = excerpt_bytes(run.scenario),
           .drops_in_step = 1 + (run.scenario.calls % 8)};

@@ -86,6 +86,7 @@ Scenario Scenario::draw(std::uint64_t seed, Dice& dice) {
   scenario.is_thrifty = !scenario.is_roomy() && seed % 2 == 1;
   scenario.has_files = seed % 8 == 5 || seed % 8 == 6;
   if (scenario.is_thrifty) scenario.spill_bytes = scenario.store_bytes * dice.among({0, 1, 50, 50});
+  if (!scenario.is_roomy() && seed % 5 == 0) scenario.quota_bytes = scenario.store_bytes / 2;
   return scenario;
 }
 
@@ -101,12 +102,14 @@ std::string Scenario::to_string() const {
   constexpr std::array kShapes{"mixed", "crumbs", "swarm", "backlog"};
   const auto ms = [](Duration length) { return std::chrono::duration<double, std::milli>(length); };
   return fmt::format(
-      "{}: {} nodes, store {}, spill {}, inflight {}, timeout {}, full-timeout {}, orphan-time {}; "
+      "{}: {} nodes, store {}, spill {}, quota {}, inflight {}, timeout {}, full-timeout {}, "
+      "orphan-time {}; "
       "links of "
       "{}/s and {}; {} calls and {} faults in {}",
       kShapes.at(static_cast<std::size_t>(shape)), nodes, format_size(store_bytes),
-      format_size(spill_bytes), format_size(inflight_bytes), ms(timeout), ms(full_timeout),
-      ms(orphan_time), format_size(bytes_per_second), ms(latency), calls, faults, ms(storm));
+      format_size(spill_bytes), format_size(quota_bytes), format_size(inflight_bytes), ms(timeout),
+      ms(full_timeout), ms(orphan_time), format_size(bytes_per_second), ms(latency), calls, faults,
+      ms(storm));
 }
 
 }  // namespace plasmid::sim

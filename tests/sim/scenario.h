@@ -44,6 +44,7 @@ struct Scenario {
   bool is_thrifty = false;  // Its workers stream and adopt, and its nodes may spill.
   bool has_files = false;   // Half of its objects have files of their own.
   std::uint64_t spill_bytes = 0;
+  std::uint64_t quota_bytes = 0;
   std::uint64_t inflight_bytes = 0;
   Duration timeout{};
   Duration full_timeout{};

@@ -17,6 +17,7 @@ from plasmid.bench import (
     job,
     links,
     machine,
+    memory,
     objects,
     push_queue,
     waits,
@@ -33,6 +34,7 @@ _SCENARIOS = {
     "waits": waits,
     "calls": calls,
     "links": links,
+    "memory": memory,
     "faults": faults,
 }
 

@@ -51,6 +51,11 @@ def private_memory(pid: int) -> int:
     return _bytes_field(f"/proc/{pid}/status", "RssAnon")
 
 
+def own_memory(pid: int) -> int:
+    """A process's resident bytes of every kind, and its page tables."""
+    return sum(_bytes_field(f"/proc/{pid}/status", name) for name in ("VmRSS", "VmPTE"))
+
+
 def busy_seconds() -> float:
     """CPU time spent on the cores that this process may use, in the kernel and interrupts too."""
     usable = {f"cpu{core}" for core in os.sched_getaffinity(0)}

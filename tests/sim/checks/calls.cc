@@ -95,6 +95,9 @@ void Calls::on_reply(OwnerId worker, const wire::Message& message) {
     Call& call = entry.mapped();
     deadlines_.check(call);
     if constexpr (std::is_same_v<M, wire::Rejected>) {
+      const bool is_put = call.kind == Kind::kAllocate &&
+                          static_cast<ErrorCode>(reply.code) == ErrorCode::kStoreFull;
+      if (is_put && primaries_.is_over_quota(call, worker, call.node, call.footprint)) return;
       verdicts_.judge_rejection(call, static_cast<ErrorCode>(reply.code));
     } else if constexpr (std::is_same_v<M, wire::Streamed>) {
       for (const auto& [index, outcome] : reply.items) {
@@ -117,6 +120,10 @@ void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcome
       primaries_.judge_replication(call, item.object, failure);
     } else if (failure.cause == Cause::kDraining) {
       primaries_.judge_refusal(call, failure);
+    } else if (failure.cause == Cause::kOverQuota) {
+      if (!primaries_.is_over_quota(call, item.object.ref.id.owner, item.reader, 0)) {
+        run_.violate("9d quota", "{} gave {}, without cause", call.name, describe(failure));
+      }
     } else {
       verdicts_.judge(call, item, failure);
     }

@@ -29,7 +29,12 @@ bool is_live(const Object& object) {
 // other that goes.
 void Primaries::take(NodeId node, const Store& store, bool is_draining) {
   drained_until_[node] = is_draining ? kNever : std::min(drained_until_[node], run_.now());
+  Map<OwnerId, std::uint64_t> kept;
   store.for_each_primary([&](const Copy& copy) {
+    const std::uint64_t quota = run_.scenario.quota_bytes;
+    if (quota > 0 && (kept[copy.id.owner] += copy.layout().footprint()) > quota) {
+      run_.violate("9d quota", "n{} keeps too much of {}", node, short_name(copy.id.owner));
+    }
     Presence& presence = catalog_.presence(catalog_.at(copy.id), node);
     presence.primary_until = kNever;
     presence.is_primary = true;
@@ -67,6 +72,17 @@ void Primaries::judge_refusal(const Call& call, const Failure& failure) {
 void Primaries::judge_sealed_alone(const Object& object) {
   if (drained_until_[node_at(object.ref.home)] != kNever) return;
   run_.violate("8b draining", "{} was put on a draining node", short_name(object.ref.id));
+}
+
+// A primary may come and go between two looks at the store, so those that could have count too.
+bool Primaries::is_over_quota(const Call& call, OwnerId owner, NodeId node,
+                              std::uint64_t more) const {
+  for (const Presence* presence : catalog_.presences_on(node)) {
+    const Object& object = presence->object;
+    const bool counts = presence->primary_until >= call.start || !is_live(object);
+    if (object.ref.id.owner == owner && counts) more += Layout(object.ref.size).footprint();
+  }
+  return run_.scenario.quota_bytes > 0 && more > run_.scenario.quota_bytes;
 }
 
 void Primaries::judge_replication(const Call& call, Object& object, const Failure& failure) {
