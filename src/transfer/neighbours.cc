@@ -1,46 +1,35 @@
 #include "transfer/neighbours.h"
 
-#include "base/layout.h"
 #include "transfer/seats.h"
 
 namespace plasmid {
 namespace {
 
 // With fewer than this, a node takes anyone.
-constexpr std::ptrdiff_t kFewest = 4;
-// A lead of this part of the object is more than a swarm that started together spreads out by.
-constexpr std::uint32_t kFarFraction = 4;
+constexpr std::size_t kFewest = 4;
 
 bool contains(const std::vector<PeerId>& peers, PeerId peer) {
   return std::ranges::find(peers, peer) != peers.end();
 }
 
+bool belongs(const std::vector<PeerId>& nearest, PeerId peer) {
+  return nearest.size() < kFewest || contains(nearest, peer);
+}
+
 }  // namespace
 
-Neighbours::Neighbours(Peers& peers, Random& random, Sources& sources, const Ref& ref,
-                       const std::uint32_t& landed)
-    : peers_(peers),
-      random_(random),
-      sources_(sources),
-      id_(ref.id),
-      home_(peers.id_of(ref.home)),
-      landed_(landed),
-      lead_(Layout(ref.size).all_blocks() / kFarFraction) {}
+Neighbours::Neighbours(Peers& peers, Random& random, Sources& sources, const Ref& ref)
+    : peers_(peers), random_(random), sources_(sources), id_(ref.id), home_(peers.id_of(ref.home)) {}
 
 bool Neighbours::is_member(const Source& source) const {
   return source.peer() != home_ && source.state != Source::State::kTurnedAway;
 }
 
-bool Neighbours::are_too_few() const {
-  return std::ranges::count_if(sources_, [&](const Source& s) { return is_member(s); }) < kFewest;
-}
-
 bool Neighbours::has_room() const { return sources_.size() < Seats::kAtRelay; }
 
 std::size_t Neighbours::feeders() const {
-  return std::ranges::count_if(sources_, [&](const Source& source) {
-    return source.state == Source::State::kReady && !source.displaced &&
-           (source.is_whole() || !is_far_behind(source));
+  return std::ranges::count_if(sources_, [](const Source& source) {
+    return source.state == Source::State::kReady && !source.displaced;
   });
 }
 
@@ -64,40 +53,31 @@ std::vector<PeerId> Neighbours::choose(std::span<const Address> others, bool sta
   }
   if (chosen.empty() || starving) return chosen;
   const std::vector<PeerId> nearest = known.around(kSelf);
-  if (std::ssize(nearest) < kFewest) return chosen;
-  std::erase_if(chosen, [&](PeerId peer) { return !contains(nearest, peer); });
+  std::erase_if(chosen, [&](PeerId peer) { return !belongs(nearest, peer); });
   return chosen;
 }
 
 bool Neighbours::would_choose(PeerId peer) const {
   Rings known = rings();
   known.add(peer);
-  return are_too_few() || contains(known.around(kSelf), peer);
+  return belongs(known.around(kSelf), peer);
 }
 
 void Neighbours::on_leaving(const Source& source) {
   if (!contains(passed_over_, source.peer())) passed_over_.push_back(source.peer());
-  if (source.displaced) return;
-  has_gap_ = true;
-  reviewed_ = false;
+  has_gap_ = has_gap_ || !source.displaced;
 }
 
+// Only one that has given this node a seat displaces another. A whole copy is always worth keeping.
 void Neighbours::review() {
-  Rings all(peers_);
-  Rings level(peers_);
+  Rings seated(peers_);
   for (const Source& source : sources_) {
-    if (!is_member(source) || source.state != Source::State::kReady) continue;
-    all.add(source.peer());
-    if (!is_far_behind(source)) level.add(source.peer());
+    if (is_member(source) && source.state == Source::State::kReady) seated.add(source.peer());
   }
-  const std::vector<PeerId> nearest = all.around(kSelf);
-  const std::vector<PeerId> nearest_level = level.around(kSelf);
+  const std::vector<PeerId> nearest = seated.around(kSelf);
   for (Source& source : sources_) {
-    const bool is_relay = source.state == Source::State::kReady && !source.is_whole();
-    source.displaced =
-        source.displaced ||
-        (is_relay && !is_far_ahead(source) && std::ssize(nearest) >= kFewest &&
-         !contains(nearest, source.peer()) && !contains(nearest_level, source.peer()));
+    if (source.state != Source::State::kReady || source.is_whole()) continue;
+    source.displaced = source.displaced || !belongs(nearest, source.peer());
   }
 }
 

@@ -1,7 +1,7 @@
 // Whom one large fetch trades with: those next to it on the Rings, once the swarm has formed.
 //
 // A newcomer is introduced to its neighbours of the moment, and takes its place between them. They
-// then let each other go, unless the newcomer is too far behind to take over.
+// then let each other go, however far ahead of it they are: an even graph is worth more.
 #pragma once
 
 #include <cstdint>
@@ -15,9 +15,7 @@ namespace plasmid {
 
 class Neighbours {
  public:
-  // `landed` counts this node's own blocks.
-  Neighbours(Peers& peers, Random& random, Sources& sources, const Ref& ref,
-             const std::uint32_t& landed);
+  Neighbours(Peers& peers, Random& random, Sources& sources, const Ref& ref);
 
   // Those of `others` to ask. With `starving`, any will do.
   std::vector<PeerId> choose(std::span<const Address> others, bool starving);
@@ -37,10 +35,7 @@ class Neighbours {
   void recruit(bool starving);
 
  private:
-  bool is_far_ahead(const Source& source) const { return source.blocks > landed_ + lead_; }
-  bool is_far_behind(const Source& source) const { return source.blocks + lead_ < landed_; }
   bool is_member(const Source& source) const;
-  bool are_too_few() const;
   Rings rings() const;
   void review();
   void ask_again(Source& source);
@@ -50,8 +45,6 @@ class Neighbours {
   Sources& sources_;
   ObjectId id_;
   PeerId home_;  // It is on no ring.
-  const std::uint32_t& landed_;
-  std::uint32_t lead_;
   std::vector<PeerId> passed_over_;
   bool reviewed_ = true;
   bool has_gap_ = false;

@@ -36,7 +36,6 @@ struct Source final : Want, ListHook<Source> {
   bool asked_for_more = false;
   bool asked_again = false;  // For a seat or for introductions, and it has not answered.
   bool displaced = false;    // By nearer neighbours. It goes once its pieces have landed.
-  std::uint32_t blocks = 0;  // How many it `has`.
   Bitmap has;                // Of a large object.
 };
 

@@ -12,7 +12,7 @@ Swarm::Swarm(const Tools& tools, const Ref& ref, Copy& copy, Sources& sources, L
       layout_(copy.layout()),
       picker_(layout_.all_blocks()),
       last_block_(tools.context.ticks),
-      neighbours_(tools.peers, tools.context.random, sources, ref, landed_) {
+      neighbours_(tools.peers, tools.context.random, sources, ref) {
   copy.landed = std::make_unique<Bitmap>(layout_.all_blocks());
 }
 
@@ -61,7 +61,6 @@ void Swarm::on_holding(Source& source, wire::Holds holds) {
   if (holds == wire::Holds::kWhole) {
     picker_.forget_copies(source.has);
     source.has = Bitmap::full(layout_.all_blocks());
-    source.blocks = layout_.all_blocks();
   } else if (holds == wire::Holds::kSeeding && !source.has.test(layout_.root())) {
     source.has.set(layout_.root());
     picker_.count_copy(layout_.root());
@@ -79,7 +78,6 @@ void Swarm::on_have(Source& source, const wire::In<wire::Have>& have) {
           static_cast<std::uint32_t>(word * Bitmap::kWordBits) + std::countr_zero(news);
       if (block >= layout_.all_blocks()) break;
       source.has.set(block);
-      ++source.blocks;
       picker_.count_copy(block);
     }
   }
@@ -116,10 +114,7 @@ void Swarm::want_again(std::uint32_t block) {
   wake_sources();
 }
 
-void Swarm::tick() {
-  neighbours_.on_changed();
-  neighbours_.recruit(is_starving());
-}
+void Swarm::tick() { neighbours_.recruit(is_starving()); }
 
 void Swarm::wake_sources() {
   for (Source& source : sources_) {

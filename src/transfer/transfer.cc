@@ -186,10 +186,10 @@ bool Transfer::flush() {
          peers.has_sent_to_self();
 }
 
-// A part of what pieces are waiting now, and no more than two small blocks' time on the link.
+// A part of what pieces are waiting now, and no more than the smallest window's time on the link.
 Duration Transfer::time_to_spare() const {
-  constexpr Duration kLongest = std::chrono::milliseconds(10);
-  constexpr double kMostBytesMissed = 128 * kKiB;
+  constexpr Duration kLongest = std::chrono::milliseconds(20);
+  constexpr double kMostBytesMissed = 512 * kKiB;
   Duration longest_wait{};
   double fastest = 1;
   for (const Window* window :
