@@ -34,6 +34,9 @@ bool Poller::wait(Time deadline) {
 }
 
 void Poller::rest(Duration length) {
+  // A round with this many events was worth its waking, and there may be a crowd behind them.
+  constexpr std::size_t kBusyRound = 32;
+  if (ready_.size() >= kBusyRound) return;
   const auto whole = std::chrono::floor<std::chrono::milliseconds>(length).count();
   epoll_event ignored{};
   if (whole > 0) epoll_wait(prompt_epoll_.get(), &ignored, 1, static_cast<int>(whole));
