@@ -24,7 +24,7 @@ using Bytes = std::span<const std::byte>;
 // How long a caller is willing to block. Failures end a call even without a limit.
 struct Wait {
   std::optional<std::chrono::nanoseconds> timeout{};  // Gives kTimeout.
-  // Polled on the calling thread some twenty times a second, with no lock held. True gives
+  // Polled on the calling thread four to twenty times a second, with no lock held. True gives
   // kCancelled.
   std::function<bool()> interrupted{};
   // For event loops. If the wait of a PendingGet, Stream or Push gives kTimeout, this is called

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "os/process.h"
 #include "plasmid/client.h"
 
@@ -35,20 +37,22 @@ class Deadline {
     const Time now = os::now();
     if (!ended_ && now >= until_) ended_ = ErrorCode::kTimeout;
     if (!ended_ && wait_.interrupted && now >= next_poll_) {
-      next_poll_ = now + kPollEvery;
+      // Thousands of long waits on one machine would otherwise keep a core busy waking up.
+      next_poll_ = now + std::clamp((now - began_) / 2, kFirstPoll, kSlowestPoll);
       if (wait_.interrupted()) ended_ = ErrorCode::kCancelled;
     }
     return ended_;
   }
 
  private:
-  static constexpr Duration kPollEvery = std::chrono::milliseconds(50);
+  static constexpr Duration kFirstPoll = std::chrono::milliseconds(50);
+  static constexpr Duration kSlowestPoll = std::chrono::milliseconds(250);
   static constexpr Duration kBrief = std::chrono::microseconds(30);
 
   const Wait& wait_;
   Time began_ = os::now();
   Time until_ = kNever;
-  Time next_poll_ = began_ + kPollEvery;
+  Time next_poll_ = began_ + kFirstPoll;
   bool has_waited_ = false;
   std::optional<ErrorCode> ended_;
 };
