@@ -83,11 +83,10 @@ class Holder:
         _views = self._store.get_many(self._learned)
         return time.monotonic() - began
 
-    def timed_fetch(self, start: float, item: Item) -> tuple[str, float]:
-        """Fetches at `start`. Returns "ok" or the error's name, and the seconds that it took."""
-        sleep_until(start)
+    def timed_fetch(self, start: float) -> tuple[str, float]:
+        """Fetches what was learned at `start`. Returns "ok" or the error's name, and its wait."""
         try:
-            self._store.get(item.ref)
+            self.fetch_learned(start)
         except plasmid.Error as error:
             return type(error).__name__, time.monotonic() - start
         return "ok", time.monotonic() - start
