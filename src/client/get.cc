@@ -119,16 +119,47 @@ std::optional<std::uint32_t> find_damage(const Ref& ref, Bytes stored) {
   return std::nullopt;
 }
 
-// The node drops a copy that it too finds damaged, so a second get fetches another.
-void verify(const std::shared_ptr<Session>& session, const Ref& ref, Pinned& pinned,
-            Deadline& deadline) {
-  for (bool first = true; pinned; first = false) {
-    const std::optional<std::uint32_t> damaged = find_damage(ref, (*pinned)->stored);
-    if (!damaged) return;
-    session->doubt({ref.id, *damaged});
-    pinned = fail(describe({ErrorCode::kObjectCorrupt, Cause::kNone, session->address()}, ref.id));
-    if (first) pinned = std::move(gather(session, std::span(&ref, 1), deadline).front());
+// True if it has just been found damaged. The node then drops the copy, if it finds the same.
+bool reject_if_damaged(Session& session, const Ref& ref, Pinned& pinned) {
+  const auto damaged = pinned ? find_damage(ref, (*pinned)->stored) : std::nullopt;
+  if (!damaged) return false;
+  session.doubt({ref.id, *damaged});
+  pinned = fail(describe({ErrorCode::kObjectCorrupt, Cause::kNone, session.address()}, ref.id));
+  return true;
+}
+
+// What is damaged is asked for once more, unless its owner has already cost this call a timeout.
+void verify(const std::shared_ptr<Session>& session, std::span<const Ref> refs,
+            std::span<Pinned> pinned, Deadline& deadline) {
+  Set<OwnerId> dead;
+  for (std::size_t i = 0; i < refs.size(); ++i) {
+    if (!pinned[i] && pinned[i].error().code == ErrorCode::kOwnerDied)
+      dead.insert(refs[i].id.owner);
   }
+  std::vector<std::size_t> places;
+  std::vector<Ref> again;
+  for (std::size_t i = 0; i < refs.size(); ++i) {
+    if (!reject_if_damaged(*session, refs[i], pinned[i])) continue;
+    if (dead.contains(refs[i].id.owner)) {
+      const Failure failure{ErrorCode::kOwnerDied, Cause::kSilent, refs[i].owner_node};
+      pinned[i] = fail(describe(failure, refs[i].id));
+    } else {
+      places.push_back(i);
+      again.push_back(refs[i]);
+    }
+  }
+  if (again.empty()) return;
+  for (auto place = places.begin(); Pinned & second : gather(session, again, deadline)) {
+    reject_if_damaged(*session, refs[*place], second);
+    pinned[*place++] = std::move(second);
+  }
+}
+
+std::vector<Pinned> gather_as_asked(const std::shared_ptr<Session>& session,
+                                    std::span<const Ref> refs, bool verified, Deadline& deadline) {
+  std::vector<Pinned> pinned = gather(session, refs, deadline);
+  if (verified) verify(session, refs, pinned, deadline);
+  return pinned;
 }
 
 }  // namespace
@@ -137,8 +168,7 @@ std::vector<Result<View>> Client::get_many(std::span<const Ref> refs, const GetO
   Deadline deadline(options.wait);
   std::vector<Result<View>> views;
   views.reserve(refs.size());
-  for (Pinned& pinned : gather(state_->session, refs, deadline)) {
-    if (options.verify) verify(state_->session, refs[views.size()], pinned, deadline);
+  for (Pinned& pinned : gather_as_asked(state_->session, refs, options.verify, deadline)) {
     views.push_back(std::move(pinned).map(to_view));
   }
   return views;
@@ -195,11 +225,10 @@ std::string File::path() const {
 std::vector<Result<File>> Client::open(std::span<const Ref> refs, const GetOptions& options) {
   Deadline deadline(options.wait);
   std::vector<Result<File>> files;
-  for (Pinned& pinned : gather(state_->session, refs, deadline)) {
+  for (Pinned& pinned : gather_as_asked(state_->session, refs, options.verify, deadline)) {
     const Ref& ref = refs[files.size()];
     if (!ref.is_file())
       pinned = fail_for(ref, {ErrorCode::kInvalidArgument, "it was not created as a file"});
-    if (options.verify) verify(state_->session, ref, pinned, deadline);
     files.push_back(std::move(pinned).and_then([&](auto pin) -> Result<File> {
       Result<os::Fd> opened = pin->open_file();
       if (!opened) return fail_for(ref, opened.error());

@@ -22,7 +22,7 @@ class NewObjects {
   // For their checksums to be filled in.
   std::span<Ref> refs() { return refs_; }
 
-  void ask_for_room(std::uint64_t page_size = 0);
+  void ask_for_room(std::uint64_t page_size = 0, wire::Tag scatter = 0);
   // The offsets, good until seal().
   Result<std::span<const wire::Outcome>> wait_for_room(Deadline& deadline);
 

@@ -43,6 +43,7 @@ class Saver {
       : session_(session),
         buffers_(buffers),
         homes_(homes),
+        watch_(session),
         options_(options),
         deadline_(options.wait),
         capacity_(session.capacity()),
@@ -53,6 +54,7 @@ class Saver {
   std::vector<Result<Ref>> run() {
     if (auto possible = check_copies(session_, options_.copies); !possible)
       stopped_ = possible.error();
+    watch_homes();
     while (next_ < order_.size()) {
       const auto before = std::pair(next_, kept_here_);
       Batch batch = next_batch();
@@ -69,6 +71,17 @@ class Saver {
     std::uint64_t bytes = 0;
     std::unique_ptr<NewObjects> objects;
   };
+
+  // So that homes which have failed together cost one timeout, even while there is no room.
+  void watch_homes() {
+    std::vector<Address> others;
+    for (const std::size_t index : order_) {
+      const Address& home = homes_[index];
+      if (home == session_.address() || (!others.empty() && home == others.back())) continue;
+      others.push_back(home);
+    }
+    if (!others.empty()) watch_.send(wire::Scatter{}, others);
+  }
 
   Batch next_batch() {
     Batch batch;
@@ -104,16 +117,16 @@ class Saver {
 
   // False if a home was given up on meanwhile: the batch must then be made again without it.
   bool save(Batch batch) {
-    const std::size_t known_failures = failed_homes_.size();
+    const std::size_t known_failures = failures_;
     while (!sealed_.empty() && sealed_bytes_ + batch.bytes > reserve_) settle_oldest();
-    if (failed_homes_.size() > known_failures) return false;
+    if (failures_ > known_failures) return false;
     if (auto written = write(batch); !written) {
       stopped_ = written.error();
       for (const std::size_t index : batch.indexes) results_[index] = fail(*stopped_);
       return true;
     }
     while (!sealed_.empty() && !sealed_.front().objects->would_wait()) settle_oldest();
-    if (failed_homes_.size() > known_failures) return false;
+    if (failures_ > known_failures) return false;
     batch.objects->seal();
     sealed_bytes_ += batch.bytes;
     sealed_.push_back(std::move(batch));
@@ -125,9 +138,13 @@ class Saver {
     if (const auto ended = sealed_.empty() ? std::nullopt : deadline_.check()) {
       return fail(gave_up(*ended, session_.node()));
     }
-    batch.objects->ask_for_room();
+    batch.objects->ask_for_room(0, watch_.tag());
     const auto offsets = batch.objects->wait_for_room(deadline_);
     if (!offsets) return fail(offsets.error());
+    if (const Failure& failure = offsets->front().failure) {
+      give_up_on(failure.node, not_sent(failure));
+      return {};
+    }
     ObjectWriter writer(session_.memory());
     for (std::size_t i = 0; i < batch.indexes.size(); ++i) {
       batch.objects->refs()[i].checksum =
@@ -136,13 +153,18 @@ class Saver {
     return writer.finish();
   }
 
+  void give_up_on(const Address& home, const Error& error) {
+    failed_homes_.try_emplace(home, error);
+    ++failures_;
+  }
+
   void settle_oldest() {
     Batch& batch = sealed_.front();
     std::vector<Result<Ref>> saved = batch.objects->wait_until_saved(deadline_);
     for (std::size_t i = 0; i < saved.size(); ++i) {
       const std::size_t index = batch.indexes[i];
       if (!saved[i] && saved[i].error().code == ErrorCode::kNodeUnreachable) {
-        failed_homes_.try_emplace(homes_[index], saved[i].error());
+        give_up_on(homes_[index], saved[i].error());
       }
       if (!saved[i] && saved[i].error().code == ErrorCode::kStoreFull) {
         const std::uint64_t bytes = Layout(buffers_[index].size()).footprint();
@@ -159,6 +181,7 @@ class Saver {
   Session& session_;
   std::span<const Bytes> buffers_;
   std::span<const Address> homes_;
+  Call watch_;
   const PutOptions& options_;
   Deadline deadline_;
   std::uint64_t capacity_;
@@ -172,6 +195,7 @@ class Saver {
 
   std::optional<Error> stopped_;
   Map<Address, Error> failed_homes_;
+  std::size_t failures_ = 0;                                  // A home may fail more than once.
   Map<Address, std::pair<std::uint64_t, Error>> full_homes_;  // With the least that did not fit.
   std::vector<Result<Ref>> results_;
 };

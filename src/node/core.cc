@@ -100,6 +100,7 @@ void Core::flush() {
   const Time now = transfer_.context.now;
   if (metronome_.take_tick(now)) {
     for (const PeerId peer : transfer_.tick()) on_reset(peer, Cause::kSilent);
+    for (Ticking& request : tools_.ticking) request.tick();
   }
   do {
     deliver_to_self();

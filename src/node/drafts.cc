@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/refusal.h"
+#include "node/scatter.h"
 
 namespace plasmid {
 
@@ -10,6 +11,7 @@ Drafts::Drafts(Worker& worker, wire::Tag tag, const wire::In<wire::Allocate>& al
     : Request(worker, tag),
       sizes_(allocate.items.begin(), allocate.items.end()),
       alignment_(std::max(allocate.page_size, kGranule)),
+      scatter_(allocate.scatter),
       staged_(allocate.staged != 0),
       are_files_(allocate.files != 0) {
   for (const std::uint64_t size : sizes_) {
@@ -24,6 +26,8 @@ std::uint64_t Drafts::footprint(std::uint64_t size) const {
 }
 
 void Drafts::start() {
+  auto* scatter = worker_.find_request<Scatter>(scatter_);
+  if (scatter != nullptr && !scatter->add(*this)) return;
   if (needed_ > transfer_.store.capacity()) return reject_as_full(needed_);
   // The seal is where each object is held to the quota. This spares writing one that cannot be.
   const std::uint64_t least = sizes_.empty() ? 0 : std::ranges::min(sizes_);
@@ -77,6 +81,16 @@ bool Drafts::has_file_at(std::uint64_t offset) const {
   return are_files_ && std::ranges::any_of(spaces_, [&](const Space& space) {
            return space.extent().offset == offset;
          });
+}
+
+void Drafts::refuse(const Failure& failure) {
+  ListHook<Claim>::unlink();
+  reply<wire::Done>(std::vector(sizes_.size(), wire::Outcome{0, failure}));
+}
+
+Ticks Drafts::since() const {
+  const auto* scatter = worker_.find_request<Scatter>(scatter_);
+  return scatter != nullptr ? scatter->since() : transfer_.context.ticks;
 }
 
 bool Drafts::give_up() {

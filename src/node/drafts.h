@@ -11,7 +11,7 @@
 
 namespace plasmid {
 
-class Drafts final : public Request, public Claim {
+class Drafts final : public Request, public Claim, public ListHook<Drafts> {
  public:
   static bool is_page_size(std::uint64_t size) { return size % kGranule == 0 && size <= kMiB; }
 
@@ -20,6 +20,11 @@ class Drafts final : public Request, public Claim {
   void start() override;
   Taken try_take() override;
   bool give_up() override;
+
+  bool waits_for_room() const { return ListHook<Claim>::is_linked(); }
+  void refuse(const Failure& failure);
+  // When the call that they are for began.
+  Ticks since() const;
 
   // Whole copies that are not visible yet. Nothing if the refs are not those of these drafts.
   std::optional<std::vector<Pin>> seal(std::span<const Ref> refs);
@@ -33,6 +38,7 @@ class Drafts final : public Request, public Claim {
 
   std::vector<std::uint64_t> sizes_;
   std::uint64_t alignment_;
+  wire::Tag scatter_;
   bool staged_;
   bool are_files_;
   std::uint64_t needed_ = 0;

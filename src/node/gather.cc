@@ -9,7 +9,10 @@ namespace plasmid {
 // The gather counts as unsettled itself until every read has begun.
 Gather::Gather(Worker& worker, wire::Tag tag, std::span<const Ref> refs)
     : Request(worker, tag), reads_(refs.size()), unsettled_(refs.size() + 1) {
-  for (std::size_t i = 0; i < refs.size(); ++i) reads_[i].ref = refs[i];
+  for (std::size_t i = 0; i < refs.size(); ++i) {
+    reads_[i].ref = refs[i];
+    reads_[i].since = transfer_.context.ticks;
+  }
 }
 
 void Gather::start() {
@@ -25,7 +28,21 @@ void Gather::start() {
     reject(no_room(worker_.tools(), needed, for_files));
   } else {
     transfer_.admission.submit_for_worker(*this, needed);
+    waits_for_room_ = Claim::is_linked();
+    look_out();
   }
+}
+
+void Gather::look_out() {
+  if (!waits_for_room_) return;
+  for (Read& read : reads_) read.look_out(*this);
+}
+
+void Gather::on_settled(Read& /*read*/) {
+  count_settled();
+  if (!waits_for_room_ || unsettled_ > 1) return;
+  Claim::unlink();  // Each has failed.
+  count_settled();
 }
 
 // Looking for refs that are named twice is worth its cost only if it could change the answer.
@@ -45,12 +62,18 @@ std::uint64_t Gather::bytes_without_room(std::uint64_t exact_above) const {
 
 Taken Gather::try_take() {
   // What is here is pinned first, so that making room for the rest cannot evict it.
-  for (Read& read : reads_) read.copy = transfer_.store.pin(read.ref.id);
+  for (Read& read : reads_) {
+    if (!read.failure) read.copy = transfer_.store.pin(read.ref.id);
+  }
   if (Taken taken = take_room(); !taken) {
     for (Read& read : reads_) read.copy = {};
+    look_out();
     return taken;
   }
-  for (Read& read : reads_) read.begin(*this);
+  waits_for_room_ = false;
+  for (Read& read : reads_) {
+    if (!read.failure) read.begin(*this);
+  }
   count_settled();
   return {};
 }
@@ -61,12 +84,14 @@ Taken Gather::take_room() {
   is_lone_ = needed <= kLargestLoneRead;
   if (needed > store.obtainable()) return short_of_bytes(needed - store.obtainable());
   for (Read& read : reads_) {
-    if (!read.take_room(store)) return short_of_holes(needed, store.footprint(read.ref));
+    if (read.failure || read.take_room(store)) continue;
+    return short_of_holes(needed, store.footprint(read.ref));
   }
   return {};
 }
 
 bool Gather::give_up() {
+  waits_for_room_ = false;
   reject_as_full(bytes_without_room(0));
   return true;
 }

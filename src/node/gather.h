@@ -21,15 +21,17 @@ class Gather final : public Request, public Claim, private Reader {
  private:
   Transfer& transfer() override { return transfer_; }
   Lane lane_for_small() const override { return is_lone_ ? Lane::kLoneReads : Lane::kSmallReads; }
-  void on_settled(Read& /*read*/) override { count_settled(); }
+  void on_settled(Read& read) override;
 
   std::uint64_t bytes_without_room(std::uint64_t exact_above) const;
   Taken take_room();
+  void look_out();
   void count_settled();
 
   std::vector<Read> reads_;
   std::size_t unsettled_;
   bool is_lone_ = false;
+  bool waits_for_room_ = false;
 };
 
 }  // namespace plasmid

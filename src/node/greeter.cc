@@ -71,7 +71,7 @@ void Greeter::advance(Greeting& greeting, bool readable) {
 void Greeter::end(Greeting& greeting, Cause failure) {
   const bool dialed = greeting.dialed.has_value();
   Greeted greeted{greeting.dialed.value_or(greeting.handshake.dialer()), std::move(greeting.socket),
-                  std::move(greeting.handshake.outbox())};
+                  std::move(greeting.handshake.outbox()), greeting.age};
   if (dialed) {
     dials_.erase(greeted.peer);
   } else {

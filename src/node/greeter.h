@@ -23,6 +23,7 @@ class Greeter {
     Address peer;
     os::PolledFd socket;
     Buffer proof;  // For a connection that this node dialed: to be sent before anything else.
+    Ticks age;
   };
 
   class Host {

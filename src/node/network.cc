@@ -56,7 +56,7 @@ void Network::on_greeted(Greeter::Greeted greeted) {
     reset(peer, Cause::kReset);
   }
   greeter_.hang_up(greeted.peer);
-  peers().on_heard(peer);
+  peers().on_connected(peer, greeted.age);
   link_to_flush(peer).attach(std::move(greeted.socket), std::move(greeted.proof));
 }
 

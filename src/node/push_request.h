@@ -11,10 +11,11 @@ namespace plasmid {
 // its worker. The others do not, since their objects would not.
 class PushRequest final : public Request {
  public:
-  PushRequest(Worker& worker, wire::Tag tag, std::vector<PushOrder::Item> items, wire::Keep keep)
+  PushRequest(Worker& worker, wire::Tag tag, std::vector<PushOrder::Item> items, wire::Keep keep,
+              Ticks since)
       : Request(worker, tag),
-        order_(
-            std::make_shared<PushOrder>(PushOrder{std::move(items), [this] { answer(); }, keep})) {}
+        order_(std::make_shared<PushOrder>(
+            PushOrder{std::move(items), [this] { answer(); }, keep, since})) {}
 
   ~PushRequest() override {
     order_->on_done = [] {};

@@ -7,11 +7,29 @@ bool Read::take_room(Store& store) {
   return copy && (!needs_room() || store.find_room_for(copy));
 }
 
+void Read::look_out(Reader& reader) {
+  if (failure || FetchWaiter::is_linked()) return;
+  reader_ = &reader;
+  Transfer& transfer = reader.transfer();
+  is_looking_out_ = true;
+  OwnerWatch::unlink();
+  if (transfer.store.find(ref.id) == nullptr) return transfer.fetcher.scout(ref, *this, since);
+  transfer.leases.watch(*this, ref.id.owner, ref.owner_node, since);
+}
+
+void Read::stop_looking_out() {
+  if (!std::exchange(is_looking_out_, false)) return;
+  FetchWaiter::stop_waiting();
+  OwnerWatch::unlink();
+}
+
 void Read::begin(Reader& reader) {
   reader_ = &reader;
   Transfer& transfer = reader.transfer();
-  began_ = transfer.context.ticks;
-  if (!copy->matches(ref)) {
+  stop_looking_out();
+  if (transfer.context.has_waited_out(since) && transfer.leases.is_given_up(ref.id.owner)) {
+    settle(transfer.leases.blame(ref.id.owner));
+  } else if (!copy->matches(ref)) {
     settle({ErrorCode::kInvalidArgument, Cause::kWrongRef, transfer.context.settings.self});
   } else if (!transfer.store.prepare(*copy)) {
     settle({ErrorCode::kStoreFull, Cause::kNoDescriptors, transfer.context.settings.self});
@@ -21,7 +39,7 @@ void Read::begin(Reader& reader) {
     on_fetched({});
   } else {
     const Lane lane = copy->layout().is_small() ? reader.lane_for_small() : Lane::kLargeReads;
-    transfer.fetcher.fetch(ref, copy, ref.home, lane, *this);
+    transfer.fetcher.fetch(ref, copy, ref.home, lane, *this, since);
   }
 }
 
@@ -51,6 +69,7 @@ Taken Read::try_take() {
     return {};
   }
   copy = {};
+  look_out(*reader_);
   return short_of_room(store, ref);
 }
 
@@ -62,14 +81,17 @@ bool Read::give_up() {
 void Read::on_fetched(const Failure& result) {
   Transfer& transfer = reader_->transfer();
   if (result) return settle(result);
+  if (is_looking_out_) return look_out(*reader_);
   if (copy->dropped == ErrorCode::kObjectCorrupt) return begin_again();
   if (copy->is_dropped()) return settle(why_dropped(*copy, ref, transfer.context.settings.self));
   transfer.leases.publish(copy, ref.owner_node);
   if (transfer.leases.is_fresh(*copy)) return settle({});
-  transfer.leases.await_renewal(*this, ref.id.owner, ref.owner_node, began_);
+  transfer.leases.await_renewal(*this, ref.id.owner, ref.owner_node, since);
 }
 
 void Read::settle(const Failure& result) {
+  stop_looking_out();
+  if (result) Claim::unlink();
   failure = result;
   if (failure) copy = {};
   reader_->on_settled(*this);

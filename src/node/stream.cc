@@ -8,11 +8,17 @@ namespace {
 // The worker can have as much again in its hands.
 constexpr std::uint64_t kMostAhead = 256 * kMiB;
 constexpr std::size_t kMostObjectsAhead = 8192;
+constexpr std::size_t kMostLookedOutFor = 256;
 
 }  // namespace
 
 Stream::Stream(Worker& worker, wire::Tag tag, std::span<const Ref> refs)
     : Request(worker, tag), refs_(refs.begin(), refs.end()) {}
+
+void Stream::start() {
+  for (const Ref& ref : refs_) vigil_.add_object(ref);
+  note_change();
+}
 
 bool Stream::on_next() {
   note_change();
@@ -20,11 +26,15 @@ bool Stream::on_next() {
 }
 
 void Stream::on_settled(Read& read) {
-  settled_.push_back(&read);
   note_change();
+  if (reads_.contains(&read)) settled_.push_back(&read);
 }
 
 void Stream::flush() {
+  while (!upcoming_.empty() && upcoming_.front()->failure) {
+    ListHook<Claim>::unlink();
+    settled_.push_back(&track_next());
+  }
   if (ListHook<Claim>::is_linked()) return;
   if (is_asked_ && !settled_.empty()) answer();
   if (begun_ == refs_.size()) return;
@@ -32,18 +42,37 @@ void Stream::flush() {
     if (transfer_.admission.is_clear_for(Admission::Rank::kWorker)) read_ahead();
   } else if (next_footprint() > transfer_.store.capacity()) {
     fail_next(Cause::kNeverFits);
+  } else if (full_at_ == transfer_.store.releases()) {
+    if (!try_take()) fail_next(Cause::kNoRoom);
   } else {
     transfer_.admission.submit(*this, Admission::Rank::kWorker);
+    look_out();
   }
+}
+
+Read& Stream::read_at(std::size_t offset) {
+  if (offset == upcoming_.size()) {
+    Read& read = *upcoming_.emplace_back(std::make_unique<Read>());
+    read.ref = refs_[begun_ + offset];
+    read.since = vigil_.since();
+  }
+  return *upcoming_[offset];
+}
+
+void Stream::look_out() {
+  if (!ListHook<Claim>::is_linked()) return;
+  const std::size_t count = std::min(refs_.size() - begun_, kMostLookedOutFor);
+  for (std::size_t offset = 0; offset < count; ++offset) read_at(offset).look_out(*this);
 }
 
 Taken Stream::try_take() {
   const Taken taken = begin_next();
-  if (taken) read_ahead();
+  taken ? read_ahead() : look_out();
   return taken;
 }
 
 bool Stream::give_up() {
+  full_at_ = transfer_.store.releases();
   fail_next(Cause::kNoRoom);
   return true;
 }
@@ -61,23 +90,25 @@ void Stream::read_ahead() {
 }
 
 Taken Stream::begin_next() {
-  Store& store = transfer_.store;
-  auto read = std::make_unique<Read>();
-  read->ref = refs_[begun_];
-  if (read->take_room(store)) {
-    track(std::move(read)).begin(*this);
-    return {};
+  Read& read = read_at(0);
+  if (read.failure) {
+    on_settled(track_next());
+  } else if (read.take_room(transfer_.store)) {
+    track_next().begin(*this);
+  } else {
+    read.copy = {};
+    return short_of_room(transfer_.store, read.ref);
   }
-  return short_of_room(store, refs_[begun_]);
+  return {};
 }
 
 void Stream::fail_next(Cause cause) {
-  Read& read = track(std::make_unique<Read>());
-  read.failure = {ErrorCode::kStoreFull, cause, transfer_.context.settings.self};
-  on_settled(read);
+  read_at(0).fail(*this, {ErrorCode::kStoreFull, cause, transfer_.context.settings.self});
 }
 
-Read& Stream::track(std::unique_ptr<Read> read) {
+Read& Stream::track_next() {
+  std::unique_ptr<Read> read = std::move(upcoming_.front());
+  upcoming_.pop_front();
   Read& tracked = *read;
   bytes_ += next_footprint();
   reads_.emplace(&tracked, Tracked{std::move(read), begun_++});

@@ -3,10 +3,12 @@
 // object, so any number of streams get through any store.
 #pragma once
 
+#include <deque>
 #include <span>
 #include <vector>
 
 #include "node/read.h"
+#include "node/vigil.h"
 #include "node/worker.h"
 
 namespace plasmid {
@@ -15,7 +17,7 @@ class Stream final : public Request, public Claim, public Deferred, private Read
  public:
   Stream(Worker& worker, wire::Tag tag, std::span<const Ref> refs);
 
-  void start() override { note_change(); }
+  void start() override;
   Taken try_take() override;
   bool give_up() override;
 
@@ -31,8 +33,10 @@ class Stream final : public Request, public Claim, public Deferred, private Read
 
   std::uint64_t next_footprint() const { return transfer_.store.footprint(refs_[begun_]); }
   Taken begin_next();
+  Read& read_at(std::size_t offset);
+  void look_out();
   void fail_next(Cause cause);
-  Read& track(std::unique_ptr<Read> read);
+  Read& track_next();
   void read_ahead();
   void answer();
 
@@ -42,10 +46,15 @@ class Stream final : public Request, public Claim, public Deferred, private Read
   };
 
   std::vector<Ref> refs_;
+  Vigil vigil_{transfer_};
   std::size_t begun_ = 0;
+  std::deque<std::unique_ptr<Read>>
+      upcoming_;                     // From there on. Several, once it has waited for room.
   Map<const Read*, Tracked> reads_;  // Begun and not handed over.
   std::uint64_t bytes_ = 0;          // Of those.
   std::vector<Read*> settled_;
+  // The count of releases when it last gave up on room. Until the next, it need not wait again.
+  std::optional<std::uint64_t> full_at_;
   bool is_asked_ = true;
 };
 

@@ -8,6 +8,7 @@
 #include "node/gather.h"
 #include "node/push_request.h"
 #include "node/refusal.h"
+#include "node/scatter.h"
 #include "node/stream.h"
 #include "node/throttle.h"
 #include "wire/backlog.h"
@@ -61,6 +62,9 @@ bool Worker::on_request(const wire::Message& message) {
                    start<Drafts>(allocate.tag, allocate);
           },
           [&](const wire::Allot& allot) { on_allot(allot); },
+          [&](const wire::In<wire::Scatter>& scatter) {
+            return start<Scatter>(scatter.tag, scatter.items);
+          },
           [&](const wire::In<wire::Seal>& seal) { return on_seal(seal); },
           [&](const wire::In<wire::Get>& get) { return start<Gather>(get.tag, get.items); },
           [&](const wire::In<wire::Stream>& stream) {
@@ -121,7 +125,8 @@ bool Worker::start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wir
   std::vector<PushOrder::Item> items;
   items.reserve(refs.size());
   for (const Ref& ref : refs) items.push_back({ref, to});
-  return !items.empty() && start<PushRequest>(tag, std::move(items), keep);
+  return !items.empty() &&
+         start<PushRequest>(tag, std::move(items), keep, tools_.transfer.context.ticks);
 }
 
 void Worker::on_drain(const wire::Drain& drain) {
@@ -160,9 +165,10 @@ void Worker::on_allot(const wire::Allot& allot) {
 
 bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
   Transfer& transfer = tools_.transfer;
-  auto* drafts = dynamic_cast<Drafts*>(find_stable(requests_, seal.tag));
+  auto* drafts = find_request<Drafts>(seal.tag);
   std::optional<std::vector<Pin>> copies = drafts ? drafts->seal(seal.items) : std::nullopt;
   if (!copies) return false;
+  const Ticks since = drafts->since();
   requests_.erase(seal.tag);
 
   const Address& self = transfer.context.settings.self;
@@ -181,7 +187,7 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
     items.push_back({ref, transfer.peers.id_of(ref.home), std::move(copy)});
     holders_.insert(items.back().to);
   }
-  return start<PushRequest>(seal.tag, std::move(items), wire::Keep::kScattered);
+  return start<PushRequest>(seal.tag, std::move(items), wire::Keep::kScattered, since);
 }
 
 bool Worker::refuse_if_draining(wire::Tag tag, std::size_t objects) {
@@ -224,7 +230,7 @@ bool Worker::on_adopt(const wire::Adopt& adopt) {
 }
 
 bool Worker::on_open(const wire::Open& open) {
-  const auto* drafts = dynamic_cast<Drafts*>(find_stable(requests_, open.draft));
+  const auto* drafts = find_request<Drafts>(open.draft);
   const bool is_draft = drafts != nullptr && drafts->has_file_at(open.offset);
   const Lent* lent = find_in(lent_, open.offset);
   if (!is_draft && (lent == nullptr || !lent->copy->is_file)) return false;
@@ -233,7 +239,7 @@ bool Worker::on_open(const wire::Open& open) {
 }
 
 bool Worker::on_next(wire::Tag tag) {
-  auto* stream = dynamic_cast<Stream*>(find_stable(requests_, tag));
+  auto* stream = find_request<Stream>(tag);
   return stream != nullptr && stream->on_next();
 }
 

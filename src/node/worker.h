@@ -37,6 +37,15 @@ class Deferred : public ListHook<Deferred> {
   ~Deferred() = default;
 };
 
+// A request that looks at each tick for what has fallen silent.
+class Ticking : public ListHook<Ticking> {
+ public:
+  virtual void tick() = 0;
+
+ protected:
+  ~Ticking() = default;
+};
+
 // What all of a node's workers share.
 struct WorkerTools {
   Transfer& transfer;
@@ -48,6 +57,7 @@ struct WorkerTools {
   List<Deferred> deferred{};
   List<Deferred> throttles{};  // Flushed at every round, until they leave.
   Allotments allotments{transfer};
+  List<Ticking> ticking{};
 };
 
 // A call that has not been answered yet. Destroying it undoes what it holds.
@@ -119,6 +129,10 @@ class Worker {
   WorkerTools& tools() { return tools_; }
   Buffer& outbox() { return tools_.links.outbox(id_); }
 
+  template <class Kind>
+  Kind* find_request(wire::Tag tag) const {
+    return dynamic_cast<Kind*>(find_stable(requests_, tag));
+  }
   void on_answered(wire::Tag tag);
   // Keeps the pin until the worker releases the offset that this returns.
   std::uint64_t lend(Pin copy);

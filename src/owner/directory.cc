@@ -104,8 +104,8 @@ void Directory::on_report(const wire::In<wire::Report>& report) {
   wire::append(outbox_, wire::Confirm{report.route, report.round, renews ? 1U : 0U}, freed);
 }
 
-// A fetch is told of every node that might have a copy, since it may reach one that this owner
-// cannot. That it has to ask is a reason to check on the primaries.
+// A fetch is also told of holders that this owner takes for dead, since it may reach them. That it
+// has to ask is a reason to check on the primaries.
 void Directory::on_locate(const wire::Locate& locate) {
   wire::Located answer{locate.route, locate.tag, locate.number, wire::Fate::kFreed};
   std::vector<Address> chosen;
@@ -114,14 +114,16 @@ void Directory::on_locate(const wire::Locate& locate) {
     const bool for_fetch = locate.tag == 0;
     const std::size_t count = record->locations.size();
     const std::size_t wanted = std::min({count, locate.limit, wire::kMostItems});
-    answer.unnamed = count - wanted;
     const std::size_t first = wanted < count ? random_.below(count) : 0;
     for (std::size_t i = 0; i < count; ++i) {
       const Location& location = record->locations[(first + i) % count];
       const bool kept = location.role() == Role::kKept;
       if (for_fetch && kept) holders_.check(location.holder());
-      const bool credible = kept || (location.has_copy() && !holders_.is_down(location.holder()));
-      if (chosen.size() < wanted && (for_fetch || credible)) {
+      if (!location.has_copy()) continue;
+      if (!for_fetch && !kept && holders_.is_down(location.holder())) continue;
+      if (chosen.size() == wanted) {
+        ++answer.unnamed;
+      } else {
         chosen.push_back(holders_.address(location.holder()));
       }
     }

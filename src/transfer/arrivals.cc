@@ -71,7 +71,7 @@ void Arrivals::on_reset(PeerId peer) {
     Interrupted& interrupted = interrupted_.emplace_back();
     interrupted.copy = arrival.copy;
     interrupted.since = context_.ticks;
-    fetcher_.find(arrival.copy->id)->add_waiter(interrupted);
+    fetcher_.find(arrival.copy->id)->add_waiter(interrupted, context_.ticks);
   }
   if (!stream->offers.empty()) --busy_streams_;
   streams_.erase(peer);
@@ -137,7 +137,7 @@ Taken Arrivals::try_start(Arrival& arrival) {
   } else {
     const Address& holder =
         arrival.offer.held != 0 ? peers_.address(arrival.stream.peer) : ref.home;
-    fetcher_.fetch(ref, arrival.copy, holder, Lane::kPushes, arrival);
+    fetcher_.fetch(ref, arrival.copy, holder, Lane::kPushes, arrival, context_.ticks);
   }
   return {};
 }

@@ -28,27 +28,39 @@ Fetch::Fetch(FetchTools& tools, const Ref& ref, Pin copy, Lane lane)
       copy_(std::move(copy)),
       lane_(lane),
       loss_{ErrorCode::kObjectLost, Cause::kNoCopy, ref.home} {
-  tools.leases.watch(*this, ref.id.owner, ref.owner_node);
+  tools.leases.watch(*this, ref.id.owner, ref.owner_node, 0);  // Each waiter has its own time.
   // Whatever a forged ref says, the node that is asked must be the one whose silence is counted.
   ref_.owner_node = tools.peers.address(tools.leases.node_of(ref.id.owner));
-  if (copy_->layout().is_small()) return;
-  swarm_ = std::make_unique<Swarm>(tools, ref, *copy_, sources_, lane);
-  tools.ticking.push_back(*this);
+  if (copy_ && !copy_->layout().is_small()) {
+    swarm_ = std::make_unique<Swarm>(tools, ref, *copy_, sources_, lane);
+  }
+  if (swarm_ || is_scout()) tools.ticking.push_back(*this);
 }
 
-void Fetch::add_waiter(FetchWaiter& waiter) {
+void Fetch::add_waiter(FetchWaiter& waiter, Ticks since) {
   waiter.fetch_ = this;
-  waiter.joined_ = tools_.context.ticks;
+  waiter.since_ = since;
+  if (waiters_.empty() && !is_scout()) {
+    head_start_ = static_cast<std::uint8_t>(std::min(tools_.context.ticks - since, kSuspectAfter));
+  }
   waiters_.push_back(waiter);
 }
 
+void Fetch::take_over_from(Fetch& scout) {
+  search_ = std::move(scout.search_);
+  loss_ = scout.loss_;
+  if (search_) enlist(tools_.ticking, *this);
+  scout.end({});
+}
+
 void Fetch::try_holder(PeerId peer) {
+  if (search_) search_->add_lead(peer);
   if (find_source(sources_, peer) != nullptr) return;
   if (!can_add(peer)) return update_search();
   if (swarm_ || search_ || tools_.peers.is_suspect(peer)) {
     ask(peer);
     // A healthy peer's answer is worth waiting for; if none comes, it will become suspect.
-    if (tools_.peers.is_suspect(peer)) update_search();
+    if (tools_.peers.is_suspect(peer)) update_search(tools_.peers.silence(peer));
     return;
   }
   Source& source = add_source(peer);
@@ -86,8 +98,9 @@ void Fetch::on_holding(PeerId peer, const wire::In<wire::Holding>& holding) {
   const bool relays = swarm_ && holding.holds == wire::Holds::kPart;
   if (search_) whole ? search_->on_claimed(peer) : search_->on_denied(peer);
   if (!whole && !relays) {
-    return lose_source(*source,
-                       {ErrorCode::kObjectLost, Cause::kNoCopy, tools_.peers.address(peer)});
+    lose_source(*source, {ErrorCode::kObjectLost, Cause::kNoCopy, tools_.peers.address(peer)});
+    if (search_) judge_search();
+    return;
   }
   if (swarm_) {
     swarm_->on_holding(*source, holding.holds);
@@ -123,28 +136,33 @@ void Fetch::on_located(const wire::In<wire::Located>& located) {
   if (!search_) return;
   if (located.fate == wire::Fate::kDamaged) loss_.code = ErrorCode::kObjectCorrupt;
   search_->on_located(located);
-  search_->add_lead(pusher_);
   for (const PeerId peer : barred_) search_->on_denied(peer);
-  if (sources_.empty() && search_->is_refuted() && !is_progressing()) return end(loss_);
+  const bool is_refuted = sources_.empty() && search_->is_denied_by_all();
+  if (is_refuted && search_->knows_every_holder() && !is_progressing()) return end(loss_);
   for (const PeerId peer : search_->leads()) ask(peer);
+  judge_search();
 }
 
-void Fetch::on_owner_silent(const Failure& failure) {
+bool Fetch::on_owner_silent(const Failure& failure) {
   give_up(failure);
-  if (has_ended()) return;
-  tools_.leases.watch(*this, ref_.id.owner, ref_.owner_node, waiters_.front().joined_);
+  return !has_ended();
 }
 
+// For a verdict that rests on silence. It goes on for those who have not waited long enough.
 void Fetch::give_up(const Failure& failure) {
   const auto is_due = [&](const FetchWaiter& waiter) {
-    return tools_.context.has_waited_out(waiter.joined_);
+    return tools_.context.has_waited_out(waiter.since_);
   };
-  if (waiters_.empty() || is_due(waiters_.back())) return end(failure);
-  while (is_due(waiters_.front())) take_front(waiters_).on_fetched(failure);
+  if (std::ranges::all_of(waiters_, is_due)) return end(failure);
+  for_each_member(waiters_, [&](FetchWaiter& waiter) {
+    if (!is_due(waiter)) return;
+    waiter.unlink();
+    waiter.on_fetched(failure);
+  });
 }
 
 std::optional<Range> Fetch::choose(Source& source) {
-  if (source.state != Source::State::kReady) return std::nullopt;
+  if (source.state != Source::State::kReady || is_scout()) return std::nullopt;
   std::optional<std::uint32_t> block;
   if (swarm_) {
     block = swarm_->choose(source);
@@ -171,7 +189,7 @@ void Fetch::on_piece(Source& source, std::uint32_t block, std::uint64_t checksum
   if (checksum != layout.expected(tools_.store.bytes(*copy_), ref_.checksum, block)) {
     return on_mismatch(source, block);
   }
-  source.mismatches = setbacks_ = 0;
+  source.mismatches = setbacks_ = head_start_ = 0;
   tools_.store.note_progress(*copy_);
   if (swarm_ && !search_ && vouched > copy_->vouched)
     tools_.leases.note_alive(ref_.id.owner, vouched);
@@ -240,12 +258,12 @@ void Fetch::remove_source(Source& source) {
 }
 
 void Fetch::lose_source(Source& source, const Failure& why) {
-  const Ticks already_waited = tools_.peers.silence(source.peer());
+  const PeerId peer = source.peer();
   const bool was_whole = source.is_whole();
   if (was_whole || why.node == ref_.home || why.code == ErrorCode::kObjectCorrupt) blame(why);
   remove_source(source);
   if (was_whole && ++setbacks_ == kMostSetbacks) return end(loss_);
-  update_search(already_waited);
+  update_search(tools_.peers.silence(peer));
 }
 
 // Corruption is the more telling cause, whatever happens after it.
@@ -268,8 +286,11 @@ void Fetch::update_search(Ticks already_waited) {
   if (std::ranges::any_of(sources_, suffices)) {
     search_.reset();
   } else if (!search_) {
-    search_ = std::make_unique<Search>(ref_, tools_.peers, already_waited);
+    search_ =
+        std::make_unique<Search>(ref_, tools_.peers, std::max<Ticks>(already_waited, head_start_));
     enlist(tools_.ticking, *this);
+    // The owner may not know of these copies.
+    for (const PeerId peer : {tools_.peers.id_of(ref_.home), pusher_}) search_->add_lead(peer);
     for (const Source& source : sources_) {
       if (source.is_whole()) search_->add_lead(source.peer());
     }
@@ -282,19 +303,35 @@ void Fetch::continue_search() {
   for (const PeerId peer : search_->leads()) {
     if (!search_->is_denied(peer)) ask(peer);
   }
-  if (search_->is_exhausted() && !is_progressing()) give_up(loss_);
+  judge_search();
+}
+
+// An owner that fails during the search gets no timeout of its own, only what a holder gets.
+void Fetch::judge_search() {
+  if (is_progressing() || !search_->has_run_out_of_leads()) return;
+  if (search_->knows_every_holder()) return give_up(loss_);
+  const Ticks silence = std::min(search_->unanswered_for(), tools_.leases.silence_of(id().owner));
+  if (silence >= kSilentAfter - kDoubtAfter) give_up(tools_.leases.blame(id().owner));
+}
+
+// No grant tells a scout that the object has been freed, or that its holder no longer has it.
+void Fetch::check_again() {
+  const Ticks silence = sources_.empty() ? 0 : tools_.peers.silence(sources_.front().peer());
+  if (silence >= kPingAfter) return;
+  while (!sources_.empty()) remove_source(sources_.front());
 }
 
 void Fetch::tick() {
   if (search_) continue_search();
   if (has_ended()) return;
   if (swarm_) swarm_->tick();
-  update_search(swarm_ ? swarm_->starved_for() : 0);
-  if (!swarm_ && !search_) ListHook<FetchTools::Ticking>::unlink();
+  if (is_scout() && !search_ && ++scouted_for_ % kSuspectAfter == kBriefly) check_again();
+  update_search(swarm_ ? std::min(swarm_->starved_for(), kDoubtAfter) : 0);
+  if (!swarm_ && !search_ && !is_scout()) ListHook<FetchTools::Ticking>::unlink();
 }
 
 void Fetch::end(const Failure& failure) {
-  if (has_ended()) return;
+  if (std::exchange(has_ended_, true)) return;
   const Pin copy = std::move(copy_);
   for (const Source& source : sources_) unwatch(source);
   if (swarm_) failure ? tools_.seats.announce_gone(ref_.id) : tools_.seats.announce_whole(ref_.id);
@@ -305,11 +342,13 @@ void Fetch::end(const Failure& failure) {
   ListHook<FetchTools::Ticking>::unlink();
   enlist(tools_.finished, *this);
 
-  copy->landed.reset();
-  if (failure) {
-    tools_.store.drop(*copy, failure.code);
-  } else {
-    copy->stage = Copy::Stage::kWhole;
+  if (copy) {
+    copy->landed.reset();
+    if (failure) {
+      tools_.store.drop(*copy, failure.code);
+    } else {
+      copy->stage = Copy::Stage::kWhole;
+    }
   }
   while (!waiters_.empty()) take_front(waiters_).on_fetched(failure);
 }

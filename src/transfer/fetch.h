@@ -3,6 +3,9 @@
 // A fetch has sources. While one of them is whole and answers, it only waits its turn: slow is not
 // dead. Otherwise it searches, asking the owner and every holder that the owner names at once. It
 // is lost only on the owner's word; an owner that says nothing is caught by its lease.
+//
+// A *scout* is a fetch for readers who still wait for room. It takes no bytes, but fails as a fetch
+// would, and as soon.
 #pragma once
 
 #include <cstdint>
@@ -26,7 +29,8 @@ class FetchWaiter : public ListHook<FetchWaiter> {
   FetchWaiter(const FetchWaiter&) = delete;
   FetchWaiter& operator=(const FetchWaiter&) = delete;
 
-  // Without a failure, the copy is whole. It must not destroy any waiter.
+  // Without a failure, the copy is whole, or a fetch has taken over from the scout. It must not
+  // destroy any waiter.
   virtual void on_fetched(const Failure& failure) = 0;
 
   void stop_waiting();
@@ -37,7 +41,7 @@ class FetchWaiter : public ListHook<FetchWaiter> {
  private:
   friend class Fetch;
   Fetch* fetch_ = nullptr;
-  Ticks joined_ = 0;
+  Ticks since_ = 0;
 };
 
 // What all of a node's fetches share.
@@ -56,12 +60,17 @@ class Fetch final : public OwnerWatch,
                     public ListHook<FetchTools::Ticking>,
                     public ListHook<FetchTools::Finished> {
  public:
+  // Without a copy, it is a scout.
   Fetch(FetchTools& tools, const Ref& ref, Pin copy, Lane lane);
 
   const ObjectId& id() const { return ref_.id; }
-  bool has_ended() const { return !copy_; }
+  bool has_ended() const { return has_ended_; }
+  bool is_scout() const { return !copy_; }
   bool has_waiters() const { return !waiters_.empty(); }
-  void add_waiter(FetchWaiter& waiter);
+  // `since` is when its call began to wait, which may have been for something else.
+  void add_waiter(FetchWaiter& waiter, Ticks since);
+  // Ends the scout.
+  void take_over_from(Fetch& scout);
 
   // Starts on a peer that should have a whole copy, without first asking whether it does.
   void try_holder(PeerId peer);
@@ -83,7 +92,7 @@ class Fetch final : public OwnerWatch,
   void on_unreachable(Source& source);
   void on_reset(PeerId peer);
   void on_owner_lost(const Failure& failure) override { end(failure); }
-  void on_owner_silent(const Failure& failure) override;
+  bool on_owner_silent(const Failure& failure) override;
   void on_freed() { end({ErrorCode::kObjectFreed, Cause::kNone, ref_.owner_node}); }
   void tick();
 
@@ -105,9 +114,13 @@ class Fetch final : public OwnerWatch,
   void remove_source(Source& source);
   void lose_source(Source& source, const Failure& why);
   bool is_in_good_hands(const Source& source) const;
-  bool is_progressing() const { return swarm_ && swarm_->starved_for() < kSuspectAfter; }
+  bool is_progressing() const {
+    return swarm_ && copy_->has(copy_->layout().root()) && swarm_->starved_for() < kSuspectAfter;
+  }
   void update_search(Ticks already_waited = 0);
   void continue_search();
+  void judge_search();
+  void check_again();
   void blame(const Failure& why);
   void give_up(const Failure& failure);
 
@@ -115,9 +128,12 @@ class Fetch final : public OwnerWatch,
   Ref ref_;
   Pin copy_;
   Lane lane_;
-  bool granted_ = false;       // The one block of a small object.
-  std::uint8_t setbacks_ = 0;  // Whole sources lost since anything landed.
-  Failure loss_;               // What to say if it comes to that.
+  bool has_ended_ = false;
+  bool granted_ = false;          // The one block of a small object.
+  std::uint8_t setbacks_ = 0;     // Whole sources lost since anything landed.
+  std::uint8_t scouted_for_ = 0;  // Ticks. It may wrap.
+  std::uint8_t head_start_ = 0;   // Ticks that its call had waited before, until anything lands.
+  Failure loss_;                  // What to say if it comes to that.
   PeerId pusher_ = kSelf;
   List<FetchWaiter> waiters_;
   Sources sources_;

@@ -3,11 +3,14 @@
 namespace plasmid {
 
 void Fetcher::fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane lane,
-                    FetchWaiter& waiter) {
+                    FetchWaiter& waiter, Ticks since) {
   auto& fetch = fetches_[ref.id];
-  const bool is_new = !fetch || fetch->has_ended();
-  if (is_new) fetch = pool_.make(tools_, ref, copy, lane);
-  fetch->add_waiter(waiter);
+  const bool is_new = !fetch || fetch->has_ended() || fetch->is_scout();
+  if (is_new) {
+    const auto earlier = std::exchange(fetch, pool_.make(tools_, ref, copy, lane));
+    if (earlier && !earlier->has_ended()) fetch->take_over_from(*earlier);
+  }
+  fetch->add_waiter(waiter, since);
   if (lane == Lane::kPushes) {
     fetch->try_pusher(tools_.peers.id_of(holder));
   } else if (is_new) {
@@ -15,7 +18,20 @@ void Fetcher::fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane
   }
 }
 
+void Fetcher::scout(const Ref& ref, FetchWaiter& waiter, Ticks since) {
+  auto& scout = fetches_[ref.id];
+  const bool is_new = !scout || scout->has_ended();
+  if (is_new) scout = pool_.make(tools_, ref, Pin(), Lane::kSmallReads);
+  scout->add_waiter(waiter, since);
+  if (is_new) scout->try_holder(tools_.peers.id_of(ref.home));
+}
+
 Fetch* Fetcher::find(const ObjectId& id) const {
+  Fetch* fetch = find_fetch_or_scout(id);
+  return fetch == nullptr || fetch->is_scout() ? nullptr : fetch;
+}
+
+Fetch* Fetcher::find_fetch_or_scout(const ObjectId& id) const {
   const auto found = fetches_.find(id);
   return found == fetches_.end() || found->second->has_ended() ? nullptr : found->second.get();
 }

@@ -15,10 +15,13 @@ class Fetcher {
 
   // Starts to fill `copy` from `holder`, or joins the fetch that is filling it.
   // REQUIRES: the copy is arriving, and is not dropped.
-  void fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane lane,
-             FetchWaiter& waiter);
+  void fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane lane, FetchWaiter& waiter,
+             Ticks since);
+  // REQUIRES: the store has no copy.
+  void scout(const Ref& ref, FetchWaiter& waiter, Ticks since);
 
   Fetch* find(const ObjectId& id) const;
+  Fetch* find_fetch_or_scout(const ObjectId& id) const;
 
   // `checksum` is of the bytes that were put at Receiver::place_of(), if there was such a place.
   void on_piece(PeerId peer, const wire::Piece& piece, std::uint64_t checksum);

@@ -181,22 +181,22 @@ void Leases::tick(Lease& lease) {
     return lease.ListHook<Watched>::unlink();
   }
   lease.silence.tick();
+  lease.silence.allow_for(peers_.link_to(lease.node));
   if (lease.silence.is_time_to_ask(kAskAfter)) {
     lease.round ? static_cast<void>(send_report(lease, {})) : start_round(lease);
   }
-  if (lease.silence.length() <= kAskAfter) return lease.wait.reset();
+  if (lease.silence.proof_age() <= kAskAfter) return lease.wait.reset();
   if (!lease.wait) lease.wait.emplace(peers_, lease.node);
-  if (is_given_up(lease)) give_up_on(lease);
+  if (is_given_up(lease.owner)) give_up_on(lease);
 }
 
-// The owner's answers share a link with its node's, so it is not blamed for that link's lag.
-bool Leases::is_given_up(const Lease& lease) const {
-  const Ticks lag = peers_.is_given_up(lease.node) ? 0 : peers_.lag(lease.node);
-  return lease.silence.length() >= kSilentAfter + lag;
+Ticks Leases::silence_of(OwnerId owner) const {
+  const Lease* lease = find_stable(leases_, owner);
+  return lease == nullptr ? 0 : lease->silence.length();
 }
 
 void Leases::give_up_on(Lease& lease) {
-  const Failure failure = peers_.failure(ErrorCode::kOwnerDied, lease.node);
+  const Failure failure = blame(lease.owner);
   for (List<OwnerWatch>* list : {&lease.watches, &lease.renewals}) {
     List<OwnerWatch> due;
     for_each_member(*list, [&](OwnerWatch& watch) {
@@ -204,7 +204,10 @@ void Leases::give_up_on(Lease& lease) {
       watch.unlink();
       due.push_back(watch);
     });
-    while (!due.empty()) take_front(due).on_owner_silent(failure);
+    while (!due.empty()) {
+      OwnerWatch& watch = take_front(due);
+      if (watch.on_owner_silent(failure)) list->push_back(watch);
+    }
   }
 }
 
@@ -220,9 +223,9 @@ void Leases::check(Lease& lease) {
   const bool unused = !lease.is_needed() && !store_.holds_any_of(lease.owner) &&
                       lease.changes.empty() && !lease.round;
   const Time long_ago = context_.now - orphan_time - context_.length_of(peers_.lag(lease.node));
-  const bool is_in_doubt = lease.is_needed() && !is_given_up(lease);
+  const bool is_in_doubt = lease.is_needed() && !is_given_up(lease.owner);
   if (unused || (lease.unanswered_since <= long_ago && !is_in_doubt)) {
-    return end(lease, peers_.failure(ErrorCode::kOwnerDied, lease.node));
+    return end(lease, blame(lease.owner));
   }
   start_round(lease);
   Time orphaned = lease.unanswered_since + orphan_time;

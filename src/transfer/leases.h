@@ -24,8 +24,11 @@ namespace plasmid {
 class OwnerWatch : public ListHook<OwnerWatch> {
  public:
   virtual void on_owner_lost(const Failure& failure) = 0;
-  // It may yet come back. A watch that has reason to wait on can be added again.
-  virtual void on_owner_silent(const Failure& failure) { on_owner_lost(failure); }
+  // It may yet come back. True to wait on, and be called again at each tick of its silence.
+  virtual bool on_owner_silent(const Failure& failure) {
+    on_owner_lost(failure);
+    return false;
+  }
   virtual void on_renewed() {}  // Only after await_renewal().
 
  protected:
@@ -58,6 +61,13 @@ class Leases {
 
   // REQUIRES: that owner is being watched, or a copy of its is visible.
   PeerId node_of(OwnerId owner) const { return leases_.at(owner)->node; }
+
+  Ticks silence_of(OwnerId owner) const;
+  bool is_given_up(OwnerId owner) const { return silence_of(owner) >= kSilentAfter; }
+  // REQUIRES: as node_of().
+  Failure blame(OwnerId owner) const {
+    return peers_.failure(ErrorCode::kOwnerDied, node_of(owner));
+  }
 
   bool is_fresh(const Copy& copy) const;
 
@@ -118,7 +128,6 @@ class Leases {
   std::uint64_t send_report(Lease& lease, std::span<const wire::Reported> changes);
   void finish_round(Lease& lease, bool renews);
   void tick(Lease& lease);
-  bool is_given_up(const Lease& lease) const;
   void give_up_on(Lease& lease);
   void check_by(Lease& lease, Time time);
   void check(Lease& lease);

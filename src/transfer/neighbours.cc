@@ -19,7 +19,11 @@ bool belongs(const std::vector<PeerId>& nearest, PeerId peer) {
 }  // namespace
 
 Neighbours::Neighbours(Peers& peers, Random& random, Sources& sources, const Ref& ref)
-    : peers_(peers), random_(random), sources_(sources), id_(ref.id), home_(peers.id_of(ref.home)) {}
+    : peers_(peers),
+      random_(random),
+      sources_(sources),
+      id_(ref.id),
+      home_(peers.id_of(ref.home)) {}
 
 bool Neighbours::is_member(const Source& source) const {
   return source.peer() != home_ && source.state != Source::State::kTurnedAway;

@@ -46,6 +46,11 @@ void Peers::on_piece(PeerId id, Time granted) {
   at(id).is_mid_piece = false;
 }
 
+void Peers::on_connected(PeerId id, Ticks handshake_age) {
+  at(id).silence.on_connected(handshake_age);
+  on_heard(id);
+}
+
 void Peers::on_pong(PeerId id) {
   Peer& peer = at(id);
   peer.silence.on_answered(++peer.pongs);

@@ -118,6 +118,7 @@ class Peers {
   void on_proof(PeerId id, Time asked) { at(id).silence.on_proof(asked); }
   void on_payload(PeerId id);
   void on_piece(PeerId id, Time granted);
+  void on_connected(PeerId id, Ticks handshake_age);
   void on_pong(PeerId id);
   void on_reset(PeerId id, Cause cause);
 
@@ -132,6 +133,7 @@ class Peers {
   bool is_awaited(PeerId id) const { return at(id).waits > 0; }
   bool holds_credit(PeerId id) const { return at(id).exchanges > 0; }
   Ticks silence(PeerId id) const { return at(id).silence.length(); }
+  const Silence& link_to(PeerId id) const { return at(id).silence; }
   // For how long messages to or from it have been queued behind others.
   Ticks lag(PeerId id) const { return at(id).silence.lag(); }
 

@@ -13,7 +13,6 @@ constexpr std::uint32_t kMostResets = 100;
 }  // namespace
 
 void PushQueues::start(const std::shared_ptr<PushOrder>& order) {
-  order->since = context_.ticks;
   queued_ += order->items.size();
   for (std::size_t index = 0; index < order->items.size(); ++index) {
     const PeerId to = order->items[index].to;
@@ -139,11 +138,13 @@ std::vector<PeerId> PushQueues::tick() {
 // True if there were any.
 bool PushQueues::fail_older_than(Queue& queue, Ticks age) {
   const Failure failure = peers_.failure(ErrorCode::kNodeUnreachable, queue.peer);
-  auto entry = queue.entries.begin();
-  for (; entry != queue.entries.end() && context_.ticks - entry->order->since >= age; ++entry) {
-    settle(*entry, failure);
+  bool any = false;
+  for (Entry& entry : queue.entries) {
+    if (entry.is_settled || context_.ticks - entry.order->since < age) continue;
+    settle(entry, failure);
+    any = true;
   }
-  return entry != queue.entries.begin();
+  return any;
 }
 
 void PushQueues::flush() {

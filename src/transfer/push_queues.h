@@ -30,7 +30,7 @@ struct PushOrder {
   std::vector<Item> items;
   std::function<void()> on_done;  // Not after cancel().
   wire::Keep keep = wire::Keep::kCache;
-  Ticks since = 0;
+  Ticks since = 0;  // When its call began.
   std::size_t settled = 0;
   bool cancelled = false;
 };

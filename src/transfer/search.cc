@@ -5,16 +5,13 @@
 namespace plasmid {
 
 Search::Search(const Ref& ref, Peers& peers, Ticks already_waited)
-    : id_(ref.id),
-      peers_(peers),
-      owner_node_(peers.id_of(ref.owner_node)),
-      age_(std::min(already_waited, kDoubtAfter)) {
+    : id_(ref.id), peers_(peers), owner_node_(peers.id_of(ref.owner_node)), age_(already_waited) {
   ask();
 }
 
 void Search::ask() {
   peers_.send(owner_node_, wire::Locate{{id_.owner}, 0, id_.number, limit_});
-  asked_at_ = age_;
+  asked_at_ = asked_at_.value_or(age_);
 }
 
 void Search::tick() {
@@ -74,15 +71,14 @@ bool Search::has_had_its_time(PeerId peer, const Lead& lead) const {
   return peers_.is_given_up(peer) || (!has_answered && known_for + lead.head_start >= kSilentAfter);
 }
 
-bool Search::is_refuted() const {
-  return knows_every_holder() &&
-         std::ranges::all_of(leads_, [](const auto& entry) { return entry.second.denied; });
+bool Search::is_denied_by_all() const {
+  return std::ranges::all_of(leads_, [](const auto& entry) { return entry.second.denied; });
 }
 
-bool Search::is_exhausted() const {
-  return knows_every_holder() && std::ranges::all_of(leads_, [this](const auto& entry) {
-           return entry.second.denied || has_had_its_time(entry.first, entry.second);
-         });
+bool Search::has_run_out_of_leads() const {
+  return std::ranges::all_of(leads_, [this](const auto& entry) {
+    return entry.second.denied || has_had_its_time(entry.first, entry.second);
+  });
 }
 
 }  // namespace plasmid

@@ -30,10 +30,13 @@ class Search {
   std::vector<PeerId> leads() const;
   bool is_denied(PeerId peer) const { return leads_.at(peer).denied; }
 
-  // The owner has named every holder, and each has denied having a copy...
-  bool is_refuted() const;
-  // ...or has had its time to answer.
-  bool is_exhausted() const;
+  // Then the leads are all that there is to hope for.
+  bool knows_every_holder() const;
+  // For how long the owner has left a question unanswered.
+  Ticks unanswered_for() const { return age_ - asked_at_.value_or(age_); }
+  bool is_denied_by_all() const;
+  // Each lead has denied it, or has had its time to answer.
+  bool has_run_out_of_leads() const;
 
  private:
   static constexpr std::uint64_t kFirstLimit = 4;
@@ -49,7 +52,6 @@ class Search {
   };
 
   void ask();
-  bool knows_every_holder() const;
   bool has_had_its_time(PeerId peer, const Lead& lead) const;
 
   ObjectId id_;

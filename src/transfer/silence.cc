@@ -33,6 +33,11 @@ void Silence::on_reset() {
   queued_since_ = kNever;
 }
 
+void Silence::allow_for(const Silence& link) {
+  length_ =
+      std::min(length_, std::max(proof_age_ - std::min(proof_age_, link.lag()), link.length_));
+}
+
 void Silence::on_proof(Time asked) {
   proof_age_ = std::min(proof_age_, context_.ticks_since(asked));
   length_ = std::min(length_, proof_age_);

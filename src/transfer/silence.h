@@ -9,6 +9,7 @@
 // a later question is open, that question is queued behind them, and the wait is no silence.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -21,6 +22,7 @@ class Silence {
   explicit Silence(const Context& context) : context_(context) {}
 
   Ticks length() const { return length_; }
+  Ticks proof_age() const { return proof_age_; }
   // By how much more than that the last proof is old, because answers are queued.
   Ticks lag() const { return proof_age_ - length_; }
 
@@ -35,6 +37,12 @@ class Silence {
   void on_answered(std::uint64_t question);
   // The open questions have been lost.
   void on_reset();
+
+  // Those asked since have been queued behind a handshake of this age.
+  void on_connected(Ticks age) { length_ = std::min(length_, age); }
+
+  // For an owner, whose answers share a link with its node's and so lag as much.
+  void allow_for(const Silence& link);
 
   // An answer to some other question, which was sent then.
   void on_proof(Time asked);

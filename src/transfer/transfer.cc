@@ -49,7 +49,8 @@ bool Transfer::on_peer_message(PeerId peer, const wire::Message& message) {
       [&](const wire::Unwatch& unwatch) { seats.on_unwatch(peer, unwatch.object); },
       [&](const wire::More& more) { seats.on_more(peer, more.object); },
       [&](const wire::In<wire::Holding>& holding) {
-        if (Fetch* fetch = fetcher.find(holding.object)) fetch->on_holding(peer, holding);
+        if (Fetch* fetch = fetcher.find_fetch_or_scout(holding.object))
+          fetch->on_holding(peer, holding);
       },
       [&](const wire::In<wire::Have>& have) {
         if (Fetch* fetch = fetcher.find(have.object)) fetch->on_have(peer, have);
@@ -80,7 +81,7 @@ bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
         peers.send(peer, wire::Dropped{{drop.route.owner}, drop.batch});
       },
       [&](const wire::In<wire::Located>& located) {
-        Fetch* fetch = fetcher.find({located.route.owner, located.number});
+        Fetch* fetch = fetcher.find_fetch_or_scout({located.route.owner, located.number});
         if (fetch != nullptr) fetch->on_located(located);
       },
       [&](const wire::OwnerGone& gone) { leases.on_owner_gone(peer, gone.owner); },

@@ -80,6 +80,11 @@ Error describe(const Failure& failure, const ObjectId& object) {
                                     failure.node.to_string(), explain(failure.cause))};
 }
 
+Error not_sent(const Failure& failure) {
+  return {failure.code, fmt::format("nothing could be sent to {}: {}", failure.node.to_string(),
+                                    explain(failure.cause))};
+}
+
 Error never_fits(std::uint64_t needed, std::string_view node, std::uint64_t capacity) {
   return {
       ErrorCode::kStoreFull,

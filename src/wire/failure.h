@@ -48,6 +48,8 @@ struct Failure {
 // In words, with what to do about it where there is something.
 std::string_view explain(Cause cause);
 Error describe(const Failure& failure, const ObjectId& object);
+// For objects that have no ids yet.
+Error not_sent(const Failure& failure);
 Error never_fits(std::uint64_t needed, std::string_view node, std::uint64_t capacity);
 
 }  // namespace plasmid

@@ -39,6 +39,14 @@ struct Allocate {
   std::uint64_t page_size;   // If not zero, each draft gets whole pages of this size to itself.
   std::uint32_t staged = 0;  // Not zero: some are only passing through, to homes elsewhere.
   std::uint32_t files = 0;   // Not zero: each gets a file of its own.
+  Tag scatter = 0;           // That they are part of. Done may then blame one of its nodes instead.
+};
+
+// Items: where the batches that follow will go. It is never answered, and lasts until Cancel.
+struct Scatter {
+  static constexpr std::uint32_t kKind = 170;
+  using Item = Address;
+  Tag tag;
 };
 
 // Items: a ref for each draft. Done comes once each is on the node that its ref calls home.
@@ -198,8 +206,8 @@ struct Stats {
 
 // In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
 using RequestKinds =
-    Kinds<Ping, Allot, Allocate, Seal, Get, Release, Push, Cancel, Contains, AskProgress, Close,
-          Doubt, Locate, Free, Stream, Next, Adopt, Open, Throttle>;
+    Kinds<Ping, Allot, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Contains, AskProgress,
+          Close, Doubt, Locate, Free, Stream, Next, Adopt, Open, Throttle>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain, AskNumbers>;
 using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats>;
 

@@ -185,6 +185,47 @@ def test_a_scatter_from_a_nearly_full_store_waits_for_a_failed_node_only_once(st
     assert healthy.get_many(raised.value.results[1::2]) == [bytes(MIB)] * 12
 
 
+def test_a_long_scatter_waits_one_timeout_for_all_its_failed_nodes(start_testbed):
+    testbed = start_testbed(4)
+    sender = testbed.connect(0)
+    for victim in (1, 2, 3):
+        testbed.strike(victim, "frozen")
+    with raises_in_time(plasmid.NodeUnreachable, testbed):
+        sender.scatter([bytes(MIB)] * 72, [node.name for node in testbed.nodes[1:]] * 24)
+
+
+@pytest.mark.parametrize("victim", [1, 2], ids=["owner", "holder"])
+@pytest.mark.parametrize("call", ["get", "stream", "scatter"])
+def test_a_call_that_waits_for_room_hears_of_a_failure_in_time(start_testbed, call, victim):
+    testbed = start_testbed(3, full_timeout="60s")
+    store, owner = testbed.connect(0), testbed.connect(1)
+    refs = owner.scatter([bytes(8 * MIB)] * 3, [testbed.nodes[2].name] * 3)
+    store.put(bytes(60 * MIB))
+    calls = {
+        "get": lambda: store.get_many(refs),
+        "stream": lambda: read_to_the_end(store.stream(refs)),
+        "scatter": lambda: store.scatter([bytes(8 * MIB)], [testbed.nodes[victim].name]),
+    }
+    lost = plasmid.OwnerDied if victim == 1 else plasmid.ObjectLost
+    testbed.strike(victim, "frozen")
+    with raises_in_time(plasmid.NodeUnreachable if call == "scatter" else lost, testbed):
+        calls[call]()
+
+
+def read_to_the_end(stream) -> None:
+    """Raises the last error, if there was any."""
+    errors = []
+    while True:
+        try:
+            next(stream)
+        except plasmid.Error as error:
+            errors.append(error)
+        except StopIteration:
+            break
+    if errors:
+        raise errors[-1]
+
+
 @pytest.mark.parametrize("fault", ["killed", "frozen"])
 @pytest.mark.parametrize("call", ["put", "get", "free", "push", "stats"])
 def test_a_workers_own_node_failing_is_not_taken_for_an_owners_death(start_testbed, fault, call):

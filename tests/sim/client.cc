@@ -68,17 +68,30 @@ void Client::save(const std::vector<NewObject>& objects, Saving saving, OnSaved 
 void Client::allocate(const std::vector<Ref>& refs, std::uint64_t copies, const OnSaved& on_saved) {
   std::vector<std::uint64_t> sizes;
   for (const Ref& ref : refs) sizes.push_back(ref.size);
+  std::vector<Address> others;
+  for (const Ref& ref : refs) {
+    if (ref.home != address_of(node_)) others.push_back(ref.home);
+  }
+  const wire::Tag scatter = others.empty() ? 0 : next_tag_++;
+  if (scatter != 0) wire::append(outbox(), wire::Scatter{scatter}, others);
+  const auto end_scatter = [=, this] { wire::append(outbox(), wire::Cancel{scatter}); };
   const wire::Tag tag = next_tag_;
-  expect({[=, this](Outcomes offsets) {
-    const std::vector<Object*> sealed = write(refs, offsets);
-    replies_[tag] = expect_saved(sealed, copies, on_saved);
-    wire::append(outbox(), wire::Seal{tag}, refs_of(sealed));
-  }});
-  const bool staged =
-      std::ranges::any_of(refs, [&](const Ref& ref) { return ref.home != address_of(node_); });
+  const auto on_offsets = [=, this](Outcomes offsets) {
+    if (const Failure& failure = offsets.front().failure) {
+      std::vector<Ref> rest = refs;
+      std::erase_if(rest, [&](const Ref& ref) { return ref.home == failure.node; });
+      if (!rest.empty()) allocate(rest, copies, on_saved);
+    } else {
+      const std::vector<Object*> sealed = write(refs, offsets);
+      replies_[tag] = expect_saved(sealed, copies, on_saved);
+      wire::append(outbox(), wire::Seal{tag}, refs_of(sealed));
+    }
+    end_scatter();
+  };
+  expect({on_offsets, end_scatter});
   wire::append(outbox(),
-               wire::Allocate{tag, run_.dice.one_in(8) ? 4096U : 0U, staged ? 1U : 0U,
-                              refs.front().is_file() ? 1U : 0U},
+               wire::Allocate{tag, run_.dice.one_in(8) ? 4096U : 0U, others.empty() ? 0U : 1U,
+                              refs.front().is_file() ? 1U : 0U, scatter},
                sizes);
 }
 
@@ -268,6 +281,7 @@ void Client::on_reply(const wire::Message& message) {
     if constexpr (std::is_same_v<typename M::Item, wire::Outcome>) {
       if (!call.empty()) return call.mapped().on_outcomes(reply.items);
     }
+    if (std::is_same_v<M, wire::Rejected> && !call.empty()) call.mapped().on_cancelled();
     const auto release = [&](const wire::Outcome& crossed_cancel) {
       if (crossed_cancel.failure) return;
       wire::append(outbox(), wire::Release{}, std::span(&crossed_cancel.value, 1));

@@ -23,6 +23,9 @@ std::string words(const Failure& failure) { return describe(failure); }
 std::string words(const wire::Outcome& outcome) {
   return outcome.failure ? describe(outcome.failure) : std::to_string(outcome.value);
 }
+std::string words(const wire::IndexedOutcome& item) {
+  return fmt::format("{}:{}", item.index, words(item.outcome));
+}
 std::string words(const wire::Reported& reported) {
   return fmt::format("{}{}", "+-!*"[static_cast<int>(reported.change)], reported.number);
 }
@@ -89,14 +92,14 @@ std::string describe(const Failure& failure) {
 std::string describe(const wire::Message& message) {
   std::string text = fmt::format("kind {}", message.kind);
   const auto keep = [&](const auto& decoded) { text = show(decoded); };
-  std::ignore =
-      wire::TransferKinds::dispatch(message, keep) || wire::ToOwnerKinds::dispatch(message, keep) ||
-      wire::FromOwnerKinds::dispatch(message, keep) ||
-      wire::RequestKinds::dispatch(message, keep) ||
-      wire::RepairRequestKinds::dispatch(message, keep) ||
-      wire::NoticeKinds::dispatch(message, keep) ||
-      wire::Kinds<wire::OwnerGone, wire::Done, wire::Got, wire::Rejected, wire::Holders>::dispatch(
-          message, keep);
+  std::ignore = wire::TransferKinds::dispatch(message, keep) ||
+                wire::ToOwnerKinds::dispatch(message, keep) ||
+                wire::FromOwnerKinds::dispatch(message, keep) ||
+                wire::RequestKinds::dispatch(message, keep) ||
+                wire::RepairRequestKinds::dispatch(message, keep) ||
+                wire::NoticeKinds::dispatch(message, keep) ||
+                wire::Kinds<wire::Streamed, wire::OwnerGone, wire::Done, wire::Got, wire::Rejected,
+                            wire::Holders>::dispatch(message, keep);
   return text;
 }
 

@@ -109,7 +109,7 @@ void Shell::on_greeted(std::unique_ptr<Line> line) {
     if (may_have_crossed && self_ < line->socket->far_host()) return;
     reset(peer, Cause::kReset);
   }
-  core_.transfer().peers.on_heard(peer);
+  core_.transfer().peers.on_connected(peer, line->age);
   line->stage = Line::Stage::kAttached;
   enlist(ready_, *line);
   link_to_flush(peer).line = std::move(line);

@@ -28,6 +28,8 @@ struct Call {
   std::uint64_t footprint = 0;  // Of all that it needs at once.
   std::uint64_t copies = 1;
   bool is_stream = false;  // A get whose objects are admitted and answered a few at a time.
+  std::vector<NodeId> destinations{};  // Of the scatter that an allocation is for.
+  Time last_asked = start;             // For more of a stream.
 };
 
 // When each node last had anything waiting for room.

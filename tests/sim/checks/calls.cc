@@ -20,8 +20,12 @@ Calls::Calls(Run& run, const Outages& outages, Catalog& catalog, Primaries& prim
       push_order_(run) {}
 
 void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message) {
-  if (const auto allocate = message.as<wire::Allocate>()) {
+  if (const auto scatter = message.as<wire::Scatter>()) {
+    destinations_.resize(scatter->items.size());
+    std::ranges::transform(scatter->items, destinations_.begin(), node_at);
+  } else if (const auto allocate = message.as<wire::Allocate>()) {
     Call& call = begin(Kind::kAllocate, node, {worker, allocate->tag});
+    if (allocate->scatter != 0) call.destinations = destinations_;
     for (const std::uint64_t size : allocate->items) {
       call.footprint += run_.scenario.footprint(size, allocate->files != 0,
                                                 std::max(allocate->page_size, kGranule));
@@ -37,7 +41,7 @@ void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message
     call.is_stream = true;
     on_get(call, stream->items);
   } else if (const auto next = message.as<wire::Next>()) {
-    pending_.insert(streams_.extract({worker, next->tag}));
+    pending_.insert(streams_.extract({worker, next->tag})).position->second.last_asked = run_.now();
   } else if (const auto push = message.as<wire::Push>()) {
     Call& call = begin(Kind::kPush, node, {worker, push->tag});
     for (const Ref& ref : push->items) add_item(call, ref.id, node_at(push->to));
@@ -102,6 +106,7 @@ void Calls::on_reply(OwnerId worker, const wire::Message& message) {
     } else if constexpr (std::is_same_v<M, wire::Streamed>) {
       for (const auto& [index, outcome] : reply.items) {
         verdicts_.judge(call, call.items.at(index), outcome.failure);
+        call.items.at(index).is_due = true;
       }
       streams_.insert(std::move(entry));
     } else if constexpr (std::is_same_v<M, wire::Holders>) {
@@ -113,6 +118,7 @@ void Calls::on_reply(OwnerId worker, const wire::Message& message) {
 }
 
 void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcomes) {
+  if (call.kind == Kind::kAllocate) return verdicts_.judge_allocation(call, outcomes[0].failure);
   for (std::size_t i = 0; i < call.items.size(); ++i) {
     const Call::Item& item = call.items[i];
     const Failure& failure = outcomes[call.kind == Kind::kFree ? 0 : i].failure;

@@ -48,7 +48,8 @@ class Calls {
   Deadlines deadlines_;
   PushOrderCheck push_order_;
   std::map<Key, Call> pending_;
-  std::map<Key, Call> streams_;  // Between an answer and the next question.
+  std::map<Key, Call> streams_;       // Between an answer and the next question.
+  std::vector<NodeId> destinations_;  // Of the scatter whose allocation comes next.
   std::uint64_t begun_ = 0;
   bool is_watching_ = false;
   std::uint64_t answers_ = 0;

@@ -3,21 +3,41 @@
 #include <algorithm>
 
 namespace plasmid::sim {
+namespace {
+
+bool may_have_other_holders(const Call::Item& item) {
+  return std::ranges::any_of(item.object.presences,
+                             [&](const auto& entry) {
+                               const auto& [node, presence] = entry;
+                               const bool is_known =
+                                   node == item.reader || node == node_at(item.object.ref.home);
+                               return !is_known && (!presence.stays.empty() || presence.offers > 0);
+                             }) ||
+         item.object.copies > 1;
+}
+
+}  // namespace
 
 void Deadlines::check(Call& call) {
   const Time long_ago = run_.now() - run_.scenario.timeout;
-  if (call.start >= long_ago || call.items.empty() || call.kind == Call::Kind::kReplicate) return;
-  if (call.is_stream) return;  // The time of each object runs from when it is begun.
-  // Time runs only while the node does, while its messages are not stuck behind payload, and for
-  // a get from its admission.
+  if (call.start >= long_ago || call.kind == Call::Kind::kReplicate) return;
+  // A stream learns of its failures a window at a time.
+  if (call.is_stream && run_.now() - call.last_asked < 2 * run_.scenario.tick()) return;
+  // Time runs only while the node does, and while its messages are not stuck behind payload.
   if (outages_.last_backlog(call.node) >= long_ago) return;
   if (outages_.longest_break({call.node, call.node}, long_ago) > Duration{}) return;
-  if (call.kind == Call::Kind::kGet && crowding_[call.node] >= long_ago) return;
   for (Call::Item& item : call.items) {
     item.is_due = item.is_due || decided_since(call, item) < long_ago;
   }
-  if (!std::ranges::all_of(call.items, &Call::Item::is_due)) return;
-  run_.violate(call.is_sending() ? "3c deadline" : "3a deadline", "{} is late", call.name);
+  const auto is_long_lost = [&](NodeId node) {
+    return outages_.broken_since({call.node, node}) < long_ago;
+  };
+  const bool is_late = call.kind == Call::Kind::kAllocate
+                           ? std::ranges::any_of(call.destinations, is_long_lost)
+                           : std::ranges::all_of(call.items, &Call::Item::is_due);
+  if (!is_late) return;
+  run_.violate(call.is_sending() || call.items.empty() ? "3c deadline" : "3a deadline",
+               "{} is late", call.name);
 }
 
 Time Deadlines::decided_since(const Call& call, const Call::Item& item) const {
@@ -29,11 +49,17 @@ Time Deadlines::decided_since(const Call& call, const Call::Item& item) const {
   const Time owner_back = outages_.last_broken(to_owner, run_.now());
   if (call.kind != Call::Kind::kGet) return std::min(owner_lost, owner_back);  // It needs no more.
   const Presence& here = object.presences.at(item.reader);
-  if (here.is_visible()) return std::min(owner_lost, std::max(here.stays.back().begin, owner_back));
-  // Only the owner knows the holders. It has half a timeout to name them, and may then be away.
+  if (here.is_visible()) {
+    if (crowding_[call.node] >= run_.now() - timeout) return owner_lost;
+    return std::min(owner_lost, std::max(here.stays.back().begin, owner_back));
+  }
   const Time lost = std::max(lost_since(item), call.start);
   if (lost == kNever) return owner_lost;
-  const bool was_away = outages_.last_broken(to_owner, lost + timeout / 2) > lost - timeout / 10;
+  // Only the owner knows the other holders. If it is away when it should name them, and comes back,
+  // they have their time from then.
+  const Time until = std::min(lost + timeout / 2, outages_.broken_since(to_owner) - Duration(1));
+  const bool was_away =
+      outages_.last_broken(to_owner, until) > lost - timeout / 10 && may_have_other_holders(item);
   return std::min(owner_lost, was_away ? std::max(lost, owner_back) : lost);
 }
 

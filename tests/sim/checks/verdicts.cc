@@ -13,6 +13,11 @@ void Verdicts::judge(const Call& call, const Call::Item& item, const Failure& fa
                describe(failure), short_name(item.object.ref.id));
 }
 
+void Verdicts::judge_allocation(const Call& call, const Failure& failure) {
+  if (!failure || was_unreachable({call.node, node_at(failure.node)}, call.start)) return;
+  run_.violate("2b no false error", "{} gave {}, without cause", call.name, describe(failure));
+}
+
 void Verdicts::judge_rejection(const Call& call, ErrorCode code) {
   const bool never_fits = call.footprint > run_.scenario.store_bytes;
   const Duration waited = run_.now() - call.start;

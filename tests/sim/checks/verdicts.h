@@ -13,6 +13,7 @@ class Verdicts {
       : run_(run), outages_(outages), crowding_(crowding) {}
 
   void judge(const Call& call, const Call::Item& item, const Failure& failure);
+  void judge_allocation(const Call& call, const Failure& failure);
   void judge_rejection(const Call& call, ErrorCode code);
 
  private:

@@ -72,7 +72,7 @@ const Table kOfNodesAndOwners{
 
 const Table kOfWorkers{
     {64, {80, 1}},   // Welcome
-    {65, {24, 8}},   // Allocate
+    {65, {32, 8}},   // Allocate
     {66, {8, 72}},   // Seal
     {67, {8, 72}},   // Get
     {68, {0, 8}},    // Release
@@ -89,6 +89,7 @@ const Table kOfWorkers{
     {100, {8, 72}},  // Stream
     {101, {8, 0}},   // Next
     {102, {8, 40}},  // Streamed
+    {170, {8, 18}},  // Scatter
     {160, {24, 0}},  // Open
     {103, {88, 0}},  // Adopt
     {170, {16, 0}},  // Allot
