@@ -201,3 +201,12 @@ Found when the test of eight streams hung, twice in about nine runs on a loaded 
 nodes had gone by the time I looked. Workers that held views were let past a stalled claim, released one view each, and so
 closed the line again with twice the patience, up to half of `--full-timeout`. A line that has held others up now stays open
 for as long as it was closed.
+
+## A file that was read back on a second try had the wrong bytes
+Found by the simulator, in one seed of 24,000. The retry of an unreadable spilled copy was written at the same time as
+[files](files.md), and read it into the store's own pages. The next get then put an empty file over them. The retry now makes
+the file first, and a node stops rather than make a file for bytes that are already whole. Reading for others of its kind found
+that a damaged copy that fell back on disk forgot that it was a file.
+
+## The wheel had no compiled module
+Found by the first test of it: the pattern that kept a developer's `.so` out of the wheel kept the new one out too.

@@ -23,7 +23,7 @@ std::optional<Extent> Files::allocate(std::uint64_t size) {
 }
 
 bool Files::make(Extent room, std::uint64_t size) {
-  if (host_ == nullptr || made_.contains(room.offset)) return true;
+  if (!lacks_file(room)) return true;
   if (!host_->make(room, size)) return false;
   made_.insert(room.offset);
   return true;

@@ -48,6 +48,7 @@ class Files {
   std::uint64_t footprint(std::uint64_t size) const { return length_for(size) + kPage - kGranule; }
   std::optional<Extent> allocate(std::uint64_t size);
 
+  bool lacks_file(Extent room) const { return host_ != nullptr && !made_.contains(room.offset); }
   // Does nothing if the room has its file already. False if the system refuses.
   bool make(Extent room, std::uint64_t size);
   // To the first page of the hole before it, if that is lower. What it leaves is then refilled.

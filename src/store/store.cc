@@ -67,6 +67,12 @@ void Store::evict_coldest() {
   coldest->must_be_kept() ? unload(*coldest) : evict(*coldest);
 }
 
+bool Store::prepare(const Copy& copy) {
+  if (!copy.is_file || !files_.lacks_file(copy.storage().extent)) return true;
+  check(!copy.is_whole() || !copy.is_in_memory(), "a file's bytes were put in its file");
+  return files_.make(copy.storage().extent, copy.size);
+}
+
 void Store::on_refilled(Extent room) {
   files_.on_refilled(room);
   ++releases_;
@@ -191,7 +197,10 @@ void Store::fall_back_on_disk(Copy& copy) {
   Pin new_host;
   for (const Pin& old : pin_sharers(*host)) {
     strike(*old, ErrorCode::kObjectCorrupt);
-    const Ref ref{.id = old->id, .size = old->size, .checksum = old->checksum};
+    const Ref ref{.id = old->id,
+                  .size = old->size,
+                  .checksum = old->checksum,
+                  .kind = old->is_file ? Ref::Kind::kFile : Ref::Kind::kBytes};
     const Pin heir = new_host ? adopt(ref, new_host) : Pin(*this, enter(ref));
     heir->stage = old->stage;
     heir->is_file = old->is_file;

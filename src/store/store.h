@@ -130,9 +130,7 @@ class Store {
   Files& files() { return files_; }
   const Files& files() const { return files_; }
   // To be called before bytes are put in a copy's room. False if it needs a file and can have none.
-  bool prepare(const Copy& copy) {
-    return !copy.is_file || files_.make(copy.storage().extent, copy.size);
-  }
+  bool prepare(const Copy& copy);
   void on_refilled(Extent room);
 
   // These two REQUIRE that the store has no copy of this object. The first gives one that is
