@@ -210,3 +210,10 @@ that a damaged copy that fell back on disk forgot that it was a file.
 
 ## The wheel had no compiled module
 Found by the first test of it: the pattern that kept a developer's `.so` out of the wheel kept the new one out too.
+## `copies=3` of many objects among full nodes waited once for each
+Found by the simulator, as a call that hung for 50 timeouts. The owner looked at a call's objects in order, and by the time
+that one had been given up on, the next was being tried again. The first to wait for room in vain now answers for the rest.
+
+## A hopeless call never failed beside a hopeless push
+Found by the simulator, before it was pushed. An overdue push closed its line anew every `--full-timeout`, which looked like
+hope to everyone. In the same trace one claim used up every step of the compactor, a thousand times a second.

@@ -15,6 +15,7 @@ void Replications::flush() {
     while (call.outcomes.size() < call.numbers.size()) {
       const std::optional<Failure> outcome = outcome_of(call.numbers[call.outcomes.size()], call);
       if (!outcome) return false;
+      if (outcome->cause == Cause::kNoRoom) call.no_room = outcome;
       call.outcomes.push_back(*outcome);
     }
     wire::append(outbox_, call.answer, call.outcomes);
@@ -30,7 +31,9 @@ std::optional<Failure> Replications::outcome_of(std::uint64_t number, const Wait
   if (record->is_saved()) return Failure{};
   // A node that is taken for dead may be back, and gets the time to say so.
   const bool hopeful = holders_.any_down() && call.beats < kBeatsToGiveUp;
-  if (hopeful || repairs_.is_working_on(number)) return std::nullopt;
+  if (hopeful) return std::nullopt;
+  // Each that is given up on is soon tried again, so each in turn could cost a wait for room.
+  if (repairs_.is_working_on(number)) return call.no_room;
   Failure failure = repairs_.why_stuck(number);
   // The caller has the bytes and is alive. To it, these mean that a node has failed.
   if (failure.code == ErrorCode::kObjectLost || failure.code == ErrorCode::kOwnerDied) {

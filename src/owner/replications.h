@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <list>
+#include <optional>
 #include <vector>
 
 #include "owner/repairs.h"
@@ -25,7 +26,8 @@ class Replications {
   struct Waiting {
     wire::Replicated answer;
     std::vector<std::uint64_t> numbers;
-    std::vector<Failure> outcomes{};  // Of so many at the front.
+    std::vector<Failure> outcomes{};   // Of so many at the front.
+    std::optional<Failure> no_room{};  // If one of those has waited for it in vain.
     Ticks beats = 0;
   };
 
