@@ -24,7 +24,7 @@ _NOISE = memoryview(np.random.default_rng(0).bytes(16 * _MIB))
 _TRIM_SECONDS = 1.5  # A node that has been idle for a second gives back its heap.
 
 _Objects = dict[plasmid.Ref, memoryview]
-_Figures = dict[str, float]
+_Figures = dict[str, float | None]
 
 
 def add_options(add: Callable[..., object]) -> None:
@@ -167,26 +167,30 @@ def _churn(store: plasmid.Store, store_bytes: int, least: int, most: int) -> _Ob
     return survivors
 
 
+def _make_hole(cluster: plasmid.LocalCluster, store: plasmid.Store, share: float) -> _Figures:
+    before = store.stats()
+    size = int(share * (before["store_capacity_bytes"] - before["store_primary_bytes"]))
+    with _probing(cluster.nodes[0]) as waits:
+        start, milliseconds = time.monotonic(), None  # If it does not fit.
+        with contextlib.suppress(plasmid.StoreFull):
+            draft = store.create(size - 16 * _KIB)
+            milliseconds = (time.monotonic() - start) * 1e3
+            draft.discard()
+    moved = store.stats()["store_moved_bytes"] - before["store_moved_bytes"]
+    return {"ms": milliseconds, "moved_mib": moved / _MIB, "longest_pause_ms": max(waits)}
+
+
 def _fragments(start: Callable, store_bytes: int) -> _Figures:
-    """After churn has left half the store to survivors, one object for part or all of the rest."""
-    figures = {}
-    for sizes, least, most in (
-        ("small", 500, 2000),
-        ("mixed", _KIB, min(store_bytes >> 5, 8 << 20)),
-    ):
-        with start(1) as cluster:
+    """After churn has left half the store to survivors, one object for more and more of the rest."""
+    figures, largest = {}, min(store_bytes // 32, 8 * _MIB)
+    for sizes, least, most in (("small", 500, 2000), ("mixed", _KIB, largest)):
+        with start(1, full_timeout=2) as cluster:
             store = cluster.connect()
             survivors = _churn(store, store_bytes, least, most)
             figures[f"{sizes}_survivors"] = len(survivors)
-            for ask, share in (("half", 0.5), ("all", 0.9995)):
-                before = store.stats()
-                size = int(share * (store_bytes - before["store_primary_bytes"])) - 16 * _KIB
-                with _probing(cluster.nodes[0]) as waits:
-                    [seconds] = _timed(lambda s=store, size=size: s.create(size).discard())
-                moved = store.stats()["store_moved_bytes"] - before["store_moved_bytes"]
-                figures[f"{sizes}_{ask}_ms"] = seconds * 1e3
-                figures[f"{sizes}_{ask}_moved_mib"] = moved / _MIB
-                figures[f"{sizes}_{ask}_longest_pause_ms"] = max(waits)
+            for ask, share in (("fifth", 0.2), ("half", 0.5), ("all", 0.9995)):
+                made = _make_hole(cluster, store, share)
+                figures |= {f"{sizes}_{ask}_{name}": value for name, value in made.items()}
             _read(store, survivors, list(survivors))
     return figures
 
@@ -236,19 +240,22 @@ def _jobs(start: Callable, store_bytes: int) -> _Figures:
 
 
 def _repair(start: Callable, store_bytes: int) -> _Figures:
-    """Under reads of objects with two copies, drains and restarts every node, then kills three."""
+    """Under reads of objects with two copies, kills three holders, then drains every node."""
     with start(6) as cluster, ThreadPoolExecutor(1) as background:
         owner, done = cluster.connect(0), threading.Event()
         buffers = _buffers(store_bytes / 2, _KIB, store_bytes // 256)
         objects = _save(owner, buffers, cluster.names[1:], copies=2)
-        refs, saved = list(objects), 2 * sum(ref.size for ref in objects)
+        stores = [cluster.connect(node) for node in range(6)]
+        refs, saved = list(objects), _primary_bytes(stores)
 
         def load() -> int:
             """Mostly from other nodes, since a draft keeps taking the room of this one's cache."""
             random, reads = np.random.default_rng(0), 0
             while not done.is_set():
                 _read(owner, objects, [refs[i] for i in random.integers(len(refs), size=20)])
-                owner.create(int(0.9 * (store_bytes - _primary_bytes([owner])))).discard()
+                with contextlib.suppress(plasmid.Timeout):
+                    room = store_bytes - _primary_bytes([owner])
+                    owner.create(int(0.95 * room), timeout=0.02).discard()
                 reads += 20
             return reads
 
@@ -258,18 +265,19 @@ def _repair(start: Callable, store_bytes: int) -> _Figures:
 
         reading, drains, repairs = background.submit(load), [], []
         try:
-            for node in range(1, 6):
+            for node in (1, 2, 3):
+                cluster.nodes[node].kill()
+                repairs += _timed(functools.partial(repair, [owner, *stores[node + 1 :]]))
+            for node in (1, 2, 3):
+                cluster.nodes[node].restart()
+            for node in (5, 4, 3, 2, 1):
                 with cluster.connect(node) as store:
                     drains += _timed(store.drain)
                 cluster.nodes[node].restart()
-            stores = [cluster.connect(node) for node in range(6)]
-            for node in (5, 4, 3):
-                cluster.nodes[node].kill()
-                repairs += _timed(functools.partial(repair, stores[:node]))
         finally:
             done.set()
         reads = reading.result()
-        _read(stores[1], objects, refs)
+        _read(cluster.connect(1), objects, refs)
     return {
         "reads_all_right": reads,
         "slowest_drain_s": max(drains),
