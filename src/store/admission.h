@@ -17,7 +17,6 @@
 #include "base/list.h"
 #include "base/time.h"
 #include "store/compactor.h"
-#include "store/evacuator.h"
 #include "store/spiller.h"
 #include "store/store.h"
 
@@ -133,7 +132,7 @@ class Admission {
 
   Store& store_;
   Spiller& spiller_;
-  Evacuator compactor_{store_};
+  Compactor compactor_{store_};
   Duration full_timeout_;
   const Time& now_;
   std::array<Line, 3> lines_;

@@ -210,7 +210,6 @@ class Store {
   friend class Space;
   friend class Pin;
   friend class Compactor;
-  friend class Evacuator;
 
   static constexpr std::uint64_t kFarBeyondCapacity = std::uint64_t{1} << 62;
 
