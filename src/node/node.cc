@@ -94,6 +94,7 @@ class Node final : private Crew::Host, private os::Poller::Handler {
 
 Result<> run_node(const NodeOptions& options) {
   spdlog::set_default_logger(spdlog::stderr_logger_st("node"));
+  os::use_one_heap();
   Result<Resources> resources = acquire_resources(options);
   if (!resources) return fail(resources.error());
 

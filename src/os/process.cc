@@ -72,6 +72,8 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+void use_one_heap() { mallopt(M_ARENA_MAX, 1); }
+
 void trim_heap() { malloc_trim(0); }
 
 }  // namespace plasmid::os

@@ -28,6 +28,8 @@ Duration cpu_time_of(pthread_t thread);
 void raise_descriptor_limit();
 std::uint64_t descriptor_limit();
 
+// For all threads, since the end of any other heap cannot be trimmed.
+void use_one_heap();
 // Gives the free pages of the heap back to the system.
 void trim_heap();
 
