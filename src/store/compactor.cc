@@ -13,7 +13,7 @@ constexpr Duration kRestForVainStep = std::chrono::milliseconds(20);
 constexpr Duration kDeadEndLasts = std::chrono::milliseconds(200);
 
 std::uint64_t effort_in_step(const Store& store) {
-  return std::clamp(store.capacity() / 4, 64 * kKiB, 32 * kMiB);
+  return std::clamp(store.capacity() / 4, 64 * kKiB, 8 * kMiB);
 }
 
 }  // namespace

@@ -181,7 +181,7 @@ def _make_hole(cluster: plasmid.LocalCluster, store: plasmid.Store, share: float
 
 
 def _fragments(start: Callable, store_bytes: int) -> _Figures:
-    """After churn has left half the store to survivors, one object for more and more of the rest."""
+    """After churn has left half the store to survivors, one object for ever more of the rest."""
     figures, largest = {}, min(store_bytes // 32, 8 * _MIB)
     for sizes, least, most in (("small", 500, 2000), ("mixed", _KIB, largest)):
         with start(1, full_timeout=2) as cluster:
