@@ -8,7 +8,25 @@
 #include <string_view>
 #include <vector>
 
+#include "bindings/plain_type.h"
 #include "plasmid/client.h"
+
+template <>
+struct nanobind::detail::type_caster<plasmid::Ref> {
+  NB_TYPE_CASTER(plasmid::Ref, const_name("plasmid.Ref"))
+  using Type = plasmid::python::PlainType<plasmid::Ref>;
+
+  bool from_python(handle object, std::uint32_t /*flags*/, cleanup_list* /*cleanup*/) noexcept {
+    const plasmid::Ref* ref = Type::find_in(object);
+    if (ref != nullptr) value = *ref;
+    return ref != nullptr;
+  }
+
+  static handle from_cpp(const plasmid::Ref& ref, rv_policy /*policy*/,
+                         cleanup_list* /*cleanup*/) noexcept {
+    return Type::make(ref);
+  }
+};
 
 namespace plasmid::python {
 

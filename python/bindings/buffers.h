@@ -38,13 +38,22 @@ class Buffer {
 // The same for each item of an iterable.
 class Buffers {
  public:
-  explicit Buffers(nb::handle iterable) {
-    for (const nb::handle item : iterable) bytes_.push_back(held_.emplace_back(item).bytes());
+  explicit Buffers(nb::handle iterable) : items_(iterable) {
+    bytes_.reserve(items_.size());
+    for (const nb::handle item : items_) {
+      if (PyBytes_CheckExact(item.ptr())) {  // It cannot change, so `items_` is hold enough.
+        const std::span text(PyBytes_AS_STRING(item.ptr()), PyBytes_GET_SIZE(item.ptr()));
+        bytes_.push_back(std::as_bytes(text));
+      } else {
+        bytes_.push_back(held_.emplace_back(item).bytes());
+      }
+    }
   }
 
   const std::vector<Bytes>& bytes() const { return bytes_; }
 
  private:
+  nb::tuple items_;
   std::deque<Buffer> held_;  // A Py_buffer may point into itself, so it must never move.
   std::vector<Bytes> bytes_;
 };

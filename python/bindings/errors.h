@@ -29,11 +29,26 @@ T unwrap(Result<T> result) {
   if constexpr (!std::is_void_v<T>) return std::move(*result);
 }
 
+// Each few hundred new memoryviews would start a collection, which can free none of them.
+class CollectorPause {
+ public:
+  CollectorPause() = default;
+  CollectorPause(const CollectorPause&) = delete;
+  CollectorPause& operator=(const CollectorPause&) = delete;
+  ~CollectorPause() {
+    if (was_enabled_) PyGC_Enable();
+  }
+
+ private:
+  bool was_enabled_ = PyGC_Disable() != 0;
+};
+
 // A list of the converted values. If any is an error, raises the first, with that list as its
 // `results`.
 template <class T, class Convert>
 nb::list unwrap_all(std::vector<Result<T>>& results, Convert convert) {
   raise_if_interrupted();
+  const CollectorPause pause;
   nb::list list;
   const Error* first = nullptr;
   std::size_t failed = 0;

@@ -82,7 +82,9 @@ struct OwnPages {
 
 nb::object copy_on_write(nb::handle view) {
   const nb::object pin = view.attr("obj");
-  return memoryview_of(nb::cast(OwnPages{pin, unwrap(nb::cast<View&>(pin).copy_on_write())}));
+  View* pinned = PlainType<View>::find_in(pin);
+  if (pinned == nullptr) throw nb::type_error("expected a view that a get gave");
+  return memoryview_of(nb::cast(OwnPages{pin, unwrap(pinned->copy_on_write())}));
 }
 
 // Empty once it is closed.
@@ -96,25 +98,36 @@ struct PythonFile {
 };
 
 // The buffer protocol. A memoryview holds on to its exporter, and so to the memory.
-template <class Exporter, bool kReadOnly>
-int export_buffer(PyObject* self, Py_buffer* buffer, int flags) {
+int export_bytes(PyObject* self, Bytes bytes, bool read_only, Py_buffer* buffer, int flags) {
   static const std::byte kSomewhere{};  // Consumers expect an address even for no bytes.
+  auto* data = const_cast<std::byte*>(bytes.empty() ? &kSomewhere : bytes.data());
+  return PyBuffer_FillInfo(buffer, self, data, std::ssize(bytes), read_only ? 1 : 0, flags);
+}
+
+int export_view(PyObject* self, Py_buffer* buffer, int flags) {
+  return export_bytes(self, PlainType<View>::find_in(self)->bytes(), true, buffer, flags);
+}
+
+template <class Exporter>
+int export_writable(PyObject* self, Py_buffer* buffer, int flags) {
   if (!nb::inst_ready(self)) {
     PyErr_SetString(PyExc_BufferError, "only a store makes views and drafts");
     return -1;
   }
-  const Bytes bytes = nb::inst_ptr<Exporter>(self)->bytes();
-  auto* data = const_cast<std::byte*>(bytes.empty() ? &kSomewhere : bytes.data());
-  return PyBuffer_FillInfo(buffer, self, data, std::ssize(bytes), kReadOnly, flags);
+  return export_bytes(self, nb::inst_ptr<Exporter>(self)->bytes(), false, buffer, flags);
 }
 
-template <class Exporter, bool kReadOnly>
-const PyType_Slot kBufferSlots[] = {
-    {Py_bf_getbuffer, reinterpret_cast<void*>(export_buffer<Exporter, kReadOnly>)}, {0, nullptr}};
+template <class Exporter>
+const PyType_Slot kWritableSlots[] = {
+    {Py_bf_getbuffer, reinterpret_cast<void*>(export_writable<Exporter>)}, {0, nullptr}};
 
 }  // namespace
 
-nb::object to_memoryview(View view) { return memoryview_of(nb::cast(std::move(view))); }
+nb::object to_memoryview(View view) {
+  const nb::object pin = nb::steal(PlainType<View>::make(std::move(view)));
+  if (!pin.is_valid()) throw nb::python_error();
+  return memoryview_of(pin);
+}
 
 nb::object to_file(File file) { return nb::cast(PythonFile{std::move(file)}); }
 
@@ -123,10 +136,12 @@ nb::object to_draft(Draft draft, Client& client, bool detached) {
 }
 
 void bind_memory(nb::module_& module) {
-  const nb::class_<View> pin(module, "Pin", nb::type_slots(kBufferSlots<View, true>),
-                             "Keeps an object in place for the memoryviews of it.");
+  PlainType<View>::define("plasmid._native.Pin",
+                          "Keeps an object in place for the memoryviews of it.",
+                          {{Py_bf_getbuffer, reinterpret_cast<void*>(export_view)}});
+  module.attr("Pin") = PlainType<View>::type();
   const nb::class_<OwnPages> own_pages(module, "OwnPages",
-                                       nb::type_slots(kBufferSlots<OwnPages, false>),
+                                       nb::type_slots(kWritableSlots<OwnPages>),
                                        "Keeps copy-on-write pages for the memoryviews of them.");
   module.def("copy_on_write", &copy_on_write, "view"_a,
              "A writable memoryview of the object that a get gave. Nobody else sees the writes.");
@@ -139,7 +154,7 @@ void bind_memory(nb::module_& module) {
           "close", [](PythonFile& self) { self.file.reset(); }, "Ends the path and the pin.")
       .attr("__module__") = "plasmid";
 
-  nb::class_<PythonDraft>(module, "Draft", nb::type_slots(kBufferSlots<PythonDraft, false>),
+  nb::class_<PythonDraft>(module, "Draft", nb::type_slots(kWritableSlots<PythonDraft>),
                           "An object being written in place, from Store.create.\n\n"
                           "Leaving its `with` block seals it, and an exception discards it.")
       .def_prop_ro(

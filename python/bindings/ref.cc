@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <array>
-#include <new>
 #include <string>
 #include <string_view>
 
@@ -20,31 +19,52 @@ using namespace nb::literals;
 
 constexpr std::array<std::string_view, 3> kKindNames{"bytes", "file", "bundle"};
 
-bool is_ref(nb::handle object) {
-  static const nb::handle type = nb::type<Ref>();
-  return object.type().is(type) && nb::inst_ready(object);
-}
+using RefType = PlainType<Ref>;
+
+bool is_ref(nb::handle object) { return RefType::find_in(object) != nullptr; }
 
 Py_hash_t hash(PyObject* self) {
-  const auto value = static_cast<Py_hash_t>(hash_value(nb::inst_ptr<Ref>(self)->id));
+  const auto value = static_cast<Py_hash_t>(hash_value(RefType::find_in(self)->id));
   return value == -1 ? -2 : value;  // -1 means failure.
 }
 
 PyObject* compare(PyObject* self, PyObject* other, int operation) {
   if (!is_ref(self) || !is_ref(other)) Py_RETURN_NOTIMPLEMENTED;
-  Py_RETURN_RICHCOMPARE(*nb::inst_ptr<Ref>(self), *nb::inst_ptr<Ref>(other), operation);
+  Py_RETURN_RICHCOMPARE(*RefType::find_in(self), *RefType::find_in(other), operation);
 }
-
-const PyType_Slot kSlots[] = {{Py_tp_hash, reinterpret_cast<void*>(hash)},
-                              {Py_tp_richcompare, reinterpret_cast<void*>(compare)},
-                              {0, nullptr}};
 
 nb::bytes to_bytes(const Ref& ref) {
   const std::string bytes = ref.to_bytes();
   return nb::bytes(bytes.data(), bytes.size());
 }
 
+std::string describe(const Ref& ref) {
+  return fmt::format("<plasmid.Ref {}, {} bytes, owned on {}>", ref.id.to_string(), ref.size,
+                     ref.owner_node.to_string());
+}
+
 Ref from_bytes(nb::handle data) { return unwrap(Ref::from_bytes(Buffer(data).bytes())); }
+
+PyObject* construct(PyTypeObject* /*type*/, PyObject* arguments, PyObject* keywords) {
+  static const nb::handle reader = nb::cpp_function(&from_bytes, nb::name("Ref"), "data"_a).release();
+  return PyObject_Call(reader.ptr(), arguments, keywords);
+}
+
+template <class Function, class... Extra>
+nb::object bind(const char* name, Function function, const Extra&... extra) {
+  return nb::cpp_function(function, nb::scope(RefType::type()), nb::name(name), extra...);
+}
+
+template <class Function, class... Extra>
+void add(const char* name, Function function, const Extra&... extra) {
+  nb::setattr(RefType::type(), name, bind(name, function, extra...));
+}
+
+template <class Function>
+void add_property(const char* name, Function get, const char* doc) {
+  const nb::handle property(reinterpret_cast<PyObject*>(&PyProperty_Type));
+  nb::setattr(RefType::type(), name, property(bind(name, get, nb::is_method()), "doc"_a = doc));
+}
 
 }  // namespace
 
@@ -55,7 +75,7 @@ const Ref& to_ref(nb::handle object) {
                  Py_TYPE(object.ptr())->tp_name);
     throw nb::python_error();
   }
-  return *nb::inst_ptr<Ref>(object);
+  return *RefType::find_in(object);
 }
 
 Ref::Kind to_kind(std::string_view name) {
@@ -77,33 +97,29 @@ std::vector<Ref> one_or_many_refs(nb::handle object) {
 }
 
 void bind_ref(nb::module_& module) {
-  nb::class_<Ref>(module, "Ref", nb::type_slots(kSlots), nb::is_final(),
+  RefType::define("plasmid.Ref",
                   "Names an object, with all that a reader needs to fetch and check it.\n\n"
                   "A small immutable value: hash it, compare it, pickle it, or send it as\n"
-                  "bytes(ref) or str(ref). Holding one keeps nothing alive.")
-      .def(
-          "__init__", [](Ref* self, nb::handle data) { new (self) Ref(from_bytes(data)); },
-          "data"_a, "The same as Ref.from_bytes.")
-      .def_static("from_bytes", &from_bytes, "Reads what bytes(ref) gave.")
-      .def_static(
-          "parse", [](std::string_view text) { return unwrap(Ref::parse(text)); }, "text"_a,
-          "Reads what str(ref) gave.")
-      .def_ro("size", &Ref::size, "The object's size in bytes.")
-      .def_prop_ro(
-          "kind", [](const Ref& ref) { return kKindNames.at(static_cast<std::size_t>(ref.kind)); },
-          "'bytes'; 'file' if it can be opened by path; 'bundle' if it lists files.")
-      .def("__bytes__", &to_bytes)
-      .def("__str__", &Ref::to_string)
-      .def("__reduce__",
-           [](nb::handle self) {
-             return nb::make_tuple(self.type(), nb::make_tuple(to_bytes(to_ref(self))));
-           })
-      .def("__repr__",
-           [](const Ref& ref) {
-             return fmt::format("<plasmid.Ref {}, {} bytes, owned on {}>", ref.id.to_string(),
-                                ref.size, ref.owner_node.to_string());
-           })
-      .attr("__module__") = "plasmid";
+                  "bytes(ref) or str(ref). Holding one keeps nothing alive. Ref(data) is\n"
+                  "Ref.from_bytes(data).",
+                  {{Py_tp_new, reinterpret_cast<void*>(construct)},
+                   {Py_tp_hash, reinterpret_cast<void*>(hash)},
+                   {Py_tp_richcompare, reinterpret_cast<void*>(compare)}});
+  module.attr("Ref") = RefType::type();
+  add("from_bytes", &from_bytes, "Reads what bytes(ref) gave.");
+  add("parse", [](std::string_view text) { return unwrap(Ref::parse(text)); }, "text"_a,
+      "Reads what str(ref) gave.");
+  add_property("size", [](const Ref& ref) { return ref.size; }, "The object's size in bytes.");
+  add_property(
+      "kind", [](const Ref& ref) { return kKindNames.at(static_cast<std::size_t>(ref.kind)); },
+      "'bytes'; 'file' if it can be opened by path; 'bundle' if it lists files.");
+  add("__bytes__", &to_bytes, nb::is_method());
+  add("__str__", [](const Ref& ref) { return ref.to_string(); }, nb::is_method());
+  add("__repr__", &describe, nb::is_method());
+  const auto reduce = [](const Ref& ref) {
+    return nb::make_tuple(RefType::type(), nb::make_tuple(to_bytes(ref)));
+  };
+  add("__reduce__", reduce, nb::is_method());
 }
 
 }  // namespace plasmid::python

@@ -6,6 +6,7 @@
 #include <nanobind/stl/string_view.h>
 #include <nanobind/stl/vector.h>
 
+#include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <memory>
@@ -25,7 +26,16 @@ namespace {
 
 using namespace nb::literals;
 
-constexpr std::size_t kLargestQuickPut = 65536;
+// Calls on this little keep the GIL until they have to wait. See blocking().
+constexpr std::size_t kFewObjects = 64;
+constexpr std::size_t kFewBytes = 65536;
+
+bool are_quick_to_put(std::span<const Bytes> buffers) {
+  if (buffers.size() > kFewObjects) return false;
+  std::size_t bytes = 0;
+  for (const Bytes buffer : buffers) bytes += buffer.size();
+  return bytes <= kFewBytes;
+}
 
 // A number out of range becomes one that the client refuses, with the range.
 PutOptions to_put_options(const Wait& wait, std::int64_t copies, bool detached) {
@@ -70,17 +80,15 @@ class Store {
     const auto put = [&](const Wait& wait) {
       return client_->put(buffer.bytes(), to_put_options(wait, copies, detached));
     };
-    return hand_over(blocking(timeout, put, buffer.bytes().size() <= kLargestQuickPut), detached);
+    return hand_over(blocking(timeout, put, are_quick_to_put(std::array{buffer.bytes()})), detached);
   }
 
   nb::list put_many(nb::handle objects, std::int64_t copies, bool detached, Timeout timeout) {
     const Buffers buffers(objects);
-    return hand_over(blocking(timeout,
-                              [&](const Wait& wait) {
-                                return client_->put_many(buffers.bytes(),
-                                                         to_put_options(wait, copies, detached));
-                              }),
-                     detached);
+    const auto put = [&](const Wait& wait) {
+      return client_->put_many(buffers.bytes(), to_put_options(wait, copies, detached));
+    };
+    return hand_over(blocking(timeout, put, are_quick_to_put(buffers.bytes())), detached);
   }
 
   Ref put_joined(nb::handle objects, std::int64_t copies, bool detached, Timeout timeout) {
@@ -130,9 +138,10 @@ class Store {
 
   nb::list get_many(nb::handle objects, Timeout timeout, bool verify) {
     const std::vector<Ref> refs = to_refs(objects);
-    std::vector<Result<View>> views = blocking(timeout, [&](const Wait& wait) {
+    const auto get = [&](const Wait& wait) {
       return client_->get_many(refs, {.wait = wait, .verify = verify});
-    });
+    };
+    auto views = blocking(timeout, get, !verify && refs.size() <= kFewObjects);
     return unwrap_all(views, to_memoryview);
   }
 
@@ -181,7 +190,8 @@ class Store {
 
   void free(nb::handle objects, Timeout timeout) {
     const std::vector<Ref> refs = one_or_many_refs(objects);
-    unwrap(blocking(timeout, [&](const Wait& wait) { return client_->free(refs, wait); }));
+    const auto free = [&](const Wait& wait) { return client_->free(refs, wait); };
+    unwrap(blocking(timeout, free, refs.size() <= kFewObjects));
   }
 
   std::vector<std::string> locations(nb::handle object, Timeout timeout) {

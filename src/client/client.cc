@@ -93,8 +93,12 @@ Result<> Client::free(std::span<const Ref> refs, const Wait& wait) {
   Deadline deadline(wait);
   std::deque<Call> calls;
   for (const auto& [first, numbers] : batches) {
-    calls.emplace_back(*state_->session)
-        .send(wire::Free{{first->id.owner, first->owner_node}}, numbers);
+    Call& call = calls.emplace_back(*state_->session);
+    if (state_->session->free_if_only_here(first->id.owner, numbers)) {
+      call.send(wire::Contains{0, first->id});  // One round trip for three: any answer will do.
+    } else {
+      call.send(wire::Free{{first->id.owner, first->owner_node}}, numbers);
+    }
   }
   Result<> result;
   for (std::size_t i = 0; i < calls.size(); ++i) {

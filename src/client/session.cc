@@ -87,6 +87,14 @@ void Session::abandon(std::span<const std::uint64_t> numbers) {
   line_.wake_thread_by(directory_.deadline());
 }
 
+bool Session::free_if_only_here(OwnerId owner, std::span<const std::uint64_t> numbers) {
+  if (is_inherited()) return false;
+  const std::lock_guard lock(mutex_);
+  if (ended_ || owner != directory_.id() || !directory_.are_only_here(numbers)) return false;
+  directory_.abandon(numbers, os::now());
+  return true;
+}
+
 // Under the lock, so that a view cannot appear after the session has let go for want of any.
 Result<Bytes> Session::add_view(Extent extent) {
   const std::lock_guard lock(mutex_);

@@ -70,6 +70,8 @@ class Session {
   // Fills in the ids and the owner of refs that are otherwise complete.
   void issue(std::span<Ref> refs);
   void abandon(std::span<const std::uint64_t> numbers);
+  // Does so if this owner's node is all that holds them. The node has yet to hear of it.
+  bool free_if_only_here(OwnerId owner, std::span<const std::uint64_t> numbers);
 
   // Takes over a pin that the node has given, until end_view().
   Result<Bytes> add_view(Extent extent);

@@ -36,6 +36,15 @@ void Directory::abandon(std::span<const std::uint64_t> numbers, Time now) {
   schedule(now);
 }
 
+bool Directory::are_only_here(std::span<const std::uint64_t> numbers) {
+  const HolderIndex here = holders_.index_of(self_.node);
+  return std::ranges::all_of(numbers, [&](std::uint64_t number) {
+    const Record* record = records_.find(number);
+    return record != nullptr && record->copies == 1 && record->locations.size() == 1 &&
+           record->locations[0].holder() == here;
+  });
+}
+
 bool Directory::on_message(const wire::Message& message, Time now) {
   if (has_been_frozen(now)) on_time(now);
   const bool understood =

@@ -34,8 +34,10 @@ class Directory {
   // It is recorded at its home before it gets there, so that no copy is ever unknown.
   void record(const Ref& ref);
 
-  // Frees objects whose refs were never handed out.
+  // Frees objects with no answer: their refs were never handed out, or nobody else holds them.
   void abandon(std::span<const std::uint64_t> numbers, Time now);
+
+  bool are_only_here(std::span<const std::uint64_t> numbers);
 
   static bool takes(const wire::Message& message) {
     return wire::ToOwnerKinds::include(message) || wire::NoticeKinds::include(message);

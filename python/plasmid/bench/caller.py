@@ -9,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from plasmid.bench.workers import sleep_until
 
 _KEPT = 256  # The objects that a thread reads in turn.
+_STEP = 16  # Calls between two looks at the clock.
+_CROWD_SECONDS = 0.5
 
 
 def _time_each(call: Callable, arguments: Iterable, pause: float = 0) -> tuple[float, list]:
@@ -77,21 +79,26 @@ class Caller:
         """Puts the objects that repeat() reads."""
         self._made = self._store.put_many(self._objects(_KEPT))
 
-    def repeat(self, start: float, call: str, threads: int, count: int) -> float:
-        """Each thread puts, or gets, `count` times from `start` on. Says when the last ended."""
+    def repeat(self, start: float, call: str, threads: int, most: int) -> tuple[int, float]:
+        """Each thread puts, or gets, from `start` for a while. Gives the calls, and their end."""
         objects, refs = self._objects(_KEPT), self._made[:_KEPT]
 
-        def work(_thread: int) -> float:
+        def work(_thread: int) -> tuple[int, float]:
             sleep_until(start)
-            if call == "put":
-                self._made.extend([self._store.put(objects[i % _KEPT]) for i in range(count)])
-            else:
-                for i in range(count):
-                    self._store.get(refs[i % _KEPT])
-            return time.monotonic()
+            calls = 0
+            while calls == 0 or (calls < most and time.monotonic() < start + _CROWD_SECONDS):
+                first = calls % _KEPT
+                if call == "put":
+                    self._made += list(map(self._store.put, objects[first : first + _STEP]))
+                else:
+                    for ref in refs[first : first + _STEP]:
+                        self._store.get(ref)
+                calls += _STEP
+            return calls, time.monotonic()
 
         with ThreadPoolExecutor(threads) as pool:
-            return max(pool.map(work, range(threads)))
+            counts, ends = zip(*pool.map(work, range(threads)), strict=True)
+        return sum(counts), max(ends)
 
     def clean_up(self) -> None:
         """Frees what prepare() and repeat() made."""

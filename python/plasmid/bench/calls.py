@@ -14,8 +14,8 @@ from plasmid.bench.report import describe_size, print_table, progress
 from plasmid.bench.workers import start_together
 
 _PAUSE = 0.002  # Long enough for the node, and the processors under both, to fall asleep.
+_LEAST_OBJECTS = 20_000  # What a crowd keeps to read.
 _RAY_LEAST_STORE = 256 << 20
-_RAY_SHARE = 20  # Ray makes this many times fewer calls in a crowd, or it would take minutes.
 
 # Seconds for each call, and calls a second for each crowd.
 _Figures = dict[str, dict[str, float]]
@@ -27,7 +27,7 @@ def add_options(add: Callable[..., object]) -> None:
     add("--size", type=parse.size, default=1000, help="of an object; default: 1KB")
     add("--singles", type=count, default=2000, help="calls behind a median; default: 2000")
     add("--many", type=count, default=20_000, help="objects in one call; default: 20000")
-    add("--calls", type=count, default=200_000, help="that a crowd shares; default: 200000")
+    add("--calls", type=count, default=500_000, help="of a crowd, at most; default: 500000")
     add("--threads", type=count, nargs="*", default=[1, 4, 16], help="default: 1 4 16")
     add("--workers", type=count, nargs="*", default=[4, 64], help="default: 4 64")
     add("--runs", type=count, default=5, help="of which the median is shown; default: 5")
@@ -42,34 +42,34 @@ def run(options: Namespace) -> dict[str, object]:
     role = functools.partial(
         Caller, size=options.size, noise=Caller.noise_for(objects, options.size)
     )
-    store = store_for(2 * max(objects, options.calls) * (options.size + 64))
+    store = store_for(2 * max(objects, options.calls, _LEAST_OBJECTS) * (options.size + 64))
     places = [1] + [0] * max([2, *options.workers])  # A reader elsewhere, and all others together.
 
     with Cluster(Loopback(), [store, store], options.node_options) as cluster:
         workers = [cluster.start_worker(node, role) for node in places]
         cluster.wait_for_workers()
-        runs = [_measure(workers, options, options.calls) for _ in range(options.runs)]
+        runs = [_measure(workers, options) for _ in range(options.runs)]
     results = {"plasmid": _medians(runs), "plasmid_runs": runs}
     if options.against:
         with ray_cluster([max(store, _RAY_LEAST_STORE)] * 2):
             workers = [RayWorker(node, role) for node in places]
             for worker in workers:
                 worker.answer()
-            results["ray"] = _measure(workers, options, options.calls // _RAY_SHARE)
+            results["ray"] = _measure(workers, options)
     _print(results["plasmid"], results.get("ray"), options)
     return results
 
 
-def _measure(workers: list, options: Namespace, calls: int) -> _Figures:
+def _measure(workers: list, options: Namespace) -> _Figures:
     progress("timing calls")
     remote, *local = workers
     seconds = _time_singles(*local[:2], remote, options) | _time_many(local[0], remote, options)
     rates = {}
     for call in ("put", "get"):
         for threads in options.threads:
-            rates[f"{call}, threads: {threads}"] = _rate(local[:1], call, threads, calls)
+            rates[f"{call}, threads: {threads}"] = _rate(local[:1], call, threads, options.calls)
         for count in options.workers:
-            rates[f"{call}, workers: {count}"] = _rate(local[:count], call, 1, calls)
+            rates[f"{call}, workers: {count}"] = _rate(local[:count], call, 1, options.calls)
     return {"seconds": seconds, "calls_per_second": rates}
 
 
@@ -101,10 +101,10 @@ def _rate(workers: list, call: str, threads: int, calls: int) -> float:
     for worker in workers:
         worker.ask("prepare")
     start = start_together(workers, "repeat", call, threads, each)
-    end = max(worker.answer() for worker in workers)
+    counts, ends = zip(*(worker.answer() for worker in workers), strict=True)
     for worker in workers:
         worker.ask("clean_up")
-    return each * len(workers) * threads / (end - start)
+    return sum(counts) / (max(ends) - start)
 
 
 def _medians(runs: list[_Figures]) -> _Figures:
