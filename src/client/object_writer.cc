@@ -58,6 +58,12 @@ class Joined {
 
 }  // namespace
 
+void ObjectWriter::expect(Bytes object) {
+  for (std::size_t at = 0; at < std::min(object.size(), kKiB); at += kGranule) {
+    __builtin_prefetch(&object[at]);
+  }
+}
+
 std::uint64_t ObjectWriter::add(std::uint64_t offset, Bytes object) {
   const Layout layout(object.size());
   if (layout.is_small()) {

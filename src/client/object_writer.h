@@ -15,6 +15,9 @@ class ObjectWriter {
  public:
   explicit ObjectWriter(StoreMemory& memory) : memory_(memory) {}
 
+  // Starts to load an object that will be added soon. Small ones lie all over the heap.
+  static void expect(Bytes object);
+
   // Returns the checksum for its ref. `object` must stay as it is until finish().
   std::uint64_t add(std::uint64_t offset, Bytes object);
   // The same for an object in parts, which come to `size`.

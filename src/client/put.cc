@@ -147,6 +147,7 @@ class Saver {
     }
     ObjectWriter writer(session_.memory());
     for (std::size_t i = 0; i < batch.indexes.size(); ++i) {
+      if (i + 2 < batch.indexes.size()) ObjectWriter::expect(buffers_[batch.indexes[i + 2]]);
       batch.objects->refs()[i].checksum =
           writer.add((*offsets)[i].value, buffers_[batch.indexes[i]]);
     }
