@@ -140,8 +140,7 @@ void bind_memory(nb::module_& module) {
                           "Keeps an object in place for the memoryviews of it.",
                           {{Py_bf_getbuffer, reinterpret_cast<void*>(export_view)}});
   module.attr("Pin") = PlainType<View>::type();
-  const nb::class_<OwnPages> own_pages(module, "OwnPages",
-                                       nb::type_slots(kWritableSlots<OwnPages>),
+  const nb::class_<OwnPages> own_pages(module, "OwnPages", nb::type_slots(kWritableSlots<OwnPages>),
                                        "Keeps copy-on-write pages for the memoryviews of them.");
   module.def("copy_on_write", &copy_on_write, "view"_a,
              "A writable memoryview of the object that a get gave. Nobody else sees the writes.");

@@ -46,7 +46,8 @@ std::string describe(const Ref& ref) {
 Ref from_bytes(nb::handle data) { return unwrap(Ref::from_bytes(Buffer(data).bytes())); }
 
 PyObject* construct(PyTypeObject* /*type*/, PyObject* arguments, PyObject* keywords) {
-  static const nb::handle reader = nb::cpp_function(&from_bytes, nb::name("Ref"), "data"_a).release();
+  static const nb::handle reader =
+      nb::cpp_function(&from_bytes, nb::name("Ref"), "data"_a).release();
   return PyObject_Call(reader.ptr(), arguments, keywords);
 }
 
@@ -107,7 +108,8 @@ void bind_ref(nb::module_& module) {
                    {Py_tp_richcompare, reinterpret_cast<void*>(compare)}});
   module.attr("Ref") = RefType::type();
   add("from_bytes", &from_bytes, "Reads what bytes(ref) gave.");
-  add("parse", [](std::string_view text) { return unwrap(Ref::parse(text)); }, "text"_a,
+  add(
+      "parse", [](std::string_view text) { return unwrap(Ref::parse(text)); }, "text"_a,
       "Reads what str(ref) gave.");
   add_property("size", [](const Ref& ref) { return ref.size; }, "The object's size in bytes.");
   add_property(

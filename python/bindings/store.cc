@@ -80,7 +80,8 @@ class Store {
     const auto put = [&](const Wait& wait) {
       return client_->put(buffer.bytes(), to_put_options(wait, copies, detached));
     };
-    return hand_over(blocking(timeout, put, are_quick_to_put(std::array{buffer.bytes()})), detached);
+    return hand_over(blocking(timeout, put, are_quick_to_put(std::array{buffer.bytes()})),
+                     detached);
   }
 
   nb::list put_many(nb::handle objects, std::int64_t copies, bool detached, Timeout timeout) {

@@ -65,6 +65,8 @@ class Call {
   void cancel();
   // Lets the request run on after the call has been destroyed.
   void detach() { detached_ = true; }
+  // A hint: the node needs nobody else to answer this, and next to no time.
+  void mark_local() { is_local_ = true; }
   // The caller has taken over the pins of this reply.
   void keep_pins() { kept_pins_ = true; }
 
@@ -81,6 +83,7 @@ class Call {
   wire::Tag tag_ = 0;
   os::Fd attached_;
   bool detached_ = false;
+  bool is_local_ = false;
   bool kept_pins_ = false;
   std::optional<Result<Reply>> result_;
   std::vector<std::function<void()>> listeners_;  // Each Wait::ready that is still owed its call.

@@ -95,6 +95,7 @@ Result<> Client::free(std::span<const Ref> refs, const Wait& wait) {
   for (const auto& [first, numbers] : batches) {
     Call& call = calls.emplace_back(*state_->session);
     if (state_->session->free_if_only_here(first->id.owner, numbers)) {
+      call.mark_local();
       call.send(wire::Contains{0, first->id});  // One round trip for three: any answer will do.
     } else {
       call.send(wire::Free{{first->id.owner, first->owner_node}}, numbers);

@@ -96,6 +96,7 @@ Pinned take_pin(const std::shared_ptr<Session>& session, const Ref& ref,
 std::vector<Pinned> gather(const std::shared_ptr<Session>& session, std::span<const Ref> refs,
                            Deadline& deadline) {
   Call call(*session);
+  if (refs.size() == 1 && refs.front().home == session->address()) call.mark_local();
   const auto outcomes = check_count(refs.size()).and_then([&] {
     call.send(wire::Get{}, refs);
     return call.wait_for<wire::Got>(deadline, refs.size());

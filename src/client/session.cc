@@ -190,7 +190,7 @@ void Session::exchange() {
 void Session::read_for(const Call& call, std::unique_lock<std::mutex>& lock, Deadline& deadline,
                        Time until) {
   reader_ = &call;
-  const Time began = os::now();
+  os::Spinner& spinner = call.is_local_ ? local_spinner_ : spinner_;
   const auto is_over = [&] {
     exchange();
     return call.result_ || !connected_ || os::now() >= until;
@@ -201,7 +201,7 @@ void Session::read_for(const Call& call, std::unique_lock<std::mutex>& lock, Dea
     sched_yield();
     lock.lock();
   };
-  for (bool over = spinner_.spin(began, is_over, give_way); !over; over = is_over()) {
+  for (bool over = spinner.spin(deadline.began(), is_over, give_way); !over; over = is_over()) {
     watch();
     reader_sleeps_ = true;
     lock.unlock();
@@ -210,7 +210,7 @@ void Session::read_for(const Call& call, std::unique_lock<std::mutex>& lock, Dea
     lock.lock();
     reader_sleeps_ = false;
   }
-  if (call.result_) spinner_.note_wait(os::now() - deadline.began());
+  if (call.result_) spinner.note_wait(os::now() - deadline.began());
   reader_ = nullptr;
   hung_up_ ? reader_left_.notify_one() : watch();
 }

@@ -124,7 +124,10 @@ class Session {
   const Call* reader_ = nullptr;  // Whose caller is reading, if any.
   bool reader_sleeps_ = false;
   std::condition_variable reader_left_;
-  os::Spinner spinner_;
+  // A node that has to wake each of a crowd of workers serves them at a quarter of its rate. So
+  // calls that it answers by itself spin for long enough for it to come round to them.
+  os::Spinner spinner_{std::chrono::microseconds(250)};
+  os::Spinner local_spinner_{std::chrono::microseconds(1500)};
   bool connected_ = true;
   bool hung_up_ = false;
   std::optional<Error> ended_;

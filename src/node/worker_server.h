@@ -79,7 +79,7 @@ class WorkerServer final : public WorkerLinks {
   StableMap<OwnerId, Connection> connections_;
   List<Connection> to_flush_;
   bool any_closed_ = false;
-  os::Spinner spinner_;
+  os::Spinner spinner_{std::chrono::microseconds(250)};
   Time last_call_;
 };
 

@@ -13,19 +13,19 @@ namespace plasmid::os {
 
 class Spinner {
  public:
-  static constexpr Duration kLongest = std::chrono::microseconds(250);
+  explicit Spinner(Duration longest) : longest_(longest) {}
 
   // Of every wait, spun or slept. One that was slept is allowed as much again for the waking.
   void note_wait(Duration length) {
-    credit_ = length < 2 * kLongest ? std::min(credit_ + 1, 4 * kCredit) : credit_ / 2;
+    credit_ = length < 2 * longest_ ? std::min(credit_ + 1, 4 * kCredit) : credit_ / 2;
   }
 
-  // Calls `look` until it gives true or kLongest has passed `since`, or not at all. It gives way
+  // Calls `look` until it gives true or the longest has passed `since`, or not at all. It gives way
   // between two looks, as whatever it waits for may need this processor. True if it was found.
   template <class Look, class GiveWay>
   bool spin(Time since, Look look, GiveWay give_way) {
-    if (credit_ < kCredit || now() >= since + kLongest) return false;
-    for (; now() < since + kLongest; give_way()) {
+    if (credit_ < kCredit || now() >= since + longest_) return false;
+    for (; now() < since + longest_; give_way()) {
       if (look()) return true;
     }
     credit_ -= std::min(credit_, kCredit);
@@ -35,6 +35,7 @@ class Spinner {
  private:
   static constexpr int kCredit = 8;  // The short waits that earn a spin, and that a miss costs.
 
+  Duration longest_;
   int credit_ = 0;
 };
 

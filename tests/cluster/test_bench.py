@@ -71,6 +71,14 @@ def test_the_wire_limit_is_the_busiest_link_over_its_rate(warm):
     assert workload.wire_limit() == pytest.approx(max(load.values()) * 8 / 10e9, rel=1e-9)
 
 
+@pytest.mark.parametrize("against", ["", "--against ray"])
+def test_calls_times_each_call_and_each_crowd(bench, against):
+    small = "--singles 20 --many 50 --calls 64 --threads 2 --workers 2 --runs 1"
+    figures = bench(f"calls {small} {against}")["ray" if against else "plasmid"]
+    assert min(figures["seconds"][call] for call in ("put", "remote get", "put_many")) > 0
+    assert len(figures["calls_per_second"]) == 4
+
+
 def test_socket_queues_show_bytes_that_nobody_has_read():
     with (
         contextlib.closing(machine.SocketQueues(os.getpid())) as queues,

@@ -76,16 +76,15 @@ def ray_cluster(stores: list[int]) -> Iterator[None]:
     ray = import_ray()
     progress(f"  starting {len(stores)} nodes of Ray {ray.__version__}")
     with contextlib.ExitStack() as cleanup:
-        directory = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="ray-"))
+        os.environ["RAY_TMPDIR"] = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="ray"))
         cluster = ray.cluster_utils.Cluster()
         cleanup.callback(cluster.shutdown)
         for node, store in enumerate(stores):
-            head = {"temp_dir": directory, "include_dashboard": False} if node == 0 else {}
             cluster.add_node(
                 node_ip_address="127.0.0.1",
                 object_store_memory=store,
                 resources={f"node{node}": 1000},
-                **head,
+                include_dashboard=False,
             )
         ray.init(cluster.address, _node_ip_address="127.0.0.1", logging_level="error")
         cleanup.callback(ray.shutdown)
