@@ -35,6 +35,13 @@ average near 100: all finished in 1.5 to 1.7 s, and the node received 1.0001 tim
 I had expected the line to move quickly enough for small reads. The second row is why tiny claims now slip past it, up to
 1/256 of the store for each head.
 
-## What is left
-A push gets a try four times a second while workers wait, but no room is kept for it. A large one can wait for as long as
-readers keep the store full.
+## A push behind readers
+At first a push got a try four times a second while workers waited, but no room was kept for it, so a large one could wait
+for as long as readers kept the store full. Moving it to the workers' line was rejected on paper: a hopeless push never
+gives up, and would lead that line for good. Instead its own line goes first once its head has waited for a second, and only
+while that line is closed, so the same rule opens it when it has stalled.
+
+## A worker that never waits
+Refusing to read a worker's socket would also hold back its releases and frees, which is a deadlock. So requests beyond a
+bound are rejected, with an account for each kind. Nobody need wait for a push, so a rejection could go unseen: the client
+asks leave every 16 MiB of them, and waits.

@@ -12,12 +12,12 @@ could already be evicted out of the way. Primaries could not.
 | Pinned objects in the way | block it | do not matter |
 | Survivors smaller than a page | do not matter | each wastes the rest of its page |
 
-This is a real choice, and **only moving was built**: there was no time for both. So the right-hand column is reasoning, not
-measurement. Mapping would be the better answer if many long-lived views were scattered over a store.
+Mapping was not built, so the right-hand column is reasoning, not measurement. Two ways of moving were, and are raced below.
+Mapping would be the better answer if many long-lived views were scattered over a store.
 
 An index of copies by offset would spare the survey, but every put and free would pay for it. So there is none.
 
-## Figures
+## The first compactor
 A store of 1 GiB was filled, nine objects in ten were freed, and one `create` asked for all the rest. Load average near 100.
 
 | Survivors | Moved | The call took | Longest pause of the node |
@@ -25,6 +25,35 @@ A store of 1 GiB was filled, nine objects in ten were freed, and one `create` as
 | 100 of 1 MiB | 99 MiB | 37 ms | 17 ms |
 | 100,000 of 1 KiB | 97 MiB | 227 ms | 227 ms |
 
+The pause grew with the number of unpinned objects, and one object was moved in one go, however large.
+
+## In steps
+A survey that is spread over many steps needs to find copies by address. I first gave each copy a second hook, for a list in
+each region of the store. That took a node from about 151 to 172 bytes an object, and failed the test of the formula. Now the
+hook that an unpinned copy has anyway is moved to such a list when compaction begins, which loses only their order of age.
+
+## Sliding against evacuation
+The rival (25f412a, removed in f4d96e7) fences off the window with the fewest bytes in use, and copies those out to holes
+elsewhere. `plasmid bench memory --cases fragments`: uneven churn leaves half of 256 MiB to survivors, and then objects
+ask, one after another, for a share of the rest. Both ran side by side at a load average near 60, so trust the bytes more
+than the times.
+
+| Survivors | Share | Sliding: MiB moved, ms, longest pause | Evacuation |
+|---|---|---|---|
+| 136,013 of about 1 KB | a fifth | 15, 385, 67 | 11, 408, 208 |
+| | half | 67, 431, 72 | 34, 591, 317 |
+| | all | 144, 690, 94 | **StoreFull**, after moving 150 |
+| 164 of 1 KiB to 8 MiB | a fifth | 8, 4, 0.4 | 8, 4, 0.3 |
+| | half | 53, 40, 21 | 36, 19, 17 |
+| | all | 134, 91, 22 | 93, 79, 46 |
+
+Evacuation moves up to half as much. But it needs holes that take what it moves, so it cannot keep the promise that an object
+fits whenever the bytes are there, and sliding would have to stay behind it. One mechanism won over two. Its pauses are not
+its fault: it fenced its window in one go.
+
+On quiet cores sliding's longest pauses were 31 ms for the small survivors and 15 for the mixed, in steps of 32 MiB. The steps
+are now 8 MiB.
+
 ## What is left
-The pause grows with the number of unpinned objects: by extrapolation, two seconds for a million. One object is moved in one go,
-however large. Nothing is moved past a pin, even where a hole beyond it would take it.
+Nothing is moved past a pin, even where a hole beyond it would take it. So a few long-held views, well spread, can keep out an
+object of a fifth of the store; the fault test has seen that. Only mapping would cure it.
