@@ -35,24 +35,22 @@ hook that an unpinned copy has anyway is moved to such a list when compaction be
 ## Sliding against evacuation
 The rival (25f412a, removed in f4d96e7) fences off the window with the fewest bytes in use, and copies those out to holes
 elsewhere. `plasmid bench memory --cases fragments`: uneven churn leaves half of 256 MiB to survivors, and then objects
-ask, one after another, for a share of the rest. Both ran side by side at a load average near 60, so trust the bytes more
-than the times.
+ask, one after another, for a share of the rest. One run each, side by side on 14 cores.
 
 | Survivors | Share | Sliding: MiB moved, ms, longest pause | Evacuation |
 |---|---|---|---|
-| 136,013 of about 1 KB | a fifth | 15, 385, 67 | 11, 408, 208 |
-| | half | 67, 431, 72 | 34, 591, 317 |
-| | all | 144, 690, 94 | **StoreFull**, after moving 150 |
-| 164 of 1 KiB to 8 MiB | a fifth | 8, 4, 0.4 | 8, 4, 0.3 |
-| | half | 53, 40, 21 | 36, 19, 17 |
-| | all | 134, 91, 22 | 93, 79, 46 |
+| 136,013 of about 1 KB | a fifth | 15, 171, 11 | 11, 123, 53 |
+| | half | 67, 244, 15 | 34, 195, 96 |
+| | all | 144, 371, 15 | **StoreFull**, after moving 150 |
+| 164 of 1 KiB to 8 MiB | a fifth | 8, 4, 2 | 8, 4, 2 |
+| | half | 53, 21, 4 | 36, 10, 9 |
+| | all | 134, 54, 5 | 93, 25, 17 |
 
-Evacuation moves up to half as much. But it needs holes that take what it moves, so it cannot keep the promise that an object
+Evacuation moves as little as half as much, and is up to twice as quick. But it needs holes that take what it moves, so it cannot keep the promise that an object
 fits whenever the bytes are there, and sliding would have to stay behind it. One mechanism won over two. Its pauses are not
 its fault: it fenced its window in one go.
 
-On quiet cores sliding's longest pauses were 31 ms for the small survivors and 15 for the mixed, in steps of 32 MiB. The steps
-are now 8 MiB.
+In steps of 32 MiB, sliding's longest pauses were 31 and 15 ms, and 94 and 22 at a load average near 60. So the steps are 8 MiB.
 
 ## What is left
 Nothing is moved past a pin, even where a hole beyond it would take it. So a few long-held views, well spread, can keep out an
