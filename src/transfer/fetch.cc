@@ -316,9 +316,12 @@ void Fetch::judge_search() {
 
 // No grant tells a scout that the object has been freed, or that its holder no longer has it.
 void Fetch::check_again() {
-  const Ticks silence = sources_.empty() ? 0 : tools_.peers.silence(sources_.front().peer());
-  if (silence >= kPingAfter) return;
-  while (!sources_.empty()) remove_source(sources_.front());
+  while (!sources_.empty()) {
+    const PeerId peer = sources_.front().peer();
+    remove_source(sources_.front());
+    update_search(tools_.peers.silence(peer));
+    if (search_) search_->add_lead(peer);
+  }
 }
 
 void Fetch::tick() {

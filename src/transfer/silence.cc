@@ -22,6 +22,7 @@ bool Silence::is_time_to_ask(Ticks interval) const {
 void Silence::on_answered(std::uint64_t question) {
   const auto answered = std::ranges::find(open_, question, &Question::number);
   if (answered == open_.end()) return;
+  has_just_connected_ = false;
   on_proof(answered->sent);
   open_.erase(open_.begin(), answered + 1);
   if (open_.empty()) queued_since_ = kNever;
@@ -33,7 +34,17 @@ void Silence::on_reset() {
   queued_since_ = kNever;
 }
 
+void Silence::on_connected(Ticks age) {
+  has_just_connected_ = !open_.empty();
+  length_ = std::min(length_, age);
+}
+
+// A new connection earns the owner no more than the time for its first answers.
 void Silence::allow_for(const Silence& link) {
+  if (link.has_just_connected_) {
+    if (link.length_ < kSuspectAfter) length_ = std::min(length_, kSilentAfter - kBriefly);
+    return;
+  }
   length_ =
       std::min(length_, std::max(proof_age_ - std::min(proof_age_, link.lag()), link.length_));
 }

@@ -9,7 +9,6 @@
 // a later question is open, that question is queued behind them, and the wait is no silence.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -39,7 +38,7 @@ class Silence {
   void on_reset();
 
   // Those asked since have been queued behind a handshake of this age.
-  void on_connected(Ticks age) { length_ = std::min(length_, age); }
+  void on_connected(Ticks age);
 
   // For an owner, whose answers share a link with its node's and so lag as much.
   void allow_for(const Silence& link);
@@ -58,6 +57,7 @@ class Silence {
   const Context& context_;
   Ticks proof_age_ = 0;
   Ticks length_ = 0;
+  bool has_just_connected_ = false;  // And answered nothing yet.
   std::vector<Question> open_;
   Time queued_since_ = kNever;  // When an answer first came that left a question open.
 };

@@ -74,7 +74,9 @@ void Client::allocate(const std::vector<Ref>& refs, std::uint64_t copies, const 
   }
   const wire::Tag scatter = others.empty() ? 0 : next_tag_++;
   if (scatter != 0) wire::append(outbox(), wire::Scatter{scatter}, others);
-  const auto end_scatter = [=, this] { wire::append(outbox(), wire::Cancel{scatter}); };
+  const auto end_scatter = [=, this] {
+    if (scatter != 0) wire::append(outbox(), wire::Cancel{scatter});
+  };
   const wire::Tag tag = next_tag_;
   const auto on_offsets = [=, this](Outcomes offsets) {
     if (const Failure& failure = offsets.front().failure) {

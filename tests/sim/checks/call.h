@@ -29,6 +29,7 @@ struct Call {
   std::uint64_t copies = 1;
   bool is_stream = false;  // A get whose objects are admitted and answered a few at a time.
   std::vector<NodeId> destinations{};  // Of the scatter that an allocation is for.
+  Time scatter_start = start;          // For a seal, which is the last step of one.
   Time last_asked = start;             // For more of a stream.
 };
 

@@ -25,13 +25,18 @@ void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message
     std::ranges::transform(scatter->items, destinations_.begin(), node_at);
   } else if (const auto allocate = message.as<wire::Allocate>()) {
     Call& call = begin(Kind::kAllocate, node, {worker, allocate->tag});
-    if (allocate->scatter != 0) call.destinations = destinations_;
+    if (allocate->scatter != 0) {
+      call.destinations = destinations_;
+      allocated_[{worker, allocate->tag}] = call.start;
+    }
     for (const std::uint64_t size : allocate->items) {
       call.footprint += run_.scenario.footprint(size, allocate->files != 0,
                                                 std::max(allocate->page_size, kGranule));
     }
   } else if (const auto seal = message.as<wire::Seal>()) {
     Call& call = begin(Kind::kSeal, node, {worker, seal->tag});
+    if (auto allocated = allocated_.extract({worker, seal->tag}))
+      call.scatter_start = allocated.mapped();
     for (const Ref& ref : seal->items) add_item(call, ref.id, node_at(ref.home));
     push_order_.on_asked(call);
   } else if (const auto get = message.as<wire::Get>()) {

@@ -59,7 +59,7 @@ bool Verdicts::has_cause(const Call& call, const Call::Item& item, const Failure
     case ErrorCode::kObjectCorrupt:
       return is_lost(call, item) && !was_long_gone(call, object);
     case ErrorCode::kNodeUnreachable:
-      return call.is_sending() && was_unreachable({call.node, item.reader}, call.start);
+      return call.is_sending() && was_unreachable({call.node, item.reader}, call.scatter_start);
     case ErrorCode::kStoreFull:
       if (run_.scenario.footprint(object.ref.size, object.ref.is_file()) >
           run_.scenario.store_bytes)
