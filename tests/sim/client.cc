@@ -180,7 +180,7 @@ void Client::adopt(const OnSaved& on_saved) {
 
 void Client::on_got(Object& object, std::uint64_t offset, bool verify) {
   check_bytes({&object, offset}, "1a right bytes");
-  if (object.ref.is_file()) wire::append(outbox(), wire::Open{next_tag_++, offset});
+  if (object.ref.is_file()) open(offset);
   const Layout layout(object.ref.size);
   for (std::uint32_t block = verify ? layout.all_blocks() : 0; block-- > 0;) {
     if (layout.is_intact(memory_->subspan(offset), object.ref.checksum, block)) continue;
@@ -189,6 +189,13 @@ void Client::on_got(Object& object, std::uint64_t offset, bool verify) {
     return get({&object});
   }
   views_.push_back({&object, offset});
+}
+
+void Client::open(std::uint64_t offset) {
+  const wire::Tag tag = expect({[this](Outcomes sent) {
+    if (sent[0].value == 0) run_.violate("10a own file", "{} is sent no file", short_name(id_));
+  }});
+  wire::append(outbox(), wire::Open{tag, offset});
 }
 
 void Client::check_bytes(const View& view, std::string_view rule) {

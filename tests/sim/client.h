@@ -98,6 +98,7 @@ class Client final : public Process {
   void abandon(const std::vector<Object*>& objects);
   void on_streamed(const wire::In<wire::Streamed>& streamed, Pending pending);
   void on_got(Object& object, std::uint64_t offset, bool verify);
+  void open(std::uint64_t offset);
   void check_bytes(const View& view, std::string_view rule);
 
   World& world_;

@@ -107,10 +107,8 @@ void Machine::refill() {
   } while (files_.is_refilling() && !run_.dice.one_in(8));
 }
 
-bool Machine::send_file(OwnerId worker, std::uint64_t offset, bool writable) {
-  if (files_.has_file_at(offset) && !writable) return true;
-  run_.violate("10a own file", "n{} has no read-only file for {}", id_, short_name(worker));
-  return false;
+bool Machine::send_file(OwnerId /*worker*/, std::uint64_t offset, bool writable) {
+  return files_.has_file_at(offset) && !writable;
 }
 
 void Machine::read_from(Client& client) {
