@@ -47,13 +47,14 @@ struct Copy : ListHook<Copy> {
   std::uint32_t pins = 0;
   std::uint32_t adopters = 0;
   Stage stage = Stage::kArriving;
-  bool primary = false;     // Never evicted.
-  bool recorded = false;    // The owner knows of it, and will say when it is freed.
-  bool staged = false;      // Only passing through, on its way to its home.
-  bool unloaded = false;    // Its bytes are on disk, and not or not yet in the room that it has.
-  bool unreadable = false;  // The disk has failed to give them, and not given them all since.
-  bool is_file = false;     // See store/files.h.
-  ErrorCode dropped{};      // Why it is out of the table. Pins and adopters alone keep its bytes.
+  bool primary = false;       // Never evicted.
+  bool recorded : 1 = false;  // The owner knows of it, and will say when it is freed.
+  bool was_sent : 1 = false;  // To any peer.
+  bool staged = false;        // Only passing through, on its way to its home.
+  bool unloaded = false;      // Its bytes are on disk, and not or not yet in the room that it has.
+  bool unreadable = false;    // The disk has failed to give them, and not given them all since.
+  bool is_file = false;       // See store/files.h.
+  ErrorCode dropped{};        // Why it is out of the table. Pins and adopters alone keep its bytes.
 
   // The copy whose storage this one uses.
   Copy& host() { return lender != nullptr ? *lender : *this; }

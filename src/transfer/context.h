@@ -24,6 +24,7 @@ struct Settings {
   std::uint64_t spill_bytes = 0;     // The limit of the spill file, if there is a Disk.
   std::uint64_t excerpt_bytes = 0;   // So much at the end of the memory is for Excerpts.
   std::size_t drops_in_step = 8192;  // Of an owner that has ended. Others are served in between.
+  std::uint64_t swamped_bytes = 4 << 20;  // Of small objects asked for again, in about a tick.
 };
 
 // What every decision in a node may look at.

@@ -131,6 +131,34 @@ void Fetch::on_watched_by(PeerId peer) {
     ask(peer);
 }
 
+// Only a first try: anything less simple has no time for a detour.
+bool Fetch::is_referable() const {
+  return lane_ != Lane::kPushes && !swarm_ && !search_ && referrer_ == kSelf && setbacks_ == 0 &&
+         sources_.size() == 1 && sources_.front().mismatches == 0;
+}
+
+void Fetch::on_referred(PeerId peer, const Address& relay) {
+  if (!is_referable() || sources_.front().peer() != peer) return;
+  referrer_ = peer;
+  awaits_refusal_ = true;
+  const PeerId other = tools_.peers.id_of(relay);
+  if (!can_add(other) || tools_.peers.is_doubted(other)) return;
+  sources_.front().state = Source::State::kTurnedAway;
+  try_holder(other);
+}
+
+// A relay that fails or is doubted is left for the holder that named it. False if this is none.
+bool Fetch::turn_back_from(Source& source) {
+  Source* holder = find_source(sources_, referrer_);
+  if (holder == nullptr || holder == &source || holder->state != Source::State::kTurnedAway)
+    return false;
+  holder->state = Source::State::kReady;
+  remove_source(source);
+  tools_.receiver.queue(*holder);
+  update_search(tools_.peers.silence(referrer_));
+  return true;
+}
+
 void Fetch::on_located(const wire::In<wire::Located>& located) {
   if (located.fate == wire::Fate::kFreed) return on_freed();
   if (!search_) return;
@@ -169,7 +197,8 @@ std::optional<Range> Fetch::choose(Source& source) {
   } else if (!granted_) {
     block = 0;
   }
-  return block ? std::optional(Range{ref_.id, *block, copy_->extent_of(*block)}) : std::nullopt;
+  if (!block) return std::nullopt;
+  return Range{ref_.id, *block, copy_->extent_of(*block), is_referable()};
 }
 
 void Fetch::on_granted(Source& source, std::uint32_t block) {
@@ -223,12 +252,14 @@ void Fetch::audit(std::uint32_t block) {
 
 void Fetch::on_missing(Source& source, std::uint32_t block) {
   want_again(block);
+  if (source.peer() == referrer_ && std::exchange(awaits_refusal_, false)) return;
   const ErrorCode code = source.mismatches > 0 ? ErrorCode::kObjectCorrupt : ErrorCode::kObjectLost;
   lose_source(source, {code, Cause::kNoCopy, tools_.peers.address(source.peer())});
 }
 
 // A suspect stays on as a holder to be asked, unless it was only a relay or others will do.
 void Fetch::on_doubted(Source& source) {
+  if (turn_back_from(source)) return;
   const PeerId peer = source.peer();
   if (!tools_.peers.is_suspect(peer)) return update_search(tools_.peers.silence(peer));
   if (source.state == Source::State::kAsked && search_) {
@@ -258,6 +289,7 @@ void Fetch::remove_source(Source& source) {
 }
 
 void Fetch::lose_source(Source& source, const Failure& why) {
+  if (turn_back_from(source)) return;
   const PeerId peer = source.peer();
   const bool was_whole = source.is_whole();
   if (was_whole || why.node == ref_.home || why.code == ErrorCode::kObjectCorrupt) blame(why);

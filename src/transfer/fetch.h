@@ -81,6 +81,7 @@ class Fetch final : public OwnerWatch,
   void on_holding(PeerId peer, const wire::In<wire::Holding>& holding);
   void on_have(PeerId peer, const wire::In<wire::Have>& have);
   void on_watched_by(PeerId peer);
+  void on_referred(PeerId peer, const Address& relay);
   void on_located(const wire::In<wire::Located>& located);
 
   void on_piece(Source& source, std::uint32_t block, std::uint64_t checksum, Time vouched);
@@ -107,6 +108,9 @@ class Fetch final : public OwnerWatch,
   void want_again(std::uint32_t block);
   void on_mismatch(Source& source, std::uint32_t block);
 
+  bool is_referable() const;
+  bool turn_back_from(Source& source);
+
   bool can_add(PeerId peer);
   Source& add_source(PeerId peer);
   void ask(PeerId peer);
@@ -130,11 +134,13 @@ class Fetch final : public OwnerWatch,
   Lane lane_;
   bool has_ended_ = false;
   bool granted_ = false;          // The one block of a small object.
+  bool awaits_refusal_ = false;   // The missing piece that follows a referral.
   std::uint8_t setbacks_ = 0;     // Whole sources lost since anything landed.
   std::uint8_t scouted_for_ = 0;  // Ticks. It may wrap.
   std::uint8_t head_start_ = 0;   // Ticks that its call had waited before, until anything lands.
   Failure loss_;                  // What to say if it comes to that.
   PeerId pusher_ = kSelf;
+  PeerId referrer_ = kSelf;  // It stays a source, turned away, so that its silence is counted.
   List<FetchWaiter> waiters_;
   Sources sources_;
   std::vector<PeerId> barred_;  // They keep sending bad bytes.

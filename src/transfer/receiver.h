@@ -27,6 +27,7 @@ struct Range {
   ObjectId object;
   std::uint32_t block = 0;
   Extent place;  // In the store.
+  bool is_referable = false;
 };
 
 class Want;

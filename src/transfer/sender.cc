@@ -25,9 +25,20 @@ bool Sender::send_express(Outlet& outlet, const wire::Grant& grant) {
   if (!fits || !express_.has_room()) return false;
   Copy* copy = store_.find(grant.object);
   if (!can_serve(copy, grant) || !copy->is_in_memory()) return false;
-  const wire::Piece piece{.length = grant.length, .overtakes = outlet.grants.size()};
-  send(outlet, *copy, piece, copy->extent_of(grant.block).offset, express_);
+  const std::uint64_t overtakes = outlet.grants.size();
+  if (refer(outlet.peer, grant, *copy)) {
+    peers_.send_piece(outlet.peer, {.overtakes = overtakes}, 0);
+  } else {
+    send(outlet, *copy, {.length = grant.length, .overtakes = overtakes},
+         copy->extent_of(grant.block).offset, express_);
+  }
   return true;
+}
+
+bool Sender::refer(PeerId reader, const wire::Grant& grant, const Copy& copy) {
+  const auto relay = grant.referable != 0 ? referrals_.relay_for(reader, copy) : std::nullopt;
+  if (relay) peers_.send(reader, wire::Referral{grant.object, peers_.address(*relay)});
+  return relay.has_value();
 }
 
 Sender::Sent& Sender::send(Outlet& outlet, Copy& copy, wire::Piece piece, std::uint64_t offset,
@@ -35,6 +46,7 @@ Sender::Sent& Sender::send(Outlet& outlet, Copy& copy, wire::Piece piece, std::u
   if (!outlet.exchange) outlet.exchange.emplace(peers_, outlet.peer);
   Sent& sent = outlet.unacknowledged.emplace_back(Pin(store_, copy), window, piece.length);
   store_.note_progress(copy);
+  copy.was_sent = true;
   piece.lease_age_ms = leases_.age_for_peer(copy);
   peers_.send_piece(outlet.peer, piece, offset);
   sent_bytes_ += piece.length;
@@ -47,6 +59,7 @@ bool Sender::on_ack(PeerId peer, const wire::Ack& ack) {
   for (std::uint64_t i = 0; i < ack.pieces; ++i) {
     outlet->unacknowledged.front().charge.note_delivery();
     peers_.on_proof(peer, outlet->unacknowledged.front().charge.since());
+    referrals_.on_delivered(peer, *outlet->unacknowledged.front().copy);
     outlet->unacknowledged.pop_front();
     outlet->has_delivered = true;
   }
@@ -79,7 +92,7 @@ Step Sender::send_next(Outlet& outlet) {
   Copy* copy = store_.find(grant.object);
   std::optional<Excerpts::Excerpt> bytes = locate(outlet, copy);
   if (!bytes) return {Step::Kind::kIdle};
-  if (!bytes->offset) {
+  if (!bytes->offset || refer(outlet.peer, grant, *copy)) {
     outlet.pop_grant();
     peers_.send_piece(outlet.peer, wire::Piece{}, 0);
     return {Step::Kind::kMoved};

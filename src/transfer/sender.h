@@ -11,6 +11,7 @@
 #include "transfer/excerpts.h"
 #include "transfer/leases.h"
 #include "transfer/peers.h"
+#include "transfer/referrals.h"
 #include "transfer/turns.h"
 #include "wire/peer_messages.h"
 
@@ -19,11 +20,12 @@ namespace plasmid {
 class Sender {
  public:
   Sender(const Context& context, Peers& peers, Budget& budget, Store& store, Leases& leases,
-         Excerpts& excerpts)
+         Excerpts& excerpts, Referrals& referrals)
       : peers_(peers),
         store_(store),
         leases_(leases),
         excerpts_(excerpts),
+        referrals_(referrals),
         window_(context, budget, Direction::kSending),
         express_(context, budget, Direction::kSending) {}
 
@@ -66,6 +68,7 @@ class Sender {
     bool has_delivered = false;               // Since the last piece was sent.
   };
 
+  bool refer(PeerId reader, const wire::Grant& grant, const Copy& copy);
   bool send_express(Outlet& outlet, const wire::Grant& grant);
   Sent& send(Outlet& outlet, Copy& copy, wire::Piece piece, std::uint64_t offset, Window& window);
   Step send_next(Outlet& outlet);
@@ -75,6 +78,7 @@ class Sender {
   Store& store_;
   Leases& leases_;
   Excerpts& excerpts_;
+  Referrals& referrals_;
   Window window_;
   Window express_;
   Turns<Outlet> turns_;

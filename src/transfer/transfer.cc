@@ -17,7 +17,8 @@ Transfer::Transfer(const Settings& settings, MutableBytes memory, Links& links, 
       leases(context, peers, store),
       excerpts(memory, settings.excerpt_bytes, store, spill_file, leases),
       receiver(context, peers, budget),
-      sender(context, peers, budget, store, leases, excerpts),
+      referrals(context, peers),
+      sender(context, peers, budget, store, leases, excerpts, referrals),
       seats(context, peers, store),
       fetcher({context, peers, receiver, seats}, store, leases),
       pushes(context, peers, store),
@@ -54,6 +55,9 @@ bool Transfer::on_peer_message(PeerId peer, const wire::Message& message) {
       },
       [&](const wire::In<wire::Have>& have) {
         if (Fetch* fetch = fetcher.find(have.object)) fetch->on_have(peer, have);
+      },
+      [&](const wire::Referral& referral) {
+        if (Fetch* fetch = fetcher.find(referral.object)) fetch->on_referred(peer, referral.relay);
       },
       [&](const wire::Doubt& doubt) { audit(doubt); },
       [&](const wire::Offer& offer) {
@@ -141,6 +145,7 @@ std::vector<PeerId> Transfer::tick() {
   arrivals.tick();
   restorer.tick();
   excerpts.tick();
+  referrals.tick();
   admission.expire();
   std::vector<PeerId> silent = pushes.tick();
   for (const PeerId peer : doubted) {
@@ -166,7 +171,7 @@ bool Transfer::needs_reset(PeerId peer) const {
 
 bool Transfer::needs_ticks() const {
   return !peers.idle() || !leases.idle() || !admission.idle() || !arrivals.idle() ||
-         !spill_file.idle();
+         !spill_file.idle() || !referrals.idle();
 }
 
 bool Transfer::flush() {

@@ -57,6 +57,7 @@ struct Transfer {
   Leases leases;
   Excerpts excerpts;
   Receiver receiver;
+  Referrals referrals;
   Sender sender;
   Seats seats;
   Fetcher fetcher;

@@ -1,6 +1,7 @@
 // What nodes say to each other about moving bytes. docs/protocol.md shows the conversations.
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "plasmid/ref.h"
@@ -27,7 +28,16 @@ struct Grant {
   ObjectId object;
   std::uint32_t block;
   std::uint32_t length;
-  std::uint64_t express = 0;  // It is all that a reader waits for, so it need not wait its turn.
+  std::uint32_t express = 0;    // It is all that a reader waits for, so it need not wait its turn.
+  std::uint32_t referable = 0;  // A Referral will do.
+};
+
+// "I have it, but am swamped: try that node first." The grant is then answered as missing.
+struct Referral {
+  static constexpr std::uint32_t kKind = 21;
+  ObjectId object;
+  Address relay;
+  std::array<std::uint8_t, 6> unused{};
 };
 
 // "This many more pieces have left my socket." None, for a piece that is slowly getting through.
@@ -127,6 +137,6 @@ struct Full {
 };
 
 using TransferKinds = Kinds<Ping, Pong, Grant, Ack, Watch, Unwatch, Holding, Have, More, Doubt,
-                            Offer, Withdraw, Stored, Refused, Full>;
+                            Offer, Withdraw, Stored, Refused, Full, Referral>;
 
 }  // namespace plasmid::wire

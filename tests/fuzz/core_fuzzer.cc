@@ -86,7 +86,8 @@ class Scene {
                             .roster = {address_of(0), address_of(1), address_of(2), address_of(3)},
                             .spill_bytes = spills ? kLargeStore : 0,
                             .excerpt_bytes = spills ? for_excerpts : 0,
-                            .drops_in_step = 2};
+                            .drops_in_step = 2,
+                            .swamped_bytes = 0};
     const std::size_t store_bytes = input_.one_in(4) ? kSmallStore : kLargeStore;
     const auto memory = std::span(stores[index]).last(store_bytes + settings.excerpt_bytes);
     nodes_[index] = std::make_unique<FakeNode>(settings, memory, refs_, now_);

@@ -47,6 +47,7 @@ std::string show(const wire::In<M>& message) {
   SHOW(object);
   SHOW(ref);
   SHOW(to);
+  SHOW(relay);
   SHOW(block);
   SHOW(pieces);
   SHOW(holds);

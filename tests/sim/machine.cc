@@ -24,7 +24,8 @@ Settings settings_for(NodeId id, Run& run) {
           .quota_bytes = run.scenario.quota_bytes,
           .spill_bytes = run.scenario.spill_bytes,
           .excerpt_bytes = excerpt_bytes(run.scenario),
-          .drops_in_step = 1 + (run.scenario.calls % 8)};
+          .drops_in_step = 1 + (run.scenario.calls % 8),
+          .swamped_bytes = run.scenario.calls % 3 * 16 * kKiB};
 }
 
 }  // namespace

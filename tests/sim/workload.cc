@@ -36,6 +36,7 @@ Workload::Workload(World& world, Machines& machines)
     on_involved(to);
     client.push(all, to);
   });
+  add_reading(2, [this](Client& /*client*/, const Objects& all) { read_everywhere(all); });
   add_reading(2, [this](Client& client, const Objects& all) { free(client, all); });
   add_reading(1, [](Client& client, const Objects& all) { client.locate(*all.front()); });
   add(4, [this](Client& client) { save(client, false); });
@@ -131,6 +132,18 @@ void Workload::save(Client& client, bool scatters) {
   const std::uint64_t copies = dice_.among({1, 1, 1, 2, 2, 3});
   client.save(objects, {std::min<std::uint64_t>(copies, machines_.size()), dice_.one_in(5)},
               [this](Object& object) { saved_.push_back(&object); });
+}
+
+// One node after another, so that the holders of small objects pass the later ones on.
+void Workload::read_everywhere(Objects objects) {
+  std::erase_if(objects, [](const Object* object) { return object->ref.size > kAlwaysAffordable; });
+  Duration delay{};
+  for (std::uint64_t left = objects.empty() ? 0 : dice_.between(3, 6); left > 0; --left) {
+    delay += dice_.spread(scenario_.latency, std::max(scenario_.latency, scenario_.tick()));
+    world_.run.after(delay, [this, objects] {
+      with_client([&](Client& client) { client.get(objects, false); });
+    });
+  }
 }
 
 // Some are asked for at once, when their node may not have looked at its ledgers yet.

@@ -41,6 +41,7 @@ class Workload {
   Objects any_objects();
 
   void save(Client& client, bool scatters);
+  void read_everywhere(Objects objects);
   void put_in_a_run(Client& client);
   void broadcast(Client& source);
   void gather_from_many();

@@ -1,4 +1,4 @@
-// Small reads pass large transfers.
+// Small reads pass large transfers, and those of popular objects are passed on.
 #include "unit/core_fixture.h"
 
 namespace plasmid {
@@ -35,6 +35,52 @@ TEST_F(SmallReads, ALoneGetIsGrantedAndLandsAheadOfALargeGather) {
   ASSERT_TRUE(transfer_.receiver.match(peer(1), std::span(&piece, 1)));
   transfer_.fetcher.on_piece(peer(1), piece, lone.checksum);
   EXPECT_EQ(take<wire::Got>(replies()).at(0).tag, 2);
+}
+
+TEST_F(SmallReads, ASwampedHolderPassesMostReadersOn) {
+  const Ref popular = ref_of(1, 100 * kKiB);
+  add_copy(popular);
+  int served = 0;
+  for (int reader = 1; reader <= 500; ++reader) {
+    hear(reader, encoded(wire::Grant{popular.id, 0, 100 * kKiB, 0, 1}));
+    const bool is_referred = pieces_[peer(reader)].at(0).is_missing();
+    ASSERT_THAT(take<wire::Referral>(sent_to(reader)), SizeIs(is_referred ? 1 : 0));
+    ASSERT_TRUE(!is_referred || reader > 10) << "a few readers do not swamp it";
+    if (!is_referred) served += hear(reader, encoded(wire::Ack{1})) ? 1 : 0;
+  }
+  EXPECT_LT(served, 60);
+  hear(501, encoded(wire::Grant{popular.id, 0, 100 * kKiB, 0, 0}));
+  EXPECT_FALSE(pieces_[peer(501)].at(0).is_missing());
+}
+
+// A get from node 1, which has passed it on to node 2.
+class Referred : public CoreFixture {
+ protected:
+  Referred() {
+    hear_worker(encoded(wire::Get{1}, {ref_}));
+    EXPECT_NE(take<wire::Grant>(sent_to(1)).at(0).referable, 0);
+    hear(1, encoded(wire::Referral{ref_.id, node(2)}));
+    hear_missing(1);
+    EXPECT_EQ(take<wire::Grant>(sent_to(2)).at(0).referable, 0);
+    EXPECT_THAT(sent_to(1), IsEmpty());
+  }
+
+  void hear_missing(int number) {
+    transfer_.fetcher.on_piece(peer(number), wire::Piece{}, 0);
+    core_.flush();
+  }
+
+  const Ref ref_ = ref_of(1, kKiB);
+};
+
+TEST_F(Referred, AReaderComesBackAtOnceIfTheRelayHasNoCopy) {
+  hear_missing(2);
+  EXPECT_EQ(take<wire::Grant>(sent_to(1)).at(0).referable, 0);
+}
+
+TEST_F(Referred, AReaderComesBackIfTheRelayIsSilent) {
+  pass(kDoubtAfter + 1);
+  EXPECT_EQ(take<wire::Grant>(sent_to(1)).at(0).referable, 0);
 }
 
 }  // namespace

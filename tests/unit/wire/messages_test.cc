@@ -41,6 +41,7 @@ const Table kOfNodesAndOwners{
     {13, {16, 0}},    // Stored
     {14, {24, 0}},    // Refused
     {20, {8, 0}},     // Full
+    {21, {40, 0}},    // Referral
     {32, {48, 16}},   // Report
     {33, {48, 8}},    // Confirm
     {34, {40, 8}},    // Drop
