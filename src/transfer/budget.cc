@@ -1,5 +1,7 @@
 #include "transfer/budget.h"
 
+#include <utility>
+
 namespace plasmid {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr std::uint64_t kSmallestWindow = 512 * kKiB;
 
 // Beyond the round trip, a window covers the time for which either end may be busy elsewhere.
 constexpr Duration kSlack = milliseconds(3);
+// A peer that seems farther than this is more likely busy.
+constexpr Duration kFarthest = milliseconds(10);
 constexpr Duration kSampleLength = milliseconds(10);
 constexpr Duration kLeastPatience = milliseconds(20);
 
@@ -21,9 +25,12 @@ std::uint64_t largest_window(const Budget& budget) { return budget.half() / 4; }
 
 }  // namespace
 
+// The least latency is that of the nearest peer ever heard from, so far ones have their own term.
 std::uint64_t Window::size() const {
-  const double in_flight = bytes_per_second_ * seconds(kSlack + 2 * least_latency_);
-  return std::min(kSmallestWindow + static_cast<std::uint64_t>(in_flight), largest_window(budget_));
+  const double for_near =
+      kSmallestWindow + (bytes_per_second_ * seconds(kSlack + 2 * least_latency_));
+  const double for_far = (2 * bytes_under_way_) + (bytes_per_second_ * seconds(kSlack));
+  return std::min(static_cast<std::uint64_t>(std::max(for_near, for_far)), largest_window(budget_));
 }
 
 // A sender stays close to its size whatever the pieces. With much more in flight, a destination of
@@ -67,28 +74,40 @@ void Window::leave(Charge& charge) {
   --count_;
 }
 
-void Window::measure(std::uint64_t bytes, Duration latency) {
+void Window::measure(std::uint64_t bytes, Duration latency, Duration distance) {
   least_latency_ = std::min(least_latency_, latency);
   // Quick to fall and slow to rise, so that it follows the healthy peers.
   usual_latency_ += (latency - usual_latency_) / (latency < usual_latency_ ? 4 : 32);
 
   sample_bytes_ += bytes;
+  sample_byte_seconds_ += static_cast<double>(bytes) * seconds(std::min(distance, kFarthest));
   const Duration elapsed = context_.now - sample_start_;
   if (elapsed < kSampleLength) return;
   const double sample = static_cast<double>(sample_bytes_) / seconds(elapsed);
   bytes_per_second_ = std::max(sample, bytes_per_second_ * 0.875);
+  bytes_under_way_ =
+      std::max(std::exchange(sample_byte_seconds_, 0) / seconds(elapsed), bytes_under_way_ * 0.875);
   sample_start_ = context_.now;
   sample_bytes_ = 0;
 }
 
 Charge::Charge(Window& window, std::uint64_t length)
-    : window_(window), bytes_(Window::cost_of(length)), since_(window.context_.now) {
+    : window_(window),
+      bytes_(Window::cost_of(length)),
+      since_(window.context_.now),
+      is_alone_(window.count_ == 0) {
   window.charges_.push_back(*this);
   window.bytes_ += bytes_;
   ++window.count_;
   Budget& budget = window.budget_;
   budget.used_[static_cast<int>(window.direction_)] += bytes_;
   budget.peak_ = std::max(budget.peak_, budget.used());
+}
+
+void Charge::note_delivery(Distance& distance) {
+  const Duration latency = window_.context_.now - since_;
+  distance.note(latency, is_alone_);
+  window_.measure(bytes_, latency, distance.known());
 }
 
 Charge::~Charge() {

@@ -39,6 +39,23 @@ class Budget {
 
 class Charge;
 
+// How long a piece takes to or from one peer when it queues behind no other.
+class Distance {
+ public:
+  void note(Duration latency, bool was_alone) {
+    least_ = std::min(least_, latency);
+    is_known_ = is_known_ || was_alone;
+  }
+
+  // Zero until a piece has gone alone. A window that took its own queue for distance would grow
+  // without end.
+  Duration known() const { return is_known_ ? least_ : Duration(); }
+
+ private:
+  Duration least_ = Duration::max();
+  bool is_known_ = false;
+};
+
 class Window {
  public:
   Window(const Context& context, Budget& budget, Direction direction)
@@ -71,7 +88,7 @@ class Window {
   friend class Charge;
 
   void leave(Charge& charge);
-  void measure(std::uint64_t bytes, Duration latency);
+  void measure(std::uint64_t bytes, Duration latency, Duration distance);
   Duration patience() const;
 
   const Context& context_;
@@ -85,6 +102,8 @@ class Window {
   double bytes_per_second_ = 0;
   Time sample_start_;
   std::uint64_t sample_bytes_ = 0;
+  double sample_byte_seconds_ = 0;  // Of distance.
+  double bytes_under_way_ = 0;      // What the peers' distances hold at the measured rate.
   Duration least_latency_ = std::chrono::seconds(1);
   Duration usual_latency_ = std::chrono::milliseconds(25);
 };
@@ -98,7 +117,7 @@ class Charge : public ListHook<Charge> {
   ~Charge();
 
   // The piece got through, which tells the window about the link.
-  void note_delivery() { window_.measure(bytes_, window_.context_.now - since_); }
+  void note_delivery(Distance& distance);
 
   bool is_overdue() const { return !is_linked(); }
   Time since() const { return since_; }
@@ -109,6 +128,7 @@ class Charge : public ListHook<Charge> {
   Window& window_;
   std::uint64_t bytes_;
   Time since_;
+  bool is_alone_;
 };
 
 }  // namespace plasmid

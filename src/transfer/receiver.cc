@@ -48,7 +48,7 @@ Receiver::Landed Receiver::land(PeerId peer, const wire::Piece& piece) {
   const Landed landed{grant.want, grant.block, grant.charge.since()};
   if (grant.want != nullptr) --grant.want->granted_count_;
   if (!piece.is_missing()) {
-    grant.charge.note_delivery();
+    grant.charge.note_delivery(inlet.distance);
     received_bytes_ += piece.length;
     ++inlet.to_acknowledge;
     enlist(to_acknowledge_, inlet);

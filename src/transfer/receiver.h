@@ -129,6 +129,7 @@ class Receiver {
     PeerId peer;
     std::array<Queue, kLanes> queues;
     std::deque<Pool<Granted>::Pointer> granted;
+    Distance distance;
     std::optional<Peers::Exchange> exchange;  // While anything is granted, even if it is revoked.
     std::uint64_t to_acknowledge = 0;
     bool has_delivered = false;  // Since the last grant.

@@ -57,7 +57,7 @@ bool Sender::on_ack(PeerId peer, const wire::Ack& ack) {
   Outlet* outlet = find_stable(outlets_, peer);
   if (outlet == nullptr || ack.pieces > outlet->unacknowledged.size()) return false;
   for (std::uint64_t i = 0; i < ack.pieces; ++i) {
-    outlet->unacknowledged.front().charge.note_delivery();
+    outlet->unacknowledged.front().charge.note_delivery(outlet->distance);
     peers_.on_proof(peer, outlet->unacknowledged.front().charge.since());
     referrals_.on_delivered(peer, *outlet->unacknowledged.front().copy);
     outlet->unacknowledged.pop_front();

@@ -64,6 +64,7 @@ class Sender {
     std::deque<wire::Grant> grants;
     Excerpts::Reader spilled;
     std::deque<Sent> unacknowledged;
+    Distance distance;
     std::optional<Peers::Exchange> exchange;  // While anything is unacknowledged.
     bool has_delivered = false;               // Since the last piece was sent.
   };

@@ -47,6 +47,22 @@ class Windows : public testing::Test {
     let_all_go_overdue();
   }
 
+  // Keeps a link with this round trip as full as the window lets it. Gives the share that it used.
+  double fill_link(double bytes_per_second, Duration round_trip) {
+    constexpr int kPieces = 2000;
+    const auto on_the_link = Duration(static_cast<Duration::rep>(1e9 * kBlock / bytes_per_second));
+    Distance distance;
+    const Time start = context_.now;
+    for (int i = 0; i < kPieces; ++i) {
+      while (window_.has_room()) charges_.emplace_back(window_, kBlock);
+      context_.now = std::max(context_.now + on_the_link, charges_.front().since() + round_trip);
+      charges_.front().note_delivery(distance);
+      charges_.pop_front();
+    }
+    charges_.clear();
+    return std::chrono::duration<double>(kPieces * on_the_link) / (context_.now - start);
+  }
+
   Context context_{{.timeout = kTimeout}};
   Budget budget_{16 * kMiB};
   Window window_{context_, budget_, Direction::kSending};
@@ -62,6 +78,16 @@ TEST_F(Windows, AChargeIsGivenBackWhenItEndsButThePeakStays) {
   EXPECT_EQ(budget_.used(), 0);
   EXPECT_EQ(budget_.peak(), kBlock);
   EXPECT_EQ(window_.deadline(), kNever);
+}
+
+TEST_F(Windows, AFarPeerFillsTheLinkAsANearOneDid) {
+  EXPECT_GT(fill_link(250e6, std::chrono::microseconds(50)), 0.9);
+  EXPECT_GT(fill_link(250e6, std::chrono::milliseconds(8)), 0.9);
+}
+
+TEST_F(Windows, AWindowDoesNotTakeItsOwnQueueForDistance) {
+  fill_link(125e6, std::chrono::microseconds(50));
+  EXPECT_LT(window_.size(), 2 * kMiB);
 }
 
 TEST_F(Windows, EvenEmptyPiecesUseUpTheBudget) { EXPECT_GT(Window::cost_of(0), 0); }
