@@ -31,7 +31,7 @@ plasmid_layer(wire plasmid::base PkgConfig::sodium)
 plasmid_layer(store plasmid::wire)
 plasmid_layer(owner plasmid::wire)
 plasmid_layer(transfer plasmid::store plasmid::owner)
-plasmid_layer(os plasmid::wire Threads::Threads uring)
+plasmid_layer(os plasmid::wire Threads::Threads)
 plasmid_layer(node plasmid::transfer plasmid::os spdlog::spdlog)
 plasmid_layer(client plasmid::owner plasmid::os)
 

@@ -43,8 +43,6 @@ class Channel final : private wire::FrameReader::Sink {
 
   wire::FrameWriter& writer() { return writer_; }
 
-  std::size_t payload_left() const { return reader_.payload_left(); }
-
   // False if the link must be reset. REQUIRES: it is the latest Read, and something was filled.
   [[nodiscard]] bool report(Read& read);
 

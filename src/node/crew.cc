@@ -8,7 +8,6 @@
 #include "base/units.h"
 #include "node/staffing.h"
 #include "os/process.h"
-#include "os/race.h"
 
 namespace plasmid {
 namespace {
@@ -42,13 +41,11 @@ void Crew::run() {
 // A thread that brings the deadline forward is the one that sleeps until it, so none wakes another.
 void Crew::go_round(os::Poller& poller, Time latest) {
   if (helpers_.empty() && host_.linger()) return host_.serve(poller);
-  thread_local Time woke;
-  const Duration spare = host_.time_to_spare() - (os::races("sub") ? std::min<Duration>(os::now() - woke, std::chrono::milliseconds(1)) : Duration());
+  const Duration spare = host_.time_to_spare();
   const Time deadline = std::min(host_.deadline(), latest);
   baton_.put_down_for([&] {
     poller.rest(spare);
     poller.wait(deadline);
-    woke = os::now();
   });
   host_.serve(poller);
 }

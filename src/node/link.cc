@@ -2,7 +2,6 @@
 
 #include <sys/socket.h>
 
-#include "os/race.h"
 #include "os/tcp.h"
 
 namespace plasmid {
@@ -24,18 +23,8 @@ thread_local std::array<std::byte, 64 * kKiB> scratch;
 void Link::attach(os::PolledFd socket, Buffer proof) {
   post_.socket = std::move(socket);
   post_.socket.hand_to(*this);
-  if (os::races("roomy")) {  // The kernel enlarges the buffer to fit the mark, and keeps that.
-    set_low_mark(8 * kMiB);
-    set_low_mark(1);
-  }
   proof_ = std::move(proof);
   unanswered_dial_ = !proof_.empty();
-}
-
-void Link::set_low_mark(std::size_t bytes) {
-  const int mark = static_cast<int>(std::max<std::size_t>(bytes, 1));
-  if (mark == std::exchange(low_mark_, mark)) return;
-  setsockopt(post_.socket.get(), SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
 }
 
 void Link::on_ready(bool readable, bool writable) {
@@ -43,15 +32,13 @@ void Link::on_ready(bool readable, bool writable) {
     awaits_writable_ = false;
     host_.on_writable(*this);
   }
-  if (readable && os::races("ringio")) return enlist(to_read_, *this);
   // The link may have come from a thread that is still reading it.
   if (readable && !reading_.is_under_way()) read();
 }
 
 void Link::read() {
   const int socket = post_.socket.get();
-  const std::uint64_t most = kMostReadAtOnce * (os::races("longreads") ? 3 : 1);
-  for (std::uint64_t total = 0; total < most;) {
+  for (std::uint64_t total = 0; total < kMostReadAtOnce;) {
     Channel::Read read(channel_, scratch);
     os::Received got{};
     bool would_block = false;
@@ -65,8 +52,6 @@ void Link::read() {
     unanswered_dial_ = false;
     if (got.count <= 0 || !channel_.report(read)) return host_.on_broken(*this);
     crew_.note_moved(post_, got.count);
-    if (os::races("lowat") && (!got.more || total + got.count >= most))
-      set_low_mark(channel_.payload_left());
     if (!got.more) return;
     total += got.count;
   }
@@ -84,7 +69,6 @@ void Link::write() {
   // The thread that is writing goes on to what has been queued since.
   if (writing_.is_under_way()) return post_.socket.watch(true, false);
   if (!proof_.empty() && !send_proof()) return host_.on_broken(*this);
-  if (os::races("ringio")) return enlist(to_write_, *this);
   const int socket = post_.socket.get();
   for (std::uint64_t total = 0; !awaits_writable_;) {
     const auto unsent = writer().unsent();

@@ -8,12 +8,7 @@ namespace plasmid {
 
 // Moves bytes between one peer's socket and its Channel. Messages can be queued before there is a
 // socket. Reading and writing put the baton down, and any thread may destroy the link meanwhile.
-struct LinkReadable;
-struct LinkWritable;
-class Link final : public ListHook<Link>,
-                   public ListHook<LinkReadable>,
-                   public ListHook<LinkWritable>,
-                   private os::Poller::Handler {
+class Link final : public ListHook<Link>, private os::Poller::Handler {
  public:
   class Host {
    public:
@@ -26,11 +21,6 @@ class Link final : public ListHook<Link>,
 
   Link(Host& host, Crew& crew, Core& core, PeerId peer, const os::StoreFile& store)
       : host_(host), crew_(crew), peer_(peer), store_(store), channel_(core, peer, store.bytes()) {}
-
-  using Readable = LinkReadable;
-  using Writable = LinkWritable;
-  static void read_all();
-  static void write_all();
 
   PeerId peer() const { return peer_; }
   wire::FrameWriter& writer() { return channel_.writer(); }
@@ -53,10 +43,6 @@ class Link final : public ListHook<Link>,
   void on_ready(bool readable, bool writable) override;
   void read();
   bool send_proof();
-  void set_low_mark(std::size_t bytes);
-
-  static List<Link, Readable> to_read_;
-  static List<Link, Writable> to_write_;
 
   Host& host_;
   Crew& crew_;
@@ -66,7 +52,6 @@ class Link final : public ListHook<Link>,
   Crew::Post post_;
   Buffer proof_;
   bool unanswered_dial_ = false;
-  int low_mark_ = 1;
   bool active_ = true;
   bool awaits_writable_ = false;
   // Last, so that they end before anything that they use.

@@ -86,8 +86,7 @@ bool Network::make_room() {
   if (greeter_.shed_stranger()) return true;
   for (int pass = 0; pass < 2; ++pass) {
     for (auto& [peer, link] : links_) {
-      if (!link->is_attached() || link->ListHook<Link>::is_linked() || peers().is_awaited(peer))
-        continue;
+      if (!link->is_attached() || link->is_linked() || peers().is_awaited(peer)) continue;
       if (link->take_activity()) continue;
       reset(peer, Cause::kReset);
       return true;
@@ -110,7 +109,6 @@ bool Network::flush(Time now) {
     Link& link = take_front(to_flush_);
     link.is_attached() ? link.write() : dial(link.peer());
   }
-  Link::write_all();
   metronome_.run_if(!greeter_.idle() || !resting_.empty(), now);
   return std::exchange(any_reset_, false);
 }

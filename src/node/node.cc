@@ -59,7 +59,6 @@ class Node final : private Crew::Host, private os::Poller::Handler {
     const Time now = os::now();
     core_.set_time(now);
     poller.dispatch();
-    Link::read_all();
     flush();
     if (now < trim_at_) {
       trim_at_ = now + kTrimAfter;

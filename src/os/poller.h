@@ -1,14 +1,11 @@
 #pragma once
 
-#include <memory>
 #include <vector>
 
 #include "base/time.h"
 #include "os/fd.h"
 
 namespace plasmid::os {
-
-class Ring;
 
 // Level-triggered epoll. A handler may be called when there is nothing to do, and may close any
 // descriptor, its own included. While one thread waits or rests, another may change what is polled.
@@ -43,19 +40,6 @@ class Poller {
     bool writable;
   };
 
-  struct Armed {
-    std::uint32_t turn = 0;
-    std::uint32_t events = 0;
-    bool is_in_ring = false;
-  };
-
-  void change(int operation, int fd, bool reading, bool writing);
-  void disarm(int fd);
-  bool wait_on_ring(Time deadline);
-
-  std::shared_ptr<Ring> ring_;
-  std::vector<Armed> armed_;
-  std::vector<int> to_arm_;
   Fd epoll_;
   Fd prompt_epoll_;
   std::vector<Handler*> handlers_;  // By descriptor, so that handing one over costs no system call.

@@ -14,8 +14,6 @@
 #include <thread>
 #include <vector>
 
-#include "os/race.h"
-
 namespace plasmid::os {
 namespace {
 
@@ -58,7 +56,6 @@ Result<> check_room(std::uint64_t size) {
 bool populate_slice(MutableBytes memory, Extent slice) {
   for (std::uint64_t page = round_up(slice.offset, kHugePage); page + kHugePage <= slice.end();
        page += kHugePage) {
-    if (races("smallpages")) break;
     madvise(memory.data() + page, 1, MADV_POPULATE_WRITE);
     // It is busy if bytes are landing in it, which says nothing about the next.
     if (madvise(memory.data() + page, kHugePage, kCollapse) != 0 && errno != EAGAIN) break;

@@ -14,7 +14,6 @@
 #include <memory>
 
 #include "base/units.h"
-#include "os/race.h"
 
 namespace plasmid::os {
 namespace {
@@ -74,9 +73,8 @@ Fd open_tcp(const SocketAddress& address, Duration unacknowledged_limit) {
   set_option(fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsent);
   set_option(fd, IPPROTO_TCP, TCP_INQ, 1);
   // Grants already pace the senders, so BBR's pacing only costs time. It stays if cubic is barred.
-  const std::string_view name = races("reno") ? "reno" : races("bbr") ? "bbr" : "cubic";
-  setsockopt(fd.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(),
-             static_cast<socklen_t>(name.size()));
+  constexpr std::string_view kCubic = "cubic";
+  setsockopt(fd.get(), IPPROTO_TCP, TCP_CONGESTION, kCubic.data(), kCubic.size());
   return fd;
 }
 

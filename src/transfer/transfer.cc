@@ -205,7 +205,7 @@ Duration Transfer::time_to_spare() const {
     fastest = std::max(fastest, window->pace().bytes_per_second);
   }
   const auto on_the_link = std::chrono::duration_cast<Duration>(
-      std::chrono::duration<double>(std::max(kMostBytesMissed, fastest * (getenv("K_MISS") ? atof(getenv("K_MISS")) : 0)) / fastest));
+      std::chrono::duration<double>(kMostBytesMissed / fastest));
   return std::min({longest_wait / 3, on_the_link, kLongest, context.length_of(1) / 10});
 }
 

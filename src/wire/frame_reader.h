@@ -38,12 +38,6 @@ class FrameReader {
   // payload drains into `scratch`.
   void next_places(Places& places, MutableBytes scratch);
 
-  std::size_t payload_left() const {
-    if (body_filled_ < body_.size()) return 0;
-    std::size_t left = 0;
-    for (const Piece& piece : pieces().subspan(pieces_landed_)) left += piece.payload_size();
-    return left - piece_filled_;
-  }
   bool awaits_payload() const { return pieces_landed_ < header_.pieces; }
 
   // False if the stream is damaged or breaks the protocol; the reader is then of no further use.
