@@ -6,7 +6,6 @@
 #include <system_error>
 
 #include "base/units.h"
-#include "node/staffing.h"
 #include "os/process.h"
 
 namespace plasmid {
@@ -25,7 +24,7 @@ constexpr std::size_t kMostThreads = 8;            // By then they wait for the 
 Crew::Crew(Host& host, os::Poller& first, std::size_t threads)
     : host_(host),
       fixed_size_(threads),
-      most_(std::clamp<std::size_t>(os::usable_cores() / 2, 1, kMostThreads)),
+      staffing_(std::clamp<std::size_t>(os::usable_cores() / 2, 1, kMostThreads)),
       first_(first) {}
 
 void Crew::run() {
@@ -57,11 +56,13 @@ void Crew::note_moved(Post& post, std::uint64_t bytes) {
 }
 
 void Crew::review(Time now) {
-  reviewed_at_ = now;
-  const bool is_fast = std::exchange(bytes_, 0) >= kLeastForHelp * size();
+  const std::chrono::duration<double> elapsed = now - std::exchange(reviewed_at_, now);
+  const std::uint64_t bytes = std::exchange(bytes_, 0);
+  const bool is_fast = bytes >= kLeastForHelp * size();
   std::size_t wanted = std::max<std::size_t>(fixed_size_, 1);
   if (fixed_size_ == 0 && (is_fast || !helpers_.empty())) {
-    wanted = threads_for(sample_loads(now), is_fast ? carrying_.size() : 0, most_);
+    const double rate = static_cast<double>(bytes) / elapsed.count();
+    wanted = staffing_.review({sample_loads(now), is_fast ? carrying_.size() : 0, rate}, now);
   }
   if (wanted > size()) hire();
   if (wanted < size()) dismiss();

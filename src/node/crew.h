@@ -12,6 +12,7 @@
 
 #include "base/list.h"
 #include "node/baton.h"
+#include "node/staffing.h"
 #include "os/poller.h"
 
 namespace plasmid {
@@ -83,7 +84,7 @@ class Crew {
 
   Host& host_;
   const std::size_t fixed_size_;
-  const std::size_t most_;
+  Staffing staffing_;
   Baton baton_;
   bool stopping_ = false;
   Hand first_;

@@ -2,25 +2,52 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 #include <vector>
 
 namespace plasmid {
 namespace {
 
-// A thread that still sleeps is keeping up, and another would only add wakings.
 constexpr double kSaturated = 0.95;
 // What the others may have to carry when one leaves. The gap keeps the number from swinging.
 constexpr double kComfortable = 0.7;
+constexpr double kWorthAThread = 0.25;  // Of what each of the others moved.
+
+constexpr int kReviewsInTrial = 4;
+// Then a thread has to earn its place again, since the traffic may have changed.
+constexpr int kReviewsInTerm = 50;
+constexpr Duration kRestAfterFailedTrial = std::chrono::milliseconds(700);
 
 }  // namespace
 
-std::size_t threads_for(std::span<const double> loads, std::size_t links, std::size_t most) {
-  const std::size_t threads = loads.size();
-  const double total = std::reduce(loads.begin(), loads.end());
-  if (total < kComfortable * static_cast<double>(threads - 1)) return threads - 1;
+std::size_t Staffing::review(const Period& period, Time now) {
+  const std::size_t threads = period.loads.size();
+  const auto count = static_cast<double>(threads);
+  const double total = std::reduce(period.loads.begin(), period.loads.end());
+  if (threads > 1 && (total < kComfortable * (count - 1) || ++reviews_ > kReviewsInTerm)) {
+    return change_to(threads - 1, 0);
+  }
+  total_rate_ += period.bytes_per_second;
+  const bool pays = total_rate_ >= rate_to_beat_ * reviews_;
+  if (!pays && reviews_ >= kReviewsInTrial) {
+    no_trial_before_ = now + kRestAfterFailedTrial;
+    return change_to(threads - 1, 0);
+  }
+
   const bool is_behind =
-      std::ranges::max(loads) >= kSaturated && total > kComfortable * static_cast<double>(threads);
-  return is_behind && threads < std::min(links, most) ? threads + 1 : threads;
+      std::ranges::max(period.loads) >= kSaturated && total > kComfortable * count;
+  const double before = std::exchange(rate_when_behind_, is_behind ? period.bytes_per_second : 0);
+  const bool has_use = threads < std::min(period.links, most_);
+  if (!is_behind || before == 0 || !pays || !has_use || now < no_trial_before_) return threads;
+  return change_to(threads + 1,
+                   std::max(before, rate_when_behind_) * (1 + (kWorthAThread / count)));
+}
+
+std::size_t Staffing::change_to(std::size_t threads, double rate_to_beat) {
+  reviews_ = 0;
+  total_rate_ = rate_when_behind_ = 0;
+  rate_to_beat_ = rate_to_beat;
+  return threads;
 }
 
 void deal(std::span<Share> links, std::size_t threads) {

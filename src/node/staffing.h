@@ -5,11 +5,37 @@
 #include <cstdint>
 #include <span>
 
+#include "base/time.h"
+
 namespace plasmid {
 
-// `loads` has the share of a core that each thread has used lately. A link is read by one thread at
-// a time, so there is no use for more threads than `links` that carry payload.
-std::size_t threads_for(std::span<const double> loads, std::size_t links, std::size_t most);
+// A thread that never sleeps may still be within a few percent of its link, and a second would buy
+// those for half as much CPU time again. So each new thread is on trial, and stays only if the node
+// then moves clearly more.
+class Staffing {
+ public:
+  // What happened since the last review.
+  struct Period {
+    std::span<const double> loads;  // The share of a core that each thread used.
+    std::size_t links;              // That carried payload. Each is read by one thread at a time.
+    double bytes_per_second;
+  };
+
+  explicit Staffing(std::size_t most) : most_(most) {}
+
+  // How many threads there should be: at most one more, or one fewer.
+  std::size_t review(const Period& period, Time now);
+
+ private:
+  std::size_t change_to(std::size_t threads, double rate_to_beat);
+
+  std::size_t most_;
+  int reviews_ = 0;  // Since the number changed.
+  double total_rate_ = 0;
+  double rate_to_beat_ = 0;
+  double rate_when_behind_ = 0;  // Zero, unless it was behind at the last review.
+  Time no_trial_before_;
+};
 
 struct Share {
   std::uint64_t bytes;

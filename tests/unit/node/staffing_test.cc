@@ -9,8 +9,22 @@ namespace {
 
 using testing::ElementsAre;
 
-std::size_t after(const std::vector<double>& loads, std::size_t links = 8, std::size_t most = 4) {
-  return threads_for(loads, links, most);
+// How many threads a node has at each review of three seconds. Each can move one unit.
+std::vector<std::size_t> staff(double offered, std::size_t links = 8, std::size_t most = 4) {
+  Staffing staffing(most);
+  std::vector<std::size_t> history{1};
+  for (int review = 0; review < 300; ++review) {
+    const auto threads = static_cast<double>(history.back());
+    const std::vector<double> loads(history.back(), std::min(offered / threads, 1.0));
+    const Time now = Time() + std::chrono::milliseconds(10 * review);
+    history.push_back(staffing.review({loads, links, std::min(offered, threads)}, now));
+  }
+  return history;
+}
+
+double share_with(std::size_t threads, const std::vector<std::size_t>& history) {
+  return static_cast<double>(std::ranges::count(history, threads)) /
+         static_cast<double>(history.size());
 }
 
 std::vector<std::size_t> dealt(std::vector<Share> links, std::size_t threads) {
@@ -20,23 +34,23 @@ std::vector<std::size_t> dealt(std::vector<Share> links, std::size_t threads) {
   return result;
 }
 
-TEST(Staffing, OnlyAThreadThatNeverSleepsGetsHelp) {
-  EXPECT_EQ(after({0.85}), 1);
-  EXPECT_EQ(after({1.0}), 2);
-  EXPECT_EQ(after({1.0, 0.9}), 3);
+TEST(Staffing, AThreadThatStillSleepsGetsNoHelp) { EXPECT_EQ(share_with(1, staff(0.9)), 1); }
+
+TEST(Staffing, AsManyThreadsWorkAsTheLoadNeeds) {
+  EXPECT_GT(share_with(2, staff(1.6)), 0.9);
+  EXPECT_GT(share_with(3, staff(2.7)), 0.9);
 }
+
+TEST(Staffing, AThreadThatGainsLittleDoesNotStay) { EXPECT_GT(share_with(1, staff(1.1)), 0.9); }
 
 TEST(Staffing, ThereAreNoMoreThreadsThanLinksOrCores) {
-  EXPECT_EQ(after({1.0}, 1), 1);
-  EXPECT_EQ(after({1.0, 1.0}, 8, 2), 2);
+  EXPECT_EQ(std::ranges::max(staff(9, 1)), 1);
+  EXPECT_EQ(std::ranges::max(staff(9, 8, 2)), 2);
 }
 
-TEST(Staffing, NobodyIsHiredWhileAnotherHasTime) { EXPECT_EQ(after({1.0, 0.1}), 2); }
-
 TEST(Staffing, AThreadLeavesWhenTheRestCanEasilyDoItsWork) {
-  EXPECT_EQ(after({0.5, 0.4}), 2);
-  EXPECT_EQ(after({0.3, 0.3}), 1);
-  EXPECT_EQ(after({0.0}), 1);
+  EXPECT_EQ(Staffing(4).review({std::vector{0.5, 0.4}, 8, 1}, {}), 2);
+  EXPECT_EQ(Staffing(4).review({std::vector{0.3, 0.3}, 8, 1}, {}), 1);
 }
 
 TEST(Staffing, LinksAreDealtByTheirBytes) {
