@@ -9,6 +9,7 @@ namespace {
 
 // After this much the node turns to other links, and sends the grants that keep this one busy.
 constexpr std::uint64_t kMostReadAtOnce = kMiB;
+constexpr int kUsualLargestWindow = 8 * kMiB;
 // Other threads may queue pieces as fast as one sends them, and it has links of its own to read.
 constexpr std::uint64_t kMostWrittenAtOnce = 4 * kMiB;
 
@@ -55,6 +56,9 @@ void Link::read() {
     if (!got.more) return;
     total += got.count;
   }
+  // The peer is ahead. If what was granted does not fit in the socket, the rest is sent only as
+  // this thread makes room, and on one machine at this thread's expense.
+  if (!std::exchange(is_widened_, true)) os::widen_receive_buffer(socket, kUsualLargestWindow);
 }
 
 // A new socket has room for this much, and the first frame can share its packet.

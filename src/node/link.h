@@ -52,6 +52,7 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   Crew::Post post_;
   Buffer proof_;
   bool unanswered_dial_ = false;
+  bool is_widened_ = false;
   bool active_ = true;
   bool awaits_writable_ = false;
   // Last, so that they end before anything that they use.

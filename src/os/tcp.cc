@@ -72,9 +72,11 @@ Fd open_tcp(const SocketAddress& address, Duration unacknowledged_limit) {
   set_option(fd, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(fd, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMostUnsent);
   set_option(fd, IPPROTO_TCP, TCP_INQ, 1);
-  // Grants already pace the senders, so BBR's pacing only costs time. It stays if cubic is barred.
-  constexpr std::string_view kCubic = "cubic";
-  setsockopt(fd.get(), IPPROTO_TCP, TCP_CONGESTION, kCubic.data(), kCubic.size());
+  // Grants already pace the senders, so BBR's pacing only costs time. Anyone may choose reno.
+  for (const std::string_view name : {"cubic", "reno"}) {
+    const auto length = static_cast<socklen_t>(name.size());
+    if (setsockopt(fd.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), length) == 0) break;
+  }
   return fd;
 }
 
@@ -148,6 +150,13 @@ std::uint16_t bound_port(int socket) {
   socklen_t length = sizeof local;
   getsockname(socket, &local.any, &length);
   return ntohs(local.any.sa_family == AF_INET ? local.v4.sin_port : local.v6.sin6_port);
+}
+
+// SO_RCVBUF is capped at 208 KB on most machines, and stops the kernel's own tuning. A low-water
+// mark makes it enlarge the buffer to fit, within tcp_rmem, and the buffer stays when the mark has
+// gone.
+void widen_receive_buffer(int socket, int bytes) {
+  for (const int mark : {bytes, 1}) setsockopt(socket, SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
 }
 
 Received receive_into(int socket, std::span<const MutableBytes> places) {

@@ -40,6 +40,9 @@ inline Duration idle_limit(Duration unacknowledged_limit) { return 12 * unacknow
 
 std::uint16_t bound_port(int socket);
 
+// Only a limit: it takes no memory.
+void widen_receive_buffer(int socket, int bytes);
+
 struct Received {
   ssize_t count;
   bool more;  // The socket has more to read, which saves the call that would find out.
