@@ -211,3 +211,10 @@ def test_memory_runs_every_case(bench):
     assert results["fragments"]["mixed_all_moved_mib"] > 0
     assert results["jobs"]["store_bytes_after_job_20"] == 0
     assert results["repair"]["reads_all_right"] > 0
+
+
+def test_links_are_compared_with_iperf_and_a_far_peer_is_late(bench):
+    cases = bench("links --runs 1 --peers 2 --size 3MB --delay 100ms --cases fan-out uneven-in far")
+    [fan_out], [uneven], [far] = cases["cases"].values()
+    assert fan_out["iperf_gbit_s"] > 0 and uneven["gbit_s"] > 0
+    assert 3e6 * 8e-9 / far["gbit_s"] > 0.2
