@@ -217,3 +217,7 @@ that one had been given up on, the next was being tried again. The first to wait
 ## A hopeless call never failed beside a hopeless push
 Found by the simulator, before it was pushed. An overdue push closed its line anew every `--full-timeout`, which looked like
 hope to everyone. In the same trace one claim used up every step of the compactor, a thousand times a second.
+
+## A put that could not fit waited for ever, beside an unreadable file
+Found by the simulator, with files in every small store. Each retry of the file took room and gave it back, and any room that
+was being refilled counted as hope, so `--full-timeout` never ran out. Now only room that the claim made, or was waiting for, does.

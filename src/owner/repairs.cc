@@ -92,6 +92,7 @@ void Repairs::retry_stuck() {
 
 std::vector<HolderIndex> Repairs::destinations() const {
   std::vector<HolderIndex> holders;
+  holders.reserve(placements_.size());
   for (const auto& [tag, placement] : placements_) holders.push_back(placement.to);
   return holders;
 }

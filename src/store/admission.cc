@@ -147,8 +147,11 @@ bool Admission::admit_the_rest(Line& line, bool retry_all) {
 
 // Meets the claim, or else sets about making room for it.
 Taken Admission::attempt(Claim& claim, Line& line) {
+  const std::uint64_t refilling = store_.files().refilling();
   const Taken taken = claim.try_take();
-  const bool relieved = !taken && make_room(taken.error(), line);
+  const bool relieved =
+      !taken && (store_.files().refilling() > 0 ? await_refill(taken.error(), line, refilling)
+                                                : make_room(taken.error(), line));
   if (claim.leads_) line.relieved = relieved;
   if (taken) {
     claim.unlink();
@@ -161,10 +164,6 @@ Taken Admission::attempt(Claim& claim, Line& line) {
 
 // True if that is under way.
 bool Admission::make_room(const Shortfall& shortfall, Line& line) {
-  if (store_.files().refilling() > 0) {
-    store_.evict_toward(shortfall.total);
-    return true;
-  }
   if (shortfall.lacking > 0) return spiller_.make_room(shortfall.lacking);
   if (store_.has_more_to_evict()) {
     line.turn_at = std::min(line.turn_at, now_ + Compactor::kRest);
@@ -178,6 +177,14 @@ bool Admission::make_room(const Shortfall& shortfall, Line& line) {
   }
   line.turn_at = std::min(line.turn_at, compactor_.rested_at());
   return progress == Compactor::Progress::kMoved || line.relieved;
+}
+
+// Room from files that have come and gone since the line closed is no reason to hope.
+bool Admission::await_refill(const Shortfall& shortfall, const Line& line,
+                             std::uint64_t refilling_before) {
+  store_.evict_toward(shortfall.total);
+  return line.relieved || store_.files().refilling() > refilling_before ||
+         store_.refilling_since() < line.closed_in;
 }
 
 void Admission::expire() {

@@ -127,6 +127,7 @@ class Admission {
   bool admit_heads(Line& line);
   bool admit_the_rest(Line& line, bool retry_all);
   Taken attempt(Claim& claim, Line& line);
+  bool await_refill(const Shortfall& shortfall, const Line& line, std::uint64_t refilling_before);
   bool make_room(const Shortfall& shortfall, Line& line);
   std::uint64_t unpinned() const { return store_.obtainable() + store_.idle_bytes(); }
 

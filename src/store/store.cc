@@ -75,6 +75,7 @@ bool Store::prepare(const Copy& copy) {
 
 void Store::on_refilled(Extent room) {
   files_.on_refilled(room);
+  if (files_.refilling() == 0) refilling_since_ = News::kNone;
   ++releases_;
 }
 
@@ -312,7 +313,11 @@ void Store::release(const Space& space) {
 }
 
 void Store::release(Extent extent, Era held_since) {
-  if (!files_.begin_refill(extent)) allocator_.release(extent);
+  if (files_.begin_refill(extent)) {
+    refilling_since_ = std::min(refilling_since_, held_since);
+  } else {
+    allocator_.release(extent);
+  }
   ++releases_;
   news_.released = std::min(news_.released, held_since);
 }

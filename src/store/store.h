@@ -132,6 +132,8 @@ class Store {
   // To be called before bytes are put in a copy's room. False if it needs a file and can have none.
   bool prepare(const Copy& copy);
   void on_refilled(Extent room);
+  // When the oldest of the room that is being refilled was taken.
+  Era refilling_since() const { return refilling_since_; }
 
   // These two REQUIRE that the store has no copy of this object. The first gives one that is
   // arriving, and the second one that is whole, since it shares the bytes of `source`.
@@ -270,6 +272,7 @@ class Store {
   std::uint64_t staged_bytes_ = 0;
   std::uint64_t releases_ = 0;
   Era era_ = 0;
+  Era refilling_since_ = News::kNone;
   News news_;
 };
 
