@@ -1,6 +1,7 @@
 """Requests that overlap, overtake or undo each other."""
 
 import contextlib
+import os
 import random
 import time
 
@@ -12,6 +13,7 @@ from support import (
     KIB,
     MIB,
     PATIENCE_SECONDS,
+    build_preload,
     cache_on,
     descriptors,
     frozen,
@@ -272,3 +274,25 @@ def test_reused_descriptors_and_places_never_show_an_earlier_object(cluster):
             for node in cluster.nodes[:2]:
                 with plasmid.connect(node.socket) as reader:
                     assert reader.get(ref) == data
+
+
+def test_a_get_sent_during_its_nodes_freeze_is_not_judged_by_the_time_before(
+    start_cluster, background, scratch, monkeypatch
+):
+    monkeypatch.setenv("LD_PRELOAD", str(build_preload("freeze_before_read.cc", scratch)))
+    monkeypatch.setenv("FREEZE_WHEN_EXISTS", str(trigger := scratch / "freeze"))
+    cluster = start_cluster(2, timeout=TIMEOUT)
+    reader, node = cluster.connect(0), cluster.nodes[0]
+    ref = cluster.connect(1).put(b"cached under a fresh lease")
+    held = reader.get(ref)
+    trigger.touch()
+    background(reader.stats)
+    os.waitid(os.P_PID, node.pid, os.WSTOPPED | os.WNOWAIT)
+    with frozen(cluster.nodes[1]):
+        time.sleep(TIMEOUT)
+        late = background(reader.get, ref)
+        time.sleep(TIMEOUT / 8)  # Only the frozen node could say that the request has come.
+        node.thaw()
+        with pytest.raises(plasmid.OwnerDied):
+            late.result(PATIENCE_SECONDS)
+    held.release()

@@ -1,0 +1,102 @@
+#include "transfer/silence.h"
+
+#include "unit/core_fixture.h"
+
+namespace plasmid {
+namespace {
+
+class Silences : public testing::Test {
+ protected:
+  // It asks as Peers does. Each question is numbered by its tick.
+  void pass(Ticks ticks, Duration each = tick_length(kTimeout)) {
+    for (; ticks > 0; --ticks) {
+      context_.now += each;
+      context_.tick();
+      silence_.tick();
+      if (silence_.is_time_to_ask(kPingAfter)) silence_.on_asked(context_.ticks);
+    }
+  }
+
+  Context context_{{.timeout = kTimeout}};
+  Silence silence_{context_};
+};
+
+TEST_F(Silences, ABurstOfOldAnswersProvesOnlyTheTimeOfTheirQuestions) {
+  pass(14);
+  silence_.on_answered(3);
+  silence_.on_answered(6);
+  silence_.on_heard();
+  EXPECT_EQ(silence_.length(), 8);
+}
+
+TEST_F(Silences, AnswersThatKeepComingAreNoSilenceHoweverLate) {
+  for (int i = 0; i < 20; ++i) {
+    pass(kAskAfter);
+    silence_.on_heard();
+    EXPECT_LT(silence_.length(), kDoubtAfter);
+  }
+  EXPECT_EQ(silence_.lag(), 20 * kAskAfter);
+}
+
+TEST_F(Silences, ANodeThatIsStarvedCountsOnlyTheTicksThatItLivedThrough) {
+  pass(5, kTimeout);
+  silence_.on_answered(3);
+  EXPECT_EQ(silence_.length(), 2);
+}
+
+// A get of an object on node 2, whose owner is on node 1.
+class Verdicts : public CoreFixture {
+ protected:
+  Verdicts() {
+    ref_.home = node(2);
+    hear_worker(encoded(wire::Get{1}, {ref_}));
+  }
+
+  void answer_as_owner(const Items<wire::Located>& holders) {
+    Buffer asked = std::exchange(sent_to(1), {});
+    for (const wire::Report& report : take<wire::Report>(asked)) {
+      hear(1, encoded(wire::Confirm{{kOwner}, report.round, 1}));
+    }
+    hear(1, encoded(wire::Located{{kOwner}, 0, 1, wire::Fate::kLive}, holders));
+  }
+
+  // The owner answers for so many ticks. Gives the tick of the error.
+  Ticks wait_for_error(Ticks owner_answers_for, const Items<wire::Located>& holders) {
+    Ticks waited = 0;
+    for (; replies().empty() && waited < 10 * kTicksPerTimeout; ++waited) {
+      if (waited <= owner_answers_for) answer_as_owner(holders);
+      pass(1);
+    }
+    error_ = take<wire::Got>(replies()).at(0).items.at(0).failure.code;
+    return waited;
+  }
+
+  Ref ref_ = ref_of(1, kKiB);
+  ErrorCode error_{};
+};
+
+TEST_F(Verdicts, ASecondHolderIsAskedInTimeToHaveHalfATimeoutToo) {
+  for (Ticks waited = 0; waited < kSilentAfter - kTicksPerTimeout / 2 - kBriefly; ++waited) {
+    pass(1);
+    answer_as_owner({node(2), node(3)});
+  }
+  EXPECT_THAT(take<wire::Watch>(sent_to(3)), SizeIs(1));
+}
+
+TEST_F(Verdicts, TwoSilentHoldersCostOneTimeout) {
+  EXPECT_LT(wait_for_error(kTicksPerTimeout, {node(2), node(3)}), kTicksPerTimeout);
+  EXPECT_EQ(error_, ErrorCode::kObjectLost);
+}
+
+TEST_F(Verdicts, AnOwnerThatFailsAfterItHasNamedTheHoldersDelaysNoVerdict) {
+  EXPECT_LT(wait_for_error(kSuspectAfter, {node(2)}), kTicksPerTimeout);
+  EXPECT_EQ(error_, ErrorCode::kObjectLost);
+}
+
+TEST_F(Verdicts, AnOwnerThatFailsJustAfterTheHolderGetsNoTimeoutOfItsOwn) {
+  EXPECT_LT(wait_for_error(kAskAfter, {node(2)}), kTicksPerTimeout);
+  EXPECT_EQ(error_, ErrorCode::kOwnerDied);
+}
+
+}  // namespace
+}  // namespace plasmid
