@@ -58,10 +58,7 @@ bool QuickPuts::save(std::uint64_t offset, std::span<const Bytes> buffers, std::
   }
   if (!writer.finish() || !session_.is_connected()) return false;
   session_.issue(refs);
-  if (writer_->seal(refs)) {
-    session_.ring();
-    return true;
-  }
+  if (writer_->seal(refs)) return true;
   for (const Ref& ref : refs) session_.abandon(std::span(&ref.id.number, 1));
   return false;
 }

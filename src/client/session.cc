@@ -113,13 +113,6 @@ void Session::end_view(std::uint64_t offset) {
   if (unpinned_.size() == 1) release_soon();
 }
 
-void Session::ring() {
-  const std::lock_guard lock(mutex_);
-  if (ended_) return;
-  wire::append(outbox(), wire::Release{});
-  send();
-}
-
 void Session::doubt(const wire::Doubt& doubt) {
   const std::lock_guard lock(mutex_);
   if (!ended_) wire::append(outbox(), doubt);

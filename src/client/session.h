@@ -80,8 +80,6 @@ class Session {
   // Asks the node for a descriptor. In open_file.cc.
   Result<os::Fd> open_file(const wire::Open& request, Deadline& deadline);
 
-  // A message that says nothing, but has the node read its ledgers.
-  void ring();
   void doubt(const wire::Doubt& doubt);
   void close();
 
