@@ -221,3 +221,6 @@ hope to everyone. In the same trace one claim used up every step of the compacto
 ## A put that could not fit waited for ever, beside an unreadable file
 Found by the simulator, with files in every small store. Each retry of the file took room and gave it back, and any room that
 was being refilled counted as hope, so `--full-timeout` never ran out. Now only room that the claim made, or was waiting for, does.
+## A forked child that dropped its parent's draft lost memory of its own
+Found by reading, while deciding where a ledger's mapping should live; then shown by a test, as a segmentation fault. A draft's
+pages are not inherited, so the child can be given those addresses for something else, and the draft's destructor unmapped them.

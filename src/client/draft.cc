@@ -22,7 +22,11 @@ struct Draft::State {
 
   // The pages are mapped away before the node may give them to anyone else.
   void discard() {
-    if (!session->is_inherited()) session->memory().end_draft(mapping, [] {});
+    if (session->is_inherited()) {
+      mapping.forget();
+    } else {
+      session->memory().end_draft(mapping, [] {});
+    }
     object.reset();
   }
 
@@ -47,7 +51,10 @@ Draft::Draft(Draft&&) noexcept = default;
 Draft& Draft::operator=(Draft&&) noexcept = default;
 Draft::~Draft() = default;
 
-std::span<std::byte> Draft::buffer() const { return state_->mapping.bytes().first(state_->size); }
+std::span<std::byte> Draft::buffer() const {
+  const MutableBytes mapped = state_->mapping.bytes();
+  return mapped.first(std::min(state_->size, mapped.size()));
+}
 
 void Draft::discard() { state_->discard(); }
 

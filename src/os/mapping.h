@@ -37,6 +37,9 @@ class Mapping {
   // Puts a private copy of `bytes` in the place of the pages from `offset` on.
   void put_copy(std::uint64_t offset, Bytes bytes) const;
 
+  // For a forked child, which may have something else of its own at these addresses.
+  void forget() { bytes_ = {}; }
+
   // Puts private, zeroed memory at the same addresses, so that pointers that were kept stay safe to
   // use and no longer reach the file.
   void detach() const;

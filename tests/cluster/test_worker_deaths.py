@@ -169,6 +169,19 @@ def test_a_forked_child_cannot_write_to_its_parents_draft(cluster, start_worker)
     assert start_worker(script, cluster.nodes[0].socket).communicate() == ("b'parent'\n", "")
 
 
+def test_a_forked_child_that_drops_its_parents_draft_keeps_its_own_memory(cluster, start_worker):
+    script = """
+        import mmap
+        draft = plasmid.connect(sys.argv[1]).create(16 << 20)
+        if os.fork() == 0:
+            own = [mmap.mmap(-1, 1 << 20) for _ in range(200)]
+            del draft
+            os._exit(sum(memory[0] for memory in own))
+        print(os.wait()[1])
+    """
+    assert start_worker(script, cluster.nodes[0].socket).communicate() == ("0\n", "")
+
+
 def test_a_program_that_a_worker_runs_inherits_nothing(cluster, start_worker):
     script = """
         store = plasmid.connect(sys.argv[1])
