@@ -20,6 +20,7 @@ from plasmid.bench import (
     memory,
     objects,
     push_queue,
+    under_dask,
     waits,
 )
 from plasmid.bench.network import NetworkError
@@ -35,6 +36,7 @@ _SCENARIOS = {
     "calls": calls,
     "links": links,
     "memory": memory,
+    "dask": under_dask,
     "faults": faults,
 }
 
