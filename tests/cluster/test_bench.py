@@ -218,3 +218,9 @@ def test_links_are_compared_with_iperf_and_a_far_peer_is_late(bench):
     [fan_out], [uneven], [far] = cases["cases"].values()
     assert fan_out["iperf_gbit_s"] > 0 and uneven["gbit_s"] > 0
     assert 3e6 * 8e-9 / far["gbit_s"] > 0.2
+
+
+def test_dask_runs_its_programs_with_and_without_the_store(bench):
+    options = "--rate none --receivers 1 --size 4MB --tasks 32 --runs 1"
+    seconds = bench(f"dask {options} --cases broadcast tiny")["seconds"]
+    assert set(seconds["broadcast"]) == set(seconds["32 tiny tasks"]) == {"plain", "plasmid"}

@@ -48,6 +48,11 @@ def place_in_store(array: np.ndarray) -> tuple[int, int] | None:
     return None
 
 
+def mapped_results() -> int:
+    with open("/proc/self/maps") as maps:
+        return sum(" rw-p " in line and " /dev/shm/" in line for line in maps)
+
+
 def array_program() -> da.Array:
     x = da.random.default_rng(1).integers(100, size=(2000, 2000), chunks=500)
     return ((x + x.T).rechunk((250, 2000), method="tasks").cumsum(axis=0) - x[::-1]).sum(axis=1)
@@ -59,9 +64,9 @@ def reads(part: int) -> pd.DataFrame:
     return pd.DataFrame({"gene": gene, "depth": depth, "when": when})
 
 
-def frame_program() -> dd.DataFrame:
+def frame_program(shuffle: str = "tasks") -> dd.DataFrame:
     frame = dd.from_map(reads, range(8), meta=reads(0).head(0)).repartition(npartitions=5)
-    shuffled = frame.shuffle("gene", shuffle_method="tasks")
+    shuffled = frame.shuffle("gene", shuffle_method=shuffle)
     return shuffled.groupby("gene").agg({"depth": "sum", "when": "max"})
 
 
@@ -81,6 +86,8 @@ def check_programs(futures: list[distributed.Future]) -> None:
 def test_programs_give_plain_answers_and_leave_the_stores_empty(start_dask):
     bed = start_dask(0, 0, 1, 2)
     check_programs(start_programs(bed.client))
+    shuffled = bed.client.compute(frame_program("p2p")).result()
+    assert shuffled.sort_index().equals(frame_program().compute(scheduler="sync").sort_index())
     assert sum(store.stats()["received_bytes"] for store in bed.stores) > SIZE
     wait_until_empty(*bed.stores)
 
@@ -165,11 +172,28 @@ def test_the_memory_manager_drops_replicas_from_the_stores(start_dask):
     assert np.array_equal(data.result(), block(1))
 
 
-def test_a_worker_goes_on_without_its_node_and_comes_back_to_it(start_dask):
+def test_a_silent_node_costs_time_but_no_data(start_dask):
+    bed = start_dask(0, timeout=2)
+    kept, dropped = bed.client.scatter([block(1), block(2)])  # They cannot be computed again.
+    wait_until(lambda: not any(bed.client.run(mapped_results).values()), "both are idle")
+    with frozen(bed.nodes[0]):
+        del dropped
+        waiting = bed.client.submit(total, kept)
+        assert np.array_equal(bed.on("w0", block, 3).result(), block(3))
+        for _ in range(2):  # Each outlasts the node's --timeout.
+            with pytest.raises(plasmid.NodeUnreachable):
+                bed.stores[0].stats()
+    assert waiting.result() == total(block(1))
+    del kept, waiting
+    wait_until_empty(*bed.stores)
+
+
+def test_a_worker_goes_on_without_its_node_and_comes_back_to_it(start_dask, monkeypatch):
+    monkeypatch.setenv("DASK_DISTRIBUTED__SCHEDULER__WORKER_TTL", "1s")
     bed = start_dask(0, timeout=2)
     data = bed.on("w0", block, 1)
+    wait_until(lambda: not any(bed.client.run(mapped_results).values()), "it is idle")
     with frozen(bed.nodes[0]):
-        assert total(bed.on("w0", block, 2).result()) == total(block(2))
         assert bed.on("w0", total, data).result() == total(block(1))
     bed.nodes[0].kill()
     bed.nodes[0].restart()

@@ -26,6 +26,8 @@ _SIZES = [16 << 10, 64 << 10, 256 << 10, 1 << 20, 4 << 20, 16 << 20]
 _STORE_FOR_SIZES = 512 << 20
 _SIDES = ("plain", "plasmid")
 
+_made_at: list[float] = []  # In a worker: when its task had made each array.
+
 Start = Callable[[str, int], contextlib.AbstractContextManager["Client"]]
 Seconds = dict[str, list[float]]  # Each side's runs.
 
@@ -80,7 +82,7 @@ def _one_large_result(case: str, start: Start, options: Namespace) -> dict[str, 
     needed = (2 + options.receivers) * options.size
     if needed > memory_room():
         raise BenchError(f"this needs {describe_size(needed)}: lower --size or --receivers")
-    phases = [f"make {describe_size(options.size)}", case, "then read it all"]
+    phases = [f"keep a result of {describe_size(options.size)}", case, "then read it all"]
     seconds: dict[str, Seconds] = {phase: {side: [] for side in _SIDES} for phase in phases}
     for _ in range(options.runs):
         for side in _SIDES:  # On a fresh cluster each time, so that connections start cold.
@@ -100,24 +102,30 @@ def _broadcast(client: "Client", size: int, by_replicate: bool) -> list[float]:
         tasks = [client.submit(function, *arguments, workers=[r], pure=False) for r in receivers]
         return client.gather(tasks)
 
-    client.run(_make_index, key, 8)  # Imports.
-    marks = [time.monotonic()]
+    client.run(_make_index, key, 8)  # So that no import is on the clock.
     index = client.submit(_make_index, key, size, workers="w0")
     client.submit(len, index, workers="w0").result()
-    marks.append(time.monotonic())
+    marks = [time.monotonic()]
     if by_replicate:
         client.replicate([index])
     on_each(len, index)
     marks.append(time.monotonic())
     on_each(np.max, index)
     marks.append(time.monotonic())
+    marks.insert(0, client.submit(_when_made, workers="w0").result())
     if not all(on_each(_is_index, index, key, size)):
         raise BenchError("a task was not given the array that was made")
     return list(map(operator.sub, marks[1:], marks))
 
 
 def _make_index(key: np.random.SeedSequence, size: int) -> np.ndarray:
-    return np.frombuffer(Noise(key).read(0, size), np.uint8)
+    index = np.frombuffer(Noise(key).read(0, size), np.uint8)
+    _made_at.append(time.monotonic())
+    return index
+
+
+def _when_made() -> float:
+    return _made_at[-1]
 
 
 def _is_index(index: np.ndarray, key: np.random.SeedSequence, size: int) -> bool:

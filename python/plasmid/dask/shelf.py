@@ -2,9 +2,10 @@
 
 import contextlib
 import logging
+import time
 import weakref
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, TypeVar
 
 import cloudpickle
 
@@ -15,6 +16,8 @@ logger = logging.getLogger("distributed.worker.plasmid")
 
 UNLOADED: Any = object()
 
+T = TypeVar("T")
+
 
 class Stored:
     """A result that this worker owns in the store. Its object is freed when this is dropped.
@@ -23,12 +26,13 @@ class Stored:
     one, they form one swarm, and those on one node share one copy.
     """
 
-    def __init__(self, ref: Ref, origin: Ref, free: Callable[[Ref], None]) -> None:
+    def __init__(self, shelf: "Shelf", ref: Ref, origin: Ref) -> None:
+        self.shelf = shelf
         self.ref = ref
         self.origin = origin
         self.value = UNLOADED
         self.used = True  # Since the last sweep.
-        self.free = weakref.finalize(self, free, ref)
+        self.free = weakref.finalize(self, shelf.free_soon, ref)
         self.free.atexit = False
 
 
@@ -41,12 +45,25 @@ class _Pickler(cloudpickle.Pickler):
 class Shelf:
     """One connection to the node. Whatever the store cannot do is left for Dask to do.
 
-    Values are loaded copy-on-write, since code that runs on Dask expects writable arrays.
+    Values are loaded copy-on-write, since code that runs on Dask expects writable arrays. A silent
+    node is waited for, for `patience` seconds, since scattered data cannot be computed again.
     """
 
-    def __init__(self, store: plasmid.Store, free: Callable[[Ref], None]) -> None:
+    def __init__(
+        self, store: plasmid.Store, free_soon: Callable[[Ref], None], patience: float
+    ) -> None:
         self.store = store
-        self._free = free
+        self.free_soon = free_soon
+        self._patience = patience
+        self._is_silent = False
+
+    def check_node(self) -> None:
+        """Raises if the node has ended, or has been silent for too long."""
+        self._patiently(self.store.stats)
+
+    def free(self, refs: Sequence[Ref]) -> None:
+        with contextlib.suppress(plasmid.Error):  # They end with the connection.
+            self._patiently(lambda: self.store.free(refs))
 
     def save(self, value: object) -> Stored | None:
         """None if the value does not survive pickling, or the store cannot take it."""
@@ -55,7 +72,7 @@ class Shelf:
             if not self._has_room(sum(memoryview(part).nbytes for part in parts)):
                 return None
             ref = self.store.put_joined(parts)
-            stored = Stored(ref, ref, self._free)
+            stored = Stored(self, ref, ref)
             # Only arrays gain from being loaded again at once: their private memory goes.
             has_arrays = any(isinstance(part, memoryview) for part in parts)
             stored.value = self.store.get_value(ref, writable=True) if has_arrays else value
@@ -85,11 +102,28 @@ class Shelf:
 
     def _load_privately(self, ref: Ref) -> Any:
         try:
-            with self.store.get(ref) as view:
+            with self._patiently(lambda: self.store.get(ref)) as view:
                 return values.loads(bytearray(view))
+        except plasmid.StoreFull:
+            raise  # It is safe on disk.
         except plasmid.Error as error:
             logger.warning("A result is lost to this worker: %s", error)
             return UNLOADED
+
+    def _patiently(self, call: Callable[[], T]) -> T:
+        deadline = time.monotonic() + self._patience
+        while True:
+            try:
+                result = call()
+            except (plasmid.NodeUnreachable, plasmid.OwnerDied):
+                self._is_silent = True
+                if time.monotonic() > deadline:
+                    raise
+                with contextlib.suppress(plasmid.Timeout):
+                    self.store.stats(timeout=0)  # Raises if the connection has ended.
+            else:
+                self._is_silent = False
+                return result
 
     def _first_here(self, refs: Sequence[Ref]) -> Ref | None:
         return next(filter(self.store.contains, dict.fromkeys(refs)), None)
@@ -107,7 +141,7 @@ class Shelf:
                 return None
             origin = tried = own  # Its first holder has dropped it, or has died.
         try:
-            stored = Stored(self.store.adopt(tried), origin, self._free)
+            stored = Stored(self, self.store.adopt(tried), origin)
         except plasmid.Error as error:
             logger.debug("A result cannot come through the store: %r", error)
             return None
@@ -116,13 +150,15 @@ class Shelf:
 
     # Asking is quick, whereas a call that does not fit would wait for --full-timeout.
     def _has_room(self, size: int) -> bool:
+        if self._is_silent:
+            return False
         stats = self.store.stats()
         return size <= _free_bytes(stats) + stats["spill_limit_bytes"] - stats["spilled_bytes"]
 
     def _fit_together(self, refs: Sequence[Ref]) -> bool:
         stats = self.store.stats()
         size = sum(ref.size for ref in refs)
-        return not stats["spilled_bytes"] or size <= stats["store_capacity_bytes"] // 4
+        return not stats["spilled_bytes"] or size <= stats["store_capacity_bytes"] * 3 // 4
 
 
 def _free_bytes(stats: dict[str, int]) -> int:

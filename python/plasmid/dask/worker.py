@@ -6,6 +6,7 @@ replica outlives its source, and what dies with a worker is what Dask expects to
 
 import asyncio
 import contextlib
+import math
 import os
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable
@@ -15,7 +16,7 @@ from typing import Any, TypeVar
 import dask.config
 import distributed
 from dask.typing import Key
-from dask.utils import parse_bytes
+from dask.utils import parse_bytes, parse_timedelta
 from distributed import worker_state_machine as events
 from distributed.metrics import time
 from distributed.sizeof import safe_sizeof
@@ -76,40 +77,32 @@ class Worker(distributed.Worker):
     # Results that are made here.
 
     async def execute(self, key: Key, *, stimulus_id: str) -> events.StateMachineEvent:
-        if self._results.stored:
-            inputs = [task.key for task in self.state.tasks[key].dependencies]
-            try:
-                loaded = await self._load(inputs)
-            except Exception as error:
-                return events.ExecuteFailureEvent.from_exception(
-                    error, key=key, run_id=self.state.tasks[key].run_id, stimulus_id=stimulus_id
-                )
-        else:
-            loaded = True
-        if not loaded or not self._has_inputs(key):
+        task = self.state.tasks[key]
+        try:
+            if self._results.stored:
+                await self._load([needed.key for needed in task.dependencies])
+        except Exception as error:
+            return events.ExecuteFailureEvent.from_exception(
+                error, key=key, run_id=task.run_id, stimulus_id=stimulus_id
+            )
+        if any(needed.state != "memory" for needed in task.dependencies):
             return events.RescheduleEvent(key=key, stimulus_id=stimulus_id)
         event = await super().execute(key, stimulus_id=stimulus_id)
         if isinstance(event, events.ExecuteSuccessEvent) and key not in self.state.actors:
             event.nbytes = _size_with_attributes(event.value, event.nbytes)
             if event.nbytes >= self._threshold:
-                event.value = await self._save(key, event.value)
+                stored = await self._in_thread(self._shelf.save, event.value)
+                event.value = self._results.expect(key, stored) if stored else event.value
         return event
-
-    def _has_inputs(self, key: Key) -> bool:
-        return all(task.state == "memory" for task in self.state.tasks[key].dependencies)
 
     async def _receive_scattered(
         self, data: dict[Key, object], stimulus_id: str | None = None
     ) -> dict[str, Any]:
         sizes = {key: _size_with_attributes(v, safe_sizeof(v)) for key, v in data.items()}
-        large = [k for k in data if sizes[k] >= self._threshold and k not in self._results]
-        saved = await self._in_thread(lambda: [self._shelf.save(data[key]) for key in large])
-        data |= self._expect(zip(large, saved, strict=True))
+        if large := [k for k in data if sizes[k] >= self._threshold and k not in self._results]:
+            saved = await self._in_thread(lambda: [self._shelf.save(data[key]) for key in large])
+            data |= self._expect(zip(large, saved, strict=True))
         return self.update_data(data, stimulus_id) | {"nbytes": sizes}
-
-    async def _save(self, key: Key, value: object) -> object:
-        stored = await self._in_thread(self._shelf.save, value)
-        return self._results.expect(key, stored) if stored else value
 
     def _expect(self, arrived: Iterable[tuple[Key, Stored | None]]) -> dict[Key, object]:
         return {key: self._results.expect(key, stored) for key, stored in arrived if stored}
@@ -182,11 +175,16 @@ class Worker(distributed.Worker):
         await self._load(keys)
         return await super().get_data(comm, keys, *args, **kwargs)
 
-    async def _load(self, keys: Iterable[Key]) -> bool:
-        """Has those that are stored ready until the next `await`. False if any has been lost."""
+    async def _load(self, keys: Iterable[Key]) -> None:
+        """Has those that are stored ready until the next `await`, and forgets the lost ones."""
         stored = self._results.stored
         wanted = {key: (one, one.value) for key in keys if (one := stored.get(key))}
-        if idle := {key: one for key, (one, value) in wanted.items() if value is UNLOADED}:
+        idle = {
+            key: one
+            for key, (one, value) in wanted.items()
+            if value is UNLOADED and one.shelf is self._shelf
+        }
+        if idle:
             loaded = await self._in_thread(self._shelf.load, [one.ref for one in idle.values()])
             wanted |= zip(idle, zip(idle.values(), loaded, strict=True), strict=True)
         lost = []
@@ -198,7 +196,6 @@ class Worker(distributed.Worker):
             else:
                 self._results.keep_loaded(one, value)
         self._forget(lost)
-        return not lost
 
     def _load_now(self, ref: Ref) -> Any:
         return self._shelf.store.get_value(ref, writable=True)
@@ -211,13 +208,15 @@ class Worker(distributed.Worker):
 
     async def _free(self) -> None:
         if refs := [self._unfreed.pop() for _ in range(len(self._unfreed))]:
-            with contextlib.suppress(plasmid.Error, RuntimeError):  # Likewise for its node.
-                await self._in_thread(self._shelf.store.free, refs)
+            with contextlib.suppress(RuntimeError):
+                await self._in_thread(self._shelf.free, refs)
 
     # The node.
 
     def _connect(self) -> Shelf:
-        return Shelf(plasmid.connect(self._socket, _CONNECT_SECONDS), self._free_soon)
+        # A silent node gets as long as the scheduler gives a silent worker.
+        patience = parse_timedelta(dask.config.get("distributed.scheduler.worker-ttl")) or math.inf
+        return Shelf(plasmid.connect(self._socket, _CONNECT_SECONDS), self._free_soon, patience)
 
     async def _tend(self) -> None:
         watching = asyncio.create_task(self._watch_node())
@@ -233,7 +232,7 @@ class Worker(distributed.Worker):
         while True:
             try:
                 await asyncio.sleep(_SWEEP_SECONDS)
-                await self._in_thread(self._shelf.store.stats)
+                await self._in_thread(self._shelf.check_node)
             except plasmid.Error as error:
                 logger.warning("Going on without the store, and the results in it: %s", error)
                 self._shelf.store.close()
