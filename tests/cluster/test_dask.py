@@ -1,6 +1,7 @@
 """Unchanged Dask programs, on workers whose results are in the store."""
 
 import contextlib
+import functools
 import threading
 
 import dask.array as da
@@ -200,15 +201,19 @@ def test_a_worker_goes_on_without_its_node_and_comes_back_to_it(start_dask, monk
     wait_until(lambda: bed.on("w0", place_in_store, bed.on("w0", block, 3)).result(), "it is back")
 
 
-def test_tasks_that_queue_for_a_lost_input_run_once_it_is_made_again(start_dask):
-    bed = start_dask(0)
+@pytest.mark.parametrize("has_replica", [False, True])
+def test_tasks_that_queue_for_a_lost_input_still_run(start_dask, has_replica):
+    bed = start_dask(0, 1)
     data, gate = bed.on("w0", block, 1), distributed.Event()
-    busy = [bed.client.submit(lambda _: gate.wait(), data, pure=False) for _ in range(2)]
+    if has_replica:
+        bed.on("w1", total, data)
+    on_w0 = functools.partial(bed.client.submit, workers="w0", pure=False)
+    busy = [on_w0(lambda _: gate.wait(), data) for _ in range(2)]
     wait_until(lambda: bed.count("executing") == 2, "both threads are taken")
-    queued = [bed.client.submit(total, data, workers="w0", pure=False) for _ in range(3)]
+    queued = [on_w0(total, data) for _ in range(3)]
     wait_until(lambda: bed.count("ready") == 3, "the others queue")
     bed.nodes[0].kill()
-    wait_until(lambda: not bed.holders(data), "Dask knows")
+    wait_until(lambda: "without the store" in str(bed.client.get_worker_logs()), "w0 has noticed")
     gate.set()
     assert bed.client.gather(queued) == [total(block(1))] * 3 and all(bed.client.gather(busy))
 

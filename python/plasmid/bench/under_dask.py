@@ -107,6 +107,7 @@ def _broadcast(client: "Client", size: int, by_replicate: bool) -> list[float]:
     client.submit(len, index, workers="w0").result()
     marks = [time.monotonic()]
     if by_replicate:
+        client.amm.stop()  # It would drop replicas as fast as they are made.
         client.replicate([index])
     on_each(len, index)
     marks.append(time.monotonic())

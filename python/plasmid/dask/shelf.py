@@ -16,6 +16,8 @@ logger = logging.getLogger("distributed.worker.plasmid")
 
 UNLOADED: Any = object()
 
+_RETRY_SECONDS = 0.05
+
 T = TypeVar("T")
 
 
@@ -121,6 +123,7 @@ class Shelf:
                     raise
                 with contextlib.suppress(plasmid.Timeout):
                     self.store.stats(timeout=0)  # Raises if the connection has ended.
+                time.sleep(_RETRY_SECONDS)
             else:
                 self._is_silent = False
                 return result
