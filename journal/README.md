@@ -13,6 +13,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [real-machines](real-machines.md) | the main job on 30 machines; 600 could not be had |
 | [admission](admission.md), [spilling](spilling.md), [fragmentation](fragmentation.md) | a store that is short of room |
 | [files](files.md), [wheels](wheels.md) | paths without root or a second copy; a wheel that needs no libraries |
+| [dask](dask.md), [python-values](python-values.md) | who owns a Dask result and what moves it; values, asyncio, ProxyStore |
 | [durability](durability.md) | copies, repair and draining |
 | [local-clusters](local-clusters.md), [benchmark-harness](benchmark-harness.md) | the tools |
 | [simulator](simulator.md), [fault-test](fault-test.md), [failure-tests](failure-tests.md), [fuzzing](fuzzing.md) | the checks |

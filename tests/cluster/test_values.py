@@ -1,5 +1,6 @@
 """Python values, whose arrays are used where they lie."""
 
+import os
 import pickle
 import random
 import tracemalloc
@@ -11,7 +12,7 @@ import pytest
 
 import plasmid
 from plasmid import values
-from support import KIB, MIB, random_bytes, store_mappings, wait_until_empty
+from support import KIB, MIB, process_status, random_bytes, store_mappings, wait_until_empty
 
 GRID = np.arange(600 * 500).reshape(600, 500)
 ARRAYS = {
@@ -75,6 +76,12 @@ def test_large_buffers_are_not_copied_on_the_way_in_or_out(here):
     finally:
         tracemalloc.stop()
     assert peak < MIB
+
+
+def test_a_large_value_adds_nothing_to_the_resident_size_by_which_dask_kills(here):
+    before = process_status(os.getpid(), "RssShmem") * KIB
+    assert here.get_value(here.put_value(np.ones(32 * MIB, np.uint8)), writable=True).all()
+    assert process_status(os.getpid(), "RssShmem") * KIB < before + 4 * MIB
 
 
 def test_an_array_keeps_its_object_pinned_until_it_goes(here):
