@@ -9,10 +9,12 @@ import time
 from argparse import Namespace
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
+from plasmid.bench import machine
 from plasmid.bench import options as parse
 from plasmid.bench.cluster import Cluster, build_network, store_for
 from plasmid.bench.holder import Item, start_holders
@@ -25,6 +27,7 @@ _OWNER, _SOURCE = 0, 1
 _FAULTS = ("kill-relays", "freeze-relays", "kill-source", "freeze-source")
 _SIGNALS = {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP}
 _POLL_SECONDS = 0.01
+_SAMPLE_SECONDS = 0.1
 
 
 class _Shape(NamedTuple):
@@ -120,13 +123,14 @@ def _run_case(case: str, options: Namespace) -> dict:
             reader.tell("timed_fetch", start + delays[node])
         sleep_until(start)
         struck = None
-        if fault:
-            _wait_to_strike(network, before[_SOURCE].sent, survivors, options)
-            struck = time.monotonic() - start
-            for node in victims:
-                cluster.nodes[node].process.send_signal(_SIGNALS[fault.partition("-")[0]])
-        outcomes, waits = zip(*answers(survivors), strict=True)
-        after = network.traffic()
+        read = partial(_read_switch, network, receivers, np.array(before), start)
+        with machine.Sampler(read, _SAMPLE_SECONDS) as timeline:
+            if fault:
+                _wait_to_strike(network, before[_SOURCE].sent, survivors, options)
+                struck = time.monotonic() - start
+                for node in victims:
+                    cluster.nodes[node].process.send_signal(_SIGNALS[fault.partition("-")[0]])
+            outcomes, waits = zip(*answers(survivors), strict=True)
 
         served = [r for r, outcome in zip(survivors, outcomes, strict=True) if outcome == "ok"]
         ask_each({reader: wishes[nodes[reader]] for reader in served}, "check")
@@ -139,8 +143,21 @@ def _run_case(case: str, options: Namespace) -> dict:
         "seconds": max(waits),
         "wait_p50_seconds": statistics.median(waits),
         "over_wire_limit": max(waits) / limit,
-        "source_sent_bytes": after[_SOURCE].sent - before[_SOURCE].sent,
-        "most_received_bytes": max(after[n].received - before[n].received for n in receivers),
+        "source_sent_bytes": timeline.samples[-1]["source_sent_bytes"],
+        "most_received_bytes": timeline.samples[-1]["most_received_bytes"],
+        "timeline": timeline.samples,
+    }
+
+
+def _read_switch(network: Network, receivers: range, before: np.ndarray, start: float) -> dict:
+    sent, received = (np.array(network.traffic()) - before).T
+    least, median, most = np.percentile(received[receivers], [0, 50, 100])
+    return {
+        "seconds": time.monotonic() - start,
+        "source_sent_bytes": int(sent[_SOURCE]),
+        "least_received_bytes": int(least),
+        "median_received_bytes": int(median),
+        "most_received_bytes": int(most),
     }
 
 
