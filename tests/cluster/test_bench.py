@@ -22,6 +22,7 @@ from plasmid.processes import Process
 
 BENCH = [sys.executable, "-m", "plasmid", "bench"]
 SMALL_JOB = "job --nodes 7 --scale 0.02"
+AGAINST_RAY = "--against ray --rate 50Mbit --mode cold"
 
 needs_root = pytest.mark.skipif(not can_make_namespaces(), reason="capped links need root")
 
@@ -135,6 +136,32 @@ def test_no_job_beats_the_wire_limit(bench, variation):
     assert results["cold"]["median"]["over_wire_limit"] > 0.9  # A token bucket starts full.
 
 
+@needs_root
+def test_the_job_on_ray_checks_as_many_bytes(bench):
+    results = bench(f"{SMALL_JOB} {AGAINST_RAY} --runs 1")
+    ours, theirs = results["cold"]["median"], results["ray"]["cold"]["median"]
+    assert theirs["checked_bytes"] == ours["checked_bytes"] > 0
+    assert theirs["over_wire_limit"] > 0.9  # Its bytes crossed the capped links too.
+
+
+@needs_root
+@pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL])
+def test_a_job_on_ray_that_is_ended_leaves_no_process(ending):
+    command = [*BENCH, *f"{SMALL_JOB} {AGAINST_RAY} --runs 1000".split()]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as driver:
+        children, _ = freeze_while_nodes_run(driver, "--temp-dir=")
+        sessions = ",".join(str(child.pid) for child in children)
+        pids = subprocess.check_output(["pgrep", "--session", sessions]).split()
+        processes = [*children, *(Process.of(int(pid)) for pid in pids)]
+        driver.send_signal(ending)
+        driver.send_signal(signal.SIGCONT)
+    assert all(process.has_ended(within=10) for process in processes)
+
+
+def test_ray_is_refused_without_links_of_its_own():
+    assert "--rate" in refusal(f"{SMALL_JOB} --against ray")
+
+
 def test_a_job_that_is_too_large_is_refused_with_a_scale_that_fits():
     assert re.search(
         r"too small.*--scale \d", refusal("job --profile swarm --nodes 7 --scale 9000")
@@ -149,7 +176,7 @@ def test_a_bad_node_option_is_named():
 def test_a_benchmark_that_is_ended_leaves_nothing(ending):
     command = [*BENCH, *SMALL_JOB.split(), "--runs", "1000"]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as driver:
-        children, directory = freeze_while_nodes_run(driver)
+        children, directory = freeze_while_nodes_run(driver, "--socket\0")
         driver.send_signal(ending)
         driver.send_signal(signal.SIGCONT)
         assert driver.wait() != 0
@@ -157,8 +184,8 @@ def test_a_benchmark_that_is_ended_leaves_nothing(ending):
     assert not directory.exists()
 
 
-def freeze_while_nodes_run(driver: subprocess.Popen) -> tuple[list[Process], Path]:
-    """Returns the frozen driver's children, and the directory of its nodes."""
+def freeze_while_nodes_run(driver: subprocess.Popen, option: str) -> tuple[list[Process], Path]:
+    """Returns the frozen driver's children, and the directory that this option of a node is in."""
     for line in driver.stderr:
         if "the clock runs" in line:
             driver.send_signal(signal.SIGSTOP)
@@ -167,7 +194,7 @@ def freeze_while_nodes_run(driver: subprocess.Popen) -> tuple[list[Process], Pat
                 ["pgrep", "--parent", str(driver.pid)], text=True
             ).split()
             commands = "".join(Path(f"/proc/{pid}/cmdline").read_text() for pid in pids)
-            if found := re.search(r"--socket\0([^\0]+)", commands):
+            if found := re.search(option + r"([^\0]+)", commands):
                 return [Process.of(int(pid)) for pid in pids], Path(found[1]).parent
             driver.send_signal(signal.SIGCONT)
     raise AssertionError("the benchmark ended by itself")
@@ -196,6 +223,8 @@ def test_a_broadcast_outlives_its_relays_but_not_half_a_source(bench):
     clean, relays, source = bench(f"broadcast {options} --faults kill-relays kill-source")["cases"]
     assert clean["outcomes"] == {"ok": 16}
     assert clean["most_received_bytes"] < 1.5 * 16e6
+    first, *_, last = clean["timeline"]
+    assert first["most_received_bytes"] < 16e6 < last["least_received_bytes"]
     assert relays["outcomes"] == {"ok": 14}
     assert source["outcomes"] == {"ObjectLost": 16}
 

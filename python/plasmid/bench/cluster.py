@@ -9,6 +9,7 @@ from typing import Self
 
 from plasmid import launch
 from plasmid.bench import machine
+from plasmid.bench.mailbox import FOR_PLASMID
 from plasmid.bench.network import Loopback, Network
 from plasmid.bench.report import BenchError, describe_size, progress
 from plasmid.bench.workers import Role, Worker, answers
@@ -44,12 +45,23 @@ def memory_room() -> int:
     return int(0.9 * min(machine.available_memory(), shutil.disk_usage("/dev/shm").free))
 
 
+def require_room(needed: int) -> None:
+    """Refuses to start nodes that need more memory than that."""
+    if needed > (room := memory_room()):
+        raise BenchError(
+            f"this machine is too small: the nodes need {describe_size(needed)} of memory and"
+            f" there is room for {describe_size(room)}. See --help for a smaller run"
+        )
+
+
 class Cluster:
     """Node i runs on host i with a store of stores[i] bytes, under the command prefixes[i] if any.
 
     `options` go to every node. Those in `relayed` listen on the port after their name's, which is
     left for a relay. Nodes and workers end with this process, even by `kill -9`.
     """
+
+    envelope = FOR_PLASMID
 
     def __init__(
         self,
@@ -59,12 +71,7 @@ class Cluster:
         prefixes: Mapping[int, Sequence[str]] | None = None,
         relayed: Sequence[int] = (),
     ) -> None:
-        needed, room = memory_needed(stores, workers=len(stores)), memory_room()
-        if needed > room:
-            raise BenchError(
-                f"this machine is too small: the nodes need {describe_size(needed)} of memory and"
-                f" there is room for {describe_size(room)}. See --help for a smaller run"
-            )
+        require_room(memory_needed(stores, workers=len(stores)))
         progress(f"  starting {len(stores):,} nodes, {describe_size(sum(stores))} of stores")
         port = random.SystemRandom().choice(_PORTS)  # The last run's sockets may still be closing.
         self.names = [f"{network.address(host)}:{port}" for host in range(len(stores))]

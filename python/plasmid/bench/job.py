@@ -2,14 +2,14 @@
 
 import contextlib
 import dataclasses
+import itertools
 import math
 import statistics
 from argparse import Namespace
 from collections.abc import Callable, Iterator
-from functools import partial
 from pathlib import Path
 
-from plasmid.bench import cluster, job_host, job_run, machine, meeting
+from plasmid.bench import cluster, job_host, job_ray, job_run, machine, meeting
 from plasmid.bench import options as parse
 from plasmid.bench.hosts import Hosts
 from plasmid.bench.network import allow_many_descriptors
@@ -28,7 +28,8 @@ _COLUMNS = {
     "peak GB": "peak_memory_gb",
 }
 
-_Measure = Callable[[int, bool], job_run.Figures]  # Takes the run's number, and whether it is warm.
+# Takes the run's number, whether it is warm, and the system.
+_Measure = Callable[[int, bool, str], job_run.Figures]
 
 
 def add_options(add: Callable[..., object]) -> None:
@@ -50,6 +51,7 @@ def add_options(add: Callable[..., object]) -> None:
         default="eager",
         help="gather the refs that have come so far (default), or wait and gather all at once",
     )
+    add("--against", choices=["ray"], help="follow each run with the same one on Ray")
     add("--hosts", type=Path, metavar="FILE", help="run across machines: one HOST[:PORT] a line")
     add("--rank", type=parse.at_least(0), help="with --hosts: this host's line, from 0")
     add("--secret-file", type=Path, metavar="FILE", help="with --hosts: the same on all of them")
@@ -64,25 +66,36 @@ def run(options: Namespace) -> dict[str, object]:
     modes = ["cold", "warm"] if options.mode == "both" else [options.mode]
     if not profile.index_bytes:
         modes = modes[:1]  # They would be the same.
-    runs: dict[str, list[dict]] = {mode: [] for mode in modes}
+    names = {"plasmid": "Plasmid"}
+    if options.against:
+        if hosts or not profile.rate:
+            raise BenchError(
+                "--against needs capped links on one machine: give --rate, not --hosts"
+            )
+        names["ray"] = f"Ray {job_ray.version()}"
+    runs: dict[str, dict[str, list]] = {system: {mode: [] for mode in modes} for system in names}
     place = _across(hosts, profile, options) if hosts else _on_this_machine(profile, options)
     with place as measure:
-        for number in range(options.runs):
-            for mode in modes:
-                progress(f"{mode} run {number + 1} of {options.runs}")
-                runs[mode].append(measure(number, mode == "warm"))
-    results = {mode: _summarize(runs[mode]) for mode in modes}
+        for number, mode, system in itertools.product(range(options.runs), modes, names):
+            progress(f"{mode} run {number + 1} of {options.runs}, {names[system]}")
+            runs[system][mode].append(measure(number, mode == "warm", system))
+    results = {system: {mode: _summarize(runs[system][mode]) for mode in modes} for system in names}
     if not options.rank:
-        _print(_describe(options.profile, profile, hosts), results)
-    return {"profile": dataclasses.asdict(profile), **results}
+        labelled = {
+            f"{names[system]}, {mode}" if options.against else mode: results[system][mode]
+            for mode, system in itertools.product(modes, names)
+        }
+        _print(_describe(options.profile, profile, hosts), labelled)
+    return {"profile": dataclasses.asdict(profile), **results.pop("plasmid"), **results}
 
 
 @contextlib.contextmanager
 def _on_this_machine(profile: Profile, options: Namespace) -> Iterator[_Measure]:
     _check_machine(profile, options)
-    with cluster.build_network(profile.link_rates) as network:
-        yield lambda number, warm: job_run.measure(
-            network, Workload(profile, options.seed, number, warm=warm), options
+    head = [0] if options.against else []  # Ray's has a host of its own, and no cap.
+    with cluster.build_network(profile.link_rates + head) as network:
+        yield lambda number, warm, system: job_run.measure(
+            network, Workload(profile, options.seed, number, warm=warm), options, system
         )
 
 
@@ -91,7 +104,7 @@ def _across(hosts: Hosts, profile: Profile, options: Namespace) -> Iterator[_Mea
     allow_many_descriptors()
     progress(f"{hosts.describe(hosts.rank)} of {len(hosts.names):,} waits for the others")
     with contextlib.closing(meeting.join(hosts, options.patience)) as joined:
-        yield partial(job_host.measure, joined, profile, options)
+        yield lambda number, warm, _: job_host.measure(joined, profile, options, number, warm)
 
 
 def _read_hosts(options: Namespace) -> Hosts | None:

@@ -1,6 +1,7 @@
 """One run of the main job: fresh nodes and workers, the clock, the check, and the figures."""
 
 import contextlib
+import time
 from argparse import Namespace
 from dataclasses import dataclass
 from functools import partial
@@ -9,6 +10,7 @@ import numpy as np
 
 from plasmid.bench import machine
 from plasmid.bench.cluster import Cluster, store_for
+from plasmid.bench.job_ray import RayCluster
 from plasmid.bench.mailbox import Mailbox
 from plasmid.bench.network import Loopback, Network
 from plasmid.bench.report import BenchError, describe_size, progress
@@ -17,6 +19,8 @@ from plasmid.bench.workers import Worker, answers, ask_all, start_together
 from plasmid.bench.workload import DRIVER, Job, Workload
 
 PHASES = ("index_held", "scatters_done", "refs_received", "gathers_done")
+
+_IDLE_BYTES, _IDLE_SECONDS = 100_000, 0.25  # A link that carries less has only heartbeats.
 
 Figures = dict[str, float | None]
 
@@ -39,16 +43,20 @@ def store_sizes(workload: Workload, batch: int) -> list[int]:
     return [store_for(int(size)) for size in workload.stored_bytes() + staged]
 
 
-def measure(network: Network | Loopback, workload: Workload, options: Namespace) -> Figures:
-    """Runs the workload once."""
+def measure(
+    network: Network | Loopback, workload: Workload, options: Namespace, system: str
+) -> Figures:
+    """Runs the workload once, on "plasmid" or on "ray"."""
     memory_before = machine.available_memory()
-    with Cluster(network, store_sizes(workload, options.batch), options.node_options) as cluster:
+    with _start_cluster(network, workload, options, system) as cluster:
         crews = [start_crew(cluster, workload, job, options) for job in workload.jobs]
         cluster.wait_for_workers()
         if workload.warm:
             progress("  fetching the index before the clock")
         for crew in crews:
             ask_all(crew.tasks, "learn_index", crew.driver.ask("index"), workload.warm)
+        if options.against:
+            _wait_for_idle_links(network, workload.profile.nodes)
 
         tasks = [task for crew in crews for task in crew.tasks]
         producers = [producer for crew in crews for producer in crew.producers]
@@ -65,14 +73,34 @@ def measure(network: Network | Loopback, workload: Workload, options: Namespace)
         return figures
 
 
-def start_crew(cluster: Cluster, workload: Workload, job: Job, options: Namespace) -> Crew:
+def _start_cluster(
+    network: Network | Loopback, workload: Workload, options: Namespace, system: str
+) -> Cluster | RayCluster:
+    if system == "ray":
+        return RayCluster(network, workload)
+    return Cluster(network, store_sizes(workload, options.batch), options.node_options)
+
+
+def _wait_for_idle_links(network: Network, nodes: int) -> None:
+    """Ray goes on sending copies of the index that it no longer needs. That is not on the clock."""
+    sent = np.zeros(nodes)
+    while True:
+        before, sent = sent, np.array(network.traffic())[:nodes, 0]
+        if (sent - before).max() < _IDLE_BYTES:
+            return
+        time.sleep(_IDLE_SECONDS)
+
+
+def start_crew(
+    cluster: Cluster | RayCluster, workload: Workload, job: Job, options: Namespace
+) -> Crew:
     """Forks one job's workers."""
     profile = workload.profile
     driver = cluster.start_worker(DRIVER, partial(Driver, job=job))
     expected = np.bincount(job.task, minlength=profile.nodes).tolist()
     with contextlib.ExitStack() as stack:
         mailboxes = {
-            node: stack.enter_context(contextlib.closing(Mailbox(expected[node])))
+            node: stack.enter_context(contextlib.closing(Mailbox(expected[node], cluster.envelope)))
             for node in profile.tasks
         }
         producer = partial(
@@ -88,7 +116,7 @@ def start_crew(cluster: Cluster, workload: Workload, job: Job, options: Namespac
     return Crew(driver, producers, tasks)
 
 
-def _run_clock(cluster: Cluster, workers: list[Worker]) -> tuple[list[dict], Figures]:
+def _run_clock(cluster: Cluster | RayCluster, workers: list[Worker]) -> tuple[list[dict], Figures]:
     groups = {"node_cpu_seconds": cluster.pids, "worker_cpu_seconds": [w.pid for w in workers]}
     before = {name: machine.cpu_seconds(pids) for name, pids in groups.items()}
     start_together(workers, "run")

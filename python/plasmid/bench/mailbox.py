@@ -11,35 +11,47 @@ import select
 import selectors
 import socket
 import struct
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from typing import NamedTuple
 
 import plasmid
 
 _LETTER = struct.Struct("=I101p")  # An argument's number, and its ref of 100 bytes at most.
-_LETTERS_PER_WRITE = select.PIPE_BUF // _LETTER.size  # Longer writes could interleave.
-_LARGEST_PIPE = 1 << 20
+_USUAL_PIPE, _LARGEST_PIPE = 1 << 16, 1 << 20  # Only root may go beyond that.
 
 Letters = Sequence[tuple[int, plasmid.Ref]]
 Received = tuple[list[int], list[plasmid.Ref]]
 
 
-def _pack(letters: Letters) -> bytes:
-    return b"".join(_LETTER.pack(number, bytes(ref)) for number, ref in letters)
+class Envelope(NamedTuple):
+    """How one store's refs travel."""
+
+    letter: struct.Struct
+    ref_from_bytes: Callable
+
+    def pack(self, letters: Letters) -> bytes:
+        """All of the same length."""
+        return b"".join(self.letter.pack(number, bytes(ref)) for number, ref in letters)
+
+    def unpack(self, data: bytearray) -> Received:
+        """Takes whole letters."""
+        letters = list(self.letter.iter_unpack(data))
+        return [n for n, _ in letters], [self.ref_from_bytes(ref) for _, ref in letters]
 
 
-def _unpack(data: bytearray) -> Received:
-    letters = list(_LETTER.iter_unpack(data))
-    return [n for n, _ in letters], [plasmid.Ref.from_bytes(ref) for _, ref in letters]
+FOR_PLASMID = Envelope(_LETTER, plasmid.Ref.from_bytes)
 
 
 class Mailbox:
     """Made before the workers are forked. Many write to it, and one task reads."""
 
-    def __init__(self, expected: int) -> None:
+    def __init__(self, expected: int, envelope: Envelope) -> None:
+        self._envelope = envelope
         self._reader, self._writer = os.pipe()
         # With room for all that is expected, a busy task never holds up a producer.
-        room = min(_LARGEST_PIPE, max(1 << 16, 2 * expected * _LETTER.size))
+        room = max(_USUAL_PIPE, 2 * expected * envelope.letter.size)
         with contextlib.suppress(PermissionError):
+            fcntl.fcntl(self._writer, fcntl.F_SETPIPE_SZ, min(room, _LARGEST_PIPE))
             fcntl.fcntl(self._writer, fcntl.F_SETPIPE_SZ, room)
 
     def close(self) -> None:
@@ -49,15 +61,16 @@ class Mailbox:
 
     def send(self, letters: Letters) -> None:
         """Sends refs, each with its argument's number."""
-        for first in range(0, len(letters), _LETTERS_PER_WRITE):
-            os.write(self._writer, _pack(letters[first : first + _LETTERS_PER_WRITE]))
+        at_once = select.PIPE_BUF // self._envelope.letter.size  # Longer writes could interleave.
+        for first in range(0, len(letters), at_once):
+            os.write(self._writer, self._envelope.pack(letters[first : first + at_once]))
 
     def receive(self, least: int, most: int) -> Received:
         """Waits for `least` letters. Returns the numbers and refs of all that have come."""
-        data = bytearray()
-        while len(data) < least * _LETTER.size:
-            data += os.read(self._reader, most * _LETTER.size - len(data))
-        return _unpack(data)
+        data, size = bytearray(), self._envelope.letter.size
+        while len(data) < least * size:
+            data += os.read(self._reader, most * size - len(data))
+        return self._envelope.unpack(data)
 
 
 class Outbox:
@@ -71,7 +84,7 @@ class Outbox:
 
     def send(self, letters: Letters) -> None:
         """Sends refs, each with its argument's number."""
-        self._connection.sendall(_pack(letters))
+        self._connection.sendall(FOR_PLASMID.pack(letters))
 
 
 class Inbox:
@@ -103,7 +116,7 @@ class Inbox:
                 whole = len(key.data) - len(key.data) % _LETTER.size
                 data += key.data[:whole]
                 del key.data[:whole]
-        return _unpack(data)
+        return FOR_PLASMID.unpack(data)
 
 
 def _read(key: selectors.SelectorKey, most: int) -> bool:

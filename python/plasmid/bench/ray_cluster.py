@@ -7,6 +7,8 @@ from collections.abc import Callable, Iterator
 
 from plasmid.bench.report import BenchError, progress
 
+MISSING = "--against ray needs Ray: pip install 'plasmid[ray]'"
+
 _ENVIRONMENT = {
     "RAY_USAGE_STATS_ENABLED": "0",
     "RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER": "0",  # On any system, this keeps Ray on loopback.
@@ -19,7 +21,7 @@ def import_ray():
     try:
         import ray.cluster_utils
     except ImportError:
-        raise BenchError("--against ray needs Ray: pip install 'plasmid[ray]'") from None
+        raise BenchError(MISSING) from None
     return ray
 
 

@@ -32,7 +32,9 @@ class Worker:
     Its first answer says that the role is built.
     """
 
-    def __init__(self, name: str, socket_path: str, role: Role) -> None:
+    def __init__(
+        self, name: str, node: str, role: Role, connect: Callable = plasmid.connect
+    ) -> None:
         self._name = name
         self.connection, theirs = multiprocessing.Pipe()
         parent = os.getpid()
@@ -40,7 +42,7 @@ class Worker:
         if self.pid == 0:
             try:
                 follow(parent)
-                _serve(theirs, socket_path, role)
+                _serve(theirs, lambda: role(connect(node)))
             finally:
                 os._exit(1)
         theirs.close()
@@ -83,10 +85,10 @@ def follow(parent: int) -> None:
         os._exit(1)
 
 
-def _serve(connection: Connection, socket_path: str, build_role: Role) -> None:
+def _serve(connection: Connection, build_role: Callable[[], object]) -> None:
     gc.freeze()  # A collection would copy every inherited page that it visits.
     try:
-        role = build_role(plasmid.connect(socket_path))
+        role = build_role()
         gc.freeze()
         connection.send((None, None))
         while True:

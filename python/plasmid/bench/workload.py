@@ -128,11 +128,15 @@ class Workload:
         """For each node, what it scatters."""
         return self._by_node(self._producer, self._size)
 
+    def needed_bytes(self) -> np.ndarray:
+        """For each node, what its driver or its tasks hold when the clock stops."""
+        needed = self._by_node(self._task, self._size)
+        needed[: self.profile.tasks.stop] += self._index_bytes
+        return needed
+
     def stored_bytes(self) -> np.ndarray:
         """For each node, what its store holds when the clock stops."""
-        stored = self._by_node(self._holder, self._size) + self._by_node(self._task, self._size)
-        stored[: self.profile.tasks.stop] += self._index_bytes
-        return stored
+        return self._by_node(self._holder, self._size) + self.needed_bytes()
 
     def _by_node(self, nodes: np.ndarray, sizes: np.ndarray) -> np.ndarray:
         return np.bincount(nodes, sizes, self.profile.nodes).astype(np.int64)
