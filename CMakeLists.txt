@@ -32,8 +32,11 @@ plasmid_layer(store plasmid::wire)
 plasmid_layer(owner plasmid::wire)
 plasmid_layer(transfer plasmid::store plasmid::owner)
 plasmid_layer(os plasmid::wire Threads::Threads)
-plasmid_layer(node plasmid::transfer plasmid::os spdlog::spdlog)
+plasmid_layer(node plasmid::transfer plasmid::os spdlog::spdlog nlohmann_json::nlohmann_json)
 plasmid_layer(client plasmid::owner plasmid::os)
+
+include(cmake/Page.cmake)
+target_compile_definitions(plasmid_node PUBLIC PLASMID_VERSION="${PROJECT_VERSION}")
 
 target_compile_features(plasmid_base PUBLIC cxx_std_20)
 target_include_directories(plasmid_base PUBLIC
@@ -50,7 +53,7 @@ endfunction()
 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
 add_executable(plasmid ${cli_sources})
-target_compile_definitions(plasmid PRIVATE PLASMID_VERSION="${PROJECT_VERSION}")
+target_include_directories(plasmid SYSTEM PRIVATE ${TOML_HEADERS})
 target_link_libraries(plasmid PRIVATE plasmid::node CLI11::CLI11)
 plasmid_find_carried_libraries(plasmid "$ORIGIN/../libexec/plasmid")
 

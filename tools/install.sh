@@ -9,10 +9,12 @@ cd "$(dirname "$0")/.."
 build_packages=(
   ca-certificates cmake g++ iproute2 ninja-build pkgconf python3-dev python3-venv
   libboost1.81-dev libcli11-dev libexpected-dev libfmt-dev libsodium-dev libspdlog-dev libxxhash-dev
+  libtomlplusplus-dev nlohmann-json3-dev
 )
 test_packages=(
   clang-19 clang-format-19 clang-tidy-19 libclang-rt-19-dev libgmock-dev libgtest-dev llvm-19
   bowtie2 bowtie2-examples iperf3 procps valgrind
+  chromium-headless-shell fonts-dejavu-core munge prometheus slurm-client slurmctld slurmd systemd tmux
 )
 
 # Prints those of its arguments that are not installed.
@@ -37,18 +39,16 @@ install_system_packages() {
   mapfile -t missing < <(missing_packages "$@")
   ((${#missing[@]})) || return 0
 
-  # Slim container images leave out /usr/share/doc, where bowtie2 keeps its sample reads.
-  local samples="-o 'Dpkg::Options::=--path-include=/usr/share/doc/bowtie2/*'"
-  local command="apt-get update && apt-get install -y --no-install-recommends $samples ${missing[*]}"
+  local command=("$PWD/tools/install_as_root.sh" "${missing[@]}")
   if ((EUID != 0)); then
     if ! can_sudo; then
       printf 'Some packages are missing, and you may not install them. As root, run:\n\n' >&2
-      printf '    %s\n\nThen run make again.\n' "$command" >&2
+      printf '    %s\n\nThen run make again.\n' "${command[*]}" >&2
       exit 1
     fi
     as_root=(sudo)
   fi
-  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive sh -c "$command"
+  "${as_root[@]}" "${command[@]}"
 }
 
 # pyproject.toml lists the Python packages. The package itself is used in place, from python/.

@@ -250,6 +250,8 @@ class Client {
   [[nodiscard]] Result<std::vector<Address>> locations(const Ref& ref, const Wait& wait = {});
 
   [[nodiscard]] Result<std::map<std::string, std::uint64_t>> stats(const Wait& wait = {});
+  // What `plasmid top` shows, in JSON: of all the nodes in --peers, or of the one that is named.
+  [[nodiscard]] Result<std::string> overview(std::string_view node = {}, const Wait& wait = {});
 
   // What would end if this node stopped, because its owners are here.
   [[nodiscard]] Result<std::vector<Owned>> owned_here(const Wait& wait = {});

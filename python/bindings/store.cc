@@ -209,6 +209,11 @@ class Store {
     return unwrap(blocking(timeout, [&](const Wait& wait) { return client_->stats(wait); }));
   }
 
+  nb::object overview(const std::string& node, Timeout timeout) {
+    const auto ask = [&](const Wait& wait) { return client_->overview(node, wait); };
+    return nb::module_::import_("json").attr("loads")(unwrap(blocking(timeout, ask)));
+  }
+
   nb::list owned_here(Timeout timeout) {
     nb::list owners;
     const auto ask = [&](const Wait& wait) { return client_->owned_here(wait); };
@@ -393,6 +398,8 @@ void bind_store(nb::module_& module) {
       .def_prop_ro("node", &Store::node, "'HOST:PORT', the name that others use for this node.")
       .def("nodes", &Store::nodes, "The names in this node's --peers.")
       .def("stats", &Store::stats, timeout_argument(), "This node's counters, by name.")
+      .def("overview", &Store::overview, "node"_a = "", timeout_argument(),
+           "What `plasmid top` shows: of all the nodes in --peers, or of the one that is named.")
       .def("close", &Store::close, "Ends this owner and its objects. Views stay valid.")
       .def("__enter__", [](nb::object self) { return self; })
       .def("__exit__", [](Store& self, const nb::args&) { self.close(); })

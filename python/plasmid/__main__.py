@@ -13,6 +13,7 @@ COMMANDS = {
     "up": ("plasmid.commands.updown", "up"),
     "down": ("plasmid.commands.updown", "down"),
     "status": ("plasmid.commands.status", "status"),
+    "top": ("plasmid.commands.top", "top"),
     "put": ("plasmid.commands.objects", "put"),
     "get": ("plasmid.commands.objects", "get"),
     "free": ("plasmid.commands.objects", "free"),

@@ -102,7 +102,12 @@ def plan(directory: Path, names: Sequence[str], options: Sequence[str]) -> list[
     secret.write_text(secrets.token_hex(32))
     peers.write_text("".join(f"{name}\n" for name in names))
     common = ["--secret-file", str(secret), "--peers", str(peers), *options]
-    return [Node(directory, index, name, common) for index, name in enumerate(names)]
+    nodes = [Node(directory, index, name, common) for index, name in enumerate(names)]
+    # One port serves one node, whose page shows them all.
+    if any(option.partition("=")[0] in ("--http", "--config") for option in options):
+        for node in nodes[1:]:
+            node.command += ["--http", ""]
+    return nodes
 
 
 def stop(nodes: Sequence[Node]) -> None:

@@ -23,6 +23,7 @@ constexpr std::array kCommands{
     Command{"up", "Start a cluster on this machine", python_command},
     Command{"down", "Stop the cluster that `up` started", python_command},
     Command{"status", "Show what nodes hold and move", python_command},
+    Command{"top", "Watch the whole cluster: memory, rates, waits, nodes in trouble", python_command},
     Command{"put", "Save a file or a directory, and print its ref", python_command},
     Command{"get", "Fetch an object, and write its bytes", python_command},
     Command{"free", "End objects", python_command},

@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "cli/commands.h"
+#include "cli/toml_options.h"
 #include "node/node.h"
 
 namespace plasmid::cli {
@@ -65,6 +66,9 @@ void add_options(CLI::App& app, NodeOptions& options) {
       ->type_name("FILE");
   app.add_option("--peers", options.peers_file, "The cluster's nodes, one HOST:PORT a line")
       ->type_name("FILE");
+  app.add_option("--http", options.http, "Where to serve metrics, health, status and a web page")
+      ->type_name("HOST:PORT")
+      ->take_last();
   app.add_option("--advertise", options.advertise, "This node's name, if not that of --listen")
       ->type_name("HOST:PORT");
   app.add_option("--group", options.group, "A Unix group whose members may connect too")
@@ -76,7 +80,7 @@ void add_options(CLI::App& app, NodeOptions& options) {
   app.add_option("--exit-with", options.exit_with, "Stop when this process ends")->type_name("PID");
   app.set_config("--config", "", "Options in TOML, such as store = \"64GiB\"; flags override it")
       ->type_name("FILE");
-  app.allow_config_extras(CLI::config_extras_mode::error);
+  app.config_formatter(std::make_shared<TomlOptions>(app));
 }
 
 }  // namespace

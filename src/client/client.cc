@@ -124,6 +124,15 @@ Result<std::vector<Address>> Client::locations(const Ref& ref, const Wait& wait)
   return fail(done ? describe(done->front().failure, ref.id) : done.error());
 }
 
+Result<std::string> Client::overview(std::string_view node, const Wait& wait) {
+  Deadline deadline(wait);
+  Call call(*state_->session);
+  call.send(wire::AskOverview{}, node);
+  return call.wait_for<wire::Overview>(deadline, std::nullopt).map([](auto text) {
+    return std::string(text.begin(), text.end());
+  });
+}
+
 Result<std::map<std::string, std::uint64_t>> Client::stats(const Wait& wait) {
   Deadline deadline(wait);
   Call call(*state_->session);

@@ -129,6 +129,7 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
           {"store_allotted_bytes", allotted},
           {"store_primary_bytes", store.primary_bytes()},
           {"store_evictable_bytes", store.cache_bytes()},
+          {"store_pinned_bytes", store.pinned_bytes()},
           {"store_moved_bytes", transfer_.admission.moved_bytes()},
           {"waiting_for_room", transfer_.admission.waiting()},
           {"spill_limit_bytes", transfer_.spill_file.limit()},
@@ -143,6 +144,9 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
           {"received_bytes", transfer_.receiver.received_bytes()},
           {"fetches", transfer_.fetcher.fetches()},
           {"queued_pushes", transfer_.pushes.queued()},
+          {"failed_reads", transfer_.context.mishaps.failed_reads},
+          {"refusals_for_room", transfer_.context.mishaps.refusals_for_room},
+          {"bad_blocks", transfer_.context.mishaps.bad_blocks},
           {"detached_objects", tools_.resident.objects()},
           {"draining", transfer_.context.draining ? 1 : 0},
           {"workers", workers_.size() - 1}};

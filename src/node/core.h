@@ -46,6 +46,8 @@ class Core {
   void remove_worker(OwnerId id);
 
   Transfer& transfer() { return transfer_; }
+  const Transfer& transfer() const { return transfer_; }
+  const StableMap<OwnerId, Worker>& workers() const { return workers_; }
   std::vector<std::pair<std::string_view, std::uint64_t>> stats() const;
 
  private:

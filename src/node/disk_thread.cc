@@ -1,9 +1,11 @@
 #include "node/disk_thread.h"
 
-#include <spdlog/spdlog.h>
+#include <fmt/core.h>
 
 #include <csignal>
 #include <cstring>
+
+#include "node/log.h"
 
 namespace plasmid {
 
@@ -27,7 +29,7 @@ void DiskThread::erase(std::vector<Extent> ranges) {
 void DiskThread::finish(const char* attempt, bool succeeded) {
   thread_.hand_back([this, attempt, error = succeeded ? 0 : errno] {
     if (error != 0 && error != std::exchange(last_logged_, error)) {
-      spdlog::warn("cannot {} --spill-dir: {}", attempt, std::strerror(error));
+      log::warn("spill_failed", fmt::format("cannot {} --spill-dir", attempt), {{"error", std::strerror(error)}});
     }
     core_.on_disk_done(error == 0);
   });

@@ -18,6 +18,7 @@ class Drafts final : public Request, public Claim, public ListHook<Drafts> {
   Drafts(Worker& worker, wire::Tag tag, const wire::In<wire::Allocate>& allocate);
 
   void start() override;
+  Pending pending() const override;
   Taken try_take() override;
   bool give_up() override;
 

@@ -16,6 +16,7 @@ class Errand : public Request, public OwnerWatch {
   ~Errand() override { forget(); }
 
   void start() override;
+  Pending pending() const override;
   void on_reset(PeerId peer);
   void on_owner_lost(const Failure& failure) override { finish(failure); }
 

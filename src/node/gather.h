@@ -15,6 +15,7 @@ class Gather final : public Request, public Claim, private Reader {
   Gather(Worker& worker, wire::Tag tag, std::span<const Ref> refs);
 
   void start() override;
+  Pending pending() const override;
   Taken try_take() override;
   bool give_up() override;
 
@@ -32,6 +33,7 @@ class Gather final : public Request, public Claim, private Reader {
   std::size_t unsettled_;
   bool is_lone_ = false;
   bool waits_for_room_ = false;
+  mutable std::size_t known_settled_ = 0;  // So many at the front, which pending() need not see again.
 };
 
 }  // namespace plasmid

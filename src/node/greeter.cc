@@ -5,7 +5,9 @@
 
 #include <vector>
 
+#include "node/log.h"
 #include "os/tcp.h"
+#include "wire/codec.h"
 
 namespace plasmid {
 namespace {
@@ -17,6 +19,17 @@ wire::Nonce new_nonce() {
   wire::Nonce nonce;
   randombytes_buf(nonce.data(), nonce.size());
   return nonce;
+}
+
+// What is not a node at all, such as a scan of ports, is not worth a line.
+void log_refusal(const wire::Handshake& handshake, int socket) {
+  const Cause cause = handshake.failure();
+  if (cause == Cause::kNone || cause == Cause::kRefused) return;
+  const std::string from = os::remote_host(socket).to_string();
+  log::warn("peer_refused", cause == Cause::kWrongName ? "it dialed a name that is not this node's; see --advertise" : explain(cause),
+            {{"host", from.substr(0, from.rfind(':'))},
+             {"its_protocol", std::to_string(handshake.dialer_version())},
+             {"protocol", std::to_string(wire::kProtocolVersion)}});
 }
 
 }  // namespace
@@ -70,6 +83,7 @@ void Greeter::advance(Greeting& greeting, bool readable) {
 
 void Greeter::end(Greeting& greeting, Cause failure) {
   const bool dialed = greeting.dialed.has_value();
+  if (!dialed) log_refusal(greeting.handshake, greeting.socket.get());
   Greeted greeted{greeting.dialed.value_or(greeting.handshake.dialer()), std::move(greeting.socket),
                   std::move(greeting.handshake.outbox()), greeting.age};
   if (dialed) {

@@ -1,17 +1,17 @@
 #include "node/network.h"
 
-#include <spdlog/spdlog.h>
-
+#include "node/log.h"
 #include "os/tcp.h"
 
 namespace plasmid {
 
 Network::Network(const Settings& settings, const wire::Key& key, os::Poller& poller,
-                 os::Fd listening, const os::StoreFile& store, Crew& crew, Core& core)
+                 os::Fd listening, const os::StoreFile& store, Crew& crew, Core& core, std::function<void(int)> on_visitor)
     : settings_(settings),
       store_(store),
       crew_(crew),
       core_(core),
+      on_visitor_(std::move(on_visitor)),
       greeter_(settings, key, poller, *this),
       listener_(
           poller, std::move(listening), [this](os::Fd fd) { greeter_.accept(std::move(fd)); },
@@ -50,7 +50,9 @@ void Network::reset(PeerId peer, Cause cause) {
 // far end. The exception is two nodes that dialed each other at once: the lower address's wins.
 // It wins only once, since a peer that dials yet again has lost that one too.
 void Network::on_greeted(Greeter::Greeted greeted) {
+  if (greeted.peer == wire::kVisitor) return on_visitor_(greeted.socket.get());
   const PeerId peer = peers().id_of(greeted.peer);
+  if (warned_.erase(peer) > 0) log::info("peer_back", "connected again", {{"peer", greeted.peer.to_string()}});
   if (Link* old = find_stable(links_, peer); old != nullptr && old->is_attached()) {
     if (old->take_unanswered_dial() && settings_.self < greeted.peer) return;
     reset(peer, Cause::kReset);
@@ -62,9 +64,8 @@ void Network::on_greeted(Greeter::Greeted greeted) {
 
 void Network::on_dial_failed(const Address& peer, Cause cause) {
   const PeerId id = peers().id_of(peer);
-  const bool misconfigured = cause != Cause::kSilent && cause != Cause::kRefused;
-  if (misconfigured && warned_.insert(id).second) {
-    spdlog::warn("cannot connect to {}: {}", peer.to_string(), explain(cause));
+  if (warned_.insert(id).second) {
+    log::warn("peer_unreachable", explain(cause), {{"peer", peer.to_string()}});
   }
   if (cause != Cause::kSilent) resting_.insert(id);
   reset(id, cause);

@@ -12,7 +12,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
  public:
   // `core` is not used before the first event.
   Network(const Settings& settings, const wire::Key& key, os::Poller& poller, os::Fd listening,
-          const os::StoreFile& store, Crew& crew, Core& core);
+          const os::StoreFile& store, Crew& crew, Core& core, std::function<void(int socket)> on_visitor);
 
   Buffer& outbox(PeerId peer) override;
   void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) override;
@@ -42,13 +42,14 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   const os::StoreFile& store_;
   Crew& crew_;
   Core& core_;
+  std::function<void(int)> on_visitor_;
   Greeter greeter_;
   Listener listener_;
   Metronome metronome_;
   StableMap<PeerId, Link> links_;
   List<Link> to_flush_;
   Set<PeerId> resting_;  // A dial was refused, and the next waits for a tick.
-  Set<PeerId> warned_;
+  Set<PeerId> warned_;  // Since they were last connected.
   bool any_reset_ = false;
 };
 

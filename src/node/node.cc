@@ -1,18 +1,18 @@
 #include "node/node.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
-#include <spdlog/spdlog.h>
-
 #include <cstdlib>
 #include <optional>
 
 #include "node/core.h"
 #include "node/crew.h"
 #include "node/disk_thread.h"
+#include "node/log.h"
 #include "node/network.h"
 #include "node/page_thread.h"
 #include "node/startup.h"
+#include "node/status/desk.h"
 #include "node/worker_server.h"
+#include "os/supervisor.h"
 
 namespace plasmid {
 namespace {
@@ -28,10 +28,11 @@ class Node final : private Crew::Host, private os::Poller::Handler {
       : crew_(*this, poller_, options.threads),
         signals_(poller_, std::move(signals), *this),
         exit_with_(poller_, std::move(resources.exit_with), *this),
+        desk_({resources.name, resources.key, os::now()}, std::move(resources.members), std::move(resources.http), poller_, core_),
         network_(resources.settings, resources.key, poller_, std::move(resources.listening),
-                 resources.store, crew_, core_),
+                 resources.store, crew_, core_, [this](int socket) { desk_.on_visitor(socket); }),
         workers_({resources.name + '\n' + resources.peer_names, os::find_group(options.group)},
-                 poller_, std::move(for_workers), resources.store, core_,
+                 poller_, std::move(for_workers), resources.store, core_, desk_,
                  [this] { return network_.make_room(); }),
         disk_(resources.spill_file
                   ? std::make_unique<DiskThread>(poller_, std::move(resources.spill_file),
@@ -83,6 +84,7 @@ class Node final : private Crew::Host, private os::Poller::Handler {
   Crew crew_;
   os::PolledFd signals_;
   os::PolledFd exit_with_;
+  status::Desk desk_;
   Network network_;
   WorkerServer workers_;
   std::unique_ptr<DiskThread> disk_;
@@ -93,7 +95,6 @@ class Node final : private Crew::Host, private os::Poller::Handler {
 }  // namespace
 
 Result<> run_node(const NodeOptions& options) {
-  spdlog::set_default_logger(spdlog::stderr_logger_st("node"));
   os::use_one_heap();
   Result<Resources> resources = acquire_resources(options);
   if (!resources) return fail(resources.error());
@@ -104,10 +105,17 @@ Result<> run_node(const NodeOptions& options) {
   Result<os::Fd> for_workers = socket_file->listen(options.group);
   if (!for_workers) return fail(for_workers.error());
 
-  spdlog::info("{} is ready, with a store of {}, for workers at {}", resources->name,
-               format_size(options.store_bytes), options.socket);
   Node node(options, *resources, std::move(signals), std::move(*for_workers));
+  log::info("ready", "the node is ready",
+            {{"node", resources->name},
+             {"store", format_size(options.store_bytes)},
+             {"socket", options.socket},
+             {"http", resources->http_name},
+             {"version", PLASMID_VERSION}});
+  os::notify_supervisor("READY=1");
   node.run();
+  os::notify_supervisor("STOPPING=1");
+  log::info("stopped", "the node has stopped");
   if (!node.is_using_disk()) return {};
   // The disk may hang, and nothing in the spill file outlives the node anyway.
   socket_file.reset();

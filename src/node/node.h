@@ -15,6 +15,7 @@ struct NodeOptions {
   std::string listen;
   std::string advertise;
   std::string socket;
+  std::string http;
   std::string group;  // A Unix group whose members may connect, beside the node's own user.
   std::string secret_file;
   std::string peers_file;

@@ -1,10 +1,10 @@
 #include "node/page_thread.h"
 
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cstring>
 
+#include "node/log.h"
 #include "os/process.h"
 
 namespace plasmid {
@@ -25,7 +25,7 @@ std::uint64_t PageThread::most_files() const {
 // been moved by then, which costs no more than that.
 bool PageThread::make(Extent room, std::uint64_t size) {
   if (!store_.files->make(room.offset, size)) {
-    spdlog::warn("cannot give an object a file of its own: {}", std::strerror(errno));
+    log::warn("file_failed", "cannot give an object a file of its own", {{"error", std::strerror(errno)}});
     return false;
   }
   if (size >= kHugePage) thread_.submit([=, this] { store_.populate({room.offset, size}); });
@@ -48,7 +48,7 @@ void PageThread::commit_in_the_end(Extent room) {
   }
   if (!is_stuck_.exchange(true)) {
     thread_.hand_back([] {
-      spdlog::warn("something else has filled /dev/shm, and the store is short of pages meanwhile");
+      log::warn("shm_full", "something else has filled /dev/shm, and the store is short of pages meanwhile");
     });
   }
   std::this_thread::sleep_for(kBetweenTries);

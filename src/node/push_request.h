@@ -24,6 +24,7 @@ class PushRequest final : public Request {
 
   void start() override { transfer_.pushes.start(order_); }
   void cancel() override { transfer_.pushes.cancel(*order_); }
+  Pending pending() const override;
 
  private:
   void answer() {

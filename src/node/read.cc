@@ -93,7 +93,10 @@ void Read::settle(const Failure& result) {
   stop_looking_out();
   if (result) Claim::unlink();
   failure = result;
-  if (failure) copy = {};
+  if (failure) {
+    copy = {};
+    ++reader_->transfer().context.mishaps.failed_reads;
+  }
   reader_->on_settled(*this);
 }
 

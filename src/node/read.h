@@ -41,6 +41,7 @@ class Read final : private FetchWaiter, private OwnerWatch, private RestoreWaite
     reader_ = &reader;
     settle(why);
   }
+  Holdup holdup(const Transfer& transfer) const;
 
  private:
   Taken try_take() override;

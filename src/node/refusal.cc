@@ -71,13 +71,12 @@ Error no_room(const WorkerTools& tools, std::uint64_t needed, bool for_files) {
     error.message += rule_for_files(store.files(), for_files);
     return error;
   }
-  const std::uint64_t pinned = store.used() - store.idle_bytes() - store.cache_bytes();
   return {ErrorCode::kStoreFull,
           fmt::format("no room for {} on {} within --full-timeout; free objects or release views. "
                       "Of its {}, idle primary copies hold {}, and views, drafts and transfers "
                       "hold {}.{} {}{}",
                       format_size(needed), node, format_size(store.capacity()),
-                      format_size(store.idle_bytes()), format_size(pinned), holders(tools),
+                      format_size(store.idle_bytes()), format_size(store.pinned_bytes()), holders(tools),
                       state_of_disk(tools.transfer), rule_for_files(store.files(), for_files))};
 }
 

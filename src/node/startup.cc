@@ -3,12 +3,12 @@
 #include <fmt/core.h>
 #include <sodium/core.h>
 #include <sodium/randombytes.h>
-#include <spdlog/spdlog.h>
 
 #include <boost/algorithm/string/trim.hpp>
 #include <fstream>
 #include <sstream>
 
+#include "node/log.h"
 #include "node/network.h"
 #include "os/disk_file.h"
 #include "os/memory_limit.h"
@@ -22,6 +22,8 @@ namespace {
 
 constexpr std::uint64_t kSmallestStore = 4 * kKiB;
 constexpr std::uint64_t kProcessBytes = 16 * kMiB;
+constexpr int kHttpBacklog = 128;
+constexpr Duration kHttpUnacknowledgedLimit = std::chrono::seconds(10);
 constexpr Duration kShortestTimeout = std::chrono::milliseconds(100);
 constexpr Duration kLongestTimeout = std::chrono::hours(24);
 
@@ -88,23 +90,25 @@ Result<> take_peers(const NodeOptions& options, Resources& resources) {
       return refuse("in --peers {}: {}", options.peers_file, parts.error().message);
     }
     resources.peer_names += name + '\n';
+    status::Member& member = resources.members.emplace_back(status::Member{name});
     if (const Result<Address> address = os::resolve(name)) {
+      member.address = *address;
       resources.settings.roster.push_back(*address);
     } else {
-      spdlog::warn("no copies will be placed on {}: {}", name, address.error().message);
+      log::warn("peer_unknown", "no copies will be placed on it", {{"peer", name}, {"error", address.error().message}});
     }
   }
   return {};
 }
 
-tl::unexpected<Error> cannot_listen(const NodeOptions& options) {
+tl::unexpected<Error> cannot_listen(const std::string& where, std::string_view option) {
   if (errno == EADDRINUSE) {
     return refuse(
         "cannot listen on {}: the port is already in use; stop what uses it, or choose "
-        "another with --listen",
-        options.listen);
+        "another with {}",
+        where, option);
   }
-  return os::last_error("listen on " + options.listen);
+  return os::last_error("listen on " + where);
 }
 
 Result<> take_name(const NodeOptions& options, const Address& listen, Resources& resources) {
@@ -123,6 +127,9 @@ Result<> take_name(const NodeOptions& options, const Address& listen, Resources&
     return refuse("--advertise {} is not an address that others can connect to", resources.name);
   }
   resources.settings.self = *self;
+  if (std::ranges::count(resources.members, *self, &status::Member::address) == 0) {
+    resources.members.push_back({resources.name, *self});
+  }
   return {};
 }
 
@@ -136,8 +143,19 @@ Result<> take_port(const NodeOptions& options, Resources& resources) {
         options.listen);
   }
   resources.listening = os::bind_tcp(*listen, unacknowledged_limit(options.timeout));
-  if (!resources.listening) return cannot_listen(options);
+  if (!resources.listening) return cannot_listen(options.listen, "--listen");
   return take_name(options, *listen, resources);
+}
+
+Result<> take_http_port(const NodeOptions& options, Resources& resources) {
+  if (options.http.empty()) return {};
+  Result<Address> address = os::resolve(options.http);
+  if (!address) return refuse("in --http: {}", address.error().message);
+  resources.http = os::bind_tcp(*address, kHttpUnacknowledgedLimit);
+  if (!resources.http) return cannot_listen(options.http, "--http");
+  address->port = os::bound_port(resources.http.get());
+  resources.http_name = address->to_string();
+  return {};
 }
 
 Result<> check_socket(const NodeOptions& options, Resources& /*resources*/) {
@@ -190,7 +208,8 @@ Result<> take_store(const NodeOptions& options, Resources& resources) {
 
 // Last, so that until the node can answer, peers are refused rather than kept waiting.
 Result<> start_listening(const NodeOptions& options, Resources& resources) {
-  if (listen(resources.listening.get(), SOMAXCONN) != 0) return cannot_listen(options);
+  if (listen(resources.listening.get(), SOMAXCONN) != 0) return cannot_listen(options.listen, "--listen");
+  if (resources.http && listen(resources.http.get(), kHttpBacklog) != 0) return cannot_listen(options.http, "--http");
   return {};
 }
 
@@ -200,7 +219,7 @@ Result<Resources> acquire_resources(const NodeOptions& options) {
   os::raise_descriptor_limit();
   Resources resources;
   for (const auto step :
-       {take_limits, take_secret, take_peers, take_port, check_socket, take_exit_with,
+       {take_limits, take_secret, take_peers, take_port, take_http_port, check_socket, take_exit_with,
         take_spill_file, check_memory_limit, take_store, start_listening}) {
     if (auto taken = step(options, resources); !taken) return fail(taken.error());
   }

@@ -3,8 +3,10 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "node/node.h"
+#include "node/status/survey.h"
 #include "os/store_file.h"
 #include "transfer/context.h"
 #include "wire/handshake.h"
@@ -16,7 +18,10 @@ struct Resources {
   wire::Key key{};
   std::string name;
   std::string peer_names;  // A line each.
+  std::vector<status::Member> members;  // Those, and this node.
   os::Fd listening;
+  os::Fd http;  // Empty without --http.
+  std::string http_name;
   os::Fd exit_with;
   os::Fd spill_file;  // Empty if nothing spills.
   os::StoreFile store;

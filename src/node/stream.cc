@@ -21,6 +21,7 @@ void Stream::start() {
 }
 
 bool Stream::on_next() {
+  asked_at_ = transfer_.context.now;
   note_change();
   return !std::exchange(is_asked_, true);
 }

@@ -18,6 +18,7 @@ class Stream final : public Request, public Claim, public Deferred, private Read
   Stream(Worker& worker, wire::Tag tag, std::span<const Ref> refs);
 
   void start() override;
+  Pending pending() const override;
   Taken try_take() override;
   bool give_up() override;
 

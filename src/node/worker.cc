@@ -24,7 +24,10 @@ void Request::reject(const Error& error) {
   worker_.on_answered(tag_);
 }
 
-void Request::reject_as_full(std::uint64_t needed) { reject(no_room(worker_.tools(), needed)); }
+void Request::reject_as_full(std::uint64_t needed) {
+  ++transfer_.context.mishaps.refusals_for_room;
+  reject(no_room(worker_.tools(), needed));
+}
 
 bool Worker::on_message(const wire::Message& message) {
   if (!is_owner_ && message.kind != wire::Release::kKind) return false;

@@ -80,6 +80,16 @@ class Request {
   virtual void start() = 0;
   virtual void cancel() {}
 
+  // For operators. See holdups.cc.
+  struct Pending {
+    std::string_view call{};
+    Holdup holdup{};
+    std::uint64_t objects = 0;  // That it still waits for.
+    std::uint64_t draft_bytes = 0;
+  };
+  virtual Pending pending() const = 0;
+  Time asked_at() const { return asked_at_; }
+
   // These three end the request. It is destroyed later, when nothing is in the middle of calling
   // it.
   void reject(const Error& error);
@@ -92,6 +102,7 @@ class Request {
   Worker& worker_;
   Transfer& transfer_;
   const wire::Tag tag_;
+  Time asked_at_ = transfer_.context.now;
 
  private:
   std::uint64_t* account_ = nullptr;
@@ -126,6 +137,7 @@ class Worker {
 
   OwnerId id() const { return id_; }
   int process() const { return process_; }
+  const StableMap<wire::Tag, Request>& requests() const { return requests_; }
   WorkerTools& tools() { return tools_; }
   Buffer& outbox() { return tools_.links.outbox(id_); }
 

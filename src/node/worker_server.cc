@@ -1,7 +1,8 @@
 #include "node/worker_server.h"
 
 #include <poll.h>
-#include <spdlog/spdlog.h>
+
+#include "node/log.h"
 
 namespace plasmid {
 namespace {
@@ -13,11 +14,12 @@ constexpr int kMostReadsAtOnce = 16;
 }  // namespace
 
 WorkerServer::WorkerServer(Options options, os::Poller& poller, os::Fd listening,
-                           const os::StoreFile& store, Core& core, std::function<bool()> make_room)
+                           const os::StoreFile& store, Core& core, status::Desk& desk, std::function<bool()> make_room)
     : options_(std::move(options)),
       poller_(poller),
       store_(store),
       core_(core),
+      desk_(desk),
       make_room_(std::move(make_room)),
       listener_(
           poller, std::move(listening), [this](os::Fd fd) { accept(std::move(fd)); }, make_room_) {}
@@ -44,14 +46,14 @@ void WorkerServer::accept(os::Fd socket) {
   const ucred worker = os::credentials_of(socket.get());
   const bool is_member = options_.group && os::peer_is_in_group(socket.get(), *options_.group);
   if (worker.uid != geteuid() && worker.uid != 0 && !is_member) {
-    return spdlog::warn("refused a worker of user {}; --group admits other users", worker.uid);
+    return log::warn("worker_refused", "it is another user's; --group admits other users", {{"uid", std::to_string(worker.uid)}});
   }
   os::Fd file = open_making_room([&] { return store_.open_for_worker(); });
   os::Fd shared = open_making_room([] { return os::make_shared_memory(wire::Ledger::kSize); });
-  if (!file || !shared) return spdlog::warn("refused a worker: {}", explain(Cause::kNoDescriptors));
+  if (!file || !shared) return log::warn("worker_refused", explain(Cause::kNoDescriptors));
   auto ledger =
       os::Mapping::map(shared.get(), {0, wire::Ledger::kSize}, os::Mapping::Access::kWrite);
-  if (!ledger) return spdlog::warn("refused a worker: {}", ledger.error().message);
+  if (!ledger) return log::warn("worker_refused", ledger.error().message);
 
   const OwnerId id = core_.add_worker(worker.pid, ledger->bytes());
   Connection& connection = find_or_make(connections_, id, *this, id);
@@ -100,7 +102,9 @@ void WorkerServer::Connection::on_ready(bool readable, bool writable) {
 bool WorkerServer::Connection::read() {
   const auto handle = [&](const wire::Message& message) {
     if (!wire::FromOwnerKinds::include(message)) server.note_call();
-    return server.core_.on_worker_message(id, message);
+    const auto ask = message.as<wire::AskOverview>();
+    if (ask) server.send_overview(id, ask->tag, {ask->items.data(), ask->items.size()});
+    return ask || server.core_.on_worker_message(id, message);
   };
   for (int i = 0; i < kMostReadsAtOnce; ++i) {
     const MutableBytes room = inbox.room();
@@ -109,13 +113,24 @@ bool WorkerServer::Connection::read() {
     // After the read: were the node frozen just before it, old leases would look fresh to new gets.
     server.core_.set_time(os::now());
     if (!inbox.receive(count, handle)) {
-      spdlog::warn("dropped a worker that broke the protocol");
+      log::warn("worker_dropped", "it broke the protocol", {{"pid", std::to_string(os::credentials_of(socket.get()).pid)}});
       return false;
     }
     if (!inbox.has_part_of_message()) for_file = {};
     if (count < std::ssize(room)) break;
   }
   return true;
+}
+
+void WorkerServer::send_overview(OwnerId worker, wire::Tag tag, std::string_view node) {
+  desk_.ask(node, [=, this](Result<std::string_view> text) {
+    const Connection* connection = find_stable(connections_, worker);
+    if (connection == nullptr) return;
+    if (connection->outbox.size() >= kMostUnread) text = fail(ErrorCode::kTimeout, "too many replies are unread");
+    if (text) return wire::append(outbox(worker), wire::Overview{tag}, *text);
+    const auto code = static_cast<std::uint64_t>(text.error().code);
+    wire::append(outbox(worker), wire::Rejected{tag, code}, text.error().message);
+  });
 }
 
 // A worker that has gone may have started a push as its last act.

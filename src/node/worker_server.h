@@ -7,6 +7,7 @@
 
 #include "node/core.h"
 #include "node/listener.h"
+#include "node/status/desk.h"
 #include "os/spinner.h"
 #include "os/store_file.h"
 #include "os/unix_socket.h"
@@ -23,7 +24,7 @@ class WorkerServer final : public WorkerLinks {
 
   // `core` is not used before the first event. See Listener for `make_room`.
   WorkerServer(Options options, os::Poller& poller, os::Fd listening, const os::StoreFile& store,
-               Core& core, std::function<bool()> make_room);
+               Core& core, status::Desk& desk, std::function<bool()> make_room);
 
   Buffer& outbox(OwnerId worker) override;
   bool send_file(OwnerId worker, std::uint64_t offset, bool writable) override;
@@ -67,6 +68,7 @@ class WorkerServer final : public WorkerLinks {
   os::Fd open_making_room(const std::function<os::Fd()>& open);
   bool welcome(Connection& connection, const os::Fd& ledger);
   void note_call();
+  void send_overview(OwnerId worker, wire::Tag tag, std::string_view node);
   void close_after_reading(Connection& connection);
   void close(Connection& connection);
 
@@ -74,6 +76,7 @@ class WorkerServer final : public WorkerLinks {
   os::Poller& poller_;
   const os::StoreFile& store_;
   Core& core_;
+  status::Desk& desk_;
   std::function<bool()> make_room_;
   Listener listener_;
   StableMap<OwnerId, Connection> connections_;

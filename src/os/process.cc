@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <atomic>
 #include <csignal>
+#include <fstream>
 #include <limits>
 
 namespace plasmid::os {
@@ -35,6 +36,13 @@ int milliseconds_until(Time deadline) {
 }
 
 Fd watch_process(pid_t pid) { return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))); }
+
+std::string process_name(pid_t pid) {
+  std::string name;
+  std::getline(std::ifstream("/proc/" + std::to_string(pid) + "/comm"), name);
+  std::ranges::replace_if(name, [](char letter) { return letter < ' ' || letter > '~'; }, '?');
+  return name;
+}
 
 Fd watch_stop_signals() {
   std::signal(SIGPIPE, SIG_IGN);

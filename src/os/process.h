@@ -3,6 +3,8 @@
 #include <pthread.h>
 #include <sys/types.h>
 
+#include <string>
+
 #include "base/time.h"
 #include "os/fd.h"
 
@@ -24,6 +26,9 @@ Fd watch_stop_signals();
 
 std::size_t usable_cores();
 Duration cpu_time_of(pthread_t thread);
+
+// As `ps` shows it, with ? for all but printable ASCII. Empty if it cannot be read.
+std::string process_name(pid_t pid);
 
 void raise_descriptor_limit();
 std::uint64_t descriptor_limit();

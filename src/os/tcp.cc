@@ -145,6 +145,13 @@ Fd dial_tcp(const Address& address, Duration unacknowledged_limit) {
   return started ? std::move(fd) : Fd();
 }
 
+Address remote_host(int socket) {
+  SocketAddress remote{Address{}};
+  socklen_t length = sizeof remote;
+  getpeername(socket, &remote.any, &length);
+  return address_of(remote.any, 0);
+}
+
 std::uint16_t bound_port(int socket) {
   SocketAddress local{Address{}};
   socklen_t length = sizeof local;

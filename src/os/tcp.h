@@ -39,6 +39,8 @@ Fd dial_tcp(const Address& address, Duration unacknowledged_limit);
 inline Duration idle_limit(Duration unacknowledged_limit) { return 12 * unacknowledged_limit; }
 
 std::uint16_t bound_port(int socket);
+// Where a connection comes from, with no port.
+Address remote_host(int socket);
 
 // Only a limit: it takes no memory.
 void widen_receive_buffer(int socket, int bytes);

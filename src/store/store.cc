@@ -85,7 +85,9 @@ void Store::mark_staged(Space& space) {
 }
 
 Copy& Store::enter(const Ref& ref) {
-  auto& copy = owners_[ref.id.owner].copies[ref.id.number];
+  Holdings& holdings = owners_[ref.id.owner];
+  holdings.bytes += Layout(ref.size).footprint();
+  auto& copy = holdings.copies[ref.id.number];
   check(copy == nullptr, "a store has one copy of an object");
   copy = pool_.make();
   copy->id = ref.id;
@@ -157,9 +159,10 @@ bool Store::drop_up_to(std::size_t count, OwnerId owner, ErrorCode why) {
 // Takes it out of the table. From here on it belongs to its pins and adopters.
 void Store::strike(Copy& copy, ErrorCode why) {
   const auto owner = owners_.find(copy.id.owner);
-  auto& [copies, primary_bytes] = owner->second;
+  auto& [copies, all_bytes, primary_bytes] = owner->second;
+  const std::uint64_t bytes = copy.layout().footprint();
+  all_bytes -= bytes;
   if (copy.primary) {
-    const std::uint64_t bytes = copy.layout().footprint();
     primary_bytes -= bytes;
     primary_bytes_ -= bytes;
   }
@@ -325,6 +328,15 @@ void Store::release(Extent extent, Era held_since) {
 std::uint64_t Store::primary_bytes_of(OwnerId owner) const {
   const auto found = owners_.find(owner);
   return found == owners_.end() ? 0 : found->second.primary_bytes;
+}
+
+std::vector<Store::Share> Store::shares() const {
+  std::vector<Share> all;
+  all.reserve(owners_.size());
+  for (const auto& [owner, holdings] : owners_) {
+    all.push_back({owner, holdings.copies.size(), holdings.bytes, holdings.primary_bytes});
+  }
+  return all;
 }
 
 std::vector<std::pair<std::uint64_t, OwnerId>> Store::largest_owners(std::size_t count) const {

@@ -183,6 +183,7 @@ class Store {
   std::uint64_t used() const { return allocator_.used() - move_.distance; }
   std::uint64_t cache_bytes() const { return cache_bytes_; }
   std::uint64_t idle_bytes() const { return idle_bytes_; }  // Could be spilled or moved.
+  std::uint64_t pinned_bytes() const { return used() - idle_bytes() - cache_bytes(); }
   std::uint64_t staged_bytes() const { return staged_bytes_; }
   std::uint64_t obtainable() const {
     return capacity() - used() + files_.refilling() + cache_bytes_;
@@ -193,6 +194,13 @@ class Store {
   std::uint64_t primary_bytes() const { return primary_bytes_; }
   std::uint64_t primary_bytes_of(OwnerId owner) const;
   std::vector<std::pair<std::uint64_t, OwnerId>> largest_owners(std::size_t count) const;
+  struct Share {
+    OwnerId owner;
+    std::uint64_t objects;
+    std::uint64_t bytes;
+    std::uint64_t primary_bytes;
+  };
+  std::vector<Share> shares() const;
   bool is_within_quota(OwnerId owner, std::uint64_t more) const {
     return quota_ == 0 || primary_bytes_of(owner) + more <= quota_;
   }
@@ -217,6 +225,7 @@ class Store {
 
   struct Holdings {
     NumberMap<Pool<Copy>::Pointer> copies;
+    std::uint64_t bytes = 0;
     std::uint64_t primary_bytes = 0;
   };
 

@@ -27,6 +27,13 @@ struct Settings {
   std::uint64_t swamped_bytes = 4 << 20;  // Of small objects asked for again, in about a tick.
 };
 
+// Counts of what has gone wrong, for operators.
+struct Mishaps {
+  std::uint64_t failed_reads = 0;
+  std::uint64_t refusals_for_room = 0;
+  std::uint64_t bad_blocks = 0;
+};
+
 // What every decision in a node may look at.
 struct Context {
   explicit Context(const Settings& given) : settings(given), random(given.incarnation) {}
@@ -53,6 +60,7 @@ struct Context {
   Ticks ticks = 0;
   std::array<Time, 32> ticked_at{};  // The latest of them.
   Random random;
+  Mishaps mishaps;
   bool draining = false;  // The node takes no new primaries.
 };
 

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "store/store.h"
+#include "transfer/holdup.h"
 #include "transfer/leases.h"
 #include "transfer/search.h"
 #include "transfer/source.h"
@@ -34,6 +35,8 @@ class FetchWaiter : public ListHook<FetchWaiter> {
   virtual void on_fetched(const Failure& failure) = 0;
 
   void stop_waiting();
+  // REQUIRES: it is waiting.
+  Holdup holdup() const;
 
  protected:
   ~FetchWaiter() { stop_waiting(); }
@@ -71,6 +74,7 @@ class Fetch final : public OwnerWatch,
   void add_waiter(FetchWaiter& waiter, Ticks since);
   // Ends the scout.
   void take_over_from(Fetch& scout);
+  Holdup holdup() const;
 
   // Starts on a peer that should have a whole copy, without first asking whether it does.
   void try_holder(PeerId peer);

@@ -62,6 +62,7 @@ class Leases {
   // REQUIRES: that owner is being watched, or a copy of its is visible.
   PeerId node_of(OwnerId owner) const { return leases_.at(owner)->node; }
 
+  bool knows(OwnerId owner) const { return leases_.contains(owner); }
   Ticks silence_of(OwnerId owner) const;
   bool is_given_up(OwnerId owner) const { return silence_of(owner) >= kSilentAfter; }
   // REQUIRES: as node_of().

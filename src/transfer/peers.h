@@ -90,6 +90,7 @@ class Peers {
   Peers(const Context& context, Links& links);
 
   PeerId id_of(const Address& address);
+  std::size_t count() const { return peers_.size(); }  // Ids count up from kSelf.
   const Address& address(PeerId id) const { return at(id).address; }
 
   template <class M>

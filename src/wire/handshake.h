@@ -21,6 +21,9 @@ using Nonce = std::array<std::uint8_t, 16>;
 using Signature = std::array<std::uint8_t, 32>;
 using Key = std::array<std::uint8_t, 32>;
 
+// The name under which a survey dials. It is sent the node's report in JSON, and nothing else.
+inline constexpr Address kVisitor{};
+
 Key key_from_secret(std::string_view secret);
 
 class Handshake {
@@ -42,6 +45,7 @@ class Handshake {
 
   // The acceptor may believe this only once the handshake has succeeded.
   const Address& dialer() const { return hello_.from; }
+  std::uint32_t dialer_version() const { return hello_.version; }
 
  private:
   enum class Step : std::uint8_t { kHello, kAnswer, kProof, kSucceeded, kFailed };

@@ -204,11 +204,25 @@ struct Stats {
   Tag tag;
 };
 
+// Items: the name of a node, or none for the whole cluster. The shell answers it, not the Core.
+struct AskOverview {
+  static constexpr std::uint32_t kKind = 180;
+  using Item = char;
+  Tag tag;
+};
+
+// Items: JSON.
+struct Overview {
+  static constexpr std::uint32_t kKind = 181;
+  using Item = char;
+  Tag tag;
+};
+
 // In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
 using RequestKinds =
     Kinds<Ping, Allot, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Contains, AskProgress,
           Close, Doubt, Locate, Free, Stream, Next, Adopt, Open, Throttle>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain, AskNumbers>;
-using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats>;
+using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats, Overview>;
 
 }  // namespace plasmid::wire

@@ -97,6 +97,10 @@ class NamespacedTestbed(Testbed):
             with self._network.inside(index):
                 _move(node, name, name)
 
+    def restart(self, index: int) -> None:
+        with self._network.inside(index):
+            self.nodes[index].restart()
+
     def _cap(self, host: int, bytes_a_second: int) -> None:
         shape = f"root tbf rate {8 * bytes_a_second} burst 128k latency 50ms"
         with self._network.inside(host):

@@ -1,5 +1,7 @@
 #include "fake_node.h"
 
+#include "node/status/snapshot.h"
+
 namespace plasmid::fuzz {
 
 FakeNode::FakeNode(const Settings& settings, MutableBytes memory, std::vector<Ref>& refs, Time now)
@@ -21,6 +23,9 @@ void FakeNode::flush() {
   if (!std::exchange(stirred_, false) && now_ < core_.deadline()) return;
   core_.flush();
   check(core_.transfer().budget.peak() <= settings_.inflight_bytes, "the budget is kept");
+  for (const auto& owner : status::take_snapshot(core_).owners) {
+    check(owner.share.primary_bytes <= owner.share.bytes, "primaries are among an owner's copies");
+  }
 }
 
 FakeWorker& FakeNode::worker(std::size_t slot) {

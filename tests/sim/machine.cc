@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "node/status/snapshot.h"
 #include "sim/describe.h"
 
 namespace plasmid::sim {
@@ -84,6 +85,8 @@ Time Machine::step() {
 
   world_.primaries.take(id_, core_.transfer().store, core_.transfer().context.draining);
   world_.census.take(id_, core_.transfer().store);
+  // An operator may look at any moment.
+  if (++steps_ % 32 == 0) status::take_snapshot(core_);
   const Budget& budget = core_.transfer().budget;
   world_.calls.on_step(id_, !core_.transfer().admission.idle());
   if (budget.peak() > run_.scenario.inflight_bytes) {

@@ -45,6 +45,7 @@ class Machine final : public Process, private WorkerLinks {
   Drive drive_;
   FakeFiles files_;
   Time next_refill_ = kNever;
+  std::uint64_t steps_ = 0;
   Core core_;  // Last, since its requests may still say something as they are destroyed.
 };
 

@@ -94,6 +94,8 @@ const Table kOfWorkers{
     {160, {24, 0}},  // Open
     {103, {88, 0}},  // Adopt
     {170, {16, 0}},  // Allot
+    {180, {8, 1}},   // AskOverview
+    {181, {8, 1}},   // Overview
 };
 
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {

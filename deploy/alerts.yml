@@ -1,0 +1,52 @@
+# Prometheus rules for nodes that are scraped as the job "plasmid". alerts_test.yml tests them.
+groups:
+  - name: plasmid
+    rules:
+      - alert: PlasmidNodeDown
+        expr: up{job="plasmid"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+
+      # Cache is left out: a store that is full of it is a healthy one.
+      - alert: PlasmidStoreNearlyFull
+        expr: >
+          (plasmid_store_used_bytes - plasmid_store_evictable_bytes) / plasmid_store_capacity_bytes > 0.9
+          and plasmid_spilled_bytes >= 0.9 * plasmid_spill_limit_bytes
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} can neither evict nor spill much more"
+
+      - alert: PlasmidCallsStuck
+        expr: plasmid_longest_wait_seconds{reason=~"room|holder|owner|disk"} > 30
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "calls on {{ $labels.instance }} keep waiting for: {{ $labels.reason }}"
+
+      - alert: PlasmidCallsRefusedRoom
+        expr: increase(plasmid_refusals_for_room_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has answered StoreFull"
+
+      - alert: PlasmidBadBlocks
+        expr: increase(plasmid_bad_blocks_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} was sent damaged bytes: suspect memory or the network"
+
+      - alert: PlasmidSpillFailing
+        expr: increase(plasmid_spill_failures_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "the --spill-dir of {{ $labels.instance }} fails"
+
+      - alert: PlasmidMixedProtocols
+        expr: count(count by (protocol) (plasmid_build_info)) > 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "nodes of different protocol versions refuse each other"

@@ -1,0 +1,178 @@
+"""What `plasmid top` draws: from an overview to lines that fit a terminal of any size."""
+
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from plasmid._native import format_size
+
+Span = tuple[str, str]  # Text, and its style: a node's state, "heading", "chosen" or "".
+Line = list[Span]
+
+MARKS = {"down": "X", "slow": "!", "full": "F", "draining": "d", "ok": ""}  # Gravest first.
+LEVELS = "▁▂▃▄▅▆▇█"
+# What nodes can be ranked by. Those without a full scale are drawn against the highest node.
+MEASURES: dict[str, tuple[Callable[[dict], float], float | None]] = {
+    "store": (lambda stats: stats["store_used_bytes"] / stats["store_capacity_bytes"], 1),
+    "budget": (lambda stats: stats["inflight_bytes"] / stats["inflight_budget_bytes"], 1),
+    "in": (lambda stats: stats.get("received_bytes_per_second", 0), None),
+    "out": (lambda stats: stats.get("sent_bytes_per_second", 0), None),
+    "queued": (lambda stats: stats["fetches"] + stats["queued_pushes"], None),
+    "waiting": (lambda stats: stats["waiting_calls"], None),
+}
+
+
+@dataclass
+class View:
+    """What the user has chosen."""
+
+    measure: str = "store"
+    row: int | None = None  # Of ranked().
+
+    def value(self, node: dict) -> float:
+        return MEASURES[self.measure][0](node["stats"]) if node["stats"] else 0
+
+    def ranked(self, nodes: list[dict]) -> list[dict]:
+        return sorted(nodes, key=lambda node: (list(MARKS).index(node["state"]), -self.value(node)))
+
+
+def draw(overview: dict, view: View, width: int, height: int) -> list[Line]:
+    """The overview is the cluster's or one node's. The tables share what height is left."""
+    nodes = overview.get("nodes")
+    lines = [_states(overview) if nodes else _state(overview), *_totals(overview["stats"])]
+    tables = [_waits(overview["waits"]), _owners(overview["owners"]), _pins(overview["pins"])]
+    tables = [table for table in tables if len(table) > 1]
+    if nodes:
+        lines += _map(nodes, view, width, most_lines=max(1, height // 4))
+        tables.insert(0, _nodes(view.ranked(nodes), view))
+    shares = _share(height - len(lines), [len(table) for table in tables])
+    for index, ((heading, *rows), share) in enumerate(zip(tables, shares, strict=True)):
+        first = max(0, (view.row or 0) + 2 - share) if nodes and index == 0 else 0
+        lines += [heading, *rows[first:]][:share]
+    return lines
+
+
+def _share(lines: int, wanted: list[int]) -> list[int]:
+    given = [0] * len(wanted)
+    for _ in range(min(lines, sum(wanted))):
+        short = [index for index, most in enumerate(wanted) if given[index] < most]
+        given[min(short, key=lambda index: given[index] / (2 if index == 0 else 1))] += 1
+    return given
+
+
+def _rate(stats: dict, direction: str) -> str:
+    rate = stats.get(f"{direction}_bytes_per_second")
+    return "-" if rate is None else f"{format_size(rate)}/s"
+
+
+def _percent(measure: str, stats: dict) -> str:
+    return f"{MEASURES[measure][0](stats):.0%}"
+
+
+def _process(item: dict) -> str:
+    if item["pid"]:
+        return f"{item['process']} ({item['pid']})"
+    return item["process"] or f"owner {item.get('owner', '?')}"
+
+
+def _states(cluster: dict) -> Line:
+    count, states = len(cluster["nodes"]), cluster["states"]
+    line = [(f"Nodes   {count - states['down']:,} of {count:,} up", "")]
+    for state, mark in MARKS.items():
+        if mark and states[state]:
+            line.append((f"   {states[state]:,} {state} ({mark})", state))
+    return line
+
+
+def _state(node: dict) -> Line:
+    note = f": {node['note']}" if node["note"] else ""
+    return [(f"Node    {node['node']} is ", ""), (node["state"] + note, node["state"])]
+
+
+def _totals(stats: dict) -> list[Line]:
+    if not stats:
+        return []
+    size = {name: format_size(value) for name, value in stats.items()}
+    texts = [
+        f"Store   {_percent('store', stats)} of {size['store_capacity_bytes']}: "
+        f"{size['store_pinned_bytes']} pinned, {size['store_evictable_bytes']} evictable, "
+        f"{size['spilled_bytes']} spilled",
+        f"Moving  {_rate(stats, 'received')} in, {_rate(stats, 'sent')} out; "
+        f"{size['inflight_bytes']} in flight, {_percent('budget', stats)} of the budget",
+        f"Queues  {stats['waiting_calls']:,} calls, {stats['fetches']:,} fetches, "
+        f"{stats['queued_pushes']:,} pushes, {stats['waiting_for_room']:,} for room",
+    ]
+    return [[(text, "")] for text in texts]
+
+
+def _map(nodes: list[dict], view: View, width: int, most_lines: int) -> list[Line]:
+    """A character for each node, or for the worst of each few if they would not fit."""
+    top = MEASURES[view.measure][1] or max(1, *map(view.value, nodes))
+    each = math.ceil(len(nodes) / (width * most_lines))
+    cells = []
+    for start in range(0, len(nodes), each):
+        node = view.ranked(nodes[start : start + each])[0]
+        level = LEVELS[min(int(view.value(node) / top * len(LEVELS)), len(LEVELS) - 1)]
+        cells.append((MARKS[node["state"]] or level, node["state"].replace("ok", "level")))
+    return [cells[start : start + width] for start in range(0, len(cells), width)]
+
+
+def _table(headings: Sequence[str], rows: list[Sequence[str]]) -> list[list[str]]:
+    """Pads the cells. Headings that begin with > are of numbers."""
+    names = [heading.lstrip(">") for heading in headings]
+    widths = [max(map(len, column)) for column in zip(names, *rows, strict=True)]
+    pads = [str.rjust if heading.startswith(">") else str.ljust for heading in headings]
+    return [
+        [pad(cell, width) + "  " for pad, cell, width in zip(pads, row, widths, strict=True)]
+        for row in (names, *rows)
+    ]
+
+
+def _plain_table(headings: Sequence[str], rows: list[Sequence[str]]) -> list[Line]:
+    heading, *padded = _table(headings, rows)
+    return [[("".join(heading), "heading")], *([("".join(row), "")] for row in padded)]
+
+
+def _nodes(nodes: list[dict], view: View) -> list[Line]:
+    def figures(stats: dict) -> list[str]:
+        counts = (f"{MEASURES[name][0](stats):,}" for name in ("queued", "waiting"))
+        shares = (_percent(name, stats) for name in ("store", "budget"))
+        return [*shares, _rate(stats, "received"), _rate(stats, "sent"), *counts]
+
+    headings = [f">{name.upper()}{'▼' * (name == view.measure)}" for name in MEASURES]
+    blank = [""] * len(MEASURES)
+    heading, *rows = _table(
+        ["NODE", "STATE", *headings],
+        [[n["node"], n["state"], *(blank if n["note"] else figures(n["stats"]))] for n in nodes],
+    )
+    lines = [[("".join(heading), "heading")]]
+    for index, (node, (name, state, *rest)) in enumerate(zip(nodes, rows, strict=True)):
+        style = "chosen" if index == view.row else ""
+        lines.append([(name, style), (state, node["state"]), (node["note"] or "".join(rest), "")])
+    return lines
+
+
+def _waits(waits: list[dict]) -> list[Line]:
+    def row(wait: dict) -> list[str]:
+        call = wait["call"] + (f" of {wait['objects']:,}" if wait["objects"] > 1 else "")
+        return [f"{wait['seconds']:.1f} s", wait["waits_for"], wait["node"], _process(wait), call]
+
+    return _plain_table([">WAITING", "FOR", "ON", "PROCESS", "CALL"], list(map(row, waits)))
+
+
+def _owners(owners: list[dict]) -> list[Line]:
+    def row(owner: dict) -> list[str]:
+        sizes = (format_size(owner[name]) for name in ("primary_bytes", "cache_bytes"))
+        counts = (f"{owner[name]:,}" for name in ("objects", "nodes"))
+        return [_process(owner), owner["owner_node"] or "-", *sizes, *counts]
+
+    headings = ["MEMORY OWNED BY", "ON", ">PRIMARY", ">CACHE", ">COPIES", ">NODES"]
+    return _plain_table(headings, list(map(row, owners)))
+
+
+def _pins(pins: list[dict]) -> list[Line]:
+    def row(pin: dict) -> list[str]:
+        sizes = (format_size(pin[name]) for name in ("view_bytes", "draft_bytes"))
+        return [_process(pin), pin["node"], *sizes]
+
+    return _plain_table(["MEMORY PINNED BY", "ON", ">VIEWS", ">DRAFTS"], list(map(row, pins)))

@@ -1,0 +1,31 @@
+// From the nodes' reports to the state of the cluster: rates, verdicts, totals, and names for the
+// owners. `plasmid top` and the web page only draw this.
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+
+#include "node/status/survey.h"
+
+namespace plasmid::status {
+
+// What the next overview measures rates from.
+struct Counters {
+  double uptime_seconds = 0;
+  double sent_bytes = 0;
+  double received_bytes = 0;
+};
+
+struct Overview {
+  // Both have the totals, owners, pins and waits of their scope. docs/operations.md has the fields.
+  std::string cluster;
+  std::map<std::string, std::string, std::less<>> nodes;
+  std::map<std::string, Counters> counters;
+};
+
+// `previous` may be null.
+Overview make_overview(std::span<const Member> members, std::span<const Answer> answers,
+                       const Overview* previous);
+
+}  // namespace plasmid::status

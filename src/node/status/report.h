@@ -1,0 +1,25 @@
+// A snapshot as text. Neither form has an object's id or an owner's, from which a ref could be made.
+#pragma once
+
+#include <string>
+
+#include "node/status/snapshot.h"
+#include "wire/handshake.h"
+
+namespace plasmid::status {
+
+struct Identity {
+  std::string name;
+  wire::Key key;
+  Time started;
+};
+
+// docs/operations.md describes both.
+std::string as_json(const Snapshot& snapshot, const Identity& self, Time now);
+std::string as_metrics(const Snapshot& snapshot, const Identity& self, Time now);
+
+inline double in_seconds(Duration length) {
+  return std::chrono::duration<double>(std::chrono::floor<std::chrono::milliseconds>(length)).count();
+}
+
+}  // namespace plasmid::status

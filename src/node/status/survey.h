@@ -1,0 +1,36 @@
+// Asks every node of the cluster for its report, each on a brief connection of its own to the
+// node's ordinary port. So it needs nothing but --peers and the secret, queues behind no payload,
+// and changes nothing that any node believes about another.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "wire/handshake.h"
+
+namespace plasmid::status {
+
+// A node as --peers names it.
+struct Member {
+  std::string name;
+  std::optional<Address> address;  // None if its host was not found.
+};
+
+struct Answer {
+  std::string report;
+  std::string failure;  // Why there is no report.
+  Duration took{};
+};
+
+// Blocks for some seconds if nodes are silent. Gives an answer for each member.
+std::vector<Answer> survey(std::span<const Member> members, const wire::Key& key,
+                           const std::stop_token& stop);
+
+// The other end. It never blocks, and keeps nothing.
+void answer_visitor(int socket, std::string_view report);
+
+}  // namespace plasmid::status

@@ -1,0 +1,128 @@
+"""Starting a node as operators do: from a file, under systemd, and under Slurm. And its log."""
+
+import contextlib
+import os
+import re
+import shutil
+import socket
+import struct
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+import pytest
+
+import plasmid
+from plasmid import machine
+from relay import HELLO_BYTES, split_name
+from slurm import USER, one_machine_slurm
+from support import MIB, PATIENCE_SECONDS, ROOT, run, run_small_job, wait_until
+from watching import events, eventually, get_json, running
+
+NODE = [machine.native_binary(), "node"]
+
+
+@pytest.mark.parametrize(
+    "text, complaint",
+    [
+        ('store = "1MiB\n', "line 1 of --config"),
+        ('store = "1MiB"\nstore = "2MiB"', "line 2 of --config.*redefine"),
+        ('\nstor = "1MiB"', "line 2 of --config: stor is not an option"),
+        ('[node]\nstore = "1MiB"', "node is not an option"),
+        ('peers = ["a:1", "b:1"]', "peers takes a string or a number"),
+        ('store = "plenty"', "--store.*plenty"),
+    ],
+)
+def test_a_mistake_in_the_file_is_pointed_out(text, complaint):
+    refused = run(*NODE, "--config", "/dev/stdin", input=text)
+    assert refused.returncode == 2 and re.search(complaint, refused.stderr), refused.stderr
+
+
+def test_the_sample_file_starts_a_node_that_reports_to_systemd_and_stops_cleanly(scratch):
+    options = tomllib.loads((ROOT / "deploy/node.toml").read_text())
+    (scratch / "secret").write_text("open sesame")
+    (scratch / "peers").touch()
+    local = {"listen": "127.0.0.1:0", "http": "127.0.0.1:0", "socket": f"{scratch}/no#de.sock"}
+    local |= {"secret-file": f"{scratch}/secret", "peers": f"{scratch}/peers", "group": ""}
+    local |= {"store": "8MiB", "spill-dir": str(scratch)}
+    assert local.keys() == options.keys()
+    lines = [f"{key} = '{value}'\n" for key, value in local.items()]
+    (scratch / "node.toml").write_text("".join(lines) + "spill_limit = 4_000_000\ntimeout = 2.5")
+
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd, (scratch / "log").open("w") as log:
+        systemd.bind(f"{scratch}/notify")
+        systemd.settimeout(PATIENCE_SECONDS)
+        environment = {**os.environ, "NOTIFY_SOCKET": f"{scratch}/notify"}
+        with running(*NODE, "--config", scratch / "node.toml", env=environment, stderr=log) as node:
+            assert systemd.recv(100) == b"READY=1"
+            store = plasmid.connect(local["socket"])
+            assert store.stats()["spill_limit_bytes"] == 4_000_000
+            assert get_json(events(scratch / "log")[0]["http"], "/cluster")["states"]["down"] == 0
+        assert systemd.recv(100) == b"STOPPING=1"
+    assert node.returncode == 0 and not os.path.exists(local["socket"])
+    with pytest.raises(plasmid.NodeUnreachable):
+        store.put(b"too late")
+
+
+def test_systemd_accepts_the_unit(tmp_path):
+    unit = (ROOT / "deploy/plasmid.service").read_text()
+    (tmp_path / "plasmid.service").write_text(unit.replace("/usr/local/bin/plasmid", NODE[0]))
+    verified = run("systemd-analyze", "verify", tmp_path / "plasmid.service")
+    assert verified.returncode == 0 and "plasmid" not in verified.stdout + verified.stderr
+
+
+def test_the_documented_srun_line_starts_a_node_without_root(scratch):
+    if os.geteuid() != 0 or run("unshare", "--net", "--uts", "true").returncode != 0:
+        pytest.skip("keeping Slurm's daemons off the network takes a namespace, which needs root")
+    [line] = re.findall(r"^    (srun (?:.*\\\n)*.*)", (ROOT / "docs/operations.md").read_text(), re.M)
+    shutil.copy(Path(sys.executable).with_name("plasmid"), scratch)
+    (scratch / ".plasmid-secret").write_text("open sesame")
+    with one_machine_slurm(scratch) as as_user, (scratch / "log").open("w") as log:
+        with running(*as_user, "sh", "-c", "exec " + line.replace("64GiB", "16MiB"), stderr=log):
+            ready = eventually(lambda: re.search(r"event=ready.* socket=(\S+)", (scratch / "log").read_text()), "the node is ready")
+            path = Path(ready[1])
+            assert path.owner() == USER
+            with plasmid.connect(path) as store:
+                assert store.get(store.put(b"under Slurm")) == b"under Slurm"
+                assert store.nodes() == ["localhost:7000"]
+            assert run(*as_user, "scancel", "--user", USER).returncode == 0
+            wait_until(lambda: not path.exists(), "the node has stopped, and tidied up")
+
+
+def test_the_log_is_structured_and_quiet_while_all_is_well(cluster):
+    stores = [cluster.connect(index) for index in range(3)]
+    run_small_job(stores)
+    stores[0].overview()
+    for node in cluster.nodes:
+        [event] = events(node.log)
+        assert (event["level"], event["event"], event["node"]) == ("info", "ready", node.name)
+        assert re.fullmatch(r"\d{4}-\d\d-\d\dT[\d:.]{12}Z", event["time"])
+
+
+def test_strangers_cannot_fill_the_log(cluster):
+    for _ in range(200):
+        with socket.create_connection(split_name(cluster.names[0])) as stranger:
+            stranger.sendall(b"PLSM".ljust(HELLO_BYTES, b"\xff"))
+            stranger.recv(1)
+    assert 1 < len(events(cluster.nodes[0].log)) <= 21
+
+
+def test_nodes_of_different_versions_refuse_each_other_and_all_are_told_why(start_testbed):
+    testbed = start_testbed(2)
+    ours, theirs = testbed.connect(0), testbed.connect(1)
+
+    def as_version_999(chunk: bytes, offset: int) -> bytes:
+        return chunk[:4] + struct.pack("<I", 999) + chunk[8:] if len(chunk) == HELLO_BYTES else chunk
+
+    testbed.wires[0][1].tamper = testbed.wires[1][0].tamper = as_version_999
+    for size in (10, MIB):
+        with pytest.raises(plasmid.Error, match=f"{theirs.node}.*another protocol version"):
+            ours.get(theirs.put(bytes(size)))
+    with pytest.raises(plasmid.NodeUnreachable, match="another protocol version"):
+        ours.scatter([b"x"], [theirs.node])
+
+    dialed, accepted = (events(node.log)[-1] for node in testbed.nodes)
+    assert (dialed["event"], dialed["peer"]) == ("peer_unreachable", theirs.node)
+    assert (accepted["event"], accepted["its_protocol"]) == ("peer_refused", "999")
+    assert "another protocol version" in dialed["msg"] and dialed["msg"] == accepted["msg"]

@@ -1,0 +1,56 @@
+"""Helpers for the tests of what operators see."""
+
+import contextlib
+import http.client
+import json
+import shlex
+import subprocess
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from support import PATIENCE_SECONDS, wait_until
+
+
+def events(log: Path) -> list[dict[str, str]]:
+    """Fails on any line that is not key=value pairs."""
+    lines = log.read_text().splitlines()
+    return [dict(pair.split("=", 1) for pair in shlex.split(line)) for line in lines]
+
+
+def http_address(node) -> str:
+    """For a node that was given port 0."""
+    wait_until(lambda: events(node.log), "the node says that it is ready")
+    return events(node.log)[0]["http"]
+
+
+def request(address: str, path: str, method: str = "GET") -> tuple[int, str]:
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=PATIENCE_SECONDS)) as to:
+        to.request(method, path)
+        response = to.getresponse()
+        return response.status, response.read().decode()
+
+
+def get(address: str, path: str) -> str:
+    status, text = request(address, path)
+    assert status == 200, text
+    return text
+
+
+def get_json(address: str, path: str):
+    return json.loads(get(address, path))
+
+
+def eventually(look: Callable[[], object], what: str):
+    """Gives the first of what `look` returns that is true."""
+    seen = []
+    wait_until(lambda: seen.append(look()) or seen[-1], what)
+    return seen[-1]
+
+
+@contextlib.contextmanager
+def running(*command: object, **options) -> Iterator[subprocess.Popen]:
+    with subprocess.Popen(list(map(str, command)), **options) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
