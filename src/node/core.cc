@@ -129,7 +129,7 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
           {"store_allotted_bytes", allotted},
           {"store_primary_bytes", store.primary_bytes()},
           {"store_evictable_bytes", store.cache_bytes()},
-          {"store_pinned_bytes", store.pinned_bytes()},
+          {"store_pinned_bytes", store.pinned_bytes() - allotted},
           {"store_moved_bytes", transfer_.admission.moved_bytes()},
           {"waiting_for_room", transfer_.admission.waiting()},
           {"spill_limit_bytes", transfer_.spill_file.limit()},

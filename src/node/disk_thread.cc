@@ -29,7 +29,8 @@ void DiskThread::erase(std::vector<Extent> ranges) {
 void DiskThread::finish(const char* attempt, bool succeeded) {
   thread_.hand_back([this, attempt, error = succeeded ? 0 : errno] {
     if (error != 0 && error != std::exchange(last_logged_, error)) {
-      log::warn("spill_failed", fmt::format("cannot {} --spill-dir", attempt), {{"error", std::strerror(error)}});
+      log::warn("spill_failed", fmt::format("cannot {} --spill-dir", attempt),
+                {{"error", std::strerror(error)}});
     }
     core_.on_disk_done(error == 0);
   });

@@ -33,7 +33,7 @@ class Gather final : public Request, public Claim, private Reader {
   std::size_t unsettled_;
   bool is_lone_ = false;
   bool waits_for_room_ = false;
-  mutable std::size_t known_settled_ = 0;  // So many at the front, which pending() need not see again.
+  mutable std::size_t known_settled_ = 0;  // So many at the front. For pending().
 };
 
 }  // namespace plasmid

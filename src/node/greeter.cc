@@ -26,7 +26,9 @@ void log_refusal(const wire::Handshake& handshake, int socket) {
   const Cause cause = handshake.failure();
   if (cause == Cause::kNone || cause == Cause::kRefused) return;
   const std::string from = os::remote_host(socket).to_string();
-  log::warn("peer_refused", cause == Cause::kWrongName ? "it dialed a name that is not this node's; see --advertise" : explain(cause),
+  log::warn("peer_refused",
+            cause == Cause::kWrongName ? "it dialed a name that is not this node's; see --advertise"
+                                       : explain(cause),
             {{"host", from.substr(0, from.rfind(':'))},
              {"its_protocol", std::to_string(handshake.dialer_version())},
              {"protocol", std::to_string(wire::kProtocolVersion)}});

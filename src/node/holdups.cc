@@ -31,7 +31,8 @@ Request::Pending Gather::pending() const {
     ++known_settled_;
   }
   Holdup worst;
-  for (const Read& read : reads_ | std::views::drop(known_settled_) | std::views::take(kMostExamined)) {
+  for (const Read& read :
+       reads_ | std::views::drop(known_settled_) | std::views::take(kMostExamined)) {
     worst.consider(read.holdup(transfer_));
   }
   return {"get", worst, unsettled_};
@@ -58,7 +59,8 @@ Request::Pending PushRequest::pending() const {
     if (transfer_.peers.is_doubted(item.to)) to = item.to;
   }
   const bool is_scatter = order_->keep == wire::Keep::kScattered;
-  return {is_scatter ? "scatter" : "push", {kDestination, to}, order_->items.size() - order_->settled};
+  return {
+      is_scatter ? "scatter" : "push", {kDestination, to}, order_->items.size() - order_->settled};
 }
 
 Request::Pending Errand::pending() const { return {"request", {kOwner, owner_node_}}; }

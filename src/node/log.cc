@@ -17,8 +17,8 @@ constexpr Duration kPeriod = std::chrono::minutes(1);
 
 std::string quoted_if_needed(std::string_view value) {
   const std::string quoted = fmt::format("{:?}", value);
-  const bool is_plain = quoted.size() == value.size() + 2 &&
-                        value.find_first_of(" =") == std::string_view::npos;
+  const bool is_plain =
+      quoted.size() == value.size() + 2 && value.find_first_of(" =") == std::string_view::npos;
   return is_plain ? std::string(value) : quoted;
 }
 
@@ -30,7 +30,8 @@ class Log {
              Fields fields) {
     const std::lock_guard lock(mutex_);
     Recent& recent = recent_[event];
-    if (const Time now = os::now(); now >= recent.until) recent = {now + kPeriod, 0, recent.omitted};
+    if (const Time now = os::now(); now >= recent.until)
+      recent = {now + kPeriod, 0, recent.omitted};
     if (recent.written == kMostInPeriod) return static_cast<void>(++recent.omitted);
     ++recent.written;
 

@@ -3,7 +3,8 @@
 //     time=2027-01-04T18:00:00.000Z level=warn event=peer_refused msg="..." peer=10.0.0.8:7000
 //
 // `event` is a literal, which programs may match on; `message` is for people. Empty fields are left
-// out. No event is written more than ten times a minute, so a stranger cannot fill a disk with them.
+// out. No event is written more than ten times a minute, so a stranger cannot fill a disk with
+// them.
 #pragma once
 
 #include <initializer_list>

@@ -6,7 +6,8 @@
 namespace plasmid {
 
 Network::Network(const Settings& settings, const wire::Key& key, os::Poller& poller,
-                 os::Fd listening, const os::StoreFile& store, Crew& crew, Core& core, std::function<void(int)> on_visitor)
+                 os::Fd listening, const os::StoreFile& store, Crew& crew, Core& core,
+                 std::function<void(int)> on_visitor)
     : settings_(settings),
       store_(store),
       crew_(crew),
@@ -52,7 +53,8 @@ void Network::reset(PeerId peer, Cause cause) {
 void Network::on_greeted(Greeter::Greeted greeted) {
   if (greeted.peer == wire::kVisitor) return on_visitor_(greeted.socket.get());
   const PeerId peer = peers().id_of(greeted.peer);
-  if (warned_.erase(peer) > 0) log::info("peer_back", "connected again", {{"peer", greeted.peer.to_string()}});
+  if (warned_.erase(peer) > 0)
+    log::info("peer_back", "connected again", {{"peer", greeted.peer.to_string()}});
   if (Link* old = find_stable(links_, peer); old != nullptr && old->is_attached()) {
     if (old->take_unanswered_dial() && settings_.self < greeted.peer) return;
     reset(peer, Cause::kReset);

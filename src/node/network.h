@@ -12,7 +12,8 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
  public:
   // `core` is not used before the first event.
   Network(const Settings& settings, const wire::Key& key, os::Poller& poller, os::Fd listening,
-          const os::StoreFile& store, Crew& crew, Core& core, std::function<void(int socket)> on_visitor);
+          const os::StoreFile& store, Crew& crew, Core& core,
+          std::function<void(int socket)> on_visitor);
 
   Buffer& outbox(PeerId peer) override;
   void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) override;
@@ -49,7 +50,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   StableMap<PeerId, Link> links_;
   List<Link> to_flush_;
   Set<PeerId> resting_;  // A dial was refused, and the next waits for a tick.
-  Set<PeerId> warned_;  // Since they were last connected.
+  Set<PeerId> warned_;   // Since they were last connected.
   bool any_reset_ = false;
 };
 

@@ -1,6 +1,5 @@
 #include "node/page_thread.h"
 
-
 #include <algorithm>
 #include <cstring>
 
@@ -25,7 +24,8 @@ std::uint64_t PageThread::most_files() const {
 // been moved by then, which costs no more than that.
 bool PageThread::make(Extent room, std::uint64_t size) {
   if (!store_.files->make(room.offset, size)) {
-    log::warn("file_failed", "cannot give an object a file of its own", {{"error", std::strerror(errno)}});
+    log::warn("file_failed", "cannot give an object a file of its own",
+              {{"error", std::strerror(errno)}});
     return false;
   }
   if (size >= kHugePage) thread_.submit([=, this] { store_.populate({room.offset, size}); });
@@ -48,7 +48,8 @@ void PageThread::commit_in_the_end(Extent room) {
   }
   if (!is_stuck_.exchange(true)) {
     thread_.hand_back([] {
-      log::warn("shm_full", "something else has filled /dev/shm, and the store is short of pages meanwhile");
+      log::warn("shm_full",
+                "something else has filled /dev/shm, and the store is short of pages meanwhile");
     });
   }
   std::this_thread::sleep_for(kBetweenTries);

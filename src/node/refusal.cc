@@ -76,8 +76,9 @@ Error no_room(const WorkerTools& tools, std::uint64_t needed, bool for_files) {
                       "Of its {}, idle primary copies hold {}, and views, drafts and transfers "
                       "hold {}.{} {}{}",
                       format_size(needed), node, format_size(store.capacity()),
-                      format_size(store.idle_bytes()), format_size(store.pinned_bytes()), holders(tools),
-                      state_of_disk(tools.transfer), rule_for_files(store.files(), for_files))};
+                      format_size(store.idle_bytes()), format_size(store.pinned_bytes()),
+                      holders(tools), state_of_disk(tools.transfer),
+                      rule_for_files(store.files(), for_files))};
 }
 
 Error too_much_pending(const WorkerTools& tools, std::uint64_t backlog) {

@@ -95,7 +95,8 @@ Result<> take_peers(const NodeOptions& options, Resources& resources) {
       member.address = *address;
       resources.settings.roster.push_back(*address);
     } else {
-      log::warn("peer_unknown", "no copies will be placed on it", {{"peer", name}, {"error", address.error().message}});
+      log::warn("peer_unknown", "no copies will be placed on it",
+                {{"peer", name}, {"error", address.error().message}});
     }
   }
   return {};
@@ -208,8 +209,10 @@ Result<> take_store(const NodeOptions& options, Resources& resources) {
 
 // Last, so that until the node can answer, peers are refused rather than kept waiting.
 Result<> start_listening(const NodeOptions& options, Resources& resources) {
-  if (listen(resources.listening.get(), SOMAXCONN) != 0) return cannot_listen(options.listen, "--listen");
-  if (resources.http && listen(resources.http.get(), kHttpBacklog) != 0) return cannot_listen(options.http, "--http");
+  if (listen(resources.listening.get(), SOMAXCONN) != 0)
+    return cannot_listen(options.listen, "--listen");
+  if (resources.http && listen(resources.http.get(), kHttpBacklog) != 0)
+    return cannot_listen(options.http, "--http");
   return {};
 }
 
@@ -219,8 +222,8 @@ Result<Resources> acquire_resources(const NodeOptions& options) {
   os::raise_descriptor_limit();
   Resources resources;
   for (const auto step :
-       {take_limits, take_secret, take_peers, take_port, take_http_port, check_socket, take_exit_with,
-        take_spill_file, check_memory_limit, take_store, start_listening}) {
+       {take_limits, take_secret, take_peers, take_port, take_http_port, check_socket,
+        take_exit_with, take_spill_file, check_memory_limit, take_store, start_listening}) {
     if (auto taken = step(options, resources); !taken) return fail(taken.error());
   }
   return resources;

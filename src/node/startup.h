@@ -17,7 +17,7 @@ struct Resources {
   Settings settings;
   wire::Key key{};
   std::string name;
-  std::string peer_names;  // A line each.
+  std::string peer_names;               // A line each.
   std::vector<status::Member> members;  // Those, and this node.
   os::Fd listening;
   os::Fd http;  // Empty without --http.

@@ -87,7 +87,7 @@ class Request {
     std::uint64_t objects = 0;  // That it still waits for.
     std::uint64_t draft_bytes = 0;
   };
-  virtual Pending pending() const = 0;
+  virtual Pending pending() const { return {}; }
   Time asked_at() const { return asked_at_; }
 
   // These three end the request. It is destroyed later, when nothing is in the middle of calling

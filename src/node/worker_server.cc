@@ -14,7 +14,8 @@ constexpr int kMostReadsAtOnce = 16;
 }  // namespace
 
 WorkerServer::WorkerServer(Options options, os::Poller& poller, os::Fd listening,
-                           const os::StoreFile& store, Core& core, status::Desk& desk, std::function<bool()> make_room)
+                           const os::StoreFile& store, Core& core, status::Desk& desk,
+                           std::function<bool()> make_room)
     : options_(std::move(options)),
       poller_(poller),
       store_(store),
@@ -46,7 +47,8 @@ void WorkerServer::accept(os::Fd socket) {
   const ucred worker = os::credentials_of(socket.get());
   const bool is_member = options_.group && os::peer_is_in_group(socket.get(), *options_.group);
   if (worker.uid != geteuid() && worker.uid != 0 && !is_member) {
-    return log::warn("worker_refused", "it is another user's; --group admits other users", {{"uid", std::to_string(worker.uid)}});
+    return log::warn("worker_refused", "it is another user's; --group admits other users",
+                     {{"uid", std::to_string(worker.uid)}});
   }
   os::Fd file = open_making_room([&] { return store_.open_for_worker(); });
   os::Fd shared = open_making_room([] { return os::make_shared_memory(wire::Ledger::kSize); });
@@ -113,7 +115,8 @@ bool WorkerServer::Connection::read() {
     // After the read: were the node frozen just before it, old leases would look fresh to new gets.
     server.core_.set_time(os::now());
     if (!inbox.receive(count, handle)) {
-      log::warn("worker_dropped", "it broke the protocol", {{"pid", std::to_string(os::credentials_of(socket.get()).pid)}});
+      log::warn("worker_dropped", "it broke the protocol",
+                {{"pid", std::to_string(os::credentials_of(socket.get()).pid)}});
       return false;
     }
     if (!inbox.has_part_of_message()) for_file = {};
@@ -126,7 +129,8 @@ void WorkerServer::send_overview(OwnerId worker, wire::Tag tag, std::string_view
   desk_.ask(node, [=, this](Result<std::string_view> text) {
     const Connection* connection = find_stable(connections_, worker);
     if (connection == nullptr) return;
-    if (connection->outbox.size() >= kMostUnread) text = fail(ErrorCode::kTimeout, "too many replies are unread");
+    if (connection->outbox.size() >= kMostUnread)
+      text = fail(ErrorCode::kTimeout, "too many replies are unread");
     if (text) return wire::append(outbox(worker), wire::Overview{tag}, *text);
     const auto code = static_cast<std::uint64_t>(text.error().code);
     wire::append(outbox(worker), wire::Rejected{tag, code}, text.error().message);

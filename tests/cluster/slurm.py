@@ -45,7 +45,9 @@ def one_machine_slurm(home: Path) -> Iterator[list[str]]:
         isolate = "ip link set lo up && ip address add 127.0.0.2 dev lo && hostname localhost"
         isolate += " && echo && exec cat"
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-        space = daemons.enter_context(running("unshare", "--net", "--uts", "sh", "-c", isolate, **pipes))
+        space = daemons.enter_context(
+            running("unshare", "--net", "--uts", "sh", "-c", isolate, **pipes)
+        )
         assert space.stdout.readline()
         as_user = [
             *("nsenter", f"--target={space.pid}", "--net", "--uts", f"--wd={home}"),

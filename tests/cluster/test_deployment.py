@@ -1,12 +1,10 @@
 """Starting a node as operators do: from a file, under systemd, and under Slurm. And its log."""
 
-import contextlib
 import os
 import re
 import shutil
 import socket
 import struct
-import subprocess
 import sys
 import tomllib
 from pathlib import Path
@@ -50,7 +48,10 @@ def test_the_sample_file_starts_a_node_that_reports_to_systemd_and_stops_cleanly
     lines = [f"{key} = '{value}'\n" for key, value in local.items()]
     (scratch / "node.toml").write_text("".join(lines) + "spill_limit = 4_000_000\ntimeout = 2.5")
 
-    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd, (scratch / "log").open("w") as log:
+    with (
+        socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd,
+        (scratch / "log").open("w") as log,
+    ):
         systemd.bind(f"{scratch}/notify")
         systemd.settimeout(PATIENCE_SECONDS)
         environment = {**os.environ, "NOTIFY_SOCKET": f"{scratch}/notify"}
@@ -75,12 +76,17 @@ def test_systemd_accepts_the_unit(tmp_path):
 def test_the_documented_srun_line_starts_a_node_without_root(scratch):
     if os.geteuid() != 0 or run("unshare", "--net", "--uts", "true").returncode != 0:
         pytest.skip("keeping Slurm's daemons off the network takes a namespace, which needs root")
-    [line] = re.findall(r"^    (srun (?:.*\\\n)*.*)", (ROOT / "docs/operations.md").read_text(), re.M)
+    [line] = re.findall(
+        r"^    (srun (?:.*\\\n)*.*)", (ROOT / "docs/operations.md").read_text(), re.M
+    )
     shutil.copy(Path(sys.executable).with_name("plasmid"), scratch)
     (scratch / ".plasmid-secret").write_text("open sesame")
     with one_machine_slurm(scratch) as as_user, (scratch / "log").open("w") as log:
         with running(*as_user, "sh", "-c", "exec " + line.replace("64GiB", "16MiB"), stderr=log):
-            ready = eventually(lambda: re.search(r"event=ready.* socket=(\S+)", (scratch / "log").read_text()), "the node is ready")
+            ready = eventually(
+                lambda: re.search(r"event=ready.* socket=(\S+)", (scratch / "log").read_text()),
+                "the node is ready",
+            )
             path = Path(ready[1])
             assert path.owner() == USER
             with plasmid.connect(path) as store:
@@ -113,7 +119,9 @@ def test_nodes_of_different_versions_refuse_each_other_and_all_are_told_why(star
     ours, theirs = testbed.connect(0), testbed.connect(1)
 
     def as_version_999(chunk: bytes, offset: int) -> bytes:
-        return chunk[:4] + struct.pack("<I", 999) + chunk[8:] if len(chunk) == HELLO_BYTES else chunk
+        return (
+            chunk[:4] + struct.pack("<I", 999) + chunk[8:] if len(chunk) == HELLO_BYTES else chunk
+        )
 
     testbed.wires[0][1].tamper = testbed.wires[1][0].tamper = as_version_999
     for size in (10, MIB):

@@ -53,7 +53,9 @@ def test_promtool_passes_the_metrics_and_the_alert_rules(address):
 
 
 def test_the_alert_rules_name_only_metrics_that_exist(address):
-    words = (ROOT / "deploy/alerts.yml").read_text().translate(str.maketrans("(){[", "    ")).split()
+    words = (
+        (ROOT / "deploy/alerts.yml").read_text().translate(str.maketrans("(){[", "    ")).split()
+    )
     named = {word for word in words if word.startswith("plasmid_")}
     assert named and named <= {name.partition("{")[0] for name in metrics(address)}
 
@@ -82,8 +84,9 @@ def test_prometheus_scrapes_a_node_and_raises_an_alert(address, here, there, tmp
         assert int(series["value"][1]) == here.stats()["received_bytes"] >= MIB
         assert not query("ALERTS")
 
+        here.put(bytes(40 * MIB))
         with pytest.raises(plasmid.StoreFull):
-            here.put_many([bytes(40 * MIB)] * 2)
+            here.put(bytes(40 * MIB))
         [alert] = eventually(lambda: query("ALERTS"), "an alert is raised")
         assert alert["metric"]["alertname"] == "PlasmidCallsRefusedRoom"
 

@@ -52,8 +52,8 @@ def test_it_says_who_holds_the_memory(cluster, here, there, start_owner):
     assert has(viewer, pid=os.getpid(), node=here.node) and viewer["view_bytes"] // MIB == 8
     assert has(writer, node=there.node, view_bytes=0) and writer["draft_bytes"] // MIB == 1
 
-    here.free([large])
-    wait_until(lambda: there.overview(there.node)["owners"] == [], "its share has gone")
+    here.free([large])  # Which leaves what was drafted.
+    wait_until(lambda: len(there.overview(there.node)["owners"]) == 1, "its share has gone")
 
 
 def test_a_get_that_waits_for_room(cluster, here, there, background):
@@ -102,7 +102,7 @@ def test_nodes_on_other_hosts_are_found_by_peers_alone(start_testbed):
     testbed = start_testbed(3, "blackholed")
     names = [node.name for node in testbed.nodes]
     peers = Path(testbed.nodes[0].command[testbed.nodes[0].command.index("--peers") + 1])
-    peers.write_text("\n".join([*names  ]))
+    peers.write_text("\n".join([*names]))
     testbed.restart(0)
     store = testbed.connect(0)
     states = [(node["node"], node["state"]) for node in store.overview()["nodes"]]
@@ -143,7 +143,9 @@ def test_six_hundred_nodes_fit_a_terminal_with_the_trouble_in_sight(here, width,
     assert sum(line.count("X") for line in lines) == 1
     if height > 20:
         assert all(len(line.rstrip()) <= width for line in lines)
-        assert re.search(r"NODE.*\nn577:7000 +down +it is silent.*OWNED.*PINNED", "\n".join(lines), re.S)
+        assert re.search(
+            r"NODE.*\nn577:7000 +down +it is silent.*OWNED.*PINNED", "\n".join(lines), re.S
+        )
 
 
 def test_top_in_a_terminal(cluster, here, scratch):

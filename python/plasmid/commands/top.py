@@ -148,6 +148,8 @@ def _put(screen: curses.window, row: int, line: Line, styles: dict[str, int]) ->
     column, width = 0, screen.getmaxyx()[1]
     for text, style in line:
         shown = (text.ljust(width) if style == "heading" else text)[: max(0, width - column)]
-        with contextlib.suppress(curses.error):  # For the last cell of the screen, once it is drawn.
+        with contextlib.suppress(
+            curses.error
+        ):  # For the last cell of the screen, once it is drawn.
             screen.addstr(row, column, shown, styles.get(style, 0))
         column += len(shown)

@@ -45,7 +45,8 @@ Desk::Desk(Identity self, std::vector<Member> members, os::Fd http, os::Poller& 
 void Desk::make_reports() {
   const Snapshot snapshot = take_snapshot(core_);
   const Time now = os::now();
-  reports_.put(std::make_shared<Reports>(Reports{as_json(snapshot, self_, now), as_metrics(snapshot, self_, now),
+  reports_.put(std::make_shared<Reports>(Reports{as_json(snapshot, self_, now),
+                                                 as_metrics(snapshot, self_, now),
                                                  core_.transfer().context.draining}));
 }
 
@@ -92,7 +93,8 @@ void Desk::route(std::string_view path, const HttpServer::Respond& respond) {
 void Desk::route_to_overview(std::string_view node, const HttpServer::Respond& respond) {
   overview_.get([name = std::string(node), respond](const auto& overview) {
     const Result<std::string_view> part = part_of(overview.get(), name);
-    respond(part ? HttpReply{200, kJson, *part, overview} : refusal(overview ? 404 : 503, part.error().message));
+    respond(part ? HttpReply{200, kJson, *part, overview}
+                 : refusal(overview ? 404 : 503, part.error().message));
   });
 }
 

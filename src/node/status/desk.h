@@ -18,7 +18,8 @@ namespace plasmid::status {
 class Desk {
  public:
   // `http` is a listening socket, or empty. `core` is not used before the first event.
-  Desk(Identity self, std::vector<Member> members, os::Fd http, os::Poller& poller, const Core& core);
+  Desk(Identity self, std::vector<Member> members, os::Fd http, os::Poller& poller,
+       const Core& core);
   ~Desk() { stop_.request_stop(); }
 
   // For a connection that has shaken hands as wire::kVisitor.

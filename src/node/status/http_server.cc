@@ -42,9 +42,11 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     parser_.header_limit(kLongestRequest);
     timer_.expires_after(kLongestConnection);
     timer_.async_wait([self = shared_from_this()](error_code) { self->close(); });
-    http::async_read_header(socket_, buffer_, parser_, [self = shared_from_this()](error_code error, std::size_t) {
-      error ? self->reply({400, "text/plain", "this is not an HTTP request of a fair size\n"}) : self->on_request();
-    });
+    http::async_read_header(
+        socket_, buffer_, parser_, [self = shared_from_this()](error_code error, std::size_t) {
+          error ? self->reply({400, "text/plain", "this is not an HTTP request of a fair size\n"})
+                : self->on_request();
+        });
   }
 
   void close() {
@@ -60,11 +62,12 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
       return reply({405, "text/plain", "only GET and HEAD are served\n"});
     }
     const std::string_view target(parser_.get().target().data(), parser_.get().target().size());
-    handler_(target.substr(0, target.find('?')), [&loop = loop_, weak = weak_from_this()](HttpReply given) {
-      asio::post(loop, [weak, answer = std::move(given)] {
-        if (const auto self = weak.lock()) self->reply(answer);
-      });
-    });
+    handler_(target.substr(0, target.find('?')),
+             [&loop = loop_, weak = weak_from_this()](HttpReply given) {
+               asio::post(loop, [weak, answer = std::move(given)] {
+                 if (const auto self = weak.lock()) self->reply(answer);
+               });
+             });
   }
 
   void reply(const HttpReply& given) {
@@ -80,7 +83,8 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     if (parser_.get().method() != http::verb::head) {
       response_.body() = {given.body.data(), given.body.size()};
     }
-    http::async_write(socket_, response_, [self = shared_from_this()](error_code, std::size_t) { self->close(); });
+    http::async_write(socket_, response_,
+                      [self = shared_from_this()](error_code, std::size_t) { self->close(); });
   }
 
   asio::io_context& loop_;

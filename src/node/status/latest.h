@@ -1,6 +1,6 @@
 // A value that takes work to make, and that any number of threads may want at any rate. They share
-// it while it is recent, and otherwise share one wait for the next. So those who ask cannot make the
-// node work harder by asking more.
+// it while it is recent, and otherwise share one wait for the next. So those who ask cannot make
+// the node work harder by asking more.
 #pragma once
 
 #include <functional>

@@ -48,14 +48,16 @@ constexpr std::array kMetrics{
 };
 
 std::string heading(std::string_view name, std::string_view help, std::string_view type = "gauge") {
-  return fmt::format("# HELP plasmid_{0} {1}\n# TYPE plasmid_{0} {2}\nplasmid_{0}", name, help, type);
+  return fmt::format("# HELP plasmid_{0} {1}\n# TYPE plasmid_{0} {2}\nplasmid_{0}", name, help,
+                     type);
 }
 
 }  // namespace
 
 std::string as_metrics(const Snapshot& snapshot, const Identity& self, Time now) {
   std::string text = heading("build_info", "The versions that this node runs.");
-  text += fmt::format("{{version=\"{}\",protocol=\"{}\"}} 1\n", PLASMID_VERSION, wire::kProtocolVersion);
+  text += fmt::format("{{version=\"{}\",protocol=\"{}\"}} 1\n", PLASMID_VERSION,
+                      wire::kProtocolVersion);
   text += heading("uptime_seconds", "Since the node started.");
   text += fmt::format(" {}\n", in_seconds(now - self.started));
   for (const auto& [stat, value] : snapshot.stats) {

@@ -17,25 +17,30 @@ constexpr Duration kSlowAnswer = std::chrono::seconds(1);
 constexpr double kLongWaitSeconds = 1;
 constexpr double kLongestRateSeconds = 30;
 
-constexpr std::array kShownStats{
-    "store_capacity_bytes", "store_used_bytes", "store_primary_bytes",   "store_evictable_bytes",
-    "store_pinned_bytes",   "spilled_bytes",    "inflight_budget_bytes", "inflight_bytes",
-    "objects",              "workers",          "fetches",               "queued_pushes",
-    "waiting_calls",        "waiting_for_room"};
+constexpr std::array kShownStats{"store_capacity_bytes",
+                                 "store_used_bytes",
+                                 "store_primary_bytes",
+                                 "store_evictable_bytes",
+                                 "store_pinned_bytes",
+                                 "spilled_bytes",
+                                 "inflight_budget_bytes",
+                                 "inflight_bytes",
+                                 "objects",
+                                 "workers",
+                                 "fetches",
+                                 "queued_pushes",
+                                 "waiting_calls",
+                                 "waiting_for_room"};
 
 // Gravest first.
 constexpr std::array<std::string_view, 5> kStates{"down", "slow", "full", "draining", "ok"};
 
 // What an operator reads for each reason, with the peer if there is one.
 const std::map<std::string, std::string_view> kWords{
-    {"budget", "its turn in the budget"},
-    {"link", "bytes on the link from {}"},
-    {"relays", "blocks to reach its neighbours"},
-    {"disk", "the spill file"},
-    {"destination", "the destination {}"},
-    {"room", "room in the store"},
-    {"holder", "the silent holder {}"},
-    {"owner", "the owner on {}"},
+    {"budget", "its turn in the budget"},         {"link", "bytes on the link from {}"},
+    {"relays", "blocks to reach its neighbours"}, {"disk", "the spill file"},
+    {"destination", "the destination {}"},        {"room", "room in the store"},
+    {"holder", "the silent holder {}"},           {"owner", "the owner on {}"},
 };
 
 std::uint64_t sum_of(const json& item, const char* first, const char* second) {
@@ -44,7 +49,8 @@ std::uint64_t sum_of(const json& item, const char* first, const char* second) {
 
 template <class Measure>
 json largest(std::vector<json> items, Measure measure) {
-  std::ranges::stable_sort(items, [&](const json& a, const json& b) { return measure(a) > measure(b); });
+  std::ranges::stable_sort(items,
+                           [&](const json& a, const json& b) { return measure(a) > measure(b); });
   items.resize(std::min(items.size(), kMostListed));
   return items;
 }
@@ -114,13 +120,17 @@ class Builder {
     json states = json::object();
     for (const std::string_view state : kStates) states[std::string(state)] = 0;
     for (const Node& node : nodes_) {
-      const json row{{"node", node.name}, {"state", node.state}, {"note", node.note}, {"stats", node.scope.stats}};
+      const json row{{"node", node.name},
+                     {"state", node.state},
+                     {"note", node.note},
+                     {"stats", node.scope.stats}};
       overview_.nodes[node.name] = render(node.scope, row);
       rows.push_back(row);
       states[std::string(node.state)].get_ref<json::number_integer_t&>() += 1;
       whole.add(node.scope);
     }
-    overview_.cluster = render(whole, {{"states", states}, {"stats", whole.stats}, {"nodes", rows}});
+    overview_.cluster =
+        render(whole, {{"states", states}, {"stats", whole.stats}, {"nodes", rows}});
     return std::move(overview_);
   }
 
@@ -133,7 +143,8 @@ class Builder {
 
   void read(const json& report, Node& node) {
     const json& stats = report.at("stats");
-    for (const char* name : kShownStats) node.scope.stats[name] = stats.at(name).get<std::uint64_t>();
+    for (const char* name : kShownStats)
+      node.scope.stats[name] = stats.at(name).get<std::uint64_t>();
     if (stats.at("draining") != 0) node.worsen("draining", "it takes no new primary copies");
     measure_rates(report, node);
     read_memory(report, node);
@@ -145,13 +156,16 @@ class Builder {
 
   void measure_rates(const json& report, Node& node) {
     const json& stats = report.at("stats");
-    const Counters now{report.at("uptime_seconds"), stats.at("sent_bytes"), stats.at("received_bytes")};
+    const Counters now{report.at("uptime_seconds"), stats.at("sent_bytes"),
+                       stats.at("received_bytes")};
     overview_.counters[node.name] = now;
     if (previous_ == nullptr || !previous_->counters.contains(node.name)) return;
     const Counters& then = previous_->counters.at(node.name);
     const double seconds = now.uptime_seconds - then.uptime_seconds;
     if (seconds <= 0 || seconds > kLongestRateSeconds) return;
-    const auto rate = [&](double bytes) { return static_cast<std::uint64_t>(std::max(bytes, 0.0) / seconds); };
+    const auto rate = [&](double bytes) {
+      return static_cast<std::uint64_t>(std::max(bytes, 0.0) / seconds);
+    };
     node.scope.stats["sent_bytes_per_second"] = rate(now.sent_bytes - then.sent_bytes);
     node.scope.stats["received_bytes_per_second"] = rate(now.received_bytes - then.received_bytes);
   }
@@ -159,13 +173,17 @@ class Builder {
   void read_memory(const json& report, Node& node) {
     processes_[report.at("detached_owner")] = {{"pid", nullptr}, {"process", "detached objects"}};
     for (json worker : report.at("workers")) {
-      processes_[worker.at("owner")] = {{"pid", worker.at("pid")}, {"process", worker.at("process")}};
+      processes_[worker.at("owner")] = {{"pid", worker.at("pid")},
+                                        {"process", worker.at("process")}};
       worker["node"] = node.name;
-      if (sum_of(worker, "view_bytes", "draft_bytes") > 0) node.scope.pins.push_back(std::move(worker));
+      if (sum_of(worker, "view_bytes", "draft_bytes") > 0)
+        node.scope.pins.push_back(std::move(worker));
     }
     for (const json& owner : report.at("owners")) {
       json& kept = node.scope.owners[owner.at("owner")];
-      kept = {{"owner", owner.at("owner")}, {"owner_node", name_of(owner.at("owner_node"))}, {"nodes", 1}};
+      kept = {{"owner", owner.at("owner")},
+              {"owner_node", name_of(owner.at("owner_node"))},
+              {"nodes", 1}};
       for (const char* amount : {"objects", "primary_bytes", "cache_bytes"}) {
         kept[amount] = owner.at(amount).get<std::uint64_t>();
       }
@@ -177,10 +195,12 @@ class Builder {
     wait["peer"] = name_of(wait.at("peer"));
     const std::string reason = wait.at("reason");
     const std::string peer = wait["peer"].is_null() ? "this node" : wait["peer"].get<std::string>();
-    wait["waits_for"] = kWords.contains(reason) ? fmt::format(fmt::runtime(kWords.at(reason)), peer) : reason;
+    wait["waits_for"] =
+        kWords.contains(reason) ? fmt::format(fmt::runtime(kWords.at(reason)), peer) : reason;
     if (wait.at("seconds").get<double>() >= kLongWaitSeconds) {
       if (reason == "room") node.worsen("full", "calls wait for room in its store");
-      if (reason == "holder") node.late_peers.emplace_back(peer, "it does not send what was asked for");
+      if (reason == "holder")
+        node.late_peers.emplace_back(peer, "it does not send what was asked for");
     }
     node.scope.waits.push_back(std::move(wait));
   }
@@ -202,13 +222,18 @@ class Builder {
     std::vector<json> owners;
     owners.reserve(scope.owners.size());
     for (const auto& [label, owner] : scope.owners) owners.push_back(owner);
-    into["owners"] = largest(std::move(owners), [](const json& owner) { return sum_of(owner, "primary_bytes", "cache_bytes"); });
+    into["owners"] = largest(std::move(owners), [](const json& owner) {
+      return sum_of(owner, "primary_bytes", "cache_bytes");
+    });
     for (json& owner : into["owners"]) {
       const auto process = processes_.find(owner["owner"]);
-      owner.update(process != processes_.end() ? process->second : json{{"pid", nullptr}, {"process", nullptr}});
+      owner.update(process != processes_.end() ? process->second
+                                               : json{{"pid", nullptr}, {"process", nullptr}});
     }
-    into["pins"] = largest(scope.pins, [](const json& pin) { return sum_of(pin, "view_bytes", "draft_bytes"); });
-    into["waits"] = largest(scope.waits, [](const json& wait) { return wait["seconds"].get<double>(); });
+    into["pins"] = largest(
+        scope.pins, [](const json& pin) { return sum_of(pin, "view_bytes", "draft_bytes"); });
+    into["waits"] =
+        largest(scope.waits, [](const json& wait) { return wait["seconds"].get<double>(); });
     return into.dump(-1, ' ', false, json::error_handler_t::replace);
   }
 

@@ -1,4 +1,5 @@
-// A snapshot as text. Neither form has an object's id or an owner's, from which a ref could be made.
+// A snapshot as text. Neither form has an object's id or an owner's, from which a ref could be
+// made.
 #pragma once
 
 #include <string>
@@ -19,7 +20,8 @@ std::string as_json(const Snapshot& snapshot, const Identity& self, Time now);
 std::string as_metrics(const Snapshot& snapshot, const Identity& self, Time now);
 
 inline double in_seconds(Duration length) {
-  return std::chrono::duration<double>(std::chrono::floor<std::chrono::milliseconds>(length)).count();
+  return std::chrono::duration<double>(std::chrono::floor<std::chrono::milliseconds>(length))
+      .count();
 }
 
 }  // namespace plasmid::status

@@ -32,7 +32,8 @@ class Visit {
       : answer_(answer),
         handshake_(begin_handshake(key, node)),
         socket_(os::dial_tcp(node, 2 * kPatience)) {
-    if (!socket_) end(explain(os::is_out_of_descriptors() ? Cause::kNoDescriptors : Cause::kRefused));
+    if (!socket_)
+      end(explain(os::is_out_of_descriptors() ? Cause::kNoDescriptors : Cause::kRefused));
   }
 
   bool is_over() const { return !socket_; }
@@ -56,7 +57,8 @@ class Visit {
   void read() {
     std::array<char, 16 * kKiB> text;
     const bool is_report = handshake_.succeeded();
-    const MutableBytes room = is_report ? std::as_writable_bytes(std::span(text)) : handshake_.room();
+    const MutableBytes room =
+        is_report ? std::as_writable_bytes(std::span(text)) : handshake_.room();
     const ssize_t count = recv(socket_.get(), room.data(), room.size(), 0);
     if (count < 0 && os::would_block()) return;
     if (count <= 0) return end(is_report && count == 0 ? "" : "it hung up");
@@ -87,7 +89,8 @@ std::vector<Answer> survey(std::span<const Member> members, const wire::Key& key
                            const std::stop_token& stop) {
   std::vector<Answer> answers(members.size(), {.failure = "its host cannot be found"});
   std::list<Visit> visits;
-  for (std::size_t next = 0; (next < members.size() || !visits.empty()) && !stop.stop_requested();) {
+  for (std::size_t next = 0;
+       (next < members.size() || !visits.empty()) && !stop.stop_requested();) {
     for (; next < members.size() && visits.size() < kMostAtOnce; ++next) {
       if (members[next].address) visits.emplace_back(key, *members[next].address, answers[next]);
     }
