@@ -104,16 +104,15 @@ def take_screenshot(address: str, path: str) -> None:
     with tempfile.TemporaryDirectory() as profile:
         flags = ["--no-sandbox", "--no-proxy-server", f"--user-data-dir={profile}"]
         flags += ["--window-size=1440,1000", "--virtual-time-budget=1000", f"--screenshot={path}"]
-        subprocess.run(["chromium-headless-shell", *flags, f"http://{address}/"], check=True)
+        command = ["chromium-headless-shell", *flags, f"http://{address}/"]
+        subprocess.run(command, check=True, capture_output=True)
 
 
 def nodes(args: argparse.Namespace) -> None:
     options = {"store": "24MiB", "http": "127.0.0.1:0", "timeout": "60s", "full_timeout": "1h"}
     with plasmid.LocalCluster(args.nodes, **options) as cluster:
         first, last = cluster.nodes[0], cluster.nodes[-1]
-        print(
-            f"Private KiB at the start: {private_kib(first)} with --http, {private_kib(last)} without"
-        )
+        print(f"Private KiB: {private_kib(first)} with --http, {private_kib(last)} without")
         print(f"{args.nodes} nodes, {measure(cluster, '/cluster', 1.1, 5)}")
         print(f"Private KiB after that: {private_kib(first)} and {private_kib(last)}")
 

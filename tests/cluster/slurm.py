@@ -1,4 +1,4 @@
-"""A real Slurm of one machine, run by an ordinary user in a network namespace with only loopback."""
+"""A real Slurm of one machine, run by an ordinary user in a namespace with only loopback."""
 
 import contextlib
 import os
@@ -31,7 +31,7 @@ PartitionName=all Nodes=ALL Default=YES
 
 @contextlib.contextmanager
 def one_machine_slurm(home: Path) -> Iterator[list[str]]:
-    """Gives the words that run a command there, as USER, with `home` as its home and in its path."""
+    """Gives the words that run a command there as USER, with `home` as its home and its path."""
     user = pwd.getpwnam(USER)
     (home / "slurm.conf").write_text(SETTINGS.format(user=USER, home=home))
     (home / "munge.key").write_bytes(os.urandom(32))

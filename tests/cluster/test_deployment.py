@@ -81,19 +81,20 @@ def test_the_documented_srun_line_starts_a_node_without_root(scratch):
     )
     shutil.copy(Path(sys.executable).with_name("plasmid"), scratch)
     (scratch / ".plasmid-secret").write_text("open sesame")
-    with one_machine_slurm(scratch) as as_user, (scratch / "log").open("w") as log:
-        with running(*as_user, "sh", "-c", "exec " + line.replace("64GiB", "16MiB"), stderr=log):
-            ready = eventually(
-                lambda: re.search(r"event=ready.* socket=(\S+)", (scratch / "log").read_text()),
-                "the node is ready",
-            )
-            path = Path(ready[1])
-            assert path.owner() == USER
-            with plasmid.connect(path) as store:
-                assert store.get(store.put(b"under Slurm")) == b"under Slurm"
-                assert store.nodes() == ["localhost:7000"]
-            assert run(*as_user, "scancel", "--user", USER).returncode == 0
-            wait_until(lambda: not path.exists(), "the node has stopped, and tidied up")
+    srun, log = ["sh", "-c", "exec " + line.replace("64GiB", "16MiB")], scratch / "log"
+    with (
+        one_machine_slurm(scratch) as as_user,
+        log.open("w") as output,
+        running(*as_user, *srun, stderr=output),
+    ):
+        ready = eventually(lambda: re.search(r"socket=(\S+) ", log.read_text()), "it is ready")
+        path = Path(ready[1])
+        assert path.owner() == USER
+        with plasmid.connect(path) as store:
+            assert store.get(store.put(b"under Slurm")) == b"under Slurm"
+            assert store.nodes() == ["localhost:7000"]
+        assert run(*as_user, "scancel", "--user", USER).returncode == 0
+        wait_until(lambda: not path.exists(), "the node has stopped, and tidied up")
 
 
 def test_the_log_is_structured_and_quiet_while_all_is_well(cluster):

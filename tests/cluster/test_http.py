@@ -186,5 +186,5 @@ def test_a_node_that_is_only_surveyed_keeps_to_one_thread(cluster, address):
 
 
 def test_a_port_that_is_taken_is_named(start_cluster, address):
-    with pytest.raises(plasmid.ClusterError, match="already in use.*--http"):
+    with pytest.raises(plasmid.ClusterError, match=r"already in use.*--http"):
         start_cluster(1, http=address)
