@@ -103,7 +103,7 @@ def make_trouble(cluster: plasmid.LocalCluster, dice: random.Random) -> list[mem
 def take_screenshot(address: str, path: str) -> None:
     with tempfile.TemporaryDirectory() as profile:
         flags = ["--no-sandbox", "--no-proxy-server", f"--user-data-dir={profile}"]
-        flags += ["--window-size=1440,1000", "--virtual-time-budget=1000", f"--screenshot={path}"]
+        flags += ["--window-size=1440,1020", "--virtual-time-budget=1000", f"--screenshot={path}"]
         command = ["chromium-headless-shell", *flags, f"http://{address}/"]
         subprocess.run(command, check=True, capture_output=True)
 

@@ -15,6 +15,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [files](files.md), [wheels](wheels.md) | paths without root or a second copy; a wheel that needs no libraries |
 | [dask](dask.md), [python-values](python-values.md) | who owns a Dask result and what moves it; values, asyncio, ProxyStore |
 | [durability](durability.md) | copies, repair and draining |
+| [operations](operations.md) | how one node comes to see the whole cluster, and what watching costs |
 | [local-clusters](local-clusters.md), [benchmark-harness](benchmark-harness.md) | the tools |
 | [simulator](simulator.md), [fault-test](fault-test.md), [failure-tests](failure-tests.md), [fuzzing](fuzzing.md) | the checks |
 | [planted-bugs](planted-bugs.md), [bugs-found](bugs-found.md) | what they catch |

@@ -48,7 +48,7 @@ Request::Pending Stream::pending() const {
 }
 
 Request::Pending Drafts::pending() const {
-  if (is_linked()) return {staged_ ? "scatter" : "put", {kRoom}, sizes_.size()};
+  if (Claim::is_linked()) return {staged_ ? "scatter" : "put", {kRoom}, sizes_.size()};
   return {.draft_bytes = needed_};
 }
 

@@ -40,11 +40,15 @@ def draw(overview: dict, view: View, width: int, height: int) -> list[Line]:
     """The overview is the cluster's or one node's. The tables share what height is left."""
     nodes = overview.get("nodes")
     lines = [_states(overview) if nodes else _state(overview), *_totals(overview["stats"])]
-    tables = [_waits(overview["waits"]), _owners(overview["owners"]), _pins(overview["pins"])]
+    tables = [
+        _waits(overview["waits"], width),
+        _owners(overview["owners"], width),
+        _pins(overview["pins"], width),
+    ]
     tables = [table for table in tables if len(table) > 1]
     if nodes:
         lines += _map(nodes, view, width, most_lines=max(1, height // 4))
-        tables.insert(0, _nodes(view.ranked(nodes), view))
+        tables.insert(0, _nodes(view.ranked(nodes), view, width))
     shares = _share(height - len(lines), [len(table) for table in tables])
     for index, ((heading, *rows), share) in enumerate(zip(tables, shares, strict=True)):
         first = max(0, (view.row or 0) + 2 - share) if nodes and index == 0 else 0
@@ -99,8 +103,8 @@ def _totals(stats: dict) -> list[Line]:
         f"{size['spilled_bytes']} spilled",
         f"Moving  {_rate(stats, 'received')} in, {_rate(stats, 'sent')} out; "
         f"{size['inflight_bytes']} in flight, {_percent('budget', stats)} of the budget",
-        f"Queues  {stats['waiting_calls']:,} calls, {stats['fetches']:,} fetches, "
-        f"{stats['queued_pushes']:,} pushes, {stats['waiting_for_room']:,} for room",
+        f"Queues  calls {stats['waiting_calls']:,}, fetches {stats['fetches']:,}, "
+        f"pushes {stats['queued_pushes']:,}, for room {stats['waiting_for_room']:,}",
     ]
     return [[(text, "")] for text in texts]
 
@@ -117,23 +121,24 @@ def _map(nodes: list[dict], view: View, width: int, most_lines: int) -> list[Lin
     return [cells[start : start + width] for start in range(0, len(cells), width)]
 
 
-def _table(headings: Sequence[str], rows: list[Sequence[str]]) -> list[list[str]]:
+def _table(headings: Sequence[str], rows: list[Sequence[str]], room: int) -> list[list[str]]:
     """Pads the cells. Headings that begin with > are of numbers."""
     names = [heading.lstrip(">") for heading in headings]
     widths = [max(map(len, column)) for column in zip(names, *rows, strict=True)]
+    gap = "  " if sum(widths) + 2 * len(widths) <= room else " "
     pads = [str.rjust if heading.startswith(">") else str.ljust for heading in headings]
     return [
-        [pad(cell, width) + "  " for pad, cell, width in zip(pads, row, widths, strict=True)]
+        [pad(cell, width) + gap for pad, cell, width in zip(pads, row, widths, strict=True)]
         for row in (names, *rows)
     ]
 
 
-def _plain_table(headings: Sequence[str], rows: list[Sequence[str]]) -> list[Line]:
-    heading, *padded = _table(headings, rows)
+def _plain_table(headings: Sequence[str], rows: list[Sequence[str]], width: int) -> list[Line]:
+    heading, *padded = _table(headings, rows, width)
     return [[("".join(heading), "heading")], *([("".join(row), "")] for row in padded)]
 
 
-def _nodes(nodes: list[dict], view: View) -> list[Line]:
+def _nodes(nodes: list[dict], view: View, width: int) -> list[Line]:
     def figures(stats: dict) -> list[str]:
         counts = (f"{MEASURES[name][0](stats):,}" for name in ("queued", "waiting"))
         shares = (_percent(name, stats) for name in ("store", "budget"))
@@ -144,6 +149,7 @@ def _nodes(nodes: list[dict], view: View) -> list[Line]:
     heading, *rows = _table(
         ["NODE", "STATE", *headings],
         [[n["node"], n["state"], *(blank if n["note"] else figures(n["stats"]))] for n in nodes],
+        width,
     )
     lines = [[("".join(heading), "heading")]]
     for index, (node, (name, state, *rest)) in enumerate(zip(nodes, rows, strict=True)):
@@ -152,27 +158,29 @@ def _nodes(nodes: list[dict], view: View) -> list[Line]:
     return lines
 
 
-def _waits(waits: list[dict]) -> list[Line]:
+def _waits(waits: list[dict], width: int) -> list[Line]:
     def row(wait: dict) -> list[str]:
         call = wait["call"] + (f" of {wait['objects']:,}" if wait["objects"] > 1 else "")
         return [f"{wait['seconds']:.1f} s", wait["waits_for"], wait["node"], _process(wait), call]
 
-    return _plain_table([">WAITING", "FOR", "ON", "PROCESS", "CALL"], list(map(row, waits)))
+    return _plain_table([">WAITING", "FOR", "ON", "PROCESS", "CALL"], list(map(row, waits)), width)
 
 
-def _owners(owners: list[dict]) -> list[Line]:
+def _owners(owners: list[dict], width: int) -> list[Line]:
     def row(owner: dict) -> list[str]:
         sizes = (format_size(owner[name]) for name in ("primary_bytes", "cache_bytes"))
         counts = (f"{owner[name]:,}" for name in ("objects", "nodes"))
         return [_process(owner), owner["owner_node"] or "-", *sizes, *counts]
 
     headings = ["MEMORY OWNED BY", "ON", ">PRIMARY", ">CACHE", ">COPIES", ">NODES"]
-    return _plain_table(headings, list(map(row, owners)))
+    return _plain_table(headings, list(map(row, owners)), width)
 
 
-def _pins(pins: list[dict]) -> list[Line]:
+def _pins(pins: list[dict], width: int) -> list[Line]:
     def row(pin: dict) -> list[str]:
         sizes = (format_size(pin[name]) for name in ("view_bytes", "draft_bytes"))
         return [_process(pin), pin["node"], *sizes]
 
-    return _plain_table(["MEMORY PINNED BY", "ON", ">VIEWS", ">DRAFTS"], list(map(row, pins)))
+    return _plain_table(
+        ["MEMORY PINNED BY", "ON", ">VIEWS", ">DRAFTS"], list(map(row, pins)), width
+    )

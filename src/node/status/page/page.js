@@ -92,15 +92,16 @@ function drawTiles({ cluster, scope }) {
     first,
     tile(`Store, ${count(stats.objects)} copies`,
       `${size(stats.store_used_bytes)} of ${size(stats.store_capacity_bytes)}`,
-      `${size(stats.store_pinned_bytes)} pinned, ${size(stats.store_evictable_bytes)} evictable, ` +
-      `${size(stats.spilled_bytes)} spilled`, { kept: storeUse(stats) - cache, cache }),
+      `${size(stats.store_pinned_bytes)} pinned, ${size(stats.store_evictable_bytes)} evictable` +
+      (stats.spilled_bytes ? `, ${size(stats.spilled_bytes)} spilled` : ""),
+      { kept: storeUse(stats) - cache, cache }),
     tile("In flight", size(stats.inflight_bytes),
       `${percent(budgetUse(stats))} of a budget of ${size(stats.inflight_budget_bytes)}`,
       { used: budgetUse(stats) }),
     tile("Receiving", rate(stats.received_bytes_per_second),
       `sending ${rate(stats.sent_bytes_per_second)}`),
     tile("Waiting calls", count(stats.waiting_calls),
-      `${count(stats.fetches)} fetches, ${count(stats.queued_pushes)} queued pushes, ` +
+      `${count(stats.fetches)} fetches, ${count(stats.queued_pushes)} pushes, ` +
       `${count(stats.waiting_for_room)} for room`));
 }
 
