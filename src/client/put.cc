@@ -28,9 +28,12 @@ std::vector<std::size_t> group_by_home(std::span<const Address> homes) {
   for (const Address& home : homes) {
     rank.push_back(first_named.try_emplace(home, first_named.size()).first->second);
   }
+  std::vector<std::size_t> next_place(first_named.size());
+  for (const std::size_t of_home : rank) ++next_place[of_home];
+  std::exclusive_scan(next_place.begin(), next_place.end(), next_place.begin(), std::size_t{0});
   std::vector<std::size_t> order(homes.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::sort(order, {}, [&](std::size_t index) { return std::pair(rank[index], index); });
+  for (std::size_t index = 0; index < homes.size(); ++index)
+    order[next_place[rank[index]]++] = index;
   return order;
 }
 
@@ -55,10 +58,12 @@ class Saver {
     if (auto possible = check_copies(session_, options_.copies); !possible)
       stopped_ = possible.error();
     watch_homes();
-    while (next_ < order_.size()) {
-      const auto before = std::pair(next_, kept_here_);
-      Batch batch = next_batch();
-      if (!batch.indexes.empty() && !save(std::move(batch))) std::tie(next_, kept_here_) = before;
+    while (ahead_ || next_ < order_.size()) {
+      Batch batch = ahead_ ? *std::exchange(ahead_, std::nullopt) : next_batch();
+      const auto before = std::pair(batch.first, batch.kept_before);
+      if (batch.indexes.empty() || save(std::move(batch))) continue;
+      std::tie(next_, kept_here_) = before;
+      ahead_.reset();
     }
     while (!sealed_.empty()) settle_oldest();
     make_copies(session_, results_, options_.copies, deadline_);
@@ -67,9 +72,15 @@ class Saver {
 
  private:
   struct Batch {
+    // How things stood when it was made.
+    std::size_t first = 0;
+    std::uint64_t kept_before = 0;
+    std::size_t known_failures = 0;
+
     std::vector<std::size_t> indexes;
     std::uint64_t bytes = 0;
     std::unique_ptr<NewObjects> objects;
+    bool has_asked = false;
   };
 
   // So that homes which have failed together cost one timeout, even while there is no room.
@@ -84,7 +95,7 @@ class Saver {
   }
 
   Batch next_batch() {
-    Batch batch;
+    Batch batch{next_, kept_here_, failures_};
     std::vector<Ref> refs;
     for (; next_ < order_.size() && refs.size() < kMostInBatch; ++next_) {
       const std::size_t index = order_[next_];
@@ -117,16 +128,15 @@ class Saver {
 
   // False if a home was given up on meanwhile: the batch must then be made again without it.
   bool save(Batch batch) {
-    const std::size_t known_failures = failures_;
     while (!sealed_.empty() && sealed_bytes_ + batch.bytes > reserve_) settle_oldest();
-    if (failures_ > known_failures) return false;
+    if (failures_ > batch.known_failures) return false;
     if (auto written = write(batch); !written) {
       stopped_ = written.error();
       for (const std::size_t index : batch.indexes) results_[index] = fail(*stopped_);
       return true;
     }
     while (!sealed_.empty() && !sealed_.front().objects->would_wait()) settle_oldest();
-    if (failures_ > known_failures) return false;
+    if (failures_ > batch.known_failures) return false;
     batch.objects->seal();
     sealed_bytes_ += batch.bytes;
     sealed_.push_back(std::move(batch));
@@ -138,13 +148,14 @@ class Saver {
     if (const auto ended = sealed_.empty() ? std::nullopt : deadline_.check()) {
       return fail(gave_up(*ended, session_.node()));
     }
-    batch.objects->ask_for_room(0, watch_.tag());
+    ask_for_room(batch);
     const auto offsets = batch.objects->wait_for_room(deadline_);
     if (!offsets) return fail(offsets.error());
     if (const Failure& failure = offsets->front().failure) {
       give_up_on(failure.node, not_sent(failure));
       return {};
     }
+    look_ahead_of(batch);
     ObjectWriter writer(session_.memory());
     for (std::size_t i = 0; i < batch.indexes.size(); ++i) {
       if (i + 2 < batch.indexes.size()) ObjectWriter::expect(buffers_[batch.indexes[i + 2]]);
@@ -152,6 +163,20 @@ class Saver {
           writer.add((*offsets)[i].value, buffers_[batch.indexes[i]]);
     }
     return writer.finish();
+  }
+
+  void ask_for_room(Batch& batch) {
+    if (!std::exchange(batch.has_asked, true)) batch.objects->ask_for_room(0, watch_.tag());
+  }
+
+  // The node finds room for the next batch while this one is written. No further ahead: room that
+  // a later batch got first could be what an earlier one waits for.
+  void look_ahead_of(const Batch& batch) {
+    if (next_ == order_.size()) return;
+    Batch& next = ahead_.emplace(next_batch());
+    if (!next.indexes.empty() && sealed_bytes_ + batch.bytes + next.bytes <= reserve_) {
+      ask_for_room(next);
+    }
   }
 
   void give_up_on(const Address& home, const Error& error) {
@@ -191,6 +216,7 @@ class Saver {
   std::vector<std::size_t> order_;
   std::size_t next_ = 0;
   std::uint64_t kept_here_ = 0;
+  std::optional<Batch> ahead_;
   std::deque<Batch> sealed_;
   std::uint64_t sealed_bytes_ = 0;
 
