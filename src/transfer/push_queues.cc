@@ -8,7 +8,7 @@ namespace {
 // A destination reserves room for what is offered, so no more is offered than keeps a link busy.
 constexpr std::uint64_t kMostOfferedBytes = 32 * kMiB;
 // Ends a push whose destination always answers and never stays connected for long enough.
-constexpr std::uint32_t kMostResets = 100;
+constexpr std::uint32_t kMostRestarts = 100;
 
 }  // namespace
 
@@ -17,7 +17,7 @@ void PushQueues::start(const std::shared_ptr<PushOrder>& order) {
   for (std::size_t index = 0; index < order->items.size(); ++index) {
     const PeerId to = order->items[index].to;
     Queue& queue = find_or_make(queues_, to, to);
-    queue.entries.push_back({order, index});
+    queue.waiting.push_back({order, index});
     enlist(changed_, queue);
     if (queue.wait) continue;
     queue.wait.emplace(peers_, to);
@@ -34,25 +34,21 @@ void PushQueues::cancel(PushOrder& order) {
   }
   for (const PeerId to : destinations) {
     Queue& queue = *queues_.at(to);
-    for (std::size_t i = 0; i < queue.offered; ++i) {
-      if (queue.entries[i].order.get() != &order) continue;
-      peers_.send(to, wire::Withdraw{queue.settled_on_link + i});
+    for (const Entry& entry : queue.offered) {
+      if (entry.order.get() == &order) peers_.send(to, wire::Withdraw{entry.number});
     }
     erase_void(queue);
   }
 }
 
 void PushQueues::erase_void(Queue& queue) {
-  const auto unoffered = queue.entries.begin() + static_cast<std::ptrdiff_t>(queue.offered);
-  const auto kept = std::remove_if(unoffered, queue.entries.end(), std::mem_fn(&Entry::is_void));
-  queued_ -= queue.entries.end() - kept;
-  queue.entries.erase(kept, queue.entries.end());
+  queued_ -= std::erase_if(queue.waiting, std::mem_fn(&Entry::is_void));
   note_if_empty(queue);
 }
 
 bool PushQueues::on_stored(PeerId peer, const wire::Stored& stored) {
   Queue* queue = find_stable(queues_, peer);
-  if (queue == nullptr || stored.offers > queue->offered) return false;
+  if (queue == nullptr || stored.offers > queue->offered.size()) return false;
   queue->window = std::clamp<std::size_t>(stored.window, 1, wire::kMostOffers);
   for (std::uint32_t i = 0; i < stored.offers; ++i) settle_offered(*queue, {});
   return true;
@@ -60,45 +56,64 @@ bool PushQueues::on_stored(PeerId peer, const wire::Stored& stored) {
 
 bool PushQueues::on_refused(PeerId peer, const wire::Refused& refused) {
   Queue* queue = find_stable(queues_, peer);
-  if (queue == nullptr || queue->offered == 0 || !refused.failure) return false;
-  // It gave up on this node during a pause or a cut, and should be offered everything afresh.
-  const Failure& why = refused.failure;
-  const Pin& staged = queue->entries.front().item().staged;
-  const bool took_us_for_dead =
-      why.node == context_.settings.self && why.is_silence() &&
-      (why.code == ErrorCode::kObjectLost || (staged && !staged->is_dropped()));
-  if (took_us_for_dead) return false;
-  settle_offered(*queue, why);
+  if (queue == nullptr || queue->offered.empty() || !refused.failure) return false;
+  // The destination shows nothing after a refusal until it has heard these, so the order holds.
+  if (takes_us_for_dead(queue->offered.front(), refused.failure)) {
+    for (const Entry& entry : queue->offered) peers_.send(peer, wire::Withdraw{entry.number});
+    start_over(*queue);
+  }
+  settle_offered(*queue, refused.failure);
   return true;
+}
+
+// It gave up on this node during a pause or a cut, which is no reason for the push to fail.
+bool PushQueues::takes_us_for_dead(const Entry& entry, const Failure& why) const {
+  if (entry.is_void() || why.node != context_.settings.self || !why.is_silence()) return false;
+  const Pin& staged = entry.item().staged;
+  return why.code == ErrorCode::kObjectLost || (staged && !staged->is_dropped());
+}
+
+// What is on offer will be offered again, in the same order.
+void PushQueues::start_over(Queue& queue) {
+  queue.waiting.insert(queue.waiting.begin(), queue.offered.begin(), queue.offered.end());
+  queued_ += queue.offered.size();
+  for (Entry& entry : queue.offered) entry.is_closed = true;
+  if (++queue.restarts == kMostRestarts) fail_older_than(queue, 0);
+  enlist(changed_, queue);
+  erase_void(queue);
 }
 
 void PushQueues::on_full(PeerId peer, const wire::Full& full) {
   Queue* queue = find_stable(queues_, peer);
   if (queue == nullptr) return;
   const Failure failure{ErrorCode::kStoreFull, Cause::kNoRoom, peers_.address(peer)};
-  for (std::size_t i = full.offer - queue->settled_on_link; i < queue->entries.size(); ++i) {
-    if (queue->entries[i].is_void() || queue->entries[i].order->keep == wire::Keep::kCache)
-      continue;
-    if (i < queue->offered) peers_.send(peer, wire::Withdraw{queue->settled_on_link + i});
-    settle(queue->entries[i], failure);
+  const auto must_not_wait = [](const Entry& entry) {
+    return !entry.is_void() && entry.order->keep != wire::Keep::kCache;
+  };
+  for (Entry& entry : queue->offered) {
+    if (entry.number < full.offer || !must_not_wait(entry)) continue;
+    peers_.send(peer, wire::Withdraw{entry.number});
+    settle(entry, failure);
+  }
+  for (Entry& entry : queue->waiting) {
+    if (must_not_wait(entry)) settle(entry, failure);
   }
   erase_void(*queue);
 }
 
 void PushQueues::settle_offered(Queue& queue, const Failure& failure) {
-  --queue.offered;
-  queue.offered_bytes -= queue.entries.front().item().ref.size;
-  ++queue.settled_on_link;
-  queue.resets = 0;
-  settle(queue.entries.front(), failure);
-  queue.entries.pop_front();
+  Entry& entry = queue.offered.front();
+  queue.offered_bytes -= entry.item().ref.size;
+  if (!entry.is_closed) queue.restarts = 0;
+  settle(entry, failure);
+  queue.offered.pop_front();
   --queued_;
   enlist(changed_, queue);
   note_if_empty(queue);
 }
 
 void PushQueues::settle(Entry& entry, const Failure& failure) {
-  if (std::exchange(entry.is_settled, true)) return;
+  if (std::exchange(entry.is_closed, true)) return;
   entry.item().failure = failure;
   entry.item().staged = {};
   PushOrder& order = *entry.order;
@@ -106,22 +121,22 @@ void PushQueues::settle(Entry& entry, const Failure& failure) {
 }
 
 void PushQueues::note_if_empty(Queue& queue) {
-  if (!queue.entries.empty()) return;
+  if (!queue.offered.empty() || !queue.waiting.empty()) return;
   queue.ListHook<Active>::unlink();
   queue.wait.reset();
   queue.window = kFirstWindow;
-  queue.resets = 0;
+  queue.restarts = 0;
 }
 
-// What was not settled is offered again, in the same order.
 void PushQueues::on_reset(PeerId peer) {
   Queue* queue = find_stable(queues_, peer);
   if (queue == nullptr) return;
-  queue->offered = queue->offered_bytes = queue->settled_on_link = 0;
+  start_over(*queue);
+  queued_ -= queue->offered.size();
+  queue->offered.clear();
+  queue->offered_bytes = queue->next_number = 0;
   queue->window = kFirstWindow;
-  if (++queue->resets == kMostResets) fail_older_than(*queue, 0);
-  enlist(changed_, *queue);
-  erase_void(*queue);
+  note_if_empty(*queue);
 }
 
 // Each push gets its full time, so one begun just after a heal is not failed for what went before.
@@ -139,10 +154,12 @@ std::vector<PeerId> PushQueues::tick() {
 bool PushQueues::fail_older_than(Queue& queue, Ticks age) {
   const Failure failure = peers_.failure(ErrorCode::kNodeUnreachable, queue.peer);
   bool any = false;
-  for (Entry& entry : queue.entries) {
-    if (entry.is_settled || context_.ticks - entry.order->since < age) continue;
-    settle(entry, failure);
-    any = true;
+  for (auto* entries : {&queue.offered, &queue.waiting}) {
+    for (Entry& entry : *entries) {
+      if (entry.is_closed || context_.ticks - entry.order->since < age) continue;
+      settle(entry, failure);
+      any = true;
+    }
   }
   return any;
 }
@@ -152,10 +169,12 @@ void PushQueues::flush() {
 }
 
 void PushQueues::offer_more(Queue& queue) {
-  const std::size_t most = std::min(queue.window, queue.entries.size());
-  // Two are always allowed, so that the link does not rest between large objects.
-  while (queue.offered < most && (queue.offered < 2 || queue.offered_bytes < kMostOfferedBytes)) {
-    const Entry& entry = queue.entries[queue.offered++];
+  while (!queue.waiting.empty() && queue.offered.size() < queue.window) {
+    // Two are always allowed, so that the link does not rest between large objects.
+    if (queue.offered.size() >= 2 && queue.offered_bytes >= kMostOfferedBytes) return;
+    Entry& entry = queue.offered.emplace_back(std::move(queue.waiting.front()));
+    queue.waiting.pop_front();
+    entry.number = queue.next_number++;
     const PushOrder::Item& item = entry.item();
     queue.offered_bytes += item.ref.size;
     const Copy* copy = store_.find(item.ref.id);

@@ -44,7 +44,7 @@ class PushQueues {
   void start(const std::shared_ptr<PushOrder>& order);
   void cancel(PushOrder& order);
 
-  // These two return false if the link must be reset.
+  // These two return false for a breach of the protocol.
   bool on_stored(PeerId peer, const wire::Stored& stored);
   bool on_refused(PeerId peer, const wire::Refused& refused);
   void on_full(PeerId peer, const wire::Full& full);
@@ -60,14 +60,16 @@ class PushQueues {
   struct Changed;
 
   // Until the destination says how many it can take.
-  static constexpr std::size_t kFirstWindow = 32;
+  static constexpr std::size_t kFirstWindow = 64;
 
   struct Entry {
     std::shared_ptr<PushOrder> order;
     std::size_t index;
-    bool is_settled = false;  // Early. It keeps its place only while it is on offer.
+    std::uint64_t number = 0;  // Of its offer, on this link.
+    // Settled early, or queued anew. An offer keeps its place until it is answered.
+    bool is_closed = false;
 
-    bool is_void() const { return is_settled || order->cancelled; }
+    bool is_void() const { return is_closed || order->cancelled; }
 
     PushOrder::Item& item() const { return order->items[index]; }
   };
@@ -76,17 +78,19 @@ class PushQueues {
     explicit Queue(PeerId id) : peer(id) {}
 
     PeerId peer;
-    std::deque<Entry> entries;
-    std::size_t offered = 0;  // So many at the front, of these bytes.
+    std::deque<Entry> offered;
+    std::deque<Entry> waiting;
     std::uint64_t offered_bytes = 0;
-    std::uint64_t settled_on_link = 0;
+    std::uint64_t next_number = 0;
     std::size_t window = kFirstWindow;
-    std::uint32_t resets = 0;  // Since anything was settled.
+    std::uint32_t restarts = 0;  // Since anything was settled.
 
     std::optional<Peers::Wait> wait;
   };
 
   void offer_more(Queue& queue);
+  bool takes_us_for_dead(const Entry& entry, const Failure& why) const;
+  void start_over(Queue& queue);
   void settle_offered(Queue& queue, const Failure& failure);
   void settle(Entry& entry, const Failure& failure);
   bool fail_older_than(Queue& queue, Ticks age);

@@ -36,6 +36,21 @@ TEST_F(Breaches, APeerThatKeepsResettingFailsAPushInTheEnd) {
             ErrorCode::kNodeUnreachable);
 }
 
+TEST_F(Breaches, ADestinationThatTookThisNodeForDeadIsOfferedAllAgainButNotForEver) {
+  ASSERT_TRUE(hear_worker(encoded(wire::Push{1, node(1)}, {ref_of(1, kKiB), ref_of(2, kKiB)})));
+  int rounds = 0;
+  for (; rounds < 10'000 && replies().empty(); ++rounds) {
+    const auto offers = take<wire::Offer>(sent_to(1));
+    ASSERT_THAT(offers, SizeIs(2));
+    ASSERT_EQ(offers[0].ref.id.number, 1);
+    ASSERT_TRUE(hear(1, encoded(wire::Refused{{ErrorCode::kObjectLost, Cause::kSilent, node(0)}})));
+    ASSERT_TRUE(hear(1, encoded(wire::Refused{{ErrorCode::kCancelled, Cause::kNone, node(1)}})));
+  }
+  EXPECT_GT(rounds, 1);
+  EXPECT_EQ(take<wire::Done>(replies()).at(0).items.at(0).failure.code,
+            ErrorCode::kNodeUnreachable);
+}
+
 TEST_F(Breaches, AHolderThatAlwaysAnswersAndNeverDeliversFailsAGetInTheEnd) {
   const Ref ref = ref_of(1, kKiB);
   ASSERT_TRUE(hear_worker(encoded(wire::Get{1}, {ref})));
