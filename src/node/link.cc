@@ -9,6 +9,9 @@ namespace {
 
 // After this much the node turns to other links, and sends the grants that keep this one busy.
 constexpr std::uint64_t kMostReadAtOnce = kMiB;
+// A link that has this much to read at once is given a socket that holds all that was granted. Else
+// the rest is sent only as this thread makes room, and on one machine at this thread's expense.
+constexpr std::uint64_t kFastRead = 256 * kKiB;
 constexpr int kUsualLargestWindow = 8 * kMiB;
 // Other threads may queue pieces as fast as one sends them, and it has links of its own to read.
 constexpr std::uint64_t kMostWrittenAtOnce = 4 * kMiB;
@@ -53,12 +56,12 @@ void Link::read() {
     unanswered_dial_ = false;
     if (got.count <= 0 || !channel_.report(read)) return host_.on_broken(*this);
     crew_.note_moved(post_, got.count);
-    if (!got.more) return;
     total += got.count;
+    if (total >= kFastRead && !std::exchange(is_widened_, true)) {
+      os::widen_receive_buffer(socket, kUsualLargestWindow);
+    }
+    if (!got.more) return;
   }
-  // The peer is ahead. If what was granted does not fit in the socket, the rest is sent only as
-  // this thread makes room, and on one machine at this thread's expense.
-  if (!std::exchange(is_widened_, true)) os::widen_receive_buffer(socket, kUsualLargestWindow);
 }
 
 // A new socket has room for this much, and the first frame can share its packet.

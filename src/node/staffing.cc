@@ -13,10 +13,12 @@ constexpr double kSaturated = 0.95;
 constexpr double kComfortable = 0.7;
 constexpr double kWorthAThread = 0.25;  // Of what each of the others moved.
 
-constexpr int kReviewsInTrial = 4;
+// A new thread often starts on the core of the one that it is to help.
+constexpr int kReviewsToSettle = 2;
+constexpr int kReviewsInTrial = 5;
 // Then a thread has to earn its place again, since the traffic may have changed.
 constexpr int kReviewsInTerm = 50;
-constexpr Duration kRestAfterFailedTrial = std::chrono::milliseconds(700);
+constexpr Duration kRestAfterFailedTrial = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -27,9 +29,11 @@ std::size_t Staffing::review(const Period& period, Time now) {
   if (threads > 1 && (total < kComfortable * (count - 1) || ++reviews_ > kReviewsInTerm)) {
     return change_to(threads - 1, 0);
   }
+  if (threads > 1 && reviews_ <= kReviewsToSettle) return threads;
   total_rate_ += period.bytes_per_second;
-  const bool pays = total_rate_ >= rate_to_beat_ * reviews_;
+  const bool pays = total_rate_ >= rate_to_beat_ * (reviews_ - kReviewsToSettle);
   if (!pays && reviews_ >= kReviewsInTrial) {
+    too_many_ = threads;
     no_trial_before_ = now + kRestAfterFailedTrial;
     return change_to(threads - 1, 0);
   }
@@ -37,8 +41,9 @@ std::size_t Staffing::review(const Period& period, Time now) {
   const bool is_behind =
       std::ranges::max(period.loads) >= kSaturated && total > kComfortable * count;
   const double before = std::exchange(rate_when_behind_, is_behind ? period.bytes_per_second : 0);
-  const bool has_use = threads < std::min(period.links, most_);
-  if (!is_behind || before == 0 || !pays || !has_use || now < no_trial_before_) return threads;
+  const bool has_use = threads < std::min(period.links, most_) &&
+                       (threads + 1 < too_many_ || now >= no_trial_before_);
+  if (!is_behind || before == 0 || !pays || !has_use) return threads;
   return change_to(threads + 1,
                    std::max(before, rate_when_behind_) * (1 + (kWorthAThread / count)));
 }

@@ -34,6 +34,7 @@ class Staffing {
   double total_rate_ = 0;
   double rate_to_beat_ = 0;
   double rate_when_behind_ = 0;  // Zero, unless it was behind at the last review.
+  std::size_t too_many_ = 0;     // At the last trial that failed.
   Time no_trial_before_;
 };
 

@@ -29,7 +29,7 @@ std::uint64_t largest_window(const Budget& budget) { return budget.half() / 4; }
 std::uint64_t Window::size() const {
   const double for_near =
       kSmallestWindow + (bytes_per_second_ * seconds(kSlack + 2 * least_latency_));
-  const double for_far = (2 * bytes_under_way_) + (bytes_per_second_ * seconds(kSlack));
+  const double for_far = (3 * bytes_under_way_) + (bytes_per_second_ * seconds(kSlack));
   return std::min(static_cast<std::uint64_t>(std::max(for_near, for_far)), largest_window(budget_));
 }
 
