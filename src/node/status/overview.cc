@@ -49,8 +49,7 @@ std::uint64_t sum_of(const json& item, const char* first, const char* second) {
 
 template <class Measure>
 json largest(std::vector<json> items, Measure measure) {
-  std::ranges::stable_sort(items,
-                           [&](const json& a, const json& b) { return measure(a) > measure(b); });
+  std::ranges::sort(items, [&](const json& a, const json& b) { return measure(a) > measure(b); });
   items.resize(std::min(items.size(), kMostListed));
   return items;
 }
