@@ -72,7 +72,7 @@ Source& Fetch::add_source(PeerId peer) {
 void Fetch::ask(PeerId peer) {
   if (!can_add(peer)) return;
   add_source(peer).watched = true;
-  tools_.peers.send(peer, wire::Watch{ref_.id});
+  tools_.peers.send(peer, wire::Watch{ref_.id, swarm_ ? swarm_->neighbours().stripes_of(peer) : 0});
 }
 
 void Fetch::unwatch(const Source& source) {
@@ -101,9 +101,7 @@ void Fetch::on_holding(PeerId peer, const wire::In<wire::Holding>& holding) {
     remove_source(*source);
   }
   if (swarm_) {
-    for (const PeerId other : swarm_->neighbours().choose(holding.items, swarm_->is_starving())) {
-      if (swarm_->neighbours().has_room()) ask(other);
-    }
+    for (const PeerId other : swarm_->neighbours().adopt(holding.items)) ask(other);
   }
   if (whole || search_ || sources_.empty()) update_search();
 }
@@ -111,11 +109,6 @@ void Fetch::on_holding(PeerId peer, const wire::In<wire::Holding>& holding) {
 void Fetch::on_have(PeerId peer, const wire::In<wire::Have>& have) {
   Source* source = find_source(sources_, peer);
   if (source != nullptr && swarm_) swarm_->on_have(*source, have);
-}
-
-void Fetch::on_watched_by(PeerId peer) {
-  if (swarm_ && swarm_->neighbours().has_room() && swarm_->neighbours().would_choose(peer))
-    ask(peer);
 }
 
 void Fetch::on_located(const wire::In<wire::Located>& located) {

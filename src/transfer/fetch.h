@@ -71,7 +71,6 @@ class Fetch final : public OwnerWatch,
 
   void on_holding(PeerId peer, const wire::In<wire::Holding>& holding);
   void on_have(PeerId peer, const wire::In<wire::Have>& have);
-  void on_watched_by(PeerId peer);
   void on_located(const wire::In<wire::Located>& located);
 
   void on_piece(Source& source, std::uint32_t block, std::uint64_t checksum, Time vouched);

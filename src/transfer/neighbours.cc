@@ -1,31 +1,32 @@
 #include "transfer/neighbours.h"
 
-#include "transfer/seats.h"
+#include "transfer/trees.h"
 
 namespace plasmid {
-namespace {
 
-// With fewer than this, a node takes anyone.
-constexpr std::size_t kFewest = 4;
-
-bool contains(const std::vector<PeerId>& peers, PeerId peer) {
-  return std::ranges::find(peers, peer) != peers.end();
+std::vector<PeerId> Neighbours::adopt(std::span<const Address> parents) {
+  if (parents.size() != kStripes) return {};
+  const auto before = std::exchange(parents_, {});
+  for (std::size_t i = 0; i < kStripes; ++i) parents_[peers_.id_of(parents[i])] |= 1U << i;
+  for (Source& source : sources_) {
+    source.displaced = source.peer() != home_ && !parents_.contains(source.peer());
+  }
+  std::vector<PeerId> fresh;
+  for (const auto& [peer, stripes] : parents_) {
+    if (peer == home_) continue;
+    if (find_source(sources_, peer) == nullptr) {
+      fresh.push_back(peer);
+    } else if (!before.contains(peer) || before.at(peer) != stripes) {
+      peers_.send(peer, wire::Watch{id_, stripes});
+    }
+  }
+  return fresh;
 }
 
-bool belongs(const std::vector<PeerId>& nearest, PeerId peer) {
-  return nearest.size() < kFewest || contains(nearest, peer);
+std::uint64_t Neighbours::stripes_of(PeerId peer) const {
+  const auto found = parents_.find(peer);
+  return peer == home_ ? 0 : found == parents_.end() ? ~0ULL : found->second;
 }
-
-}  // namespace
-
-Neighbours::Neighbours(Peers& peers, Random& random, Sources& sources, const Ref& ref)
-    : peers_(peers), random_(random), sources_(sources), id_(ref.id), home_(peers.id_of(ref.home)) {}
-
-bool Neighbours::is_member(const Source& source) const {
-  return source.peer() != home_ && source.state != Source::State::kTurnedAway;
-}
-
-bool Neighbours::has_room() const { return sources_.size() < Seats::kAtRelay; }
 
 std::size_t Neighbours::feeders() const {
   return std::ranges::count_if(sources_, [](const Source& source) {
@@ -33,81 +34,22 @@ std::size_t Neighbours::feeders() const {
   });
 }
 
-Rings Neighbours::rings() const {
-  Rings rings(peers_);
-  for (const Source& source : sources_) {
-    if (is_member(source)) rings.add(source.peer());
-  }
-  return rings;
-}
-
-std::vector<PeerId> Neighbours::choose(std::span<const Address> others, bool starving) {
-  if (starving) passed_over_.clear();
-  Rings known = rings();
-  std::vector<PeerId> chosen;
-  for (const Address& other : others) {
-    const PeerId peer = peers_.id_of(other);
-    if (find_source(sources_, peer) != nullptr || contains(passed_over_, peer)) continue;
-    known.add(peer);
-    chosen.push_back(peer);
-  }
-  if (chosen.empty() || starving) return chosen;
-  const std::vector<PeerId> nearest = known.around(kSelf);
-  std::erase_if(chosen, [&](PeerId peer) { return !belongs(nearest, peer); });
-  return chosen;
-}
-
-bool Neighbours::would_choose(PeerId peer) const {
-  Rings known = rings();
-  known.add(peer);
-  return belongs(known.around(kSelf), peer);
-}
-
 void Neighbours::on_leaving(const Source& source) {
-  if (!contains(passed_over_, source.peer())) passed_over_.push_back(source.peer());
-  has_gap_ = has_gap_ || !source.displaced;
-}
-
-// Only one that has given this node a seat displaces another. A whole copy is always worth keeping.
-void Neighbours::review() {
-  Rings seated(peers_);
-  for (const Source& source : sources_) {
-    if (is_member(source) && source.state == Source::State::kReady) seated.add(source.peer());
-  }
-  const std::vector<PeerId> nearest = seated.around(kSelf);
-  for (Source& source : sources_) {
-    if (source.state != Source::State::kReady || source.is_whole()) continue;
-    source.displaced = source.displaced || !belongs(nearest, source.peer());
-  }
+  if (source.displaced || source.peer() == home_) return;
+  peers_.send(home_, wire::Lagging{id_}, std::span(&peers_.address(source.peer()), 1));
 }
 
 Source* Neighbours::find_displaced() {
-  if (!std::exchange(reviewed_, true)) review();
-  const auto found = std::ranges::find_if(sources_, [](const Source& source) {
-    return source.displaced && source.granted_count() == 0;
-  });
+  const auto found = std::ranges::find_if(
+      sources_, [](const Source& source) { return source.displaced && source.granted_count() == 0; });
   return found == sources_.end() ? nullptr : &*found;
 }
 
-// Those that everyone goes to first know the whole swarm, and may have a seat by now. Failing
-// those, any neighbour.
-void Neighbours::recruit(bool starving) {
-  if (!std::exchange(has_gap_, false) && !starving) return;
-  bool asked = false;
-  for (Source& source : sources_) {
-    if (source.state == Source::State::kAsked || is_member(source)) continue;
-    ask_again(source);
-    asked = true;
-  }
-  if (asked || sources_.empty()) return;
-  const auto index = static_cast<std::ptrdiff_t>(random_.below(sources_.size()));
-  Source& any = *std::next(sources_.begin(), index);
-  if (any.state == Source::State::kReady) ask_again(any);
-}
-
-// One question at a time, or a whole swarm's would bury a source whose link is slow.
-void Neighbours::ask_again(Source& source) {
-  if (!std::exchange(source.asked_again, true)) peers_.send(source.peer(), wire::Watch{id_});
+void Neighbours::note_backlog(std::uint32_t backlog) {
+  constexpr std::uint32_t kMostGrowth = 64;
+  least_backlog_ = std::min(least_backlog_, backlog);
+  if (backlog - least_backlog_ < kMostGrowth || std::exchange(demoted_, true)) return;
+  peers_.send(home_, wire::Lagging{id_}, std::span<const Address>());
 }
 
 }  // namespace plasmid

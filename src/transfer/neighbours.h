@@ -1,53 +1,41 @@
-// Whom one large fetch trades with: those next to it on the Rings, once the swarm has formed.
-//
-// A newcomer is introduced to its neighbours of the moment, and takes its place between them. They
-// then let each other go, however far ahead of it they are: an even graph is worth more.
+// The parents of one large fetch, as the source's Trees name them.
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <vector>
 
-#include "transfer/rings.h"
 #include "transfer/source.h"
 
 namespace plasmid {
 
 class Neighbours {
  public:
-  Neighbours(Peers& peers, Random& random, Sources& sources, const Ref& ref);
+  Neighbours(Peers& peers, Sources& sources, const Ref& ref)
+      : peers_(peers), sources_(sources), id_(ref.id), home_(peers.id_of(ref.home)) {}
 
-  // Those of `others` to ask. With `starving`, any will do.
-  std::vector<PeerId> choose(std::span<const Address> others, bool starving);
-  bool would_choose(PeerId peer) const;
-  bool has_room() const;
+  // Takes a new list of parents, one for each stripe, and returns those to ask.
+  std::vector<PeerId> adopt(std::span<const Address> parents);
+  std::uint64_t stripes_of(PeerId peer) const;
+  bool has_room() const { return true; }
 
-  // How many sources the window is to be shared among.
   std::size_t feeders() const;
-
-  void on_changed() { reviewed_ = false; }
-  // Before the source is destroyed.
+  void on_changed() { least_backlog_ = ~0U; }
   void on_leaving(const Source& source);
-  // A source that others have displaced, and that owes no piece.
   Source* find_displaced();
 
-  // Asks for introductions if there is a gap to fill.
-  void recruit(bool starving);
+  // `backlog` blocks are on offer. If that keeps growing, this node is too slow to relay.
+  void note_backlog(std::uint32_t backlog);
 
  private:
-  bool is_member(const Source& source) const;
-  Rings rings() const;
-  void review();
-  void ask_again(Source& source);
-
   Peers& peers_;
-  Random& random_;
   Sources& sources_;
   ObjectId id_;
-  PeerId home_;  // It is on no ring.
-  std::vector<PeerId> passed_over_;
-  bool reviewed_ = true;
-  bool has_gap_ = false;
+  PeerId home_;
+  std::map<PeerId, std::uint64_t> parents_;
+  std::uint32_t least_backlog_ = ~0U;
+  bool demoted_ = false;
 };
 
 }  // namespace plasmid

@@ -20,6 +20,11 @@ class Picker {
   void claim(std::uint32_t block) { wanted_.reset(block); }
   void release(std::uint32_t block) { wanted_.set(block); }
 
+  std::uint32_t on_offer() const {
+    std::uint32_t count = 0;
+    for (std::uint32_t b = 0; b < copies_.size(); ++b) count += wanted_.test(b) && copies_[b] > 0;
+    return count;
+  }
   void count_copy(std::uint32_t block) { ++copies_[block]; }
   void forget_copies(const Bitmap& blocks);
 

@@ -11,8 +11,7 @@
 
 #include "store/store.h"
 #include "transfer/peers.h"
-#include "transfer/rings.h"
-#include "transfer/seeding.h"
+#include "transfer/trees.h"
 #include "wire/peer_messages.h"
 
 namespace plasmid {
@@ -25,11 +24,10 @@ class Seats {
   Seats(Context& context, Peers& peers, const Store& store)
       : context_(context), peers_(peers), store_(store) {}
 
-  // True if the peer has a seat.
-  bool on_watch(PeerId peer, const ObjectId& id);
+  void on_watch(PeerId peer, const wire::Watch& watch);
+  void on_lagging(PeerId peer, const wire::In<wire::Lagging>& lagging);
+  void flush();
   void on_unwatch(PeerId peer, const ObjectId& id);
-  void on_more(PeerId peer, const ObjectId& id);
-  void on_grant(PeerId peer, const wire::Grant& grant);
   void on_reset(PeerId peer);
 
   // Tells the watchers of a checked block, but for those that `has_it(peer)`.
@@ -39,7 +37,8 @@ class Seats {
     if (table == nullptr) return;
     const std::uint64_t word = Bitmap::mask(block);
     for (const Seat& seat : table->seats) {
-      if (has_it(seat.peer)) continue;
+      const bool is_root = block == store_.find(id)->layout().root();
+      if (has_it(seat.peer) || !(is_root || (seat.stripes >> (block % kStripes)) & 1)) continue;
       peers_.send_soon(seat.peer, wire::Have{id, block / Bitmap::kWordBits}, std::span(&word, 1));
     }
   }
@@ -51,23 +50,14 @@ class Seats {
  private:
   struct Seat {
     PeerId peer;
-    Ticks last_used;
+    std::uint64_t stripes;
   };
 
   struct Table {
-    explicit Table(const Peers& peers) : askers(peers) {}
-
     std::vector<Seat> seats;
-    Rings askers;
-    std::optional<Seeding> seeding;  // If the copy was a primary when it was first watched.
-
-    Seat* seat_of(PeerId peer);
-    wire::Holds holds(const Copy& copy) const;
+    Trees trees;
   };
 
-  bool take_seat(Table& table, const Copy& copy, PeerId peer);
-  std::vector<Address> introductions(const Table& table, PeerId peer);
-  void show_more(Table& table, const Copy& copy, PeerId peer);
   void tell(PeerId peer, const ObjectId& id, wire::Holds holds, bool seated,
             std::span<const Address> others = {});
   void tell_all(const ObjectId& id, wire::Holds holds);

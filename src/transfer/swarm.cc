@@ -12,16 +12,16 @@ Swarm::Swarm(const Tools& tools, const Ref& ref, Copy& copy, Sources& sources, L
       layout_(copy.layout()),
       picker_(layout_.all_blocks()),
       last_block_(tools.context.ticks),
-      neighbours_(tools.peers, tools.context.random, sources, ref) {
+      neighbours_(tools.peers, sources, ref) {
   copy.landed = std::make_unique<Bitmap>(layout_.all_blocks());
 }
 
 // Sources share the window evenly, or it would collect at the slowest. A seeder gets more, since
 // the whole swarm waits for what it sends.
-std::uint64_t Swarm::share_of(const Source& source) const {
+std::uint64_t Swarm::share_of(const Source& /*source*/) const {
   const std::uint64_t window = tools_.receiver.window(lane_).pieces_of(layout_.block_size());
   const std::uint64_t feeders = std::max<std::size_t>(neighbours_.feeders(), 1);
-  const std::uint64_t least = source.holds == wire::Holds::kSeeding ? 2 : 1;
+  const std::uint64_t least = 2;
   return std::max((window + feeders - 1) / feeders, least) * layout_.block_size();
 }
 
@@ -45,17 +45,17 @@ void Swarm::on_granted(Source& source, std::uint32_t block) {
 }
 
 void Swarm::ask_for_more(Source& source) {
-  if (source.holds != wire::Holds::kSeeding || source.asked_for_more) return;
-  if (picker_.wants_any(source.has)) return;
-  source.asked_for_more = true;
-  tools_.peers.send(source.peer(), wire::More{copy_.id});
+  std::ignore = source;
 }
 
 void Swarm::on_holding(Source& source, wire::Holds holds) {
-  source.asked_again = false;
   neighbours_.on_changed();
   if (source.state == Source::State::kAsked) source.has = Bitmap(layout_.all_blocks());
   if (source.state != Source::State::kReady) source.asked_for_more = false;
+  if (holds == wire::Holds::kSeeding) {
+    picker_.forget_copies(source.has);
+    source.has = Bitmap(layout_.all_blocks());
+  }
   if (source.holds == wire::Holds::kWhole) return;  // If that changes, a grant will find out.
   source.holds = holds;
   if (holds == wire::Holds::kWhole) {
@@ -103,7 +103,7 @@ bool Swarm::on_block(std::uint32_t block) {
     return source != nullptr && source->holds == wire::Holds::kPart && source->has.test(block);
   });
   if (block == layout_.root()) wake_sources();
-  neighbours_.recruit(false);
+  if (landed_ % 4 == 0 && landed_ >= 8) neighbours_.note_backlog(picker_.on_offer());
   return false;
 }
 
@@ -114,7 +114,7 @@ void Swarm::want_again(std::uint32_t block) {
   wake_sources();
 }
 
-void Swarm::tick() { neighbours_.recruit(is_starving()); }
+void Swarm::tick() {}
 
 void Swarm::wake_sources() {
   for (Source& source : sources_) {

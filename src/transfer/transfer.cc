@@ -38,16 +38,15 @@ bool Transfer::on_peer_message(PeerId peer, const wire::Message& message) {
         arrivals.on_pong(peer);
       },
       [&](const wire::Grant& grant) {
-        seats.on_grant(peer, grant);
         return sender.on_grant(peer, grant);
       },
       [&](const wire::Ack& ack) { return sender.on_ack(peer, ack); },
       [&](const wire::Watch& watch) {
-        if (!seats.on_watch(peer, watch.object)) return;
-        if (Fetch* fetch = fetcher.find(watch.object)) fetch->on_watched_by(peer);
+        seats.on_watch(peer, watch);
       },
+      [&](const wire::In<wire::Lagging>& lagging) { seats.on_lagging(peer, lagging); },
       [&](const wire::Unwatch& unwatch) { seats.on_unwatch(peer, unwatch.object); },
-      [&](const wire::More& more) { seats.on_more(peer, more.object); },
+      [&](const wire::More& more) { std::ignore = more; },
       [&](const wire::In<wire::Holding>& holding) {
         if (Fetch* fetch = fetcher.find(holding.object)) fetch->on_holding(peer, holding);
       },
@@ -177,6 +176,7 @@ bool Transfer::flush() {
   if (const auto plea = admission.take_plea()) arrivals.give_way(plea->lacking);
   restorer.flush();
   pushes.flush();
+  seats.flush();
   receiver.flush();
   excerpts.flush();
   sender.flush();

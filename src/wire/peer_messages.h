@@ -40,6 +40,14 @@ struct Ack {
 struct Watch {
   static constexpr std::uint32_t kKind = 5;
   ObjectId object;
+  std::uint64_t stripes = 0;  // None: "Give me a place in your trees."
+};
+
+// To the source: "I am too slow to relay", or, with an item, "That parent has gone."
+struct Lagging {
+  static constexpr std::uint32_t kKind = 29;
+  using Item = Address;
+  ObjectId object;
 };
 
 struct Unwatch {
@@ -126,7 +134,7 @@ struct Full {
   std::uint64_t offer;
 };
 
-using TransferKinds = Kinds<Ping, Pong, Grant, Ack, Watch, Unwatch, Holding, Have, More, Doubt,
+using TransferKinds = Kinds<Ping, Pong, Grant, Ack, Watch, Unwatch, Holding, Have, More, Lagging, Doubt,
                             Offer, Withdraw, Stored, Refused, Full>;
 
 }  // namespace plasmid::wire
