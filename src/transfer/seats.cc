@@ -83,7 +83,11 @@ void Seats::on_more(PeerId peer, const ObjectId& id) {
 }
 
 void Seats::show_more(Table& table, const Copy& copy, PeerId peer) {
-  const std::uint64_t share = shown_at_once(copy.size) / table.seats.size();
+  std::uint64_t share = shown_at_once(copy.size) / table.seats.size();
+  // A lone watcher's link is idle for a round trip after each showing, so its showings double.
+  if (table.seeding && table.seats.size() == 1) {
+    share = std::max(share, table.seeding->passed() * copy.layout().block_size());
+  }
   std::map<std::uint32_t, std::uint64_t> words;
   for (std::uint64_t shown = 0; table.seeding && shown < share;
        shown += copy.layout().block_size()) {

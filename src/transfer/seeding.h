@@ -15,6 +15,8 @@ class Seeding {
 
   bool is_over() const { return passed_ == kLaps * blocks_; }
 
+  std::uint32_t passed() const { return passed_; }
+
   void note_taken(std::uint32_t block) {
     if (block < blocks_) taken_.set(block);
   }
