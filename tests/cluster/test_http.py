@@ -148,7 +148,6 @@ def flood(address: str, done: threading.Event) -> None:
                     client.send(said)
 
 
-@measures_memory
 def test_a_flood_of_clients_neither_stalls_nor_exhausts_the_node(cluster, address, background):
     pid, stores = cluster.nodes[0].pid, [cluster.connect(index) for index in range(3)]
     run_small_job(stores)
@@ -166,7 +165,8 @@ def test_a_flood_of_clients_neither_stalls_nor_exhausts_the_node(cluster, addres
         done.set()
     for each in floods:
         each.result()
-    assert process_status(pid, "RssAnon") < memory + 8 * KIB
+    if "PLASMID_BINARY" not in os.environ:  # A sanitizer has memory of its own.
+        assert process_status(pid, "RssAnon") < memory + 8 * KIB
     assert get_json(address, "/health") == {"status": "ok"}
 
 
