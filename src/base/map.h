@@ -17,6 +17,12 @@ using Set = boost::unordered_flat_set<Key>;
 template <class Key, class Value>
 using StableMap = Map<Key, std::unique_ptr<Value>>;
 
+// For a burst larger than all that it holds, which would otherwise grow it several times over.
+template <class Key, class Value>
+void make_room_in(Map<Key, Value>& map, std::size_t more) {
+  if (map.size() < more && map.bucket_count() < more) map.reserve(map.size() + more);
+}
+
 // The value at `key`, or null.
 template <class Key, class Value>
 Value* find_in(Map<Key, Value>& map, const Key& key) {

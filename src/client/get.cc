@@ -101,7 +101,10 @@ std::vector<Pinned> gather(const std::shared_ptr<Session>& session, std::span<co
     call.send(wire::Get{}, refs);
     return call.wait_for<wire::Got>(deadline, refs.size());
   });
-  if (outcomes) call.keep_pins();
+  if (outcomes) {
+    call.keep_pins();
+    session->memory().expect_views(refs.size());
+  }
   std::vector<Pinned> pinned;
   pinned.reserve(refs.size());
   for (const Ref& ref : refs) {

@@ -67,6 +67,11 @@ Bytes StoreMemory::add_view(Extent extent) {
   return extent.of(mapping_.bytes());
 }
 
+void StoreMemory::expect_views(std::size_t count) {
+  const std::lock_guard lock(viewing_);
+  make_room_in(views_, count);
+}
+
 void StoreMemory::remove_view(std::uint64_t offset) {
   const std::lock_guard lock(viewing_);
   const auto viewed = views_.find(offset);

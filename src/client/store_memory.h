@@ -42,6 +42,7 @@ class StoreMemory {
 
   // Each view must be removed again. REQUIRES: not after let_go().
   Bytes add_view(Extent extent);
+  void expect_views(std::size_t count);
   void remove_view(std::uint64_t offset);
   bool has_views();
   // Maps a view's extent again, into `pages`, and returns its place there.

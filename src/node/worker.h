@@ -150,6 +150,7 @@ class Worker {
   std::uint64_t lend(Pin copy);
   // Roughly, the memory of its unanswered requests of one kind.
   std::uint64_t backlog(std::uint32_t kind) { return backlogs_[kind]; }
+  void expect_to_lend(std::size_t copies) { make_room_in(lent_, copies); }
   std::uint64_t lent_bytes() const { return lent_bytes_; }
 
  private:

@@ -54,10 +54,23 @@ class Task {
     for (const Result<View>* view : {&near, &remote}) {
       require(!*view || std::ranges::equal((*view)->bytes(), bytes_), "wrong bytes");
     }
-    return alive;
+    return alive && put_in_a_run();
   }
 
  private:
+  bool put_in_a_run() {
+    const Bytes small = Bytes(bytes_).first(bytes_.size() % 1000);
+    std::vector<Ref> refs;
+    while (refs.size() < 40) {
+      const Result<Ref> ref = shared_.put(small);
+      if (!succeeded(ref)) return false;
+      refs.push_back(*ref);
+    }
+    const Result<View> last = other_.get(refs.back());
+    require(!last || std::ranges::equal(last->bytes(), small), "wrong bytes");
+    return succeeded(last) && succeeded(shared_.free(refs));
+  }
+
   Result<Ref> make(const Address& far) {
     const Bytes bytes = bytes_;
     if (random_() % 3 == 0) return shared_.put(bytes);
