@@ -48,7 +48,8 @@ class Caller:
 
     def put(self, count: int, pause: float = 0) -> tuple[float, list]:
         """The median seconds, and the refs."""
-        return _time_each(self._store.put, self._objects(count), pause)
+        seconds, self._made = _time_each(self._store.put, self._objects(count), pause)
+        return seconds, self._made
 
     def get(self, refs: list, pause: float = 0) -> float:
         """The median seconds."""
@@ -56,14 +57,15 @@ class Caller:
         self._check(views)
         return seconds
 
-    def free(self, refs: list) -> float:
+    def free(self, count: int) -> float:
         """The median seconds."""
+        refs = self._store.put_many(self._objects(count))
         return _time_each(self._store.free, refs)[0]
 
     def put_many(self, count: int) -> tuple[float, list]:
         """The seconds, and the refs."""
-        seconds, [refs] = _time_each(self._store.put_many, [self._objects(count)])
-        return seconds, refs
+        seconds, [self._made] = _time_each(self._store.put_many, [self._objects(count)])
+        return seconds, self._made
 
     def get_many(self, refs: list) -> tuple[float, float]:
         """The seconds to get the views, and to let go of them."""
@@ -71,8 +73,9 @@ class Caller:
         self._check(views)
         return seconds, _time_each(list.clear, [views])[0]
 
-    def free_many(self, refs: list) -> float:
-        """The seconds."""
+    def free_all(self) -> float:
+        """Frees what was made last, and gives the seconds."""
+        refs, self._made = self._made, []
         return _time_each(self._store.free, [refs])[0]
 
     def prepare(self) -> None:
@@ -99,8 +102,3 @@ class Caller:
         with ThreadPoolExecutor(threads) as pool:
             counts, ends = zip(*pool.map(work, range(threads)), strict=True)
         return sum(counts), max(ends)
-
-    def clean_up(self) -> None:
-        """Frees what prepare() and repeat() made."""
-        self._store.free(self._made)
-        self._made = []

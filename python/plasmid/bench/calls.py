@@ -83,8 +83,8 @@ def _time_singles(owner, local, remote, options: Namespace) -> dict[str, float]:
         seconds[f"put{suffix}"], refs = owner.ask("put", count, pause)
         seconds[f"local get{suffix}"] = local.ask("get", refs, pause)
         seconds[f"remote get{suffix}"] = remote.ask("get", refs, pause)
-        owner.ask("free_many", refs)
-    seconds["free"] = owner.ask("free", owner.ask("put_many", options.singles)[1])
+        owner.ask("free_all")
+    seconds["free"] = owner.ask("free", options.singles)
     return seconds
 
 
@@ -92,7 +92,7 @@ def _time_many(owner, remote, options: Namespace) -> dict[str, float]:
     seconds = {}
     seconds["put_many"], refs = owner.ask("put_many", options.many)
     seconds["remote get_many"], seconds["releasing those views"] = remote.ask("get_many", refs)
-    seconds["free of those, on both nodes"] = owner.ask("free_many", refs)
+    seconds["free of those, on both nodes"] = owner.ask("free_all")
     return seconds
 
 
@@ -103,7 +103,7 @@ def _rate(workers: list, call: str, threads: int, calls: int) -> float:
     start = start_together(workers, "repeat", call, threads, each)
     counts, ends = zip(*(worker.answer() for worker in workers), strict=True)
     for worker in workers:
-        worker.ask("clean_up")
+        worker.ask("free_all")
     return sum(counts) / (max(ends) - start)
 
 

@@ -5,6 +5,7 @@ import os
 import tempfile
 from collections.abc import Callable, Iterator
 
+from plasmid.bench import machine
 from plasmid.bench.report import BenchError, progress
 
 MISSING = "--against ray needs Ray: pip install 'plasmid[ray]'"
@@ -84,10 +85,11 @@ def ray_cluster(stores: list[int]) -> Iterator[None]:
         for node, store in enumerate(stores):
             cluster.add_node(
                 node_ip_address="127.0.0.1",
+                num_cpus=machine.cores(),
                 object_store_memory=store,
                 resources={f"node{node}": 1000},
                 include_dashboard=False,
             )
-        ray.init(cluster.address, _node_ip_address="127.0.0.1", logging_level="error")
+        ray.init(cluster.address, _node_ip_address="127.0.0.1", logging_level="error", log_to_driver=False)
         cleanup.callback(ray.shutdown)
         yield
