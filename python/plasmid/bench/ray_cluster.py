@@ -90,6 +90,11 @@ def ray_cluster(stores: list[int]) -> Iterator[None]:
                 resources={f"node{node}": 1000},
                 include_dashboard=False,
             )
-        ray.init(cluster.address, _node_ip_address="127.0.0.1", logging_level="error", log_to_driver=False)
+        ray.init(
+            cluster.address,
+            _node_ip_address="127.0.0.1",
+            logging_level="error",
+            log_to_driver=False,
+        )
         cleanup.callback(ray.shutdown)
         yield
