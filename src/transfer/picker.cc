@@ -5,14 +5,39 @@
 namespace plasmid {
 namespace {
 
-// The rarest of a sample is nearly as good as the rarest of all, and its cost is bounded.
-constexpr int kSample = 64;
+// The first block in all three from a random one on, so that neighbours with the same choice do not
+// make the same one.
+std::optional<std::uint32_t> first_in(const Bitmap& a, const Bitmap& b, const Bitmap& c,
+                                      std::size_t start) {
+  const std::size_t words = a.words().size();
+  const std::size_t first_word = start / Bitmap::kWordBits;
+  const auto turn = static_cast<int>(start % Bitmap::kWordBits);
+  for (std::size_t i = first_word; i < first_word + words; ++i) {
+    const std::size_t word = i < words ? i : i - words;
+    const std::uint64_t bits = a.words()[word] & b.words()[word] & c.words()[word];
+    if (bits == 0) continue;
+    const auto bit = (std::countr_zero(std::rotr(bits, turn)) + turn) % Bitmap::kWordBits;
+    return static_cast<std::uint32_t>((word * Bitmap::kWordBits) + bit);
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
+Picker::Picker(std::uint32_t blocks) : wanted_(Bitmap::full(blocks)), copies_(blocks) {
+  with_at_most_.fill(wanted_);
+}
+
+void Picker::count_copy(std::uint32_t block) {
+  const std::size_t before = copies_[block]++;
+  if (before < with_at_most_.size()) with_at_most_[before].reset(block);
+}
+
 void Picker::forget_copies(const Bitmap& blocks) {
   for (std::uint32_t block = 0; block < copies_.size(); ++block) {
-    if (blocks.test(block)) --copies_[block];
+    if (!blocks.test(block)) continue;
+    const std::size_t left = --copies_[block];
+    if (left < with_at_most_.size()) with_at_most_[left].set(block);
   }
 }
 
@@ -24,23 +49,13 @@ bool Picker::wants_any(const Bitmap& offered) const {
 }
 
 std::optional<std::uint32_t> Picker::pick(const Bitmap& offered, Random& random) const {
-  const std::size_t words = offered.words().size();
-  // From a random block on, so that neighbours with the same choice do not make the same one.
-  const std::size_t start = random.below(words);
-  const auto turn = static_cast<int>(random.below(Bitmap::kWordBits));
-  std::optional<std::uint32_t> rarest;
-  int sampled = 0;
-  for (std::size_t i = 0; i < words && sampled < kSample; ++i) {
-    const std::size_t word = start + i < words ? start + i : start + i - words;
-    std::uint64_t bits = std::rotr(offered.words()[word] & wanted_.words()[word], turn);
-    for (; bits != 0; bits &= bits - 1, ++sampled) {
-      const auto bit = (std::countr_zero(bits) + turn) % Bitmap::kWordBits;
-      const auto block = static_cast<std::uint32_t>((word * Bitmap::kWordBits) + bit);
-      if (!rarest || copies_[block] < copies_[*rarest]) rarest = block;
-      if (copies_[block] == 0) return rarest;
-    }
+  const std::size_t start = random.below(offered.words().size() * Bitmap::kWordBits);
+  const std::optional<std::uint32_t> any = first_in(offered, wanted_, wanted_, start);
+  if (!any) return std::nullopt;
+  for (const Bitmap& rare : with_at_most_) {
+    if (const auto block = first_in(offered, wanted_, rare, start)) return block;
   }
-  return rarest;
+  return any;
 }
 
 }  // namespace plasmid

@@ -2,6 +2,7 @@
 // node has spreads first.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -13,14 +14,14 @@ namespace plasmid {
 
 class Picker {
  public:
-  explicit Picker(std::uint32_t blocks) : wanted_(Bitmap::full(blocks)), copies_(blocks) {}
+  explicit Picker(std::uint32_t blocks);
 
   // A wanted block is neither here nor granted.
   bool is_wanted(std::uint32_t block) const { return wanted_.test(block); }
   void claim(std::uint32_t block) { wanted_.reset(block); }
   void release(std::uint32_t block) { wanted_.set(block); }
 
-  void count_copy(std::uint32_t block) { ++copies_[block]; }
+  void count_copy(std::uint32_t block);
   void forget_copies(const Bitmap& blocks);
 
   // These REQUIRE a bitmap of as many blocks.
@@ -30,6 +31,8 @@ class Picker {
  private:
   Bitmap wanted_;
   std::vector<std::uint16_t> copies_;  // Among the neighbours that are not whole.
+  // By number of copies, the blocks that have no more. Commoner ones are all alike.
+  std::array<Bitmap, 5> with_at_most_;
 };
 
 }  // namespace plasmid

@@ -52,5 +52,17 @@ TEST_F(Picking, NodesWithTheSameChoiceMakeDifferentOnes) {
   EXPECT_GT(picked.size(), 20);
 }
 
+TEST(Picker, FindsTheOneRareBlockAmongThousands) {
+  constexpr std::uint32_t kMany = 5000;
+  Picker picker(kMany);
+  const Bitmap all = Bitmap::full(kMany);
+  for (std::uint32_t block = 0; block < kMany; ++block) {
+    picker.count_copy(block);
+    if (block != 4321) picker.count_copy(block);
+  }
+  Random random(1);
+  for (int i = 0; i < 20; ++i) EXPECT_EQ(picker.pick(all, random), 4321U);
+}
+
 }  // namespace
 }  // namespace plasmid
