@@ -7,6 +7,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [first-design](first-design.md) | choices made before anything ran |
 | [baseline](baseline.md) | the commit that speed is measured against, and the figures since |
 | [swarm-cost](swarm-cost.md) | packets and wakings in a broadcast |
+| [rings](rings.md) | the shape of a broadcast, and its race against trees |
 | [send-thread](send-thread.md) | a second thread, built and removed |
 | [sender-window](sender-window.md) | why equal turns did not give equal bytes |
 | [small-calls](small-calls.md) | a put with no message, and who reads a reply |

@@ -71,7 +71,6 @@ reports for 0.15 timeouts when they are for many owners took `swarm` warm from 1
 `TCP_DEFER_ACCEPT`, with `TCP_QUICKACK` off at both ends, does take four packets out of a handshake. It changed nothing:
 `swarm` warm 1.91 without and 1.92 with, `crumbs` 5.79 s both ways.
 
-## Left
-- The swarm is bound by its uploads. On 180 nodes the median node sent at 98% of its link and the tenth percentile at 77%,
-  and nodes received at 88%. A more even graph would help.
-- Striped trees have not been raced against it. They would need no Haves.
+## Later
+The swarm was bound by its uploads: on 180 nodes the median node sent at 98% of its link, the tenth percentile at 77%, and nodes
+received at 88%. [An even graph](rings.md) mended that, and let the sleep grow to 20 ms and 512 KiB of the link's time.
