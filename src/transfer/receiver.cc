@@ -47,6 +47,7 @@ Receiver::Landed Receiver::land(PeerId peer, const wire::Piece& piece) {
   Granted& grant = *inlet.granted.front();
   const Landed landed{grant.want, grant.block, grant.charge.since()};
   if (grant.want != nullptr) --grant.want->granted_count_;
+  if (piece.from_fast_link != 0) last_from_fast_link_ = landed.granted_at;
   if (!piece.is_missing()) {
     grant.charge.note_delivery(inlet.distance);
     received_bytes_ += piece.length;

@@ -108,6 +108,7 @@ class Receiver {
   // Acknowledges what has landed, and grants what fits.
   void flush();
   Time deadline() const;
+  Time last_from_fast_link() const { return last_from_fast_link_; }
   std::uint64_t received_bytes() const { return received_bytes_; }
 
  private:
@@ -146,6 +147,7 @@ class Receiver {
   StableMap<PeerId, Inlet> inlets_;
   List<Inlet> to_acknowledge_;
   std::uint64_t received_bytes_ = 0;
+  Time last_from_fast_link_ = Time::min();
 };
 
 }  // namespace plasmid

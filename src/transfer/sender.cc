@@ -3,6 +3,8 @@
 namespace plasmid {
 namespace {
 
+constexpr double kFastLink = 250e6;  // Bytes a second.
+
 bool can_serve(const Copy* copy, const wire::Grant& grant) {
   return copy != nullptr && copy->has(grant.block) &&
          copy->extent_of(grant.block).length == grant.length;
@@ -25,7 +27,7 @@ bool Sender::send_express(Outlet& outlet, const wire::Grant& grant) {
   if (!fits || !express_.has_room()) return false;
   Copy* copy = store_.find(grant.object);
   if (!can_serve(copy, grant) || !copy->is_in_memory()) return false;
-  const std::uint64_t overtakes = outlet.grants.size();
+  const auto overtakes = static_cast<std::uint32_t>(outlet.grants.size());
   if (refer(outlet.peer, grant, *copy)) {
     peers_.send_piece(outlet.peer, {.overtakes = overtakes}, 0);
   } else {
@@ -47,6 +49,7 @@ Sender::Sent& Sender::send(Outlet& outlet, Copy& copy, wire::Piece piece, std::u
   Sent& sent = outlet.unacknowledged.emplace_back(Pin(store_, copy), window, piece.length);
   store_.note_progress(copy);
   copy.was_sent = true;
+  piece.from_fast_link = window.pace().bytes_per_second > kFastLink ? 1 : 0;
   piece.lease_age_ms = leases_.age_for_peer(copy);
   peers_.send_piece(outlet.peer, piece, offset);
   sent_bytes_ += piece.length;

@@ -196,6 +196,8 @@ bool Transfer::flush() {
 Duration Transfer::time_to_spare() const {
   constexpr Duration kLongest = std::chrono::milliseconds(20);
   constexpr double kMostBytesMissed = 512 * kKiB;
+  // A fast sender with many receivers looks like a slow link to each of them.
+  if (receiver.last_from_fast_link() > context.now - std::chrono::seconds(1)) return {};
   Duration longest_wait{};
   double fastest = 1;
   for (const Window* window :

@@ -26,7 +26,8 @@ struct Piece {
 
   std::uint32_t length = kMissing;
   std::uint32_t lease_age_ms = kAncient;  // Since the owner last vouched for the sender's copy.
-  std::uint64_t overtakes = 0;
+  std::uint32_t overtakes = 0;
+  std::uint32_t from_fast_link = 0;  // The sender's window cannot wait for a receiver that rests.
 
   bool is_missing() const { return length == kMissing; }
   std::uint32_t payload_size() const { return is_missing() ? 0 : length; }

@@ -23,7 +23,7 @@ TEST_F(SmallReads, ALoneGetIsGrantedAndLandsAheadOfALargeGather) {
   Items<wire::Get> many;
   for (std::uint64_t number = 1; number <= 30; ++number) many.push_back(ref_of(number, 200 * kKiB));
   hear_worker(encoded(wire::Get{1}, many));
-  const std::size_t ahead = take<wire::Grant>(sent_to(1)).size();
+  const auto ahead = static_cast<std::uint32_t>(take<wire::Grant>(sent_to(1)).size());
   ASSERT_LT(ahead, many.size());
 
   const Ref lone = ref_of(99, kKiB);
