@@ -11,6 +11,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [send-thread](send-thread.md) | a second thread, built and removed |
 | [sender-window](sender-window.md) | why equal turns did not give equal bytes |
 | [small-calls](small-calls.md) | a put with no message, and who reads a reply |
+| [proof-of-life](proof-of-life.md) | when a peer or an owner counts as silent |
 | [slow-dials](slow-dials.md) | noticing a healed network |
 | [real-machines](real-machines.md) | the main job on 30 machines; 600 could not be had |
 | [admission](admission.md), [spilling](spilling.md), [fragmentation](fragmentation.md) | a store that is short of room |
