@@ -50,7 +50,9 @@ void Search::on_denied(PeerId peer) {
 
 void Search::on_claimed(PeerId peer) {
   add_lead(peer);
-  leads_.at(peer).denied = false;
+  Lead& lead = leads_.at(peer);
+  lead.denied = false;
+  lead.head_start = 0;  // It has outlived the first holder.
 }
 
 std::vector<PeerId> Search::leads() const {

@@ -7,10 +7,12 @@ namespace plasmid {
 void Silence::tick() {
   ++proof_age_;
   ++length_;
+  if (first_answer_within_ > 0U) --*first_answer_within_;
 }
 
 void Silence::restart() {
   proof_age_ = length_ = 0;
+  first_answer_within_.reset();
   queued_since_ = kNever;
 }
 
@@ -22,7 +24,7 @@ bool Silence::is_time_to_ask(Ticks interval) const {
 void Silence::on_answered(std::uint64_t question) {
   const auto answered = std::ranges::find(open_, question, &Question::number);
   if (answered == open_.end()) return;
-  has_just_connected_ = false;
+  first_answer_within_.reset();
   on_proof(answered->sent);
   open_.erase(open_.begin(), answered + 1);
   if (open_.empty()) queued_since_ = kNever;
@@ -35,14 +37,14 @@ void Silence::on_reset() {
 }
 
 void Silence::on_connected(Ticks age) {
-  has_just_connected_ = !open_.empty();
+  if (!open_.empty()) first_answer_within_ = age + kBriefly;
   length_ = std::min(length_, age);
 }
 
 // A new connection earns the owner no more than the time for its first answers.
 void Silence::allow_for(const Silence& link) {
-  if (link.has_just_connected_) {
-    if (link.length_ < kSuspectAfter) length_ = std::min(length_, kSilentAfter - kBriefly);
+  if (link.first_answer_within_) {
+    if (link.first_answer_within_ > 0U) length_ = std::min(length_, kSilentAfter - kBriefly);
     return;
   }
   length_ =

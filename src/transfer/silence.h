@@ -10,6 +10,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "transfer/context.h"
@@ -57,7 +58,8 @@ class Silence {
   const Context& context_;
   Ticks proof_age_ = 0;
   Ticks length_ = 0;
-  bool has_just_connected_ = false;  // And answered nothing yet.
+  // Since a connection was made that has brought no answer yet, the ticks for which one may take.
+  std::optional<Ticks> first_answer_within_;
   std::vector<Question> open_;
   Time queued_since_ = kNever;  // When an answer first came that left a question open.
 };
