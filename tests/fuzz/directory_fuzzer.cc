@@ -75,9 +75,12 @@ class Owner {
         const auto object = holders_.find(number);
         if (object == holders_.end()) continue;
         object->second.erase(report->route.node);
+        unsure_.erase({number, report->route.node});
         if (change != wire::Change::kGone && change != wire::Change::kDamaged)
           object->second.insert(report->route.node);
       }
+    } else if (const auto restarted = message.as<wire::Restarted>()) {
+      for (const auto& [number, holders] : holders_) unsure_.emplace(number, restarted->route.node);
     } else if (const auto leaving = message.as<wire::Leaving>()) {
       for (const std::uint64_t number : leaving->items) {
         if (holders_.contains(number)) holders_[number].insert(leaving->route.node);
@@ -108,7 +111,13 @@ class Owner {
     const std::set named(located.items.begin(), located.items.end());
     check(std::ranges::includes(object->second, named), "it names only holders");
     if (located.tag != 0) return;  // A worker is not told of those that are in doubt.
-    check(named.size() == std::min(limit_, object->second.size()), "it names as many as it may");
+    const bool is_whole_list = located.unnamed == 0;
+    check(is_whole_list ? named.size() <= limit_ : named.size() == limit_,
+          "it names as many as it may");
+    for (const Address& holder : object->second) {
+      const bool is_sure = !unsure_.contains({located.number, holder});
+      check(!is_whole_list || !is_sure || named.contains(holder), "it leaves out no holder");
+    }
   }
 
   void check_answer(const wire::In<wire::Confirm>& confirm) { check_are_freed(confirm.items); }
@@ -123,7 +132,9 @@ class Owner {
   void check_answer(const wire::In<wire::Place>& place) {
     for (const Ref& ref : place.items) {
       check(holders_.contains(ref.id.number), "only live objects are copied");
-      holders_[ref.id.number].insert(place.to);
+      // A promotion can be refused for want of the copy.
+      const bool is_new = holders_[ref.id.number].insert(place.to).second;
+      if (is_new || place.keep == wire::Keep::kPromoted) unsure_.emplace(ref.id.number, place.to);
     }
   }
 
@@ -141,6 +152,7 @@ class Owner {
     }
   }
 
+  std::set<std::pair<std::uint64_t, Address>> unsure_;  // Holders that may have no copy.
   Input& input_;
   std::vector<Ref> refs_;
   Forge forge_;
