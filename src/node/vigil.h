@@ -47,7 +47,7 @@ class Vigil {
 
   Transfer& transfer_;
   Ticks since_;
-  std::map<PeerId, Peers::Wait> nodes_;
+  std::map<PeerId, Peers::Watch> nodes_;
   std::map<OwnerId, Owner> owners_;
 };
 

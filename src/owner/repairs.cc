@@ -91,6 +91,7 @@ void Repairs::retry_stuck() {
 }
 
 std::vector<HolderIndex> Repairs::destinations() const {
+  if (tasks_.empty()) return {};  // What was being placed has been freed.
   std::vector<HolderIndex> holders;
   holders.reserve(placements_.size());
   for (const auto& [tag, placement] : placements_) holders.push_back(placement.to);

@@ -38,7 +38,7 @@ class Repairs {
 
   void flush();
   bool has_work() const { return !queue_.empty() && placing_ < kMostPlacing; }
-  bool needs_beats() const { return !stuck_.empty() || !placements_.empty(); }
+  bool needs_beats() const { return !idle(); }
 
   // The holders that have yet to answer a placement.
   std::vector<HolderIndex> destinations() const;

@@ -295,7 +295,8 @@ void Fetch::lose_source(Source& source, const Failure& why) {
   const bool was_whole = source.is_whole();
   if (was_whole || why.node == ref_.home || why.code == ErrorCode::kObjectCorrupt) blame(why);
   remove_source(source);
-  if (was_whole && ++setbacks_ == kMostSetbacks) return end(loss_);
+  const bool was_the_last = was_whole && std::ranges::none_of(sources_, &Source::is_whole);
+  if (was_the_last && ++setbacks_ == kMostSetbacks) return end(loss_);
   update_search(tools_.peers.silence(peer));
 }
 

@@ -139,7 +139,7 @@ class Fetch final : public OwnerWatch,
   bool has_ended_ = false;
   bool granted_ = false;          // The one block of a small object.
   bool awaits_refusal_ = false;   // The missing piece that follows a referral.
-  std::uint8_t setbacks_ = 0;     // Whole sources lost since anything landed.
+  std::uint8_t setbacks_ = 0;     // Times left with no whole source since anything landed.
   std::uint8_t scouted_for_ = 0;  // Ticks. It may wrap.
   std::uint8_t head_start_ = 0;   // Ticks that its call had waited before, until anything lands.
   Failure loss_;                  // What to say if it comes to that.

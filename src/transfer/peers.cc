@@ -86,7 +86,7 @@ bool Peers::is_suspect(PeerId id) const {
 std::vector<PeerId> Peers::tick() {
   std::vector<PeerId> doubted;
   for_each_member(watched_, [&](Peer& peer) {
-    if (peer.waits == 0) {
+    if (peer.watches == 0) {
       peer.silence.restart();
       return peer.unlink();
     }

@@ -44,6 +44,7 @@ class Peers {
 
     PeerId id;
     Address address;
+    std::uint32_t watches = 0;
     std::uint32_t waits = 0;
     Buffer held;  // To go with whatever is sent next.
     std::uint32_t exchanges = 0;
@@ -57,18 +58,25 @@ class Peers {
 
  public:
   // While one exists, the peer is watched.
-  class Wait {
+  class Watch {
    public:
-    Wait(Peers& peers, PeerId id) : peer_(peers.at(id)) {
-      ++peer_.waits;
+    Watch(Peers& peers, PeerId id) : peer_(peers.at(id)) {
+      ++peer_.watches;
       if (id != kSelf) enlist(peers.watched_, peer_);
     }
-    Wait(const Wait&) = delete;
-    Wait& operator=(const Wait&) = delete;
-    ~Wait() { --peer_.waits; }
+    Watch(const Watch&) = delete;
+    Watch& operator=(const Watch&) = delete;
+    ~Watch() { --peer_.watches; }
 
-   private:
+   protected:
     Peer& peer_;
+  };
+
+  // Its link is needed too, and is not closed for want of descriptors.
+  class Wait : Watch {
+   public:
+    Wait(Peers& peers, PeerId id) : Watch(peers, id) { ++peer_.waits; }
+    ~Wait() { --peer_.waits; }
   };
 
   // Pieces are on their way to or from the peer, so something will soon be sent to it anyway.
