@@ -6,7 +6,10 @@
 
 namespace plasmid {
 
-void Granted::revoke() { links.finish_reading(std::exchange(want, nullptr)->peer()); }
+void Granted::revoke() {
+  links.finish_reading(want->peer());
+  want = nullptr;
+}
 
 Receiver::Receiver(const Context& context, Peers& peers, Budget& budget)
     : peers_(peers),

@@ -165,7 +165,12 @@ bool Shell::read(Link& link) {
 }
 
 void Shell::fill(Link& link) {
-  if (link.filled > 0) return;
+  if (link.filled > 0 || !link.line->socket->is_readable()) return;
+  const Channel::Read fresh(link.channel, scratch_);
+  const auto start = [](MutableBytes place) { return place.data(); };
+  if (!std::ranges::equal(fresh.places(), link.read->places(), {}, start, start)) {
+    world_.run.violate("one writer", "n{} reads into a place that it has revoked", self_);
+  }
   for (const MutableBytes place : link.read->places())
     link.filled += link.line->socket->read(place);
   link.read->mark_filled(link.filled);

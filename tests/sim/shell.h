@@ -70,7 +70,7 @@ class Shell final : public Links {
   void on_dial_failed(PeerId peer, Cause cause);
   void tick();
   bool read(Link& link);
-  static void fill(Link& link);
+  void fill(Link& link);
   bool write(Link& link);
 
   World& world_;
