@@ -9,6 +9,9 @@ One file for each decision: the problem, the options with their numbers, and the
 | [swarm-cost](swarm-cost.md) | packets and wakings in a broadcast |
 | [rings](rings.md) | the shape of a broadcast, and its race against trees |
 | [send-thread](send-thread.md) | a second thread, built and removed |
+| [io-threads](io-threads.md) | threads that own links, and when they are worth it |
+| [io-uring](io-uring.md), [congestion-control](congestion-control.md), [huge-pages](huge-pages.md) | three races in the byte path |
+| [long-links](long-links.md) | what starved fast links with 2 ms of delay |
 | [sender-window](sender-window.md) | why equal turns did not give equal bytes |
 | [small-calls](small-calls.md) | a put with no message, and who reads a reply |
 | [proof-of-life](proof-of-life.md) | when a peer or an owner counts as silent |

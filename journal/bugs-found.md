@@ -224,3 +224,7 @@ was being refilled counted as hope, so `--full-timeout` never ran out. Now only 
 ## A forked child that dropped its parent's draft lost memory of its own
 Found by reading, while deciding where a ledger's mapping should live; then shown by a test, as a segmentation fault. A draft's
 pages are not inherited, so the child can be given those addresses for something else, and the draft's destructor unmapped them.
+
+## A fast link with 2 ms of delay ran at a third of its rate
+Found by `plasmid bench links --cases far`. Windows were sized for the nearest peer ever heard from, and a seeder's `More` was stop
+and wait. Each peer now has its own distance, and a lone reader's showings double: see [long links](long-links.md).

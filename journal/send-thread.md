@@ -20,3 +20,4 @@ Single runs of `plasmid bench job --profile rack --mode cold`, on an idle 32-cor
 It costs 40 to 50% more CPU time, in wakings between the threads, and gains nothing. Our guess for 25 Gbit/s is that 18 nodes
 copying 23 GB/s between them meet the machine's memory bandwidth, or that receiving is the half that binds; neither was
 checked. The question is open for real 25 Gbit/s machines, where a thread should own whole links rather than be lent frames.
+That was [built later](io-threads.md).
