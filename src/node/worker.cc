@@ -207,7 +207,8 @@ void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
   if (transfer.context.settings.quota_bytes != 0) allotment_.close();  // It counts on the same.
   std::vector<wire::Outcome> outcomes(copies.size());
   for (std::size_t i = 0; i < copies.size(); ++i) {
-    if (transfer.store.is_within_quota(copies[i]->id.owner, copies[i]->layout().footprint())) {
+    if (transfer.store.is_within_quota(copies[i]->id.owner,
+                                       transfer.store.charge_for(*copies[i]))) {
       transfer.store.make_primary(copies[i]);
       transfer.leases.publish(copies[i], self);
     } else {

@@ -86,7 +86,6 @@ void Store::mark_staged(Space& space) {
 
 Copy& Store::enter(const Ref& ref) {
   Holdings& holdings = owners_[ref.id.owner];
-  holdings.bytes += Layout(ref.size).footprint();
   auto& copy = holdings.copies[ref.id.number];
   check(copy == nullptr, "a store has one copy of an object");
   copy = pool_.make();
@@ -94,6 +93,7 @@ Copy& Store::enter(const Ref& ref) {
   copy->size = ref.size;
   copy->checksum = ref.checksum;
   copy->is_file = ref.is_file();
+  holdings.bytes += charge_for(*copy);
   ++objects_;
   return *copy;
 }
@@ -127,14 +127,14 @@ Pin Store::pin_or_add(const Ref& ref) {
 
 void Store::make_primary(const Pin& copy) {
   if (std::exchange(copy->primary, true)) return;
-  const std::uint64_t bytes = copy->layout().footprint();
+  const std::uint64_t bytes = charge_for(*copy);
   primary_bytes_ += bytes;
   owners_.at(copy->id.owner).primary_bytes += bytes;
 }
 
 void Store::make_cache(const Pin& copy) {
   if (!std::exchange(copy->primary, false)) return;
-  const std::uint64_t bytes = copy->layout().footprint();
+  const std::uint64_t bytes = charge_for(*copy);
   primary_bytes_ -= bytes;
   owners_.at(copy->id.owner).primary_bytes -= bytes;
 }
@@ -160,7 +160,7 @@ bool Store::drop_up_to(std::size_t count, OwnerId owner, ErrorCode why) {
 void Store::strike(Copy& copy, ErrorCode why) {
   const auto owner = owners_.find(copy.id.owner);
   auto& [copies, all_bytes, primary_bytes] = owner->second;
-  const std::uint64_t bytes = copy.layout().footprint();
+  const std::uint64_t bytes = charge_for(copy);
   all_bytes -= bytes;
   if (copy.primary) {
     primary_bytes -= bytes;

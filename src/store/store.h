@@ -127,6 +127,11 @@ class Store {
     return ref.is_file() ? files_.footprint(ref.size) : Layout(ref.size).footprint();
   }
 
+  // What it counts for in its owner's share and quota. A small file takes far more than its size.
+  std::uint64_t charge_for(const Copy& copy) const {
+    return copy.is_file ? files_.length_for(copy.size) : copy.layout().footprint();
+  }
+
   Files& files() { return files_; }
   const Files& files() const { return files_; }
   // To be called before bytes are put in a copy's room. False if it needs a file and can have none.

@@ -229,7 +229,7 @@ Failure Arrivals::make_visible(Arrival& arrival) {
     return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
   }
   if (arrival.is_primary() && !arrival.copy->primary &&
-      !store_.is_within_quota(ref.id.owner, arrival.copy->layout().footprint())) {
+      !store_.is_within_quota(ref.id.owner, store_.charge_for(*arrival.copy))) {
     return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
   }
   // What is a primary when it is published is not reported.

@@ -198,6 +198,24 @@ def test_a_node_runs_out_of_room_for_files_before_it_runs_out_of_descriptors(sta
     assert cluster.connect(1).stats()["files"] <= 64
 
 
+def test_small_files_count_toward_the_quota_as_the_room_that_they_take(start_cluster):
+    cluster = start_cluster(2, quota="8MiB", full_timeout=0.5)
+    restart_under(cluster.nodes[1], "prlimit", "--nofile=128")  # So that each takes 1 MiB.
+    greedy, other = cluster.connect(1), cluster.connect(1)
+    refs = [put_file(greedy, b"small") for _ in range(8)]
+    assert greedy.stats()["store_primary_bytes"] == greedy.stats()["store_used_bytes"]
+    with pytest.raises(plasmid.StoreFull, match="--quota"):
+        put_file(greedy, b"small")
+    other.put(bytes(7 * MIB))
+    greedy.free(refs[0])
+    put_file(greedy, b"small")
+
+    distant = cluster.connect(0)
+    with pytest.raises(plasmid.StoreFull):
+        for _ in range(9):
+            put_file(distant, b"small", copies=2)
+
+
 def test_a_node_whose_pages_were_taken_meanwhile_waits_for_them(start_cluster):
     own_shm = [
         "unshare",

@@ -96,6 +96,10 @@ std::uint64_t Scenario::footprint(std::uint64_t size, bool is_file, std::uint64_
   return round_up(std::max(Layout(size).footprint(), share), kPage) + kPage - kGranule;
 }
 
+std::uint64_t Scenario::room(const Ref& ref) const {
+  return footprint(ref.size, ref.is_file()) - (ref.is_file() ? kPage - kGranule : 0);
+}
+
 Duration Scenario::tick() const { return tick_length(timeout); }
 
 std::string Scenario::to_string() const {

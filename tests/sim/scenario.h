@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/layout.h"
-#include "plasmid/address.h"
+#include "plasmid/ref.h"
 #include "sim/dice.h"
 
 namespace plasmid::sim {
@@ -32,6 +32,8 @@ struct Scenario {
   // Nothing is ever evicted from a roomy store, and nothing waits for it.
   bool is_roomy() const { return store_bytes == kRoomyStore; }
   std::uint64_t most_files() const { return is_roomy() ? 16384 : 16; }
+  // The room that an object takes, and counts for in a quota.
+  std::uint64_t room(const Ref& ref) const;
   // The room that a node looks for, which is more for a file.
   std::uint64_t footprint(std::uint64_t size, bool is_file,
                           std::uint64_t alignment = kGranule) const;

@@ -32,10 +32,11 @@ void Primaries::take(NodeId node, const Store& store, bool is_draining) {
   Map<OwnerId, std::uint64_t> kept;
   store.for_each_primary([&](const Copy& copy) {
     const std::uint64_t quota = run_.scenario.quota_bytes;
-    if (quota > 0 && (kept[copy.id.owner] += copy.layout().footprint()) > quota) {
+    Object& object = catalog_.at(copy.id);
+    if (quota > 0 && (kept[copy.id.owner] += run_.scenario.room(object.ref)) > quota) {
       run_.violate("9d quota", "n{} keeps too much of {}", node, short_name(copy.id.owner));
     }
-    Presence& presence = catalog_.presence(catalog_.at(copy.id), node);
+    Presence& presence = catalog_.presence(object, node);
     presence.primary_until = kNever;
     presence.is_primary = true;
     presence.was_demoted = false;
@@ -79,8 +80,9 @@ bool Primaries::is_over_quota(const Call& call, OwnerId owner, NodeId node,
                               std::uint64_t more) const {
   for (const Presence* presence : catalog_.presences_on(node)) {
     const Object& object = presence->object;
-    const bool counts = presence->primary_until >= call.start || !is_live(object);
-    if (object.ref.id.owner == owner && counts) more += Layout(object.ref.size).footprint();
+    const bool was_missed = presence->primary_until == Time{} && !is_live(object);
+    const bool counts = presence->primary_until >= call.start || was_missed;
+    if (object.ref.id.owner == owner && counts) more += run_.scenario.room(object.ref);
   }
   return run_.scenario.quota_bytes > 0 && more > run_.scenario.quota_bytes;
 }
