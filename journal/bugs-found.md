@@ -228,3 +228,15 @@ pages are not inherited, so the child can be given those addresses for something
 ## A fast link with 2 ms of delay ran at a third of its rate
 Found by `plasmid bench links --cases far`. Windows were sized for the nearest peer ever heard from, and a seeder's `More` was stop
 and wait. Each peer now has its own distance, and a lone reader's showings double: see [long links](long-links.md).
+## Small files escaped the quota
+Found by reading. A file takes at least its share of the store, but counted in `--quota` only by its size: eight files of five
+bytes counted as 512 bytes and took 8 MiB, so one owner could fill any store. `top` and the errors that say who holds the
+memory missed it too. The simulator added up the same wrong figure. A file now counts as its room.
+
+## A deeply nested report crashed the node that surveyed it
+Found by reading, and shown by a test. It takes a peer with the secret. The parser does not recurse, but copying its result
+does, and 90,000 levels fit in a report. Levels that no report has are now left out.
+
+## A name that was no node's waited for a survey
+Found by reading. Up to 1,024 requests each kept their name meanwhile, which a worker could make as long as any message, outside
+its backlog. Such a name is now refused at once.

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+import plasmid
 from plasmid.commands.top_screen import View, draw
 from support import KIB, MIB, frozen, run, wait_until, wait_until_queued
 from watching import eventually, http_address
@@ -119,6 +120,12 @@ def test_rates_follow_the_traffic(here, there):
         return [node["stats"].get("received_bytes_per_second", 0) for node in nodes]
 
     wait_until(lambda: (seen := rates())[0] > 0 and seen[1:] == [0, 0], "one node receives")
+
+
+def test_a_name_that_is_no_nodes_is_refused_without_waiting_for_a_survey(cluster, here):
+    """If it waited, so would a copy of the name, however long."""
+    with frozen(cluster.nodes[1]), pytest.raises(plasmid.InvalidArgument, match="not among"):
+        here.overview("x" * MIB, timeout=2.5)
 
 
 def test_top_prints_once_from_up_a_socket_or_http(command, start_cluster):

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "node/status/page.h"
 
 namespace plasmid::status {
@@ -14,13 +16,11 @@ constexpr std::string_view kJson = "application/json";
 constexpr std::string_view kMetrics = "text/plain; version=0.0.4; charset=utf-8";
 constexpr std::string_view kOfNode = "/cluster/";
 constexpr std::string_view kBusy = "too many are asking at once";
+constexpr std::string_view kNoSuchNode = "that node is not among the names in --peers";
 
 Result<std::string_view> part_of(const Overview* overview, std::string_view node) {
   if (overview == nullptr) return fail(ErrorCode::kTimeout, std::string(kBusy));
-  if (node.empty()) return overview->cluster;
-  const auto found = overview->nodes.find(node);
-  if (found != overview->nodes.end()) return found->second;
-  return fail(ErrorCode::kInvalidArgument, "that node is not among the names in --peers");
+  return node.empty() ? overview->cluster : overview->nodes.find(node)->second;
 }
 
 HttpReply refusal(unsigned status, std::string_view why) {
@@ -60,7 +60,13 @@ void Desk::on_visitor(int socket) {
   answer_visitor(socket, as_json(take_snapshot(core_), self_, os::now()));
 }
 
+// Asked before the wait for a survey, during which the name is kept. It may be of any length.
+bool Desk::can_show(std::string_view node) const {
+  return node.empty() || std::ranges::find(members_, node, &Member::name) != members_.end();
+}
+
 void Desk::ask(std::string_view node, std::function<void(Result<std::string_view>)> reply) {
+  if (!can_show(node)) return reply(fail(ErrorCode::kInvalidArgument, std::string(kNoSuchNode)));
   overview_.get([name = std::string(node), reply = std::move(reply)](const auto& overview) {
     reply(part_of(overview.get(), name));
   });
@@ -91,10 +97,10 @@ void Desk::route(std::string_view path, const HttpServer::Respond& respond) {
 }
 
 void Desk::route_to_overview(std::string_view node, const HttpServer::Respond& respond) {
+  if (!can_show(node)) return respond(refusal(404, kNoSuchNode));
   overview_.get([name = std::string(node), respond](const auto& overview) {
     const Result<std::string_view> part = part_of(overview.get(), name);
-    respond(part ? HttpReply{200, kJson, *part, overview}
-                 : refusal(overview ? 404 : 503, part.error().message));
+    respond(part ? HttpReply{200, kJson, *part, overview} : refusal(503, part.error().message));
   });
 }
 

@@ -36,6 +36,7 @@ class Desk {
     bool is_draining;
   };
 
+  bool can_show(std::string_view node) const;
   void make_reports();
   void make_overview();
   void route(std::string_view path, const HttpServer::Respond& respond);

@@ -54,6 +54,13 @@ json largest(std::vector<json> items, Measure measure) {
   return items;
 }
 
+// Copying or printing a value takes stack for each level, so levels that no report has are left
+// out.
+json parse_report(const std::string& text) {
+  constexpr int kDeepest = 8;
+  return json::parse(text, [](int depth, json::parse_event_t, json&) { return depth <= kDeepest; });
+}
+
 // One node, or the sum of several.
 struct Scope {
   json stats = json::object();
@@ -104,7 +111,7 @@ class Builder {
     Node& node = nodes_.emplace_back(Node{member.name});
     if (!answer.failure.empty()) return node.worsen("down", answer.failure);
     try {
-      read(json::parse(answer.report), node);
+      read(parse_report(answer.report), node);
     } catch (const json::exception&) {
       node = {member.name, "down", "its report cannot be read"};
     }

@@ -48,5 +48,14 @@ TEST_F(OverviewTest, AReportThatIsCutShortOrLacksAnyPartSpoilsOnlyItsOwnNode) {
   }
 }
 
+TEST_F(OverviewTest, AReportThatIsNestedDeeperThanAnyStackSpoilsOnlyItsOwnNode) {
+  constexpr std::size_t kDepth = 90'000;  // About the longest report that a survey takes.
+  std::string spoiled = report().report;
+  const std::string_view list = R"("workers":[)";
+  spoiled.insert(spoiled.find(list) + list.size(),
+                 std::string(kDepth, '[') + std::string(kDepth, ']') + ",");
+  EXPECT_EQ(verdict_on({spoiled})["state"], "down");
+}
+
 }  // namespace
 }  // namespace plasmid::status
