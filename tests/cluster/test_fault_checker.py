@@ -88,6 +88,25 @@ def a_view_that_changes_after_a_free(record, crc):
     record.add("views", worker=str(READER), at=4, sums={"a": crc})
 
 
+@story(Promise.VIEWS, True, False, scarce=True)
+def a_view_that_changes_with_the_spill_file(record, in_memory):
+    record.flip(READER, 3, in_memory=in_memory)
+    record.add("views", worker=str(READER), at=4, sums={"a": CRC + 1})
+
+
+@story(Promise.OWNER_DEADLINE, 11.9, 12.1, scarce=True)
+def a_late_report_to_a_stream_larger_than_the_store(record, end):
+    record.fault("freeze node", OWNER, 10, 20)
+    record.get(9, end, "OwnerDied", stepwise=True)
+
+
+@story(Promise.JUSTIFIED, HOME, OTHER, scarce=True)
+def an_adoption_that_fails_for_damage_to_another_copy(record, damaged):
+    record.flip(damaged, 3)
+    facts = {"to": [READER], "sums": [CRC], "sizes": [9], "source": "a"}
+    record.call(READER, "adopt", "c", 4, 4.1, ["ObjectCorrupt"], **facts)
+
+
 @story(Promise.JUSTIFIED, OWNER, OTHER)
 def an_error_for_a_bystanders_fault(record, victim):
     record.fault("freeze node", victim, 10, 20)

@@ -45,7 +45,7 @@ class Causes:
             return self._met(call, self._outages.of_owner(call.host, thing.owner))
         damaged = {flip.host for flip in self._history.damage_to(thing, call.end)}
         if error == "ObjectCorrupt" and damaged:
-            return call.saves or self._may_be_lost(call, thing, damaged)
+            return call.verb == "scatter" or self._may_be_lost(call, thing, damaged)
         if error == "ObjectLost" and call.verb in ("get", "adopt"):
             # Damage alone is to be called by its name.
             is_out = any(self._is_gone(call, host, thing.put.start) for host in self._plan.hosts)

@@ -83,11 +83,11 @@ class _Checker:
             self._verdict.exercised[Promise.DRAINING] += draining
 
     def _check_deadlines(self, call: Call) -> None:
-        if call.stepwise and (call.results or call.worker.killed <= call.end):
-            return  # A step that took too long has raised Timeout.
-        took = self._deadlines.running_time(call)
-        self._verdict.note_wait(Promise.ENDS, took)
-        self._judge(Promise.ENDS, took <= LONGEST_CALL * self._timeout, call, "it hung")
+        # A step that took too long has raised Timeout.
+        if not (call.stepwise and (call.results or call.worker.killed <= call.end)):
+            took = self._deadlines.running_time(call)
+            self._verdict.note_wait(Promise.ENDS, took)
+            self._judge(Promise.ENDS, took <= LONGEST_CALL * self._timeout, call, "it hung")
         for waited, promise in self._deadlines.waits(call):
             if waited > self._timeout or (waited > 0 and call.said):
                 self._verdict.note_wait(promise, waited)
@@ -218,7 +218,8 @@ class _Checker:
                 at_risk = thing.ended_by < at or orphaned(at, at) or ended(at, at)
                 self._verdict.exercised[Promise.VIEWS] += bool(at_risk)
                 flips = self._history.damage_to(thing, at)
-                if checksum != thing.checksum and all(f.host != reader.host for f in flips):
+                was_hit = any(flip.host == reader.host and flip.in_memory for flip in flips)
+                if checksum != thing.checksum and not was_hit:
                     complaint = f"worker {reader.name}'s view of {name} changed"
                     self._verdict.violations.append((Promise.VIEWS, complaint))
 
