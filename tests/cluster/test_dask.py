@@ -54,6 +54,10 @@ def mapped_results() -> int:
         return sum(" rw-p " in line and " /dev/shm/" in line for line in maps)
 
 
+def stored_results(dask_worker) -> int:
+    return len(dask_worker.data.stored)
+
+
 def array_program() -> da.Array:
     x = da.random.default_rng(1).integers(100, size=(2000, 2000), chunks=500)
     return ((x + x.T).rechunk((250, 2000), method="tasks").cumsum(axis=0) - x[::-1]).sum(axis=1)
@@ -213,7 +217,7 @@ def test_tasks_that_queue_for_a_lost_input_still_run(start_dask, has_replica):
     queued = [on_w0(total, data) for _ in range(3)]
     wait_until(lambda: bed.count("ready") == 3, "the others queue")
     bed.nodes[0].kill()
-    wait_until(lambda: "without the store" in str(bed.client.get_worker_logs()), "w0 has noticed")
+    wait_until(lambda: not bed.client.run(stored_results)[bed.addresses["w0"]], "w0 has lost it")
     gate.set()
     assert bed.client.gather(queued) == [total(block(1))] * 3 and all(bed.client.gather(busy))
 

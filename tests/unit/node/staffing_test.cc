@@ -48,6 +48,13 @@ TEST(Staffing, ThereAreNoMoreThreadsThanLinksOrCores) {
   EXPECT_EQ(std::ranges::max(staff(9, 8, 2)), 2);
 }
 
+TEST(Staffing, NobodyIsHiredWhileAnotherHasTime) {
+  Staffing staffing(4);
+  for (int review = 0; review < 20; ++review) {
+    EXPECT_EQ(staffing.review({std::vector{1.0, 0.1}, 8, 1}, {}), 2);
+  }
+}
+
 TEST(Staffing, AThreadLeavesWhenTheRestCanEasilyDoItsWork) {
   EXPECT_EQ(Staffing(4).review({std::vector{0.5, 0.4}, 8, 1}, {}), 2);
   EXPECT_EQ(Staffing(4).review({std::vector{0.3, 0.3}, 8, 1}, {}), 1);
