@@ -8,6 +8,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [baseline](baseline.md) | the commit that speed is measured against, and the figures since |
 | [swarm-cost](swarm-cost.md) | packets and wakings in a broadcast |
 | [rings](rings.md) | the shape of a broadcast, and its race against trees |
+| [small-objects](small-objects.md) | tables, popular objects, express grants, and what did not speed up `crumbs` |
 | [send-thread](send-thread.md) | a second thread, built and removed |
 | [io-threads](io-threads.md) | threads that own links, and when they are worth it |
 | [io-uring](io-uring.md), [congestion-control](congestion-control.md), [huge-pages](huge-pages.md) | three races in the byte path |

@@ -240,3 +240,8 @@ does, and 90,000 levels fit in a report. Levels that no report has are now left 
 ## A name that was no node's waited for a survey
 Found by reading. Up to 1,024 requests each kept their name meanwhile, which a worker could make as long as any message, outside
 its backlog. Such a name is now refused at once.
+## Millions of objects
+- **An owner's end stopped its holders for 12 s**, longer than the timeout, with 2.7 million copies each. They were freed in
+  one go and in hash order. Found by `plasmid bench objects --cases tables`. They now go in order and in steps.
+- **One sender to 300 receivers ran at a fraction of its speed** under a small budget, because the receivers rested before
+  they acknowledged. Found by `plasmid bench incast`. See [small-objects](small-objects.md).

@@ -15,7 +15,7 @@ from plasmid.bench.holder import start_holders
 from plasmid.bench.network import Loopback
 from plasmid.bench.noise import Noise
 from plasmid.bench.report import BenchError, print_figures, progress
-from plasmid.bench.workers import ask_each
+from plasmid.bench.workers import ask_all, ask_each
 
 _CALL = 4000
 _SIZES = (1000, 4000)
@@ -167,7 +167,7 @@ def _idle(network: Loopback, options: Namespace) -> dict[str, float]:
     nodes, seconds = options.nodes or 600, 60 * options.scale
     with Cluster(network, [store_for(0)] * nodes, options.node_options) as cluster:
         workers = start_holders(cluster)
-        items = [worker.ask("spread", [_SIZES[0]] * nodes, cluster.names) for worker in workers]
+        items = ask_all(workers, "spread", [_SIZES[0]] * nodes, cluster.names)
         ask_each(dict(zip(workers, items[1:] + items[:1], strict=True)), "fetch")
         time.sleep(min(seconds, 5))  # For the reports of those copies.
         pids = [*cluster.pids, *(worker.pid for worker in workers)]

@@ -11,7 +11,7 @@ import plasmid
 from plasmid.bench.cluster import Cluster
 from plasmid.bench.workers import answers, ask_each
 
-OBJECTS = 20_000  # For each reader. Then it stops.
+OBJECTS = 20_000  # For each reader at a time.
 SIZE = 1000
 
 _PAUSE_SECONDS = 0.002
@@ -21,17 +21,24 @@ class _Role:
     def __init__(self, store: plasmid.Store, *, stop: Event) -> None:
         self._store = store
         self._stop = stop
+        self._holders: Sequence[str] = []
+        self._refs: list[plasmid.Ref] = []
         self._unread: list[plasmid.Ref] = []
 
     def prepare(self, holders: Sequence[str]) -> None:
         """Places objects on other nodes, which also opens the connections."""
         nodes = [holders[i % len(holders)] for i in range(OBJECTS)]
-        self._unread = self._store.scatter([bytes(SIZE)] * OBJECTS, nodes)
+        self._holders = holders
+        self._refs = self._store.scatter([bytes(SIZE)] * OBJECTS, nodes)
+        self._unread = list(self._refs)
 
     def read(self) -> list[float]:
         """The seconds that each get took."""
         waits = []
-        while self._unread and not (waits and self._stop.is_set()):
+        while not (waits and self._stop.is_set()):
+            if not self._unread:
+                self._store.free(self._refs)
+                self.prepare(self._holders)
             start = time.monotonic()
             self._store.get(self._unread.pop())
             waits.append(time.monotonic() - start)
