@@ -22,6 +22,7 @@ class Owner {
   void take_step() {
     const std::size_t choice = input_.below(8);
     if (choice < 2) {
+      pass({});  // As a session does after each read, so no older restart counts against this home.
       const auto home = forge_.make<Address>();
       directory_.issue(refs_.emplace_back(Ref{.home = home}));
       holders_[refs_.back().id.number] = {home};
@@ -46,11 +47,11 @@ class Owner {
       holders_.erase(ref.id.number);
       directory_.abandon(std::span(&ref.id.number, 1), now_);
     }
+    check_answers();  // One from a holder that it had stopped calling gives it work again.
     for (int i = 0; i < kMostWindingDown && directory_.deadline() != kNever; ++i) {
-      check_answers();
       pass(kTimeout / 2);
+      check_answers();
     }
-    check_answers();
     check(directory_.deadline() == kNever, "it rests once all is freed and answered");
     check(unanswered_frees_ == 0, "each free is answered once");
   }
@@ -81,6 +82,9 @@ class Owner {
       }
     } else if (const auto restarted = message.as<wire::Restarted>()) {
       for (const auto& [number, holders] : holders_) unsure_.emplace(number, restarted->route.node);
+    } else if (const auto placed = message.as<wire::Placed>()) {
+      const auto lacks_copy = [](const auto& item) { return item.failure.cause == Cause::kNoCopy; };
+      if (std::ranges::any_of(placed->items, lacks_copy)) unsure_.merge(promotions_[placed->tag]);
     } else if (const auto leaving = message.as<wire::Leaving>()) {
       for (const std::uint64_t number : leaving->items) {
         if (holders_.contains(number)) holders_[number].insert(leaving->route.node);
@@ -132,9 +136,10 @@ class Owner {
   void check_answer(const wire::In<wire::Place>& place) {
     for (const Ref& ref : place.items) {
       check(holders_.contains(ref.id.number), "only live objects are copied");
-      // A promotion can be refused for want of the copy.
       const bool is_new = holders_[ref.id.number].insert(place.to).second;
-      if (is_new || place.keep == wire::Keep::kPromoted) unsure_.emplace(ref.id.number, place.to);
+      if (is_new) unsure_.emplace(ref.id.number, place.to);
+      if (place.keep == wire::Keep::kPromoted)
+        promotions_[place.tag].emplace(ref.id.number, place.to);
     }
   }
 
@@ -152,7 +157,9 @@ class Owner {
     }
   }
 
-  std::set<std::pair<std::uint64_t, Address>> unsure_;  // Holders that may have no copy.
+  using Locations = std::set<std::pair<std::uint64_t, Address>>;
+  Locations unsure_;                           // Holders that may have no copy.
+  std::map<wire::Tag, Locations> promotions_;  // Which can be refused for want of one.
   Input& input_;
   std::vector<Ref> refs_;
   Forge forge_;
