@@ -279,9 +279,10 @@ def test_reused_descriptors_and_places_never_show_an_earlier_object(cluster):
 def test_a_get_sent_during_its_nodes_freeze_is_not_judged_by_the_time_before(
     start_cluster, background, scratch, monkeypatch
 ):
+    cluster = start_cluster(2, timeout=TIMEOUT)
     monkeypatch.setenv("LD_PRELOAD", str(build_preload("freeze_before_read.cc", scratch)))
     monkeypatch.setenv("FREEZE_WHEN_EXISTS", str(trigger := scratch / "freeze"))
-    cluster = start_cluster(2, timeout=TIMEOUT)
+    cluster.nodes[0].restart()  # Only it may take the trigger.
     reader, node = cluster.connect(0), cluster.nodes[0]
     ref = cluster.connect(1).put(b"cached under a fresh lease")
     held = reader.get(ref)
