@@ -245,3 +245,6 @@ its backlog. Such a name is now refused at once.
   one go and in hash order. Found by `plasmid bench objects --cases tables`. They now go in order and in steps.
 - **One sender to 300 receivers ran at a fraction of its speed** under a small budget, because the receivers rested before
   they acknowledged. Found by `plasmid bench incast`. See [small-objects](small-objects.md).
+## An owner went on probing for copies of objects that it had freed
+The directory fuzzer found an owner that never came to rest. Destinations are probed until their placement is answered, and a
+placement outlived its objects. It is now cancelled at the next beat.

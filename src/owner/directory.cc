@@ -224,6 +224,7 @@ void Directory::on_time(Time now) {
 }
 
 void Directory::beat() {
+  repairs_.cancel_placements_of_freed();
   if (records_.empty()) holders_.stop_watching();
   holders_.beat(replicated_ > 0);
   // Were this owner's node frozen, their answers might be read long after they gave up on it.

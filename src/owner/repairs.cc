@@ -86,6 +86,17 @@ void Repairs::cancel_placements_with_news() {
   });
 }
 
+void Repairs::cancel_placements_of_freed() {
+  const auto is_live = [this](std::uint64_t number) { return tasks_.contains(number); };
+  std::erase_if(placements_, [&](const auto& entry) {
+    const auto& [tag, placement] = entry;
+    if (std::ranges::any_of(placement.numbers, is_live)) return false;
+    wire::append(outbox_, wire::Cancel{tag});
+    placing_ -= placement.numbers.size();
+    return true;
+  });
+}
+
 void Repairs::retry_stuck() {
   for (const auto& [number, why] : std::exchange(stuck_, {})) look_at(number, records_.at(number));
 }

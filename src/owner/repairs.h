@@ -35,6 +35,7 @@ class Repairs {
   // every object memory.
   void sweep();
   void retry_stuck();
+  void cancel_placements_of_freed();
 
   void flush();
   bool has_work() const { return !queue_.empty() && placing_ < kMostPlacing; }
