@@ -17,6 +17,7 @@ Stream::Stream(Worker& worker, wire::Tag tag, std::span<const Ref> refs)
 
 void Stream::start() {
   for (const Ref& ref : refs_) vigil_.add_object(ref);
+  worker_.tools().ticking.push_back(*this);
   note_change();
 }
 
@@ -47,7 +48,7 @@ void Stream::flush() {
     if (!try_take()) fail_next(Cause::kNoRoom);
   } else {
     transfer_.admission.submit(*this, Admission::Rank::kWorker);
-    look_out();
+    if (ListHook<Claim>::is_linked()) look_out();
   }
 }
 
@@ -60,8 +61,9 @@ Read& Stream::read_at(std::size_t offset) {
   return *upcoming_[offset];
 }
 
+// While the worker waits, so that the failures ahead are not found one after another.
 void Stream::look_out() {
-  if (!ListHook<Claim>::is_linked()) return;
+  if (!is_asked_) return;
   const std::size_t count = std::min(refs_.size() - begun_, kMostLookedOutFor);
   for (std::size_t offset = 0; offset < count; ++offset) read_at(offset).look_out(*this);
 }

@@ -13,7 +13,7 @@
 
 namespace plasmid {
 
-class Stream final : public Request, public Claim, public Deferred, private Reader {
+class Stream final : public Request, public Claim, public Deferred, public Ticking, private Reader {
  public:
   Stream(Worker& worker, wire::Tag tag, std::span<const Ref> refs);
 
@@ -26,6 +26,7 @@ class Stream final : public Request, public Claim, public Deferred, private Read
   bool on_next();
   // Answers, and reads on.
   void flush() override;
+  void tick() override { look_out(); }
 
  private:
   Transfer& transfer() override { return transfer_; }

@@ -1,19 +1,19 @@
 #include "transfer/silence.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace plasmid {
 
 void Silence::tick() {
   ++proof_age_;
   ++length_;
-  if (first_answer_within_ > 0U) --*first_answer_within_;
+  if (grace_ > 0) --grace_;
 }
 
 void Silence::restart() {
-  proof_age_ = length_ = 0;
-  first_answer_within_.reset();
-  queued_since_ = kNever;
+  proof_age_ = length_ = grace_ = 0;
+  queued_since_ = connected_at_ = kNever;
 }
 
 bool Silence::is_time_to_ask(Ticks interval) const {
@@ -24,7 +24,8 @@ bool Silence::is_time_to_ask(Ticks interval) const {
 void Silence::on_answered(std::uint64_t question) {
   const auto answered = std::ranges::find(open_, question, &Question::number);
   if (answered == open_.end()) return;
-  first_answer_within_.reset();
+  // The others may be as far behind this one as it was behind the handshake.
+  if (connected_at_ != kNever) grace_ = context_.ticks_since(std::exchange(connected_at_, kNever));
   on_proof(answered->sent);
   open_.erase(open_.begin(), answered + 1);
   if (open_.empty()) queued_since_ = kNever;
@@ -37,16 +38,16 @@ void Silence::on_reset() {
 }
 
 void Silence::on_connected(Ticks age) {
-  if (!open_.empty()) first_answer_within_ = age + kBriefly;
   length_ = std::min(length_, age);
+  if (open_.empty()) return;
+  connected_at_ = context_.now;
+  grace_ = age + kBriefly;
 }
 
 // A new connection earns the owner no more than the time for its first answers.
 void Silence::allow_for(const Silence& link) {
-  if (link.first_answer_within_) {
-    if (link.first_answer_within_ > 0U) length_ = std::min(length_, kSilentAfter - kBriefly);
-    return;
-  }
+  if (link.grace_ > 0) length_ = std::min(length_, kSilentAfter - kBriefly);
+  if (link.connected_at_ != kNever) return;
   length_ =
       std::min(length_, std::max(proof_age_ - std::min(proof_age_, link.lag()), link.length_));
 }

@@ -10,7 +10,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <vector>
 
 #include "transfer/context.h"
@@ -58,8 +57,8 @@ class Silence {
   const Context& context_;
   Ticks proof_age_ = 0;
   Ticks length_ = 0;
-  // Since a connection was made that has brought no answer yet, the ticks for which one may take.
-  std::optional<Ticks> first_answer_within_;
+  Time connected_at_ = kNever;  // Until that connection has brought an answer.
+  Ticks grace_ = 0;             // What is left of the time for its first answers.
   std::vector<Question> open_;
   Time queued_since_ = kNever;  // When an answer first came that left a question open.
 };
