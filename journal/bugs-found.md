@@ -248,3 +248,15 @@ its backlog. Such a name is now refused at once.
 ## An owner went on probing for copies of objects that it had freed
 The directory fuzzer found an owner that never came to rest. Destinations are probed until their placement is answered, and a
 placement outlived its objects. It is now cancelled at the next beat.
+## Errors were late after old answers, after a wait for room, and for each dead node of a scatter
+Found by the fault test, once it was held to the timeout itself. See [proof of life](proof-of-life.md).
+
+## `ObjectLost` with 900 living holders
+Found by the simulator at 1,000 nodes. A reader on a slow link asked them all, came to suspect them all, and counted each as a setback;
+a hundred end a fetch. Only the loss of the last whole source counts now.
+
+## An owner's guess at a holder made `ObjectLost` late
+Found by the simulator. A repair's next candidate was named to readers, though it had no copy, and was given time to answer.
+
+## A stream waited one `--full-timeout` for each object that did not fit
+Found by the simulator. It now waits again only if something has been released since.
