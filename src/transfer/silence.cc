@@ -24,8 +24,9 @@ bool Silence::is_time_to_ask(Ticks interval) const {
 void Silence::on_answered(std::uint64_t question) {
   const auto answered = std::ranges::find(open_, question, &Question::number);
   if (answered == open_.end()) return;
-  // The others may be as far behind this one as it was behind the handshake.
-  if (connected_at_ != kNever) grace_ = context_.ticks_since(std::exchange(connected_at_, kNever));
+  // The others may be twice as far behind this one as it was behind the handshake.
+  if (connected_at_ != kNever)
+    grace_ = 2 * context_.ticks_since(std::exchange(connected_at_, kNever));
   on_proof(answered->sent);
   open_.erase(open_.begin(), answered + 1);
   if (open_.empty()) queued_since_ = kNever;

@@ -158,12 +158,13 @@ std::vector<PeerId> Transfer::tick() {
 }
 
 // Only a reset gets back the credit and the pins that a silent peer holds. If others may be waiting
-// for that credit, it comes early.
+// for that credit, it comes early, but not on a link known to be slow, where a handshake might
+// never end.
 bool Transfer::needs_reset(PeerId peer) const {
   const auto is_short = [this](Direction direction) {
     return budget.used(direction) + Budget::kSmallest / 2 > budget.half();
   };
-  if (peers.is_suspect(peer) && peers.holds_credit(peer)) {
+  if (peers.is_suspect(peer) && peers.holds_credit(peer) && peers.lag(peer) == 0) {
     if (is_short(Direction::kSending) || is_short(Direction::kReceiving)) return true;
   }
   return peers.is_given_up(peer) && peers.silence(peer) % kSilentAfter == 0;
