@@ -260,3 +260,7 @@ Found by the simulator. A repair's next candidate was named to readers, though i
 
 ## A stream waited one `--full-timeout` for each object that did not fit
 Found by the simulator. It now waits again only if something has been released since.
+
+## A fetch was no longer told of holders that might have a copy
+Counting the holders that an answer leaves out had also dropped those that the owner is unsure of, such as the destination of a
+copy under way. The directory fuzzer found it once the bug above no longer hid it. A fetch is told of them again.

@@ -128,8 +128,8 @@ void Directory::on_locate(const wire::Locate& locate) {
       const Location& location = record->locations[(first + i) % count];
       const bool kept = location.role() == Role::kKept;
       if (for_fetch && kept) holders_.check(location.holder());
-      if (!location.has_copy()) continue;
-      if (!for_fetch && !kept && holders_.is_down(location.holder())) continue;
+      const bool credible = kept || (location.has_copy() && !holders_.is_down(location.holder()));
+      if (!for_fetch && !credible) continue;
       if (chosen.size() == wanted) {
         ++answer.unnamed;
       } else {
