@@ -37,9 +37,12 @@ class Client:
         homes = [self.host] * len(buffers)
         return self._save("put", buffers, homes, lambda: self._store.put_many(buffers))
 
-    def create(self, buffer: memoryview) -> list[Item]:
+    def put_one(self, buffer: memoryview) -> list[Item]:
+        return self._save("put", [buffer], [self.host], lambda: [self._store.put(buffer)])
+
+    def create(self, buffer: memoryview, kind: str) -> list[Item]:
         def write_in_place() -> list[plasmid.Ref]:
-            with self._store.create(len(buffer)) as draft:
+            with self._store.create(len(buffer), kind=kind) as draft:
                 draft.buffer[:] = buffer
             return [draft.ref]
 

@@ -58,6 +58,8 @@ def run_host(plan: Plan, rank: int, records: Path, node_options: Sequence[str]) 
     with launch.scratch_directory() as scratch, contextlib.ExitStack() as cleanup:
         options = [f"--timeout={plan.timeout * 1000:.0f}ms", f"--exit-with={os.getpid()}"]
         options += [f"--store={plan.store_bytes}", f"--inflight={INFLIGHT_BYTES}", *node_options]
+        if rank % 3 == 0:  # Links this slow would never make a node add threads.
+            options.insert(0, "--threads=3")
         if plan.scarce:  # In memory, since the stalls of a shared disk could not be measured.
             spill_dir = cleanup.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
             options += [f"--spill-dir={spill_dir}", f"--quota={QUOTA_BYTES}"]

@@ -24,12 +24,14 @@ NOISE_BYTES = 16 << 20
 
 _ARGUMENT_BYTES = (1_000, 200_000)
 _LARGE_BYTES = (300_000, 1_000_000)
+_SMALL_BYTES = (100, 64 << 10)
 _BATCH = 16
+_RUN = 32  # Twice what it takes for puts to be sealed without a message.
 _REST_SECONDS = 0.25  # The mean, between two calls of a thread.
 _LIFE_TIMEOUTS = (0.5, 4)  # Of an object, before its owner frees it.
 _RESULT_LIFE_TIMEOUTS = (4, 10)
 _REMEMBERED = 64
-_KINDS_OF_MAIL = ("arguments", "index", "push", "later", "results")
+_KINDS_OF_MAIL = ("arguments", "index", "push", "later", "results", "at once")
 
 Batch = list[Item]
 
@@ -69,6 +71,8 @@ class Traffic:
             self._save_results,
             self._read_results,
             self._watch_copies,
+            self._put_run,
+            self._read_at_once,
         ]
 
         def repeat(step: Callable[[], None]) -> None:
@@ -132,12 +136,27 @@ class Traffic:
     def _broadcast(self) -> None:
         buffer = self._buffer(INDEX_BYTES)
         if self._random.random() < 0.5:
-            items = self._client.create(buffer)
+            items = self._client.create(buffer, self._random.choice(["bytes", "file"]))
         else:  # So that the source and the owner can fail apart.
             items = self._client.scatter([buffer], [self._random.choice(self._plan.hosts)])
         if self._own(items):
             for host in self._plan.hosts:
                 self._send("index", items, host)
+
+    def _put_run(self) -> None:
+        """Small puts in quick succession. Every host reads the last few as soon as they return."""
+        for _ in range(len(self._plan.hosts)):
+            self._rest()
+        puts = (self._client.put_one(self._buffer(_SMALL_BYTES)) for _ in range(_RUN))
+        if items := self._own([item for put in itertools.takewhile(bool, puts) for item in put]):
+            last = items[-self._random.choice([1, 4]) :]
+            for host in self._plan.hosts:
+                self._send("at once", last, host)
+            self._offer(items)
+            self._client.stats()
+
+    def _read_at_once(self) -> None:
+        self._get(self._next("at once"))
 
     def _save_results(self) -> None:
         """Objects that live long enough to be spilled, damaged, drained and repaired."""
