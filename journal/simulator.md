@@ -67,3 +67,17 @@ At 9828ce7, with the check of equal shares made strict again, the run stopped at
 | 28050, 58307 | `copies=2` fails because the scatter's node was killed earlier; the check may be at fault |
 | 75834 | a false `OwnerDied`, with the owner's link slowed to 290 kB/s after three cuts |
 | 79043 | `copies=2` succeeds on an old `Stored`, after a pause so long that the replica was dropped as an orphan |
+
+## After silence was dated by the question
+79043 was fixed, and 28050 and 58307 were the check's fault. The checks then lost most of their excuses
+([proof of life](proof-of-life.md)). Under the stricter checks, 100,000 seeds had **11 failures** in 364 s, over 445 million events.
+None is of bytes, views, copies, the budget, leases or leftovers. **These are open**, and the list above is out of date.
+
+| Seeds | What happens |
+|---|---|
+| 2999, 67999, 73999 | a false `OwnerDied` at 1,000 nodes. In the first, all of them turn to an owner on a link of 190 kB/s |
+| 9786 | a false `OwnerDied` with 40 nodes, an owner on 107 kB/s, and a cut of 0.46 timeouts |
+| 32174, 69385, 75098, 79598, 99429 | a late error from a `get`; not traced |
+| 27770, 53552 | shares are over 2 MB apart after 8.5 MB |
+
+The earlier run had no failure at 1,000 nodes. Questions now overlap, which loads a swamped owner more; that may be why.
