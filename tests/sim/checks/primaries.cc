@@ -41,6 +41,10 @@ void Primaries::take(NodeId node, const Store& store, bool is_draining) {
     presence.is_primary = true;
     presence.was_demoted = false;
   });
+  for (const auto& [owner, bytes] : kept) {
+    if (store.primary_bytes_of(owner) == bytes) continue;
+    run_.violate("9d quota", "n{} miscounts what it keeps of {}", node, short_name(owner));
+  }
   for (Presence* presence : catalog_.presences_on(node)) {
     if (presence->primary_until != kNever) continue;
     const Copy* copy = store.find(presence->object.ref.id);
