@@ -264,3 +264,11 @@ Found by the simulator. It now waits again only if something has been released s
 ## A fetch was no longer told of holders that might have a copy
 Counting the holders that an answer leaves out had also dropped those that the owner is unsure of, such as the destination of a
 copy under way. The directory fuzzer found it once the bug above no longer hid it. A fetch is told of them again.
+
+## A frozen owner behind a busy link was reported at 1.01 timeouts
+`test_a_failure_costs_its_readers_one_timeout_and_others_nothing` found it. An owner's silence was excused by all of its link's lag,
+though the deadline already has two ticks to spare. Only the lag beyond those is excused now.
+
+## `kill -9` of `plasmid run` could leave the command's children
+`test_nothing_is_left_after_kill_9` failed once; the cause is from reading. The guard is signalled when the runner's first thread
+dies. If it looked before the second had, it passed the signal on, and then took the command's death for an ordinary end.

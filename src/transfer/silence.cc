@@ -49,8 +49,9 @@ void Silence::on_connected(Ticks age) {
 void Silence::allow_for(const Silence& link) {
   if (link.grace_ > 0) length_ = std::min(length_, kSilentAfter - kBriefly);
   if (link.connected_at_ != kNever) return;
-  length_ =
-      std::min(length_, std::max(proof_age_ - std::min(proof_age_, link.lag()), link.length_));
+  // An owner that is away for half a timeout is heard with this much to spare.
+  const Ticks lag = link.lag() - std::min(link.lag(), kBriefly);
+  length_ = std::min(length_, std::max(proof_age_ - std::min(proof_age_, lag), link.length_));
 }
 
 void Silence::on_proof(Time asked) {

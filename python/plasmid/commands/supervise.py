@@ -84,7 +84,8 @@ def _wait(
 ) -> int:
     while True:
         info = signal.sigwaitinfo(WATCHED)
-        if parent is not None and os.getppid() != parent:
+        # That signal comes as soon as one thread has died, while the parent is still the same.
+        if parent is not None and (info.si_signo == ORPHANED or os.getppid() != parent):
             _kill_descendants()
             return -signal.SIGKILL
         if info.si_signo != signal.SIGCHLD:
