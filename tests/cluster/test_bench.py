@@ -207,7 +207,8 @@ def test_incast_moves_everything_in_both_directions_within_the_budget(bench):
 
 
 def test_a_longer_queue_costs_no_more_instructions_for_each_chunk(bench):
-    assert bench("queue --cases work --short 200 --long 4000")["work"]["ratio"] < 1.2
+    # Each destination is offered 64 before the count begins, so a much shorter queue does less.
+    assert bench("queue --cases work --short 1000 --long 20000")["work"]["ratio"] < 1.2
 
 
 @needs_root
