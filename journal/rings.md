@@ -76,3 +76,11 @@ Over the wire limit; three runs each, alternately, on an idle 32-core machine. T
   the rings differ, so a node has up to 24 neighbours for its 12 pieces, which is the uneven graph again.
 - The rival's first run took 2.35, and 11 with late arrivals. Both were our bugs: it took the reset that follows two nodes dialling
   each other at once for a death, and took a newcomer's first list of blocks for a growing backlog.
+
+## Left
+- `swarm` is bound by the machine's cores: some 165 CPU seconds in 6 s. No block lands for the first half second, while the scatters
+  open their connections.
+- The source sends only as fast as its eight watchers ask, so all nodes end together, waiting for its last block. Letting each ask for
+  four pieces instead of two gave 1.38 against 1.47 on `swarm`. That is one run each and within the noise, so it was not kept.
+- A sleep of 20 ms made a fast sender to 300 readers wait for their acknowledgements. Not sleeping after a lull did not help; telling
+  them not to did ([small objects](small-objects.md)).

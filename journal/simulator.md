@@ -47,7 +47,7 @@ After those and other fixes, the second had **13 failures**, in 145 s, over 450 
 |---|---|
 | 31261, 52004 | `copies=2` among full nodes waits one `--full-timeout` for each node in turn (traced in the first) |
 | 23807, 75834, 86780, 93467 | a false `OwnerDied`. In the first, a swarm's `Watch` and `Locate` traffic alone fills a link of 190 kB/s |
-| 55798, 87500, 95521 | a late error from a `get`; not traced |
+| 55798, 87500, 95521 | a `get` ends late |
 | 9606 | a push's error is just late, since payload kept arriving over a one-way cut |
 | 6671 | a false `NodeUnreachable`: a pause of 0.49 timeouts, and then a handshake silently lost |
 | 95924 | a pushed object failed, its `Refused` was lost in a reset, and it then arrived after a later one |
@@ -77,7 +77,14 @@ None is of bytes, views, copies, the budget, leases or leftovers. **These are op
 |---|---|
 | 2999, 67999, 73999 | a false `OwnerDied` at 1,000 nodes. In the first, all of them turn to an owner on a link of 190 kB/s |
 | 9786 | a false `OwnerDied` with 40 nodes, an owner on 107 kB/s, and a cut of 0.46 timeouts |
-| 32174, 69385, 75098, 79598, 99429 | a late error from a `get`; not traced |
+| 32174, 69385, 75098, 79598, 99429 | a `get` ends late |
 | 27770, 53552 | shares are over 2 MB apart after 8.5 MB |
 
 The earlier run had no failure at 1,000 nodes. Questions now overlap, which loads a swamped owner more; that may be why.
+Four have since been traced, and none is fixed:
+- **67999.** Starving nodes watch the source again at every tick, and each answer names 15 others. With 1,000 nodes and a timeout of
+  2 s that is more than its 2.4 MiB/s link carries, and the owner's answers wait behind them. They should back off.
+- **2999.** The slow node is the owner and also a reader. Its own search pings and watches every holder, 11,000 messages in all, and its
+  answers as an owner wait behind those. A search should ask only a few holders at a time while any of them answers.
+- **99429.** A stream names a lost object several times, and searches for it anew each time, at 0.35 timeouts a search.
+- **79598.** The get succeeds, at 1.03 timeouts, though the reader is cut off from the owner: the holders vouch for it.
