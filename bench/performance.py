@@ -127,13 +127,13 @@ def plot_ray(figure: Figure) -> None:
 def plot_nodes(figure: Figure) -> None:
     results = Results("nodes")
     for mode, axes in zip(MODES, figure.subplots(1, 2, sharex=True, sharey=True), strict=True):
-        for label, color, rise in [("Ray", OTHERS["ray"], 6), ("Plasmid", OURS, -12)]:
+        for label, color, shift in [("Ray", OTHERS["ray"], (18, 0)), ("Plasmid", OURS, (0, -12))]:
             where = {"system": label.lower(), "mode": mode}
             counts = sorted(set(results.column("nodes", **where)))
             ratios = [statistics.median(results.column(RATIO, nodes=n, **where)) for n in counts]
             axes.loglog(counts, ratios, "o-", color=color, label=label, markersize=4)
             for point in zip(counts, ratios, strict=True):
-                place = {"xytext": (0, rise), "textcoords": "offset points", "ha": "center"}
+                place = {"xytext": shift, "textcoords": "offset points", "ha": "center"}
                 axes.annotate(f"{point[1]:.2f}", point, color=color, size=8, **place)
         counts, ratios = sorted(set(results.column("nodes"))), [1, 2, 5, 10, 20]
         axes.set_xticks(counts, map(str, counts))

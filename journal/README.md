@@ -6,6 +6,7 @@ One file for each decision: the problem, the options with their numbers, and the
 |---|---|
 | [first-design](first-design.md) | choices made before anything ran |
 | [baseline](baseline.md) | the commit that speed is measured against, and the figures since |
+| [against-ray](against-ray.md) | the same job on Ray, and every run of it |
 | [swarm-cost](swarm-cost.md) | packets and wakings in a broadcast |
 | [rings](rings.md) | the shape of a broadcast, and its race against trees |
 | [small-objects](small-objects.md) | tables, popular objects, express grants, and what did not speed up `crumbs` |
