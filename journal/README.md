@@ -18,7 +18,7 @@ One file for each decision: the problem, the options with their numbers, and the
 | [small-calls](small-calls.md) | a put with no message, and who reads a reply |
 | [proof-of-life](proof-of-life.md) | when a peer or an owner counts as silent |
 | [slow-dials](slow-dials.md) | noticing a healed network |
-| [real-machines](real-machines.md) | the main job on 30 machines; 600 could not be had |
+| [real-machines](real-machines.md) | the main job on 30 machines, with and without delay; why it has not run on 600 |
 | [admission](admission.md), [spilling](spilling.md), [fragmentation](fragmentation.md) | a store that is short of room |
 | [files](files.md), [wheels](wheels.md) | paths without root or a second copy; a wheel that needs no libraries |
 | [dask](dask.md), [python-values](python-values.md) | who owns a Dask result and what moves it; values, asyncio, ProxyStore |

@@ -1,8 +1,15 @@
 # The main job on real machines
 
-**`larkspur` has run with its full load on each node, but on 30 machines, not on 600.** We asked for
-600 machines of 2 cores. After 15 minutes the provider answered that it could start none, and no time
-was left to ask again. All that we say about 600 real machines is extrapolated.
+**`larkspur` has never run on 600 machines.** The most is 30. All that we say about more real machines is extrapolated.
+
+| Attempt | What happened |
+|---|---|
+| First | We asked for 600 machines of 2 cores. After 15 minutes the provider answered that it could start none |
+| Second | A request for 30 was refused. Ten minutes later we got 20, and then 10 more. We asked to add 570, and **all 600 came up, but after 23 minutes**, which were charged in full: 494 core-hours. That took us past the 520 set aside for the work, to 535, so we gave them back unused |
+
+The second was our mistake. We reckoned on 8 minutes for the start, and made one request that could not be interrupted.
+Growing by a hundred machines at a time would have shown the price early, and left room to run at some size between.
+Next time allow 700 core-hours: 500 to start, and 20 for each minute after that.
 
 ## Choices
 The benchmark forked its workers and spoke to them through pipes, so it could not leave one machine.
@@ -16,8 +23,8 @@ These were decided by reasoning; none was raced.
 | The start | Rank 0 names a moment, and each host converts it by the fastest of five round trips | "Go" on receipt, which hides a late message; wall clocks, which need not agree |
 | A silent host | TCP keepalive, and a deadline for each step | Heartbeats, which need a thread in a process that forks |
 
-## 30 machines
-Commit 8c81aa7, which is before the swarm's tuning (4839297). Virtual machines with 2 cores, 8 GiB
+## 30 machines, at 8c81aa7
+This is before the swarm's tuning (4839297). Virtual machines with 2 cores, 8 GiB
 and 4 GiB of `/dev/shm`; BBR; packets of up to 60,000 bytes; links capped at 200 Mbit/s each way. Their
 traffic goes through tunnels that use the same two cores, and their processors may differ twofold.
 Default `--timeout`, cold, **one run each**. On every host:
@@ -42,6 +49,33 @@ In the full run all 78.7 GB were right, and no node logged a warning.
 **A machine destroyed on the clock** (a producer, `--scale 0.2`): the other 29 had all ended with
 status 1 about 13 s later. The report was the other producers' `NodeUnreachable`, with its address.
 
+## 30 machines again, at a93452e
+The same command on the same kind of machines, now with the broadcast on rings. Cold, **one run each**, in this order.
+The delay was added to all that each machine sends, which took the shortest round trips from 1.1 to 5.2 ms.
+
+| Load | Seconds | Wire limit | Over limit | p50 wait | p99 wait | CPU s/GB | The nodes' and workers' part |
+|---|---|---|---|---|---|---|---|
+| `--scale 0.02` | 3.73 | 2.71 | 1.38 | 3.59 | 3.73 | 17.1 | 2.0 |
+| `--scale 0.2`, 2 ms added each way | 35.21 | 26.30 | **1.34** | 30.42 | 34.84 | 16.2 | 1.4 |
+| `--scale 0.2` | 34.62 | 26.30 | **1.32** | 30.00 | 34.15 | 16.5 | 1.4 |
+
+Every byte was right, and no node logged a warning. The delay cost under 2% with the same defaults, which one pair of runs
+cannot tell from noise.
+
+**This is worse than the 1.15 and 1.17 above.** The scales and the machines differ, and the old commit was not run beside it,
+so a regression is likely but not shown. The median task waited 1.14 and 1.16 times the limit; a few stragglers set the time.
+Their links were not to blame, by the interfaces' counters, read every 3 s:
+
+| Run | Task | Had the index at | Mbit/s received in mid-run | Once most others were done |
+|---|---|---|---|---|
+| no delay | the median | 30.0 s | 169 to 180 | |
+| no delay | rank 13 | 34.6 s | 137 to 147 | 180 |
+| 2 ms | the median | 30.4 s | 164 to 172 | |
+| 2 ms | rank 12 | 35.2 s | 128 to 132 | 190 to 199 |
+
+The last four tasks of one run and of the other have no rank in common. So a node can be fed a fifth less than the others for a
+whole broadcast, though its link has room. Our guess is that it depends on its neighbours in the rings. **Not looked into.**
+
 ## 600 hosts on one machine
 To try the benchmark's own coordination at full width, we ran 600 copies of the command on loopback
 with `--scale 0.003`. At 8c81aa7 that took 6.9 s on the clock, and all 4.72 GB were right. At 8d9f4e4,
@@ -49,7 +83,7 @@ on an overloaded machine, starting up used nearly all of the 120 s that we had a
 was cut off unfinished. The same load in the one-machine form then passed twice, in 4.8 and 5.7 s.
 
 ## What broke, and what is not known
-Nothing in the store broke. In the benchmark, a host with an error of its own printed only that, though
+Nothing in the store broke. In the first runs, a host with an error of its own printed only that, though
 it may be a consequence of another's; it now prints rank 0's verdict too.
 
 Never run: 3 GB to 500 real nodes; 2 million arguments of the real sizes; and the default `--timeout`
