@@ -93,8 +93,8 @@ After the later fixes, someone who wrote neither the system nor the checker ran 
 | 7a detached | 348 | |
 | no crash | 2,501 | |
 
-The run on 20 machines was **not repeated**, as none could be had. So the last result on separate machines is still the one with
-51 violations, whose fixes have been checked on one machine only. `32651b4`, on restoring spilled copies, came after this run.
+The run on 20 machines was **not repeated**, as none could be had. So the fixes for its
+51 violations were checked on one machine only, until [a1656d4](#on-20-machines-at-a1656d4). `32651b4`, on restoring spilled copies, came after this run.
 
 ### Where the rules were weaker than the README's promises
 Each made-up record below passed the checker of that time. Where a stricter rule could be written, a throwaway script held this run's records to it.
@@ -204,5 +204,34 @@ The test's own mistakes, each mended after its first run:
    11 s after its object was freed, which is the second finding again.
 4. Drains were given no time in the schedule, so it overran, and 7 of 48 nodes could not be judged for leaks.
 
-Left: [what the rules do not check](../docs/fault-test.md), and a run of the new rules on separate machines. Checking 240 s of 20
+Left: [what the rules do not check](../docs/fault-test.md). Checking 240 s of 20
 hosts took two minutes of CPU with the old rules, against a few seconds for an ordinary round.
+
+## On 20 machines, at a1656d4
+Virtual machines of 2 cores, joined by tunnels, with links capped at 200 Mbit/s. Their clocks agreed within 18 ms, and the checker
+allowed its default of 50. Each kind ran once, with seed 1 and the test unchanged. On every host, and then on all the records together:
+
+    plasmid bench faults --hosts $HOSTS --rank $RANK --start $START --secret-file secret --records records --seconds 240
+    plasmid bench faults --check all-records
+
+The scarce round had `--scarce --seconds 180` instead. **Both failed: five errors came late.**
+
+| Stores | Faults | Calls | Objects | Hosts stalled | Violations |
+|---|---|---|---|---|---|
+| ample | 716 | 454,735 | 403,735 | 4 of 5,080 s | **3** |
+| scarce | 548, and 5,305 flipped bits | 320,997 | 351,061 | 2 of 3,880 s | **2** |
+
+Neither had wrong bytes, an error without a cause, a read after a free, an exceeded budget, a leak, a hang or a crash. The ample
+round is as long as the one that had 51 violations, and has as many faults; none of those kinds came back. With so few stalls, next to
+nothing was excused.
+
+| Stores | Rule | Waited, with `T` = 2 s | What happened |
+|---|---|---|---|
+| ample | 3a | 2.28 s | The home was dead when the get began, and the owner's node froze 0.7 s into it: `OwnerDied` |
+| ample | 3a | 2.79 s | The home was cut off throughout, the owner's node could not receive for the first 1.4 s, and then the reader was cut off: `OwnerDied` |
+| ample | 3d | 2.10 s | A gather of four began 0.18 s after its own node thawed, and had no fault during it: `ObjectFreed` |
+| scarce | 3a | 2.37 s | A gather of three with flipped bits, whose home had been drained and killed. Its own node was frozen for the first 1.3 s, and then the owner's was killed: `OwnerDied` and `ObjectCorrupt` |
+| scarce | 3a | 2.66 s | A gather of three with flipped bits and a dead home. From 0.5 s into it the reader could not receive: `OwnerDied` and `ObjectCorrupt` |
+
+The waits are the checker's, counted from the failure. Four of the five had overlapping faults. **No cause was looked for, and none is fixed.**
+Checking took 108 and 83 s.

@@ -88,3 +88,5 @@ it may be a consequence of another's; it now prints rank 0's verdict too.
 
 Never run: 3 GB to 500 real nodes; 2 million arguments of the real sizes; and the default `--timeout`
 while 600 machines all dial each other for the first time.
+
+The fault test on separate machines is in [its own journal](fault-test.md#on-20-machines-at-a1656d4).
