@@ -272,3 +272,8 @@ though the deadline already has two ticks to spare. Only the lag beyond those is
 ## `kill -9` of `plasmid run` could leave the command's children
 `test_nothing_is_left_after_kill_9` failed once; the cause is from reading. The guard is signalled when the runner's first thread
 dies. If it looked before the second had, it passed the signal on, and then took the command's death for an ordinary end.
+
+## `ObjectLost` for an object that had just been freed, or found damaged
+The fault test in scarce stores gave four of these, all in gets that had waited for room. Their searches were old enough to end at once,
+so a holder's "not here" was judged on what the owner had said before it. The owner is now asked again, once the holder has had time
+to report, unless that would pass the deadline. The cause is from reading; a unit test fails without the fix.

@@ -1,6 +1,7 @@
 #include "transfer/search.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace plasmid {
 
@@ -45,7 +46,8 @@ void Search::add_lead(PeerId peer) {
 }
 
 void Search::on_denied(PeerId peer) {
-  if (const auto lead = leads_.find(peer); lead != leads_.end()) lead->second.denied = true;
+  const auto lead = leads_.find(peer);
+  if (lead != leads_.end() && !std::exchange(lead->second.denied, true)) denied_at_ = age_;
 }
 
 void Search::on_claimed(PeerId peer) {
@@ -64,7 +66,15 @@ std::vector<PeerId> Search::leads() const {
 
 // A copy that was made just before the search may have been reported only after it began.
 bool Search::knows_every_holder() const {
-  return listed_at_ >= kReportWithin && age_ >= kReportWithin + kAskAfter;
+  return listed_at_ >= kReportWithin && age_ >= kReportWithin + kAskAfter && !may_yet_learn_why();
+}
+
+// A holder that denies it may have been told to drop it, or found it damaged, only a moment ago.
+// The owner can say which once the holder has reported, but the deadline does not wait for that.
+bool Search::may_yet_learn_why() const {
+  if (!denied_at_) return false;
+  const Ticks reported_by = *denied_at_ + kReportWithin;
+  return listed_at_ <= reported_by && age_ < std::min(reported_by + kAskAfter, kSilentAfter);
 }
 
 bool Search::has_had_its_time(PeerId peer, const Lead& lead) const {

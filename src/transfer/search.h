@@ -52,6 +52,7 @@ class Search {
   };
 
   void ask();
+  bool may_yet_learn_why() const;
   bool has_had_its_time(PeerId peer, const Lead& lead) const;
 
   ObjectId id_;
@@ -60,6 +61,7 @@ class Search {
   Ticks age_;
   std::optional<Ticks> asked_at_;   // While a question is open.
   std::optional<Ticks> listed_at_;  // When the last question that got the whole list was sent.
+  std::optional<Ticks> denied_at_;  // When a lead last turned out to have none.
   std::uint64_t limit_ = kFirstLimit;
   Ticks partial_lists_ = 0;
   std::map<PeerId, Lead> leads_;

@@ -75,6 +75,23 @@ class Verdicts : public CoreFixture {
   ErrorCode error_{};
 };
 
+TEST_F(Verdicts, AHolderThatDeniesItLateLeavesTheOwnerTimeToSayWhy) {
+  for (Ticks tick = 0; tick < kSuspectAfter + kBriefly; ++tick) {
+    answer_as_owner({node(2)});
+    pass(1);
+  }
+  hear(2, encoded(wire::Holding{ref_.id, wire::Holds::kNothing, 0}, {}));
+  for (Ticks tick = 0; tick < kReportWithin; ++tick) {
+    answer_as_owner({node(2)});
+    hear(2, encoded(wire::Holding{ref_.id, wire::Holds::kNothing, 0}, {}));
+    pass(1);
+  }
+  ASSERT_THAT(replies(), IsEmpty());
+  hear(1, encoded(wire::Located{{kOwner}, 0, 1, wire::Fate::kDamaged}, {}));
+  wait_for_error(kTicksPerTimeout, {});
+  EXPECT_EQ(error_, ErrorCode::kObjectCorrupt);
+}
+
 TEST_F(Verdicts, ASecondHolderIsAskedInTimeToHaveHalfATimeoutToo) {
   for (Ticks waited = 0; waited < kSilentAfter - kTicksPerTimeout / 2 - kBriefly; ++waited) {
     pass(1);
