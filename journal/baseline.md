@@ -10,7 +10,78 @@ complete. The earlier c2ba8de failed `crumbs` with a false `ObjectLost`.
 
 The machine was a virtual one with 32 AMD EPYC cores and 128 GB, and ran nothing else. The loop ran
 three times for each commit, in turn, the baseline first. Every run completed and every byte was
-checked. [Benchmarks](../docs/benchmarks.md#the-number) explains the columns.
+checked. [Benchmarks](../docs/benchmarks.md#the-number) explains the columns. Under "Every run",
+a cell has the three runs in the order in which they ran, with the median in bold.
+
+## a1656d4 against the baseline
+
+`demo` was left out of these loops.
+
+Most of the gain is cold. On `wide` cold, `swarm` cold and `swarm` warm, the slowest run of
+a1656d4 beats the baseline's fastest. On `rack`, `wide` warm and `crumbs` the two cannot be told
+apart, and the medians of the last two are slightly worse than the baseline's. `crumbs` took 7.11 s
+on c212537 (below) and takes 8.02 s here. Those two did not run in turn, so we do not know whether
+that is a loss or the machine.
+
+The host was quiet, but for the baseline's first loop. Summed over the cores, the machine waited for
+the host's CPUs for 44, 5 and 5 s in the baseline's loops, and for 5, 5 and 3 s in those of a1656d4,
+beside 2,000 to 2,600 s of work. The baseline is faster here than it was beside c212537, so that
+comparison probably overstates its gain.
+
+### Medians
+
+| Profile | Wire limit, s | 8195d46, s | a1656d4, s | 8195d46, over limit | a1656d4, over limit |
+|---|---|---|---|---|---|
+| `rack` cold | 2.62 | 3.10 | 3.05 | 1.18 | 1.17 |
+| `rack` warm | 0.95 | 1.04 | 1.04 | 1.09 | 1.09 |
+| `wide` cold | 8.62 | 11.79 | 9.92 | 1.37 | 1.15 |
+| `wide` warm | 2.58 | 3.21 | 3.27 | 1.24 | 1.27 |
+| `swarm` cold | 4.36 | 8.94 | 5.88 | 2.05 | 1.35 |
+| `swarm` warm | 1.31 | 2.38 | 2.12 | 1.82 | 1.62 |
+| `crumbs` cold | - | 7.79 | 8.02 | - | - |
+
+### Every run
+
+#### 8195d46, the baseline
+
+| Profile | Seconds | Over limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
+|---|---|---|---|---|---|---|
+| `rack` cold | 3.14, **3.10**, 3.01 | 1.20, **1.18**, 1.15 | 1.09, **1.05**, 1.04 | 3.01, **2.92**, 2.89 | 3.13, **3.09**, 3.00 | **58.03**, 58.03, 58.05 |
+| `rack` warm | 1.05, **1.04**, 1.03 | 1.10, **1.09**, 1.08 | 2.98, 2.75, **2.85** | 1.05, **1.04**, 1.03 | 1.05, **1.04**, 1.03 | 57.77, 57.31, **57.40** |
+| `wide` cold | 12.91, **11.79**, 11.59 | 1.50, **1.37**, 1.34 | **6.24**, 6.48, 6.20 | 12.01, **10.93**, 10.48 | 12.65, **11.60**, 11.14 | 75.84, 75.36, **75.47** |
+| `wide` warm | **3.21**, 3.24, 3.20 | **1.24**, 1.25, 1.24 | **26.98**, 27.81, 25.87 | **3.03**, 3.06, 2.98 | **3.18**, 3.23, 3.12 | **75.80**, 75.78, 75.80 |
+| `swarm` cold | **8.94**, 8.56, 9.51 | **2.05**, 1.96, 2.18 | **5.85**, 5.82, 6.03 | 7.89, **7.90**, 8.09 | **8.52**, 8.36, 8.79 | **69.94**, 69.86, 69.95 |
+| `swarm` warm | 2.34, **2.38**, 2.49 | 1.78, **1.82**, 1.90 | 30.41, **30.76**, 33.41 | 2.19, **2.20**, 2.32 | 2.31, **2.31**, 2.42 | 69.97, **70.02**, 70.05 |
+| `crumbs` cold | **7.79**, 7.52, 9.10 | - | **19.51**, 18.88, 22.75 | **7.77**, 7.50, 9.02 | **7.79**, 7.52, 9.10 | **63.43**, 63.46, 63.40 |
+
+#### a1656d4
+
+| Profile | Seconds | Over limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
+|---|---|---|---|---|---|---|
+| `rack` cold | 3.03, **3.05**, 3.13 | 1.16, **1.17**, 1.19 | **1.10**, 1.03, 1.11 | **2.93**, 2.84, 2.98 | 3.03, **3.05**, 3.12 | 57.99, 58.00, **57.99** |
+| `rack` warm | **1.04**, 1.04, 1.08 | **1.09**, 1.09, 1.13 | **2.97**, 2.86, 3.34 | **1.04**, 1.04, 1.08 | **1.04**, 1.04, 1.08 | **57.35**, 57.29, 57.49 |
+| `wide` cold | 9.79, **9.92**, 10.04 | 1.14, **1.15**, 1.17 | **3.42**, 3.26, 3.62 | **9.59**, 9.45, 9.59 | **9.68**, 9.61, 9.75 | 75.96, 75.58, **75.67** |
+| `wide` warm | 3.28, 3.12, **3.27** | 1.27, 1.21, **1.27** | 23.06, 20.96, **21.08** | 3.00, **2.95**, 2.94 | 3.15, 3.09, **3.12** | **75.98**, 75.98, 75.98 |
+| `swarm` cold | 6.13, **5.88**, 5.74 | 1.41, **1.35**, 1.31 | 3.85, **3.83**, 3.54 | 5.79, **5.62**, 5.58 | 5.84, **5.74**, 5.62 | 70.31, 70.27, **70.28** |
+| `swarm` warm | 2.19, 2.06, **2.12** | 1.67, 1.57, **1.62** | 24.85, 23.43, **23.81** | 2.07, 1.97, **2.00** | 2.15, 2.04, **2.09** | 70.13, **70.05**, 70.02 |
+| `crumbs` cold | **8.02**, 8.10, 7.83 | - | **18.90**, 19.03, 17.78 | **7.99**, 8.07, 7.81 | **8.01**, 8.10, 7.83 | **64.16**, 64.11, 64.17 |
+
+### Variations, on a1656d4 alone
+
+    sudo .venv/bin/plasmid bench job --profile wide --mode cold --runs 1 --seed 1 OPTION
+    sudo .venv/bin/plasmid bench waits --cases gather
+
+| Profile | Seconds | Over limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
+|---|---|---|---|---|---|---|
+| `wide --jobs 8` | 11.48, **10.43**, 10.09 | 1.33, **1.21**, 1.17 | 4.58, **3.99**, 3.82 | 10.30, **10.01**, 9.66 | 10.70, **10.08**, 9.87 | 91.83, **91.84**, 91.96 |
+| `wide --slow-links 0.01` | 10.01 | 1.16 | 3.48 | 9.70 | 9.79 | 75.90 |
+| `wide --stagger` | 25.54 | 1.39 | 4.95 | 8.36 | 11.27 | 75.87 |
+
+In [single runs of 32651b4](#single-runs-of-32651b4) these were 2.13, 1.29 and 1.33, so `--stagger`
+has not improved, and may be worse. One run of the gather of 4,000 objects from 300 nodes took
+127 ms in the median round, which is 1.05 times its wire limit, and 1.06 times in the worst.
+
+## c212537 against the baseline
 
 On `wide`, `swarm` and `crumbs`, the slowest run of c212537 beats the baseline's fastest. On `demo`
 and `rack` the two cannot be told apart. `swarm` is still far from the wire limit.
@@ -21,7 +92,7 @@ the machine waited for the host's CPUs for 369, 226 and 122 s in the baseline's 
 overstate the gain. The fairest pair is the baseline's third loop and c212537's second: cold, `wide`
 took 12.84 against 10.95 s, `swarm` 9.91 against 8.12 s, and `crumbs` 8.82 against 6.95 s.
 
-## Medians
+### Medians
 
 | Profile | Wire limit, s | 8195d46, s | c212537, s | 8195d46, over limit | c212537, over limit |
 |---|---|---|---|---|---|
@@ -35,11 +106,9 @@ took 12.84 against 10.95 s, `swarm` 9.91 against 8.12 s, and `crumbs` 8.82 again
 | `swarm` warm | 1.31 | 2.59 | 2.12 | 1.97 | 1.62 |
 | `crumbs` cold | - | 9.45 | 7.11 | - | - |
 
-## Every run
+### Every run
 
-Each cell has the three runs in the order in which they ran, with the median in bold.
-
-### 8195d46, the baseline
+#### 8195d46, the baseline
 
 | Profile | Seconds | Over limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
 |---|---|---|---|---|---|---|
@@ -53,7 +122,7 @@ Each cell has the three runs in the order in which they ran, with the median in 
 | `swarm` warm | 3.40, **2.59**, 2.56 | 2.59, **1.97**, 1.95 | 37.61, 33.87, **34.43** | 3.20, **2.39**, 2.39 | 3.37, **2.51**, 2.50 | **70.04**, 70.04, 70.01 |
 | `crumbs` cold | 12.54, **9.45**, 8.82 | - | 26.07, **22.90**, 21.88 | 12.49, **9.41**, 8.80 | 12.53, **9.45**, 8.82 | 63.31, **63.32**, 63.33 |
 
-### c212537
+#### c212537
 
 | Profile | Seconds | Over limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
 |---|---|---|---|---|---|---|
