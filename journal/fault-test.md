@@ -235,3 +235,49 @@ nothing was excused.
 
 The waits are the checker's, counted from the failure. Four of the five had overlapping faults. **No cause was looked for, and none is fixed.**
 Checking took 108 and 83 s.
+
+## The last check, at a1656d4 and 7806a3f
+The promises were listed once more from the documents, by someone who had not read the system. It had gained paths that the traffic
+did not reach, so 84a14a0 added runs of small single puts that every host reads at once, files among the broadcasts, and nodes with
+`--threads 3`. No rule changed. In ample seed 1, 519 of 2,856 samples of `stats` showed an allotment and 1,727 a file; in scarce seed 1,
+1 and 1,242 of 3,584. Nothing shows whether a reader was ever referred to another.
+
+Each row is `plasmid bench faults`, with `--scarce` where it says so. The two kinds ran side by side, on 20 cores but for the trial.
+
+| Code | Stores | Options | Faults | Hosts stalled | Violations |
+|---|---|---|---|---|---|
+| 84a14a0, a trial | ample | `--seed 101 --rounds 3 --parallel 3` | 200 | 41% | 0 |
+| | scarce | the same | 209 | 38% | 0 |
+| a1656d4 | ample | `--rounds 24 --parallel 3`, then `--seed 25 --rounds 12` | 2,501 | 2.1% | 0 |
+| | scarce | the same | 2,583 | 1.9% | **10** |
+| 7806a3f | ample | `--rounds 10 --parallel 2` | 682 | 5.1% | **2** |
+| | scarce | `--rounds 25 --parallel 5` | 1,797 | 5.0% | **3** |
+
+None had wrong bytes, a changed view, a read after a free, an exceeded budget or quota, a push out of order, a leak, a hang or a crash.
+All violations were gets. Their causes are read from the records, not traced.
+
+| Scarce seed, at a1656d4 | What happened, with `T` = 2 s | State |
+|---|---|---|
+| 3 (twice), 21 | `ObjectLost`, not `ObjectCorrupt`, when the only copy was damaged in the spill file | fixed by 7806a3f |
+| 18 | `ObjectLost`, not `ObjectFreed`, when the owner freed the object during its own get | fixed by 7806a3f |
+| 4 | `OwnerDied` after 2.20 s: with the owner cut off, a bit flipped in the local copy during a `verify` that waited for room | open |
+| 4 | `OwnerDied` 2.43 s after the reader was cut off; the owner's node thawed during that cut. Two copies | open |
+| 6 | A gather with damaged copies still waited 2.06 s into the owner's silence, with the home frozen too | open |
+| 24 | `ObjectLost` after 2.42 s, for two copies; the reader was cut off for the first 1.2 s | open; like the exception for an owner that is away |
+| 14 | `ObjectLost` after 2.60 s with the home frozen. But half of that gather gave bytes, and the error names another holder | probably the checker |
+| 35 | `ObjectLost` though the home had only short faults. The error names another holder, which was cut off | undecided |
+
+The last two are objects with one copy that turned up on a node which had never asked for them, after the home or the owner's node had been
+frozen. So a repair had moved them, and the checker expects that only with `copies=2` or a drain. In seed 35 the error is false if the home
+still had its copy, and the record cannot tell. The rule was left as it is.
+
+After the fix no error was of those wrong types; but there had been only four in 2,583 faults. **These are open:**
+
+| Seed, at 7806a3f | What happened |
+|---|---|
+| scarce 5 | `OwnerDied` 2.44 s after the reader was cut off, in a `verify` whose local copy was damaged during the call. That is the commonest pattern of late errors: the second fetch seems to get a new clock |
+| scarce 22, twice | `ObjectCorrupt` for objects with one copy, whose homes were up and had no bit flipped. The flips were on a node that had never asked for them, and the owner's node had been frozen for 3.4 s. Undecided, as 35 was. The message blames the home |
+| ample 8, twice | Rule 3d: gets ended with `ObjectFreed` 2.25 and 2.70 s after their last fault. Calls that succeeded took up to 4 s just then, and one of the frees began 30 ms before its error. So these were probably slow, which 2b allows, and not late |
+
+Seeds 35 and 22 suggest that an owner which thaws takes sound holders for dead, and moves their primaries. If so, the errors are true, but
+the home's good copy was given up for no fault of its own. Asking for the `locations` of such objects would tell.
