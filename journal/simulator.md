@@ -88,3 +88,12 @@ Four have since been traced, and none is fixed:
   answers as an owner wait behind those. A search should ask only a few holders at a time while any of them answers.
 - **99429.** A stream names a lost object several times, and searches for it anew each time, at 0.35 timeouts a search.
 - **79598.** The get succeeds, at 1.03 timeouts, though the reader is cut off from the owner: the holders vouch for it.
+
+## Two fixes that cost deadlines
+100,000 seeds now have **16 failures**: the list above without 32174, and six more late errors. All are open.
+
+| Seeds | Late since |
+|---|---|
+| 51722, 62725, 64321 | a fetch is again told of holders that only might have a copy (597f1e5), which the directory fuzzer demands |
+| 40239 | a search waits for the owner to say why a holder has denied it (7806a3f). Two more went once it stopped waiting for what the owner had already said |
+| 64924, 79116 | one of the changes since that list; not traced |

@@ -29,6 +29,7 @@ void Search::on_reset(PeerId peer) {
 void Search::on_located(const wire::In<wire::Located>& located) {
   constexpr std::uint64_t kGrowth = 8;
   for (const Address& holder : located.items) add_lead(peers_.id_of(holder));
+  is_damaged_ = located.fate == wire::Fate::kDamaged;
   if (!asked_at_) return;
   if (located.unnamed == 0 || limit_ == wire::kMostItems) {
     listed_at_ = asked_at_;
@@ -72,7 +73,7 @@ bool Search::knows_every_holder() const {
 // A holder that denies it may have been told to drop it, or found it damaged, only a moment ago.
 // The owner can say which once the holder has reported, but the deadline does not wait for that.
 bool Search::may_yet_learn_why() const {
-  if (!denied_at_) return false;
+  if (!denied_at_ || is_damaged_) return false;
   const Ticks reported_by = *denied_at_ + kReportWithin;
   return listed_at_ <= reported_by && age_ < std::min(reported_by + kAskAfter, kSilentAfter);
 }

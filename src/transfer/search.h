@@ -62,6 +62,7 @@ class Search {
   std::optional<Ticks> asked_at_;   // While a question is open.
   std::optional<Ticks> listed_at_;  // When the last question that got the whole list was sent.
   std::optional<Ticks> denied_at_;  // When a lead last turned out to have none.
+  bool is_damaged_ = false;         // As the owner last said.
   std::uint64_t limit_ = kFirstLimit;
   Ticks partial_lists_ = 0;
   std::map<PeerId, Lead> leads_;
