@@ -281,3 +281,14 @@ After the fix no error was of those wrong types; but there had been only four in
 
 Seeds 35 and 22 suggest that an owner which thaws takes sound holders for dead, and moves their primaries. If so, the errors are true, but
 the home's good copy was given up for no fault of its own. Asking for the `locations` of such objects would tell.
+
+## After the last fix
+At ba97826, `plasmid bench faults --rounds 6 --parallel 2` and the same with `--scarce` ran side by side on ten cores, beside `make test`.
+
+| Mode | Faults | Violations |
+|---|---|---|
+| ordinary | 407 | 1: an `ObjectFreed` after 2.3 s (3d), in seed 6 |
+| `--scarce` | 415 | 4: two `OwnerDied` after 2.07 s (3a), in seed 4; two errors without a fault of their type behind them (2b), the first an `ObjectLost` in seed 2 |
+
+None is traced. In both 2b cases the object had one copy, no bit was flipped at its home, and one was flipped on another node. Our guess: an
+owner that took the home for dead promoted that cached copy, and the home then evicted the good one. If so, promotion can lose data.
