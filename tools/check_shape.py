@@ -11,14 +11,14 @@ SOURCE_DIRECTORIES = ("include", "src", "python", "tests", "tools", "bench", "ex
 MAX_FILE_LINES = 500
 MAX_FUNCTION_LINES = 60
 
-# A layer includes only itself and the layers before it. "plasmid" is include/plasmid.
-LAYERS = ("plasmid", "base", "wire", "store", "owner", "transfer", "os", "node", "client", "cli")
-FORBIDDEN = {("client", "node")}
-
 # These decide and do no I/O, so that the simulator can run them: no system calls, threads or
 # unseeded randomness.
-PURE_LAYERS = ("store", "owner", "transfer")
+PURE_LAYERS = ("store", "owner", "transfer", "core")
 IMPURE_HEADER = re.compile(r"sys/.*|netinet/.*|unistd\.h|fcntl\.h|thread|mutex|fstream|sodium\.h")
+
+# A layer includes only itself and the layers before it. "plasmid" is include/plasmid.
+LAYERS = ("plasmid", "base", "wire", *PURE_LAYERS, "os", "node", "client", "cli")
+FORBIDDEN = {("client", "core"), ("client", "node")}
 
 INCLUDE = re.compile(r'^\s*#\s*include\s*["<]([^">]+)[">]', re.MULTILINE)
 NOT_CODE = re.compile(

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "base/patience.h"
+#include "base/timeouts.h"
 
 namespace plasmid {
 

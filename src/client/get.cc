@@ -127,7 +127,7 @@ std::optional<std::uint32_t> find_damage(const Ref& ref, Bytes stored) {
 bool reject_if_damaged(Session& session, const Ref& ref, Pinned& pinned) {
   const auto damaged = pinned ? find_damage(ref, (*pinned)->stored) : std::nullopt;
   if (!damaged) return false;
-  session.doubt({ref.id, *damaged});
+  session.ask_for_audit({ref.id, *damaged});
   pinned = fail(describe({ErrorCode::kObjectCorrupt, Cause::kNone, session.address()}, ref.id));
   return true;
 }

@@ -2,7 +2,7 @@
 // made for the purpose, so it needs no place in the stream of replies.
 #include <fmt/core.h>
 
-#include "base/patience.h"
+#include "base/timeouts.h"
 #include "client/call.h"
 
 namespace plasmid {

@@ -113,9 +113,9 @@ void Session::end_view(std::uint64_t offset) {
   if (unpinned_.size() == 1) release_soon();
 }
 
-void Session::doubt(const wire::Doubt& doubt) {
+void Session::ask_for_audit(const wire::Audit& request) {
   const std::lock_guard lock(mutex_);
-  if (!ended_) wire::append(outbox(), doubt);
+  if (!ended_) wire::append(outbox(), request);
 }
 
 void Session::close() {

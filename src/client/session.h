@@ -80,7 +80,7 @@ class Session {
   // Asks the node for a descriptor. In open_file.cc.
   Result<os::Fd> open_file(const wire::Open& request, Deadline& deadline);
 
-  void doubt(const wire::Doubt& doubt);
+  void ask_for_audit(const wire::Audit& request);
   void close();
 
  private:

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "node/core.h"
+#include "core/core.h"
 #include "node/job_thread.h"
 #include "os/disk_file.h"
 

@@ -25,8 +25,8 @@ thread_local std::array<std::byte, 64 * kKiB> scratch;
 }  // namespace
 
 void Link::attach(os::PolledFd socket, Buffer proof) {
-  post_.socket = std::move(socket);
-  post_.socket.hand_to(*this);
+  socket_.fd = std::move(socket);
+  socket_.fd.hand_to(*this);
   proof_ = std::move(proof);
   unanswered_dial_ = !proof_.empty();
 }
@@ -41,7 +41,7 @@ void Link::on_ready(bool readable, bool writable) {
 }
 
 void Link::read() {
-  const int socket = post_.socket.get();
+  const int socket = socket_.fd.get();
   for (std::uint64_t total = 0; total < kMostReadAtOnce;) {
     Channel::Read read(channel_, scratch);
     os::Received got{};
@@ -51,11 +51,11 @@ void Link::read() {
       would_block = got.count < 0 && os::would_block();
       if (got.count > 0) read.mark_filled(got.count);
     };
-    if (!reading_.run(crew_.baton(), receive) || would_block) return;
+    if (!reading_.run(threads_.core_lock(), receive) || would_block) return;
     active_ = true;
     unanswered_dial_ = false;
     if (got.count <= 0 || !channel_.report(read)) return host_.on_broken(*this);
-    crew_.note_moved(post_, got.count);
+    threads_.note_moved(socket_, got.count);
     total += got.count;
     if (total >= kFastRead && !std::exchange(is_widened_, true)) {
       os::widen_receive_buffer(socket, kUsualLargestWindow);
@@ -68,15 +68,15 @@ void Link::read() {
 bool Link::send_proof() {
   const Buffer proof = std::exchange(proof_, {});
   const int flags = MSG_NOSIGNAL | (writer().unsent().empty() ? 0 : MSG_MORE);
-  return send(post_.socket.get(), proof.data(), proof.size(), flags) == std::ssize(proof);
+  return send(socket_.fd.get(), proof.data(), proof.size(), flags) == std::ssize(proof);
 }
 
 void Link::write() {
   active_ = true;
   // The thread that is writing goes on to what has been queued since.
-  if (writing_.is_under_way()) return post_.socket.watch(true, false);
+  if (writing_.is_under_way()) return socket_.fd.watch(true, false);
   if (!proof_.empty() && !send_proof()) return host_.on_broken(*this);
-  const int socket = post_.socket.get();
+  const int socket = socket_.fd.get();
   for (std::uint64_t total = 0; !awaits_writable_;) {
     const auto unsent = writer().unsent();
     if (unsent.empty()) break;
@@ -85,14 +85,14 @@ void Link::write() {
       count = os::send_from(socket, unsent.head, unsent.payload, store_);
       if (count < 0 && os::would_block()) count = 0;
     };
-    if (!writing_.run(crew_.baton(), send)) return;
+    if (!writing_.run(threads_.core_lock(), send)) return;
     if (count < 0) return host_.on_broken(*this);
     writer().mark_sent(count);
-    crew_.note_moved(post_, count);
+    threads_.note_moved(socket_, count);
     total += count;
     awaits_writable_ = count == 0 || total >= kMostWrittenAtOnce;
   }
-  post_.socket.watch(true, awaits_writable_);
+  socket_.fd.watch(true, awaits_writable_);
   if (writer().backlog() >= kLongestBacklog) host_.on_broken(*this);
 }
 

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "node/channel.h"
-#include "node/crew.h"
+#include "core/channel.h"
+#include "node/io_threads.h"
 #include "os/store_file.h"
 
 namespace plasmid {
 
 // Moves bytes between one peer's socket and its Channel. Messages can be queued before there is a
-// socket. Reading and writing put the baton down, and any thread may destroy the link meanwhile.
+// socket. Reading and writing release the CoreLock, and any thread may destroy the link meanwhile.
 class Link final : public ListHook<Link>, private os::Poller::Handler {
  public:
   class Host {
@@ -19,15 +19,19 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
     ~Host() = default;
   };
 
-  Link(Host& host, Crew& crew, Core& core, PeerId peer, const os::StoreFile& store)
-      : host_(host), crew_(crew), peer_(peer), store_(store), channel_(core, peer, store.bytes()) {}
+  Link(Host& host, IoThreads& threads, Core& core, PeerId peer, const os::StoreFile& store)
+      : host_(host),
+        threads_(threads),
+        peer_(peer),
+        store_(store),
+        channel_(core, peer, store.bytes()) {}
 
   PeerId peer() const { return peer_; }
   wire::FrameWriter& writer() { return channel_.writer(); }
 
   // `proof` is empty if the peer dialed.
   void attach(os::PolledFd socket, Buffer proof);
-  bool is_attached() const { return static_cast<bool>(post_.socket); }
+  bool is_attached() const { return static_cast<bool>(socket_.fd); }
 
   // This node dialed, and has yet to see the peer use the connection. True only once.
   bool take_unanswered_dial() { return std::exchange(unanswered_dial_, false); }
@@ -45,19 +49,19 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   bool send_proof();
 
   Host& host_;
-  Crew& crew_;
+  IoThreads& threads_;
   PeerId peer_;
   const os::StoreFile& store_;
   Channel channel_;
-  Crew::Post post_;
+  IoThreads::Socket socket_;
   Buffer proof_;
   bool unanswered_dial_ = false;
   bool is_widened_ = false;
   bool active_ = true;
   bool awaits_writable_ = false;
   // Last, so that they end before anything that they use.
-  Chore reading_;
-  Chore writing_;
+  UnlockedIo reading_;
+  UnlockedIo writing_;
 };
 
 }  // namespace plasmid

@@ -6,11 +6,11 @@
 namespace plasmid {
 
 Network::Network(const Settings& settings, const wire::Key& key, os::Poller& poller,
-                 os::Fd listening, const os::StoreFile& store, Crew& crew, Core& core,
+                 os::Fd listening, const os::StoreFile& store, IoThreads& threads, Core& core,
                  std::function<void(int)> on_visitor)
     : settings_(settings),
       store_(store),
-      crew_(crew),
+      threads_(threads),
       core_(core),
       on_visitor_(std::move(on_visitor)),
       greeter_(settings, key, poller, *this),
@@ -21,7 +21,7 @@ Network::Network(const Settings& settings, const wire::Key& key, os::Poller& pol
 
 Link& Network::link_to_flush(PeerId peer) {
   Link& link =
-      find_or_make(links_, peer, static_cast<Link::Host&>(*this), crew_, core_, peer, store_);
+      find_or_make(links_, peer, static_cast<Link::Host&>(*this), threads_, core_, peer, store_);
   enlist(to_flush_, link);
   return link;
 }

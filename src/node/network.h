@@ -12,7 +12,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
  public:
   // `core` is not used before the first event.
   Network(const Settings& settings, const wire::Key& key, os::Poller& poller, os::Fd listening,
-          const os::StoreFile& store, Crew& crew, Core& core,
+          const os::StoreFile& store, IoThreads& threads, Core& core,
           std::function<void(int socket)> on_visitor);
 
   Buffer& outbox(PeerId peer) override;
@@ -41,7 +41,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
 
   const Settings& settings_;
   const os::StoreFile& store_;
-  Crew& crew_;
+  IoThreads& threads_;
   Core& core_;
   std::function<void(int)> on_visitor_;
   Greeter greeter_;

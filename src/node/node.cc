@@ -3,14 +3,14 @@
 #include <cstdlib>
 #include <optional>
 
-#include "node/core.h"
-#include "node/crew.h"
+#include "core/core.h"
 #include "node/disk_thread.h"
+#include "node/io_threads.h"
 #include "node/log.h"
 #include "node/network.h"
 #include "node/page_thread.h"
 #include "node/startup.h"
-#include "node/status/desk.h"
+#include "node/status/service.h"
 #include "node/worker_server.h"
 #include "os/supervisor.h"
 
@@ -20,20 +20,21 @@ namespace {
 // With nothing to do for this long, a node gives back the private memory that its last job left.
 constexpr Duration kTrimAfter = std::chrono::seconds(1);
 
-// Each thread of the crew goes round: wait, hand the events to the Core, let it decide, send what
+// Each thread goes round: wait, hand the events to the Core, let it decide, send what
 // it queued.
-class Node final : private Crew::Host, private os::Poller::Handler {
+class Node final : private IoThreads::Host, private os::Poller::Handler {
  public:
   Node(const NodeOptions& options, Resources& resources, os::Fd signals, os::Fd for_workers)
-      : crew_(*this, poller_, options.threads),
+      : threads_(*this, poller_, options.threads),
         signals_(poller_, std::move(signals), *this),
         exit_with_(poller_, std::move(resources.exit_with), *this),
-        desk_({resources.name, resources.key, os::now()}, std::move(resources.members),
-              std::move(resources.http), poller_, core_),
+        status_({resources.name, resources.key, os::now()}, std::move(resources.members),
+                std::move(resources.http), poller_, core_),
         network_(resources.settings, resources.key, poller_, std::move(resources.listening),
-                 resources.store, crew_, core_, [this](int socket) { desk_.on_visitor(socket); }),
+                 resources.store, threads_, core_,
+                 [this](int socket) { status_.on_visitor(socket); }),
         workers_({resources.name + '\n' + resources.peer_names, os::find_group(options.group)},
-                 poller_, std::move(for_workers), resources.store, core_, desk_,
+                 poller_, std::move(for_workers), resources.store, core_, status_,
                  [this] { return network_.make_room(); }),
         disk_(resources.spill_file
                   ? std::make_unique<DiskThread>(poller_, std::move(resources.spill_file),
@@ -44,11 +45,11 @@ class Node final : private Crew::Host, private os::Poller::Handler {
     core_.transfer().store.files().set_host(pages_);
   }
 
-  void run() { crew_.run(); }
+  void run() { threads_.run(); }
   bool is_using_disk() { return disk_ && disk_->is_busy(); }
 
  private:
-  void on_ready(bool /*readable*/, bool /*writable*/) override { crew_.stop(); }
+  void on_ready(bool /*readable*/, bool /*writable*/) override { threads_.stop(); }
 
   bool linger() override { return workers_.linger(); }
   Duration time_to_spare() override { return core_.transfer().time_to_spare(); }
@@ -82,10 +83,10 @@ class Node final : private Crew::Host, private os::Poller::Handler {
 
   Time trim_at_ = kNever;
   os::Poller poller_;
-  Crew crew_;
+  IoThreads threads_;
   os::PolledFd signals_;
   os::PolledFd exit_with_;
-  status::Desk desk_;
+  status::Service status_;
   Network network_;
   WorkerServer workers_;
   std::unique_ptr<DiskThread> disk_;

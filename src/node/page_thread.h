@@ -4,7 +4,7 @@
 
 #include <atomic>
 
-#include "node/core.h"
+#include "core/core.h"
 #include "node/job_thread.h"
 #include "os/store_file.h"
 

@@ -180,15 +180,15 @@ Result<> take_spill_file(const NodeOptions& options, Resources& resources) {
     return os::last_error("make a file in --spill-dir " + options.spill_dir);
   const std::uint64_t most_of_free = os::free_space(resources.spill_file.get()) / 10 * 9;
   resources.settings.spill_bytes = options.spill_bytes != 0 ? options.spill_bytes : most_of_free;
-  resources.settings.excerpt_bytes = Excerpts::bytes_for(options.store_bytes);
+  resources.settings.spill_buffer_bytes = SpillBuffers::bytes_for(options.store_bytes);
   return {};
 }
 
 // The kernel would not refuse the pages: it would kill something. See docs/memory.md.
 Result<> check_memory_limit(const NodeOptions& options, Resources& resources) {
   const std::uint64_t page_tables = options.store_bytes / 256;
-  const std::uint64_t beside =
-      kProcessBytes + page_tables + options.inflight_bytes + 2 * resources.settings.excerpt_bytes;
+  const std::uint64_t beside = kProcessBytes + page_tables + options.inflight_bytes +
+                               2 * resources.settings.spill_buffer_bytes;
   const std::optional<os::MemoryLimit> group = os::tightest_memory_limit();
   if (!group || options.store_bytes + beside <= group->free()) return {};
   return fail(
@@ -201,7 +201,7 @@ Result<> check_memory_limit(const NodeOptions& options, Resources& resources) {
 }
 
 Result<> take_store(const NodeOptions& options, Resources& resources) {
-  auto store = os::StoreFile::create(options.store_bytes + resources.settings.excerpt_bytes);
+  auto store = os::StoreFile::create(options.store_bytes + resources.settings.spill_buffer_bytes);
   if (!store) return fail(store.error());
   resources.store = std::move(*store);
   return {};

@@ -14,13 +14,13 @@ constexpr int kMostReadsAtOnce = 16;
 }  // namespace
 
 WorkerServer::WorkerServer(Options options, os::Poller& poller, os::Fd listening,
-                           const os::StoreFile& store, Core& core, status::Desk& desk,
+                           const os::StoreFile& store, Core& core, status::Service& status,
                            std::function<bool()> make_room)
     : options_(std::move(options)),
       poller_(poller),
       store_(store),
       core_(core),
-      desk_(desk),
+      status_(status),
       make_room_(std::move(make_room)),
       listener_(
           poller, std::move(listening), [this](os::Fd fd) { accept(std::move(fd)); }, make_room_) {}
@@ -126,7 +126,7 @@ bool WorkerServer::Connection::read() {
 }
 
 void WorkerServer::send_overview(OwnerId worker, wire::Tag tag, std::string_view node) {
-  desk_.ask(node, [=, this](Result<std::string_view> text) {
+  status_.ask(node, [=, this](Result<std::string_view> text) {
     const Connection* connection = find_stable(connections_, worker);
     if (connection == nullptr) return;
     if (connection->outbox.size() >= kMostUnread)

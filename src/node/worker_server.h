@@ -5,9 +5,9 @@
 #include <optional>
 #include <string>
 
-#include "node/core.h"
+#include "core/core.h"
 #include "node/listener.h"
-#include "node/status/desk.h"
+#include "node/status/service.h"
 #include "os/spinner.h"
 #include "os/store_file.h"
 #include "os/unix_socket.h"
@@ -24,7 +24,7 @@ class WorkerServer final : public WorkerLinks {
 
   // `core` is not used before the first event. See Listener for `make_room`.
   WorkerServer(Options options, os::Poller& poller, os::Fd listening, const os::StoreFile& store,
-               Core& core, status::Desk& desk, std::function<bool()> make_room);
+               Core& core, status::Service& status, std::function<bool()> make_room);
 
   Buffer& outbox(OwnerId worker) override;
   bool send_file(OwnerId worker, std::uint64_t offset, bool writable) override;
@@ -76,7 +76,7 @@ class WorkerServer final : public WorkerLinks {
   os::Poller& poller_;
   const os::StoreFile& store_;
   Core& core_;
-  status::Desk& desk_;
+  status::Service& status_;
   std::function<bool()> make_room_;
   Listener listener_;
   StableMap<OwnerId, Connection> connections_;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/patience.h"
+#include "base/timeouts.h"
 
 namespace plasmid {
 namespace {

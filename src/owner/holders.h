@@ -11,7 +11,7 @@
 #include <span>
 #include <vector>
 
-#include "base/patience.h"
+#include "base/timeouts.h"
 #include "owner/record.h"
 #include "wire/repair_messages.h"
 

@@ -31,7 +31,7 @@ Compactor::Progress Compactor::step(std::uint64_t wanted, std::uint64_t least, T
     move_on();
     return Progress::kMoved;
   }
-  if (!file(is_under_way ? releases : 0)) return Progress::kNotYet;
+  if (!index(is_under_way ? releases : 0)) return Progress::kNotYet;
 
   const std::uint64_t before = moved_bytes_;
   while (to_slide_.empty() && survey_.next < store_.capacity()) {
@@ -56,14 +56,14 @@ bool Compactor::is_known_to_be_stuck(std::uint64_t least, Time now) const {
          store_.idle_bytes() == dead_end_.idle;
 }
 
-// True once all is filed. It keeps up with what has been used since the last step, since a gather
+// True once all is indexed. It keeps up with what has been used since the last step, since a gather
 // pins all that it has here each time that it is tried.
-bool Compactor::file(std::uint64_t used_since) {
+bool Compactor::index(std::uint64_t used_since) {
   const std::uint64_t most = used_since + effort_left_ / kEffortToLook;
-  std::uint64_t filed = store_.cache_.file_oldest(most);
-  filed += store_.idle_.file_oldest(most - filed);
-  if (filed > used_since) spend((filed - used_since) * kEffortToLook);
-  return store_.cache_.is_filed() && store_.idle_.is_filed();
+  std::uint64_t indexed = store_.cache_.index_oldest(most);
+  indexed += store_.idle_.index_oldest(most - indexed);
+  if (indexed > used_since) spend((indexed - used_since) * kEffortToLook);
+  return store_.cache_.is_indexed() && store_.idle_.is_indexed();
 }
 
 // In order, up to the end of that region.

@@ -58,7 +58,7 @@ class Compactor {
   };
 
   bool is_known_to_be_stuck(std::uint64_t least, Time now) const;
-  bool file(std::uint64_t used_since);
+  bool index(std::uint64_t used_since);
   std::vector<Copy*> movable_from(std::uint64_t offset);
   void survey_region();
   void plan(std::uint64_t wanted, std::uint64_t least);

@@ -29,7 +29,7 @@ struct Storage {
   bool is_spilled() const { return spilled_at != kNotSpilled; }
 };
 
-// This node's copy of an object. The hook is its place on a Shelf.
+// This node's copy of an object. The hook is its place in an LruList.
 struct Copy : ListHook<Copy> {
   enum class Stage : std::uint8_t {
     kArriving,  // Served to peers as far as `landed` goes.

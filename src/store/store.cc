@@ -252,7 +252,7 @@ void Store::on_last_unpin(Copy& copy) {
   if (copy.is_dropped() && copy.adopters == 0) {
     destroy(copy);
   } else if (lender == nullptr) {
-    shelve(copy);
+    add_to_lru(copy);
   }
   if (lender != nullptr && --lender->pins == 0) on_last_unpin(*lender);
 }
@@ -263,7 +263,7 @@ void Store::strike_if_useless(Copy& copy) {
   if (!copy.must_be_kept() && !copy.own.has_room()) evict(copy);
 }
 
-void Store::shelve(Copy& copy) {
+void Store::add_to_lru(Copy& copy) {
   if (!copy.own.has_room()) return on_disk_.add(copy);
   ++releases_;
   if (is_idle(copy)) {
@@ -297,7 +297,7 @@ bool Store::slide_file(Copy& copy) {
 
 void Store::note_moved(Copy& copy, std::uint64_t offset) {
   copy.own.extent.offset = offset;
-  (is_idle(copy) ? idle_ : cache_).file(copy);
+  (is_idle(copy) ? idle_ : cache_).index(copy);
 }
 
 std::uint64_t Store::slide_on(std::uint64_t bytes) {

@@ -22,7 +22,7 @@
 #include "store/allocator.h"
 #include "store/copy.h"
 #include "store/files.h"
-#include "store/shelf.h"
+#include "store/lru_list.h"
 
 namespace plasmid {
 
@@ -252,7 +252,7 @@ class Store {
   void on_first_pin(Copy& copy);
   void on_last_unpin(Copy& copy);
   void strike_if_useless(Copy& copy);
-  void shelve(Copy& copy);
+  void add_to_lru(Copy& copy);
   void destroy(Copy& copy);
   // REQUIRES: it is not pinned, this hole ends where it starts, and nothing else is moving.
   void begin_slide(Copy& copy, Extent hole);
@@ -274,9 +274,9 @@ class Store {
   // By owner first, so that one owner's end costs no more than its own objects.
   Map<OwnerId, Holdings> owners_;
   // Each unpinned copy that has storage of its own is in one of these.
-  Shelf cache_{memory_.size()};
-  Shelf idle_{memory_.size()};
-  Shelf on_disk_{memory_.size()};
+  LruList cache_{memory_.size()};
+  LruList idle_{memory_.size()};
+  LruList on_disk_{memory_.size()};
   std::vector<ObjectId> evicted_;
   std::vector<Extent> unspilled_;
   std::uint64_t objects_ = 0;

@@ -15,10 +15,10 @@ constexpr std::uint64_t kShareLeftToReaders = 4;
 void Arrivals::Arrival::on_fetched(const Failure& failure) {
   outcome = failure;
   if (failure) copy = {};
-  stream.note_change();
+  queue.note_change();
 }
 
-Taken Arrivals::Stream::try_take() {
+Taken Arrivals::OfferQueue::try_take() {
   if (Taken taken = arrivals.try_start(offers[started]); !taken) return taken;
   for (++started; started < offers.size(); ++started) {
     if (arrivals.decline(offers[started]) || !arrivals.try_start(offers[started])) break;
@@ -28,53 +28,53 @@ Taken Arrivals::Stream::try_take() {
 }
 
 // A push just waits. The sender withdraws what has a caller to answer to.
-bool Arrivals::Stream::give_up() {
+bool Arrivals::OfferQueue::give_up() {
   arrivals.peers_.send(peer, wire::Full{settled_on_link + started});
   return false;
 }
 
 bool Arrivals::on_offer(PeerId peer, const wire::Offer& offer) {
-  Stream& stream = find_or_make(streams_, peer, *this, peer);
-  if (stream.offers.size() == wire::kMostOffers) return false;
-  if (stream.offers.empty()) ++busy_streams_;
-  Arrival& arrival = stream.offers.emplace_back(stream, offer);
+  OfferQueue& queue = find_or_make(queues_, peer, *this, peer);
+  if (queue.offers.size() == wire::kMostOffers) return false;
+  if (queue.offers.empty()) ++busy_queues_;
+  Arrival& arrival = queue.offers.emplace_back(queue, offer);
   if (store_.footprint(offer.ref) > store_.capacity()) {
     arrival.outcome = failure_here(ErrorCode::kStoreFull, Cause::kNeverFits);
   }
-  stream.note_change();
+  queue.note_change();
   return true;
 }
 
 void Arrivals::on_withdraw(PeerId peer, const wire::Withdraw& withdraw) {
-  Stream* stream = find_stable(streams_, peer);
-  if (stream == nullptr) return;
-  const std::uint64_t index = withdraw.offer - stream->settled_on_link;
-  if (index >= stream->offers.size()) return;
-  if (index == stream->started) stream->ListHook<Claim>::unlink();
-  stream->offers[index].stop_waiting();
-  stream->offers[index].on_fetched(failure_here(ErrorCode::kCancelled, Cause::kNone));
+  OfferQueue* queue = find_stable(queues_, peer);
+  if (queue == nullptr) return;
+  const std::uint64_t index = withdraw.offer - queue->settled_on_link;
+  if (index >= queue->offers.size()) return;
+  if (index == queue->started) queue->ListHook<Claim>::unlink();
+  queue->offers[index].stop_waiting();
+  queue->offers[index].on_fetched(failure_here(ErrorCode::kCancelled, Cause::kNone));
 }
 
 void Arrivals::on_pong(PeerId peer) {
-  Stream* stream = find_stable(streams_, peer);
-  if (stream == nullptr || !stream->wait || !peers_.has_ponged(peer, stream->ping_after_refusal))
+  OfferQueue* queue = find_stable(queues_, peer);
+  if (queue == nullptr || !queue->wait || !peers_.has_ponged(peer, queue->ping_after_refusal))
     return;
-  stream->wait.reset();
-  stream->note_change();
+  queue->wait.reset();
+  queue->note_change();
 }
 
 void Arrivals::on_reset(PeerId peer) {
-  const Stream* stream = find_stable(streams_, peer);
-  if (stream == nullptr) return;
-  for (const Arrival& arrival : stream->offers) {
+  const OfferQueue* queue = find_stable(queues_, peer);
+  if (queue == nullptr) return;
+  for (const Arrival& arrival : queue->offers) {
     if (!arrival.copy || !arrival.copy->landed) continue;
     Interrupted& interrupted = interrupted_.emplace_back();
     interrupted.copy = arrival.copy;
     interrupted.since = context_.ticks;
     fetcher_.find(arrival.copy->id)->add_waiter(interrupted, context_.ticks);
   }
-  if (!stream->offers.empty()) --busy_streams_;
-  streams_.erase(peer);
+  if (!queue->offers.empty()) --busy_queues_;
+  queues_.erase(peer);
 }
 
 void Arrivals::tick() {
@@ -85,21 +85,21 @@ void Arrivals::tick() {
 
 void Arrivals::flush() {
   while (!changed_.empty()) {
-    Stream& stream = changed_.front();
-    start_more(stream);
-    settle_front(stream);
-    stream.ListHook<Stream>::unlink();
+    OfferQueue& queue = changed_.front();
+    start_more(queue);
+    settle_front(queue);
+    queue.ListHook<OfferQueue>::unlink();
   }
 }
 
-void Arrivals::start_more(Stream& stream) {
-  while (stream.started < stream.offers.size() && !stream.ListHook<Claim>::is_linked()) {
-    Arrival& next = stream.offers[stream.started];
+void Arrivals::start_more(OfferQueue& queue) {
+  while (queue.started < queue.offers.size() && !queue.ListHook<Claim>::is_linked()) {
+    Arrival& next = queue.offers[queue.started];
     if (const Failure refusal = next.outcome ? Failure{} : decline(next)) next.outcome = refusal;
     if (next.outcome || store_.find(next.offer.ref.id) != nullptr) {
-      try_start(stream.offers[stream.started++]);  // It needs no room.
+      try_start(queue.offers[queue.started++]);  // It needs no room.
     } else {
-      admission_.submit(stream, Admission::Rank::kPush);
+      admission_.submit(queue, Admission::Rank::kPush);
     }
   }
 }
@@ -135,18 +135,17 @@ Taken Arrivals::try_start(Arrival& arrival) {
   } else if (!store_.prepare(*arrival.copy)) {
     arrival.on_fetched(failure_here(ErrorCode::kStoreFull, Cause::kNoDescriptors));
   } else {
-    const Address& holder =
-        arrival.offer.held != 0 ? peers_.address(arrival.stream.peer) : ref.home;
+    const Address& holder = arrival.offer.held != 0 ? peers_.address(arrival.queue.peer) : ref.home;
     fetcher_.fetch(ref, arrival.copy, holder, Lane::kPushes, arrival, context_.ticks);
   }
   return {};
 }
 
 // What has landed is thrown away only once, so that a push ends however busy the readers are.
-std::size_t Arrivals::first_to_give_way(const Stream& stream) {
-  std::size_t first = stream.started;
+std::size_t Arrivals::first_to_give_way(const OfferQueue& queue) {
+  std::size_t first = queue.started;
   for (; first > 0; --first) {
-    const Arrival& arrival = stream.offers[first - 1];
+    const Arrival& arrival = queue.offers[first - 1];
     const bool has_landed = arrival.copy && arrival.copy->has(arrival.copy->layout().root());
     if (arrival.gave_way && has_landed) break;
   }
@@ -155,67 +154,67 @@ std::size_t Arrivals::first_to_give_way(const Stream& stream) {
 
 void Arrivals::give_way(std::uint64_t bytes) {
   std::uint64_t held = 0;
-  std::vector<Stream*> yielding;
-  for (auto& [peer, stream] : streams_) {
+  std::vector<OfferQueue*> yielding;
+  for (auto& [peer, queue] : queues_) {
     if (bytes > 0 && held >= bytes) break;
     const std::uint64_t before = held;
-    for (std::size_t i = first_to_give_way(*stream); i < stream->started; ++i) {
-      const Pin& copy = stream->offers[i].copy;
+    for (std::size_t i = first_to_give_way(*queue); i < queue->started; ++i) {
+      const Pin& copy = queue->offers[i].copy;
       if (copy && !copy->is_visible()) held += copy->own.extent.length;
     }
-    if (held > before) yielding.push_back(stream.get());
+    if (held > before) yielding.push_back(queue.get());
   }
   if (held < bytes) return;
-  for (Stream* stream : yielding) start_again_from(*stream, first_to_give_way(*stream));
+  for (OfferQueue* queue : yielding) start_again_from(*queue, first_to_give_way(*queue));
   fetcher_.flush();
 }
 
-void Arrivals::start_again_from(Stream& stream, std::size_t first) {
-  while (stream.started > first) {
-    Arrival& arrival = stream.offers[--stream.started];
+void Arrivals::start_again_from(OfferQueue& queue, std::size_t first) {
+  while (queue.started > first) {
+    Arrival& arrival = queue.offers[--queue.started];
     if (!arrival.copy) continue;  // It has failed, and stays so.
     arrival.gave_way = arrival.gave_way || arrival.copy->has(arrival.copy->layout().root());
     arrival.stop_waiting();
     arrival.copy = {};
     arrival.outcome.reset();
   }
-  stream.ListHook<Claim>::unlink();
-  admission_.queue(stream, Admission::Rank::kPush);
+  queue.ListHook<Claim>::unlink();
+  admission_.queue(queue, Admission::Rank::kPush);
 }
 
-void Arrivals::settle_front(Stream& stream) {
-  const std::size_t share = kOffersFromAll / std::max<std::size_t>(busy_streams_, 1);
+void Arrivals::settle_front(OfferQueue& queue) {
+  const std::size_t share = kOffersFromAll / std::max<std::size_t>(busy_queues_, 1);
   wire::Stored stored{0, static_cast<std::uint32_t>(std::max(share, kFewestOffers)),
                       context_.settings.incarnation};
   const auto send_stored = [&] {
-    if (stored.offers > 0) peers_.send(stream.peer, stored);
+    if (stored.offers > 0) peers_.send(queue.peer, stored);
     stored.offers = 0;
   };
-  for (; stream.started > 0 && stream.offers.front().outcome; --stream.started) {
-    if (stream.wait && stream.offers.front().copy) break;
+  for (; queue.started > 0 && queue.offers.front().outcome; --queue.started) {
+    if (queue.wait && queue.offers.front().copy) break;
     // It went bad while it waited for its turn. Those behind it may have the room for another.
-    if (stream.offers.front().is_damaged()) {
-      start_again_from(stream, 0);
+    if (queue.offers.front().is_damaged()) {
+      start_again_from(queue, 0);
       break;
     }
-    if (const Failure failure = make_visible(stream.offers.front())) {
+    if (const Failure failure = make_visible(queue.offers.front())) {
       send_stored();
-      refuse(stream, failure);
+      refuse(queue, failure);
     } else {
       ++stored.offers;
     }
-    stream.offers.pop_front();
-    ++stream.settled_on_link;
-    if (stream.offers.empty()) --busy_streams_;
+    queue.offers.pop_front();
+    ++queue.settled_on_link;
+    if (queue.offers.empty()) --busy_queues_;
   }
   send_stored();
 }
 
-void Arrivals::refuse(Stream& stream, const Failure& failure) {
-  peers_.send(stream.peer, wire::Refused{failure});
+void Arrivals::refuse(OfferQueue& queue, const Failure& failure) {
+  peers_.send(queue.peer, wire::Refused{failure});
   if (failure.code == ErrorCode::kCancelled) return;  // The sender knows.
-  stream.ping_after_refusal = peers_.ping(stream.peer);
-  if (!stream.wait) stream.wait.emplace(peers_, stream.peer);
+  queue.ping_after_refusal = peers_.ping(queue.peer);
+  if (!queue.wait) queue.wait.emplace(peers_, queue.peer);
 }
 
 Failure Arrivals::make_visible(Arrival& arrival) {

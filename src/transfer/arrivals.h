@@ -37,15 +37,15 @@ class Arrivals {
   bool is_flushed() const { return changed_.empty(); }
 
  private:
-  struct Stream;
+  struct OfferQueue;
 
   struct Arrival final : FetchWaiter {
-    Arrival(Stream& in, const wire::Offer& offered) : stream(in), offer(offered) {}
+    Arrival(OfferQueue& in, const wire::Offer& offered) : queue(in), offer(offered) {}
     void on_fetched(const Failure& failure) override;
     bool is_primary() const { return offer.keep != wire::Keep::kCache; }
     bool is_damaged() const { return copy && copy->dropped == ErrorCode::kObjectCorrupt; }
 
-    Stream& stream;
+    OfferQueue& queue;
     wire::Offer offer;
     Pin copy;
     std::optional<Failure> outcome;
@@ -54,8 +54,8 @@ class Arrivals {
 
   // One sender's offers. It claims room for those that it has, and then goes to the back of the
   // line.
-  struct Stream final : Claim, ListHook<Stream> {
-    Stream(Arrivals& of, PeerId id) : arrivals(of), peer(id) {}
+  struct OfferQueue final : Claim, ListHook<OfferQueue> {
+    OfferQueue(Arrivals& of, PeerId id) : arrivals(of), peer(id) {}
     Taken try_take() override;
     bool give_up() override;
     void note_change() { enlist(arrivals.changed_, *this); }
@@ -82,11 +82,11 @@ class Arrivals {
 
   Failure decline(const Arrival& arrival) const;
   Taken try_start(Arrival& arrival);
-  static std::size_t first_to_give_way(const Stream& stream);
-  void start_again_from(Stream& stream, std::size_t first);
-  void start_more(Stream& stream);
-  void settle_front(Stream& stream);
-  void refuse(Stream& stream, const Failure& failure);
+  static std::size_t first_to_give_way(const OfferQueue& queue);
+  void start_again_from(OfferQueue& queue, std::size_t first);
+  void start_more(OfferQueue& queue);
+  void settle_front(OfferQueue& queue);
+  void refuse(OfferQueue& queue, const Failure& failure);
   Failure make_visible(Arrival& arrival);
   Failure failure_here(ErrorCode code, Cause cause) const {
     return {code, cause, context_.settings.self};
@@ -98,9 +98,9 @@ class Arrivals {
   Admission& admission_;
   Fetcher& fetcher_;
   Leases& leases_;
-  StableMap<PeerId, Stream> streams_;
-  std::size_t busy_streams_ = 0;
-  List<Stream> changed_;
+  StableMap<PeerId, OfferQueue> queues_;
+  std::size_t busy_queues_ = 0;
+  List<OfferQueue> changed_;
   std::deque<Interrupted> interrupted_;
 };
 

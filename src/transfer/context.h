@@ -5,9 +5,9 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/patience.h"
 #include "base/random.h"
 #include "base/time.h"
+#include "base/timeouts.h"
 #include "plasmid/address.h"
 
 namespace plasmid {
@@ -19,16 +19,16 @@ struct Settings {
   Duration timeout{};
   Duration full_timeout{};
   Duration orphan_time{};
-  std::vector<Address> roster{};     // Where this node's owners may place copies.
-  std::uint64_t quota_bytes = 0;     // Of one owner's primaries. Zero: no limit.
-  std::uint64_t spill_bytes = 0;     // The limit of the spill file, if there is a Disk.
-  std::uint64_t excerpt_bytes = 0;   // So much at the end of the memory is for Excerpts.
+  std::vector<Address> roster{};         // Where this node's owners may place copies.
+  std::uint64_t quota_bytes = 0;         // Of one owner's primaries. Zero: no limit.
+  std::uint64_t spill_bytes = 0;         // The limit of the spill file, if there is a Disk.
+  std::uint64_t spill_buffer_bytes = 0;  // So much at the end of the memory is for SpillBuffers.
   std::size_t drops_in_step = 8192;  // Of an owner that has ended. Others are served in between.
   std::uint64_t swamped_bytes = 4 << 20;  // Of small objects asked for again, in about a tick.
 };
 
 // Counts of what has gone wrong, for operators.
-struct Mishaps {
+struct ErrorCounts {
   std::uint64_t failed_reads = 0;
   std::uint64_t refusals_for_room = 0;
   std::uint64_t bad_blocks = 0;
@@ -60,7 +60,7 @@ struct Context {
   Ticks ticks = 0;
   std::array<Time, 32> ticked_at{};  // The latest of them.
   Random random;
-  Mishaps mishaps;
+  ErrorCounts errors;
   bool draining = false;  // The node takes no new primaries.
 };
 

@@ -232,8 +232,8 @@ void Fetch::on_piece(Source& source, std::uint32_t block, std::uint64_t checksum
 // again tells a bad copy from a bad wire.
 void Fetch::on_mismatch(Source& source, std::uint32_t block) {
   const Failure why{ErrorCode::kObjectCorrupt, Cause::kNone, tools_.peers.address(source.peer())};
-  ++tools_.context.mishaps.bad_blocks;
-  tools_.peers.send(source.peer(), wire::Doubt{ref_.id, block});
+  ++tools_.context.errors.bad_blocks;
+  tools_.peers.send(source.peer(), wire::Audit{ref_.id, block});
   want_again(block);
   audit(copy_->layout().root());  // The fault may be in this node's own list of checksums.
   if (++source.mismatches < kMostMismatches) return;

@@ -13,11 +13,11 @@
 #include <vector>
 
 #include "store/store.h"
-#include "transfer/holdup.h"
 #include "transfer/leases.h"
 #include "transfer/search.h"
 #include "transfer/source.h"
 #include "transfer/swarm.h"
+#include "transfer/wait_reason.h"
 
 namespace plasmid {
 
@@ -36,7 +36,7 @@ class FetchWaiter : public ListHook<FetchWaiter> {
 
   void stop_waiting();
   // REQUIRES: it is waiting.
-  Holdup holdup() const;
+  WaitReason wait_reason() const;
 
  protected:
   ~FetchWaiter() { stop_waiting(); }
@@ -74,7 +74,7 @@ class Fetch final : public OwnerWatch,
   void add_waiter(FetchWaiter& waiter, Ticks since);
   // Ends the scout.
   void take_over_from(Fetch& scout);
-  Holdup holdup() const;
+  WaitReason wait_reason() const;
 
   // Starts on a peer that should have a whole copy, without first asking whether it does.
   void try_holder(PeerId peer);

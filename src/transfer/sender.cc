@@ -78,11 +78,11 @@ void Sender::flush() {
 }
 
 // Where the bytes for the first grant are. Nothing while they are being read from disk.
-std::optional<Excerpts::Excerpt> Sender::locate(Outlet& outlet, const Copy* copy) {
+std::optional<SpillBuffers::Block> Sender::locate(Outlet& outlet, const Copy* copy) {
   const wire::Grant& grant = outlet.grants.front();
-  if (!can_serve(copy, grant)) return Excerpts::Excerpt{};
+  if (!can_serve(copy, grant)) return SpillBuffers::Block{};
   if (!copy->is_in_memory()) return outlet.spilled.find(outlet.grants);
-  return Excerpts::Excerpt{copy->extent_of(grant.block).offset};
+  return SpillBuffers::Block{copy->extent_of(grant.block).offset};
 }
 
 Step Sender::send_next(Outlet& outlet) {
@@ -93,7 +93,7 @@ Step Sender::send_next(Outlet& outlet) {
 
   const wire::Grant grant = outlet.grants.front();
   Copy* copy = store_.find(grant.object);
-  std::optional<Excerpts::Excerpt> bytes = locate(outlet, copy);
+  std::optional<SpillBuffers::Block> bytes = locate(outlet, copy);
   if (!bytes) return {Step::Kind::kIdle};
   if (!bytes->offset || refer(outlet.peer, grant, *copy)) {
     outlet.pop_grant();
@@ -104,7 +104,7 @@ Step Sender::send_next(Outlet& outlet) {
 
   outlet.has_delivered = false;
   outlet.pop_grant();
-  send(outlet, *copy, {grant.length}, *bytes->offset, window_).excerpt = std::move(bytes->hold);
+  send(outlet, *copy, {grant.length}, *bytes->offset, window_).buffer = std::move(bytes->hold);
   return {Step::Kind::kMoved, grant.length};
 }
 

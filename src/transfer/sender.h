@@ -8,10 +8,10 @@
 
 #include "store/store.h"
 #include "transfer/budget.h"
-#include "transfer/excerpts.h"
 #include "transfer/leases.h"
 #include "transfer/peers.h"
 #include "transfer/referrals.h"
+#include "transfer/spill_buffers.h"
 #include "transfer/turns.h"
 #include "wire/peer_messages.h"
 
@@ -20,11 +20,11 @@ namespace plasmid {
 class Sender {
  public:
   Sender(const Context& context, Peers& peers, Budget& budget, Store& store, Leases& leases,
-         Excerpts& excerpts, Referrals& referrals)
+         SpillBuffers& spill_buffers, Referrals& referrals)
       : peers_(peers),
         store_(store),
         leases_(leases),
-        excerpts_(excerpts),
+        spill_buffers_(spill_buffers),
         referrals_(referrals),
         window_(context, budget, Direction::kSending),
         express_(context, budget, Direction::kSending) {}
@@ -48,12 +48,13 @@ class Sender {
 
     Pin copy;
     Charge charge;
-    Excerpts::Hold excerpt;  // If it is sent from the spill file.
+    SpillBuffers::Hold buffer;  // If it is sent from the spill file.
   };
 
   struct Outlet : Turn {
     Outlet(Sender& sender, PeerId id)
-        : peer(id), spilled(sender.excerpts_, [&sender, this] { sender.turns_.join(*this); }) {}
+        : peer(id),
+          spilled(sender.spill_buffers_, [&sender, this] { sender.turns_.join(*this); }) {}
 
     void pop_grant() {
       grants.pop_front();
@@ -62,7 +63,7 @@ class Sender {
 
     PeerId peer;
     std::deque<wire::Grant> grants;
-    Excerpts::Reader spilled;
+    SpillBuffers::Reader spilled;
     std::deque<Sent> unacknowledged;
     Distance distance;
     std::optional<Peers::Exchange> exchange;  // While anything is unacknowledged.
@@ -73,12 +74,12 @@ class Sender {
   bool send_express(Outlet& outlet, const wire::Grant& grant);
   Sent& send(Outlet& outlet, Copy& copy, wire::Piece piece, std::uint64_t offset, Window& window);
   Step send_next(Outlet& outlet);
-  static std::optional<Excerpts::Excerpt> locate(Outlet& outlet, const Copy* copy);
+  static std::optional<SpillBuffers::Block> locate(Outlet& outlet, const Copy* copy);
 
   Peers& peers_;
   Store& store_;
   Leases& leases_;
-  Excerpts& excerpts_;
+  SpillBuffers& spill_buffers_;
   Referrals& referrals_;
   Window window_;
   Window express_;

@@ -6,7 +6,7 @@ namespace plasmid {
 
 Transfer::Transfer(const Settings& settings, MutableBytes memory, Links& links, Disk* disk)
     : context(settings),
-      store(memory.first(memory.size() - settings.excerpt_bytes), settings.quota_bytes),
+      store(memory.first(memory.size() - settings.spill_buffer_bytes), settings.quota_bytes),
       spill_file(disk, settings.spill_bytes, std::max(settings.full_timeout, settings.timeout),
                  context.now),
       spiller(store, spill_file, context.now),
@@ -15,10 +15,10 @@ Transfer::Transfer(const Settings& settings, MutableBytes memory, Links& links, 
       peers(context, links),
       budget(settings.inflight_bytes),
       leases(context, peers, store),
-      excerpts(memory, settings.excerpt_bytes, store, spill_file, leases),
+      spill_buffers(memory, settings.spill_buffer_bytes, store, spill_file, leases),
       receiver(context, peers, budget),
       referrals(context, peers),
-      sender(context, peers, budget, store, leases, excerpts, referrals),
+      sender(context, peers, budget, store, leases, spill_buffers, referrals),
       seats(context, peers, store),
       fetcher({context, peers, receiver, seats}, store, leases),
       pushes(context, peers, store),
@@ -59,7 +59,7 @@ bool Transfer::on_peer_message(PeerId peer, const wire::Message& message) {
       [&](const wire::Referral& referral) {
         if (Fetch* fetch = fetcher.find(referral.object)) fetch->on_referred(peer, referral.relay);
       },
-      [&](const wire::Doubt& doubt) { audit(doubt); },
+      [&](const wire::Audit& request) { audit(request); },
       [&](const wire::Offer& offer) {
         if (wire::is_placement(offer.keep)) restorer.try_again(offer.ref.id);
         return arrivals.on_offer(peer, offer);
@@ -122,12 +122,12 @@ void Transfer::drop_freed(OwnerId owner, std::span<const std::uint64_t> numbers)
   }
 }
 
-void Transfer::audit(const wire::Doubt& doubt) {
-  const Pin copy = store.pin(doubt.object);
+void Transfer::audit(const wire::Audit& request) {
+  const Pin copy = store.pin(request.object);
   // One that is on disk is checked each time that it is read.
-  if (!copy || !copy->has(doubt.block) || !copy->is_in_memory()) return;
-  const auto block = static_cast<std::uint32_t>(doubt.block);
-  if (Fetch* fetch = fetcher.find(doubt.object)) return fetch->audit(block);
+  if (!copy || !copy->has(request.block) || !copy->is_in_memory()) return;
+  const auto block = static_cast<std::uint32_t>(request.block);
+  if (Fetch* fetch = fetcher.find(request.object)) return fetch->audit(block);
   const Layout layout = copy->layout();
   const Bytes bytes = store.bytes(*copy);
   if (layout.is_intact(bytes, copy->checksum, layout.root()) &&
@@ -144,7 +144,7 @@ std::vector<PeerId> Transfer::tick() {
   fetcher.tick();
   arrivals.tick();
   restorer.tick();
-  excerpts.tick();
+  spill_buffers.tick();
   referrals.tick();
   admission.expire();
   std::vector<PeerId> silent = pushes.tick();
@@ -185,11 +185,11 @@ bool Transfer::flush() {
   restorer.flush();
   pushes.flush();
   receiver.flush();
-  excerpts.flush();
+  spill_buffers.flush();
   sender.flush();
   leases.flush();
   return admitted || store.releases() != releases || !arrivals.is_flushed() ||
-         !fetcher.is_flushed() || !excerpts.is_flushed() || store.has_unspilled() ||
+         !fetcher.is_flushed() || !spill_buffers.is_flushed() || store.has_unspilled() ||
          peers.has_sent_to_self();
 }
 

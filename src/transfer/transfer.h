@@ -31,7 +31,7 @@ struct Transfer {
   void drop_freed(OwnerId owner, std::span<const std::uint64_t> numbers);
 
   // Hashes a block again, and drops the copy if that fails. Nobody else's word destroys a copy.
-  void audit(const wire::Doubt& doubt);
+  void audit(const wire::Audit& request);
 
   // Returns the peers whose links it has disconnected, for on_reset().
   std::vector<PeerId> tick();
@@ -55,7 +55,7 @@ struct Transfer {
   Peers peers;
   Budget budget;
   Leases leases;
-  Excerpts excerpts;
+  SpillBuffers spill_buffers;
   Receiver receiver;
   Referrals referrals;
   Sender sender;

@@ -14,7 +14,7 @@
 #include <span>
 
 #include "base/bytes.h"
-#include "base/patience.h"
+#include "base/timeouts.h"
 #include "base/units.h"
 #include "plasmid/ref.h"
 

@@ -88,7 +88,7 @@ struct More {
 };
 
 // "This block failed its checksum. Was it you or the wire?"
-struct Doubt {
+struct Audit {
   static constexpr std::uint32_t kKind = 10;
   ObjectId object;
   std::uint64_t block;
@@ -136,7 +136,7 @@ struct Full {
   std::uint64_t offer;
 };
 
-using TransferKinds = Kinds<Ping, Pong, Grant, Ack, Watch, Unwatch, Holding, Have, More, Doubt,
+using TransferKinds = Kinds<Ping, Pong, Grant, Ack, Watch, Unwatch, Holding, Have, More, Audit,
                             Offer, Withdraw, Stored, Refused, Full, Referral>;
 
 }  // namespace plasmid::wire

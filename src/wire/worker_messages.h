@@ -221,7 +221,7 @@ struct Overview {
 // In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
 using RequestKinds =
     Kinds<Ping, Allot, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Contains, AskProgress,
-          Close, Doubt, Locate, Free, Stream, Next, Adopt, Open, Throttle>;
+          Close, Audit, Locate, Free, Stream, Next, Adopt, Open, Throttle>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain, AskNumbers>;
 using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats, Overview>;
 

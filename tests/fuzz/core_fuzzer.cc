@@ -74,8 +74,8 @@ class Scene {
  private:
   // Incarnations are small, so that the owners and rounds that count on from them can be guessed.
   void start_node(std::size_t index) {
-    static const std::uint64_t for_excerpts = Excerpts::bytes_for(kLargeStore);
-    static std::vector stores(kNodes, Buffer(kLargeStore + for_excerpts));
+    static const std::uint64_t for_buffers = SpillBuffers::bytes_for(kLargeStore);
+    static std::vector stores(kNodes, Buffer(kLargeStore + for_buffers));
     const bool spills = input_.one_in(2);
     const Settings settings{.self = address_of(index),
                             .incarnation = 1 + (20 * lives_++),
@@ -85,11 +85,11 @@ class Scene {
                             .orphan_time = kTimeout,
                             .roster = {address_of(0), address_of(1), address_of(2), address_of(3)},
                             .spill_bytes = spills ? kLargeStore : 0,
-                            .excerpt_bytes = spills ? for_excerpts : 0,
+                            .spill_buffer_bytes = spills ? for_buffers : 0,
                             .drops_in_step = 2,
                             .swamped_bytes = 0};
     const std::size_t store_bytes = input_.one_in(4) ? kSmallStore : kLargeStore;
-    const auto memory = std::span(stores[index]).last(store_bytes + settings.excerpt_bytes);
+    const auto memory = std::span(stores[index]).last(store_bytes + settings.spill_buffer_bytes);
     nodes_[index] = std::make_unique<FakeNode>(settings, memory, refs_, now_);
   }
 

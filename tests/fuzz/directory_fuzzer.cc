@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "base/patience.h"
+#include "base/timeouts.h"
 #include "forge.h"
 #include "owner/directory.h"
 

@@ -5,10 +5,10 @@
 #include <optional>
 #include <vector>
 
+#include "core/channel.h"
+#include "core/core.h"
 #include "fake_disk.h"
 #include "fake_worker.h"
-#include "node/channel.h"
-#include "node/core.h"
 #include "sim/fake_files.h"
 
 namespace plasmid::fuzz {

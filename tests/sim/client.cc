@@ -184,7 +184,7 @@ void Client::on_got(Object& object, std::uint64_t offset, bool verify) {
   const Layout layout(object.ref.size);
   for (std::uint32_t block = verify ? layout.all_blocks() : 0; block-- > 0;) {
     if (layout.is_intact(memory_->subspan(offset), object.ref.checksum, block)) continue;
-    wire::append(outbox(), wire::Doubt{object.ref.id, block});
+    wire::append(outbox(), wire::Audit{object.ref.id, block});
     wire::append(outbox(), wire::Release{}, std::span(&offset, 1));
     return get({&object});
   }

@@ -5,7 +5,7 @@
 #include <deque>
 #include <functional>
 
-#include "node/core.h"
+#include "core/core.h"
 #include "sim/memory.h"
 #include "sim/run.h"
 

@@ -8,8 +8,8 @@
 namespace plasmid::sim {
 namespace {
 
-std::uint64_t excerpt_bytes(const Scenario& scenario) {
-  return scenario.spill_bytes == 0 ? 0 : Excerpts::bytes_for(scenario.store_bytes);
+std::uint64_t spill_buffer_bytes(const Scenario& scenario) {
+  return scenario.spill_bytes == 0 ? 0 : SpillBuffers::bytes_for(scenario.store_bytes);
 }
 
 Settings settings_for(NodeId id, Run& run) {
@@ -24,7 +24,7 @@ Settings settings_for(NodeId id, Run& run) {
           .roster = std::move(roster),
           .quota_bytes = run.scenario.quota_bytes,
           .spill_bytes = run.scenario.spill_bytes,
-          .excerpt_bytes = excerpt_bytes(run.scenario),
+          .spill_buffer_bytes = spill_buffer_bytes(run.scenario),
           .drops_in_step = 1 + (run.scenario.calls % 8),
           .swamped_bytes = run.scenario.calls % 3 * 16 * kKiB};
 }
@@ -35,7 +35,7 @@ Machine::Machine(World& world, NodeId id)
     : Process(world.run),
       world_(world),
       id_(id),
-      memory_(new_memory(world.run.scenario.store_bytes + excerpt_bytes(world.run.scenario))),
+      memory_(new_memory(world.run.scenario.store_bytes + spill_buffer_bytes(world.run.scenario))),
       shell_(world, id, memory_, core_, [this] { wake(); }),
       drive_(world.run, memory_),
       files_(*memory_, world.run.scenario.most_files()),

@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "base/patience.h"
+#include "base/timeouts.h"
 
 namespace plasmid::sim {
 namespace {

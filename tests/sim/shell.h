@@ -2,15 +2,16 @@
 // node/network.cc and node/greeter.cc, and must be kept in step with them. A byte stands for each
 // step of the handshake.
 //
-// Half of the nodes act as if they had several threads (node/crew.h): whole steps pass between the
-// start of a read and its report, and its bytes reach the store as late as the real node allows.
+// Half of the nodes act as if they had several threads (node/io_threads.h): whole steps pass
+// between the start of a read and its report, and its bytes reach the store as late as the real
+// node allows.
 #pragma once
 
 #include <functional>
 #include <list>
 #include <memory>
 
-#include "node/channel.h"
+#include "core/channel.h"
 #include "sim/world.h"
 
 namespace plasmid::sim {

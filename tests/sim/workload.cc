@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/patience.h"
+#include "base/timeouts.h"
 
 namespace plasmid::sim {
 namespace {

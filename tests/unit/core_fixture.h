@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "node/core.h"
+#include "core/core.h"
 #include "unit/support.h"
 
 namespace plasmid {

@@ -10,10 +10,10 @@ constexpr std::size_t kMostListed = 16;
 constexpr std::size_t kMostWorkers = 256;  // Enough to give a name to each owner.
 constexpr std::size_t kMostRequestsOfWorker = 64;
 
-// By Holdup::Kind, from the first that is a reason.
+// By WaitReason::Kind, from the first that is a reason.
 constexpr std::array<std::string_view, 8> kReasons{"budget",      "link", "relays", "disk",
                                                    "destination", "room", "holder", "owner"};
-static_assert(kReasons.size() == static_cast<std::size_t>(Holdup::Kind::kOwner));
+static_assert(kReasons.size() == static_cast<std::size_t>(WaitReason::Kind::kOwner));
 
 template <class T, class Measure>
 void keep_largest(std::vector<T>& all, std::size_t count, Measure measure) {
@@ -43,11 +43,11 @@ void add_worker(const Transfer& transfer, const Worker& worker, Snapshot& snapsh
     if (examined++ == kMostRequestsOfWorker) break;
     const Request::Pending pending = request->pending();
     draft_bytes += pending.draft_bytes;
-    if (!pending.holdup) continue;
+    if (!pending.reason) continue;
     Snapshot::Wait wait{worker.process(), pending.call, pending.objects,
                         transfer.context.now - request->asked_at(),
-                        kReasons.at(static_cast<std::size_t>(pending.holdup.kind) - 1)};
-    if (pending.holdup.peer != kSelf) wait.peer = transfer.peers.address(pending.holdup.peer);
+                        kReasons.at(static_cast<std::size_t>(pending.reason.kind) - 1)};
+    if (pending.reason.peer != kSelf) wait.peer = transfer.peers.address(pending.reason.peer);
     Duration& longest = snapshot.longest_waits[wait.reason];
     longest = std::max(longest, wait.length);
     snapshot.waits.push_back(wait);

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "node/core.h"
+#include "core/core.h"
 
 namespace plasmid::status {
 

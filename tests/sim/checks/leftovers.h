@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "node/core.h"
+#include "core/core.h"
 
 namespace plasmid::sim {
 

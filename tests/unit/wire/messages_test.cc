@@ -35,7 +35,7 @@ const Table kOfNodesAndOwners{
     {7, {24, 18}},    // Holding
     {8, {24, 8}},     // Have
     {9, {16, 0}},     // More
-    {10, {24, 0}},    // Doubt
+    {10, {24, 0}},    // Audit
     {11, {80, 0}},    // Offer
     {12, {8, 0}},     // Withdraw
     {13, {16, 0}},    // Stored

@@ -1,0 +1,51 @@
+#include "core/channel.h"
+
+#include "base/checksum.h"
+
+namespace plasmid {
+
+Channel::Read::Read(Channel& channel, MutableBytes scratch) {
+  channel.read_ = this;
+  channel.reader_.next_places(places_, scratch);
+}
+
+// A piece that was begun by an earlier read has only its rest among the places.
+void Channel::Read::mark_filled(std::size_t count) {
+  count_ = count;
+  auto landing = landings_.begin();
+  for (const Bytes place : places_) {
+    if (landing == landings_.end() || count < place.size()) return;
+    count -= place.size();
+    if (&place.back() != &landing->place.back()) continue;
+    landing->checksum = checksum_of(landing->place);
+    ++landing;
+  }
+}
+
+bool Channel::report(Read& read) {
+  if (reader_.awaits_payload()) core_.transfer().peers.on_payload(peer_);
+  read_ = &read;
+  return reader_.mark_filled(read.count_);
+}
+
+MutableBytes Channel::granted_place(std::size_t index) {
+  return core_.transfer().receiver.place_of(peer_, index).value_or(Extent{}).of(memory_);
+}
+
+MutableBytes Channel::place_of(std::size_t index) {
+  const MutableBytes place = granted_place(index);
+  if (!place.empty()) read_->landings_.push_back({place});
+  return place;
+}
+
+// Pieces that were revoked since the Read was made have a landing still, which is passed over.
+void Channel::on_landed(const wire::Piece& piece) {
+  const Bytes place = piece.is_missing() ? Bytes() : granted_place(0);
+  if (place.empty()) return core_.transfer().fetcher.on_piece(peer_, piece, checksum_of({}));
+  const auto next = [&]() -> const Read::Landing& { return read_->landings_.at(read_->landed_++); };
+  const Read::Landing* landing = &next();
+  while (landing->place.data() != place.data()) landing = &next();
+  core_.transfer().fetcher.on_piece(peer_, piece, landing->checksum);
+}
+
+}  // namespace plasmid

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+
+#include "core/core.h"
+#include "wire/frame_reader.h"
+#include "wire/frame_writer.h"
+
+namespace plasmid {
+
+// Joins the byte stream of one link to the Core. Whoever moves the bytes, a socket or the
+// simulator, puts them where a Read says: payload goes straight to its place in the store.
+class Channel final : private wire::FrameReader::Sink {
+ public:
+  // Filling it needs nothing of the Core, which may decide other things meanwhile. It stays good
+  // until Links::finish_reading() or a disconnection.
+  class Read {
+   public:
+    // Unwanted payload drains into `scratch`.
+    Read(Channel& channel, MutableBytes scratch);
+
+    // To be filled in order.
+    std::span<const MutableBytes> places() const { return {places_.data(), places_.size()}; }
+    // Hashes the pieces that this completes, while they are still in cache.
+    void mark_filled(std::size_t count);
+
+   private:
+    friend class Channel;
+
+    struct Landing {
+      Bytes place;
+      std::uint64_t checksum = 0;
+    };
+
+    wire::FrameReader::Places places_;
+    boost::container::static_vector<Landing, wire::kMostPiecesInFrame> landings_;
+    std::size_t landed_ = 0;
+    std::size_t count_ = 0;
+  };
+
+  Channel(Core& core, PeerId peer, MutableBytes memory)
+      : core_(core), peer_(peer), memory_(memory), reader_(*this) {}
+
+  wire::FrameWriter& writer() { return writer_; }
+
+  // False if the link must be reset. REQUIRES: it is the latest Read, and something was filled.
+  [[nodiscard]] bool report(Read& read);
+
+ private:
+  bool on_message(const wire::Message& message) override {
+    return core_.on_peer_message(peer_, message);
+  }
+
+  bool accepts(std::span<const wire::Piece> pieces) override {
+    return core_.transfer().receiver.match(peer_, pieces);
+  }
+
+  MutableBytes granted_place(std::size_t index);
+  MutableBytes place_of(std::size_t index) override;
+  void on_landed(const wire::Piece& piece) override;
+
+  Core& core_;
+  PeerId peer_;
+  MutableBytes memory_;
+  wire::FrameReader reader_;
+  wire::FrameWriter writer_;
+  Read* read_ = nullptr;  // During calls to the reader.
+};
+
+}  // namespace plasmid

@@ -1,0 +1,71 @@
+// All of a node's decisions, and none of its I/O. Events and the time go in; messages come out
+// through Links and WorkerLinks, with one deadline. The real node and the simulator drive the same
+// Core the same way:
+//
+//     set_time(now);  any events;  flush();  send what was queued;  sleep until deadline()
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "core/resident.h"
+#include "core/worker.h"
+#include "transfer/transfer.h"
+
+namespace plasmid {
+
+class Core {
+ public:
+  // Without a `disk`, nothing spills.
+  Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLinks& worker_links,
+       Disk* disk = nullptr);
+
+  void set_time(Time now) { transfer_.context.now = now; }
+  void flush();
+  Time deadline() const {
+    return std::min({transfer_.deadline(), metronome_.deadline(), resident_.deadline(),
+                     tools_.allotments.deadline()});
+  }
+
+  // False for a breach of the protocol: the link must then be reset, or the worker removed.
+  [[nodiscard]] bool on_peer_message(PeerId peer, const wire::Message& message);
+  [[nodiscard]] bool on_worker_message(OwnerId worker, const wire::Message& message);
+
+  void on_reset(PeerId peer, Cause cause);
+
+  // The oldest of the Disk's writes and reads is over.
+  void on_disk_done(bool succeeded) { transfer_.spill_file.on_done(succeeded); }
+
+  OwnerId resident() const { return tools_.resident.id(); }
+  // `process` is only for naming it to people. `ledger` must last until the worker is removed.
+  OwnerId add_worker(int process = 0, MutableBytes ledger = {});
+  // Only once the process can no longer touch the store.
+  void remove_worker(OwnerId id);
+
+  Transfer& transfer() { return transfer_; }
+  const Transfer& transfer() const { return transfer_; }
+  const StableMap<OwnerId, Worker>& workers() const { return workers_; }
+  std::vector<std::pair<std::string_view, std::uint64_t>> stats() const;
+
+ private:
+  bool forward_to_owner(PeerId peer, const wire::Message& message);
+  bool on_owner_answer(const wire::Message& message);
+  void note_incarnation(PeerId peer, const wire::Message& message);
+  void send_owners(OwnerId worker, wire::Tag tag);
+  void send_stats(OwnerId worker, wire::Tag tag);
+  void deliver_to_self();
+
+  Transfer transfer_;
+  Metronome metronome_;
+  Resident resident_;
+  WorkerTools tools_;
+  Map<PeerId, std::uint64_t> incarnations_;  // Of the peers that have held something for an owner.
+  std::uint64_t next_owner_;
+  StableMap<OwnerId, Worker> workers_;
+  std::vector<std::unique_ptr<Request>> answered_;
+};
+
+}  // namespace plasmid

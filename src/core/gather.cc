@@ -1,0 +1,110 @@
+#include "core/gather.h"
+
+#include <algorithm>
+
+#include "core/store_full.h"
+
+namespace plasmid {
+
+// The gather counts as unsettled itself until every read has begun.
+Gather::Gather(Worker& worker, wire::Tag tag, std::span<const Ref> refs)
+    : Request(worker, tag), reads_(refs.size()), unsettled_(refs.size() + 1) {
+  for (std::size_t i = 0; i < refs.size(); ++i) {
+    reads_[i].ref = refs[i];
+    reads_[i].since = transfer_.context.ticks;
+  }
+}
+
+void Gather::start() {
+  const Store& store = transfer_.store;
+  const bool has_room = std::ranges::all_of(reads_, [&](const Read& read) {
+    const Copy* copy = store.find(read.ref.id);
+    return copy != nullptr && copy->storage().has_room();
+  });
+  if (has_room) {
+    try_take();  // It waits for nobody.
+  } else if (const auto needed = bytes_without_room(store.capacity()); needed > store.capacity()) {
+    const bool for_files = std::ranges::any_of(reads_, &Ref::is_file, &Read::ref);
+    reject(no_room(worker_.tools(), needed, for_files));
+  } else {
+    transfer_.admission.submit_for_worker(*this, needed);
+    waits_for_room_ = Claim::is_linked();
+    look_out();
+  }
+}
+
+void Gather::look_out() {
+  if (!waits_for_room_) return;
+  for (Read& read : reads_) read.look_out(*this);
+}
+
+void Gather::on_settled(Read& /*read*/) {
+  count_settled();
+  if (!waits_for_room_ || unsettled_ > 1) return;
+  Claim::unlink();  // Each has failed.
+  count_settled();
+}
+
+// Looking for refs that are named twice is worth its cost only if it could change the answer.
+std::uint64_t Gather::bytes_without_room(std::uint64_t exact_above) const {
+  const auto total = [&](auto counts) {
+    std::uint64_t bytes = 0;
+    for (const Read& read : reads_) {
+      if (read.needs_room() && counts(read)) bytes = transfer_.store.add_footprint(bytes, read.ref);
+    }
+    return bytes;
+  };
+  const std::uint64_t at_most = total([](const Read&) { return true; });
+  if (at_most <= exact_above) return at_most;
+  Set<ObjectId> seen;
+  return total([&](const Read& read) { return seen.insert(read.ref.id).second; });
+}
+
+Taken Gather::try_take() {
+  // What is here is pinned first, so that making room for the rest cannot evict it.
+  for (Read& read : reads_) {
+    if (!read.failure) read.copy = transfer_.store.pin(read.ref.id);
+  }
+  if (Taken taken = take_room(); !taken) {
+    for (Read& read : reads_) read.copy = {};
+    look_out();
+    return taken;
+  }
+  waits_for_room_ = false;
+  for (Read& read : reads_) {
+    if (!read.failure) read.begin(*this);
+  }
+  count_settled();
+  return {};
+}
+
+Taken Gather::take_room() {
+  Store& store = transfer_.store;
+  const std::uint64_t needed = bytes_without_room(store.obtainable());
+  is_lone_ = needed <= kLargestLoneRead;
+  if (needed > store.obtainable()) return short_of_bytes(needed - store.obtainable());
+  for (Read& read : reads_) {
+    if (read.failure || read.take_room(store)) continue;
+    return short_of_holes(needed, store.footprint(read.ref));
+  }
+  return {};
+}
+
+bool Gather::give_up() {
+  waits_for_room_ = false;
+  reject_as_full(bytes_without_room(0));
+  return true;
+}
+
+void Gather::count_settled() {
+  if (--unsettled_ > 0) return;
+  std::vector<wire::Outcome> outcomes;
+  outcomes.reserve(reads_.size());
+  worker_.expect_to_lend(reads_.size());
+  for (Read& read : reads_) {
+    outcomes.push_back({read.copy ? worker_.lend(std::move(read.copy)) : 0, read.failure});
+  }
+  reply<wire::Got>(outcomes);
+}
+
+}  // namespace plasmid

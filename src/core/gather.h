@@ -1,0 +1,39 @@
+// A worker's get. It is admitted whole, pins everything from then on, and answers when each object
+// is either readable or has failed.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "core/read.h"
+#include "core/worker.h"
+
+namespace plasmid {
+
+class Gather final : public Request, public Claim, private Reader {
+ public:
+  Gather(Worker& worker, wire::Tag tag, std::span<const Ref> refs);
+
+  void start() override;
+  Pending pending() const override;
+  Taken try_take() override;
+  bool give_up() override;
+
+ private:
+  Transfer& transfer() override { return transfer_; }
+  Lane lane_for_small() const override { return is_lone_ ? Lane::kLoneReads : Lane::kSmallReads; }
+  void on_settled(Read& read) override;
+
+  std::uint64_t bytes_without_room(std::uint64_t exact_above) const;
+  Taken take_room();
+  void look_out();
+  void count_settled();
+
+  std::vector<Read> reads_;
+  std::size_t unsettled_;
+  bool is_lone_ = false;
+  bool waits_for_room_ = false;
+  mutable std::size_t known_settled_ = 0;  // So many at the front. For pending().
+};
+
+}  // namespace plasmid

@@ -1,0 +1,84 @@
+#include "core/owner_request.h"
+
+namespace plasmid {
+
+OwnerRequest::OwnerRequest(Worker& worker, wire::Tag tag, const wire::Route& route)
+    : Request(worker, tag),
+      route_(route),
+      owner_node_(transfer_.peers.id_of(route.node)),
+      number_(worker.tools().next_owner_request++),
+      owner_requests_(worker.tools().owner_requests) {}
+
+void OwnerRequest::start() {
+  owner_requests_.emplace(number_, this);
+  transfer_.leases.watch(*this, route_.owner, route_.node);
+  ask();
+}
+
+void OwnerRequest::on_reset(PeerId peer) {
+  if (peer == owner_node_) ask();
+}
+
+void OwnerRequest::forget() {
+  owner_requests_.erase(number_);
+  unlink();
+}
+
+void OwnerRequest::finish(const Failure& failure) {
+  forget();
+  const wire::Outcome outcome{0, failure};
+  reply<wire::Done>(std::span(&outcome, 1));
+}
+
+void FreeRequest::ask() {
+  transfer_.peers.send(owner_node_, wire::Free{{route_.owner}, number_}, objects_);
+}
+
+// The owner may not have heard of this node's copies yet, and the caller must not see them again.
+void FreeRequest::on_answer(const wire::Freed& /*freed*/) {
+  transfer_.drop_freed(route_.owner, objects_);
+  finish({});
+}
+
+// An owner that has ended took its objects with it, which is all that was asked.
+void FreeRequest::on_owner_lost(const Failure& failure) {
+  finish(failure.cause == Cause::kEnded ? Failure{} : failure);
+}
+
+void LocateRequest::ask() {
+  transfer_.peers.send(owner_node_,
+                       wire::Locate{{route_.owner}, number_, object_, wire::kMostItems});
+}
+
+void LocateRequest::on_answer(const wire::In<wire::Located>& located) {
+  if (located.fate == wire::Fate::kFreed) {
+    return finish({ErrorCode::kObjectFreed, Cause::kNone, route_.node});
+  }
+  forget();
+  reply<wire::Holders>(located.items);
+}
+
+void ReplicateRequest::ask() {
+  transfer_.peers.send(owner_node_, wire::Replicate{{route_.owner}, number_, copies_}, objects_);
+}
+
+void ReplicateRequest::answer(std::span<const Failure> failures) {
+  forget();
+  std::vector<wire::Outcome> outcomes;
+  outcomes.reserve(failures.size());
+  for (const Failure& failure : failures) outcomes.push_back({0, failure});
+  reply<wire::Done>(outcomes);
+}
+
+void CensusRequest::ask() {
+  transfer_.peers.send(owner_node_, wire::AskCensus{{route_.owner}, number_});
+}
+
+void CensusRequest::on_answer(const wire::In<wire::Census>& census) {
+  forget();
+  wire::append(worker_.outbox(), wire::Census{route_, tag_, census.objects, census.bytes},
+               census.items);
+  worker_.on_answered(tag_);
+}
+
+}  // namespace plasmid

@@ -1,0 +1,102 @@
+// A worker's question to an owner, which its node asks until the owner answers or is given up on.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "core/worker.h"
+
+namespace plasmid {
+
+class OwnerRequest : public Request, public OwnerWatch {
+ public:
+  // The route names the owner's node.
+  OwnerRequest(Worker& worker, wire::Tag tag, const wire::Route& route);
+  ~OwnerRequest() override { forget(); }
+
+  void start() override;
+  Pending pending() const override;
+  void on_reset(PeerId peer);
+  void on_owner_lost(const Failure& failure) override { finish(failure); }
+
+  // The wrong kind of answer is ignored.
+  virtual void on_answer(const wire::Freed& /*freed*/) {}
+  virtual void on_answer(const wire::In<wire::Located>& /*located*/) {}
+  virtual void on_answer(const wire::In<wire::Replicated>& /*replicated*/) {}
+  virtual void on_answer(const wire::In<wire::Census>& /*census*/) {}
+
+ protected:
+  virtual void ask() = 0;
+  void finish(const Failure& failure);
+  void forget();
+
+  const wire::Route route_;
+  const PeerId owner_node_;
+  const std::uint64_t number_;  // The tag on the wire: a worker's own would not be unique there.
+
+ private:
+  Map<std::uint64_t, OwnerRequest*>& owner_requests_;
+};
+
+class FreeRequest final : public OwnerRequest {
+ public:
+  FreeRequest(Worker& worker, wire::Tag tag, const wire::Route& route,
+              std::span<const std::uint64_t> objects)
+      : OwnerRequest(worker, tag, route), objects_(objects.begin(), objects.end()) {}
+
+  void on_answer(const wire::Freed& freed) override;
+  void on_owner_lost(const Failure& failure) override;
+
+ private:
+  void ask() override;
+
+  std::vector<std::uint64_t> objects_;
+};
+
+class LocateRequest final : public OwnerRequest {
+ public:
+  LocateRequest(Worker& worker, wire::Tag tag, const wire::Route& route, std::uint64_t object)
+      : OwnerRequest(worker, tag, route), object_(object) {}
+
+  void on_answer(const wire::In<wire::Located>& located) override;
+
+ private:
+  void ask() override;
+
+  std::uint64_t object_;
+};
+
+class ReplicateRequest final : public OwnerRequest {
+ public:
+  ReplicateRequest(Worker& worker, wire::Tag tag, const wire::In<wire::Replicate>& request)
+      : OwnerRequest(worker, tag, request.route),
+        copies_(request.copies),
+        objects_(request.items.begin(), request.items.end()) {}
+
+  void on_answer(const wire::In<wire::Replicated>& replicated) override {
+    answer(replicated.items);
+  }
+  void on_owner_lost(const Failure& failure) override {
+    answer(std::vector(objects_.size(), failure));
+  }
+
+ private:
+  void ask() override;
+  void answer(std::span<const Failure> failures);
+
+  std::uint64_t copies_;
+  std::vector<std::uint64_t> objects_;
+};
+
+class CensusRequest final : public OwnerRequest {
+ public:
+  using OwnerRequest::OwnerRequest;
+
+  void on_answer(const wire::In<wire::Census>& census) override;
+
+ private:
+  void ask() override;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "core/worker.h"
+
+namespace plasmid {
+
+// A worker's push, the second half of its scatter, or its directory's placement. A push outlives
+// its worker. The others do not, since their objects would not.
+class PushRequest final : public Request {
+ public:
+  PushRequest(Worker& worker, wire::Tag tag, std::vector<PushOrder::Item> items, wire::Keep keep,
+              Ticks since)
+      : Request(worker, tag),
+        order_(std::make_shared<PushOrder>(
+            PushOrder{std::move(items), [this] { answer(); }, keep, since})) {}
+
+  ~PushRequest() override {
+    order_->on_done = [] {};
+    if (order_->keep != wire::Keep::kCache) cancel();
+  }
+
+  void start() override { transfer_.pushes.start(order_); }
+  void cancel() override { transfer_.pushes.cancel(*order_); }
+  Pending pending() const override;
+
+ private:
+  void answer() {
+    std::vector<wire::Outcome> outcomes;
+    outcomes.reserve(order_->items.size());
+    for (const PushOrder::Item& item : order_->items) outcomes.push_back({0, item.failure});
+    wire::is_placement(order_->keep) ? reply<wire::Placed>(outcomes) : reply<wire::Done>(outcomes);
+  }
+
+  std::shared_ptr<PushOrder> order_;
+};
+
+}  // namespace plasmid

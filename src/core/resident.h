@@ -1,0 +1,36 @@
+// The owner of detached objects, which lasts as long as its node does. To the rest of the node it
+// is one more worker, whose socket is a pair of buffers.
+#pragma once
+
+#include "core/worker.h"
+#include "owner/directory.h"
+
+namespace plasmid {
+
+class Resident final : public WorkerLinks {
+ public:
+  Resident(const wire::Route& self, Duration timeout, WorkerLinks& others)
+      : others_(others), directory_(self, timeout, said_) {}
+
+  Buffer& outbox(OwnerId worker) override {
+    return worker == directory_.id() ? heard_ : others_.outbox(worker);
+  }
+  bool send_file(OwnerId worker, std::uint64_t offset, bool writable) override {
+    return others_.send_file(worker, offset, writable);
+  }
+
+  // Passes messages both ways between the directory and `self`, its place among the workers.
+  void flush(Worker& self, Time now);
+  bool is_flushed() const { return heard_.empty(); }
+
+  Directory& directory() { return directory_; }
+  Time deadline() const { return directory_.deadline(); }
+
+ private:
+  WorkerLinks& others_;
+  Buffer heard_;
+  Buffer said_;
+  Directory directory_;
+};
+
+}  // namespace plasmid

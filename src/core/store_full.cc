@@ -1,0 +1,101 @@
+#include "core/store_full.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <functional>
+
+namespace plasmid {
+namespace {
+
+constexpr std::size_t kNamed = 3;
+
+using Shares = std::vector<std::pair<std::uint64_t, OwnerId>>;
+
+std::string name_of(const WorkerTools& tools, OwnerId owner) {
+  if (owner == tools.resident.id()) return "detached objects";
+  if (const Worker* worker = find_stable(tools.workers, owner)) {
+    return fmt::format("process {}", worker->process());
+  }
+  const Address& node = tools.transfer.peers.address(tools.transfer.leases.node_of(owner));
+  return fmt::format("owner {:x} on {}", static_cast<std::uint64_t>(owner), node.to_string());
+}
+
+std::string list(const WorkerTools& tools, std::string_view lead, const Shares& shares) {
+  std::vector<std::string> parts;
+  parts.reserve(shares.size());
+  for (const auto& [bytes, owner] : shares) {
+    parts.push_back(fmt::format("{} of {}", format_size(bytes), name_of(tools, owner)));
+  }
+  return parts.empty() ? "" : fmt::format(" {}: {}.", lead, fmt::join(parts, ", "));
+}
+
+Shares largest_viewers(const WorkerTools& tools) {
+  Shares shares;
+  for (const auto& [id, worker] : tools.workers) {
+    if (worker->lent_bytes() > 0) shares.emplace_back(worker->lent_bytes(), id);
+  }
+  std::ranges::sort(shares, std::greater());
+  shares.resize(std::min(shares.size(), kNamed));
+  return shares;
+}
+
+std::string holders(const WorkerTools& tools) {
+  return list(tools, "Most primary copies", tools.transfer.store.largest_owners(kNamed)) +
+         list(tools, "Most views", largest_viewers(tools));
+}
+
+std::string state_of_disk(const Transfer& transfer) {
+  const SpillFile& file = transfer.spill_file;
+  if (file.limit() == 0) return "With no --spill-dir, nothing spills";
+  if (file.is_stuck()) return "The disk of --spill-dir hangs";
+  if (transfer.spiller.is_failing()) return "Writing to --spill-dir fails, as the node's log says";
+  return fmt::format("{} is spilled, of a --spill-limit of {}", format_size(file.used()),
+                     format_size(file.limit()));
+}
+
+// Otherwise a store that is full of small files would be a riddle.
+std::string rule_for_files(const Files& files, bool asked_for) {
+  if (!asked_for && files.count() == 0) return "";
+  return fmt::format(". It has room for {} files, by its ulimit -n, so each takes at least {}",
+                     files.most(), format_size(files.length_for(0)));
+}
+
+}  // namespace
+
+Error no_room(const WorkerTools& tools, std::uint64_t needed, bool for_files) {
+  const Store& store = tools.transfer.store;
+  const std::string node = tools.transfer.context.settings.self.to_string();
+  if (needed > store.capacity()) {
+    Error error = never_fits(needed, node, store.capacity());
+    error.message += rule_for_files(store.files(), for_files);
+    return error;
+  }
+  return {ErrorCode::kStoreFull,
+          fmt::format("no room for {} on {} within --full-timeout; free objects or release views. "
+                      "Of its {}, idle primary copies hold {}, and views, drafts and transfers "
+                      "hold {}.{} {}{}",
+                      format_size(needed), node, format_size(store.capacity()),
+                      format_size(store.idle_bytes()), format_size(store.pinned_bytes()),
+                      holders(tools), state_of_disk(tools.transfer),
+                      rule_for_files(store.files(), for_files))};
+}
+
+Error too_much_pending(const WorkerTools& tools, std::uint64_t backlog) {
+  return {ErrorCode::kStoreFull,
+          fmt::format("this connection's unfinished calls of that kind hold {} on {} already; wait "
+                      "for some of them, or cancel them",
+                      format_size(backlog), tools.transfer.context.settings.self.to_string())};
+}
+
+Error over_quota(const WorkerTools& tools, OwnerId owner, std::uint64_t needed) {
+  const Settings& settings = tools.transfer.context.settings;
+  return {ErrorCode::kStoreFull,
+          fmt::format("no room for {} on {}: this owner keeps {} there, of a --quota of {}; free "
+                      "some of its objects",
+                      format_size(needed), settings.self.to_string(),
+                      format_size(tools.transfer.store.primary_bytes_of(owner)),
+                      format_size(settings.quota_bytes))};
+}
+
+}  // namespace plasmid

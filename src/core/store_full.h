@@ -1,0 +1,14 @@
+// StoreFull in words: what was wanted, who has the memory, and what to do about it.
+#pragma once
+
+#include <cstdint>
+
+#include "core/worker.h"
+
+namespace plasmid {
+
+Error no_room(const WorkerTools& tools, std::uint64_t needed, bool for_files = false);
+Error too_much_pending(const WorkerTools& tools, std::uint64_t backlog);
+Error over_quota(const WorkerTools& tools, OwnerId owner, std::uint64_t needed);
+
+}  // namespace plasmid

@@ -1,0 +1,135 @@
+#include "core/stream.h"
+
+#include <algorithm>
+
+namespace plasmid {
+namespace {
+
+// The worker can have as much again in its hands.
+constexpr std::uint64_t kMostAhead = 256 * kMiB;
+constexpr std::size_t kMostObjectsAhead = 8192;
+constexpr std::size_t kMostLookedOutFor = 256;
+
+}  // namespace
+
+Stream::Stream(Worker& worker, wire::Tag tag, std::span<const Ref> refs)
+    : Request(worker, tag), refs_(refs.begin(), refs.end()) {}
+
+void Stream::start() {
+  for (const Ref& ref : refs_) watchlist_.add_object(ref);
+  worker_.tools().ticking.push_back(*this);
+  note_change();
+}
+
+bool Stream::on_next() {
+  asked_at_ = transfer_.context.now;
+  note_change();
+  return !std::exchange(is_asked_, true);
+}
+
+void Stream::on_settled(Read& read) {
+  note_change();
+  if (reads_.contains(&read)) settled_.push_back(&read);
+}
+
+void Stream::flush() {
+  while (!upcoming_.empty() && upcoming_.front()->failure) {
+    ListHook<Claim>::unlink();
+    settled_.push_back(&track_next());
+  }
+  if (ListHook<Claim>::is_linked()) return;
+  if (is_asked_ && !settled_.empty()) answer();
+  if (begun_ == refs_.size()) return;
+  if (!is_asked_ || !reads_.empty()) {
+    if (transfer_.admission.is_clear_for(Admission::Rank::kWorker)) read_ahead();
+  } else if (next_footprint() > transfer_.store.capacity()) {
+    fail_next(Cause::kNeverFits);
+  } else if (full_at_ == transfer_.store.releases()) {
+    if (!try_take()) fail_next(Cause::kNoRoom);
+  } else {
+    transfer_.admission.submit(*this, Admission::Rank::kWorker);
+    if (ListHook<Claim>::is_linked()) look_out();
+  }
+}
+
+Read& Stream::read_at(std::size_t offset) {
+  if (offset == upcoming_.size()) {
+    Read& read = *upcoming_.emplace_back(std::make_unique<Read>());
+    read.ref = refs_[begun_ + offset];
+    read.since = watchlist_.since();
+  }
+  return *upcoming_[offset];
+}
+
+// While the worker waits, so that the failures ahead are not found one after another.
+void Stream::look_out() {
+  if (!is_asked_) return;
+  const std::size_t count = std::min(refs_.size() - begun_, kMostLookedOutFor);
+  for (std::size_t offset = 0; offset < count; ++offset) read_at(offset).look_out(*this);
+}
+
+Taken Stream::try_take() {
+  const Taken taken = begin_next();
+  taken ? read_ahead() : look_out();
+  return taken;
+}
+
+bool Stream::give_up() {
+  full_at_ = transfer_.store.releases();
+  fail_next(Cause::kNoRoom);
+  return true;
+}
+
+// A quarter of the store is left to those who need room now, which may include this very worker.
+void Stream::read_ahead() {
+  const Store& store = transfer_.store;
+  const std::uint64_t window = std::min(store.capacity() / 8, kMostAhead);
+  while (begun_ < refs_.size() && reads_.size() < kMostObjectsAhead) {
+    const std::uint64_t bytes = next_footprint();
+    const std::uint64_t to_be_had = transfer_.admission.to_be_had();
+    if (bytes_ + bytes > window || bytes + store.capacity() / 4 > to_be_had || !begin_next())
+      return;
+  }
+}
+
+Taken Stream::begin_next() {
+  Read& read = read_at(0);
+  if (read.failure) {
+    on_settled(track_next());
+  } else if (read.take_room(transfer_.store)) {
+    track_next().begin(*this);
+  } else {
+    read.copy = {};
+    return short_of_room(transfer_.store, read.ref);
+  }
+  return {};
+}
+
+void Stream::fail_next(Cause cause) {
+  read_at(0).fail(*this, {ErrorCode::kStoreFull, cause, transfer_.context.settings.self});
+}
+
+Read& Stream::track_next() {
+  std::unique_ptr<Read> read = std::move(upcoming_.front());
+  upcoming_.pop_front();
+  Read& tracked = *read;
+  bytes_ += next_footprint();
+  reads_.emplace(&tracked, Tracked{std::move(read), begun_++});
+  return tracked;
+}
+
+void Stream::answer() {
+  std::vector<wire::IndexedOutcome> items;
+  items.reserve(settled_.size());
+  for (Read* read : std::exchange(settled_, {})) {
+    const std::size_t index = reads_.at(read).index;
+    items.push_back({index, {read->copy ? worker_.lend(std::move(read->copy)) : 0, read->failure}});
+    bytes_ -= transfer_.store.footprint(refs_[index]);
+    reads_.erase(read);
+  }
+  is_asked_ = false;
+  if (begun_ == refs_.size() && reads_.empty()) return reply<wire::Streamed>(items);
+  wire::append(worker_.outbox(), wire::Streamed{tag_}, items);
+}
+
+}  // namespace plasmid

@@ -1,0 +1,63 @@
+// A worker's stream. It reads a window ahead, and hands over whatever is ready each time that the
+// worker asks. It stands in line for room only when it has nothing else coming, and then for one
+// object, so any number of streams get through any store.
+#pragma once
+
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "core/read.h"
+#include "core/watchlist.h"
+#include "core/worker.h"
+
+namespace plasmid {
+
+class Stream final : public Request, public Claim, public Deferred, public Ticking, private Reader {
+ public:
+  Stream(Worker& worker, wire::Tag tag, std::span<const Ref> refs);
+
+  void start() override;
+  Pending pending() const override;
+  Taken try_take() override;
+  bool give_up() override;
+
+  // False if the worker is already waiting for an answer.
+  bool on_next();
+  // Answers, and reads on.
+  void flush() override;
+  void tick() override { look_out(); }
+
+ private:
+  Transfer& transfer() override { return transfer_; }
+  void on_settled(Read& read) override;
+  void note_change() { enlist(worker_.tools().deferred, *this); }
+
+  std::uint64_t next_footprint() const { return transfer_.store.footprint(refs_[begun_]); }
+  Taken begin_next();
+  Read& read_at(std::size_t offset);
+  void look_out();
+  void fail_next(Cause cause);
+  Read& track_next();
+  void read_ahead();
+  void answer();
+
+  struct Tracked {
+    std::unique_ptr<Read> read;
+    std::size_t index;
+  };
+
+  std::vector<Ref> refs_;
+  Watchlist watchlist_{transfer_};
+  std::size_t begun_ = 0;
+  std::deque<std::unique_ptr<Read>>
+      upcoming_;                     // From there on. Several, once it has waited for room.
+  Map<const Read*, Tracked> reads_;  // Begun and not handed over.
+  std::uint64_t bytes_ = 0;          // Of those.
+  std::vector<Read*> settled_;
+  // The count of releases when it last gave up on room. Until the next, it need not wait again.
+  std::optional<std::uint64_t> full_at_;
+  bool is_asked_ = true;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,26 @@
+#include "core/throttle.h"
+
+#include <utility>
+
+#include "core/store_full.h"
+#include "wire/backlog.h"
+
+namespace plasmid {
+
+void Throttle::start() { worker_.tools().throttles.push_back(*this); }
+
+void Throttle::flush() {
+  const Context& context = transfer_.context;
+  const std::uint64_t backlog = worker_.backlog(wire::Push::kKind);
+  if (backlog < wire::kMostBacklog / 2) {
+    unlink();
+    return reply<wire::Done>({});
+  }
+  const std::uint64_t queued = transfer_.pushes.queued();
+  if (std::exchange(queued_, queued) != queued) queued_since_ = context.now;
+  if (context.now - queued_since_ < context.settings.full_timeout) return;
+  unlink();
+  reject(too_much_pending(worker_.tools(), backlog));
+}
+
+}  // namespace plasmid

@@ -1,0 +1,299 @@
+#include "core/worker.h"
+
+#include <algorithm>
+
+#include "core/drafts.h"
+#include "core/drain.h"
+#include "core/gather.h"
+#include "core/owner_request.h"
+#include "core/push_request.h"
+#include "core/scatter.h"
+#include "core/store_full.h"
+#include "core/stream.h"
+#include "core/throttle.h"
+#include "wire/backlog.h"
+
+namespace plasmid {
+
+Request::Request(Worker& worker, wire::Tag tag)
+    : worker_(worker), transfer_(worker.tools().transfer), tag_(tag) {}
+
+void Request::reject(const Error& error) {
+  wire::append(worker_.outbox(), wire::Rejected{tag_, static_cast<std::uint64_t>(error.code)},
+               error.message);
+  worker_.on_answered(tag_);
+}
+
+void Request::reject_as_full(std::uint64_t needed) {
+  ++transfer_.context.errors.refusals_for_room;
+  reject(no_room(worker_.tools(), needed));
+}
+
+bool Worker::on_message(const wire::Message& message) {
+  if (!is_owner_ && message.kind != wire::Release::kKind) return false;
+  handling_ = message;
+  if (wire::RepairRequestKinds::include(message)) return on_repair_request(message);
+  return wire::FromOwnerKinds::include(message) ? forward_from_owner(message) : on_request(message);
+}
+
+template <class Kind, class... Arguments>
+bool Worker::start(wire::Tag tag, Arguments&&... arguments) {
+  auto [entry, is_new] = requests_.try_emplace(tag);
+  if (!is_new) return false;
+  entry->second = std::make_unique<Kind>(*this, tag, std::forward<Arguments>(arguments)...);
+  Request& request = *entry->second;
+  std::uint64_t& backlog = backlogs_[handling_.kind];
+  if (backlog >= wire::kMostBacklog) {
+    request.reject(too_much_pending(tools_, backlog));
+    return true;
+  }
+  // A stream keeps its refs, and little else.
+  const std::uint64_t items = handling_.body.size() / (std::is_same_v<Kind, Stream> ? 3 : 1);
+  request.charge(backlog, wire::backlog_of(items));
+  request.start();
+  return true;
+}
+
+bool Worker::on_request(const wire::Message& message) {
+  Transfer& transfer = tools_.transfer;
+  return wire::RequestKinds::dispatch(
+      message,
+      wire::Cases{
+          [&](const wire::Ping&) { wire::append(outbox(), wire::Pong{}); },
+          [&](const wire::In<wire::Allocate>& allocate) {
+            return Drafts::is_page_size(allocate.page_size) &&
+                   start<Drafts>(allocate.tag, allocate);
+          },
+          [&](const wire::Allot& allot) { on_allot(allot); },
+          [&](const wire::In<wire::Scatter>& scatter) {
+            return start<Scatter>(scatter.tag, scatter.items);
+          },
+          [&](const wire::In<wire::Seal>& seal) { return on_seal(seal); },
+          [&](const wire::In<wire::Get>& get) { return start<Gather>(get.tag, get.items); },
+          [&](const wire::In<wire::Stream>& stream) {
+            return !stream.items.empty() && start<Stream>(stream.tag, stream.items);
+          },
+          [&](const wire::Next& next) { return on_next(next.tag); },
+          [&](const wire::Adopt& adopt) { return on_adopt(adopt); },
+          [&](const wire::Open& open) { return on_open(open); },
+          [&](const wire::In<wire::Release>& release) { return on_release(release.items); },
+          [&](const wire::In<wire::Push>& push) {
+            return start_push(push.tag, push.items, transfer.peers.id_of(push.to),
+                              wire::Keep::kCache);
+          },
+          [&](const wire::Throttle& throttle) { return start<Throttle>(throttle.tag); },
+          [&](const wire::Cancel& cancel) { on_cancel(cancel.tag); },
+          [&](const wire::Contains& contains) { on_contains(contains); },
+          [&](const wire::AskProgress& ask) {
+            const Copy* copy = transfer.store.find(ask.object);
+            answer(ask.tag, copy != nullptr ? copy->arrived_bytes() : 0);
+          },
+          [&](const wire::Close&) { end_owner(); },
+          [&](const wire::Audit& request) { transfer.audit(request); },
+          [&](const wire::Locate& locate) {
+            return start<LocateRequest>(locate.tag, locate.route, locate.number);
+          },
+          [&](const wire::In<wire::Free>& free) {
+            return free.items.size() <= wire::kMostItems &&
+                   start<FreeRequest>(free.tag, free.route, free.items);
+          },
+      });
+}
+
+bool Worker::on_repair_request(const wire::Message& message) {
+  return wire::RepairRequestKinds::dispatch(
+      message,
+      wire::Cases{
+          [&](const wire::In<wire::Place>& place) {
+            const PeerId to = tools_.transfer.peers.id_of(place.to);
+            add_holder(to);
+            return wire::is_placement(place.keep) &&
+                   start_push(place.tag, place.items, to, place.keep);
+          },
+          [&](const wire::In<wire::Replicate>& request) {
+            return request.items.size() <= wire::kMostItems &&
+                   start<ReplicateRequest>(request.tag, request);
+          },
+          [&](const wire::AskCensus& ask) { return start<CensusRequest>(ask.tag, ask.route); },
+          [&](const wire::Drain& drain) { on_drain(drain); },
+          [&](const wire::AskNumbers& ask) {
+            if (ask.count > wire::kMostObjects) return false;
+            answer(ask.tag, tools_.resident.reserve(ask.count));
+            return true;
+          },
+      });
+}
+
+bool Worker::start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wire::Keep keep) {
+  std::vector<PushOrder::Item> items;
+  items.reserve(refs.size());
+  for (const Ref& ref : refs) items.push_back({ref, to});
+  return !items.empty() &&
+         start<PushRequest>(tag, std::move(items), keep, tools_.transfer.context.ticks);
+}
+
+void Worker::on_drain(const wire::Drain& drain) {
+  Transfer& transfer = tools_.transfer;
+  transfer.context.draining = drain.draining != 0;
+  const Remaining remaining = transfer.context.draining ? ask_to_leave(transfer) : Remaining{};
+  const std::array<wire::Outcome, 2> outcomes{{{remaining.objects}, {remaining.bytes}}};
+  wire::append(outbox(), wire::Done{drain.tag}, outcomes);
+}
+
+void Worker::send_roster_once() {
+  if (std::exchange(has_roster_, true)) return;
+  wire::append(outbox(), wire::Roster{}, tools_.transfer.context.settings.roster);
+}
+
+bool Worker::forward_from_owner(const wire::Message& message) {
+  if (sizeof(wire::Prefix) + message.body.size() > wire::kMostMessageBytesInFrame) return false;
+  return wire::FromOwnerKinds::dispatch(message, [&](const auto& decoded) {
+    if (decoded.route.owner != id_) return false;
+    Peers& peers = tools_.transfer.peers;
+    const PeerId to = peers.id_of(decoded.route.node);
+    peers.send(to, decoded);
+    // Slow is not dead: a probe that is queued behind payload is answered from here.
+    if (message.kind == wire::Probe::kKind && peers.lag(to) > 0 && !peers.is_doubted(to)) {
+      wire::append(outbox(), wire::Alive{decoded.route});
+    }
+    return true;
+  });
+}
+
+void Worker::on_allot(const wire::Allot& allot) {
+  const Extent room = allotment_.renew(allot.bytes);
+  const std::array<wire::Outcome, 2> outcomes{{{room.offset}, {room.length}}};
+  wire::append(outbox(), wire::Done{allot.tag}, outcomes);
+}
+
+bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
+  Transfer& transfer = tools_.transfer;
+  auto* drafts = find_request<Drafts>(seal.tag);
+  std::optional<std::vector<Pin>> copies = drafts ? drafts->seal(seal.items) : std::nullopt;
+  if (!copies) return false;
+  const Ticks since = drafts->since();
+  requests_.erase(seal.tag);
+
+  const Address& self = transfer.context.settings.self;
+  if (refuse_if_draining(seal.tag, copies->size())) return true;
+  for (const Ref& ref : seal.items) {
+    if (ref.id.owner != id_) tools_.resident.record(ref);
+  }
+  if (std::ranges::all_of(seal.items, [&](const Ref& ref) { return ref.home == self; })) {
+    save_here(seal.tag, *copies);
+    return true;
+  }
+  std::vector<PushOrder::Item> items;
+  items.reserve(copies->size());
+  for (Pin& copy : *copies) {
+    const Ref& ref = seal.items[items.size()];
+    items.push_back({ref, transfer.peers.id_of(ref.home), std::move(copy)});
+    holders_.insert(items.back().to);
+  }
+  return start<PushRequest>(seal.tag, std::move(items), wire::Keep::kScattered, since);
+}
+
+bool Worker::refuse_if_draining(wire::Tag tag, std::size_t objects) {
+  const Context& context = tools_.transfer.context;
+  if (!context.draining) return false;
+  const Failure refused{ErrorCode::kNodeUnreachable, Cause::kDraining, context.settings.self};
+  wire::append(outbox(), wire::Done{tag}, std::vector(objects, wire::Outcome{0, refused}));
+  return true;
+}
+
+void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
+  Transfer& transfer = tools_.transfer;
+  const Address& self = transfer.context.settings.self;
+  if (transfer.context.settings.quota_bytes != 0) allotment_.close();  // It counts on the same.
+  std::vector<wire::Outcome> outcomes(copies.size());
+  for (std::size_t i = 0; i < copies.size(); ++i) {
+    if (transfer.store.is_within_quota(copies[i]->id.owner,
+                                       transfer.store.charge_for(*copies[i]))) {
+      transfer.store.make_primary(copies[i]);
+      transfer.leases.publish(copies[i], self);
+    } else {
+      outcomes[i].failure = {ErrorCode::kStoreFull, Cause::kOverQuota, self};
+    }
+  }
+  wire::append(outbox(), wire::Done{tag}, outcomes);
+}
+
+bool Worker::on_adopt(const wire::Adopt& adopt) {
+  Store& store = tools_.transfer.store;
+  const Ref& ref = adopt.ref;
+  const Lent* lent = find_in(lent_, adopt.offset);
+  if (lent == nullptr || !lent->copy->matches(ref) || ref.id.owner != id_ ||
+      store.find(ref.id) != nullptr) {
+    return false;
+  }
+  if (refuse_if_draining(adopt.tag, 1)) return true;
+  const Pin copy = store.adopt(ref, lent->copy);
+  copy->vouched = tools_.transfer.context.now;
+  save_here(adopt.tag, std::span(&copy, 1));
+  return true;
+}
+
+bool Worker::on_open(const wire::Open& open) {
+  const auto* drafts = find_request<Drafts>(open.draft);
+  const bool is_draft = drafts != nullptr && drafts->has_file_at(open.offset);
+  const Lent* lent = find_in(lent_, open.offset);
+  if (!is_draft && (lent == nullptr || !lent->copy->is_file)) return false;
+  answer(open.tag, tools_.links.send_file(id_, open.offset, is_draft) ? 1 : 0);
+  return true;
+}
+
+bool Worker::on_next(wire::Tag tag) {
+  auto* stream = find_request<Stream>(tag);
+  return stream != nullptr && stream->on_next();
+}
+
+std::uint64_t Worker::lend(Pin copy) {
+  const auto [offset, length] = copy->storage().extent;
+  Lent& lent = lent_[offset];
+  lent.copy = std::move(copy);
+  if (lent.views++ == 0) lent_bytes_ += length;
+  return offset;
+}
+
+bool Worker::on_release(std::span<const std::uint64_t> offsets) {
+  for (const std::uint64_t offset : offsets) {
+    const auto lent = lent_.find(offset);
+    if (lent == lent_.end()) return false;
+    if (--lent->second.views > 0) continue;
+    lent_bytes_ -= lent->second.copy->storage().extent.length;
+    lent_.erase(lent);
+  }
+  if (lent_.empty() && lent_.bucket_count() > wire::kMostItems) lent_ = decltype(lent_)();
+  return true;
+}
+
+void Worker::on_cancel(wire::Tag tag) {
+  if (Request* request = find_stable(requests_, tag)) request->cancel();
+  requests_.erase(tag);
+}
+
+void Worker::on_contains(const wire::Contains& contains) {
+  const Copy* copy = tools_.transfer.store.find(contains.object);
+  answer(contains.tag, copy != nullptr && copy->is_visible() ? 1U : 0U);
+}
+
+void Worker::answer(wire::Tag tag, std::uint64_t value) {
+  const wire::Outcome outcome{value};
+  wire::append(outbox(), wire::Done{tag}, std::span(&outcome, 1));
+}
+
+void Worker::on_answered(wire::Tag tag) {
+  answered_.push_back(std::move(requests_.at(tag)));
+  requests_.erase(tag);
+}
+
+void Worker::end_owner() {
+  if (!std::exchange(is_owner_, false)) return;
+  requests_.clear();
+  allotment_.end();
+  for (const PeerId holder : std::exchange(holders_, {})) {
+    tools_.transfer.peers.send(holder, wire::OwnerGone{id_});
+  }
+}
+
+}  // namespace plasmid

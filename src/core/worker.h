@@ -1,0 +1,202 @@
+// What a node keeps for one worker. All of it goes when the worker does, at whatever point that is.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "core/allotment.h"
+#include "owner/directory.h"
+#include "transfer/transfer.h"
+#include "wire/worker_messages.h"
+
+namespace plasmid {
+
+// The sockets to workers, real or simulated.
+class WorkerLinks {
+ public:
+  // Where to append messages.
+  virtual Buffer& outbox(OwnerId worker) = 0;
+  // The descriptor of the file at `offset`. False if it was not sent.
+  virtual bool send_file(OwnerId worker, std::uint64_t offset, bool writable) = 0;
+
+ protected:
+  ~WorkerLinks() = default;
+};
+
+class Worker;
+class OwnerRequest;
+
+// A request that acts once on all the events of a round, rather than on each.
+class Deferred : public ListHook<Deferred> {
+ public:
+  virtual void flush() = 0;
+
+ protected:
+  ~Deferred() = default;
+};
+
+// A request that looks at each tick for what has fallen silent.
+class Ticking : public ListHook<Ticking> {
+ public:
+  virtual void tick() = 0;
+
+ protected:
+  ~Ticking() = default;
+};
+
+// What all of a node's workers share.
+struct WorkerTools {
+  Transfer& transfer;
+  WorkerLinks& links;
+  Directory& resident;
+  const StableMap<OwnerId, Worker>& workers;
+  Map<std::uint64_t, OwnerRequest*> owner_requests{};
+  std::uint64_t next_owner_request = 0;
+  List<Deferred> deferred{};
+  List<Deferred> throttles{};  // Flushed at every round, until they leave.
+  Allotments allotments{transfer};
+  List<Ticking> ticking{};
+};
+
+// A call that has not been answered yet. Destroying it undoes what it holds.
+class Request {
+ public:
+  Request(Worker& worker, wire::Tag tag);
+  Request(const Request&) = delete;
+  Request& operator=(const Request&) = delete;
+  virtual ~Request() {
+    if (account_ != nullptr) *account_ -= charge_;
+  }
+
+  // Counts it in one of its worker's backlogs, for as long as it lasts.
+  void charge(std::uint64_t& account, std::uint64_t bytes) {
+    account_ = &account;
+    charge_ = bytes;
+    account += bytes;
+  }
+
+  virtual void start() = 0;
+  virtual void cancel() {}
+
+  // For operators. See wait_reasons.cc.
+  struct Pending {
+    std::string_view call{};
+    WaitReason reason{};
+    std::uint64_t objects = 0;  // That it still waits for.
+    std::uint64_t draft_bytes = 0;
+  };
+  virtual Pending pending() const { return {}; }
+  Time asked_at() const { return asked_at_; }
+
+  // These three end the request. It is destroyed later, when nothing is in the middle of calling
+  // it.
+  void reject(const Error& error);
+
+ protected:
+  template <class Reply>
+  void reply(std::span<const typename Reply::Item> items);
+  void reject_as_full(std::uint64_t needed);
+
+  Worker& worker_;
+  Transfer& transfer_;
+  const wire::Tag tag_;
+  Time asked_at_ = transfer_.context.now;
+
+ private:
+  std::uint64_t* account_ = nullptr;
+  std::uint64_t charge_ = 0;
+};
+
+class Worker {
+ public:
+  Worker(WorkerTools& tools, OwnerId id, int process, MutableBytes ledger,
+         std::vector<std::unique_ptr<Request>>& answered)
+      : tools_(tools),
+        id_(id),
+        process_(process),
+        answered_(answered),
+        allotment_(tools.allotments, id, ledger) {}
+
+  // Takes both families of requests, and wire::FromOwnerKinds. False for a breach of the protocol.
+  bool on_message(const wire::Message& message);
+
+  bool is_owner() const { return is_owner_; }
+  // For a node that has turned to this owner, which may end before it has answered.
+  void add_holder(PeerId peer) { holders_.insert(peer); }
+  // Passes on news of a node, if this owner has had to do with it.
+  template <class Notice>
+  void notify(PeerId peer, const Notice& notice) {
+    const bool concerned = holders_.contains(peer) || id_ == tools_.resident.id();
+    if (is_owner_ && concerned) wire::append(outbox(), notice);
+  }
+  void send_roster_once();
+  // Tells the holders. Views stay pinned for as long as the Worker lives.
+  void end_owner();
+
+  OwnerId id() const { return id_; }
+  int process() const { return process_; }
+  const StableMap<wire::Tag, Request>& requests() const { return requests_; }
+  WorkerTools& tools() { return tools_; }
+  Buffer& outbox() { return tools_.links.outbox(id_); }
+
+  template <class Kind>
+  Kind* find_request(wire::Tag tag) const {
+    return dynamic_cast<Kind*>(find_stable(requests_, tag));
+  }
+  void on_answered(wire::Tag tag);
+  // Keeps the pin until the worker releases the offset that this returns.
+  std::uint64_t lend(Pin copy);
+  // Roughly, the memory of its unanswered requests of one kind.
+  std::uint64_t backlog(std::uint32_t kind) { return backlogs_[kind]; }
+  void expect_to_lend(std::size_t copies) { make_room_in(lent_, copies); }
+  std::uint64_t lent_bytes() const { return lent_bytes_; }
+
+ private:
+  struct Lent {
+    Pin copy;
+    std::uint64_t views = 0;
+  };
+
+  bool on_request(const wire::Message& message);
+  bool on_repair_request(const wire::Message& message);
+  bool start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wire::Keep keep);
+  void on_drain(const wire::Drain& drain);
+  bool forward_from_owner(const wire::Message& message);
+  template <class Kind, class... Arguments>
+  bool start(wire::Tag tag, Arguments&&... arguments);
+  void on_allot(const wire::Allot& allot);
+  bool on_seal(const wire::In<wire::Seal>& seal);
+  bool refuse_if_draining(wire::Tag tag, std::size_t objects);
+  void save_here(wire::Tag tag, std::span<const Pin> copies);
+  bool on_adopt(const wire::Adopt& adopt);
+  bool on_open(const wire::Open& open);
+  bool on_next(wire::Tag tag);
+  bool on_release(std::span<const std::uint64_t> offsets);
+  void answer(wire::Tag tag, std::uint64_t value);
+  void on_cancel(wire::Tag tag);
+  void on_contains(const wire::Contains& contains);
+
+  WorkerTools& tools_;
+  OwnerId id_;
+  int process_;
+  std::vector<std::unique_ptr<Request>>& answered_;
+  Allotment allotment_;
+  bool is_owner_ = true;
+  bool has_roster_ = false;
+  Set<PeerId> holders_{kSelf};  // Every node that may have a copy of something it owns.
+  wire::Message handling_{};
+  std::map<std::uint32_t, std::uint64_t> backlogs_;
+  StableMap<wire::Tag, Request> requests_;
+  Map<std::uint64_t, Lent> lent_;
+  std::uint64_t lent_bytes_ = 0;
+};
+
+template <class Reply>
+void Request::reply(std::span<const typename Reply::Item> items) {
+  wire::append(worker_.outbox(), Reply{tag_}, items);
+  worker_.on_answered(tag_);
+}
+
+}  // namespace plasmid

@@ -1,0 +1,107 @@
+#include "node/status/service.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "node/status/page.h"
+
+namespace plasmid::status {
+namespace {
+
+constexpr Duration kReportsGoodFor = std::chrono::milliseconds(100);
+constexpr Duration kOverviewGoodFor = std::chrono::seconds(1);
+
+constexpr std::string_view kJson = "application/json";
+constexpr std::string_view kMetrics = "text/plain; version=0.0.4; charset=utf-8";
+constexpr std::string_view kOfNode = "/cluster/";
+constexpr std::string_view kBusy = "too many are asking at once";
+constexpr std::string_view kNoSuchNode = "that node is not among the names in --peers";
+
+Result<std::string_view> part_of(const Overview* overview, std::string_view node) {
+  if (overview == nullptr) return fail(ErrorCode::kTimeout, std::string(kBusy));
+  return node.empty() ? overview->cluster : overview->nodes.find(node)->second;
+}
+
+HttpReply refusal(unsigned status, std::string_view why) {
+  const auto text = std::make_shared<const std::string>(fmt::format("{}\n", why));
+  return {status, "text/plain", *text, text};
+}
+
+}  // namespace
+
+Service::Service(Identity self, std::vector<Member> members, os::Fd http, os::Poller& poller,
+                 const Core& core)
+    : self_(std::move(self)),
+      members_(std::move(members)),
+      core_(core),
+      reports_(kReportsGoodFor, [this] { surveyor_.hand_back([this] { make_reports(); }); }),
+      overview_(kOverviewGoodFor, [this] { surveyor_.submit([this] { make_overview(); }); }),
+      surveyor_(poller) {
+  if (!http) return;
+  http_ = std::make_unique<HttpServer>(std::move(http), std::bind_front(&Service::route, this));
+}
+
+void Service::make_reports() {
+  const Snapshot snapshot = take_snapshot(core_);
+  const Time now = os::now();
+  reports_.put(std::make_shared<Reports>(Reports{as_json(snapshot, self_, now),
+                                                 as_metrics(snapshot, self_, now),
+                                                 core_.transfer().context.draining}));
+}
+
+void Service::make_overview() {
+  const std::vector<Answer> answers = survey(members_, self_.key, stop_.get_token());
+  previous_ = std::make_shared<Overview>(status::make_overview(members_, answers, previous_.get()));
+  surveyor_.hand_back([this, made = previous_] { overview_.put(made); });
+}
+
+void Service::on_visitor(int socket) {
+  answer_visitor(socket, as_json(take_snapshot(core_), self_, os::now()));
+}
+
+// Asked before the wait for a survey, during which the name is kept. It may be of any length.
+bool Service::can_show(std::string_view node) const {
+  return node.empty() || std::ranges::find(members_, node, &Member::name) != members_.end();
+}
+
+void Service::ask(std::string_view node, std::function<void(Result<std::string_view>)> reply) {
+  if (!can_show(node)) return reply(fail(ErrorCode::kInvalidArgument, std::string(kNoSuchNode)));
+  overview_.get([name = std::string(node), reply = std::move(reply)](const auto& overview) {
+    reply(part_of(overview.get(), name));
+  });
+}
+
+// On the HTTP server's thread.
+void Service::route(std::string_view path, const HttpServer::Respond& respond) {
+  const auto from_reports = [&](std::string_view type, std::string_view (*body)(const Reports&)) {
+    reports_.get([=](const auto& reports) {
+      respond(reports ? HttpReply{200, type, body(*reports), reports} : refusal(503, kBusy));
+    });
+  };
+  if (path == "/metrics") {
+    from_reports(kMetrics, [](const Reports& of) -> std::string_view { return of.metrics; });
+  } else if (path == "/status") {
+    from_reports(kJson, [](const Reports& of) -> std::string_view { return of.json; });
+  } else if (path == "/health") {
+    from_reports(kJson, [](const Reports& of) -> std::string_view {
+      return of.is_draining ? R"({"status":"draining"})" : R"({"status":"ok"})";
+    });
+  } else if (path == "/cluster" || path.starts_with(kOfNode)) {
+    route_to_overview(path.substr(std::min(path.size(), kOfNode.size())), respond);
+  } else if (const PageFile* file = find_page_file(path)) {
+    respond({200, file->type, file->text});
+  } else {
+    respond(refusal(404, "there are /, /metrics, /health, /status, /cluster and /cluster/NODE"));
+  }
+}
+
+void Service::route_to_overview(std::string_view node, const HttpServer::Respond& respond) {
+  if (!can_show(node)) return respond(refusal(404, kNoSuchNode));
+  overview_.get([name = std::string(node), respond](const auto& overview) {
+    const Result<std::string_view> part = part_of(overview.get(), name);
+    respond(part ? HttpReply{200, kJson, *part, overview} : refusal(503, part.error().message));
+  });
+}
+
+}  // namespace plasmid::status

@@ -1,0 +1,105 @@
+// Serves spilled objects without taking store space. Granted blocks are read from the spill file
+// into a few slots that lie past the end of the store, checked, and sent from there as any others.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "store/spill_file.h"
+#include "store/store.h"
+#include "transfer/leases.h"
+#include "wire/peer_messages.h"
+
+namespace plasmid {
+
+class SpillBuffers {
+  struct Batch;
+
+ public:
+  // Keeps a slot's bytes where they are.
+  using Hold = std::shared_ptr<const Batch>;
+
+  struct Block {
+    std::optional<std::uint64_t> offset;  // Nothing if it cannot be read, or is damaged.
+    Hold hold{};
+  };
+
+  // Reads ahead through one peer's grants.
+  class Reader : public ListHook<Reader> {
+   public:
+    Reader(SpillBuffers& spill_buffers, std::function<void()> wake)
+        : spill_buffers_(spill_buffers), wake_(std::move(wake)) {}
+
+    // For the first grant, which can be served and whose copy is not in memory. With nothing yet,
+    // `wake` is called when it is worth asking again.
+    std::optional<Block> find(const std::deque<wire::Grant>& grants);
+
+    // The first grant has been answered, by whatever means.
+    void advance() {
+      if (batch_) leave_first();
+    }
+
+   private:
+    friend class SpillBuffers;
+    void leave_first();
+
+    SpillBuffers& spill_buffers_;
+    std::function<void()> wake_;
+    std::shared_ptr<Batch> batch_;
+    std::size_t next_ = 0;
+    std::size_t one_at_a_time_ = 0;  // After a batch has failed, to find out whose fault that was.
+    std::vector<std::weak_ptr<Batch>> begun_;
+  };
+
+  // The memory that a node which spills needs beside its store.
+  static std::uint64_t bytes_for(std::uint64_t store_bytes);
+
+  // The slots are the last `bytes` of `memory`.
+  SpillBuffers(Bytes memory, std::uint64_t bytes, Store& store, SpillFile& file, Leases& leases);
+
+  void flush();
+  bool is_flushed() const { return !changed_ || waiting_.empty(); }
+  void tick() { changed_ = changed_ || file_.is_stuck(); }
+
+ private:
+  struct Item {
+    Pin copy;  // Only until it has been read.
+    std::uint32_t block = 0;
+    bool included = false;
+    std::optional<std::uint64_t> offset{};  // Of the block. Its checksum is just before it.
+  };
+
+  // One slot, with an item for each of a run of grants.
+  struct Batch {
+    explicit Batch(SpillBuffers& of);
+    Batch(const Batch&) = delete;
+    Batch& operator=(const Batch&) = delete;
+    ~Batch();
+
+    SpillBuffers& spill_buffers;
+    std::uint64_t slot;
+    std::vector<Item> items;
+    bool is_read = false;
+    bool has_failed = false;
+  };
+
+  std::shared_ptr<Batch> begin(const std::deque<wire::Grant>& grants, std::size_t most);
+  void on_read(bool succeeded);
+  bool is_intact(const Item& item) const;
+
+  Bytes memory_;
+  std::uint64_t slot_bytes_;
+  Store& store_;
+  SpillFile& file_;
+  Leases& leases_;
+  std::vector<std::uint64_t> free_slots_;
+  List<Reader> waiting_;
+  bool changed_ = false;
+  std::deque<std::shared_ptr<Batch>> reading_;
+};
+
+}  // namespace plasmid
