@@ -6,8 +6,9 @@
 # make wheel    leaves in dist/ a wheel with the package and the command
 # make lint     checks formatting, static analysis and the shape of the code
 # make format   rewrites the sources in the project's style
+# make clean    removes all that was built, and .venv
 #
-# Each target installs whatever it is missing, on Debian 12.
+# Each target installs whatever it is missing, on Debian 12. JOBS=N sets how many cores it uses.
 
 JOBS ?= $(shell n=$$(nproc); echo $$((n < 8 ? n : 8)))
 BUILD := build/release
@@ -17,14 +18,17 @@ CXX_SOURCES = $(shell find $(wildcard include src python tests bench examples) \
                            -name '*.h' -o -name '*.cc')
 
 .NOTPARALLEL:
-.PHONY: all demo example wheel lint format clean needs-build needs-test build-tests build-fuzzers \
-        test test-native test-cluster test-fuzz test-sanitized \
+.PHONY: all help demo example wheel lint format clean needs-build needs-test \
+        build-tests build-fuzzers test test-native test-cluster test-fuzz test-sanitized \
         soak soak-sim soak-fuzz soak-faults soak-sanitized
 
 all: needs-build $(BUILD)/configured
 	@cmake --build $(BUILD) --parallel $(JOBS) --target plasmid _native
 	@cmake --install $(BUILD) --component command --prefix $(CURDIR)/.venv >/dev/null
 	@cmake --install $(BUILD) --component python --prefix $(CURDIR)/python >/dev/null
+
+help:
+	@sed -n '/^#/!q; s/^# \?//p' Makefile
 
 demo: all
 	$(BIN)/plasmid bench job --profile demo

@@ -1,29 +1,66 @@
 # Journal
 
-One file for each decision: the problem, the options with their numbers, and the wrong guesses.
+There is one entry for each key decision: the problem, the options with their numbers, why one won, and the wrong guesses.
+An entry describes the code as it was when the entry was written. The [documents](../README.md#more) describe it as it is now.
 
-| | |
+## Moving bytes
+| Entry | What was decided |
 |---|---|
-| [first-design](first-design.md) | choices made before anything ran |
-| [baseline](baseline.md) | the commit that speed is measured against, and the figures since |
-| [against-ray](against-ray.md) | the same job on Ray, and every run of it |
-| [swarm-cost](swarm-cost.md) | packets and wakings in a broadcast |
-| [rings](rings.md) | the shape of a broadcast, and its race against trees |
-| [small-objects](small-objects.md) | tables, popular objects, express grants, and what did not speed up `crumbs` |
-| [send-thread](send-thread.md) | a second thread, built and removed |
-| [io-threads](io-threads.md) | threads that own links, and when they are worth it |
-| [io-uring](io-uring.md), [congestion-control](congestion-control.md), [huge-pages](huge-pages.md) | three races in the byte path |
-| [long-links](long-links.md) | what starved fast links with 2 ms of delay |
-| [sender-window](sender-window.md) | why equal turns did not give equal bytes |
-| [small-calls](small-calls.md) | a put with no message, and who reads a reply |
-| [proof-of-life](proof-of-life.md) | when a peer or an owner counts as silent |
-| [slow-dials](slow-dials.md) | noticing a healed network |
-| [real-machines](real-machines.md) | the main job on 30 machines, with and without delay; why it has not run on 600 |
-| [admission](admission.md), [spilling](spilling.md), [fragmentation](fragmentation.md) | a store that is short of room |
-| [files](files.md), [wheels](wheels.md) | paths without root or a second copy; a wheel that needs no libraries |
-| [dask](dask.md), [python-values](python-values.md) | who owns a Dask result and what moves it; values, asyncio, ProxyStore |
-| [durability](durability.md) | copies, repair and draining |
-| [operations](operations.md) | how one node comes to see the whole cluster, and what watching costs |
-| [local-clusters](local-clusters.md), [benchmark-harness](benchmark-harness.md) | the tools |
-| [simulator](simulator.md), [fault-test](fault-test.md), [failure-tests](failure-tests.md), [fuzzing](fuzzing.md) | the checks |
-| [planted-bugs](planted-bugs.md), [bugs-found](bugs-found.md) | what they catch |
+| [first-design](first-design.md) | Before anything ran: plain structs on the wire, epoll, and one connection for each pair of nodes |
+| [rings](rings.md) | A broadcast is a swarm in which every node has six neighbours. That beat a random graph and striped trees |
+| [swarm-cost](swarm-cost.md) | A swarm's cost is packets and wakings, so announcements ride on other frames and a node on a slow link batches its events |
+| [send-thread](send-thread.md) | A second thread for sending was built and removed: it cost CPU time and gained nothing |
+| [io-threads](io-threads.md) | Extra threads own whole links, and a node keeps one only while it clearly helps |
+| [io-uring](io-uring.md) | epoll stays, since io_uring saved nothing |
+| [congestion-control](congestion-control.md) | Cubic, or else reno, instead of BBR; and a fast link's socket holds a whole window |
+| [huge-pages](huge-pages.md) | The store keeps its huge pages, though they gain less than we expected |
+| [long-links](long-links.md) | Windows are sized by each peer's own delay, which fills fast links with long round trips |
+| [sender-window](sender-window.md) | A sender's window is limited in bytes, because equal turns did not give destinations equal shares |
+
+## Small objects
+| Entry | What was decided |
+|---|---|
+| [small-calls](small-calls.md) | A run of small puts needs no message to the node, and a caller reads its own reply |
+| [small-objects](small-objects.md) | Tables grow in small parts, readers of a popular object are passed on, and small reads overtake large ones |
+
+## Memory
+| Entry | What was decided |
+|---|---|
+| [admission](admission.md) | Calls get room in order, but others may pass one that has stalled, and tiny ones need not wait |
+| [spilling](spilling.md) | Primaries spill to one nameless sparse file, and peers are served from it without taking room in the store |
+| [fragmentation](fragmentation.md) | Unpinned objects are slid together in short steps. Evacuating them was quicker, but could not always make room |
+
+## Failures
+| Entry | What was decided |
+|---|---|
+| [proof-of-life](proof-of-life.md) | An answer proves life only as of when its question was sent, so old answers cannot delay an error |
+| [slow-dials](slow-dials.md) | A connection that does not open is kept while fresh ones are tried beside it, so a healed network is noticed quickly |
+| [durability](durability.md) | First copies, repairs and drains are one job, which the owner does |
+
+## Using and running it
+| Entry | What was decided |
+|---|---|
+| [python-values](python-values.md) | A Python value is one object, and `asyncio` waits without a thread for each call |
+| [dask](dask.md) | Each Dask worker owns its results, and whatever the store cannot move falls back on Dask's own way |
+| [files](files.md) | An object that tools will open is a file of its own from the start, which needs no root and no second copy |
+| [wheels](wheels.md) | A wheel carries the shared libraries that it needs |
+| [operations](operations.md) | One node surveys the cluster over the others' ordinary ports |
+| [local-clusters](local-clusters.md) | A local cluster claims its ports through the kernel, and leaves nothing behind whatever is killed |
+
+## Measuring
+| Entry | What was decided or found |
+|---|---|
+| [benchmark-harness](benchmark-harness.md) | Tasks gather refs as they arrive, and check every byte by generating it again |
+| [baseline](baseline.md) | Speed is measured against commit 8195d46. Every run since is listed |
+| [against-ray](against-ray.md) | Ray runs the same worker code on the same links, with each doubt settled in its favour |
+| [real-machines](real-machines.md) | Any launcher starts the benchmark across machines. It has run on 30, and never on 600 |
+
+## Testing
+| Entry | What was decided or found |
+|---|---|
+| [simulator](simulator.md) | The simulator runs the real decisions on real frames and bytes, from one seed |
+| [fault-test](fault-test.md) | Real processes are harmed at random, and a checker written from the documents alone judges what clients saw |
+| [failure-tests](failure-tests.md) | To strike at a chosen moment, tests use both TCP relays, which need no root, and network namespaces |
+| [fuzzing](fuzzing.md) | Three real nodes talk to each other while the fuzzer interferes |
+| [planted-bugs](planted-bugs.md) | Known bugs are planted one at a time, to show that the simulator's checks can fail |
+| [bugs-found](bugs-found.md) | Every real bug: its symptom, its cause, what found it, and the fix |

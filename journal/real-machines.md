@@ -5,7 +5,7 @@
 | Attempt | What happened |
 |---|---|
 | First | We asked for 600 machines of 2 cores. After 15 minutes the provider answered that it could start none |
-| Second | A request for 30 was refused. Ten minutes later we got 20, and then 10 more. We asked to add 570, and **all 600 came up, but after 23 minutes**, which were charged in full: 494 core-hours. That took us past the 520 set aside for the work, to 535, so we gave them back unused |
+| Second | A request for 30 was refused. Ten minutes later we got 20, and then 10 more. We asked to add 570, and **all 600 came up, but after 23 minutes**, which were charged in full: 494 core-hours. That took us to 535, past our budget of 520, so we gave them back unused |
 
 The second was our mistake. We reckoned on 8 minutes for the start, and made one request that could not be interrupted.
 Growing by a hundred machines at a time would have shown the price early, and left room to run at some size between.

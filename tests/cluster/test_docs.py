@@ -1,5 +1,6 @@
-"""The Python in the documents runs, and passes a type check."""
+"""The examples in the documents run, and their Python passes a type check."""
 
+import os
 import re
 import sys
 
@@ -8,18 +9,26 @@ import pytest
 from support import ROOT, run
 
 
-def script_of(document: str, directory):
-    blocks = re.findall(r"^```python\n(.*?)^```", (ROOT / document).read_text(), re.M | re.S)
+def script_of(document: str, directory, language: str = "python"):
+    blocks = re.findall(rf"^```{language}\n(.*?)^```", (ROOT / document).read_text(), re.M | re.S)
     assert blocks
-    script = directory / "snippets.py"
+    script = directory / "snippets"
     script.write_text("\n".join(blocks))
     return script
 
 
-@pytest.mark.parametrize("document", ["README.md", "docs/python.md", "docs/runtimes.md"])
+@pytest.mark.parametrize(
+    "document", ["README.md", "docs/guide.md", "docs/python.md", "docs/runtimes.md"]
+)
 def test_the_examples_run(document, tmp_path):
     done = run(sys.executable, script_of(document, tmp_path))
     assert done.returncode == 0, done.stderr
+
+
+def test_the_shell_examples_run(command, scratch, monkeypatch):
+    monkeypatch.setenv("PATH", os.path.dirname(sys.executable), prepend=os.pathsep)
+    done = run("sh", "-e", script_of("docs/guide.md", scratch, "sh"), cwd=scratch)
+    assert done.returncode == 0 and "GATTACA\n1\n" in done.stdout, done.stderr
 
 
 def test_a_type_checker_accepts_the_examples_and_finds_a_mistake(tmp_path):

@@ -1,0 +1,119 @@
+"""What the documents name exists: links, paths, commands, options and tests."""
+
+import functools
+import re
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).resolve().parents[2]
+JOURNAL = sorted(ROOT.glob("journal/*.md"))
+# The journal is history, so it may name what has since been removed.
+CURRENT = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), ROOT / "examples/README.md"])
+OPTIONS_OF_OTHER_PROGRAMS = {"--mem", "--memory-limit", "--overlap", "--shm-size", "--temp-dir"}
+
+
+def each_of(documents: list[Path]):
+    return pytest.mark.parametrize("document", documents, ids=lambda p: str(p.relative_to(ROOT)))
+
+
+def anchors(document: Path) -> set[str]:
+    headings = re.findall(r"^#+ (.*)", document.read_text(), re.M)
+    return {re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings}
+
+
+def code_in(document: Path) -> Iterator[str]:
+    """Each span in backticks, and each command of an indented or a shell block."""
+    text = re.sub(r"^```python.*?^```", "", document.read_text(), flags=re.M | re.S)
+    text = text.replace("\\\n", " ")
+    for block in re.findall(r"^```sh\n(.*?)^```", text, re.M | re.S):
+        yield from block.splitlines()
+    yield from re.findall(r"^    ([^`#\n]+)(?:#.*)?$", text, re.M)
+    yield from re.findall(r"`([^`]+)`", re.sub(r"^```.*?^```", "", text, flags=re.M | re.S))
+
+
+@functools.cache
+def usage_of(command: str) -> str:
+    program = Path(sys.executable).with_name("plasmid")
+    return subprocess.check_output([program, *command.split(), "--help"], text=True)
+
+
+def options_in(text: str) -> set[str]:
+    return set(re.findall(r"--[a-z][a-z-]*", text))
+
+
+def options_of(command: str) -> set[str]:
+    usage = usage_of(command)
+    if re.search(r"to every\s+(node|`plasmid)", usage):
+        usage += usage_of("node")
+    return options_in(usage) | {"--help"}
+
+
+def sources(pattern: str) -> str:
+    return "".join(path.read_text() for path in (ROOT / "tests").rglob(pattern))
+
+
+@functools.cache
+def names_of_tests() -> set[str]:
+    python = re.findall(r"def (test_\w+)", sources("test_*.py"))
+    native = map(".".join, re.findall(r"TEST(?:_F)?\((\w+),\s*(\w+)\)", sources("*.cc")))
+    return {*python, *native}
+
+
+@each_of(CURRENT + JOURNAL)
+def test_every_link_leads_somewhere(document):
+    for path, anchor in re.findall(r"\]\((?!http)([^)#]*)#?([^)]*)\)", document.read_text()):
+        target = document.parent / path if path else document
+        assert target.exists(), path
+        assert not anchor or anchor in anchors(target), f"{path}#{anchor}"
+
+
+@each_of(CURRENT)
+def test_every_path_exists(document):
+    tops = "bench|cmake|deploy|docs|examples|include|python|src|tests|tools"
+    for path in re.findall(rf"(?<![\w/])(?:{tops})/[\w./*-]*", "\n".join(code_in(document))):
+        assert any(ROOT.glob(path)), path
+
+
+@each_of(CURRENT)
+def test_every_command_and_option_exists(document):
+    targets = re.findall(r"^([\w-]+):", (ROOT / "Makefile").read_text(), re.M)
+    for code in code_in(document):
+        for target in re.findall(r"^make ([a-z-]+)", code):
+            assert target in targets
+        commands = r"(?:^|bin/|exec |\$ |[('])plasmid ((?:bench )?[a-z]+)(.*)"
+        for command, rest in re.findall(commands, code):
+            assert options_in(rest.partition(" -- ")[0]) - options_of(command) == set(), code
+
+
+def test_every_option_that_is_named_by_itself_exists():
+    commands = re.findall(r"^  (\w+)  ", usage_of(""), re.M)
+    commands += [f"bench {name}" for name in re.findall(r"^    (\w+)  ", usage_of("bench"), re.M)]
+    known = OPTIONS_OF_OTHER_PROGRAMS.union(*map(options_of, commands))
+    for document in CURRENT:
+        named = options_in(" ".join(code for code in code_in(document) if code.startswith("--")))
+        assert named - known == set(), document
+
+
+@each_of(CURRENT)
+def test_every_named_test_exists(document):
+    named = set(re.findall(r"`(test_\w+|[A-Z]\w+\.[A-Z]\w+)`", document.read_text()))
+    assert named - names_of_tests() == set()
+
+
+def test_every_promise_names_a_check():
+    guarantees = (ROOT / "docs/guarantees.md").read_text()
+    promises = re.findall(r"^- \*\*\d+[a-z]\.\*\*.*(?:\n  .*)*", guarantees, re.MULTILINE)
+    assert promises
+    assert [promise for promise in promises if "*Checked by" not in promise] == []
+
+
+@pytest.mark.parametrize(
+    ("index", "directory"), [("README.md", "docs"), ("journal/README.md", "journal")]
+)
+def test_every_page_is_in_its_index(index, directory):
+    linked = set(re.findall(r"([\w-]+\.md)[#)]", (ROOT / index).read_text()))
+    assert {page.name for page in (ROOT / directory).glob("*.md")} - linked <= {"README.md"}
