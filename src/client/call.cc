@@ -46,7 +46,7 @@ void Call::settle(Result<Reply> result) {
   result_ = std::move(result);
   for (const auto& ready : std::exchange(listeners_, {})) ready();
   if (settled_) settled_->notify_all();
-  if (session_.reader_ == this && session_.reader_sleeps_) session_.line_.wake_caller();
+  if (session_.reader_ == this && session_.reader_sleeps_) session_.socket_.wake_caller();
 }
 
 void Call::cancel() {

@@ -1,97 +1,14 @@
-// Reading: views, and the calls that give them.
+// The calls that wait for all their objects at once: get, open and adopt.
 #include <fmt/core.h>
-
-#include <deque>
 
 #include "base/layout.h"
 #include "client/call.h"
 #include "client/client_state.h"
+#include "client/view.h"
 
 namespace plasmid {
 
-struct View::State {
-  State(std::shared_ptr<Session> of, std::uint64_t at, Bytes all, std::uint64_t object_size)
-      : session(std::move(of)), offset(at), stored(all), size(object_size) {}
-  State(const State&) = delete;
-  State& operator=(const State&) = delete;
-  ~State() { session->end_view(offset); }
-
-  Result<os::Fd> open_file() const;
-  Result<os::Mapping> map_file(std::uint64_t length, os::Mapping::Access access) const;
-  Result<> turn_to_file();
-
-  std::shared_ptr<Session> session;
-  std::uint64_t offset;
-  Bytes stored;
-  std::uint64_t size;
-  os::Mapping own_pages;
-  MutableBytes writable;
-  std::unique_ptr<os::Mapping> file;
-};
-
-// Not under the caller's timeout, which may be zero: a node that lives answers at once.
-Result<os::Fd> View::State::open_file() const {
-  const Wait no_limit;
-  Deadline deadline(no_limit);
-  return session->open_file({.offset = offset}, deadline);
-}
-
-Result<os::Mapping> View::State::map_file(std::uint64_t length, os::Mapping::Access access) const {
-  return open_file().and_then(
-      [&](const os::Fd& opened) { return os::Mapping::map(opened.get(), {0, length}, access); });
-}
-
-// A file's bytes are not in the store's pages. It is mapped with a copy of its list of checksums.
-Result<> View::State::turn_to_file() {
-  if (size == 0) return {};
-  auto mapping = map_file(stored.size(), os::Mapping::Access::kRead);
-  if (!mapping) return fail(mapping.error());
-  const std::uint64_t list_at = std::min(round_up(size, kPage), stored.size());
-  mapping->put_copy(list_at, stored.subspan(list_at));
-  file = std::make_unique<os::Mapping>(std::move(*mapping));
-  stored = file->bytes().first(stored.size());
-  return {};
-}
-
-View::View(std::unique_ptr<State> state) : state_(std::move(state)) {}
-View::View(View&&) noexcept = default;
-View& View::operator=(View&&) noexcept = default;
-View::~View() = default;
-
-Bytes View::bytes() const { return state_->stored.first(state_->size); }
-
-Result<MutableBytes> View::copy_on_write() {
-  State& view = *state_;
-  if (view.writable.size() == view.size) return view.writable;
-  if (auto usable = view.session->check_usable(); !usable) return fail(usable.error());
-  if (view.file) {
-    return view.map_file(view.size, os::Mapping::Access::kCopyOnWrite).map([&](os::Mapping pages) {
-      view.own_pages = std::move(pages);
-      return view.writable = view.own_pages.bytes().first(view.size);
-    });
-  }
-  return view.session->memory()
-      .map_copy_on_write({view.offset, view.size}, view.own_pages)
-      .map([&](MutableBytes bytes) { return view.writable = bytes; });
-}
-
 namespace {
-
-using Pinned = Result<std::unique_ptr<View::State>>;
-
-View to_view(std::unique_ptr<View::State> state) { return View(std::move(state)); }
-
-Pinned take_pin(const std::shared_ptr<Session>& session, const Ref& ref,
-                const wire::Outcome& outcome) {
-  if (outcome.failure) return fail(describe(outcome.failure, ref.id));
-  const auto stored = session->add_view({outcome.value, Layout(ref.size).stored_size()});
-  if (!stored) return fail_for(ref, stored.error());
-  auto view = std::make_unique<View::State>(session, outcome.value, *stored, ref.size);
-  if (const auto mapped = ref.is_file() ? view->turn_to_file() : Result<>(); !mapped) {
-    return fail_for(ref, mapped.error());
-  }
-  return view;
-}
 
 std::vector<Pinned> gather(const std::shared_ptr<Session>& session, std::span<const Ref> refs,
                            Deadline& deadline) {
@@ -240,65 +157,6 @@ std::vector<Result<File>> Client::open(std::span<const Ref> refs, const GetOptio
     }));
   }
   return files;
-}
-
-struct Stream::State {
-  State(std::shared_ptr<Session> of, std::span<const Ref> objects)
-      : session(std::move(of)), call(*session), refs(objects.begin(), objects.end()) {}
-  State(const State&) = delete;
-  State& operator=(const State&) = delete;
-  ~State() {
-    if (received < refs.size()) call.cancel();
-  }
-
-  Result<> receive(const Wait& wait);
-
-  std::shared_ptr<Session> session;
-  Call call;
-  std::vector<Ref> refs;
-  std::size_t received = 0;
-  bool is_asking = true;
-  std::deque<Item> ready;
-};
-
-// More is asked for only now, so that what the node holds for this stream stays bounded.
-Result<> Stream::State::receive(const Wait& wait) {
-  if (!std::exchange(is_asking, true)) call.send(wire::Next{});
-  Deadline deadline(wait);
-  const auto items = call.wait_for<wire::Streamed>(deadline, std::nullopt);
-  if (!items) return fail(items.error());
-  call.keep_pins();
-  is_asking = false;
-  for (const auto& [index, outcome] : *items) {
-    const Ref& ref = refs.at(index);
-    ready.push_back({ref, take_pin(session, ref, outcome).map(to_view)});
-  }
-  received += items->size();
-  return {};
-}
-
-Stream::Stream(std::unique_ptr<State> state) : state_(std::move(state)) {}
-Stream::Stream(Stream&&) noexcept = default;
-Stream& Stream::operator=(Stream&&) noexcept = default;
-Stream::~Stream() = default;
-
-Result<std::optional<Stream::Item>> Stream::next(const Wait& wait) {
-  State& stream = *state_;
-  while (stream.ready.empty()) {
-    if (stream.received == stream.refs.size()) return std::nullopt;
-    if (auto received = stream.receive(wait); !received) return fail(received.error());
-  }
-  Item item = std::move(stream.ready.front());
-  stream.ready.pop_front();
-  return item;
-}
-
-Result<Stream> Client::stream(std::span<const Ref> refs) {
-  if (auto allowed = check_count(refs.size()); !allowed) return fail(allowed.error());
-  if (auto usable = state_->session->check_usable(); !usable) return fail(usable.error());
-  auto stream = std::make_unique<Stream::State>(state_->session, refs);
-  if (!refs.empty()) stream->call.send(wire::Stream{}, refs);
-  return Stream(std::move(stream));
 }
 
 // The view keeps the bytes in place until the node has given them their second id.

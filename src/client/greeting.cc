@@ -1,9 +1,12 @@
+#include "client/greeting.h"
+
 #include <fmt/core.h>
 #include <poll.h>
 
 #include <sstream>
 
-#include "client/session.h"
+#include "os/unix_socket.h"
+#include "wire/inbox.h"
 #include "wire/ledger.h"
 
 namespace plasmid {

@@ -33,19 +33,19 @@ Result<std::shared_ptr<Session>> Session::open(const std::string& socket_path, D
   auto mapping = os::Mapping::map(greeting->store_file.get(), {0, greeting->welcome.file_size},
                                   os::Mapping::Access::kRead);
   if (!mapping) return fail(mapping.error());
-  Result<Line> line = Line::open(std::move(greeting->socket));
-  if (!line) return fail(line.error());
+  Result<SessionSocket> socket = SessionSocket::open(std::move(greeting->socket));
+  if (!socket) return fail(socket.error());
   return std::shared_ptr<Session>(
-      new Session(std::move(*greeting), std::move(*mapping), std::move(*line)),
+      new Session(std::move(*greeting), std::move(*mapping), std::move(*socket)),
       [](Session* session) {
         if (!session->is_inherited()) delete session;
       });
 }
 
-Session::Session(Greeting greeting, os::Mapping mapping, Line line)
+Session::Session(Greeting greeting, os::Mapping mapping, SessionSocket socket)
     : greeting_(std::move(greeting)),
       memory_(std::move(greeting_.store_file), std::move(mapping), greeting_.welcome.file_size),
-      line_(std::move(line)),
+      socket_(std::move(socket)),
       directory_(greeting_.welcome.self, timeout(), outbox_.buffer()),
       thread_(thread_without_signals([this] { serve(); })) {}
 
@@ -65,7 +65,7 @@ Result<> Session::check_usable() {
 
 bool Session::is_connected() {
   const std::lock_guard lock(mutex_);
-  return !ended_ && !line_.is_broken();
+  return !ended_ && !socket_.is_broken();
 }
 
 bool Session::has_unsent() {
@@ -84,7 +84,7 @@ void Session::abandon(std::span<const std::uint64_t> numbers) {
   if (ended_) return;
   directory_.abandon(numbers, os::now());
   send();
-  line_.wake_thread_by(directory_.deadline());
+  socket_.wake_thread_by(directory_.deadline());
 }
 
 bool Session::free_if_only_here(OwnerId owner, std::span<const std::uint64_t> numbers) {
@@ -152,14 +152,14 @@ Buffer& Session::outbox() {
 // A broken socket is left for whoever reads to find.
 void Session::send() {
   if (hung_up_) return;
-  outbox_.send(line_.socket());
+  outbox_.send(socket_.fd());
   watch();
 }
 
-void Session::watch() { line_.watch(reader_ == nullptr, outbox_.size() > 0); }
+void Session::watch() { socket_.watch(reader_ == nullptr, outbox_.size() > 0); }
 
 void Session::release_soon() {
-  if (!hung_up_) line_.wake_thread_by(os::now() + kReleaseWithin);
+  if (!hung_up_) socket_.wake_thread_by(os::now() + kReleaseWithin);
 }
 
 void Session::end(const Error& error) {
@@ -172,7 +172,7 @@ void Session::end(const Error& error) {
 void Session::hang_up_if_unused() {
   if (!ended_ || hung_up_ || memory_.has_views()) return;
   hung_up_ = true;
-  shutdown(line_.socket(), SHUT_RDWR);
+  shutdown(socket_.fd(), SHUT_RDWR);
 }
 
 void Session::exchange() {
@@ -181,10 +181,10 @@ void Session::exchange() {
   const Time now = os::now();
   if (!ended_ && directory_.deadline() <= now) directory_.on_time(now);
   outbox();
-  connected_ = connected_ && outbox_.send(line_.socket());
+  connected_ = connected_ && outbox_.send(socket_.fd());
   watch();
-  if (!connected_) return line_.wake_thread_by(now);
-  if (!ended_) line_.wake_thread_by(directory_.deadline());
+  if (!connected_) return socket_.wake_thread_by(now);
+  if (!ended_) socket_.wake_thread_by(directory_.deadline());
 }
 
 void Session::read_for(const Call& call, std::unique_lock<std::mutex>& lock, Deadline& deadline,
@@ -206,7 +206,7 @@ void Session::read_for(const Call& call, std::unique_lock<std::mutex>& lock, Dea
     reader_sleeps_ = true;
     lock.unlock();
     deadline.before_sleeping();
-    line_.sleep_as_caller(until);
+    socket_.sleep_as_caller(until);
     lock.lock();
     reader_sleeps_ = false;
   }
@@ -219,9 +219,9 @@ void Session::serve() {
   std::unique_lock lock(mutex_);
   while (connected_ && !hung_up_) {
     lock.unlock();
-    line_.sleep_as_thread();
+    socket_.sleep_as_thread();
     lock.lock();
-    line_.clear_alarm_if_past(os::now());
+    socket_.clear_alarm_if_past(os::now());
     exchange();
     if (connected_) hang_up_if_unused();
   }
@@ -231,14 +231,14 @@ void Session::serve() {
                    "connect again once it is back",
                    node())});
   reader_left_.wait(lock, [this] { return reader_ == nullptr; });
-  line_ = {};
+  socket_ = {};
   lock.unlock();
   memory_.let_go(node_is_ending);
 }
 
 bool Session::read() {
   const MutableBytes room = inbox_.room();
-  const ssize_t count = recv(line_.socket(), room.data(), room.size(), 0);
+  const ssize_t count = recv(socket_.fd(), room.data(), room.size(), 0);
   if (count <= 0) return count < 0 && os::would_block();
   ++reads_;
   return inbox_.receive(count,

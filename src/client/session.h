@@ -16,7 +16,8 @@
 #include <vector>
 
 #include "client/deadline.h"
-#include "client/line.h"
+#include "client/greeting.h"
+#include "client/session_socket.h"
 #include "client/store_memory.h"
 #include "os/spinner.h"
 #include "os/unix_socket.h"
@@ -28,22 +29,10 @@ namespace plasmid {
 
 class Call;
 
-// What the node said when it was connected to.
-struct Greeting {
-  os::Fd socket;
-  os::Fd store_file;
-  os::Mapping ledger;
-  wire::Welcome welcome{};
-  std::string node;
-  std::vector<std::string> peers;
-};
-
-Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline);
-
 class Session {
  public:
   static Result<std::shared_ptr<Session>> open(const std::string& socket_path, Deadline& deadline);
-  Session(Greeting greeting, os::Mapping mapping, Line line);
+  Session(Greeting greeting, os::Mapping mapping, SessionSocket socket);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session();
@@ -108,7 +97,7 @@ class Session {
   Greeting greeting_;
   const pid_t process_ = os::this_process();
   StoreMemory memory_;
-  Line line_;
+  SessionSocket socket_;
 
   std::mutex opening_;  // The outbox takes the socket of one Open at a time.
   Time silent_until_;   // A call on many files waits for a silent node once, and not for each.

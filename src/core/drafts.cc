@@ -66,7 +66,7 @@ Taken Drafts::try_take() {
     return {};
   }
   spaces_ = std::move(spaces);
-  wire::append(worker_.outbox(), wire::Done{tag_}, offsets);
+  wire::append(outbox(), wire::Done{tag_}, offsets);
   return {};
 }
 

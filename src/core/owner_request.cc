@@ -76,9 +76,8 @@ void CensusRequest::ask() {
 
 void CensusRequest::on_answer(const wire::In<wire::Census>& census) {
   forget();
-  wire::append(worker_.outbox(), wire::Census{route_, tag_, census.objects, census.bytes},
-               census.items);
-  worker_.on_answered(tag_);
+  wire::append(outbox(), wire::Census{route_, tag_, census.objects, census.bytes}, census.items);
+  mark_answered();
 }
 
 }  // namespace plasmid

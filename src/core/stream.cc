@@ -129,7 +129,7 @@ void Stream::answer() {
   }
   is_asked_ = false;
   if (begun_ == refs_.size() && reads_.empty()) return reply<wire::Streamed>(items);
-  wire::append(worker_.outbox(), wire::Streamed{tag_}, items);
+  wire::append(outbox(), wire::Streamed{tag_}, items);
 }
 
 }  // namespace plasmid

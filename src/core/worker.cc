@@ -15,20 +15,6 @@
 
 namespace plasmid {
 
-Request::Request(Worker& worker, wire::Tag tag)
-    : worker_(worker), transfer_(worker.tools().transfer), tag_(tag) {}
-
-void Request::reject(const Error& error) {
-  wire::append(worker_.outbox(), wire::Rejected{tag_, static_cast<std::uint64_t>(error.code)},
-               error.message);
-  worker_.on_answered(tag_);
-}
-
-void Request::reject_as_full(std::uint64_t needed) {
-  ++transfer_.context.errors.refusals_for_room;
-  reject(no_room(worker_.tools(), needed));
-}
-
 bool Worker::on_message(const wire::Message& message) {
   if (!is_owner_ && message.kind != wire::Release::kKind) return false;
   handling_ = message;

@@ -7,107 +7,11 @@
 #include <vector>
 
 #include "core/allotment.h"
-#include "owner/directory.h"
-#include "transfer/transfer.h"
+#include "core/request.h"
+#include "core/worker_tools.h"
 #include "wire/worker_messages.h"
 
 namespace plasmid {
-
-// The sockets to workers, real or simulated.
-class WorkerLinks {
- public:
-  // Where to append messages.
-  virtual Buffer& outbox(OwnerId worker) = 0;
-  // The descriptor of the file at `offset`. False if it was not sent.
-  virtual bool send_file(OwnerId worker, std::uint64_t offset, bool writable) = 0;
-
- protected:
-  ~WorkerLinks() = default;
-};
-
-class Worker;
-class OwnerRequest;
-
-// A request that acts once on all the events of a round, rather than on each.
-class Deferred : public ListHook<Deferred> {
- public:
-  virtual void flush() = 0;
-
- protected:
-  ~Deferred() = default;
-};
-
-// A request that looks at each tick for what has fallen silent.
-class Ticking : public ListHook<Ticking> {
- public:
-  virtual void tick() = 0;
-
- protected:
-  ~Ticking() = default;
-};
-
-// What all of a node's workers share.
-struct WorkerTools {
-  Transfer& transfer;
-  WorkerLinks& links;
-  Directory& resident;
-  const StableMap<OwnerId, Worker>& workers;
-  Map<std::uint64_t, OwnerRequest*> owner_requests{};
-  std::uint64_t next_owner_request = 0;
-  List<Deferred> deferred{};
-  List<Deferred> throttles{};  // Flushed at every round, until they leave.
-  Allotments allotments{transfer};
-  List<Ticking> ticking{};
-};
-
-// A call that has not been answered yet. Destroying it undoes what it holds.
-class Request {
- public:
-  Request(Worker& worker, wire::Tag tag);
-  Request(const Request&) = delete;
-  Request& operator=(const Request&) = delete;
-  virtual ~Request() {
-    if (account_ != nullptr) *account_ -= charge_;
-  }
-
-  // Counts it in one of its worker's backlogs, for as long as it lasts.
-  void charge(std::uint64_t& account, std::uint64_t bytes) {
-    account_ = &account;
-    charge_ = bytes;
-    account += bytes;
-  }
-
-  virtual void start() = 0;
-  virtual void cancel() {}
-
-  // For operators. See wait_reasons.cc.
-  struct Pending {
-    std::string_view call{};
-    WaitReason reason{};
-    std::uint64_t objects = 0;  // That it still waits for.
-    std::uint64_t draft_bytes = 0;
-  };
-  virtual Pending pending() const { return {}; }
-  Time asked_at() const { return asked_at_; }
-
-  // These three end the request. It is destroyed later, when nothing is in the middle of calling
-  // it.
-  void reject(const Error& error);
-
- protected:
-  template <class Reply>
-  void reply(std::span<const typename Reply::Item> items);
-  void reject_as_full(std::uint64_t needed);
-
-  Worker& worker_;
-  Transfer& transfer_;
-  const wire::Tag tag_;
-  Time asked_at_ = transfer_.context.now;
-
- private:
-  std::uint64_t* account_ = nullptr;
-  std::uint64_t charge_ = 0;
-};
 
 class Worker {
  public:
@@ -192,11 +96,5 @@ class Worker {
   Map<std::uint64_t, Lent> lent_;
   std::uint64_t lent_bytes_ = 0;
 };
-
-template <class Reply>
-void Request::reply(std::span<const typename Reply::Item> items) {
-  wire::append(worker_.outbox(), Reply{tag_}, items);
-  worker_.on_answered(tag_);
-}
 
 }  // namespace plasmid

@@ -1,4 +1,4 @@
-#include "client/line.h"
+#include "client/session_socket.h"
 
 #include <poll.h>
 #include <sys/epoll.h>
@@ -20,38 +20,38 @@ bool control(const os::Fd& epoll, int operation, const os::Fd& fd, std::uint32_t
 
 }  // namespace
 
-Result<Line> Line::open(os::Fd socket) {
-  Line line;
-  line.socket_ = std::move(socket);
-  line.epoll_ = os::Fd(epoll_create1(EPOLL_CLOEXEC));
-  line.timer_ = os::Fd(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
-  line.bell_ = os::Fd(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  if (line.epoll_ && line.timer_ && line.bell_ &&
-      control(line.epoll_, EPOLL_CTL_ADD, line.socket_, EPOLLIN) &&
-      control(line.epoll_, EPOLL_CTL_ADD, line.timer_, EPOLLIN)) {
-    return line;
+Result<SessionSocket> SessionSocket::open(os::Fd socket) {
+  SessionSocket opened;
+  opened.fd_ = std::move(socket);
+  opened.epoll_ = os::Fd(epoll_create1(EPOLL_CLOEXEC));
+  opened.timer_ = os::Fd(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
+  opened.wake_ = os::Fd(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (opened.epoll_ && opened.timer_ && opened.wake_ &&
+      control(opened.epoll_, EPOLL_CTL_ADD, opened.fd_, EPOLLIN) &&
+      control(opened.epoll_, EPOLL_CTL_ADD, opened.timer_, EPOLLIN)) {
+    return opened;
   }
   return os::last_error("open a connection to the node");
 }
 
-bool Line::is_broken() const {
-  pollfd polled{socket_.get(), POLLRDHUP};
+bool SessionSocket::is_broken() const {
+  pollfd polled{fd_.get(), POLLRDHUP};
   return poll(&polled, 1, 0) > 0;
 }
 
-void Line::sleep_as_thread() const {
+void SessionSocket::sleep_as_thread() const {
   epoll_event ignored{};
   epoll_wait(epoll_.get(), &ignored, 1, -1);
 }
 
-void Line::watch(bool reading, bool writing) {
+void SessionSocket::watch(bool reading, bool writing) {
   if (reading == reading_ && writing == writing_) return;
   reading_ = reading;
   writing_ = writing;
-  control(epoll_, EPOLL_CTL_MOD, socket_, (reading ? EPOLLIN : 0U) | (writing ? EPOLLOUT : 0U));
+  control(epoll_, EPOLL_CTL_MOD, fd_, (reading ? EPOLLIN : 0U) | (writing ? EPOLLOUT : 0U));
 }
 
-void Line::wake_thread_by(Time time) {
+void SessionSocket::wake_thread_by(Time time) {
   if (time >= alarm_) return;
   alarm_ = time;
   const Duration since_boot = std::max(time.time_since_epoch(), Duration(1));  // Zero is never.
@@ -60,19 +60,19 @@ void Line::wake_thread_by(Time time) {
   timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
 }
 
-void Line::clear_alarm_if_past(Time now) {
+void SessionSocket::clear_alarm_if_past(Time now) {
   if (now < alarm_) return;
   alarm_ = kNever;
   const itimerspec never{};
   timerfd_settime(timer_.get(), 0, &never, nullptr);
 }
 
-void Line::sleep_as_caller(Time until) const {
-  std::array<pollfd, 2> polled{{{socket_.get(), POLLIN}, {bell_.get(), POLLIN}}};
+void SessionSocket::sleep_as_caller(Time until) const {
+  std::array<pollfd, 2> polled{{{fd_.get(), POLLIN}, {wake_.get(), POLLIN}}};
   poll(polled.data(), polled.size(), os::milliseconds_until(until));
-  if (eventfd_t rings = 0; polled[1].revents != 0) eventfd_read(bell_.get(), &rings);
+  if (eventfd_t count = 0; polled[1].revents != 0) eventfd_read(wake_.get(), &count);
 }
 
-void Line::wake_caller() const { eventfd_write(bell_.get(), 1); }
+void SessionSocket::wake_caller() const { eventfd_write(wake_.get(), 1); }
 
 }  // namespace plasmid

@@ -7,11 +7,11 @@
 namespace plasmid {
 
 // The two sleeps need no lock. All else REQUIRES the session's.
-class Line {
+class SessionSocket {
  public:
-  static Result<Line> open(os::Fd socket);
+  static Result<SessionSocket> open(os::Fd socket);
 
-  int socket() const { return socket_.get(); }
+  int fd() const { return fd_.get(); }
   bool is_broken() const;
 
   // Until the socket is broken or ready for what is watched, or until the alarm.
@@ -26,10 +26,10 @@ class Line {
   void wake_caller() const;
 
  private:
-  os::Fd socket_;
+  os::Fd fd_;
   os::Fd epoll_;
   os::Fd timer_;
-  os::Fd bell_;
+  os::Fd wake_;
   Time alarm_ = kNever;
   bool reading_ = true;
   bool writing_ = false;

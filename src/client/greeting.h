@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "client/deadline.h"
+#include "os/mapping.h"
+#include "wire/worker_messages.h"
+
+namespace plasmid {
+
+// What the node said when it was connected to.
+struct Greeting {
+  os::Fd socket;
+  os::Fd store_file;
+  os::Mapping ledger;
+  wire::Welcome welcome{};
+  std::string node;
+  std::vector<std::string> peers;
+};
+
+Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline);
+
+}  // namespace plasmid

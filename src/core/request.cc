@@ -1,0 +1,26 @@
+#include "core/request.h"
+
+#include "core/store_full.h"
+#include "core/worker.h"
+
+namespace plasmid {
+
+Request::Request(Worker& worker, wire::Tag tag)
+    : worker_(worker), transfer_(worker.tools().transfer), tag_(tag) {}
+
+void Request::reject(const Error& error) {
+  wire::append(outbox(), wire::Rejected{tag_, static_cast<std::uint64_t>(error.code)},
+               error.message);
+  mark_answered();
+}
+
+void Request::reject_as_full(std::uint64_t needed) {
+  ++transfer_.context.errors.refusals_for_room;
+  reject(no_room(worker_.tools(), needed));
+}
+
+Buffer& Request::outbox() { return worker_.outbox(); }
+
+void Request::mark_answered() { worker_.on_answered(tag_); }
+
+}  // namespace plasmid

@@ -1,0 +1,85 @@
+// What all of a worker's calls that can wait have in common.
+#pragma once
+
+#include <cstdint>
+
+#include "transfer/transfer.h"
+#include "wire/worker_messages.h"
+
+namespace plasmid {
+
+class Worker;
+
+// A call that has not been answered yet. Destroying it undoes what it holds.
+class Request {
+ public:
+  Request(Worker& worker, wire::Tag tag);
+  Request(const Request&) = delete;
+  Request& operator=(const Request&) = delete;
+  virtual ~Request() {
+    if (account_ != nullptr) *account_ -= charge_;
+  }
+
+  // Counts it in one of its worker's backlogs, for as long as it lasts.
+  void charge(std::uint64_t& account, std::uint64_t bytes) {
+    account_ = &account;
+    charge_ = bytes;
+    account += bytes;
+  }
+
+  virtual void start() = 0;
+  virtual void cancel() {}
+
+  // For operators. See wait_reasons.cc.
+  struct Pending {
+    std::string_view call{};
+    WaitReason reason{};
+    std::uint64_t objects = 0;  // That it still waits for.
+    std::uint64_t draft_bytes = 0;
+  };
+  virtual Pending pending() const { return {}; }
+  Time asked_at() const { return asked_at_; }
+
+  // This, reply() and reject_as_full() end the request. It is destroyed later, when nothing is in
+  // the middle of calling it.
+  void reject(const Error& error);
+
+ protected:
+  template <class Reply>
+  void reply(std::span<const typename Reply::Item> items) {
+    wire::append(outbox(), Reply{tag_}, items);
+    mark_answered();
+  }
+  void reject_as_full(std::uint64_t needed);
+  Buffer& outbox();
+  void mark_answered();
+
+  Worker& worker_;
+  Transfer& transfer_;
+  const wire::Tag tag_;
+  Time asked_at_ = transfer_.context.now;
+
+ private:
+  std::uint64_t* account_ = nullptr;
+  std::uint64_t charge_ = 0;
+};
+
+// A request that acts once on all the events of a round, rather than on each.
+class Deferred : public ListHook<Deferred> {
+ public:
+  virtual void flush() = 0;
+
+ protected:
+  ~Deferred() = default;
+};
+
+// A request that looks at each tick for what has fallen silent.
+class Ticking : public ListHook<Ticking> {
+ public:
+  virtual void tick() = 0;
+
+ protected:
+  ~Ticking() = default;
+};
+
+}  // namespace plasmid
