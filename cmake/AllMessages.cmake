@@ -8,7 +8,7 @@ set(messages "")
 foreach(header IN LISTS wire_headers)
   file(READ ${header} text)
   string(REPLACE ";" "" text "${text}")  # CMake would take them for the separators of a list.
-  string(REGEX MATCHALL "struct [A-Za-z0-9]+ {[^{}]*kKind =" structs "${text}")
+  string(REGEX MATCHALL "struct [A-Za-z0-9]+ {[^{}]*kKind = " structs "${text}")
   list(TRANSFORM structs REPLACE "^struct ([A-Za-z0-9]+) .*$" "\\1")
   list(APPEND messages ${structs})
   if(structs)

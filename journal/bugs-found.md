@@ -277,3 +277,7 @@ dies. If it looked before the second had, it passed the signal on, and then took
 The fault test in scarce stores gave four of these, all in gets that had waited for room. Their searches were old enough to end at once,
 so a holder's "not here" was judged on what the owner had said before it. The owner is now asked again, once the holder has had time
 to report, unless that would pass the deadline. The cause is from reading; a unit test fails without the fix.
+
+## Two messages had the same kind
+Found by reading. `Scatter` and `Allot` were both 170, and the test of sizes had pinned both. No caller was harmed: a message that
+does not decode as one kind is tried as the next, and their lengths never coincide. `wire::Kinds` now refuses to compile with such a pair.

@@ -17,7 +17,7 @@ namespace plasmid::wire {
 static_assert(std::endian::native == std::endian::little);
 
 // Peers and workers of any other version are refused.
-inline constexpr std::uint32_t kProtocolVersion = 10;
+inline constexpr std::uint32_t kProtocolVersion = 11;
 
 inline constexpr std::size_t kAlignment = 8;
 
@@ -114,6 +114,10 @@ inline std::optional<Message> take_message(Bytes& bytes) {
 // The kinds that one party accepts.
 template <class... Ms>
 struct Kinds {
+  template <class M>
+  static constexpr bool kIsUnique = ((M::kKind == Ms::kKind ? 1 : 0) + ...) == 1;
+  static_assert((kIsUnique<Ms> && ...), "two messages have the same kKind");
+
   static bool include(const Message& message) { return ((message.kind == Ms::kKind) || ...); }
 
   // Calls `handle` with the decoded message. False if it is of none of these kinds, is malformed,

@@ -44,7 +44,7 @@ struct Allocate {
 
 // Items: where the batches that follow will go. It is never answered, and lasts until Cancel.
 struct Scatter {
-  static constexpr std::uint32_t kKind = 170;
+  static constexpr std::uint32_t kKind = 171;
   using Item = Address;
   Tag tag;
 };

@@ -90,7 +90,7 @@ const Table kOfWorkers{
     {100, {8, 72}},  // Stream
     {101, {8, 0}},   // Next
     {102, {8, 40}},  // Streamed
-    {170, {8, 18}},  // Scatter
+    {171, {8, 18}},  // Scatter
     {160, {24, 0}},  // Open
     {103, {88, 0}},  // Adopt
     {170, {16, 0}},  // Allot
