@@ -281,3 +281,8 @@ to report, unless that would pass the deadline. The cause is from reading; a uni
 ## Two messages had the same kind
 Found by reading. `Scatter` and `Allot` were both 170, and the test of sizes had pinned both. No caller was harmed: a message that
 does not decode as one kind is tried as the next, and their lengths never coincide. `wire::Kinds` now refuses to compile with such a pair.
+
+## Two classes were both `plasmid::Stream`
+Found by reading, and confirmed with `nm`: the client's and the node's had one destructor's symbol between them. No shipped program has
+both halves, but the unit tests link both, so the first of them to use a client's stream would have destroyed the node's with the wrong code.
+The node's is now `StreamRequest`, and `make lint` refuses two classes of one name.

@@ -1,4 +1,4 @@
-"""Holds the shape of the code: the direction of includes, and the size of files and functions."""
+"""Holds the shape of the code: the direction of includes, sizes, and one class to a name."""
 
 import ast
 import re
@@ -26,6 +26,8 @@ NOT_CODE = re.compile(
     re.DOTALL | re.VERBOSE,
 )
 OPENS_A_SCOPE = re.compile(r"\b(namespace|class|struct|union|enum|extern)\b[^()]*$")
+NAMESPACE = re.compile(r"^namespace (\S+) {", re.MULTILINE)
+CLASS = re.compile(r"^(?:class|struct) (\w+) [^;]*?{", re.MULTILINE)
 
 Problem = tuple[int, str]  # A line number, and what is wrong there.
 
@@ -84,16 +86,28 @@ def problems(path: Path, text: str) -> Iterator[Problem]:
         yield from include_problems(layer, text)
 
 
+def namesakes(texts: dict[Path, str]) -> Iterator[tuple[Path, Problem]]:
+    """Two classes of one name link without a word, and then one gets the other's functions."""
+    homes: dict[tuple[str, str], Path] = {}
+    for path, text in texts.items():
+        if path.suffix != ".h" or not layer_of(path) or not (namespace := NAMESPACE.search(text)):
+            continue
+        for found in CLASS.finditer(text):
+            if (home := homes.setdefault((namespace[1], found[1]), path)) != path:
+                yield path, (line_of(text, found.start()), f"{home} has a {found[1]} too")
+
+
 def main() -> int:
-    found = [
-        f"{path.relative_to(ROOT)}:{line}: {message}"
+    texts = {
+        path.relative_to(ROOT): path.read_text()
         for directory in SOURCE_DIRECTORIES
         for path in sorted((ROOT / directory).rglob("*"))
         if path.suffix in (".h", ".cc", ".py")
-        for line, message in problems(path.relative_to(ROOT), path.read_text())
-    ]
-    for problem in found:
-        print(problem)
+    }
+    found = [(path, problem) for path, text in texts.items() for problem in problems(path, text)]
+    found += namesakes(texts)
+    for path, (line, message) in found:
+        print(f"{path}:{line}: {message}")
     return 1 if found else 0
 
 

@@ -12,27 +12,27 @@ constexpr std::size_t kMostLookedOutFor = 256;
 
 }  // namespace
 
-Stream::Stream(Worker& worker, wire::Tag tag, std::span<const Ref> refs)
+StreamRequest::Stream(Worker& worker, wire::Tag tag, std::span<const Ref> refs)
     : Request(worker, tag), refs_(refs.begin(), refs.end()) {}
 
-void Stream::start() {
+void StreamRequest::start() {
   for (const Ref& ref : refs_) watchlist_.add_object(ref);
   worker_.tools().ticking.push_back(*this);
   note_change();
 }
 
-bool Stream::on_next() {
+bool StreamRequest::on_next() {
   asked_at_ = transfer_.context.now;
   note_change();
   return !std::exchange(is_asked_, true);
 }
 
-void Stream::on_settled(Read& read) {
+void StreamRequest::on_settled(Read& read) {
   note_change();
   if (reads_.contains(&read)) settled_.push_back(&read);
 }
 
-void Stream::flush() {
+void StreamRequest::flush() {
   while (!upcoming_.empty() && upcoming_.front()->failure) {
     ListHook<Claim>::unlink();
     settled_.push_back(&track_next());
@@ -52,7 +52,7 @@ void Stream::flush() {
   }
 }
 
-Read& Stream::read_at(std::size_t offset) {
+Read& StreamRequest::read_at(std::size_t offset) {
   if (offset == upcoming_.size()) {
     Read& read = *upcoming_.emplace_back(std::make_unique<Read>());
     read.ref = refs_[begun_ + offset];
@@ -62,26 +62,26 @@ Read& Stream::read_at(std::size_t offset) {
 }
 
 // While the worker waits, so that the failures ahead are not found one after another.
-void Stream::look_out() {
+void StreamRequest::look_out() {
   if (!is_asked_) return;
   const std::size_t count = std::min(refs_.size() - begun_, kMostLookedOutFor);
   for (std::size_t offset = 0; offset < count; ++offset) read_at(offset).look_out(*this);
 }
 
-Taken Stream::try_take() {
+Taken StreamRequest::try_take() {
   const Taken taken = begin_next();
   taken ? read_ahead() : look_out();
   return taken;
 }
 
-bool Stream::give_up() {
+bool StreamRequest::give_up() {
   full_at_ = transfer_.store.releases();
   fail_next(Cause::kNoRoom);
   return true;
 }
 
 // A quarter of the store is left to those who need room now, which may include this very worker.
-void Stream::read_ahead() {
+void StreamRequest::read_ahead() {
   const Store& store = transfer_.store;
   const std::uint64_t window = std::min(store.capacity() / 8, kMostAhead);
   while (begun_ < refs_.size() && reads_.size() < kMostObjectsAhead) {
@@ -92,7 +92,7 @@ void Stream::read_ahead() {
   }
 }
 
-Taken Stream::begin_next() {
+Taken StreamRequest::begin_next() {
   Read& read = read_at(0);
   if (read.failure) {
     on_settled(track_next());
@@ -105,11 +105,11 @@ Taken Stream::begin_next() {
   return {};
 }
 
-void Stream::fail_next(Cause cause) {
+void StreamRequest::fail_next(Cause cause) {
   read_at(0).fail(*this, {ErrorCode::kStoreFull, cause, transfer_.context.settings.self});
 }
 
-Read& Stream::track_next() {
+Read& StreamRequest::track_next() {
   std::unique_ptr<Read> read = std::move(upcoming_.front());
   upcoming_.pop_front();
   Read& tracked = *read;
@@ -118,7 +118,7 @@ Read& Stream::track_next() {
   return tracked;
 }
 
-void Stream::answer() {
+void StreamRequest::answer() {
   std::vector<wire::IndexedOutcome> items;
   items.reserve(settled_.size());
   for (Read* read : std::exchange(settled_, {})) {

@@ -13,9 +13,13 @@
 
 namespace plasmid {
 
-class Stream final : public Request, public Claim, public Deferred, public Ticking, private Reader {
+class StreamRequest final : public Request,
+                            public Claim,
+                            public Deferred,
+                            public Ticking,
+                            private Reader {
  public:
-  Stream(Worker& worker, wire::Tag tag, std::span<const Ref> refs);
+  StreamRequest(Worker& worker, wire::Tag tag, std::span<const Ref> refs);
 
   void start() override;
   Pending pending() const override;

@@ -38,7 +38,7 @@ Request::Pending Gather::pending() const {
   return {"get", worst, unsettled_};
 }
 
-Request::Pending Stream::pending() const {
+Request::Pending StreamRequest::pending() const {
   WaitReason worst{ListHook<Claim>::is_linked() ? kRoom : kNone};
   std::size_t examined = 0;
   for (auto next = reads_.begin(); next != reads_.end() && examined++ < kMostExamined; ++next) {

@@ -34,7 +34,7 @@ bool Worker::start(wire::Tag tag, Arguments&&... arguments) {
     return true;
   }
   // A stream keeps its refs, and little else.
-  const std::uint64_t items = handling_.body.size() / (std::is_same_v<Kind, Stream> ? 3 : 1);
+  const std::uint64_t items = handling_.body.size() / (std::is_same_v<Kind, StreamRequest> ? 3 : 1);
   request.charge(backlog, wire::backlog_of(items));
   request.start();
   return true;
@@ -57,7 +57,7 @@ bool Worker::on_request(const wire::Message& message) {
           [&](const wire::In<wire::Seal>& seal) { return on_seal(seal); },
           [&](const wire::In<wire::Get>& get) { return start<Gather>(get.tag, get.items); },
           [&](const wire::In<wire::Stream>& stream) {
-            return !stream.items.empty() && start<Stream>(stream.tag, stream.items);
+            return !stream.items.empty() && start<StreamRequest>(stream.tag, stream.items);
           },
           [&](const wire::Next& next) { return on_next(next.tag); },
           [&](const wire::Adopt& adopt) { return on_adopt(adopt); },
@@ -229,7 +229,7 @@ bool Worker::on_open(const wire::Open& open) {
 }
 
 bool Worker::on_next(wire::Tag tag) {
-  auto* stream = find_request<Stream>(tag);
+  auto* stream = find_request<StreamRequest>(tag);
   return stream != nullptr && stream->on_next();
 }
 

@@ -5,7 +5,8 @@ from pathlib import Path
 
 import pytest
 
-problems = runpy.run_path(Path(__file__).parents[2] / "tools/check_shape.py")["problems"]
+check_shape = runpy.run_path(Path(__file__).parents[2] / "tools/check_shape.py")
+problems, namesakes = check_shape["problems"], check_shape["namesakes"]
 
 
 def function(lines: int) -> str:
@@ -32,3 +33,12 @@ def function(lines: int) -> str:
 def test_what_breaks_the_shape_is_flagged_and_nothing_else(path, text, complaint):
     found = [message for _, message in problems(Path(path), text)]
     assert [complaint in message for message in found] == ([True] if complaint else [])
+
+
+def test_two_classes_of_one_name_in_one_namespace_are_flagged():
+    texts = {
+        Path("include/plasmid/a.h"): "namespace n {\nclass A {};\nclass B;\n}",
+        Path("src/core/b.h"): "namespace n {\nclass A final : Base {};\nclass B {};\n}",
+        Path("src/wire/c.h"): "namespace n::wire {\nstruct A {};\n}",
+    }
+    assert [(path.name, line) for path, (line, _) in namesakes(texts)] == [("b.h", 2)]
