@@ -12,7 +12,7 @@ constexpr std::size_t kMostLookedOutFor = 256;
 
 }  // namespace
 
-StreamRequest::Stream(Worker& worker, wire::Tag tag, std::span<const Ref> refs)
+StreamRequest::StreamRequest(Worker& worker, wire::Tag tag, std::span<const Ref> refs)
     : Request(worker, tag), refs_(refs.begin(), refs.end()) {}
 
 void StreamRequest::start() {
