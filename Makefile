@@ -32,6 +32,7 @@ help:
 
 demo: all
 	$(BIN)/plasmid bench job --profile demo
+	@echo "docs/benchmarks.md explains this job and its columns. To go on, read docs/guide.md."
 
 example: needs-test all
 	$(BIN)/python examples/align.py
@@ -73,14 +74,14 @@ soak-sanitized: build-tests
 	tools/sanitize.sh whole $(JOBS)
 
 lint: build-tests
-	clang-format-19 --dry-run --Werror $(CXX_SOURCES)
+	@clang-format-19 --dry-run --Werror $(CXX_SOURCES)
 	$(BIN)/ruff format --check --quiet
 	$(BIN)/ruff check --quiet
 	$(BIN)/python tools/check_shape.py
 	$(BIN)/python tools/tidy.py $(BUILD) --jobs $(JOBS)
 
 format: needs-test
-	clang-format-19 -i $(CXX_SOURCES)
+	@clang-format-19 -i $(CXX_SOURCES)
 	$(BIN)/ruff check --quiet --fix-only
 	$(BIN)/ruff format --quiet
 

@@ -7,6 +7,7 @@ b'GATTACA'
 """
 
 # A thousand workers may import this at once, so it loads only what a worker needs.
+import importlib
 import os
 from typing import TYPE_CHECKING
 
@@ -29,7 +30,7 @@ from plasmid.errors import (
 from plasmid.store import Store
 
 if TYPE_CHECKING:
-    from plasmid import files
+    from plasmid import aio, files
     from plasmid.cluster import LocalCluster as LocalCluster
 
 __all__ = [
@@ -54,6 +55,7 @@ __all__ = [
     "SystemFailure",
     "Timeout",
     "__version__",
+    "aio",
     "connect",
     "files",
 ]
@@ -75,10 +77,8 @@ if not TYPE_CHECKING:  # Or a checker would accept any name.
             from plasmid.cluster import LocalCluster
 
             return LocalCluster
-        if name == "files":
-            import plasmid.files
-
-            return plasmid.files
+        if name in ("aio", "files"):
+            return importlib.import_module(f"plasmid.{name}")
         raise AttributeError(f"module 'plasmid' has no attribute {name!r}")
 
 

@@ -23,6 +23,12 @@ COMMANDS = {
 }
 
 
+def _describe(error: Exception) -> str:
+    if isinstance(error, OSError) and error.filename:
+        return f"{error.filename}: {error.strerror}"
+    return str(error)
+
+
 def main(argv: list[str]) -> int:
     try:
         if not argv or argv[0] not in COMMANDS:
@@ -32,7 +38,7 @@ def main(argv: list[str]) -> int:
     except BrokenPipeError:  # As in `plasmid status | head`. Flushing at exit would fail again.
         os._exit(128 + signal.SIGPIPE)
     except (Error, OSError) as error:
-        print(f"{' '.join(['plasmid', *argv[:1]])}: {error}", file=sys.stderr)
+        print(f"{' '.join(['plasmid', *argv[:1]])}: {_describe(error)}", file=sys.stderr)
         return 1
     except KeyboardInterrupt:
         return 128 + signal.SIGINT

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdio>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "cli/commands.h"
@@ -27,9 +28,9 @@ constexpr std::array kCommands{
             python_command},
     Command{"put", "Save a file or a directory, and print its ref", python_command},
     Command{"get", "Fetch an object, and write its bytes", python_command},
-    Command{"free", "End objects", python_command},
+    Command{"free", "Remove objects from every node", python_command},
     Command{"run", "Run a command with objects as read-only paths", python_command},
-    Command{"drain", "Move a node's primaries away, so that it can be stopped", python_command},
+    Command{"drain", "Move a node's objects to others, so that it can be stopped", python_command},
     Command{"bench", "Run a benchmark", python_command},
 };
 
@@ -42,7 +43,8 @@ void print_usage(std::FILE* out) {
   for (const Command& command : kCommands) {
     fmt::print(out, "  {:<8}{}\n", command.name, command.summary);
   }
-  fmt::print(out, "\n`plasmid COMMAND --help` describes each.\n");
+  fmt::print(out,
+             "\n`plasmid COMMAND --help` describes each. To try them, start with `plasmid up`.\n");
 }
 
 int run(Arguments arguments) {
@@ -51,6 +53,10 @@ int run(Arguments arguments) {
     return kUsageError;
   }
   const std::string_view name = arguments.front();
+  if (name == "help" && arguments.size() > 1) {
+    std::string option = "--help";
+    return run(std::array{arguments[1], option.data()});
+  }
   if (name == "--help" || name == "-h" || name == "help") {
     print_usage(stdout);
     return 0;

@@ -47,16 +47,17 @@ void add_options(CLI::App& app, NodeOptions& options) {
       ->type_name("PATH")
       ->required();
   add_size(app, "--store", options.store_bytes, "Shared memory for objects, under /dev/shm");
-  add_size(app, "--inflight", options.inflight_bytes, "The budget for bytes in transfer");
+  add_size(app, "--inflight", options.inflight_bytes, "The most bytes in transfer at once");
   app.add_option("--spill-dir", options.spill_dir, "Where primary copies go when the store is full")
       ->type_name("DIR");
   add_parsed(app, "--spill-limit", options.spill_bytes, parse_size,
-             "The most to keep there (default: 90% of what is free)")
+             "The most to keep in --spill-dir (default: 90% of what is free)")
       ->type_name("SIZE");
   add_parsed(app, "--quota", options.quota_bytes, parse_size,
              "The most that one owner may keep on this node (default: no limit)")
       ->type_name("SIZE");
-  add_duration(app, "--timeout", options.timeout, "From a failure to a waiting reader's error");
+  add_duration(app, "--timeout", options.timeout,
+               "How soon after a failure a waiting reader gets its error");
   add_duration(app, "--full-timeout", options.full_timeout,
                "How long a call waits for room before StoreFull");
   add_duration(app, "--orphan-time", options.orphan_time,
@@ -64,23 +65,36 @@ void add_options(CLI::App& app, NodeOptions& options) {
   app.add_option("--secret-file", options.secret_file,
                  "The cluster's shared secret; required beyond loopback")
       ->type_name("FILE");
-  app.add_option("--peers", options.peers_file, "The cluster's nodes, one HOST:PORT a line")
+  app.add_option("--peers", options.peers_file, "The cluster's nodes, one HOST:PORT on each line")
       ->type_name("FILE");
   app.add_option("--http", options.http, "Where to serve metrics, health, status and a web page")
       ->type_name("HOST:PORT")
       ->take_last();
-  app.add_option("--advertise", options.advertise, "This node's name, if not that of --listen")
+  app.add_option("--advertise", options.advertise,
+                 "Where others reach this node (default: --listen)")
       ->type_name("HOST:PORT");
   app.add_option("--group", options.group, "A Unix group whose members may connect too")
       ->type_name("NAME");
   app.add_option("--threads", options.threads,
-                 "That move payload (default: one, and more while it cannot keep up)")
+                 "Threads that move bytes (default: as many as it needs)")
       ->type_name("N")
       ->check(CLI::Range(1, 64).description(""));
   app.add_option("--exit-with", options.exit_with, "Stop when this process ends")->type_name("PID");
   app.set_config("--config", "", "Options in TOML, such as store = \"64GiB\"; flags override it")
       ->type_name("FILE");
   app.config_formatter(std::make_shared<TomlOptions>(app));
+}
+
+void parse(CLI::App& app, Arguments arguments) {
+  app.allow_extras();  // CLI11's own complaint lists them backwards.
+  try {
+    app.parse(static_cast<int>(arguments.size()), arguments.data());
+  } catch (const CLI::FileError& error) {
+    throw CLI::ValidationError("--config", error.what());
+  }
+  if (const auto extras = app.remaining(); !extras.empty()) {
+    throw CLI::ValidationError(fmt::format("{} is not an option", extras.front()));
+  }
 }
 
 }  // namespace
@@ -92,7 +106,7 @@ int node_command(Arguments arguments) {
   app.footer("A SIZE is bytes, or has a unit: 500MB, 64GiB. A TIME is like 250ms, 10s, 5m or 1h.");
   add_options(app, options);
   try {
-    app.parse(static_cast<int>(arguments.size()), arguments.data());
+    parse(app, arguments);
   } catch (const CLI::Success& help) {
     return app.exit(help);
   } catch (const CLI::ParseError& error) {

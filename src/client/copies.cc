@@ -100,6 +100,11 @@ Result<> check_copies(const Session& session, std::uint32_t copies) {
       session.peers().size() - std::ranges::count(session.peers(), session.node());
   const std::size_t most = std::min<std::size_t>(others + 1, wire::kMostCopies);
   if (copies >= 1 && copies <= most) return {};
+  if (copies > 1 && others == 0) {
+    return fail(ErrorCode::kInvalidArgument,
+                fmt::format("{} copies need other nodes, and {} knows none; start it with --peers",
+                            copies, session.node()));
+  }
   return fail(
       ErrorCode::kInvalidArgument,
       fmt::format("copies must be from 1 to {}, since the --peers of {} name {} other nodes", most,

@@ -19,7 +19,10 @@ tl::unexpected<Error> unreachable(const std::string& path, std::string_view why)
   return fail(ErrorCode::kNodeUnreachable, fmt::format("cannot reach a node at {}: {}", path, why));
 }
 
-std::string why_refused() {
+std::string why_refused(std::string_view path) {
+  if (errno == ENOENT && path.find(':') != path.npos && path.find('/') == path.npos) {
+    return "a worker connects to the --socket path of the node on its own machine, not to a port";
+  }
   if (errno == ENOENT || errno == ECONNREFUSED) {
     return "none is running there; start one with `plasmid node --socket PATH ...` or `plasmid up`";
   }
@@ -41,7 +44,7 @@ bool take_welcome(const wire::Message& message, Greeting& greeting) {
 
 Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) {
   Greeting greeting{os::connect_unix(socket_path)};
-  if (!greeting.socket) return unreachable(socket_path, why_refused());
+  if (!greeting.socket) return unreachable(socket_path, why_refused(socket_path));
   const Time give_up = os::now() + kLongestGreeting;
   wire::Inbox inbox(wire::kLargestWorkerMessage);
   os::Fd ledger;

@@ -109,6 +109,10 @@ tl::unexpected<Error> cannot_listen(const std::string& where, std::string_view o
         "another with {}",
         where, option);
   }
+  if (errno == EADDRNOTAVAIL) {
+    return refuse("cannot listen on {}: give {} an address of this machine, or 0.0.0.0 for all",
+                  where, option);
+  }
   return os::last_error("listen on " + where);
 }
 
@@ -136,7 +140,7 @@ Result<> take_name(const NodeOptions& options, const Address& listen, Resources&
 
 Result<> take_port(const NodeOptions& options, Resources& resources) {
   const Result<Address> listen = os::resolve(options.listen);
-  if (!listen) return fail(listen.error());
+  if (!listen) return refuse("in --listen: {}", listen.error().message);
   if (!listen->is_loopback() && options.secret_file.empty()) {
     return refuse(
         "listening on {} without a secret would open the store to the network; give every "

@@ -92,7 +92,7 @@ Result<HostAndPort> split_name(std::string_view name) {
   if (colon == std::string_view::npos || colon == 0 || parsed.ec != std::errc{} ||
       parsed.ptr != end) {
     return fail(ErrorCode::kInvalidArgument,
-                fmt::format("\"{}\" is not a node's name; write HOST:PORT", name));
+                fmt::format("\"{}\" is not an address; write HOST:PORT", name));
   }
   std::string host(name.substr(0, colon));
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);

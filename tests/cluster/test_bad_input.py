@@ -56,6 +56,8 @@ def test_a_second_node_does_not_take_over_a_live_socket(cluster, node):
     [
         ({"listen": "0.0.0.0:1"}, "--secret-file"),
         ({"listen": "nonsense"}, "HOST:PORT"),
+        ({"listen": "7000"}, "in --listen"),
+        ({"http": "192.0.2.1:7001"}, "give --http an address of this machine"),
         ({"store": "lots"}, "--store"),
         ({"store": "0"}, "--store"),
         ({"inflight": "1"}, "--inflight"),
@@ -63,12 +65,33 @@ def test_a_second_node_does_not_take_over_a_live_socket(cluster, node):
         ({"secret_file": "/no/such/secret"}, "/no/such/secret"),
         ({"peers": "/no/such/peers"}, "/no/such/peers"),
         ({"config": "/no/such/config"}, "/no/such/config"),
+        ({"config": "/no/such/config"}, "--config"),
         ({"group": "no-such-group"}, "no-such-group"),
         ({"colour": "blue"}, "--colour"),
     ],
 )
 def test_a_bad_option_is_named(node, options, advice):
     assert advice in node(**options)
+
+
+def test_a_mistyped_option_is_named_without_its_value(command):
+    refused = command("up", "--stroe", "8MiB")
+    assert refused.returncode == 1 and ": --stroe is not an option" in refused.stderr
+
+
+def test_a_missing_file_is_named_plainly(command):
+    refused = command("put", "/no/such/file")
+    assert refused.stderr == "plasmid put: /no/such/file: No such file or directory\n"
+
+
+def test_connecting_to_a_port_says_to_use_the_socket(cluster):
+    with pytest.raises(plasmid.NodeUnreachable, match="not to a port"):
+        plasmid.connect(cluster.names[0])
+
+
+def test_copies_on_a_lone_node_say_to_name_its_peers(start_cluster):
+    with pytest.raises(plasmid.InvalidArgument, match="start it with --peers"):
+        start_cluster(1).connect().put(b"twice", copies=2)
 
 
 def test_a_node_with_another_secret_says_so(start_cluster):

@@ -115,7 +115,8 @@ def test_help_and_version(command):
     for name in ("node", "up", "down", "status", "bench"):
         assert name in command("--help").stdout
         assert f"plasmid {name}" in command(name, "--help").stdout
-    assert command("nonsense").returncode == 2
+        assert command("help", name).stdout == command(name, "--help").stdout
+    assert command("nonsense").returncode == command("help", "nonsense").returncode == 2
 
 
 @measures_memory

@@ -43,7 +43,7 @@ def _cell(value: object) -> str:
 
 def describe_size(size: float) -> str:
     """Such as "96 MB"."""
-    for unit, factor in (("GB", 1e9), ("MB", 1e6), ("KB", 1e3)):
+    for unit, factor in (("TB", 1e12), ("GB", 1e9), ("MB", 1e6), ("KB", 1e3)):
         if size >= factor:
             return f"{size / factor:.3g} {unit}"
     return f"{size:.0f} B"

@@ -65,7 +65,7 @@ def get(argv: list[str]) -> int:
 
 def free(argv: list[str]) -> int:
     parser = node_parser(
-        "free", "Ends objects, whoever owns them. Every copy goes, and every file of a bundle."
+        "free", "Removes objects, whoever owns them. Every copy goes, and every file of a bundle."
     )
     parser.add_argument("refs", nargs="+", metavar="REF")
     args = parser.parse_args(argv)
