@@ -40,6 +40,11 @@ def main(argv: list[str]) -> int:
     except (Error, OSError) as error:
         print(f"{' '.join(['plasmid', *argv[:1]])}: {_describe(error)}", file=sys.stderr)
         return 1
+    except ModuleNotFoundError as error:
+        if error.name != "numpy":
+            raise
+        print(f"plasmid {argv[0]}: this needs NumPy; `pip install numpy` adds it", file=sys.stderr)
+        return 1
     except KeyboardInterrupt:
         return 128 + signal.SIGINT
 

@@ -49,19 +49,23 @@ def test_a_node_that_does_not_fit_its_cgroup_refuses_with_the_figures(cgroup, sc
     assert all(part in refused.stderr for part in ("100", "128", "MiB", cgroup.name))
 
 
-def test_a_node_that_does_not_fit_dev_shm_refuses_with_the_figures(scratch):
-    small = [
-        "unshare",
-        "-rm",
-        "sh",
-        "-c",
-        'mount -t tmpfs -o size=32m x /dev/shm && exec "$@"',
-        "sh",
-    ]
+def with_a_small_dev_shm(*command):
+    mount = 'mount -t tmpfs -o size=32m x /dev/shm && exec "$@"'
+    small = ["unshare", "-rm", "sh", "-c", mount, "sh"]
     if run(*small, "true").returncode != 0:
         pytest.skip("cannot make a mount namespace")
-    refused = run(*small, *node_command(scratch, "33MiB"))
+    return run(*small, *command)
+
+
+def test_a_node_that_does_not_fit_dev_shm_refuses_with_the_figures(scratch):
+    refused = with_a_small_dev_shm(*node_command(scratch, "33MiB"))
     assert refused.returncode == 1 and "/dev/shm has 32" in refused.stderr
+
+
+def test_a_demo_that_does_not_fit_dev_shm_says_so_and_offers_nothing_in_vain():
+    refused = with_a_small_dev_shm(sys.executable, "-m", "plasmid", "bench", "job")
+    assert refused.returncode == 1 and "in /dev/shm" in refused.stderr
+    assert "--scale" not in refused.stderr
 
 
 @unsanitized

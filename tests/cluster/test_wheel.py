@@ -37,3 +37,6 @@ def test_the_wheel_brings_the_package_the_command_and_their_libraries(scratch):
     done = run("sh", "-ec", script, env=clean, cwd=scratch)
     expected = [f"{venv}/bin/plasmid", "hello", f"{module.parent}/__init__.py"]
     assert done.stdout.splitlines()[:3] == expected, done.stderr
+
+    bench = run("plasmid", "bench", "job", env=clean)
+    assert bench.returncode == 1 and "pip install numpy" in bench.stderr

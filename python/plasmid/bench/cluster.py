@@ -45,12 +45,19 @@ def memory_room() -> int:
     return int(0.9 * min(machine.available_memory(), shutil.disk_usage("/dev/shm").free))
 
 
+def describe_room(room: int) -> str:
+    """The result of memory_room() in words, which name /dev/shm if that is the limit."""
+    if shutil.disk_usage("/dev/shm").free >= machine.available_memory():
+        return describe_size(room)
+    return f"{describe_size(room)} in /dev/shm (mount -o remount,size=... /dev/shm enlarges it)"
+
+
 def require_room(needed: int) -> None:
     """Refuses to start nodes that need more memory than that."""
     if needed > (room := memory_room()):
         raise BenchError(
             f"this machine is too small: the nodes need {describe_size(needed)} of memory and"
-            f" there is room for {describe_size(room)}. See --help for a smaller run"
+            f" there is room for {describe_room(room)}. See --help for a smaller run"
         )
 
 

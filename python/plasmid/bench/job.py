@@ -159,12 +159,13 @@ def _check_machine(profile: Profile, options: Namespace) -> None:
         # Give up nodes only if they would leave less than half of the room for data.
         node_share = min(1, room / 2 / fixed)
         scale = options.scale * min(1, 0.9 * (room / node_share - fixed) / (needed - fixed))
-        offer = f"--scale {math.floor(scale * 1000) / 1000:g}"
+        nodes = int(profile.nodes * node_share)
+        offer = f". Try --scale {math.floor(scale * 1000) / 1000:g}"
         if node_share < 1:
-            offer += f" --nodes {max(FEWEST_NODES, int(profile.nodes * node_share))}"
+            offer = f"{offer} --nodes {nodes}" if nodes >= FEWEST_NODES else ""
         raise BenchError(
             f"this machine is too small: {options.profile} needs {describe_size(needed)} of memory"
-            f" and there is room for {describe_size(room)}. Try {offer}"
+            f" and there is room for {cluster.describe_room(room)}{offer}"
         )
     if profile.rate and machine.cores() < _CORES_FOR_FULL_PROFILES:
         progress(
