@@ -15,9 +15,9 @@ from pathlib import Path
 import pytest
 
 from plasmid.bench import machine
+from plasmid.bench.job.workload import PROFILES, Workload
 from plasmid.bench.network import Network, can_make_namespaces
 from plasmid.bench.noise import Noise
-from plasmid.bench.workload import PROFILES, Workload
 from plasmid.processes import Process
 
 BENCH = [sys.executable, "-m", "plasmid", "bench"]

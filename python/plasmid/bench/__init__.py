@@ -9,22 +9,21 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import plasmid
-from plasmid.bench import (
+from plasmid.bench import faults, machine
+from plasmid.bench.network import NetworkError
+from plasmid.bench.report import BenchError
+from plasmid.bench.scenarios import (
     broadcast,
     calls,
-    faults,
     incast,
     job,
     links,
-    machine,
     memory,
     objects,
     push_queue,
     under_dask,
     waits,
 )
-from plasmid.bench.network import NetworkError
-from plasmid.bench.report import BenchError
 
 _SCENARIOS = {
     "job": job,

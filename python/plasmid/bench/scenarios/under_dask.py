@@ -13,9 +13,9 @@ import numpy as np
 
 from plasmid.bench import options as parse
 from plasmid.bench.cluster import build_network, memory_room, store_for
+from plasmid.bench.job.workload import PROFILES
 from plasmid.bench.noise import Noise
 from plasmid.bench.report import BenchError, describe_rate, describe_size, print_table, progress
-from plasmid.bench.workload import PROFILES
 
 if TYPE_CHECKING:
     from distributed import Client, Future

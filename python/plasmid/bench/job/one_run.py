@@ -10,13 +10,13 @@ import numpy as np
 
 from plasmid.bench import machine
 from plasmid.bench.cluster import Cluster, store_for
-from plasmid.bench.job_ray import RayCluster
+from plasmid.bench.job.on_ray import RayCluster
+from plasmid.bench.job.roles import Driver, Producer, Task
+from plasmid.bench.job.workload import DRIVER, Job, Workload
 from plasmid.bench.mailbox import Mailbox
 from plasmid.bench.network import Loopback, Network
 from plasmid.bench.report import BenchError, describe_size, progress
-from plasmid.bench.roles import Driver, Producer, Task
 from plasmid.bench.workers import Worker, answers, ask_all, start_together
-from plasmid.bench.workload import DRIVER, Job, Workload
 
 PHASES = ("index_held", "scatters_done", "refs_received", "gathers_done")
 

@@ -9,12 +9,13 @@ from argparse import Namespace
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from plasmid.bench import cluster, job_host, job_ray, job_run, machine, meeting
+from plasmid.bench import cluster, machine, meeting
 from plasmid.bench import options as parse
 from plasmid.bench.hosts import Hosts
+from plasmid.bench.job import across_hosts, on_ray, one_run
+from plasmid.bench.job.workload import FEWEST_NODES, PROFILES, Profile, Workload
 from plasmid.bench.network import allow_many_descriptors
 from plasmid.bench.report import BenchError, describe_rate, describe_size, print_table, progress
-from plasmid.bench.workload import FEWEST_NODES, PROFILES, Profile, Workload
 
 _LARGEST_BATCH = 4000
 _CORES_FOR_FULL_PROFILES = 32
@@ -29,7 +30,7 @@ _COLUMNS = {
 }
 
 # Takes the run's number, whether it is warm, and the system.
-_Measure = Callable[[int, bool, str], job_run.Figures]
+_Measure = Callable[[int, bool, str], one_run.Figures]
 
 
 def add_options(add: Callable[..., object]) -> None:
@@ -72,7 +73,7 @@ def run(options: Namespace) -> dict[str, object]:
             raise BenchError(
                 "--against needs capped links on one machine: give --rate, not --hosts"
             )
-        names["ray"] = f"Ray {job_ray.version()}"
+        names["ray"] = f"Ray {on_ray.version()}"
     runs: dict[str, dict[str, list]] = {system: {mode: [] for mode in modes} for system in names}
     place = _across(hosts, profile, options) if hosts else _on_this_machine(profile, options)
     with place as measure:
@@ -94,7 +95,7 @@ def _on_this_machine(profile: Profile, options: Namespace) -> Iterator[_Measure]
     _check_machine(profile, options)
     head = [0] if options.against else []  # Ray's has a host of its own, and no cap.
     with cluster.build_network(profile.link_rates + head) as network:
-        yield lambda number, warm, system: job_run.measure(
+        yield lambda number, warm, system: one_run.measure(
             network, Workload(profile, options.seed, number, warm=warm), options, system
         )
 
@@ -104,7 +105,7 @@ def _across(hosts: Hosts, profile: Profile, options: Namespace) -> Iterator[_Mea
     allow_many_descriptors()
     progress(f"{hosts.describe(hosts.rank)} of {len(hosts.names):,} waits for the others")
     with contextlib.closing(meeting.join(hosts, options.patience)) as joined:
-        yield lambda number, warm, _: job_host.measure(joined, profile, options, number, warm)
+        yield lambda number, warm, _: across_hosts.measure(joined, profile, options, number, warm)
 
 
 def _read_hosts(options: Namespace) -> Hosts | None:
@@ -148,7 +149,7 @@ def _choose_profile(options: Namespace, hosts: Hosts | None) -> Profile:
 
 def _check_machine(profile: Profile, options: Namespace) -> None:
     workload = Workload(profile, options.seed, 0, warm=False)
-    stores = job_run.store_sizes(workload, options.batch)
+    stores = one_run.store_sizes(workload, options.batch)
     needed = cluster.memory_needed(stores, profile.nodes * profile.jobs)
     needed += int(workload.produced_bytes().sum())
     fixed = cluster.memory_needed(
@@ -209,7 +210,7 @@ def _print(title: str, results: dict[str, dict]) -> None:
     print_table(title, rows)
     rows = [
         {"": f"{mode}, {worker} worker"}
-        | {p.replace("_", " "): result["median"][f"{p}_{worker}_seconds"] for p in job_run.PHASES}
+        | {p.replace("_", " "): result["median"][f"{p}_{worker}_seconds"] for p in one_run.PHASES}
         for mode, result in results.items()
         for worker in ("median", "last")
     ]

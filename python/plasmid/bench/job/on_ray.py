@@ -23,12 +23,12 @@ import numpy as np
 
 from plasmid import launch
 from plasmid.bench.cluster import require_room
+from plasmid.bench.job.workload import Workload
 from plasmid.bench.mailbox import Envelope
 from plasmid.bench.network import Network
 from plasmid.bench.ray_cluster import MISSING, import_ray
 from plasmid.bench.report import BenchError, describe_size, progress
 from plasmid.bench.workers import Role, Worker, answers
-from plasmid.bench.workload import Workload
 from plasmid.processes import Process
 
 _LEAST_STORE = 80 << 20  # Ray refuses much less.

@@ -9,13 +9,14 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from plasmid.bench import job_run, prober
 from plasmid.bench import options as parse
+from plasmid.bench import prober
 from plasmid.bench.cluster import Cluster, build_network, store_for
 from plasmid.bench.holder import start_holders
+from plasmid.bench.job import one_run
+from plasmid.bench.job.workload import PROFILES, Workload
 from plasmid.bench.report import print_figures, progress
 from plasmid.bench.workers import Worker, answers, ask_all, ask_each, start_together
-from plasmid.bench.workload import PROFILES, Workload
 
 _ROUNDS = 5
 _POPULAR_SIZE = 10_000
@@ -118,13 +119,13 @@ def _busy(options: Namespace) -> dict[str, float]:
         arguments_per_task=rack.arguments_per_task * options.scale,
     )
     workload = Workload(profile, 0, 0, warm=False)
-    stores = [size + _SPARE_BYTES for size in [*job_run.store_sizes(workload, 4000), _SPARE_BYTES]]
+    stores = [size + _SPARE_BYTES for size in [*one_run.store_sizes(workload, 4000), _SPARE_BYTES]]
     with (
         build_network([options.rate] * len(stores)) as network,
         Cluster(network, stores, options.node_options) as cluster,
         ThreadPoolExecutor(1) as background,
     ):
-        crew = job_run.start_crew(
+        crew = one_run.start_crew(
             cluster, workload, workload.jobs[0], Namespace(batch=4000, gather="eager")
         )
         *tasks, producer = start_holders(cluster, [*profile.tasks, profile.nodes])
@@ -139,7 +140,7 @@ def _busy(options: Namespace) -> dict[str, float]:
             time.sleep(_SMALL_JOB_DELAY * workload.wire_limit())
             behind = _small_job(*small_job)
             seconds = max(max(phases.values()) for phases in large.result())
-        job_run.require_all_bytes(workload, sum(ask_all(crew.tasks, "check")))
+        one_run.require_all_bytes(workload, sum(ask_all(crew.tasks, "check")))
     return {
         "get_p50_ms": float(np.percentile(probers.waits, 50)) * 1e3,
         "get_p99_ms": float(np.percentile(probers.waits, 99)) * 1e3,

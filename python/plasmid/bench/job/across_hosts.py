@@ -15,14 +15,15 @@ import numpy as np
 
 import plasmid
 from plasmid import launch
-from plasmid.bench import job_run, machine
+from plasmid.bench import machine
 from plasmid.bench.hosts import Hosts
+from plasmid.bench.job import one_run
+from plasmid.bench.job.roles import Driver, Producer, Task
+from plasmid.bench.job.workload import DRIVER, Profile, Workload
 from plasmid.bench.mailbox import Inbox, Outbox
 from plasmid.bench.meeting import Meeting
 from plasmid.bench.report import BenchError, describe_size, progress
-from plasmid.bench.roles import Driver, Producer, Task
 from plasmid.bench.workers import Worker, sleep_until
-from plasmid.bench.workload import DRIVER, Profile, Workload
 
 _NOTICE_SECONDS = 0.2  # From announcing the start to the start; more for more hosts.
 _NOTICE_SECONDS_A_HOST = 0.005
@@ -32,7 +33,7 @@ _SHARED_OPTIONS = ("mode", "runs", "seed", "batch", "gather", "node_options")
 
 def measure(
     meeting: Meeting, profile: Profile, options: Namespace, number: int, warm: bool
-) -> job_run.Figures:
+) -> one_run.Figures:
     """Runs the workload once, in step with the other hosts. All return the same figures."""
     with contextlib.ExitStack() as cleanup, meeting.sharing_failures():
         plan = {name: getattr(options, name) for name in _SHARED_OPTIONS}
@@ -47,7 +48,7 @@ def measure(
         progress("  the clock has stopped; checking")
         own["checked_bytes"] = host.check()
         figures = meeting.step("the check", own, partial(_combine, workload))
-        progress(f"  {job_run.headline(figures)}")
+        progress(f"  {one_run.headline(figures)}")
         progress(f"  all {describe_size(figures['checked_bytes'])} are right")
         return figures
 
@@ -61,11 +62,11 @@ def _agree(hosts: Hosts, plans: list[dict]) -> int:
     return secrets.randbits(128)
 
 
-def _combine(workload: Workload, hosts: list[dict]) -> job_run.Figures:
+def _combine(workload: Workload, hosts: list[dict]) -> one_run.Figures:
     phases = [host["phases"] for host in hosts[1:]]  # The tasks', then the producers'.
     usage = {name: sum(host["usage"][name] for host in hosts) for name in hosts[0]["usage"]}
-    checked = job_run.require_all_bytes(workload, sum(host["checked_bytes"] for host in hosts))
-    return job_run.figures_of(workload, phases, usage) | {
+    checked = one_run.require_all_bytes(workload, sum(host["checked_bytes"] for host in hosts))
+    return one_run.figures_of(workload, phases, usage) | {
         "largest_node_private_bytes": max(host["node_private_bytes"] for host in hosts),
         "checked_bytes": checked,
         "clock_error_seconds": max(host["clock_error_seconds"] for host in hosts),
@@ -141,7 +142,7 @@ class _Host:
         return self._ask("the check", "check") if self._is_task else 0
 
     def _start_node(self) -> launch.Node:
-        store = job_run.store_sizes(self._workload, self._options.batch)[self._rank]
+        store = one_run.store_sizes(self._workload, self._options.batch)[self._rank]
         given = self._options.node_options
         own_store = any(option.partition("=")[0] == "--store" for option in given)
         directory = self._cleanup.enter_context(launch.scratch_directory())

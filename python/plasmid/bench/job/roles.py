@@ -12,10 +12,10 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 
 import plasmid
+from plasmid.bench.job.workload import Job
 from plasmid.bench.mailbox import Inbox, Mailbox, Outbox
 from plasmid.bench.report import BenchError
 from plasmid.bench.workers import sleep_until
-from plasmid.bench.workload import Job
 
 
 class Driver:
