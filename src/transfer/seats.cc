@@ -46,10 +46,15 @@ bool Seats::on_watch(PeerId peer, const ObjectId& id) {
 }
 
 // A seat that is not being used goes to the newcomer, so that frozen nodes cannot hold them all.
+// One that waits for this node is in use, or a slow link would come to be sending to everyone.
 bool Seats::take_seat(Table& table, const Copy& copy, PeerId peer) {
   if (table.seats.size() < (copy.primary ? kAtSeeder : kAtRelay)) {
     table.seats.push_back({peer, context_.ticks});
     return true;
+  }
+  for (Seat& seat : table.seats) {
+    if (context_.ticks - seat.last_used < kBriefly || peers_.is_suspect(seat.peer)) continue;
+    if (sender_.is_serving(seat.peer, copy.id)) seat.last_used = context_.ticks;
   }
   Seat& stalest = *std::ranges::min_element(table.seats, {}, &Seat::last_used);
   if (context_.ticks - stalest.last_used < kBriefly) return false;

@@ -13,6 +13,7 @@
 #include "transfer/peers.h"
 #include "transfer/rings.h"
 #include "transfer/seeding.h"
+#include "transfer/sender.h"
 #include "wire/peer_messages.h"
 
 namespace plasmid {
@@ -22,8 +23,8 @@ class Seats {
   static constexpr std::size_t kAtSeeder = 8;
   static constexpr std::size_t kAtRelay = 16;
 
-  Seats(Context& context, Peers& peers, const Store& store)
-      : context_(context), peers_(peers), store_(store) {}
+  Seats(Context& context, Peers& peers, const Store& store, const Sender& sender)
+      : context_(context), peers_(peers), store_(store), sender_(sender) {}
 
   // True if the peer has a seat.
   bool on_watch(PeerId peer, const ObjectId& id);
@@ -75,6 +76,7 @@ class Seats {
   Context& context_;
   Peers& peers_;
   const Store& store_;
+  const Sender& sender_;
   Map<ObjectId, Table> tables_;  // Each has at least one seat taken.
 };
 

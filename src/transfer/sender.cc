@@ -71,6 +71,14 @@ bool Sender::on_ack(PeerId peer, const wire::Ack& ack) {
   return true;
 }
 
+bool Sender::is_serving(PeerId peer, const ObjectId& id) const {
+  const Outlet* outlet = find_stable(outlets_, peer);
+  const auto is_of_it = [&](const Sent& sent) { return sent.copy->id == id; };
+  return outlet != nullptr &&
+         (std::ranges::any_of(outlet->unacknowledged, is_of_it) ||
+          std::ranges::find(outlet->grants, id, &wire::Grant::object) != outlet->grants.end());
+}
+
 void Sender::flush() {
   window_.expire();
   express_.expire();

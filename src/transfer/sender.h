@@ -34,6 +34,9 @@ class Sender {
   bool on_ack(PeerId peer, const wire::Ack& ack);
   void on_reset(PeerId peer) { outlets_.erase(peer); }
 
+  // A piece of this object is granted or on its way.
+  bool is_serving(PeerId peer, const ObjectId& id) const;
+
   void flush();
   const Window& window() const { return window_; }
   Time deadline() const { return window_.deadline(); }

@@ -19,7 +19,7 @@ Transfer::Transfer(const Settings& settings, MutableBytes memory, Links& links, 
       receiver(context, peers, budget),
       referrals(context, peers),
       sender(context, peers, budget, store, leases, spill_buffers, referrals),
-      seats(context, peers, store),
+      seats(context, peers, store, sender),
       fetcher({context, peers, receiver, seats}, store, leases),
       pushes(context, peers, store),
       arrivals(context, peers, store, admission, fetcher, leases) {}

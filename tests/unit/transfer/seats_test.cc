@@ -32,6 +32,18 @@ TEST_F(Seeder, GivesTheSeatOfAFrozenNodeToANewcomer) {
   EXPECT_TRUE(watch(100).seated);
 }
 
+TEST_F(Seeder, LeavesASeatToOneThatWaitsForItsSlowLink) {
+  const auto length = static_cast<std::uint32_t>(Layout(ref_.size).extent(0).length);
+  for (int other = 1; other <= int{Seats::kAtSeeder}; ++other) {
+    watch(other);
+    hear(other, encoded(wire::Grant{ref_.id, 0, length}));
+  }
+  pass(kSuspectAfter - 1);
+  EXPECT_FALSE(watch(100).seated);
+  pass(kSuspectAfter);
+  EXPECT_TRUE(watch(100).seated);
+}
+
 TEST_F(Seeder, HasNothingMoreForASeatThatOutlivedItsCopy) {
   watch(1);
   store_.drop(*store_.find(ref_.id), ErrorCode::kObjectFreed);
