@@ -264,9 +264,7 @@ void Fetch::on_doubted(Source& source) {
   const PeerId peer = source.peer();
   if (!tools_.peers.is_suspect(peer)) return update_search(tools_.peers.silence(peer));
   if (source.state == Source::State::kAsked && search_) {
-    if (!swarm_ || swarm_->neighbours().has_room() || peer == tools_.peers.id_of(ref_.home)) {
-      return blame(tools_.peers.failure(ErrorCode::kObjectLost, peer));
-    }
+    if (search_->has_lead(peer)) return blame(tools_.peers.failure(ErrorCode::kObjectLost, peer));
   }
   on_unreachable(source);
 }
@@ -348,6 +346,17 @@ void Fetch::judge_search() {
   if (silence >= kSilentAfter - kDoubtAfter) give_up(tools_.leases.blame(id().owner));
 }
 
+// A search may have asked a thousand holders, and each source has to be pinged.
+void Fetch::shed_sources() {
+  if (sources_.size() <= Seats::kAtRelay) return;
+  const auto suffices = [this](const Source& source) { return is_in_good_hands(source); };
+  const auto kept = std::ranges::find_if(sources_, suffices);
+  for (auto next = std::next(sources_.begin(), Seats::kAtRelay); next != sources_.end();) {
+    const auto source = next++;
+    if (source != kept && source->granted_count() == 0) remove_source(*source);
+  }
+}
+
 // No grant tells a scout that the object has been freed, or that its holder no longer has it.
 void Fetch::check_again() {
   while (!sources_.empty()) {
@@ -364,6 +373,7 @@ void Fetch::tick() {
   if (swarm_) swarm_->tick();
   if (is_scout() && !search_ && ++scouted_for_ % kSuspectAfter == kBriefly) check_again();
   update_search(swarm_ ? std::min(swarm_->starved_for(), kDoubtAfter) : 0);
+  if (!search_) shed_sources();
   if (!swarm_ && !search_ && !is_scout()) ListHook<FetchTools::Ticking>::unlink();
 }
 

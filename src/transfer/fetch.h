@@ -128,6 +128,7 @@ class Fetch final : public OwnerWatch,
   void update_search(Ticks already_waited = 0);
   void continue_search();
   void judge_search();
+  void shed_sources();
   void check_again();
   void blame(const Failure& why);
   void give_up(const Failure& failure);

@@ -1,5 +1,7 @@
 #include "transfer/neighbours.h"
 
+#include <bit>
+
 #include "transfer/seats.h"
 
 namespace plasmid {
@@ -23,13 +25,20 @@ Neighbours::Neighbours(Peers& peers, Random& random, Sources& sources, const Ref
       random_(random),
       sources_(sources),
       id_(ref.id),
-      home_(peers.id_of(ref.home)) {}
+      home_(peers.id_of(ref.home)),
+      phase_(random.below(kSuspectAfter)) {}
 
 bool Neighbours::is_member(const Source& source) const {
   return source.peer() != home_ && source.state != Source::State::kTurnedAway;
 }
 
-bool Neighbours::has_room() const { return sources_.size() < Seats::kAtRelay; }
+// Silent holders that a search waits for take no neighbour's place.
+bool Neighbours::has_room() const {
+  const auto counts = [this](const Source& source) {
+    return source.state != Source::State::kAsked || !peers_.is_suspect(source.peer());
+  };
+  return std::cmp_less(std::ranges::count_if(sources_, counts), Seats::kAtRelay);
+}
 
 std::size_t Neighbours::feeders() const {
   return std::ranges::count_if(sources_, [](const Source& source) {
@@ -93,13 +102,27 @@ Source* Neighbours::find_displaced() {
   return found == sources_.end() ? nullptr : &*found;
 }
 
+void Neighbours::fill_gap() {
+  if (std::exchange(has_gap_, false)) recruit(false);
+}
+
+// When the source is slow the whole swarm starves, and answering it makes the source slower still.
+// So only one that is short of neighbours is in a hurry.
+void Neighbours::tick(Ticks starved_for) {
+  fill_gap();
+  if (starved_for < kBriefly) return;
+  const bool is_lonely = feeders() < kFewest && std::has_single_bit(starved_for);
+  const Ticks turn = starved_for + phase_;
+  if (is_lonely || turn % kSuspectAfter == 0) recruit(turn % (4 * kSuspectAfter) != 0);
+}
+
 // Those that everyone goes to first know the whole swarm, and may have a seat by now. Failing
 // those, any neighbour.
-void Neighbours::recruit(bool starving) {
-  if (!std::exchange(has_gap_, false) && !starving) return;
+void Neighbours::recruit(bool spare_the_slow) {
   bool asked = false;
   for (Source& source : sources_) {
     if (source.state == Source::State::kAsked || is_member(source)) continue;
+    if (spare_the_slow && peers_.link_to(source.peer()).proof_age() > kAskAfter) continue;
     ask_again(source);
     asked = true;
   }

@@ -31,13 +31,15 @@ class Neighbours {
   // A source that others have displaced, and that owes no piece.
   Source* find_displaced();
 
-  // Asks for introductions if there is a gap to fill.
-  void recruit(bool starving);
+  // These two ask for introductions: if a neighbour has gone, or now and then while none feeds it.
+  void fill_gap();
+  void tick(Ticks starved_for);
 
  private:
   bool is_member(const Source& source) const;
   Rings rings() const;
   void review();
+  void recruit(bool spare_the_slow);
   void ask_again(Source& source);
 
   Peers& peers_;
@@ -45,6 +47,7 @@ class Neighbours {
   Sources& sources_;
   ObjectId id_;
   PeerId home_;  // It is on no ring.
+  Ticks phase_;  // So that a swarm does not ask all at once.
   std::vector<PeerId> passed_over_;
   bool reviewed_ = true;
   bool has_gap_ = false;

@@ -28,6 +28,7 @@ class Search {
   void on_claimed(PeerId peer);
 
   std::vector<PeerId> leads() const;
+  bool has_lead(PeerId peer) const { return leads_.contains(peer); }
   bool is_denied(PeerId peer) const { return leads_.at(peer).denied; }
 
   // Then the leads are all that there is to hope for.

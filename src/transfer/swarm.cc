@@ -103,7 +103,7 @@ bool Swarm::on_block(std::uint32_t block) {
     return source != nullptr && source->holds == wire::Holds::kPart && source->has.test(block);
   });
   if (block == layout_.root()) wake_sources();
-  neighbours_.recruit(false);
+  neighbours_.fill_gap();
   return false;
 }
 
@@ -114,7 +114,7 @@ void Swarm::want_again(std::uint32_t block) {
   wake_sources();
 }
 
-void Swarm::tick() { neighbours_.recruit(is_starving()); }
+void Swarm::tick() { neighbours_.tick(starved_for()); }
 
 void Swarm::wake_sources() {
   for (Source& source : sources_) {

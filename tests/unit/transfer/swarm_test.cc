@@ -1,0 +1,72 @@
+#include "unit/core_fixture.h"
+
+namespace plasmid {
+namespace {
+
+using wire::Holds;
+
+// A get of a large object whose home and owner are on node 1. No block ever comes.
+class Reader : public CoreFixture {
+ protected:
+  Reader() { hear_worker(encoded(wire::Get{1}, {ref_})); }
+
+  static std::vector<Address> nodes(int first, int last) {
+    std::vector<Address> all;
+    for (int number = first; number <= last; ++number) all.push_back(node(number));
+    return all;
+  }
+
+  // Answers all that the node was asked. Gives how often it was watched.
+  std::size_t answer(int number, Holds holds, const std::vector<Address>& others = {}) {
+    Buffer asked = std::exchange(sent_to(number), {});
+    for (std::size_t i = take<wire::Ping>(asked).size(); i > 0; --i) {
+      hear(number, encoded(wire::Pong{}));
+    }
+    for (const wire::Report& report : take<wire::Report>(asked)) {
+      hear(number, encoded(wire::Confirm{{kOwner}, report.round, 1}));
+    }
+    const std::size_t watches = take<wire::Watch>(asked).size();
+    const wire::Holding holding{ref_.id, holds, holds == Holds::kPart ? 1U : 0U};
+    if (watches > 0) hear(number, encoded(holding, others));
+    return watches;
+  }
+
+  // The home has none, and the owner names a hundred holders.
+  void search_among_many() {
+    answer(1, Holds::kNothing);
+    hear(1, encoded(wire::Located{{kOwner}, 0, 1, wire::Fate::kLive}, nodes(2, 101)));
+  }
+
+  const Ref ref_ = ref_of(1, kLarge);
+};
+
+TEST_F(Reader, ThatStarvesAmongNeighboursSeldomAsksTheSourceAgain) {
+  std::size_t watches = 0;
+  for (Ticks tick = 0; tick < 4 * kSuspectAfter; ++tick) {
+    watches += answer(1, Holds::kWhole, nodes(2, 5));
+    for (int other = 2; other <= 5; ++other) answer(other, Holds::kPart);
+    pass(1);
+  }
+  EXPECT_THAT(watches, testing::AllOf(testing::Ge(4), testing::Le(5)));
+}
+
+TEST_F(Reader, AsksEachSilentHolderOnlyOnce) {
+  search_among_many();
+  pass(kSuspectAfter + kAskAfter);
+  for (int other = 2; other <= 101; ++other) {
+    EXPECT_THAT(take<wire::Watch>(sent_to(other)), SizeIs(1));
+  }
+}
+
+TEST_F(Reader, LetsMostHoldersGoOnceOneHasAnswered) {
+  search_among_many();
+  answer(101, Holds::kWhole);
+  pass(kAskAfter);
+  std::size_t pinged = 0;
+  for (int other = 2; other <= 100; ++other) pinged += take<wire::Ping>(sent_to(other)).size();
+  EXPECT_LE(pinged, Seats::kAtRelay);
+  EXPECT_THAT(take<wire::Unwatch>(sent_to(101)), IsEmpty());
+}
+
+}  // namespace
+}  // namespace plasmid
