@@ -2,11 +2,13 @@
 //
 //   FrameHeader | Piece... | message... | padding up to kLeadSize | payload of each piece
 //
-// Everything before the payload is the head. No head is shorter than kLeadSize, so a reader can
-// always ask for that much beyond the frame that it is in without taking a byte of payload into a
-// buffer. A stream of blocks therefore costs one system call each.
+// Everything before the payload is the head. No head with pieces is shorter than kLeadSize, so a
+// reader can always ask for that much beyond the frame that it is in without taking a byte of
+// payload into a buffer. A stream of blocks therefore costs one system call each. Other heads are
+// not padded, since a node may have to prove to a thousand others that it lives.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 
@@ -42,6 +44,9 @@ struct FrameHeader {
   std::uint64_t header_check;
 
   std::size_t body_size() const { return (pieces * sizeof(Piece)) + message_bytes; }
+  std::size_t head_size() const {
+    return std::max(sizeof(FrameHeader) + body_size(), pieces > 0 ? kLeadSize : 0);
+  }
 
   std::uint64_t expected_header_check() const {
     return checksum_of(bytes_of(*this).first(sizeof(FrameHeader) - sizeof header_check));

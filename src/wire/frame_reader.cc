@@ -7,6 +7,11 @@ namespace {
 
 constexpr std::size_t kKeptBuffer = 2048;
 
+bool is_sound(const FrameHeader& header) {
+  return header.header_check == header.expected_header_check() &&
+         header.pieces <= kMostPiecesInFrame && header.message_bytes <= kMostMessageBytesInFrame;
+}
+
 }  // namespace
 
 std::span<const Piece> FrameReader::pieces() const {
@@ -40,20 +45,25 @@ bool FrameReader::mark_filled(std::size_t count) {
     if (!finish_body()) return false;
   }
   lead_filled_ += land_payload(count);
-  return lead_filled_ < kLeadSize || start_frame();
+  while (lead_filled_ >= sizeof(FrameHeader)) {
+    const auto header = load<FrameHeader>(lead_);
+    if (!is_sound(header)) return false;
+    if (lead_filled_ < std::min(header.head_size(), kLeadSize)) break;
+    if (!start_frame(header)) return false;
+  }
+  return true;
 }
 
-bool FrameReader::start_frame() {
-  header_ = load<FrameHeader>(lead_);
-  if (header_.header_check != header_.expected_header_check() ||
-      header_.pieces > kMostPiecesInFrame || header_.message_bytes > kMostMessageBytesInFrame) {
-    return false;
-  }
+// Only after a short frame without pieces is anything left in the lead.
+bool FrameReader::start_frame(const FrameHeader& header) {
+  header_ = header;
   const Bytes in_lead = Bytes(lead_).subspan(sizeof header_);
   body_.resize(header_.body_size());
   body_filled_ = std::min(in_lead.size(), body_.size());
   std::ranges::copy(in_lead.first(body_filled_), body_.begin());
-  lead_filled_ = pieces_landed_ = 0;
+  const std::size_t used = std::min(header_.head_size(), kLeadSize);
+  std::copy(lead_.begin() + used, lead_.begin() + lead_filled_, lead_.begin());
+  lead_filled_ -= used;
   if (body_filled_ < body_.size()) return true;
   if (!finish_body()) return false;
   land_payload(0);

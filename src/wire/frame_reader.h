@@ -45,7 +45,7 @@ class FrameReader {
 
  private:
   std::span<const Piece> pieces() const;
-  bool start_frame();
+  bool start_frame(const FrameHeader& header);
   bool finish_body();
   std::size_t land_payload(std::size_t count);
 

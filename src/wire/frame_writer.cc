@@ -49,7 +49,7 @@ void FrameWriter::start_frame() {
   header.body_check = checksum_of(Bytes(head_).subspan(sizeof header));
   header.header_check = header.expected_header_check();
   std::ranges::copy(bytes_of(header), head_.begin());
-  head_.resize(std::max(head_.size(), kLeadSize));
+  head_.resize(header.head_size());
 }
 
 std::uint32_t FrameWriter::move_pieces_to_frame() {

@@ -73,7 +73,7 @@ void append_frame(Input& input, Buffer& stream) {
   const std::size_t start = stream.size();
   extend(stream, bytes_of(header));
   extend(stream, body);
-  stream.resize(std::max(stream.size(), start + wire::kLeadSize));
+  if (header.pieces > 0) stream.resize(std::max(stream.size(), start + wire::kLeadSize));
   if (fault == 13) input.flip_a_bit(std::span(stream).subspan(start));
   if (fault == 12) extend(stream, input.bytes(input.below(256)));
 
@@ -94,7 +94,7 @@ bool parse_frame(Bytes& stream, Seen& seen) {
     return false;
   }
   const Bytes frame = std::exchange(stream, {});
-  const std::size_t head = std::max(sizeof header + header.body_size(), wire::kLeadSize);
+  const std::size_t head = header.head_size();
   if (frame.size() < head) return true;
   const Bytes unaligned = frame.subspan(sizeof header, header.body_size());
   const Buffer body(unaligned.begin(), unaligned.end());
@@ -185,7 +185,7 @@ void run(Input& input) {
   while (!input.is_used_up() && stream.size() < 4096) append_frame(input, stream);
 
   Seen whole;
-  for (Bytes rest = stream; rest.size() >= wire::kLeadSize && !whole.broken;) {
+  for (Bytes rest = stream; rest.size() >= sizeof(FrameHeader) && !whole.broken;) {
     whole.broken = !parse_frame(rest, whole);
   }
   check(read_in_parts(stream, read_sizes) == whole, "how a stream is split changes nothing");

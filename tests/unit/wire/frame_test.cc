@@ -96,6 +96,17 @@ TEST_F(Frames, EverythingArrivesInOrderHoweverTheStreamIsSplit) {
   EXPECT_EQ(acks_, sent);
 }
 
+TEST_F(Frames, MessagesAloneAreNotPaddedAndNeedNothingAfterThem) {
+  Buffer stream;
+  for (std::uint64_t i = 0; i < 7; ++i) {
+    append(writer_.messages(), Ack{i});
+    extend(stream, written());
+  }
+  EXPECT_THAT(stream, SizeIs(7 * (sizeof(FrameHeader) + encoded(Ack{}).size())));
+  ASSERT_TRUE(read(stream));
+  EXPECT_THAT(acks_, SizeIs(7));
+}
+
 TEST_F(Frames, MoreThanAFrameHoldsGoesInSeveral) {
   for (std::size_t i = 0; i < kMostMessageBytesInFrame / 4; ++i) append(writer_.messages(), Ack{i});
   for (std::size_t i = 0; i < 3 * kMostPiecesInFrame; ++i) send_piece({i, 1});
