@@ -5,16 +5,30 @@
 namespace plasmid {
 namespace {
 
-Result<> throttle(Client::State& client, std::span<const Ref> refs, const Wait& wait) {
-  if (client.unthrottled >= wire::kMostBacklog / 16) {
-    Deadline deadline(wait);
-    Call call(*client.session);
-    call.send(wire::Throttle{});
-    if (auto done = call.wait_for<wire::Done>(deadline, 0); !done) return fail(done.error());
-    client.unthrottled = 0;
-  }
-  client.unthrottled += wire::backlog_of(refs.size_bytes());
+Result<> throttle(Client::State& client, const Address& to, Deadline& deadline) {
+  Call call(*client.session);
+  call.send(wire::Throttle{0, to});
+  if (auto done = call.wait_for<wire::Done>(deadline, 0); !done) return fail(done.error());
+  client.unthrottled = 0;
   return {};
+}
+
+// Returns once the push is sure to outlast this process.
+Result<> hand_over(Client::State& client, Call& push, std::span<const Ref> refs, const Address& to,
+                   Deadline& deadline) {
+  Session& session = *client.session;
+  for (bool must_wait = client.unthrottled >= wire::kMostBacklog / 16;; must_wait = true) {
+    if (auto allowed = must_wait ? throttle(client, to, deadline) : Result<>(); !allowed)
+      return allowed;
+    client.unthrottled += wire::backlog_of(refs.size_bytes());
+    push.send(wire::Push{0, to}, refs);
+    if (!session.has_unsent() && !session.must_confirm_pushes()) return {};
+    // Any later answer shows that the node has read the push, and comes after its rejection.
+    Call later(session);
+    later.send(wire::Contains{0, refs.front().id});
+    if (auto heard = later.wait(deadline); !heard) return fail(heard.error());
+    if (!push.is_settled() || push.wait(deadline)) return {};
+  }
 }
 
 }  // namespace
@@ -52,16 +66,14 @@ void Push::cancel() const { state_->call.cancel(); }
 Result<Push> Client::push(std::span<const Ref> refs, const Address& node, const Wait& wait) {
   if (auto allowed = check_count(refs.size()); !allowed) return fail(allowed.error());
   if (auto usable = state_->session->check_usable(); !usable) return fail(usable.error());
-  if (auto allowed = throttle(*state_, refs, wait); !allowed) return fail(allowed.error());
   auto push = std::make_shared<Push::State>(state_->session);
   push->to = node;
   push->objects.reserve(refs.size());
   for (const Ref& ref : refs) push->objects.push_back(ref.id);
-  if (!refs.empty()) push->call.send(wire::Push{0, node}, refs);
-  // What the socket has not taken would end with this process. Any later answer shows that it has.
-  if (!refs.empty() && state_->session->has_unsent()) {
-    if (auto heard = contains(refs.front(), wait); !heard) return fail(heard.error());
-  }
+  if (refs.empty()) return Push(std::move(push));
+  Deadline deadline(wait);
+  if (auto taken = hand_over(*state_, push->call, refs, node, deadline); !taken)
+    return fail(taken.error());
   push->call.detach();
   return Push(std::move(push));
 }

@@ -43,6 +43,7 @@ class Session {
   OwnerId resident() const { return greeting_.welcome.resident; }
   Duration timeout() const { return Duration(greeting_.welcome.timeout_ns); }
   std::uint64_t capacity() const { return greeting_.welcome.capacity; }
+  bool must_confirm_pushes() const { return greeting_.welcome.must_confirm_pushes != 0; }
   std::uint64_t spill_bytes() const { return greeting_.welcome.spill_bytes; }
   MutableBytes ledger() const { return greeting_.ledger.bytes(); }
   StoreMemory& memory() { return memory_; }

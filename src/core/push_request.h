@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/store_full.h"
 #include "core/worker.h"
 
 namespace plasmid {
@@ -20,6 +21,13 @@ class PushRequest final : public Request {
   ~PushRequest() override {
     order_->on_done = [] {};
     if (order_->keep != wire::Keep::kCache) cancel();
+    transfer_.pushes.abandon(*order_);
+  }
+
+  std::optional<Error> objection() const override {
+    const PeerId to = order_->items.front().to;
+    if (order_->keep != wire::Keep::kCache || worker_.may_push_to(to)) return std::nullopt;
+    return too_many_abandoned(worker_.tools(), to);
   }
 
   void start() override { transfer_.pushes.start(order_); }

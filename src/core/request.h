@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "transfer/transfer.h"
+#include "wire/backlog.h"
 #include "wire/worker_messages.h"
 
 namespace plasmid {
@@ -16,17 +18,13 @@ class Request {
   Request(Worker& worker, wire::Tag tag);
   Request(const Request&) = delete;
   Request& operator=(const Request&) = delete;
-  virtual ~Request() {
-    if (account_ != nullptr) *account_ -= charge_;
-  }
+  virtual ~Request() = default;
 
   // Counts it in one of its worker's backlogs, for as long as it lasts.
-  void charge(std::uint64_t& account, std::uint64_t bytes) {
-    account_ = &account;
-    charge_ = bytes;
-    account += bytes;
-  }
+  void charge(std::uint64_t& account, std::uint64_t bytes) { share_.emplace(account, bytes); }
 
+  // Why it must be rejected rather than started, if it must.
+  virtual std::optional<Error> objection() const { return std::nullopt; }
   virtual void start() = 0;
   virtual void cancel() {}
 
@@ -60,8 +58,7 @@ class Request {
   Time asked_at_ = transfer_.context.now;
 
  private:
-  std::uint64_t* account_ = nullptr;
-  std::uint64_t charge_ = 0;
+  std::optional<wire::BacklogShare> share_;
 };
 
 // A request that acts once on all the events of a round, rather than on each.

@@ -88,6 +88,14 @@ Error too_much_pending(const WorkerTools& tools, std::uint64_t backlog) {
                       format_size(backlog), tools.transfer.context.settings.self.to_string())};
 }
 
+Error too_many_abandoned(const WorkerTools& tools, PeerId to) {
+  return {ErrorCode::kStoreFull,
+          fmt::format("{} holds too many pushes of connections that have ended, and its queue for "
+                      "{} is long; see whether that node is full or stopped",
+                      tools.transfer.context.settings.self.to_string(),
+                      tools.transfer.peers.address(to).to_string())};
+}
+
 Error over_quota(const WorkerTools& tools, OwnerId owner, std::uint64_t needed) {
   const Settings& settings = tools.transfer.context.settings;
   return {ErrorCode::kStoreFull,

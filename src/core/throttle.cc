@@ -12,7 +12,8 @@ void Throttle::start() { worker_.tools().throttles.push_back(*this); }
 void Throttle::flush() {
   const Context& context = transfer_.context;
   const std::uint64_t backlog = worker_.backlog(wire::Push::kKind);
-  if (backlog < wire::kMostBacklog / 2) {
+  const bool has_few = backlog < wire::kMostBacklog / 2;
+  if (has_few && worker_.may_push_to(to_)) {
     unlink();
     return reply<wire::Done>({});
   }
@@ -20,7 +21,8 @@ void Throttle::flush() {
   if (std::exchange(queued_, queued) != queued) queued_since_ = context.now;
   if (context.now - queued_since_ < context.settings.full_timeout) return;
   unlink();
-  reject(too_much_pending(worker_.tools(), backlog));
+  reject(has_few ? too_many_abandoned(worker_.tools(), to_)
+                 : too_much_pending(worker_.tools(), backlog));
 }
 
 }  // namespace plasmid

@@ -1,4 +1,4 @@
-// Holds a worker back while it has many pushes queued.
+// Holds a worker back while it has many pushes queued, or may not push to a node.
 #pragma once
 
 #include "core/worker.h"
@@ -7,13 +7,14 @@ namespace plasmid {
 
 class Throttle final : public Request, public Deferred {
  public:
-  using Request::Request;
+  Throttle(Worker& worker, wire::Tag tag, PeerId to) : Request(worker, tag), to_(to) {}
 
   void start() override;
   // Answers if enough have gone, or if none has for --full-timeout.
   void flush() override;
 
  private:
+  PeerId to_;
   std::uint64_t queued_ = 0;
   Time queued_since_;
 };

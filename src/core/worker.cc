@@ -11,7 +11,6 @@
 #include "core/store_full.h"
 #include "core/stream.h"
 #include "core/throttle.h"
-#include "wire/backlog.h"
 
 namespace plasmid {
 
@@ -29,8 +28,9 @@ bool Worker::start(wire::Tag tag, Arguments&&... arguments) {
   entry->second = std::make_unique<Kind>(*this, tag, std::forward<Arguments>(arguments)...);
   Request& request = *entry->second;
   std::uint64_t& backlog = backlogs_[handling_.kind];
-  if (backlog >= wire::kMostBacklog) {
-    request.reject(too_much_pending(tools_, backlog));
+  if (const std::optional<Error> objection =
+          backlog >= wire::kMostBacklog ? too_much_pending(tools_, backlog) : request.objection()) {
+    request.reject(*objection);
     return true;
   }
   // A stream keeps its refs, and little else.
@@ -67,7 +67,9 @@ bool Worker::on_request(const wire::Message& message) {
             return start_push(push.tag, push.items, transfer.peers.id_of(push.to),
                               wire::Keep::kCache);
           },
-          [&](const wire::Throttle& throttle) { return start<Throttle>(throttle.tag); },
+          [&](const wire::Throttle& throttle) {
+            return start<Throttle>(throttle.tag, transfer.peers.id_of(throttle.to));
+          },
           [&](const wire::Cancel& cancel) { on_cancel(cancel.tag); },
           [&](const wire::Contains& contains) { on_contains(contains); },
           [&](const wire::AskProgress& ask) {

@@ -54,6 +54,11 @@ class Worker {
   std::uint64_t lend(Pin copy);
   // Roughly, the memory of its unanswered requests of one kind.
   std::uint64_t backlog(std::uint32_t kind) { return backlogs_[kind]; }
+  // See wire::Welcome. Others were told nothing, so they count on their pushes being taken.
+  bool must_confirm_pushes() const { return must_confirm_pushes_; }
+  bool may_push_to(PeerId to) const {
+    return !must_confirm_pushes_ || !tools_.transfer.pushes.is_clogged(to);
+  }
   void expect_to_lend(std::size_t copies) { make_room_in(lent_, copies); }
   std::uint64_t lent_bytes() const { return lent_bytes_; }
 
@@ -89,6 +94,7 @@ class Worker {
   Allotment allotment_;
   bool is_owner_ = true;
   bool has_roster_ = false;
+  const bool must_confirm_pushes_ = tools_.transfer.pushes.has_too_many_abandoned();
   Set<PeerId> holders_{kSelf};  // Every node that may have a copy of something it owns.
   wire::Message handling_{};
   std::map<std::uint32_t, std::uint64_t> backlogs_;

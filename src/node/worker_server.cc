@@ -79,7 +79,8 @@ bool WorkerServer::welcome(Connection& connection, const os::Fd& ledger) {
                               settings.timeout.count(),
                               core_.resident(),
                               core_.transfer().store.capacity(),
-                              settings.spill_bytes};
+                              settings.spill_bytes,
+                              core_.workers().at(connection.id)->must_confirm_pushes() ? 1U : 0U};
   wire::append(buffer, message, options_.names);
   for (const os::Fd* file : {&std::as_const(connection.store_file), &ledger}) {
     const Bytes one_byte = Bytes(buffer).first(1);

@@ -25,6 +25,8 @@ struct Settings {
   std::uint64_t spill_buffer_bytes = 0;  // So much at the end of the memory is for SpillBuffers.
   std::size_t drops_in_step = 8192;  // Of an owner that has ended. Others are served in between.
   std::uint64_t swamped_bytes = 4 << 20;  // Of small objects asked for again, in about a tick.
+  std::uint64_t abandoned_push_bytes = 128 << 20;  // These two: see PushQueues::is_clogged().
+  std::size_t long_push_queue = 1024;
 };
 
 // Counts of what has gone wrong, for operators.

@@ -33,15 +33,28 @@ void PushQueues::cancel(PushOrder& order) {
     destinations.insert(item.to);
   }
   for (const PeerId to : destinations) {
-    Queue& queue = *queues_.at(to);
-    for (const Entry& entry : queue.offered) {
+    Queue* queue = find_stable(queues_, to);
+    if (queue == nullptr) continue;  // The order was never started.
+    for (const Entry& entry : queue->offered) {
       if (entry.order.get() == &order) peers_.send(to, wire::Withdraw{entry.number});
     }
-    erase_void(queue);
+    queue->has_cancelled = true;
+    enlist(changed_, *queue);
   }
 }
 
+void PushQueues::abandon(PushOrder& order) {
+  order.abandoned = std::make_unique<wire::BacklogShare>(
+      abandoned_bytes_, wire::backlog_of(order.items.size() * sizeof(Ref)));
+}
+
+bool PushQueues::is_clogged(PeerId to) const {
+  const Queue* queue = has_too_many_abandoned() ? find_stable(queues_, to) : nullptr;
+  return queue != nullptr && queue->waiting.size() >= context_.settings.long_push_queue;
+}
+
 void PushQueues::erase_void(Queue& queue) {
+  queue.has_cancelled = false;
   queued_ -= std::erase_if(queue.waiting, std::mem_fn(&Entry::is_void));
   note_if_empty(queue);
 }
@@ -169,6 +182,7 @@ void PushQueues::flush() {
 }
 
 void PushQueues::offer_more(Queue& queue) {
+  if (queue.has_cancelled) erase_void(queue);
   while (!queue.waiting.empty() && queue.offered.size() < queue.window) {
     // Two are always allowed, so that the link does not rest between large objects.
     if (queue.offered.size() >= 2 && queue.offered_bytes >= kMostOfferedBytes) return;

@@ -14,6 +14,7 @@
 
 #include "store/store.h"
 #include "transfer/peers.h"
+#include "wire/backlog.h"
 #include "wire/peer_messages.h"
 
 namespace plasmid {
@@ -33,6 +34,7 @@ struct PushOrder {
   Ticks since = 0;  // When its call began.
   std::size_t settled = 0;
   bool cancelled = false;
+  std::unique_ptr<wire::BacklogShare> abandoned{};
 };
 
 class PushQueues {
@@ -43,6 +45,14 @@ class PushQueues {
   // REQUIRES: at least one item.
   void start(const std::shared_ptr<PushOrder>& order);
   void cancel(PushOrder& order);
+
+  // For an order that no worker's backlog counts any longer. It runs on, and is counted here.
+  void abandon(PushOrder& order);
+  bool has_too_many_abandoned() const {
+    return abandoned_bytes_ >= context_.settings.abandoned_push_bytes;
+  }
+  // Too many are abandoned, and a push to that node would only join a long queue.
+  bool is_clogged(PeerId to) const;
 
   // These two return false for a breach of the protocol.
   bool on_stored(PeerId peer, const wire::Stored& stored);
@@ -84,6 +94,7 @@ class PushQueues {
     std::uint64_t next_number = 0;
     std::size_t window = kFirstWindow;
     std::uint32_t restarts = 0;  // Since anything was settled.
+    bool has_cancelled = false;  // They are erased at the next flush, all in one pass.
 
     std::optional<Peers::Wait> wait;
   };
@@ -100,6 +111,7 @@ class PushQueues {
   const Context& context_;
   Peers& peers_;
   const Store& store_;
+  std::uint64_t abandoned_bytes_ = 0;
   StableMap<PeerId, Queue> queues_;
   List<Queue, Active> active_;
   List<Queue, Changed> changed_;

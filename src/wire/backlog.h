@@ -16,4 +16,19 @@ inline constexpr std::uint64_t kMostBacklog = 256 * kMiB;
 // About what the node keeps for a request with this many bytes of items.
 inline constexpr std::uint64_t backlog_of(std::uint64_t item_bytes) { return 512 + 3 * item_bytes; }
 
+// Counts in an account for as long as it lasts.
+class BacklogShare {
+ public:
+  BacklogShare(std::uint64_t& account, std::uint64_t bytes) : account_(account), bytes_(bytes) {
+    account_ += bytes_;
+  }
+  BacklogShare(const BacklogShare&) = delete;
+  BacklogShare& operator=(const BacklogShare&) = delete;
+  ~BacklogShare() { account_ -= bytes_; }
+
+ private:
+  std::uint64_t& account_;
+  std::uint64_t bytes_;
+};
+
 }  // namespace plasmid::wire

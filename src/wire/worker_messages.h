@@ -29,6 +29,9 @@ struct Welcome {
   OwnerId resident{};         // The owner of detached objects.
   std::uint64_t capacity;     // Of the store, which is at the start of the file.
   std::uint64_t spill_bytes;  // What it can keep beyond that.
+  // Not zero: connections that have ended left so many pushes that this one's may be rejected at
+  // any time. It must see each taken before it promises anything, and else Throttle and try again.
+  std::uint64_t must_confirm_pushes;
 };
 
 // Items: sizes. Done gives offsets. The drafts live under this tag until Seal or Cancel.
@@ -104,11 +107,14 @@ struct AskProgress {
   ObjectId object;
 };
 
-// Answered by Done once this worker's pushes hold under half of kMostBacklog. Nobody need wait for
-// a push, so its caller asks this now and then, and is slowed down rather than rejected unawares.
+// Answered by Done once this worker's pushes hold under half of kMostBacklog, and one to `to` would
+// be taken. Nobody need wait for a push, so its caller asks this now and then, and is slowed down
+// rather than rejected unawares.
 struct Throttle {
   static constexpr std::uint32_t kKind = 150;
   Tag tag;
+  Address to;
+  std::array<std::uint8_t, 6> unused{};
 };
 
 struct AskStats {

@@ -207,3 +207,21 @@ def test_a_worker_with_too_many_pushes_queued_waits_and_loses_none(start_cluster
     for push in pushes:
         push.wait(PATIENCE_SECONDS)
     store.push(refs[0], cluster.names[1]).wait(PATIENCE_SECONDS)
+
+
+def test_workers_that_push_and_leave_fill_no_node_lose_no_push_and_delay_no_other(start_cluster):
+    cluster = start_cluster(3, timeout="10m", full_timeout=0.2)
+    owner, promised = cluster.connect(0), []
+    filler = [owner.put(b"x")] * 100_000
+    with frozen(cluster.nodes[1]):
+        with pytest.raises(plasmid.StoreFull, match="connections that have ended"):
+            for _ in range(20):
+                with cluster.connect(0) as store:
+                    store.push([*filler, last := owner.put(b"last")], cluster.names[1])
+                    promised.append(last)
+        assert owner.stats()["queued_pushes"] == len(promised) * (len(filler) + 1) < 1_000_000
+        cluster.connect(0).push(filler[0], cluster.names[2]).wait(PATIENCE_SECONDS)
+        final = owner.push(filler[0], cluster.names[1])
+    final.wait(PATIENCE_SECONDS)
+    assert all(map(cluster.connect(1).contains, promised))
+    cluster.connect(0).push(filler[0], cluster.names[1]).wait(PATIENCE_SECONDS)

@@ -87,7 +87,9 @@ class Scene {
                             .spill_bytes = spills ? kLargeStore : 0,
                             .spill_buffer_bytes = spills ? for_buffers : 0,
                             .drops_in_step = 2,
-                            .swamped_bytes = 0};
+                            .swamped_bytes = 0,
+                            .abandoned_push_bytes = 1,
+                            .long_push_queue = 0};
     const std::size_t store_bytes = input_.one_in(4) ? kSmallStore : kLargeStore;
     const auto memory = std::span(stores[index]).last(store_bytes + settings.spill_buffer_bytes);
     nodes_[index] = std::make_unique<FakeNode>(settings, memory, refs_, now_);

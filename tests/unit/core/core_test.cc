@@ -125,5 +125,44 @@ TEST_F(Backlog, RequestsBeyondItAreRejectedUntilSomeEnd) {
   EXPECT_FALSE(is_rejected(tag));
 }
 
+TEST_F(Backlog, APlacementBeyondItIsRejectedThoughNothingWasEverPushedToThatNode) {
+  const std::vector<Ref> refs(wire::kMostBacklog / (3 * sizeof(Ref)), ref_of(1, kKiB));
+  ASSERT_TRUE(hear_worker(encoded(wire::Place{1, wire::Keep::kReplica, node(1)}, refs)));
+  ASSERT_TRUE(hear_worker(encoded(wire::Place{2, wire::Keep::kReplica, node(2)}, {refs[0]})));
+  EXPECT_THAT(take<wire::Rejected>(replies()), SizeIs(1));
+}
+
+TEST_F(Backlog, AbandonedPushesHoldBackOnlyWorkersThatWereToldAndOnlyFromLongQueues) {
+  const auto is_taken = [&](wire::Tag tag, int to) {
+    EXPECT_TRUE(hear_worker(encoded(wire::Push{tag, node(to)}, {ref_of(1, kKiB)})));
+    return take<wire::Rejected>(replies()).empty();
+  };
+  const std::vector<Ref> refs(wire::kMostBacklog / (5 * sizeof(Ref)), ref_of(1, kKiB));
+  ASSERT_TRUE(hear_worker(encoded(wire::Push{1, node(1)}, refs)));
+  core_.remove_worker(std::exchange(worker_, core_.add_worker(0, {})));
+  EXPECT_TRUE(is_taken(1, 1));
+
+  worker_ = core_.add_worker(0, {});
+  EXPECT_FALSE(is_taken(1, 1));
+  EXPECT_TRUE(is_taken(2, 2));
+  pass(2 * kTicksPerTimeout);  // The silent node's pushes fail.
+  EXPECT_FALSE(transfer_.pushes.has_too_many_abandoned());
+  EXPECT_TRUE(is_taken(3, 1));
+}
+
+TEST_F(Backlog, ABurstOfCancelsCostsOnePassOverTheQueue) {
+  constexpr wire::Tag kPushes = 1000;
+  for (wire::Tag tag = 1; tag <= kPushes; ++tag) {
+    hear_worker(encoded(wire::Push{tag, node(1)}, {ref_of(tag, kKiB)}));
+  }
+  const std::size_t offered = take<wire::Offer>(sent_to(1)).size();
+  for (wire::Tag tag = 1; tag <= kPushes; ++tag) {
+    ASSERT_TRUE(core_.on_worker_message(worker_, first_in(encoded(wire::Cancel{tag}))));
+  }
+  EXPECT_EQ(transfer_.pushes.queued(), kPushes);
+  core_.flush();
+  EXPECT_EQ(transfer_.pushes.queued(), offered);
+}
+
 }  // namespace
 }  // namespace plasmid

@@ -68,11 +68,11 @@ const Table kOfNodesAndOwners{
     {134, {8, 0}},    // AskOwners
     {135, {16, 0}},   // AskNumbers
     {136, {24, 0}},   // AskProgress
-    {150, {8, 0}},    // Throttle
+    {150, {32, 0}},   // Throttle
 };
 
 const Table kOfWorkers{
-    {64, {80, 1}},   // Welcome
+    {64, {88, 1}},   // Welcome
     {65, {32, 8}},   // Allocate
     {66, {8, 72}},   // Seal
     {67, {8, 72}},   // Get
