@@ -286,3 +286,6 @@ does not decode as one kind is tried as the next, and their lengths never coinci
 Found by reading, and confirmed with `nm`: the client's and the node's had one destructor's symbol between them. No shipped program has
 both halves, but the unit tests link both, so the first of them to use a client's stream would have destroyed the node's with the wrong code.
 The node's is now `StreamRequest`, and `make lint` refuses two classes of one name.
+## A sound home lost its primary, and a damaged cached copy could take it
+Found by the fault test in full stores. An owner that had been frozen moved primaries away from homes that were only shunned, and
+cached copies were promoted unchecked. A reader whose own disk failed also got `ObjectLost` with another holder up. See [promotion](promotion.md).

@@ -4,6 +4,7 @@ namespace plasmid {
 
 bool Read::take_room(Store& store) {
   if (!copy) copy = store.pin_or_add(ref);
+  if (copy && disk_failed_ && !copy->is_in_memory()) copy = store.fetch_anew(copy);
   return copy && (!needs_room() || store.find_room_for(copy));
 }
 
@@ -13,7 +14,9 @@ void Read::look_out(Reader& reader) {
   Transfer& transfer = reader.transfer();
   is_looking_out_ = true;
   OwnerWatch::unlink();
-  if (transfer.store.find(ref.id) == nullptr) return transfer.fetcher.scout(ref, *this, since);
+  if (disk_failed_ || transfer.store.find(ref.id) == nullptr) {
+    return transfer.fetcher.scout(ref, *this, since);
+  }
   transfer.leases.watch(*this, ref.id.owner, ref.owner_node, since);
 }
 
@@ -45,14 +48,10 @@ void Read::begin(Reader& reader) {
 
 void Read::on_restored(Restored result) {
   Transfer& transfer = reader_->transfer();
-  const Address& self = transfer.context.settings.self;
   const bool has_ended = copy->is_dropped() && copy->dropped != ErrorCode::kObjectCorrupt;
   if (result == Restored::kIntact || has_ended) return on_fetched({});
-  if (result == Restored::kUnreadable) {
-    transfer.leases.report_unreadable(*copy);
-    return settle({ErrorCode::kObjectLost, Cause::kDiskFailed, self});
-  }
-  transfer.leases.condemn(*copy);
+  disk_failed_ = result == Restored::kUnreadable;
+  disk_failed_ ? transfer.leases.report_unreadable(*copy) : transfer.leases.condemn(*copy);
   begin_again();
 }
 
@@ -80,6 +79,9 @@ bool Read::give_up() {
 
 void Read::on_fetched(const Failure& result) {
   Transfer& transfer = reader_->transfer();
+  if (disk_failed_ && result.code == ErrorCode::kObjectLost) {
+    return settle({result.code, Cause::kDiskFailed, transfer.context.settings.self});
+  }
   if (result) return settle(result);
   if (is_looking_out_) return look_out(*reader_);
   if (copy->dropped == ErrorCode::kObjectCorrupt) return begin_again();

@@ -56,6 +56,7 @@ class Read final : private FetchWaiter, private OwnerWatch, private RestoreWaite
 
   Reader* reader_ = nullptr;
   bool is_looking_out_ = false;
+  bool disk_failed_ = false;  // So only another node can help.
 };
 
 }  // namespace plasmid

@@ -28,7 +28,9 @@ void Directory::record(const Ref& ref) {
   record.size = ref.size & Record::kSizeMask;
   record.checksum = ref.checksum;
   record.kind = ref.kind;
-  record.find_or_add(home).set(Role::kKept);
+  Location& location = record.find_or_add(home);
+  location.set(Role::kKept);
+  location.set_home(true);
 }
 
 void Directory::abandon(std::span<const std::uint64_t> numbers, Time now) {
@@ -101,7 +103,7 @@ void Directory::on_report(const wire::In<wire::Report>& report) {
     if (!held) {
       record->forget(reporter);
     } else if (change != wire::Change::kHeld) {
-      record->find_or_add(reporter).set(Role::kSpare);
+      record->find_or_add(reporter).step_down();
     } else if (Location& location = record->find_or_add(reporter); !location.has_copy()) {
       location.set(location.role() == Role::kUnsure ? Role::kSpare : Role::kCached);
     }
@@ -165,7 +167,7 @@ void Directory::on_leaving(const wire::In<wire::Leaving>& leaving) {
   Drops::Numbers freed;
   for (const std::uint64_t number : leaving.items) {
     if (Record* record = records_.find(number)) {
-      record->find_or_add(holder).set(Role::kSpare);
+      record->find_or_add(holder).step_down();
       repairs_.look_at(number, *record);
     } else {
       freed.push_back(number);

@@ -23,18 +23,29 @@ enum class Role : std::uint8_t {
 
 class Location {
  public:
-  Location(HolderIndex holder, Role as) : packed_(holder << kRoleBits) { set(as); }
+  Location(HolderIndex holder, Role as) : packed_(holder << kFlagBits) { set(as); }
 
-  HolderIndex holder() const { return packed_ >> kRoleBits; }
+  HolderIndex holder() const { return packed_ >> kFlagBits; }
   Role role() const { return static_cast<Role>(packed_ & kRoleMask); }
   void set(Role role) { packed_ = (packed_ & ~kRoleMask) | static_cast<std::uint32_t>(role); }
+
+  // The node where it was first saved, until that node itself says that it cannot keep it. Silence
+  // never costs the home its primary: whatever stands in meanwhile is demoted when it is back.
+  bool is_home() const { return (packed_ & kHome) != 0; }
+  void set_home(bool home) { packed_ = home ? packed_ | kHome : packed_ & ~kHome; }
+  // Its holder wants to be replaced.
+  void step_down() {
+    set(Role::kSpare);
+    set_home(false);
+  }
 
   bool has_copy() const { return role() <= Role::kCached; }
   bool may_be_surplus() const { return role() == Role::kSpare || role() == Role::kUnsure; }
 
  private:
-  static constexpr std::uint32_t kRoleBits = 3;
-  static constexpr std::uint32_t kRoleMask = (1U << kRoleBits) - 1;
+  static constexpr std::uint32_t kRoleMask = 0b0111;
+  static constexpr std::uint32_t kHome = 0b1000;
+  static constexpr std::uint32_t kFlagBits = 4;
 
   std::uint32_t packed_;
 };
@@ -65,9 +76,10 @@ struct Record {
     if (found != locations.end()) locations.erase(found);
   }
 
-  bool is_saved() const {
-    return std::ranges::count(locations, Role::kKept, &Location::role) >= copies;
+  std::ptrdiff_t kept() const {
+    return std::ranges::count(locations, Role::kKept, &Location::role);
   }
+  bool is_saved() const { return kept() >= copies; }
 };
 
 static_assert(sizeof(Record) <= 48);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 #include <utility>
 
 #include "base/units.h"
@@ -20,6 +21,14 @@ Role role_after(Holders::News news, Role role) {
   if (news == Holders::News::kDown) return role == Role::kKept ? Role::kSpare : role;
   if (news == Holders::News::kNone) return role;
   return role == Role::kCached || role == Role::kAbsent ? Role::kAbsent : Role::kUnsure;
+}
+
+// For when the home has come back to find its place taken.
+void relieve_stand_in(Record& record) {
+  for (Location& location : record.locations | std::views::reverse) {
+    if (record.kept() <= record.copies) return;
+    if (location.role() == Role::kKept && !location.is_home()) location.set(Role::kSpare);
+  }
 }
 
 }  // namespace
@@ -133,6 +142,12 @@ void Repairs::flush() {
 }
 
 void Repairs::advance(std::uint64_t number, Task& task, Record& record) {
+  const auto is_doubted_home = [](const Location& at) {
+    return at.is_home() && at.may_be_surplus();
+  };
+  if (const Location* home = best_of(record, is_doubted_home)) {
+    return place(number, record, home->holder(), home->holder(), wire::Keep::kPromoted);
+  }
   if (record.is_saved()) demote_spares(number, record);
   if (!needs_work(record)) return static_cast<void>(tasks_.erase(number));
 
@@ -241,6 +256,7 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, const Fai
       failure.code != ErrorCode::kNodeUnreachable && failure.code != ErrorCode::kStoreFull;
   if (!failure) {
     location.set(Role::kKept);
+    relieve_stand_in(record);
     if (record.copies > 1) holders_.guard(placement.to);
   } else if (placement.keep == wire::Keep::kPromoted && failure.cause == Cause::kNoCopy) {
     location.set(Role::kAbsent);
@@ -254,6 +270,7 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, const Fai
       holders_.take_for_dead(placement.to);
       holders_.scout_beyond(placement.to);
     }
+    if (!holders_.is_down(placement.to)) location.set_home(false);
     // All the others might fail alike, a full one only after --full-timeout. The retry starts with
     // one that is not shunned.
     const bool was_full =

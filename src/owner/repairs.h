@@ -2,8 +2,8 @@
 // repair, a promotion and a drain are all this one job.
 //
 // An object that has too few gets one more at a time: a copy that exists is promoted, or else a new
-// one is pushed. Only when it has enough are the spare ones demoted to cache. Nothing here destroys
-// a copy, so taking a live holder for dead costs some copying and no more.
+// one is pushed. Only when it has enough are the spare ones demoted to cache, and the home only if
+// it asks for that. So taking a live holder for dead costs some copying and no more.
 #pragma once
 
 #include <cstdint>

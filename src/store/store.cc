@@ -47,6 +47,10 @@ std::optional<Space> Store::reserve_file(std::uint64_t size) {
   return reserve_by(files_.length_for(size), [&] { return files_.allocate(size); });
 }
 
+std::optional<Space> Store::reserve_for(const Copy& copy) {
+  return copy.is_file ? reserve_file(copy.size) : reserve(copy.size);
+}
+
 std::optional<Space> Store::reserve_if_cheap(std::uint64_t bytes) {
   for (const std::uint64_t spared = cache_bytes_ - std::min(cache_bytes_, 2 * bytes);;) {
     if (const auto extent = allocator_.allocate(bytes)) return Space(*this, *extent, era_);
@@ -170,6 +174,7 @@ void Store::strike(Copy& copy, ErrorCode why) {
   copies.erase(copy.id.number);
   if (copies.empty()) owners_.erase(owner);
   --objects_;
+  if (!fallbacks_.empty()) let_go_of_fallback(copy);
 }
 
 void Store::evict(Copy& copy) {
@@ -184,7 +189,7 @@ Pin Store::pin_idlest() {
 
 bool Store::find_room_for(const Pin& copy) {
   if (copy->storage().has_room()) return true;
-  std::optional<Space> space = copy->is_file ? reserve_file(copy->size) : reserve(copy->size);
+  std::optional<Space> space = reserve_for(*copy);
   if (!space) return false;
   give_room(copy->host(), std::move(*space));
   return true;
@@ -201,21 +206,47 @@ void Store::fall_back_on_disk(Copy& copy) {
   Pin new_host;
   for (const Pin& old : pin_sharers(*host)) {
     strike(*old, ErrorCode::kObjectCorrupt);
-    const Ref ref{.id = old->id,
-                  .size = old->size,
-                  .checksum = old->checksum,
-                  .kind = old->is_file ? Ref::Kind::kFile : Ref::Kind::kBytes};
-    const Pin heir = new_host ? adopt(ref, new_host) : Pin(*this, enter(ref));
+    const Pin heir = enter_heir(*old, new_host);
     heir->stage = old->stage;
-    heir->is_file = old->is_file;
-    heir->vouched = old->vouched;
-    heir->recorded = old->recorded;
-    if (old->primary) make_primary(heir);
     if (new_host) continue;
     heir->own.spilled_at = std::exchange(host->own.spilled_at, Storage::kNotSpilled);
     heir->unloaded = true;
     new_host = heir;
   }
+}
+
+Pin Store::fetch_anew(const Pin& unreadable) {
+  std::optional<Space> space = reserve_for(*unreadable);
+  if (!space) return {};
+  ++unreadable->host().adopters;
+  strike(*unreadable, ErrorCode::kObjectCorrupt);
+  Pin heir = enter_heir(*unreadable, {});
+  give_room(*heir, std::move(*space));
+  fallbacks_.emplace(&*heir, &unreadable->host());
+  return heir;
+}
+
+void Store::let_go_of_fallback(Copy& copy) {
+  const auto found = fallbacks_.find(&copy);
+  if (found == fallbacks_.end()) return;
+  const Pin fallback(*this, *found->second);
+  fallbacks_.erase(found);
+  --fallback->adopters;
+  if (copy.is_visible() || copy.dropped == ErrorCode::kObjectFreed) return;
+  enter_heir(copy, fallback)->stage = Copy::Stage::kVisible;
+}
+
+// A copy that is to the owner what `old` was. Without a lender it has no storage yet.
+Pin Store::enter_heir(const Copy& old, const Pin& lender) {
+  const Ref ref{.id = old.id,
+                .size = old.size,
+                .checksum = old.checksum,
+                .kind = old.is_file ? Ref::Kind::kFile : Ref::Kind::kBytes};
+  Pin heir = lender ? adopt(ref, lender) : Pin(*this, enter(ref));
+  heir->vouched = old.vouched;
+  heir->recorded = old.recorded;
+  if (old.primary) make_primary(heir);
+  return heir;
 }
 
 // The copies in the table that use its storage. Nothing lists adopters, since only damage asks.
@@ -247,6 +278,7 @@ void Store::on_last_unpin(Copy& copy) {
   if (std::exchange(copy.staged, false)) staged_bytes_ -= copy.own.extent.length;
   if (copy.unloaded) unload(copy);  // It was given room, and then not read.
   if (!copy.is_dropped()) strike_if_useless(copy);
+  if (!fallbacks_.empty()) let_go_of_fallback(copy);
 
   Copy* lender = copy.lender;
   if (copy.is_dropped() && copy.adopters == 0) {

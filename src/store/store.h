@@ -172,6 +172,12 @@ class Store {
   // For a spilled copy that is damaged in memory. Views may be reading that memory, so it is never
   // read into again: the copy is dropped as corrupt, and a new one takes over its bytes on disk.
   void fall_back_on_disk(Copy& copy);
+  // For a copy that the disk fails to give. A new one, which is arriving, takes its place. The disk
+  // may recover, so the old one comes back if that fails. Empty if there is no room.
+  Pin fetch_anew(const Pin& unreadable);
+  bool is_fetched_anew(const Copy& copy) const {
+    return !copy.is_visible() && fallbacks_.contains(&copy);
+  }
 
   // A large copy is moved in steps. Pinning it finishes that at once.
   bool is_moving(const Copy& copy) const { return move_.copy == &copy.host(); }
@@ -236,6 +242,7 @@ class Store {
 
   template <class Allocate>
   std::optional<Space> reserve_by(std::uint64_t bytes, Allocate allocate);
+  std::optional<Space> reserve_for(const Copy& copy);
   void evict_coldest();
   // The copy has its new extent already, and keeps the rest of its old one until it has arrived.
   struct Move {
@@ -245,6 +252,8 @@ class Store {
   };
 
   Copy& enter(const Ref& ref);
+  Pin enter_heir(const Copy& old, const Pin& lender);
+  void let_go_of_fallback(Copy& copy);
   std::vector<Pin> pin_sharers(Copy& host);
   void strike(Copy& copy, ErrorCode why);
   void evict(Copy& copy);
@@ -277,6 +286,8 @@ class Store {
   LruList cache_{memory_.size()};
   LruList idle_{memory_.size()};
   LruList on_disk_{memory_.size()};
+  // For each copy of fetch_anew(), the storage that it stands in for, of which it is an adopter.
+  Map<const Copy*, Copy*> fallbacks_;
   std::vector<ObjectId> evicted_;
   std::vector<Extent> unspilled_;
   std::uint64_t objects_ = 0;

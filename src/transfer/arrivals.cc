@@ -9,6 +9,8 @@ namespace {
 constexpr std::size_t kOffersFromAll = 8192;
 constexpr std::size_t kFewestOffers = 16;
 constexpr std::uint64_t kShareLeftToReaders = 4;
+// For one sender, before the node turns to other things.
+constexpr std::uint64_t kMostHashedAtOnce = 4 * kMiB;
 
 }  // namespace
 
@@ -84,11 +86,13 @@ void Arrivals::tick() {
 }
 
 void Arrivals::flush() {
+  changed_.splice(changed_.end(), checking_);
   while (!changed_.empty()) {
     OfferQueue& queue = changed_.front();
     start_more(queue);
-    settle_front(queue);
+    const bool is_checking = !settle_front(queue);
     queue.ListHook<OfferQueue>::unlink();
+    if (is_checking) checking_.push_back(queue);
   }
 }
 
@@ -109,8 +113,12 @@ Failure Arrivals::decline(const Arrival& arrival) const {
   if (!arrival.is_primary()) return {};
   if (context_.draining) return failure_here(ErrorCode::kNodeUnreachable, Cause::kDraining);
   const Ref& ref = arrival.offer.ref;
-  if (arrival.offer.keep == wire::Keep::kPromoted && store_.find(ref.id) == nullptr) {
+  const Copy* copy = store_.find(ref.id);
+  if (copy == nullptr && arrival.offer.keep == wire::Keep::kPromoted) {
     return failure_here(ErrorCode::kObjectLost, Cause::kNoCopy);
+  }
+  if (copy != nullptr && store_.is_fetched_anew(*copy)) {
+    return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
   }
   const bool crowded =
       arrival.offer.keep == wire::Keep::kIfRoomy &&
@@ -177,12 +185,31 @@ void Arrivals::start_again_from(OfferQueue& queue, std::size_t first) {
     arrival.stop_waiting();
     arrival.copy = {};
     arrival.outcome.reset();
+    arrival.checked = 0;
   }
   queue.ListHook<Claim>::unlink();
   admission_.queue(queue, Admission::Rank::kPush);
 }
 
-void Arrivals::settle_front(OfferQueue& queue) {
+// A cached copy may have gone bad since it landed, and a sound primary will be given up for it. So
+// it is hashed again first, and dropped if that fails. False if there is more to hash.
+bool Arrivals::check_cached(Arrival& arrival, std::uint64_t& allowance) {
+  if (!arrival.is_primary() || !arrival.copy) return true;
+  Copy& copy = *arrival.copy;
+  if (!copy.is_visible() || copy.primary || !copy.is_in_memory()) return true;
+  const Layout layout = copy.layout();
+  for (; arrival.checked < layout.all_blocks() && !copy.is_dropped(); ++arrival.checked) {
+    if (allowance == 0) return false;
+    const std::uint32_t block = layout.root() - arrival.checked;  // The root vouches for the rest.
+    allowance -= std::min(allowance, layout.extent(block).length);
+    if (!layout.is_intact(store_.bytes(copy), copy.checksum, block)) leases_.condemn(copy);
+  }
+  return true;
+}
+
+// False if it stopped only so as not to hash too much at once.
+bool Arrivals::settle_front(OfferQueue& queue) {
+  std::uint64_t allowance = kMostHashedAtOnce;
   const std::size_t share = kOffersFromAll / std::max<std::size_t>(busy_queues_, 1);
   wire::Stored stored{0, static_cast<std::uint32_t>(std::max(share, kFewestOffers)),
                       context_.settings.incarnation};
@@ -192,6 +219,7 @@ void Arrivals::settle_front(OfferQueue& queue) {
   };
   for (; queue.started > 0 && queue.offers.front().outcome; --queue.started) {
     if (queue.wait && queue.offers.front().copy) break;
+    if (!check_cached(queue.offers.front(), allowance)) break;
     // It went bad while it waited for its turn. Those behind it may have the room for another.
     if (queue.offers.front().is_damaged()) {
       start_again_from(queue, 0);
@@ -208,6 +236,7 @@ void Arrivals::settle_front(OfferQueue& queue) {
     if (queue.offers.empty()) --busy_queues_;
   }
   send_stored();
+  return allowance > 0;
 }
 
 void Arrivals::refuse(OfferQueue& queue, const Failure& failure) {

@@ -35,6 +35,7 @@ class Arrivals {
   bool idle() const { return interrupted_.empty(); }
   void flush();
   bool is_flushed() const { return changed_.empty(); }
+  Time deadline() const { return checking_.empty() ? kNever : context_.now; }
 
  private:
   struct OfferQueue;
@@ -49,6 +50,7 @@ class Arrivals {
     wire::Offer offer;
     Pin copy;
     std::optional<Failure> outcome;
+    std::uint32_t checked = 0;  // Blocks of a cached copy that have been hashed again.
     bool gave_way = false;
   };
 
@@ -85,7 +87,8 @@ class Arrivals {
   static std::size_t first_to_give_way(const OfferQueue& queue);
   void start_again_from(OfferQueue& queue, std::size_t first);
   void start_more(OfferQueue& queue);
-  void settle_front(OfferQueue& queue);
+  bool check_cached(Arrival& arrival, std::uint64_t& allowance);
+  bool settle_front(OfferQueue& queue);
   void refuse(OfferQueue& queue, const Failure& failure);
   Failure make_visible(Arrival& arrival);
   Failure failure_here(ErrorCode code, Cause cause) const {
@@ -101,6 +104,7 @@ class Arrivals {
   StableMap<PeerId, OfferQueue> queues_;
   std::size_t busy_queues_ = 0;
   List<OfferQueue> changed_;
+  List<OfferQueue> checking_;  // To go on with at the next flush.
   std::deque<Interrupted> interrupted_;
 };
 

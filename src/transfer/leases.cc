@@ -103,7 +103,7 @@ void Leases::start_round(Lease& lease) {
   for (auto& [number, change] : changes) {
     const Copy* copy = store_.find({lease.owner, number});
     const bool damaged = change == wire::Change::kDamaged || change == wire::Change::kReplaced;
-    if (copy != nullptr && copy->is_unreadable()) {
+    if (copy != nullptr && (copy->is_unreadable() || store_.is_fetched_anew(*copy))) {
       change = wire::Change::kUnreadable;
     } else if (copy != nullptr && copy->is_visible()) {
       change = damaged ? wire::Change::kReplaced : wire::Change::kHeld;

@@ -213,8 +213,8 @@ Duration Transfer::time_to_spare() const {
 }
 
 Time Transfer::deadline() const {
-  return std::min(
-      {receiver.deadline(), sender.deadline(), leases.deadline(), admission.deadline()});
+  return std::min({receiver.deadline(), sender.deadline(), leases.deadline(), admission.deadline(),
+                   arrivals.deadline()});
 }
 
 }  // namespace plasmid

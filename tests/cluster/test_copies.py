@@ -4,7 +4,16 @@ import pytest
 
 import plasmid
 from load import churning, load, mixed_buffers, primary_bytes, reading
-from support import KIB, MIB, frozen, random_buffers, random_bytes, wait_until, wait_until_empty
+from support import (
+    KIB,
+    MIB,
+    cache_on,
+    frozen,
+    random_buffers,
+    random_bytes,
+    wait_until,
+    wait_until_empty,
+)
 
 
 def connect_all(cluster) -> dict[str, plasmid.Store]:
@@ -196,3 +205,33 @@ def test_a_damaged_primary_is_replaced(start_cluster, copies):
     damage(cluster.nodes[0], here, ref)
     assert here.get(ref, verify=True) == data
     wait_until(lambda: primary_bytes(here, there) == kept, "it has its primaries again")
+
+
+def evict_cache(store: plasmid.Store) -> None:
+    stats = store.stats()
+    store.create(stats["store_capacity_bytes"] - stats["store_primary_bytes"] - MIB).discard()
+
+
+def test_a_home_that_was_only_silent_keeps_the_primary(start_cluster):
+    cluster = start_cluster(3, timeout=2)
+    owner, reader, home = (cluster.connect(index) for index in range(3))
+    [ref] = owner.scatter([data := random_bytes(2 * MIB)], [home.node])
+    cache_on(reader, ref)
+    with frozen(cluster.nodes[2]):
+        assert owner.get(ref) == data  # It has to search, so the owner checks on the home.
+        wait_until(lambda: primary_bytes(owner, reader), "a cached copy stands in")
+    wait_until(lambda: not primary_bytes(owner, reader), "the stand-in is cache again")
+    evict_cache(home)
+    assert home.contains(ref)
+
+
+@pytest.mark.parametrize("size", [100 * KIB, 20 * MIB])
+def test_a_damaged_cached_copy_does_not_take_over_from_a_sound_one(start_cluster, size):
+    cluster = start_cluster(3)
+    owner, reader, home = (cluster.connect(index) for index in range(3))
+    [ref] = owner.scatter([data := random_bytes(size)], [home.node])
+    cache_on(reader, ref)
+    damage(cluster.nodes[1], reader, ref)
+    home.drain()
+    cluster.nodes[2].kill()
+    assert owner.get(ref) == data

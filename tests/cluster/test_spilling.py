@@ -14,6 +14,7 @@ from support import (
     MIB,
     PATIENCE_SECONDS,
     build_preload,
+    cache_on,
     in_parallel,
     pattern,
     wait_until,
@@ -223,32 +224,47 @@ def primary_bytes(store) -> int:
     return store.stats()["store_primary_bytes"]
 
 
-@pytest.mark.parametrize("found_by", ["its node", "a peer"])
-def test_a_copy_that_cannot_be_read_is_replaced(start_spilling, spill_file, found_by):
+def test_a_copy_that_cannot_be_read_is_replaced(start_spilling, spill_file):
     cluster = start_spilling(4, timeout=4)
     owner, home, *_ = stores = [cluster.connect(index) for index in range(4)]
     [ref] = owner.scatter([data := pattern(7, 200 * KIB)], [home.node], copies=2)
     spill_all(home)
     os.truncate(spill_file(cluster.nodes[1]), 0)
-    if found_by == "a peer":
-        assert owner.get(ref) == data
-    else:
-        with pytest.raises(plasmid.ObjectLost, match="--spill-dir"):
-            home.get(ref)
+    assert owner.get(ref) == data
     wait_until(lambda: primary_bytes(home) == 0, "the unreadable copy is let go")
     assert sum(primary_bytes(store) > 0 for store in stores) == 2
     assert home.get(ref) == data
 
 
+@pytest.mark.parametrize("size", [200 * KIB, 2 * MIB])
+@pytest.mark.parametrize("copies", [1, 2])
+def test_a_reader_whose_own_disk_fails_is_served_by_another_holder(
+    start_spilling, spill_file, copies, size
+):
+    cluster = start_spilling(2, timeout=4)
+    owner, home = cluster.connect(0), cluster.connect(1)
+    [ref] = owner.scatter([data := pattern(7, size)], [home.node], copies=copies)
+    cache_on(owner, ref)
+    spill_all(home)
+    os.truncate(spill_file(cluster.nodes[1]), 0)
+    assert home.get(ref) == data
+    wait_until(
+        lambda: sum(primary_bytes(store) > 0 for store in (owner, home)) == copies,
+        "it has as many primaries as it should",
+    )
+    owner.free(ref)
+    wait_until_empty(owner, home)
+
+
 def test_a_copy_counts_again_when_its_disk_recovers(start_spilling, spill_file):
     cluster = start_spilling(2, timeout=2)
     owner, holder = cluster.connect(0), cluster.connect(1)
-    ref = owner.put(data := pattern(7, 2 * MIB), copies=2)
+    [ref] = owner.scatter([data := pattern(7, 2 * MIB)], [holder.node])
     spill_all(holder)
     file = spill_file(cluster.nodes[1])
     contents = file.read_bytes()
     os.truncate(file, 0)
-    with pytest.raises(plasmid.ObjectLost):
+    with pytest.raises(plasmid.ObjectLost, match="--spill-dir"):
         holder.get(ref)
     wait_until(lambda: holder.stats()["spill_failures"] > 1, "the owner has it tried again")
     file.write_bytes(contents)
