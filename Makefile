@@ -24,8 +24,8 @@ CXX_SOURCES = $(shell find $(wildcard include src python tests bench examples) \
 
 all: needs-build $(BUILD)/configured
 	@cmake --build $(BUILD) --parallel $(JOBS) --target plasmid _native
-	@cmake --install $(BUILD) --component command --prefix $(CURDIR)/.venv >/dev/null
-	@cmake --install $(BUILD) --component python --prefix $(CURDIR)/python >/dev/null
+	@cmake --install $(BUILD) --component command --prefix "$(CURDIR)"/.venv >/dev/null
+	@cmake --install $(BUILD) --component python --prefix "$(CURDIR)"/python >/dev/null
 
 help:
 	@sed -n '/^#/!q; s/^# \?//p' Makefile
@@ -39,7 +39,7 @@ example: needs-test all
 
 wheel: all
 	$(BIN)/pip wheel . --quiet --no-deps --no-build-isolation --disable-pip-version-check \
-	    --config-settings cmake.define.PLASMID_PREBUILT=$(CURDIR)/$(BUILD) --wheel-dir $(DIST)
+	    --config-settings cmake.define.PLASMID_PREBUILT="$(CURDIR)"/$(BUILD) --wheel-dir $(DIST)
 
 test: lint test-native test-cluster test-fuzz test-sanitized
 
@@ -102,7 +102,7 @@ build-fuzzers: needs-test
 	@cmake --build build/fuzz --parallel $(JOBS) --target fuzzers
 
 $(BUILD)/configured: CMakePresets.json
-	cmake --preset release -DPLASMID_PYTHON=ON -DPython_EXECUTABLE=$(CURDIR)/$(BIN)/python
+	cmake --preset release -DPLASMID_PYTHON=ON -DPython_EXECUTABLE="$(CURDIR)"/$(BIN)/python
 	@touch $@
 
 $(BUILD)/configured-tests: $(BUILD)/configured

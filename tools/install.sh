@@ -40,9 +40,10 @@ install_system_packages() {
   ((${#missing[@]})) || return 0
 
   local command=("$PWD/tools/install_as_root.sh" "${missing[@]}")
+  echo "Root is needed to install these Debian packages: ${missing[*]}"
   if ((EUID != 0)); then
     if ! can_sudo; then
-      printf 'Some packages are missing, and you may not install them. As root, run:\n\n' >&2
+      printf 'You cannot use sudo here. As root, run:\n\n' >&2
       printf '    %s\n\nThen run make again.\n' "${command[*]}" >&2
       exit 1
     fi
@@ -75,7 +76,7 @@ print(*project["build-system"]["requires"], *requirements(extra), sep="\n")
 link = pathlib.Path(sysconfig.get_path("purelib"), "plasmid.pth")
 link.write_text(f"{pathlib.Path('python').resolve()}\n")
 PYTHON
-  echo "Installing Python packages into .venv"
+  echo "Installing Python packages into .venv, which can take a few minutes"
   .venv/bin/pip install --quiet --disable-pip-version-check --requirement .venv/requirements.txt
   touch .venv/installed-build "$stamp"
 }

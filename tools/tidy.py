@@ -43,6 +43,7 @@ def main() -> int:
         for entry in json.loads((args.build / "compile_commands.json").read_text())
         if any(Path(entry["file"]).resolve().is_relative_to(top) for top in CHECKED)
     ]
+    print(f"Checking {len(entries)} sources. The first time, that takes minutes.", flush=True)
     with ThreadPoolExecutor(args.jobs) as pool:
         results = list(pool.map(lambda entry: passes(entry, args.build), entries))
     return 0 if all(results) else 1
