@@ -289,3 +289,7 @@ The node's is now `StreamRequest`, and `make lint` refuses two classes of one na
 ## A sound home lost its primary, and a damaged cached copy could take it
 Found by the fault test in full stores. An owner that had been frozen moved primaries away from homes that were only shunned, and
 cached copies were promoted unchecked. A reader whose own disk failed also got `ObjectLost` with another holder up. See [promotion](promotion.md).
+
+## A call with `copies` succeeded with a primary too few
+Found by the simulator, with more faults in each seed than usual. The owner noted each object's outcome as soon as it had one, and an
+early object lost a primary while a later one waited for room. The successes are now checked again before the answer goes.

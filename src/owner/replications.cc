@@ -12,15 +12,31 @@ void Replications::beat() {
 
 void Replications::flush() {
   calls_.remove_if([this](Waiting& call) {
-    while (call.outcomes.size() < call.numbers.size()) {
-      const std::optional<Failure> outcome = outcome_of(call.numbers[call.outcomes.size()], call);
-      if (!outcome) return false;
-      if (outcome->cause == Cause::kNoRoom) call.no_room = outcome;
-      call.outcomes.push_back(*outcome);
-    }
+    if (!collect_outcomes(call)) return false;
+    forget_stale_successes(call);
+    if (!collect_outcomes(call)) return false;
     wire::append(outbox_, call.answer, call.outcomes);
     return true;
   });
+}
+
+// True once it has them all.
+bool Replications::collect_outcomes(Waiting& call) const {
+  while (call.outcomes.size() < call.numbers.size()) {
+    const std::optional<Failure> outcome = outcome_of(call.numbers[call.outcomes.size()], call);
+    if (!outcome) return false;
+    if (outcome->cause == Cause::kNoRoom) call.no_room = outcome;
+    call.outcomes.push_back(*outcome);
+  }
+  return true;
+}
+
+// An object can lose a primary while the call waits for a later one.
+void Replications::forget_stale_successes(Waiting& call) const {
+  for (std::size_t i = 0; i < call.outcomes.size(); ++i) {
+    const Record* record = records_.find(call.numbers[i]);
+    if (!call.outcomes[i] && record != nullptr && !record->is_saved()) call.outcomes.resize(i);
+  }
 }
 
 std::optional<Failure> Replications::outcome_of(std::uint64_t number, const Waiting& call) const {

@@ -31,6 +31,8 @@ class Replications {
     Ticks beats = 0;
   };
 
+  bool collect_outcomes(Waiting& call) const;
+  void forget_stale_successes(Waiting& call) const;
   std::optional<Failure> outcome_of(std::uint64_t number, const Waiting& call) const;
 
   const Records& records_;

@@ -90,6 +90,29 @@ TEST_F(Repair, ASilentHolderIsReplacedAndDemotedWhenItReturns) {
   EXPECT_EQ(take<wire::Demote>(outbox_).at(0).route.node, node(2));
 }
 
+TEST_F(Repair, ASilentHomeIsAskedAgainWhenItReturnsAndItsStandInIsDemoted) {
+  for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat(1);
+  answer(placement_on(3));
+  beat();
+  answer(placement_on(1));
+  const auto demotions = take<wire::Demote>(outbox_);
+  ASSERT_THAT(demotions, SizeIs(1));
+  EXPECT_EQ(demotions[0].route.node, node(3));
+}
+
+TEST_F(Repair, ACallDoesNotSucceedOnAPrimaryThatWasLostWhileItWaitedForAnotherObject) {
+  Ref second{.size = 1, .home = node(7)};
+  directory_.issue(second);
+  hear(encoded(wire::Replicate{from(0), 10, 2}, {1, second.id.number}));
+  const wire::Place of_second = placement_on(8);
+  kill(2);
+  const wire::Place repair = placement_on(3);
+  answer(of_second);
+  EXPECT_THAT(take<wire::Replicated>(outbox_), IsEmpty());
+  answer(repair);
+  EXPECT_THAT(take<wire::Replicated>(outbox_), SizeIs(1));
+}
+
 TEST_F(Repair, ACachedCopyIsPromotedUnlessItTurnsOutToBeEvicted) {
   hear(encoded(wire::Report{from(7), 1}, {{1, Change::kHeld}}));
   kill(2);
