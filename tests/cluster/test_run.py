@@ -33,7 +33,9 @@ def start(runner):
     with contextlib.ExitStack() as processes:
 
         def start(script: str) -> tuple[subprocess.Popen, list[str]]:
-            pipe, command = subprocess.PIPE, [*runner, "sh", "-c", script]
+            # Under nohup the script would inherit an ignored SIGHUP, which a shell cannot trap.
+            command = ["env", "--default-signal=HUP", *runner, "sh", "-c", script]
+            pipe = subprocess.PIPE
             process = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True, process_group=0)
             processes.enter_context(process)
             processes.callback(process.kill)
