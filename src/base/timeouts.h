@@ -24,6 +24,7 @@ inline constexpr Ticks kPingAfter = 3;
 inline constexpr Ticks kDoubtAfter = 5;    // Its fetches look for other holders as well.
 inline constexpr Ticks kSuspectAfter = 8;  // They take back their grants.
 inline constexpr Ticks kSilentAfter = 17;  // The rest is for the error to reach the reader.
+inline constexpr Ticks kTimeToAnswer = kSilentAfter - kDoubtAfter;  // For those asked in a search.
 
 inline Duration tick_length(Duration timeout) {
   return timeout / static_cast<Duration::rep>(kTicksPerTimeout);

@@ -14,7 +14,9 @@ void Read::look_out(Reader& reader) {
   Transfer& transfer = reader.transfer();
   is_looking_out_ = true;
   OwnerWatch::unlink();
-  if (disk_failed_ || transfer.store.find(ref.id) == nullptr) {
+  const Copy* here = transfer.store.find(ref.id);
+  const bool must_be_fetched = here == nullptr || (disk_failed_ && !here->is_in_memory());
+  if (must_be_fetched || transfer.fetcher.find(ref.id) != nullptr) {
     return transfer.fetcher.scout(ref, *this, since);
   }
   transfer.leases.watch(*this, ref.id.owner, ref.owner_node, since);

@@ -19,7 +19,7 @@ std::uint64_t Source::share() const {
 void FetchWaiter::stop_waiting() {
   if (!is_linked()) return;
   unlink();
-  if (!fetch_->has_waiters()) enlist(fetch_->tools_.finished, *fetch_);
+  enlist(fetch_->tools_.finished, *fetch_);
 }
 
 Fetch::Fetch(FetchTools& tools, const Ref& ref, Pin copy, Lane lane)
@@ -37,20 +37,25 @@ Fetch::Fetch(FetchTools& tools, const Ref& ref, Pin copy, Lane lane)
   if (swarm_ || is_scout()) tools.ticking.push_back(*this);
 }
 
-void Fetch::add_waiter(FetchWaiter& waiter, Ticks since) {
+void Fetch::add_waiter(FetchWaiter& waiter, Ticks since, Interest interest) {
   waiter.fetch_ = this;
   waiter.since_ = since;
-  if (waiters_.empty() && !is_scout()) {
-    head_start_ = static_cast<std::uint8_t>(std::min(tools_.context.ticks - since, kSuspectAfter));
-  }
+  waiter.interest_ = interest;
   waiters_.push_back(waiter);
 }
 
-void Fetch::take_over_from(Fetch& scout) {
-  search_ = std::move(scout.search_);
-  loss_ = scout.loss_;
+bool Fetch::has_takers() const {
+  return std::ranges::find(waiters_, Interest::kBytes, &FetchWaiter::interest_) != waiters_.end();
+}
+
+void Fetch::take_over_from(Fetch& earlier) {
+  search_ = std::move(earlier.search_);
+  loss_ = earlier.loss_;
+  hope_ = earlier.hope_;
+  waiters_.swap(earlier.waiters_);
+  for (FetchWaiter& waiter : waiters_) waiter.fetch_ = this;
   if (search_) enlist(tools_.ticking, *this);
-  scout.end({});
+  earlier.end({ErrorCode::kCancelled});
 }
 
 void Fetch::try_holder(PeerId peer) {
@@ -60,7 +65,7 @@ void Fetch::try_holder(PeerId peer) {
   if (swarm_ || search_ || tools_.peers.is_suspect(peer)) {
     ask(peer);
     // A healthy peer's answer is worth waiting for; if none comes, it will become suspect.
-    if (tools_.peers.is_suspect(peer)) update_search(tools_.peers.silence(peer));
+    if (tools_.peers.is_suspect(peer)) update_search();
     return;
   }
   Source& source = add_source(peer);
@@ -98,7 +103,9 @@ void Fetch::on_holding(PeerId peer, const wire::In<wire::Holding>& holding) {
   const bool relays = swarm_ && holding.holds == wire::Holds::kPart;
   if (search_) whole ? search_->on_claimed(peer) : search_->on_denied(peer);
   if (!whole && !relays) {
-    lose_source(*source, {ErrorCode::kObjectLost, Cause::kNoCopy, tools_.peers.address(peer)});
+    const bool damaged = holding.holds == wire::Holds::kDamaged;
+    lose_source(*source, {damaged ? ErrorCode::kObjectCorrupt : ErrorCode::kObjectLost,
+                          Cause::kNoCopy, tools_.peers.address(peer)});
     if (search_) judge_search();
     return;
   }
@@ -107,6 +114,7 @@ void Fetch::on_holding(PeerId peer, const wire::In<wire::Holding>& holding) {
   } else {
     source->holds = wire::Holds::kWhole;
   }
+  take_hope_from(*source);
   source->state = holding.seated != 0 ? Source::State::kReady : Source::State::kTurnedAway;
   if (holding.seated != 0) {
     tools_.receiver.queue(*source);
@@ -155,7 +163,7 @@ bool Fetch::turn_back_from(Source& source) {
   holder->state = Source::State::kReady;
   remove_source(source);
   tools_.receiver.queue(*holder);
-  update_search(tools_.peers.silence(referrer_));
+  update_search();
   return true;
 }
 
@@ -165,28 +173,26 @@ void Fetch::on_located(const wire::In<wire::Located>& located) {
   if (located.fate == wire::Fate::kDamaged) loss_.code = ErrorCode::kObjectCorrupt;
   search_->on_located(located);
   for (const PeerId peer : barred_) search_->on_denied(peer);
-  const bool is_refuted = sources_.empty() && search_->is_denied_by_all();
-  if (is_refuted && search_->knows_every_holder() && !is_progressing()) return end(loss_);
   for (const PeerId peer : search_->leads()) ask(peer);
   judge_search();
 }
 
-bool Fetch::on_owner_silent(const Failure& failure) {
-  give_up(failure);
-  return !has_ended();
-}
-
-// For a verdict that rests on silence. It goes on for those who have not waited long enough.
-void Fetch::give_up(const Failure& failure) {
-  const auto is_due = [&](const FetchWaiter& waiter) {
-    return tools_.context.has_waited_out(waiter.since_);
-  };
-  if (std::ranges::all_of(waiters_, is_due)) return end(failure);
+// It goes on for those whose verdict is not in yet.
+template <class Verdict>
+void Fetch::judge_waiters(Verdict verdict_since) {
   for_each_member(waiters_, [&](FetchWaiter& waiter) {
-    if (!is_due(waiter)) return;
-    waiter.unlink();
+    const Failure failure = verdict_since(waiter.since_);
+    if (!failure) return;
+    if (&waiters_.front() == &waiters_.back()) return end(failure);
+    waiter.stop_waiting();
     waiter.on_fetched(failure);
   });
+}
+
+bool Fetch::on_owner_silent(const Failure& failure) {
+  judge_waiters(
+      [&](Ticks since) { return tools_.context.has_waited_out(since) ? failure : Failure{}; });
+  return !has_ended();
 }
 
 std::optional<Range> Fetch::choose(Source& source) {
@@ -218,7 +224,8 @@ void Fetch::on_piece(Source& source, std::uint32_t block, std::uint64_t checksum
   if (checksum != layout.expected(tools_.store.bytes(*copy_), ref_.checksum, block)) {
     return on_mismatch(source, block);
   }
-  source.mismatches = setbacks_ = head_start_ = 0;
+  source.mismatches = setbacks_ = 0;
+  if (source.is_whole()) hope_ = tools_.context.ticks;
   tools_.store.note_progress(*copy_);
   if (swarm_ && !search_ && vouched > copy_->vouched)
     tools_.leases.note_alive(ref_.id.owner, vouched);
@@ -260,9 +267,10 @@ void Fetch::on_missing(Source& source, std::uint32_t block) {
 
 // A suspect stays on as a holder to be asked, unless it was only a relay or others will do.
 void Fetch::on_doubted(Source& source) {
+  take_hope_from(source);
   if (turn_back_from(source)) return;
   const PeerId peer = source.peer();
-  if (!tools_.peers.is_suspect(peer)) return update_search(tools_.peers.silence(peer));
+  if (!tools_.peers.is_suspect(peer)) return update_search();
   if (source.state == Source::State::kAsked && search_) {
     if (search_->has_lead(peer)) return blame(tools_.peers.failure(ErrorCode::kObjectLost, peer));
   }
@@ -270,6 +278,7 @@ void Fetch::on_doubted(Source& source) {
 }
 
 void Fetch::on_unreachable(Source& source) {
+  take_hope_from(source);
   lose_source(source, tools_.peers.failure(ErrorCode::kObjectLost, source.peer()));
 }
 
@@ -289,13 +298,12 @@ void Fetch::remove_source(Source& source) {
 
 void Fetch::lose_source(Source& source, const Failure& why) {
   if (turn_back_from(source)) return;
-  const PeerId peer = source.peer();
   const bool was_whole = source.is_whole();
   if (was_whole || why.node == ref_.home || why.code == ErrorCode::kObjectCorrupt) blame(why);
   remove_source(source);
   const bool was_the_last = was_whole && std::ranges::none_of(sources_, &Source::is_whole);
   if (was_the_last && ++setbacks_ == kMostSetbacks) return end(loss_);
-  update_search(tools_.peers.silence(peer));
+  update_search();
 }
 
 // Corruption is the more telling cause, whatever happens after it.
@@ -313,13 +321,17 @@ bool Fetch::is_in_good_hands(const Source& source) const {
          (swarm_ && swarm_->starved_for() < kDoubtAfter);
 }
 
-void Fetch::update_search(Ticks already_waited) {
+void Fetch::take_hope_from(const Source& source) {
+  if (!source.is_whole()) return;
+  hope_ = std::max(hope_, tools_.context.ticks - tools_.peers.silence(source.peer()));
+}
+
+void Fetch::update_search() {
   const auto suffices = [this](const Source& source) { return is_in_good_hands(source); };
   if (std::ranges::any_of(sources_, suffices)) {
     search_.reset();
   } else if (!search_) {
-    search_ =
-        std::make_unique<Search>(ref_, tools_.peers, std::max<Ticks>(already_waited, head_start_));
+    search_ = std::make_unique<Search>(ref_, tools_.context, tools_.peers);
     enlist(tools_.ticking, *this);
     // The owner may not know of these copies.
     for (const PeerId peer : {tools_.peers.id_of(ref_.home), pusher_}) search_->add_lead(peer);
@@ -338,12 +350,20 @@ void Fetch::continue_search() {
   judge_search();
 }
 
-// An owner that fails during the search gets no timeout of its own, only what a holder gets.
 void Fetch::judge_search() {
-  if (is_progressing() || !search_->has_run_out_of_leads()) return;
-  if (search_->knows_every_holder()) return give_up(loss_);
+  if (!is_progressing()) judge_waiters([this](Ticks since) { return verdict_of_search(since); });
+}
+
+// Silence takes a timeout to judge, and denials do not. An owner that fails during the search gets
+// no timeout of its own, only what a holder gets.
+Failure Fetch::verdict_of_search(Ticks since) const {
+  const Ticks hope = std::max(hope_, since);
+  const bool is_refuted = sources_.empty() && search_->is_denied_by_all();
+  const bool has_waited = tools_.context.has_waited_out(since);
+  if (!(has_waited || is_refuted) || !search_->has_run_out_of_leads(hope)) return {};
+  if (search_->knows_every_holder(hope)) return loss_;
   const Ticks silence = std::min(search_->unanswered_for(), tools_.leases.silence_of(id().owner));
-  if (silence >= kSilentAfter - kDoubtAfter) give_up(tools_.leases.blame(id().owner));
+  return has_waited && silence >= kTimeToAnswer ? tools_.leases.blame(id().owner) : Failure{};
 }
 
 // A search may have asked a thousand holders, and each source has to be pinged.
@@ -362,7 +382,7 @@ void Fetch::check_again() {
   while (!sources_.empty()) {
     const PeerId peer = sources_.front().peer();
     remove_source(sources_.front());
-    update_search(tools_.peers.silence(peer));
+    update_search();
     if (search_) search_->add_lead(peer);
   }
 }
@@ -372,7 +392,7 @@ void Fetch::tick() {
   if (has_ended()) return;
   if (swarm_) swarm_->tick();
   if (is_scout() && !search_ && ++scouted_for_ % kSuspectAfter == kBriefly) check_again();
-  update_search(swarm_ ? std::min(swarm_->starved_for(), kDoubtAfter) : 0);
+  update_search();
   if (!search_) shed_sources();
   if (!swarm_ && !search_ && !is_scout()) ListHook<FetchTools::Ticking>::unlink();
 }

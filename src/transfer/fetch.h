@@ -4,8 +4,11 @@
 // dead. Otherwise it searches, asking the owner and every holder that the owner names at once. It
 // is lost only on the owner's word; an owner that says nothing is caught by its lease.
 //
-// A *scout* is a fetch for readers who still wait for room. It takes no bytes, but fails as a fetch
-// would, and as soon.
+// Each waiter has one deadline, which runs from the start of its call. Only a sign that a whole copy
+// is there puts it off: neither a new search, nor a new lead, nor a new fetch.
+//
+// Readers who still wait for room take no bytes, but hear of a failure as soon. A fetch that has
+// only those is a *scout*, and has no copy.
 #pragma once
 
 #include <cstdint>
@@ -23,6 +26,8 @@ namespace plasmid {
 
 class Fetch;
 
+enum class Interest : std::uint8_t { kBytes, kVerdict };
+
 // Waits for a fetch. A fetch that nobody waits for is given up.
 class FetchWaiter : public ListHook<FetchWaiter> {
  public:
@@ -30,8 +35,7 @@ class FetchWaiter : public ListHook<FetchWaiter> {
   FetchWaiter(const FetchWaiter&) = delete;
   FetchWaiter& operator=(const FetchWaiter&) = delete;
 
-  // Without a failure, the copy is whole, or a fetch has taken over from the scout. It must not
-  // destroy any waiter.
+  // Without a failure, the copy is whole. It must not destroy any waiter.
   virtual void on_fetched(const Failure& failure) = 0;
 
   void stop_waiting();
@@ -45,6 +49,7 @@ class FetchWaiter : public ListHook<FetchWaiter> {
   friend class Fetch;
   Fetch* fetch_ = nullptr;
   Ticks since_ = 0;
+  Interest interest_ = Interest::kBytes;
 };
 
 // What all of a node's fetches share.
@@ -56,7 +61,7 @@ struct FetchTools : Swarm::Tools {
   Leases& leases;
   StableMap<PeerId, List<Source>> sources_by_peer{};
   List<Fetch, Ticking> ticking{};    // A small fetch from a healthy source needs no timer.
-  List<Fetch, Finished> finished{};  // Ended, or deserted by its waiters.
+  List<Fetch, Finished> finished{};  // Ended, or left by a waiter.
 };
 
 class Fetch final : public OwnerWatch,
@@ -66,14 +71,16 @@ class Fetch final : public OwnerWatch,
   // Without a copy, it is a scout.
   Fetch(FetchTools& tools, const Ref& ref, Pin copy, Lane lane);
 
+  const Ref& ref() const { return ref_; }
   const ObjectId& id() const { return ref_.id; }
   bool has_ended() const { return has_ended_; }
   bool is_scout() const { return !copy_; }
   bool has_waiters() const { return !waiters_.empty(); }
+  bool has_takers() const;
   // `since` is when its call began to wait, which may have been for something else.
-  void add_waiter(FetchWaiter& waiter, Ticks since);
-  // Ends the scout.
-  void take_over_from(Fetch& scout);
+  void add_waiter(FetchWaiter& waiter, Ticks since, Interest interest = Interest::kBytes);
+  // Of which one is a scout. The earlier ends, and its waiters lose no time.
+  void take_over_from(Fetch& earlier);
   WaitReason wait_reason() const;
 
   // Starts on a peer that should have a whole copy, without first asking whether it does.
@@ -125,13 +132,16 @@ class Fetch final : public OwnerWatch,
   bool is_progressing() const {
     return swarm_ && copy_->has(copy_->layout().root()) && swarm_->starved_for() < kSuspectAfter;
   }
-  void update_search(Ticks already_waited = 0);
+  void take_hope_from(const Source& source);
+  void update_search();
   void continue_search();
   void judge_search();
   void shed_sources();
   void check_again();
   void blame(const Failure& why);
-  void give_up(const Failure& failure);
+  Failure verdict_of_search(Ticks since) const;
+  template <class Verdict>
+  void judge_waiters(Verdict verdict_since);
 
   FetchTools& tools_;
   Ref ref_;
@@ -142,7 +152,7 @@ class Fetch final : public OwnerWatch,
   bool awaits_refusal_ = false;   // The missing piece that follows a referral.
   std::uint8_t setbacks_ = 0;     // Times left with no whole source since anything landed.
   std::uint8_t scouted_for_ = 0;  // Ticks. It may wrap.
-  std::uint8_t head_start_ = 0;   // Ticks that its call had waited before, until anything lands.
+  Ticks hope_ = 0;  // When a whole copy was last known to be there.
   Failure loss_;                  // What to say if it comes to that.
   PeerId pusher_ = kSelf;
   PeerId referrer_ = kSelf;  // It stays a source, turned away, so that its silence is counted.

@@ -19,11 +19,20 @@ void Fetcher::fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane
 }
 
 void Fetcher::scout(const Ref& ref, FetchWaiter& waiter, Ticks since) {
-  auto& scout = fetches_[ref.id];
-  const bool is_new = !scout || scout->has_ended();
-  if (is_new) scout = pool_.make(tools_, ref, Pin(), Lane::kSmallReads);
-  scout->add_waiter(waiter, since);
-  if (is_new) scout->try_holder(tools_.peers.id_of(ref.home));
+  auto& fetch = fetches_[ref.id];
+  const bool is_new = !fetch || fetch->has_ended();
+  if (is_new) fetch = pool_.make(tools_, ref, Pin(), Lane::kSmallReads);
+  fetch->add_waiter(waiter, since, Interest::kVerdict);
+  if (is_new) fetch->try_holder(tools_.peers.id_of(ref.home));
+}
+
+// The copy's room is given back.
+void Fetcher::turn_into_scout(Fetch& fetch) {
+  const Ref ref = fetch.ref();
+  auto scout = pool_.make(tools_, ref, Pin(), Lane::kSmallReads);
+  scout->take_over_from(fetch);
+  scout->try_holder(tools_.peers.id_of(ref.home));
+  fetches_.at(ref.id) = std::move(scout);
 }
 
 Fetch* Fetcher::find(const ObjectId& id) const {
@@ -65,9 +74,12 @@ void Fetcher::tick() {
 void Fetcher::flush() {
   while (!tools_.finished.empty()) {
     Fetch& fetch = take_front(tools_.finished);
-    if (fetch.has_waiters()) continue;
-    fetch.end({ErrorCode::kCancelled});
-    fetches_.erase(ObjectId(fetch.id()));
+    if (!fetch.has_waiters()) {
+      fetch.end({ErrorCode::kCancelled});
+      fetches_.erase(ObjectId(fetch.id()));
+    } else if (!fetch.is_scout() && !fetch.has_takers()) {
+      turn_into_scout(fetch);
+    }
   }
   shrink_if_sparse(fetches_);
 }

@@ -17,7 +17,8 @@ class Fetcher {
   // REQUIRES: the copy is arriving, and is not dropped.
   void fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane lane, FetchWaiter& waiter,
              Ticks since);
-  // REQUIRES: the store has no copy.
+  // Joins the fetch without taking its bytes, or starts a scout.
+  // REQUIRES: the store has no whole copy.
   void scout(const Ref& ref, FetchWaiter& waiter, Ticks since);
 
   Fetch* find(const ObjectId& id) const;
@@ -36,6 +37,8 @@ class Fetcher {
   std::size_t fetches() const { return fetches_.size(); }
 
  private:
+  void turn_into_scout(Fetch& fetch);
+
   template <class Visit>
   void for_each_source(PeerId peer, Visit visit) {
     if (List<Source>* sources = find_stable(tools_.sources_by_peer, peer)) {

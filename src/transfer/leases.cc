@@ -45,6 +45,13 @@ void Leases::condemn(Copy& copy) {
   store_.drop(copy, ErrorCode::kObjectCorrupt);
 }
 
+bool Leases::is_reporting_damage(const ObjectId& id) const {
+  const Lease* lease = find_stable(leases_, id.owner);
+  if (lease == nullptr || !lease->damaged.contains(id.number)) return false;
+  const Copy* copy = store_.find(id);
+  return copy == nullptr || !copy->is_whole();
+}
+
 void Leases::report_unreadable(Copy& copy) {
   if (copy.is_dropped() || copy.is_in_memory()) return;
   Copy& host = copy.host();
@@ -58,6 +65,7 @@ void Leases::note_gone(const ObjectId& id, wire::Change how) {
 
 void Leases::add_change(Lease& lease, wire::Reported change) {
   lease.changes.push_back(change);
+  if (change.change == wire::Change::kDamaged) lease.damaged.insert(change.number);
   if (unreported_.empty()) unreported_since_ = context_.now;
   enlist(unreported_, lease);
   if (std::exchange(last_changed_, lease.owner) == lease.owner) return;
@@ -139,6 +147,7 @@ void Leases::on_confirm(const wire::Confirm& confirm) {
 
 void Leases::finish_round(Lease& lease, bool renews) {
   for (const auto& [number, change] : lease.round->changes) {
+    if (change != wire::Change::kHeld && change != wire::Change::kGone) lease.damaged.erase(number);
     const bool held = change == wire::Change::kHeld || change == wire::Change::kUnreadable;
     Copy* copy = held ? store_.find({lease.owner, number}) : nullptr;
     if (copy != nullptr && copy->is_visible()) copy->recorded = true;

@@ -56,6 +56,8 @@ class Leases {
   void publish(const Pin& copy, const Address& owner_node);
   // Drops a copy that this node has seen to fail its checksum, and tells the owner.
   void condemn(Copy& copy);
+  // Until the owner has heard of that, or the copy has been replaced.
+  bool is_reporting_damage(const ObjectId& id) const;
   // Tells the owner that the disk would not give a copy back, so that it makes another.
   void report_unreadable(Copy& copy);
 
@@ -108,6 +110,7 @@ class Leases {
 
     std::vector<wire::Reported> changes;
     std::optional<Round> round;
+    Set<std::uint64_t> damaged;  // Among the changes of those two.
     Time unanswered_since = kNever;
     Time check_at = kNever;
     bool has_ended = false;  // It lasts while its copies are being dropped.

@@ -5,23 +5,22 @@
 
 namespace plasmid {
 
-Search::Search(const Ref& ref, Peers& peers, Ticks already_waited)
-    : id_(ref.id), peers_(peers), owner_node_(peers.id_of(ref.owner_node)), age_(already_waited) {
+Search::Search(const Ref& ref, const Context& context, Peers& peers)
+    : id_(ref.id), context_(context), peers_(peers), owner_node_(peers.id_of(ref.owner_node)) {
   ask();
 }
 
 void Search::ask() {
   peers_.send(owner_node_, wire::Locate{{id_.owner}, 0, id_.number, limit_});
-  asked_at_ = asked_at_.value_or(age_);
+  if (!question_) question_ = Question{context_.ticks};
 }
 
 void Search::tick() {
-  ++age_;
-  if (!asked_at_) ask();
+  if (!question_) ask();
 }
 
 void Search::on_reset(PeerId peer) {
-  if (peer == owner_node_ && asked_at_) ask();
+  if (peer == owner_node_ && question_) ask();
 }
 
 // Within three more ticks it has asked every holder of a large cluster. The list grows only with
@@ -29,33 +28,39 @@ void Search::on_reset(PeerId peer) {
 void Search::on_located(const wire::In<wire::Located>& located) {
   constexpr std::uint64_t kGrowth = 8;
   for (const Address& holder : located.items) add_lead(peers_.id_of(holder));
-  is_damaged_ = located.fate == wire::Fate::kDamaged;
-  if (!asked_at_) return;
+  if (!question_) return;
   if (located.unnamed == 0 || limit_ == wire::kMostItems) {
-    listed_at_ = asked_at_;
+    if (!listed_) first_listed_at_ = context_.ticks;
+    listed_ = question_;
   } else {
     limit_ = std::min(kGrowth * limit_, wire::kMostItems);
     ++partial_lists_;
   }
-  asked_at_.reset();
+  question_.reset();
 }
 
-// Time that the owner took to name it is not held against it.
 void Search::add_lead(PeerId peer) {
   if (peer == kSelf) return;
-  leads_.try_emplace(peer, peers_, peer, age_, std::min(age_, kDoubtAfter + partial_lists_));
+  leads_.try_emplace(peer, peers_, peer, context_.ticks, listed_ ? listed_->asked_at : 0, partial_lists_);
 }
 
+// The object may have been freed or moved, or found damaged, and the owner can say which.
 void Search::on_denied(PeerId peer) {
   const auto lead = leads_.find(peer);
-  if (lead != leads_.end() && !std::exchange(lead->second.denied, true)) denied_at_ = age_;
+  if (lead == leads_.end() || is_denied(peer)) return;
+  lead->second.answer = Answer::kDenied;
+  denied_at_ = context_.ticks;
+  if (listed_) listed_->follows_denials = false;
+  if (question_) {
+    question_->follows_denials = false;
+  } else if (listed_ && is_denied_by_all()) {
+    ask();
+  }
 }
 
 void Search::on_claimed(PeerId peer) {
   add_lead(peer);
-  Lead& lead = leads_.at(peer);
-  lead.denied = false;
-  lead.head_start = 0;  // It has outlived the first holder.
+  leads_.at(peer).answer = Answer::kClaimed;
 }
 
 std::vector<PeerId> Search::leads() const {
@@ -65,32 +70,35 @@ std::vector<PeerId> Search::leads() const {
   return peers;
 }
 
-// A copy that was made just before the search may have been reported only after it began.
-bool Search::knows_every_holder() const {
-  return listed_at_ >= kReportWithin && age_ >= kReportWithin + kAskAfter && !may_yet_learn_why();
-}
-
-// A holder that denies it may have been told to drop it, or found it damaged, only a moment ago.
-// The owner can say which once the holder has reported, but the deadline does not wait for that.
-bool Search::may_yet_learn_why() const {
-  if (!denied_at_ || is_damaged_) return false;
-  const Ticks reported_by = *denied_at_ + kReportWithin;
-  return listed_at_ <= reported_by && age_ < std::min(reported_by + kAskAfter, kSilentAfter);
-}
-
-bool Search::has_had_its_time(PeerId peer, const Lead& lead) const {
-  const Ticks known_for = age_ - lead.found_at;
-  const bool has_answered = peers_.silence(peer) < known_for;
-  return peers_.is_given_up(peer) || (!has_answered && known_for + lead.head_start >= kSilentAfter);
-}
-
 bool Search::is_denied_by_all() const {
-  return std::ranges::all_of(leads_, [](const auto& entry) { return entry.second.denied; });
+  return std::ranges::all_of(leads_, [this](const auto& entry) { return is_denied(entry.first); });
 }
 
-bool Search::has_run_out_of_leads() const {
-  return std::ranges::all_of(leads_, [this](const auto& entry) {
-    return entry.second.denied || has_had_its_time(entry.first, entry.second);
+// A copy that was made at the last moment may have been reported only later. The deadline does not
+// wait for the owner to explain a denial.
+bool Search::knows_every_holder(Ticks hope) const {
+  if (!listed_ || listed_->asked_at < hope + kReportWithin) return false;
+  return context_.ticks >= (listed_->follows_denials
+                                ? hope + kReportWithin + kAskAfter
+                                : std::max(hope + kSilentAfter, denied_at_ + kBriefly));
+}
+
+// Only the holders that there were when hope was lost can put off the deadline, and only by the
+// time that the owner took to name them. Repairs name others for as long as the object is lost.
+bool Search::has_had_its_time(PeerId peer, const Lead& lead, Ticks hope) const {
+  if (lead.answer == Answer::kDenied || peers_.is_given_up(peer)) return true;
+  if (lead.answer == Answer::kClaimed || peers_.silence(peer) < context_.ticks - lead.found_at) {
+    return false;
+  }
+  const Ticks named_at = lead.unlisted_at > hope ? first_listed_at_ : lead.found_at;
+  const Ticks grace = kTimeToAnswer - lead.partial_lists;
+  return context_.ticks >=
+         std::max({hope + kSilentAfter, named_at + grace, lead.found_at + 1});
+}
+
+bool Search::has_run_out_of_leads(Ticks hope) const {
+  return std::ranges::all_of(leads_, [&](const auto& entry) {
+    return has_had_its_time(entry.first, entry.second, hope);
   });
 }
 

@@ -1,5 +1,8 @@
 // The hunt for a whole copy, for as long as a fetch knows of none that answers. It asks the owner
 // who might have one, and keeps count of which of those leads may still come good.
+//
+// It has no clock of its own. Each question about time is asked for one waiter, by the tick at which
+// that waiter last had `hope`: when its call began, or a whole copy was last known to be there.
 #pragma once
 
 #include <cstdint>
@@ -14,8 +17,7 @@ namespace plasmid {
 
 class Search {
  public:
-  // One deadline serves the whole fetch, so the silence that led here counts toward it.
-  Search(const Ref& ref, Peers& peers, Ticks already_waited);
+  Search(const Ref& ref, const Context& context, Peers& peers);
 
   void tick();
   void on_reset(PeerId peer);
@@ -29,41 +31,48 @@ class Search {
 
   std::vector<PeerId> leads() const;
   bool has_lead(PeerId peer) const { return leads_.contains(peer); }
-  bool is_denied(PeerId peer) const { return leads_.at(peer).denied; }
+  bool is_denied(PeerId peer) const { return leads_.at(peer).answer == Answer::kDenied; }
+  bool is_denied_by_all() const;
 
   // Then the leads are all that there is to hope for.
-  bool knows_every_holder() const;
-  // For how long the owner has left a question unanswered.
-  Ticks unanswered_for() const { return age_ - asked_at_.value_or(age_); }
-  bool is_denied_by_all() const;
+  bool knows_every_holder(Ticks hope) const;
   // Each lead has denied it, or has had its time to answer.
-  bool has_run_out_of_leads() const;
+  bool has_run_out_of_leads(Ticks hope) const;
+  // For how long the owner has left a question unanswered.
+  Ticks unanswered_for() const { return question_ ? context_.ticks - question_->asked_at : 0; }
 
  private:
   static constexpr std::uint64_t kFirstLimit = 4;
 
+  enum class Answer : std::uint8_t { kNone, kDenied, kClaimed };
+
   struct Lead {
-    Lead(Peers& peers, PeerId id, Ticks now, Ticks spent)
-        : wait(peers, id), found_at(now), head_start(spent) {}
+    Lead(Peers& peers, PeerId id, Ticks now, Ticks unknown_at, Ticks lists)
+        : wait(peers, id), found_at(now), unlisted_at(unknown_at), partial_lists(lists) {}
 
     Peers::Wait wait;
     Ticks found_at;
-    Ticks head_start;  // Of silence, since it may have failed together with the first holder.
-    bool denied = false;
+    Ticks unlisted_at;  // The owner did not know of it then.
+    Ticks partial_lists;  // Before it was named. Each took a tick.
+    Answer answer = Answer::kNone;
+  };
+
+  struct Question {
+    Ticks asked_at;
+    bool follows_denials = true;  // None has come since.
   };
 
   void ask();
-  bool may_yet_learn_why() const;
-  bool has_had_its_time(PeerId peer, const Lead& lead) const;
+  bool has_had_its_time(PeerId peer, const Lead& lead, Ticks hope) const;
 
   ObjectId id_;
+  const Context& context_;
   Peers& peers_;
   PeerId owner_node_;
-  Ticks age_;
-  std::optional<Ticks> asked_at_;   // While a question is open.
-  std::optional<Ticks> listed_at_;  // When the last question that got the whole list was sent.
-  std::optional<Ticks> denied_at_;  // When a lead last turned out to have none.
-  bool is_damaged_ = false;         // As the owner last said.
+  std::optional<Question> question_;  // While it is open.
+  std::optional<Question> listed_;    // The last that was answered with the whole list.
+  Ticks first_listed_at_ = 0;         // When the first such answer came.
+  Ticks denied_at_ = 0;               // When a lead last turned out to have none.
   std::uint64_t limit_ = kFirstLimit;
   Ticks partial_lists_ = 0;
   std::map<PeerId, Lead> leads_;

@@ -43,10 +43,7 @@ bool Transfer::on_peer_message(PeerId peer, const wire::Message& message) {
         return sender.on_grant(peer, grant);
       },
       [&](const wire::Ack& ack) { return sender.on_ack(peer, ack); },
-      [&](const wire::Watch& watch) {
-        if (!seats.on_watch(peer, watch.object)) return;
-        if (Fetch* fetch = fetcher.find(watch.object)) fetch->on_watched_by(peer);
-      },
+      [&](const wire::Watch& watch) { on_watch(peer, watch.object); },
       [&](const wire::Unwatch& unwatch) { seats.on_unwatch(peer, unwatch.object); },
       [&](const wire::More& more) { seats.on_more(peer, more.object); },
       [&](const wire::In<wire::Holding>& holding) {
@@ -110,6 +107,14 @@ void Transfer::on_reset(PeerId peer, Cause cause) {
   sender.on_reset(peer);
   pushes.on_reset(peer);
   leases.on_reset(peer);
+}
+
+void Transfer::on_watch(PeerId peer, const ObjectId& id) {
+  if (leases.is_reporting_damage(id)) {
+    return peers.send(peer, wire::Holding{id, wire::Holds::kDamaged, 0});
+  }
+  if (!seats.on_watch(peer, id)) return;
+  if (Fetch* fetch = fetcher.find(id)) fetch->on_watched_by(peer);
 }
 
 void Transfer::drop_freed(OwnerId owner, std::span<const std::uint64_t> numbers) {

@@ -67,6 +67,7 @@ struct Transfer {
  private:
   bool on_peer_message(PeerId peer, const wire::Message& message);
   bool on_owner_message(PeerId peer, const wire::Message& message);
+  void on_watch(PeerId peer, const ObjectId& id);
   bool needs_reset(PeerId peer) const;
 };
 

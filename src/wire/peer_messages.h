@@ -62,6 +62,7 @@ enum class Holds : std::uint32_t {
   kPart,     // Have says which blocks.
   kSeeding,  // All of it, but it shows each block to one watcher first, through Have.
   kWhole,
+  kDamaged,  // Nothing, for a reason that the owner may not have heard yet.
 };
 
 // Answers Watch, and follows it whenever the answer changes. Items: others who want the object.
