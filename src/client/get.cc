@@ -1,6 +1,8 @@
 // The calls that wait for all their objects at once: get, open and adopt.
 #include <fmt/core.h>
 
+#include <numeric>
+
 #include "base/layout.h"
 #include "client/call.h"
 #include "client/client_state.h"
@@ -11,11 +13,11 @@ namespace plasmid {
 namespace {
 
 std::vector<Pinned> gather(const std::shared_ptr<Session>& session, std::span<const Ref> refs,
-                           Deadline& deadline) {
+                           Deadline& deadline, wire::Tag verify = 0) {
   Call call(*session);
   if (refs.size() == 1 && refs.front().home == session->address()) call.mark_local();
   const auto outcomes = check_count(refs.size()).and_then([&] {
-    call.send(wire::Get{}, refs);
+    call.send(wire::Get{.verify = verify}, refs);
     return call.wait_for<wire::Got>(deadline, refs.size());
   });
   if (outcomes) {
@@ -49,38 +51,32 @@ bool reject_if_damaged(Session& session, const Ref& ref, Pinned& pinned) {
   return true;
 }
 
-// What is damaged is asked for once more, unless its owner has already cost this call a timeout.
-void verify(const std::shared_ptr<Session>& session, std::span<const Ref> refs,
-            std::span<Pinned> pinned, Deadline& deadline) {
-  Set<OwnerId> dead;
-  for (std::size_t i = 0; i < refs.size(); ++i) {
-    if (!pinned[i] && pinned[i].error().code == ErrorCode::kOwnerDied)
-      dead.insert(refs[i].id.owner);
-  }
-  std::vector<std::size_t> places;
-  std::vector<Ref> again;
-  for (std::size_t i = 0; i < refs.size(); ++i) {
-    if (!reject_if_damaged(*session, refs[i], pinned[i])) continue;
-    if (dead.contains(refs[i].id.owner)) {
-      const Failure failure{ErrorCode::kOwnerDied, Cause::kSilent, refs[i].owner_node};
-      pinned[i] = fail(describe(failure, refs[i].id));
-    } else {
-      places.push_back(i);
-      again.push_back(refs[i]);
+// What is damaged is fetched again, until the node finds no other copy or this one's memory has
+// spoilt too many.
+std::vector<Pinned> gather_verified(const std::shared_ptr<Session>& session,
+                                    std::span<const Ref> refs, Deadline& deadline) {
+  constexpr int kMostTries = 8;
+  Call verify(*session);
+  if (check_count(refs.size())) verify.send(wire::Verify{}, refs);
+  std::vector<Pinned> pinned = gather(session, refs, deadline, verify.tag());
+  std::vector<std::size_t> places(refs.size());
+  std::iota(places.begin(), places.end(), 0);
+  for (int tries = 1;; ++tries) {
+    std::erase_if(places, [&](auto i) { return !reject_if_damaged(*session, refs[i], pinned[i]); });
+    if (places.empty() || tries == kMostTries) return pinned;
+    std::vector<Ref> again;
+    again.reserve(places.size());
+    for (const std::size_t i : places) again.push_back(refs[i]);
+    auto place = places.begin();
+    for (Pinned& next : gather(session, again, deadline, verify.tag())) {
+      pinned[*place++] = std::move(next);
     }
-  }
-  if (again.empty()) return;
-  for (auto place = places.begin(); Pinned & second : gather(session, again, deadline)) {
-    reject_if_damaged(*session, refs[*place], second);
-    pinned[*place++] = std::move(second);
   }
 }
 
 std::vector<Pinned> gather_as_asked(const std::shared_ptr<Session>& session,
                                     std::span<const Ref> refs, bool verified, Deadline& deadline) {
-  std::vector<Pinned> pinned = gather(session, refs, deadline);
-  if (verified) verify(session, refs, pinned, deadline);
-  return pinned;
+  return verified ? gather_verified(session, refs, deadline) : gather(session, refs, deadline);
 }
 
 }  // namespace

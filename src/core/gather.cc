@@ -3,15 +3,17 @@
 #include <algorithm>
 
 #include "core/store_full.h"
+#include "core/verify.h"
 
 namespace plasmid {
 
 // The gather counts as unsettled itself until every read has begun.
-Gather::Gather(Worker& worker, wire::Tag tag, std::span<const Ref> refs)
-    : Request(worker, tag), reads_(refs.size()), unsettled_(refs.size() + 1) {
-  for (std::size_t i = 0; i < refs.size(); ++i) {
-    reads_[i].ref = refs[i];
-    reads_[i].since = transfer_.context.ticks;
+Gather::Gather(Worker& worker, wire::Tag tag, const wire::In<wire::Get>& get)
+    : Request(worker, tag), reads_(get.items.size()), unsettled_(reads_.size() + 1) {
+  const auto* verify = get.verify != 0 ? worker.find_request<Verify>(get.verify) : nullptr;
+  for (std::size_t i = 0; i < reads_.size(); ++i) {
+    reads_[i].ref = get.items[i];
+    reads_[i].since = verify != nullptr ? verify->since() : transfer_.context.ticks;
   }
 }
 

@@ -2,7 +2,6 @@
 // is either readable or has failed.
 #pragma once
 
-#include <span>
 #include <vector>
 
 #include "core/read.h"
@@ -12,7 +11,7 @@ namespace plasmid {
 
 class Gather final : public Request, public Claim, private Reader {
  public:
-  Gather(Worker& worker, wire::Tag tag, std::span<const Ref> refs);
+  Gather(Worker& worker, wire::Tag tag, const wire::In<wire::Get>& get);
 
   void start() override;
   Pending pending() const override;

@@ -39,6 +39,7 @@ void Read::begin(Reader& reader) {
   } else if (!transfer.store.prepare(*copy)) {
     settle({ErrorCode::kStoreFull, Cause::kNoDescriptors, transfer.context.settings.self});
   } else if (!copy->is_in_memory()) {
+    transfer.leases.watch(*this, ref.id.owner, ref.owner_node, since);
     transfer.restorer.restore(copy, *this);
   } else if (copy->is_whole()) {
     on_fetched({});
@@ -49,6 +50,7 @@ void Read::begin(Reader& reader) {
 }
 
 void Read::on_restored(Restored result) {
+  OwnerWatch::unlink();
   Transfer& transfer = reader_->transfer();
   const bool has_ended = copy->is_dropped() && copy->dropped != ErrorCode::kObjectCorrupt;
   if (result == Restored::kIntact || has_ended) return on_fetched({});
@@ -95,6 +97,7 @@ void Read::on_fetched(const Failure& result) {
 
 void Read::settle(const Failure& result) {
   stop_looking_out();
+  RestoreWaiter::unlink();
   if (result) Claim::unlink();
   failure = result;
   if (failure) {

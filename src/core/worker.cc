@@ -11,6 +11,7 @@
 #include "core/store_full.h"
 #include "core/stream.h"
 #include "core/throttle.h"
+#include "core/verify.h"
 
 namespace plasmid {
 
@@ -55,7 +56,10 @@ bool Worker::on_request(const wire::Message& message) {
             return start<Scatter>(scatter.tag, scatter.items);
           },
           [&](const wire::In<wire::Seal>& seal) { return on_seal(seal); },
-          [&](const wire::In<wire::Get>& get) { return start<Gather>(get.tag, get.items); },
+          [&](const wire::In<wire::Verify>& verify) {
+            return start<Verify>(verify.tag, verify.items);
+          },
+          [&](const wire::In<wire::Get>& get) { return start<Gather>(get.tag, get); },
           [&](const wire::In<wire::Stream>& stream) {
             return !stream.items.empty() && start<StreamRequest>(stream.tag, stream.items);
           },

@@ -333,6 +333,7 @@ void Fetch::update_search() {
   } else if (!search_) {
     search_ = std::make_unique<Search>(ref_, tools_.context, tools_.peers);
     enlist(tools_.ticking, *this);
+    if (tools_.leases.is_reporting_damage(id())) loss_.code = ErrorCode::kObjectCorrupt;
     // The owner may not know of these copies.
     for (const PeerId peer : {tools_.peers.id_of(ref_.home), pusher_}) search_->add_lead(peer);
     for (const Source& source : sources_) {

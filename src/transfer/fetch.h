@@ -4,8 +4,8 @@
 // dead. Otherwise it searches, asking the owner and every holder that the owner names at once. It
 // is lost only on the owner's word; an owner that says nothing is caught by its lease.
 //
-// Each waiter has one deadline, which runs from the start of its call. Only a sign that a whole copy
-// is there puts it off: neither a new search, nor a new lead, nor a new fetch.
+// Each waiter has one deadline, which runs from the start of its call. Only a sign that a whole
+// copy is there puts it off: neither a new search, nor a new lead, nor a new fetch.
 //
 // Readers who still wait for room take no bytes, but hear of a failure as soon. A fetch that has
 // only those is a *scout*, and has no copy.
@@ -152,7 +152,7 @@ class Fetch final : public OwnerWatch,
   bool awaits_refusal_ = false;   // The missing piece that follows a referral.
   std::uint8_t setbacks_ = 0;     // Times left with no whole source since anything landed.
   std::uint8_t scouted_for_ = 0;  // Ticks. It may wrap.
-  Ticks hope_ = 0;  // When a whole copy was last known to be there.
+  Ticks hope_ = 0;                // When a whole copy was last known to be there.
   Failure loss_;                  // What to say if it comes to that.
   PeerId pusher_ = kSelf;
   PeerId referrer_ = kSelf;  // It stays a source, turned away, so that its silence is counted.

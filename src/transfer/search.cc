@@ -41,7 +41,8 @@ void Search::on_located(const wire::In<wire::Located>& located) {
 
 void Search::add_lead(PeerId peer) {
   if (peer == kSelf) return;
-  leads_.try_emplace(peer, peers_, peer, context_.ticks, listed_ ? listed_->asked_at : 0, partial_lists_);
+  leads_.try_emplace(peer, peers_, peer, context_.ticks, listed_ ? listed_->asked_at : 0,
+                     partial_lists_);
 }
 
 // The object may have been freed or moved, or found damaged, and the owner can say which.
@@ -92,14 +93,12 @@ bool Search::has_had_its_time(PeerId peer, const Lead& lead, Ticks hope) const {
   }
   const Ticks named_at = lead.unlisted_at > hope ? first_listed_at_ : lead.found_at;
   const Ticks grace = kTimeToAnswer - lead.partial_lists;
-  return context_.ticks >=
-         std::max({hope + kSilentAfter, named_at + grace, lead.found_at + 1});
+  return context_.ticks >= std::max({hope + kSilentAfter, named_at + grace, lead.found_at + 1});
 }
 
 bool Search::has_run_out_of_leads(Ticks hope) const {
-  return std::ranges::all_of(leads_, [&](const auto& entry) {
-    return has_had_its_time(entry.first, entry.second, hope);
-  });
+  return std::ranges::all_of(
+      leads_, [&](const auto& entry) { return has_had_its_time(entry.first, entry.second, hope); });
 }
 
 }  // namespace plasmid

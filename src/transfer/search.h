@@ -1,8 +1,9 @@
 // The hunt for a whole copy, for as long as a fetch knows of none that answers. It asks the owner
 // who might have one, and keeps count of which of those leads may still come good.
 //
-// It has no clock of its own. Each question about time is asked for one waiter, by the tick at which
-// that waiter last had `hope`: when its call began, or a whole copy was last known to be there.
+// It has no clock of its own. Each question about time is asked for one waiter, by the tick at
+// which that waiter last had `hope`: when its call began, or a whole copy was last known to be
+// there.
 #pragma once
 
 #include <cstdint>
@@ -52,7 +53,7 @@ class Search {
 
     Peers::Wait wait;
     Ticks found_at;
-    Ticks unlisted_at;  // The owner did not know of it then.
+    Ticks unlisted_at;    // The owner did not know of it then.
     Ticks partial_lists;  // Before it was named. Each took a tick.
     Answer answer = Answer::kNone;
   };

@@ -67,11 +67,20 @@ struct Allot {
   std::uint64_t bytes;
 };
 
+// Items: objects that a call will check, and get again if they are damaged. The Gets that name it
+// have one deadline. It is never answered, and lasts until Cancel.
+struct Verify {
+  static constexpr std::uint32_t kKind = 176;
+  using Item = Ref;
+  Tag tag;
+};
+
 // Answered by Got.
 struct Get {
   static constexpr std::uint32_t kKind = 67;
   using Item = Ref;
   Tag tag;
+  Tag verify = 0;
 };
 
 // Items: offsets.
@@ -227,7 +236,7 @@ struct Overview {
 // In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
 using RequestKinds =
     Kinds<Ping, Allot, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Contains, AskProgress,
-          Close, Audit, Locate, Free, Stream, Next, Adopt, Open, Throttle>;
+          Close, Audit, Locate, Free, Stream, Next, Adopt, Open, Throttle, Verify>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain, AskNumbers>;
 using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats, Overview>;
 

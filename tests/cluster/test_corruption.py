@@ -4,6 +4,7 @@ import contextlib
 import mmap
 import os
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -98,6 +99,22 @@ def test_verify_replaces_a_damaged_local_copy(cluster, here, there, size, offset
     assert (unverified == data) == (offset >= size)
     assert there.get_many([ref, ref], verify=True) == [data, data]
     assert there.get(ref) == data
+
+
+def test_verify_replaces_a_copy_that_is_damaged_twice(cluster, here, there):
+    data = [random_bytes(KIB), random_bytes(KIB)]
+    refs = [here.put(data[0]), cluster.connect(2).put(data[1])]
+    for ref, sound in zip(refs, data, strict=True):
+        cache_on(there, ref)
+        flip_bit(cluster.nodes[1], sound, 500)
+    received = there.stats()["received_bytes"]
+    with ThreadPoolExecutor() as pool:
+        with frozen(cluster.nodes[2]):
+            got = pool.submit(there.get_many, refs, verify=True)
+            wait_until(lambda: there.stats()["received_bytes"] > received, "one is replaced")
+            with memory_of(cluster.nodes[1]) as memory:
+                memory[memory.find(data[0]) + 500] ^= 4
+        assert got.result() == data
 
 
 def test_a_pushed_copy_that_goes_bad_before_its_turn_is_fetched_again(cluster, here, there):

@@ -188,7 +188,9 @@ class Scene {
 
   void get() {
     as_any_worker([&](FakeNode& /*node*/, FakeWorker& worker) {
-      worker.request(wire::Get{}, forge_.make_few<Ref>());
+      const auto refs = forge_.make_few<Ref>();
+      if (input_.one_in(4)) worker.request(wire::Verify{}, refs);
+      worker.request(wire::Get{.verify = input_.below(8)}, refs);
     });
   }
 

@@ -139,12 +139,24 @@ void Client::abandon(const std::vector<Object*>& objects) {
 }
 
 void Client::get(const std::vector<Object*>& objects, bool verify) {
-  const wire::Tag tag = expect({[=, this](Outcomes outcomes) {
+  const wire::Tag tag = verify ? next_tag_++ : 0;
+  if (verify) wire::append(outbox(), wire::Verify{tag}, refs_of(objects));
+  gather(objects, tag);
+}
+
+void Client::gather(const std::vector<Object*>& objects, wire::Tag verify) {
+  const auto end_verify = [=, this] {
+    if (verify != 0) wire::append(outbox(), wire::Cancel{verify});
+  };
+  const auto on_outcomes = [=, this](Outcomes outcomes) {
+    std::vector<Object*> damaged;
     for (std::size_t i = 0; i < objects.size(); ++i) {
-      if (!outcomes[i].failure) on_got(*objects[i], outcomes[i].value, verify);
+      if (outcomes[i].failure || on_got(*objects[i], outcomes[i].value, verify != 0)) continue;
+      damaged.push_back(objects[i]);
     }
-  }});
-  wire::append(outbox(), wire::Get{tag}, refs_of(objects));
+    damaged.empty() ? end_verify() : gather(damaged, verify);
+  };
+  wire::append(outbox(), wire::Get{expect({on_outcomes, end_verify}), verify}, refs_of(objects));
 }
 
 void Client::stream(const std::vector<Object*>& objects) {
@@ -178,7 +190,7 @@ void Client::adopt(const OnSaved& on_saved) {
   wire::append(outbox(), wire::Adopt{expect(expect_saved({&mine}, 1, on_saved)), offset, ref});
 }
 
-void Client::on_got(Object& object, std::uint64_t offset, bool verify) {
+bool Client::on_got(Object& object, std::uint64_t offset, bool verify) {
   check_bytes({&object, offset}, "1a right bytes");
   if (object.ref.is_file()) open(offset);
   const Layout layout(object.ref.size);
@@ -186,9 +198,10 @@ void Client::on_got(Object& object, std::uint64_t offset, bool verify) {
     if (layout.is_intact(memory_->subspan(offset), object.ref.checksum, block)) continue;
     wire::append(outbox(), wire::Audit{object.ref.id, block});
     wire::append(outbox(), wire::Release{}, std::span(&offset, 1));
-    return get({&object});
+    return false;
   }
   views_.push_back({&object, offset});
+  return true;
 }
 
 void Client::open(std::uint64_t offset) {

@@ -97,7 +97,9 @@ class Client final : public Process {
                        const OnSaved& on_saved);
   void abandon(const std::vector<Object*>& objects);
   void on_streamed(const wire::In<wire::Streamed>& streamed, Pending pending);
-  void on_got(Object& object, std::uint64_t offset, bool verify);
+  void gather(const std::vector<Object*>& objects, wire::Tag verify);
+  // False if it is found damaged.
+  bool on_got(Object& object, std::uint64_t offset, bool verify);
   void open(std::uint64_t offset);
   void check_bytes(const View& view, std::string_view rule);
 

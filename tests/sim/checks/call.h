@@ -30,6 +30,7 @@ struct Call {
   bool is_stream = false;  // A get whose objects are admitted and answered a few at a time.
   std::vector<NodeId> destinations{};  // Of the scatter that an allocation is for.
   Time scatter_start = start;          // For a seal, which is the last step of one.
+  Time verify_start = start;           // For a get that repeats another.
   Time last_asked = start;             // For more of a stream.
 };
 

@@ -39,8 +39,12 @@ void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message
       call.scatter_start = allocated.mapped();
     for (const Ref& ref : seal->items) add_item(call, ref.id, node_at(ref.home));
     push_order_.on_asked(call);
+  } else if (const auto verify = message.as<wire::Verify>()) {
+    verified_[{worker, verify->tag}] = run_.now();
   } else if (const auto get = message.as<wire::Get>()) {
-    on_get(begin(Kind::kGet, node, {worker, get->tag}), get->items);
+    Call& call = begin(Kind::kGet, node, {worker, get->tag});
+    if (get->verify != 0) call.verify_start = verified_.at({worker, get->verify});
+    on_get(call, get->items);
   } else if (const auto stream = message.as<wire::Stream>()) {
     Call& call = begin(Kind::kGet, node, {worker, stream->tag});
     call.is_stream = true;

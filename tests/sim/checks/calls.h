@@ -51,6 +51,7 @@ class Calls {
   std::map<Key, Call> streams_;       // Between an answer and the next question.
   std::vector<NodeId> destinations_;  // Of the scatter whose allocation comes next.
   std::map<Key, Time> allocated_;     // When each scatter that is not yet sealed began.
+  std::map<Key, Time> verified_;
   std::uint64_t begun_ = 0;
   bool is_watching_ = false;
   std::uint64_t answers_ = 0;

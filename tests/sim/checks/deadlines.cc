@@ -20,14 +20,18 @@ bool may_have_other_holders(const Call::Item& item) {
 
 void Deadlines::check(Call& call) {
   const Time long_ago = run_.now() - run_.scenario.timeout;
-  if (call.start >= long_ago || call.kind == Call::Kind::kReplicate) return;
+  if (call.verify_start >= long_ago || call.kind == Call::Kind::kReplicate) return;
+  // Damage is found only when it is read, but the owner has had its time since the first get.
+  const bool is_repeat = call.start >= long_ago;
   // A stream learns of its failures a window at a time.
-  if (call.is_stream && run_.now() - call.last_asked < 2 * run_.scenario.tick()) return;
+  const bool is_asked_anew = run_.now() - call.last_asked < 2 * run_.scenario.tick();
+  if ((call.is_stream || is_repeat) && is_asked_anew) return;
   // Time runs only while the node does, and while its messages are not stuck behind payload.
   if (outages_.last_backlog(call.node) >= long_ago) return;
   if (outages_.longest_break({call.node, call.node}, long_ago) > Duration{}) return;
   for (Call::Item& item : call.items) {
-    item.is_due = item.is_due || decided_since(call, item) < long_ago;
+    item.is_due =
+        item.is_due || (is_repeat ? owner_lost_since(item) : decided_since(call, item)) < long_ago;
   }
   const auto is_long_lost = [&](NodeId node) {
     return outages_.broken_since({call.node, node}) < long_ago;
@@ -44,7 +48,7 @@ Time Deadlines::decided_since(const Call& call, const Call::Item& item) const {
   if (call.is_sending()) return outages_.broken_since({call.node, item.reader});
   const Object& object = item.object;
   const Path to_owner = object.path_to_owner(item.reader);
-  const Time owner_lost = std::min(object.owner.ended, outages_.broken_since(to_owner));
+  const Time owner_lost = owner_lost_since(item);
   const Duration timeout = run_.scenario.timeout;
   const Time owner_back = outages_.last_broken(to_owner, run_.now());
   if (call.kind != Call::Kind::kGet) return std::min(owner_lost, owner_back);  // It needs no more.
@@ -61,6 +65,11 @@ Time Deadlines::decided_since(const Call& call, const Call::Item& item) const {
   const bool was_away =
       outages_.last_broken(to_owner, until) > lost - timeout / 10 && may_have_other_holders(item);
   return std::min(owner_lost, was_away ? std::max(lost, owner_back) : lost);
+}
+
+Time Deadlines::owner_lost_since(const Call::Item& item) const {
+  const Object& object = item.object;
+  return std::min(object.owner.ended, outages_.broken_since(object.path_to_owner(item.reader)));
 }
 
 // Since when every copy has been gone or silent, and no block has landed.

@@ -16,6 +16,7 @@ class Deadlines {
 
  private:
   Time decided_since(const Call& call, const Call::Item& item) const;
+  Time owner_lost_since(const Call::Item& item) const;
   Time lost_since(const Call::Item& item) const;
 
   Run& run_;

@@ -60,6 +60,13 @@ class Verdicts : public CoreFixture {
     hear(1, encoded(wire::Located{{kOwner}, 0, 1, wire::Fate::kLive}, holders));
   }
 
+  void pass_with_owner(Ticks ticks, const Items<wire::Located>& holders) {
+    for (; ticks > 0; --ticks) {
+      answer_as_owner(holders);
+      pass(1);
+    }
+  }
+
   // The owner answers for so many ticks. Gives the tick of the error.
   Ticks wait_for_error(Ticks owner_answers_for, const Items<wire::Located>& holders) {
     Ticks waited = 0;
@@ -76,20 +83,73 @@ class Verdicts : public CoreFixture {
 };
 
 TEST_F(Verdicts, AHolderThatDeniesItLateLeavesTheOwnerTimeToSayWhy) {
-  for (Ticks tick = 0; tick < kSuspectAfter + kBriefly; ++tick) {
-    answer_as_owner({node(2)});
-    pass(1);
-  }
+  pass_with_owner(kSuspectAfter + kBriefly, {node(2)});
+  answer_as_owner({node(2)});
   hear(2, encoded(wire::Holding{ref_.id, wire::Holds::kNothing, 0}, {}));
-  for (Ticks tick = 0; tick < kReportWithin; ++tick) {
-    answer_as_owner({node(2)});
-    hear(2, encoded(wire::Holding{ref_.id, wire::Holds::kNothing, 0}, {}));
-    pass(1);
-  }
+  pass(kReportWithin);
   ASSERT_THAT(replies(), IsEmpty());
   hear(1, encoded(wire::Located{{kOwner}, 0, 1, wire::Fate::kDamaged}, {}));
   wait_for_error(kTicksPerTimeout, {});
   EXPECT_EQ(error_, ErrorCode::kObjectCorrupt);
+}
+
+TEST_F(Verdicts, AHolderSaysThatItsCopyWasDamagedUntilTheOwnerKnows) {
+  const Ref held = ref_of(2, kKiB);
+  transfer_.leases.condemn(*add_copy(held, true));
+  const auto answer = [&] {
+    hear(3, encoded(wire::Watch{held.id}));
+    return take<wire::Holding>(sent_to(3)).at(0).holds;
+  };
+  EXPECT_EQ(answer(), wire::Holds::kDamaged);
+  pass_with_owner(kBriefly, {});
+  EXPECT_EQ(answer(), wire::Holds::kNothing);
+}
+
+TEST_F(Verdicts, AHoldersWordOfDamageIsTheReasonThoughTheOwnerHasNotHeard) {
+  pass_with_owner(kSuspectAfter + kBriefly, {node(2)});
+  hear(2, encoded(wire::Holding{ref_.id, wire::Holds::kDamaged, 0}, {}));
+  wait_for_error(kTicksPerTimeout, {});
+  EXPECT_EQ(error_, ErrorCode::kObjectCorrupt);
+}
+
+TEST_F(Verdicts, HoldersThatARepairAddsMeanwhileDelayNoVerdict) {
+  constexpr Ticks kRepairAt = 14;
+  pass_with_owner(kRepairAt, {node(2)});
+  EXPECT_LT(kRepairAt + wait_for_error(kTicksPerTimeout, {node(2), node(3)}), kTicksPerTimeout);
+  EXPECT_EQ(error_, ErrorCode::kObjectLost);
+}
+
+TEST_F(Verdicts, AHolderThatTheOwnerIsSlowToNameStillHasHalfATimeout) {
+  pass(kSuspectAfter + kBriefly);
+  EXPECT_GT(wait_for_error(kTicksPerTimeout, {node(2), node(3)}), kTicksPerTimeout / 2);
+}
+
+TEST_F(Verdicts, AStreamThatNamesALostObjectOftenWaitsForItOnce) {
+  hear_worker(encoded(wire::Cancel{1}));
+  ref_.size = kLarge;
+  const std::vector refs(10, ref_);
+  hear_worker(encoded(wire::Stream{2}, refs));
+  std::size_t failed = 0;
+  for (Ticks tick = 0; tick < kTicksPerTimeout / 2; ++tick) {
+    pass(1);
+    hear(2, encoded(wire::Holding{ref_.id, wire::Holds::kNothing, 0}, {}));
+    answer_as_owner({});
+    for (const auto& streamed : take<wire::Streamed>(replies())) {
+      failed += streamed.items.size();
+      if (failed < refs.size()) hear_worker(encoded(wire::Next{2}));
+    }
+  }
+  EXPECT_EQ(failed, refs.size());
+}
+
+TEST_F(Verdicts, AGetThatIsRepeatedForDamageHasTheDeadlineOfTheFirst) {
+  constexpr Ticks kDamageFoundAt = 12;
+  hear_worker(encoded(wire::Cancel{1}));
+  hear_worker(encoded(wire::Verify{2}, {ref_}));
+  pass(kDamageFoundAt);
+  hear_worker(encoded(wire::Get{3, 2}, {ref_}));
+  pass(kTicksPerTimeout - kDamageFoundAt - 1);
+  EXPECT_EQ(take<wire::Got>(replies()).at(0).items.at(0).failure.code, ErrorCode::kOwnerDied);
 }
 
 TEST_F(Verdicts, ASecondHolderIsAskedInTimeToHaveHalfATimeoutToo) {

@@ -75,7 +75,7 @@ const Table kOfWorkers{
     {64, {88, 1}},   // Welcome
     {65, {32, 8}},   // Allocate
     {66, {8, 72}},   // Seal
-    {67, {8, 72}},   // Get
+    {67, {16, 72}},  // Get
     {68, {0, 8}},    // Release
     {69, {32, 72}},  // Push
     {70, {8, 0}},    // Cancel
@@ -94,6 +94,7 @@ const Table kOfWorkers{
     {160, {24, 0}},  // Open
     {103, {88, 0}},  // Adopt
     {170, {16, 0}},  // Allot
+    {176, {8, 72}},  // Verify
     {180, {8, 1}},   // AskOverview
     {181, {8, 1}},   // Overview
 };
