@@ -356,15 +356,17 @@ void Fetch::judge_search() {
 }
 
 // Silence takes a timeout to judge, and denials do not. An owner that fails during the search gets
-// no timeout of its own, only what a holder gets.
+// no timeout of its own: its last list has to do, or it gets what a holder gets.
 Failure Fetch::verdict_of_search(Ticks since) const {
   const Ticks hope = std::max(hope_, since);
   const bool is_refuted = sources_.empty() && search_->is_denied_by_all();
   const bool has_waited = tools_.context.has_waited_out(since);
   if (!(has_waited || is_refuted) || !search_->has_run_out_of_leads(hope)) return {};
   if (search_->knows_every_holder(hope)) return loss_;
+  if (!has_waited || search_->unanswered_for() < kBriefly) return {};
+  if (search_->has_list_since(since)) return loss_;
   const Ticks silence = std::min(search_->unanswered_for(), tools_.leases.silence_of(id().owner));
-  return has_waited && silence >= kTimeToAnswer ? tools_.leases.blame(id().owner) : Failure{};
+  return silence >= kTimeToAnswer ? tools_.leases.blame(id().owner) : Failure{};
 }
 
 // A search may have asked a thousand holders, and each source has to be pinged.

@@ -50,7 +50,6 @@ void Search::on_denied(PeerId peer) {
   const auto lead = leads_.find(peer);
   if (lead == leads_.end() || is_denied(peer)) return;
   lead->second.answer = Answer::kDenied;
-  denied_at_ = context_.ticks;
   if (listed_) listed_->follows_denials = false;
   if (question_) {
     question_->follows_denials = false;
@@ -75,13 +74,10 @@ bool Search::is_denied_by_all() const {
   return std::ranges::all_of(leads_, [this](const auto& entry) { return is_denied(entry.first); });
 }
 
-// A copy that was made at the last moment may have been reported only later. The deadline does not
-// wait for the owner to explain a denial.
+// A copy that was made at the last moment may have been reported only later.
 bool Search::knows_every_holder(Ticks hope) const {
-  if (!listed_ || listed_->asked_at < hope + kReportWithin) return false;
-  return context_.ticks >= (listed_->follows_denials
-                                ? hope + kReportWithin + kAskAfter
-                                : std::max(hope + kSilentAfter, denied_at_ + kBriefly));
+  return has_list_since(hope + kReportWithin) && listed_->follows_denials &&
+         context_.ticks >= hope + kReportWithin + kAskAfter;
 }
 
 // Only the holders that there were when hope was lost can put off the deadline, and only by the

@@ -35,6 +35,7 @@ class Search {
   bool is_denied(PeerId peer) const { return leads_.at(peer).answer == Answer::kDenied; }
   bool is_denied_by_all() const;
 
+  bool has_list_since(Ticks then) const { return listed_ && listed_->asked_at >= then; }
   // Then the leads are all that there is to hope for.
   bool knows_every_holder(Ticks hope) const;
   // Each lead has denied it, or has had its time to answer.
@@ -73,7 +74,6 @@ class Search {
   std::optional<Question> question_;  // While it is open.
   std::optional<Question> listed_;    // The last that was answered with the whole list.
   Ticks first_listed_at_ = 0;         // When the first such answer came.
-  Ticks denied_at_ = 0;               // When a lead last turned out to have none.
   std::uint64_t limit_ = kFirstLimit;
   Ticks partial_lists_ = 0;
   std::map<PeerId, Lead> leads_;

@@ -61,7 +61,13 @@ void Silence::on_proof(Time asked) {
 
 void Silence::on_heard() {
   if (open_.empty()) return;
-  queued_since_ = std::min(queued_since_, context_.now);
+  const Time before = std::exchange(heard_at_, context_.now);
+  if (queued_since_ == kNever) {
+    queued_since_ = context_.now;
+  } else if (context_.now - before > context_.length_of(kBriefly)) {
+    length_ = std::min(length_, context_.ticks_since(before + context_.length_of(kBriefly)));
+    queued_since_ = context_.now;
+  }
   if (context_.now - queued_since_ > context_.length_of(3) / 2) length_ = 0;
 }
 

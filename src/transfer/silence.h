@@ -6,7 +6,9 @@
 // prove nothing: they go on arriving when nothing reaches it.
 //
 // But slow is not dead. Old answers come in one burst, so if they keep coming for over a tick while
-// a later question is open, that question is queued behind them, and the wait is no silence.
+// a later question is open, that question is queued behind them, and the wait is no silence. A
+// burst after a gap may have been held up by a cut, so it counts only from about the end of the
+// last.
 #pragma once
 
 #include <cstdint>
@@ -60,7 +62,9 @@ class Silence {
   Time connected_at_ = kNever;  // Until that connection has brought an answer.
   Ticks grace_ = 0;             // What is left of the time for its first answers.
   std::vector<Question> open_;
-  Time queued_since_ = kNever;  // When an answer first came that left a question open.
+  // The first and the latest of a run of answers that left a question open.
+  Time queued_since_ = kNever;
+  Time heard_at_;
 };
 
 }  // namespace plasmid

@@ -35,7 +35,16 @@ TEST_F(Silences, AnswersThatKeepComingAreNoSilenceHoweverLate) {
     silence_.on_heard();
     EXPECT_LT(silence_.length(), kDoubtAfter);
   }
-  EXPECT_EQ(silence_.lag(), 20 * kAskAfter);
+  EXPECT_EQ(silence_.lag(), 20 * kAskAfter - (kAskAfter - kBriefly));
+}
+
+TEST_F(Silences, ASecondBurstOfOldAnswersGivesNoNewTimeout) {
+  pass(kAskAfter);
+  silence_.on_heard();
+  pass(10);
+  silence_.on_heard();
+  silence_.on_heard();
+  EXPECT_EQ(silence_.length(), 10 - kBriefly);
 }
 
 TEST_F(Silences, ANodeThatIsStarvedCountsOnlyTheTicksThatItLivedThrough) {
@@ -168,6 +177,14 @@ TEST_F(Verdicts, TwoSilentHoldersCostOneTimeout) {
 TEST_F(Verdicts, AnOwnerThatFailsAfterItHasNamedTheHoldersDelaysNoVerdict) {
   EXPECT_LT(wait_for_error(kSuspectAfter, {node(2)}), kTicksPerTimeout);
   EXPECT_EQ(error_, ErrorCode::kObjectLost);
+}
+
+TEST_F(Verdicts, AnOwnerThatFailsJustAfterAHolderHasDeniedItDelaysNoVerdict) {
+  constexpr Ticks kDeniedAt = 10;
+  pass_with_owner(kDeniedAt, {node(2)});
+  hear(2, encoded(wire::Holding{ref_.id, wire::Holds::kNothing, 0}, {}));
+  pass(kTicksPerTimeout - kDeniedAt - 1);
+  EXPECT_EQ(take<wire::Got>(replies()).at(0).items.at(0).failure.code, ErrorCode::kObjectLost);
 }
 
 TEST_F(Verdicts, AnOwnerThatFailsJustAfterTheHolderGetsNoTimeoutOfItsOwn) {
