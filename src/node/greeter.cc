@@ -74,6 +74,7 @@ void Greeter::accept(os::Fd socket) {
   Greeting& greeting = strangers_.emplace_back(
       *this, std::move(socket), wire::Handshake::accept(key_, settings_.self, new_nonce()));
   greeting.place = std::prev(strangers_.end());
+  advance(greeting, true);  // On a busy node the Hello is here already.
 }
 
 void Greeter::advance(Greeting& greeting, bool readable) {

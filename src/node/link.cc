@@ -29,6 +29,7 @@ void Link::attach(os::PolledFd socket, Buffer proof) {
   socket_.fd.hand_to(*this);
   proof_ = std::move(proof);
   unanswered_dial_ = !proof_.empty();
+  if (!unanswered_dial_) read();  // The dialer's first frame came with its Proof.
 }
 
 void Link::on_ready(bool readable, bool writable) {

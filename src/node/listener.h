@@ -30,7 +30,8 @@ class Listener final : private os::Poller::Handler {
 
  private:
   static constexpr Duration kRest = std::chrono::milliseconds(10);
-  static constexpr int kMostAtOnce = 64;  // So that a flood cannot starve the rest.
+  // A whole cluster may call at once, but a flood must not starve the rest.
+  static constexpr int kMostAtOnce = 1024;
 
   void on_ready(bool /*readable*/, bool /*writable*/) override {
     for (int i = 0; i < kMostAtOnce; ++i) {

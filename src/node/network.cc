@@ -4,6 +4,13 @@
 #include "os/tcp.h"
 
 namespace plasmid {
+namespace {
+
+// Before the node looks at its sockets again. When all call all, most of the rest will have called
+// by then; and a node that is short of processor time would seem dead while it dialed them.
+constexpr std::size_t kMostDialsAtOnce = 32;
+
+}  // namespace
 
 Network::Network(const Settings& settings, const wire::Key& key, os::Poller& poller,
                  os::Fd listening, const os::StoreFile& store, IoThreads& threads, Core& core,
@@ -49,14 +56,18 @@ void Network::reset(PeerId peer, Cause cause) {
 
 // A node dials only when it has no connection, so a second one means that the first is dead at the
 // far end. The exception is two nodes that dialed each other at once: the lower address's wins.
-// It wins only once, since a peer that dials yet again has lost that one too.
+// It wins only once, since a peer that dials yet again has lost that one too. And by
+// the time that the loser gets here, its dialer may have left it and answered on the winner.
 void Network::on_greeted(Greeter::Greeted greeted) {
   if (greeted.peer == wire::kVisitor) return on_visitor_(greeted.socket.get());
   const PeerId peer = peers().id_of(greeted.peer);
   if (warned_.erase(peer) > 0)
     log::info("peer_back", "connected again", {{"peer", greeted.peer.to_string()}});
   if (Link* old = find_stable(links_, peer); old != nullptr && old->is_attached()) {
-    if (old->take_unanswered_dial() && settings_.self < greeted.peer) return;
+    const bool has_lost = old->take_unanswered_dial() && settings_.self < greeted.peer;
+    if (has_lost || os::has_hung_up(greeted.socket.get())) {
+      return peers().on_connected(peer, greeted.age);
+    }
     reset(peer, Cause::kReset);
   }
   greeter_.hang_up(greeted.peer);
@@ -73,9 +84,12 @@ void Network::on_dial_failed(const Address& peer, Cause cause) {
   reset(id, cause);
 }
 
+bool Network::needs_dial(PeerId peer) {
+  return !resting_.contains(peer) && !greeter_.is_dialing(peers().address(peer));
+}
+
 void Network::dial(PeerId peer) {
   const Address& address = peers().address(peer);
-  if (resting_.contains(peer) || greeter_.is_dialing(address)) return;
   const auto open = [&] { return os::dial_tcp(address, unacknowledged_limit(settings_.timeout)); };
   os::Fd socket = open();
   Cause failure = !socket && os::is_out_of_descriptors() ? Cause::kNoDescriptors : Cause::kRefused;
@@ -105,13 +119,23 @@ void Network::tick() {
   greeter_.tick();
 }
 
+Time Network::deadline() const {
+  return to_flush_.empty() ? std::min(metronome_.deadline(), listener_.deadline()) : Time();
+}
+
 bool Network::flush(Time now) {
   listener_.on_time(now);
   if (metronome_.take_tick(now)) tick();
-  while (!to_flush_.empty()) {
+  List<Link> put_off;
+  for (std::size_t dials = 0; !to_flush_.empty();) {
     Link& link = take_front(to_flush_);
-    link.is_attached() ? link.write() : dial(link.peer());
+    if (link.is_attached()) {
+      link.write();
+    } else if (needs_dial(link.peer())) {
+      ++dials > kMostDialsAtOnce ? put_off.push_back(link) : dial(link.peer());
+    }
   }
+  to_flush_.swap(put_off);
   metronome_.run_if(!greeter_.idle() || !resting_.empty(), now);
   return std::exchange(any_reset_, false);
 }

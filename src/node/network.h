@@ -22,7 +22,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
 
   // Dials and writes. True if a link failed, which gives the Core more to do.
   bool flush(Time now);
-  Time deadline() const { return std::min(metronome_.deadline(), listener_.deadline()); }
+  Time deadline() const;
 
   // Closes a connection that is not in use, to get its descriptor. False if there is none.
   bool make_room();
@@ -35,6 +35,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
 
   Peers& peers() { return core_.transfer().peers; }
   Link& link_to_flush(PeerId peer);
+  bool needs_dial(PeerId peer);
   void dial(PeerId peer);
   void reset(PeerId peer, Cause cause);
   void tick();

@@ -6,6 +6,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 
@@ -157,6 +158,11 @@ std::uint16_t bound_port(int socket) {
   socklen_t length = sizeof local;
   getsockname(socket, &local.any, &length);
   return ntohs(local.any.sa_family == AF_INET ? local.v4.sin_port : local.v6.sin6_port);
+}
+
+bool has_hung_up(int socket) {
+  pollfd asked{.fd = socket, .events = POLLRDHUP};
+  return poll(&asked, 1, 0) > 0;
 }
 
 // SO_RCVBUF is capped at 208 KB on most machines, and stops the kernel's own tuning. A low-water

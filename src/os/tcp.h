@@ -42,6 +42,8 @@ std::uint16_t bound_port(int socket);
 // Where a connection comes from, with no port.
 Address remote_host(int socket);
 
+// The other end has closed it, though there may be more to read.
+bool has_hung_up(int socket);
 // Only a limit: it takes no memory.
 void widen_receive_buffer(int socket, int bytes);
 

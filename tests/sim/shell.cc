@@ -106,7 +106,9 @@ void Shell::on_greeted(std::unique_ptr<Line> line) {
   dials_.erase(peer);
   if (const Link* old = find_stable(links_, peer); old != nullptr && old->line) {
     const bool may_have_crossed = std::exchange(old->line->is_unanswered_dial, false);
-    if (may_have_crossed && self_ < line->socket->far_host()) return;
+    if ((may_have_crossed && self_ < line->socket->far_host()) || line->socket->has_hung_up()) {
+      return core_.transfer().peers.on_connected(peer, line->age);
+    }
     reset(peer, Cause::kReset);
   }
   core_.transfer().peers.on_connected(peer, line->age);

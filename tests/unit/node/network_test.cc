@@ -1,0 +1,157 @@
+#include "node/network.h"
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include "os/process.h"
+#include "os/tcp.h"
+#include "unit/support.h"
+
+namespace plasmid {
+namespace {
+
+constexpr wire::Key kKey{1};
+
+void await_readable(const os::Fd& socket) {
+  pollfd asked{.fd = socket.get(), .events = POLLIN};
+  ASSERT_EQ(poll(&asked, 1, 10'000), 1);
+}
+
+struct Listening {
+  explicit Listening(std::uint32_t ip) : address(Address::from_ipv4(ip, 0)) {
+    socket = os::bind_tcp(address, kTimeout);
+    listen(socket.get(), SOMAXCONN);
+    address.port = os::bound_port(socket.get());
+  }
+
+  os::Fd take_call() const { return os::Fd(accept(socket.get(), nullptr, nullptr)); }
+
+  Address address;
+  os::Fd socket;
+};
+
+// The far end of a connection.
+struct FarEnd {
+  void say(const Buffer& bytes) const {
+    ASSERT_EQ(send(socket.get(), bytes.data(), bytes.size(), 0), std::ssize(bytes));
+  }
+
+  // Reads the next step of the handshake, and gives the one after.
+  void shake() {
+    const MutableBytes room = handshake.room();
+    await_readable(socket);
+    ASSERT_EQ(recv(socket.get(), room.data(), room.size(), 0), std::ssize(room));
+    handshake.mark_filled(room.size());
+    say(std::exchange(handshake.outbox(), {}));
+  }
+
+  void ping() const {
+    wire::FrameWriter writer;
+    wire::append(writer.messages(), wire::Ping{});
+    const Bytes frame = writer.unsent().head;
+    say({frame.begin(), frame.end()});
+  }
+
+  bool gets_an_answer() const {
+    Buffer heard(kKiB);
+    await_readable(socket);
+    return recv(socket.get(), heard.data(), heard.size(), 0) > 0;
+  }
+
+  os::Fd socket;
+  wire::Handshake handshake;
+};
+
+// A node on loopback that goes round only when it is told to, as if short of processor time.
+class StarvedNode : public testing::Test, private IoThreads::Host, private WorkerLinks {
+ protected:
+  StarvedNode() { threads_.core_lock().lock(); }
+  ~StarvedNode() override { threads_.core_lock().unlock(); }
+
+  FarEnd call_as(const Address& from) const {
+    FarEnd end{os::dial_tcp(own_.address, kTimeout),
+               wire::Handshake::dial(kKey, from, own_.address, {})};
+    end.say(std::exchange(end.handshake.outbox(), {}));
+    return end;
+  }
+
+  void ping(const Address& peer) { peers().ping(peers().id_of(peer)); }
+  void flush() { network_.flush({}); }
+  void go_round() {
+    poller_.wait(os::now() + kTimeout);
+    poller_.dispatch();
+    flush();
+  }
+
+  Time network_deadline() const { return network_.deadline(); }
+
+ private:
+  Peers& peers() { return core_.transfer().peers; }
+
+  bool linger() override { return false; }
+  Duration time_to_spare() override { return {}; }
+  Time deadline() override { return kNever; }
+  void serve(os::Poller& /*poller*/) override {}
+  Buffer& outbox(OwnerId /*worker*/) override { return to_workers_; }
+  bool send_file(OwnerId /*worker*/, std::uint64_t /*offset*/, bool /*writable*/) override {
+    return false;
+  }
+
+  Listening own_{0x7f000001};
+  Settings settings_{.self = own_.address, .inflight_bytes = kMiB, .timeout = kTimeout};
+  Buffer to_workers_;
+  os::StoreFile store_ = os::StoreFile::create(kMiB).value();
+  os::Poller poller_;
+  IoThreads threads_{*this, poller_, 1};
+  Network network_{settings_, kKey, poller_, std::move(own_.socket), store_, threads_, core_, {}};
+  Core core_{settings_, store_.bytes(), network_, *this};
+};
+
+TEST_F(StarvedNode, AnswersACrowdThatCallsAtOnceInTwoRounds) {
+  std::vector<FarEnd> crowd;
+  for (int from = 1; from <= 400; ++from) crowd.push_back(call_as(node(from)));
+  go_round();
+  for (FarEnd& end : crowd) {
+    ASSERT_NO_FATAL_FAILURE(end.shake());
+    end.ping();
+  }
+  go_round();
+  for (const FarEnd& end : crowd) ASSERT_TRUE(end.gets_an_answer());
+}
+
+TEST_F(StarvedNode, DialsACrowdAPartAtATimeButWithoutAPause) {
+  std::vector<Listening> crowd;
+  for (int i = 0; i < 50; ++i) ping(crowd.emplace_back(0x7f000002).address);
+  flush();
+  EXPECT_FALSE(crowd.back().take_call());
+  EXPECT_EQ(network_deadline(), Time());
+  flush();
+  await_readable(crowd.back().socket);
+  EXPECT_GT(network_deadline(), Time());
+}
+
+TEST_F(StarvedNode, KeepsItsLinkWhenACrossedDialArrivesAfterTheFirstAnswer) {
+  const Listening other(0x7f000002);
+  ping(other.address);
+  flush();
+  await_readable(other.socket);
+  FarEnd winner{other.take_call(), wire::Handshake::accept(kKey, other.address, {})};
+  FarEnd loser = call_as(other.address);
+  winner.shake();
+  go_round();
+  winner.shake();
+  ASSERT_TRUE(winner.gets_an_answer());
+  winner.ping();
+  go_round();
+  ASSERT_TRUE(winner.gets_an_answer());
+
+  loser.shake();
+  loser.socket = {};
+  go_round();
+  winner.ping();
+  go_round();
+  EXPECT_TRUE(winner.gets_an_answer());
+}
+
+}  // namespace
+}  // namespace plasmid
