@@ -37,7 +37,7 @@ std::uint64_t Window::size() const {
 // small objects could not grant enough to keep up its share.
 bool Window::has_room() const {
   if (bytes_ < size()) return true;
-  if (direction_ == Direction::kSending && bytes_ >= size() * 3 / 2) return false;
+  if (direction_ == Direction::kSending && bytes_ >= size() * 5 / 4) return false;
   return count_ < kFewestPieces && bytes_ < largest_window(budget_);
 }
 
@@ -56,8 +56,15 @@ Window::Pace Window::pace() const {
   return {context_.now - charges_.front().since_, bytes_per_second_};
 }
 
+// The usual latency is that of the smallest pieces. A sender's large ones may fill its whole window
+// and have only a share of the link, and their peer must not lose its turns for that.
 Duration Window::patience() const {
-  return std::min(std::max(4 * usual_latency_, kLeastPatience), context_.length_of(kBriefly));
+  Duration patience = std::max(4 * usual_latency_, kLeastPatience);
+  if (direction_ == Direction::kSending && bytes_per_second_ >= 1) {
+    const std::chrono::duration<double> to_drain(static_cast<double>(size()) / bytes_per_second_);
+    patience = std::max(patience, std::chrono::duration_cast<Duration>(6 * to_drain));
+  }
+  return std::min(patience, context_.length_of(kBriefly));
 }
 
 Time Window::deadline() const {

@@ -3,6 +3,8 @@
 namespace plasmid {
 namespace {
 
+// To a peer that began a moment after another, or stalled: about what a window holds.
+constexpr std::int64_t kMostOwed = 2 * kMiB;
 constexpr double kFastLink = 250e6;  // Bytes a second.
 
 bool can_serve(const Copy* copy, const wire::Grant& grant) {
@@ -82,7 +84,7 @@ bool Sender::is_serving(PeerId peer, const ObjectId& id) const {
 void Sender::flush() {
   window_.expire();
   express_.expire();
-  turns_.run(window_, [this](Outlet& outlet) { return send_next(outlet); });
+  turns_.run(window_, [this](Outlet& outlet) { return send_next(outlet); }, kMostOwed);
 }
 
 // Where the bytes for the first grant are. Nothing while they are being read from disk.

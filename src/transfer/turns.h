@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <utility>
 
 #include "base/list.h"
 #include "transfer/budget.h"
@@ -24,6 +25,7 @@ struct Step {
 
 struct Turn : ListHook<Turn> {
   std::int64_t credit = 0;  // A piece may overdraw it. The debt is paid in missed turns.
+  std::int64_t dealt = 0;   // All its credit so far, to tell how far it is behind the others.
 };
 
 // A peer with an overdue piece gets no more, unless it is still delivering and about to run dry. On
@@ -39,28 +41,36 @@ class Turns {
   void join(Member& member) { enlist(ring_, member); }
 
   // Calls `step(member)` until the window is full or nobody can move. False if it stopped at the
-  // ceiling.
+  // ceiling. One that has missed turns gets longer ones, to make up for at most `most_owed` bytes.
   template <class TakeStep>
-  bool run(const Window& window, TakeStep step) {
+  bool run(const Window& window, TakeStep step, std::int64_t most_owed = 0) {
     if (ring_.empty()) return true;
     // A turn is worth a packet and a system call.
     const auto quantum = static_cast<std::int64_t>(std::max(60 * kKiB, window.size() / 8));
     while (!ring_.empty() && window.has_room()) {
       Member& member = ring_.front();
-      if (member.credit <= 0) member.credit += quantum;
+      if (member.credit <= 0) deal(member, quantum, most_owed);
       const Step::Kind last = spend(member, step);
       if (last == Step::Kind::kAtCeiling) return false;
       ring_.pop_front();
       if (last == Step::Kind::kMoved) {
         ring_.push_back(member);
       } else {
-        member.credit = 0;
+        member.dealt -= std::exchange(member.credit, 0);
       }
     }
     return true;
   }
 
  private:
+  void deal(Member& member, std::int64_t quantum, std::int64_t most_owed) {
+    member.dealt = std::max(member.dealt, most_dealt_ - most_owed);
+    const std::int64_t turn = std::clamp(most_dealt_ - member.dealt, quantum, 2 * quantum);
+    member.credit += turn;
+    member.dealt += turn;
+    most_dealt_ = std::max(most_dealt_, member.dealt);
+  }
+
   template <class TakeStep>
   static Step::Kind spend(Member& member, TakeStep& step) {
     while (member.credit > 0) {
@@ -72,6 +82,7 @@ class Turns {
   }
 
   List<Member, Turn> ring_;
+  std::int64_t most_dealt_ = 0;
 };
 
 }  // namespace plasmid

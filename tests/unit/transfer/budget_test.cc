@@ -24,15 +24,16 @@ class Windows : public testing::Test {
     window_.expire();
   }
 
-  bool take_turns() {
-    return turns_.run(window_, [&](Peer& peer) -> Step {
+  bool take_turns(std::int64_t most_owed = 0) {
+    const auto step = [&](Peer& peer) -> Step {
       ++peer.asked;
       if (peer.piece == 0) return {Step::Kind::kIdle};
       if (!window_.is_under_ceiling(peer.piece)) return {Step::Kind::kAtCeiling};
       charges_.emplace_back(window_, peer.piece);
       peer.moved += peer.piece;
       return {Step::Kind::kMoved, peer.piece};
-    });
+    };
+    return turns_.run(window_, step, most_owed);
   }
 
   Peer& join(std::uint64_t piece) {
@@ -117,6 +118,30 @@ TEST_F(Windows, PeersGetEqualBytesWhateverTheSizeOfTheirPieces) {
   for (const Peer& peer : peers_) {
     EXPECT_NEAR(static_cast<double>(peer.moved) / static_cast<double>(peers_[0].moved), 1, 0.02);
   }
+}
+
+TEST_F(Windows, APeerThatMissedTurnsMakesUpForThemButOnlySoFar) {
+  constexpr std::int64_t kMostOwed = 2 * kMiB;
+  const Peer& early = join(4 * kKiB);
+  for (; early.moved < 10 * kMiB; charges_.clear()) take_turns(kMostOwed);
+  const std::uint64_t lead = early.moved;
+  const Peer& late = join(4 * kKiB);
+  for (; early.moved < 50 * kMiB; charges_.clear()) take_turns(kMostOwed);
+  EXPECT_NEAR(static_cast<double>(late.moved + lead - early.moved), kMostOwed, 256 * kKiB);
+}
+
+TEST_F(Windows, LargePiecesThatShareALinkWithSmallOnesAreNotOverdue) {
+  constexpr auto kEach = std::chrono::microseconds(640);  // At 100 MB/s.
+  Distance distance;
+  for (int i = 0; i < 1000; ++i, charges_.clear()) {
+    Charge& small = charges_.emplace_back(window_, kBlock);
+    context_.now += kEach;
+    small.note_delivery(distance);
+  }
+  const Charge& large = charges_.emplace_back(window_, window_.size());
+  context_.now += 4 * kEach * static_cast<int>(window_.size() / kBlock);  // One of four peers.
+  window_.expire();
+  EXPECT_FALSE(large.is_overdue());
 }
 
 TEST_F(Windows, AnIdlePeerIsNotAskedAgainUntilItJoins) {
