@@ -37,7 +37,7 @@ void bind_memory(nb::module_& module);
 void bind_scope(nb::module_& module);
 void bind_stream(nb::module_& module);
 void bind_store(nb::module_& module);
-void bind_waking(nb::module_& module);
+void bind_event_loop(nb::module_& module);
 
 // These raise TypeError for anything else.
 const Ref& to_ref(nb::handle object);

@@ -6,7 +6,7 @@
 #include <optional>
 #include <span>
 
-#include "bindings/waking.h"
+#include "bindings/event_loop.h"
 #include "plasmid/client.h"
 
 namespace plasmid::python {

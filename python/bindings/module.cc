@@ -16,6 +16,6 @@ NB_MODULE(_native, module) {
   bind_memory(module);
   bind_scope(module);
   bind_stream(module);
-  bind_waking(module);
+  bind_event_loop(module);
   bind_store(module);
 }

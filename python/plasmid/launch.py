@@ -13,6 +13,7 @@ from pathlib import Path
 from plasmid import layout, machine, processes
 from plasmid._native import Store
 from plasmid.errors import ClusterError, NodeUnreachable, Timeout
+from plasmid.janitor import janitor
 
 # Every node gets its own value of these, or the cluster's.
 RESERVED_OPTIONS = ("--listen", "--socket", "--advertise", "--peers", "--secret-file")
@@ -122,18 +123,5 @@ def scratch_directory() -> Iterator[Path]:
     """A private directory, which a small shell removes when told to or when this process dies."""
     # Not $TMPDIR, which may be too long for the path of a socket.
     path = tempfile.mkdtemp(prefix="plasmid-local-", dir="/tmp")
-    janitor = subprocess.Popen(
-        ["sh", "-c", 'read -r _; rm -rf -- "$0"', path],
-        stdin=subprocess.PIPE,
-        stdout=subprocess.DEVNULL,
-        stderr=subprocess.DEVNULL,
-        start_new_session=True,
-    )
-    creator = os.getpid()
-    try:
+    with janitor(path):
         yield Path(path)
-    finally:
-        # A forked child comes here too, as it exits. And since it may hold the pipe open instead,
-        # closing the pipe would not be enough.
-        if os.getpid() == creator:
-            janitor.communicate(b"\n")

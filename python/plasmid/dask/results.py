@@ -7,7 +7,7 @@ from typing import Any
 from dask.typing import Key
 
 from plasmid import Ref
-from plasmid.dask.shelf import UNLOADED, Stored
+from plasmid.dask.connection import UNLOADED, Stored
 
 
 class Results(MutableMapping[Key, object]):

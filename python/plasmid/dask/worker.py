@@ -1,4 +1,4 @@
-"""The worker: where results enter and leave Dask's state machine, they pass through a Shelf.
+"""The worker: where results enter and leave Dask's state machine, they pass through a Connection.
 
 Each worker owns every stored result that Dask thinks it has, so Dask's bookkeeping stays true: a
 replica outlives its source, and what dies with a worker is what Dask expects to.
@@ -24,8 +24,8 @@ from distributed.worker import WORKER_ANY_RUNNING
 
 import plasmid
 from plasmid import Ref
+from plasmid.dask.connection import UNLOADED, Connection, Stored, logger
 from plasmid.dask.results import Results
-from plasmid.dask.shelf import UNLOADED, Shelf, Stored, logger
 
 DEFAULT_THRESHOLD = "512KiB"
 
@@ -48,7 +48,7 @@ class Worker(distributed.Worker):
     ) -> None:
         self._socket = plasmid_socket
         self._threshold = parse_bytes(dask.config.get("plasmid.threshold", DEFAULT_THRESHOLD))
-        self._shelf = self._connect()
+        self._connection = self._connect()
         self._store_threads = ThreadPoolExecutor(_MOST_THREADS, "plasmid")
         self._unfreed: list[Ref] = []
         self._tending: asyncio.Task[None] | None = None
@@ -71,7 +71,7 @@ class Worker(distributed.Worker):
                 self._tending.cancel()
             for key in list(self._results.stored):
                 del self._results[key]
-            self._shelf.store.close()
+            self._connection.store.close()
             self._store_threads.shutdown(wait=False)
 
     # Results that are made here.
@@ -91,7 +91,7 @@ class Worker(distributed.Worker):
         if isinstance(event, events.ExecuteSuccessEvent) and key not in self.state.actors:
             event.nbytes = _size_with_attributes(event.value, event.nbytes)
             if event.nbytes >= self._threshold:
-                stored = await self._in_thread(self._shelf.save, event.value)
+                stored = await self._in_thread(self._connection.save, event.value)
                 event.value = self._results.expect(key, stored) if stored else event.value
         return event
 
@@ -100,7 +100,9 @@ class Worker(distributed.Worker):
     ) -> dict[str, Any]:
         sizes = {key: _size_with_attributes(v, safe_sizeof(v)) for key, v in data.items()}
         if large := [k for k in data if sizes[k] >= self._threshold and k not in self._results]:
-            saved = await self._in_thread(lambda: [self._shelf.save(data[key]) for key in large])
+            saved = await self._in_thread(
+                lambda: [self._connection.save(data[key]) for key in large]
+            )
             data |= self._expect(zip(large, saved, strict=True))
         return self.update_data(data, stimulus_id) | {"nbytes": sizes}
 
@@ -156,7 +158,7 @@ class Worker(distributed.Worker):
         try:
             offers = await self.rpc(worker).plasmid_offer(keys=keys)
             refs = [(Ref(origin), Ref(own)) for origin, own in offers.values()]
-            fetched = await self._in_thread(self._shelf.fetch, refs)
+            fetched = await self._in_thread(self._connection.fetch, refs)
         except OSError:
             raise
         except Exception as error:  # Dask's own transfer then meets it, and reports it.
@@ -182,10 +184,12 @@ class Worker(distributed.Worker):
         idle = {
             key: one
             for key, (one, value) in wanted.items()
-            if value is UNLOADED and one.shelf is self._shelf
+            if value is UNLOADED and one.connection is self._connection
         }
         if idle:
-            loaded = await self._in_thread(self._shelf.load, [one.ref for one in idle.values()])
+            loaded = await self._in_thread(
+                self._connection.load, [one.ref for one in idle.values()]
+            )
             wanted |= zip(idle, zip(idle.values(), loaded, strict=True), strict=True)
         lost = []
         for key, (one, value) in wanted.items():
@@ -198,7 +202,7 @@ class Worker(distributed.Worker):
         self._forget(lost)
 
     def _load_now(self, ref: Ref) -> Any:
-        return self._shelf.store.get_value(ref, writable=True)
+        return self._connection.store.get_value(ref, writable=True)
 
     def _free_soon(self, ref: Ref) -> None:
         """From any thread, since the garbage collector calls it."""
@@ -209,14 +213,16 @@ class Worker(distributed.Worker):
     async def _free(self) -> None:
         if refs := [self._unfreed.pop() for _ in range(len(self._unfreed))]:
             with contextlib.suppress(RuntimeError):
-                await self._in_thread(self._shelf.free, refs)
+                await self._in_thread(self._connection.free, refs)
 
     # The node.
 
-    def _connect(self) -> Shelf:
+    def _connect(self) -> Connection:
         # A silent node gets as long as the scheduler gives a silent worker.
         patience = parse_timedelta(dask.config.get("distributed.scheduler.worker-ttl")) or math.inf
-        return Shelf(plasmid.connect(self._socket, _CONNECT_SECONDS), self._free_soon, patience)
+        return Connection(
+            plasmid.connect(self._socket, _CONNECT_SECONDS), self._free_soon, patience
+        )
 
     async def _tend(self) -> None:
         watching = asyncio.create_task(self._watch_node())
@@ -232,18 +238,18 @@ class Worker(distributed.Worker):
         while True:
             try:
                 await asyncio.sleep(_SWEEP_SECONDS)
-                await self._in_thread(self._shelf.check_node)
+                await self._in_thread(self._connection.check_node)
             except plasmid.Error as error:
                 logger.warning("Going on without the store, and the results in it: %s", error)
-                self._shelf.store.close()
+                self._connection.store.close()
                 self._forget(list(self._results.stored))
                 await self._reconnect()
 
     async def _reconnect(self) -> None:
         while True:
             with contextlib.suppress(plasmid.Error):
-                self._shelf = await self._in_thread(self._connect)
-                logger.warning("The store is back: %s", self._shelf.store.node)
+                self._connection = await self._in_thread(self._connect)
+                logger.warning("The store is back: %s", self._connection.store.node)
                 return
             await asyncio.sleep(_SWEEP_SECONDS)
 

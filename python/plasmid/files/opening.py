@@ -10,20 +10,18 @@ import os
 import re
 import resource
 import secrets
-import subprocess
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from plasmid._native import Ref, Store
 from plasmid.errors import InvalidArgument, NodeUnreachable, SystemFailure
 from plasmid.files.bundle import Bundle
+from plasmid.janitor import janitor
 
 NAME = re.compile(r"\w[\w.-]*", re.ASCII)
 PARENT = Path("/tmp")  # Not $TMPDIR, which other machines may share.
 PREFIX = "plasmid-inputs-"
 SPARE_DESCRIPTORS = 32
-# Removes the directory $0 when its input has a line, or ends.
-JANITOR = 'trap "" HUP INT TERM; read -r _; chmod -R u+w "$0" 2>/dev/null; exec rm -rf "$0"'
 
 
 @contextlib.contextmanager
@@ -98,29 +96,11 @@ def _fleeting_directory() -> Iterator[Path]:
     """One that goes even if this process is killed. It is locked for as long as it is in use."""
     _sweep()
     path = PARENT / (PREFIX + secrets.token_hex(8))
-    with _janitor(path):
+    with janitor(path):
         path.mkdir(0o700)
         with _opened(path) as lock:
             fcntl.flock(lock, fcntl.LOCK_EX)
             yield path
-
-
-@contextlib.contextmanager
-def _janitor(directory: Path) -> Iterator[None]:
-    """In a session of its own, it is spared when this process's whole group is killed."""
-    janitor = subprocess.Popen(
-        ["/bin/sh", "-c", JANITOR, directory],
-        stdin=subprocess.PIPE,
-        stdout=subprocess.DEVNULL,
-        stderr=subprocess.DEVNULL,
-        env={"PATH": os.defpath},
-        cwd="/",
-        start_new_session=True,
-    )
-    try:
-        yield
-    finally:
-        janitor.communicate(b"\n")
 
 
 def _sweep() -> None:
@@ -130,7 +110,7 @@ def _sweep() -> None:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             # An empty one is about to be locked.
             if os.fstat(lock).st_uid == os.geteuid() and os.listdir(lock):
-                with _janitor(path):
+                with janitor(path):
                     pass
 
 

@@ -1,4 +1,4 @@
-#include "bindings/waking.h"
+#include "bindings/event_loop.h"
 
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/vector.h>
@@ -85,7 +85,7 @@ void attach_ticket(Wait& wait) {
   wait.ready = [bell = ticket->bell, number = ticket->number] { bell.ring(number); };
 }
 
-void bind_waking(nb::module_& module) {
+void bind_event_loop(nb::module_& module) {
   nb::class_<Bell>(module, "Bell", "A descriptor that is readable while tickets have rung.")
       .def(nb::init<>())
       .def("fileno", &Bell::fileno)

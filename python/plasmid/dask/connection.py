@@ -28,13 +28,13 @@ class Stored:
     one, they form one swarm, and those on one node share one copy.
     """
 
-    def __init__(self, shelf: "Shelf", ref: Ref, origin: Ref) -> None:
-        self.shelf = shelf
+    def __init__(self, connection: "Connection", ref: Ref, origin: Ref) -> None:
+        self.connection = connection
         self.ref = ref
         self.origin = origin
         self.value = UNLOADED
         self.used = True  # Since the last sweep.
-        self.free = weakref.finalize(self, shelf.free_soon, ref)
+        self.free = weakref.finalize(self, connection.free_soon, ref)
         self.free.atexit = False
 
 
@@ -44,7 +44,7 @@ class _Pickler(cloudpickle.Pickler):
         return super().reducer_override(value) if reduced is NotImplemented else reduced
 
 
-class Shelf:
+class Connection:
     """One connection to the node. Whatever the store cannot do is left for Dask to do.
 
     Values are loaded copy-on-write, since code that runs on Dask expects writable arrays. A silent
