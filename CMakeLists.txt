@@ -26,13 +26,14 @@ function(plasmid_layer name)
   target_link_libraries(plasmid_${name} PUBLIC ${ARGN})
 endfunction()
 
-plasmid_layer(base tl::expected fmt::fmt PkgConfig::xxhash $<BUILD_INTERFACE:Boost::headers>)
-plasmid_layer(wire plasmid::base PkgConfig::sodium)
+plasmid_layer(base tl::expected fmt::fmt PkgConfig::xxhash PkgConfig::sodium
+              $<BUILD_INTERFACE:Boost::headers>)
+plasmid_layer(wire plasmid::base)
 plasmid_layer(store plasmid::wire)
 plasmid_layer(owner plasmid::wire)
 plasmid_layer(transfer plasmid::store plasmid::owner)
 plasmid_layer(core plasmid::transfer)
-plasmid_layer(os plasmid::wire Threads::Threads)
+plasmid_layer(os plasmid::base Threads::Threads)
 plasmid_layer(node plasmid::core plasmid::os spdlog::spdlog nlohmann_json::nlohmann_json)
 plasmid_layer(client plasmid::owner plasmid::os)
 

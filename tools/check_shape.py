@@ -18,7 +18,10 @@ IMPURE_HEADER = re.compile(r"sys/.*|netinet/.*|unistd\.h|fcntl\.h|thread|mutex|f
 
 # A layer includes only itself and the layers before it. "plasmid" is include/plasmid.
 LAYERS = ("plasmid", "base", "wire", *PURE_LAYERS, "os", "node", "client", "cli")
-FORBIDDEN = {("client", "core"), ("client", "node")}
+FORBIDDEN = {
+    *(("os", layer) for layer in ("wire", *PURE_LAYERS)),
+    *(("client", layer) for layer in ("store", "transfer", "core", "node")),
+}
 
 INCLUDE = re.compile(r'^\s*#\s*include\s*["<]([^">]+)[">]', re.MULTILINE)
 NOT_CODE = re.compile(

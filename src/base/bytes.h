@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -26,8 +27,24 @@ struct Extent {
   }
 };
 
+// Bytes of the store, and where they belong in the spill file.
+struct FileSpan {
+  std::uint64_t in_file;
+  Extent in_memory;
+};
+
 constexpr std::uint64_t round_up(std::uint64_t value, std::uint64_t unit) {
   return (value + unit - 1) / unit * unit;
+}
+
+// Calls `visit` with each run of up to `most` items, in order.
+template <class Items, class Visit>
+void for_each_part(Items& items, std::size_t most, Visit visit) {
+  for (std::span rest(items); !rest.empty();) {
+    const auto part = rest.first(std::min(rest.size(), most));
+    rest = rest.subspan(part.size());
+    visit(part);
+  }
 }
 
 // A type whose bytes are all it is: no padding, so nothing unset can leak or spoil a checksum.

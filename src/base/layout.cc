@@ -7,8 +7,6 @@
 namespace plasmid {
 namespace {
 
-constexpr std::uint64_t kSumBytes = sizeof(std::uint64_t);
-
 // A swarm wants thousands of blocks, each large enough to be worth its messages and small enough
 // to be hashed while it is still in cache. Only the very largest objects outgrow that.
 std::uint64_t block_size_for(std::uint64_t size) {
@@ -17,8 +15,8 @@ std::uint64_t block_size_for(std::uint64_t size) {
   constexpr std::uint64_t kUnit = 60 * kKiB;
   constexpr std::uint64_t kWantedBlocks = 6000;
   constexpr std::uint64_t kUsualMostUnits = 8;
-  constexpr std::uint64_t kMostBlocks =
-      kUsualMostUnits * kUnit / kSumBytes;  // The list is a block too.
+  // The list is a block too.
+  constexpr std::uint64_t kMostBlocks = kUsualMostUnits * kUnit / kSumBytes;
   const std::uint64_t units = (size + kUnit - 1) / kUnit;
   const std::uint64_t usual = std::clamp<std::uint64_t>(units / kWantedBlocks, 1, kUsualMostUnits);
   return kUnit * std::max(usual, (units + kMostBlocks - 1) / kMostBlocks);
@@ -40,7 +38,7 @@ Extent Layout::extent(std::uint32_t block) const {
 std::uint64_t Layout::expected(Bytes stored, std::uint64_t ref_checksum,
                                std::uint32_t block) const {
   if (block == root()) return ref_checksum;
-  return load<std::uint64_t>(extent(root()).of(stored).subspan(block * kSumBytes));
+  return load<std::uint64_t>(extent_of_sum(block).of(stored));
 }
 
 bool Layout::is_intact(Bytes stored, std::uint64_t ref_checksum, std::uint32_t block) const {

@@ -18,6 +18,7 @@ namespace plasmid {
 inline constexpr std::uint64_t kGranule = 64;
 inline constexpr std::uint64_t kPage = 4 * kKiB;
 inline constexpr std::uint64_t kHugePage = 2 * kMiB;
+inline constexpr std::uint64_t kSumBytes = sizeof(std::uint64_t);  // Of one checksum.
 
 class Layout {
  public:
@@ -40,6 +41,10 @@ class Layout {
   // Relative to the start of the object. REQUIRES: block < all_blocks()
   Extent extent(std::uint32_t block) const;
 
+  // Where the list has the checksum of a data block. REQUIRES: !is_small()
+  Extent extent_of_sum(std::uint32_t block) const {
+    return {extent(root()).offset + (block * kSumBytes), kSumBytes};
+  }
   // With the list.
   std::uint64_t stored_size() const { return is_small() ? size_ : extent(root()).end(); }
 

@@ -34,10 +34,15 @@ inline Duration ticks_length(Duration timeout, Ticks ticks) {
   return tick_length(timeout) * static_cast<Duration::rep>(ticks);
 }
 
+// How long a connection may go unacknowledged by the peer's kernel. See os::dial_tcp().
+inline Duration unacknowledged_limit(Duration timeout) {
+  return ticks_length(timeout, kSuspectAfter);
+}
+
 // Ticks while there is something to watch, and not at all otherwise.
 class Metronome {
  public:
-  explicit Metronome(Duration timeout) : period_(tick_length(timeout)) {}
+  explicit Metronome(Duration timeout, Ticks every = 1) : period_(ticks_length(timeout, every)) {}
 
   void run_if(bool needed, Time now) {
     if (!needed) {

@@ -1,7 +1,5 @@
 #include "client/call.h"
 
-#include <fmt/core.h>
-
 #include "base/timeouts.h"
 
 namespace plasmid {
@@ -106,11 +104,7 @@ Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline) {
         session_.send();
       }
     }
-    if (silence >= kGiveUpAfter) {
-      return fail(
-          ErrorCode::kNodeUnreachable,
-          fmt::format("this worker's node {}: {}", session_.node(), explain(Cause::kSilent)));
-    }
+    if (silence >= kGiveUpAfter) return fail(session_.silence_error());
     lock.unlock();
     const std::optional<ErrorCode> ended = deadline.check();
     lock.lock();

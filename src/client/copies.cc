@@ -27,12 +27,10 @@ class Copier {
       : session_(session), copies_(copies), deadline_(deadline) {}
 
   void run(std::span<Result<Ref>> made) {
-    while (!made.empty()) {
-      const auto part = made.first(std::min(made.size(), wire::kMostItems));
-      made = made.subspan(part.size());
+    for_each_part(made, wire::kMostItems, [this](auto part) {
       if (asked_.size() == kMostBatchesAsked) settle_oldest();
       ask(part);
-    }
+    });
     while (!asked_.empty()) settle_oldest();
     start_free(session_, owner_, failed_);
   }
@@ -117,13 +115,11 @@ void make_copies(Session& session, std::span<Result<Ref>> made, std::uint32_t co
 }
 
 void start_free(Session& session, OwnerId owner, std::span<const std::uint64_t> numbers) {
-  while (!numbers.empty()) {
-    const auto part = numbers.first(std::min(numbers.size(), wire::kMostItems));
-    numbers = numbers.subspan(part.size());
+  for_each_part(numbers, wire::kMostItems, [&](auto part) {
     Call call(session);
     call.detach();
     call.send(wire::Free{{owner, session.address()}}, part);
-  }
+  });
 }
 
 }  // namespace plasmid

@@ -1,7 +1,5 @@
 // How a worker gets the descriptor of an object that has a file of its own. It comes over a socket
 // made for the purpose, so it needs no place in the stream of replies.
-#include <fmt/core.h>
-
 #include "base/timeouts.h"
 #include "client/call.h"
 
@@ -10,10 +8,7 @@ namespace plasmid {
 Result<os::Fd> Session::open_file(const wire::Open& request, Deadline& deadline) {
   if (auto usable = check_usable(); !usable) return fail(usable.error());
   const std::lock_guard one_at_a_time(opening_);
-  if (os::now() < silent_until_) {
-    return fail(ErrorCode::kNodeUnreachable,
-                fmt::format("this worker's node {}: {}", node(), explain(Cause::kSilent)));
-  }
+  if (os::now() < silent_until_) return fail(silence_error());
   auto [ours, theirs] = os::open_socket_pair();
   if (!ours) return os::last_error("open its file");
   Call call(*this);

@@ -73,6 +73,11 @@ bool Session::has_unsent() {
   return outbox_.size() > 0;
 }
 
+Error Session::silence_error() const {
+  return {ErrorCode::kNodeUnreachable,
+          fmt::format("this worker's node {}: {}", node(), explain(Cause::kSilent))};
+}
+
 void Session::issue(std::span<Ref> refs) {
   const std::lock_guard lock(mutex_);
   for (Ref& ref : refs) directory_.issue(ref);
@@ -140,11 +145,8 @@ void Session::join_thread() {
 
 // What was unpinned goes ahead of any request, which may be counting on the room.
 Buffer& Session::outbox() {
-  for (std::span rest(unpinned_); !rest.empty();) {
-    const auto part = rest.first(std::min(rest.size(), wire::kMostObjects));
-    wire::append(outbox_.buffer(), wire::Release{}, part);
-    rest = rest.subspan(part.size());
-  }
+  for_each_part(unpinned_, wire::kMostObjects,
+                [this](auto part) { wire::append(outbox_.buffer(), wire::Release{}, part); });
   unpinned_.clear();
   return outbox_.buffer();
 }

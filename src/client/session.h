@@ -56,6 +56,7 @@ class Session {
   // Asks the kernel, which knows of a node's death before the thread has read of it.
   bool is_connected();
   bool has_unsent();
+  Error silence_error() const;
 
   // Fills in the ids and the owner of refs that are otherwise complete.
   void issue(std::span<Ref> refs);

@@ -21,28 +21,25 @@ std::string name_of(const WorkerTools& tools, OwnerId owner) {
   return fmt::format("owner {:x} on {}", static_cast<std::uint64_t>(owner), node.to_string());
 }
 
-std::string list(const WorkerTools& tools, std::string_view lead, const Shares& shares) {
+// Names the few that have the most.
+std::string list(const WorkerTools& tools, std::string_view lead, Shares shares) {
+  std::ranges::sort(shares, std::greater());
   std::vector<std::string> parts;
-  parts.reserve(shares.size());
   for (const auto& [bytes, owner] : shares) {
+    if (bytes == 0 || parts.size() == kNamed) break;
     parts.push_back(fmt::format("{} of {}", format_size(bytes), name_of(tools, owner)));
   }
   return parts.empty() ? "" : fmt::format(" {}: {}.", lead, fmt::join(parts, ", "));
 }
 
-Shares largest_viewers(const WorkerTools& tools) {
-  Shares shares;
-  for (const auto& [id, worker] : tools.workers) {
-    if (worker->lent_bytes() > 0) shares.emplace_back(worker->lent_bytes(), id);
-  }
-  std::ranges::sort(shares, std::greater());
-  shares.resize(std::min(shares.size(), kNamed));
-  return shares;
-}
-
 std::string holders(const WorkerTools& tools) {
-  return list(tools, "Most primary copies", tools.transfer.store.largest_owners(kNamed)) +
-         list(tools, "Most views", largest_viewers(tools));
+  Shares primaries;
+  for (const Store::Share& share : tools.transfer.store.shares()) {
+    primaries.emplace_back(share.primary_bytes, share.owner);
+  }
+  Shares views;
+  for (const auto& [id, worker] : tools.workers) views.emplace_back(worker->lent_bytes(), id);
+  return list(tools, "Most primary copies", primaries) + list(tools, "Most views", views);
 }
 
 std::string state_of_disk(const Transfer& transfer) {

@@ -1,11 +1,11 @@
 #include "node/greeter.h"
 
-#include <sodium/randombytes.h>
 #include <sys/socket.h>
 
 #include <vector>
 
 #include "node/log.h"
+#include "os/random.h"
 #include "os/tcp.h"
 #include "wire/codec.h"
 
@@ -14,12 +14,6 @@ namespace {
 
 // Enough for every node of a large cluster to call at once.
 constexpr std::size_t kMostStrangers = 4096;
-
-wire::Nonce new_nonce() {
-  wire::Nonce nonce;
-  randombytes_buf(nonce.data(), nonce.size());
-  return nonce;
-}
 
 // What is not a node at all, such as a scan of ports, is not worth a line.
 void log_refusal(const wire::Handshake& handshake, int socket) {
@@ -63,8 +57,9 @@ void Greeter::Hedge::on_ready(bool readable, bool writable) {
 }
 
 void Greeter::dial(const Address& peer, os::Fd connecting) {
-  Greeting& greeting = find_or_make(dials_, peer, *this, std::move(connecting),
-                                    wire::Handshake::dial(key_, settings_.self, peer, new_nonce()));
+  Greeting& greeting = find_or_make(
+      dials_, peer, *this, std::move(connecting),
+      wire::Handshake::dial(key_, settings_.self, peer, os::unpredictable<wire::Nonce>()));
   greeting.dialed = peer;
   advance(greeting, false);
 }
@@ -72,7 +67,8 @@ void Greeter::dial(const Address& peer, os::Fd connecting) {
 void Greeter::accept(os::Fd socket) {
   if (strangers_.size() == kMostStrangers) strangers_.pop_front();
   Greeting& greeting = strangers_.emplace_back(
-      *this, std::move(socket), wire::Handshake::accept(key_, settings_.self, new_nonce()));
+      *this, std::move(socket),
+      wire::Handshake::accept(key_, settings_.self, os::unpredictable<wire::Nonce>()));
   greeting.place = std::prev(strangers_.end());
   advance(greeting, true);  // On a busy node the Hello is here already.
 }

@@ -12,11 +12,6 @@
 
 namespace plasmid {
 
-// How long a connection may go unacknowledged by the peer's kernel. See os::dial_tcp().
-inline Duration unacknowledged_limit(Duration timeout) {
-  return ticks_length(timeout, kSuspectAfter);
-}
-
 class Greeter {
  public:
   struct Greeted {

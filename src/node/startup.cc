@@ -13,6 +13,7 @@
 #include "os/disk_file.h"
 #include "os/memory_limit.h"
 #include "os/process.h"
+#include "os/random.h"
 #include "os/tcp.h"
 #include "os/unix_socket.h"
 #include "transfer/budget.h"
@@ -57,7 +58,7 @@ Result<> take_limits(const NodeOptions& options, Resources& resources) {
   }
   if (sodium_init() < 0) return fail(ErrorCode::kSystem, "cannot get random numbers");
   Settings& settings = resources.settings;
-  randombytes_buf(&settings.incarnation, sizeof settings.incarnation);
+  settings.incarnation = os::unpredictable<std::uint64_t>();
   settings.inflight_bytes = options.inflight_bytes;
   settings.quota_bytes = options.quota_bytes;
   settings.timeout = options.timeout;

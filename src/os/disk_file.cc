@@ -9,6 +9,8 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "os/file.h"
+
 namespace plasmid::os {
 
 Fd open_nameless_file(const std::string& directory) {
@@ -90,8 +92,7 @@ void DiskFile::erase(std::vector<Extent> ranges) {
     const std::uint64_t from = next->offset;
     std::uint64_t to = from;
     for (; next != ranges.end() && next->offset <= to; ++next) to = std::max(to, next->end());
-    fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(from),
-              static_cast<off_t>(to - from));
+    punch_hole(file_.get(), {from, to - from});
   }
 }
 

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
 #include "os/fd.h"
-#include "store/spill_file.h"
 
 namespace plasmid::os {
 
@@ -18,12 +18,11 @@ std::uint64_t free_space(int file);
 
 class DiskFile {
  public:
-  using Spans = std::span<const Disk::Span>;
+  using Spans = std::span<const FileSpan>;
 
   DiskFile(Fd file, MutableBytes memory);
 
-  // These block, and give false with errno. A write has reached the device, so its errors are
-  // known.
+  // These block, and give false with errno. A write has reached the device when it returns.
   bool write(Spans spans);
   bool read(Spans spans);
   void erase(std::vector<Extent> ranges);

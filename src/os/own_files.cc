@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "base/layout.h"
+#include "os/file.h"
 #include "os/mapping.h"
 
 namespace plasmid::os {
@@ -44,10 +45,7 @@ bool OwnFiles::move(std::uint64_t from, std::uint64_t to) {
   const std::uint64_t size = files_.at(from).size;
   const std::uint64_t length = round_up(size, kPage);
   const std::uint64_t list_length = std::max(Layout(size).stored_size(), length) - length;
-  if (list_length > 0 && fallocate(store_file_, 0, static_cast<off_t>(to + length),
-                                   static_cast<off_t>(list_length)) != 0) {
-    return false;
-  }
+  if (list_length > 0 && !allocate_range(store_file_, {to + length, list_length})) return false;
   const Bytes old_list = memory_.subspan(from + length, list_length);
   const Buffer list(old_list.begin(), old_list.end());
   if (length > 0) {
@@ -65,10 +63,7 @@ bool OwnFiles::move(std::uint64_t from, std::uint64_t to) {
 }
 
 void OwnFiles::place(File file, std::uint64_t offset) {
-  if (file.size > 0) {
-    fallocate(store_file_, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
-              static_cast<off_t>(round_up(file.size, kPage)));
-  }
+  if (file.size > 0) punch_hole(store_file_, {offset, round_up(file.size, kPage)});
   const std::lock_guard lock(changing_);
   files_.emplace(offset, std::move(file));
 }

@@ -14,6 +14,8 @@
 #include <thread>
 #include <vector>
 
+#include "os/file.h"
+
 namespace plasmid::os {
 namespace {
 
@@ -139,8 +141,7 @@ Result<StoreFile> StoreFile::create(std::uint64_t size) {
 bool StoreFile::commit(Extent part) const {
   return for_each_slice(part, [this](Extent slice) {
     if (populate_slice(bytes(), slice)) return true;
-    return errno == EINVAL && fallocate(file.get(), 0, static_cast<off_t>(slice.offset),
-                                        static_cast<off_t>(slice.length)) == 0;
+    return errno == EINVAL && allocate_range(file.get(), slice);
   });
 }
 
@@ -172,8 +173,7 @@ void free_pages_except(int file, std::uint64_t size, std::span<const Extent> kep
         gaps.push_back({held->end(), gap.end() - held->end()});
       }
     } else {
-      fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(gap.offset),
-                static_cast<off_t>(gap.length));
+      punch_hole(file, gap);
     }
   }
 }

@@ -167,8 +167,8 @@ bool SendQueue::send(int socket) {
   const ssize_t count = send_some(socket);
   if (count < 0) return would_block();
   sent_ += count;
-  if (sent_ < size())
-    return true;  // Moving the rest up can wait until it costs less than it saves.
+  // What is left is moved to the front only once it is the smaller part.
+  if (sent_ < size()) return true;
   buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<std::ptrdiff_t>(sent_));
   if (buffer_.empty()) recycle(buffer_, 256 * kKiB);
   sent_ = 0;

@@ -13,7 +13,7 @@ Directory::Directory(const wire::Route& self, Duration timeout, Buffer& outbox)
       holders_(self, outbox),
       repairs_(self, records_, holders_, outbox),
       replications_(records_, holders_, repairs_, outbox),
-      beats_(timeout * static_cast<Duration::rep>(kAskAfter)) {}
+      beats_(timeout, kAskAfter) {}
 
 void Directory::issue(Ref& ref) {
   ref.id = {self_.owner, reserve(1)};

@@ -23,14 +23,14 @@ void Drops::send(const Map<Address, Numbers>& by_holder, std::optional<wire::Fre
   const std::uint64_t free = next_id_++;
   std::size_t batches = 0;
   for (const auto& [address, numbers] : by_holder) {
-    auto [holder, is_new] = holders_.try_emplace(address);
-    if (is_new) resend_at(address, holder->second, now + resend_after_);
-    for (std::span rest(numbers); !rest.empty(); ++batches) {
-      const auto part = rest.first(std::min(rest.size(), wire::kMostItems));
-      rest = rest.subspan(part.size());
+    const auto [entry, is_new] = holders_.try_emplace(address);
+    Holder& holder = entry->second;
+    if (is_new) resend_at(address, holder, now + resend_after_);
+    for_each_part(numbers, wire::kMostItems, [&](auto part) {
       const std::uint64_t id = next_id_++;
-      post(address, id, holder->second.batches[id] = {free, {part.begin(), part.end()}});
-    }
+      post(address, id, holder.batches[id] = {free, {part.begin(), part.end()}});
+      ++batches;
+    });
   }
   if (!answer) return;
   if (batches == 0) return wire::append(outbox_, *answer);

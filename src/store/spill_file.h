@@ -16,11 +16,7 @@ namespace plasmid {
 // done in order. None of these calls back: each write and read is answered by Core::on_disk_done().
 class Disk {
  public:
-  struct Span {
-    std::uint64_t in_file;
-    Extent in_memory;
-  };
-  using Spans = std::vector<Span>;
+  using Spans = std::vector<FileSpan>;
 
   virtual void write(Spans spans) = 0;
   virtual void read(Spans spans) = 0;

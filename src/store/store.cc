@@ -371,14 +371,4 @@ std::vector<Store::Share> Store::shares() const {
   return all;
 }
 
-std::vector<std::pair<std::uint64_t, OwnerId>> Store::largest_owners(std::size_t count) const {
-  std::vector<std::pair<std::uint64_t, OwnerId>> largest;
-  for (const auto& [owner, holdings] : owners_) {
-    if (holdings.primary_bytes > 0) largest.emplace_back(holdings.primary_bytes, owner);
-  }
-  std::ranges::sort(largest, std::greater());
-  largest.resize(std::min(count, largest.size()));
-  return largest;
-}
-
 }  // namespace plasmid

@@ -204,7 +204,6 @@ class Store {
   // These count each id, whether its bytes are in memory, on disk or shared.
   std::uint64_t primary_bytes() const { return primary_bytes_; }
   std::uint64_t primary_bytes_of(OwnerId owner) const;
-  std::vector<std::pair<std::uint64_t, OwnerId>> largest_owners(std::size_t count) const;
   struct Share {
     OwnerId owner;
     std::uint64_t objects;

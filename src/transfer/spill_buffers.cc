@@ -10,7 +10,6 @@ namespace {
 constexpr std::uint64_t kSlots = 16;
 constexpr std::size_t kSlotsForPeer = 3;  // So that a few stalled peers cannot hold them all.
 constexpr std::size_t kMostInBatch = 512;
-constexpr std::uint64_t kSumBytes = sizeof(std::uint64_t);
 
 }  // namespace
 
@@ -82,8 +81,7 @@ std::shared_ptr<SpillBuffers::Batch> SpillBuffers::begin(const std::deque<wire::
     if (filled > slot_bytes_) break;
     const std::uint64_t in_file = copy->storage().spilled_at;
     if (block != layout.root()) {
-      const std::uint64_t sum = layout.extent(layout.root()).offset + block * kSumBytes;
-      spans.push_back({in_file + sum, {at - kSumBytes, kSumBytes}});
+      spans.push_back({in_file + layout.extent_of_sum(block).offset, {at - kSumBytes, kSumBytes}});
     }
     spans.push_back({in_file + part.offset, {at, part.length}});
     batch->items.push_back({Pin(store_, *copy), block, true, at});

@@ -31,11 +31,7 @@ struct Outcome {
 // As many messages as it takes, and none for no items.
 template <HasItems M>
 void append_in_parts(Buffer& out, const M& message, std::span<const typename M::Item> items) {
-  while (!items.empty()) {
-    const auto part = items.first(std::min(items.size(), kMostItems));
-    items = items.subspan(part.size());
-    append(out, message, part);
-  }
+  for_each_part(items, kMostItems, [&](auto part) { append(out, message, part); });
 }
 
 }  // namespace plasmid::wire

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "node/network.h"
+#include "base/timeouts.h"
 #include "os/tcp.h"
 
 namespace plasmid::sim {

@@ -1,13 +1,13 @@
 #include "node/status/survey.h"
 
 #include <poll.h>
-#include <sodium/randombytes.h>
 #include <sys/socket.h>
 
 #include <list>
 
 #include "base/units.h"
 #include "os/process.h"
+#include "os/random.h"
 #include "os/tcp.h"
 
 namespace plasmid::status {
@@ -19,18 +19,13 @@ constexpr Duration kPatience = std::chrono::seconds(3);
 constexpr std::string_view kSilence = "it did not answer within 3 s";
 constexpr int kPollMilliseconds = 50;
 
-wire::Handshake begin_handshake(const wire::Key& key, const Address& node) {
-  wire::Nonce nonce;
-  randombytes_buf(nonce.data(), nonce.size());
-  return wire::Handshake::dial(key, wire::kVisitor, node, nonce);
-}
-
 // The handshake, and then a report that ends with the connection.
 class Visit {
  public:
   Visit(const wire::Key& key, const Address& node, Answer& answer)
       : answer_(answer),
-        handshake_(begin_handshake(key, node)),
+        handshake_(
+            wire::Handshake::dial(key, wire::kVisitor, node, os::unpredictable<wire::Nonce>())),
         socket_(os::dial_tcp(node, 2 * kPatience)) {
     if (!socket_)
       end(explain(os::is_out_of_descriptors() ? Cause::kNoDescriptors : Cause::kRefused));

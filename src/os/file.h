@@ -1,0 +1,22 @@
+// Ranges of a file, on disk or in memory.
+#pragma once
+
+#include <fcntl.h>
+
+#include "base/bytes.h"
+
+namespace plasmid::os {
+
+// Gives it blocks or pages, so that no write to it can fail for want of them. False, with errno.
+inline bool allocate_range(int file, Extent range) {
+  return fallocate(file, 0, static_cast<off_t>(range.offset), static_cast<off_t>(range.length)) ==
+         0;
+}
+
+// Gives them back, if the file system can. The file keeps its size.
+inline void punch_hole(int file, Extent range) {
+  fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(range.offset),
+            static_cast<off_t>(range.length));
+}
+
+}  // namespace plasmid::os
