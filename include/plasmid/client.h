@@ -24,8 +24,7 @@ using Bytes = std::span<const std::byte>;
 // How long a caller is willing to block. Failures end a call even without a limit.
 struct Wait {
   std::optional<std::chrono::nanoseconds> timeout{};  // Gives kTimeout.
-  // Polled on the calling thread four to twenty times a second, with no lock held. True gives
-  // kCancelled.
+  // Polled on the calling thread 4 to 20 times a second, with no lock held. True gives kCancelled.
   std::function<bool()> interrupted{};
   // For event loops. If the wait of a PendingGet, Stream or Push gives kTimeout, this is called
   // once when the node has answered. That is on any thread: it must not block or use the

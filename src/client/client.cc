@@ -96,7 +96,7 @@ Result<> Client::free(std::span<const Ref> refs, const Wait& wait) {
     Call& call = calls.emplace_back(*state_->session);
     if (state_->session->free_if_only_here(first->id.owner, numbers)) {
       call.mark_local();
-      call.send(wire::Contains{0, first->id});  // One round trip for three: any answer will do.
+      call.send(wire::Contains{0, first->id});  // Any answer shows that the node has heard.
     } else {
       call.send(wire::Free{{first->id.owner, first->owner_node}}, numbers);
     }

@@ -84,7 +84,7 @@ bool StoreMemory::has_views() {
   return !views_.empty();
 }
 
-// The file is open for as long as the store can be written.
+// It needs the file, which is open only for as long as the store can be written.
 Result<MutableBytes> StoreMemory::map_copy_on_write(Extent extent, os::Mapping& pages) {
   const std::shared_lock lock(writing_);
   if (!writable_) return fail(ErrorCode::kNodeUnreachable, "the connection to the node has ended");

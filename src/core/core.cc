@@ -24,6 +24,7 @@ bool Core::on_peer_message(PeerId peer, const wire::Message& message) {
   return on_owner_answer(message) || transfer_.on_message(peer, message);
 }
 
+// False unless it answers a worker. A Located with no tag is for a fetch, and so for the Transfer.
 bool Core::on_owner_answer(const wire::Message& message) {
   return wire::Kinds<wire::Freed, wire::Located, wire::Replicated, wire::Census>::dispatch(
       message, [&](const auto& answer) {

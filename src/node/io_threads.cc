@@ -12,8 +12,7 @@ namespace plasmid {
 namespace {
 
 constexpr Duration kReviewEvery = std::chrono::milliseconds(10);
-// A thread that moves less than this between reviews is busy with decisions, which cannot be
-// shared.
+// A thread that moves less between reviews is busy with decisions, which cannot be shared.
 constexpr std::uint64_t kLeastForHelp = 8 * kMiB;
 constexpr std::uint64_t kLeastToDeal = 64 * kKiB;  // Of one link.
 constexpr std::size_t kMostThreads = 8;            // By then they wait for the lock.

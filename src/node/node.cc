@@ -20,8 +20,7 @@ namespace {
 // With nothing to do for this long, a node gives back the private memory that its last job left.
 constexpr Duration kTrimAfter = std::chrono::seconds(1);
 
-// Each thread goes round: wait, hand the events to the Core, let it decide, send what
-// it queued.
+// Each thread goes round: wait, hand the events to the Core, let it decide, send what it queued.
 class Node final : private IoThreads::Host, private os::Poller::Handler {
  public:
   Node(const NodeOptions& options, Resources& resources, os::Fd signals, os::Fd for_workers)

@@ -71,7 +71,9 @@ bool Admission::admit_waiting() {
     outranked = outranked || line.is_closed();
   }
   // Those that have yielded get their chance as soon as they no longer must.
-  changed_ = std::exchange(was_overdue_, overdue_line() != nullptr) && !was_overdue_;
+  const bool is_overdue = overdue_line() != nullptr;
+  changed_ = was_overdue_ && !is_overdue;
+  was_overdue_ = is_overdue;
   releases_seen_ = store_.releases();
   return admitted || changed_;
 }
@@ -84,16 +86,18 @@ void Admission::close(Line& line, Duration patience) {
   line.opens_at = now_ + line.patience;
 }
 
+void Admission::start_with_new_head(Line& line) {
+  line.claims.front().leads_ = true;
+  close(line, kFirstPatience);
+  line.relieved = line.overdue = false;
+  line.overdue_at = &line == &lines_.front() ? kNever : now_ + kLongestOutranked;
+  line.last_hope = last_stir_;
+  changed_ = true;
+}
+
 // Brings the line up to date with what has become of the memory that its head waits for.
 void Admission::follow(Line& line, const Store::News& news, bool outranked) {
-  if (!std::exchange(line.claims.front().leads_, true)) {
-    close(line, kFirstPatience);
-    line.relieved = line.overdue = false;
-    line.overdue_at = &line == &lines_.front() ? kNever : now_ + kLongestOutranked;
-    line.last_hope = last_stir_;
-    changed_ = true;
-    return;
-  }
+  if (!line.claims.front().leads_) return start_with_new_head(line);
   // Again now and then, since what it waits for may have changed hands while the line was open.
   // That gives new hope, so the hopeless must have had time to fail in between.
   if (now_ >= line.overdue_at) {
@@ -131,7 +135,8 @@ bool Admission::admit_heads(Line& line) {
     if (admitted) follow(line, {}, false);
     const Taken taken = attempt(line.claims.front(), line);
     if (taken) continue;
-    if (std::exchange(line.just_opened, false) && &line == &lines_.front()) plea_ = taken.error();
+    if (std::exchange(line.just_opened, false) && &line == &lines_.front())
+      shortfall_ = taken.error();
     return admitted;
   }
 }

@@ -61,8 +61,8 @@ class Claim : public ListHook<Claim> {
  private:
   friend class Admission;
   Time since_;
-  bool leads_ = false;
-  std::uint64_t hopeless_below_ = 0;  // Of memory that is not pinned.
+  bool leads_ = false;  // It is at the head of its line, and the line has closed for it.
+  std::uint64_t hopeless_below_ = 0;  // It is not tried again while less memory is unpinned.
 };
 
 class Admission {
@@ -93,7 +93,7 @@ class Admission {
   bool admit_waiting();
 
   // What the first worker lacked when its line opened, for pushes to give up.
-  std::optional<Shortfall> take_plea() { return std::exchange(plea_, {}); }
+  std::optional<Shortfall> take_shortfall() { return std::exchange(shortfall_, {}); }
 
   void expire();
   bool idle() const;
@@ -105,17 +105,17 @@ class Admission {
   struct Line {
     List<Claim> claims;
     bool open = false;
-    bool just_opened = false;
-    bool opened_too_soon = false;
-    bool relieved = false;  // Room is being made for its head.
-    bool overdue = false;   // While it is closed, it goes before all others.
-    Era closed_in = 0;
-    Duration patience{};
+    bool just_opened = false;      // And its head has not been tried since.
+    bool opened_too_soon = false;  // What its head waits for has drained further since.
+    bool relieved = false;         // Room is being made for its head.
+    bool overdue = false;          // While it is closed, it goes before all others.
+    Era closed_in = 0;             // Its head waits for the memory that was taken before this.
+    Duration patience{};           // For how long it stays closed while none of that drains.
     Time opens_at;
     Time open_until;  // At least.
-    Time turn_at;
+    Time turn_at;     // When it is next tried even if it is outranked, or nothing has changed.
     Time overdue_at;
-    Time last_hope;  // For its head.
+    Time last_hope;  // Its head fails when this is a whole --full-timeout ago.
 
     bool is_closed() const { return !open && !claims.empty(); }
   };
@@ -123,6 +123,7 @@ class Admission {
   const Line* overdue_line() const;
   void close(Line& line, Duration patience);
   void open(Line& line);
+  void start_with_new_head(Line& line);
   void follow(Line& line, const Store::News& news, bool outranked);
   bool admit_heads(Line& line);
   bool admit_the_rest(Line& line, bool retry_all);
@@ -137,12 +138,12 @@ class Admission {
   Duration full_timeout_;
   const Time& now_;
   std::array<Line, 3> lines_;
-  std::optional<Shortfall> plea_;
+  std::optional<Shortfall> shortfall_;
   std::uint64_t slipped_past_ = 0;  // Bytes, since a line last closed.
 
   // Attempts that failed are not made again until something has changed.
   bool changed_ = false;
-  bool was_overdue_ = false;
+  bool was_overdue_ = false;  // Any line, at the last admit_waiting().
   std::uint64_t releases_seen_ = 0;
   Time last_stir_;  // When a claim was last met, or a head had reason to hope.
 };

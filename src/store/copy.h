@@ -40,8 +40,8 @@ struct Copy : ListHook<Copy> {
   ObjectId id;
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;
-  Storage own;                     // Unused if it has a lender.
-  Copy* lender = nullptr;          // What this was adopted from. It lasts while it has adopters.
+  Storage own;                     // Unused if it was adopted.
+  Copy* adopted_from = nullptr;    // That one lasts while it has adopters.
   std::unique_ptr<Bitmap> landed;  // The checked blocks of a large object that is arriving.
   Time vouched = Time::min();      // When the object was last known to be live.
   std::uint32_t pins = 0;
@@ -57,8 +57,8 @@ struct Copy : ListHook<Copy> {
   ErrorCode dropped{};        // Why it is out of the table. Pins and adopters alone keep its bytes.
 
   // The copy whose storage this one uses.
-  Copy& host() { return lender != nullptr ? *lender : *this; }
-  const Copy& host() const { return lender != nullptr ? *lender : *this; }
+  Copy& host() { return adopted_from != nullptr ? *adopted_from : *this; }
+  const Copy& host() const { return adopted_from != nullptr ? *adopted_from : *this; }
   const Storage& storage() const { return host().own; }
 
   Layout layout() const { return Layout(size); }

@@ -14,7 +14,7 @@
 
 namespace plasmid {
 
-// The system's side of it, real or simulated.
+// The system's side of it: a PageThread, or the simulator's.
 class FileHost {
  public:
   virtual std::uint64_t most_files() const = 0;

@@ -88,7 +88,7 @@ void Store::mark_staged(Space& space) {
   staged_bytes_ += space.extent_.length;
 }
 
-Copy& Store::enter(const Ref& ref) {
+Copy& Store::add_to_table(const Ref& ref) {
   Holdings& holdings = owners_[ref.id.owner];
   auto& copy = holdings.copies[ref.id.number];
   check(copy == nullptr, "a store has one copy of an object");
@@ -103,7 +103,7 @@ Copy& Store::enter(const Ref& ref) {
 }
 
 Pin Store::add(const Ref& ref, Space space) {
-  Copy& copy = enter(ref);
+  Copy& copy = add_to_table(ref);
   copy.staged = space.staged_;
   give_room(copy, std::move(space));
   return {*this, copy};
@@ -116,10 +116,10 @@ void Store::give_room(Copy& copy, Space space) {
 }
 
 Pin Store::adopt(const Ref& ref, const Pin& source) {
-  Copy& copy = enter(ref);
+  Copy& copy = add_to_table(ref);
   copy.stage = Copy::Stage::kWhole;
-  copy.lender = &source->host();
-  ++copy.lender->adopters;
+  copy.adopted_from = &source->host();
+  ++copy.adopted_from->adopters;
   return {*this, copy};
 }
 
@@ -146,22 +146,22 @@ void Store::make_cache(const Pin& copy) {
 void Store::drop(Copy& copy, ErrorCode why) {
   if (copy.is_dropped()) return;
   const Pin last(*this, copy);
-  strike(copy, why);
+  remove_from_table(copy, why);
 }
 
 bool Store::drop_up_to(std::size_t count, OwnerId owner, ErrorCode why) {
   while (count > 0 && holds_any_of(owner)) {
     for (const std::uint64_t number : owners_.at(owner).copies.lowest(count)) {
       --count;
-      // The end of one copy can be the end of its lender.
+      // The end of one copy can be the end of the one that it was adopted from.
       if (Copy* copy = find({owner, number})) drop(*copy, why);
     }
   }
   return holds_any_of(owner);
 }
 
-// Takes it out of the table. From here on it belongs to its pins and adopters.
-void Store::strike(Copy& copy, ErrorCode why) {
+// From here on it belongs to its pins and adopters.
+void Store::remove_from_table(Copy& copy, ErrorCode why) {
   const auto owner = owners_.find(copy.id.owner);
   auto& [copies, all_bytes, primary_bytes] = owner->second;
   const std::uint64_t bytes = charge_for(copy);
@@ -179,7 +179,7 @@ void Store::strike(Copy& copy, ErrorCode why) {
 
 void Store::evict(Copy& copy) {
   evicted_.push_back(copy.id);
-  strike(copy, ErrorCode::kObjectLost);
+  remove_from_table(copy, ErrorCode::kObjectLost);
 }
 
 Pin Store::pin_idlest() {
@@ -205,7 +205,7 @@ void Store::fall_back_on_disk(Copy& copy) {
   const Pin host(*this, copy.host());
   Pin new_host;
   for (const Pin& old : pin_sharers(*host)) {
-    strike(*old, ErrorCode::kObjectCorrupt);
+    remove_from_table(*old, ErrorCode::kObjectCorrupt);
     const Pin heir = enter_heir(*old, new_host);
     heir->stage = old->stage;
     if (new_host) continue;
@@ -219,7 +219,7 @@ Pin Store::fetch_anew(const Pin& unreadable) {
   std::optional<Space> space = reserve_for(*unreadable);
   if (!space) return {};
   ++unreadable->host().adopters;
-  strike(*unreadable, ErrorCode::kObjectCorrupt);
+  remove_from_table(*unreadable, ErrorCode::kObjectCorrupt);
   Pin heir = enter_heir(*unreadable, {});
   give_room(*heir, std::move(*space));
   fallbacks_.emplace(&*heir, &unreadable->host());
@@ -236,13 +236,13 @@ void Store::let_go_of_fallback(Copy& copy) {
   enter_heir(copy, fallback)->stage = Copy::Stage::kVisible;
 }
 
-// A copy that is to the owner what `old` was. Without a lender it has no storage yet.
-Pin Store::enter_heir(const Copy& old, const Pin& lender) {
+// A copy that is to the owner what `old` was. Without a source it has no storage yet.
+Pin Store::enter_heir(const Copy& old, const Pin& source) {
   const Ref ref{.id = old.id,
                 .size = old.size,
                 .checksum = old.checksum,
                 .kind = old.is_file ? Ref::Kind::kFile : Ref::Kind::kBytes};
-  Pin heir = lender ? adopt(ref, lender) : Pin(*this, enter(ref));
+  Pin heir = source ? adopt(ref, source) : Pin(*this, add_to_table(ref));
   heir->vouched = old.vouched;
   heir->recorded = old.recorded;
   if (old.primary) make_primary(heir);
@@ -262,7 +262,8 @@ std::vector<Pin> Store::pin_sharers(Copy& host) {
 }
 
 void Store::on_first_pin(Copy& copy) {
-  if (copy.lender != nullptr && copy.lender->pins++ == 0) return on_first_pin(*copy.lender);
+  if (copy.adopted_from != nullptr && copy.adopted_from->pins++ == 0)
+    return on_first_pin(*copy.adopted_from);
   if (!copy.is_linked()) return;
   copy.unlink();
   if (move_.copy == &copy) slide_on(copy.own.extent.length);
@@ -277,20 +278,20 @@ void Store::on_first_pin(Copy& copy) {
 void Store::on_last_unpin(Copy& copy) {
   if (std::exchange(copy.staged, false)) staged_bytes_ -= copy.own.extent.length;
   if (copy.unloaded) unload(copy);  // It was given room, and then not read.
-  if (!copy.is_dropped()) strike_if_useless(copy);
+  if (!copy.is_dropped()) remove_if_useless(copy);
   if (!fallbacks_.empty()) let_go_of_fallback(copy);
 
-  Copy* lender = copy.lender;
+  Copy* source = copy.adopted_from;
   if (copy.is_dropped() && copy.adopters == 0) {
     destroy(copy);
-  } else if (lender == nullptr) {
+  } else if (source == nullptr) {
     add_to_lru(copy);
   }
-  if (lender != nullptr && --lender->pins == 0) on_last_unpin(*lender);
+  if (source != nullptr && --source->pins == 0) on_last_unpin(*source);
 }
 
-void Store::strike_if_useless(Copy& copy) {
-  if (!copy.is_visible()) return strike(copy, ErrorCode::kCancelled);
+void Store::remove_if_useless(Copy& copy) {
+  if (!copy.is_visible()) return remove_from_table(copy, ErrorCode::kCancelled);
   // Without memory of its own, it would be cache that nothing ever evicts.
   if (!copy.must_be_kept() && !copy.own.has_room()) evict(copy);
 }
@@ -310,7 +311,7 @@ void Store::add_to_lru(Copy& copy) {
 
 void Store::destroy(Copy& copy) {
   const Pool<Copy>::Pointer unowned(&copy);
-  if (copy.lender != nullptr) --copy.lender->adopters;
+  if (copy.adopted_from != nullptr) --copy.adopted_from->adopters;
   if (copy.own.has_room()) release(copy.own.extent, copy.own.held_since);
   if (copy.own.is_spilled()) unspilled_.push_back({copy.own.spilled_at, copy.layout().footprint()});
 }

@@ -85,7 +85,8 @@ class Pin {
 
 class Store {
  public:
-  // The oldest memory that has been given up, and the oldest whose contents are on the move.
+  // What Admission asks to know whether a wait is getting anywhere: when the oldest memory was
+  // taken that has since been given up, and the same of memory whose transfer has moved a block.
   struct News {
     static constexpr Era kNone = std::numeric_limits<Era>::max();
     Era released = kNone;
@@ -250,16 +251,16 @@ class Store {
     std::uint64_t done = 0;
   };
 
-  Copy& enter(const Ref& ref);
+  Copy& add_to_table(const Ref& ref);
   Pin enter_heir(const Copy& old, const Pin& lender);
   void let_go_of_fallback(Copy& copy);
   std::vector<Pin> pin_sharers(Copy& host);
-  void strike(Copy& copy, ErrorCode why);
+  void remove_from_table(Copy& copy, ErrorCode why);
   void evict(Copy& copy);
   void give_room(Copy& copy, Space space);
   void on_first_pin(Copy& copy);
   void on_last_unpin(Copy& copy);
-  void strike_if_useless(Copy& copy);
+  void remove_if_useless(Copy& copy);
   void add_to_lru(Copy& copy);
   void destroy(Copy& copy);
   // REQUIRES: it is not pinned, this hole ends where it starts, and nothing else is moving.

@@ -186,7 +186,7 @@ bool Transfer::flush() {
   spiller.flush();
   const bool admitted = admission.admit_waiting();
   const std::uint64_t releases = store.releases();
-  if (const auto plea = admission.take_plea()) arrivals.give_way(plea->lacking);
+  if (const auto shortfall = admission.take_shortfall()) arrivals.give_way(shortfall->lacking);
   restorer.flush();
   pushes.flush();
   receiver.flush();

@@ -1,5 +1,5 @@
-// Everything in a node that decides about other nodes, joined up: it hands each event to the part
-// that owns the state. docs/architecture.md has the map.
+// The store, and everything in a node that decides about other nodes, joined up: it hands each
+// event to the part that owns the state. docs/architecture.md has the map.
 #pragma once
 
 #include <cstdint>

@@ -158,8 +158,7 @@ struct Adopt {
 };
 
 // Asks for the file of what this worker has pinned, or is drafting, at `offset`. A socket comes
-// with it, which the file's descriptor is sent over. Then Done gives one, or zero if it could not
-// be.
+// with it, which the file's descriptor is sent over. Done then gives zero if that failed.
 struct Open {
   static constexpr std::uint32_t kKind = 160;
   Tag tag;

@@ -137,7 +137,7 @@ TEST_F(FullStore, WhatFitsOvertakesAClaimThatHasStalled) {
   EXPECT_FALSE(small.space);
   pass(milliseconds(20));
   EXPECT_TRUE(small.space && !large.space);
-  EXPECT_THAT(admission_.take_plea(),
+  EXPECT_THAT(admission_.take_shortfall(),
               testing::Optional(testing::Field(&Shortfall::lacking, 3 * kKiB)));
 }
 
