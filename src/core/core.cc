@@ -107,9 +107,9 @@ void Core::flush() {
   do {
     deliver_to_self();
     while (!tools_.deferred.empty()) take_front(tools_.deferred).flush();
-    for_each_member(tools_.throttles, [](Deferred& throttle) { throttle.flush(); });
     resident_.flush(*workers_.at(resident()), now);
-    answered_.clear();
+    answered_.clear();  // Only this takes them off their workers' backlogs.
+    for_each_member(tools_.throttles, [](Deferred& throttle) { throttle.flush(); });
     tools_.allotments.flush();  // Before anything is spilled or moved for want of their room.
   } while (transfer_.flush() || tools_.allotments.flush() || !answered_.empty() ||
            !resident_.is_flushed() || !tools_.deferred.empty());
