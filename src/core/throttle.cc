@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "core/store_full.h"
-#include "wire/backlog.h"
 
 namespace plasmid {
 
@@ -12,7 +11,7 @@ void Throttle::start() { worker_.tools().throttles.push_back(*this); }
 void Throttle::flush() {
   const Context& context = transfer_.context;
   const std::uint64_t backlog = worker_.backlog(wire::Push::kKind);
-  const bool has_few = backlog < wire::kMostBacklog / 2;
+  const bool has_few = backlog < context.settings.throttle_bytes;
   if (has_few && worker_.may_push_to(to_)) {
     unlink();
     return reply<wire::Done>({});

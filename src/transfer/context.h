@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "base/timeouts.h"
 #include "plasmid/address.h"
+#include "wire/backlog.h"
 
 namespace plasmid {
 
@@ -27,6 +28,7 @@ struct Settings {
   std::uint64_t swamped_bytes = 4 << 20;  // Of small objects asked for again, in about a tick.
   std::uint64_t abandoned_push_bytes = 128 << 20;  // These two: see PushQueues::is_clogged().
   std::size_t long_push_queue = 1024;
+  std::uint64_t throttle_bytes = wire::kMostBacklog / 2;  // Of one worker's queued pushes.
 };
 
 // Counts of what has gone wrong, for operators.

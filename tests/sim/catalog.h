@@ -1,6 +1,7 @@
 // The truth about every owner and object, kept apart from the code under test.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -61,16 +62,24 @@ struct Presence {
   bool may_look_wrong = false;  // The bit was in memory, where nothing checks it unasked.
   std::uint32_t offers = 0;     // Of it to this node. A reset has one made again.
   bool was_read = false;        // A worker here has asked for it.
+  bool is_original = false;     // One of the primaries that the object's put confirmed.
+  bool was_let_go = false;      // Its node has been drained, or has given up on the owner.
+  Time node_died = kNever;      // For the first time.
 };
 
 struct Object {
   Path path_to_owner(NodeId from) const { return {from, owner.node, ref.id.owner}; }
+  bool is_live() const { return is_saved && !is_free_asked && owner.ended == kNever; }
+  std::uint64_t count_holders(auto counts) const {
+    return std::ranges::count_if(presences, [&](const auto& at) { return counts(at.second); });
+  }
 
   Ref ref;
   Content content;
   const Owner& owner;
   bool is_saved = false;     // Its ref has been handed out.
   std::uint64_t copies = 1;  // As confirmed to a caller.
+  Time replicated = kNever;  // When they were.
   bool is_free_asked = false;
   Time freed = kNever;  // When the first free returned.
   std::map<NodeId, Presence> presences{};

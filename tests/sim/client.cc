@@ -232,6 +232,10 @@ void Client::push(const std::vector<Object*>& objects, NodeId to) {
   wire::append(outbox(), wire::Push{expect({}), address_of(to)}, refs_of(objects));
 }
 
+void Client::throttle(NodeId to) {
+  wire::append(outbox(), wire::Throttle{expect({}), address_of(to)});
+}
+
 void Client::free(const std::vector<Object*>& objects) {
   wire::append(outbox(), wire::Free{route_to_owner(*objects.front()), expect({})},
                numbers_of(objects));

@@ -47,6 +47,7 @@ class Client final : public Process {
   // Whatever it has a view of, if anything.
   void adopt(const OnSaved& on_saved);
   void push(const std::vector<Object*>& objects, NodeId to);
+  void throttle(NodeId to);
   // REQUIRES: they have one owner.
   void free(const std::vector<Object*>& objects);
   void locate(const Object& object);

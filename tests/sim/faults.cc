@@ -8,9 +8,15 @@ Faults::Faults(World& world, Machines& machines)
     : world_(world), run_(world.run), dice_(run_.dice), machines_(machines), menu_(dice_) {
   menu_.add(3, [this] { reset_connection(); });
   menu_.add(4, [this] { cut(); });
-  menu_.add(2, [this] { pause_node(); });
+  menu_.add(2, [this] {
+    const NodeId node = victim();
+    pause(node, any_length());
+  });
   menu_.add(1, [this] { pause_owner(); });
-  menu_.add(2, [this] { kill_node(); });
+  menu_.add(2, [this] {
+    const NodeId node = victim();
+    kill(node, any_length());
+  });
   menu_.add(1, [this] { slow_down(); });
   menu_.add(2, [this] { damage_wire(); });
   menu_.add(2, [this] { damage_copy(); });
@@ -30,8 +36,7 @@ Duration Faults::any_length() {
                       dice_.up_to(2 * timeout), 1000 * timeout});
 }
 
-void Faults::until_healed(std::function<void()> undo) {
-  const Duration length = any_length();
+void Faults::until_healed(Duration length, std::function<void()> undo) {
   run_.note("  for {} s", seconds(length));
   to_undo_.emplace(next_fault_, std::move(undo));
   run_.after(length, [this, fault = next_fault_++] {
@@ -39,12 +44,13 @@ void Faults::until_healed(std::function<void()> undo) {
   });
 }
 
-void Faults::suffer(Outage outage, std::function<void()> undo) {
-  until_healed([this, &begun = world_.outages.begin(std::move(outage)), undo = std::move(undo)] {
-    run_.note("FAULT of {:.6f} ends", seconds(begun.begin));
-    world_.outages.end(begun);
-    undo();
-  });
+void Faults::suffer(Outage outage, Duration length, std::function<void()> undo) {
+  until_healed(length,
+               [this, &begun = world_.outages.begin(std::move(outage)), undo = std::move(undo)] {
+                 run_.note("FAULT of {:.6f} ends", seconds(begun.begin));
+                 world_.outages.end(begun);
+                 undo();
+               });
 }
 
 void Faults::heal() {
@@ -70,34 +76,49 @@ Outage Faults::isolation_of(NodeId node) const {
   return outage;
 }
 
-// Around one node, between two, or through the middle of the cluster; one way or both.
+// Around one node, between two, or through the middle of the cluster.
 void Faults::cut() {
   Outage outage = isolation_of(victim());
   const std::uint64_t shape = dice_.below(3);
   outage.has_detour = shape == 1;
-  std::string sides;
   for (NodeId node = 0; node < machines_.size(); ++node) {
     if (shape > 0 && outage.to[node] && dice_.one_in(2)) {
       outage.to[node] = false;
       outage.from[node] = !outage.has_detour;
     }
-    if (run_.prints_trace()) sides += outage.from[node] ? 'a' : outage.to[node] ? 'b' : '.';
+  }
+  cut_any_way(std::move(outage), any_length());
+}
+
+void Faults::isolate(NodeId node, Duration length) { cut_any_way(isolation_of(node), length); }
+
+void Faults::separate(NodeId one, NodeId other, Duration length) {
+  Outage outage = isolation_of(one);
+  outage.to = isolation_of(other).from;
+  outage.has_detour = true;
+  cut_any_way(std::move(outage), length);
+}
+
+void Faults::cut_any_way(Outage outage, Duration length) {
+  std::string sides;
+  for (NodeId node = 0; run_.prints_trace() && node < machines_.size(); ++node) {
+    sides += outage.from[node] ? 'a' : outage.to[node] ? 'b' : '.';
   }
   const std::uint64_t ways = dice_.below(3);
   run_.note("FAULT cut {} {}", sides, ways == 0 ? "a>b" : ways == 1 ? "b>a" : "both ways");
   if (ways == 1) std::swap(outage.from, outage.to);
-  if (ways < 2) return suffer(std::move(outage));
+  if (ways < 2) return suffer(std::move(outage), length);
   Outage& forth = world_.outages.begin(outage);
   std::swap(outage.from, outage.to);
-  suffer(std::move(outage), [this, &forth] { world_.outages.end(forth); });
+  suffer(std::move(outage), length, [this, &forth] { world_.outages.end(forth); });
 }
 
-void Faults::pause_node() {
-  Machine* machine = machines_[victim()].get();
+void Faults::pause(NodeId node, Duration length) {
+  Machine* machine = machines_[node].get();
   if (machine == nullptr || machine->is_paused()) return;
   run_.note("FAULT n{} is paused", machine->id());
   machine->pause();
-  suffer({Outage::Kind::kStopped, machine->id()}, [machine] { machine->resume(); });
+  suffer({Outage::Kind::kStopped, node}, length, [machine] { machine->resume(); });
 }
 
 void Faults::pause_owner() {
@@ -107,7 +128,7 @@ void Faults::pause_owner() {
   if (!client.is_usable()) return;
   run_.note("FAULT {} is paused", short_name(client.id()));
   client.pause();
-  suffer({Outage::Kind::kOwnerStopped, 0, client.id()},
+  suffer({Outage::Kind::kOwnerStopped, 0, client.id()}, any_length(),
          [this, node = machine->id(), id = client.id()] {
            if (Client* same = machines_[node] ? machines_[node]->find_client(id) : nullptr)
              same->resume();
@@ -115,8 +136,7 @@ void Faults::pause_owner() {
 }
 
 // A killed process closes its connections. A machine that loses power says nothing.
-void Faults::kill_node() {
-  const NodeId node = victim();
+void Faults::kill(NodeId node, Duration length) {
   if (!machines_[node] || machines_[node]->is_paused()) return;
   const bool loses_power = dice_.one_in(3);
   run_.note("FAULT n{} {}", node, loses_power ? "loses power" : "is killed");
@@ -126,7 +146,7 @@ void Faults::kill_node() {
     silence = &world_.outages.begin(isolation_of(node));
   }
   machines_[node].reset();
-  suffer({Outage::Kind::kStopped, node}, [this, node, silence] {
+  suffer({Outage::Kind::kStopped, node}, length, [this, node, silence] {
     if (silence != nullptr) world_.outages.end(*silence);
     machines_[node] = std::make_unique<Machine>(world_, node);
   });
@@ -140,7 +160,7 @@ void Faults::slow_down() {
   host.latency = run_.scenario.latency + dice_.up_to(run_.scenario.tick() / 8);
   run_.note("FAULT n{} is slowed to {} B/s and {} s", node, host.bytes_per_second,
             seconds(host.latency));
-  until_healed([this, &host] {
+  until_healed(any_length(), [this, &host] {
     host.bytes_per_second = run_.scenario.bytes_per_second;
     host.latency = run_.scenario.latency;
   });
@@ -150,11 +170,15 @@ void Faults::damage_wire() {
   world_.fabric.hosts[victim()].damage_in = dice_.spread(16, 256 * kKiB);
 }
 
-// In a whole copy, in memory or on disk, or in a block that has landed and been checked.
 void Faults::damage_copy() {
-  Machine* machine = machines_[victim()].get();
-  if (machine == nullptr || world_.catalog.presences_on(machine->id()).empty()) return;
-  Presence& presence = *dice_.any_of(world_.catalog.presences_on(machine->id()));
+  const auto& presences = world_.catalog.presences_on(victim());
+  if (!presences.empty()) damage(*dice_.any_of(presences));
+}
+
+// In a whole copy, in memory or on disk, or in a block that has landed and been checked.
+void Faults::damage(Presence& presence) {
+  Machine* machine = machines_[presence.node].get();
+  if (machine == nullptr) return;
   const Copy* copy = machine->core().transfer().store.find(presence.object.ref.id);
   if (copy == nullptr || copy->size == 0) return;
   const auto block = static_cast<std::uint32_t>(dice_.below(copy->layout().all_blocks()));
@@ -180,7 +204,7 @@ void Faults::fail_disk() {
   Drive& drive = machine->drive();
   (of_reads ? drive.reads_to_fail : drive.writes_to_fail) = dice_.among({1, 3, 1'000'000});
   run_.note("FAULT {} fail on n{}", of_reads ? "reads" : "writes", machine->id());
-  until_healed([this, node = machine->id()] {
+  until_healed(any_length(), [this, node = machine->id()] {
     if (Machine* same = machines_[node].get())
       same->drive().reads_to_fail = same->drive().writes_to_fail = 0;
   });

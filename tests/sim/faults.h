@@ -18,18 +18,23 @@ class Faults {
   void aim_at(NodeId node) { target_ = node; }
   void heal();
 
+  void pause(NodeId node, Duration length);
+  void kill(NodeId node, Duration length);
+  void isolate(NodeId node, Duration length);
+  void separate(NodeId one, NodeId other, Duration length);
+  void damage(Presence& presence);
+
  private:
   NodeId victim();
   Duration any_length();
-  void until_healed(std::function<void()> undo);
-  void suffer(Outage outage, std::function<void()> undo = [] {});
+  void until_healed(Duration length, std::function<void()> undo);
+  void suffer(Outage outage, Duration length, std::function<void()> undo = [] {});
   Outage isolation_of(NodeId node) const;
 
   void reset_connection();
   void cut();
-  void pause_node();
+  void cut_any_way(Outage outage, Duration length);
   void pause_owner();
-  void kill_node();
   void slow_down();
   void damage_wire();
   void damage_copy();

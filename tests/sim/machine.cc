@@ -26,7 +26,8 @@ Settings settings_for(NodeId id, Run& run) {
           .spill_bytes = run.scenario.spill_bytes,
           .spill_buffer_bytes = spill_buffer_bytes(run.scenario),
           .drops_in_step = 1 + (run.scenario.calls % 8),
-          .swamped_bytes = run.scenario.calls % 3 * 16 * kKiB};
+          .swamped_bytes = run.scenario.calls % 3 * 16 * kKiB,
+          .throttle_bytes = Scenario::kThrottleBytes};
 }
 
 }  // namespace

@@ -42,6 +42,14 @@ void draw_backlog(Scenario& scenario, Dice& dice) {
   scenario.latency = dice.spread(20us, 100us);
 }
 
+void draw_ambush(Scenario& scenario, Dice& dice) {
+  scenario.nodes = static_cast<NodeId>(dice.between(4, 6));
+  scenario.calls = dice.between(2, 16);
+  scenario.faults = dice.between(1, 3);
+  scenario.largest_object = dice.spread(16 * kKiB, kMiB);
+  if (dice.one_in(3)) scenario.store_bytes = scenario.largest_object * 4;
+}
+
 void draw_thousand(Scenario& scenario, Dice& dice) {
   scenario.nodes = 1000;
   scenario.calls = 40;
@@ -80,6 +88,9 @@ Scenario Scenario::draw(std::uint64_t seed, Dice& dice) {
   } else if (roll < 24) {
     scenario.shape = Shape::kCrumbs;
     draw_crumbs(scenario, dice);
+  } else if (roll < 32) {
+    scenario.shape = Shape::kAmbush;
+    draw_ambush(scenario, dice);
   } else {
     draw_mixed(scenario, dice);
   }
@@ -103,7 +114,7 @@ std::uint64_t Scenario::room(const Ref& ref) const {
 Duration Scenario::tick() const { return tick_length(timeout); }
 
 std::string Scenario::to_string() const {
-  constexpr std::array kShapes{"mixed", "crumbs", "swarm", "backlog"};
+  constexpr std::array kShapes{"mixed", "crumbs", "swarm", "backlog", "ambush"};
   const auto ms = [](Duration length) { return std::chrono::duration<double, std::milli>(length); };
   return fmt::format(
       "{}: {} nodes, store {}, spill {}, quota {}, inflight {}, timeout {}, full-timeout {}, "

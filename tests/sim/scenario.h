@@ -21,10 +21,12 @@ struct Scenario {
     kCrumbs,   // Hundreds of tiny objects in each call.
     kSwarm,    // Broadcasts and gathers among dozens of nodes, or a thousand.
     kBacklog,  // One node pushes much to several, to see how it shares its link.
+    kAmbush,   // It begins with one of the Ambushes.
   };
 
   static constexpr std::uint64_t kRoomyStore = 64 * kMiB;
   static constexpr std::uint64_t kLargestObject = 6 * kMiB;
+  static constexpr std::uint64_t kThrottleBytes = kKiB;  // A push of a few objects is more.
 
   // One seed in each thousand, the last, has 1,000 nodes.
   static Scenario draw(std::uint64_t seed, Dice& dice);

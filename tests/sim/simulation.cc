@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "sim/ambushes.h"
 #include "sim/checks/fairness.h"
 #include "sim/checks/leftovers.h"
 #include "sim/faults.h"
@@ -24,17 +25,20 @@ class Simulation {
 
   Outcome play() {
     run_.note("{}", scenario_.to_string());
+    if (scenario_.shape == Scenario::Shape::kAmbush)
+      lay_ambush(world_, machines_, faults_, workload_);
     scenario_.shape == Scenario::Shape::kBacklog ? check_fairness(world_, machines_) : storm();
     run_.note("PHASE the lasting faults persist");
     for (std::uint64_t i = 0; i < scenario_.calls / 8; ++i) workload_.make_call();
     await_answers("2b progress under faults");
+    await_repairs("6b repair under faults");
     if (!run_.violation().empty()) return outcome();
     run_.note("PHASE healed");
     faults_.heal();
     run_.advance(run_.dice.spread(microseconds(1), 2 * scenario_.timeout));
     workload_.read_back();
     await_answers("2c progress after healing");
-    await_repairs();
+    await_repairs("6b repair", [this] { workload_.end_drains(); });
     run_.note("PHASE clean-up");
     await_nothing_left();
     return outcome();
@@ -63,6 +67,8 @@ class Simulation {
       const Time call = dice.one_in(4) ? times.front() : dice.any_of(times);
       times.push_back(call + dice.spread(microseconds(10), 2 * scenario_.tick()));
       run_.at(times.back(), [this] { faults_.strike(); });
+      run_.at(times.back() + Durability::time_to_learn(scenario_) + microseconds(1),
+              [this] { workload_.locate_replicated(); });
     }
     run_.advance(*std::ranges::max_element(times) + scenario_.tick() - run_.now());
   }
@@ -83,13 +89,13 @@ class Simulation {
     run_.violate(rule, "{} hangs", world_.calls.unanswered()->name);
   }
 
-  void await_repairs() {
-    const auto is_repaired = [this] {
-      workload_.end_drains();
-      return world_.primaries.unrepaired().empty();
+  void await_repairs(std::string_view rule, const std::function<void()>& meanwhile = [] {}) {
+    const auto is_repaired = [&] {
+      meanwhile();
+      return world_.durability.unrepaired().empty();
     };
     if (run_.advance_until(is_repaired, patience())) return;
-    run_.violate("6b repair", "{}", world_.primaries.unrepaired());
+    run_.violate(rule, "{}", world_.durability.unrepaired());
   }
 
   std::string leftovers() {

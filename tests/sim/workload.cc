@@ -12,10 +12,6 @@ using Shape = Scenario::Shape;
 constexpr std::uint64_t kAlwaysAffordable = 8 * kKiB;
 constexpr std::size_t kMostReadBack = 12;
 
-bool is_live(const Object* object) {
-  return !object->is_free_asked && object->owner.ended == kNever;
-}
-
 }  // namespace
 
 Workload::Workload(World& world, Machines& machines)
@@ -35,6 +31,7 @@ Workload::Workload(World& world, Machines& machines)
     const NodeId to = any_node();
     on_involved(to);
     client.push(all, to);
+    if (dice_.one_in(3)) client.throttle(to);
   });
   add_reading(2, [this](Client& /*client*/, const Objects& all) { read_everywhere(all); });
   add_reading(2, [this](Client& client, const Objects& all) { free(client, all); });
@@ -117,7 +114,7 @@ Workload::Objects Workload::any_objects() {
   Objects objects;
   for (std::uint64_t left = saved_.empty() ? 0 : any_count(); left > 0; --left) {
     Object* object = dice_.any_of(saved_);
-    if (!is_live(object)) object = dice_.any_of(saved_);
+    if (object->is_free_asked || object->owner.ended != kNever) object = dice_.any_of(saved_);
     if (can_afford(object->ref.size)) objects.push_back(object);
   }
   if (objects.empty()) return objects;
@@ -193,6 +190,14 @@ void Workload::free(Client& client, Objects objects) {
   const OwnerId owner = objects.front()->ref.id.owner;
   std::erase_if(objects, [&](const Object* object) { return object->ref.id.owner != owner; });
   client.free(objects);
+}
+
+void Workload::locate_replicated() {
+  for (std::size_t i = 0; i < std::min(saved_.size(), kMostReadBack); ++i) {
+    const Object* object = dice_.any_of(saved_);
+    if (!object->is_live() || object->copies == 1) continue;
+    if (Client* client = client_on(object->owner.node)) client->locate(*object);
+  }
 }
 
 void Workload::read_back() {

@@ -17,6 +17,11 @@ class Workload {
   void begin();
   void make_call() { menu_.do_any(); }
 
+  // Later calls may name it.
+  void remember(Object& object) { saved_.push_back(&object); }
+
+  // Asks owners where their objects are, to show what they know.
+  void locate_replicated();
   // Reads objects again, to show what survived.
   void read_back();
   // Puts drained nodes back in service.

@@ -4,6 +4,7 @@
 #include "sim/catalog.h"
 #include "sim/checks/calls.h"
 #include "sim/checks/census.h"
+#include "sim/checks/durability.h"
 #include "sim/checks/primaries.h"
 #include "sim/checks/wiretap.h"
 #include "sim/tcp.h"
@@ -20,8 +21,9 @@ struct World {
 
   Census census{run, outages, catalog};
   Primaries primaries{run, outages, catalog};
+  Durability durability{run, outages, catalog, primaries};
   Wiretap wiretap{run, catalog};
-  Calls calls{run, outages, catalog, primaries};
+  Calls calls{run, outages, catalog, primaries, durability};
 };
 
 }  // namespace plasmid::sim

@@ -9,7 +9,16 @@ namespace plasmid::sim {
 
 // A worker's request, from when its node read it until its node answered.
 struct Call {
-  enum class Kind : std::uint8_t { kAllocate, kSeal, kGet, kPush, kFree, kLocate, kReplicate };
+  enum class Kind : std::uint8_t {
+    kAllocate,
+    kSeal,
+    kGet,
+    kPush,
+    kFree,
+    kLocate,
+    kReplicate,
+    kThrottle
+  };
 
   struct Item {
     Object& object;
@@ -26,6 +35,7 @@ struct Call {
   std::string name;
   std::vector<Item> items{};
   std::uint64_t footprint = 0;  // Of all that it needs at once.
+  std::uint64_t backlog = 0;    // Of a push.
   std::uint64_t copies = 1;
   bool is_stream = false;  // A get whose objects are admitted and answered a few at a time.
   std::vector<NodeId> destinations{};  // Of the scatter that an allocation is for.

@@ -4,16 +4,19 @@
 #include <array>
 
 #include "sim/describe.h"
+#include "wire/backlog.h"
 
 namespace plasmid::sim {
 
 using Kind = Call::Kind;
 
-Calls::Calls(Run& run, const Outages& outages, Catalog& catalog, Primaries& primaries)
+Calls::Calls(Run& run, const Outages& outages, Catalog& catalog, Primaries& primaries,
+             Durability& durability)
     : run_(run),
       outages_(outages),
       catalog_(catalog),
       primaries_(primaries),
+      durability_(durability),
       crowding_(run.scenario.nodes),
       verdicts_(run, outages, crowding_),
       deadlines_(run, outages, crowding_),
@@ -54,7 +57,10 @@ void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message
   } else if (const auto push = message.as<wire::Push>()) {
     Call& call = begin(Kind::kPush, node, {worker, push->tag});
     for (const Ref& ref : push->items) add_item(call, ref.id, node_at(push->to));
+    call.backlog = wire::backlog_of(message.body.size());
     push_order_.on_asked(call);
+  } else if (const auto throttle = message.as<wire::Throttle>()) {
+    begin(Kind::kThrottle, node, {worker, throttle->tag});
   } else if (const auto free = message.as<wire::Free>()) {
     Call& call = begin(Kind::kFree, node, {worker, free->tag});
     for (const std::uint64_t number : free->items) {
@@ -75,7 +81,8 @@ void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message
 }
 
 Call& Calls::begin(Kind kind, NodeId node, const Key& key) {
-  constexpr std::array kNames{"allocate", "seal", "get", "push", "free", "locate", "replicate"};
+  constexpr std::array kNames{"allocate", "seal",   "get",       "push",
+                              "free",     "locate", "replicate", "throttle"};
   std::string name =
       fmt::format("{} tag={} of {} on n{}", kNames.at(static_cast<std::size_t>(kind)), key.second,
                   short_name(key.first), node);
@@ -106,6 +113,9 @@ void Calls::on_reply(OwnerId worker, const wire::Message& message) {
     auto entry = pending_.extract({worker, reply.tag});
     if (entry.empty()) return;  // It was cancelled in the same step.
     Call& call = entry.mapped();
+    if (call.kind == Kind::kThrottle) {
+      return on_throttle_ended(call, worker, std::is_same_v<M, wire::Rejected>);
+    }
     deadlines_.check(call);
     if constexpr (std::is_same_v<M, wire::Rejected>) {
       const bool is_put = call.kind == Kind::kAllocate &&
@@ -119,7 +129,7 @@ void Calls::on_reply(OwnerId worker, const wire::Message& message) {
       }
       streams_.insert(std::move(entry));
     } else if constexpr (std::is_same_v<M, wire::Holders>) {
-      on_holders(call, reply.items);
+      durability_.judge_locations(call, reply.items);
     } else if constexpr (std::is_same_v<typename M::Item, wire::Outcome>) {
       on_outcomes(call, reply.items);
     }
@@ -150,16 +160,19 @@ void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcome
   }
 }
 
-void Calls::on_holders(const Call& call, std::span<const Address> holders) {
-  const Object& object = call.items.front().object;
-  for (const auto& [node, holder] : object.presences) {
-    if (!holder.is_visible() || holder.recorded >= call.start) continue;
-    if (std::ranges::find(holders, address_of(node)) != holders.end()) continue;
-    // The owner leaves out one that it takes for dead, until it hears from it.
-    const Time lately = call.start - run_.scenario.timeout;
-    if (outages_.longest_break(object.path_to_owner(node), lately) > Duration{}) continue;
-    run_.violate("2a recorded", "{} leaves out n{}", call.name, node);
+void Calls::on_throttle_ended(const Call& call, OwnerId worker, bool is_rejected) {
+  const bool has_waited = run_.now() - call.start >= run_.scenario.full_timeout;
+  if (is_rejected ? has_waited : !is_backlogged(worker)) return;
+  run_.violate("throttle", "{} ended too soon", call.name);
+}
+
+bool Calls::is_backlogged(OwnerId worker) const {
+  std::uint64_t backlog = 0;
+  for (auto call = pending_.lower_bound({worker, 0});
+       call != pending_.end() && call->first.first == worker; ++call) {
+    backlog += call->second.backlog;
   }
+  return backlog >= Scenario::kThrottleBytes;
 }
 
 void Calls::on_worker_ended(OwnerId worker) {
@@ -171,7 +184,13 @@ void Calls::on_step(NodeId node, bool is_crowded) {
 }
 
 void Calls::watch_deadlines() {
-  for (auto& [key, call] : pending_) deadlines_.check(call);
+  for (auto& [key, call] : pending_) {
+    if (call.kind != Kind::kThrottle) {
+      deadlines_.check(call);
+    } else if (!is_backlogged(key.first)) {
+      run_.violate("throttle", "{} waits for nothing", call.name);
+    }
+  }
   is_watching_ = !pending_.empty();
   if (is_watching_) run_.after(run_.scenario.tick(), [this] { watch_deadlines(); });
 }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "sim/checks/deadlines.h"
+#include "sim/checks/durability.h"
 #include "sim/checks/primaries.h"
 #include "sim/checks/push_order.h"
 #include "sim/checks/verdicts.h"
@@ -15,7 +16,8 @@ namespace plasmid::sim {
 
 class Calls {
  public:
-  Calls(Run& run, const Outages& outages, Catalog& catalog, Primaries& primaries);
+  Calls(Run& run, const Outages& outages, Catalog& catalog, Primaries& primaries,
+        Durability& durability);
 
   // As the node reads or writes them.
   void on_request(NodeId node, OwnerId worker, const wire::Message& message);
@@ -36,13 +38,15 @@ class Calls {
   void add_item(Call& call, const ObjectId& id, NodeId reader);
   void on_get(Call& call, std::span<const Ref> refs);
   void on_outcomes(const Call& call, std::span<const wire::Outcome> outcomes);
-  void on_holders(const Call& call, std::span<const Address> holders);
+  void on_throttle_ended(const Call& call, OwnerId worker, bool is_rejected);
+  bool is_backlogged(OwnerId worker) const;
   void watch_deadlines();
 
   Run& run_;
   const Outages& outages_;
   Catalog& catalog_;
   Primaries& primaries_;
+  Durability& durability_;
   Crowding crowding_;
   Verdicts verdicts_;
   Deadlines deadlines_;

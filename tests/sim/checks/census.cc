@@ -25,7 +25,9 @@ void Census::on_appeared(Presence& presence) {
   const Object& object = presence.object;
   presence.stays.push_back({run_.now()});
   presence.is_primary = !object.is_saved && presence.node == node_at(object.ref.home);
-  if (presence.is_primary) presence.recorded = run_.now();
+  if (!presence.is_primary) return;
+  presence.recorded = run_.now();
+  presence.is_original = true;
 }
 
 void Census::on_sealed_alone(Object& object) {
@@ -44,12 +46,13 @@ void Census::on_vanished(Presence& presence) {
   presence.stays.back().end = run_.now();
   presence.recorded = kNever;
   if (object.is_free_asked || object.owner.ended != kNever || presence.was_damaged) return;
-  if (!presence.is_primary && !run_.scenario.is_roomy()) return;
   // An owner that is back may take a timeout to be heard from.
   const Duration slack = run_.scenario.timeout;
   const Duration silence =
       outages_.longest_break(object.path_to_owner(presence.node), run_.now() - slack);
-  if (silence >= run_.scenario.orphan_time - slack) return;
+  const bool is_orphan = silence >= run_.scenario.orphan_time - slack;
+  presence.was_let_go = presence.was_let_go || is_orphan;
+  if (is_orphan || (!presence.is_primary && !run_.scenario.is_roomy())) return;
   run_.violate(presence.is_primary ? "2a primary kept" : "2c copy kept",
                "n{} dropped {} for no reason", presence.node, short_name(object.ref.id));
 }
@@ -59,6 +62,7 @@ void Census::on_node_died(NodeId node) {
     if (presence->is_visible()) presence->stays.back().end = run_.now();
     presence->whole_until = std::min(presence->whole_until, run_.now());
     presence->recorded = kNever;
+    presence->node_died = std::min(presence->node_died, run_.now());
   }
 }
 

@@ -8,19 +8,9 @@
 namespace plasmid::sim {
 namespace {
 
-std::uint64_t count_holders(const Object& object, auto counts) {
-  return std::ranges::count_if(object.presences, [&](const auto& at) { return counts(at.second); });
-}
-
 // The owner cannot know of a loss at once, so primaries that were lost count too.
-std::uint64_t count_saved(const Object& object) {
-  return count_holders(object, [](const Presence& holder) {
-    return holder.primary_until != Time{} && !holder.was_demoted;
-  });
-}
-
-bool is_live(const Object& object) {
-  return object.is_saved && !object.is_free_asked && object.owner.ended == kNever;
+bool is_saved(const Presence& holder) {
+  return holder.primary_until != Time{} && !holder.was_demoted;
 }
 
 }  // namespace
@@ -47,17 +37,18 @@ void Primaries::take(NodeId node, const Store& store, bool is_draining) {
   }
   for (Presence* presence : catalog_.presences_on(node)) {
     if (presence->primary_until != kNever) continue;
+    presence->was_let_go = presence->was_let_go || is_draining;
     const Copy* copy = store.find(presence->object.ref.id);
     if (copy != nullptr && copy->primary) continue;
     presence->primary_until = run_.now();
     const Object& object = presence->object;
-    const bool is_spare = count_saved(object) > object.copies;
+    const bool is_spare = object.count_holders(is_saved) > object.copies;
     // One that is arriving is a new copy, begun in the step in which the primary went.
     const bool is_cache = copy != nullptr && copy->is_whole() && !presence->was_damaged;
     presence->was_demoted =
         is_cache || (is_spare && !run_.scenario.is_roomy() && !presence->was_damaged);
     if (presence->was_demoted) presence->is_primary = false;
-    if (!is_cache || is_spare || !is_live(object)) continue;
+    if (!is_cache || is_spare || !object.is_live()) continue;
     run_.violate("2a stand-in", "n{} demoted {} too soon", node, short_name(object.ref.id));
   }
 }
@@ -84,7 +75,7 @@ bool Primaries::is_over_quota(const Call& call, OwnerId owner, NodeId node,
                               std::uint64_t more) const {
   for (const Presence* presence : catalog_.presences_on(node)) {
     const Object& object = presence->object;
-    const bool was_missed = presence->primary_until == Time{} && !is_live(object);
+    const bool was_missed = presence->primary_until == Time{} && !object.is_live();
     const bool counts = presence->primary_until >= call.start || was_missed;
     if (object.ref.id.owner == owner && counts) more += run_.scenario.room(object.ref);
   }
@@ -92,14 +83,16 @@ bool Primaries::is_over_quota(const Call& call, OwnerId owner, NodeId node,
 }
 
 void Primaries::judge_replication(const Call& call, Object& object, const Failure& failure) {
-  if (!is_live(object)) return;
+  if (!object.is_live()) return;
   if (failure) {
     if (!could_be_replicated(call, object)) return;
     return run_.violate("6a no false error", "{} gave {} for {}, without cause", call.name,
                         describe(failure), short_name(object.ref.id));
   }
   object.copies = call.copies;
-  const std::uint64_t saved = count_saved(object);
+  object.replicated = run_.now();
+  const std::uint64_t saved = object.count_holders(is_saved);
+  for (auto& [node, holder] : object.presences) holder.is_original = is_saved(holder);
   if (saved >= call.copies) return;
   run_.violate("6a copies", "{} succeeded with {} primaries of {}", call.name, saved,
                short_name(object.ref.id));
@@ -114,10 +107,10 @@ bool Primaries::could_be_replicated(const Call& call, const Object& object) cons
            outages_.longest_break({node, home}, since) == Duration{};
   };
   const auto is_damaged = [](const Presence& holder) { return holder.was_damaged; };
-  if (!run_.scenario.is_roomy() || !was_sound(home) || count_holders(object, is_damaged) > 0) {
+  if (!run_.scenario.is_roomy() || !was_sound(home) || object.count_holders(is_damaged) > 0) {
     return false;
   }
-  if (count_holders(object, std::mem_fn(&Presence::is_visible)) == 0) return false;
+  if (object.count_holders(std::mem_fn(&Presence::is_visible)) == 0) return false;
   std::uint64_t sound = 0;
   for (NodeId node = 0; node < run_.scenario.nodes && sound < call.copies; ++node) {
     sound += was_sound(node) ? 1 : 0;
@@ -131,22 +124,6 @@ void Primaries::judge_drained(NodeId node, const Store& store) {
     run_.violate("8a drained", "n{} is said to be drained, and keeps {}", node,
                  short_name(copy.id));
   });
-}
-
-// Damage is found only by reading, and a full store may take no copy.
-std::string Primaries::unrepaired() {
-  if (!run_.scenario.is_roomy()) return {};
-  for (const Object& object : catalog_.objects()) {
-    if (!is_live(object) || object.copies == 1) continue;
-    const std::uint64_t primaries = count_holders(
-        object, [](const Presence& holder) { return holder.primary_until == kNever; });
-    const std::uint64_t sources = count_holders(
-        object, [](const Presence& holder) { return holder.is_visible() && !holder.was_damaged; });
-    if (sources == 0 || primaries >= object.copies) continue;
-    return fmt::format("{} has {} of {} primaries", short_name(object.ref.id), primaries,
-                       object.copies);
-  }
-  return {};
 }
 
 }  // namespace plasmid::sim

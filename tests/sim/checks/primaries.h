@@ -1,8 +1,7 @@
-// Follows which copies are primaries: there are as many as a call confirmed (6a), none is demoted
-// before others stand in for it (2a, 8a), and lost ones are replaced (6b).
+// Follows which copies are primaries: there are as many as a call confirmed (6a), and none is
+// demoted before others stand in for it (2a, 8a).
 #pragma once
 
-#include <string>
 #include <vector>
 
 #include "sim/checks/call.h"
@@ -25,11 +24,9 @@ class Primaries {
   void judge_replication(const Call& call, Object& object, const Failure& failure);
   void judge_drained(NodeId node, const Store& store);
 
-  // An object that lacks a primary which its owner could give it, or empty.
-  std::string unrepaired();
+  bool was_draining(NodeId node, Time since) const { return drained_until_[node] >= since; }
 
  private:
-  bool was_draining(NodeId node, Time since) const { return drained_until_[node] >= since; }
   bool could_be_replicated(const Call& call, const Object& object) const;
 
   Run& run_;

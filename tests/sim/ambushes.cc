@@ -1,0 +1,126 @@
+#include "sim/ambushes.h"
+
+#include <algorithm>
+
+namespace plasmid::sim {
+namespace {
+
+constexpr NodeId kOwner = 0;
+constexpr NodeId kHome = 1;
+constexpr NodeId kSecond = 2;  // It follows the home, so that is where a second copy goes.
+constexpr NodeId kReader = 3;
+
+using Objects = std::vector<Object*>;
+
+class Ambushes {
+ public:
+  Ambushes(World& world, Machines& machines, Faults& faults, Workload& workload)
+      : world_(world), machines_(machines), faults_(faults), workload_(workload) {}
+
+  // The home fails, and the holder that a reader turns to is away for under half a timeout.
+  void second_holder_stumbles() {
+    const std::uint64_t copies = dice_.between(1, 2);
+    const Objects objects = save(2, any_size(), copies);
+    cache_on(kSecond, objects);
+    fail(kHome, kForGood);
+    run_.advance(dice_.up_to(run_.scenario.tick()));
+    worker_on(kReader).get(objects);
+    run_.advance(dice_.up_to(timeout_ / 3));
+    silence(kSecond, timeout_ / 2 - dice_.up_to(timeout_ / 10) - Duration(1));
+    run_.advance(timeout_);
+  }
+
+  // The owner loses touch with the home for a while. Then the home needs room, and the only other
+  // copy, which was cache, turns out to be bad or out of reach.
+  void cache_is_no_stand_in() {
+    const Objects objects = save(1, any_size(), 1);
+    save(1, 1, 2);  // So that the owner keeps an eye on the home.
+    cache_on(kSecond, objects);
+    const bool is_damaged = dice_.one_in(2);
+    for (Object* object : is_damaged ? objects : Objects()) {
+      faults_.damage(object->presences.at(kSecond));
+    }
+    const Duration away = timeout_ + dice_.up_to(timeout_);
+    silence(dice_.among({kOwner, kHome}), away);
+    run_.advance(away + timeout_ + dice_.up_to(timeout_));
+    crowd(kHome);
+    if (!is_damaged) fail(kSecond, kForGood);
+    worker_on(kReader).get(objects);
+  }
+
+  // Objects are freed while their new primaries wait in line, and the home is slow to hear of it.
+  void free_overtakes_a_repair() {
+    const bool drains = dice_.one_in(2);
+    Objects objects = save(dice_.between(50, 200), 100, drains ? 1 : 2);
+    faults_.pause(drains ? kSecond : kReader, dice_.up_to(timeout_ / 3));
+    drains ? worker_on(kHome).drain(0) : faults_.kill(kSecond, kForGood);
+    run_.advance(dice_.up_to(timeout_ / 5));
+    faults_.separate(kOwner, kHome, dice_.up_to(timeout_));
+    std::erase_if(objects, [this](Object* /*object*/) { return dice_.one_in(2); });
+    if (!objects.empty()) worker_on(kOwner).free(objects);
+    run_.advance(timeout_);
+  }
+
+ private:
+  static constexpr Duration kForGood = std::chrono::hours(10);
+
+  Client& worker_on(NodeId node) { return machines_[node]->add_client(); }
+  std::uint64_t any_size() { return dice_.spread(1, run_.scenario.largest_object); }
+
+  void await_answers() {
+    run_.advance(run_.scenario.tick());
+    run_.advance_until([this] { return world_.calls.unanswered() == nullptr; }, 10 * timeout_);
+  }
+
+  Objects save(std::size_t count, std::uint64_t size, std::uint64_t copies) {
+    const auto saved = std::make_shared<Objects>();
+    owner_.save(std::vector(count, Client::NewObject{size, kHome}), {copies},
+                [&workload = workload_, saved](Object& object) {
+                  workload.remember(object);
+                  saved->push_back(&object);
+                });
+    await_answers();
+    return *saved;
+  }
+
+  void cache_on(NodeId node, const Objects& objects) {
+    Client& reader = worker_on(node);
+    reader.get(objects);
+    await_answers();
+    reader.close();
+  }
+
+  // With primaries, until one more does not fit.
+  void crowd(NodeId node) {
+    const std::uint64_t size = run_.scenario.store_bytes / 10;
+    for (int i = 0; i < 10; ++i) worker_on(node).save({{size, node}}, [](Object& /*filler*/) {});
+    await_answers();
+  }
+
+  void silence(NodeId node, Duration length) {
+    dice_.one_in(2) ? faults_.pause(node, length) : faults_.isolate(node, length);
+  }
+
+  void fail(NodeId node, Duration length) {
+    dice_.one_in(3) ? faults_.kill(node, length) : silence(node, length);
+  }
+
+  World& world_;
+  Machines& machines_;
+  Faults& faults_;
+  Workload& workload_;
+  Run& run_ = world_.run;
+  Dice& dice_ = run_.dice;
+  Duration timeout_ = run_.scenario.timeout;
+  Client& owner_ = worker_on(kOwner);
+};
+
+}  // namespace
+
+void lay_ambush(World& world, Machines& machines, Faults& faults, Workload& workload) {
+  Ambushes ambushes(world, machines, faults, workload);
+  if (!world.run.scenario.is_roomy()) return ambushes.cache_is_no_stand_in();
+  world.run.dice.one_in(2) ? ambushes.second_holder_stumbles() : ambushes.free_overtakes_a_repair();
+}
+
+}  // namespace plasmid::sim
