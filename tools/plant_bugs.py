@@ -1,6 +1,7 @@
 """Shows that the simulator's checks can fail: plants bugs one at a time, in a copy of the source.
 
-The bugs are in tests/sim/planted_bugs.toml. Fails if one goes uncaught, or no longer applies.
+The bugs are in tests/sim/planted_bugs.toml. Fails if one goes uncaught, or if a seed fails with
+nothing planted.
 """
 
 import argparse
@@ -13,7 +14,10 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 COPY = ROOT / "build" / "planted"
-SEEDS = 5000
+BUGS = tomllib.loads((ROOT / "tests" / "sim" / "planted_bugs.toml").read_text())
+SEEDS = 10_000
+# A plant changes what every seed does, so one failure might be some other, rare bug.
+ENOUGH_FAILURES = 3
 
 
 def copy_source() -> None:
@@ -22,13 +26,14 @@ def copy_source() -> None:
         shutil.copytree(ROOT / name, COPY / name, copy_function=shutil.copyfile)
     for name in ("CMakeLists.txt", "CMakePresets.json"):
         shutil.copyfile(ROOT / name, COPY / name)
-    options = ["-DPLASMID_TESTS=ON", "-DPLASMID_WERROR=OFF"]
+    options = ["-DPLASMID_TESTS=ON", "-DPLASMID_WERROR=OFF", "-DCMAKE_CXX_FLAGS_RELWITHDEBINFO=-O1"]
     subprocess.run(
         ["cmake", "--preset", "release", *options], cwd=COPY, check=True, stdout=subprocess.DEVNULL
     )
 
 
-def first_failure(jobs: int) -> str | None:
+def simulate(jobs: int, most_failures: int) -> dict[int, str]:
+    """Gives the seeds that fail, in order, each with the check that it fails."""
     build = COPY / "build" / "release"
     built = subprocess.run(
         ["cmake", "--build", build, "--parallel", str(jobs), "--target", "simulate"],
@@ -37,39 +42,47 @@ def first_failure(jobs: int) -> str | None:
     )
     if built.returncode != 0:
         sys.exit(built.stdout)
-    options = [f"--seeds={SEEDS}", f"--jobs={jobs}", "--most-failures=1"]
+    options = [f"--seeds={SEEDS}", f"--jobs={jobs}", f"--most-failures={most_failures}"]
     output = subprocess.run([build / "simulate", *options], capture_output=True, text=True).stdout
-    failures = re.findall(r"^seed (\d+): (\[.*?\])", output, re.MULTILINE)
-    if not failures:
-        return None
-    seed, check = min(failures, key=lambda failure: int(failure[0]))
-    return f"{check} at seed {seed}"
+    failures = re.findall(r"^seed (\d+): \[(.*?)\]", output, re.MULTILINE)
+    return dict(sorted((int(seed), check) for seed, check in failures))
 
 
-def is_caught(name: str, bug: dict[str, str], jobs: int) -> bool:
-    path = COPY / bug["file"]
+def with_bug(name: str, source: str) -> str:
+    bug = BUGS[name]
+    if source.count(bug["sound"]) != 1:
+        raise LookupError(f"{name} no longer applies to {bug['file']}")
+    return source.replace(bug["sound"], bug["planted"])
+
+
+def describe(failures: dict[int, str]) -> str:
+    checks = ", ".join(dict.fromkeys(failures.values()))
+    return f"{checks} at seeds {', '.join(map(str, failures))}" if failures else "no failure"
+
+
+def is_caught(name: str, jobs: int, failing_anyway: dict[int, str]) -> bool:
+    path = COPY / BUGS[name]["file"]
     sound = path.read_text()
-    if sound.count(bug["sound"]) != 1:
-        print(f"{name}: NO LONGER APPLIES to {bug['file']}", flush=True)
-        return False
-    path.write_text(sound.replace(bug["sound"], bug["planted"]))
-    failure = first_failure(jobs)
+    path.write_text(with_bug(name, sound))
+    failures = simulate(jobs, ENOUGH_FAILURES + len(failing_anyway))
     path.write_text(sound)
-    print(f"{name}: {failure or f'NOT CAUGHT in {SEEDS} seeds'}", flush=True)
-    return failure is not None
+    new = [item for item in failures.items() if item[0] not in failing_anyway][:ENOUGH_FAILURES]
+    caught = len(new) == ENOUGH_FAILURES
+    print(f"{name}: {'' if caught else 'NOT CAUGHT, '}{describe(dict(new))}", flush=True)
+    return caught
 
 
 def main() -> int:
-    bugs = tomllib.loads((ROOT / "tests" / "sim" / "planted_bugs.toml").read_text())
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="*", default=list(bugs), help="default: all")
+    parser.add_argument("names", nargs="*", default=list(BUGS), help="default: all")
     parser.add_argument("--jobs", type=int, default=2)
     args = parser.parse_args()
     copy_source()
-    if failure := first_failure(args.jobs):
-        sys.exit(f"nothing is planted, and yet: {failure}")
-    caught = [is_caught(name, bugs[name], args.jobs) for name in args.names]
-    return 0 if all(caught) else 1
+    failing_anyway = simulate(args.jobs, SEEDS)
+    print(f"nothing planted: {describe(failing_anyway)}", flush=True)
+    caught = [is_caught(name, args.jobs, failing_anyway) for name in args.names]
+    print(f"{sum(caught)} of {len(caught)} were caught within {SEEDS} seeds")
+    return 0 if all(caught) and not failing_anyway else 1
 
 
 if __name__ == "__main__":
