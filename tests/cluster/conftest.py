@@ -18,7 +18,7 @@ import pytest
 
 import plasmid
 from faults import DROPS, TIMEOUT, NamespacedTestbed, RelayedTestbed
-from support import run
+from support import PROGRAM, run
 
 # A shell starts background jobs with Ctrl-C ignored, and what the tests start would inherit that.
 signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -155,6 +155,5 @@ def command(scratch, monkeypatch):
     """Runs `plasmid ARGUMENTS`, with a state directory of the test's own."""
     monkeypatch.setenv("PLASMID_STATE_DIR", str(scratch / "state"))
     monkeypatch.delenv("PLASMID_SOCKET", raising=False)
-    program = Path(sys.executable).with_name("plasmid")
-    yield lambda *arguments: run(program, *arguments)
-    run(program, "down")
+    yield lambda *arguments: run(PROGRAM, *arguments)
+    run(PROGRAM, "down")

@@ -91,7 +91,7 @@ class Relays:
     def _join(self, near: socket.socket, acceptor: int) -> None:
         with near, socket.socket() as far, contextlib.suppress(OSError, struct.error):
             [port] = _DIALER_PORT.unpack_from(near.recv(HELLO_BYTES, socket.MSG_PEEK))
-            dialer = self._index_of_port[port]
+            dialer = self._index_of_port.get(port, acceptor)  # A survey gives no name.
             _narrow(far)
             far.connect(split_name(self._listening[acceptor]))
             self._connections.add(near)

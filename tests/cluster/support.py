@@ -1,11 +1,13 @@
 """Helpers for the tests on real processes."""
 
 import contextlib
+import mmap
 import os
 import random
 import subprocess
+import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -14,6 +16,7 @@ import pytest
 import plasmid
 
 ROOT = Path(__file__).resolve().parents[2]
+PROGRAM = Path(sys.executable).with_name("plasmid")
 KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
 
 # Only a hang takes this long, however loaded the machine.
@@ -21,9 +24,8 @@ PATIENCE_SECONDS = 120
 
 random_bytes = os.urandom
 
-measures_memory = pytest.mark.skipif(
-    "PLASMID_BINARY" in os.environ, reason="a sanitizer has memory of its own"
-)
+IS_SANITIZED = "PLASMID_BINARY" in os.environ
+measures_memory = pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer has memory of its own")
 
 
 def random_buffers(count: int, largest: int = 20 * KIB) -> list[bytes]:
@@ -31,11 +33,13 @@ def random_buffers(count: int, largest: int = 20 * KIB) -> list[bytes]:
     return [random_bytes(sizes.randint(1, largest)) for _ in range(count)]
 
 
-def wait_until(condition: Callable[[], object], what: str) -> None:
+def wait_until(condition: Callable[[], object], what: str):
+    """Gives the true value that ended the wait."""
     deadline = time.monotonic() + PATIENCE_SECONDS
-    while not condition():
+    while not (seen := condition()):
         assert time.monotonic() < deadline, f"gave up waiting until {what}"
         time.sleep(0.005)
+    return seen
 
 
 def wait_until_empty(*stores: plasmid.Store) -> None:
@@ -97,6 +101,25 @@ def store_file(pid: int) -> Path:
     return next(fd for fd in descriptors(pid) if link_of(fd).startswith("/dev/shm/"))
 
 
+def spill_file(node) -> Path:
+    """A path to a node's spill file, which has no name of its own either."""
+    [directory] = (word.partition("=")[2] for word in node.command if "--spill-dir=" in word)
+    return next(fd for fd in descriptors(node.pid) if link_of(fd).startswith(f"{directory}/"))
+
+
+@contextlib.contextmanager
+def memory_of(node) -> Iterator[mmap.mmap]:
+    with store_file(node.pid).open("r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+        yield memory
+
+
+def flip_bit(node, data: bytes, offset: int) -> None:
+    with memory_of(node) as memory:
+        start = memory.find(data[:64])
+        assert start >= 0
+        memory[start + offset] ^= 4
+
+
 def descriptors(pid: int) -> list[Path]:
     return list(Path(f"/proc/{pid}/fd").iterdir())
 
@@ -114,6 +137,29 @@ def build_preload(source: str, directory: Path) -> Path:
     built = run("c++", "-shared", "-fPIC", "-o", library, Path(__file__).with_name(source))
     assert built.returncode == 0, built.stderr
     return library
+
+
+def restart_under(node, *wrapper: str) -> None:
+    node.command[:0] = wrapper
+    node.restart()
+
+
+def with_own_shm(size: str) -> list[str]:
+    """The words before a command that is to have a /dev/shm of this size to itself."""
+    script = f'mount -t tmpfs -o size={size} x /dev/shm && exec "$@"'
+    wrapper = ["unshare", "-rm", "sh", "-c", script, "sh"]
+    if run(*wrapper, "true").returncode != 0:
+        pytest.skip("cannot make a mount namespace")
+    return wrapper
+
+
+def switch_to_hang_disk(node, directory: Path) -> Path:
+    """Restarts the node. Its disk then hangs while the file that this gives exists."""
+    if IS_SANITIZED:
+        pytest.skip("a sanitizer must be the first library")
+    preload, switch = build_preload("hang_disk.cc", directory), directory / "hang"
+    restart_under(node, "env", f"LD_PRELOAD={preload}", f"HANG_WHILE={switch}")
+    return switch
 
 
 def run_small_job(stores: list[plasmid.Store]) -> None:

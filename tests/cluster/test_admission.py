@@ -4,7 +4,6 @@ import functools
 import os
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -20,14 +19,6 @@ from support import (
     wait_until_empty,
     wait_until_queued,
 )
-
-
-@pytest.fixture
-def background():
-    """Runs a call that is expected to wait. Closing the cluster ends it."""
-    threads = ThreadPoolExecutor()
-    yield threads.submit
-    threads.shutdown(wait=False)
 
 
 @pytest.fixture

@@ -8,6 +8,7 @@ from support import (
     KIB,
     MIB,
     cache_on,
+    flip_bit,
     frozen,
     random_buffers,
     random_bytes,
@@ -183,26 +184,15 @@ def test_a_cached_copy_is_promoted_when_the_primary_dies(start_cluster):
     assert cluster.names[2] not in here.locations(refs[0])
 
 
-def damage(node, store: plasmid.Store, ref: plasmid.Ref) -> None:
-    with store.get(ref) as view, open(f"/proc/{node.pid}/maps") as maps:
-        span = next(line for line in maps if " /dev/shm/" in line).split()[0]
-        start, end = (int(bound, 16) for bound in span.split("-"))
-        with open(f"/proc/{node.pid}/mem", "r+b", buffering=0) as memory:
-            memory.seek(start)
-            memory.seek(start + memory.read(end - start).index(view[:64]))
-            memory.write(bytes([view[0] ^ 1]))
-
-
 @pytest.mark.parametrize("copies", [1, 2])
 def test_a_damaged_primary_is_replaced(start_cluster, copies):
     cluster = start_cluster(2)
     here, there = cluster.connect(0), cluster.connect(1)
     data = random_bytes(100 * KIB)
     ref = here.put(data, copies=copies)
-    there.get(ref).release()
-    wait_until(lambda: len(here.locations(ref)) == 2, "the owner knows of both copies")
+    cache_on(there, ref)
     kept = primary_bytes(here, there)
-    damage(cluster.nodes[0], here, ref)
+    flip_bit(cluster.nodes[0], data, 0)
     assert here.get(ref, verify=True) == data
     wait_until(lambda: primary_bytes(here, there) == kept, "it has its primaries again")
 
@@ -231,7 +221,7 @@ def test_a_damaged_cached_copy_does_not_take_over_from_a_sound_one(start_cluster
     owner, reader, home = (cluster.connect(index) for index in range(3))
     [ref] = owner.scatter([data := random_bytes(size)], [home.node])
     cache_on(reader, ref)
-    damage(cluster.nodes[1], reader, ref)
+    flip_bit(cluster.nodes[1], data, 0)
     home.drain()
     cluster.nodes[2].kill()
     assert owner.get(ref) == data

@@ -1,9 +1,6 @@
 """Bits that flip in a store or on the wire never reach a reader on another node."""
 
-import contextlib
-import mmap
 import os
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -15,11 +12,11 @@ from support import (
     MIB,
     PATIENCE_SECONDS,
     cache_on,
-    descriptors,
+    flip_bit,
     frozen,
-    link_of,
+    memory_of,
     random_bytes,
-    store_file,
+    spill_file,
     wait_until,
     wait_until_empty,
     wait_until_midway,
@@ -34,19 +31,6 @@ every_place = pytest.mark.parametrize(
     [(KIB, 500), (MIB, 0), (MIB, MIB - 1), (MIB, MIB + 43)],
     ids=["small object", "first block", "last block", "checksum list"],
 )
-
-
-@contextlib.contextmanager
-def memory_of(node) -> Iterator[mmap.mmap]:
-    with store_file(node.pid).open("r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
-        yield memory
-
-
-def flip_bit(node, data: bytes, offset: int) -> None:
-    with memory_of(node) as memory:
-        start = memory.find(data[:64])
-        assert start >= 0
-        memory[start + offset] ^= 4
 
 
 def marked_bytes(size: int) -> bytes:
@@ -248,7 +232,7 @@ def test_a_view_keeps_its_room_when_the_spill_file_fails_too(start_cluster, scra
     view = store.get(ref)
     flip_bit(node, data, 100)
     seen = bytes(view)
-    os.truncate(next(fd for fd in descriptors(node.pid) if str(scratch) in link_of(fd)), 0)
+    os.truncate(spill_file(node), 0)
     with pytest.raises(plasmid.ObjectLost):
         store.get(ref, verify=True)
     store.put_many([bytes(MIB)] * 10)

@@ -5,7 +5,6 @@ import re
 import shutil
 import socket
 import struct
-import sys
 import tomllib
 from pathlib import Path
 
@@ -15,8 +14,8 @@ import plasmid
 from plasmid import machine
 from relay import HELLO_BYTES, split_name
 from slurm import USER, one_machine_slurm
-from support import MIB, PATIENCE_SECONDS, ROOT, run, run_small_job, wait_until
-from watching import events, eventually, get_json, running
+from support import MIB, PATIENCE_SECONDS, PROGRAM, ROOT, run, run_small_job, wait_until
+from watching import events, get_json, running
 
 NODE = [machine.native_binary(), "node"]
 
@@ -79,7 +78,7 @@ def test_the_documented_srun_line_starts_a_node_without_root(scratch):
     [line] = re.findall(
         r"^    (srun (?:.*\\\n)*.*)", (ROOT / "docs/operations.md").read_text(), re.M
     )
-    shutil.copy(Path(sys.executable).with_name("plasmid"), scratch)
+    shutil.copy(PROGRAM, scratch)
     (scratch / ".plasmid-secret").write_text("open sesame")
     srun, log = ["sh", "-c", "exec " + line.replace("64GiB", "16MiB")], scratch / "log"
     with (
@@ -87,7 +86,7 @@ def test_the_documented_srun_line_starts_a_node_without_root(scratch):
         log.open("w") as output,
         running(*as_user, *srun, stderr=output),
     ):
-        ready = eventually(lambda: re.search(r"socket=(\S+) ", log.read_text()), "it is ready")
+        ready = wait_until(lambda: re.search(r"socket=(\S+) ", log.read_text()), "it is ready")
         path = Path(ready[1])
         assert path.owner() == USER
         with plasmid.connect(path) as store:

@@ -19,10 +19,11 @@ from support import (
     link_of,
     pattern,
     random_bytes,
-    run,
+    restart_under,
     store_file,
     wait_until,
     wait_until_empty,
+    with_own_shm,
 )
 
 EDGE_SIZES = [0, 1, 4095, 4096, 4097, 256 * KIB, 256 * KIB + 1, 3 * MIB, 33 * MIB + 5]
@@ -43,11 +44,6 @@ def committed_bytes(node) -> int:
     """What the kernel has given to the store and to the files that stand in for parts of it."""
     files = [fd for fd in descriptors(node.pid) if link_of(fd).startswith("/memfd:plasmid")]
     return sum(file.stat().st_blocks * 512 for file in [store_file(node.pid), *files])
-
-
-def restart_under(node, *wrapper: str) -> None:
-    node.command[:0] = wrapper
-    node.restart()
 
 
 def test_files_of_every_edge_size_arrive_with_exactly_their_bytes(cluster, here, there):
@@ -217,19 +213,9 @@ def test_small_files_count_toward_the_quota_as_the_room_that_they_take(start_clu
 
 
 def test_a_node_whose_pages_were_taken_meanwhile_waits_for_them(start_cluster):
-    own_shm = [
-        "unshare",
-        "-rm",
-        "sh",
-        "-c",
-        'mount -t tmpfs -o size=65m x /dev/shm && exec "$@"',
-        "sh",
-    ]
-    if run(*own_shm, "true").returncode != 0:
-        pytest.skip("cannot make a mount namespace")
     cluster = start_cluster(1, full_timeout=0.5)
     node = cluster.nodes[0]
-    restart_under(node, *own_shm)
+    restart_under(node, *with_own_shm("65m"))
     store = cluster.connect()
     ref = put_file(store, bytes(48 * MIB))
     intruder = Path(f"/proc/{node.pid}/root/dev/shm/intruder")

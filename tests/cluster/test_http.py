@@ -13,6 +13,7 @@ import plasmid
 from plasmid import launch
 from relay import split_name
 from support import (
+    IS_SANITIZED,
     KIB,
     MIB,
     ROOT,
@@ -23,7 +24,7 @@ from support import (
     run_small_job,
     wait_until,
 )
-from watching import eventually, get, get_json, http_address, request, running
+from watching import get, get_json, http_address, request, running
 
 PATHS = ["/", "/page.js", "/metrics", "/health", "/status", "/cluster"]
 MOST_CONNECTIONS = 64
@@ -80,14 +81,14 @@ def test_prometheus_scrapes_a_node_and_raises_an_alert(address, here, there, tmp
         flags = [f"--config.file={tmp_path}/prometheus.yml", f"--storage.tsdb.path={tmp_path}"]
         flags += [f"--web.listen-address={server}", "--log.level=warn"]
         stack.enter_context(running("prometheus", *flags))
-        [series] = eventually(lambda: query("plasmid_received_bytes_total"), "it has scraped")
+        [series] = wait_until(lambda: query("plasmid_received_bytes_total"), "it has scraped")
         assert int(series["value"][1]) == here.stats()["received_bytes"] >= MIB
         assert not query("ALERTS")
 
         here.put(bytes(40 * MIB))
         with pytest.raises(plasmid.StoreFull):
             here.put(bytes(40 * MIB))
-        [alert] = eventually(lambda: query("ALERTS"), "an alert is raised")
+        [alert] = wait_until(lambda: query("ALERTS"), "an alert is raised")
         assert alert["metric"]["alertname"] == "PlasmidCallsRefusedRoom"
 
 
@@ -165,7 +166,7 @@ def test_a_flood_of_clients_neither_stalls_nor_exhausts_the_node(cluster, addres
         done.set()
     for each in floods:
         each.result()
-    if "PLASMID_BINARY" not in os.environ:  # A sanitizer has memory of its own.
+    if not IS_SANITIZED:  # A sanitizer has memory of its own.
         assert process_status(pid, "RssAnon") < memory + 8 * KIB
     assert get_json(address, "/health") == {"status": "ok"}
 

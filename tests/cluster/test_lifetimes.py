@@ -1,15 +1,13 @@
 """Objects that outlive their creator, and scopes that end them sooner."""
 
 import subprocess
-import sys
 import threading
-from pathlib import Path
 
 import pytest
 
 import plasmid
 from load import primary_bytes
-from support import MIB, frozen, random_bytes, wait_until, wait_until_empty
+from support import MIB, PROGRAM, frozen, random_bytes, wait_until, wait_until_empty
 
 
 def test_detached_objects_outlive_their_creator(cluster, here, there):
@@ -104,10 +102,9 @@ def test_a_file_is_put_got_and_freed_from_three_nodes(cluster, command, scratch,
 
 
 def test_the_commands_work_in_a_pipeline_and_show_progress_while_they_wait(cluster):
-    program = Path(sys.executable).with_name("plasmid")
-    put = [program, "put", "-", "--socket", cluster.nodes[0].socket]
+    put = [PROGRAM, "put", "-", "--socket", cluster.nodes[0].socket]
     ref = subprocess.run(put, input=b"GATTACA", capture_output=True, check=True).stdout.strip()
-    get = [program, "get", ref, "--socket", cluster.nodes[1].socket]
+    get = [PROGRAM, "get", ref, "--socket", cluster.nodes[1].socket]
     with frozen(cluster.nodes[0]):
         getting = subprocess.Popen(get, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         assert getting.stderr.readline().startswith(b"Fetching: 0 B of 7 B")

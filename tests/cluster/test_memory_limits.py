@@ -1,16 +1,24 @@
 """A node's whole memory: it refuses to start, or it runs to the end. See docs/memory.md."""
 
 import os
-import sys
 from pathlib import Path
 
 import pytest
 
 import plasmid
-from support import KIB, MIB, pattern, process_status, run, wait_until, wait_until_empty
-
-PROGRAM = os.environ.get("PLASMID_BINARY", Path(sys.executable).with_name("plasmid"))
-unsanitized = pytest.mark.skipif("PLASMID_BINARY" in os.environ, reason="sanitizers take memory")
+from support import (
+    KIB,
+    MIB,
+    PROGRAM,
+    measures_memory,
+    pattern,
+    process_status,
+    restart_under,
+    run,
+    wait_until,
+    wait_until_empty,
+    with_own_shm,
+)
 
 
 @pytest.fixture
@@ -40,7 +48,8 @@ def inside(group: Path) -> list[str]:
 
 
 def node_command(scratch: Path, store: str) -> list:
-    return [PROGRAM, "node", "--listen=127.0.0.1:0", f"--socket={scratch}/s", f"--store={store}"]
+    program = os.environ.get("PLASMID_BINARY", PROGRAM)
+    return [program, "node", "--listen=127.0.0.1:0", f"--socket={scratch}/s", f"--store={store}"]
 
 
 def test_a_node_that_does_not_fit_its_cgroup_refuses_with_the_figures(cgroup, scratch):
@@ -49,33 +58,22 @@ def test_a_node_that_does_not_fit_its_cgroup_refuses_with_the_figures(cgroup, sc
     assert all(part in refused.stderr for part in ("100", "128", "MiB", cgroup.name))
 
 
-def with_a_small_dev_shm(*command):
-    mount = 'mount -t tmpfs -o size=32m x /dev/shm && exec "$@"'
-    small = ["unshare", "-rm", "sh", "-c", mount, "sh"]
-    if run(*small, "true").returncode != 0:
-        pytest.skip("cannot make a mount namespace")
-    return run(*small, *command)
-
-
 def test_a_node_that_does_not_fit_dev_shm_refuses_with_the_figures(scratch):
-    refused = with_a_small_dev_shm(*node_command(scratch, "33MiB"))
+    refused = run(*with_own_shm("32m"), *node_command(scratch, "33MiB"))
     assert refused.returncode == 1 and "/dev/shm has 32" in refused.stderr
 
 
 def test_a_demo_that_does_not_fit_dev_shm_says_so_and_offers_nothing_in_vain():
-    refused = with_a_small_dev_shm(sys.executable, "-m", "plasmid", "bench", "job")
+    refused = run(*with_own_shm("32m"), PROGRAM, "bench", "job")
     assert refused.returncode == 1 and "in /dev/shm" in refused.stderr
     assert "--scale" not in refused.stderr
 
 
-@unsanitized
-def test_a_node_that_just_fits_its_cgroup_spills_and_serves_many_times_that(
-    cgroup, scratch, start_cluster
-):
+@measures_memory
+def test_a_node_that_just_fits_its_cgroup_spills_and_serves_many_times_that(cgroup, scratch):
     with plasmid.LocalCluster(2, store="76MiB", inflight="16MiB", spill_dir=scratch) as cluster:
         confined = cluster.nodes[0]
-        confined.command[:0] = inside(cgroup)
-        confined.restart()
+        restart_under(confined, *inside(cgroup))
         store, size = cluster.connect(1), 150 * KIB
         refs = store.scatter([pattern(1, size)] * 3000, [confined.name] * 3000)
         for reader in (store, cluster.connect(0)):
@@ -83,7 +81,7 @@ def test_a_node_that_just_fits_its_cgroup_spills_and_serves_many_times_that(
         assert confined.running
 
 
-@unsanitized
+@measures_memory
 def test_private_memory_follows_the_formula(start_cluster):
     cluster = start_cluster(1)
     store, pid, count = cluster.connect(), cluster.nodes[0].pid, 500_000
@@ -108,7 +106,7 @@ def run_job(cluster, cancelled: bool) -> None:
         store.close()
 
 
-@unsanitized
+@measures_memory
 def test_twenty_jobs_leave_nothing_behind(start_cluster):
     cluster = start_cluster(4)
     watchers = [cluster.connect(index) for index in range(4)]

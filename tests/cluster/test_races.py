@@ -22,6 +22,7 @@ from support import (
     wait_until,
     wait_until_empty,
     wait_until_midway,
+    wait_until_queued,
 )
 
 
@@ -191,7 +192,9 @@ def test_a_get_into_a_full_store_completes_once_a_view_is_released(cluster, ther
     ref = cluster.connect(0).put(data := random_bytes(40 * MIB))
     with pytest.raises(plasmid.Timeout):
         there.get(ref, timeout=0.2)
+    wait_until(lambda: there.stats()["waiting_for_room"] == 0, "its claim has gone")
     reading = background(there.get, ref)
+    wait_until_queued(there)
     view.release()
     assert reading.result(PATIENCE_SECONDS) == data
 

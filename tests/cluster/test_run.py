@@ -11,9 +11,7 @@ from pathlib import Path
 import pytest
 
 from plasmid import files
-from support import is_running, run, wait_until, wait_until_empty, write_tree
-
-PROGRAM = Path(sys.executable).with_name("plasmid")
+from support import PROGRAM, is_running, run, wait_until, wait_until_empty, write_tree
 
 
 @pytest.fixture

@@ -1,6 +1,5 @@
 """Primaries on disk, and disks that fill up, fail or lie."""
 
-import contextlib
 import os
 import random
 import resource
@@ -9,14 +8,16 @@ from pathlib import Path
 import pytest
 
 import plasmid
+from load import primary_bytes
 from support import (
     KIB,
     MIB,
     PATIENCE_SECONDS,
-    build_preload,
     cache_on,
     in_parallel,
     pattern,
+    spill_file,
+    switch_to_hang_disk,
     wait_until,
     wait_until_empty,
 )
@@ -30,20 +31,6 @@ def start_spilling(start_cluster, scratch):
         return start_cluster(nodes, store=STORE, spill_dir=scratch, **options)
 
     return start
-
-
-@pytest.fixture
-def spill_file(scratch):
-    """A path to a node's file, which has no name of its own."""
-
-    def find(node) -> Path:
-        for link in Path(f"/proc/{node.pid}/fd").iterdir():
-            with contextlib.suppress(FileNotFoundError):
-                if link.readlink().is_relative_to(scratch):
-                    return link
-        raise AssertionError("the node has no spill file")
-
-    return find
 
 
 def fill(store, total: int, sizes=(0, 700, 9 * KIB, 200 * KIB, 300 * KIB, 3 * MIB)) -> dict:
@@ -131,7 +118,7 @@ def test_adopted_pages_are_spilled_once_and_outlive_their_first_id(start_spillin
     assert_readable(store, adopted)
 
 
-def test_the_disk_is_given_back_when_objects_end(start_spilling, spill_file, scratch):
+def test_the_disk_is_given_back_when_objects_end(start_spilling, scratch):
     cluster = start_spilling(1)
     store, file = cluster.connect(), spill_file(cluster.nodes[0])
     refs = list(fill(store, 4 * STORE))
@@ -178,9 +165,7 @@ def spill_first(store, size: int) -> tuple[plasmid.Ref, dict]:
 
 @pytest.mark.parametrize("size", [5 * KIB, 2 * MIB])
 @pytest.mark.parametrize("reader", [0, 1], ids=["here", "elsewhere"])
-def test_a_damaged_file_costs_only_the_object_that_was_hit(
-    start_spilling, spill_file, size, reader
-):
+def test_a_damaged_file_costs_only_the_object_that_was_hit(start_spilling, size, reader):
     cluster = start_spilling(timeout=4)
     damaged, others = spill_first(cluster.connect(0), size)
     with spill_file(cluster.nodes[0]).open("r+b") as file:
@@ -191,7 +176,7 @@ def test_a_damaged_file_costs_only_the_object_that_was_hit(
     assert_readable(cluster.connect(reader), others)
 
 
-def test_another_copy_stands_in_for_a_damaged_one(start_spilling, spill_file):
+def test_another_copy_stands_in_for_a_damaged_one(start_spilling):
     cluster = start_spilling()
     store = cluster.connect(0)
     damaged, _ = spill_first(store, 2 * MIB)
@@ -202,9 +187,7 @@ def test_another_copy_stands_in_for_a_damaged_one(start_spilling, spill_file):
 
 
 @pytest.mark.parametrize("reader", [0, 1], ids=["here", "elsewhere"])
-def test_a_file_that_cannot_be_read_gives_an_error_and_destroys_nothing(
-    start_spilling, spill_file, reader
-):
+def test_a_file_that_cannot_be_read_gives_an_error_and_destroys_nothing(start_spilling, reader):
     cluster = start_spilling(timeout=4)
     ref, _ = spill_first(cluster.connect(0), 2 * MIB)
     file = spill_file(cluster.nodes[0])
@@ -220,11 +203,7 @@ def spill_all(store) -> None:
     store.create(STORE - 8 * KIB).discard()
 
 
-def primary_bytes(store) -> int:
-    return store.stats()["store_primary_bytes"]
-
-
-def test_a_copy_that_cannot_be_read_is_replaced(start_spilling, spill_file):
+def test_a_copy_that_cannot_be_read_is_replaced(start_spilling):
     cluster = start_spilling(4, timeout=4)
     owner, home, *_ = stores = [cluster.connect(index) for index in range(4)]
     [ref] = owner.scatter([data := pattern(7, 200 * KIB)], [home.node], copies=2)
@@ -238,9 +217,7 @@ def test_a_copy_that_cannot_be_read_is_replaced(start_spilling, spill_file):
 
 @pytest.mark.parametrize("size", [200 * KIB, 2 * MIB])
 @pytest.mark.parametrize("copies", [1, 2])
-def test_a_reader_whose_own_disk_fails_is_served_by_another_holder(
-    start_spilling, spill_file, copies, size
-):
+def test_a_reader_whose_own_disk_fails_is_served_by_another_holder(start_spilling, copies, size):
     cluster = start_spilling(2, timeout=4)
     owner, home = cluster.connect(0), cluster.connect(1)
     [ref] = owner.scatter([data := pattern(7, size)], [home.node], copies=copies)
@@ -256,7 +233,7 @@ def test_a_reader_whose_own_disk_fails_is_served_by_another_holder(
     wait_until_empty(owner, home)
 
 
-def test_a_copy_counts_again_when_its_disk_recovers(start_spilling, spill_file):
+def test_a_copy_counts_again_when_its_disk_recovers(start_spilling):
     cluster = start_spilling(2, timeout=2)
     owner, holder = cluster.connect(0), cluster.connect(1)
     [ref] = owner.scatter([data := pattern(7, 2 * MIB)], [holder.node])
@@ -275,13 +252,8 @@ def test_a_copy_counts_again_when_its_disk_recovers(start_spilling, spill_file):
 @pytest.fixture
 def hanging(start_spilling, tmp_path):
     """Three nodes, and a file. The first node's disk hangs while that exists."""
-    if "PLASMID_BINARY" in os.environ:
-        pytest.skip("a sanitizer must be the first library")
-    cluster, switch = start_spilling(3, timeout=2, full_timeout=1), tmp_path / "hang"
-    preload = build_preload("hang_disk.cc", tmp_path)
-    cluster.nodes[0].command[:0] = ["env", f"LD_PRELOAD={preload}", f"HANG_WHILE={switch}"]
-    cluster.nodes[0].restart()
-    return cluster, switch
+    cluster = start_spilling(3, timeout=2, full_timeout=1)
+    return cluster, switch_to_hang_disk(cluster.nodes[0], tmp_path)
 
 
 def test_a_disk_that_hangs_gives_errors_and_loses_nothing(hanging):

@@ -215,6 +215,10 @@ def message(kind: int, *words: int) -> bytes:
     return struct.pack(f"<II{len(words)}Q", kind, 8 * len(words), *words)
 
 
+def allocate(tag: int, page_size: int = 0) -> bytes:
+    return message(ALLOCATE, tag, page_size, 0, 0, MIB)
+
+
 def raw_worker(node) -> socket.socket:
     worker = socket.socket(socket.AF_UNIX)
     worker.connect(node.socket)
@@ -226,10 +230,10 @@ def raw_worker(node) -> socket.socket:
     [
         message(9999),
         message(ALLOCATE),
-        message(ALLOCATE, 1, 3, MIB),
-        message(ALLOCATE, 1, 0, MIB) * 2,
-        message(ALLOCATE, 1, 0, MIB) + message(SEAL, 1, *[0] * 9),
-        message(SEAL, 1),
+        allocate(2, page_size=3),
+        allocate(1),
+        message(SEAL, 1, 0, 0, MIB, *[0] * 6),
+        message(SEAL, 2),
         message(RELEASE, 0),
         struct.pack("<II", ALLOCATE, 2**32 - 1),
     ],
@@ -248,6 +252,8 @@ def test_a_worker_that_breaks_the_protocol_is_dropped_and_harms_no_other(cluster
     view = here.get(ref := here.put(b"untouched"))
     here.free(ref)
     with raw_worker(cluster.nodes[0]) as worker:
+        worker.sendall(allocate(1))
+        wait_until(lambda: here.stats()["store_used_bytes"] > MIB, "a sound request is served")
         worker.sendall(breach)
         read_to_end(worker)
     here.free(here.put(b"overwrite"))

@@ -1,7 +1,5 @@
 """Gathers that are larger than the store."""
 
-import functools
-
 import pytest
 
 import plasmid
@@ -28,7 +26,7 @@ def test_many_streams_of_several_times_the_store_see_each_object_once(start_clus
             seen.append(ref)
         assert sorted(map(bytes, seen)) == sorted(map(bytes, objects))
 
-    in_parallel(*[functools.partial(read_all)] * 8)
+    in_parallel(*[read_all] * 8)
 
 
 def test_a_stream_does_not_wait_for_a_slow_holder(cluster, here, there):

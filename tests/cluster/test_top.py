@@ -5,17 +5,23 @@ import json
 import os
 import re
 import signal
-import sys
 from pathlib import Path
 
 import pytest
 
 import plasmid
 from plasmid.commands.top_screen import View, draw
-from support import KIB, MIB, frozen, run, wait_until, wait_until_queued
-from watching import eventually, http_address
-
-PLASMID = Path(sys.executable).with_name("plasmid")
+from support import (
+    KIB,
+    MIB,
+    PROGRAM,
+    frozen,
+    run,
+    switch_to_hang_disk,
+    wait_until,
+    wait_until_queued,
+)
+from watching import http_address
 
 
 def has(item: dict, **fields) -> bool:
@@ -27,14 +33,14 @@ def wait_for_reason(store, reason: str) -> dict:
         waits = store.overview()["waits"]
         return next((wait for wait in waits if wait["reason"] == reason), None)
 
-    return eventually(look, f"a call waits for the {reason}")
+    return wait_until(look, f"a call waits for the {reason}")
 
 
 def wait_for_state(store, node, state: str) -> str:
     def look() -> dict | None:
         return (seen := store.overview(node.name))["state"] == state and seen
 
-    return eventually(look, f"the node is {state}")["note"]
+    return wait_until(look, f"the node is {state}")["note"]
 
 
 def test_it_says_who_holds_the_memory(cluster, here, there, start_owner):
@@ -96,6 +102,37 @@ def test_a_get_that_waits_for_the_budget(start_cluster, background):
         wait_until(lambda: reader.stats()["inflight_bytes"] >= 500 * KIB, "the budget is spent")
         background(reader.get, ref)
         assert has(wait_for_reason(reader, "budget"), node=reader.node, objects=1)
+
+
+def test_a_push_that_waits_for_its_destination(cluster, here, there):
+    with frozen(cluster.nodes[1]):
+        here.push(here.put_many([b"one", b"two"]), there.node)
+        assert has(wait_for_reason(here, "destination"), call="push", peer=there.node, objects=2)
+
+
+def test_a_get_that_waits_for_the_disk(start_cluster, background, tmp_path):
+    cluster = start_cluster(1, store="16MiB", timeout="10m", spill_dir=tmp_path)
+    switch = switch_to_hang_disk(cluster.nodes[0], tmp_path)
+    store = cluster.connect()
+    spilled = store.put(bytes(10 * MIB))
+    store.create(10 * MIB).discard()
+    switch.touch()
+    got = background(store.get, spilled)
+    assert has(wait_for_reason(store, "disk"), call="get", waits_for="the spill file")
+    switch.unlink()
+    got.result()
+
+
+def test_a_slow_broadcast_waits_for_the_link_and_for_relays(start_testbed, background):
+    testbed = start_testbed(10, timeout="10m")
+    source, *readers = map(testbed.connect, range(10))
+    ref = source.put(bytes(60 * MIB))
+    testbed.slow_down(0)
+    background(readers[0].get, ref)
+    assert has(wait_for_reason(readers[0], "link"), node=readers[0].node, peer=source.node)
+    for reader in readers[1:]:
+        background(reader.get, ref)
+    assert has(wait_for_reason(readers[0], "relays"), call="get", objects=1)
 
 
 def test_nodes_on_other_hosts_are_found_by_peers_alone(start_testbed):
@@ -163,7 +200,7 @@ def test_top_in_a_terminal(cluster, here, scratch):
         wait_until(lambda: text in tmux("capture-pane", "-p"), f"the screen has '{text}'")
 
     here.put(bytes(32 * MIB))
-    top = f"{PLASMID} top --socket {cluster.nodes[0].socket}; echo status $?; exec cat"
+    top = f"{PROGRAM} top --socket {cluster.nodes[0].socket}; echo status $?; exec cat"
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(tmux, "kill-server")
         tmux("new-session", "-d", "-x", 100, "-y", 24, top)

@@ -6,7 +6,16 @@ import itertools
 import pytest
 
 import plasmid
-from support import KIB, MIB, frozen, random_buffers, random_bytes, wait_until, wait_until_empty
+from support import (
+    KIB,
+    MIB,
+    frozen,
+    random_buffers,
+    random_bytes,
+    wait_until,
+    wait_until_empty,
+    wait_until_queued,
+)
 
 
 def test_pushed_objects_become_visible_in_order(here, there):
@@ -132,6 +141,7 @@ def test_a_push_waits_for_room(here, there):
     ballast = there.put(bytes(50 * MIB))
     ref = here.put(bytes(30 * MIB))
     push = here.push(ref, there.node)
+    wait_until_queued(there)
     with pytest.raises(plasmid.Timeout):
         push.wait(timeout=0.2)
     there.free(ballast)

@@ -1,8 +1,11 @@
-"""`make wheel`, installed in a clean environment."""
+"""`make wheel` and `pip install .`, each into a clean environment."""
 
 import re
+import subprocess
 import sys
 from pathlib import Path
+
+import pytest
 
 from support import ROOT, run
 
@@ -19,7 +22,19 @@ def test_the_wheel_brings_the_package_the_command_and_their_libraries(scratch):
     ):
         done = run(*step)
         assert done.returncode == 0, done.stdout + done.stderr
+    assert_stands_alone(venv)
 
+
+@pytest.mark.soak
+@pytest.mark.timeout(3600)
+def test_pip_builds_the_same_from_the_source(scratch):
+    venv = scratch / "venv"
+    subprocess.run([sys.executable, "-m", "venv", venv], check=True)
+    subprocess.run([venv / "bin/pip", "install", "--quiet", ROOT], check=True)
+    assert_stands_alone(venv)
+
+
+def assert_stands_alone(venv: Path) -> None:
     (module,) = venv.rglob("_native*.so")
     for native in (venv / "bin/plasmid", module):
         needed = re.findall(r"(\S+) => (\S+)", run("ldd", native).stdout)
@@ -33,8 +48,8 @@ def test_the_wheel_brings_the_package_the_command_and_their_libraries(scratch):
         plasmid run --input greeting=$(echo hello | plasmid put -) -- cat {greeting}
         python -c 'import plasmid; print(plasmid.__file__)'
     """
-    clean = {"PATH": f"{venv}/bin:/usr/bin:/bin", "PLASMID_STATE_DIR": f"{scratch}/state"}
-    done = run("sh", "-ec", script, env=clean, cwd=scratch)
+    clean = {"PATH": f"{venv}/bin:/usr/bin:/bin", "PLASMID_STATE_DIR": f"{venv}/state"}
+    done = run("sh", "-ec", script, env=clean, cwd=venv)
     expected = [f"{venv}/bin/plasmid", "hello", f"{module.parent}/__init__.py"]
     assert done.stdout.splitlines()[:3] == expected, done.stderr
 

@@ -36,7 +36,7 @@ def test_a_waiting_call_holds_up_no_other_thread_and_ends_at_close(cluster, here
     ref = here.put(b"out of reach")
     with frozen(cluster.nodes[0]), ThreadPoolExecutor(1) as pool:
         waiting = pool.submit(there.get, ref)
-        wait_until(waiting.running, "the call has begun")
+        wait_until(lambda: there.stats()["fetches"] == 1, "the call waits")
         for _ in range(100):
             assert there.get(there.put(b"local")) == b"local"
         assert not waiting.done()

@@ -5,7 +5,7 @@ import http.client
 import json
 import shlex
 import subprocess
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 
 from support import PATIENCE_SECONDS, wait_until
@@ -19,8 +19,7 @@ def events(log: Path) -> list[dict[str, str]]:
 
 def http_address(node) -> str:
     """For a node that was given port 0."""
-    wait_until(lambda: events(node.log), "the node says that it is ready")
-    return events(node.log)[0]["http"]
+    return wait_until(lambda: events(node.log), "the node says that it is ready")[0]["http"]
 
 
 def request(address: str, path: str, method: str = "GET") -> tuple[int, str]:
@@ -38,13 +37,6 @@ def get(address: str, path: str) -> str:
 
 def get_json(address: str, path: str):
     return json.loads(get(address, path))
-
-
-def eventually(look: Callable[[], object], what: str):
-    """Gives the first of what `look` returns that is true."""
-    seen = []
-    wait_until(lambda: seen.append(look()) or seen[-1], what)
-    return seen[-1]
 
 
 @contextlib.contextmanager
