@@ -176,9 +176,9 @@ void FakeNode::damage(const ObjectId& id, Input& input) {
 
 // Its own workers can seal whatever they like. What came from a peer must be right.
 void FakeNode::check_copy(const Ref& ref) {
-  const Store& store = core_.transfer().store;
-  const Copy* copy = store.find(ref.id);
-  if (copy == nullptr || !copy->is_in_memory()) return;
+  Store& store = core_.transfer().store;
+  const Pin copy = store.pin(ref.id);  // As any reader does, for it may be on the move.
+  if (!copy || !copy->is_in_memory()) return;
   if (damaged_ || std::ranges::count(owners_, ref.id.owner) > 0) return;
   for (std::uint32_t block = 0; block < copy->layout().all_blocks(); ++block) {
     check(!copy->has(block) || copy->layout().is_intact(store.bytes(*copy), copy->checksum, block),
