@@ -22,7 +22,6 @@ class Owner {
   void take_step() {
     const std::size_t choice = input_.below(8);
     if (choice < 2) {
-      pass({});  // As a session does after each read, so no older restart counts against this home.
       const auto home = forge_.make<Address>();
       directory_.issue(refs_.emplace_back(Ref{.home = home}));
       holders_[refs_.back().id.number] = {home};
@@ -76,7 +75,9 @@ class Owner {
         const auto object = holders_.find(number);
         if (object == holders_.end()) continue;
         object->second.erase(report->route.node);
-        unsure_.erase({number, report->route.node});
+        const Location reported{number, report->route.node};
+        unsure_.erase(reported);
+        for (auto& [tag, promoted] : promotions_) promoted.erase(reported);
         if (change != wire::Change::kGone && change != wire::Change::kDamaged)
           object->second.insert(report->route.node);
       }
@@ -157,7 +158,8 @@ class Owner {
     }
   }
 
-  using Locations = std::set<std::pair<std::uint64_t, Address>>;
+  using Location = std::pair<std::uint64_t, Address>;
+  using Locations = std::set<Location>;
   Locations unsure_;                           // Holders that may have no copy.
   std::map<wire::Tag, Locations> promotions_;  // Which can be refused for want of one.
   Input& input_;
