@@ -19,6 +19,7 @@ from support import (
     run,
     switch_to_hang_disk,
     wait_until,
+    wait_until_midway,
     wait_until_queued,
 )
 from watching import http_address
@@ -123,16 +124,21 @@ def test_a_get_that_waits_for_the_disk(start_cluster, background, tmp_path):
     got.result()
 
 
-def test_a_slow_broadcast_waits_for_the_link_and_for_relays(start_testbed, background):
-    testbed = start_testbed(10, timeout="10m")
-    source, *readers = map(testbed.connect, range(10))
-    ref = source.put(bytes(60 * MIB))
+def test_a_broadcast_waits_for_a_slow_link_and_without_its_source_for_relays(
+    start_testbed, background
+):
+    testbed = start_testbed(4, timeout="1h")
+    source, owner, *readers = map(testbed.connect, range(4))
+    [ref] = owner.scatter([bytes(60 * MIB)], [source.node])
     testbed.slow_down(0)
-    background(readers[0].get, ref)
-    assert has(wait_for_reason(readers[0], "link"), node=readers[0].node, peer=source.node)
-    for reader in readers[1:]:
+    for reader in readers:
         background(reader.get, ref)
-    assert has(wait_for_reason(readers[0], "relays"), call="get", objects=1)
+        wait_until_midway(reader)
+    assert has(wait_for_reason(owner, "link"), call="get", objects=1)
+    heal = testbed.strike(0, "cut")  # Or they would find it dead, and wait for a holder.
+    testbed.nodes[0].restart()
+    heal()
+    assert wait_for_reason(owner, "relays")["peer"] in [reader.node for reader in readers]
 
 
 def test_nodes_on_other_hosts_are_found_by_peers_alone(start_testbed):
