@@ -50,9 +50,11 @@ def simulate(jobs: int, most_failures: int) -> dict[int, str]:
 
 def with_bug(name: str, source: str) -> str:
     bug = BUGS[name]
-    if source.count(bug["sound"]) != 1:
-        raise LookupError(f"{name} no longer applies to {bug['file']}")
-    return source.replace(bug["sound"], bug["planted"])
+    for edit in (bug, *bug.get("also", [])):
+        if source.count(edit["sound"]) != 1:
+            raise LookupError(f"{name} no longer applies to {bug['file']}")
+        source = source.replace(edit["sound"], edit["planted"])
+    return source
 
 
 def describe(failures: dict[int, str]) -> str:
