@@ -89,6 +89,7 @@ void FakeWorker::on_done(const wire::In<wire::Done>& done) {
   if (draft.empty() || forged_tags_.contains(done.tag)) return;
   std::vector<Ref>& refs = draft.mapped();
   check(done.items.size() == refs.size(), "each draft is given an offset");
+  if (done.items[0].failure) return;  // A forged Scatter has claimed them, and its node is lost.
   for (std::size_t i = 0; i < refs.size(); ++i) {
     const ObjectId given = refs[i].id;
     refs[i].checksum = write(done.items[i].value, refs[i].size);
