@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/timeouts.h"
+
 namespace plasmid::sim {
 namespace {
 
@@ -30,8 +32,8 @@ class Ambushes {
     run_.advance(timeout_);
   }
 
-  // The owner loses touch with the home for a while. Then the home needs room, and the only other
-  // copy, which was cache, turns out to be bad or out of reach.
+  // The owner loses touch with the home for a while, or the home is drained. Then the home needs
+  // room, and the only other copy, which was cache, turns out to be bad or out of reach.
   void cache_is_no_stand_in() {
     const Objects objects = save(1, any_size(), 1);
     save(1, 1, 2);  // So that the owner keeps an eye on the home.
@@ -41,7 +43,8 @@ class Ambushes {
       faults_.damage(object->presences.at(kSecond));
     }
     const Duration away = timeout_ + dice_.up_to(timeout_);
-    silence(dice_.among({kOwner, kHome}), away);
+    dice_.one_in(4) ? worker_on(kHome).drain(kTicksPerTimeout)
+                    : silence(dice_.among({kOwner, kHome}), away);
     run_.advance(away + timeout_ + dice_.up_to(timeout_));
     crowd(kHome);
     if (!is_damaged) fail(kSecond, kForGood);

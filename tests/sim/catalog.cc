@@ -47,6 +47,12 @@ bool Content::is_at(Bytes stored) const {
   return std::memcmp(stored.data(), data_.data(), size()) == 0;
 }
 
+bool Object::is_home_unharmed() const {
+  if (!is_live()) return false;
+  const Presence& home = presences.at(node_at(ref.home));
+  return !home.was_damaged && !home.was_let_go && home.node_died == kNever;
+}
+
 Object& Catalog::add(const Ref& ref, Content content) {
   objects_.push_back({ref, std::move(content), owners_.at(ref.id.owner)});
   return *(by_id_[ref.id] = &objects_.back());

@@ -62,7 +62,7 @@ struct Presence {
   bool may_look_wrong = false;  // The bit was in memory, where nothing checks it unasked.
   std::uint32_t offers = 0;     // Of it to this node. A reset has one made again.
   bool was_read = false;        // A worker here has asked for it.
-  bool is_original = false;     // One of the primaries that the object's put confirmed.
+  bool is_original = false;     // One of the primaries when its copies were confirmed.
   bool was_let_go = false;      // Its node has been drained, or has given up on the owner.
   Time node_died = kNever;      // For the first time.
 };
@@ -70,6 +70,8 @@ struct Presence {
 struct Object {
   Path path_to_owner(NodeId from) const { return {from, owner.node, ref.id.owner}; }
   bool is_live() const { return is_saved && !is_free_asked && owner.ended == kNever; }
+  // It is live, and its home has at most been paused or cut off, which must not cost it.
+  bool is_home_unharmed() const;
   std::uint64_t count_holders(auto counts) const {
     return std::ranges::count_if(presences, [&](const auto& at) { return counts(at.second); });
   }

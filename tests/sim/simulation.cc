@@ -90,6 +90,7 @@ class Simulation {
   }
 
   void await_repairs(std::string_view rule, const std::function<void()>& meanwhile = [] {}) {
+    world_.durability.check_homes();
     const auto is_repaired = [&] {
       meanwhile();
       return world_.durability.unrepaired().empty();

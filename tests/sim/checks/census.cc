@@ -25,9 +25,7 @@ void Census::on_appeared(Presence& presence) {
   const Object& object = presence.object;
   presence.stays.push_back({run_.now()});
   presence.is_primary = !object.is_saved && presence.node == node_at(object.ref.home);
-  if (!presence.is_primary) return;
-  presence.recorded = run_.now();
-  presence.is_original = true;
+  if (presence.is_primary) presence.recorded = run_.now();
 }
 
 void Census::on_sealed_alone(Object& object) {

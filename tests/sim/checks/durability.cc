@@ -44,6 +44,14 @@ bool Durability::should_be_missed(const Presence& holder, Time asked) const {
   return is_gone || outages_.broken_since(object.path_to_owner(holder.node)) < long_ago;
 }
 
+void Durability::check_homes() {
+  for (const Object& object : catalog_.objects()) {
+    if (!object.is_home_unharmed() || !object.presences.at(node_at(object.ref.home)).was_demoted)
+      continue;
+    run_.violate("2a home kept", "{} is no primary at home", short_name(object.ref.id));
+  }
+}
+
 // A full store may take no copy.
 std::string Durability::unrepaired() const {
   if (!run_.scenario.is_roomy()) return {};

@@ -1,5 +1,5 @@
-// Objects outlast their holders' troubles: silence costs none (2c), and the owner soon learns of a
-// lost primary and replaces it (6b).
+// Objects outlast their holders' troubles: silence costs no home its copy (2a), and the owner soon
+// learns of a lost primary and replaces it (6b).
 #pragma once
 
 #include <span>
@@ -18,6 +18,7 @@ class Durability {
 
   // The owner leaves out of its answer the holders that it knows to be lost, and no others (2a).
   void judge_locations(const Call& call, std::span<const Address> named);
+  void check_homes();
 
   // An object that lacks a primary which its owner could give it now, or empty.
   std::string unrepaired() const;

@@ -27,6 +27,7 @@ void Primaries::take(NodeId node, const Store& store, bool is_draining) {
       run_.violate("9d quota", "n{} keeps too much of {}", node, short_name(copy.id.owner));
     }
     Presence& presence = catalog_.presence(object, node);
+    if (presence.primary_until != kNever) check_promotion(presence, store, copy);
     presence.primary_until = kNever;
     presence.is_primary = true;
     presence.was_demoted = false;
@@ -51,6 +52,14 @@ void Primaries::take(NodeId node, const Store& store, bool is_draining) {
     if (!is_cache || is_spare || !object.is_live()) continue;
     run_.violate("2a stand-in", "n{} demoted {} too soon", node, short_name(object.ref.id));
   }
+}
+
+// A sound primary may be given up for it, so the copy that was cache must be sound too.
+void Primaries::check_promotion(const Presence& presence, const Store& store, const Copy& copy) {
+  if (!presence.is_visible() || !copy.is_in_memory() || store.is_moving(copy)) return;
+  if (presence.object.content.is_at(store.bytes(copy))) return;
+  run_.violate("6c sound promotion", "n{} promoted a damaged {}", presence.node,
+               short_name(copy.id));
 }
 
 void Primaries::on_node_died(NodeId node) {

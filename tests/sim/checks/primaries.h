@@ -27,6 +27,7 @@ class Primaries {
   bool was_draining(NodeId node, Time since) const { return drained_until_[node] >= since; }
 
  private:
+  void check_promotion(const Presence& presence, const Store& store, const Copy& copy);
   bool could_be_replicated(const Call& call, const Object& object) const;
 
   Run& run_;

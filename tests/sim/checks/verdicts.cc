@@ -54,7 +54,9 @@ bool Verdicts::has_cause(const Call& call, const Call::Item& item, const Failure
     case ErrorCode::kObjectFreed:
       return object.is_free_asked;
     case ErrorCode::kObjectLost:
-      if (failure.cause == Cause::kDiskFailed) return object.presences.at(item.reader).was_damaged;
+      if (failure.cause == Cause::kDiskFailed && !object.presences.at(item.reader).was_damaged) {
+        return false;
+      }
       [[fallthrough]];
     case ErrorCode::kObjectCorrupt:
       return is_lost(call, item) && !was_long_gone(call, object);
@@ -72,7 +74,10 @@ bool Verdicts::has_cause(const Call& call, const Call::Item& item, const Failure
 }
 
 // Not if a holder that the owner had recorded was sound, and within reach but for a short break.
+// The home counts whatever the owner has done with its copy.
 bool Verdicts::is_lost(const Call& call, const Call::Item& item) const {
+  const Path to_home{item.reader, node_at(item.object.ref.home)};
+  if (item.object.is_home_unharmed() && !was_unreachable(to_home, call.start)) return false;
   return std::ranges::none_of(item.object.presences, [&](const auto& entry) {
     const Presence& holder = entry.second;
     const bool is_staged = call.kind == Call::Kind::kSeal && holder.node == call.node &&
