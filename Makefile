@@ -2,7 +2,7 @@
 # make demo     runs a small main job on a local cluster
 # make example  aligns real reads with bowtie2 under Dask, on a local cluster
 # make test     lint, unit tests, tests on real local clusters, and a little of all that soak does
-# make soak     the long runs: simulator, fuzzers, real faults, sanitizers
+# make soak     the long runs: simulator, fuzzers, real faults, sanitizers, pip install
 # make wheel    leaves in dist/ a wheel with the package and the command
 # make lint     checks formatting, static analysis and the shape of the code
 # make format   rewrites the sources in the project's style
@@ -20,7 +20,7 @@ CXX_SOURCES = $(shell find $(wildcard include src python tests bench examples) \
 .NOTPARALLEL:
 .PHONY: all help demo example wheel lint format clean needs-build needs-test \
         build-tests build-fuzzers test test-native test-cluster test-fuzz test-sanitized \
-        soak soak-sim soak-fuzz soak-faults soak-sanitized
+        soak soak-sim soak-fuzz soak-faults soak-sanitized soak-install
 
 all: needs-build $(BUILD)/configured
 	@cmake --build $(BUILD) --parallel $(JOBS) --target plasmid _native
@@ -43,7 +43,7 @@ wheel: all
 
 test: lint test-native test-cluster test-fuzz test-sanitized
 
-soak: soak-sim soak-fuzz soak-faults soak-sanitized
+soak: soak-sim soak-fuzz soak-faults soak-sanitized soak-install
 
 test-native: build-tests
 	ctest --test-dir $(BUILD) --output-on-failure --parallel $(JOBS)
@@ -72,6 +72,9 @@ soak-faults: all
 
 soak-sanitized: build-tests
 	tools/sanitize.sh whole $(JOBS)
+
+soak-install: needs-test
+	$(BIN)/python -m pytest -m soak
 
 lint: build-tests
 	@clang-format-19 --dry-run --Werror $(CXX_SOURCES)

@@ -293,3 +293,7 @@ cached copies were promoted unchecked. A reader whose own disk failed also got `
 ## A call with `copies` succeeded with a primary too few
 Found by the simulator, with more faults in each seed than usual. The owner noted each object's outcome as soon as it had one, and an
 early object lost a primary while a later one waited for room. The successes are now checked again before the answer goes.
+
+## A throttled push waited a tick for nothing
+Found by the simulator as soon as its workers sent `Throttle`. The node looked at a worker's backlog before it let go of the pushes that
+had just ended, so the answer waited for the next event, or for `T/20`. It now looks afterwards.
