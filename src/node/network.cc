@@ -41,6 +41,7 @@ void Network::send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) {
 
 void Network::disconnect(PeerId peer) {
   greeter_.hang_up(peers().address(peer));
+  peers().set_dial_put_off(peer, false);
   links_.erase(peer);
 }
 
@@ -120,7 +121,7 @@ void Network::tick() {
 }
 
 Time Network::deadline() const {
-  return to_flush_.empty() ? std::min(metronome_.deadline(), listener_.deadline()) : Time();
+  return has_more_to_dial() ? Time() : std::min(metronome_.deadline(), listener_.deadline());
 }
 
 bool Network::flush(Time now) {
@@ -129,10 +130,17 @@ bool Network::flush(Time now) {
   List<Link> put_off;
   for (std::size_t dials = 0; !to_flush_.empty();) {
     Link& link = take_front(to_flush_);
-    if (link.is_attached()) {
+    const PeerId peer = link.peer();
+    const bool is_to_dial = !link.is_attached() && needs_dial(peer);
+    const bool must_wait = is_to_dial && ++dials > kMostDialsAtOnce;
+    // One that has failed before gets no more time for that, or a dead rack might never run out.
+    peers().set_dial_put_off(peer, must_wait && !warned_.contains(peer));
+    if (must_wait) {
+      put_off.push_back(link);
+    } else if (is_to_dial) {
+      dial(peer);
+    } else if (link.is_attached()) {
       link.write();
-    } else if (needs_dial(link.peer())) {
-      ++dials > kMostDialsAtOnce ? put_off.push_back(link) : dial(link.peer());
     }
   }
   to_flush_.swap(put_off);

@@ -22,6 +22,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
 
   // Dials and writes. True if a link failed, which gives the Core more to do.
   bool flush(Time now);
+  bool has_more_to_dial() const { return !to_flush_.empty(); }
   Time deadline() const;
 
   // Closes a connection that is not in use, to get its descriptor. False if there is none.

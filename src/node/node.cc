@@ -51,7 +51,9 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
   void on_ready(bool /*readable*/, bool /*writable*/) override { threads_.stop(); }
 
   bool linger() override { return workers_.linger(); }
-  Duration time_to_spare() override { return core_.transfer().time_to_spare(); }
+  Duration time_to_spare() override {
+    return network_.has_more_to_dial() ? Duration() : core_.transfer().time_to_spare();
+  }
 
   Time deadline() override {
     return std::min({core_.deadline(), network_.deadline(), workers_.deadline(), trim_at_});

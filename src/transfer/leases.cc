@@ -189,6 +189,7 @@ void Leases::tick(Lease& lease) {
     lease.wait.reset();
     return lease.ListHook<Watched>::unlink();
   }
+  if (peers_.is_dial_put_off(lease.node)) return;
   lease.silence.tick();
   lease.silence.allow_for(peers_.link_to(lease.node));
   if (lease.silence.is_time_to_ask(kAskAfter)) {

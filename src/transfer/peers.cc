@@ -90,6 +90,7 @@ std::vector<PeerId> Peers::tick() {
       peer.silence.restart();
       return peer.unlink();
     }
+    if (peer.is_dial_put_off) return;
     // A sender's pings wait behind its payload, so on a slow link it must be answered unasked.
     if (std::exchange(peer.is_mid_piece, false)) send(peer.id, wire::Ack{0});
     peer.silence.tick();

@@ -53,6 +53,7 @@ class Peers {
     std::uint64_t pings = 0;
     std::uint64_t pongs = 0;
     bool is_mid_piece = false;  // Payload has come since the last tick, but not all of its piece.
+    bool is_dial_put_off = false;
     Cause trouble = Cause::kSilent;  // How its link last failed, unless it was heard since.
   };
 
@@ -130,6 +131,10 @@ class Peers {
   void on_connected(PeerId id, Ticks handshake_age);
   void on_pong(PeerId id);
   void on_reset(PeerId id, Cause cause);
+
+  // This node has yet to get round to calling the peer, which is no silence of the peer's.
+  void set_dial_put_off(PeerId id, bool is) { at(id).is_dial_put_off = is; }
+  bool is_dial_put_off(PeerId id) const { return at(id).is_dial_put_off; }
 
   // Returns the ping's number.
   std::uint64_t ping(PeerId id);

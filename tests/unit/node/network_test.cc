@@ -75,6 +75,7 @@ class StarvedNode : public testing::Test, private IoThreads::Host, private Worke
     return end;
   }
 
+  Peers& peers() { return core_.transfer().peers; }
   void ping(const Address& peer) { peers().ping(peers().id_of(peer)); }
   void flush() { network_.flush({}); }
   void go_round() {
@@ -86,8 +87,6 @@ class StarvedNode : public testing::Test, private IoThreads::Host, private Worke
   Time network_deadline() const { return network_.deadline(); }
 
  private:
-  Peers& peers() { return core_.transfer().peers; }
-
   bool linger() override { return false; }
   Duration time_to_spare() override { return {}; }
   Time deadline() override { return kNever; }
@@ -128,6 +127,18 @@ TEST_F(StarvedNode, DialsACrowdAPartAtATimeButWithoutAPause) {
   flush();
   await_readable(crowd.back().socket);
   EXPECT_GT(network_deadline(), Time());
+}
+
+TEST_F(StarvedNode, CountsNoSilenceOfAPeerThatItHasYetToDial) {
+  std::vector<Listening> crowd;
+  for (int i = 0; i < 50; ++i) ping(crowd.emplace_back(0x7f000002).address);
+  const PeerId last = peers().id_of(crowd.back().address);
+  const Peers::Wait wait(peers(), last);
+  for (const Ticks silence : {0, 1}) {
+    flush();
+    peers().tick();
+    EXPECT_EQ(peers().silence(last), silence);
+  }
 }
 
 TEST_F(StarvedNode, KeepsItsLinkWhenACrossedDialArrivesAfterTheFirstAnswer) {
