@@ -102,9 +102,9 @@ void Gather::count_settled() {
   if (--unsettled_ > 0) return;
   std::vector<wire::Outcome> outcomes;
   outcomes.reserve(reads_.size());
-  worker_.expect_to_lend(reads_.size());
+  worker_.views().expect(reads_.size());
   for (Read& read : reads_) {
-    outcomes.push_back({read.copy ? worker_.lend(std::move(read.copy)) : 0, read.failure});
+    outcomes.push_back({read.copy ? worker_.views().add(std::move(read.copy)) : 0, read.failure});
   }
   reply<wire::Got>(outcomes);
 }

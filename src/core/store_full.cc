@@ -38,7 +38,7 @@ std::string holders(const WorkerTools& tools) {
     primaries.emplace_back(share.primary_bytes, share.owner);
   }
   Shares views;
-  for (const auto& [id, worker] : tools.workers) views.emplace_back(worker->lent_bytes(), id);
+  for (const auto& [id, worker] : tools.workers) views.emplace_back(worker->views().bytes(), id);
   return list(tools, "Most primary copies", primaries) + list(tools, "Most views", views);
 }
 

@@ -123,7 +123,8 @@ void StreamRequest::answer() {
   items.reserve(settled_.size());
   for (Read* read : std::exchange(settled_, {})) {
     const std::size_t index = reads_.at(read).index;
-    items.push_back({index, {read->copy ? worker_.lend(std::move(read->copy)) : 0, read->failure}});
+    items.push_back(
+        {index, {read->copy ? worker_.views().add(std::move(read->copy)) : 0, read->failure}});
     bytes_ -= transfer_.store.footprint(refs_[index]);
     reads_.erase(read);
   }

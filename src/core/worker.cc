@@ -41,6 +41,11 @@ bool Worker::start(wire::Tag tag, Arguments&&... arguments) {
   return true;
 }
 
+template <class... Values>
+void Worker::answer(wire::Tag tag, Values... values) {
+  wire::append(outbox(), wire::Done{tag}, std::array{wire::Outcome{values}...});
+}
+
 bool Worker::on_request(const wire::Message& message) {
   Transfer& transfer = tools_.transfer;
   return wire::RequestKinds::dispatch(
@@ -66,7 +71,7 @@ bool Worker::on_request(const wire::Message& message) {
           [&](const wire::Next& next) { return on_next(next.tag); },
           [&](const wire::Adopt& adopt) { return on_adopt(adopt); },
           [&](const wire::Open& open) { return on_open(open); },
-          [&](const wire::In<wire::Release>& release) { return on_release(release.items); },
+          [&](const wire::In<wire::Release>& release) { return views_.release(release.items); },
           [&](const wire::In<wire::Push>& push) {
             return start_push(push.tag, push.items, transfer.peers.id_of(push.to),
                               wire::Keep::kCache);
@@ -128,8 +133,7 @@ void Worker::on_drain(const wire::Drain& drain) {
   Transfer& transfer = tools_.transfer;
   transfer.context.draining = drain.draining != 0;
   const Remaining remaining = transfer.context.draining ? ask_to_leave(transfer) : Remaining{};
-  const std::array<wire::Outcome, 2> outcomes{{{remaining.objects}, {remaining.bytes}}};
-  wire::append(outbox(), wire::Done{drain.tag}, outcomes);
+  answer(drain.tag, remaining.objects, remaining.bytes);
 }
 
 void Worker::send_roster_once() {
@@ -154,8 +158,7 @@ bool Worker::forward_from_owner(const wire::Message& message) {
 
 void Worker::on_allot(const wire::Allot& allot) {
   const Extent room = allotment_.renew(allot.bytes);
-  const std::array<wire::Outcome, 2> outcomes{{{room.offset}, {room.length}}};
-  wire::append(outbox(), wire::Done{allot.tag}, outcomes);
+  answer(allot.tag, room.offset, room.length);
 }
 
 bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
@@ -213,13 +216,13 @@ void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
 bool Worker::on_adopt(const wire::Adopt& adopt) {
   Store& store = tools_.transfer.store;
   const Ref& ref = adopt.ref;
-  const Lent* lent = find_in(lent_, adopt.offset);
-  if (lent == nullptr || !lent->copy->matches(ref) || ref.id.owner != id_ ||
+  const Pin* viewed = views_.find(adopt.offset);
+  if (viewed == nullptr || !(*viewed)->matches(ref) || ref.id.owner != id_ ||
       store.find(ref.id) != nullptr) {
     return false;
   }
   if (refuse_if_draining(adopt.tag, 1)) return true;
-  const Pin copy = store.adopt(ref, lent->copy);
+  const Pin copy = store.adopt(ref, *viewed);
   copy->vouched = tools_.transfer.context.now;
   save_here(adopt.tag, std::span(&copy, 1));
   return true;
@@ -228,35 +231,15 @@ bool Worker::on_adopt(const wire::Adopt& adopt) {
 bool Worker::on_open(const wire::Open& open) {
   const auto* drafts = find_request<Drafts>(open.draft);
   const bool is_draft = drafts != nullptr && drafts->has_file_at(open.offset);
-  const Lent* lent = find_in(lent_, open.offset);
-  if (!is_draft && (lent == nullptr || !lent->copy->is_file)) return false;
-  answer(open.tag, tools_.links.send_file(id_, open.offset, is_draft) ? 1 : 0);
+  const Pin* viewed = views_.find(open.offset);
+  if (!is_draft && (viewed == nullptr || !(*viewed)->is_file)) return false;
+  answer(open.tag, tools_.links.send_file(id_, open.offset, is_draft) ? 1U : 0U);
   return true;
 }
 
 bool Worker::on_next(wire::Tag tag) {
   auto* stream = find_request<StreamRequest>(tag);
   return stream != nullptr && stream->on_next();
-}
-
-std::uint64_t Worker::lend(Pin copy) {
-  const auto [offset, length] = copy->storage().extent;
-  Lent& lent = lent_[offset];
-  lent.copy = std::move(copy);
-  if (lent.views++ == 0) lent_bytes_ += length;
-  return offset;
-}
-
-bool Worker::on_release(std::span<const std::uint64_t> offsets) {
-  for (const std::uint64_t offset : offsets) {
-    const auto lent = lent_.find(offset);
-    if (lent == lent_.end()) return false;
-    if (--lent->second.views > 0) continue;
-    lent_bytes_ -= lent->second.copy->storage().extent.length;
-    lent_.erase(lent);
-  }
-  if (lent_.empty() && lent_.bucket_count() > wire::kMostItems) lent_ = decltype(lent_)();
-  return true;
 }
 
 void Worker::on_cancel(wire::Tag tag) {
@@ -267,11 +250,6 @@ void Worker::on_cancel(wire::Tag tag) {
 void Worker::on_contains(const wire::Contains& contains) {
   const Copy* copy = tools_.transfer.store.find(contains.object);
   answer(contains.tag, copy != nullptr && copy->is_visible() ? 1U : 0U);
-}
-
-void Worker::answer(wire::Tag tag, std::uint64_t value) {
-  const wire::Outcome outcome{value};
-  wire::append(outbox(), wire::Done{tag}, std::span(&outcome, 1));
 }
 
 void Worker::on_answered(wire::Tag tag) {

@@ -8,6 +8,7 @@
 
 #include "core/allotment.h"
 #include "core/request.h"
+#include "core/views.h"
 #include "core/worker_tools.h"
 #include "wire/worker_messages.h"
 
@@ -42,6 +43,8 @@ class Worker {
   OwnerId id() const { return id_; }
   int process() const { return process_; }
   const StableMap<wire::Tag, Request>& requests() const { return requests_; }
+  Views& views() { return views_; }
+  const Views& views() const { return views_; }
   WorkerTools& tools() { return tools_; }
   Buffer& outbox() { return tools_.links.outbox(id_); }
 
@@ -50,8 +53,6 @@ class Worker {
     return dynamic_cast<Kind*>(find_stable(requests_, tag));
   }
   void on_answered(wire::Tag tag);
-  // Keeps the pin until the worker releases the offset that this returns.
-  std::uint64_t lend(Pin copy);
   // Roughly, the memory of its unanswered requests of one kind.
   std::uint64_t backlog(std::uint32_t kind) { return backlogs_[kind]; }
   // See wire::Welcome. Others were told nothing, so they count on their pushes being taken.
@@ -59,15 +60,8 @@ class Worker {
   bool may_push_to(PeerId to) const {
     return !must_confirm_pushes_ || !tools_.transfer.pushes.is_clogged(to);
   }
-  void expect_to_lend(std::size_t copies) { make_room_in(lent_, copies); }
-  std::uint64_t lent_bytes() const { return lent_bytes_; }
 
  private:
-  struct Lent {
-    Pin copy;
-    std::uint64_t views = 0;
-  };
-
   bool on_request(const wire::Message& message);
   bool on_repair_request(const wire::Message& message);
   bool start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wire::Keep keep);
@@ -82,8 +76,8 @@ class Worker {
   bool on_adopt(const wire::Adopt& adopt);
   bool on_open(const wire::Open& open);
   bool on_next(wire::Tag tag);
-  bool on_release(std::span<const std::uint64_t> offsets);
-  void answer(wire::Tag tag, std::uint64_t value);
+  template <class... Values>
+  void answer(wire::Tag tag, Values... values);
   void on_cancel(wire::Tag tag);
   void on_contains(const wire::Contains& contains);
 
@@ -96,11 +90,10 @@ class Worker {
   bool has_roster_ = false;
   const bool must_confirm_pushes_ = tools_.transfer.pushes.has_too_many_abandoned();
   Set<PeerId> holders_{kSelf};  // Every node that may have a copy of something it owns.
-  wire::Message handling_{};
+  wire::Message handling_{};    // Only during on_message(), for start() to charge.
   std::map<std::uint32_t, std::uint64_t> backlogs_;
   StableMap<wire::Tag, Request> requests_;
-  Map<std::uint64_t, Lent> lent_;
-  std::uint64_t lent_bytes_ = 0;
+  Views views_;
 };
 
 }  // namespace plasmid

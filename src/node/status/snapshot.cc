@@ -53,7 +53,7 @@ void add_worker(const Transfer& transfer, const Worker& worker, Snapshot& snapsh
     snapshot.waits.push_back(wait);
   }
   if (worker.id() == snapshot.resident) return;
-  snapshot.workers.push_back({worker.id(), worker.process(), worker.lent_bytes(), draft_bytes});
+  snapshot.workers.push_back({worker.id(), worker.process(), worker.views().bytes(), draft_bytes});
 }
 
 std::string_view trouble_with(const Peers& peers, PeerId peer) {
