@@ -64,4 +64,5 @@ An entry describes the code as it was when the entry was written. The [documents
 | [failure-tests](failure-tests.md) | To strike at a chosen moment, tests use both TCP relays, which need no root, and network namespaces |
 | [fuzzing](fuzzing.md) | Three real nodes talk to each other while the fuzzer interferes |
 | [planted-bugs](planted-bugs.md) | Known bugs are planted one at a time, to show that the simulator's checks can fail |
+| [maintainers-review](maintainers-review.md) | What a new reader found in the code, the names that changed, and what is still tangled |
 | [bugs-found](bugs-found.md) | Every real bug: its symptom, its cause, what found it, and the fix |
