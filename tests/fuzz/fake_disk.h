@@ -17,7 +17,7 @@ class FakeDisk final : public Disk {
 
   // REQUIRES: is_busy()
   void finish_oldest(bool succeeds) {
-    for (const Span& span : succeeds ? jobs_.front().spans : Spans()) {
+    for (const FileSpan& span : succeeds ? jobs_.front().spans : Spans()) {
       const MutableBytes place = span.in_memory.of(memory_);
       Bytes from = jobs_.front().writes ? place : in_file(span);
       pour(from, jobs_.front().writes ? in_file(span) : place);
@@ -36,7 +36,7 @@ class FakeDisk final : public Disk {
   void erase(std::vector<Extent> /*ranges*/) override {}
 
   // Each store's file is kept between inputs, as the store is.
-  MutableBytes in_file(const Span& span) const {
+  MutableBytes in_file(const FileSpan& span) const {
     static std::map<const std::byte*, Buffer> files;
     Buffer& file = files[memory_.data()];
     file.resize(std::max(file.size(), span.in_file + span.in_memory.length));
