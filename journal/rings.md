@@ -80,10 +80,10 @@ Over the wire limit; three runs each, alternately, on an idle 32-core machine. T
 ## Left
 - `swarm` is bound by the machine's cores: some 165 CPU seconds in 6 s. No block lands for the first half second, while the scatters
   open their connections.
-- The source sends only as fast as its eight watchers ask, so all nodes end together, waiting for its last block. Letting each ask for
-  four pieces instead of two gave 1.38 against 1.47 on `swarm`. That is one run each and within the noise, so it was not kept.
+- We thought that all nodes end together because they wait for the source's last block. [They do not](prompt-neighbours.md).
 - A sleep of 20 ms made a fast sender to 300 readers wait for their acknowledgements. Not sleeping after a lull did not help; telling
   them not to did ([small objects](small-objects.md)).
 - **On 30 real machines rings may be worse than the random graph**: 1.32 against 1.17, at different scales and not side by side
   ([real machines](real-machines.md)). The median task is at 1.15, and a few stragglers set the time. A tenth of those machines have slow
   links, and the model shows the same with slow neighbours: a node that falls behind gets no more than its six give it.
+  [Shares by latency](prompt-neighbours.md) came of this.

@@ -40,12 +40,6 @@ bool Neighbours::has_room() const {
   return std::cmp_less(std::ranges::count_if(sources_, counts), Seats::kAtRelay);
 }
 
-std::size_t Neighbours::feeders() const {
-  return std::ranges::count_if(sources_, [](const Source& source) {
-    return source.state == Source::State::kReady && !source.displaced;
-  });
-}
-
 Rings Neighbours::rings() const {
   Rings rings(peers_);
   for (const Source& source : sources_) {

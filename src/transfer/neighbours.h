@@ -23,7 +23,10 @@ class Neighbours {
   bool has_room() const;
 
   // How many sources the window is to be shared among.
-  std::size_t feeders() const;
+  std::size_t feeders() const { return std::ranges::count_if(sources_, feeds); }
+  static bool feeds(const Source& source) {
+    return source.state == Source::State::kReady && !source.displaced;
+  }
 
   void on_changed() { reviewed_ = false; }
   // Before the source is destroyed.

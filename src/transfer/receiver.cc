@@ -6,13 +6,16 @@
 
 namespace plasmid {
 
+constexpr int kLatencySamples = 10;  // About as many as the average remembers.
+
 void Granted::revoke() {
   links.finish_reading(want->peer());
   want = nullptr;
 }
 
 Receiver::Receiver(const Context& context, Peers& peers, Budget& budget)
-    : peers_(peers),
+    : context_(context),
+      peers_(peers),
       windows_{Window(context, budget, Direction::kReceiving),
                Window(context, budget, Direction::kReceiving),
                Window(context, budget, Direction::kReceiving),
@@ -23,6 +26,12 @@ void Receiver::queue(Want& want) {
   Queue& queue = find_or_make(inlets_, want.peer_, want.peer_).queues[lane];
   enlist(queue.wants, want);
   turns_[lane].join(queue);
+}
+
+Duration Receiver::latency_of(const Want& want) const {
+  const Inlet* inlet = find_stable(inlets_, want.peer_);
+  return inlet == nullptr ? Duration{}
+                          : inlet->queues[static_cast<std::size_t>(want.lane_)].latency;
 }
 
 bool Receiver::match(PeerId peer, std::span<const wire::Piece> pieces) {
@@ -59,6 +68,8 @@ Receiver::Landed Receiver::land(PeerId peer, const wire::Piece& piece) {
   }
   Queue& queue = inlet.queues[static_cast<std::size_t>(grant.lane)];
   queue.owed_bytes -= grant.place.length;
+  const Duration latency = context_.now - landed.granted_at;
+  queue.latency += (latency - queue.latency) / (queue.latency == Duration{} ? 1 : kLatencySamples);
   queue.wants.splice(queue.wants.begin(), queue.at_share);
   inlet.granted.pop_front();
   inlet.has_delivered = true;

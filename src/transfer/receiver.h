@@ -94,6 +94,8 @@ class Receiver {
   Receiver(const Context& context, Peers& peers, Budget& budget);
 
   void queue(Want& want);
+  // From grant to landing, lately, for the peer and lane of this want. Zero if none has landed.
+  Duration latency_of(const Want& want) const;
   const Window& window(Lane lane) const { return windows_[static_cast<std::size_t>(lane)]; }
 
   // Puts the grants that these pieces answer first, in their order. False if there are none such.
@@ -120,6 +122,7 @@ class Receiver {
     List<Want> wants;
     List<Want> at_share;  // Until a piece lands.
     std::uint64_t owed_bytes = 0;
+    Duration latency{};
   };
 
   struct Inlet : ListHook<Inlet> {
@@ -139,6 +142,7 @@ class Receiver {
   Step grant_next(Queue& queue, Window& window);
   void grant(Queue& queue, Want& want, const Range& range, Window& window);
 
+  const Context& context_;
   Peers& peers_;
   std::array<Window, kLanes> windows_;
   std::array<Turns<Queue>, kLanes> turns_;

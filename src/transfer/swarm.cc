@@ -1,6 +1,7 @@
 #include "transfer/swarm.h"
 
 #include <bit>
+#include <cmath>
 
 namespace plasmid {
 
@@ -16,13 +17,35 @@ Swarm::Swarm(const Tools& tools, const Ref& ref, Copy& copy, Sources& sources, L
   copy.landed = std::make_unique<Bitmap>(layout_.all_blocks());
 }
 
-// Sources share the window evenly, or it would collect at the slowest. A seeder gets more, since
-// the whole swarm waits for what it sends.
+// Each source has a share of the window, or it would all collect at the slowest. Those that answer
+// sooner have shorter queues, so they are asked for more. A seeder is not held to that, since the
+// whole swarm waits for what it sends.
 std::uint64_t Swarm::share_of(const Source& source) const {
-  const std::uint64_t window = tools_.receiver.window(lane_).pieces_of(layout_.block_size());
-  const std::uint64_t feeders = std::max<std::size_t>(neighbours_.feeders(), 1);
-  const std::uint64_t least = source.holds == wire::Holds::kSeeding ? 2 : 1;
-  return std::max((window + feeders - 1) / feeders, least) * layout_.block_size();
+  const auto window =
+      static_cast<double>(tools_.receiver.window(lane_).pieces_of(layout_.block_size()));
+  const double even = window / static_cast<double>(std::max<std::size_t>(neighbours_.feeders(), 1));
+  const double pieces =
+      source.holds == wire::Holds::kSeeding
+          ? std::max(std::ceil(even), 2.0)
+          : std::clamp(std::round(even * weight_of(source)), 1.0, 2 * std::ceil(even));
+  return static_cast<std::uint64_t>(pieces) * layout_.block_size();
+}
+
+// The weights average one. They go by the cube, since a share is only a few whole pieces, and less
+// would seldom change it.
+double Swarm::weight_of(const Source& source) const {
+  const std::chrono::duration<double> own = tools_.receiver.latency_of(source);
+  double sum = 0;
+  int count = 0;
+  for (const Source& other : sources_) {
+    if (!Neighbours::feeds(other) || other.holds == wire::Holds::kSeeding) continue;
+    const Duration latency = tools_.receiver.latency_of(other);
+    if (latency == Duration{}) continue;
+    const double ratio = own / latency;
+    sum += ratio * ratio * ratio;
+    ++count;
+  }
+  return sum > 0 ? count / sum : 1;
 }
 
 std::optional<std::uint32_t> Swarm::choose(Source& source) {

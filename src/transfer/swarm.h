@@ -45,6 +45,7 @@ class Swarm {
   Ticks starved_for() const { return tools_.context.ticks - last_block_; }
 
  private:
+  double weight_of(const Source& source) const;
   void ask_for_more(Source& source);
   void wake_sources();
 
