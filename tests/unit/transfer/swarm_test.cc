@@ -68,5 +68,41 @@ TEST_F(Reader, LetsMostHoldersGoOnceOneHasAnswered) {
   EXPECT_THAT(take<wire::Unwatch>(sent_to(101)), IsEmpty());
 }
 
+// A get of a large object from nodes 1 to 3, which all have it whole.
+class Downloader : public CoreFixture {
+ protected:
+  Downloader() {
+    hear_worker(encoded(wire::Get{1}, {ref_}));
+    for (int number = 1; number <= 3; ++number) {
+      hear(number, encoded(wire::Holding{ref_.id, Holds::kWhole, 1}, {node(2), node(3)}));
+    }
+  }
+
+  // Answers all of the node's grants, and says how many there were. The store is all zeros, and so
+  // is the list of checksums.
+  std::size_t deliver(int number) {
+    const auto grants = take<wire::Grant>(sent_to(number));
+    for (const wire::Grant& grant : grants) {
+      const bool is_root = grant.block == Layout(ref_.size).root();
+      transfer_.fetcher.on_piece(peer(number), {grant.length}, is_root ? ref_.checksum : 0);
+    }
+    core_.flush();
+    return grants.size();
+  }
+
+  const Ref ref_ = ref_of(1, 7 * kMiB);
+};
+
+TEST_F(Downloader, AsksASlowSourceForOnePieceAtATime) {
+  std::vector<std::size_t> from_slow;
+  for (int step = 1; step <= 9; ++step) {
+    core_.set_time(now_ += std::chrono::milliseconds(3));
+    deliver(1);
+    deliver(2);
+    if (step % 3 == 0) from_slow.push_back(deliver(3));
+  }
+  EXPECT_THAT(from_slow, ElementsAre(testing::Gt(1), 1, 1));
+}
+
 }  // namespace
 }  // namespace plasmid
