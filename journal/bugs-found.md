@@ -297,3 +297,7 @@ early object lost a primary while a later one waited for room. The successes are
 ## A throttled push waited a tick for nothing
 Found by the simulator as soon as its workers sent `Throttle`. The node looked at a worker's backlog before it let go of the pushes that
 had just ended, so the answer waited for the next event, or for `T/20`. It now looks afterwards.
+## Found by the security review
+A rejected placement ended its node. Cancelling many pushes, or naming thousands of dead nodes, stalled it. Ended connections could leave
+pushes without limit. A node without a secret served other users of its machine. [The review](security-review.md) has the cause and the fix
+of these and of nine more.

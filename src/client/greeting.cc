@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <poll.h>
 
+#include <cstdlib>
 #include <sstream>
 
 #include "os/unix_socket.h"
@@ -40,11 +41,26 @@ bool take_welcome(const wire::Message& message, Greeting& greeting) {
   return true;
 }
 
+// A worker gives its node its data, and unpickles what it is given. Root must reach any node.
+Result<> check_node_user(int socket, const std::string& path) {
+  const uid_t user = os::credentials_of(socket).uid;
+  if (user == geteuid() || user == 0 || geteuid() == 0 || !os::is_in_public_directory(path))
+    return {};
+  const char* trusted = std::getenv("PLASMID_NODE_UID");
+  if (trusted != nullptr && trusted == std::to_string(user)) return {};
+  return unreachable(path,
+                     fmt::format("it is another user's, in a directory where anyone could have "
+                                 "put it; if you trust that user, set PLASMID_NODE_UID={}",
+                                 user));
+}
+
 }  // namespace
 
 Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) {
   Greeting greeting{os::connect_unix(socket_path)};
   if (!greeting.socket) return unreachable(socket_path, why_refused(socket_path));
+  if (auto trusted = check_node_user(greeting.socket.get(), socket_path); !trusted)
+    return fail(trusted.error());
   const Time give_up = os::now() + kLongestGreeting;
   wire::Inbox inbox(wire::kLargestWorkerMessage);
   os::Fd ledger;

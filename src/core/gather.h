@@ -13,6 +13,9 @@ class Gather final : public Request, public Claim, private Reader {
  public:
   Gather(Worker& worker, wire::Tag tag, const wire::In<wire::Get>& get);
 
+  std::optional<Error> objection() const override {
+    return object_to_nodes_of(reads_ | std::views::transform(&Read::ref));
+  }
   void start() override;
   Pending pending() const override;
   Taken try_take() override;

@@ -3,6 +3,8 @@
 
 #include <cstdint>
 #include <optional>
+#include <ranges>
+#include <string>
 
 #include "transfer/transfer.h"
 #include "wire/backlog.h"
@@ -11,6 +13,23 @@
 namespace plasmid {
 
 class Worker;
+
+// An error if the refs name more than wire::kMostNodes.
+template <std::ranges::sized_range Refs>
+std::optional<Error> object_to_nodes_of(const Refs& refs) {
+  if (2 * refs.size() <= wire::kMostNodes) return std::nullopt;
+  Set<Address> nodes;
+  const Ref* last = nullptr;
+  for (const Ref& ref : refs) {
+    if (last == nullptr || ref.home != last->home) nodes.insert(ref.home);
+    if (last == nullptr || ref.owner_node != last->owner_node) nodes.insert(ref.owner_node);
+    last = &ref;
+    if (nodes.size() <= wire::kMostNodes) continue;
+    return Error{ErrorCode::kInvalidArgument, "the refs of one call may name at most " +
+                                                  std::to_string(wire::kMostNodes) + " nodes"};
+  }
+  return std::nullopt;
+}
 
 // A call that has not been answered yet. Destroying it undoes what it holds.
 class Request {

@@ -21,6 +21,7 @@ class StreamRequest final : public Request,
  public:
   StreamRequest(Worker& worker, wire::Tag tag, std::span<const Ref> refs);
 
+  std::optional<Error> objection() const override { return object_to_nodes_of(refs_); }
   void start() override;
   Pending pending() const override;
   Taken try_take() override;

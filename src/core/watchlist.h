@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "transfer/transfer.h"
+#include "wire/worker_messages.h"
 
 namespace plasmid {
 
@@ -16,6 +17,7 @@ class Watchlist {
   Ticks since() const { return since_; }
 
   void add_node(const Address& node) {
+    if (nodes_.size() == wire::kMostNodes) return;
     const PeerId peer = transfer_.peers.id_of(node);
     nodes_.try_emplace(peer, transfer_.peers, peer);
   }

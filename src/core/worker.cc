@@ -53,7 +53,8 @@ bool Worker::on_request(const wire::Message& message) {
       wire::Cases{
           [&](const wire::Ping&) { wire::append(outbox(), wire::Pong{}); },
           [&](const wire::In<wire::Allocate>& allocate) {
-            return Drafts::is_page_size(allocate.page_size) &&
+            return allocate.items.size() <= wire::kMostObjects &&
+                   Drafts::is_page_size(allocate.page_size) &&
                    start<Drafts>(allocate.tag, allocate);
           },
           [&](const wire::Allot& allot) { on_allot(allot); },
@@ -163,6 +164,7 @@ void Worker::on_allot(const wire::Allot& allot) {
 
 bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
   Transfer& transfer = tools_.transfer;
+  if (object_to_nodes_of(seal.items)) return false;
   auto* drafts = find_request<Drafts>(seal.tag);
   std::optional<std::vector<Pin>> copies = drafts ? drafts->seal(seal.items) : std::nullopt;
   if (!copies) return false;

@@ -30,6 +30,15 @@ void log_refusal(const wire::Handshake& handshake, int socket) {
 
 }  // namespace
 
+Greeter::Greeter(const Settings& settings, const wire::Key& key, os::Poller& poller, Host& host)
+    : settings_(settings), key_(key), poller_(poller), host_(host) {
+  if (key != wire::key_from_secret("")) return;
+  sockets_ = os::SocketTable::open();
+  if (sockets_) return;
+  log::warn("secret_weak",
+            "this kernel cannot keep other users off the port; give a --secret-file");
+}
+
 Cause Greeter::Greeting::read() {
   const MutableBytes room = handshake.room();
   const ssize_t count = recv(socket.get(), room.data(), room.size(), 0);
@@ -77,7 +86,21 @@ void Greeter::advance(Greeting& greeting, bool readable) {
   Cause failure = readable ? greeting.read() : Cause::kNone;
   if (failure == Cause::kNone) failure = greeting.write();
   if (failure == Cause::kNone) failure = greeting.handshake.failure();
-  if (failure != Cause::kNone || greeting.handshake.succeeded()) end(greeting, failure);
+  if (failure != Cause::kNone) return end(greeting, failure);
+  if (!greeting.handshake.succeeded()) return;
+  end(greeting, is_trusted(greeting.socket.get()) ? Cause::kNone : Cause::kWrongSecret);
+}
+
+// Anyone on this machine can shake hands with a node that has no secret. Root is no exception, so
+// that both ends agree: a dialer that alone took the handshake for a success would try for ever.
+bool Greeter::is_trusted(int socket) const {
+  if (!sockets_) return true;
+  const std::optional<uid_t> user = sockets_->user_at_other_end(socket);
+  if (!user) return false;
+  if (*user == geteuid()) return true;
+  log::warn("peer_refused", "it is another user's; give both the same --secret-file",
+            {{"uid", std::to_string(*user)}});
+  return false;
 }
 
 void Greeter::end(Greeting& greeting, Cause failure) {

@@ -7,6 +7,7 @@
 
 #include "base/map.h"
 #include "os/poller.h"
+#include "os/socket_table.h"
 #include "transfer/context.h"
 #include "wire/handshake.h"
 
@@ -30,8 +31,7 @@ class Greeter {
     ~Host() = default;
   };
 
-  Greeter(const Settings& settings, const wire::Key& key, os::Poller& poller, Host& host)
-      : settings_(settings), key_(key), poller_(poller), host_(host) {}
+  Greeter(const Settings& settings, const wire::Key& key, os::Poller& poller, Host& host);
 
   // REQUIRES: this peer is not being dialed.
   void dial(const Address& peer, os::Fd connecting);
@@ -75,10 +75,12 @@ class Greeter {
   };
 
   void advance(Greeting& greeting, bool readable);
+  bool is_trusted(int socket) const;
   void end(Greeting& greeting, Cause failure);
 
   const Settings& settings_;
   wire::Key key_;
+  std::optional<os::SocketTable> sockets_;  // Only without a secret.
   os::Poller& poller_;
   Host& host_;
   StableMap<Address, Greeting> dials_;

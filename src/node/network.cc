@@ -124,15 +124,19 @@ Time Network::deadline() const {
   return has_more_to_dial() ? Time() : std::min(metronome_.deadline(), listener_.deadline());
 }
 
-bool Network::flush(Time now) {
+void Network::begin_round(Time now) {
+  dials_in_round_ = 0;
   listener_.on_time(now);
   if (metronome_.take_tick(now)) tick();
+}
+
+bool Network::flush(Time now) {
   List<Link> put_off;
-  for (std::size_t dials = 0; !to_flush_.empty();) {
+  while (!to_flush_.empty()) {
     Link& link = take_front(to_flush_);
     const PeerId peer = link.peer();
     const bool is_to_dial = !link.is_attached() && needs_dial(peer);
-    const bool must_wait = is_to_dial && ++dials > kMostDialsAtOnce;
+    const bool must_wait = is_to_dial && ++dials_in_round_ > kMostDialsAtOnce;
     // One that has failed before gets no more time for that, or a dead rack might never run out.
     peers().set_dial_put_off(peer, must_wait && !warned_.contains(peer));
     if (must_wait) {

@@ -20,6 +20,9 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   void disconnect(PeerId peer) override;
   void finish_reading(PeerId peer) override;
 
+  // Only this ticks, and allows more dials. One that is refused at once leads to another flush(),
+  // so thousands of them would otherwise keep the node from its sockets.
+  void begin_round(Time now);
   // Dials and writes. True if a link failed, which gives the Core more to do.
   bool flush(Time now);
   bool has_more_to_dial() const { return !to_flush_.empty(); }
@@ -53,6 +56,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   List<Link> to_flush_;
   Set<PeerId> resting_;  // A dial was refused, and the next waits for a tick.
   Set<PeerId> warned_;   // Since they were last connected.
+  std::size_t dials_in_round_ = 0;
   bool any_reset_ = false;
 };
 

@@ -63,6 +63,7 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
     const Time now = os::now();
     core_.set_time(now);
     poller.dispatch();
+    network_.begin_round(now);
     flush();
     if (now < trim_at_) {
       trim_at_ = now + kTrimAfter;

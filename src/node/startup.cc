@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sodium/core.h>
 #include <sodium/randombytes.h>
+#include <sys/stat.h>
 
 #include <boost/algorithm/string/trim.hpp>
 #include <fstream>
@@ -23,6 +24,7 @@ namespace {
 
 constexpr std::uint64_t kSmallestStore = 4 * kKiB;
 constexpr std::uint64_t kProcessBytes = 16 * kMiB;
+constexpr std::size_t kShortestGoodSecret = 16;
 constexpr int kHttpBacklog = 128;
 constexpr Duration kHttpUnacknowledgedLimit = std::chrono::seconds(10);
 constexpr Duration kShortestTimeout = std::chrono::milliseconds(100);
@@ -67,6 +69,21 @@ Result<> take_limits(const NodeOptions& options, Resources& resources) {
   return {};
 }
 
+// Whoever has seen a Hello can test guesses at leisure, and a node sends one to any address in a
+// ref.
+void warn_if_weak(const std::string& path, std::string_view secret) {
+  if (secret.size() < kShortestGoodSecret) {
+    log::warn("secret_weak",
+              "it is short enough to guess; head -c 32 /dev/urandom | base64 makes one",
+              {{"file", path}});
+  }
+  struct stat status{};
+  if (stat(path.c_str(), &status) == 0 && (status.st_mode & S_IROTH) != 0) {
+    log::warn("secret_weak", "every user who can reach it can read it; chmod 600 it",
+              {{"file", path}});
+  }
+}
+
 Result<> take_secret(const NodeOptions& options, Resources& resources) {
   std::string secret;
   if (!options.secret_file.empty()) {
@@ -74,6 +91,7 @@ Result<> take_secret(const NodeOptions& options, Resources& resources) {
     if (!text) return fail(text.error());
     secret = boost::trim_copy(*text);
     if (secret.empty()) return refuse("--secret-file {} is empty", options.secret_file);
+    warn_if_weak(options.secret_file, secret);
   }
   resources.key = wire::key_from_secret(secret);
   return {};
@@ -145,7 +163,7 @@ Result<> take_port(const NodeOptions& options, Resources& resources) {
   if (!listen->is_loopback() && options.secret_file.empty()) {
     return refuse(
         "listening on {} without a secret would open the store to the network; give every "
-        "node the same --secret-file (head -c 32 /dev/urandom | base64 makes one)",
+        "node the same --secret-file (umask 077; head -c 32 /dev/urandom | base64 >secret)",
         options.listen);
   }
   resources.listening = os::bind_tcp(*listen, unacknowledged_limit(options.timeout));

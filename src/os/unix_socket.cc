@@ -94,13 +94,29 @@ Result<Fd> SocketFile::listen(const std::string& group) {
   Fd fd = open_unix();
   if (!fd || !at_path(bind, fd, unready)) return last_error("create the socket " + path_);
   const gid_t group_id = find_group(group).value_or(getegid());
-  created_ = chown(unready.c_str(), geteuid(), group_id) == 0 &&
-             chmod(unready.c_str(), group.empty() ? 0600 : 0660) == 0 &&
+  // Neither follows a link, which anyone who can write to the directory could put there meanwhile.
+  created_ = lchown(unready.c_str(), geteuid(), group_id) == 0 &&
+             lchmod(unready.c_str(), group.empty() ? 0600 : 0660) == 0 &&
              ::listen(fd.get(), SOMAXCONN) == 0 && rename(unready.c_str(), path_.c_str()) == 0;
   if (created_) return fd;
   auto error = last_error("listen on " + path_);
   unlink(unready.c_str());
   return error;
+}
+
+// Both as it is written and as it resolves, since a link may lead into such a directory or out of
+// it.
+bool is_in_public_directory(const std::string& path) {
+  namespace fs = std::filesystem;
+  std::error_code ignored;  // The permissions are then unknown, which has every bit.
+  for (fs::path step : {fs::absolute(path, ignored), fs::canonical(path, ignored)}) {
+    while (step.has_relative_path()) {
+      step = step.parent_path();
+      const fs::perms allowed = fs::status(step, ignored).permissions();
+      if ((allowed & fs::perms::others_write) != fs::perms::none) return true;
+    }
+  }
+  return false;
 }
 
 ucred credentials_of(int socket) {

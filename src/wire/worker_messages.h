@@ -16,6 +16,8 @@ namespace plasmid::wire {
 // The most objects in one request, and a message size that holds them.
 inline constexpr std::size_t kMostObjects = std::size_t{1} << 23;
 inline constexpr std::size_t kLargestWorkerMessage = (kMostObjects + 1) * sizeof(Ref);
+// The most nodes that one request may name. Each costs a connection, and is remembered for good.
+inline constexpr std::size_t kMostNodes = 8192;
 
 // The node's first message, which brings the descriptors of the store and of a Ledger. Items: the
 // node's name, then the names of its peers, a line each.

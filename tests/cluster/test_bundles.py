@@ -82,7 +82,7 @@ def test_a_bundle_of_thousands_of_files_works(here, there, scratch):
     wait_until_empty(here, there)
 
 
-@pytest.mark.parametrize("obstacle", ["loop", "pipe", "dangling", "large"])
+@pytest.mark.parametrize("obstacle", ["loop", "pipe", "dangling", "large", "deep"])
 def test_a_directory_that_cannot_be_put_leaves_nothing(here, directory, obstacle):
     path = directory / "zzz"
     {
@@ -90,6 +90,7 @@ def test_a_directory_that_cannot_be_put_leaves_nothing(here, directory, obstacle
         "pipe": lambda: os.mkfifo(path),
         "dangling": lambda: path.symlink_to("nowhere"),
         "large": lambda: path.write_bytes(bytes(65 * MIB)),
+        "deep": lambda: (path / ("a/" * 300)).mkdir(parents=True),
     }[obstacle]()
     with pytest.raises((plasmid.InvalidArgument, plasmid.StoreFull, FileNotFoundError)):
         files.put(here, directory, detached=True)
@@ -118,6 +119,7 @@ def test_names_in_a_forged_bundle_cannot_leave_its_directory(cluster, here, comm
         {"directories": ["a"], "files": {"a": file}},
         {"directories": [], "files": {"a": str(here.put(b"plain"))}},
         {"directories": [], "files": {"\ud800": file}},
+        {"directories": ["a/" * depth + "a" for depth in range(1500)], "files": {}},
         {"files": []},
     ]
     for text in [*(json.dumps(listing).encode() for listing in listings), b"\xff", b"[" * 100_000]:

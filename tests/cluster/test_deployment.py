@@ -38,7 +38,8 @@ def test_a_mistake_in_the_file_is_pointed_out(text, complaint):
 
 def test_the_sample_file_starts_a_node_that_reports_to_systemd_and_stops_cleanly(scratch):
     options = tomllib.loads((ROOT / "deploy/node.toml").read_text())
-    (scratch / "secret").write_text("open sesame")
+    (scratch / "secret").touch(0o600)
+    (scratch / "secret").write_text("open sesame, and long enough")
     (scratch / "peers").touch()
     local = {"listen": "127.0.0.1:0", "http": "127.0.0.1:0", "socket": f"{scratch}/no#de.sock"}
     local |= {"secret-file": f"{scratch}/secret", "peers": f"{scratch}/peers", "group": ""}

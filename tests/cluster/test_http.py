@@ -18,6 +18,7 @@ from support import (
     MIB,
     ROOT,
     descriptors,
+    frozen,
     measures_memory,
     process_status,
     run,
@@ -135,6 +136,32 @@ def test_odd_requests_get_a_plain_answer(address, said, status):
         answer = connection.makefile("rb").read()
     assert answer.split()[1] == status
     assert answer.endswith(b"\r\n\r\n") == said.startswith(b"HEAD")
+
+
+@pytest.mark.parametrize(
+    "host, status",
+    [
+        ("rebound.example:7001", b"403"),
+        ("127.0.0.1.rebound.example", b"403"),
+        ("localhost:8080", b"200"),
+        ("n001", b"200"),
+        ("10.0.0.7:7001", b"200"),
+        ("[::ffff:127.0.0.1]:7001", b"200"),
+    ],
+)
+def test_a_web_site_cannot_rebind_its_name_to_a_port_on_loopback(address, host, status):
+    with socket.create_connection(split_name(address)) as connection:
+        connection.sendall(f"GET /status HTTP/1.1\r\nHost: {host}\r\n\r\n".encode())
+        assert connection.makefile("rb").read().split()[1] == status
+
+
+def test_clients_that_wait_for_a_survey_leave_workers_their_places(cluster, address, here):
+    with frozen(cluster.nodes[1]):  # So that a survey takes long.
+        for _ in range(1500):
+            with socket.create_connection(split_name(address)) as connection:
+                connection.sendall(b"GET /cluster HTTP/1.1\r\n\r\n")
+                request(address, "/page.css", "HEAD")  # By its answer, the other has been read.
+        assert here.overview()["states"]["down"] == 1
 
 
 def flood(address: str, done: threading.Event) -> None:

@@ -108,9 +108,17 @@ def test_nothing_is_left_after_kill_9(start, here, there, bundle, kill):
 def test_a_directory_that_was_left_is_removed_by_the_next_run_and_no_other(start, runner, scratch):
     _, (path,) = start("echo $INDEX; read _")
     left = write_tree(Path(f"/tmp/plasmid-inputs-{scratch.name}"), {"x": b""})
+    left.chmod(0o700)
     assert run(*runner, "true").returncode == 0
     wait_until(lambda: not left.exists(), "it has gone")  # Another test's run may be at it.
     assert Path(path, "a").exists()
+
+
+def test_a_directory_that_others_could_have_moved_there_is_not_removed(runner, scratch):
+    (shared := write_tree(scratch / "shared", {"private/x": b""})).chmod(0o770)
+    moved = shared.rename(f"/tmp/plasmid-inputs-{scratch.name}")
+    assert run(*runner, "true").returncode == 0
+    assert (moved.rename(shared) / "private/x").exists()
 
 
 def test_a_command_keeps_its_files_when_the_node_dies(start, cluster):

@@ -1,12 +1,14 @@
 """Those who lack the secret, other users, workers that misbehave, and a shortage of descriptors."""
 
 import contextlib
+import fcntl
 import grp
 import os
 import random
 import resource
 import socket
 import struct
+import termios
 import threading
 import time
 from collections.abc import Iterator
@@ -21,6 +23,7 @@ from support import (
     KIB,
     MIB,
     PATIENCE_SECONDS,
+    acts_as_others,
     descriptors,
     measures_memory,
     process_status,
@@ -32,7 +35,7 @@ from support import (
 )
 
 ANSWER_BYTES = 56
-PING, ALLOCATE, SEAL, RELEASE, ASK_STATS = 1, 65, 66, 68, 72
+PING, PONG, WELCOME, ALLOCATE, SEAL, GET, RELEASE, ASK_STATS = 1, 2, 64, 65, 66, 67, 68, 72
 
 
 def read_to_end(connection: socket.socket) -> bytes:
@@ -181,10 +184,9 @@ NOBODY = """
     except plasmid.NodeUnreachable:
         print("refused")
 """
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
 
 
-@needs_root
+@acts_as_others
 @pytest.mark.parametrize("socket_mode", [None, 0o666], ids=["as made", "socket open to all"])
 def test_another_user_can_neither_connect_nor_open_the_store(cluster, start_worker, socket_mode):
     node = cluster.nodes[0]
@@ -197,7 +199,7 @@ def test_another_user_can_neither_connect_nor_open_the_store(cluster, start_work
     )
 
 
-@needs_root
+@acts_as_others
 @pytest.mark.parametrize("socket_mode", [None, 0o666], ids=["as made", "socket open to all"])
 def test_a_group_admits_its_members_and_no_others(start_cluster, start_worker, socket_mode):
     group = grp.getgrnam("daemon")
@@ -284,6 +286,28 @@ def test_a_worker_that_never_reads_its_replies_is_made_to_wait(cluster, here, th
             for _ in range(1000):  # The replies would take gigabytes.
                 worker.sendall(message(ASK_STATS, 1) * 4096)
         run_small_job([here, there])
+
+
+def test_thousands_of_nodes_that_refuse_at_once_do_not_make_a_node_deaf(start_cluster):
+    """Dialing them all takes longer than a tick, after which each is due to be dialed again."""
+
+    def ref_to_nowhere(index: int) -> bytes:
+        nowhere = struct.pack("<10x6BH", 255, 255, 127, 77, *divmod(index, 256), 1)
+        return struct.pack("<4Q", index, 1, 1, 0) + 2 * nowhere + bytes(4)
+
+    def next_kind() -> int:
+        kind, length = struct.unpack("<II", replies.read(8))
+        replies.read(length + -length % 8)
+        return kind
+
+    get = struct.pack("<2Q", 1, 0) + b"".join(map(ref_to_nowhere, range(3000)))
+    [node] = start_cluster(1, timeout=0.4).nodes
+    with raw_worker(node) as worker, worker.makefile("rb") as replies:
+        assert next_kind() == WELCOME
+        worker.sendall(struct.pack("<II", GET, len(get)) + get)
+        wait_until(lambda: not any(fcntl.ioctl(worker, termios.TIOCOUTQ, bytes(4))), "it is read")
+        worker.sendall(message(PING))
+        assert next_kind() == PONG, "so it came before the get had failed"
 
 
 def test_descriptors_that_a_worker_sends_are_not_kept(cluster, here):

@@ -182,6 +182,14 @@ def test_top_prints_once_from_up_a_socket_or_http(command, start_cluster):
     assert "cannot ask" in command("top", "--http", node.name).stderr
 
 
+def test_no_string_of_an_overview_can_command_the_terminal(here):
+    view_of = here.get(here.put(b"held"))
+    overview = here.overview()
+    overview["nodes"][0]["note"] = overview["pins"][0]["process"] = "\x1b]52;c;eA==\x07\x9b2J\n\0"
+    drawn = "".join(text for line in draw(overview, View(), 200, 60) for text, _ in line)
+    assert drawn.isprintable() and drawn.count("]52;c;") == 2 and view_of
+
+
 @pytest.mark.parametrize("width, height", [(80, 23), (200, 60), (20, 8)])
 def test_six_hundred_nodes_fit_a_terminal_with_the_trouble_in_sight(here, width, height):
     view_of = here.get(here.put(b"held"))

@@ -11,7 +11,7 @@ from collections.abc import Callable
 
 import plasmid
 from plasmid.commands.common import node_parser
-from plasmid.commands.top_screen import MEASURES, Line, View, draw
+from plasmid.commands.top_screen import MEASURES, Line, View, draw, printable
 from plasmid.errors import Error, InvalidArgument, NodeUnreachable
 
 ANSWER_SECONDS = 15
@@ -73,10 +73,11 @@ def _ask_http(address: str, node: str) -> dict:
             response = server.getresponse()
             body = response.read()
             if response.status != http.HTTPStatus.OK:
-                raise InvalidArgument(f"{address} says: {body[:200].decode().strip()}")
+                raise InvalidArgument(f"{address} says: {printable(body[:200].decode().strip())}")
             return json.loads(body)
     except (OSError, ValueError, http.client.HTTPException) as error:
-        raise NodeUnreachable(f"cannot ask {address}, as a node's --http: {error}") from error
+        why = printable(str(error))
+        raise NodeUnreachable(f"cannot ask {address}, as a node's --http: {why}") from error
 
 
 class _Feed:

@@ -53,7 +53,12 @@ def draw(overview: dict, view: View, width: int, height: int) -> list[Line]:
     for index, ((heading, *rows), share) in enumerate(zip(tables, shares, strict=True)):
         first = max(0, (view.row or 0) + 2 - share) if nodes and index == 0 else 0
         lines += [heading, *rows[first:]][:share]
-    return lines
+    return [[(printable(text), style) for text, style in line] for line in lines]
+
+
+def printable(text: str) -> str:
+    """Any node, or whatever answers at --http, could otherwise command a terminal."""
+    return "".join(letter if letter.isprintable() else "?" for letter in text)
 
 
 def _share(lines: int, wanted: list[int]) -> list[int]:

@@ -10,6 +10,8 @@ from pathlib import Path
 from plasmid._native import Ref, Store
 from plasmid.errors import InvalidArgument, ObjectFreed, OwnerDied
 
+MOST_LEVELS = 200  # Python recurses to remove a tree, and could not remove a much deeper one.
+
 
 @dataclass
 class Bundle:
@@ -51,6 +53,8 @@ class Bundle:
             is_step = last not in ("", ".", "..") and b"\0" not in os.fsencode(last)
             if not is_step or parent + slash not in prefixes or name + "/" in prefixes:
                 raise ValueError(f"the name {name!r} is not allowed")
+            if name.count("/") >= MOST_LEVELS:
+                raise ValueError(f"it is more than {MOST_LEVELS} levels deep")
             if index < len(self.directories):
                 prefixes.add(name + "/")
             elif self.files[name].kind != "file":

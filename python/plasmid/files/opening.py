@@ -108,8 +108,10 @@ def _sweep() -> None:
     for path in PARENT.glob(PREFIX + "*"):
         with contextlib.suppress(OSError), _opened(path) as lock:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            # An empty one is about to be locked.
-            if os.fstat(lock).st_uid == os.geteuid() and os.listdir(lock):
+            # Others can move here a directory of ours that they can write to.
+            status = os.fstat(lock)
+            is_private = status.st_uid == os.geteuid() and not status.st_mode & 0o077
+            if is_private and os.listdir(lock):  # An empty one is about to be locked.
                 with janitor(path):
                     pass
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from plasmid._native import Ref, Store
 from plasmid.errors import Error, InvalidArgument
-from plasmid.files.bundle import Bundle
+from plasmid.files.bundle import MOST_LEVELS, Bundle
 
 CHUNK_BYTES = 16 << 20
 
@@ -40,6 +40,8 @@ class Source:
             raise InvalidArgument(f"{self.path / prefix} links to a directory that it is in")
         for entry in sorted(os.listdir(directory)):
             name = prefix + entry
+            if len(above) >= MOST_LEVELS:
+                raise InvalidArgument(f"{self.path} is more than {MOST_LEVELS} levels deep")
             status = (self.path / name).stat()
             if stat.S_ISDIR(status.st_mode):
                 self.directories.append(name)

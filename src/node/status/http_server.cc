@@ -1,6 +1,7 @@
 #include "node/status/http_server.h"
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/host_name.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
@@ -14,6 +15,7 @@
 
 #include "base/time.h"
 #include "base/units.h"
+#include "os/tcp.h"
 
 namespace plasmid::status {
 namespace {
@@ -29,6 +31,17 @@ constexpr std::uint32_t kLongestRequest = 8 * kKiB;
 constexpr int kSocketBufferBytes = 64 * kKiB;
 constexpr Duration kLongestConnection = 20s;  // A survey of 1,000 silent nodes takes 12.
 constexpr Duration kRestFromAccepting = 100ms;
+
+// A web site can point its own name at loopback, and then read from a browser on this machine or at
+// the end of a tunnel. Its name has a dot, and is not an address.
+bool could_be_a_web_site(std::string_view host_and_port) {
+  const std::string host(host_and_port.substr(0, host_and_port.find(':')));
+  error_code is_not_address;
+  asio::ip::make_address(host, is_not_address);
+  error_code ignored;
+  return host.find('.') != std::string::npos && is_not_address &&
+         host != asio::ip::host_name(ignored);
+}
 
 // One request, and its reply. It lives for as long as it waits for its socket or its timer.
 class Exchange : public std::enable_shared_from_this<Exchange> {
@@ -60,6 +73,11 @@ class Exchange : public std::enable_shared_from_this<Exchange> {
     const http::verb method = parser_.get().method();
     if (method != http::verb::get && method != http::verb::head) {
       return reply({405, "text/plain", "only GET and HEAD are served\n"});
+    }
+    const auto host = parser_.get()[http::field::host];
+    if (could_be_a_web_site({host.data(), host.size()}) &&
+        os::remote_host(socket_.native_handle()).is_loopback()) {
+      return reply({403, "text/plain", "on loopback, ask by address or as localhost\n"});
     }
     const std::string_view target(parser_.get().target().data(), parser_.get().target().size());
     handler_(target.substr(0, target.find('?')),

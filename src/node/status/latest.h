@@ -16,16 +16,16 @@ template <class T>
 class Latest {
  public:
   using Pointer = std::shared_ptr<const T>;
-  // Called at once, or by put(). It is given null if too many are waiting already.
+  // Called at once, or by put(). It is given null if `most_waiting` are waiting already.
   using Reader = std::function<void(Pointer)>;
 
   // `order` must lead to a put().
   Latest(Duration good_for, std::function<void()> order)
       : good_for_(good_for), order_(std::move(order)) {}
 
-  void get(Reader reader) {
+  void get(std::size_t most_waiting, Reader reader) {
     std::unique_lock lock(mutex_);
-    if (os::now() >= good_until_ && waiting_.size() < kMostWaiting) {
+    if (os::now() >= good_until_ && waiting_.size() < most_waiting) {
       waiting_.push_back(std::move(reader));
       if (waiting_.size() == 1) order_();
       return;
@@ -45,8 +45,6 @@ class Latest {
   }
 
  private:
-  static constexpr std::size_t kMostWaiting = 1024;
-
   const Duration good_for_;
   const std::function<void()> order_;
   std::mutex mutex_;

@@ -11,6 +11,9 @@ namespace {
 
 constexpr Duration kReportsGoodFor = std::chrono::milliseconds(100);
 constexpr Duration kOverviewGoodFor = std::chrono::seconds(1);
+constexpr std::size_t kMostWaiting = 1024;
+// Anyone can ask there, and must not be able to keep `plasmid top` from its answer.
+constexpr std::size_t kMostWaitingForHttp = kMostWaiting / 2;
 
 constexpr std::string_view kJson = "application/json";
 constexpr std::string_view kMetrics = "text/plain; version=0.0.4; charset=utf-8";
@@ -67,15 +70,14 @@ bool Service::can_show(std::string_view node) const {
 
 void Service::ask(std::string_view node, std::function<void(Result<std::string_view>)> reply) {
   if (!can_show(node)) return reply(fail(ErrorCode::kInvalidArgument, std::string(kNoSuchNode)));
-  overview_.get([name = std::string(node), reply = std::move(reply)](const auto& overview) {
-    reply(part_of(overview.get(), name));
-  });
+  overview_.get(kMostWaiting, [name = std::string(node), reply = std::move(reply)](
+                                  const auto& overview) { reply(part_of(overview.get(), name)); });
 }
 
 // On the HTTP server's thread.
 void Service::route(std::string_view path, const HttpServer::Respond& respond) {
   const auto from_reports = [&](std::string_view type, std::string_view (*body)(const Reports&)) {
-    reports_.get([=](const auto& reports) {
+    reports_.get(kMostWaitingForHttp, [=](const auto& reports) {
       respond(reports ? HttpReply{200, type, body(*reports), reports} : refusal(503, kBusy));
     });
   };
@@ -98,7 +100,7 @@ void Service::route(std::string_view path, const HttpServer::Respond& respond) {
 
 void Service::route_to_overview(std::string_view node, const HttpServer::Respond& respond) {
   if (!can_show(node)) return respond(refusal(404, kNoSuchNode));
-  overview_.get([name = std::string(node), respond](const auto& overview) {
+  overview_.get(kMostWaitingForHttp, [name = std::string(node), respond](const auto& overview) {
     const Result<std::string_view> part = part_of(overview.get(), name);
     respond(part ? HttpReply{200, kJson, *part, overview} : refusal(503, part.error().message));
   });

@@ -110,6 +110,27 @@ TEST_F(Breaches, AWorkerMayNotSealMoreThanItWasGiven) {
   EXPECT_EQ(store_.used(), 0);
 }
 
+TEST_F(Breaches, AWorkerMayNotAllocateMoreObjectsThanACallHas) {
+  EXPECT_FALSE(
+      hear_worker(encoded(wire::Allocate{1, 0}, Items<wire::Allocate>(wire::kMostObjects + 1))));
+}
+
+TEST_F(Breaches, ARequestThatNamesTooManyNodesMakesTheNodeRememberFew) {
+  std::vector<Address> homes;
+  std::vector<Ref> refs;
+  for (std::uint32_t i = 1; i <= 2 * wire::kMostNodes; ++i) {
+    homes.push_back(Address::from_ipv4(i, 1));
+    refs.push_back({{worker_, i}, 1, 0, node(0), homes.back()});
+  }
+  ASSERT_TRUE(hear_worker(encoded(wire::Get{1}, refs)));
+  ASSERT_TRUE(hear_worker(encoded(wire::Stream{2}, refs)));
+  EXPECT_THAT(take<wire::Rejected>(replies()), SizeIs(2));
+  ASSERT_TRUE(hear_worker(encoded(wire::Scatter{3}, homes)));
+  ASSERT_TRUE(hear_worker(encoded(wire::Allocate{4, 0}, Items<wire::Allocate>(refs.size(), 1))));
+  EXPECT_FALSE(hear_worker(encoded(wire::Seal{4}, refs)));
+  EXPECT_EQ(transfer_.peers.count(), 1 + wire::kMostNodes);
+}
+
 using Backlog = CoreFixture;
 
 TEST_F(Backlog, RequestsBeyondItAreRejectedUntilSomeEnd) {

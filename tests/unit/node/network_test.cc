@@ -77,7 +77,10 @@ class StarvedNode : public testing::Test, private IoThreads::Host, private Worke
 
   Peers& peers() { return core_.transfer().peers; }
   void ping(const Address& peer) { peers().ping(peers().id_of(peer)); }
-  void flush() { network_.flush({}); }
+  void flush() {
+    network_.begin_round({});
+    network_.flush({});
+  }
   void go_round() {
     poller_.wait(os::now() + kTimeout);
     poller_.dispatch();

@@ -1,0 +1,131 @@
+"""What another user of the machine can do with its ports, its /tmp and a careless secret."""
+
+import contextlib
+import os
+import re
+import shutil
+import stat
+import struct
+import subprocess
+from hashlib import blake2b
+from socket import create_connection
+
+import pytest
+
+import plasmid
+from plasmid import machine
+from relay import split_name
+from support import ROOT, acts_as_others, build_preload, wait_until
+from watching import events, running
+
+VICTIM, INTRUDER = 60001, 60002
+
+
+@pytest.fixture
+def start_node(scratch):
+    """Starts a node without a secret, in a directory like /tmp. Gives its socket and its log."""
+    scratch.chmod(0o1777)
+    program = shutil.copy(machine.native_binary(), scratch)
+    with contextlib.ExitStack() as nodes:
+
+        def start(name: str, *options: str, **identity):
+            socket, log = scratch / f"{name}.sock", scratch / f"{name}.log"
+            command = [program, "node", "--listen=127.0.0.1:0", f"--socket={socket}", *options]
+            with log.open("w") as output:
+                nodes.enter_context(
+                    running(*command, "--store=8MiB", "--timeout=2s", stderr=output, **identity)
+                )
+            wait_until(lambda: "event=ready" in log.read_text(), "the node is ready")
+            return socket, log
+
+        yield start
+
+
+def test_one_users_nodes_need_no_secret_on_loopback(start_node):
+    with plasmid.connect(start_node("a")[0]) as here, plasmid.connect(start_node("b")[0]) as there:
+        assert there.get(here.put(b"shared")) == b"shared"
+
+
+@acts_as_others
+@pytest.mark.parametrize("user", [INTRUDER, 0])
+def test_a_node_without_a_secret_talks_to_no_other_users_node(start_node, user):
+    socket, log = start_node("ours", user=VICTIM)
+    with (
+        plasmid.connect(socket) as ours,
+        plasmid.connect(start_node("theirs", user=user)[0]) as theirs,
+    ):
+        with pytest.raises(plasmid.Error, match="secret"):
+            theirs.get(ours.put(b"confidential"))
+        with pytest.raises(plasmid.NodeUnreachable, match="secret"):
+            ours.scatter([b"confidential"], [theirs.node])
+    assert str(user) in {event.get("uid") for event in events(log)}
+
+
+def visit_without_a_secret(log) -> bytes:
+    """Shakes hands as a survey does, whoever answers. Gives what the node then says."""
+    host, port = split_name(events(log)[0]["node"])
+    version = re.search(r"kProtocolVersion = (\d+)", (ROOT / "src/wire/codec.h").read_text())[1]
+    hello = struct.pack("<4sI28x6BH16x", b"PLSM", int(version), 255, 255, 127, 0, 0, 1, port)
+
+    def sign(nonce: bytes, step: int) -> bytes:
+        transcript = struct.pack("<92s16sI", hello, nonce, step)
+        return blake2b(transcript, digest_size=32, key=blake2b(digest_size=32).digest()).digest()
+
+    with create_connection((host, port)) as connection, connection.makefile("rb") as heard:
+        connection.sendall(hello + sign(b"", 0))
+        connection.sendall(sign(heard.read(56)[8:24], 2))
+        return heard.read()
+
+
+@acts_as_others
+def test_a_node_without_a_secret_tells_another_users_program_nothing(start_node):
+    assert b"stats" in visit_without_a_secret(start_node("ours")[1])
+    assert visit_without_a_secret(start_node("theirs", user=VICTIM)[1]) == b""
+
+
+@pytest.mark.parametrize(
+    "secret, mode, complaint",
+    [("x" * 44, 0o644, "every user"), ("open sesame", 0o600, "guess"), ("x" * 44, 0o640, None)],
+)
+def test_a_secret_that_others_could_read_or_guess_is_pointed_out(
+    start_node, scratch, secret, mode, complaint
+):
+    (path := scratch / "secret").write_text(secret)
+    path.chmod(mode)
+    _, log = start_node("node", f"--secret-file={path}")
+    *warnings, _ = events(log)
+    assert [complaint in warning["msg"] for warning in warnings] == [True] * bool(complaint)
+    assert secret not in log.read_text()
+
+
+@acts_as_others
+def test_a_worker_does_not_trust_another_users_socket_in_a_public_directory(
+    start_node, start_worker, monkeypatch
+):
+    socket, _ = start_node("squatter", "--group=daemon", user=INTRUDER, extra_groups=["daemon"])
+    script = f"""
+        import grp
+        os.setgroups([grp.getgrnam("daemon").gr_gid]); os.setuid({VICTIM})
+        try:
+            plasmid.connect(sys.argv[1]).close()
+            print("connected")
+        except plasmid.NodeUnreachable as error:
+            print(error)
+    """
+    assert f"PLASMID_NODE_UID={INTRUDER}" in start_worker(script, socket).communicate()[0]
+    monkeypatch.setenv("PLASMID_NODE_UID", str(INTRUDER))
+    assert start_worker(script, socket).communicate() == ("connected\n", "")
+
+
+def test_a_link_in_the_sockets_place_gets_no_files_mode_changed(scratch):
+    (target := scratch / "private").touch(0o400)
+    trap = {
+        "LD_PRELOAD": str(build_preload("swap_after_bind.cc", scratch)),
+        "SWAP_FOR": str(target),
+    }
+    options = ["--listen=127.0.0.1:0", f"--socket={scratch}/node.sock", "--store=8MiB"]
+    with running(
+        machine.native_binary(), "node", *options, env=os.environ | trap, stderr=subprocess.PIPE
+    ) as node:
+        node.stderr.readline()
+    assert stat.S_IMODE(target.stat().st_mode) == 0o400
