@@ -301,3 +301,7 @@ had just ended, so the answer waited for the next event, or for `T/20`. It now l
 A rejected placement ended its node. Cancelling many pushes, or naming thousands of dead nodes, stalled it. Ended connections could leave
 pushes without limit. A node without a secret served other users of its machine. [The review](security-review.md) has the cause and the fix
 of these and of nine more.
+
+## A throttled push waited for good behind a repair
+Found by the simulator. A `Throttle` took any change in the length of the node's queues for progress, so a repair that was retried every
+timeout kept it from ever raising `StoreFull`. Only the end of an object of a worker's push counts now.

@@ -1,6 +1,6 @@
 #include "core/throttle.h"
 
-#include <utility>
+#include <algorithm>
 
 #include "core/store_full.h"
 
@@ -16,9 +16,8 @@ void Throttle::flush() {
     unlink();
     return reply<wire::Done>({});
   }
-  const std::uint64_t queued = transfer_.pushes.queued();
-  if (std::exchange(queued_, queued) != queued) queued_since_ = context.now;
-  if (context.now - queued_since_ < context.settings.full_timeout) return;
+  const Time stuck_since = std::max(began_, transfer_.pushes.last_push_ended());
+  if (context.now - stuck_since < context.settings.full_timeout) return;
   unlink();
   reject(has_few ? too_many_abandoned(worker_.tools(), to_)
                  : too_much_pending(worker_.tools(), backlog));

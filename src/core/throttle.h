@@ -15,8 +15,7 @@ class Throttle final : public Request, public Deferred {
 
  private:
   PeerId to_;
-  std::uint64_t queued_ = 0;
-  Time queued_since_;
+  Time began_ = transfer_.context.now;
 };
 
 }  // namespace plasmid

@@ -130,6 +130,7 @@ void PushQueues::settle(Entry& entry, const Failure& failure) {
   entry.item().failure = failure;
   entry.item().staged = {};
   PushOrder& order = *entry.order;
+  if (order.keep == wire::Keep::kCache) last_push_ended_ = context_.now;
   if (++order.settled == order.items.size() && !order.cancelled) order.on_done();
 }
 

@@ -64,6 +64,8 @@ class PushQueues {
   std::vector<PeerId> tick();
   void flush();
   std::size_t queued() const { return queued_; }
+  // When an object of a worker's push last arrived or failed. Scatters and repairs do not count.
+  Time last_push_ended() const { return last_push_ended_; }
 
  private:
   struct Active;
@@ -116,6 +118,7 @@ class PushQueues {
   List<Queue, Active> active_;
   List<Queue, Changed> changed_;
   std::size_t queued_ = 0;
+  Time last_push_ended_;
 };
 
 }  // namespace plasmid
