@@ -3,7 +3,7 @@
 After the work on speed and on failures, one reader went through `include`, `src`, the bindings and the Python package, and followed one
 byte from `put` to a remote `get`, and one failure from silence to the reader's error. The fault test, and a few of the benchmarks'
 modules, were not read. The rule was to change no behaviour. The check was the simulator: `simulate --seeds 2000` counts events,
-answers, errors and bytes, and its counts were the same before and after each step. Nothing was timed.
+answers, errors and bytes, and its counts were the same before and after each change to the logic. Nothing was timed.
 
 ## What was sound
 The byte's way is short, and the files are where one would look. No two places shared six identical lines. A search for names
@@ -16,7 +16,7 @@ Neither had harmed a caller, and each now fails the build or the lint. [Bugs fou
 - Two classes were `plasmid::Stream`, and shared a destructor's symbol.
 
 ## What was changed
-**Directories.** `src/node` had 55 files of two sorts. Those that decide are now `src/core`, which the lint holds to no I/O. Before, only
+**Directories.** `src/node` had 57 files of two sorts. Those that decide are now `src/core`, which the lint holds to no I/O. Before, only
 habit did. `src/os` no longer includes the store. The benchmarks are sorted into `scenarios`, `job`, `faults` and what they share.
 
 **Files with several jobs.** `worker.h` gave up `request.h`, `worker_tools.h` and `views.h`. The client's `get.cc` gave up `view.cc` and `stream.cc`.
