@@ -14,7 +14,7 @@ where the table says "by reading". Times are from single runs on a loaded machin
 | Another user | Have `plasmid run` delete a group-writable directory, private parts and all, by moving it to `/tmp/plasmid-inputs-x` | Only private directories are swept |
 | Honest workers | Fill a node by pushing and leaving: 100 connections left 772 MiB | Below. The fourteenth now waits, at 101 MiB |
 | An honest worker | Stall its node for over 25 s by cancelling 100,000 queued pushes, each with a pass over the queue | One pass for each round: 0.65 s in all, and another worker waits 59 ms at most |
-| An honest worker | Make its node deaf with a get that names 4,096 dead nodes. Dialing them took longer than a tick, so they were due again before the node had looked at its sockets | A round has one tick and one allowance of dials. With the first alone another worker waited 0.8 s, where it had got `NodeUnreachable` |
+| An honest worker | Make its node deaf with a get that names 4,096 dead nodes. Dialing them took longer than a tick, so they were due again before the node had looked at its sockets | A round has one tick and one allowance of dials. Another worker waits 39 ms at most (0.8 s with the first alone), where it got `NodeUnreachable` |
 | A worker | End its node with two messages. A placement that was rejected for its backlog was cancelled in a queue that did not exist | It is looked up |
 | A worker | Fill its node with one message: 100,000 addresses took 317 MiB, and a message has room for 33 million. By reading, `Allocate` had no limit on its items either | At most 8,192 nodes and `kMostObjects` items in a request |
 | A web site | Read `--http` through a browser, by pointing its own name at loopback | Over loopback, such a `Host` gets 403 |
