@@ -9,6 +9,7 @@
 #include <array>
 #include <boost/container/flat_map.hpp>
 #include <cstdint>
+#include <ranges>
 #include <vector>
 
 #include "base/random.h"
@@ -26,6 +27,7 @@ class Rings {
 
   // The others up to `depth` places to either side of `peer`, which need not have been added.
   std::vector<PeerId> around(PeerId peer, std::size_t depth = 1) const;
+  auto all() const { return std::views::values(rings_[0]); }
   // REQUIRES: someone has been added.
   PeerId any(Random& random) const { return rings_[0].nth(random.below(rings_[0].size()))->second; }
 

@@ -118,6 +118,7 @@ void Seats::on_unwatch(PeerId peer, const ObjectId& id) {
   Table* table = find_in(tables_, id);
   if (table == nullptr) return;
   std::erase_if(table->seats, [&](const Seat& seat) { return seat.peer == peer; });
+  if (store_.find(id) == nullptr) return announce_gone(id);
   if (table->seats.empty()) tables_.erase(id);
 }
 
@@ -130,8 +131,11 @@ void Seats::on_reset(PeerId peer) {
   for (const ObjectId& id : watched) on_unwatch(peer, id);
 }
 
+// Those that were turned away count on this copy too, and no grant of theirs would find it gone.
 void Seats::announce_gone(const ObjectId& id) {
-  tell_all(id, wire::Holds::kNothing);
+  const Table* table = find_in(tables_, id);
+  if (table == nullptr) return;
+  for (const PeerId asker : table->askers.all()) tell(asker, id, wire::Holds::kNothing, false);
   tables_.erase(id);
 }
 
@@ -140,10 +144,10 @@ void Seats::tell(PeerId peer, const ObjectId& id, wire::Holds holds, bool seated
   peers_.send(peer, wire::Holding{id, holds, seated ? 1U : 0U}, others);
 }
 
-void Seats::tell_all(const ObjectId& id, wire::Holds holds) {
+void Seats::announce_whole(const ObjectId& id) {
   const Table* table = find_in(tables_, id);
   if (table == nullptr) return;
-  for (const Seat& seat : table->seats) tell(seat.peer, id, holds, true);
+  for (const Seat& seat : table->seats) tell(seat.peer, id, wire::Holds::kWhole, true);
 }
 
 }  // namespace plasmid

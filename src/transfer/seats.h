@@ -44,7 +44,7 @@ class Seats {
       peers_.send_soon(seat.peer, wire::Have{id, block / Bitmap::kWordBits}, std::span(&word, 1));
     }
   }
-  void announce_whole(const ObjectId& id) { tell_all(id, wire::Holds::kWhole); }
+  void announce_whole(const ObjectId& id);
   void announce_gone(const ObjectId& id);
 
   std::size_t tables() const { return tables_.size(); }
@@ -71,7 +71,6 @@ class Seats {
   void show_more(Table& table, const Copy& copy, PeerId peer);
   void tell(PeerId peer, const ObjectId& id, wire::Holds holds, bool seated,
             std::span<const Address> others = {});
-  void tell_all(const ObjectId& id, wire::Holds holds);
 
   Context& context_;
   Peers& peers_;

@@ -35,6 +35,7 @@ void Silence::on_answered(std::uint64_t question) {
 
 void Silence::on_reset() {
   open_.clear();
+  grace_ = 0;
   queued_since_ = kNever;
 }
 

@@ -44,6 +44,14 @@ TEST_F(Seeder, LeavesASeatToOneThatWaitsForItsSlowLink) {
   EXPECT_TRUE(watch(100).seated);
 }
 
+TEST_F(Seeder, TellsThoseThatItTurnedAwayWhenItsCopyHasGone) {
+  for (int other = 1; other < 100; ++other) watch(other);
+  ASSERT_FALSE(watch(100).seated);
+  transfer_.leases.condemn(*store_.find(ref_.id));
+  hear(1, encoded(wire::Unwatch{ref_.id}));
+  EXPECT_EQ(take<wire::Holding>(sent_to(100)).at(0).holds, Holds::kNothing);
+}
+
 TEST_F(Seeder, HasNothingMoreForASeatThatOutlivedItsCopy) {
   watch(1);
   store_.drop(*store_.find(ref_.id), ErrorCode::kObjectFreed);

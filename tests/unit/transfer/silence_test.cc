@@ -47,6 +47,16 @@ TEST_F(Silences, ASecondBurstOfOldAnswersGivesNoNewTimeout) {
   EXPECT_EQ(silence_.length(), 10 - kBriefly);
 }
 
+TEST_F(Silences, AConnectionThatHasBrokenEarnsAnOwnerNoMoreTime) {
+  Silence link(context_);
+  link.on_asked(1);
+  link.on_connected(kGiveUpAfter);
+  link.on_reset();
+  pass(kSilentAfter);
+  silence_.allow_for(link);
+  EXPECT_EQ(silence_.length(), kSilentAfter);
+}
+
 TEST_F(Silences, ANodeThatIsStarvedCountsOnlyTheTicksThatItLivedThrough) {
   pass(5, kTimeout);
   silence_.on_answered(3);
