@@ -50,7 +50,7 @@ bool Verdicts::has_cause(const Call& call, const Call::Item& item, const Failure
   switch (failure.code) {
     case ErrorCode::kOwnerDied:
       return object.owner.ended != kNever ||
-             was_unreachable(object.path_to_owner(item.reader), call.start);
+             was_unreachable(object.path_to_owner(item.reader), call.verify_start);
     case ErrorCode::kObjectFreed:
       return object.is_free_asked;
     case ErrorCode::kObjectLost:
