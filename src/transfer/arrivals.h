@@ -43,6 +43,8 @@ class Arrivals {
   struct Arrival final : FetchWaiter {
     Arrival(OfferQueue& in, const wire::Offer& offered) : queue(in), offer(offered) {}
     void on_fetched(const Failure& failure) override;
+    // A scatter's sender would only begin again.
+    bool needs_owner() const override { return offer.keep != wire::Keep::kScattered; }
     bool is_primary() const { return offer.keep != wire::Keep::kCache; }
     bool is_damaged() const { return copy && copy->dropped == ErrorCode::kObjectCorrupt; }
 

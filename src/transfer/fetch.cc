@@ -5,7 +5,7 @@ namespace {
 
 // A fault on the wire is worth another try. The same fault this often is not.
 constexpr std::uint8_t kMostMismatches = 8;
-// Ends a fetch whose holders always answer and never deliver.
+// Bars a holder that always answers and never delivers.
 constexpr std::uint8_t kMostSetbacks = 100;
 
 }  // namespace
@@ -179,9 +179,9 @@ void Fetch::on_located(const wire::In<wire::Located>& located) {
 
 // It goes on for those whose verdict is not in yet.
 template <class Verdict>
-void Fetch::judge_waiters(Verdict verdict_since) {
+void Fetch::judge_waiters(Verdict verdict_for) {
   for_each_member(waiters_, [&](FetchWaiter& waiter) {
-    const Failure failure = verdict_since(waiter.since_);
+    const Failure failure = verdict_for(waiter);
     if (!failure) return;
     if (&waiters_.front() == &waiters_.back()) return end(failure);
     waiter.stop_waiting();
@@ -190,8 +190,10 @@ void Fetch::judge_waiters(Verdict verdict_since) {
 }
 
 bool Fetch::on_owner_silent(const Failure& failure) {
-  judge_waiters(
-      [&](Ticks since) { return tools_.context.has_waited_out(since) ? failure : Failure{}; });
+  judge_waiters([&](const FetchWaiter& waiter) {
+    const bool is_stuck = search_ || waiter.needs_owner();
+    return is_stuck && tools_.context.has_waited_out(waiter.since_) ? failure : Failure{};
+  });
   return !has_ended();
 }
 
@@ -262,7 +264,10 @@ void Fetch::on_missing(Source& source, std::uint32_t block) {
   want_again(block);
   if (source.peer() == referrer_ && std::exchange(awaits_refusal_, false)) return;
   const ErrorCode code = source.mismatches > 0 ? ErrorCode::kObjectCorrupt : ErrorCode::kObjectLost;
-  lose_source(source, {code, Cause::kNoCopy, tools_.peers.address(source.peer())});
+  const PeerId peer = source.peer();
+  const bool was_searching = search_ != nullptr;
+  lose_source(source, {code, Cause::kNoCopy, tools_.peers.address(peer)});
+  if (was_searching && search_ && search_->has_lead(peer)) ask(peer);  // Why, before it fails too.
 }
 
 // A suspect stays on as a holder to be asked, unless it was only a relay or others will do.
@@ -300,9 +305,13 @@ void Fetch::lose_source(Source& source, const Failure& why) {
   if (turn_back_from(source)) return;
   const bool was_whole = source.is_whole();
   if (was_whole || why.node == ref_.home || why.code == ErrorCode::kObjectCorrupt) blame(why);
+  const PeerId peer = source.peer();
   remove_source(source);
   const bool was_the_last = was_whole && std::ranges::none_of(sources_, &Source::is_whole);
-  if (was_the_last && ++setbacks_ == kMostSetbacks) return end(loss_);
+  if (was_the_last && ++setbacks_ == kMostSetbacks) {
+    barred_.push_back(peer);
+    setbacks_ = 0;
+  }
   update_search();
 }
 
@@ -352,7 +361,8 @@ void Fetch::continue_search() {
 }
 
 void Fetch::judge_search() {
-  if (!is_progressing()) judge_waiters([this](Ticks since) { return verdict_of_search(since); });
+  if (is_progressing()) return;
+  judge_waiters([this](const FetchWaiter& waiter) { return verdict_of_search(waiter.since_); });
 }
 
 // Silence takes a timeout to judge, and denials do not. An owner that fails during the search gets

@@ -38,6 +38,9 @@ class FetchWaiter : public ListHook<FetchWaiter> {
   // Without a failure, the copy is whole. It must not destroy any waiter.
   virtual void on_fetched(const Failure& failure) = 0;
 
+  // If not, it can go on under a silent owner for as long as its source answers.
+  virtual bool needs_owner() const { return true; }
+
   void stop_waiting();
   // REQUIRES: it is waiting.
   WaitReason wait_reason() const;
@@ -141,7 +144,7 @@ class Fetch final : public OwnerWatch,
   void blame(const Failure& why);
   Failure verdict_of_search(Ticks since) const;
   template <class Verdict>
-  void judge_waiters(Verdict verdict_since);
+  void judge_waiters(Verdict verdict_for);
 
   FetchTools& tools_;
   Ref ref_;
@@ -158,7 +161,7 @@ class Fetch final : public OwnerWatch,
   PeerId referrer_ = kSelf;  // It stays a source, turned away, so that its silence is counted.
   List<FetchWaiter> waiters_;
   Sources sources_;
-  std::vector<PeerId> barred_;  // They keep sending bad bytes.
+  std::vector<PeerId> barred_;  // They keep sending bad bytes, or none.
   std::unique_ptr<Swarm> swarm_;
   std::unique_ptr<Search> search_;
 };

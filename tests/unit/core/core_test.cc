@@ -55,7 +55,11 @@ TEST_F(Breaches, AHolderThatAlwaysAnswersAndNeverDeliversFailsAGetInTheEnd) {
   const Ref ref = ref_of(1, kKiB);
   ASSERT_TRUE(hear_worker(encoded(wire::Get{1}, {ref})));
   for (int tries = 0; tries < 10'000 && replies().empty(); ++tries) {
-    transfer_.fetcher.on_piece(peer(1), wire::Piece{}, 0);
+    if (take<wire::Grant>(sent_to(1)).empty()) {
+      pass(1);
+    } else {
+      transfer_.fetcher.on_piece(peer(1), wire::Piece{}, 0);
+    }
     hear(1, encoded(wire::Located{{kOwner}, 0, 1, wire::Fate::kLive}, {node(1)}));
     hear(1, encoded(wire::Holding{ref.id, wire::Holds::kWhole, 1}));
   }

@@ -179,6 +179,26 @@ TEST_F(Verdicts, ASecondHolderIsAskedInTimeToHaveHalfATimeoutToo) {
   EXPECT_THAT(take<wire::Watch>(sent_to(3)), SizeIs(1));
 }
 
+TEST_F(Verdicts, AHolderThatNeverDeliversDoesNotEndTheWaitForAnother) {
+  for (int tries = 0; tries < 200; ++tries) {
+    if (!take<wire::Grant>(sent_to(2)).empty()) transfer_.fetcher.on_piece(peer(2), {}, 0);
+    answer_as_owner({node(2), node(3)});
+    hear(2, encoded(wire::Holding{ref_.id, wire::Holds::kWhole, 1}, {}));
+  }
+  EXPECT_GT(wait_for_error(kTicksPerTimeout, {node(2), node(3)}), kTicksPerTimeout / 2);
+}
+
+TEST_F(Verdicts, AScatterIsNotBegunAgainBecauseItsOwnerIsFrozen) {
+  hear(1, encoded(wire::Offer{ref_of(2, kKiB), 1, wire::Keep::kScattered}));
+  for (Ticks tick = 0; tick < 2 * kTicksPerTimeout; ++tick) {
+    pass(1);
+    for (std::size_t owed = take<wire::Ping>(sent_to(1)).size(); owed > 0; --owed) {
+      hear(1, encoded(wire::Pong{}));
+    }
+  }
+  EXPECT_THAT(take<wire::Refused>(sent_to(1)), IsEmpty());
+}
+
 TEST_F(Verdicts, TwoSilentHoldersCostOneTimeout) {
   EXPECT_LT(wait_for_error(kTicksPerTimeout, {node(2), node(3)}), kTicksPerTimeout);
   EXPECT_EQ(error_, ErrorCode::kObjectLost);
