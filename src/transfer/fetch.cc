@@ -229,8 +229,7 @@ void Fetch::on_piece(Source& source, std::uint32_t block, std::uint64_t checksum
   source.mismatches = setbacks_ = 0;
   if (source.is_whole()) hope_ = tools_.context.ticks;
   tools_.store.note_progress(*copy_);
-  if (swarm_ && !search_ && vouched > copy_->vouched)
-    tools_.leases.note_alive(ref_.id.owner, vouched);
+  if (swarm_ && !search_ && vouched > copy_->vouched) tools_.leases.note_alive(ref_, vouched);
   copy_->vouched = std::max(copy_->vouched, vouched);
   if (!swarm_ || swarm_->on_block(block)) return end({});
   tools_.receiver.queue(source);

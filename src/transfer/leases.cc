@@ -83,9 +83,11 @@ bool Leases::is_fresh(const Copy& copy) const {
   return vouched(copy) > context_.now - context_.length_of(kGiveUpAfter);
 }
 
-void Leases::note_alive(OwnerId owner, Time then) {
-  Lease* lease = find_stable(leases_, owner);
+void Leases::note_alive(const Ref& ref, Time then) {
+  Lease* lease = find_stable(leases_, ref.id.owner);
   if (lease == nullptr) return;
+  // One that has been asked must answer, unless the swarm itself may be filling its link.
+  if (lease->unanswered_since != kNever && ref.home != ref.owner_node) return;
   // Whatever else waits may need the owner itself, which others can reach and this node cannot.
   const auto& watches = lease->watches;
   if (watches.empty() || &watches.front() != &watches.back() || !lease->renewals.empty()) return;

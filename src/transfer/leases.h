@@ -76,7 +76,7 @@ class Leases {
 
   // A holder's word, to a fetch, that the owner lived then. It spares the owner a question from
   // every node of a swarm.
-  void note_alive(OwnerId owner, Time then);
+  void note_alive(const Ref& ref, Time then);
 
   // For a Piece. Renews an ageing lease, so that the next reader need not.
   std::uint32_t age_for_peer(const Copy& copy);

@@ -199,6 +199,12 @@ TEST_F(Verdicts, AScatterIsNotBegunAgainBecauseItsOwnerIsFrozen) {
   EXPECT_THAT(take<wire::Refused>(sent_to(1)), IsEmpty());
 }
 
+TEST_F(Verdicts, AHoldersWordDoesNotStandInForAnOwnerThatHasBeenAsked) {
+  pass(kAskAfter);
+  transfer_.leases.note_alive(ref_, now_);
+  EXPECT_EQ(transfer_.leases.silence_of(kOwner), kAskAfter);
+}
+
 TEST_F(Verdicts, TwoSilentHoldersCostOneTimeout) {
   EXPECT_LT(wait_for_error(kTicksPerTimeout, {node(2), node(3)}), kTicksPerTimeout);
   EXPECT_EQ(error_, ErrorCode::kObjectLost);
