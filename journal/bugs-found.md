@@ -305,3 +305,18 @@ of these and of nine more.
 ## A throttled push waited for good behind a repair
 Found by the simulator. A `Throttle` took any change in the length of the node's queues for progress, so a repair that was retried every
 timeout kept it from ever raising `StoreFull`. Only the end of an object of a worker's push counts now.
+
+## `verify` gave up on a sound object
+Found by the fault test in full stores. The local copy was damaged, and then its replacement was too. The client tried only twice, and
+raised `ObjectCorrupt` though the home was sound. It now tries eight times, under one deadline.
+
+## Errors came late, for nine reasons
+Found by the simulator and the fault test. Most were a new clock for a later stage: a lead, a search, a second get. See [one deadline](one-deadline.md).
+
+## A holder with a failing disk caused a false `ObjectLost`
+Found by the simulator. It claimed the object and then could not read it, a hundred times in half a tick, which ended the fetch while a sound
+holder was away for a moment. Now only that holder is given up on.
+
+## A frozen worker's scatter was begun again and again
+Found by the simulator, with more faults in each seed than usual. On a slow link the destination gave up on the silent owner before the
+object had arrived, threw it away, and was offered it again. It now goes on while the sender answers.
