@@ -375,7 +375,7 @@ Failure Fetch::verdict_of_search(Ticks since) const {
   if (!has_waited || search_->unanswered_for() < kBriefly) return {};
   if (search_->has_list_since(since)) return loss_;
   const Ticks silence = std::min(search_->unanswered_for(), tools_.leases.silence_of(id().owner));
-  return silence >= kTimeToAnswer ? tools_.leases.blame(id().owner) : Failure{};
+  return silence > kTimeToAnswer ? tools_.leases.blame(id().owner) : Failure{};
 }
 
 // A search may have asked a thousand holders, and each source has to be pinged.
