@@ -320,3 +320,7 @@ holder was away for a moment. Now only that holder is given up on.
 ## A frozen worker's scatter was begun again and again
 Found by the simulator, with more faults in each seed than usual. On a slow link the destination gave up on the silent owner before the
 object had arrived, threw it away, and was offered it again. It now goes on while the sender answers.
+
+## `locations` named a restarted node for copies that it had lost
+Found by the simulator. Any request from a holder that the owner took for dead brought it back, with its old copies, though only a report or
+the answer to a probe says whether it has restarted. Other requests now only get it probed.

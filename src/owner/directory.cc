@@ -83,7 +83,11 @@ bool Directory::on_request(const wire::Message& message, Time now) {
       [&](const wire::AskCensus& request) { on_census(request); },
   };
   return wire::ToOwnerKinds::dispatch(message, [&](const auto& request) {
-    holders_.on_heard(holders_.index_of(request.route.node));
+    // One that was taken for dead may have restarted, and only these two say in which life it is.
+    const HolderIndex sender = holders_.index_of(request.route.node);
+    const bool is_known =
+        !holders_.is_down(sender) || wire::Kinds<wire::Report, wire::Alive>::include(message);
+    is_known ? holders_.on_heard(sender) : holders_.check(sender);
     drops_.on_heard(request.route.node, now);
     apply_news();
     handle(request);

@@ -122,6 +122,13 @@ TEST_F(Repair, ACachedCopyIsPromotedUnlessItTurnsOutToBeEvicted) {
   EXPECT_EQ(placement_on(3).keep, Keep::kIfRoomy);
 }
 
+TEST_F(Repair, ADeadHolderIsNotNamedAgainUntilItHasSaidInWhichLifeItIs) {
+  kill(2);
+  answer(placement_on(3));
+  hear(encoded(wire::Locate{from(2), 5, 1, 10}));
+  EXPECT_THAT(take<wire::Located>(outbox_).at(0).items, UnorderedElementsAre(node(1), node(3)));
+}
+
 TEST_F(Repair, AConfirmationFromBeforeARestartDoesNotCount) {
   kill(2);
   const wire::Place before = placement_on(3);
