@@ -38,7 +38,7 @@ class Simulation {
     run_.advance(run_.dice.spread(microseconds(1), 2 * scenario_.timeout));
     workload_.read_back();
     await_answers("2c progress after healing");
-    await_repairs("6b repair", [this] { workload_.end_drains(); });
+    await_repairs("6b repair", [this] { return workload_.end_drains(); });
     run_.note("PHASE clean-up");
     await_nothing_left();
     return outcome();
@@ -89,12 +89,10 @@ class Simulation {
     run_.violate(rule, "{} hangs", world_.calls.unanswered()->name);
   }
 
-  void await_repairs(std::string_view rule, const std::function<void()>& meanwhile = [] {}) {
+  void await_repairs(
+      std::string_view rule, const std::function<bool()>& is_busy = [] { return false; }) {
     world_.durability.check_homes();
-    const auto is_repaired = [&] {
-      meanwhile();
-      return world_.durability.unrepaired().empty();
-    };
+    const auto is_repaired = [&] { return !is_busy() && world_.durability.unrepaired().empty(); };
     if (run_.advance_until(is_repaired, patience())) return;
     run_.violate(rule, "{}", world_.durability.unrepaired());
   }

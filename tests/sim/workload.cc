@@ -209,10 +209,14 @@ void Workload::read_back() {
   }
 }
 
-void Workload::end_drains() {
+bool Workload::end_drains() {
+  bool any = false;
   for (const auto& machine : machines_) {
-    if (machine->core().transfer().context.draining) machine->add_client().end_drain();
+    if (!machine->core().transfer().context.draining) continue;
+    machine->add_client().end_drain();
+    any = true;
   }
+  return any;
 }
 
 void Workload::release_views() {

@@ -24,8 +24,8 @@ class Workload {
   void locate_replicated();
   // Reads objects again, to show what survived.
   void read_back();
-  // Puts drained nodes back in service.
-  void end_drains();
+  // Puts drained nodes back in service. False if there were none.
+  bool end_drains();
   void release_views();
   // Frees each owner's objects, or ends the owner.
   void clean_up();
