@@ -20,8 +20,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   void disconnect(PeerId peer) override;
   void finish_reading(PeerId peer) override;
 
-  // Only this ticks, and allows more dials. One that is refused at once leads to another flush(),
-  // so thousands of them would otherwise keep the node from its sockets.
+  // Ticks, and allows more dials.
   void begin_round(Time now);
   // Dials and writes. True if a link failed, which gives the Core more to do.
   bool flush(Time now);

@@ -52,10 +52,11 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
 
   bool linger() override { return workers_.linger(); }
   Duration time_to_spare() override {
-    return network_.has_more_to_dial() ? Duration() : core_.transfer().time_to_spare();
+    return has_more_to_do_ ? Duration() : core_.transfer().time_to_spare();
   }
 
   Time deadline() override {
+    if (has_more_to_do_) return {};
     return std::min({core_.deadline(), network_.deadline(), workers_.deadline(), trim_at_});
   }
 
@@ -73,16 +74,17 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
     }
   }
 
+  // What a broken connection leaves to do waits for the next round. On a node that is short of
+  // processor time, every pass here could bring a tick, whose pings find another that is broken.
   void flush() {
-    for (bool again = true; again;) {
-      const Time now = os::now();
-      core_.set_time(now);
-      core_.flush();
-      again = workers_.flush(now);
-      again = network_.flush(now) || again;
-    }
+    const Time now = os::now();
+    core_.set_time(now);
+    core_.flush();
+    const bool has_lost_a_worker = workers_.flush(now);
+    has_more_to_do_ = network_.flush(now) || has_lost_a_worker || network_.has_more_to_dial();
   }
 
+  bool has_more_to_do_ = false;
   Time trim_at_ = kNever;
   os::Poller poller_;
   IoThreads threads_;
