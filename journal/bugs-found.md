@@ -324,3 +324,18 @@ object had arrived, threw it away, and was offered it again. It now goes on whil
 ## `locations` named a restarted node for copies that it had lost
 Found by the simulator. Any request from a holder that the owner took for dead brought it back, with its old copies, though only a report or
 the answer to a probe says whether it has restarted. Other requests now only get it probed.
+
+## A crowd of readers made a slow source look dead
+Found by the simulator, at 1,000 nodes. Seats were taken from watchers that were only waiting, starving nodes asked at every tick,
+and a search asked each silent holder again at every tick. [Swamped nodes](swamped-nodes.md) has the fixes, and what is left.
+
+## A crossed dial that arrived late replaced the good link
+Found in a log of 600 cold nodes. The loser's Proof came after its dialer had answered on the winner, so it was taken for a new
+connection, and both were lost. One that its dialer has closed now replaces nothing.
+
+## A starved node stopped reading its sockets
+`plasmid bench objects --cases idle` found it, as a false `NodeUnreachable`. A node flushed until no link had broken, and when a pass
+took a tick, its pings broke another, for 7 s. It now polls after every flush. Only that benchmark checks this.
+
+## Large pieces lost their share of a link
+Found by the simulator. They were overdue by the latency of another peer's small ones ([the sender's window](sender-window.md)).

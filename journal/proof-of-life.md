@@ -56,6 +56,7 @@ Without them, an end that broke during a cut is never heard of by the other, whi
 ([bugs found](bugs-found.md)). Finding that out by messages would be an idle heartbeat too, and a dearer one.
 
 ## Equal shares are not mended
+[They have been since](sender-window.md#the-tail-that-was-left).
 About one simulated backlog in a thousand has shares over a quarter apart after 6 to 8 MB. In the two that were traced, one destination's
 grants ran out: its window was smaller than its part of the sender's, or its grants went overdue on a slow link. With backlogs alone:
 

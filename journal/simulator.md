@@ -81,7 +81,8 @@ None is of bytes, views, copies, the budget, leases or leftovers. **These are op
 | 27770, 53552 | shares are over 2 MB apart after 8.5 MB |
 
 The earlier run had no failure at 1,000 nodes. Questions now overlap, which loads a swamped owner more; that may be why.
-Four have since been traced, and none is fixed:
+Four have since been traced. For the false deaths see [swamped nodes](swamped-nodes.md), and for the shares
+[the sender's window](sender-window.md).
 - **67999.** Starving nodes watch the source again at every tick, and each answer names 15 others. With 1,000 nodes and a timeout of
   2 s that is more than its 2.4 MiB/s link carries, and the owner's answers wait behind them. They should back off.
 - **2999.** The slow node is the owner and also a reader. Its own search pings and watches every holder, 11,000 messages in all, and its
