@@ -339,3 +339,7 @@ took a tick, its pings broke another, for 7 s. It now polls after every flush. O
 
 ## Large pieces lost their share of a link
 Found by the simulator. They were overdue by the latency of another peer's small ones ([the sender's window](sender-window.md)).
+## A copy became an orphan though its owner was within reach for half of that time
+Found by the simulator, at 1,000 nodes. A report's answer was lost with a connection that only the owner's end had dropped. No reader waited, so
+nothing more was sent, and the loss came to light seven seconds later. An unanswered report is now followed up every quarter of `--orphan-time`.
+The cause is read from the trace, which does not show what was received.

@@ -239,7 +239,8 @@ void Leases::check(Lease& lease) {
   if (unused || (lease.unanswered_since <= long_ago && !is_in_doubt)) {
     return end(lease, blame(lease.owner));
   }
-  start_round(lease);
+  // An open round may be on a connection that the other end has dropped. Only sending finds out.
+  lease.round ? static_cast<void>(send_report(lease, {})) : start_round(lease);
   Time orphaned = lease.unanswered_since + orphan_time;
   if (orphaned <= context_.now) orphaned = context_.now + context_.length_of(kAskAfter);
   check_by(lease, std::min(context_.now + orphan_time / 4, orphaned));

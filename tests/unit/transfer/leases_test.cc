@@ -42,6 +42,13 @@ TEST_F(Lease, NewCopiesAreReportedTogetherAndSoon) {
   EXPECT_THAT(take<wire::Report>(sent_to(1)).at(0).items, SizeIs(2));
 }
 
+TEST_F(Lease, ASilentOwnerIsAskedAgainLongBeforeItsCopiesAreOrphans) {
+  next_report();
+  const Time asked = now_;
+  next_report();
+  EXPECT_LT(now_ - asked, kOrphanTime / 2);
+}
+
 TEST_F(Lease, AReplicaIsReportedSinceAFreeMayHaveOvertakenIt) {
   confirm(next_report());
   const Pin landed = store_.pin_or_add(ref_of(2, kKiB));
