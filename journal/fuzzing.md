@@ -62,3 +62,12 @@ in 25 minutes on six processes. That was before replication and spilling, and th
 ## With spilling and replicas
 `make soak-fuzz JOBS=12` gave each of the seven targets 10 million inputs once those had been added, and found nothing. The
 core's took 13 minutes. A few small fixes to `src/transfer` and `src/store` came after it.
+
+## With files, allotments and scouts
+At a844a6d, six targets passed their 10 million inputs. The core's four processes each failed after about 170,000, and the fault was the
+fuzzer's own both times. It hashed a copy that the compactor was half way through moving, without pinning it as a reader does. And its worker
+wrote into drafts that had been refused, at offset zero, after a forged `Scatter` had claimed them. With those mended, 3 million more
+inputs passed before that run was stopped, on a machine with a load of over 100.
+
+The directory fuzzer had been made to let time pass before each put, which hid a put that follows a restart at once. That is allowed
+again, and 600,000 inputs passed.
