@@ -465,6 +465,27 @@ def a_detached_object_that_dies_with_its_creator(record, kill):
     record.call(READER, "get", "c", 12, 12.1, ["OwnerDied"])
 
 
+@story(Promise.JUSTIFIED, HOME, OTHER, scarce=True)
+def corrupt_although_the_home_was_only_silent(record, damaged):
+    record.fault("freeze node", HOME, 5, 9)
+    record.flip(damaged, 8)
+    record.get(12, 12.1, "ObjectCorrupt")
+
+
+@story(Promise.JUSTIFIED, 9.5, 8, scarce=True)
+def a_drain_that_promotes_damaged_cache(record, flipped):
+    record.flip(OTHER, flipped)
+    record.fault("drain", HOME, 9, 11)
+    record.fault("kill node", HOME, 10, 11)
+    record.get(12, 12.1, "ObjectCorrupt")
+
+
+@story(Promise.HOME, "failed drain", "freeze node", scarce=True)
+def a_home_that_gave_up_its_primary(record, fault):
+    record.fault(fault, HOME, 5, 9)
+    record.call(HOME, "look", "ab", 12, 12.1, [True, False])
+
+
 @story(Promise.NO_CRASH, False, True)
 def a_crash(record, crashed):
     if crashed:

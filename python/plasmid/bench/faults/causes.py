@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from plasmid.bench.faults.history import Call, History, Object, succeeded
+from plasmid.bench.faults.history import Call, Flip, History, Object, succeeded
 from plasmid.bench.faults.outages import Outage, Outages
 from plasmid.bench.faults.plan import DRAINS, QUOTA_BYTES
 
@@ -89,7 +89,20 @@ class Causes:
             return False
         since = max([thing.put.start, *self._repairs_due(call, thing, copies)])
         gone = {host for host in self._plan.hosts if self._is_gone(call, host, since)}
-        return len(gone | damaged) >= thing.copies
+        flips = self._history.damage_to(thing, call.end)
+        spoiled = {flip.host for flip in flips if self._may_be_primary(thing, flip, flips)}
+        return len(gone | spoiled) >= thing.copies
+
+    def _may_be_primary(self, thing: Object, flip: Flip, flips: list[Flip]) -> bool:
+        """Cache that was damaged while the home had no trouble can never be promoted."""
+        since, until = thing.put.start, flip.end + self._plan.clock_error
+        way = self._outages.of_owner(thing.home, thing.owner)
+        return (
+            thing.copies > 1
+            or any(other.host == thing.home and other.start <= until for other in flips)
+            or self._outages.had(thing.home, (*DRAINS, "kill node", "freeze node"), since, until)
+            or self._outages.allows_error(way, since, until)
+        )
 
     def _is_gone(self, call: Call, host: int, since: float) -> bool:
         was_emptied = self._outages.loss(host, since) <= call.end
@@ -99,10 +112,8 @@ class Causes:
         put, timeout = thing.put, self._plan.timeout
         home = _Copy(thing.home, put.start, put.end)
         if self._plan.scarce:
-            # Cache is evicted, and the home's copy is cache once it has been replaced.
-            way = self._outages.of_node(thing.owner.host, thing.home)
-            was_silent = self._outages.allows_error(way, put.start, call.end)
-            if not was_silent and not self._outages.had(thing.home, DRAINS, put.start, call.end):
+            # Cache is evicted, and the home's copy is cache once a drain has replaced it.
+            if not self._outages.had(thing.home, DRAINS, put.start, call.end):
                 yield home
             return
         yield home

@@ -66,6 +66,8 @@ class _Checker:
             self._check_copies(call)
         if call.verb == "look" and not call.said:
             self._check_look(call)
+            for name, is_here in zip(call.names, call.results, strict=True):
+                self._check_home(call, self._history.objects[name], is_here)
         if call.verb == "stats" and not call.said:
             self._check_stats(call, *call.results)
 
@@ -95,6 +97,24 @@ class _Checker:
                 self._judge(promise, waited <= self._timeout, call, complaint)
 
     # Primaries
+
+    def _check_home(self, call: Call, thing: Object, is_here: bool) -> None:
+        outages, since, until = self._outages, thing.put.start, call.end + self._clock_error
+        if call.host != thing.home or not thing.is_saved or call.start < thing.put.end:
+            return
+        owner = outages.of_owner(call.host, thing.owner)
+        may_be_gone = (
+            any(free.start <= until for free in thing.frees)
+            or owner.maybe_dead.touching(since, until)
+            or outages.node_death(call.host, since)[0] <= until
+            or outages.had(call.host, DRAINS, since, until)
+            or any(flip.host == call.host for flip in self._history.damage_to(thing, until))
+        )
+        was_silent = outages.allows_error(
+            outages.of_node(thing.owner.host, call.host), since, until
+        )
+        if not may_be_gone and (was_silent or not is_here):
+            self._judge(Promise.HOME, is_here, call, f"saw {call.results} of {call.names}")
 
     def _check_not_drained(self, call: Call, home: int) -> None:
         if any(self._outages.is_drained(host, call.start, call.end) for host in {call.host, home}):

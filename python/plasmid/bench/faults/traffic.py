@@ -31,7 +31,7 @@ _REST_SECONDS = 0.25  # The mean, between two calls of a thread.
 _LIFE_TIMEOUTS = (0.5, 4)  # Of an object, before its owner frees it.
 _RESULT_LIFE_TIMEOUTS = (4, 10)
 _REMEMBERED = 64
-_KINDS_OF_MAIL = ("arguments", "index", "push", "later", "results", "at once")
+_KINDS_OF_MAIL = ("arguments", "index", "push", "later", "results", "at once", "at home")
 
 Batch = list[Item]
 
@@ -54,6 +54,7 @@ class Traffic:
         self._failed: deque[Batch] = deque(maxlen=_REMEMBERED)
         self._lasting: deque[Item] = deque(maxlen=_BATCH)
         self._results: deque[Batch] = deque(maxlen=_BATCH)
+        self._at_home: deque[Batch] = deque(maxlen=_BATCH)
         self._watched: list[tuple[float, Item]] = []
         self._owned: list[tuple[float, Batch]] = []
         self._held: deque[dict[Item, memoryview]] = deque()
@@ -71,6 +72,7 @@ class Traffic:
             self._save_results,
             self._read_results,
             self._watch_copies,
+            self._watch_home,
             self._put_run,
             self._read_at_once,
         ]
@@ -173,6 +175,7 @@ class Traffic:
             # One has no readers at times, so that only a repair can give it another copy.
             for host in self._random.choices(self._plan.hosts, k=2):
                 self._send("results", items[self._random.randrange(2) :], host)
+            self._send("at home", items, homes[0])
             if copies > 1:
                 until = now() + max(_RESULT_LIFE_TIMEOUTS) * self._plan.timeout
                 self._watched.append((until, items[0]))
@@ -180,9 +183,7 @@ class Traffic:
 
     def _read_results(self) -> None:
         self._rest()
-        with contextlib.suppress(queue.Empty):
-            while True:
-                self._results.append(self._inboxes["results"].get_nowait())
+        self._results.extend(self._all("results"))
         if any(self._results):
             items = self._random.choice([batch for batch in self._results if batch])
             some = self._random.sample(items, self._random.choice([1, len(items)]))
@@ -193,6 +194,15 @@ class Traffic:
         for until, item in list(self._watched):
             if not self._client.locate(item) or until < now():
                 self._watched.remove((until, item))
+
+    def _watch_home(self) -> None:
+        self._rest()
+        self._at_home.extend(self._all("at home"))
+        if self._at_home:
+            items = self._random.choice(self._at_home)
+            self._client.look(items)
+            if self._random.random() < 0.25:
+                self._client.get([self._random.choice(items)], verify=self._random.random() < 0.5)
 
     def _gather(self) -> None:
         items = self._next("arguments")
@@ -291,6 +301,10 @@ class Traffic:
         while True:
             kind, pairs = json.loads(self._mail.recv(1 << 16))
             self._inboxes[kind].put([Item(name, plasmid.Ref.parse(ref)) for name, ref in pairs])
+
+    def _all(self, kind: str) -> list[Batch]:
+        inbox = self._inboxes[kind]
+        return [inbox.get_nowait() for _ in range(inbox.qsize())]
 
     def _next(self, kind: str) -> Batch:
         """Raises queue.Empty before long, so that the thread can see whether to stop."""

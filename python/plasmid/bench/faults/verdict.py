@@ -11,6 +11,7 @@ class Promise(StrEnum):
     RIGHT_BYTES = "1a a get returns what was put"
     DAMAGE = "1b a flipped bit reaches no reader"
     VIEWS = "1d a view outlasts a free or a death"
+    HOME = "2a a home keeps its primary, even after a silence"
     JUSTIFIED = "2b an error has a fault of its type behind it"
     SHORT_FAULTS = "2b a get rides out a short fault"
     OTHER_COPY = "2b another copy serves when the home is out"
