@@ -486,6 +486,20 @@ def a_home_that_gave_up_its_primary(record, fault):
     record.call(HOME, "look", "ab", 12, 12.1, [True, False])
 
 
+@story(Promise.JUSTIFIED, [HOME, OTHER], [HOME], scarce=True)
+def lost_to_a_reader_whose_own_disk_failed(record, wiped):
+    record.save("c", copies=2)
+    for host in wiped:
+        record.add("wipe", host=host, start=3, end=3)
+    record.get(4, 5, "ObjectLost", host=HOME, name="c")
+
+
+@story(Promise.JUSTIFIED, 3, 0.5, scarce=True)
+def lost_to_a_disk_that_failed_before_the_put(record, at):
+    record.add("wipe", host=HOME, start=at, end=at)
+    record.get(4, 5, "ObjectLost")
+
+
 @story(Promise.NO_CRASH, False, True)
 def a_crash(record, crashed):
     if crashed:

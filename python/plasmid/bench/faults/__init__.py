@@ -30,6 +30,7 @@ def add_options(add: Callable[..., object]) -> None:
     add("--timeout", type=parse.seconds, default=2, help="of the nodes (default: 2s)")
     add("--no-cuts", dest="cuts", action="store_false", help="leave the network alone")
     add("--scarce", action="store_true", help="full stores, spilling, quotas, drains, flipped bits")
+    add("--bad-disks", action="store_true", help="as --scarce, and spill files are wiped")
     add("--records", metavar="DIR", help="keep every record here, not only those that fail")
     add("--check", metavar="DIR", help="run nothing, and check the record of one round")
     add("--hosts", metavar="A,B,...", help="be one of these machines; see docs/fault-test.md")
@@ -42,6 +43,7 @@ def add_options(add: Callable[..., object]) -> None:
 def run(options: argparse.Namespace) -> dict[str, object]:
     if options.check:
         return _report(checker.check(record.read(Path(options.check))), options.check)
+    options.scarce |= options.bad_disks
     if options.cuts and not can_make_namespaces():
         progress("cuts need root: nodes and workers will only be killed, frozen and restarted")
         options.cuts = False
@@ -61,7 +63,7 @@ def _be_one_host(options: argparse.Namespace) -> None:
     if None in (options.rank, options.start, options.records) or options.rank >= len(addresses):
         raise BenchError("--hosts needs --start, --records, and the --rank of one of them")
     shared = ("port", "seed", "start", "seconds", "timeout", "cuts", "clock_error", "scarce")
-    plan = Plan(addresses, **{name: getattr(options, name) for name in shared})
+    plan = Plan(addresses, **{name: getattr(options, name) for name in (*shared, "bad_disks")})
     Path(options.records).mkdir(parents=True, exist_ok=True)
     run_host(plan, options.rank, Path(options.records), options.node_options)
     progress("done: copy every host's records under one directory, and run --check on it")

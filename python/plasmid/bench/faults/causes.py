@@ -44,7 +44,8 @@ class Causes:
         if error == "OwnerDied":
             return self._met(call, self._outages.of_owner(call.host, thing.owner))
         damaged = {flip.host for flip in self._history.damage_to(thing, call.end)}
-        if error == "ObjectCorrupt" and damaged:
+        is_unreadable = error == "ObjectLost" and self._history.wipes(thing, call.end)
+        if is_unreadable or (error == "ObjectCorrupt" and damaged):
             return call.verb == "scatter" or self._may_be_lost(call, thing, damaged)
         if error == "ObjectLost" and call.verb in ("get", "adopt"):
             # Damage alone is to be called by its name.

@@ -1,6 +1,7 @@
 """Holds a record against each promise. docs/fault-test.md gives the rules in words."""
 
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Iterable
 
@@ -147,7 +148,7 @@ class _Checker:
             self._judge(Promise.REPAIR, waited <= REPAIR_TIME * self._timeout, thing.put, complaint)
 
     def _check_quotas(self) -> None:
-        """Adds up what each worker surely has on its own node, which nothing moves or damages."""
+        """Adds up what each worker surely has on its own node, which nothing moves or flips."""
         changes = []
         for thing in self._history.objects.values() if self._history.plan.scarce else ():
             put = thing.put
@@ -157,8 +158,9 @@ class _Checker:
                 None,
             ):
                 changes.append((put.end, thing.size, put))
-                if thing.frees:
-                    changes.append((thing.frees[0].start - self._clock_error, -thing.size, put))
+                wipes = (w for w in self._history.wipes(thing, math.inf) if w.host == put.host)
+                if ends := [end.start for end in (*thing.frees, *wipes)]:
+                    changes.append((min(ends) - self._clock_error, -thing.size, put))
         held = defaultdict(int)
         for _, size, put in sorted(changes, key=lambda change: change[:2]):
             held[put.worker] += size
@@ -208,6 +210,9 @@ class _Checker:
         outlived = creator.covers(call.start - self._timeout, call.end)
         self._verdict.exercised[Promise.DETACHED] += outlived
         self._verdict.exercised[Promise.SPILL] += self._spilling[thing.home]
+        if thing.copies > 1 and thing.home == call.host:
+            wipes = self._history.wipes(thing, call.start)
+            self._verdict.exercised[Promise.OWN_DISK] += any(w.host == call.host for w in wipes)
         if first := self._history.objects.get(thing.put.source):
             self._verdict.exercised[Promise.ADOPTED] += first.ended_by < call.start
         earlier = [
@@ -299,7 +304,8 @@ class _Checker:
         self._verdict.faults.update(fault.kind for fault in history.faults)
         busy = Spans((call.start, call.end) for call in history.calls if call.verb == "get")
         for flip in itertools.chain(*history.flips.values()):
-            totals[f"bits flipped in {'memory' if flip.in_memory else 'spill files'}"] += 1
+            place = "memory" if flip.in_memory else "spill files"
+            totals["spill files wiped" if flip.is_wipe else f"bits flipped in {place}"] += 1
         totals["faults"] = len(history.faults)
         totals["faults during a get"] = sum(bool(busy.touching(*f.maybe)) for f in history.faults)
         totals["calls"] = len(history.calls)

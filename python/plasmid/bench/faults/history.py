@@ -78,6 +78,7 @@ class Flip:
     in_memory: bool  # Or in the spill file.
     start: float
     end: float
+    is_wipe: bool = False  # Of the whole spill file.
 
 
 @dataclass(frozen=True)
@@ -129,6 +130,9 @@ class History:
         error = self.plan.clock_error
         return [f for f in flips if thing.put.start - error < f.end and f.start < until + error]
 
+    def wipes(self, thing: Object, until: float) -> list[Flip]:
+        return [flip for flip in self.damage_to(thing, until) if flip.is_wipe]
+
     def describe(self, call: Call, complaint: str) -> str:
         """The evidence: the call, and recent faults where it ran and where its objects live."""
 
@@ -146,7 +150,8 @@ class History:
             if fault.host in hosts and fault.maybe[1] > recently and fault.maybe[0] < call.end
         ]
         lines += [
-            f"flip in {name} on {flip.host}, {during(flip.start, flip.end)}"
+            f"{'wipe of' if flip.is_wipe else 'flip in'} {name} on {flip.host}, "
+            + during(flip.start, flip.end)
             for name, thing in zip(call.names, things, strict=True)
             for flip in self.damage_to(thing, call.end)
         ]
@@ -187,6 +192,10 @@ class History:
     def _read_flip(self, event: dict) -> None:
         flip = Flip(event["host"], event["in_memory"], event["start"], event["end"])
         self.flips[event["tag"]].append(flip)
+
+    def _read_wipe(self, event: dict) -> None:
+        wipe = Flip(event["host"], False, event["start"], event["end"], is_wipe=True)
+        self.flips[ANY_OBJECT].append(wipe)
 
     def _read_stall(self, event: dict) -> None:
         self.stalls[event["host"]].append((event["start"], event["end"]))

@@ -38,6 +38,7 @@ from plasmid.bench.workers import follow
 
 _POLL_SECONDS = 0.05
 _FLIPS_PER_POLL = 0.15
+_WIPES_PER_POLL = 0.002
 
 
 def fork(target: Callable[[], object]) -> multiprocessing.Process:
@@ -162,6 +163,14 @@ class _Host:
                 in_memory = directory == Path("/dev/shm")
                 self._write("flip", tag=tag, in_memory=in_memory, start=start, end=now())
 
+    def _wipe_disk(self) -> None:
+        """Reads of what was spilled then fail, or give zeros once the file has grown again."""
+        for path, directory in damage.nameless_files(self._node.pid):
+            if directory != Path("/dev/shm"):
+                start = now()
+                os.truncate(path, 0)
+                self._write("wipe", start=start, end=now())
+
     @contextlib.contextmanager
     def _harm(self, kind: str, worker: _Worker | None) -> Iterator[None]:
         if kind == "kill node":
@@ -194,6 +203,8 @@ class _Host:
             self._reap()
             if self._plan.scarce and self._draw.random() < _FLIPS_PER_POLL:
                 self._flip_bit()
+            if self._plan.bad_disks and self._draw.random() < _WIPES_PER_POLL:
+                self._wipe_disk()
             for slot in range(WORKERS_PER_HOST):
                 # Slot 0 reports the node's memory at the end, even after a slow restart.
                 last = self._plan.end - self._plan.timeout if slot == 0 else self._plan.traffic_ends

@@ -50,6 +50,7 @@ class Plan:
     cuts: bool
     clock_error: float
     scarce: bool  # Stores are full, spill and have a quota; bits flip; nodes are drained.
+    bad_disks: bool = False  # Of a scarce round: spill files are wiped as well.
 
     @property
     def store_bytes(self) -> int:

@@ -72,6 +72,7 @@ def _round(
             cuts=options.cuts,
             clock_error=0,
             scarce=options.scarce,
+            bad_disks=options.bad_disks,
         )
         hosts = []
         for rank in plan.hosts:

@@ -38,6 +38,7 @@ class Promise(StrEnum):
     QUOTA = "9d an owner stays under its quota"
     ADOPTED = "9e an adopted object outlives the first"
     SPILL = "9f a get succeeds while the home has spilled"
+    OWN_DISK = "9g a reader is served though its own disk failed"
     NO_CRASH = "-  no node or worker crashes"
 
 
