@@ -500,6 +500,11 @@ def lost_to_a_disk_that_failed_before_the_put(record, at):
     record.get(4, 5, "ObjectLost")
 
 
+@story(Promise.JUSTIFIED, 2.21, 2.19)
+def a_timeout_before_its_time(record, end):
+    record.get(2, end, "Timeout", timeout=0.2)
+
+
 @story(Promise.NO_CRASH, False, True)
 def a_crash(record, crashed):
     if crashed:

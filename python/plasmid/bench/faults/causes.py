@@ -36,6 +36,11 @@ class Causes:
             )
         if error == "StoreFull":
             return call.saves and "--quota" in call.said[error] and self._may_be_over_quota(call)
+        if error == "Timeout":
+            return call.ran_out
+        return self._explain_by_object(call, position, error)
+
+    def _explain_by_object(self, call: Call, position: int, error: str) -> bool:
         if call.verb not in ("get", "adopt", "free", "locate", "push", "scatter"):
             return False
         thing = self._history.objects[call.source or call.names[position]]

@@ -182,6 +182,7 @@ class _Checker:
         thing = self._history.objects[name]
         owner = self._outages.of_owner(call.host, thing.owner)
         refused = result in ("OwnerDied", "ObjectFreed", "NodeUnreachable")
+        refused |= result == "Timeout" and call.ran_out
         complaint = f"{name} gave {'bytes' if succeeded(result) else result}"
         if self._outages.no_news(call.host, thing.owner, call.start - self._timeout, call.end):
             self._judge(Promise.AFTER_OWNER, refused, call, complaint)

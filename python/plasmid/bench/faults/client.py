@@ -68,13 +68,15 @@ class Client:
             if names := _names(items[1:]):
                 self._call("free", names, lambda: [stack.close()] * len(names), by_scope=True)
 
-    def get(self, items: Sequence[Item], *, verify: bool = False) -> dict[Item, memoryview]:
+    def get(self, items: Sequence[Item], **how) -> dict[Item, memoryview]:
+        """`how` may have `verify` and `timeout`."""
+
         def fetch() -> list[memoryview]:
             if len(items) == 1:
-                return [self._store.get(items[0].ref, verify=verify)]
-            return self._store.get_many([item.ref for item in items], verify=verify)
+                return [self._store.get(items[0].ref, **how)]
+            return self._store.get_many([item.ref for item in items], **how)
 
-        return _successes(items, self._call("get", _names(items), fetch, zlib.crc32, verify=verify))
+        return _successes(items, self._call("get", _names(items), fetch, zlib.crc32, **how))
 
     def stream(self, items: Sequence[Item], *, stepwise: bool = False) -> dict[Item, memoryview]:
         """Recorded as a get: it makes the same promises. A scarce store gets its room back."""

@@ -36,6 +36,7 @@ class Call:
     verify: bool
     by_scope: bool
     stepwise: bool  # A stream larger than the store, which meets one fault after another.
+    timeout: float = math.inf  # The caller's own.
     end: float = math.inf
     results: list | None = None
     said: dict[str, str] = field(default_factory=dict)
@@ -43,6 +44,10 @@ class Call:
     @property
     def host(self) -> int:
         return self.worker.host
+
+    @property
+    def ran_out(self) -> bool:
+        return self.end - self.start >= self.timeout
 
     @property
     def saves(self) -> bool:
@@ -222,6 +227,7 @@ class History:
         call = Call(
             worker, number, event["verb"], event["names"], event["start"], to, source, *flags
         )
+        call.timeout = event.get("timeout", math.inf)
         self._calls[worker.name, number] = call
         if "sums" in event:
             node = self._nodes.setdefault(worker, Worker("node", worker.host, worker.node_pid))

@@ -28,6 +28,7 @@ _SMALL_BYTES = (100, 64 << 10)
 _BATCH = 16
 _RUN = 32  # Twice what it takes for puts to be sealed without a message.
 _REST_SECONDS = 0.25  # The mean, between two calls of a thread.
+_PATIENCE_SECONDS = 0.2  # About what an index takes to arrive.
 _LIFE_TIMEOUTS = (0.5, 4)  # Of an object, before its owner frees it.
 _RESULT_LIFE_TIMEOUTS = (4, 10)
 _REMEMBERED = 64
@@ -217,7 +218,11 @@ class Traffic:
         self._get(items)
 
     def _fetch_index(self) -> None:
-        self._get(self._next("index"))
+        """Some give up in mid-transfer, and ask again at once."""
+        items = self._next("index")
+        if self._random.random() < 0.25:
+            self._client.get(items, timeout=self._random.uniform(0, _PATIENCE_SECONDS))
+        self._get(items)
 
     def _read_later(self) -> None:
         self._rest()
