@@ -343,3 +343,10 @@ Found by the simulator. They were overdue by the latency of another peer's small
 Found by the simulator, at 1,000 nodes. A report's answer was lost with a connection that only the owner's end had dropped. No reader waited, so
 nothing more was sent, and the loss came to light seven seconds later. An unanswered report is now followed up every quarter of `--orphan-time`.
 The cause is read from the trace, which does not show what was received.
+
+## A home that was busy lost its primary
+Found by the simulator, in 3 seeds of 100,000, once it checked the rule of [promotion](promotion.md). The question to a home that had come
+back waited behind other offers for a whole `--full-timeout`, and that was taken for a refusal. Only a drain, a failed disk or a quota now is.
+
+## A get never ended if its peer shook hands and hung up, again and again
+Seen in the security review. Each handshake counted as a sign of life. Only four do now, until a question is answered.

@@ -56,7 +56,6 @@ plus a short queue and one call for each destination. The simulator does not rea
   surplus descriptors on the node's thread too. A get of 100,000 forged refs, numbered 26,000 apart and downwards, held it for over 8 s.
   Hash tables are not salted, and each broken link costs a pass over all fetches and leases.
 - **The table of peers never shrinks**, and there is no limit on workers but descriptors.
-- **A peer that shakes hands and hangs up, for ever,** kept a get waiting, as above. Only one with the secret can.
 - **A ref is not a permission.** Owners and objects are numbered in order, so one ref gives away the rest. By reading, the first ref that a node sees of
   an owner decides where it looks for that owner, so a forged one can cost that owner's copies there.
 - **A weak secret only gets a warning**, since a refusal would stop clusters that run today. `--http` has no password.

@@ -23,6 +23,11 @@ Role role_after(Holders::News news, Role role) {
   return role == Role::kCached || role == Role::kAbsent ? Role::kAbsent : Role::kUnsure;
 }
 
+// Other refusals say nothing of the copy: the offer was lost, or waited too long behind another.
+bool cannot_keep(Cause cause) {
+  return cause == Cause::kDraining || cause == Cause::kDiskFailed || cause == Cause::kOverQuota;
+}
+
 // For when the home has come back to find its place taken.
 void relieve_stand_in(Record& record) {
   for (Location& location : record.locations | std::views::reverse) {
@@ -142,14 +147,15 @@ void Repairs::flush() {
 }
 
 void Repairs::advance(std::uint64_t number, Task& task, Record& record) {
-  const auto is_doubted_home = [](const Location& at) {
-    return at.is_home() && at.may_be_surplus();
+  const auto is_doubted_home = [&](const Location& at) {
+    return at.is_home() && at.may_be_surplus() && !task.was_refused_by(at.holder());
   };
   if (const Location* home = best_of(record, is_doubted_home)) {
     return place(number, record, home->holder(), home->holder(), wire::Keep::kPromoted);
   }
   if (record.is_saved()) demote_spares(number, record);
   if (!needs_work(record)) return static_cast<void>(tasks_.erase(number));
+  if (record.is_saved()) return give_up(number, task.last_refusal);  // The home is asked later.
 
   const auto promotable = [&](const Location& location) { return may_promote(location, task); };
   if (const Location* copy = best_of(record, promotable)) {
@@ -228,7 +234,8 @@ void Repairs::send(Batch& batch) {
 
 void Repairs::demote_spares(std::uint64_t number, Record& record) {
   for (Location& location : record.locations) {
-    if (!location.may_be_surplus() || holders_.is_down(location.holder())) continue;
+    if (!location.may_be_surplus() || location.is_home()) continue;
+    if (holders_.is_down(location.holder())) continue;
     location.set(location.has_copy() ? Role::kCached : Role::kAbsent);
     demotions_[location.holder()].push_back(number);
   }
@@ -270,7 +277,7 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, const Fai
       holders_.take_for_dead(placement.to);
       holders_.scout_beyond(placement.to);
     }
-    if (!holders_.is_down(placement.to)) location.set_home(false);
+    if (cannot_keep(failure.cause)) location.set_home(false);
     // All the others might fail alike, a full one only after --full-timeout. The retry starts with
     // one that is not shunned.
     const bool was_full =

@@ -13,6 +13,7 @@ void Silence::tick() {
 
 void Silence::restart() {
   proof_age_ = length_ = grace_ = 0;
+  connections_ = 0;
   queued_since_ = connected_at_ = kNever;
 }
 
@@ -39,7 +40,11 @@ void Silence::on_reset() {
   queued_since_ = kNever;
 }
 
+// A peer that only ever shakes hands and hangs up must not be waited for without end.
 void Silence::on_connected(Ticks age) {
+  constexpr int kMostWithoutProof = 4;
+  if (connections_ == kMostWithoutProof) return;
+  ++connections_;
   length_ = std::min(length_, age);
   if (open_.empty()) return;
   connected_at_ = context_.now;
@@ -56,6 +61,7 @@ void Silence::allow_for(const Silence& link) {
 }
 
 void Silence::on_proof(Time asked) {
+  connections_ = 0;
   proof_age_ = std::min(proof_age_, context_.ticks_since(asked));
   length_ = std::min(length_, proof_age_);
 }

@@ -61,6 +61,7 @@ class Silence {
   Ticks length_ = 0;
   Time connected_at_ = kNever;  // Until that connection has brought an answer.
   Ticks grace_ = 0;             // What is left of the time for its first answers.
+  int connections_ = 0;         // Since the last proof.
   std::vector<Question> open_;
   // The first and the latest of a run of answers that left a question open.
   Time queued_since_ = kNever;

@@ -100,6 +100,16 @@ TEST_F(Repair, ASilentHomeIsAskedAgainWhenItReturnsAndItsStandInIsDemoted) {
   EXPECT_EQ(demotions[0].route.node, node(3));
 }
 
+TEST_F(Repair, AHomeThatIsTooBusyToConfirmIsAskedAgainAndNotDemoted) {
+  for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat(1);
+  answer(placement_on(3));
+  beat();
+  answer(placement_on(1), {ErrorCode::kStoreFull, Cause::kNoRoom, node(1)});
+  for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat();
+  EXPECT_THAT(take<wire::Demote>(outbox_), IsEmpty());
+  placement_on(1);
+}
+
 TEST_F(Repair, ACallDoesNotSucceedOnAPrimaryThatWasLostWhileItWaitedForAnotherObject) {
   Ref second{.size = 1, .home = node(7)};
   directory_.issue(second);

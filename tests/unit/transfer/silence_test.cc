@@ -205,6 +205,17 @@ TEST_F(Verdicts, AHoldersWordDoesNotStandInForAnOwnerThatHasBeenAsked) {
   EXPECT_EQ(transfer_.leases.silence_of(kOwner), kAskAfter);
 }
 
+TEST_F(Verdicts, PeersThatOnlyShakeHandsAndHangUpAreGivenUpOn) {
+  for (Ticks tick = 0; tick < kTicksPerTimeout && replies().empty(); ++tick) {
+    for (const int number : {1, 2, 1, 2}) {
+      transfer_.peers.on_connected(peer(number), 0);
+      reset(number);
+    }
+    pass(1);
+  }
+  EXPECT_EQ(take<wire::Got>(replies()).at(0).items.at(0).failure.code, ErrorCode::kOwnerDied);
+}
+
 TEST_F(Verdicts, TwoSilentHoldersCostOneTimeout) {
   EXPECT_LT(wait_for_error(kTicksPerTimeout, {node(2), node(3)}), kTicksPerTimeout);
   EXPECT_EQ(error_, ErrorCode::kObjectLost);
