@@ -12,6 +12,7 @@ namespace plasmid {
 class Verify final : public Request {
  public:
   Verify(Worker& worker, wire::Tag tag, std::span<const Ref> refs) : Request(worker, tag) {
+    if (object_to_nodes_of(refs)) return;  // The Get that follows is rejected.
     for (const Ref& ref : refs) watchlist_.add_object(ref);
   }
 

@@ -119,6 +119,15 @@ TEST_F(Breaches, AWorkerMayNotAllocateMoreObjectsThanACallHas) {
       hear_worker(encoded(wire::Allocate{1, 0}, Items<wire::Allocate>(wire::kMostObjects + 1))));
 }
 
+TEST_F(Breaches, AVerifyThatNamesTooManyOwnersNodesMakesTheNodeRememberNone) {
+  std::vector<Ref> refs;
+  for (std::uint32_t i = 1; i <= 2 * wire::kMostNodes; ++i) {
+    refs.push_back({{OwnerId{i}, 1}, 1, 0, Address::from_ipv4(i, 1), node(0)});
+  }
+  ASSERT_TRUE(hear_worker(encoded(wire::Verify{1}, refs)));
+  EXPECT_EQ(transfer_.peers.count(), 1);
+}
+
 TEST_F(Breaches, ARequestThatNamesTooManyNodesMakesTheNodeRememberFew) {
   std::vector<Address> homes;
   std::vector<Ref> refs;
