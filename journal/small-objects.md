@@ -31,7 +31,7 @@ Much of the rest is the link's queue, which the windows keep 3 ms long on purpos
 | 3 ms, kept | 4.6 ms | 11.4 ms | 3.0 | 1.10 |
 | 0.5 ms | 2.1 ms | 6.5 ms | 2.7 | 1.19 |
 
-The shorter one costs every job 8% and still misses 5 ms.
+The shorter one costs every job 8% and still misses 5 ms. [Later](short-waits.md) most of the wait turned out to be elsewhere.
 
 ## `crumbs` is packets, and stays at 8 s
 Small `crumbs` sent 2.3 million packets with data, and as many bare TCP acknowledgements. Three in four belonged to gathers,

@@ -7,16 +7,16 @@
 namespace plasmid {
 namespace {
 
-// A swarm wants thousands of blocks, each large enough to be worth its messages and small enough
-// to be hashed while it is still in cache. Only the very largest objects outgrow that.
+// A swarm wants thousands of blocks, each large enough to be worth its messages. It keeps a dozen
+// in flight, and small reads queue behind those, so a dozen are about a millisecond of a fast link.
+// Blocks are larger only where their list would otherwise be too long.
 std::uint64_t block_size_for(std::uint64_t size) {
   // With its frame's head this fits the largest packet that the kernel builds, where 64 KiB would
   // leave a tail for a second one.
   constexpr std::uint64_t kUnit = 60 * kKiB;
   constexpr std::uint64_t kWantedBlocks = 6000;
-  constexpr std::uint64_t kUsualMostUnits = 8;
-  // The list is a block too.
-  constexpr std::uint64_t kMostBlocks = kUsualMostUnits * kUnit / kSumBytes;
+  constexpr std::uint64_t kUsualMostUnits = 2;
+  constexpr std::uint64_t kMostBlocks = 8 * kUnit / kSumBytes;  // The list is a block too.
   const std::uint64_t units = (size + kUnit - 1) / kUnit;
   const std::uint64_t usual = std::clamp<std::uint64_t>(units / kWantedBlocks, 1, kUsualMostUnits);
   return kUnit * std::max(usual, (units + kMostBlocks - 1) / kMostBlocks);

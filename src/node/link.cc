@@ -9,6 +9,7 @@ namespace {
 
 // After this much the node turns to other links, and sends the grants that keep this one busy.
 constexpr std::uint64_t kMostReadAtOnce = kMiB;
+constexpr std::uint64_t kBulkRead = 32 * kKiB;
 // A link that has this much to read at once is given a socket that holds all that was granted. Else
 // the rest is sent only as this thread makes room, and on one machine at this thread's expense.
 constexpr std::uint64_t kFastRead = 256 * kKiB;
@@ -58,6 +59,7 @@ void Link::read() {
     if (got.count <= 0 || !channel_.report(read)) return host_.on_broken(*this);
     threads_.note_moved(socket_, got.count);
     total += got.count;
+    if (total >= kBulkRead) socket_.fd.note_bulk(got.count);
     if (total >= kFastRead && !std::exchange(is_widened_, true)) {
       os::widen_receive_buffer(socket, kUsualLargestWindow);
     }

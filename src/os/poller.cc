@@ -2,9 +2,11 @@
 
 #include <sys/epoll.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/check.h"
+#include "base/units.h"
 #include "os/process.h"
 
 namespace plasmid::os {
@@ -38,15 +40,23 @@ bool Poller::wait(Time deadline) {
 void Poller::rest(Duration length) {
   // A round with this many events was worth its waking, and there may be a crowd behind them.
   constexpr std::size_t kBusyRound = 32;
-  if (ready_.size() >= kBusyRound) return;
+  if (ready_.size() >= kBusyRound || has_left_over_) return;
   const auto whole = std::chrono::floor<std::chrono::milliseconds>(length).count();
   epoll_event ignored{};
   if (whole > 0) epoll_wait(prompt_epoll_.get(), &ignored, 1, static_cast<int>(whole));
 }
 
 void Poller::dispatch() {
+  constexpr std::uint64_t kBulkInRound = 200 * kKiB;
+  std::ranges::stable_sort(ready_, {}, [&](Ready ready) { return entries_[ready.fd].bulk_at; });
+  const std::uint64_t enough = bulk_bytes_ + kBulkInRound;
+  has_left_over_ = false;
   for (const Ready& ready : ready_) {
-    if (Handler* handler = handlers_[ready.fd]) handler->on_ready(ready.readable, ready.writable);
+    Entry& entry = entries_[ready.fd];
+    has_left_over_ = entry.bulk_at != 0 && bulk_bytes_ >= enough;
+    if (has_left_over_) return;
+    entry.bulk_at = 0;
+    if (entry.handler != nullptr) entry.handler->on_ready(ready.readable, ready.writable);
   }
 }
 
@@ -57,7 +67,7 @@ PolledFd::PolledFd(Poller& poller, Fd fd, Poller::Handler& handler)
 
 void PolledFd::enter(Poller::Handler& handler) {
   const auto index = static_cast<std::size_t>(get());
-  if (poller_->handlers_.size() <= index) poller_->handlers_.resize(index + 1);
+  if (poller_->entries_.size() <= index) poller_->entries_.resize(index + 1);
   hand_to(handler);
   control(poller_->epoll_.get(), EPOLL_CTL_ADD, get(), reading_, writing_);
 }
@@ -73,11 +83,11 @@ PolledFd& PolledFd::operator=(PolledFd&& other) noexcept {
 
 // Closing the descriptor takes it out of epoll, since it is never duplicated.
 void PolledFd::forget() {
-  if (fd_) poller_->handlers_[get()] = nullptr;
+  if (fd_) poller_->entries_[get()] = {};
 }
 
 void PolledFd::move_to(Poller& poller) {
-  Poller::Handler& handler = *poller_->handlers_[get()];
+  Poller::Handler& handler = *poller_->entries_[get()].handler;
   forget();
   control(poller_->epoll_.get(), EPOLL_CTL_DEL, get(), false, false);
   poller_ = &poller;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <vector>
 
 #include "base/time.h"
@@ -26,9 +27,12 @@ class Poller {
 
   // Sleeps until something is ready, or the deadline. True if something is.
   bool wait(Time deadline);
-  // Sleeps for whole milliseconds of `length`, or until a prompt descriptor is readable.
+  // Sleeps for whole milliseconds of `length`, or until a prompt descriptor is readable. Not if
+  // work was left over.
   void rest(Duration length);
-  // Calls the handlers of what wait() found.
+  // Calls the handlers of what wait() found. Those that last read in bulk come last and take turns,
+  // and once a round has had its fill the rest of them are left for the next. So a short message
+  // waits for little payload, however many sockets are full.
   void dispatch();
 
  private:
@@ -40,10 +44,17 @@ class Poller {
     bool writable;
   };
 
+  struct Entry {
+    Handler* handler = nullptr;
+    std::uint64_t bulk_at = 0;  // `bulk_bytes_` after its latest call, if that read in bulk.
+  };
+
   Fd epoll_;
   Fd prompt_epoll_;
-  std::vector<Handler*> handlers_;  // By descriptor, so that handing one over costs no system call.
+  std::vector<Entry> entries_;  // By descriptor, so that handing one over costs no system call.
   std::vector<Ready> ready_;
+  std::uint64_t bulk_bytes_ = 0;  // Ever read.
+  bool has_left_over_ = false;
 };
 
 // A descriptor that is polled for as long as it is open. It starts out watched for reading.
@@ -58,11 +69,15 @@ class PolledFd {
   explicit operator bool() const { return static_cast<bool>(fd_); }
   int get() const { return fd_.get(); }
 
-  void hand_to(Poller::Handler& handler) { poller_->handlers_[get()] = &handler; }
+  void hand_to(Poller::Handler& handler) { poller_->entries_[get()] = {&handler}; }
   void watch(bool reading, bool writing);
   void move_to(Poller& poller);
   // Lets it cut Poller::rest() short.
   void make_prompt();
+  // Its handler has just read so much payload. See Poller::dispatch().
+  void note_bulk(std::uint64_t bytes) {
+    poller_->entries_[get()].bulk_at = poller_->bulk_bytes_ += bytes;
+  }
 
  private:
   void enter(Poller::Handler& handler);

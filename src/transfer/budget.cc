@@ -13,6 +13,9 @@ constexpr std::uint64_t kSmallestWindow = 512 * kKiB;
 
 // Beyond the round trip, a window covers the time for which either end may be busy elsewhere.
 constexpr Duration kSlack = milliseconds(3);
+// Slack is also the queue that a lone read finds, in the switch and in the sockets at both ends.
+constexpr Duration kShortSlack = std::chrono::microseconds(500);
+constexpr Duration kShortFor = milliseconds(500);
 // A peer that seems farther than this is more likely busy.
 constexpr Duration kFarthest = milliseconds(10);
 constexpr Duration kSampleLength = milliseconds(10);
@@ -25,11 +28,15 @@ std::uint64_t largest_window(const Budget& budget) { return budget.half() / 4; }
 
 }  // namespace
 
-// The least latency is that of the nearest peer ever heard from, so far ones have their own term.
 std::uint64_t Window::size() const {
+  return size_with(budget_.last_lone_read_ > context_.now - kShortFor ? kShortSlack : kSlack);
+}
+
+// The least latency is that of the nearest peer ever heard from, so far ones have their own term.
+std::uint64_t Window::size_with(Duration slack) const {
   const double for_near =
-      kSmallestWindow + (bytes_per_second_ * seconds(kSlack + 2 * least_latency_));
-  const double for_far = (3 * bytes_under_way_) + (bytes_per_second_ * seconds(kSlack));
+      kSmallestWindow + (bytes_per_second_ * seconds(slack + 2 * least_latency_));
+  const double for_far = (3 * bytes_under_way_) + (bytes_per_second_ * seconds(slack));
   return std::min(static_cast<std::uint64_t>(std::max(for_near, for_far)), largest_window(budget_));
 }
 
@@ -47,8 +54,9 @@ bool Window::is_under_ceiling(std::uint64_t length) const {
   return used == 0 || used + cost_of(length) <= budget_.half();
 }
 
-std::uint64_t Window::pieces_of(std::uint64_t length) const {
-  return std::max(kFewestPieces, size() / cost_of(length));
+// Several peers cover for each other while one is busy elsewhere.
+std::uint64_t Window::pieces_of(std::uint64_t length, std::size_t peers) const {
+  return std::max(kFewestPieces, (peers > 1 ? size_with(kShortSlack) : size()) / cost_of(length));
 }
 
 Window::Pace Window::pace() const {

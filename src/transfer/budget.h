@@ -31,10 +31,12 @@ class Budget {
 
  private:
   friend class Charge;
+  friend class Window;
 
   std::uint64_t half_;
   std::array<std::uint64_t, 2> used_{};
   std::uint64_t peak_ = 0;
+  Time last_lone_read_ = Time::min();
 };
 
 class Charge;
@@ -68,11 +70,13 @@ class Window {
 
   // Follows the rate and the delay that were measured.
   std::uint64_t size() const;
+  // More are likely to follow, so for a while all of the node's windows keep their queues short.
+  void note_lone_read() { budget_.last_lone_read_ = context_.now; }
   bool has_room() const;
   bool is_under_ceiling(std::uint64_t length) const;
 
-  // How many pieces of this length it holds.
-  std::uint64_t pieces_of(std::uint64_t length) const;
+  // How many pieces of this length it holds, if they come from so many peers.
+  std::uint64_t pieces_of(std::uint64_t length, std::size_t peers) const;
 
   // Of what is in flight and not overdue. Zeros if there is none.
   struct Pace {
@@ -87,6 +91,7 @@ class Window {
  private:
   friend class Charge;
 
+  std::uint64_t size_with(Duration slack) const;
   void leave(Charge& charge);
   void measure(std::uint64_t bytes, Duration latency, Duration distance);
   Duration patience() const;

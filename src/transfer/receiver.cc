@@ -140,6 +140,7 @@ void Receiver::grant(Queue& queue, Want& want, const Range& range, Window& windo
   inlet.has_delivered = false;
   const auto length = static_cast<std::uint32_t>(range.place.length);
   const bool express = want.lane_ == Lane::kLoneReads;
+  if (express) window.note_lone_read();
   peers_.send(inlet.peer, wire::Grant{range.object, range.block, length, express ? 1U : 0U,
                                       range.is_referable ? 1U : 0U});
   want.on_granted(range.block);

@@ -24,6 +24,7 @@ bool Sender::on_grant(PeerId peer, const wire::Grant& grant) {
 }
 
 bool Sender::send_express(Outlet& outlet, const wire::Grant& grant) {
+  express_.note_lone_read();
   // It leaves room for any block, so that express pieces cannot starve one.
   const bool fits = express_.is_under_ceiling(grant.length + (Budget::kSmallest / 2));
   if (!fits || !express_.has_room()) return false;

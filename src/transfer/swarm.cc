@@ -21,9 +21,9 @@ Swarm::Swarm(const Tools& tools, const Ref& ref, Copy& copy, Sources& sources, L
 // sooner have shorter queues, so they are asked for more. A seeder is not held to that, since the
 // whole swarm waits for what it sends.
 std::uint64_t Swarm::share_of(const Source& source) const {
-  const auto window =
-      static_cast<double>(tools_.receiver.window(lane_).pieces_of(layout_.block_size()));
-  const double even = window / static_cast<double>(std::max<std::size_t>(neighbours_.feeders(), 1));
+  const std::size_t feeders = std::max<std::size_t>(neighbours_.feeders(), 1);
+  const auto window = tools_.receiver.window(lane_).pieces_of(layout_.block_size(), feeders);
+  const double even = static_cast<double>(window) / static_cast<double>(feeders);
   const double pieces =
       source.holds == wire::Holds::kSeeding
           ? std::max(std::ceil(even), 2.0)

@@ -91,6 +91,15 @@ TEST_F(Windows, AWindowDoesNotTakeItsOwnQueueForDistance) {
   EXPECT_LT(window_.size(), 2 * kMiB);
 }
 
+TEST_F(Windows, ALoneReadInAnyWindowShortensTheQueueForAWhile) {
+  fill_link(250e6, std::chrono::microseconds(50));
+  const std::uint64_t usual = window_.size();
+  Window(context_, budget_, Direction::kReceiving).note_lone_read();
+  EXPECT_LT(window_.size(), usual);
+  context_.now += std::chrono::seconds(10);
+  EXPECT_EQ(window_.size(), usual);
+}
+
 TEST_F(Windows, EvenEmptyPiecesUseUpTheBudget) { EXPECT_GT(Window::cost_of(0), 0); }
 
 TEST_F(Windows, OverduePiecesLeaveTheWindowButNotTheBudget) {
