@@ -350,3 +350,7 @@ back waited behind other offers for a whole `--full-timeout`, and that was taken
 
 ## A get never ended if its peer shook hands and hung up, again and again
 Seen in the security review. Each handshake counted as a sign of life. Only four do now, until a question is answered.
+
+## A frozen destination held up the others for a second
+Found by the simulator, the day that the sender's patience came to depend on its measured rate. After a lull that rate is tiny, so the
+patience was the longest allowed. The rate can now make it at most four times as long.

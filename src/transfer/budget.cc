@@ -65,12 +65,14 @@ Window::Pace Window::pace() const {
 }
 
 // The usual latency is that of the smallest pieces. A sender's large ones may fill its whole window
-// and have only a share of the link, and their peer must not lose its turns for that.
+// and have only a share of the link, and their peer must not lose its turns for that. But a link
+// that has been idle seems slow, so the rate can add only so much.
 Duration Window::patience() const {
   Duration patience = std::max(4 * usual_latency_, kLeastPatience);
   if (direction_ == Direction::kSending && bytes_per_second_ >= 1) {
     const std::chrono::duration<double> to_drain(static_cast<double>(size()) / bytes_per_second_);
-    patience = std::max(patience, std::chrono::duration_cast<Duration>(6 * to_drain));
+    patience =
+        std::clamp(std::chrono::duration_cast<Duration>(6 * to_drain), patience, 4 * patience);
   }
   return std::min(patience, context_.length_of(kBriefly));
 }
