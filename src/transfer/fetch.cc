@@ -346,6 +346,7 @@ void Fetch::update_search() {
     for (const PeerId peer : {tools_.peers.id_of(ref_.home), pusher_}) search_->add_lead(peer);
     for (const Source& source : sources_) {
       if (source.is_whole()) search_->add_lead(source.peer());
+      if (source.holds == wire::Holds::kPart) search_->on_denied(source.peer());
     }
   }
 }

@@ -216,6 +216,18 @@ TEST_F(Verdicts, PeersThatOnlyShakeHandsAndHangUpAreGivenUpOn) {
   EXPECT_EQ(take<wire::Got>(replies()).at(0).items.at(0).failure.code, ErrorCode::kOwnerDied);
 }
 
+TEST_F(Verdicts, AHomeThatHasOnlyAPartIsNoHopeThoughItAnswersForAWhile) {
+  hear_worker(encoded(wire::Cancel{1}));
+  ref_.size = kLarge;
+  hear_worker(encoded(wire::Get{2}, {ref_}));
+  hear(2, encoded(wire::Holding{ref_.id, wire::Holds::kPart, 1}, {}));
+  for (Ticks tick = 0; tick < kSuspectAfter; ++tick) {
+    pass_with_owner(1, {});
+    if (!take<wire::Ping>(sent_to(2)).empty()) hear(2, encoded(wire::Pong{}));
+  }
+  EXPECT_LT(kSuspectAfter + wait_for_error(kTicksPerTimeout, {}), kTicksPerTimeout);
+}
+
 TEST_F(Verdicts, TwoSilentHoldersCostOneTimeout) {
   EXPECT_LT(wait_for_error(kTicksPerTimeout, {node(2), node(3)}), kTicksPerTimeout);
   EXPECT_EQ(error_, ErrorCode::kObjectLost);
