@@ -49,3 +49,34 @@ except, but they waited in the node and the check sees only the socket.
 | a scatter never ended | its worker was frozen and the link slow, so it was begun again every 17 ticks | it needs no owner while its source answers |
 
 ## Runs
+Each is 100,000 seeds. Other changes landed between them, and the workload changed after the third.
+
+| Code | Seeds from | Late errors | Other failures |
+|---|---|---|---|
+| a844a6d, before | 0 | 10 | 6 |
+| a844a6d | 100,000 | 8 | 5 |
+| 2eab26c, the rule and the dating of bursts | 0 | 4 | 5 |
+| e452ce6, the table above | 0 | 0 | 17 |
+| f57e465 | 100,000 | 2 | 14 |
+| 9a9c7d6 | 0 | 0 | 8 |
+
+Most of the other failures came from checks that were new, and 15 of the last 22 were a home that lost its primary for being busy, since fixed.
+Of the last two late errors, 182864 was a home that had said, before the search began, that it held only a part. That now counts as a denial.
+**These are open**, and a later change may have moved them to other seeds:
+
+| Seed | At | What happens |
+|---|---|---|
+| 166859 | f57e465 | a get is late; payload on a slow link seems to have gone on arriving over a one-way cut. Not traced further |
+| 145362 | f57e465 | an owner is slow to miss a holder that cannot hear it (6b): it counts that holder's reports as life |
+| 4246 | 9a9c7d6 | a false `OwnerDied`: an answer waited three ticks behind payload, and then through two cuts of 0.49 timeouts together |
+| 152999, 165467 | f57e465 | false `OwnerDied`; 1,000 nodes in the first, a slow link in the second |
+
+`plasmid bench faults`, at about 9a9c7d6, four rounds at once on 14 cores. With one late error in a thousand faults before, these are too few to show a gain.
+
+| Options | Faults | Host seconds stalled | Violations | Longest wait for an error |
+|---|---|---|---|---|
+| `--scarce --seed 2 --rounds 4` | 281 | 32 | 0 | 1.71 s |
+| `--seed 5 --rounds 4` | 268 | 134 | 0 | 1.71 s |
+
+An earlier run of nine scarce rounds at once, with 629 faults, had none either, but 2,292 s of stalls. The slow `ObjectFreed` was not mended. In the two
+records, the gets seem to have been waiting on a busy link until their objects were freed.

@@ -91,10 +91,12 @@ Four have since been traced. For the false deaths see [swamped nodes](swamped-no
 - **79598.** The get succeeds, at 1.03 timeouts, though the reader is cut off from the owner: the holders vouch for it.
 
 ## Two fixes that cost deadlines
-100,000 seeds now have **16 failures**: the list above without 32174, and six more late errors. All are open.
+100,000 seeds now have **16 failures**: the list above without 32174, and six more late errors. All were open then.
 
 | Seeds | Late since |
 |---|---|
 | 51722, 62725, 64321 | a fetch is again told of holders that only might have a copy (597f1e5), which the directory fuzzer demands |
 | 40239 | a search waits for the owner to say why a holder has denied it (7806a3f). Two more went once it stopped waiting for what the owner had already said |
 | 64924, 79116 | one of the changes since that list; not traced |
+
+The late errors of both lists were then traced, and all but 75098 mended by [one deadline for each waiter](one-deadline.md), which lists what is left.
