@@ -48,7 +48,8 @@ void Poller::rest(Duration length) {
 
 void Poller::dispatch() {
   constexpr std::uint64_t kBulkInRound = 200 * kKiB;
-  std::ranges::stable_sort(ready_, {}, [&](Ready ready) { return entries_[ready.fd].bulk_at; });
+  const auto turn = [&](Ready ready) { return entries_[ready.fd].bulk_at; };
+  if (!std::ranges::is_sorted(ready_, {}, turn)) std::ranges::sort(ready_, {}, turn);
   const std::uint64_t enough = bulk_bytes_ + kBulkInRound;
   has_left_over_ = false;
   for (const Ready& ready : ready_) {
