@@ -69,6 +69,18 @@ class NumberMap {
     }
   }
 
+  // Any `count` of the numbers, or all if there are fewer.
+  std::vector<std::uint64_t> some(std::size_t count) const {
+    std::vector<std::uint64_t> numbers;
+    for (const auto& [index, run] : runs_) {
+      for (const auto& [number, value] : run) {
+        if (numbers.size() == count) return numbers;
+        numbers.push_back(number);
+      }
+    }
+    return numbers;
+  }
+
   // The lowest numbers, in order: at least one unless it is empty, and at most `count`.
   std::vector<std::uint64_t> lowest(std::size_t count) const {
     std::vector<std::uint64_t> numbers;

@@ -25,7 +25,9 @@ void Directory::record(const Ref& ref) {
   const HolderIndex home = holders_.index_of(ref.home);
   holders_.rely_on(home);
   Record& record = records_[ref.id.number];
+  bytes_ -= record.size;
   record.size = ref.size & Record::kSizeMask;
+  bytes_ += record.size;
   record.checksum = ref.checksum;
   record.kind = ref.kind;
   Location& location = record.find_or_add(home);
@@ -181,16 +183,15 @@ void Directory::on_leaving(const wire::In<wire::Leaving>& leaving) {
 }
 
 void Directory::on_census(const wire::AskCensus& request) {
-  wire::Census census{request.route, request.tag, records_.size(), 0};
+  const wire::Census census{request.route, request.tag, records_.size(), bytes_};
   std::vector<Ref> some;
-  records_.for_each([&](std::uint64_t number, const Record& record) {
-    census.bytes += record.size;
-    if (some.size() == wire::kMostInCensus) return;
+  for (const std::uint64_t number : records_.some(wire::kMostInCensus)) {
+    const Record& record = records_.at(number);
     const Address& home =
         record.locations.empty() ? self_.node : holders_.address(record.locations[0].holder());
     some.push_back(
         {{self_.owner, number}, record.size, record.checksum, self_.node, home, record.kind});
-  });
+  }
   wire::append(outbox_, census, some);
 }
 
@@ -205,6 +206,7 @@ void Directory::free(std::span<const std::uint64_t> numbers, std::optional<wire:
     }
     if (record->copies > 1) --replicated_;
     repairs_.on_freed(number);
+    bytes_ -= record->size;
     records_.erase(number);
   }
   drops_.send(by_holder, answer, now);

@@ -58,6 +58,19 @@ TEST_F(Owner, FollowsReportsAndCountsARepeatedOneOnce) {
   EXPECT_THAT(locate(1).items, UnorderedElementsAre(node(1), node(3)));
 }
 
+TEST_F(Owner, CountsWhatIsLiveInACensusAndListsOnlySome) {
+  for (std::size_t i = 0; i < 2 * wire::kMostInCensus; ++i) {
+    Ref ref{.size = 10, .home = node(1)};
+    directory_.issue(ref);
+  }
+  free({1, 2, 3, 3});
+  hear(encoded(wire::AskCensus{{kOwner, node(9)}, 4}));
+  const auto census = take<wire::Census>(outbox_).at(0);
+  EXPECT_EQ(census.objects, (2 * wire::kMostInCensus) - 2);
+  EXPECT_EQ(census.bytes, 10 * census.objects);
+  EXPECT_EQ(census.items.size(), wire::kMostInCensus);
+}
+
 TEST_F(Owner, RemembersThatTheLastCopyWasDamaged) {
   report(1, {{1, Change::kDamaged}});
   EXPECT_EQ(locate(1).fate, Fate::kDamaged);
