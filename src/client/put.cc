@@ -16,7 +16,8 @@ namespace plasmid {
 namespace {
 
 constexpr std::size_t kMostInBatch = 4096;
-constexpr std::uint64_t kLargestBatch = 4 * kMiB;
+// The node sends one while the next is written, and the first and the last overlap with nothing.
+constexpr std::uint64_t kLargestBatch = kMiB;
 constexpr std::uint64_t kLargestReserve = 256 * kMiB;
 
 // Objects for one node go together, so that they share messages. Nodes come in the order in which
