@@ -204,6 +204,8 @@ Duration Transfer::time_to_spare() const {
   constexpr double kMostBytesMissed = 512 * kKiB;
   // A fast sender with many receivers looks like a slow link to each of them.
   if (receiver.last_from_fast_link() > context.now - std::chrono::seconds(1)) return {};
+  // A pusher's rests add to every turn of its one window, and all its destinations wait for that.
+  if (pushes.queued() > 0) return {};
   Duration longest_wait{};
   double fastest = 1;
   for (const Window* window :
