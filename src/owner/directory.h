@@ -69,7 +69,7 @@ class Directory {
   Random random_;
   std::uint64_t next_number_ = 1;
   Records records_;
-  std::uint64_t bytes_ = 0;  // Of all their objects.
+  std::uint64_t bytes_ = 0;     // Of all their objects.
   std::size_t replicated_ = 0;  // The records that ask for several copies.
   Drops drops_;
   Holders holders_;

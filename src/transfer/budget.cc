@@ -54,6 +54,10 @@ bool Window::is_under_ceiling(std::uint64_t length) const {
   return used == 0 || used + cost_of(length) <= budget_.half();
 }
 
+// Three packets and the wakings that they cause take a node as long as this much payload does. It
+// matters only when peers are slow to answer: asking hundreds at once then adds to their load.
+std::uint64_t Window::cost_of_exchange() const { return usual_latency_ > kSlack ? 64 * kKiB : 0; }
+
 // Several peers cover for each other while one is busy elsewhere.
 std::uint64_t Window::pieces_of(std::uint64_t length, std::size_t peers) const {
   return std::max(kFewestPieces, (peers > 1 ? size_with(kShortSlack) : size()) / cost_of(length));
@@ -87,7 +91,7 @@ void Window::expire() {
 
 void Window::leave(Charge& charge) {
   charge.unlink();
-  bytes_ -= charge.bytes_;
+  bytes_ -= charge.bytes_in_window_;
   --count_;
 }
 
@@ -108,13 +112,14 @@ void Window::measure(std::uint64_t bytes, Duration latency, Duration distance) {
   sample_bytes_ = 0;
 }
 
-Charge::Charge(Window& window, std::uint64_t length)
+Charge::Charge(Window& window, std::uint64_t length, std::uint64_t surcharge)
     : window_(window),
       bytes_(Window::cost_of(length)),
+      bytes_in_window_(bytes_ + surcharge),
       since_(window.context_.now),
       is_alone_(window.count_ == 0) {
   window.charges_.push_back(*this);
-  window.bytes_ += bytes_;
+  window.bytes_ += bytes_in_window_;
   ++window.count_;
   Budget& budget = window.budget_;
   budget.used_[static_cast<int>(window.direction_)] += bytes_;
@@ -124,7 +129,7 @@ Charge::Charge(Window& window, std::uint64_t length)
 void Charge::note_delivery(Distance& distance) {
   const Duration latency = window_.context_.now - since_;
   distance.note(latency, is_alone_);
-  window_.measure(bytes_, latency, distance.known());
+  window_.measure(bytes_in_window_, latency, distance.known());
 }
 
 Charge::~Charge() {

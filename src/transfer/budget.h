@@ -75,6 +75,10 @@ class Window {
   bool has_room() const;
   bool is_under_ceiling(std::uint64_t length) const;
 
+  // What it takes of the window, beyond its bytes, to turn to another peer for small objects. See
+  // journal/small-objects-again.md.
+  std::uint64_t cost_of_exchange() const;
+
   // How many pieces of this length it holds, if they come from so many peers.
   std::uint64_t pieces_of(std::uint64_t length, std::size_t peers) const;
 
@@ -116,7 +120,8 @@ class Window {
 // One piece's share of a window and of the budget.
 class Charge : public ListHook<Charge> {
  public:
-  Charge(Window& window, std::uint64_t length);
+  // `surcharge` counts in the window alone.
+  Charge(Window& window, std::uint64_t length, std::uint64_t surcharge = 0);
   Charge(const Charge&) = delete;
   Charge& operator=(const Charge&) = delete;
   ~Charge();
@@ -132,6 +137,7 @@ class Charge : public ListHook<Charge> {
 
   Window& window_;
   std::uint64_t bytes_;
+  std::uint64_t bytes_in_window_;
   Time since_;
   bool is_alone_;
 };

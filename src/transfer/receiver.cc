@@ -132,10 +132,12 @@ Step Receiver::grant_next(Queue& queue, Window& window) {
 
 void Receiver::grant(Queue& queue, Want& want, const Range& range, Window& window) {
   Inlet& inlet = *queue.inlet;
+  const bool opens_exchange = want.lane_ == Lane::kSmallReads && queue.owed_bytes == 0;
+  const std::uint64_t surcharge = opens_exchange ? window.cost_of_exchange() : 0;
   queue.owed_bytes += range.place.length;
   if (!inlet.exchange) inlet.exchange.emplace(peers_, inlet.peer);
-  want.granted_.push_back(
-      *inlet.granted.emplace_back(pool_.make(want, want.lane_, range, window, peers_.links())));
+  want.granted_.push_back(*inlet.granted.emplace_back(
+      pool_.make(want, want.lane_, range, window, surcharge, peers_.links())));
   ++want.granted_count_;
   inlet.has_delivered = false;
   const auto length = static_cast<std::uint32_t>(range.place.length);

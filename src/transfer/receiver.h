@@ -33,13 +33,14 @@ struct Range {
 class Want;
 
 struct Granted : ListHook<Granted> {
-  Granted(Want& for_want, Lane in, const Range& range, Window& window, Links& over)
+  Granted(Want& for_want, Lane in, const Range& range, Window& window, std::uint64_t surcharge,
+          Links& over)
       : want(&for_want),
         links(over),
         lane(in),
         block(range.block),
         place(range.place),
-        charge(window, place.length) {}
+        charge(window, place.length, surcharge) {}
 
   // From here on its bytes drain to scratch, so a range has one writer.
   void revoke();

@@ -53,6 +53,54 @@ TEST_F(SmallReads, ASwampedHolderPassesMostReadersOn) {
   EXPECT_FALSE(pieces_[peer(501)].at(0).is_missing());
 }
 
+// A get of one small object from each of many nodes.
+class ThinGather : public CoreFixture {
+ protected:
+  static constexpr int kHolders = 400;
+
+  ThinGather() {
+    for (int holder = 1; holder <= kHolders; ++holder) {
+      refs_.push_back(ref_of(holder, kKiB));
+      refs_.back().home = node(holder);
+    }
+    hear_worker(encoded(wire::Get{1}, refs_));
+  }
+
+  // Gives the most that were asked at once.
+  std::size_t answer_all_after(Duration delay) {
+    std::size_t most = 0;
+    for (std::vector<int> asked; !(asked = take_asked()).empty(); core_.flush()) {
+      most = std::max(most, asked.size());
+      core_.set_time(transfer_.context.now + delay);
+      for (const int holder : asked) {
+        transfer_.fetcher.on_piece(peer(holder), {.length = kKiB, .lease_age_ms = 0},
+                                   refs_[holder - 1].checksum);
+      }
+    }
+    EXPECT_THAT(take<wire::Got>(replies()), SizeIs(1));
+    return most;
+  }
+
+ private:
+  std::vector<int> take_asked() {
+    std::vector<int> asked;
+    for (int holder = 1; holder <= kHolders; ++holder) {
+      if (!take<wire::Grant>(sent_to(holder)).empty()) asked.push_back(holder);
+    }
+    return asked;
+  }
+
+  Items<wire::Get> refs_;
+};
+
+TEST_F(ThinGather, AsksHundredsAtOnceIfTheyArePrompt) {
+  EXPECT_GT(answer_all_after(std::chrono::microseconds(200)), kHolders / 2);
+}
+
+TEST_F(ThinGather, AsksFewAtFirstIfTheyAreSlow) {
+  EXPECT_LT(answer_all_after(std::chrono::milliseconds(20)), kHolders / 2);
+}
+
 // A get from node 1, which has passed it on to node 2.
 class Referred : public CoreFixture {
  protected:
