@@ -354,3 +354,7 @@ Seen in the security review. Each handshake counted as a sign of life. Only four
 ## A frozen destination held up the others for a second
 Found by the simulator, the day that the sender's patience came to depend on its measured rate. After a lull that rate is tiny, so the
 patience was the longest allowed. The rate can now make it at most four times as long.
+
+## A scatter waited a timeout for each batch when its own node froze
+Found by the fault test with scarce stores: 3.1 s, with a timeout of 2. Each wait for a batch counted the node's silence from zero.
+A call's `Deadline` now remembers that it has given up on the node, until something is read from it.

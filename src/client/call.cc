@@ -93,6 +93,7 @@ Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline) {
   metronome.run_if(true, os::now());
   std::uint64_t reads = session_.reads_;
   for (Ticks silence = 0; !result_;) {
+    if (deadline.has_given_up_on_node(session_.reads_)) return fail(session_.silence_error());
     const Time wake_at = std::min(metronome.deadline(), deadline.wake_at());
     session_.can_read() ? session_.read_for(*this, lock, deadline, wake_at)
                         : wait_for_reader(lock, deadline, wake_at);
@@ -104,7 +105,10 @@ Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline) {
         session_.send();
       }
     }
-    if (silence >= kGiveUpAfter) return fail(session_.silence_error());
+    if (silence >= kGiveUpAfter) {
+      deadline.give_up_on_node(session_.reads_);
+      return fail(session_.silence_error());
+    }
     lock.unlock();
     const std::optional<ErrorCode> ended = deadline.check();
     lock.lock();

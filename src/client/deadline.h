@@ -22,6 +22,11 @@ class Deadline {
 
   const std::function<void()>& ready() const { return wait_.ready; }
 
+  // The node's silence costs a call one timeout, however many of its requests are open. `reads`
+  // counts what the session has read from the node.
+  void give_up_on_node(std::uint64_t reads) { gave_up_at_ = reads; }
+  bool has_given_up_on_node(std::uint64_t reads) const { return gave_up_at_ == reads; }
+
   // These three REQUIRE that no lock is held.
   void before_spinning() {
     if (os::now() >= began_ + kBrief) before_sleeping();
@@ -55,6 +60,7 @@ class Deadline {
   Time next_poll_ = began_ + kFirstPoll;
   bool has_waited_ = false;
   std::optional<ErrorCode> ended_;
+  std::optional<std::uint64_t> gave_up_at_;
 };
 
 inline Error gave_up(ErrorCode why, const std::string& node) {

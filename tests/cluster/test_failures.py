@@ -194,6 +194,17 @@ def test_a_long_scatter_waits_one_timeout_for_all_its_failed_nodes(start_testbed
         sender.scatter([bytes(MIB)] * 72, [node.name for node in testbed.nodes[1:]] * 24)
 
 
+def test_a_long_scatter_waits_one_timeout_for_its_own_node(start_testbed, background):
+    testbed = start_testbed(2, full_timeout="60s")
+    sender, observer, hoarder = testbed.connect(0), testbed.connect(0), testbed.connect(1)
+    hoarder.put(bytes(60 * MIB))
+    call = background(sender.scatter, [bytes(4 * MIB)] * 4, [hoarder.node] * 4)
+    wait_until(lambda: observer.stats()["queued_pushes"] >= 3, "several batches wait for room")
+    testbed.strike(0, "frozen")
+    with raises_in_time(plasmid.NodeUnreachable, testbed):
+        call.result()
+
+
 @pytest.mark.parametrize("victim", [1, 2], ids=["owner", "holder"])
 @pytest.mark.parametrize("call", ["get", "stream", "scatter"])
 def test_a_call_that_waits_for_room_hears_of_a_failure_in_time(start_testbed, call, victim):
