@@ -23,6 +23,7 @@ An entry describes the code as it was when the entry was written. The [documents
 |---|---|
 | [small-calls](small-calls.md) | A run of small puts needs no message to the node, and a caller reads its own reply |
 | [small-objects](small-objects.md) | Tables grow in small parts, readers of a popular object are passed on, and small reads overtake large ones |
+| [small-objects-again](small-objects-again.md) | A reader asks fewer peers at once while they are slow to answer, and a pusher does not rest |
 | [short-waits](short-waits.md) | A small read waited in sockets and long rounds, so blocks, rounds and (while such reads come) windows are smaller |
 
 ## Memory
