@@ -358,3 +358,12 @@ patience was the longest allowed. The rate can now make it at most four times as
 ## A scatter waited a timeout for each batch when its own node froze
 Found by the fault test with scarce stores: 3.1 s, with a timeout of 2. Each wait for a batch counted the node's silence from zero.
 A call's `Deadline` now remembers that it has given up on the node, until something is read from it.
+
+## Gets hung when a broadcast's only copy became unreadable
+Found by the fault test with `--bad-disks`, and by one simulated seed in 100,000. The repair made the owner name nodes that had only a part.
+A search waited for their answer, but they were its relays already, so it never asked them. A relay now counts as having denied it.
+In the same runs a holder whose disk had failed was asked a hundred times, which made errors late. It is now asked ten times.
+
+## `StoreFull` for a node that had only declined a copy
+Found by the fault test in full stores. A node declined a second copy to keep room for its readers, a cut then hid all the others, and the
+call was told of that first answer. The error is now `NodeUnreachable`.

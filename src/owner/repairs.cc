@@ -176,6 +176,7 @@ void Repairs::copy_elsewhere(std::uint64_t number, Task& task, Record& record, H
   if (!task.insists && (!to || task.refused_by.size() >= kFewNodes)) {
     task.insists = true;
     task.refused_by.clear();
+    task.last_refusal = {};  // To decline is not to be full.
     to = holders_.choose(from, acceptable);
   }
   const wire::Keep keep = task.insists ? wire::Keep::kReplica : wire::Keep::kIfRoomy;

@@ -7,6 +7,8 @@ namespace {
 constexpr std::uint8_t kMostMismatches = 8;
 // Bars a holder that always answers and never delivers.
 constexpr std::uint8_t kMostSetbacks = 100;
+// A broken connection is worth many more tries than a holder whose disk has failed.
+constexpr std::uint8_t kSetbacksForDenial = 10;
 
 }  // namespace
 
@@ -307,7 +309,9 @@ void Fetch::lose_source(Source& source, const Failure& why) {
   const PeerId peer = source.peer();
   remove_source(source);
   const bool was_the_last = was_whole && std::ranges::none_of(sources_, &Source::is_whole);
-  if (was_the_last && ++setbacks_ == kMostSetbacks) {
+  const std::uint8_t setback = why.cause == Cause::kNoCopy ? kSetbacksForDenial : 1;
+  if (was_the_last) setbacks_ += setback;
+  if (setbacks_ >= kMostSetbacks) {
     barred_.push_back(peer);
     setbacks_ = 0;
   }
@@ -346,13 +350,21 @@ void Fetch::update_search() {
     for (const PeerId peer : {tools_.peers.id_of(ref_.home), pusher_}) search_->add_lead(peer);
     for (const Source& source : sources_) {
       if (source.is_whole()) search_->add_lead(source.peer());
-      if (source.holds == wire::Holds::kPart) search_->on_denied(source.peer());
     }
+    deny_relays();
+  }
+}
+
+// A relay is not asked again when it becomes a lead. It has answered, and will say if it is whole.
+void Fetch::deny_relays() {
+  for (const Source& source : sources_) {
+    if (source.holds == wire::Holds::kPart) search_->on_denied(source.peer());
   }
 }
 
 // Leads are asked again without waiting for the owner, who may be away for a moment itself.
 void Fetch::continue_search() {
+  deny_relays();
   search_->tick();
   for (const PeerId peer : search_->leads()) {
     if (!search_->is_denied(peer)) ask(peer);

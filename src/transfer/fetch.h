@@ -137,6 +137,7 @@ class Fetch final : public OwnerWatch,
   }
   void take_hope_from(const Source& source);
   void update_search();
+  void deny_relays();
   void continue_search();
   void judge_search();
   void shed_sources();

@@ -110,6 +110,17 @@ TEST_F(Repair, AHomeThatIsTooBusyToConfirmIsAskedAgainAndNotDemoted) {
   placement_on(1);
 }
 
+TEST_F(Repair, ANodeThatOnlyDeclinedIsNotBlamedForACallThatFails) {
+  hear(encoded(wire::Roster{}, {node(0), node(7)}));
+  Ref single{.size = 1, .home = node(0)};
+  directory_.issue(single);
+  hear(encoded(wire::Replicate{from(0), 10, 2}, {single.id.number}));
+  answer(placement_on(7), {ErrorCode::kStoreFull, Cause::kCrowded, node(7)});
+  kill(7);
+  for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat(7);
+  EXPECT_EQ(take<wire::Replicated>(outbox_).at(0).items.at(0).code, ErrorCode::kNodeUnreachable);
+}
+
 TEST_F(Repair, ACallDoesNotSucceedOnAPrimaryThatWasLostWhileItWaitedForAnotherObject) {
   Ref second{.size = 1, .home = node(7)};
   directory_.issue(second);

@@ -50,6 +50,16 @@ TEST_F(Reader, ThatStarvesAmongNeighboursSeldomAsksTheSourceAgain) {
   EXPECT_THAT(watches, testing::AllOf(testing::Ge(4), testing::Le(5)));
 }
 
+TEST_F(Reader, GivesUpWhenTheOwnerNamesOnlyRelaysThatItHasAlready) {
+  answer(1, Holds::kPart, nodes(2, 3));
+  for (Ticks tick = 0; tick < kTicksPerTimeout && replies().empty(); ++tick) {
+    for (int other = 1; other <= 3; ++other) answer(other, Holds::kPart);
+    hear(1, encoded(wire::Located{{kOwner}, 0, 1, wire::Fate::kLive}, nodes(1, 3)));
+    pass(1);
+  }
+  EXPECT_EQ(take<wire::Got>(replies()).at(0).items.at(0).failure.code, ErrorCode::kObjectLost);
+}
+
 TEST_F(Reader, AsksEachSilentHolderOnlyOnce) {
   search_among_many();
   pass(kSuspectAfter + kAskAfter);
