@@ -367,3 +367,7 @@ In the same runs a holder whose disk had failed was asked a hundred times, which
 ## `StoreFull` for a node that had only declined a copy
 Found by the fault test in full stores. A node declined a second copy to keep room for its readers, a cut then hid all the others, and the
 call was told of that first answer. The error is now `NodeUnreachable`.
+
+## A short cut of a relay that had become the only holder gave `ObjectLost`
+Found by reading the fix for relays that become leads, and shown by a unit test. A relay counted as having denied it even while it was
+silent, so the verdict came after a third of a timeout. It now counts so only once it has been heard since it became a lead.

@@ -358,7 +358,7 @@ void Fetch::update_search() {
 // A relay is not asked again when it becomes a lead. It has answered, and will say if it is whole.
 void Fetch::deny_relays() {
   for (const Source& source : sources_) {
-    if (source.holds == wire::Holds::kPart) search_->on_denied(source.peer());
+    if (source.holds == wire::Holds::kPart) search_->on_relay(source.peer());
   }
 }
 

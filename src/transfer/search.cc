@@ -58,6 +58,12 @@ void Search::on_denied(PeerId peer) {
   }
 }
 
+// A silent one may be whole by now, so it gets the time that any lead gets.
+void Search::on_relay(PeerId peer) {
+  const auto lead = leads_.find(peer);
+  if (lead != leads_.end() && is_heard_since_found(peer, lead->second)) on_denied(peer);
+}
+
 void Search::on_claimed(PeerId peer) {
   add_lead(peer);
   leads_.at(peer).answer = Answer::kClaimed;
@@ -84,9 +90,7 @@ bool Search::knows_every_holder(Ticks hope) const {
 // time that the owner took to name them. Repairs name others for as long as the object is lost.
 bool Search::has_had_its_time(PeerId peer, const Lead& lead, Ticks hope) const {
   if (lead.answer == Answer::kDenied || peers_.is_given_up(peer)) return true;
-  if (lead.answer == Answer::kClaimed || peers_.silence(peer) < context_.ticks - lead.found_at) {
-    return false;
-  }
+  if (lead.answer == Answer::kClaimed || is_heard_since_found(peer, lead)) return false;
   const Ticks named_at = lead.unlisted_at > hope ? first_listed_at_ : lead.found_at;
   const Ticks grace = kTimeToAnswer - lead.partial_lists;
   return context_.ticks >= std::max({hope + kSilentAfter, named_at + grace, lead.found_at + 1});

@@ -28,6 +28,8 @@ class Search {
   void add_lead(PeerId peer);
   // It has no whole copy, or only a bad one. That holds until it says otherwise.
   void on_denied(PeerId peer);
+  // It last said that it has a part, and would have said since if it were whole.
+  void on_relay(PeerId peer);
   void on_claimed(PeerId peer);
 
   std::vector<PeerId> leads() const;
@@ -65,6 +67,9 @@ class Search {
   };
 
   void ask();
+  bool is_heard_since_found(PeerId peer, const Lead& lead) const {
+    return peers_.silence(peer) < context_.ticks - lead.found_at;
+  }
   bool has_had_its_time(PeerId peer, const Lead& lead, Ticks hope) const;
 
   ObjectId id_;

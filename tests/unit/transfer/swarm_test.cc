@@ -60,6 +60,21 @@ TEST_F(Reader, GivesUpWhenTheOwnerNamesOnlyRelaysThatItHasAlready) {
   EXPECT_EQ(take<wire::Got>(replies()).at(0).items.at(0).failure.code, ErrorCode::kObjectLost);
 }
 
+TEST_F(Reader, WaitsOutAShortCutOfARelayThatHasBecomeTheOnlyHolder) {
+  for (Ticks tick = 0; tick < kGiveUpAfter; ++tick) {
+    answer(1, Holds::kWhole, {node(2)});
+    answer(2, Holds::kPart);
+    pass(1);
+  }
+  hear(1, encoded(wire::Holding{ref_.id, Holds::kNothing, 0}, {}));
+  for (Ticks tick = 1; tick < kTicksPerTimeout / 2; ++tick) {
+    answer(1, Holds::kNothing);
+    hear(1, encoded(wire::Located{{kOwner}, 0, 1, wire::Fate::kLive}, {node(2)}));
+    pass(1);
+  }
+  EXPECT_TRUE(replies().empty());
+}
+
 TEST_F(Reader, AsksEachSilentHolderOnlyOnce) {
   search_among_many();
   pass(kSuspectAfter + kAskAfter);
