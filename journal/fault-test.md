@@ -236,6 +236,26 @@ nothing was excused.
 The waits are the checker's, counted from the failure. Four of the five had overlapping faults. **No cause was looked for, and none is fixed.**
 Checking took 108 and 83 s.
 
+## On 20 machines again, at aca120a
+The same commands on the same kind of machines, with `--seconds 240` for both kinds. Each ran once, at the same time on 20 machines of its own,
+with seed 1 and the test and checker as they were at that commit. **The ample round failed: nine errors came late.**
+
+| Stores | Faults | Calls | Objects | Hosts stalled | Violations |
+|---|---|---|---|---|---|
+| ample | 716 | 500,259 | 449,663 | 6 of 5,080 s | **9** |
+| scarce | 749, and 7,048 flipped bits | 478,085 | 509,980 | 6 of 5,080 s | 0 |
+
+Neither had wrong bytes, an error without a cause, a read after a free, an exceeded budget, a leak, a hang or a crash. Errors late by rule 3a fell
+from four to one; those by rule 3d rose from one to eight.
+
+| Rule | Waited, with `T` = 2 s | What happened |
+|---|---|---|
+| 3a | 2.04 s | The owner's node was frozen when the get began, and the reader could not send from 0.5 s before it thawed: `OwnerDied` |
+| 3d | 2.28 s | A gather of 16, with no fault of its own worker or of any node that it needed: `ObjectFreed` |
+| 3d, seven times | 2.06 to 2.69 s | Gathers of 4 to 145 on five hosts, all begun between 239.0 and 240.3 s, as the last faults ended: `ObjectFreed` |
+
+**None is traced or fixed.** The rounds were not repeated on separate machines after the fixes that followed aca120a.
+
 ## The last check, at a1656d4 and 7806a3f
 The promises were listed once more from the documents, by someone who had not read the system. It had gained paths that the traffic
 did not reach, so 84a14a0 added runs of small single puts that every host reads at once, files among the broadcasts, and nodes with

@@ -83,7 +83,7 @@ Over the wire limit; three runs each, alternately, on an idle 32-core machine. T
 - We thought that all nodes end together because they wait for the source's last block. [They do not](prompt-neighbours.md).
 - A sleep of 20 ms made a fast sender to 300 readers wait for their acknowledgements. Not sleeping after a lull did not help; telling
   them not to did ([small objects](small-objects.md)).
-- **On 30 real machines rings may be worse than the random graph**: 1.32 against 1.17, at different scales and not side by side
-  ([real machines](real-machines.md)). The median task is at 1.15, and a few stragglers set the time. A tenth of those machines have slow
+- **On 30 real machines the code with rings is slower than that with the random graph**: 1.27 against 1.16, side by side
+  ([real machines](real-machines.md#three-commits-side-by-side)). The median task is at 1.15, and a few stragglers set the time. A tenth of those machines have slow
   links, and the model shows the same with slow neighbours: a node that falls behind gets no more than its six give it.
-  [Shares by latency](prompt-neighbours.md) came of this.
+  [Shares by latency](prompt-neighbours.md) came of this, and did not cure it.
