@@ -80,7 +80,7 @@ The same command with `--scale 0.2`, on one set of 30 machines, three rounds in 
 | aca120a, 2 ms added each way, once | 1.37 | 30.4 | 11.0 | 16.1 | 1.7 |
 
 **The regression is real, and is not fixed.** Each commit's best run is worse than the worst of the one before. Much else changed between them,
-so this does not say which change is to blame. Shares by latency were meant to cure these stragglers, and did not. The run with delay lies
+so this alone does not say which change is to blame. Shares by latency were meant to cure these stragglers, and did not. The run with delay lies
 within the spread of those without.
 
 The stragglers differ from run to run. These are the interfaces' counters in Mbit/s from 14 to 25 s, when only the index moves, as ranges over the three runs:
@@ -92,7 +92,24 @@ The stragglers differ from run to run. These are the interfaces' counters in Mbi
 | aca120a | 176 to 180, 162 to 166 | 129 to 145, 178 to 189 | +0.75 to +0.84 |
 
 So **the nodes that now finish last are those that send most**, where they used to send least. They receive at the full 200 Mbit/s once the
-others are done. Our guess is that their own requests queue behind what they send, and that their window does not cover the wait. It is untested.
+others are done. We guessed that their own requests queue behind what they send.
+
+## The cause is the sleep
+A throwaway build of aca120a switched one thing at a time. The command is the same, on a new set of 30 machines, and every byte was right.
+
+| Change | Over limit | The median task's wait, s |
+|---|---|---|
+| none | 1.36 | 29.5 |
+| **no sleep between rounds** (`Transfer::time_to_spare` gives zero) | **1.16, 1.16** | 27.9, 28.5 |
+| no sleep, and even shares | 1.12 | 27.3 |
+| even shares | 1.36, 1.47 | 29.3, 29.1 |
+| the sender's window halved | 1.50, 1.49 | 35.9, 35.4 |
+| 18 pieces in the receiver's window | 1.27 | 30.3 |
+
+[The sleep](swarm-cost.md#fewer-wakings) was tuned with a thousand nodes on one machine, where it saves the cores that they are short of. A node
+with a machine of its own has nothing to gain, and loses up to 20 ms at each end of every round trip. It is zero on fast links, so this concerns
+slow ones only. **It is not fixed yet.** Removing it would probably cost `wide` and `swarm` much of their gain. The next thing to try is to sleep only while the
+node has had to wait for a processor, which the kernel reports in `/proc/self/schedstat`. Whether shares by latency still help without the sleep needs more than one run.
 
 ## 160 machines, at aca120a
 The same kind of machines and the same command, with the default `--timeout`. **One run each.** There are 133 tasks and 26 producers.
