@@ -13,6 +13,132 @@ three times for each commit, in turn, the baseline first. Every run completed an
 checked. [Benchmarks](../docs/benchmarks.md#the-number) explains the columns. Under "Every run",
 a cell has the three runs in the order in which they ran, with the median in bold.
 
+## aca120a against the baseline
+
+`demo` was left out of these loops. In every case but `rack` warm, the slowest run of aca120a beats
+the baseline's fastest. On `rack` warm its fastest is a little slower than the baseline's slowest.
+
+**Three cases are worse than on a1656d4**: `swarm` cold (1.44 for 1.35), `--jobs 8` (1.30 for 1.21)
+and `--stagger` (1.48 for a single 1.39). Only for `--jobs 8` do the two sets of runs overlap.
+The two commits did not run in turn, and the baseline too was slower this time, by 9% on `swarm` cold
+and 5% on `wide` cold. So the machine may explain it. But on
+[real machines](real-machines.md#three-commits-side-by-side) the broadcast did get slower.
+
+Summed over the cores, the machine waited for the host's CPUs for 14, 29 and 32 s in the baseline's
+loops, and for 3, 6 and 13 s in those of aca120a, beside 1,700 to 2,600 s of work.
+
+### Medians
+
+| Profile | Wire limit, s | 8195d46, s | aca120a, s | 8195d46, over limit | aca120a, over limit |
+|---|---|---|---|---|---|
+| `rack` cold | 2.62 | 3.18 | 2.98 | 1.21 | 1.14 |
+| `rack` warm | 0.95 | 1.04 | 1.06 | 1.09 | 1.11 |
+| `wide` cold | 8.62 | 12.43 | 10.00 | 1.44 | 1.16 |
+| `wide` warm | 2.58 | 3.30 | 3.08 | 1.28 | 1.19 |
+| `swarm` cold | 4.36 | 9.70 | 6.30 | 2.22 | 1.44 |
+| `swarm` warm | 1.31 | 2.58 | 1.98 | 1.97 | 1.50 |
+| `crumbs` cold | - | 8.96 | 7.56 | - | - |
+
+### Every run
+
+#### 8195d46, the baseline
+
+| Profile | Seconds | Over limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
+|---|---|---|---|---|---|---|
+| `rack` cold | 3.19, 3.13, **3.18** | 1.22, 1.20, **1.21** | 1.06, **1.06**, 1.06 | 2.90, **2.93**, 2.94 | **3.17**, 3.11, 3.18 | 58.03, 58.05, **58.04** |
+| `rack` warm | **1.04**, 1.04, 1.04 | **1.09**, 1.09, 1.09 | **2.91**, 2.89, 2.92 | **1.04**, 1.04, 1.04 | **1.04**, 1.04, 1.04 | 57.78, 57.48, **57.65** |
+| `wide` cold | **12.43**, 12.44, 11.94 | **1.44**, 1.44, 1.39 | 6.69, 6.41, **6.60** | 11.53, 11.11, **11.29** | 12.17, **11.87**, 11.83 | 75.86, 75.59, **75.72** |
+| `wide` warm | 3.24, **3.30**, 3.34 | 1.25, **1.28**, 1.29 | 26.64, **28.23**, 28.34 | 3.01, **3.08**, 3.17 | 3.21, **3.23**, 3.31 | 75.83, 75.78, **75.82** |
+| `swarm` cold | 8.88, 9.97, **9.70** | 2.04, 2.29, **2.22** | 6.00, 6.43, **6.20** | 8.23, 8.81, **8.69** | 8.73, 9.48, **9.25** | 69.90, **69.90**, 69.87 |
+| `swarm` warm | 2.39, **2.58**, 2.58 | 1.82, **1.97**, 1.97 | 31.31, 34.99, **34.44** | 2.26, **2.41**, 2.44 | 2.36, **2.52**, 2.53 | 70.10, **70.06**, 70.05 |
+| `crumbs` cold | 8.62, **8.96**, 9.14 | - | 21.51, **22.27**, 22.73 | 8.59, **8.94**, 9.08 | 8.62, **8.96**, 9.14 | 63.41, **63.39**, 63.37 |
+
+#### aca120a
+
+| Profile | Seconds | Over limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
+|---|---|---|---|---|---|---|
+| `rack` cold | 2.91, **2.98**, 2.98 | 1.11, **1.14**, 1.14 | 1.05, **1.06**, 1.07 | 2.84, 2.87, **2.87** | 2.90, 2.98, **2.98** | **57.97**, 57.96, 57.99 |
+| `rack` warm | 1.04, 1.08, **1.06** | 1.09, 1.13, **1.11** | 2.91, **3.12**, 3.12 | 1.04, 1.08, **1.06** | 1.04, 1.08, **1.06** | 57.21, **57.28**, 57.38 |
+| `wide` cold | **10.00**, 9.81, 10.19 | **1.16**, 1.14, 1.18 | 3.54, **3.58**, 3.63 | **9.98**, 9.79, 10.14 | **9.99**, 9.80, 10.17 | 76.07, 76.03, **76.05** |
+| `wide` warm | **3.08**, 3.01, 3.08 | **1.19**, 1.16, 1.19 | 23.37, **24.77**, 25.04 | 2.80, **2.85**, 2.87 | 2.95, **2.98**, 3.01 | 76.08, **76.05**, 76.03 |
+| `swarm` cold | 6.19, 6.42, **6.30** | 1.42, 1.47, **1.44** | 3.92, **4.08**, 4.18 | 6.17, 6.39, **6.28** | 6.18, 6.41, **6.29** | 70.45, **70.45**, 70.47 |
+| `swarm` warm | 1.92, **1.98**, 2.05 | 1.46, **1.50**, 1.56 | 25.63, **26.78**, 28.46 | 1.77, **1.84**, 1.90 | 1.88, **1.93**, 2.00 | 70.28, **70.24**, 70.24 |
+| `crumbs` cold | 7.37, **7.56**, 7.91 | - | 18.39, **18.81**, 19.66 | 7.21, **7.49**, 7.76 | 7.36, **7.56**, 7.91 | 64.67, **64.68**, 64.73 |
+
+### Variations, on aca120a alone
+
+    sudo .venv/bin/plasmid bench job --profile PROFILE --runs 1 --seed 1 OPTION
+
+| Profile | Seconds | Over limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
+|---|---|---|---|---|---|---|
+| `wide --jobs 8` cold | 12.26, 11.08, **11.20** | 1.42, 1.28, **1.30** | 4.46, **4.43**, 4.10 | 10.73, 9.90, **9.99** | 11.87, 10.51, **10.56** | 92.76, **92.56**, 91.65 |
+| `wide --stagger` cold | 25.45, 25.40, **25.43** | 1.51, 1.47, **1.48** | 4.73, 5.06, **4.85** | **8.37**, 8.36, 8.40 | 12.16, **11.97**, 11.89 | 76.04, **76.03**, 76.00 |
+| `rack --rate 25Gbit` cold | **2.28**, 2.31, 2.13 | **2.17**, 2.20, 2.03 | **0.91**, 0.91, 0.84 | **2.09**, 2.20, 2.01 | **2.27**, 2.31, 2.12 | 57.54, 57.28, **57.42** |
+| `rack --rate 25Gbit` warm | 0.75, 0.82, **0.77** | 1.97, 2.15, **2.02** | 2.56, **2.54**, 2.53 | 0.75, 0.82, **0.77** | 0.75, 0.82, **0.77** | 57.22, **57.14**, 57.07 |
+
+A mistake in how we kept the output lost three earlier runs of `--jobs 8` altogether, unseen. Of
+`wide --slow-links 0.01` cold it left only the phases: the last healthy task was done at 10.11,
+9.96 and **10.02** s, which is 1.17, 1.16 and **1.16** times the limit of 8.62 s.
+
+### Small objects, on aca120a
+
+    sudo .venv/bin/plasmid bench waits
+    .venv/bin/plasmid bench objects
+
+| Case | Figure | Every run |
+|---|---|---|
+| `gather` | median round, ms | 128.4, **128.0**, 126.7 |
+| | over its limit: the median round; the worst | 1.06, **1.06**, 1.06; **1.08**, 1.08, 1.07 |
+| `popular` | seconds | **1.98**, 2.05, 1.91 |
+| | the holder's share, % | **4.98**, 5.01, 4.93 |
+| `busy` | a get's p50, ms | 1.32, **1.33**, 1.35 |
+| | its p99 | **4.15**, 4.60, 3.88 |
+| | the small job alone, ms | **70.1**, 71.4, 69.9 |
+| | behind `rack`, over that | 2.04, **2.01**, 1.85 |
+| | `rack` over its limit | 1.10, **1.10**, 1.11 |
+| `scatter` | thousands scattered a second | 306, 349, **343** |
+| | millions freed a second | 3.48, **3.58**, 3.84 |
+| | CPU µs an object | 10.51, **9.66**, 9.52 |
+| | the same for a tenth as many | 10.16, **10.31**, 10.38 |
+| | a bystander's longest wait in the free, ms | 24.5, 10.8, **13.0** |
+| `tables` | bytes an object; of them in nodes | 238; 170 |
+| | median call; longest, ms | 8.9; 25.7 |
+| | a bystander's longest wait while they grow; at the owner's end, ms | 10.7; 17.2 |
+| `idle` | cores busy; of them in nodes and workers | 0.69; 0.59 |
+
+    .venv/bin/plasmid bench calls --runs 3
+    .venv/bin/plasmid bench calls --runs 3 --threads --workers --against ray
+
+| Microseconds | First command | Second | Ray 2.61.0, in the second | Ratio |
+|---|---|---|---|---|
+| `put` | 3.4 | 2.6 | 684 | 267 |
+| local `get` | 17.9 | 15.9 | 168 | 10.6 |
+| remote `get` | 92 | 66 | 3,290 | 50 |
+| `put`, after a pause | 13.9 | 15.8 | 441 | 28 |
+| local `get`, after a pause | 59 | 48 | 211 | 4.4 |
+| remote `get`, after a pause | 182 | 162 | 3,008 | 18.5 |
+| `free` | 16.1 | 16.3 | - | - |
+| `put_many` of 20,000 | 16,748 | 18,817 | 12,562,941 | 668 |
+| remote `get_many` of 20,000 | 53,685 | 52,999 | 13,642,670 | 257 |
+| releasing those views | 4,504 | 4,171 | 448 | 0.11 |
+| `free` of those, on both nodes | 8,268 | 8,209 | - | - |
+
+| Thousands of calls a second | 1 thread | 4 | 16 | 4 workers | 64 |
+|---|---|---|---|---|---|
+| `put` | 298 | 271 | 256 | 867 | 670 |
+| `get` | 70 | 76 | 73 | 188 | 119 |
+
+### Links, on aca120a
+
+    .venv/bin/plasmid bench links --cases pair fan-in fan-out far
+
+| Gbit/s, of three runs | Median | Worst | iperf3 | Share | The hub's cores | Nodes' CPU s/GB |
+|---|---|---|---|---|---|---|
+| `pair` | 40.6 | 39.5 | 35.9 | 1.13 | 0.96 | 0.35 |
+| `fan-in` | 67.0 | 63.1 | 116.7 | 0.57 | 1.83 | 0.40 |
+| `fan-out` | 91.3 | 89.9 | 84.3 | 1.08 | 1.79 | 0.39 |
+| `far` | 12.3 | 11.9 | - | - | 0.42 | 0.48 |
+
 ## a1656d4 against the baseline
 
 `demo` was left out of these loops.
