@@ -312,3 +312,56 @@ At ba97826, `plasmid bench faults --rounds 6 --parallel 2` and the same with `--
 
 None is traced. In both 2b cases the object had one copy, no bit was flipped at its home, and one was flipped on another node. Our guess: an
 owner that took the home for dead promoted that cached copy, and the home then evicted the good one. If so, promotion can lose data.
+
+## The check before the handover, at aca120a, 8e7d4ab and 1600abb
+The promises were listed again from the documents, by someone who had not read the system. Three that had changed were not held, and one path was not reached:
+
+| Gap | Now | Commit |
+|---|---|---|
+| 2a: in scarce rounds, a home that had been silent was excused for losing its copy | It is not, and homes are asked whether they still have their objects | 0c82953 |
+| 6c: a flip on any node excused `ObjectCorrupt` after a drain | Not one in cache, from before the home had trouble | 0c82953 |
+| 9g: no disk ever failed | `--bad-disks` wipes spill files. That excuses much, so the other rounds have none of it | 5c589c8 |
+| No reader ever gave up in mid-transfer | A quarter of a broadcast's readers first try with a short `timeout` | 1589694 |
+
+A `verify` of a damaged copy during a fault (3a) was reached already. A trial of these changes had 447 faults and no violation, with hosts stalled 26% of the time.
+
+Each row is `plasmid bench faults` with those options. The three kinds ran side by side, on 16 cores of their own. Where fewer rounds are
+counted than were asked for, the run was stopped: the first because it stalled too much, the others for a newer commit. Rounds under way were then not judged.
+
+| Code | Options | Rounds | Faults | Hosts stalled | Violations |
+|---|---|---|---|---|---|
+| aca120a | `--rounds 16 --parallel 2` | 8 | 549 | 6 to 45% in those sampled | 0 |
+| | `--scarce --rounds 32 --parallel 4` | 16 | 1,129 | | **1** |
+| | `--bad-disks --seed 101 --rounds 8` | 4 | 286 | | 0 |
+| | `--seed 21 --rounds 7` | 7 | 480 | 9%, mostly in the first round | 0 |
+| | `--scarce --seed 21 --rounds 14 --parallel 2` | 14 | 1,015 | 9% | **1** |
+| | `--bad-disks --seed 111 --rounds 7` | 7 | 495 | 9% | **24** |
+| | two more of each kind, from seeds 28, 35 and 121 | 6 | 415 | not measured | 0 |
+| 8e7d4ab | `--rounds 8` | 5 | 342 | 8 to 10% in those sampled | 0 |
+| | `--scarce --seed 15 --rounds 16 --parallel 2` | 9 | 677 | | 0 |
+| | `--bad-disks --seed 101 --rounds 16 --parallel 2` | 10 | 698 | | 0 |
+| 1600abb | `--rounds 11` | 11 | 750 | 3.3% | **1** |
+| | `--scarce --seed 15 --rounds 22 --parallel 2` | 22 | 1,613 | 3.1% | **2** |
+| | `--bad-disks --seed 101 --rounds 22 --parallel 2` | 22 | 1,553 | 3.4% | **4** |
+
+No run had wrong bytes, a changed view, a home that gave up its primary, a read after a free, an exceeded budget or quota, a push out of order, a leak or
+a crash. The 3,916 faults at 1600abb came with 3,360,261 calls, 34,520 flipped bits and 367 wiped files; a home was asked 94,004 times after a silence.
+Without wipes, the longest wait under rule 3a was 1.81 s, with `T` = 2 s.
+
+| Seed, at aca120a | What happened | State |
+|---|---|---|
+| bad disks 112 | **A hang.** The only copy of a 3.5 MB broadcast was wiped in mid-transfer. Gets on all eight nodes, and two scatters from the owner's, waited 13 to 15 s, until the round ended. Each counts twice | fixed in 8e7d4ab; not seen in 32 rounds of that kind since, but seen in only one of 13 before |
+| bad disks 112 (three times), 116 | `ObjectLost` 2.0 to 3.5 s after the home's file was wiped, or the get began | 8e7d4ab asks a failed disk less often; but see below |
+| scarce 15, 29 | A scatter with `copies=2` whose own node was cut off raised `StoreFull`, naming a node that had only declined | fixed in 8e7d4ab |
+
+**These are open.** Their causes are read from the records, not traced.
+
+| Seed, at 1600abb | Rule | What happened |
+|---|---|---|
+| scarce 20 | 2b | `ObjectLost` for two copies, though only the home was frozen. The owner began to free the object and froze 0.1 s into the get, so the error should have been `OwnerDied` or `ObjectFreed` |
+| scarce 31, bad disks 120 (twice) | 3 | Scatters with `copies=2` took 11.3, 11.4 and 18.7 s, where the test allows `5 T`. All ended by themselves, with 9 of 12 objects saved. Most other nodes were cut off, frozen or draining in turn, and 6a allows `T` for each silent one. No call was that slow for this reason at aca120a |
+| bad disks 116 | 3a | `ObjectLost` after 2.43 s. The home, which was the owner's node, had its file wiped and was then frozen for the first 1.2 s of the get. It was wiped again 0.6 s before the error |
+| bad disks 115 | 3a | `ObjectLost` after 2.10 s, with the owner frozen for the first 1.3 s. The wipe came only 1.80 s before the error, and the rule does not count from a wipe, so this is probably the checker's mistake. The rule was left as it is |
+| ample 11 | 3d | A gather of 165 ended with `ObjectFreed` after 2.10 s, with no fault during it. Probably slow, not late |
+
+The rule for two copies is still weak in scarce rounds: any second node that was gone or damaged excuses an error, since the record seldom shows which node had the second copy.
