@@ -69,6 +69,7 @@ soak-faults: ROUNDS_AT_ONCE = $$(($(JOBS) * 3 / 4 + ($(JOBS) == 1)))
 soak-faults: all
 	$(BIN)/plasmid bench faults --rounds 36 --parallel $(ROUNDS_AT_ONCE)
 	$(BIN)/plasmid bench faults --rounds 18 --parallel $(ROUNDS_AT_ONCE) --scarce
+	$(BIN)/plasmid bench faults --rounds 12 --parallel $(ROUNDS_AT_ONCE) --bad-disks
 
 soak-sanitized: build-tests
 	tools/sanitize.sh whole $(JOBS)

@@ -41,7 +41,7 @@ On `rack` the last task now ends 0.04 to 0.10 s after the median, where it was 0
 gave 1.22 and then 1.17, and `swarm --nodes 360` gave 1.34 and then 1.47, which was noise or is not explained; with 300 nodes it was 1.31 and 1.27.
 
 **On the real machines it did not help.** The code that has it took [1.30 to 1.41](real-machines.md#three-commits-side-by-side), and that before it 1.27,
-though much else changed between the two. The stragglers there are the nodes that send most.
+though much else changed between the two. The stragglers there came of [the sleep between rounds](real-machines.md#the-cause-is-the-sleep), and not of slow neighbours.
 
 **Another wrong guess** was that `swarm` waits for its source. We timed the source: its last new block left between 4.2 and 5.3 s, and the median task
 never ended before 5.7 s. The time is lost in the first three seconds, when a hundred thousand new connections for the arguments use up the machine's cores.

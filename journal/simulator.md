@@ -100,3 +100,13 @@ Four have since been traced. For the false deaths see [swamped nodes](swamped-no
 | 64924, 79116 | one of the changes since that list; not traced |
 
 The late errors of both lists were then traced, and all but 75098 mended by [one deadline for each waiter](one-deadline.md), which lists what is left.
+
+## At 1600abb
+`simulate --seeds 100000` has **2 failures**, over 428 million events. The workload has changed, so the seeds above no longer mean the same.
+
+| Seed | What happens |
+|---|---|
+| 4246 | a false `OwnerDied`: 4 ticks before the question, 3 behind payload on a slow link, and a cut of almost half a timeout add up to 17 |
+| 73999 | the same with 1,000 nodes, where the owner's answers seem to wait behind those to everyone else |
+
+Seeds 100,000 to 199,999 were last run before the final fixes. [One deadline](one-deadline.md#runs) lists what they left open.
