@@ -71,3 +71,6 @@ inputs passed before that run was stopped, on a machine with a load of over 100.
 
 The directory fuzzer had been made to let time pass before each put, which hid a put that follows a restart at once. That is allowed
 again, and 600,000 inputs passed.
+
+## At aca120a
+Each of the seven targets passed 10 million inputs. Two small fixes to searches and repairs came after it, and have had only the short run.

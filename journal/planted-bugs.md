@@ -141,3 +141,6 @@ Those five were run again by themselves, and the table has their new results.
 | silent home is demoted | 2a home kept | 6, 8, 21 |
 | damaged cache is promoted | 6c sound promotion | 8, 20, 26 |
 | failed disk fails its reader at once | 2b no false error | 1453, 3299, 7401 |
+
+At 1600abb the whole tool ran again, with 61 plants. It counts 60 as caught. "Failed disk fails its reader at once" failed only two seeds of the
+three that it asks for, 1453 and 3299.
