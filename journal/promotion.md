@@ -35,3 +35,10 @@ Such a reader got `ObjectLost` even when another holder was up, because a node h
 the way. It cannot be dropped, since the disk may recover. Nor can its room be fetched into, since a read that hangs may still write there.
 So a new copy takes its place in the table, and the old storage comes back if the fetch fails. The simulator found the flaw in
 the first version within 5,000 seeds: a report made during that fetch said "gone", and the copy that came back was never freed.
+
+## Wrong guesses in the fixes
+- **That any refusal but silence is the home's own word.** Its question can also time out behind other offers. That demoted a sound home in
+  3 seeds of 100,000, so only a drain, a failed disk or a quota now counts.
+- **That the fetch around a failed disk was done once its tests passed.** The home then has only a part, like its readers, and all of them
+  waited for each other: 1 round of 13 of the fault test with `--bad-disks`, and none of 32 since. The first cure took a silent relay's old word
+  for a denial, which gave a false `ObjectLost`; a review caught that. [Bugs found](bugs-found.md) has the hang.

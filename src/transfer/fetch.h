@@ -154,7 +154,7 @@ class Fetch final : public OwnerWatch,
   bool has_ended_ = false;
   bool granted_ = false;          // The one block of a small object.
   bool awaits_refusal_ = false;   // The missing piece that follows a referral.
-  std::uint8_t setbacks_ = 0;     // Times left with no whole source since anything landed.
+  std::uint8_t setbacks_ = 0;     // Weighted losses of the last whole source, until a piece lands.
   std::uint8_t scouted_for_ = 0;  // Ticks. It may wrap.
   Ticks hope_ = 0;                // When a whole copy was last known to be there.
   Failure loss_;                  // What to say if it comes to that.
