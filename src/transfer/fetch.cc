@@ -3,8 +3,6 @@
 namespace plasmid {
 namespace {
 
-// A fault on the wire is worth another try. The same fault this often is not.
-constexpr std::uint8_t kMostMismatches = 8;
 // Bars a holder that always answers and never delivers.
 constexpr std::uint8_t kMostSetbacks = 100;
 // A broken connection is worth many more tries than a holder whose disk has failed.
@@ -14,9 +12,7 @@ constexpr std::uint8_t kSetbacksForDenial = 10;
 
 std::optional<Range> Source::choose() { return fetch.choose(*this); }
 void Source::on_granted(std::uint32_t block) { fetch.on_granted(*this, block); }
-std::uint64_t Source::share() const {
-  return fetch.swarm_ ? fetch.swarm_->share_of(*this) : Want::share();
-}
+std::uint64_t Source::share() const { return fetch.share_of(*this); }
 
 void FetchWaiter::stop_waiting() {
   if (!is_linked()) return;
@@ -24,19 +20,14 @@ void FetchWaiter::stop_waiting() {
   enlist(fetch_->tools_.finished, *fetch_);
 }
 
-Fetch::Fetch(FetchTools& tools, const Ref& ref, Pin copy, Lane lane)
+Fetch::Fetch(FetchTools& tools, const Ref& ref, Lane lane)
     : tools_(tools),
       ref_(ref),
-      copy_(std::move(copy)),
       lane_(lane),
       loss_{ErrorCode::kObjectLost, Cause::kNoCopy, ref.home} {
   tools.leases.watch(*this, ref.id.owner, ref.owner_node, 0);  // Each waiter has its own time.
   // Whatever a forged ref says, the node that is asked must be the one whose silence is counted.
   ref_.owner_node = tools.peers.address(tools.leases.node_of(ref.id.owner));
-  if (copy_ && !copy_->layout().is_small()) {
-    swarm_ = std::make_unique<Swarm>(tools, ref, *copy_, sources_, lane);
-  }
-  if (swarm_ || is_scout()) tools.ticking.push_back(*this);
 }
 
 void Fetch::add_waiter(FetchWaiter& waiter, Ticks since, Interest interest) {
@@ -56,7 +47,7 @@ void Fetch::take_over_from(Fetch& earlier) {
   hope_ = earlier.hope_;
   waiters_.swap(earlier.waiters_);
   for (FetchWaiter& waiter : waiters_) waiter.fetch_ = this;
-  if (search_) enlist(tools_.ticking, *this);
+  if (search_) start_ticking();
   earlier.end({ErrorCode::kCancelled});
 }
 
@@ -64,7 +55,7 @@ void Fetch::try_holder(PeerId peer) {
   if (search_) search_->add_lead(peer);
   if (find_source(sources_, peer) != nullptr) return;
   if (!can_add(peer)) return update_search();
-  if (swarm_ || search_ || tools_.peers.is_suspect(peer)) {
+  if (needs_seat() || search_ || tools_.peers.is_suspect(peer)) {
     ask(peer);
     // A healthy peer's answer is worth waiting for; if none comes, it will become suspect.
     if (tools_.peers.is_suspect(peer)) update_search();
@@ -101,20 +92,14 @@ void Fetch::unwatch(const Source& source) {
 void Fetch::on_holding(PeerId peer, const wire::In<wire::Holding>& holding) {
   Source* source = find_source(sources_, peer);
   if (source == nullptr) return;
-  const bool whole = holding.holds == wire::Holds::kWhole || holding.holds == wire::Holds::kSeeding;
-  const bool relays = swarm_ && holding.holds == wire::Holds::kPart;
+  const bool whole = is_whole(holding.holds);
   if (search_) whole ? search_->on_claimed(peer) : search_->on_denied(peer);
-  if (!whole && !relays) {
+  if (!accept(*source, holding.holds)) {
     const bool damaged = holding.holds == wire::Holds::kDamaged;
     lose_source(*source, {damaged ? ErrorCode::kObjectCorrupt : ErrorCode::kObjectLost,
                           Cause::kNoCopy, tools_.peers.address(peer)});
     if (search_) judge_search();
     return;
-  }
-  if (swarm_) {
-    swarm_->on_holding(*source, holding.holds);
-  } else {
-    source->holds = wire::Holds::kWhole;
   }
   take_hope_from(*source);
   source->state = holding.seated != 0 ? Source::State::kReady : Source::State::kTurnedAway;
@@ -123,49 +108,13 @@ void Fetch::on_holding(PeerId peer, const wire::In<wire::Holding>& holding) {
   } else if (!whole) {
     remove_source(*source);
   }
-  if (swarm_) {
-    for (const PeerId other : swarm_->neighbours().choose(holding.items, swarm_->is_starving())) {
-      if (swarm_->neighbours().has_room()) ask(other);
-    }
-  }
+  on_introduced(holding.items);
   if (whole || search_ || sources_.empty()) update_search();
 }
 
-void Fetch::on_have(PeerId peer, const wire::In<wire::Have>& have) {
-  Source* source = find_source(sources_, peer);
-  if (source != nullptr && swarm_) swarm_->on_have(*source, have);
-}
-
-void Fetch::on_watched_by(PeerId peer) {
-  if (swarm_ && swarm_->neighbours().has_room() && swarm_->neighbours().would_choose(peer))
-    ask(peer);
-}
-
-// Only a first try: anything less simple has no time for a detour.
-bool Fetch::is_referable() const {
-  return lane_ != Lane::kPushes && !swarm_ && !search_ && referrer_ == kSelf && setbacks_ == 0 &&
-         sources_.size() == 1 && sources_.front().mismatches == 0;
-}
-
-void Fetch::on_referred(PeerId peer, const Address& relay) {
-  if (!is_referable() || sources_.front().peer() != peer) return;
-  referrer_ = peer;
-  awaits_refusal_ = true;
-  const PeerId other = tools_.peers.id_of(relay);
-  if (!can_add(other) || tools_.peers.is_doubted(other)) return;
-  sources_.front().state = Source::State::kTurnedAway;
-  try_holder(other);
-}
-
-// A relay that fails or is doubted is left for the holder that named it. False if this is none.
-bool Fetch::turn_back_from(Source& source) {
-  Source* holder = find_source(sources_, referrer_);
-  if (holder == nullptr || holder == &source || holder->state != Source::State::kTurnedAway)
-    return false;
-  holder->state = Source::State::kReady;
-  remove_source(source);
-  tools_.receiver.queue(*holder);
-  update_search();
+bool Fetch::accept(Source& source, wire::Holds holds) {
+  if (!is_whole(holds)) return false;
+  source.holds = wire::Holds::kWhole;
   return true;
 }
 
@@ -179,7 +128,7 @@ void Fetch::on_located(const wire::In<wire::Located>& located) {
   judge_search();
 }
 
-// It goes on for those whose verdict is not in yet.
+// The fetch goes on for the waiters whose verdict is not in yet.
 template <class Verdict>
 void Fetch::judge_waiters(Verdict verdict_for) {
   for_each_member(waiters_, [&](FetchWaiter& waiter) {
@@ -199,76 +148,9 @@ bool Fetch::on_owner_silent(const Failure& failure) {
   return !has_ended();
 }
 
-std::optional<Range> Fetch::choose(Source& source) {
-  if (source.state != Source::State::kReady || is_scout()) return std::nullopt;
-  std::optional<std::uint32_t> block;
-  if (swarm_) {
-    block = swarm_->choose(source);
-  } else if (!granted_) {
-    block = 0;
-  }
-  if (!block) return std::nullopt;
-  return Range{ref_.id, *block, copy_->extent_of(*block), is_referable()};
-}
-
-void Fetch::on_granted(Source& source, std::uint32_t block) {
-  if (swarm_) return swarm_->on_granted(source, block);
-  granted_ = true;
-}
-
-void Fetch::want_again(std::uint32_t block) {
-  if (swarm_) return swarm_->want_again(block);
-  granted_ = false;
-  for (Source& source : sources_) tools_.receiver.queue(source);
-}
-
-void Fetch::on_piece(Source& source, std::uint32_t block, std::uint64_t checksum, Time vouched) {
-  const Layout layout = copy_->layout();
-  if (block != layout.root() && !copy_->has(layout.root())) return want_again(block);
-  if (checksum != layout.expected(tools_.store.bytes(*copy_), ref_.checksum, block)) {
-    return on_mismatch(source, block);
-  }
-  source.mismatches = setbacks_ = 0;
+void Fetch::note_delivery(const Source& source) {
+  setbacks_ = 0;
   if (source.is_whole()) hope_ = tools_.context.ticks;
-  tools_.store.note_progress(*copy_);
-  if (swarm_ && !search_ && vouched > copy_->vouched) tools_.leases.note_alive(ref_, vouched);
-  copy_->vouched = std::max(copy_->vouched, vouched);
-  if (!swarm_ || swarm_->on_block(block)) return end({});
-  tools_.receiver.queue(source);
-  while (Source* displaced = swarm_->neighbours().find_displaced()) remove_source(*displaced);
-}
-
-// The bytes are discarded. The holder checks its copy before it sees the next grant, so asking it
-// again tells a bad copy from a bad wire.
-void Fetch::on_mismatch(Source& source, std::uint32_t block) {
-  const Failure why{ErrorCode::kObjectCorrupt, Cause::kNone, tools_.peers.address(source.peer())};
-  ++tools_.context.errors.bad_blocks;
-  tools_.peers.send(source.peer(), wire::Audit{ref_.id, block});
-  want_again(block);
-  audit(copy_->layout().root());  // The fault may be in this node's own list of checksums.
-  if (++source.mismatches < kMostMismatches) return;
-  barred_.push_back(source.peer());
-  lose_source(source, why);
-}
-
-void Fetch::audit(std::uint32_t block) {
-  const Layout layout = copy_->layout();
-  for (const std::uint32_t doubted : {layout.root(), block}) {
-    if (!copy_->has(doubted)) return;
-    if (!layout.is_intact(tools_.store.bytes(*copy_), ref_.checksum, doubted)) {
-      return want_again(doubted);
-    }
-  }
-}
-
-void Fetch::on_missing(Source& source, std::uint32_t block) {
-  want_again(block);
-  if (source.peer() == referrer_ && std::exchange(awaits_refusal_, false)) return;
-  const ErrorCode code = source.mismatches > 0 ? ErrorCode::kObjectCorrupt : ErrorCode::kObjectLost;
-  const PeerId peer = source.peer();
-  const bool was_searching = search_ != nullptr;
-  lose_source(source, {code, Cause::kNoCopy, tools_.peers.address(peer)});
-  if (was_searching && search_ && search_->has_lead(peer)) ask(peer);  // Why, before it fails too.
 }
 
 // A suspect stays on as a holder to be asked, unless it was only a relay or others will do.
@@ -294,11 +176,7 @@ void Fetch::on_reset(PeerId peer) {
 
 void Fetch::remove_source(Source& source) {
   unwatch(source);
-  if (swarm_) {
-    swarm_->on_leaving(source);
-  } else if (source.granted_count() > 0) {
-    want_again(0);
-  }
+  on_leaving(source);
   sources_.remove_if([&](const Source& other) { return &other == &source; });
 }
 
@@ -318,6 +196,11 @@ void Fetch::lose_source(Source& source, const Failure& why) {
   update_search();
 }
 
+void Fetch::bar(Source& source, const Failure& why) {
+  barred_.push_back(source.peer());
+  lose_source(source, why);
+}
+
 // Corruption is the more telling cause, whatever happens after it.
 void Fetch::blame(const Failure& why) {
   if (loss_.code != ErrorCode::kObjectCorrupt) loss_ = why;
@@ -329,8 +212,7 @@ bool Fetch::is_in_good_hands(const Source& source) const {
   if (!source.is_whole()) return false;
   if (!tools_.peers.is_doubted(peer)) return true;
   if (search_) return false;
-  return tools_.peers.address(peer) == ref_.owner_node ||
-         (swarm_ && swarm_->starved_for() < kDoubtAfter);
+  return tools_.peers.address(peer) == ref_.owner_node || starved_for() < kDoubtAfter;
 }
 
 void Fetch::take_hope_from(const Source& source) {
@@ -344,7 +226,7 @@ void Fetch::update_search() {
     search_.reset();
   } else if (!search_) {
     search_ = std::make_unique<Search>(ref_, tools_.context, tools_.peers);
-    enlist(tools_.ticking, *this);
+    start_ticking();
     if (tools_.leases.is_reporting_damage(id())) loss_.code = ErrorCode::kObjectCorrupt;
     // The owner may not know of these copies.
     for (const PeerId peer : {tools_.peers.id_of(ref_.home), pusher_}) search_->add_lead(peer);
@@ -402,46 +284,26 @@ void Fetch::shed_sources() {
   }
 }
 
-// No grant tells a scout that the object has been freed, or that its holder no longer has it.
-void Fetch::check_again() {
-  while (!sources_.empty()) {
-    const PeerId peer = sources_.front().peer();
-    remove_source(sources_.front());
-    update_search();
-    if (search_) search_->add_lead(peer);
-  }
-}
-
 void Fetch::tick() {
   if (search_) continue_search();
   if (has_ended()) return;
-  if (swarm_) swarm_->tick();
-  if (is_scout() && !search_ && ++scouted_for_ % kSuspectAfter == kBriefly) check_again();
+  on_tick();
   update_search();
   if (!search_) shed_sources();
-  if (!swarm_ && !search_ && !is_scout()) ListHook<FetchTools::Ticking>::unlink();
 }
 
 void Fetch::end(const Failure& failure) {
   if (std::exchange(has_ended_, true)) return;
-  const Pin copy = std::move(copy_);
   for (const Source& source : sources_) unwatch(source);
-  if (swarm_) failure ? tools_.seats.announce_gone(ref_.id) : tools_.seats.announce_whole(ref_.id);
   sources_.clear();
-  swarm_.reset();
   search_.reset();
   ListHook<OwnerWatch>::unlink();
-  ListHook<FetchTools::Ticking>::unlink();
+  stop_ticking();
   enlist(tools_.finished, *this);
+  on_ended(failure);
+}
 
-  if (copy) {
-    copy->landed.reset();
-    if (failure) {
-      tools_.store.drop(*copy, failure.code);
-    } else {
-      copy->stage = Copy::Stage::kWhole;
-    }
-  }
+void Fetch::on_ended(const Failure& failure) {
   while (!waiters_.empty()) take_front(waiters_).on_fetched(failure);
 }
 

@@ -1,18 +1,26 @@
-// Brings one object into this node's store, or ends with the reason why it cannot.
+// A fetch brings one object into this node's store, or ends with the reason why it cannot.
 //
-// A fetch has sources. While one of them is whole and answers, it only waits its turn: slow is not
-// dead. Otherwise it searches, asking the owner and every holder that the owner names at once. It
-// is lost only on the owner's word; an owner that says nothing is caught by its lease.
+// This class has what all fetches share: the waiters, the sources, and the search for more sources.
+// What is done with a source depends on the kind of fetch:
+//
+//     Fetch
+//       Scout            has no copy to fill, and only finds out whether the object is lost
+//       Download         fills a copy, and checks each block that lands
+//         SmallDownload  takes the one block from one source at a time
+//         LargeDownload  takes many blocks from many sources at once, as part of a swarm
+//
+// While one source has the whole object and answers, the fetch simply waits for its turn: slow is
+// not dead. Otherwise the fetch searches, by asking the owner and every holder that the owner
+// names. An object is called lost only on its owner's word. A silent owner is noticed by Leases.
 //
 // Each waiter has one deadline, which runs from the start of its call. Only a sign that a whole
-// copy is there puts it off: neither a new search, nor a new lead, nor a new fetch.
-//
-// Readers who still wait for room take no bytes, but hear of a failure as soon. A fetch that has
-// only those is a *scout*, and has no copy.
+// copy exists puts the deadline off. A new search, a new lead or a new fetch does not.
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "store/store.h"
@@ -24,21 +32,23 @@
 
 namespace plasmid {
 
+class Download;
 class Fetch;
 
+// A reader that is still waiting for room cannot take the bytes, but must hear of a failure.
 enum class Interest : std::uint8_t { kBytes, kVerdict };
 
-// Waits for a fetch. A fetch that nobody waits for is given up.
+// Something that waits for a fetch. A fetch that has no waiter left is given up.
 class FetchWaiter : public ListHook<FetchWaiter> {
  public:
   FetchWaiter() = default;
   FetchWaiter(const FetchWaiter&) = delete;
   FetchWaiter& operator=(const FetchWaiter&) = delete;
 
-  // Without a failure, the copy is whole. It must not destroy any waiter.
+  // With no failure, the copy is whole. This call must not destroy any waiter.
   virtual void on_fetched(const Failure& failure) = 0;
 
-  // If not, it can go on under a silent owner for as long as its source answers.
+  // A waiter that does not need the owner goes on under a silent one, while its source answers.
   virtual bool needs_owner() const { return true; }
 
   void stop_waiting();
@@ -63,85 +73,113 @@ struct FetchTools : Swarm::Tools {
   Store& store;
   Leases& leases;
   StableMap<PeerId, List<Source>> sources_by_peer{};
-  List<Fetch, Ticking> ticking{};    // A small fetch from a healthy source needs no timer.
-  List<Fetch, Finished> finished{};  // Ended, or left by a waiter.
+  List<Fetch, Ticking> ticking{};    // All but the small downloads whose source is healthy.
+  List<Fetch, Finished> finished{};  // The fetches that have ended, or that a waiter has left.
 };
 
-class Fetch final : public OwnerWatch,
-                    public ListHook<FetchTools::Ticking>,
-                    public ListHook<FetchTools::Finished> {
+class Fetch : public OwnerWatch,
+              public ListHook<FetchTools::Ticking>,
+              public ListHook<FetchTools::Finished> {
  public:
-  // Without a copy, it is a scout.
-  Fetch(FetchTools& tools, const Ref& ref, Pin copy, Lane lane);
+  virtual ~Fetch() = default;
 
   const Ref& ref() const { return ref_; }
   const ObjectId& id() const { return ref_.id; }
   bool has_ended() const { return has_ended_; }
-  bool is_scout() const { return !copy_; }
+  virtual Download* as_download() { return nullptr; }
+
   bool has_waiters() const { return !waiters_.empty(); }
+  // Whether any waiter wants the bytes.
   bool has_takers() const;
-  // `since` is when its call began to wait, which may have been for something else.
+  // `since` is when the waiter's call began to wait, which may have been for something else.
   void add_waiter(FetchWaiter& waiter, Ticks since, Interest interest = Interest::kBytes);
-  // Of which one is a scout. The earlier ends, and its waiters lose no time.
+  // Turns a scout into a download or back. The earlier fetch ends, and its waiters lose no time.
   void take_over_from(Fetch& earlier);
   WaitReason wait_reason() const;
 
-  // Starts on a peer that should have a whole copy, without first asking whether it does.
+  // Starts on a peer that should have a whole copy, if possible without asking whether it does.
   void try_holder(PeerId peer);
-
   // The same for a pusher, which is also asked in any search: the owner may not know of its copy.
   void try_pusher(PeerId peer) { try_holder(pusher_ = peer); }
 
   void on_holding(PeerId peer, const wire::In<wire::Holding>& holding);
-  void on_have(PeerId peer, const wire::In<wire::Have>& have);
-  void on_watched_by(PeerId peer);
-  void on_referred(PeerId peer, const Address& relay);
   void on_located(const wire::In<wire::Located>& located);
-
-  void on_piece(Source& source, std::uint32_t block, std::uint64_t checksum, Time vouched);
-  void on_missing(Source& source, std::uint32_t block);
-  // Checks a block that has landed once more, and fetches it again if it has gone bad.
-  void audit(std::uint32_t block);
-
   void on_doubted(Source& source);
   void on_unreachable(Source& source);
   void on_reset(PeerId peer);
   void on_owner_lost(const Failure& failure) override { end(failure); }
   bool on_owner_silent(const Failure& failure) override;
   void on_freed() { end({ErrorCode::kObjectFreed, Cause::kNone, ref_.owner_node}); }
-  void tick();
+  virtual void tick();
 
+  // With no failure, the copy is whole. Only the first call has any effect.
   void end(const Failure& failure);
+
+ protected:
+  Fetch(FetchTools& tools, const Ref& ref, Lane lane);
+
+  FetchTools& tools() const { return tools_; }
+  Lane lane() const { return lane_; }
+  void start_ticking() { enlist(tools_.ticking, *this); }
+  void stop_ticking() { ListHook<FetchTools::Ticking>::unlink(); }
+
+  Sources& sources() { return sources_; }
+  const Sources& sources() const { return sources_; }
+  bool can_add(PeerId peer);
+  // Adds the peer as a source, if it can be one, and asks what it holds.
+  void ask(PeerId peer);
+  void remove_source(Source& source);
+  // Removes a source that has failed, and searches for another if need be.
+  void lose_source(Source& source, const Failure& why);
+  // The same, and this fetch never uses that peer again.
+  void bar(Source& source, const Failure& why);
+  // A block from this source has passed its check.
+  void note_delivery(const Source& source);
+  bool has_had_setbacks() const { return setbacks_ > 0; }
+
+  // Null unless the fetch is searching.
+  Search* search() const { return search_.get(); }
+  // Starts or ends the search, as the sources that are left require.
+  void update_search();
+
+  // Tells the waiters. By now the fetch has no sources, so nothing more lands in its copy.
+  virtual void on_ended(const Failure& failure);
 
  private:
   friend struct Source;
   friend class FetchWaiter;
 
-  std::optional<Range> choose(Source& source);
-  void on_granted(Source& source, std::uint32_t block);
-  void want_again(std::uint32_t block);
-  void on_mismatch(Source& source, std::uint32_t block);
+  // The Receiver's questions to a Source. Want explains them.
+  virtual std::optional<Range> choose(Source& source) = 0;
+  virtual void on_granted(Source& /*source*/, std::uint32_t /*block*/) {}
+  virtual std::uint64_t share_of(const Source& source) const { return source.Want::share(); }
 
-  bool is_referable() const;
-  bool turn_back_from(Source& source);
+  // Whether even a known holder must be asked before it is sent a grant.
+  virtual bool needs_seat() const { return false; }
+  // Records what a source says that it holds. False if that is of no use to this fetch.
+  virtual bool accept(Source& source, wire::Holds holds);
+  // A source has named other nodes that are fetching the object.
+  virtual void on_introduced(std::span<const Address> /*others*/) {}
+  // A source has failed or is doubted. True if the fetch has replaced it without a search.
+  virtual bool turn_back_from(Source& /*source*/) { return false; }
+  // A source is about to be destroyed, which revokes its grants.
+  virtual void on_leaving(Source& /*source*/) {}
+  // For how long no block has landed. Only a fetch of many blocks can have had one and go on.
+  virtual Ticks starved_for() const { return std::numeric_limits<Ticks>::max(); }
+  // While this holds, no search calls the object lost.
+  virtual bool is_progressing() const { return false; }
+  // Called in each tick, before the sources are reviewed.
+  virtual void on_tick() {}
 
-  bool can_add(PeerId peer);
   Source& add_source(PeerId peer);
-  void ask(PeerId peer);
   void unwatch(const Source& source);
-  void remove_source(Source& source);
-  void lose_source(Source& source, const Failure& why);
+  void shed_sources();
+
   bool is_in_good_hands(const Source& source) const;
-  bool is_progressing() const {
-    return swarm_ && copy_->has(copy_->layout().root()) && swarm_->starved_for() < kSuspectAfter;
-  }
   void take_hope_from(const Source& source);
-  void update_search();
   void deny_relays();
   void continue_search();
   void judge_search();
-  void shed_sources();
-  void check_again();
   void blame(const Failure& why);
   Failure verdict_of_search(Ticks since) const;
   template <class Verdict>
@@ -149,21 +187,15 @@ class Fetch final : public OwnerWatch,
 
   FetchTools& tools_;
   Ref ref_;
-  Pin copy_;
   Lane lane_;
   bool has_ended_ = false;
-  bool granted_ = false;          // The one block of a small object.
-  bool awaits_refusal_ = false;   // The missing piece that follows a referral.
-  std::uint8_t setbacks_ = 0;     // Weighted losses of the last whole source, until a piece lands.
-  std::uint8_t scouted_for_ = 0;  // Ticks. It may wrap.
-  Ticks hope_ = 0;                // When a whole copy was last known to be there.
-  Failure loss_;                  // What to say if it comes to that.
+  std::uint8_t setbacks_ = 0;  // Weighted losses of the last whole source, since a block landed.
   PeerId pusher_ = kSelf;
-  PeerId referrer_ = kSelf;  // It stays a source, turned away, so that its silence is counted.
+  Ticks hope_ = 0;  // When a whole copy was last known to exist.
+  Failure loss_;    // What the waiters are told if the search finds nothing.
   List<FetchWaiter> waiters_;
   Sources sources_;
-  std::vector<PeerId> barred_;  // They keep sending bad bytes, or none.
-  std::unique_ptr<Swarm> swarm_;
+  std::vector<PeerId> barred_;  // Peers that keep sending bad bytes, or none.
   std::unique_ptr<Search> search_;
 };
 

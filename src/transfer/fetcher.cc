@@ -1,13 +1,24 @@
 #include "transfer/fetcher.h"
 
+#include "transfer/large_download.h"
+
 namespace plasmid {
+
+std::unique_ptr<Fetch> Fetcher::make_download(const Ref& ref, const Pin& copy, Lane lane) {
+  if (!copy->layout().is_small()) return std::make_unique<LargeDownload>(tools_, ref, copy, lane);
+  return std::unique_ptr<Fetch>(new (small_downloads_) SmallDownload(tools_, ref, copy, lane));
+}
+
+std::unique_ptr<Fetch> Fetcher::make_scout(const Ref& ref) {
+  return std::unique_ptr<Fetch>(new (scouts_) Scout(tools_, ref));
+}
 
 void Fetcher::fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane lane,
                     FetchWaiter& waiter, Ticks since) {
   auto& fetch = fetches_[ref.id];
-  const bool is_new = !fetch || fetch->has_ended() || fetch->is_scout();
+  const bool is_new = !fetch || fetch->has_ended() || fetch->as_download() == nullptr;
   if (is_new) {
-    const auto earlier = std::exchange(fetch, pool_.make(tools_, ref, copy, lane));
+    const auto earlier = std::exchange(fetch, make_download(ref, copy, lane));
     if (earlier && !earlier->has_ended()) fetch->take_over_from(*earlier);
   }
   fetch->add_waiter(waiter, since);
@@ -21,7 +32,7 @@ void Fetcher::fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane
 void Fetcher::scout(const Ref& ref, FetchWaiter& waiter, Ticks since) {
   auto& fetch = fetches_[ref.id];
   const bool is_new = !fetch || fetch->has_ended();
-  if (is_new) fetch = pool_.make(tools_, ref, Pin(), Lane::kSmallReads);
+  if (is_new) fetch = make_scout(ref);
   fetch->add_waiter(waiter, since, Interest::kVerdict);
   if (is_new) fetch->try_holder(tools_.peers.id_of(ref.home));
 }
@@ -29,15 +40,15 @@ void Fetcher::scout(const Ref& ref, FetchWaiter& waiter, Ticks since) {
 // The copy's room is given back.
 void Fetcher::turn_into_scout(Fetch& fetch) {
   const Ref ref = fetch.ref();
-  auto scout = pool_.make(tools_, ref, Pin(), Lane::kSmallReads);
+  auto scout = make_scout(ref);
   scout->take_over_from(fetch);
   scout->try_holder(tools_.peers.id_of(ref.home));
   fetches_.at(ref.id) = std::move(scout);
 }
 
-Fetch* Fetcher::find(const ObjectId& id) const {
+Download* Fetcher::find(const ObjectId& id) const {
   Fetch* fetch = find_fetch_or_scout(id);
-  return fetch == nullptr || fetch->is_scout() ? nullptr : fetch;
+  return fetch == nullptr ? nullptr : fetch->as_download();
 }
 
 Fetch* Fetcher::find_fetch_or_scout(const ObjectId& id) const {
@@ -50,12 +61,13 @@ void Fetcher::on_piece(PeerId peer, const wire::Piece& piece, std::uint64_t chec
   tools_.peers.on_piece(peer, landed.granted_at);
   if (landed.want == nullptr) return;
   auto& source = static_cast<Source&>(*landed.want);
-  if (piece.is_missing()) return source.fetch.on_missing(source, landed.block);
+  Download& download = *source.fetch.as_download();  // A scout grants nothing.
+  if (piece.is_missing()) return download.on_missing(source, landed.block);
   // The sender took the age after it had the grant, so this errs on the old side.
   const Time vouched = piece.lease_age_ms == wire::Piece::kAncient
                            ? Time::min()
                            : landed.granted_at - std::chrono::milliseconds(piece.lease_age_ms);
-  source.fetch.on_piece(source, landed.block, checksum, vouched);
+  download.on_piece(source, landed.block, checksum, vouched);
 }
 
 void Fetcher::on_doubted(PeerId peer) {
@@ -77,7 +89,7 @@ void Fetcher::flush() {
     if (!fetch.has_waiters()) {
       fetch.end({ErrorCode::kCancelled});
       fetches_.erase(ObjectId(fetch.id()));
-    } else if (!fetch.is_scout() && !fetch.has_takers()) {
+    } else if (fetch.as_download() != nullptr && !fetch.has_takers()) {
       turn_into_scout(fetch);
     }
   }

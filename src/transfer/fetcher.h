@@ -1,11 +1,13 @@
-// All of a node's fetches: one for each object however many want it, and the events that each is
-// owed.
+// All of a node's fetches. An object has at most one, however many readers and pushes want it. The
+// Fetcher picks the kind of each fetch, passes events on to it, and destroys it once it has ended.
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "base/pool.h"
-#include "transfer/fetch.h"
+#include "transfer/scout.h"
+#include "transfer/small_download.h"
 
 namespace plasmid {
 
@@ -21,7 +23,8 @@ class Fetcher {
   // REQUIRES: the store has no whole copy.
   void scout(const Ref& ref, FetchWaiter& waiter, Ticks since);
 
-  Fetch* find(const ObjectId& id) const;
+  // Neither of these finds a fetch that has ended.
+  Download* find(const ObjectId& id) const;
   Fetch* find_fetch_or_scout(const ObjectId& id) const;
 
   // `checksum` is of the bytes that were put at Receiver::place_of(), if there was such a place.
@@ -37,6 +40,8 @@ class Fetcher {
   std::size_t fetches() const { return fetches_.size(); }
 
  private:
+  std::unique_ptr<Fetch> make_download(const Ref& ref, const Pin& copy, Lane lane);
+  std::unique_ptr<Fetch> make_scout(const Ref& ref);
   void turn_into_scout(Fetch& fetch);
 
   template <class Visit>
@@ -47,8 +52,9 @@ class Fetcher {
   }
 
   FetchTools tools_;
-  Pool<Fetch> pool_;
-  Map<ObjectId, Pool<Fetch>::Pointer> fetches_;
+  Pool<SmallDownload> small_downloads_;
+  Pool<Scout> scouts_;
+  Map<ObjectId, std::unique_ptr<Fetch>> fetches_;
 };
 
 }  // namespace plasmid

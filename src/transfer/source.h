@@ -13,7 +13,12 @@ namespace plasmid {
 
 class Fetch;
 
-// A peer that one fetch gets bytes from, or hopes to. The hook lists it with that peer's others.
+// A partial holder is not a location: a fetch whose sources are all partial may never end.
+inline bool is_whole(wire::Holds holds) {
+  return holds == wire::Holds::kWhole || holds == wire::Holds::kSeeding;
+}
+
+// A peer that one fetch gets bytes from, or hopes to. The hook lists all the sources at one peer.
 struct Source final : Want, ListHook<Source> {
   enum class State : std::uint8_t { kAsked, kReady, kTurnedAway };
 
@@ -24,8 +29,7 @@ struct Source final : Want, ListHook<Source> {
   void on_granted(std::uint32_t block) override;
   std::uint64_t share() const override;
 
-  // A partial holder is not a location: a fetch that has only those may never end.
-  bool is_whole() const { return holds == wire::Holds::kWhole || holds == wire::Holds::kSeeding; }
+  bool is_whole() const { return plasmid::is_whole(holds); }
 
   Fetch& fetch;
   Peers::Wait wait;

@@ -51,10 +51,11 @@ bool Transfer::on_peer_message(PeerId peer, const wire::Message& message) {
           fetch->on_holding(peer, holding);
       },
       [&](const wire::In<wire::Have>& have) {
-        if (Fetch* fetch = fetcher.find(have.object)) fetch->on_have(peer, have);
+        if (Download* download = fetcher.find(have.object)) download->on_have(peer, have);
       },
       [&](const wire::Referral& referral) {
-        if (Fetch* fetch = fetcher.find(referral.object)) fetch->on_referred(peer, referral.relay);
+        if (Download* download = fetcher.find(referral.object))
+          download->on_referred(peer, referral.relay);
       },
       [&](const wire::Audit& request) { audit(request); },
       [&](const wire::Offer& offer) {
@@ -114,13 +115,13 @@ void Transfer::on_watch(PeerId peer, const ObjectId& id) {
     return peers.send(peer, wire::Holding{id, wire::Holds::kDamaged, 0});
   }
   if (!seats.on_watch(peer, id)) return;
-  if (Fetch* fetch = fetcher.find(id)) fetch->on_watched_by(peer);
+  if (Download* download = fetcher.find(id)) download->on_watched_by(peer);
 }
 
 void Transfer::drop_freed(OwnerId owner, std::span<const std::uint64_t> numbers) {
   for (const std::uint64_t number : numbers) {
-    if (Fetch* fetch = fetcher.find({owner, number})) {
-      fetch->on_freed();
+    if (Download* download = fetcher.find({owner, number})) {
+      download->on_freed();
     } else if (Copy* copy = store.find({owner, number})) {
       store.drop(*copy, ErrorCode::kObjectFreed);
     }
@@ -132,7 +133,7 @@ void Transfer::audit(const wire::Audit& request) {
   // One that is on disk is checked each time that it is read.
   if (!copy || !copy->has(request.block) || !copy->is_in_memory()) return;
   const auto block = static_cast<std::uint32_t>(request.block);
-  if (Fetch* fetch = fetcher.find(request.object)) return fetch->audit(block);
+  if (Download* download = fetcher.find(request.object)) return download->audit(block);
   const Layout layout = copy->layout();
   const Bytes bytes = store.bytes(*copy);
   if (layout.is_intact(bytes, copy->checksum, layout.root()) &&
