@@ -20,7 +20,7 @@ bool Admission::is_clear_for(Rank rank) const {
 
 const Admission::Line* Admission::overdue_line() const {
   for (const Line& line : lines_) {
-    if (line.overdue && line.is_closed()) return &line;
+    if (line.head.is_overdue && line.is_closed()) return &line;
   }
   return nullptr;
 }
@@ -43,9 +43,11 @@ void Admission::queue(Claim& claim, Rank rank) {
   claim.leads_ = false;
   claim.hopeless_below_ = 0;
   Line& line = lines_[static_cast<std::size_t>(rank)];
-  if (line.claims.empty()) line.turn_at = now_ + kBetweenTurns;
-  line.open = line.open && !line.claims.empty();
-  line.overdue = line.overdue && !line.claims.empty();
+  if (line.claims.empty()) {
+    line.gate = {};
+    line.head = {};
+    line.turn_at = now_ + kBetweenTurns;
+  }
   line.claims.push_back(claim);
   changed_ = true;
 }
@@ -65,12 +67,12 @@ bool Admission::admit_waiting() {
     if (has_turn) line.turn_at = now_ + kBetweenTurns;
     if ((has_turn && !yields) || (changed_ && !is_behind)) {
       admitted = admit_heads(line) || admitted;
-      admitted = (line.open && admit_the_rest(line, has_turn)) || admitted;
+      admitted = (line.gate.is_open() && admit_the_rest(line, has_turn)) || admitted;
     }
     changed_ = changed_ || line.claims.empty();
     outranked = outranked || line.is_closed();
   }
-  // Those that have yielded get their chance as soon as they no longer must.
+  // The lines that yielded to an overdue one get their chance as soon as it is no longer overdue.
   const bool is_overdue = overdue_line() != nullptr;
   changed_ = was_overdue_ && !is_overdue;
   was_overdue_ = is_overdue;
@@ -79,54 +81,52 @@ bool Admission::admit_waiting() {
 }
 
 void Admission::close(Line& line, Duration patience) {
-  line.open = line.just_opened = line.opened_too_soon = false;
+  line.gate.close(now_, store_.begin_era(),
+                  std::max(std::min(patience, full_timeout_ / 2), kFirstPatience));
   slipped_past_ = 0;
-  line.closed_in = store_.begin_era();
-  line.patience = std::max(std::min(patience, full_timeout_ / 2), kFirstPatience);
-  line.opens_at = now_ + line.patience;
+  if (is_for_workers(line)) shortfall_is_due_ = false;
+}
+
+// The next memory to be released may be that of the claims that the line lets past. If the line
+// closed on that at once, each of their steps would take twice as long as the last.
+void Admission::open(Line& line) {
+  const bool holds_up_others = line.head.is_overdue || &line.claims.front() != &line.claims.back();
+  line.gate.open(holds_up_others ? now_ + line.gate.patience() : now_);
+  changed_ = true;
+  if (is_for_workers(line)) shortfall_is_due_ = true;
 }
 
 void Admission::start_with_new_head(Line& line) {
   line.claims.front().leads_ = true;
+  line.head = {.last_hope = last_stir_,
+               .overdue_at = is_for_workers(line) ? kNever : now_ + kLongestOutranked};
   close(line, kFirstPatience);
-  line.relieved = line.overdue = false;
-  line.overdue_at = &line == &lines_.front() ? kNever : now_ + kLongestOutranked;
-  line.last_hope = last_stir_;
   changed_ = true;
 }
 
 // Brings the line up to date with what has become of the memory that its head waits for.
 void Admission::follow(Line& line, const Store::News& news, bool outranked) {
   if (!line.claims.front().leads_) return start_with_new_head(line);
-  // Again now and then, since what it waits for may have changed hands while the line was open.
-  // That gives new hope, so the hopeless must have had time to fail in between.
-  if (now_ >= line.overdue_at) {
+  Head& head = line.head;
+  // An overdue line closes anew now and then, since the memory may have changed hands while it was
+  // open. That gives the head new hope, so a hopeless one must have had time to fail in between.
+  if (now_ >= head.overdue_at) {
     close(line, kFirstPatience);
-    line.overdue = true;
-    line.overdue_at = now_ + kLongestOutranked + 3 * full_timeout_;
+    head.is_overdue = true;
+    head.overdue_at = now_ + kLongestOutranked + 3 * full_timeout_;
   }
   if (outranked) {
-    line.relieved = false;
-    line.last_hope = last_stir_;
+    head.is_relieved = false;
+    head.last_hope = last_stir_;
   }
-  const bool draining = line.relieved || news.released < line.closed_in;
-  if (draining || news.progressed < line.closed_in) line.last_hope = last_stir_ = now_;
-  if (line.open) {
-    line.opened_too_soon = line.opened_too_soon || draining;
-    if (line.opened_too_soon && now_ >= line.open_until) close(line, 2 * line.patience);
-  } else if (draining) {
-    line.opens_at = now_ + line.patience;
-  } else if (now_ >= line.opens_at) {
+  const bool draining = head.is_relieved || line.gate.waits_for(news.released);
+  if (draining || line.gate.waits_for(news.progressed)) head.last_hope = last_stir_ = now_;
+  if (draining) line.gate.on_draining(now_);
+  if (line.gate.is_due_to_close(now_)) {
+    close(line, 2 * line.gate.patience());
+  } else if (line.gate.is_due_to_open(now_)) {
     open(line);
   }
-}
-
-// What is released next may be the doing of those that it lets past. Were it to close on that at
-// once, each of their steps would take twice as long as the last.
-void Admission::open(Line& line) {
-  line.open = line.just_opened = changed_ = true;
-  const bool holds_up_others = line.overdue || &line.claims.front() != &line.claims.back();
-  line.open_until = holds_up_others ? now_ + line.patience : now_;
 }
 
 bool Admission::admit_heads(Line& line) {
@@ -135,8 +135,7 @@ bool Admission::admit_heads(Line& line) {
     if (admitted) follow(line, {}, false);
     const Taken taken = attempt(line.claims.front(), line);
     if (taken) continue;
-    if (std::exchange(line.just_opened, false) && &line == &lines_.front())
-      shortfall_ = taken.error();
+    if (is_for_workers(line) && std::exchange(shortfall_is_due_, false)) shortfall_ = taken.error();
     return admitted;
   }
 }
@@ -157,7 +156,7 @@ Taken Admission::attempt(Claim& claim, Line& line) {
   const bool relieved =
       !taken && (store_.files().refilling() > 0 ? await_refill(taken.error(), line, refilling)
                                                 : make_room(taken.error(), line));
-  if (claim.leads_) line.relieved = relieved;
+  if (claim.leads_) line.head.is_relieved = relieved;
   if (taken) {
     claim.unlink();
     last_stir_ = now_;
@@ -167,7 +166,7 @@ Taken Admission::attempt(Claim& claim, Line& line) {
   return taken;
 }
 
-// True if that is under way.
+// True if room is being made.
 bool Admission::make_room(const Shortfall& shortfall, Line& line) {
   if (shortfall.lacking > 0) return spiller_.make_room(shortfall.lacking);
   if (store_.has_more_to_evict()) {
@@ -178,27 +177,27 @@ bool Admission::make_room(const Shortfall& shortfall, Line& line) {
   if (progress == Compactor::Progress::kStuck) {
     // Pins are in the way. If they stay, only spilling can clear a stretch between them.
     const auto bytes = std::clamp<std::uint64_t>(spiller_.spillable(), 1, shortfall.footprint);
-    return (line.open || line.relieved) && spiller_.make_room(bytes);
+    return (line.gate.is_open() || line.head.is_relieved) && spiller_.make_room(bytes);
   }
   line.turn_at = std::min(line.turn_at, compactor_.rested_at());
-  return progress == Compactor::Progress::kMoved || line.relieved;
+  return progress == Compactor::Progress::kMoved || line.head.is_relieved;
 }
 
 // Room from files that have come and gone since the line closed is no reason to hope.
 bool Admission::await_refill(const Shortfall& shortfall, const Line& line,
                              std::uint64_t refilling_before) {
   store_.evict_toward(shortfall.total);
-  return line.relieved || store_.files().refilling() > refilling_before ||
-         store_.refilling_since() < line.closed_in;
+  return line.head.is_relieved || store_.files().refilling() > refilling_before ||
+         line.gate.waits_for(store_.refilling_since());
 }
 
 void Admission::expire() {
   for (Line& line : lines_) {
     for_each_member(line.claims, [&](Claim& claim) {
-      const Time hope = claim.leads_ ? line.last_hope : last_stir_;
+      const Time hope = claim.leads_ ? line.head.last_hope : last_stir_;
       if (now_ - std::max(claim.since_, hope) < full_timeout_) return;
       // One that would fit has only been waiting behind one that does not.
-      if (attempt(claim, line) || (claim.leads_ && line.relieved)) return;
+      if (attempt(claim, line) || (claim.leads_ && line.head.is_relieved)) return;
       if (claim.give_up()) claim.unlink();
       changed_ = true;
     });
@@ -213,7 +212,7 @@ Time Admission::deadline() const {
   Time deadline = kNever;
   for (const Line& line : lines_) {
     if (line.claims.empty()) continue;
-    deadline = std::min({deadline, line.turn_at, line.open ? kNever : line.opens_at});
+    deadline = std::min({deadline, line.turn_at, line.gate.opens_at()});
   }
   return deadline;
 }

@@ -1,12 +1,12 @@
-// Who gets memory next.
+// Decides who gets memory next, when there is not enough for all.
 //
-// Claims are met whole, so two never hold half each. They stand in a line for each rank, and the
-// one at its head has room made for it: by eviction, then by spilling, or by joining holes.
+// A claim is met whole or not at all, so two claims never hold half each. Claims wait in one line
+// for each rank. Room is made for the claim at the head of a line: by evicting cache, then by
+// spilling primaries, or by joining holes.
 //
-// Strict order would deadlock, since the head may be waiting for a worker who is waiting behind it.
-// No order would starve a large claim. So a line is *closed* while the memory that was held when it
-// closed is draining, and *open* to whatever fits once that has stalled. If more of that memory is
-// released after all, the line was opened too soon: it closes again, with twice the patience.
+// Strict order would deadlock, since the head may need memory from a worker who is waiting behind
+// it. No order at all would starve a large claim. So each line has a Gate, which lets other claims
+// pass the head only while the memory that the head waits for is not draining.
 #pragma once
 
 #include <array>
@@ -17,6 +17,7 @@
 #include "base/list.h"
 #include "base/time.h"
 #include "store/compactor.h"
+#include "store/gate.h"
 #include "store/spiller.h"
 #include "store/store.h"
 
@@ -49,10 +50,11 @@ inline Taken short_of_room(const Store& store, const Ref& ref) {
 // Destroying a claim withdraws it.
 class Claim : public ListHook<Claim> {
  public:
-  // Takes all that it needs from the store, or else nothing and says why. It must not submit.
+  // Takes all that it needs from the store, or takes nothing and says why. It must not submit
+  // claims.
   virtual Taken try_take() = 0;
 
-  // What it waits for has not stirred for the whole --full-timeout. True to stop waiting.
+  // No memory that it waits for has moved for a whole --full-timeout. True to leave the line.
   virtual bool give_up() = 0;
 
  protected:
@@ -61,14 +63,15 @@ class Claim : public ListHook<Claim> {
  private:
   friend class Admission;
   Time since_;
-  bool leads_ = false;  // It is at the head of its line, and the line has closed for it.
+  bool leads_ = false;  // It is at the head of its line, and the gate has closed for it.
   std::uint64_t hopeless_below_ = 0;  // It is not tried again while less memory is unpinned.
 };
 
 class Admission {
  public:
-  // A line waits while one before it is closed, but for a turn now and then. A turn keeps no room,
-  // so a head that has waited for a second is *overdue*, and the others wait for it instead.
+  // While a line is closed, those of later ranks are tried only in a turn now and then. A turn
+  // holds no room back, so a head that has waited for a second becomes *overdue*, and then its line
+  // goes before all the others.
   enum class Rank : std::uint8_t { kWorker, kPush, kStaging };
 
   Admission(Store& store, Spiller& spiller, Duration full_timeout, const Time& now)
@@ -76,13 +79,13 @@ class Admission {
 
   // Meets the claim now if it fits and no closed line is in its way, or else queues it.
   void submit(Claim& claim, Rank rank);
-  // The same for a worker. A claim of very few `bytes` slips past a closed line, as long as those
-  // that did so come to very little too.
+  // The same for a worker. A claim for very few `bytes` slips past a closed line, as long as all
+  // the claims that have slipped past add up to very little.
   void submit_for_worker(Claim& claim, std::uint64_t bytes);
   void queue(Claim& claim, Rank rank);
   bool is_clear_for(Rank rank) const;
 
-  // With eviction and spilling.
+  // The bytes that eviction and spilling together could provide.
   std::uint64_t to_be_had() const { return store_.obtainable() + spiller_.spillable(); }
   // What must be obtainable before new primaries take `bytes`, so that they leave room to read.
   std::uint64_t with_headroom(std::uint64_t bytes) const {
@@ -92,9 +95,10 @@ class Admission {
   // Meets the queued claims that have come to fit. True if that may have made more work.
   bool admit_waiting();
 
-  // What the first worker lacked when its line opened, for pushes to give up.
+  // What the first worker lacked when its line opened. Pushes are asked to give that much back.
   std::optional<Shortfall> take_shortfall() { return std::exchange(shortfall_, {}); }
 
+  // Fails the claims that have had no hope for a whole --full-timeout.
   void expire();
   bool idle() const;
   Time deadline() const;
@@ -102,24 +106,24 @@ class Admission {
   std::uint64_t moved_bytes() const { return compactor_.moved_bytes(); }
 
  private:
-  struct Line {
-    List<Claim> claims;
-    bool open = false;
-    bool just_opened = false;      // And its head has not been tried since.
-    bool opened_too_soon = false;  // What its head waits for has drained further since.
-    bool relieved = false;         // Room is being made for its head.
-    bool overdue = false;          // While it is closed, it goes before all others.
-    Era closed_in = 0;             // Its head waits for the memory that was taken before this.
-    Duration patience{};           // For how long it stays closed while none of that drains.
-    Time opens_at;
-    Time open_until;  // At least.
-    Time turn_at;     // When it is next tried even if it is outranked, or nothing has changed.
-    Time overdue_at;
-    Time last_hope;  // Its head fails when this is a whole --full-timeout ago.
-
-    bool is_closed() const { return !open && !claims.empty(); }
+  // How the claim at the head of a line is faring. It starts afresh with each head.
+  struct Head {
+    Time last_hope{};  // The head fails when this is a whole --full-timeout ago.
+    Time overdue_at = kNever;
+    bool is_overdue = false;
+    bool is_relieved = false;  // Room is being made for it.
   };
 
+  struct Line {
+    List<Claim> claims;
+    Gate gate;
+    Head head;
+    Time turn_at;  // When the line is next tried even if it is outranked, or nothing has changed.
+
+    bool is_closed() const { return !gate.is_open() && !claims.empty(); }
+  };
+
+  bool is_for_workers(const Line& line) const { return &line == &lines_.front(); }
   const Line* overdue_line() const;
   void close(Line& line, Duration patience);
   void open(Line& line);
@@ -139,6 +143,7 @@ class Admission {
   const Time& now_;
   std::array<Line, 3> lines_;
   std::optional<Shortfall> shortfall_;
+  bool shortfall_is_due_ = false;  // The workers' line has opened, and its head is yet to be tried.
   std::uint64_t slipped_past_ = 0;  // Bytes, since a line last closed.
 
   // Attempts that failed are not made again until something has changed.
