@@ -27,7 +27,7 @@ Compactor::Progress Compactor::step(std::uint64_t wanted, std::uint64_t least, T
   rested_at_ = now + kRest;
   effort_left_ = effort_in_step(store_);
   ++steps_;
-  if (store_.move_.copy != nullptr) {
+  if (mover_.is_busy()) {
     move_on();
     return Progress::kMoved;
   }
@@ -60,27 +60,22 @@ bool Compactor::is_known_to_be_stuck(std::uint64_t least, Time now) const {
 // pins all that it has here each time that it is tried.
 bool Compactor::index(std::uint64_t used_since) {
   const std::uint64_t most = used_since + effort_left_ / kEffortToLook;
-  std::uint64_t indexed = store_.cache_.index_oldest(most);
-  indexed += store_.idle_.index_oldest(most - indexed);
+  const std::uint64_t indexed = mover_.index_oldest(most);
   if (indexed > used_since) spend((indexed - used_since) * kEffortToLook);
-  return store_.cache_.is_indexed() && store_.idle_.is_indexed();
+  return mover_.is_indexed();
 }
 
-// In order, up to the end of that region.
 std::vector<Copy*> Compactor::movable_from(std::uint64_t offset) {
-  std::vector<Copy*> copies;
-  store_.cache_.collect_from(offset, copies);
-  store_.idle_.collect_from(offset, copies);
-  std::ranges::sort(copies, {}, [](const Copy* copy) { return copy->own.extent.offset; });
+  std::vector<Copy*> copies = mover_.movable_from(offset);
   spend(kEffortToLook * (copies.size() + 1));
   return copies;
 }
 
 // What is neither a hole nor a copy that can move is a pin: a draft, say.
 void Compactor::survey_region() {
-  const std::uint64_t end = store_.idle_.region_end(survey_.next);
+  const std::uint64_t end = mover_.region_end(survey_.next);
   const std::vector<Copy*> copies = movable_from(survey_.next);
-  const auto& holes = store_.allocator_.holes();
+  const auto& holes = store_.allocator().holes();
   const auto pass = [this](Extent unpinned) {
     survey_.passed_pin = survey_.passed_pin || unpinned.offset > survey_.unpinned_end;
     survey_.unpinned_end = unpinned.end();
@@ -147,12 +142,12 @@ Compactor::Run Compactor::cheapest_in(std::span<const Run> stretch, std::uint64_
 
 void Compactor::slide_region() {
   Extent& rest = to_slide_.front();
-  const std::uint64_t end = std::min(store_.idle_.region_end(rest.offset), rest.end());
+  const std::uint64_t end = std::min(mover_.region_end(rest.offset), rest.end());
   const std::vector<Copy*> copies = movable_from(rest.offset);
   for (Copy* copy : copies) {
     const std::uint64_t offset = copy->own.extent.offset;
     if (offset >= end) break;
-    const Extent hole = store_.allocator_.hole_before(offset);
+    const Extent hole = store_.allocator().hole_before(offset);
     if (hole.length >= wanted_) return to_slide_.clear();
     if (hole.length == 0) continue;
     rest = {offset + 1, rest.end() - offset - 1};
@@ -166,11 +161,11 @@ void Compactor::slide_region() {
 bool Compactor::slide(Copy& copy, Extent hole) {
   spend(kEffortToSlide);
   if (!copy.is_file) {
-    store_.begin_slide(copy, hole);
+    mover_.begin_slide(copy, hole);
     has_moved_ = true;
     return move_on();
   }
-  if (!store_.slide_file(copy)) return true;
+  if (!mover_.slide_file(copy)) return true;
   has_moved_ = true;
   moved_bytes_ += copy.own.extent.length;
   effort_left_ = 0;  // The room that it has left must be refilled first.
@@ -179,10 +174,10 @@ bool Compactor::slide(Copy& copy, Extent hole) {
 
 // False if a copy is still on its way. A small one always arrives, so that a region is sorted once.
 bool Compactor::move_on() {
-  const std::uint64_t moved = store_.slide_on(std::max(effort_left_, effort_in_step(store_) / 32));
+  const std::uint64_t moved = mover_.slide_on(std::max(effort_left_, effort_in_step(store_) / 32));
   moved_bytes_ += moved;
   spend(moved);
-  return store_.move_.copy == nullptr;
+  return !mover_.is_busy();
 }
 
 }  // namespace plasmid

@@ -23,7 +23,7 @@ class Compactor {
   // Between steps, for the node to turn to its peers.
   static constexpr Duration kRest = std::chrono::milliseconds(1);
 
-  explicit Compactor(Store& store) : store_(store) {}
+  explicit Compactor(Store& store) : store_(store), mover_(store.mover()) {}
 
   // One step toward a hole of `wanted` bytes. If no stretch has that much free, it joins the holes
   // of those that have `least`. It does nothing before rested_at().
@@ -68,7 +68,8 @@ class Compactor {
   bool move_on();
   void spend(std::uint64_t effort) { effort_left_ -= std::min(effort, effort_left_); }
 
-  Store& store_;
+  const Store& store_;
+  Mover& mover_;
   Survey survey_;
   DeadEnd dead_end_;
   std::deque<Extent> to_slide_;

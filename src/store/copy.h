@@ -68,6 +68,8 @@ struct Copy : ListHook<Copy> {
   bool is_in_memory() const { return !host().unloaded; }
   bool is_unreadable() const { return host().unreadable; }
   bool must_be_kept() const { return (primary && !is_dropped()) || adopters > 0; }
+  // Once it is unpinned, its memory can be had only by spilling or moving it.
+  bool is_idle() const { return must_be_kept() && !own.is_spilled(); }
   bool matches(const Ref& ref) const {
     return size == ref.size && checksum == ref.checksum && is_file == ref.is_file();
   }

@@ -1,6 +1,5 @@
 #include "store/store.h"
 
-#include <cstring>
 #include <functional>
 
 #include "base/check.h"
@@ -9,9 +8,6 @@ namespace plasmid {
 namespace {
 
 constexpr std::size_t kMostEvictedAtOnce = 16384;
-
-// Its memory can be had only by spilling or moving it.
-bool is_idle(const Copy& copy) { return copy.must_be_kept() && !copy.own.is_spilled(); }
 
 }  // namespace
 
@@ -266,8 +262,8 @@ void Store::on_first_pin(Copy& copy) {
     return on_first_pin(*copy.adopted_from);
   if (!copy.is_linked()) return;
   copy.unlink();
-  if (move_.copy == &copy) slide_on(copy.own.extent.length);
-  if (is_idle(copy)) {
+  if (mover_.is_moving(copy)) mover_.slide_on(copy.own.extent.length);
+  if (copy.is_idle()) {
     idle_bytes_ -= copy.own.extent.length;
   } else {
     cache_bytes_ -= copy.own.extent.length;
@@ -299,7 +295,7 @@ void Store::remove_if_useless(Copy& copy) {
 void Store::add_to_lru(Copy& copy) {
   if (!copy.own.has_room()) return on_disk_.add(copy);
   ++releases_;
-  if (is_idle(copy)) {
+  if (copy.is_idle()) {
     idle_.add(copy);
     idle_bytes_ += copy.own.extent.length;
   } else {
@@ -314,33 +310,6 @@ void Store::destroy(Copy& copy) {
   if (copy.adopted_from != nullptr) --copy.adopted_from->adopters;
   if (copy.own.has_room()) release(copy.own.extent, copy.own.held_since);
   if (copy.own.is_spilled()) unspilled_.push_back({copy.own.spilled_at, copy.layout().footprint()});
-}
-
-void Store::begin_slide(Copy& copy, Extent hole) {
-  allocator_.take(hole, hole);
-  note_moved(copy, hole.offset);
-  move_ = {&copy, hole.length};
-}
-
-bool Store::slide_file(Copy& copy) {
-  const std::optional<Extent> to = files_.slide_down(copy.own.extent);
-  if (to) note_moved(copy, to->offset);
-  return to.has_value();
-}
-
-void Store::note_moved(Copy& copy, std::uint64_t offset) {
-  copy.own.extent.offset = offset;
-  (is_idle(copy) ? idle_ : cache_).index(copy);
-}
-
-std::uint64_t Store::slide_on(std::uint64_t bytes) {
-  const Extent to = move_.copy->own.extent;
-  bytes = std::min(bytes, to.length - move_.done);
-  std::byte* next = memory_.subspan(to.offset + move_.done).data();
-  std::memmove(next, next + move_.distance, bytes);
-  move_.done += bytes;
-  if (move_.done == to.length) allocator_.release({to.end(), std::exchange(move_, {}).distance});
-  return bytes;
 }
 
 void Store::release(const Space& space) {

@@ -23,6 +23,7 @@
 #include "store/copy.h"
 #include "store/files.h"
 #include "store/lru_list.h"
+#include "store/mover.h"
 
 namespace plasmid {
 
@@ -180,8 +181,10 @@ class Store {
     return !copy.is_visible() && fallbacks_.contains(&copy);
   }
 
-  // A large copy is moved in steps. Pinning it finishes that at once.
-  bool is_moving(const Copy& copy) const { return move_.copy == &copy.host(); }
+  const Allocator& allocator() const { return allocator_; }
+  Mover& mover() { return mover_; }
+  // A copy that is pinned is never moving.
+  bool is_moving(const Copy& copy) const { return mover_.is_moving(copy.host()); }
   // REQUIRES: it is not moving.
   Bytes bytes(const Copy& copy) const { return copy.storage().extent.of(memory_); }
 
@@ -192,7 +195,7 @@ class Store {
   bool has_unspilled() const { return !unspilled_.empty(); }
 
   std::uint64_t capacity() const { return allocator_.capacity(); }
-  std::uint64_t used() const { return allocator_.used() - move_.distance; }
+  std::uint64_t used() const { return allocator_.used() - mover_.extra_bytes_held(); }
   std::uint64_t cache_bytes() const { return cache_bytes_; }
   std::uint64_t idle_bytes() const { return idle_bytes_; }  // Could be spilled or moved.
   std::uint64_t pinned_bytes() const { return used() - idle_bytes() - cache_bytes(); }
@@ -230,7 +233,6 @@ class Store {
  private:
   friend class Space;
   friend class Pin;
-  friend class Compactor;
 
   static constexpr std::uint64_t kFarBeyondCapacity = std::uint64_t{1} << 62;
 
@@ -244,13 +246,6 @@ class Store {
   std::optional<Space> reserve_by(std::uint64_t bytes, Allocate allocate);
   std::optional<Space> reserve_for(const Copy& copy);
   void evict_coldest();
-  // The copy has its new extent already, and keeps the rest of its old one until it has arrived.
-  struct Move {
-    Copy* copy = nullptr;
-    std::uint64_t distance = 0;
-    std::uint64_t done = 0;
-  };
-
   Copy& add_to_table(const Ref& ref);
   Pin enter_heir(const Copy& old, const Pin& lender);
   void let_go_of_fallback(Copy& copy);
@@ -263,13 +258,6 @@ class Store {
   void remove_if_useless(Copy& copy);
   void add_to_lru(Copy& copy);
   void destroy(Copy& copy);
-  // REQUIRES: it is not pinned, this hole ends where it starts, and nothing else is moving.
-  void begin_slide(Copy& copy, Extent hole);
-  // Moves at most so many bytes, and says how many.
-  std::uint64_t slide_on(std::uint64_t bytes);
-  // All at once, since that copies nothing. False if it stays.
-  bool slide_file(Copy& copy);
-  void note_moved(Copy& copy, std::uint64_t offset);
   void release(Extent extent, Era held_since);
   void release(const Space& space);
 
@@ -278,7 +266,6 @@ class Store {
   Allocator allocator_;
   Pool<Copy> pool_;
   Files files_{allocator_};
-  Move move_;
   bool has_more_to_evict_ = false;
   // By owner first, so that one owner's end costs no more than its own objects.
   Map<OwnerId, Holdings> owners_;
@@ -286,6 +273,7 @@ class Store {
   LruList cache_{memory_.size()};
   LruList idle_{memory_.size()};
   LruList on_disk_{memory_.size()};
+  Mover mover_{memory_, allocator_, files_, cache_, idle_};
   // For each copy of fetch_anew(), the storage that it stands in for, of which it is an adopter.
   Map<const Copy*, Copy*> fallbacks_;
   std::vector<ObjectId> evicted_;
