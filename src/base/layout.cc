@@ -45,4 +45,20 @@ bool Layout::is_intact(Bytes stored, std::uint64_t ref_checksum, std::uint32_t b
   return checksum_of(extent(block).of(stored)) == expected(stored, ref_checksum, block);
 }
 
+std::optional<std::uint32_t> Layout::find_damage(Bytes stored, std::uint64_t ref_checksum,
+                                                 std::uint32_t first, std::uint32_t end) const {
+  if (first == 0 && !is_intact(stored, ref_checksum, root())) return root();
+  for (std::uint32_t block = first; block < end && block != root(); ++block) {
+    if (!is_intact(stored, ref_checksum, block)) return block;
+  }
+  return std::nullopt;
+}
+
+std::optional<std::uint32_t> Layout::audit(Bytes stored, std::uint64_t ref_checksum,
+                                           std::uint32_t block) const {
+  if (!is_intact(stored, ref_checksum, root())) return root();
+  if (block != root() && !is_intact(stored, ref_checksum, block)) return block;
+  return std::nullopt;
+}
+
 }  // namespace plasmid

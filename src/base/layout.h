@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/units.h"
@@ -56,7 +57,19 @@ class Layout {
   // What `block` must hash to. REQUIRES: unless it is the root, `stored` has a checked root.
   std::uint64_t expected(Bytes stored, std::uint64_t ref_checksum, std::uint32_t block) const;
 
+  // REQUIRES the same.
   bool is_intact(Bytes stored, std::uint64_t ref_checksum, std::uint32_t block) const;
+
+  // These hash blocks of a `stored` object, and give the first that is damaged. The root always
+  // goes before the blocks that are checked against it.
+  //
+  // A whole object can be checked in steps, each over the data blocks from `first` up to `end`. The
+  // step that starts at zero includes the root.
+  std::optional<std::uint32_t> find_damage(Bytes stored, std::uint64_t ref_checksum,
+                                           std::uint32_t first, std::uint32_t end) const;
+  // One block, which may be the root.
+  std::optional<std::uint32_t> audit(Bytes stored, std::uint64_t ref_checksum,
+                                     std::uint32_t block) const;
 
  private:
   void cut_into_blocks();

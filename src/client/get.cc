@@ -33,18 +33,11 @@ std::vector<Pinned> gather(const std::shared_ptr<Session>& session, std::span<co
   return pinned;
 }
 
-// The root first, since the others are checked against it.
-std::optional<std::uint32_t> find_damage(const Ref& ref, Bytes stored) {
-  const Layout layout(ref.size);
-  for (std::uint32_t block = layout.all_blocks(); block-- > 0;) {
-    if (!layout.is_intact(stored, ref.checksum, block)) return block;
-  }
-  return std::nullopt;
-}
-
 // True if it has just been found damaged. The node then drops the copy, if it finds the same.
 bool reject_if_damaged(Session& session, const Ref& ref, Pinned& pinned) {
-  const auto damaged = pinned ? find_damage(ref, (*pinned)->stored) : std::nullopt;
+  if (!pinned) return false;
+  const Layout layout(ref.size);
+  const auto damaged = layout.find_damage((*pinned)->stored, ref.checksum, 0, layout.data_blocks());
   if (!damaged) return false;
   session.ask_for_audit({ref.id, *damaged});
   pinned = fail(describe({ErrorCode::kObjectCorrupt, Cause::kNone, session.address()}, ref.id));

@@ -92,13 +92,8 @@ void Restorer::on_read(bool succeeded) {
 
 bool Restorer::check(Entry& entry) {
   const Copy& copy = *entry.copy;
-  const Layout layout = copy.layout();
-  const auto is_intact = [&](std::uint32_t block) {
-    return layout.is_intact(store_.bytes(copy), copy.checksum, block);
-  };
-  if (entry.checked == 0 && !layout.is_small() && !is_intact(layout.root())) return false;
-  while (entry.checked < entry.asked && is_intact(entry.checked)) ++entry.checked;
-  return entry.checked == entry.asked;
+  const std::uint32_t first = std::exchange(entry.checked, entry.asked);
+  return !copy.layout().find_damage(store_.bytes(copy), copy.checksum, first, entry.asked);
 }
 
 void Restorer::finish(Entry& entry, Restored result) {

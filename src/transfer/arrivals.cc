@@ -198,11 +198,12 @@ bool Arrivals::check_cached(Arrival& arrival, std::uint64_t& allowance) {
   Copy& copy = *arrival.copy;
   if (!copy.is_visible() || copy.primary || !copy.is_in_memory()) return true;
   const Layout layout = copy.layout();
-  for (; arrival.checked < layout.all_blocks() && !copy.is_dropped(); ++arrival.checked) {
+  while (arrival.checked < layout.data_blocks() && !copy.is_dropped()) {
     if (allowance == 0) return false;
-    const std::uint32_t block = layout.root() - arrival.checked;  // The root vouches for the rest.
+    const std::uint32_t block = arrival.checked++;
     allowance -= std::min(allowance, layout.extent(block).length);
-    if (!layout.is_intact(store_.bytes(copy), copy.checksum, block)) leases_.condemn(copy);
+    if (layout.find_damage(store_.bytes(copy), copy.checksum, block, block + 1))
+      leases_.condemn(copy);
   }
   return true;
 }

@@ -34,12 +34,9 @@ void Download::on_mismatch(Source& source, std::uint32_t block) {
 
 void Download::audit(std::uint32_t block) {
   const Layout layout = copy_->layout();
-  for (const std::uint32_t doubted : {layout.root(), block}) {
-    if (!copy_->has(doubted)) return;
-    if (!layout.is_intact(tools().store.bytes(*copy_), ref().checksum, doubted)) {
-      return want_again(doubted);
-    }
-  }
+  if (!copy_->has(layout.root())) return;
+  const auto damaged = layout.audit(tools().store.bytes(*copy_), ref().checksum, block);
+  if (damaged) want_again(*damaged);
 }
 
 void Download::on_missing(Source& source, std::uint32_t block) {

@@ -20,7 +20,8 @@ class Download : public Fetch {
   void on_piece(Source& source, std::uint32_t block, std::uint64_t checksum, Time vouched);
   // The source has answered a grant with word that it does not have the block.
   virtual void on_missing(Source& source, std::uint32_t block);
-  // Checks a block that has landed once more, and fetches it again if it has gone bad.
+  // Checks a block once more, and fetches it again if it has gone bad.
+  // REQUIRES: the block has landed, or is the root.
   void audit(std::uint32_t block);
 
   // Each of these messages concerns one kind of download, and the other kind ignores it.

@@ -134,12 +134,7 @@ void Transfer::audit(const wire::Audit& request) {
   if (!copy || !copy->has(request.block) || !copy->is_in_memory()) return;
   const auto block = static_cast<std::uint32_t>(request.block);
   if (Download* download = fetcher.find(request.object)) return download->audit(block);
-  const Layout layout = copy->layout();
-  const Bytes bytes = store.bytes(*copy);
-  if (layout.is_intact(bytes, copy->checksum, layout.root()) &&
-      layout.is_intact(bytes, copy->checksum, block)) {
-    return;
-  }
+  if (!copy->layout().audit(store.bytes(*copy), copy->checksum, block)) return;
   copy->storage().is_spilled() ? store.fall_back_on_disk(*copy) : leases.condemn(*copy);
 }
 

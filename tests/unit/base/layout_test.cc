@@ -58,6 +58,14 @@ TEST(Layout, DamageIsFoundInTheBlockThatHasIt) {
     EXPECT_EQ(layout.is_intact(stored, checksum_of(list), block), block != 1);
   }
   EXPECT_FALSE(layout.is_intact(stored, checksum_of(list) + 1, layout.root()));
+
+  const std::uint32_t end = layout.data_blocks();
+  EXPECT_EQ(layout.find_damage(stored, checksum_of(list), 0, end), 1);
+  EXPECT_EQ(layout.find_damage(stored, checksum_of(list), 2, end), std::nullopt);
+  EXPECT_EQ(layout.find_damage(stored, checksum_of(list) + 1, 0, end), layout.root());
+  EXPECT_EQ(layout.audit(stored, checksum_of(list), 1), 1);
+  EXPECT_EQ(layout.audit(stored, checksum_of(list), 2), std::nullopt);
+  EXPECT_EQ(layout.audit(stored, checksum_of(list) + 1, 2), layout.root());
 }
 
 }  // namespace
