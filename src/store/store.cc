@@ -141,6 +141,7 @@ void Store::make_cache(const Pin& copy) {
 
 void Store::drop(Copy& copy, ErrorCode why) {
   if (copy.is_dropped()) return;
+  if (why == ErrorCode::kObjectFreed && copy.is_whole()) tombstones_.add(copy.id);
   const Pin last(*this, copy);
   remove_from_table(copy, why);
 }

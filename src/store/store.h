@@ -24,6 +24,7 @@
 #include "store/files.h"
 #include "store/lru_list.h"
 #include "store/mover.h"
+#include "store/tombstones.h"
 
 namespace plasmid {
 
@@ -102,6 +103,7 @@ class Store {
 
   Copy* find(const ObjectId& id) const;
   Pin pin(const ObjectId& id);  // Empty if there is no copy.
+  bool was_lately_freed(const ObjectId& id) const { return tombstones_.contains(id); }
   bool holds_any_of(OwnerId owner) const { return owners_.contains(owner); }
 
   // Room for an object of `size`, evicting cache if it must.
@@ -276,6 +278,7 @@ class Store {
   Mover mover_{memory_, allocator_, files_, cache_, idle_};
   // For each copy of fetch_anew(), the storage that it stands in for, of which it is an adopter.
   Map<const Copy*, Copy*> fallbacks_;
+  Tombstones tombstones_;
   std::vector<ObjectId> evicted_;
   std::vector<Extent> unspilled_;
   std::uint64_t objects_ = 0;

@@ -5,8 +5,6 @@ namespace {
 
 // Bars a holder that always answers and never delivers.
 constexpr std::uint8_t kMostSetbacks = 100;
-// A broken connection is worth many more tries than a holder whose disk has failed.
-constexpr std::uint8_t kSetbacksForDenial = 10;
 
 }  // namespace
 
@@ -92,6 +90,8 @@ void Fetch::unwatch(const Source& source) {
 void Fetch::on_holding(PeerId peer, const wire::In<wire::Holding>& holding) {
   Source* source = find_source(sources_, peer);
   if (source == nullptr) return;
+  if (holding.holds == wire::Holds::kFreed) return on_freed();
+  if (holding.holds == wire::Holds::kUnreadable) barred_.push_back(peer);
   const bool whole = is_whole(holding.holds);
   if (search_) whole ? search_->on_claimed(peer) : search_->on_denied(peer);
   if (!accept(*source, holding.holds)) {
@@ -101,7 +101,6 @@ void Fetch::on_holding(PeerId peer, const wire::In<wire::Holding>& holding) {
     if (search_) judge_search();
     return;
   }
-  take_hope_from(*source);
   source->state = holding.seated != 0 ? Source::State::kReady : Source::State::kTurnedAway;
   if (holding.seated != 0) {
     tools_.receiver.queue(*source);
@@ -187,9 +186,7 @@ void Fetch::lose_source(Source& source, const Failure& why) {
   const PeerId peer = source.peer();
   remove_source(source);
   const bool was_the_last = was_whole && std::ranges::none_of(sources_, &Source::is_whole);
-  const std::uint8_t setback = why.cause == Cause::kNoCopy ? kSetbacksForDenial : 1;
-  if (was_the_last) setbacks_ += setback;
-  if (setbacks_ >= kMostSetbacks) {
+  if (was_the_last && ++setbacks_ == kMostSetbacks) {
     barred_.push_back(peer);
     setbacks_ = 0;
   }
@@ -215,6 +212,7 @@ bool Fetch::is_in_good_hands(const Source& source) const {
   return tools_.peers.address(peer) == ref_.owner_node || starved_for() < kDoubtAfter;
 }
 
+// Not when it says that it is whole: it may find otherwise as soon as it reads its disk.
 void Fetch::take_hope_from(const Source& source) {
   if (!source.is_whole()) return;
   hope_ = std::max(hope_, tools_.context.ticks - tools_.peers.silence(source.peer()));
@@ -260,7 +258,7 @@ void Fetch::judge_search() {
 }
 
 // Silence takes a timeout to judge, and denials do not. An owner that fails during the search gets
-// no timeout of its own: its last list has to do, or it gets what a holder gets.
+// no timeout of its own: it gets what a holder gets, or else its last list has to do.
 Failure Fetch::verdict_of_search(Ticks since) const {
   const Ticks hope = std::max(hope_, since);
   const bool is_refuted = sources_.empty() && search_->is_denied_by_all();
@@ -268,9 +266,9 @@ Failure Fetch::verdict_of_search(Ticks since) const {
   if (!(has_waited || is_refuted) || !search_->has_run_out_of_leads(hope)) return {};
   if (search_->knows_every_holder(hope)) return loss_;
   if (!has_waited || search_->unanswered_for() < kBriefly) return {};
-  if (search_->has_list_since(since)) return loss_;
   const Ticks silence = std::min(search_->unanswered_for(), tools_.leases.silence_of(id().owner));
-  return silence > kTimeToAnswer ? tools_.leases.blame(id().owner) : Failure{};
+  if (silence > kTimeToAnswer) return tools_.leases.blame(id().owner);
+  return search_->has_list_since(since) ? loss_ : Failure{};
 }
 
 // A search may have asked a thousand holders, and each source has to be pinged.

@@ -140,6 +140,7 @@ class Fetch : public OwnerWatch,
   // Null unless the fetch is searching.
   Search* search() const { return search_.get(); }
   // Starts or ends the search, as the sources that are left require.
+  void take_hope_from(const Source& source);
   void update_search();
 
   // Tells the waiters. By now the fetch has no sources, so nothing more lands in its copy.
@@ -176,7 +177,6 @@ class Fetch : public OwnerWatch,
   void shed_sources();
 
   bool is_in_good_hands(const Source& source) const;
-  void take_hope_from(const Source& source);
   void deny_relays();
   void continue_search();
   void judge_search();
@@ -189,7 +189,7 @@ class Fetch : public OwnerWatch,
   Ref ref_;
   Lane lane_;
   bool has_ended_ = false;
-  std::uint8_t setbacks_ = 0;  // Weighted losses of the last whole source, since a block landed.
+  std::uint8_t setbacks_ = 0;  // Losses of the last whole source, since a block landed.
   PeerId pusher_ = kSelf;
   Ticks hope_ = 0;  // When a whole copy was last known to exist.
   Failure loss_;    // What the waiters are told if the search finds nothing.

@@ -8,6 +8,7 @@ void Scout::on_tick() {
   if (search() != nullptr || ++ticks_unsearched_ % kSuspectAfter != kBriefly) return;
   while (!sources().empty()) {
     const PeerId peer = sources().front().peer();
+    take_hope_from(sources().front());
     remove_source(sources().front());
     update_search();
     if (search() != nullptr) search()->add_lead(peer);

@@ -141,6 +141,7 @@ void Seats::announce_gone(const ObjectId& id) {
 
 void Seats::tell(PeerId peer, const ObjectId& id, wire::Holds holds, bool seated,
                  std::span<const Address> others) {
+  if (holds == wire::Holds::kNothing && store_.was_lately_freed(id)) holds = wire::Holds::kFreed;
   peers_.send(peer, wire::Holding{id, holds, seated ? 1U : 0U}, others);
 }
 

@@ -106,6 +106,9 @@ Step Sender::send_next(Outlet& outlet) {
   Copy* copy = store_.find(grant.object);
   std::optional<SpillBuffers::Block> bytes = locate(outlet, copy);
   if (!bytes) return {Step::Kind::kIdle};
+  if (!bytes->offset && copy != nullptr && copy->is_unreadable()) {
+    peers_.send(outlet.peer, wire::Holding{grant.object, wire::Holds::kUnreadable, 0});
+  }
   if (!bytes->offset || refer(outlet.peer, grant, *copy)) {
     outlet.pop_grant();
     peers_.send_piece(outlet.peer, wire::Piece{}, 0);

@@ -63,6 +63,8 @@ enum class Holds : std::uint32_t {
   kSeeding,  // All of it, but it shows each block to one watcher first, through Have.
   kWhole,
   kDamaged,  // Nothing, for a reason that the owner may not have heard yet.
+  kFreed,    // Nothing, for a reason that the owner may not live to give.
+  kUnreadable,  // Only in answer to a grant: its disk has just failed to give the block.
 };
 
 // Answers Watch, and follows it whenever the answer changes. Items: others who want the object.

@@ -54,7 +54,7 @@ TEST_F(Seeder, TellsThoseThatItTurnedAwayWhenItsCopyHasGone) {
 
 TEST_F(Seeder, HasNothingMoreForASeatThatOutlivedItsCopy) {
   watch(1);
-  store_.drop(*store_.find(ref_.id), ErrorCode::kObjectFreed);
+  store_.drop(*store_.find(ref_.id), ErrorCode::kObjectCorrupt);
   add_copy(ref_of(ref_.id.number, 0));  // From a ref that gives the same id another size.
   ASSERT_TRUE(hear(1, encoded(wire::More{ref_.id})));
   EXPECT_EQ(take<wire::Holding>(sent_to(1)).at(0).holds, Holds::kNothing);

@@ -131,6 +131,46 @@ TEST_F(Verdicts, AHoldersWordOfDamageIsTheReasonThoughTheOwnerHasNotHeard) {
   EXPECT_EQ(error_, ErrorCode::kObjectCorrupt);
 }
 
+TEST_F(Verdicts, AHolderSaysThatAnObjectWasFreed) {
+  const Ref freed = ref_of(2, kKiB);
+  add_copy(freed, true);
+  hear(1, encoded(wire::Drop{{kOwner}, 1}, {freed.id.number}));
+  hear(3, encoded(wire::Watch{freed.id}));
+  EXPECT_EQ(take<wire::Holding>(sent_to(3)).at(0).holds, wire::Holds::kFreed);
+  hear(3, encoded(wire::Watch{ref_of(3, kKiB).id}));
+  EXPECT_EQ(take<wire::Holding>(sent_to(3)).at(0).holds, wire::Holds::kNothing);
+}
+
+TEST_F(Verdicts, AHoldersWordOfAFreeIsTheReasonThoughTheOwnerHasFallenSilent) {
+  pass_with_owner(kSuspectAfter, {node(2), node(3)});
+  hear(3, encoded(wire::Holding{ref_.id, wire::Holds::kFreed, 0}, {}));
+  EXPECT_EQ(take<wire::Got>(replies()).at(0).items.at(0).failure.code, ErrorCode::kObjectFreed);
+}
+
+TEST_F(Verdicts, AnOwnerThatHasLongBeenSilentIsBlamedRatherThanItsOldList) {
+  reset(2);
+  answer_as_owner({node(2), node(3)});
+  for (const int holder : {2, 3}) {
+    hear(holder, encoded(wire::Holding{ref_.id, wire::Holds::kNothing, 0}, {}));
+  }
+  pass(kTicksPerTimeout - 1);
+  EXPECT_EQ(take<wire::Got>(replies()).at(0).items.at(0).failure.code, ErrorCode::kOwnerDied);
+}
+
+TEST_F(Verdicts, AHolderThatComesBackWithACopyThatItCannotReadDelaysNoVerdict) {
+  constexpr Ticks kBackAt = 15;
+  pass_with_owner(kBackAt, {node(2)});
+  for (std::size_t owed = take<wire::Ping>(sent_to(2)).size(); owed > 0; --owed) {
+    hear(2, encoded(wire::Pong{}));
+  }
+  hear(2, encoded(wire::Holding{ref_.id, wire::Holds::kWhole, 1}, {}));
+  hear(2, encoded(wire::Holding{ref_.id, wire::Holds::kUnreadable, 0}, {}));
+  sent_to(2).clear();
+  EXPECT_LT(kBackAt + wait_for_error(kTicksPerTimeout, {node(2)}), kTicksPerTimeout);
+  EXPECT_EQ(error_, ErrorCode::kObjectLost);
+  EXPECT_THAT(take<wire::Watch>(sent_to(2)), IsEmpty());
+}
+
 TEST_F(Verdicts, HoldersThatARepairAddsMeanwhileDelayNoVerdict) {
   constexpr Ticks kRepairAt = 14;
   pass_with_owner(kRepairAt, {node(2)});
