@@ -50,6 +50,15 @@ class Call {
   // The reply, good until the call sends again or ends. Giving up leaves the request running.
   Result<wire::Message> wait(Deadline& deadline);
 
+  // For a reply of one kind that has no items.
+  template <class M>
+  Result<M> wait_for(Deadline& deadline) {
+    const Result<wire::Message> message = wait(deadline);
+    if (!message) return fail(message.error());
+    if (const auto reply = message->as<M>()) return static_cast<const M&>(*reply);
+    return misfit();
+  }
+
   // For a reply of one kind, with an item for each of the request's.
   template <class M>
   Result<std::span<const typename M::Item>> wait_for(Deadline& deadline,
@@ -58,7 +67,7 @@ class Call {
     if (!message) return fail(message.error());
     const auto reply = message->as<M>();
     if (reply && items.value_or(reply->items.size()) == reply->items.size()) return reply->items;
-    return fail(ErrorCode::kSystem, "the node's reply does not fit the request");
+    return misfit();
   }
 
   // Undoes whatever the node holds under this tag.
@@ -72,6 +81,10 @@ class Call {
 
  private:
   friend class Session;
+
+  static tl::unexpected<Error> misfit() {
+    return fail(ErrorCode::kSystem, "the node's reply does not fit the request");
+  }
 
   bool begin();
   void settle(Result<Reply> result);

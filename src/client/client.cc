@@ -9,6 +9,16 @@
 #include "os/tcp.h"
 
 namespace plasmid {
+namespace {
+
+Result<wire::Presence> presence_of(Session& session, const Ref& ref, const Wait& wait) {
+  Deadline deadline(wait);
+  Call call(session);
+  call.send(wire::AskPresence{0, ref.id});
+  return call.wait_for<wire::Presence>(deadline);
+}
+
+}  // namespace
 
 Client::Client(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Client::Client(Client&&) noexcept = default;
@@ -60,17 +70,13 @@ std::string Client::name_of(const Address& address) const {
 }
 
 Result<bool> Client::contains(const Ref& ref, const Wait& wait) {
-  Deadline deadline(wait);
-  Call call(*state_->session);
-  call.send(wire::Contains{0, ref.id});
-  return call.wait_for<wire::Done>(deadline, 1).map([](auto done) { return done[0].value != 0; });
+  return presence_of(*state_->session, ref, wait).map([](auto here) {
+    return here.is_visible != 0;
+  });
 }
 
 Result<std::uint64_t> Client::arrived_bytes(const Ref& ref, const Wait& wait) {
-  Deadline deadline(wait);
-  Call call(*state_->session);
-  call.send(wire::AskProgress{0, ref.id});
-  return call.wait_for<wire::Done>(deadline, 1).map([](auto done) { return done[0].value; });
+  return presence_of(*state_->session, ref, wait).map([](auto here) { return here.arrived_bytes; });
 }
 
 // Every owner is asked before any is waited for, and one's failure does not spare another's
@@ -96,7 +102,7 @@ Result<> Client::free(std::span<const Ref> refs, const Wait& wait) {
     Call& call = calls.emplace_back(*state_->session);
     if (state_->session->free_if_only_here(first->id.owner, numbers)) {
       call.mark_local();
-      call.send(wire::Contains{0, first->id});  // Any answer shows that the node has heard.
+      call.send(wire::Sync{});
     } else {
       call.send(wire::Free{{first->id.owner, first->owner_node}}, numbers);
     }

@@ -15,17 +15,10 @@ namespace {
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
-struct Remaining {
-  std::uint64_t objects;
-  std::uint64_t bytes;
-};
-
-Result<Remaining> set_draining(Session& session, bool draining, Deadline& deadline) {
+Result<wire::Undrained> set_draining(Session& session, bool draining, Deadline& deadline) {
   Call call(session);
   call.send(wire::Drain{0, draining ? 1U : 0U});
-  return call.wait_for<wire::Done>(deadline, 2).map([](auto done) {
-    return Remaining{done[0].value, done[1].value};
-  });
+  return call.wait_for<wire::Undrained>(deadline);
 }
 
 // An owner that has ended meanwhile owns nothing.
@@ -51,11 +44,11 @@ Result<Owned> take_census(Session& session, OwnerId owner, Deadline& deadline) {
 Result<std::vector<Owned>> survey(Session& session, Deadline& deadline) {
   Call call(session);
   call.send(wire::AskOwners{});
-  const auto owners = call.wait_for<wire::Done>(deadline, std::nullopt);
+  const auto owners = call.wait_for<wire::Owners>(deadline, std::nullopt);
   if (!owners) return fail(owners.error());
   std::vector<Owned> all;
-  for (const wire::Outcome& owner : *owners) {
-    Result<Owned> owned = take_census(session, OwnerId{owner.value}, deadline);
+  for (const OwnerId owner : *owners) {
+    Result<Owned> owned = take_census(session, owner, deadline);
     if (!owned) return fail(owned.error());
     if (owned->objects > 0 || owned->silent) all.push_back(std::move(*owned));
   }
@@ -106,7 +99,7 @@ Result<> Client::drain(const DrainOptions& options) {
   }
   std::uint64_t fewest = std::numeric_limits<std::uint64_t>::max();
   for (Time last_gain = os::now();;) {
-    const Result<Remaining> remaining = set_draining(session, true, deadline);
+    const Result<wire::Undrained> remaining = set_draining(session, true, deadline);
     if (!remaining) return fail(remaining.error());
     if (remaining->objects == 0) return {};
     if (std::exchange(fewest, remaining->objects) > remaining->objects) last_gain = os::now();
@@ -122,7 +115,7 @@ Result<> Client::drain(const DrainOptions& options) {
 
 Result<> Client::resume(const Wait& wait) {
   Deadline deadline(wait);
-  return set_draining(*state_->session, false, deadline).map([](const Remaining&) {});
+  return set_draining(*state_->session, false, deadline).map([](const wire::Undrained&) {});
 }
 
 }  // namespace plasmid

@@ -24,8 +24,8 @@ void NewObjects::abandon(std::span<const std::uint64_t> numbers) {
 Result<> NewObjects::name_as_detached(Deadline& deadline) {
   Call call(session_);
   call.send(wire::AskNumbers{0, refs_.size()});
-  return call.wait_for<wire::Done>(deadline, 1).map([this](auto done) {
-    for (std::uint64_t number = done[0].value; Ref & ref : refs_) {
+  return call.wait_for<wire::Numbers>(deadline).map([this](auto numbers) {
+    for (std::uint64_t number = numbers.first; Ref & ref : refs_) {
       ref.id = {session_.resident(), number++};
       ref.owner_node = session_.address();
     }

@@ -19,7 +19,7 @@ Result<os::Fd> Session::open_file(const wire::Open& request, Deadline& deadline)
     silent_until_ = os::now() + tick_length(timeout());
   }
   if (!done) return fail(done.error());
-  if (done->front().value == 0)
+  if (done->front().failure)
     return fail(ErrorCode::kSystem, std::string(explain(Cause::kNoDescriptors)));
   os::Fd file;
   std::array<std::byte, 1> first{};

@@ -25,7 +25,7 @@ Result<> hand_over(Client::State& client, Call& push, std::span<const Ref> refs,
     if (!session.has_unsent() && !session.must_confirm_pushes()) return {};
     // Any later answer shows that the node has read the push, and comes after its rejection.
     Call later(session);
-    later.send(wire::Contains{0, refs.front().id});
+    later.send(wire::Sync{});
     if (auto heard = later.wait(deadline); !heard) return fail(heard.error());
     if (!push.is_settled() || push.wait(deadline)) return {};
   }

@@ -74,8 +74,8 @@ void QuickPuts::take_answer() {
   is_asking_ = false;
   const Wait already_here;
   Deadline deadline(already_here);
-  const auto room = question_.wait_for<wire::Done>(deadline, 2);
-  if (room) writer_.emplace(session_.ledger(), Extent{(*room)[0].value, (*room)[1].value});
+  const auto allotted = question_.wait_for<wire::Allotted>(deadline);
+  if (allotted) writer_.emplace(session_.ledger(), allotted->room);
 }
 
 }  // namespace plasmid

@@ -155,11 +155,11 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
 }
 
 void Core::send_owners(OwnerId worker, wire::Tag tag) {
-  std::vector<wire::Outcome> owners;
+  std::vector<OwnerId> owners;
   for (const auto& [id, other] : workers_) {
-    if (other->is_owner()) owners.push_back({static_cast<std::uint64_t>(id)});
+    if (other->is_owner()) owners.push_back(id);
   }
-  wire::append(tools_.links.outbox(worker), wire::Done{tag}, owners);
+  wire::append(tools_.links.outbox(worker), wire::Owners{tag}, owners);
 }
 
 void Core::send_stats(OwnerId worker, wire::Tag tag) {

@@ -41,11 +41,6 @@ bool Worker::start(wire::Tag tag, Arguments&&... arguments) {
   return true;
 }
 
-template <class... Values>
-void Worker::answer(wire::Tag tag, Values... values) {
-  wire::append(outbox(), wire::Done{tag}, std::array{wire::Outcome{values}...});
-}
-
 bool Worker::on_request(const wire::Message& message) {
   Transfer& transfer = tools_.transfer;
   return wire::RequestKinds::dispatch(
@@ -81,11 +76,10 @@ bool Worker::on_request(const wire::Message& message) {
             return start<Throttle>(throttle.tag, transfer.peers.id_of(throttle.to));
           },
           [&](const wire::Cancel& cancel) { on_cancel(cancel.tag); },
-          [&](const wire::Contains& contains) { on_contains(contains); },
-          [&](const wire::AskProgress& ask) {
-            const Copy* copy = transfer.store.find(ask.object);
-            answer(ask.tag, copy != nullptr ? copy->arrived_bytes() : 0);
+          [&](const wire::Sync& sync) {
+            wire::append(outbox(), wire::Done{sync.tag}, std::array{wire::Outcome{}});
           },
+          [&](const wire::AskPresence& ask) { on_ask_presence(ask); },
           [&](const wire::Close&) { end_owner(); },
           [&](const wire::Audit& request) { transfer.audit(request); },
           [&](const wire::Locate& locate) {
@@ -116,7 +110,7 @@ bool Worker::on_repair_request(const wire::Message& message) {
           [&](const wire::Drain& drain) { on_drain(drain); },
           [&](const wire::AskNumbers& ask) {
             if (ask.count > wire::kMostObjects) return false;
-            answer(ask.tag, tools_.resident.reserve(ask.count));
+            wire::append(outbox(), wire::Numbers{ask.tag, tools_.resident.reserve(ask.count)});
             return true;
           },
       });
@@ -134,7 +128,7 @@ void Worker::on_drain(const wire::Drain& drain) {
   Transfer& transfer = tools_.transfer;
   transfer.context.draining = drain.draining != 0;
   const Remaining remaining = transfer.context.draining ? ask_to_leave(transfer) : Remaining{};
-  answer(drain.tag, remaining.objects, remaining.bytes);
+  wire::append(outbox(), wire::Undrained{drain.tag, remaining.objects, remaining.bytes});
 }
 
 void Worker::send_roster_once() {
@@ -159,7 +153,7 @@ bool Worker::forward_from_owner(const wire::Message& message) {
 
 void Worker::on_allot(const wire::Allot& allot) {
   const Extent room = allotment_.renew(allot.bytes);
-  answer(allot.tag, room.offset, room.length);
+  wire::append(outbox(), wire::Allotted{allot.tag, room});
 }
 
 bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
@@ -235,7 +229,11 @@ bool Worker::on_open(const wire::Open& open) {
   const bool is_draft = drafts != nullptr && drafts->has_file_at(open.offset);
   const Pin* viewed = views_.find(open.offset);
   if (!is_draft && (viewed == nullptr || !(*viewed)->is_file)) return false;
-  answer(open.tag, tools_.links.send_file(id_, open.offset, is_draft) ? 1U : 0U);
+  wire::Outcome outcome;
+  if (!tools_.links.send_file(id_, open.offset, is_draft)) {
+    outcome.failure = {ErrorCode::kSystem, Cause::kNoDescriptors};
+  }
+  wire::append(outbox(), wire::Done{open.tag}, std::span(&outcome, 1));
   return true;
 }
 
@@ -249,9 +247,11 @@ void Worker::on_cancel(wire::Tag tag) {
   requests_.erase(tag);
 }
 
-void Worker::on_contains(const wire::Contains& contains) {
-  const Copy* copy = tools_.transfer.store.find(contains.object);
-  answer(contains.tag, copy != nullptr && copy->is_visible() ? 1U : 0U);
+void Worker::on_ask_presence(const wire::AskPresence& ask) {
+  const Copy* copy = tools_.transfer.store.find(ask.object);
+  if (copy == nullptr) return wire::append(outbox(), wire::Presence{ask.tag});
+  wire::append(outbox(),
+               wire::Presence{ask.tag, copy->arrived_bytes(), copy->is_visible() ? 1U : 0U});
 }
 
 void Worker::on_answered(wire::Tag tag) {

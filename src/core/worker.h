@@ -76,10 +76,8 @@ class Worker {
   bool on_adopt(const wire::Adopt& adopt);
   bool on_open(const wire::Open& open);
   bool on_next(wire::Tag tag);
-  template <class... Values>
-  void answer(wire::Tag tag, Values... values);
   void on_cancel(wire::Tag tag);
-  void on_contains(const wire::Contains& contains);
+  void on_ask_presence(const wire::AskPresence& ask);
 
   WorkerTools& tools_;
   OwnerId id_;

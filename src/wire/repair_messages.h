@@ -112,26 +112,45 @@ struct Census {
   std::uint64_t bytes;
 };
 
-// A worker to its node: start or stop draining. Each start asks the owners once more. Done gives
-// the count and the bytes of the primaries that owners on other nodes still have here.
+// A worker to its node: start or stop draining. Each start asks the owners once more.
 struct Drain {
   static constexpr std::uint32_t kKind = 133;
   Tag tag;
   std::uint64_t draining;
 };
 
-// A worker to its node. Done gives the id of each owner on it.
+// Answers Drain: the primaries that owners on other nodes still have here.
+struct Undrained {
+  static constexpr std::uint32_t kKind = 192;
+  Tag tag;
+  std::uint64_t objects;
+  std::uint64_t bytes;
+};
+
+// A worker to its node.
 struct AskOwners {
   static constexpr std::uint32_t kKind = 134;
   Tag tag;
 };
 
-// A worker to its node: "Let me seal this many objects in the resident owner's name." Done gives
-// the first of their numbers.
+// Items: each owner on the node.
+struct Owners {
+  static constexpr std::uint32_t kKind = 193;
+  using Item = OwnerId;
+  Tag tag;
+};
+
+// A worker to its node: "Let me seal this many objects in the resident owner's name."
 struct AskNumbers {
   static constexpr std::uint32_t kKind = 135;
   Tag tag;
   std::uint64_t count;
+};
+
+struct Numbers {
+  static constexpr std::uint32_t kKind = 194;
+  Tag tag;
+  std::uint64_t first;
 };
 
 // From an owner's own node, and never from a peer.

@@ -10,6 +10,7 @@
 #include "wire/failure.h"
 #include "wire/owner_messages.h"
 #include "wire/peer_messages.h"
+#include "wire/repair_messages.h"
 
 namespace plasmid::wire {
 
@@ -61,12 +62,17 @@ struct Seal {
   Tag tag;
 };
 
-// Ends this worker's allotment, and asks for another of up to `bytes`. Done gives its offset and
-// its length, which may be zero. See ledger.h.
+// Ends this worker's allotment, and asks for another of up to `bytes`. See ledger.h.
 struct Allot {
   static constexpr std::uint32_t kKind = 170;
   Tag tag;
   std::uint64_t bytes;
+};
+
+struct Allotted {
+  static constexpr std::uint32_t kKind = 190;
+  Tag tag;
+  Extent room;  // It may be empty.
 };
 
 // Items: objects that a call will check, and get again if they are damaged. The Gets that name it
@@ -105,17 +111,25 @@ struct Cancel {
   Tag tag;
 };
 
-struct Contains {
+// Does nothing, and is answered by Done with one item. The node reads requests in order, so that
+// shows that it has read all the earlier ones.
+struct Sync {
+  static constexpr std::uint32_t kKind = 136;
+  Tag tag;
+};
+
+// Asks how much of an object is on this node, and fetches nothing.
+struct AskPresence {
   static constexpr std::uint32_t kKind = 71;
   Tag tag;
   ObjectId object;
 };
 
-// Done gives how many of its bytes are on this node.
-struct AskProgress {
-  static constexpr std::uint32_t kKind = 136;
+struct Presence {
+  static constexpr std::uint32_t kKind = 191;
   Tag tag;
-  ObjectId object;
+  std::uint64_t arrived_bytes = 0;
+  std::uint64_t is_visible = 0;
 };
 
 // Answered by Done once this worker's pushes hold under half of kMostBacklog, and one to `to` would
@@ -160,7 +174,7 @@ struct Adopt {
 };
 
 // Asks for the file of what this worker has pinned, or is drafting, at `offset`. A socket comes
-// with it, which the file's descriptor is sent over. Done then gives zero if that failed.
+// with it, which the file's descriptor is sent over. Done then says whether that worked.
 struct Open {
   static constexpr std::uint32_t kKind = 160;
   Tag tag;
@@ -168,7 +182,7 @@ struct Open {
   Tag draft = 0;  // The tag of its Allocate, if it is a draft.
 };
 
-// Items: one for each of the request's.
+// Items: for each of the request's, whether it failed. Only for an Allocate do they have a value.
 struct Done {
   static constexpr std::uint32_t kKind = 74;
   using Item = Outcome;
@@ -236,9 +250,10 @@ struct Overview {
 
 // In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
 using RequestKinds =
-    Kinds<Ping, Allot, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Contains, AskProgress,
+    Kinds<Ping, Allot, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Sync, AskPresence,
           Close, Audit, Locate, Free, Stream, Next, Adopt, Open, Throttle, Verify>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain, AskNumbers>;
-using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats, Overview>;
+using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats, Overview, Allotted,
+                         Presence, Undrained, Owners, Numbers>;
 
 }  // namespace plasmid::wire

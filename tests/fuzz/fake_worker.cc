@@ -70,6 +70,8 @@ void FakeWorker::read_inbox(Time now) {
     const wire::Message message = wire::take_message(unread).value();
     if (Directory::takes(message)) {
       check(directory_.on_message(message, now), "a node passes on only what an owner can read");
+    } else if (const auto allotted = message.as<wire::Allotted>()) {
+      on_allotted(*allotted);
     } else if (const auto done = message.as<wire::Done>()) {
       on_done(*done);
     } else if (const auto got = message.as<wire::Got>()) {
@@ -81,10 +83,13 @@ void FakeWorker::read_inbox(Time now) {
   directory_.on_time(now);
 }
 
-void FakeWorker::on_done(const wire::In<wire::Done>& done) {
-  if (done.tag == allot_tag_ && allot_tag_ != 0 && !forged_tags_.contains(done.tag)) {
-    writer_.emplace(ledger_, Extent{done.items[0].value, done.items[1].value});
+void FakeWorker::on_allotted(const wire::Allotted& allotted) {
+  if (allotted.tag == allot_tag_ && allot_tag_ != 0 && !forged_tags_.contains(allotted.tag)) {
+    writer_.emplace(ledger_, allotted.room);
   }
+}
+
+void FakeWorker::on_done(const wire::In<wire::Done>& done) {
   auto draft = drafts_.extract(done.tag);
   if (draft.empty() || forged_tags_.contains(done.tag)) return;
   std::vector<Ref>& refs = draft.mapped();

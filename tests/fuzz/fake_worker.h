@@ -50,6 +50,7 @@ class FakeWorker {
 
  private:
   void stop_alone();
+  void on_allotted(const wire::Allotted& allotted);
   void on_done(const wire::In<wire::Done>& done);
   std::uint64_t write(std::uint64_t offset, std::uint64_t size);
 

@@ -58,10 +58,10 @@ void Client::save(const std::vector<NewObject>& objects, Saving saving, OnSaved 
                     .kind = are_files ? Ref::Kind::kFile : Ref::Kind::kBytes});
   }
   if (!saving.detached) return allocate(refs, saving.copies, on_saved);
-  const wire::Tag tag = expect({[=, this](Outcomes first) mutable {
-    for (std::uint64_t number = first[0].value; Ref & ref : refs) ref.id = {resident_, number++};
+  const wire::Tag tag = expect_answer<wire::Numbers>([=, this](wire::Numbers numbers) mutable {
+    for (std::uint64_t number = numbers.first; Ref & ref : refs) ref.id = {resident_, number++};
     allocate(refs, saving.copies, on_saved);
-  }});
+  });
   wire::append(outbox(), wire::AskNumbers{tag, refs.size()});
 }
 
@@ -206,7 +206,7 @@ bool Client::on_got(Object& object, std::uint64_t offset, bool verify) {
 
 void Client::open(std::uint64_t offset) {
   const wire::Tag tag = expect({[this](Outcomes sent) {
-    if (sent[0].value == 0) run_.violate("10a own file", "{} is sent no file", short_name(id_));
+    if (sent[0].failure) run_.violate("10a own file", "{} is sent no file", short_name(id_));
   }});
   wire::append(outbox(), wire::Open{tag, offset});
 }
@@ -247,11 +247,11 @@ void Client::locate(const Object& object) {
 
 void Client::drain(std::uint64_t ticks) {
   next_drain_ = kNever;
-  const wire::Tag tag = expect({[=, this](Outcomes remaining) {
-    if (remaining[0].value == 0 || ticks == 0) return;
+  const wire::Tag tag = expect_answer<wire::Undrained>([=, this](wire::Undrained remaining) {
+    if (remaining.objects == 0 || ticks == 0) return;
     drain_ticks_ = ticks - 1;
     next_drain_ = run_.now() + run_.scenario.tick();
-  }});
+  });
   wire::append(outbox(), wire::Drain{tag, 1});
 }
 
@@ -304,7 +304,9 @@ void Client::on_owner_message(const wire::Message& message) {
 void Client::on_reply(const wire::Message& message) {
   wire::ReplyKinds::dispatch(message, [&]<class M>(const wire::In<M>& reply) {
     auto call = replies_.extract(reply.tag);
-    if constexpr (std::is_same_v<typename M::Item, wire::Outcome>) {
+    if constexpr (!wire::HasItems<M>) {
+      if (!call.empty()) return call.mapped().on_answer(message);
+    } else if constexpr (std::is_same_v<typename M::Item, wire::Outcome>) {
       if (!call.empty()) return call.mapped().on_outcomes(reply.items);
     }
     if (std::is_same_v<M, wire::Rejected> && !call.empty()) call.mapped().on_cancelled();

@@ -73,6 +73,8 @@ class Client final : public Process {
     std::function<void(std::span<const wire::Outcome>)> on_outcomes = [](auto) {};
     std::function<void()> on_cancelled = [] {};
     std::vector<Object*> streamed{};  // Null once it has come.
+    // For a reply that has no items.
+    std::function<void(const wire::Message&)> on_answer = [](const wire::Message&) {};
   };
 
   struct PutRun {
@@ -91,6 +93,13 @@ class Client final : public Process {
   void on_reply(const wire::Message& message);
   Buffer& outbox();
   wire::Tag expect(Pending pending);
+  template <class M, class Handle>
+  wire::Tag expect_answer(Handle handle, std::function<void()> on_cancelled = [] {}) {
+    return expect({.on_cancelled = std::move(on_cancelled),
+                   .on_answer = [handle](const wire::Message& reply) mutable {
+                     handle(reply.as<M>().value());
+                   }});
+  }
   // The refs of detached objects have their ids.
   void allocate(const std::vector<Ref>& refs, std::uint64_t copies, const OnSaved& on_saved);
   std::vector<Object*> write(std::vector<Ref> refs, std::span<const wire::Outcome> offsets);

@@ -8,11 +8,11 @@ namespace plasmid::sim {
 void Client::put_in_a_run(std::vector<std::uint64_t> sizes, OnSaved on_saved) {
   if (put_run_) return;
   put_run_ = PutRun{std::move(sizes), std::move(on_saved)};
-  const auto on_allotted = [this](std::span<const wire::Outcome> room) {
-    put_run_->writer.emplace(ledger_, Extent{room[0].value, room[1].value});
+  const auto on_allotted = [this](wire::Allotted allotted) {
+    put_run_->writer.emplace(ledger_, allotted.room);
     next_put_step_ = run_.now();
   };
-  const wire::Tag tag = expect({on_allotted, [this] { put_run_.reset(); }});
+  const wire::Tag tag = expect_answer<wire::Allotted>(on_allotted, [this] { put_run_.reset(); });
   wire::append(outbox(), wire::Allot{tag, run_.dice.spread(kKiB, 8 * kMiB)});
 }
 

@@ -139,7 +139,7 @@ void Machine::read_from(Client& client) {
 void Machine::on_drain_answer(Bytes reply) {
   const Store& store = core_.transfer().store;
   world_.primaries.take(id_, store, true);
-  if (wire::take_message(reply)->as<wire::Done>()->items[0].value == 0)
+  if (wire::take_message(reply)->as<wire::Undrained>()->objects == 0)
     world_.primaries.judge_drained(id_, store);
 }
 

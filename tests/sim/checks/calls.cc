@@ -130,7 +130,7 @@ void Calls::on_reply(OwnerId worker, const wire::Message& message) {
       streams_.insert(std::move(entry));
     } else if constexpr (std::is_same_v<M, wire::Holders>) {
       durability_.judge_locations(call, reply.items);
-    } else if constexpr (std::is_same_v<typename M::Item, wire::Outcome>) {
+    } else if constexpr (std::is_same_v<M, wire::Done> || std::is_same_v<M, wire::Got>) {
       on_outcomes(call, reply.items);
     }
   });

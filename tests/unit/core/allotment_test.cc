@@ -11,9 +11,9 @@ class Allotted : public CoreFixture {
   Extent allot(std::uint64_t bytes = 8 * kFootprint) {
     replies().clear();
     EXPECT_TRUE(hear_worker(encoded(wire::Allot{1, bytes})));
-    const auto room = first_in(replies()).as<wire::Done>()->items;
-    writer_.emplace(ledger_, Extent{room[0].value, room[1].value});
-    return {room[0].value, room[1].value};
+    const Extent room = first_in(replies()).as<wire::Allotted>()->room;
+    writer_.emplace(ledger_, room);
+    return room;
   }
 
   bool claim() { return writer_->claim(1, kFootprint).has_value(); }

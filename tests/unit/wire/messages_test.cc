@@ -67,7 +67,7 @@ const Table kOfNodesAndOwners{
     {133, {16, 0}},   // Drain
     {134, {8, 0}},    // AskOwners
     {135, {16, 0}},   // AskNumbers
-    {136, {24, 0}},   // AskProgress
+    {136, {8, 0}},    // Sync
     {150, {32, 0}},   // Throttle
 };
 
@@ -79,7 +79,7 @@ const Table kOfWorkers{
     {68, {0, 8}},    // Release
     {69, {32, 72}},  // Push
     {70, {8, 0}},    // Cancel
-    {71, {24, 0}},   // Contains
+    {71, {24, 0}},   // AskPresence
     {72, {8, 0}},    // AskStats
     {73, {0, 0}},    // Close
     {74, {8, 32}},   // Done
@@ -97,6 +97,11 @@ const Table kOfWorkers{
     {176, {8, 72}},  // Verify
     {180, {8, 1}},   // AskOverview
     {181, {8, 1}},   // Overview
+    {190, {24, 0}},  // Allotted
+    {191, {24, 0}},  // Presence
+    {192, {24, 0}},  // Undrained
+    {193, {8, 8}},   // Owners
+    {194, {16, 0}},  // Numbers
 };
 
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {
