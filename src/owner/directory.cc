@@ -85,11 +85,10 @@ bool Directory::on_request(const wire::Message& message, Time now) {
       [&](const wire::AskCensus& request) { on_census(request); },
   };
   return wire::ToOwnerKinds::dispatch(message, [&](const auto& request) {
-    // One that was taken for dead may have restarted, and only these two say in which life it is.
+    // Only an answer is proof of life: a node's own requests arrive though nothing reaches it.
     const HolderIndex sender = holders_.index_of(request.route.node);
-    const bool is_known =
-        !holders_.is_down(sender) || wire::Kinds<wire::Report, wire::Alive>::include(message);
-    is_known ? holders_.on_heard(sender) : holders_.check(sender);
+    if (message.kind == wire::Alive::kKind) holders_.on_heard(sender);
+    if (holders_.is_down(sender)) holders_.check(sender);
     drops_.on_heard(request.route.node, now);
     apply_news();
     handle(request);
@@ -135,7 +134,7 @@ void Directory::on_locate(const wire::Locate& locate) {
     for (std::size_t i = 0; i < count; ++i) {
       const Location& location = record->locations[(first + i) % count];
       const bool kept = location.role() == Role::kKept;
-      if (for_fetch && kept) holders_.check(location.holder());
+      if (for_fetch && location.may_be_primary()) holders_.check(location.holder());
       const bool credible = kept || (location.has_copy() && !holders_.is_down(location.holder()));
       if (!for_fetch && !credible) continue;
       if (chosen.size() == wanted) {
@@ -235,8 +234,11 @@ void Directory::beat() {
   repairs_.cancel_placements_of_freed();
   if (records_.empty()) holders_.stop_watching();
   holders_.beat(replicated_ > 0);
-  // Were this owner's node frozen, their answers might be read long after they gave up on it.
-  for (const HolderIndex holder : repairs_.destinations()) holders_.check(holder);
+  for (const HolderIndex holder : repairs_.destinations()) {
+    // Were this owner's node frozen, its answer might be read long after it gave up on the owner.
+    holders_.check(holder);
+    if (holders_.is_overdue(holder)) holders_.scout_beyond(holder);
+  }
   replications_.beat();
   if (++beat_count_ % (kTicksPerTimeout / kAskAfter) == 0) repairs_.retry_stuck();
 }

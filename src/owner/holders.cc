@@ -100,9 +100,10 @@ void Holders::check_the_dead() {
   }
 }
 
-void Holders::scout_beyond(HolderIndex dead) {
-  const std::size_t first = place_after(dead);
-  for (std::size_t i = 0; i < std::min(roster_.size(), kScoutedForDead * down_count_); ++i) {
+void Holders::scout_beyond(HolderIndex failing) {
+  const std::size_t first = place_after(failing);
+  const std::size_t count = kScoutedForDead * std::max<std::size_t>(down_count_, 1);
+  for (std::size_t i = 0; i < std::min(roster_.size(), count); ++i) {
     check(roster_[(first + i) % roster_.size()]);
   }
 }

@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/timeouts.h"
@@ -46,15 +47,16 @@ class Holders {
   // Probes it now, or at the next beat if it has been probed in this one.
   void check(HolderIndex index);
   void check_the_dead();
-  // Checks those that would be chosen after a dead one: the more are dead, the more of them. So a
-  // silent rack costs a few timeouts, and not one for each of its nodes.
-  void scout_beyond(HolderIndex dead);
+  // Checks those that would be chosen after one that fails: the more are dead, the more of them. So
+  // those that are silent together cost one timeout, and a rack of them a few.
+  void scout_beyond(HolderIndex failing);
   // Probes it at every beat, until beat() is told that there is nothing to guard.
   void guard(HolderIndex index);
   // Makes it a last choice for a while.
   void shun(HolderIndex index);
 
   bool is_down(HolderIndex index) const { return holders_[index].down; }
+  bool is_overdue(HolderIndex index) const { return holders_[index].silence > 0; }
   bool is_shunned(HolderIndex index) const { return holders_[index].shunned_for > 0; }
   bool any_down() const { return down_count_ > 0; }
 
@@ -89,6 +91,12 @@ class Holders {
     Ticks shunned_for = 0;
   };
 
+  // One beat of silence may be only a probe that was sent just before it.
+  using Misgivings = std::pair<bool, Ticks>;
+  Misgivings misgivings_about(HolderIndex index) const {
+    return {holders_[index].silence > 1, holders_[index].shunned_for};
+  }
+
   std::size_t place_after(HolderIndex index) const;
   void add_news(Holder& holder, News news);
 
@@ -109,8 +117,8 @@ std::optional<HolderIndex> Holders::choose(HolderIndex after, Acceptable accepta
   for (std::size_t i = 0; i < roster_.size(); ++i) {
     const HolderIndex index = roster_[(first + i) % roster_.size()];
     if (is_down(index) || !acceptable(index)) continue;
-    if (!is_shunned(index)) return index;
-    if (!last_choice || holders_[index].shunned_for < holders_[*last_choice].shunned_for) {
+    if (misgivings_about(index) == Misgivings()) return index;
+    if (!last_choice || misgivings_about(index) < misgivings_about(*last_choice)) {
       last_choice = index;
     }
   }

@@ -39,6 +39,7 @@ class Location {
     set_home(false);
   }
 
+  bool may_be_primary() const { return role() <= Role::kSpare; }
   bool has_copy() const { return role() <= Role::kCached; }
   bool may_be_surplus() const { return role() == Role::kSpare || role() == Role::kUnsure; }
 

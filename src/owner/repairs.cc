@@ -28,6 +28,9 @@ bool cannot_keep(Cause cause) {
   return cause == Cause::kDraining || cause == Cause::kDiskFailed || cause == Cause::kOverQuota;
 }
 
+// The holders have answered, and would say the same to any other node.
+bool cannot_give(Cause cause) { return cause == Cause::kNoCopy || cause == Cause::kDiskFailed; }
+
 // For when the home has come back to find its place taken.
 void relieve_stand_in(Record& record) {
   for (Location& location : record.locations | std::views::reverse) {
@@ -278,7 +281,9 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, const Fai
       holders_.take_for_dead(placement.to);
       holders_.scout_beyond(placement.to);
     }
-    if (cannot_keep(failure.cause)) location.set_home(false);
+    const bool blames_itself = failure.node == holders_.address(placement.to);
+    if (blames_itself && cannot_keep(failure.cause)) location.set_home(false);
+    if (!blames_itself && cannot_give(failure.cause)) return give_up(number, failure);
     // All the others might fail alike, a full one only after --full-timeout. The retry starts with
     // one that is not shunned.
     const bool was_full =

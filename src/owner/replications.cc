@@ -51,10 +51,11 @@ std::optional<Failure> Replications::outcome_of(std::uint64_t number, const Wait
   // Each that is given up on is soon tried again, so each in turn could cost a wait for room.
   if (repairs_.is_working_on(number)) return call.no_room;
   Failure failure = repairs_.why_stuck(number);
-  // The caller has the bytes and is alive. To it, these mean that a node has failed.
-  if (failure.code == ErrorCode::kObjectLost || failure.code == ErrorCode::kOwnerDied) {
-    failure.code = ErrorCode::kNodeUnreachable;
-  }
+  // The caller has the bytes and is alive. To it, these mean that a node has failed, unless a disk
+  // has.
+  const bool is_lost =
+      failure.code == ErrorCode::kObjectLost && failure.cause != Cause::kDiskFailed;
+  if (is_lost || failure.code == ErrorCode::kOwnerDied) failure.code = ErrorCode::kNodeUnreachable;
   return failure;
 }
 

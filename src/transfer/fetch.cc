@@ -6,6 +6,11 @@ namespace {
 // Bars a holder that always answers and never delivers.
 constexpr std::uint8_t kMostSetbacks = 100;
 
+Failure denial_of(wire::Holds holds, const Address& holder) {
+  return {holds == wire::Holds::kDamaged ? ErrorCode::kObjectCorrupt : ErrorCode::kObjectLost,
+          holds == wire::Holds::kUnreadable ? Cause::kDiskFailed : Cause::kNoCopy, holder};
+}
+
 }  // namespace
 
 std::optional<Range> Source::choose() { return fetch.choose(*this); }
@@ -95,9 +100,7 @@ void Fetch::on_holding(PeerId peer, const wire::In<wire::Holding>& holding) {
   const bool whole = is_whole(holding.holds);
   if (search_) whole ? search_->on_claimed(peer) : search_->on_denied(peer);
   if (!accept(*source, holding.holds)) {
-    const bool damaged = holding.holds == wire::Holds::kDamaged;
-    lose_source(*source, {damaged ? ErrorCode::kObjectCorrupt : ErrorCode::kObjectLost,
-                          Cause::kNoCopy, tools_.peers.address(peer)});
+    lose_source(*source, denial_of(holding.holds, tools_.peers.address(peer)));
     if (search_) judge_search();
     return;
   }

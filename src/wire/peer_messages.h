@@ -62,8 +62,8 @@ enum class Holds : std::uint32_t {
   kPart,     // Have says which blocks.
   kSeeding,  // All of it, but it shows each block to one watcher first, through Have.
   kWhole,
-  kDamaged,  // Nothing, for a reason that the owner may not have heard yet.
-  kFreed,    // Nothing, for a reason that the owner may not live to give.
+  kDamaged,     // Nothing, for a reason that the owner may not have heard yet.
+  kFreed,       // Nothing, for a reason that the owner may not live to give.
   kUnreadable,  // Only in answer to a grant: its disk has just failed to give the block.
 };
 

@@ -64,6 +64,30 @@ class Ambushes {
     run_.advance(timeout_);
   }
 
+  // A reader is told of a second holder, which obeys a free before it is asked. The owner's silence
+  // then leaves nobody else to say so.
+  void free_overtakes_a_search() {
+    const Objects objects = save(2, any_size(), 2);
+    fail(kHome, kForGood);
+    worker_on(kReader).get(objects);
+    run_.advance(dice_.up_to(timeout_ / 4));
+    faults_.separate(kReader, kSecond, timeout_ / 3);
+    run_.advance(dice_.up_to(timeout_ / 4));
+    owner_.free(objects);
+    run_.advance(dice_.up_to(run_.scenario.tick()));
+    silence(kOwner, dice_.up_to(2 * timeout_));
+    run_.advance(timeout_);
+  }
+
+  // The home has spilled its copy, and cannot read it when its own worker asks.
+  void readers_own_disk_fails() {
+    const Objects objects = save(2, any_size(), 2);
+    crowd(kHome);
+    faults_.fail_disk(kHome, &Drive::reads_to_fail, UINT64_MAX, timeout_);
+    worker_on(kHome).get(objects);
+    run_.advance(timeout_);
+  }
+
  private:
   static constexpr Duration kForGood = std::chrono::hours(10);
 
@@ -122,8 +146,12 @@ class Ambushes {
 
 void lay_ambush(World& world, Machines& machines, Faults& faults, Workload& workload) {
   Ambushes ambushes(world, machines, faults, workload);
-  if (!world.run.scenario.is_roomy()) return ambushes.cache_is_no_stand_in();
-  world.run.dice.one_in(2) ? ambushes.second_holder_stumbles() : ambushes.free_overtakes_a_repair();
+  const Scenario& scenario = world.run.scenario;
+  Dice& dice = world.run.dice;
+  if (scenario.spill_bytes > 0 && dice.one_in(3)) return ambushes.readers_own_disk_fails();
+  if (!scenario.is_roomy()) return ambushes.cache_is_no_stand_in();
+  if (dice.one_in(4)) return ambushes.free_overtakes_a_search();
+  dice.one_in(2) ? ambushes.second_holder_stumbles() : ambushes.free_overtakes_a_repair();
 }
 
 }  // namespace plasmid::sim

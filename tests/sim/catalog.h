@@ -54,6 +54,7 @@ struct Presence {
   std::vector<Stay> stays{};    // While it was visible.
   Time whole_until{};           // kNever while it is whole, visible or not.
   Time recorded = kNever;       // Since when the owner has known of it.
+  Time freed_since = kNever;    // The same, of a copy that only a free has taken since.
   Time last_block{};            // When any of it last landed.
   Time primary_until{};         // kNever while its node keeps it as a primary.
   bool is_primary = false;      // Of the current stay.

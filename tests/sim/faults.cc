@@ -198,13 +198,18 @@ void Faults::damage(Presence& presence) {
 }
 
 void Faults::fail_disk() {
-  Machine* machine = machines_[victim()].get();
-  if (machine == nullptr) return;
-  const bool of_reads = dice_.one_in(2);
-  Drive& drive = machine->drive();
-  (of_reads ? drive.reads_to_fail : drive.writes_to_fail) = dice_.among({1, 3, 1'000'000});
-  run_.note("FAULT {} fail on n{}", of_reads ? "reads" : "writes", machine->id());
-  until_healed(any_length(), [this, node = machine->id()] {
+  const NodeId node = victim();
+  if (machines_[node] == nullptr) return;
+  const auto which = dice_.one_in(2) ? &Drive::reads_to_fail : &Drive::writes_to_fail;
+  const std::uint64_t jobs = dice_.among({1, 3, 1'000'000});
+  fail_disk(node, which, jobs, any_length());
+}
+
+void Faults::fail_disk(NodeId node, std::uint64_t Drive::* which, std::uint64_t jobs,
+                       Duration length) {
+  machines_[node]->drive().*which = jobs;
+  run_.note("FAULT {} fail on n{}", which == &Drive::reads_to_fail ? "reads" : "writes", node);
+  until_healed(length, [this, node] {
     if (Machine* same = machines_[node].get())
       same->drive().reads_to_fail = same->drive().writes_to_fail = 0;
   });

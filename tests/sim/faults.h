@@ -23,6 +23,7 @@ class Faults {
   void isolate(NodeId node, Duration length);
   void separate(NodeId one, NodeId other, Duration length);
   void damage(Presence& presence);
+  void fail_disk(NodeId node, std::uint64_t Drive::* which, std::uint64_t jobs, Duration length);
 
  private:
   NodeId victim();

@@ -42,6 +42,8 @@ void Census::check_bytes(const Presence& presence, Bytes stored) {
 void Census::on_vanished(Presence& presence) {
   const Object& object = presence.object;
   presence.stays.back().end = run_.now();
+  const bool may_be_evicted = !presence.is_primary && !run_.scenario.is_roomy();
+  if (object.is_free_asked && !may_be_evicted) presence.freed_since = presence.recorded;
   presence.recorded = kNever;
   if (object.is_free_asked || object.owner.ended != kNever || presence.was_damaged) return;
   // An owner that is back may take a timeout to be heard from.
@@ -50,7 +52,7 @@ void Census::on_vanished(Presence& presence) {
       outages_.longest_break(object.path_to_owner(presence.node), run_.now() - slack);
   const bool is_orphan = silence >= run_.scenario.orphan_time - slack;
   presence.was_let_go = presence.was_let_go || is_orphan;
-  if (is_orphan || (!presence.is_primary && !run_.scenario.is_roomy())) return;
+  if (is_orphan || may_be_evicted) return;
   run_.violate(presence.is_primary ? "2a primary kept" : "2c copy kept",
                "n{} dropped {} for no reason", presence.node, short_name(object.ref.id));
 }
@@ -59,7 +61,7 @@ void Census::on_node_died(NodeId node) {
   for (Presence* presence : catalog_.presences_on(node)) {
     if (presence->is_visible()) presence->stays.back().end = run_.now();
     presence->whole_until = std::min(presence->whole_until, run_.now());
-    presence->recorded = kNever;
+    presence->recorded = presence->freed_since = kNever;
     presence->node_died = std::min(presence->node_died, run_.now());
   }
 }

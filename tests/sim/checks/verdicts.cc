@@ -54,7 +54,8 @@ bool Verdicts::has_cause(const Call& call, const Call::Item& item, const Failure
     case ErrorCode::kObjectFreed:
       return object.is_free_asked;
     case ErrorCode::kObjectLost:
-      if (failure.cause == Cause::kDiskFailed && !object.presences.at(item.reader).was_damaged) {
+      if (failure.cause == Cause::kDiskFailed &&
+          !object.presences.at(node_at(failure.node)).was_damaged) {
         return false;
       }
       [[fallthrough]];
@@ -74,7 +75,7 @@ bool Verdicts::has_cause(const Call& call, const Call::Item& item, const Failure
 }
 
 // Not if a holder that the owner had recorded was sound, and within reach but for a short break.
-// The home counts whatever the owner has done with its copy.
+// The home counts whatever the owner has done with its copy, and a free is no loss.
 bool Verdicts::is_lost(const Call& call, const Call::Item& item) const {
   const Path to_home{item.reader, node_at(item.object.ref.home)};
   if (item.object.is_home_unharmed() && !was_unreachable(to_home, call.start)) return false;
@@ -82,7 +83,8 @@ bool Verdicts::is_lost(const Call& call, const Call::Item& item) const {
     const Presence& holder = entry.second;
     const bool is_staged = call.kind == Call::Kind::kSeal && holder.node == call.node &&
                            holder.whole_until >= run_.now();
-    const bool is_recorded = holder.is_visible() && holder.recorded <= call.start;
+    const bool is_recorded =
+        (holder.is_visible() ? holder.recorded : holder.freed_since) <= call.start;
     return (is_staged || is_recorded) && !holder.was_damaged &&
            !was_unreachable({item.reader, holder.node}, call.start);
   });

@@ -51,12 +51,13 @@ class Repair : public testing::Test {
   }
 
   // Returns the nodes that were probed.
-  std::vector<Address> beat(std::optional<int> silent = {}) {
+  std::vector<Address> beat(std::initializer_list<int> silent = {}) {
     directory_.on_time(now_ += ticks_length(kTimeout, kAskAfter));
     std::vector<Address> probed;
     for (const wire::Probe& probe : take<wire::Probe>(outbox_)) {
       probed.push_back(probe.route.node);
-      if (!silent || probe.route.node != node(*silent)) hear(encoded(wire::Alive{probe.route, 0}));
+      const auto is_it = [&](int number) { return node(number) == probe.route.node; };
+      if (std::ranges::none_of(silent, is_it)) hear(encoded(wire::Alive{probe.route, 0}));
     }
     return probed;
   }
@@ -82,16 +83,16 @@ TEST_F(Repair, OneRefusedConnectionIsNoDeath) {
 }
 
 TEST_F(Repair, ASilentHolderIsReplacedAndDemotedWhenItReturns) {
-  for (Ticks i = 0; i < kBeatsToGiveUp; ++i) beat(2);
+  for (Ticks i = 0; i < kBeatsToGiveUp; ++i) beat({2});
   EXPECT_THAT(take<wire::Place>(outbox_), IsEmpty());
-  beat(2);
+  beat({2});
   answer(placement_on(3));
   beat();
   EXPECT_EQ(take<wire::Demote>(outbox_).at(0).route.node, node(2));
 }
 
 TEST_F(Repair, ASilentHomeIsAskedAgainWhenItReturnsAndItsStandInIsDemoted) {
-  for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat(1);
+  for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat({1});
   answer(placement_on(3));
   beat();
   answer(placement_on(1));
@@ -101,7 +102,7 @@ TEST_F(Repair, ASilentHomeIsAskedAgainWhenItReturnsAndItsStandInIsDemoted) {
 }
 
 TEST_F(Repair, AHomeThatIsTooBusyToConfirmIsAskedAgainAndNotDemoted) {
-  for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat(1);
+  for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat({1});
   answer(placement_on(3));
   beat();
   answer(placement_on(1), {ErrorCode::kStoreFull, Cause::kNoRoom, node(1)});
@@ -117,7 +118,7 @@ TEST_F(Repair, ANodeThatOnlyDeclinedIsNotBlamedForACallThatFails) {
   hear(encoded(wire::Replicate{from(0), 10, 2}, {single.id.number}));
   answer(placement_on(7), {ErrorCode::kStoreFull, Cause::kCrowded, node(7)});
   kill(7);
-  for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat(7);
+  for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat({7});
   EXPECT_EQ(take<wire::Replicated>(outbox_).at(0).items.at(0).code, ErrorCode::kNodeUnreachable);
 }
 
@@ -172,7 +173,7 @@ TEST_F(Repair, AConfirmationThatDamageHasOvertakenDoesNotCount) {
 TEST_F(Repair, AConfirmationThatLayInAFrozenNodeDoesNotCount) {
   kill(2);
   const wire::Place before = placement_on(3);
-  for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat(3);
+  for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat({3});
   answer(before);
   EXPECT_EQ(placement_on(2).keep, Keep::kPromoted);
   EXPECT_THAT(take<wire::Demote>(outbox_), IsEmpty());
@@ -211,12 +212,44 @@ TEST_F(Repair, TheNodesAfterADeadCandidateAreProbedTogether) {
   EXPECT_GT(take<wire::Probe>(outbox_).size(), 8);
 }
 
+TEST_F(Repair, CandidatesThatAreSilentTogetherCostOneWait) {
+  kill(2);
+  placement_on(3);
+  for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat({2, 3, 4, 5});
+  placement_on(6);
+}
+
+TEST_F(Repair, ACopyThatItsHolderCannotGiveIsNotOfferedToEachNodeInTurn) {
+  Ref scattered{.home = node(7)};
+  directory_.issue(scattered);
+  hear(encoded(wire::Replicate{from(0), 9, 2}, {scattered.id.number}));
+  answer(placement_on(8), {ErrorCode::kObjectLost, Cause::kDiskFailed, node(7)});
+  EXPECT_THAT(take<wire::Place>(outbox_), IsEmpty());
+  EXPECT_EQ(take<wire::Replicated>(outbox_).at(0).items.at(0).code, ErrorCode::kObjectLost);
+}
+
+TEST_F(Repair, ALeavingHolderThatAReaderCannotReachIsProbed) {
+  Ref single{.home = node(7)};
+  directory_.issue(single);
+  hear(encoded(wire::Leaving{from(7)}, {single.id.number}));
+  hear(encoded(wire::Locate{from(8), 0, single.id.number, 10}));
+  EXPECT_THAT(beat(), testing::Contains(node(7)));
+}
+
+TEST_F(Repair, AHolderThatReportsButDoesNotHearIsMissed) {
+  for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) {
+    hear(encoded(wire::Report{from(2), i}, {}));
+    beat({2});
+  }
+  placement_on(3);
+}
+
 TEST_F(Repair, ACallWhoseOnlyCopyIsLostIsToldThatItsNodeIsUnreachable) {
   Ref scattered{.home = node(7)};
   directory_.issue(scattered);
   kill(7);
   hear(encoded(wire::Replicate{from(0), 9, 2}, {scattered.id.number}));
-  for (Ticks i = 0; i < kBeatsToGiveUp; ++i) beat(7);
+  for (Ticks i = 0; i < kBeatsToGiveUp; ++i) beat({7});
   const Failure failure = take<wire::Replicated>(outbox_).at(0).items.at(0);
   EXPECT_EQ(failure.code, ErrorCode::kNodeUnreachable);
   EXPECT_EQ(failure.cause, Cause::kSilent);
