@@ -441,6 +441,13 @@ def lost_to_a_disk_that_failed_before_the_put(record, at):
     record.get(4, 5, "ObjectLost")
 
 
+@story(Promise.LOST_DEADLINE, 6.9, 7.1, scarce=True)
+def a_late_report_of_a_disk_that_failed_during_the_call(record, end):
+    for at in (5, 6):
+        record.add("wipe", host=HOME, start=at, end=at)
+    record.get(4, end, "ObjectLost")
+
+
 @story(Promise.JUSTIFIED, 2.21, 2.19)
 def a_timeout_before_its_time(record, end):
     record.get(2, end, "Timeout", timeout=0.2)

@@ -55,7 +55,8 @@ class Deadlines:
         if result == "OwnerDied":
             yield since(owner.last_began(call.end)), Promise.OWNER_DEADLINE
         elif result == "ObjectLost" and thing.size < INDEX_BYTES[0]:
-            yield since(max(way.last_began(call.end) for way in ways)), Promise.LOST_DEADLINE
+            began = [way.last_began(call.end) for way in ways]
+            yield since(max(*began, self._wiped(call, thing, holders))), Promise.LOST_DEADLINE
         elif call.said and not self._plan.scarce:
             calm = max(way.calm_since(call.end) for way in [owner, *ways])
             yield since(calm), Promise.GATHER_DEADLINE
@@ -73,6 +74,12 @@ class Deadlines:
         if thing.copies > 1 or any(drained):  # The owner may have put it anywhere.
             return dict.fromkeys(self._plan.hosts, math.inf)
         return latest
+
+    def _wiped(self, call: Call, thing: Object, holders: dict[int, float]) -> float:
+        """When the last of these hosts first had its disk wiped. Another wipe gives no more time."""
+        wipes = self._history.wipes(thing, call.end)
+        firsts = (min((w.end for w in wipes if w.host == h), default=-math.inf) for h in holders)
+        return max(firsts)
 
     def _all_out(self, call: Call, holders: dict[int, float]) -> list[Span]:
         out = [(call.start, call.end)]
