@@ -448,6 +448,14 @@ def a_late_report_of_a_disk_that_failed_during_the_call(record, end):
     record.get(4, end, "ObjectLost")
 
 
+@story(Promise.JUSTIFIED, OTHER, HOME, scarce=True)
+def an_adopted_object_that_is_lost_to_an_earlier_wipe(record, wiped):
+    record.add("wipe", host=wiped, start=3, end=3)
+    facts = {"to": [OTHER], "sums": [CRC], "sizes": [9], "source": "a"}
+    record.call(OTHER, "adopt", "c", 4, 4.1, [9], **facts)
+    record.get(5, 6, "ObjectLost", name="c")
+
+
 @story(Promise.JUSTIFIED, 2.21, 2.19)
 def a_timeout_before_its_time(record, end):
     record.get(2, end, "Timeout", timeout=0.2)

@@ -133,7 +133,11 @@ class History:
     def damage_to(self, thing: Object, until: float) -> list[Flip]:
         flips = self.flips.get(thing.tag, []) + self.flips.get(ANY_OBJECT, [])
         error = self.plan.clock_error
-        return [f for f in flips if thing.put.start - error < f.end and f.start < until + error]
+        hits = [f for f in flips if thing.put.start - error < f.end and f.start < until + error]
+        # An adopted object shares the first one's bytes, in the spill file too.
+        first = self.objects.get(thing.put.source)
+        shared = self.wipes(first, thing.put.start) if first else []
+        return hits + [wipe for wipe in shared if wipe.host == thing.home]
 
     def wipes(self, thing: Object, until: float) -> list[Flip]:
         return [flip for flip in self.damage_to(thing, until) if flip.is_wipe]
