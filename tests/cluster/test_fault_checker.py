@@ -180,6 +180,22 @@ def a_failed_gather_that_outlasts_another_objects_trouble(record, end):
     record.call(READER, "get", "ac", 10, end, ["OwnerDied", CRC])
 
 
+@story(Promise.GATHER_DEADLINE, 12.9, 13.1)
+def a_failed_gather_that_outlasts_its_nodes_load(record, end):
+    record.call(OWNER, "free", "a", 9, 9, [True])
+    record.get(10, 11.5, CRC, name="b")
+    record.call(READER, "get", "ab", 10, end, ["ObjectFreed", CRC])
+
+
+@story(Promise.GATHER_DEADLINE, OTHER, HOME)
+def a_late_gather_beside_a_get_that_was_slow_for_a_fault(record, frozen):
+    record.save("c", home=OTHER)
+    record.call(OWNER, "free", "c", 9, 9, [True])
+    record.fault("freeze node", frozen, 10, 10.9)
+    record.get(10, 11.5, CRC)
+    record.get(10, 12.5, "ObjectFreed", name="c")
+
+
 @story(Promise.OWNER_DEADLINE, "cut sending", "cut receiving")
 def a_late_report_of_two_failures_with_no_answer_between(record, cut):
     record.fault("freeze node", OWNER, 10, 11.5)

@@ -1,7 +1,9 @@
 """How long a call waited after a failure, or after its own start if that was later."""
 
 import math
+from collections import defaultdict
 from collections.abc import Iterator
+from functools import partial
 
 from plasmid.bench.faults.history import Call, History, Object, succeeded
 from plasmid.bench.faults.outages import Outages
@@ -17,6 +19,11 @@ class Deadlines:
         self._history = history
         self._outages = outages
         self._plan = history.plan
+        self._slow_gets: dict[int, list[Call]] = defaultdict(list)  # That succeeded, by host.
+        for call in history.calls:
+            is_slow = call.end - call.start > self._plan.timeout / 2
+            if call.verb == "get" and is_slow and call.results and not call.said:
+                self._slow_gets[call.host].append(call)
 
     def running_time(self, call: Call) -> float:
         return _waited(call, [(call.start, call.end)], self._outages.pauses(call.worker))
@@ -39,10 +46,7 @@ class Deadlines:
             yield min(max(self._for(call, *pair)) for pair in zip(things, results, strict=True))
 
     def _for(self, call: Call, thing: Object, result: object) -> Iterator[Wait]:
-        def since(moment: float) -> float:
-            pauses = self._outages.pauses(call.worker, thing.owner.host, thing.home)
-            return _waited(call, [(moment, math.inf)], pauses)
-
+        since = partial(self._since, call, thing)
         owner = self._outages.of_owner(call.host, thing.owner)
         holders = self._possible_holders(call, thing)
         ways = [self._outages.of_node(call.host, host) for host in holders]
@@ -58,8 +62,29 @@ class Deadlines:
             began = [way.last_began(call.end) for way in ways]
             yield since(max(*began, self._wiped(call, thing, holders))), Promise.LOST_DEADLINE
         elif call.said and not self._plan.scarce:
-            calm = max(way.calm_since(call.end) for way in [owner, *ways])
-            yield since(calm), Promise.GATHER_DEADLINE
+            waited = self._since_calm(call, thing)
+            if waited > self._plan.timeout:
+                waited -= max(0, 2 * self._time_in_line(call) - self._plan.timeout)
+            yield waited, Promise.GATHER_DEADLINE
+
+    def _since_calm(self, call: Call, thing: Object) -> float:
+        ways = [self._outages.of_node(call.host, h) for h in self._possible_holders(call, thing)]
+        ways.append(self._outages.of_owner(call.host, thing.owner))
+        return self._since(call, thing, max(way.calm_since(call.end) for way in ways))
+
+    def _since(self, call: Call, thing: Object, moment: float) -> float:
+        pauses = self._outages.pauses(call.worker, thing.owner.host, thing.home)
+        return _waited(call, [(moment, math.inf)], pauses)
+
+    def _time_in_line(self, call: Call) -> float:
+        """The longest that load alone made a successful get of small objects wait on that node."""
+        longest = 0
+        for other in self._slow_gets[call.host]:
+            things = [self._history.objects[name] for name in other.names]
+            is_beside = other.start < call.end and call.start < other.end
+            if is_beside and all(thing.size < INDEX_BYTES[0] for thing in things):
+                longest = max(longest, min(self._since_calm(other, thing) for thing in things))
+        return longest
 
     def _possible_holders(self, call: Call, thing: Object) -> dict[int, float]:
         """Each host that might have a block of the object, and when it last might have got one."""
