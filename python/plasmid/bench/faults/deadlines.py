@@ -101,7 +101,7 @@ class Deadlines:
         return latest
 
     def _wiped(self, call: Call, thing: Object, holders: dict[int, float]) -> float:
-        """When the last of these hosts first had its disk wiped. Another wipe gives no more time."""
+        """When the last of these hosts first had its disk wiped. A second wipe adds no time."""
         wipes = self._history.wipes(thing, call.end)
         firsts = (min((w.end for w in wipes if w.host == h), default=-math.inf) for h in holders)
         return max(firsts)
