@@ -65,6 +65,11 @@ bool map_over(MutableBytes pages, int file, std::uint64_t offset, Mapping::Acces
   return true;
 }
 
+bool collapse(MutableBytes huge_pages) {
+  constexpr int kCollapse = 25;  // MADV_COLLAPSE, which Debian 12's headers do not have.
+  return madvise(huge_pages.data(), huge_pages.size(), kCollapse) == 0;
+}
+
 Mapping::~Mapping() {
   if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
 }

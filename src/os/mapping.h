@@ -52,4 +52,7 @@ class Mapping {
 // Puts `file`, from `offset` on, in the place of mapped `pages`. False, with errno, if it cannot.
 bool map_over(MutableBytes pages, int file, std::uint64_t offset, Mapping::Access access);
 
+// Moves the memory into huge pages, whatever the system is set to give. False, with errno, if not.
+bool collapse(MutableBytes huge_pages);
+
 }  // namespace plasmid::os

@@ -1,6 +1,5 @@
 #include "os/process.h"
 
-#include <malloc.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -79,9 +78,5 @@ void raise_descriptor_limit() {
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
 }
-
-void use_one_heap() { mallopt(M_ARENA_MAX, 1); }
-
-void trim_heap() { malloc_trim(0); }
 
 }  // namespace plasmid::os

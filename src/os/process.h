@@ -33,9 +33,4 @@ std::string process_name(pid_t pid);
 void raise_descriptor_limit();
 std::uint64_t descriptor_limit();
 
-// For all threads, since the end of any other heap cannot be trimmed.
-void use_one_heap();
-// Gives the free pages of the heap back to the system.
-void trim_heap();
-
 }  // namespace plasmid::os

@@ -20,7 +20,6 @@ namespace plasmid::os {
 namespace {
 
 constexpr const char* kDirectory = "/dev/shm";
-constexpr int kCollapse = 25;  // MADV_COLLAPSE, which Debian 12's headers do not have.
 
 std::uint64_t available_memory() {
   std::ifstream meminfo("/proc/meminfo");
@@ -60,7 +59,7 @@ bool populate_slice(MutableBytes memory, Extent slice) {
        page += kHugePage) {
     madvise(memory.data() + page, 1, MADV_POPULATE_WRITE);
     // It is busy if bytes are landing in it, which says nothing about the next.
-    if (madvise(memory.data() + page, kHugePage, kCollapse) != 0 && errno != EAGAIN) break;
+    if (!collapse(memory.subspan(page, kHugePage)) && errno != EAGAIN) break;
   }
   return madvise(memory.data() + slice.offset, slice.length, MADV_POPULATE_WRITE) == 0;
 }
