@@ -7,7 +7,16 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import plasmid
-from support import KIB, MIB, frozen, random_buffers, random_bytes, wait_until, wait_until_empty
+from support import (
+    KIB,
+    MIB,
+    frozen,
+    random_buffers,
+    random_bytes,
+    store_mappings,
+    wait_until,
+    wait_until_empty,
+)
 
 
 def begin_run(store: plasmid.Store) -> list[plasmid.Ref]:
@@ -47,6 +56,21 @@ def test_an_idle_worker_keeps_no_room(here):
     refs = begin_run(here)
     wait_until(lambda: here.stats()["store_allotted_bytes"] == 0, "the room is taken back")
     assert here.stats()["store_used_bytes"] == len(refs) * KIB
+
+
+def test_a_fast_run_maps_no_more_than_its_allotment_and_for_no_longer(here, there):
+    before, buffers = store_mappings(), random_buffers(100, 60 * KIB)
+
+    def is_mapped() -> bool:
+        refs = list(map(here.put, buffers))
+        added = [span for span in store_mappings() if span not in before]
+        assert sum(map(len, added)) <= 4 * MIB
+        assert there.get_many(refs) == buffers
+        here.free(refs)
+        return bool(added)
+
+    wait_until(is_mapped, "an allotment is mapped")
+    wait_until(lambda: set(store_mappings()) <= set(before), "the mapping has gone")
 
 
 def test_a_run_fills_a_store_to_the_last_byte_and_then_says_so(start_cluster):
