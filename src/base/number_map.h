@@ -18,8 +18,9 @@ namespace plasmid {
 template <class Value>
 class NumberMap {
  public:
-  // A run with every number present all but fills a Map of 30,720 places.
-  static constexpr std::uint64_t kRunLength = 26'000;
+  // A run with every number present all but fills a Map of 30,720 places, or of 3,840 if the values
+  // are too large for so many to stay in cache.
+  static constexpr std::uint64_t kRunLength = sizeof(Value) > 16 ? 3'250 : 26'000;
 
   std::size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
@@ -39,7 +40,10 @@ class NumberMap {
   }
 
   Value& operator[](std::uint64_t number) {
-    const auto [entry, is_new] = runs_[number / kRunLength].try_emplace(number);
+    auto& run = runs_[number / kRunLength];
+    // It is likely to fill as the last one has, and is spared growing step by step.
+    if (run.empty() && is_full((number / kRunLength) - 1)) run.reserve(kRunLength);
+    const auto [entry, is_new] = run.try_emplace(number);
     size_ += is_new ? 1 : 0;
     return entry->second;
   }
@@ -92,6 +96,11 @@ class NumberMap {
   }
 
  private:
+  bool is_full(std::uint64_t index) const {
+    const auto run = runs_.find(index);
+    return run != runs_.end() && run->second.size() == kRunLength;
+  }
+
   boost::container::flat_map<std::uint64_t, Map<std::uint64_t, Value>> runs_;
   std::size_t size_ = 0;
 };

@@ -98,6 +98,8 @@ class Saver {
   Batch next_batch() {
     Batch batch{next_, kept_here_, failures_};
     std::vector<Ref> refs;
+    refs.reserve(likely_batch_size_);
+    batch.indexes.reserve(likely_batch_size_);
     for (; next_ < order_.size() && refs.size() < kMostInBatch; ++next_) {
       const std::size_t index = order_[next_];
       const std::uint64_t bytes = Layout(buffers_[index].size()).footprint();
@@ -110,6 +112,7 @@ class Saver {
       batch.indexes.push_back(index);
       batch.bytes += bytes;
     }
+    likely_batch_size_ = refs.size() * 9 / 8;
     batch.objects = std::make_unique<NewObjects>(session_, std::move(refs), options_.detached);
     return batch;
   }
@@ -216,6 +219,7 @@ class Saver {
 
   std::vector<std::size_t> order_;
   std::size_t next_ = 0;
+  std::size_t likely_batch_size_ = 0;
   std::uint64_t kept_here_ = 0;
   std::optional<Batch> ahead_;
   std::deque<Batch> sealed_;
