@@ -27,7 +27,8 @@ class StoreMemory {
   Result<> write(std::uint64_t offset, std::span<iovec> parts);
 
   // Writes to this room become plain copies. The kernel lets only one process at a time write to a
-  // file, so a crowd of workers would queue for that. Neither call waits for another thread's write.
+  // file, so a crowd of workers would queue for that. Neither call waits for another thread's
+  // write.
   void try_to_map(Extent room);
   bool try_to_unmap();
 

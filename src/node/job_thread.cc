@@ -2,18 +2,34 @@
 
 #include <sys/eventfd.h>
 
+#include <system_error>
+
 namespace plasmid {
 
 JobThread::JobThread(os::Poller& poller)
     : wake_(poller, os::Fd(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)), *this) {}
 
+void JobThread::start() {
+  if (!thread_.joinable())
+    thread_ = std::jthread([this](const std::stop_token& stop) { work(stop); });
+}
+
+bool JobThread::try_to_start() {
+  try {
+    start();
+  } catch (const std::system_error&) {
+    return false;
+  }
+  return true;
+}
+
 // The thread starts with its first job: most nodes never have one.
 void JobThread::submit(Job job) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   jobs_.push_back(std::move(job));
+  lock.unlock();
   has_jobs_.notify_one();
-  if (std::exchange(is_started_, true)) return;
-  thread_ = std::jthread([this](const std::stop_token& stop) { work(stop); });
+  start();
 }
 
 void JobThread::work(const std::stop_token& stop) {
@@ -35,9 +51,11 @@ bool JobThread::is_busy() {
 }
 
 void JobThread::hand_back(Job ending) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   endings_.push_back(std::move(ending));
-  eventfd_write(wake_.get(), 1);
+  const bool is_first = endings_.size() == 1;
+  lock.unlock();
+  if (is_first) eventfd_write(wake_.get(), 1);
 }
 
 void JobThread::on_ready(bool /*readable*/, bool /*writable*/) {

@@ -18,6 +18,10 @@ class JobThread final : private os::Poller::Handler {
 
   explicit JobThread(os::Poller& poller);
 
+  // For jobs that can do without it. False if the system has no thread to give.
+  bool try_to_start();
+  // Until the next job. REQUIRES: it has none.
+  void stop() { thread_ = {}; }
   void submit(Job job);
   // For a job to call: `ending` is run as an event of the node.
   void hand_back(Job ending);
@@ -26,6 +30,7 @@ class JobThread final : private os::Poller::Handler {
 
  private:
   void on_ready(bool readable, bool writable) override;
+  void start();
   void work(const std::stop_token& stop);
 
   os::PolledFd wake_;
@@ -34,7 +39,6 @@ class JobThread final : private os::Poller::Handler {
   std::deque<Job> jobs_;
   std::vector<Job> endings_;
   bool is_in_job_ = false;
-  bool is_started_ = false;
   std::jthread thread_;
 };
 

@@ -25,14 +25,17 @@ constexpr std::uint64_t kBusyAfter = 256 * kKiB;  // Of payload, without such a 
 // Each thread goes round: wait, hand the events to the Core, let it decide, send what it queued.
 class Node final : private IoThreads::Host, private os::Poller::Handler {
  public:
-  Node(const NodeOptions& options, Resources& resources, os::Heap& heap, os::Fd signals, os::Fd for_workers)
-      : heap_(heap), threads_(*this, poller_, options.threads),
+  Node(const NodeOptions& options, Resources& resources, os::Heap& heap, os::Fd signals,
+       os::Fd for_workers)
+      : heap_(heap),
+        threads_(*this, poller_, options.threads),
+        senders_(poller_, options.threads),
         signals_(poller_, std::move(signals), *this),
         exit_with_(poller_, std::move(resources.exit_with), *this),
         status_({resources.name, resources.key, os::now()}, std::move(resources.members),
                 std::move(resources.http), poller_, core_),
         network_(resources.settings, resources.key, poller_, std::move(resources.listening),
-                 resources.store, threads_, core_,
+                 resources.store, threads_, senders_, core_,
                  [this](int socket) { status_.on_visitor(socket); }),
         workers_({resources.name + '\n' + resources.peer_names, os::find_group(options.group)},
                  poller_, std::move(for_workers), resources.store, core_, status_,
@@ -78,6 +81,7 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
       trim_at_ = now + kTrimAfter;
       if (moved - moved_when_trimmed_ >= kBusyAfter) heap_.use_huge_pages();
     } else {
+      senders_.stop();
       heap_.trim();
       trim_at_ = kNever;
       moved_when_trimmed_ = moved;
@@ -100,6 +104,7 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
   Time trim_at_ = kNever;
   os::Poller poller_;
   IoThreads threads_;
+  SendThreads senders_;
   os::PolledFd signals_;
   os::PolledFd exit_with_;
   status::Service status_;

@@ -13,6 +13,15 @@
 #include <limits>
 
 namespace plasmid::os {
+namespace {
+
+Duration read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+}  // namespace
 
 // The kernel zeroes the page in a child, however that was made.
 pid_t this_process() {
@@ -67,10 +76,10 @@ std::size_t usable_cores() {
 
 Duration cpu_time_of(pthread_t thread) {
   clockid_t clock = 0;
-  timespec used{};
-  if (pthread_getcpuclockid(thread, &clock) == 0) clock_gettime(clock, &used);
-  return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
+  return pthread_getcpuclockid(thread, &clock) == 0 ? read_clock(clock) : Duration();
 }
+
+Duration cpu_time_of_process() { return read_clock(CLOCK_PROCESS_CPUTIME_ID); }
 
 void raise_descriptor_limit() {
   rlimit limit{};

@@ -26,6 +26,7 @@ Fd watch_stop_signals();
 
 std::size_t usable_cores();
 Duration cpu_time_of(pthread_t thread);
+Duration cpu_time_of_process();
 
 // As `ps` shows it, with ? for all but printable ASCII. Empty if it cannot be read.
 std::string process_name(pid_t pid);

@@ -10,6 +10,7 @@
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <charconv>
 #include <memory>
@@ -186,6 +187,10 @@ Received receive_into(int socket, std::span<const MutableBytes> places) {
     std::memcpy(&left, CMSG_DATA(header), sizeof left);
   }
   return {count, left > 0};
+}
+
+bool takes_one_send(std::span<const Extent> payload) {
+  return std::ranges::all_of(payload, [](Extent part) { return part.length < kLeastForSendfile; });
 }
 
 ssize_t send_from(int socket, Bytes head, std::span<const Extent> payload, const StoreFile& store) {

@@ -8,6 +8,7 @@ import pytest
 
 import plasmid
 from support import (
+    KIB,
     MIB,
     PATIENCE_SECONDS,
     process_status,
@@ -56,6 +57,25 @@ def test_the_room_of_a_freed_object_is_not_written_by_its_fetch(crewed, backgrou
         reader.free(successors)
     del gets, get
     wait_until_empty(*stores)
+
+
+def test_a_wide_scatter_is_sent_by_other_threads_and_outlasts_a_restart(start_cluster, background):
+    cluster = start_cluster(7, threads=2)
+    driver, reader = cluster.connect(0), cluster.connect(1)
+    buffers, homes = random_buffers(3000, 4 * KIB), [node.name for node in cluster.nodes[1:6]] * 600
+    pid, delays = cluster.nodes[0].pid, random.Random(0)
+    pushed = driver.put_many(buffers)
+    for _ in range(5):
+        driver.push(pushed, cluster.nodes[6].name)
+        scatter = background(driver.scatter, buffers, homes)
+        time.sleep(delays.random() / 200)
+        cluster.nodes[6].restart()
+        refs = scatter.result(PATIENCE_SECONDS)
+        assert reader.get_many(refs) == buffers
+        driver.free(refs)
+    driver.scatter(buffers, homes)
+    threads = process_status(pid, "Threads")
+    wait_until(lambda: process_status(pid, "Threads") == threads - 2, "they end when it is idle")
 
 
 def test_links_that_break_under_their_threads_cost_no_bytes(crewed, background):
