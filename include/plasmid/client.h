@@ -1,4 +1,6 @@
-// A worker's connection to the node on its machine.
+// The C++ interface to Plasmid. Start with Client, at the end of this file, which is a worker's
+// connection to the node on its machine. The types before it are its options, and the handles that
+// its calls return.
 #pragma once
 
 #include <chrono>
@@ -21,24 +23,25 @@ namespace plasmid {
 
 using Bytes = std::span<const std::byte>;
 
-// How long a caller is willing to block. Failures end a call even without a limit.
+// How long a caller is willing to block. Even with no limit, a failure in the cluster ends a call.
 struct Wait {
   std::optional<std::chrono::nanoseconds> timeout{};  // Gives kTimeout.
   // Polled on the calling thread 4 to 20 times a second, with no lock held. True gives kCancelled.
   std::function<bool()> interrupted{};
-  // For event loops. If the wait of a PendingGet, Stream or Push gives kTimeout, this is called
-  // once when the node has answered. That is on any thread: it must not block or use the
-  // Client.
+  // For event loops. If a wait on a PendingGet, a Stream or a Push has given kTimeout, this is
+  // called once when the node has answered. It may be called on any thread, so it must not block or
+  // use the Client.
   std::function<void()> ready{};
-  // Called on the calling thread, at most once and with no lock held, before it waits for the node
-  // for more than a moment. An interpreter lets go of its lock here, which a quick call need not.
+  // Called on the calling thread, at most once and with no lock held, before the call waits for the
+  // node for more than a moment. An interpreter can release its lock here, so that a quick call
+  // does not have to.
   std::function<void()> before_waiting{};
 };
 
 struct PutOptions {
   Wait wait{};
-  // Saved on this many nodes before the call returns, and kept so by the owner. The others are
-  // chosen from this node's --peers.
+  // The object is saved on this many nodes before the call returns, and its owner replaces any of
+  // those copies that is lost. The other nodes are chosen from this node's --peers.
   std::uint32_t copies = 1;
   // Owned by the node instead of this Client: it lasts until it is freed or the node stops.
   bool detached = false;
@@ -47,13 +50,13 @@ struct PutOptions {
 struct DrainOptions {
   Wait wait{};
   bool force = false;  // Even if objects will die with their owners on this node.
-  std::chrono::nanoseconds patience = std::chrono::minutes(1);  // With nothing moved, kTimeout.
+  std::chrono::nanoseconds patience = std::chrono::minutes(1);  // Gives kTimeout if nothing moves.
 };
 
 // The objects of one owner, wherever they are held.
 struct Owned {
   OwnerId owner{};
-  bool detached = false;  // It is the node itself.
+  bool detached = false;  // The owner is the node itself.
   bool silent = false;    // It did not answer, so it may own anything.
   std::uint64_t objects = 0;
   std::uint64_t bytes = 0;
@@ -85,7 +88,8 @@ class View {
   std::unique_ptr<State> state_;
 };
 
-// A get_many in progress. For one thread at a time. Destroying it gives up.
+// A get_many that is in progress. Only one thread may use it at a time. Destroying it cancels the
+// get.
 class PendingGet {
  public:
   struct State;
@@ -94,7 +98,8 @@ class PendingGet {
   PendingGet& operator=(PendingGet&&) noexcept;
   ~PendingGet();
 
-  // Gives the views once. An error is the call's own, such as kTimeout, and it may be called again.
+  // Gives the views, once. An outer error, such as kTimeout, concerns only this wait, which may
+  // then be repeated.
   [[nodiscard]] Result<std::vector<Result<View>>> wait(const Wait& wait = {});
 
  private:
@@ -117,7 +122,8 @@ class File {
   std::unique_ptr<State> state_;
 };
 
-// An object being written in place. Dropped if it is destroyed unsealed.
+// An object that is being written in place, in the store's own memory. If it is destroyed before it
+// is sealed, the object is dropped.
 class Draft {
  public:
   struct State;
@@ -137,8 +143,8 @@ class Draft {
   std::unique_ptr<State> state_;
 };
 
-// Objects as they arrive, a bounded number of bytes ahead of the caller. For one thread at a time.
-// Destroying it gives up the rest.
+// Hands over objects as they arrive, and reads only a bounded number of bytes ahead of its caller.
+// Only one thread may use it at a time. Destroying it gives up the remaining objects.
 class Stream {
  public:
   struct Item {
@@ -152,8 +158,8 @@ class Stream {
   Stream& operator=(Stream&&) noexcept;
   ~Stream();
 
-  // Nothing after the last object. One object's failure is in its item, and the stream goes on. An
-  // error is the call's own, such as kTimeout, and it may be called again.
+  // Gives no item after the last object. If one object fails, its item has the error and the stream
+  // goes on. An outer error, such as kTimeout, concerns only this call, which may then be repeated.
   [[nodiscard]] Result<std::optional<Item>> next(const Wait& wait = {});
 
  private:
@@ -177,11 +183,12 @@ class Push {
   std::shared_ptr<State> state_;
 };
 
-// The connection is the owner of every object that it creates, unless detached: they end when it is
-// closed or destroyed, or when the process exits. All calls are safe from any thread. In a forked
-// child they fail, and the child connects anew.
+// A worker's connection to its node. The connection is the owner of every object that it creates,
+// unless the object is detached. Those objects end when it is closed or destroyed, or when the
+// process exits.
 //
-// Calls that take many inputs return one result for each, in order.
+// All calls are safe from any thread. In a forked child they fail, and the child must connect anew.
+// A call that takes many inputs returns one result for each, in order.
 class Client {
  public:
   struct State;
@@ -239,7 +246,8 @@ class Client {
 
   // Is the object whole on this node now? Fetches nothing.
   [[nodiscard]] Result<bool> contains(const Ref& ref, const Wait& wait = {});
-  // How much of it is, to within a block: the progress of a fetch.
+  // How many of the object's bytes are on this node, to within a block. This shows a fetch's
+  // progress.
   [[nodiscard]] Result<std::uint64_t> arrived_bytes(const Ref& ref, const Wait& wait = {});
 
   // Freeing twice, or after the owner has ended, is not an error. A silent owner is.

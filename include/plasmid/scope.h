@@ -26,11 +26,11 @@ class Scope {
   Scope& operator=(Scope&&) = delete;
   ~Scope();
 
-  // These hand back what they are given. Errors are passed over.
+  // These note the objects that were made, ignore errors, and return their argument unchanged.
   Result<Ref> add(Result<Ref> made);
   std::vector<Result<Ref>> add(std::vector<Result<Ref>> made);
 
-  // Spares an object.
+  // The scope will not free this object.
   void keep(const Ref& ref) { kept_.push_back(ref.id); }
 
   std::size_t added() const { return refs_.size(); }

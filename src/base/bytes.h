@@ -1,3 +1,4 @@
+// Views of bytes, ranges of memory, and small helpers for both.
 #pragma once
 
 #include <algorithm>

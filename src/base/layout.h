@@ -1,9 +1,10 @@
-// How an object is cut up and checked. All of it follows from the size alone.
+// How an object is cut into blocks and checked. The layout follows from the object's size alone, so
+// every node works out the same one.
 //
-// A small object is one block, and the ref's checksum is that block's. A large one is followed in
-// the store by the list of its blocks' checksums, and the ref's checksum covers the list. The list
-// is numbered as one more block, so it is announced, granted and checked like the others. It starts
-// on a new page, so that the bytes before it can be a file.
+// A small object is one block, and the ref's checksum is that block's. A large object is followed
+// in the store by the list of its blocks' checksums, and the ref's checksum covers that list. The
+// list is numbered as one more block, called the root, so it is announced, granted and checked like
+// the others. It starts on a new page, so that the bytes before it can be a file.
 #pragma once
 
 #include <algorithm>
@@ -46,10 +47,11 @@ class Layout {
   Extent extent_of_sum(std::uint32_t block) const {
     return {extent(root()).offset + (block * kSumBytes), kSumBytes};
   }
-  // With the list.
+  // The object's size together with its list of checksums.
   std::uint64_t stored_size() const { return is_small() ? size_ : extent(root()).end(); }
 
-  // What it takes of a store. Never nothing, so that an offset names one object.
+  // The room that the object takes in a store. It is never zero, so that an offset names one
+  // object.
   std::uint64_t footprint(std::uint64_t alignment = kGranule) const {
     return round_up(std::max<std::uint64_t>(stored_size(), 1), alignment);
   }
@@ -57,7 +59,7 @@ class Layout {
   // What `block` must hash to. REQUIRES: unless it is the root, `stored` has a checked root.
   std::uint64_t expected(Bytes stored, std::uint64_t ref_checksum, std::uint32_t block) const;
 
-  // REQUIRES the same.
+  // Hashes one block. It has the same requirement as expected().
   bool is_intact(Bytes stored, std::uint64_t ref_checksum, std::uint32_t block) const;
 
   // These hash blocks of a `stored` object, and give the first that is damaged. The root always

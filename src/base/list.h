@@ -1,4 +1,6 @@
-// Queues whose members leave them in constant time, and by themselves when destroyed.
+// Intrusive linked lists. A member carries its own hook, so joining a list allocates nothing. It
+// can leave in constant time without knowing which list it is in, and it leaves by itself when it
+// is destroyed. Much of the node's state is simply which list something is in.
 #pragma once
 
 #include <boost/intrusive/list.hpp>

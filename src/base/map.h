@@ -1,3 +1,4 @@
+// Hash tables, and the few ways of using them that recur.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -6,18 +7,19 @@
 
 namespace plasmid {
 
-// Unsalted, so the order of iteration is the same in every replay of a seed.
+// The hash is not salted, so the order of iteration is the same in every replay of a seed.
 template <class Key, class Value>
 using Map = boost::unordered_flat_map<Key, Value>;
 
 template <class Key>
 using Set = boost::unordered_flat_set<Key>;
 
-// For values that others point at, since a Map moves its own.
+// A Map moves its values as it grows. This one does not, so others may point at them.
 template <class Key, class Value>
 using StableMap = Map<Key, std::unique_ptr<Value>>;
 
-// For a burst larger than all that it holds, which would otherwise grow it several times over.
+// Call it before inserting `more` entries. A burst that is larger than the table would otherwise
+// make it grow several times over.
 template <class Key, class Value>
 void make_room_in(Map<Key, Value>& map, std::size_t more) {
   if (map.size() < more && map.bucket_count() < more) map.reserve(map.size() + more);

@@ -1,7 +1,8 @@
-// A table for millions of one owner's objects, by their numbers.
+// A table of one owner's objects, keyed by their numbers, that can hold millions.
 //
-// Numbers count up, so it keeps a small hash table for each run of them. It therefore grows and
-// shrinks a run at a time and never pauses, and what was made together is in cache together.
+// Numbers count up, so the table keeps a separate small hash table for each run of them. It
+// therefore grows and shrinks one run at a time and never pauses for long, and objects that were
+// made together are in cache together. Any insertion or erasure may move the values.
 #pragma once
 
 #include <algorithm>

@@ -1,7 +1,8 @@
 // Memory for objects of one type that come and go by the million.
 //
-// The general heap scatters them, and spends most of its time missing the cache. Here those that
-// are made together lie together, in a slab that is given back when its last has gone.
+// The general heap would scatter them, and spend most of its time missing the cache. In a pool,
+// objects that are made together lie together in one slab. A slab is given back when its last
+// object has gone.
 #pragma once
 
 #include <sanitizer/asan_interface.h>
@@ -16,7 +17,7 @@
 
 namespace plasmid {
 
-// It must outlive its objects.
+// A pool must outlive its objects.
 template <class T>
 class Pool {
  public:

@@ -39,7 +39,8 @@ inline Duration unacknowledged_limit(Duration timeout) {
   return ticks_length(timeout, kSuspectAfter);
 }
 
-// Ticks while there is something to watch, and not at all otherwise.
+// Says when the next tick is due. It runs only while there is something to watch, so that an idle
+// process is never woken.
 class Metronome {
  public:
   explicit Metronome(Duration timeout, Ticks every = 1) : period_(ticks_length(timeout, every)) {}

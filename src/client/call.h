@@ -1,4 +1,4 @@
-// One request to the node, and its reply.
+// One request to the node, and the wait for its reply.
 #pragma once
 
 #include <condition_variable>
@@ -8,6 +8,7 @@
 
 namespace plasmid {
 
+// A copy of a message from the node, which outlasts the buffer that it was read into.
 class Reply {
  public:
   explicit Reply(const wire::Message& message)
@@ -41,13 +42,14 @@ class Call {
     session_.send();
   }
 
-  // It goes with the next request.
+  // The descriptor is sent with the next request.
   void attach(os::Fd fd) { attached_ = std::move(fd); }
 
   wire::Tag tag() const { return tag_; }
   bool is_settled() const;
 
-  // The reply, good until the call sends again or ends. Giving up leaves the request running.
+  // The reply is valid until the call sends again or is destroyed. If the deadline passes first,
+  // the request keeps running.
   Result<wire::Message> wait(Deadline& deadline);
 
   // For a reply of one kind that has no items.

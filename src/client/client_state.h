@@ -1,3 +1,4 @@
+// What lies behind a Client. Its methods are spread over the files of this directory, by subject.
 #pragma once
 
 #include <atomic>

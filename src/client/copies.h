@@ -1,3 +1,4 @@
+// The part of a put that asks for more than one copy.
 #pragma once
 
 #include <cstdint>
@@ -9,8 +10,9 @@ namespace plasmid {
 
 Result<> check_copies(const Session& session, std::uint32_t copies);
 
-// Has their owner save new objects on `copies` nodes. One that it cannot is freed, and its ref
-// gives way to the error. REQUIRES: they have one owner, which is on this node.
+// Asks the owner of new objects to save each on `copies` nodes. An object that cannot be saved so
+// is freed, and its ref is replaced by the error.
+// REQUIRES: the objects have one owner, which is on this node.
 void make_copies(Session& session, std::span<Result<Ref>> made, std::uint32_t copies,
                  Deadline& deadline);
 

@@ -1,3 +1,5 @@
+// Applies a caller's Wait, counted from the moment of the call. One Deadline spans all the requests
+// that the call makes.
 #pragma once
 
 #include <algorithm>
@@ -36,7 +38,7 @@ class Deadline {
     if (!std::exchange(has_waited_, true) && wait_.before_waiting) wait_.before_waiting();
   }
 
-  // Once it has failed, it goes on failing.
+  // Gives the reason to stop waiting, if there is one. Once it has given one, it always does.
   std::optional<ErrorCode> check() {
     before_sleeping();
     const Time now = os::now();

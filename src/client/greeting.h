@@ -1,3 +1,4 @@
+// Connecting to a node.
 #pragma once
 
 #include <string>

@@ -1,3 +1,5 @@
+// A batch of new objects on its way to being saved. The steps are to ask for room, write, seal, and
+// wait. If the batch is destroyed before the last step has ended, all of it is undone.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,5 @@
-// A session's socket, and the two that may sleep on it: the session's own thread, and one caller.
+// A session's socket. Two threads may sleep on it at once: the session's own thread, and one
+// caller. Those two sleeps need no lock. Every other call REQUIRES the session's lock.
 #pragma once
 
 #include "base/time.h"

@@ -1,4 +1,5 @@
-// From the pin that a node gives in a reply to the View that holds it.
+// Turns a pin, which the node gives in a reply, into a View that holds the pin until it is
+// destroyed.
 #pragma once
 
 #include <memory>

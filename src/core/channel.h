@@ -1,3 +1,6 @@
+// Joins the byte stream of one link to the Core. A socket, or the simulator, asks for a
+// Channel::Read, puts the stream's next bytes where that says, and reports it. So payload goes
+// straight to its final place in the store.
 #pragma once
 
 #include <boost/container/static_vector.hpp>
@@ -12,8 +15,8 @@ namespace plasmid {
 // simulator, puts them where a Read says: payload goes straight to its place in the store.
 class Channel final : private wire::FrameReader::Sink {
  public:
-  // Filling it needs nothing of the Core, which may decide other things meanwhile. It stays good
-  // until Links::finish_reading() or a disconnection.
+  // One read from the link. Filling it needs nothing from the Core, which may decide other things
+  // meanwhile. Its places stay valid until Links::finish_reading() or a disconnection.
   class Read {
    public:
     // Unwanted payload drains into `scratch`.

@@ -1,8 +1,10 @@
-// All of a node's decisions, and none of its I/O. Events and the time go in; messages come out
-// through Links and WorkerLinks, with one deadline. The real node and the simulator drive the same
-// Core the same way:
+// The Core makes all of a node's decisions, and does none of its I/O. It is given events and the
+// time. It queues messages through Links and WorkerLinks, and says when it must next be woken. The
+// real node and the simulator drive it in the same way:
 //
 //     set_time(now);  any events;  flush();  send what was queued;  sleep until deadline()
+//
+// It is not safe across threads: the caller lets one thread in at a time.
 #pragma once
 
 #include <cstdint>
@@ -24,6 +26,7 @@ class Core {
        Disk* disk = nullptr);
 
   void set_time(Time now) { transfer_.context.now = now; }
+  // Acts on all the events since the last call.
   void flush();
   Time deadline() const {
     return std::min({transfer_.deadline(), metronome_.deadline(), resident_.deadline(),
@@ -42,7 +45,7 @@ class Core {
   OwnerId resident() const { return tools_.resident.id(); }
   // `process` is only for naming it to people. `ledger` must last until the worker is removed.
   OwnerId add_worker(int process = 0, MutableBytes ledger = {});
-  // Only once the process can no longer touch the store.
+  // REQUIRES: the worker's process can no longer touch the store.
   void remove_worker(OwnerId id);
 
   Transfer& transfer() { return transfer_; }

@@ -1,5 +1,6 @@
-// Room that a worker is writing new objects into. It is answered once with the offsets, and then
-// stays until the worker seals it, cancels it or dies.
+// The room that a worker is writing new objects into. This request is answered with the offsets
+// once there is room for all the objects. It then holds that room until the worker seals the
+// objects, cancels the request or dies.
 #pragma once
 
 #include <cstdint>
@@ -24,10 +25,11 @@ class Drafts final : public Request, public Claim, public ListHook<Drafts> {
 
   bool waits_for_room() const { return ListHook<Claim>::is_linked(); }
   void refuse(const Failure& failure);
-  // When the call that they are for began.
+  // When the worker's call began. In a scatter, that is earlier than this request.
   Ticks since() const;
 
-  // Whole copies that are not visible yet. Nothing if the refs are not those of these drafts.
+  // Turns the drafts into copies that are whole, but not visible yet. Gives nothing if the refs do
+  // not describe these drafts.
   std::optional<std::vector<Pin>> seal(std::span<const Ref> refs);
 
   bool has_file_at(std::uint64_t offset) const;

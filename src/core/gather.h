@@ -1,5 +1,6 @@
-// A worker's get. It is admitted whole, pins everything from then on, and answers when each object
-// is either readable or has failed.
+// A worker's get, for any number of objects. It is given room for all its objects at once, or waits
+// with none. From then on it pins them all. It answers when each object is either readable or has
+// failed.
 #pragma once
 
 #include <vector>

@@ -1,4 +1,5 @@
-// A worker's question to an owner, which its node asks until the owner answers or is given up on.
+// A worker's question to an owner. The worker's node asks it, and asks again after each reset of
+// the link, until the owner answers or is given up on. Each subclass is one kind of question.
 #pragma once
 
 #include <cstdint>

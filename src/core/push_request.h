@@ -1,3 +1,6 @@
+// A request that sends objects to other nodes: a worker's push, the second half of its scatter, or
+// a placement that its directory has ordered. A push goes on after its worker has ended. The other
+// two are cancelled then, since their objects end with the worker.
 #pragma once
 
 #include <memory>

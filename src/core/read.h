@@ -1,5 +1,17 @@
-// One object that a worker wants, until it is readable under a fresh lease or has failed. It is
-// fetched, or restored from disk, or is already here.
+// One object that a worker wants, from the request until the object is readable under a fresh
+// lease, or has failed. The Read then *settles*, and tells its Reader.
+//
+// A Read has one base for each thing that it can wait for, and its state is which of them are
+// waiting:
+//
+//     It waits for       as a            and meanwhile watches the owner
+//     room, by itself    Claim           by looking out
+//     another node       FetchWaiter     through the fetch
+//     the spill file     RestoreWaiter   as an OwnerWatch
+//     a fresh lease      OwnerWatch
+//
+// While it or its call waits for room, a Read *looks out*: it joins a fetch as a scout would, or
+// watches the owner if the copy is here. So it fails as early as it would with room.
 #pragma once
 
 #include "transfer/transfer.h"
@@ -8,6 +20,7 @@ namespace plasmid {
 
 class Read;
 
+// The call that a Read is part of: a Gather or a StreamRequest.
 class Reader {
  public:
   virtual Transfer& transfer() = 0;

@@ -1,4 +1,5 @@
-// What all of a worker's calls that can wait have in common.
+// The base of every worker's call that may have to wait, and two ways in which such a call can ask
+// to be run again.
 #pragma once
 
 #include <cstdint>
@@ -39,10 +40,10 @@ class Request {
   Request& operator=(const Request&) = delete;
   virtual ~Request() = default;
 
-  // Counts it in one of its worker's backlogs, for as long as it lasts.
+  // Counts the request in one of its worker's backlogs, for as long as the request lasts.
   void charge(std::uint64_t& account, std::uint64_t bytes) { share_.emplace(account, bytes); }
 
-  // Why it must be rejected rather than started, if it must.
+  // The reason to reject the request instead of starting it, if there is one.
   virtual std::optional<Error> objection() const { return std::nullopt; }
   virtual void start() = 0;
   virtual void cancel() {}
@@ -57,8 +58,8 @@ class Request {
   virtual Pending pending() const { return {}; }
   Time asked_at() const { return asked_at_; }
 
-  // This, reply() and reject_as_full() end the request. It is destroyed later, when nothing is in
-  // the middle of calling it.
+  // This, reply() and reject_as_full() end the request. It is destroyed only later, when no call to
+  // it is in progress.
   void reject(const Error& error);
 
  protected:

@@ -1,5 +1,5 @@
-// The owner of detached objects, which lasts as long as its node does. To the rest of the node it
-// is one more worker, whose socket is a pair of buffers.
+// The owner of detached objects, which lasts as long as its node does. It runs the same Directory
+// as any worker. To the rest of the node it is one more worker, whose socket is a pair of buffers.
 #pragma once
 
 #include "core/worker.h"

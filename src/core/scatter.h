@@ -1,5 +1,6 @@
-// Watches all the destinations of a worker's scatter, which comes to them one batch at a time and
-// may have to wait for room. Each that is given up on is named once, in refusing an Allocate.
+// A worker's scatter reaches its node one batch at a time, and a batch may have to wait for room.
+// This request watches all the destinations from the start, so that they share one deadline. When a
+// destination is given up on, the worker is told once, by the refusal of an Allocate.
 #pragma once
 
 #include <span>

@@ -1,4 +1,5 @@
-// StoreFull in words: what was wanted, who has the memory, and what to do about it.
+// The messages of StoreFull errors. Each says what was wanted, who has the memory, and what to do
+// about it.
 #pragma once
 
 #include <cstdint>

@@ -1,6 +1,6 @@
-// A worker's stream. It reads a window ahead, and hands over whatever is ready each time that the
-// worker asks. It stands in line for room only when it has nothing else coming, and then for one
-// object, so any number of streams get through any store.
+// A worker's stream. It reads a bounded window ahead, and hands over whatever is ready each time
+// that the worker asks. It waits in line for room only when nothing else of its own is on the way,
+// and then for a single object. So any number of streams can get through a store of any size.
 #pragma once
 
 #include <deque>

@@ -1,4 +1,5 @@
-// Holds a worker back while it has many pushes queued, or may not push to a node.
+// Holds a worker back while it has too many pushes queued, or while a push to its chosen node would
+// be rejected.
 #pragma once
 
 #include "core/worker.h"
@@ -10,7 +11,7 @@ class Throttle final : public Request, public Deferred {
   Throttle(Worker& worker, wire::Tag tag, PeerId to) : Request(worker, tag), to_(to) {}
 
   void start() override;
-  // Answers if enough have gone, or if none has for --full-timeout.
+  // Answers once enough pushes have ended. Fails if none has ended for a whole --full-timeout.
   void flush() override;
 
  private:

@@ -1,5 +1,6 @@
-// Watches the owners and homes of objects that a worker may get more than once in one call. It
-// finds damage only after a Gather has ended, and the next must not start a new clock.
+// A get with `verify` may ask for an object more than once, because the worker finds damage only
+// after a Gather has ended. This request watches the objects' owners and homes for the whole of
+// that call, so that a second Gather does not start a new clock.
 #pragma once
 
 #include <span>

@@ -1,5 +1,5 @@
-// The copies that one worker is reading in place. Each stays pinned until the worker has released
-// its offset as many times as it was given it.
+// The copies that one worker is reading in place. A worker names a view by its offset in the store.
+// A copy stays pinned until the worker has released that offset as many times as it was given it.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
-// Keeps count of the silence of owners and nodes that a long call will come to need. Those that
-// fail together then cost it one timeout, and not one each.
+// Counts the silence of the owners and nodes that a long call will come to need, from the start of
+// that call. If several of them fail together, they cost the call one timeout, and not one each.
 #pragma once
 
 #include <map>

@@ -1,4 +1,6 @@
-// What a node keeps for one worker. All of it goes when the worker does, at whatever point that is.
+// All that a node keeps for one worker: its unanswered requests, its views and its allotment.
+// Destroying a Worker releases all of them, so a worker may die at any point and leave nothing
+// behind.
 #pragma once
 
 #include <cstdint>
@@ -28,16 +30,17 @@ class Worker {
   bool on_message(const wire::Message& message);
 
   bool is_owner() const { return is_owner_; }
-  // For a node that has turned to this owner, which may end before it has answered.
+  // Notes a node that has turned to this owner, so that the node is told when the owner ends.
   void add_holder(PeerId peer) { holders_.insert(peer); }
-  // Passes on news of a node, if this owner has had to do with it.
+  // Passes on news of a node, if this owner has had dealings with that node.
   template <class Notice>
   void notify(PeerId peer, const Notice& notice) {
     const bool concerned = holders_.contains(peer) || id_ == tools_.resident.id();
     if (is_owner_ && concerned) wire::append(outbox(), notice);
   }
   void send_roster_once();
-  // Tells the holders. Views stay pinned for as long as the Worker lives.
+  // Tells the holders that the owner has ended. Its views stay pinned for as long as the Worker
+  // lives.
   void end_owner();
 
   OwnerId id() const { return id_; }
@@ -55,7 +58,7 @@ class Worker {
   void on_answered(wire::Tag tag);
   // Roughly, the memory of its unanswered requests of one kind.
   std::uint64_t backlog(std::uint32_t kind) { return backlogs_[kind]; }
-  // See wire::Welcome. Others were told nothing, so they count on their pushes being taken.
+  // See wire::Welcome. A worker that was not told this counts on all its pushes being taken.
   bool must_confirm_pushes() const { return must_confirm_pushes_; }
   bool may_push_to(PeerId to) const {
     return !must_confirm_pushes_ || !tools_.transfer.pushes.is_clogged(to);

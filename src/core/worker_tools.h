@@ -1,3 +1,4 @@
+// What the Core lends to each of its Workers and their requests.
 #pragma once
 
 #include <cstdint>

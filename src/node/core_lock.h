@@ -9,7 +9,8 @@ namespace plasmid {
 
 class CoreLock {
  public:
-  // It is held for microseconds, which is less than it costs to sleep and be woken.
+  // Spins first. The lock is held for microseconds, which is less than it costs to sleep and be
+  // woken.
   void lock() {
     constexpr int kTries = 2000;
     for (int i = 0; i < kTries; ++i) {
@@ -33,8 +34,10 @@ class CoreLock {
   std::mutex mutex_;
 };
 
-// Moving bytes in one direction of one link, without the lock. The work must not block, since
-// whoever takes away the memory or the socket waits for it. Every call REQUIRES the lock.
+// Lets a thread move bytes in one direction of one link while it does not hold the CoreLock. The
+// work must not block, since any thread that takes away the memory or the socket waits for it to
+// finish.
+// REQUIRES of every call: the CoreLock is held.
 class UnlockedIo {
  public:
   UnlockedIo() = default;

@@ -23,9 +23,9 @@ class JobThread final : private os::Poller::Handler {
   // Until the next job. REQUIRES: it has none.
   void stop() { thread_ = {}; }
   void submit(Job job);
-  // For a job to call: `ending` is run as an event of the node.
+  // A job calls this to report its result. `ending` is then run by the node, as one of its events.
   void hand_back(Job ending);
-  // Destroying it would wait for a job.
+  // Whether destroying this object would have to wait for a job.
   bool is_busy();
 
  private:

@@ -1,3 +1,6 @@
+// Moves bytes between one peer's socket and that peer's Channel. Messages can be queued before
+// there is a socket. Reading and writing release the CoreLock, so another thread may destroy the
+// link in the middle of either.
 #pragma once
 
 #include "core/channel.h"
@@ -40,7 +43,8 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   // Has it read or written since the last call?
   bool take_activity() { return std::exchange(active_, false); }
 
-  // Sends what the socket takes. The link is broken too if the peer has stopped reading.
+  // Sends as much as the socket takes. The link also counts as broken if the peer has stopped
+  // reading.
   void write();
   // The same, but a frame of messages and small pieces is left to one of those.
   void write_through(SendThreads& senders);

@@ -1,3 +1,5 @@
+// Accepts connections on a listening socket. When descriptors run out, it rests for a moment
+// instead of spinning, and callers wait in the kernel's queue.
 #pragma once
 
 #include <sys/socket.h>

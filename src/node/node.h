@@ -1,3 +1,4 @@
+// The entry to a real node, which gives a Core its sockets, threads and disk.
 #pragma once
 
 #include <chrono>

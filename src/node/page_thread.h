@@ -1,5 +1,5 @@
-// The real FileHost. A thread commits the pages: a new file's ahead of the bytes that will land in
-// them, and the store's own when a file has gone.
+// The real FileHost. Committing pages is slow, so a thread does it. It commits a new file's pages
+// ahead of the bytes that will land in them, and the store's own pages when a file has gone.
 #pragma once
 
 #include <atomic>

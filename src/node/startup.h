@@ -1,5 +1,5 @@
-// From a node's options to all that it runs on. What is cheap to check comes before the store is
-// committed, so that a mistake is reported at once.
+// Turns a node's options into all the resources that it runs on. Whatever is cheap to check is
+// checked before the store's pages are committed, so that a mistake is reported at once.
 #pragma once
 
 #include <string>

@@ -9,9 +9,9 @@
 
 namespace plasmid {
 
-// A thread that never sleeps may still be within a few percent of its link, and a second would buy
-// those for half as much CPU time again. So each new thread is on trial, and stays only if the node
-// then moves clearly more.
+// A thread that never sleeps may still be within a few percent of its link's rate, and a second
+// thread would buy those percent for half as much CPU time again. So each new thread is on trial,
+// and stays only if the node then moves clearly more bytes.
 class ThreadScaler {
  public:
   // What happened since the last review.
@@ -43,7 +43,7 @@ struct Share {
   std::size_t thread;
 };
 
-// Evens out the bytes of `threads`, and moves few links to do so.
+// Assigns the links to `threads` so that each moves about as many bytes, and reassigns few links.
 void deal(std::span<Share> links, std::size_t threads);
 
 }  // namespace plasmid

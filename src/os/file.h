@@ -1,4 +1,4 @@
-// Ranges of a file, on disk or in memory.
+// Taking and giving back the space under a range of a file, on disk or in memory.
 #pragma once
 
 #include <fcntl.h>
@@ -7,13 +7,14 @@
 
 namespace plasmid::os {
 
-// Gives it blocks or pages, so that no write to it can fail for want of them. False, with errno.
+// Gives the range its blocks or pages, so that no write to it can fail for want of them. On failure
+// it is false, and errno says why.
 inline bool allocate_range(int file, Extent range) {
   return fallocate(file, 0, static_cast<off_t>(range.offset), static_cast<off_t>(range.length)) ==
          0;
 }
 
-// Gives them back, if the file system can. The file keeps its size.
+// Gives back the range's blocks or pages, if the file system can. The file keeps its size.
 inline void punch_hole(int file, Extent range) {
   fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(range.offset),
             static_cast<off_t>(range.length));

@@ -27,12 +27,12 @@ class Poller {
 
   // Sleeps until something is ready, or the deadline. True if something is.
   bool wait(Time deadline);
-  // Sleeps for whole milliseconds of `length`, or until a prompt descriptor is readable. Not if
-  // work was left over.
+  // Sleeps for the whole milliseconds of `length`, or until a prompt descriptor is readable. It
+  // does not sleep if the last dispatch() left work over.
   void rest(Duration length);
-  // Calls the handlers of what wait() found. Those that last read in bulk come last and take turns,
-  // and once a round has had its fill the rest of them are left for the next. So a short message
-  // waits for little payload, however many sockets are full.
+  // Calls the handlers of the descriptors that wait() found ready. Handlers that last read payload
+  // in bulk come last and take turns. Once a round has read enough, the rest of those are left for
+  // the next round. So a short message waits for little payload, however many sockets are full.
   void dispatch();
 
  private:

@@ -1,3 +1,4 @@
+// The clock, and what a program asks the system about processes, threads and its own limits.
 #pragma once
 
 #include <pthread.h>

@@ -15,13 +15,15 @@ class Spinner {
  public:
   explicit Spinner(Duration longest) : longest_(longest) {}
 
-  // Of every wait, spun or slept. One that was slept is allowed as much again for the waking.
+  // To be called for every wait, whether it spun or slept. A wait counts as short at up to twice
+  // the longest spin, which allows for the time to wake.
   void note_wait(Duration length) {
     credit_ = length < 2 * longest_ ? std::min(credit_ + 1, 4 * kCredit) : credit_ / 2;
   }
 
-  // Calls `look` until it gives true or the longest has passed `since`, or not at all. It gives way
-  // between two looks, as whatever it waits for may need this processor. True if it was found.
+  // Calls `look` until it gives true, or until the longest spin has passed `since`. It does not
+  // look at all unless recent waits were short. Between two looks it calls `give_way`, since the
+  // other end may need this processor. True if `look` gave true.
   template <class Look, class GiveWay>
   bool spin(Time since, Look look, GiveWay give_way) {
     if (credit_ < kCredit || now() >= since + longest_) return false;

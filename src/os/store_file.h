@@ -1,10 +1,11 @@
-// The store's memory: one file in /dev/shm that has no name, so that nothing is left when its last
-// user has gone, however that went.
+// The store's memory: one file in /dev/shm. It has no name, so nothing is left of it when its last
+// user has gone, however that user ended.
 //
-// After a node has died, its workers would keep the whole file alive through their mappings, and a
-// new node might not fit. Locks on the file let them agree on what is still read, without talking:
-// the node locks a byte past the end, each worker locks the rest, and when the node's lock has gone
-// each narrows its own to its live views and frees what nobody has locked.
+// After a node has died, its workers' mappings would keep the whole file alive, and a new node
+// might not fit. Locks on the file let the workers agree, without talking, on which pages are still
+// being read. The node locks one byte past the end, and each worker locks all the rest. When the
+// node's lock has gone, each worker narrows its own lock to its live views, and frees the pages
+// that nobody has locked.
 #pragma once
 
 #include <cstdint>

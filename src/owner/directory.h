@@ -1,5 +1,9 @@
-// An owner's table of where its objects are. It alone can say that an object was freed: numbers
-// count up, so one that is absent is gone for good, and nothing about it need be remembered.
+// An owner's table of its objects and of the nodes that hold them. It answers the questions that
+// nodes ask about those objects, and leaves the rest to its parts: Drops, Holders, Repairs and
+// Replications.
+//
+// The directory decides whether an object is live. Numbers count up and are never reused, so an
+// object that is absent has been freed for good, and nothing about it need be remembered.
 #pragma once
 
 #include <cstdint>

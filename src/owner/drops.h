@@ -1,5 +1,6 @@
-// Tells holders to drop freed objects, again and again until each has said that it did. One that
-// stays silent is left alone after a while, but what it has missed is kept for when it speaks.
+// Tells holders to drop freed objects, and repeats that until each has answered. A holder that
+// stays silent is left alone after a while. The drops that it has missed are kept, and are sent
+// when it is next heard.
 #pragma once
 
 #include <cstdint>

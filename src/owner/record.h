@@ -1,3 +1,5 @@
+// What an owner remembers about one object: its size and checksum, and each node that may hold a
+// copy.
 #pragma once
 
 #include <algorithm>

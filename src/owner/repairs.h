@@ -1,9 +1,10 @@
-// Brings each object to the number of primaries that it should have. The first copies of a put, a
-// repair, a promotion and a drain are all this one job.
+// Brings each object to the number of primaries that it should have. Making the first copies of a
+// put, repairing a loss, promoting a cached copy and draining a node are all this one job.
 //
-// An object that has too few gets one more at a time: a copy that exists is promoted, or else a new
-// one is pushed. Only when it has enough are the spare ones demoted to cache, and the home only if
-// it asks for that. So taking a live holder for dead costs some copying and no more.
+// An object that has too few primaries gets one more at a time: an existing copy is promoted, or
+// else a new one is pushed. Spare primaries are demoted to cache only once the object has enough,
+// and the home is demoted only if it asks to be. So mistaking a live holder for dead costs some
+// copying, and never a copy.
 #pragma once
 
 #include <cstdint>

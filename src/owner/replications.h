@@ -1,4 +1,5 @@
-// The calls that wait for their objects to have all their copies.
+// The Replicate requests that are waiting for their objects to have all their copies. Repairs makes
+// the copies, and this class answers each request once all its objects are saved or given up on.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,6 @@
-// Hands out ranges of the store: best fit, lowest offset first, with neighbours joined on release.
-// The books are here and not in the shared memory, so no worker can damage them.
+// Hands out ranges of the store. It picks the smallest hole that fits, and of those the lowest, and
+// joins neighbouring holes on release. Its records are in the node's private memory and not in the
+// store, so no worker can damage them.
 #pragma once
 
 #include <cstdint>
@@ -19,12 +20,12 @@ class Allocator {
 
   // REQUIRES: both are multiples of kGranule, and neither is zero.
   std::optional<Extent> allocate(std::uint64_t length, std::uint64_t alignment = kGranule);
-  // REQUIRES: `part` lies within `hole`, which is one.
+  // REQUIRES: `hole` is one of the holes, and `part` lies within it.
   void take(Extent hole, Extent part);
-  // Returns the hole that it has become part of.
+  // Returns the hole that the extent has become part of.
   Extent release(Extent extent);
 
-  // The one that ends there. Empty if there is none.
+  // The hole that ends at `offset`. Empty if there is none.
   Extent hole_before(std::uint64_t offset) const;
   const std::map<std::uint64_t, std::uint64_t>& holes() const { return length_by_offset_; }
 

@@ -1,9 +1,13 @@
-// Joins holes by sliding unpinned copies toward the start of the store. Nobody else knows their
-// offsets, so that takes no message. Pins cut the store into stretches that nothing moves between.
+// Joins holes, for a claim that finds enough bytes free but no hole that is large enough.
 //
-// It surveys the store, picks the run of holes that is cheapest to join, and slides what lies
-// between them, all in steps of a few milliseconds. The store changes meanwhile, so the survey only
-// guides it: each move is decided on what is there at the time.
+// It slides unpinned copies toward the start of the store. Nobody else knows the offset of an
+// unpinned copy, so moving one takes no message. Pinned copies cut the store into *stretches*, and
+// nothing moves from one stretch to another.
+//
+// The compactor surveys the store, picks the run of holes that is cheapest to join, and has the
+// Mover slide the copies between them. It does all this in steps of a few milliseconds. The store
+// changes between steps, so the survey is only a guide: each move is decided on what is there at
+// the time.
 #pragma once
 
 #include <cstdint>

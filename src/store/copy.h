@@ -1,3 +1,4 @@
+// What a node knows about its copy of one object. The Store owns every Copy.
 #pragma once
 
 #include <bit>
@@ -14,7 +15,8 @@
 
 namespace plasmid {
 
-// Counts up. It tells memory that was taken before some claim began to wait from that taken after.
+// A count that goes up each time that a line of claims closes. It tells the memory that was taken
+// before a claim began to wait from the memory that was taken afterwards.
 using Era = std::uint64_t;
 
 // Where an object's bytes are. Several ids share one after an adoption.
@@ -93,7 +95,7 @@ struct Copy : ListHook<Copy> {
   }
 };
 
-// For whoever was counting on a copy that has been dropped from the node `here`.
+// The failure to give a caller that was counting on a copy which the node `here` has dropped.
 inline Failure why_dropped(const Copy& copy, const Ref& ref, const Address& here) {
   if (copy.dropped == ErrorCode::kOwnerDied) return {copy.dropped, Cause::kEnded, ref.owner_node};
   if (copy.dropped == ErrorCode::kObjectFreed) return {copy.dropped, Cause::kNone, ref.owner_node};

@@ -1,9 +1,11 @@
-// Objects that tools open by path.
+// The rooms of the objects that tools open by path.
 //
-// Such an object is given room like any other. Just before its bytes are written, a memory file of
-// its own takes the place of that room's pages, at the same addresses. So all that reads or writes
-// the store by offset works unchanged, and the node's memory does not grow. When the room is given
-// up its pages must be committed again, which takes time and can fail: it stays taken until then.
+// Such an object is given room in the store like any other. Just before its bytes are written, a
+// memory file of its own takes the place of that room's pages, at the same addresses. So all code
+// that reads or writes the store by offset works unchanged, and the node's memory does not grow.
+//
+// When the room is given up, the store's own pages must be committed there again. This *refill*
+// takes time and can fail, and the room stays taken until it is done.
 #pragma once
 
 #include <cstdint>
@@ -14,7 +16,7 @@
 
 namespace plasmid {
 
-// The system's side of it: a PageThread, or the simulator's.
+// Does the system calls that Files asks for. It is a PageThread, or the simulator's stand-in.
 class FileHost {
  public:
   virtual std::uint64_t most_files() const = 0;
@@ -25,7 +27,7 @@ class FileHost {
   // Ends the file at the start of `room`, if there is one, and commits the store's own pages there.
   // Store::on_refilled() follows.
   virtual void refill(Extent room) = 0;
-  // No pages are to be had. It keeps trying.
+  // The system has no pages to give for a refill. The host keeps trying.
   virtual bool is_stuck() const = 0;
 
  protected:
@@ -51,7 +53,8 @@ class Files {
   bool lacks_file(Extent room) const { return host_ != nullptr && !made_.contains(room.offset); }
   // Does nothing if the room has its file already. False if the system refuses.
   bool make(Extent room, std::uint64_t size);
-  // To the first page of the hole before it, if that is lower. What it leaves is then refilled.
+  // Moves a file to the first page of the hole before it, if that is lower. The room that the file
+  // leaves is then refilled.
   std::optional<Extent> slide_down(Extent room);
 
   // False if the room never had a file, and so can be released at once.

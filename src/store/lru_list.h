@@ -1,8 +1,9 @@
-// Unpinned copies, least recently used first.
+// A list of unpinned copies, least recently used first.
 //
-// The compactor needs them by where they lie instead, and no put should pay for that. So it has
-// them *indexed*: moved, by the same hook, to a list for each region of the store. Those that are
-// indexed lose their order among themselves, but stay ahead of all that were used since.
+// The compactor needs to find copies by where they lie instead, and no put should pay for that. So
+// copies are *indexed* only when it asks: each is moved, by the same hook, to a list for its region
+// of the store. Indexed copies lose their order among themselves, but all count as older than the
+// copies that were used since.
 #pragma once
 
 #include <cstdint>
@@ -27,7 +28,7 @@ class LruList {
   // Indexes at most so many, and says how many.
   std::uint64_t index_oldest(std::uint64_t most);
   bool is_indexed() const { return unindexed_.empty(); }
-  // For a indexed copy that has been moved.
+  // Files an indexed copy under its new region, after it has been moved.
   void index(Copy& copy);
 
   // Of the region that `offset` is in.

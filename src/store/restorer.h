@@ -1,5 +1,6 @@
-// Reads spilled objects back into the store for workers, and checks every block. Small objects
-// share a job, and large ones take turns with them.
+// Reads spilled objects back into the store for workers, and checks every block before a worker can
+// see it. Small objects share one job of the disk. A large object is read in parts, which take
+// turns with the other objects.
 #pragma once
 
 #include <cstdint>
@@ -14,7 +15,8 @@ enum class Restored : std::uint8_t { kIntact, kDamaged, kUnreadable };
 
 class RestoreWaiter : public ListHook<RestoreWaiter> {
  public:
-  // Unless it is intact, the copy is only on disk again. It must not destroy any waiter.
+  // Unless the result is kIntact, the copy is once more only on disk. This call must not destroy
+  // any waiter.
   virtual void on_restored(Restored result) = 0;
 
  protected:
@@ -31,7 +33,7 @@ class Restorer {
   void try_again(const ObjectId& id);
 
   void flush();
-  // Fails those who wait for a disk that is stuck.
+  // Fails the waiters if the disk is stuck.
   void tick();
 
  private:

@@ -1,4 +1,5 @@
-// The books of the spill file: which ranges are taken, and who waits for which job of the disk.
+// Keeps track of the spill file: which of its ranges are taken, and who is waiting for each of the
+// disk's jobs. The reading and writing is done by a Disk.
 #pragma once
 
 #include <cstdint>
@@ -12,8 +13,9 @@
 
 namespace plasmid {
 
-// One file, real or simulated, whose work is done elsewhere than on the node's thread. Jobs are
-// done in order. None of these calls back: each write and read is answered by Core::on_disk_done().
+// One file, real or simulated, that is read and written away from the node's thread. Jobs are done
+// in order. None of these calls back: each write and read is answered later by
+// Core::on_disk_done().
 class Disk {
  public:
   using Spans = std::vector<FileSpan>;
@@ -41,7 +43,8 @@ class SpillFile {
   void read(Disk::Spans spans, Done done);
   void on_done(bool succeeded);
 
-  // One job has taken all our patience. Its memory stays pinned, but nobody should wait for it.
+  // One job has lasted longer than the patience. Its memory stays pinned, but nobody should go on
+  // waiting for it.
   bool is_stuck() const { return !jobs_.empty() && now_ - busy_since_ >= patience_; }
   bool idle() const { return jobs_.empty(); }
 

@@ -1,5 +1,6 @@
-// Writes idle primaries to the spill file, many to a job. One that has been written keeps its
-// memory until that is wanted, as cache does; one that could not be written stays as it was.
+// Makes room by writing idle primaries to the spill file, many in one job. A copy that has been
+// written stays in memory until its room is wanted, as cache does. A copy that could not be written
+// stays as it was, so a failing disk loses nothing.
 #pragma once
 
 #include <cstdint>
@@ -14,8 +15,8 @@ class Spiller {
  public:
   Spiller(Store& store, SpillFile& file, const Time& now) : store_(store), file_(file), now_(now) {}
 
-  // Sees to it that `bytes` more become obtainable. False unless that is under way, on a disk that
-  // took the last write.
+  // Starts to make `bytes` more obtainable. True only if that is under way, and the last write
+  // succeeded.
   bool make_room(std::uint64_t bytes);
 
   // The memory that could be had by spilling, if the disk took it all.

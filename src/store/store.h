@@ -1,12 +1,16 @@
 // The table of this node's copies, and the memory under them.
 //
-// Memory is reused or moved only when nothing pins it. A copy changes only while it is pinned, and
-// what it has become is settled when its last pin goes:
+// A Pin keeps a copy's bytes where they are: memory is reused or moved only when nothing pins it. A
+// copy's state changes only while it is pinned. When its last pin goes, the store files it
+// according to what it has become:
 //
 //                                 in memory    in memory and on disk    only on disk
 //     a primary, or adopted from  idle         cache                    on disk
 //     any other that is visible   cache        cache                    gone
 //     the rest                    gone
+//
+// The memory of a cache copy can be taken at once, least recently used first. That of an idle copy
+// can be had only by spilling it.
 #pragma once
 
 #include <algorithm>
@@ -30,7 +34,7 @@ namespace plasmid {
 
 class Store;
 
-// Memory that belongs to no object yet.
+// Room in the store that belongs to no object yet. It is released when the Space is destroyed.
 class Space {
  public:
   Space(Space&& other) noexcept
@@ -87,8 +91,9 @@ class Pin {
 
 class Store {
  public:
-  // What Admission asks to know whether a wait is getting anywhere: when the oldest memory was
-  // taken that has since been given up, and the same of memory whose transfer has moved a block.
+  // Tells Admission whether a wait is getting anywhere. Each field is the oldest era in which some
+  // memory was taken: memory that has since been released, and memory whose transfer has since
+  // moved a block.
   struct News {
     static constexpr Era kNone = std::numeric_limits<Era>::max();
     Era released = kNone;
@@ -113,12 +118,14 @@ class Store {
   bool has_more_to_evict() const { return has_more_to_evict_; }
   // Evicts cache until so much is free, or will be once it has been refilled.
   void evict_toward(std::uint64_t bytes);
-  // Room that can be done without, so eviction stops at twice as much.
+  // For room that the caller can do without. It evicts at most twice as many bytes as it asks for.
   std::optional<Space> reserve_if_cheap(std::uint64_t bytes);
-  // Counts it in staged_bytes() until it is released, or the copy made of it is first unpinned.
+  // Counts the space in staged_bytes() until it is released, or until the copy that is made of it
+  // is first unpinned.
   void mark_staged(Space& space);
 
-  // Stops far beyond any capacity, rather than overflow.
+  // Adds an object's footprint to `bytes`. The sum stops far beyond any capacity, and never
+  // overflows.
   static std::uint64_t add_footprint(std::uint64_t bytes, std::uint64_t size,
                                      std::uint64_t alignment = kGranule) {
     return std::min(bytes + Layout(size).footprint(alignment), kFarBeyondCapacity);
@@ -126,12 +133,13 @@ class Store {
   std::uint64_t add_footprint(std::uint64_t bytes, const Ref& ref) const {
     return std::min(bytes + footprint(ref), kFarBeyondCapacity);
   }
-  // The hole that is sure to take it.
+  // The length of a hole that is sure to take this object.
   std::uint64_t footprint(const Ref& ref) const {
     return ref.is_file() ? files_.footprint(ref.size) : Layout(ref.size).footprint();
   }
 
-  // What it counts for in its owner's share and quota. A small file takes far more than its size.
+  // What a copy counts for in its owner's share and quota. A small file takes far more than its
+  // size.
   std::uint64_t charge_for(const Copy& copy) const {
     return copy.is_file ? files_.length_for(copy.size) : copy.layout().footprint();
   }
@@ -144,8 +152,9 @@ class Store {
   // When the oldest of the room that is being refilled was taken.
   Era refilling_since() const { return refilling_since_; }
 
-  // These two REQUIRE that the store has no copy of this object. The first gives one that is
-  // arriving, and the second one that is whole, since it shares the bytes of `source`.
+  // These two make a new copy. An added one is arriving. An adopted one is whole, since it shares
+  // the bytes of `source`.
+  // REQUIRES: the store has no copy of this object.
   Pin add(const Ref& ref, Space space);
   Pin adopt(const Ref& ref, const Pin& source);
   // The copy that is here, or else a new one. Empty if there is no room.
@@ -162,9 +171,9 @@ class Store {
     }
   }
 
-  // Takes copies out of the table at once, and out of memory when their pins have gone.
+  // Takes a copy out of the table at once, and out of memory when its last pin has gone.
   void drop(Copy& copy, ErrorCode why);
-  // The oldest of them first, which keeps the holes few. True if any are left.
+  // Drops an owner's oldest copies first, which keeps the holes few. True if any are left.
   bool drop_up_to(std::size_t count, OwnerId owner, ErrorCode why);
 
   // The next primary to spill, if any: the one least recently used.
@@ -176,8 +185,8 @@ class Store {
   // For a spilled copy that is damaged in memory. Views may be reading that memory, so it is never
   // read into again: the copy is dropped as corrupt, and a new one takes over its bytes on disk.
   void fall_back_on_disk(Copy& copy);
-  // For a copy that the disk fails to give. A new one, which is arriving, takes its place. The disk
-  // may recover, so the old one comes back if that fails. Empty if there is no room.
+  // Replaces a copy that the disk fails to read with a new one, which is arriving. The disk may
+  // recover, so the old copy comes back if the new one fails. Empty if there is no room.
   Pin fetch_anew(const Pin& unreadable);
   bool is_fetched_anew(const Copy& copy) const {
     return !copy.is_visible() && fallbacks_.contains(&copy);
@@ -202,6 +211,7 @@ class Store {
   std::uint64_t idle_bytes() const { return idle_bytes_; }  // Could be spilled or moved.
   std::uint64_t pinned_bytes() const { return used() - idle_bytes() - cache_bytes(); }
   std::uint64_t staged_bytes() const { return staged_bytes_; }
+  // The bytes that are free, or could be had without spilling.
   std::uint64_t obtainable() const {
     return capacity() - used() + files_.refilling() + cache_bytes_;
   }
@@ -226,7 +236,7 @@ class Store {
 
   Era begin_era() { return ++era_; }
   News take_news() { return std::exchange(news_, {}); }
-  // A block has moved. That is news if it brings the end of a pin nearer.
+  // A block of this copy has moved. That is news if it brings the end of a pin nearer.
   void note_progress(const Copy& copy) {
     if (copy.is_visible() && (copy.is_in_memory() || !copy.storage().has_room())) return;
     news_.progressed = std::min(news_.progressed, copy.storage().held_since);

@@ -1,3 +1,4 @@
+// What all the parts of a node's Core have in common: its settings, the time, and its randomness.
 #pragma once
 
 #include <algorithm>
@@ -46,7 +47,8 @@ struct Context {
 
   void tick() { ticked_at[++ticks % ticked_at.size()] = now; }
 
-  // Those that this node has lived through, as far back as it remembers, and by the clock beyond.
+  // Counts the ticks that this node has lived through, as far back as it remembers them. Further
+  // back, it goes by the clock.
   Ticks ticks_since(Time then) const {
     Ticks count = 0;
     for (; count < std::min(ticks, ticked_at.size()); ++count) {
@@ -55,8 +57,8 @@ struct Context {
     return count == ticks ? count : std::max<Ticks>(count, (now - then) / length_of(1));
   }
 
-  // Silence fails only those who have sat through it. One who came later may have come after a
-  // heal.
+  // A silence may fail a call only if the call has waited through it. A call that began later may
+  // have begun after the network healed.
   bool has_waited_out(Ticks since) const { return ticks - since >= kGiveUpAfter; }
 
   const Settings settings;

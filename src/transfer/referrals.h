@@ -1,7 +1,8 @@
-// Spares the holder of popular small objects. While it is swamped with requests for what it has
-// served before, it passes readers on to the node that it last gave the object to.
+// Spares the holder of popular small objects. While the holder is swamped with requests for objects
+// that it has served before, it refers each reader to the node that it last gave that object to.
 //
-// A referral is only a hint: a reader that it fails comes back, and is not referred again.
+// A referral is only a hint. If the other node cannot help, the reader comes back and is not
+// referred again.
 #pragma once
 
 #include <cstdint>
@@ -16,7 +17,7 @@ class Referrals {
  public:
   Referrals(const Context& context, const Peers& peers) : context_(context), peers_(peers) {}
 
-  // For a reader that would accept one. Nothing if it should be served.
+  // The node to refer this reader to, or nothing if the reader should be served here.
   std::optional<PeerId> relay_for(PeerId reader, const Copy& copy);
   void on_delivered(PeerId reader, const Copy& copy);
 

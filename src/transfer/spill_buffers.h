@@ -1,5 +1,6 @@
-// Serves spilled objects without taking store space. Granted blocks are read from the spill file
-// into a few slots that lie past the end of the store, checked, and sent from there as any others.
+// Serves spilled objects to peers without taking room in the store. Granted blocks are read from
+// the spill file into a few slots that lie past the end of the store. There they are checked, and
+// then sent like any other block.
 #pragma once
 
 #include <cstdint>
@@ -34,8 +35,9 @@ class SpillBuffers {
     Reader(SpillBuffers& spill_buffers, std::function<void()> wake)
         : spill_buffers_(spill_buffers), wake_(std::move(wake)) {}
 
-    // For the first grant, which can be served and whose copy is not in memory. With nothing yet,
+    // The block for the first of the grants. If it has not been read yet, this gives nothing, and
     // `wake` is called when it is worth asking again.
+    // REQUIRES: that grant can be served, and its copy is not in memory.
     std::optional<Block> find(const std::deque<wire::Grant>& grants);
 
     // The first grant has been answered, by whatever means.

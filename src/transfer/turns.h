@@ -23,6 +23,7 @@ struct Step {
   std::uint64_t length = 0;
 };
 
+// A peer's place in the ring, and how many bytes it may still move.
 struct Turn : ListHook<Turn> {
   std::int64_t credit = 0;  // A piece may overdraw it. The debt is paid in missed turns.
   std::int64_t dealt = 0;   // All its credit so far, to tell how far it is behind the others.
@@ -40,8 +41,9 @@ class Turns {
  public:
   void join(Member& member) { enlist(ring_, member); }
 
-  // Calls `step(member)` until the window is full or nobody can move. False if it stopped at the
-  // ceiling. One that has missed turns gets longer ones, to make up for at most `most_owed` bytes.
+  // Calls `step(member)` until the window is full or no member can move. False if it stopped at the
+  // budget's ceiling. A member that has missed turns gets longer ones, which make up for at most
+  // `most_owed` bytes.
   template <class TakeStep>
   bool run(const Window& window, TakeStep step, std::int64_t most_owed = 0) {
     if (ring_.empty()) return true;

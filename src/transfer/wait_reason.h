@@ -1,4 +1,4 @@
-// What something is waiting for, to be told to an operator. No decision depends on it.
+// What a call is waiting for, so that an operator can be told. No decision depends on it.
 #pragma once
 
 #include <cstdint>

@@ -1,3 +1,5 @@
+// Failures in the compact form in which nodes keep and send them, and the way from there to an
+// Error in words.
 #pragma once
 
 #include <cstdint>
@@ -39,7 +41,7 @@ struct Failure {
 
   explicit operator bool() const { return code != ErrorCode{}; }
 
-  // Nothing was proved: the node only could not be heard from.
+  // The node could not be heard from, which proves nothing about its copies.
   bool is_silence() const {
     return cause == Cause::kSilent || cause == Cause::kRefused || cause == Cause::kReset;
   }

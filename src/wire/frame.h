@@ -1,11 +1,11 @@
 // The stream between two nodes is a series of frames:
 //
-//   FrameHeader | Piece... | message... | padding up to kLeadSize | payload of each piece
+//     FrameHeader | Piece... | message... | padding up to kLeadSize | payload of each piece
 //
-// Everything before the payload is the head. No head with pieces is shorter than kLeadSize, so a
-// reader can always ask for that much beyond the frame that it is in without taking a byte of
-// payload into a buffer. A stream of blocks therefore costs one system call each. Other heads are
-// not padded, since a node may have to prove to a thousand others that it lives.
+// Everything before the payload is the frame's head. A head that has pieces is never shorter than
+// kLeadSize. So a reader can always ask for that many bytes beyond its current frame without taking
+// any payload into a buffer, and a stream of blocks costs one system call for each. A head with no
+// pieces is not padded, since a node may have to prove to a thousand others that it lives.
 #pragma once
 
 #include <algorithm>

@@ -1,3 +1,6 @@
+// Takes the frames from one peer apart. The reader never holds payload. It tells its caller where
+// the stream's next bytes belong, and the caller tells it how many were put there. Messages and
+// landed pieces are passed to a Sink.
 #pragma once
 
 #include <array>
@@ -21,8 +24,8 @@ class FrameReader {
     virtual bool on_message(const Message& message) = 0;
     virtual bool accepts(std::span<const Piece> pieces) = 0;
 
-    // Where the payload of the `index`th piece still to land belongs. Empty if it is no longer
-    // wanted, which it can become between any two reads.
+    // Where the payload belongs of the `index`th piece that has yet to land. It is empty if the
+    // piece is no longer wanted, and that can change between any two reads.
     virtual MutableBytes place_of(std::size_t index) = 0;
     virtual void on_landed(const Piece& piece) = 0;
 
@@ -34,8 +37,8 @@ class FrameReader {
 
   explicit FrameReader(Sink& sink) : sink_(sink) {}
 
-  // To be filled in order. Never empty, and good for as long as the Sink's answers are. Unwanted
-  // payload drains into `scratch`.
+  // Gives at least one place, to be filled in order. The places stay valid for as long as the
+  // Sink's answers do. Unwanted payload is sent to `scratch`.
   void next_places(Places& places, MutableBytes scratch);
 
   bool awaits_payload() const { return pieces_landed_ < header_.pieces; }

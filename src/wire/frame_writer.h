@@ -1,3 +1,6 @@
+// Holds the messages and pieces that wait to be sent to one peer, and puts them in frames. Frames
+// are made one at a time and kept short. So a new message overtakes all payload, except for that of
+// the frame that is being written.
 #pragma once
 
 #include <cstdint>

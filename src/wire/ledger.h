@@ -1,10 +1,11 @@
-// Memory that one worker shares with its node, in which it seals small objects without a message.
+// Memory that one worker shares with its node, in which the worker seals small objects without
+// sending a message.
 //
-// The node allots it a stretch of the store. For each put the worker *claims* the next bytes of
-// that, writes them, and *seals* by adding an entry. Claiming and sealing are each one
-// compare-and-swap on a word that the node can *close* at any instant. After that neither succeeds,
-// so the node knows exactly what was sealed and what may still be being written, without a word
-// from a worker that may be frozen or dead.
+// The node allots the worker a stretch of the store. For each put, the worker *claims* the next
+// bytes of that stretch, writes them, and *seals* them by adding an entry. Claiming and sealing are
+// each one compare-and-swap on a word that the node can *close* at any instant. After a close,
+// neither succeeds. So the node knows exactly what was sealed and what may still be being written,
+// with no help from a worker that may be frozen or dead.
 #pragma once
 
 #include <atomic>

@@ -40,7 +40,8 @@ struct Referral {
   std::array<std::uint8_t, 6> unused{};
 };
 
-// "This many more pieces have left my socket." None, for a piece that is slowly getting through.
+// "This many more pieces have left my socket." A count of zero is a sign of life, sent while a
+// piece is slowly getting through.
 struct Ack {
   static constexpr std::uint32_t kKind = 4;
   std::uint64_t pieces;
@@ -124,7 +125,7 @@ struct Stored {
   static constexpr std::uint32_t kKind = 13;
   std::uint32_t offers;
   std::uint32_t window;           // How many may be unsettled from now on.
-  std::uint64_t incarnation = 0;  // The life that they will not outlast.
+  std::uint64_t incarnation = 0;  // The destination's. Its copies end with that life.
 };
 
 struct Refused {
@@ -132,8 +133,8 @@ struct Refused {
   Failure failure;
 };
 
-// "This offer has waited for room for the whole --full-timeout." It goes on waiting, but scatters
-// must not, and a Refused cannot overtake it.
+// "This offer has waited for room for the whole --full-timeout." A push goes on waiting, but a
+// scatter must fail. A Refused could not say so, since offers are settled in order.
 struct Full {
   static constexpr std::uint32_t kKind = 20;
   std::uint64_t offer;

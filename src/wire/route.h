@@ -15,20 +15,25 @@ namespace plasmid::wire {
 // Keeps every message well inside one frame.
 inline constexpr std::size_t kMostItems = 4096;
 
+// Pairs a request with its reply.
 using Tag = std::uint64_t;
 
+// Heads every message to or from an owner. Between an owner and its own node, `node` names the
+// other party. Between two nodes it is not needed, since each knows whom it is talking to.
 struct Route {
   OwnerId owner;
-  Address node{};  // The other party, between an owner and its node. Nodes know who they talk to.
+  Address node{};
   std::array<std::uint8_t, 6> unused{};
 };
 
+// What became of one of a request's objects. The value is an offset in the store, if the reply has
+// one.
 struct Outcome {
   std::uint64_t value = 0;
   Failure failure{};
 };
 
-// As many messages as it takes, and none for no items.
+// Appends as many messages as the items need, and none if there are no items.
 template <HasItems M>
 void append_in_parts(Buffer& out, const M& message, std::span<const typename M::Item> items) {
   for_each_part(items, kMostItems, [&](auto part) { append(out, message, part); });

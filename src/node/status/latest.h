@@ -1,6 +1,6 @@
-// A value that takes work to make, and that any number of threads may want at any rate. They share
-// it while it is recent, and otherwise share one wait for the next. So those who ask cannot make
-// the node work harder by asking more.
+// A value that takes work to make, and that any number of threads may ask for at any rate. They
+// share the last value while it is recent. Otherwise they all wait for one new value. So asking
+// more often cannot make the node work harder.
 #pragma once
 
 #include <functional>

@@ -1,5 +1,5 @@
-// From the nodes' reports to the state of the cluster: rates, verdicts, totals, and names for the
-// owners. `plasmid top` and the web page only draw this.
+// Combines the nodes' reports into the state of the cluster: rates, verdicts, totals, and names for
+// the owners. `plasmid top` and the web page only draw the result.
 #pragma once
 
 #include <map>

@@ -1,5 +1,5 @@
-// A snapshot as text. Neither form has an object's id or an owner's, from which a ref could be
-// made.
+// Turns a Snapshot into JSON or into metrics. Neither form has the id of an object or of an owner,
+// since a ref could be forged from one.
 #pragma once
 
 #include <string>
