@@ -69,6 +69,6 @@ An entry describes the code as it was when the entry was written. The [documents
 | [failure-tests](failure-tests.md) | To strike at a chosen moment, tests use both TCP relays, which need no root, and network namespaces |
 | [fuzzing](fuzzing.md) | Three real nodes talk to each other while the fuzzer interferes |
 | [planted-bugs](planted-bugs.md) | Known bugs are planted one at a time, to show that the simulator's checks can fail |
-| [maintainers-review](maintainers-review.md) | What a new reader found in the code, the names that changed, and what is still tangled |
+| [maintainers-review](maintainers-review.md) | What a new reader found in the code, the names that changed, the tangles that were redesigned, and what is still tangled |
 | [security-review](security-review.md) | Someone who had not written the code attacked it: what was found, what was fixed, and what is left |
 | [bugs-found](bugs-found.md) | Every real bug: its symptom, its cause, what found it, and the fix |

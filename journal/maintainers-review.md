@@ -42,21 +42,51 @@ as short. The [architecture](../docs/architecture.md) has the glossary.
 lies, ranking owners by their bytes, drawing a nonce, the error for a silent node, and the shell that removes a directory (two each).
 The two shells differed, and the more careful one was kept.
 
-## What is left, worst first
-None of the first four can be redesigned without changing what the simulator counts, so each would need the long runs again.
+## The second pass: the tangles
+The first pass guessed that the worst tangles could not be redesigned without changing what the simulator counts. That was wrong. Before
+the first four changes below (906410b) and after them (e6a55ac), `simulate --seeds 10000` printed the same: 42,666,516 events, 2,209,998
+answers and 184,581 errors, with only seed 4246 failing, [as it was known to](simulator.md). Nothing was timed in this pass either.
 
-1. **`Fetch` is four things**: a small fetch, a swarm's, a scout, and a referral's detour, told apart by null pointers and flags.
-   Most of its functions ask which it is. A class for the small fetch's one block, beside `Swarm`, would be the first step.
-2. **Silence is counted four ways**: by `Silence` for peers and owners, by `Search`, by an owner's `Holders` in beats, and by a waiting `Call`.
+**`Fetch` was four things**, told apart by null pointers and flags (d78db5c). It now has only what all fetches share: waiters, sources, and
+the search. `Scout`, `SmallDownload` and `LargeDownload` each own the rest, and the detour of a referral belongs to the small one alone.
+- The other design was one class with a part for its blocks. It was not built: the referral and the scout's questions are not about
+  blocks, so their flags would have stayed.
+- The price is a dozen virtual functions, most of them for the large download. They list, in one place, how the kinds differ.
+- A small fetch is still one place in a pool, of 280 bytes instead of 288. A `std::variant` of the three would have made it as large
+  as a swarm, so each small kind has a pool of its own, and `Pooled` lets a plain `unique_ptr<Fetch>` own it.
+
+**`Admission`'s line had five flags and five times** (e9ebc84). Two flags and two times were one thing, now a `Gate` with three states and
+one time. Four more were about the claim at the head, and are now a `Head` that starts afresh with each. The last flag only ever
+mattered for the workers' line, and has left the struct.
+
+**`Store` did the compactor's moving**, and had it as a friend (7431be1). That is now a `Mover`.
+
+**Checking an object's blocks was written five times** (e6a55ac). `Layout::find_damage` and `Layout::audit` now know that the root goes first,
+and their callers keep only their pacing. A small object used to be hashed twice by an audit, as the root and as the block.
+
+**`Done` was an untyped reply** (8b65fe3). Each question that has an answer of its own now has a struct for it, and `Done` only says which of a
+request's objects failed, and where drafts lie. `Contains` doubled as a barrier, which is now `Sync`. This changed the protocol's version.
+
+**Comments.** The opening comments of most headers, and many of those on their members, were rewritten as whole sentences, as were
+the pages on the protocol and the fault test.
+
+### Two things that were left on purpose
+- **`Read` keeps its four bases.** Each is a hook on a list, and a `Read` can be on two at once, so they do not make a variant. As members, each would need a
+  pointer back, in every object of every gather. Its header now has a table of its states.
+- **The table of peers still never shrinks.** A `PeerId` is a bare index, and some twenty-five members and containers keep one with no count. To reuse an
+  index safely, each would have to become a counted handle, and one that was missed would send a message to the wrong node. A cap instead would leave a node unable to
+  meet a new peer until it restarted. An entry takes about 250 bytes, and a restarted node reuses its own, so only forged refs make the table large.
+
+## What is left, worst first
+1. **Silence is counted four ways**: by `Silence` for peers and owners, by `Search`, by an owner's `Holders` in beats, and by a waiting `Call`.
    The allowances in `Silence` each answer one failure that was seen, and together they are hard to reason about. A `Cause` is also sorted
    into passing and lasting three times, each a little differently (`Failure::is_silence`, `Peers::is_suspect`, `holders.cc`).
-3. **`Admission`'s line has five flags and five times**, which are really a few states. They are now explained, but not simplified.
-4. **`Read` has four base classes**, and its state is which of their lists it is on.
-5. **`Transfer` is a bag of public members, and holds the store.** `src/core` reaches through it, and sets the fields of a `Copy` itself.
+2. **When a search calls an object lost** is decided by `Fetch::verdict_of_search` and five questions to `Search`. The rule should be in one place.
+3. **`Transfer` is a bag of public members, and holds the store.** `src/core` reaches through it, and sets the fields of a `Copy` itself.
    Renaming it would touch most files and hide nothing.
-6. **The simulator's shell repeats the rules of `Network` and `Greeter`.** They are I/O and decisions in one, so nothing keeps the two in step.
-7. **`Done` is an untyped reply.** Its items are offsets, counts, owners or flags by the request, and `Contains` doubles as a barrier.
-8. **Checking an object's blocks, the root first, is written five times**, each with its own pacing: on arrival, on an audit, on a restore, before a promotion, and in the client.
-9. **`Store` does the compactor's moving**, and has it as a friend. `src/transfer` has over forty files, and could give the swarm a directory.
-10. **Many comments are so short that they need the code to explain them**, and lean on "it" and "those". Only those in the way were rewritten.
-11. The benchmarks parse sizes by themselves and have two probers. The list of commands is in both C++ and Python.
+4. **The simulator's shell repeats the rules of `Network` and `Greeter`.** They are I/O and decisions in one, so nothing keeps the two in step.
+5. **`Admission::admit_waiting`** still weighs ranks, turns and overdue lines in one loop.
+6. `Read`'s four bases, and the table of peers, as above.
+7. **Comments inside `.cc` files** are often as terse as the headers' were.
+8. `SpillBuffers` checks a block by itself, since it has only that block and its checksum in memory.
+9. The benchmarks parse sizes by themselves and have two probers. The list of commands is in both C++ and Python.

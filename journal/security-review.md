@@ -55,7 +55,7 @@ plus a short queue and one call for each destination. The simulator does not rea
 - **A worker can stall its node.** Passing it a socket with `SO_LINGER` held it in `close` for the 5 s that were asked for; the kernel closes
   surplus descriptors on the node's thread too. A get of 100,000 forged refs, numbered 26,000 apart and downwards, held it for over 8 s.
   Hash tables are not salted, and each broken link costs a pass over all fetches and leases.
-- **The table of peers never shrinks**, and there is no limit on workers but descriptors.
+- **The table of peers never shrinks** ([why](maintainers-review.md#two-things-that-were-left-on-purpose)), and there is no limit on workers but descriptors.
 - **A ref is not a permission.** Owners and objects are numbered in order, so one ref gives away the rest. By reading, the first ref that a node sees of
   an owner decides where it looks for that owner, so a forged one can cost that owner's copies there.
 - **A weak secret only gets a warning**, since a refusal would stop clusters that run today. `--http` has no password.
