@@ -179,6 +179,16 @@ void Shell::fill(Link& link) {
 }
 
 // A head goes whole, for the wiretap's sake. The network cuts it up.
+// Messages wait behind the rest of a frame as they do in a socket. A cut or a pause does not count.
+void Shell::note_waiting_messages(Link& link) {
+  const Time now = world_.run.now();
+  const Duration tick = world_.run.scenario.tick();
+  const bool is_moving = now - std::exchange(link.payload_written, now) < tick;
+  if (!is_moving || link.channel.writer().messages().empty()) link.messages_waiting_since = now;
+  if (now - link.messages_waiting_since <= tick) return;
+  for (const NodeId end : {self_, link.line->socket->far_host()}) world_.outages.note_backlog(end);
+}
+
 bool Shell::write(Link& link) {
   Socket& socket = *link.line->socket;
   wire::FrameWriter& writer = link.channel.writer();
@@ -193,6 +203,7 @@ bool Shell::write(Link& link) {
       continue;
     }
     const Extent part{unsent.payload[0].offset, std::min(unsent.payload[0].length, socket.room())};
+    note_waiting_messages(link);
     socket.write(memory_, part);
     writer.mark_sent(part.length);
   }

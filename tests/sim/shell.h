@@ -60,6 +60,8 @@ class Shell final : public Links {
     std::unique_ptr<Line> line;
     std::unique_ptr<Channel::Read> read;  // Begun, and not yet reported.
     std::size_t filled = 0;
+    Time payload_written;
+    Time messages_waiting_since;
   };
 
   PeerId peer_of(const Line& line);
@@ -72,6 +74,7 @@ class Shell final : public Links {
   void tick();
   bool read(Link& link);
   void fill(Link& link);
+  void note_waiting_messages(Link& link);
   bool write(Link& link);
 
   World& world_;
