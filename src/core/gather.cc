@@ -76,8 +76,21 @@ Taken Gather::try_take() {
   for (Read& read : reads_) {
     if (!read.failure) read.begin(*this);
   }
+  if (unsettled_ > 1) worker_.tools().ticking.push_back(*this);
   count_settled();
   return {};
+}
+
+// A small read finds out that its object is gone when its turn comes, which other calls can put off
+// for long. That delays this call only if all that it waits for are gone. So it asks about one, and
+// about the rest if that fails.
+void Gather::tick() {
+  const Ticks age = transfer_.context.ticks - reads_.front().since;
+  if (age % kAskAfter != 0 || sampled_ == reads_.size()) return;
+  const bool has_failed = static_cast<bool>(reads_[sampled_].failure);
+  while (sampled_ < reads_.size() && !reads_[sampled_].ask_ahead()) ++sampled_;
+  if (!has_failed) return;
+  for (Read& read : reads_ | std::views::drop(sampled_ + 1)) read.ask_ahead();
 }
 
 Taken Gather::take_room() {

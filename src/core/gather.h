@@ -10,7 +10,7 @@
 
 namespace plasmid {
 
-class Gather final : public Request, public Claim, private Reader {
+class Gather final : public Request, public Claim, public Ticking, private Reader {
  public:
   Gather(Worker& worker, wire::Tag tag, const wire::In<wire::Get>& get);
 
@@ -21,6 +21,7 @@ class Gather final : public Request, public Claim, private Reader {
   Pending pending() const override;
   Taken try_take() override;
   bool give_up() override;
+  void tick() override;
 
  private:
   Transfer& transfer() override { return transfer_; }
@@ -34,6 +35,7 @@ class Gather final : public Request, public Claim, private Reader {
 
   std::vector<Read> reads_;
   std::size_t unsettled_;
+  std::size_t sampled_ = 0;  // The read whose holder was last asked ahead of its turn.
   bool is_lone_ = false;
   bool waits_for_room_ = false;
   mutable std::size_t known_settled_ = 0;  // So many at the front. For pending().

@@ -54,6 +54,7 @@ class Read final : private FetchWaiter, private OwnerWatch, private RestoreWaite
     reader_ = &reader;
     settle(why);
   }
+  using FetchWaiter::ask_ahead;
   WaitReason wait_reason(const Transfer& transfer) const;
 
  private:

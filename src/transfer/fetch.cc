@@ -23,6 +23,8 @@ void FetchWaiter::stop_waiting() {
   enlist(fetch_->tools_.finished, *fetch_);
 }
 
+bool FetchWaiter::ask_ahead() { return is_linked() && fetch_->ask_ahead(); }
+
 Fetch::Fetch(FetchTools& tools, const Ref& ref, Lane lane)
     : tools_(tools),
       ref_(ref),
@@ -83,9 +85,21 @@ Source& Fetch::add_source(PeerId peer) {
 }
 
 void Fetch::ask(PeerId peer) {
-  if (!can_add(peer)) return;
-  add_source(peer).watched = true;
-  tools_.peers.send(peer, wire::Watch{ref_.id});
+  if (can_add(peer)) watch(add_source(peer));
+}
+
+// A fetch that needs a seat has asked already, and is told of any change.
+bool Fetch::ask_ahead() {
+  if (needs_seat() || search_ || sources_.size() != 1) return false;
+  Source& source = sources_.front();
+  if (source.state != Source::State::kReady || source.granted_count() > 0) return false;
+  watch(source);
+  return true;
+}
+
+void Fetch::watch(Source& source) {
+  source.watched = true;
+  tools_.peers.send(source.peer(), wire::Watch{ref_.id});
 }
 
 void Fetch::unwatch(const Source& source) {

@@ -52,6 +52,9 @@ class FetchWaiter : public ListHook<FetchWaiter> {
   virtual bool needs_owner() const { return true; }
 
   void stop_waiting();
+  // Has the holder asked whether it still has the object, if the fetch is waiting for its turn
+  // there. It keeps its place. False if there is nobody to ask.
+  bool ask_ahead();
   // REQUIRES: it is waiting.
   WaitReason wait_reason() const;
 
@@ -139,8 +142,8 @@ class Fetch : public OwnerWatch,
 
   // Null unless the fetch is searching.
   Search* search() const { return search_.get(); }
-  // Starts or ends the search, as the sources that are left require.
   void take_hope_from(const Source& source);
+  // Starts or ends the search, as the sources that are left require.
   void update_search();
 
   // Tells the waiters. By now the fetch has no sources, so nothing more lands in its copy.
@@ -173,6 +176,8 @@ class Fetch : public OwnerWatch,
   virtual void on_tick() {}
 
   Source& add_source(PeerId peer);
+  void watch(Source& source);
+  bool ask_ahead();
   void unwatch(const Source& source);
   void shed_sources();
 
