@@ -187,6 +187,12 @@ def a_failed_gather_that_outlasts_its_nodes_load(record, end):
     record.call(READER, "get", "ab", 10, end, ["ObjectFreed", CRC])
 
 
+@story(Promise.GATHER_DEADLINE, 12.9, 13.1)
+def a_late_report_of_a_free_during_the_call(record, end):
+    record.call(OWNER, "free", "a", 11, 11.1, [True])
+    record.get(10, end, "ObjectFreed")
+
+
 @story(Promise.GATHER_DEADLINE, OTHER, HOME)
 def a_late_gather_beside_a_get_that_was_slow_for_a_fault(record, frozen):
     record.save("c", home=OTHER)

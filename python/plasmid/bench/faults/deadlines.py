@@ -63,6 +63,8 @@ class Deadlines:
             yield since(max(*began, self._wiped(call, thing, holders))), Promise.LOST_DEADLINE
         elif call.said and not self._plan.scarce:
             waited = self._since_calm(call, thing)
+            if result == "ObjectFreed" and thing.frees:  # Until then it was simply awaited.
+                waited = min(waited, since(thing.frees[0].start))
             if waited > self._plan.timeout:
                 waited -= max(0, 2 * self._time_in_line(call) - self._plan.timeout)
             yield waited, Promise.GATHER_DEADLINE
