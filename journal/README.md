@@ -10,6 +10,7 @@ An entry describes the code as it was when the entry was written. The [documents
 | [rings](rings.md) | A broadcast is a swarm in which every node has six neighbours. That beat a random graph and striped trees |
 | [prompt-neighbours](prompt-neighbours.md) | A node asks most of the neighbours that answer soonest. Giving more to nodes that lag made things worse |
 | [swarm-cost](swarm-cost.md) | A swarm's cost is packets and wakings, so announcements ride on other frames and a node on a slow link batches its events |
+| [crowding](crowding.md) | A node batches its events only while it is short of processor time, and then it and its peers keep more in flight |
 | [send-thread](send-thread.md) | A second thread for sending was built and removed: it cost CPU time and gained nothing |
 | [io-threads](io-threads.md) | Extra threads own whole links, and a node keeps one only while it clearly helps |
 | [io-uring](io-uring.md) | epoll stays, since io_uring saved nothing |

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "core/core.h"
+#include "node/crowding.h"
 #include "node/disk_thread.h"
 #include "node/io_threads.h"
 #include "node/log.h"
@@ -68,7 +69,10 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
   void serve(os::Poller& poller) override {
     const Time now = os::now();
     core_.set_time(now);
-    poller.dispatch();
+    if (crowding_.is_sample_due(now)) crowding_.sample(processor_wait_.total(), now);
+    Rests& rests = core_.transfer().rests;
+    rests.set_crowding(crowding_.level());
+    poller.dispatch(rests.is_resting() ? os::Poller::Round::kWhole : os::Poller::Round::kShort);
     network_.begin_round(now);
     flush();
     tend_heap(now);
@@ -102,6 +106,8 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
   std::uint64_t moved_when_trimmed_ = 0;
   bool has_more_to_do_ = false;
   Time trim_at_ = kNever;
+  os::ProcessorWait processor_wait_;
+  Crowding crowding_;
   os::Poller poller_;
   IoThreads threads_;
   SendThreads senders_;

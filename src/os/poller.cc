@@ -46,7 +46,7 @@ void Poller::rest(Duration length) {
   if (whole > 0) epoll_wait(prompt_epoll_.get(), &ignored, 1, static_cast<int>(whole));
 }
 
-void Poller::dispatch() {
+void Poller::dispatch(Round round) {
   constexpr std::uint64_t kBulkInRound = 200 * kKiB;
   const auto turn = [&](Ready ready) { return entries_[ready.fd].bulk_at; };
   if (!std::ranges::is_sorted(ready_, {}, turn)) std::ranges::sort(ready_, {}, turn);
@@ -54,7 +54,7 @@ void Poller::dispatch() {
   has_left_over_ = false;
   for (const Ready& ready : ready_) {
     Entry& entry = entries_[ready.fd];
-    has_left_over_ = entry.bulk_at != 0 && bulk_bytes_ >= enough;
+    has_left_over_ = round == Round::kShort && entry.bulk_at != 0 && bulk_bytes_ >= enough;
     if (has_left_over_) return;
     entry.bulk_at = 0;
     if (entry.handler != nullptr) entry.handler->on_ready(ready.readable, ready.writable);

@@ -21,6 +21,8 @@ class Poller {
     ~Handler() = default;
   };
 
+  enum class Round : std::uint8_t { kShort, kWhole };
+
   Poller();
   // False if it could not get its descriptors.
   explicit operator bool() const { return epoll_ && prompt_epoll_; }
@@ -31,9 +33,10 @@ class Poller {
   // does not sleep if the last dispatch() left work over.
   void rest(Duration length);
   // Calls the handlers of the descriptors that wait() found ready. Handlers that last read payload
-  // in bulk come last and take turns. Once a round has read enough, the rest of those are left for
-  // the next round. So a short message waits for little payload, however many sockets are full.
-  void dispatch();
+  // in bulk come last and take turns. Once a short round has read enough, the rest of those are
+  // left for the next round. So a short message waits for little payload, however many sockets are
+  // full. A whole round reads them all, and so answers each peer with fewer packets.
+  void dispatch(Round round = Round::kShort);
 
  private:
   friend class PolledFd;

@@ -1,5 +1,6 @@
 #include "os/process.h"
 
+#include <fcntl.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -7,7 +8,9 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
+#include <charconv>
 #include <csignal>
 #include <fstream>
 #include <limits>
@@ -80,6 +83,19 @@ Duration cpu_time_of(pthread_t thread) {
 }
 
 Duration cpu_time_of_process() { return read_clock(CLOCK_PROCESS_CPUTIME_ID); }
+
+ProcessorWait::ProcessorWait() : file_(open("/proc/self/schedstat", O_RDONLY | O_CLOEXEC)) {}
+
+// It is the second number in the file, in nanoseconds.
+Duration ProcessorWait::total() const {
+  std::array<char, 64> text{};
+  const char* end =
+      text.data() + std::max<ssize_t>(pread(file_.get(), text.data(), text.size(), 0), 0);
+  const char* space = std::find(text.cbegin(), end, ' ');
+  std::int64_t waited = 0;
+  if (space != end) std::from_chars(space + 1, end, waited);
+  return std::chrono::nanoseconds(waited);
+}
 
 void raise_descriptor_limit() {
   rlimit limit{};

@@ -37,7 +37,8 @@ std::uint64_t Window::size_with(Duration slack) const {
   const double for_near =
       kSmallestWindow + (bytes_per_second_ * seconds(slack + 2 * least_latency_));
   const double for_far = (3 * bytes_under_way_) + (bytes_per_second_ * seconds(slack));
-  return std::min(static_cast<std::uint64_t>(std::max(for_near, for_far)), largest_window(budget_));
+  const auto usual = static_cast<std::uint64_t>(std::max(for_near, for_far));
+  return std::min(usual + budget_.extra_window_, largest_window(budget_));
 }
 
 // A sender stays close to its size whatever the pieces. With much more in flight, a destination of
@@ -64,8 +65,8 @@ std::uint64_t Window::pieces_of(std::uint64_t length, std::size_t peers) const {
 }
 
 Window::Pace Window::pace() const {
-  if (charges_.empty()) return {};
-  return {context_.now - charges_.front().since_, bytes_per_second_};
+  const Time oldest = charges_.empty() ? context_.now : charges_.front().since_;
+  return {context_.now - oldest, bytes_per_second_};
 }
 
 // The usual latency is that of the smallest pieces. A sender's large ones may fill its whole window

@@ -29,6 +29,9 @@ class Budget {
   std::uint64_t used() const { return used_[0] + used_[1]; }
   std::uint64_t peak() const { return peak_; }
 
+  // Every window grows by this much, within its usual bound. See Rests.
+  void set_extra_window(std::uint64_t bytes) { extra_window_ = bytes; }
+
  private:
   friend class Charge;
   friend class Window;
@@ -36,6 +39,7 @@ class Budget {
   std::uint64_t half_;
   std::array<std::uint64_t, 2> used_{};
   std::uint64_t peak_ = 0;
+  std::uint64_t extra_window_ = 0;
   Time last_lone_read_ = Time::min();
 };
 
@@ -82,10 +86,11 @@ class Window {
   // How many pieces of this length it holds, if they come from so many peers.
   std::uint64_t pieces_of(std::uint64_t length, std::size_t peers) const;
 
-  // Of what is in flight and not overdue. Zeros if there is none.
   struct Pace {
-    Duration longest_wait{};
+    Duration longest_wait{};  // Of what is in flight and not overdue.
     double bytes_per_second = 0;
+
+    bool is_fast() const { return bytes_per_second > 250e6; }
   };
   Pace pace() const;
 

@@ -13,9 +13,10 @@ void Granted::revoke() {
   want = nullptr;
 }
 
-Receiver::Receiver(const Context& context, Peers& peers, Budget& budget)
+Receiver::Receiver(const Context& context, Peers& peers, Budget& budget, Rests& rests)
     : context_(context),
       peers_(peers),
+      rests_(rests),
       windows_{Window(context, budget, Direction::kReceiving),
                Window(context, budget, Direction::kReceiving),
                Window(context, budget, Direction::kReceiving),
@@ -59,7 +60,7 @@ Receiver::Landed Receiver::land(PeerId peer, const wire::Piece& piece) {
   Granted& grant = *inlet.granted.front();
   const Landed landed{grant.want, grant.block, grant.charge.since()};
   if (grant.want != nullptr) --grant.want->granted_count_;
-  if (piece.from_fast_link != 0) last_from_fast_link_ = landed.granted_at;
+  rests_.note_tempo(piece.tempo, landed.granted_at);
   if (!piece.is_missing()) {
     grant.charge.note_delivery(inlet.distance);
     received_bytes_ += piece.length;

@@ -13,6 +13,7 @@
 #include "base/pool.h"
 #include "transfer/budget.h"
 #include "transfer/peers.h"
+#include "transfer/rests.h"
 #include "transfer/turns.h"
 
 namespace plasmid {
@@ -92,7 +93,7 @@ class Receiver {
     Time granted_at;
   };
 
-  Receiver(const Context& context, Peers& peers, Budget& budget);
+  Receiver(const Context& context, Peers& peers, Budget& budget, Rests& rests);
 
   void queue(Want& want);
   // From grant to landing, lately, for the peer and lane of this want. Zero if none has landed.
@@ -111,7 +112,6 @@ class Receiver {
   // Acknowledges what has landed, and grants what fits.
   void flush();
   Time deadline() const;
-  Time last_from_fast_link() const { return last_from_fast_link_; }
   std::uint64_t received_bytes() const { return received_bytes_; }
 
  private:
@@ -145,6 +145,7 @@ class Receiver {
 
   const Context& context_;
   Peers& peers_;
+  Rests& rests_;
   std::array<Window, kLanes> windows_;
   std::array<Turns<Queue>, kLanes> turns_;
   std::size_t first_lane_ = 0;
@@ -152,7 +153,6 @@ class Receiver {
   StableMap<PeerId, Inlet> inlets_;
   List<Inlet> to_acknowledge_;
   std::uint64_t received_bytes_ = 0;
-  Time last_from_fast_link_ = Time::min();
 };
 
 }  // namespace plasmid

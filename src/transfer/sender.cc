@@ -5,7 +5,6 @@ namespace {
 
 // To a peer that began a moment after another, or stalled: about what a window holds.
 constexpr std::int64_t kMostOwed = 2 * kMiB;
-constexpr double kFastLink = 250e6;  // Bytes a second.
 
 bool can_serve(const Copy* copy, const wire::Grant& grant) {
   return copy != nullptr && copy->has(grant.block) &&
@@ -52,7 +51,8 @@ Sender::Sent& Sender::send(Outlet& outlet, Copy& copy, wire::Piece piece, std::u
   Sent& sent = outlet.unacknowledged.emplace_back(Pin(store_, copy), window, piece.length);
   store_.note_progress(copy);
   copy.was_sent = true;
-  piece.from_fast_link = window.pace().bytes_per_second > kFastLink ? 1 : 0;
+  if (rests_.is_resting()) piece.tempo = wire::Tempo::kResting;
+  if (window.pace().is_fast()) piece.tempo = wire::Tempo::kFast;
   piece.lease_age_ms = leases_.age_for_peer(copy);
   peers_.send_piece(outlet.peer, piece, offset);
   sent_bytes_ += piece.length;

@@ -11,6 +11,7 @@
 #include "transfer/leases.h"
 #include "transfer/peers.h"
 #include "transfer/referrals.h"
+#include "transfer/rests.h"
 #include "transfer/spill_buffers.h"
 #include "transfer/turns.h"
 #include "wire/peer_messages.h"
@@ -20,12 +21,13 @@ namespace plasmid {
 class Sender {
  public:
   Sender(const Context& context, Peers& peers, Budget& budget, Store& store, Leases& leases,
-         SpillBuffers& spill_buffers, Referrals& referrals)
+         SpillBuffers& spill_buffers, Referrals& referrals, const Rests& rests)
       : peers_(peers),
         store_(store),
         leases_(leases),
         spill_buffers_(spill_buffers),
         referrals_(referrals),
+        rests_(rests),
         window_(context, budget, Direction::kSending),
         express_(context, budget, Direction::kSending) {}
 
@@ -84,6 +86,7 @@ class Sender {
   Leases& leases_;
   SpillBuffers& spill_buffers_;
   Referrals& referrals_;
+  const Rests& rests_;
   Window window_;
   Window express_;
   Turns<Outlet> turns_;

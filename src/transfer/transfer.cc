@@ -14,11 +14,12 @@ Transfer::Transfer(const Settings& settings, MutableBytes memory, Links& links, 
       admission(store, spiller, settings.full_timeout, context.now),
       peers(context, links),
       budget(settings.inflight_bytes),
+      rests(context),
       leases(context, peers, store),
       spill_buffers(memory, settings.spill_buffer_bytes, store, spill_file, leases),
-      receiver(context, peers, budget),
+      receiver(context, peers, budget, rests),
       referrals(context, peers),
-      sender(context, peers, budget, store, leases, spill_buffers, referrals),
+      sender(context, peers, budget, store, leases, spill_buffers, referrals, rests),
       seats(context, peers, store, sender),
       fetcher({context, peers, receiver, seats}, store, leases),
       pushes(context, peers, store),
@@ -185,6 +186,8 @@ bool Transfer::flush() {
   if (const auto shortfall = admission.take_shortfall()) arrivals.give_way(shortfall->lacking);
   restorer.flush();
   pushes.flush();
+  rests.review(greatest_pace(), pushes.queued() > 0);
+  budget.set_extra_window(rests.extra_window());
   receiver.flush();
   spill_buffers.flush();
   sender.flush();
@@ -194,25 +197,16 @@ bool Transfer::flush() {
          peers.has_sent_to_self();
 }
 
-// A part of what pieces are waiting now, and no more than the smallest window's time on the link.
-Duration Transfer::time_to_spare() const {
-  constexpr Duration kLongest = std::chrono::milliseconds(20);
-  constexpr double kMostBytesMissed = 512 * kKiB;
-  // A fast sender with many receivers looks like a slow link to each of them.
-  if (receiver.last_from_fast_link() > context.now - std::chrono::seconds(1)) return {};
-  // A pusher's rests add to every turn of its one window, and all its destinations wait for that.
-  if (pushes.queued() > 0) return {};
-  Duration longest_wait{};
-  double fastest = 1;
+Window::Pace Transfer::greatest_pace() const {
+  Window::Pace greatest;
   for (const Window* window :
        {&sender.window(), &receiver.window(Lane::kSmallReads), &receiver.window(Lane::kLargeReads),
         &receiver.window(Lane::kPushes)}) {
-    longest_wait = std::max(longest_wait, window->pace().longest_wait);
-    fastest = std::max(fastest, window->pace().bytes_per_second);
+    const Window::Pace pace = window->pace();
+    greatest.longest_wait = std::max(greatest.longest_wait, pace.longest_wait);
+    greatest.bytes_per_second = std::max(greatest.bytes_per_second, pace.bytes_per_second);
   }
-  const auto on_the_link = std::chrono::duration_cast<Duration>(
-      std::chrono::duration<double>(kMostBytesMissed / fastest));
-  return std::min({longest_wait / 3, on_the_link, kLongest, context.length_of(1) / 10});
+  return greatest;
 }
 
 Time Transfer::deadline() const {

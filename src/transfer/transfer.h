@@ -41,9 +41,8 @@ struct Transfer {
   bool flush();
   Time deadline() const;
 
-  // How long peers' messages may be left to pile up, so that one waking handles several. Waking is
-  // most of what a slow link costs, and there a piece queues for far longer than this anyway.
-  Duration time_to_spare() const;
+  // How long peers' messages may be left to pile up, so that one waking handles several.
+  Duration time_to_spare() const { return rests.length(greatest_pace().longest_wait); }
 
   // In the order in which they depend on each other.
   Context context;
@@ -54,6 +53,7 @@ struct Transfer {
   Admission admission;
   Peers peers;
   Budget budget;
+  Rests rests;
   Leases leases;
   SpillBuffers spill_buffers;
   Receiver receiver;
@@ -69,6 +69,7 @@ struct Transfer {
   bool on_owner_message(PeerId peer, const wire::Message& message);
   void on_watch(PeerId peer, const ObjectId& id);
   bool needs_reset(PeerId peer) const;
+  Window::Pace greatest_pace() const;
 };
 
 }  // namespace plasmid

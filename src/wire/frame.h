@@ -21,6 +21,13 @@ inline constexpr std::size_t kLeadSize = 128;
 inline constexpr std::size_t kMostPiecesInFrame = 256;
 inline constexpr std::size_t kMostMessageBytesInFrame = 131072;
 
+// How a piece's sender is running, so that the receiver can keep step with it.
+enum class Tempo : std::uint32_t {
+  kUsual,
+  kFast,     // Its link is so fast that its window cannot wait for a receiver that rests.
+  kResting,  // It rests between rounds, so the receiver needs a larger window.
+};
+
 // Answers a Grant: the oldest unanswered one, unless it overtakes some.
 struct Piece {
   static constexpr std::uint32_t kMissing = std::numeric_limits<std::uint32_t>::max();
@@ -29,7 +36,7 @@ struct Piece {
   std::uint32_t length = kMissing;
   std::uint32_t lease_age_ms = kAncient;  // Since the owner last vouched for the sender's copy.
   std::uint32_t overtakes = 0;
-  std::uint32_t from_fast_link = 0;  // The sender's window cannot wait for a receiver that rests.
+  Tempo tempo = Tempo::kUsual;
 
   bool is_missing() const { return length == kMissing; }
   std::uint32_t payload_size() const { return is_missing() ? 0 : length; }

@@ -42,6 +42,8 @@ Machine::Machine(World& world, NodeId id)
       files_(*memory_, world.run.scenario.most_files()),
       core_(settings_for(id, world.run), *memory_, shell_, *this, &drive_) {
   core_.transfer().store.files().set_host(files_);
+  // No machine here really rests, but a crowded one has the larger windows, and so do its peers.
+  core_.transfer().rests.set_crowding((id + world.run.scenario.calls) % 8 == 0 ? 1 : 0);
   drive_.on_failed_read = [this] {
     for (Presence* presence : world_.catalog.presences_on(id_)) {
       const Copy* copy = core_.transfer().store.find(presence->object.ref.id);
