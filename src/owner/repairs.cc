@@ -266,6 +266,7 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, const Fai
   const bool was_sources_fault =
       failure.code != ErrorCode::kNodeUnreachable && failure.code != ErrorCode::kStoreFull;
   if (!failure) {
+    holders_.on_heard(placement.to);  // Its probes may have been lost with a connection.
     location.set(Role::kKept);
     relieve_stand_in(record);
     if (record.copies > 1) holders_.guard(placement.to);

@@ -244,6 +244,15 @@ TEST_F(Repair, AHolderThatReportsButDoesNotHearIsMissed) {
   placement_on(3);
 }
 
+TEST_F(Repair, ANodeThatHasJustConfirmedIsNotTakenForDeadForTheProbesThatItMissed) {
+  kill(2);
+  const wire::Place place = placement_on(3);
+  for (Ticks i = 0; i < kBeatsToGiveUp; ++i) beat({2, 3});
+  answer(place);
+  beat({2});
+  EXPECT_THAT(take<wire::Place>(outbox_), IsEmpty());
+}
+
 TEST_F(Repair, ACallWhoseOnlyCopyIsLostIsToldThatItsNodeIsUnreachable) {
   Ref scattered{.home = node(7)};
   directory_.issue(scattered);
