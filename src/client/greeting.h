@@ -14,7 +14,8 @@ namespace plasmid {
 struct Greeting {
   os::Fd socket;
   os::Fd store_file;
-  os::Mapping ledger;
+  os::Mapping shared{};  // See wire::SharedMemory.
+  std::uint64_t bytes_read = 0;
   wire::Welcome welcome{};
   std::string node;
   std::vector<std::string> peers;

@@ -18,6 +18,11 @@ bool control(const os::Fd& epoll, int operation, const os::Fd& fd, std::uint32_t
   return epoll_ctl(epoll.get(), operation, fd.get(), &event) == 0;
 }
 
+bool shows(const os::Fd& fd, short events) {
+  pollfd polled{fd.get(), events};
+  return poll(&polled, 1, 0) > 0;
+}
+
 }  // namespace
 
 Result<SessionSocket> SessionSocket::open(os::Fd socket) {
@@ -34,10 +39,9 @@ Result<SessionSocket> SessionSocket::open(os::Fd socket) {
   return os::last_error("open a connection to the node");
 }
 
-bool SessionSocket::is_broken() const {
-  pollfd polled{fd_.get(), POLLRDHUP};
-  return poll(&polled, 1, 0) > 0;
-}
+bool SessionSocket::is_broken() const { return shows(fd_, POLLRDHUP); }
+
+bool SessionSocket::is_readable() const { return shows(fd_, POLLIN); }
 
 void SessionSocket::sleep_as_thread() const {
   epoll_event ignored{};

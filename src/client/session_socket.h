@@ -14,6 +14,7 @@ class SessionSocket {
 
   int fd() const { return fd_.get(); }
   bool is_broken() const;
+  bool is_readable() const;
 
   // Until the socket is broken or ready for what is watched, or until the alarm.
   void sleep_as_thread() const;
