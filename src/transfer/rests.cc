@@ -1,6 +1,7 @@
 #include "transfer/rests.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace plasmid {
 namespace {
@@ -8,20 +9,31 @@ namespace {
 using Seconds = std::chrono::duration<double>;
 
 constexpr Duration kRememberFor = std::chrono::seconds(1);
+constexpr Seconds kSampleLength{0.2};
 
 constexpr Duration kLongestRest = std::chrono::milliseconds(40);
 constexpr double kMostBytesInRest = 512 * kKiB;
 
-// About as much again as a slow link's usual window. On a very slow link that would be a long queue
-// in front of every message, so there it is less.
+// Of a slow link. The extra is left out as far as the whole window would be a long queue in front
+// of every message: on a very slow link, the usual one covers the rests by itself.
+constexpr double kUsualWindow = 600 * kKiB;
 constexpr double kExtraWindow = 840 * kKiB;
-constexpr Seconds kLongestExtraQueue{0.15};
+constexpr Seconds kLongQueue{0.2};
 
 }  // namespace
 
 void Rests::note_tempo(wire::Tempo tempo, Time granted) {
   if (tempo == wire::Tempo::kFast) heard_fast_ = granted;
   if (tempo == wire::Tempo::kResting) heard_resting_ = granted;
+}
+
+void Rests::note_totals(std::uint64_t sent, std::uint64_t received) {
+  const Seconds elapsed = context_.now - sampled_at_;
+  if (elapsed < kSampleLength) return;
+  sampled_at_ = context_.now;
+  const std::uint64_t bytes =
+      std::max(sent - std::exchange(sent_, sent), received - std::exchange(received_, received));
+  steady_rate_ = std::max(static_cast<double>(bytes) / elapsed.count(), 0.9 * steady_rate_);
 }
 
 void Rests::review(const Window::Pace& pace, bool is_pushing) {
@@ -39,8 +51,8 @@ void Rests::review(const Window::Pace& pace, bool is_pushing) {
   // The window is the same however long the rests are, and whoever takes them. Among neighbours
   // with larger windows, a node would get less than its share and fall behind for good.
   if (!is_resting() && heard_resting_ <= lately) return;
-  extra_window_ = static_cast<std::uint64_t>(
-      std::min(kExtraWindow, pace.bytes_per_second * kLongestExtraQueue.count()));
+  const double spare = (steady_rate_ * kLongQueue.count()) - kUsualWindow;
+  extra_window_ = static_cast<std::uint64_t>(std::clamp(spare, 0.0, kExtraWindow));
 }
 
 }  // namespace plasmid

@@ -22,6 +22,8 @@ class Rests {
   void set_crowding(double level) { crowding_ = level; }
   // A piece that was granted at that time has told of its sender's tempo.
   void note_tempo(wire::Tempo tempo, Time granted);
+  // Of all the payload that the node has ever moved.
+  void note_totals(std::uint64_t sent, std::uint64_t received);
   // Decides anew. `pace` is the greatest of all windows'.
   void review(const Window::Pace& pace, bool is_pushing);
 
@@ -36,6 +38,13 @@ class Rests {
   double crowding_ = 0;
   Time heard_fast_ = Time::min();
   Time heard_resting_ = Time::min();
+
+  // In bytes a second. A window's own estimate follows bursts, and flatters a very slow link.
+  double steady_rate_ = 0;
+  Time sampled_at_;
+  std::uint64_t sent_ = 0;
+  std::uint64_t received_ = 0;
+
   Duration longest_{};
   std::uint64_t extra_window_ = 0;
 };

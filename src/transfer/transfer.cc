@@ -186,6 +186,7 @@ bool Transfer::flush() {
   if (const auto shortfall = admission.take_shortfall()) arrivals.give_way(shortfall->lacking);
   restorer.flush();
   pushes.flush();
+  rests.note_totals(sender.sent_bytes(), receiver.received_bytes());
   rests.review(greatest_pace(), pushes.queued() > 0);
   budget.set_extra_window(rests.extra_window());
   receiver.flush();

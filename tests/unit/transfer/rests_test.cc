@@ -13,6 +13,10 @@ constexpr Window::Pace kFastLink{.bytes_per_second = 1e9};
 class Resting : public testing::Test {
  protected:
   Duration rest_at(double crowding, const Window::Pace& pace, bool is_pushing = false) {
+    constexpr int kSamplesInSecond = 4;
+    context_.now += Duration(seconds(1)) / kSamplesInSecond;
+    rests_.note_totals(
+        0, received_ += static_cast<std::uint64_t>(pace.bytes_per_second) / kSamplesInSecond);
     rests_.set_crowding(crowding);
     rests_.review(pace, is_pushing);
     return rests_.length(seconds(1));
@@ -20,6 +24,7 @@ class Resting : public testing::Test {
 
   Context context_{{.timeout = kTimeout}};
   Rests rests_{context_};
+  std::uint64_t received_ = 0;
 };
 
 TEST_F(Resting, IsOnlyForACrowdedNodeOnASlowLinkWithNothingToPush) {
@@ -40,6 +45,11 @@ TEST_F(Resting, StopsForAWhileWhenAFastSenderIsHeard) {
   EXPECT_EQ(rest_at(1, kSlowLink), Duration());
   context_.now += seconds(2);
   EXPECT_GT(rest_at(1, kSlowLink), Duration());
+}
+
+TEST_F(Resting, AddsNothingToTheLongQueueOfAVerySlowLink) {
+  EXPECT_GT(rest_at(1, {.bytes_per_second = 1e6}), Duration());
+  EXPECT_EQ(rests_.extra_window(), 0);
 }
 
 TEST_F(Resting, GivesTheSameWindowToAllWhoRestAndToTheirReceivers) {
