@@ -26,6 +26,9 @@ An entry describes the code as it was when the entry was written. The [documents
 | [small-objects](small-objects.md) | Tables grow in small parts, readers of a popular object are passed on, and small reads overtake large ones |
 | [small-objects-again](small-objects-again.md) | A reader asks fewer peers at once while they are slow to answer, and a pusher does not rest |
 | [short-waits](short-waits.md) | A small read waited in sockets and long rounds, so blocks, rounds and (while such reads come) windows are smaller |
+| [cold-memory](cold-memory.md) | `crumbs` waits for memory, so a busy node's heap is in huge pages; and how to measure 1% on a noisy machine |
+| [one-driver](one-driver.md) | Two threads make the sends of a wide scatter, if there are cores to spare |
+| [crowds](crowds.md) | A fast run of puts writes through a mapping, and a run of calls passes through shared memory |
 
 ## Memory
 | Entry | What was decided |
