@@ -1,7 +1,7 @@
 # `crumbs` waits for memory
 
 [Two attempts](small-objects-again.md) had left `crumbs` at 7.6 s on an EPYC, where the goal is 6. This one was made on an idle
-32-core Xeon virtual machine, where the same code (906410b) took 13.2, 13.2, 11.1 and 12.2 s. "Small" is
+32-core Xeon virtual machine, where the same code (906410b) took 13.2, 11.1 and 12.2 s. "Small" is
 `plasmid bench job --profile crumbs --mode cold --nodes 420 --scale 0.7`. Except under "The result", runs were ended before their
 check of the bytes, and constants were set from the environment in a throwaway build.
 
