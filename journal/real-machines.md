@@ -2,7 +2,7 @@
 
 **`larkspur` has never run on 600 machines**, which could not be had for long enough. The most is 160, where it took
 [1.20 times the wire limit](#160-machines-at-aca120a). All that we say about more real machines is extrapolated. On 30, the broadcast
-is [slower than it once was](#three-commits-side-by-side).
+[became slower](#three-commits-side-by-side), for a cause that has since been [removed](crowding.md).
 
 ## Choices
 The benchmark forked its workers and spoke to them through pipes, so it could not leave one machine.
@@ -79,7 +79,7 @@ The same command with `--scale 0.2`, on one set of 30 machines, three rounds in 
 | aca120a, with [shares by latency](prompt-neighbours.md) | **1.31, 1.41, 1.30** | 29.9, 29.5, 29.7 | 10.9, 11.0, 10.9 | 15.1 | 1.6 |
 | aca120a, 2 ms added each way, once | 1.37 | 30.4 | 11.0 | 16.1 | 1.7 |
 
-**The regression is real, and is not fixed.** Each commit's best run is worse than the worst of the one before. Much else changed between them,
+**The regression is real.** Each commit's best run is worse than the worst of the one before. Much else changed between them,
 so this alone does not say which change is to blame. Shares by latency were meant to cure these stragglers, and did not. The run with delay lies
 within the spread of those without.
 
@@ -108,8 +108,8 @@ A throwaway build of aca120a switched one thing at a time. The command is the sa
 
 [The sleep](swarm-cost.md#fewer-wakings) was tuned with a thousand nodes on one machine, where it saves the cores that they are short of. A node
 with a machine of its own has nothing to gain, and loses up to 20 ms at each end of every round trip. It is zero on fast links, so this concerns
-slow ones only. **It is not fixed yet.** Removing it would probably cost `wide` and `swarm` much of their gain. The next thing to try is to sleep only while the
-node has had to wait for a processor, which the kernel reports in `/proc/self/schedstat`. Whether shares by latency still help without the sleep needs more than one run.
+slow ones only. A node now [sleeps only while it has had to wait for a processor](crowding.md), which has not been run on these machines.
+Whether shares by latency still help without the sleep needs more than one run.
 
 ## 160 machines, at aca120a
 The same kind of machines and the same command, with the default `--timeout`. **One run each.** There are 133 tasks and 26 producers.

@@ -74,3 +74,4 @@ reports for 0.15 timeouts when they are for many owners took `swarm` warm from 1
 ## Later
 The swarm was bound by its uploads: on 180 nodes the median node sent at 98% of its link, the tenth percentile at 77%, and nodes
 received at 88%. [An even graph](rings.md) mended that, and let the sleep grow to 20 ms and 512 KiB of the link's time.
+That harmed nodes which have a machine to themselves, so now [only a crowded node sleeps](crowding.md).
