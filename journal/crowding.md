@@ -60,6 +60,8 @@ receive at nearly the link's rate, it never catches up. Now the extra is one siz
 The last row looked best, and was dropped: a node with a slow link is always behind, so its queues grew, and the gathers that needed it waited. The
 slow tenth went from 1.38 to 1.63 with cores to spare, and from 1.80 to 1.93 without. Giving every receiver 18 pieces was worse too (1.10 and 1.12, against 1.06).
 
+The code that was kept (92e9630) and the old, in turn, one run each: thirty took **1.06** for 1.13 on 32 cores, and **1.14** for 1.31 on two. Eight jobs took 1.24.
+
 ## What it cost elsewhere
 **Slow links.** That 1.80 was itself a loss, against 1.22 to 1.35 before. A window's rate is a decaying maximum of short samples, so a token bucket's bursts made a
 25 Mbit/s link look good for the extra window, and every argument that it held waited behind that. `Rests` now measures a steady rate of its own. The slow tenth
