@@ -62,7 +62,10 @@ def test_the_room_of_a_freed_object_is_not_written_by_its_fetch(crewed, backgrou
 def test_a_wide_scatter_is_sent_by_other_threads_and_outlasts_a_restart(start_cluster, background):
     cluster = start_cluster(7, threads=2)
     driver, reader = cluster.connect(0), cluster.connect(1)
-    buffers, homes = random_buffers(3000, KIB // 2), [node.name for node in cluster.nodes[1:6]] * 600
+    buffers, homes = (
+        random_buffers(3000, KIB // 2),
+        [node.name for node in cluster.nodes[1:6]] * 600,
+    )
     pid, delays = cluster.nodes[0].pid, random.Random(0)
     pushed, threads = driver.put_many(buffers), 0
     for _ in range(5):
