@@ -15,12 +15,12 @@ using Ticks = std::uint64_t;
 inline constexpr Ticks kTicksPerTimeout = 20;
 inline constexpr Ticks kBriefly = 2;       // For waits that are only a courtesy.
 inline constexpr Ticks kReportWithin = 3;  // The longest that a location report is held back.
-inline constexpr Ticks kAskAfter = 4;      // A quiet owner is asked for a sign of life.
+inline constexpr Ticks kAskAfter = 4;      // A question that may have been lost is put again.
 inline constexpr Ticks kGiveUpAfter = 16;  // No wait fails sooner, and no lease lasts longer.
 
 // By the length of a peer's silence. Other holders are asked so early that they can be away for
 // half a timeout themselves, and still answer before the end.
-inline constexpr Ticks kPingAfter = 3;
+inline constexpr Ticks kPingAfter = 3;     // An owner that is quiet for as long is asked too.
 inline constexpr Ticks kDoubtAfter = 5;    // Its fetches look for other holders as well.
 inline constexpr Ticks kSuspectAfter = 8;  // They take back their grants.
 inline constexpr Ticks kSilentAfter = 17;  // The rest is for the error to reach the reader.

@@ -25,7 +25,9 @@ void Channel::Read::mark_filled(std::size_t count) {
 bool Channel::report(Read& read) {
   if (reader_.awaits_payload()) core_.transfer().peers.on_payload(peer_);
   read_ = &read;
-  return reader_.mark_filled(read.count_);
+  if (!reader_.mark_filled(read.count_)) return false;
+  if (reader_.is_mid_head()) core_.transfer().peers.on_fragment(peer_);
+  return true;
 }
 
 MutableBytes Channel::granted_place(std::size_t index) {

@@ -56,6 +56,7 @@ bool Core::forward_to_owner(PeerId peer, const wire::Message& message) {
       transfer_.peers.send(peer, wire::OwnerGone{decoded.route.owner});
     } else {
       worker->add_holder(peer);
+      if (message.kind == wire::Report::kKind) transfer_.pongs.on_owner_asked(peer);
       if (wire::Kinds<wire::Replicate, wire::Leaving>::include(message)) worker->send_roster_once();
       decoded.route.node = transfer_.peers.address(peer);
       wire::append(worker->outbox(), decoded);

@@ -142,6 +142,13 @@ bool Worker::forward_from_owner(const wire::Message& message) {
     if (decoded.route.owner != id_) return false;
     Peers& peers = tools_.transfer.peers;
     const PeerId to = peers.id_of(decoded.route.node);
+    if (const auto confirm = message.as<wire::Confirm>()) {
+      tools_.transfer.pongs.on_owner_answered(to);
+      if (confirm->renews != 0 && confirm->items.empty()) {
+        peers.send(to, wire::Renewed{id_, confirm->round});
+        return true;
+      }
+    }
     peers.send(to, decoded);
     // Slow is not dead: a probe that is queued behind payload is answered from here.
     if (message.kind == wire::Probe::kKind && peers.lag(to) > 0 && !peers.is_doubted(to)) {

@@ -99,6 +99,7 @@ bool Fetch::ask_ahead() {
 
 void Fetch::watch(Source& source) {
   source.watched = true;
+  source.asked_at = tools_.context.now;
   tools_.peers.send(source.peer(), wire::Watch{ref_.id});
 }
 
@@ -109,6 +110,7 @@ void Fetch::unwatch(const Source& source) {
 void Fetch::on_holding(PeerId peer, const wire::In<wire::Holding>& holding) {
   Source* source = find_source(sources_, peer);
   if (source == nullptr) return;
+  if (source->owes_answer()) tools_.peers.on_reply(peer, std::exchange(source->asked_at, kNever));
   if (holding.holds == wire::Holds::kFreed) return on_freed();
   if (holding.holds == wire::Holds::kUnreadable) barred_.push_back(peer);
   const bool whole = is_whole(holding.holds);
@@ -174,7 +176,7 @@ void Fetch::on_doubted(Source& source) {
   take_hope_from(source);
   if (turn_back_from(source)) return;
   const PeerId peer = source.peer();
-  if (!tools_.peers.is_suspect(peer)) return update_search();
+  if (!tools_.peers.is_suspect(peer) || is_only_way(source)) return update_search();
   if (source.state == Source::State::kAsked && search_) {
     if (search_->has_lead(peer)) return blame(tools_.peers.failure(ErrorCode::kObjectLost, peer));
   }
@@ -220,10 +222,24 @@ void Fetch::blame(const Failure& why) {
   if (loss_.code != ErrorCode::kObjectCorrupt) loss_ = why;
 }
 
+// It is taken to be whole until it answers, or a whole swarm would turn to the owner meanwhile.
+bool Fetch::is_awaited_home(const Source& source) const {
+  return source.state == Source::State::kAsked && !search_ &&
+         tools_.peers.address(source.peer()) == ref_.home;
+}
+
+// Only the owner can name other holders. So its own node is simply waited for, unless there are
+// grants to take back: more questions would only lengthen the queue of one that is swamped.
+bool Fetch::is_only_way(const Source& source) const {
+  return tools_.peers.address(source.peer()) == ref_.owner_node && !search_ &&
+         source.granted_count() == 0 && !tools_.peers.is_given_up(source.peer()) &&
+         is_in_good_hands(source);
+}
+
 // A doubt is no reason to search while blocks are landing, or if it is about the owner's own node.
 bool Fetch::is_in_good_hands(const Source& source) const {
   const PeerId peer = source.peer();
-  if (!source.is_whole()) return false;
+  if (!source.is_whole() && !is_awaited_home(source)) return false;
   if (!tools_.peers.is_doubted(peer)) return true;
   if (search_) return false;
   return tools_.peers.address(peer) == ref_.owner_node || starved_for() < kDoubtAfter;
@@ -231,8 +247,12 @@ bool Fetch::is_in_good_hands(const Source& source) const {
 
 // Not when it says that it is whole: it may find otherwise as soon as it reads its disk.
 void Fetch::take_hope_from(const Source& source) {
-  if (!source.is_whole()) return;
-  hope_ = std::max(hope_, tools_.context.ticks - tools_.peers.silence(source.peer()));
+  const Ticks silence = tools_.peers.silence(source.peer());
+  // Only a holder keeps a Watch waiting in its Lobby, while it answers later questions.
+  const bool is_in_lobby =
+      source.state == Source::State::kAsked &&
+      tools_.peers.link_to(source.peer()).proof_age() < tools_.context.ticks_since(source.asked_at);
+  if (source.is_whole() || is_in_lobby) hope_ = std::max(hope_, tools_.context.ticks - silence);
 }
 
 void Fetch::update_search() {
@@ -291,7 +311,9 @@ Failure Fetch::verdict_of_search(Ticks since) const {
 // A search may have asked a thousand holders, and each source has to be pinged.
 void Fetch::shed_sources() {
   if (sources_.size() <= Seats::kAtRelay) return;
-  const auto suffices = [this](const Source& source) { return is_in_good_hands(source); };
+  const auto suffices = [this](const Source& source) {
+    return source.is_whole() && is_in_good_hands(source);
+  };
   const auto kept = std::ranges::find_if(sources_, suffices);
   for (auto next = std::next(sources_.begin(), Seats::kAtRelay); next != sources_.end();) {
     const auto source = next++;

@@ -181,6 +181,8 @@ class Fetch : public OwnerWatch,
   void unwatch(const Source& source);
   void shed_sources();
 
+  bool is_awaited_home(const Source& source) const;
+  bool is_only_way(const Source& source) const;
   bool is_in_good_hands(const Source& source) const;
   void deny_relays();
   void continue_search();

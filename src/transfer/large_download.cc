@@ -38,7 +38,8 @@ std::optional<Range> LargeDownload::choose(Source& source) {
 // The word that comes with the blocks also shows that the owner lives, which spares it a question
 // from every node of the swarm.
 void LargeDownload::note_vouched(Time vouched) {
-  if (search() == nullptr && vouched > copy().vouched) tools().leases.note_alive(ref(), vouched);
+  if (search() == nullptr && vouched > copy().vouched)
+    tools().leases.note_alive(id().owner, vouched);
   Download::note_vouched(vouched);
 }
 

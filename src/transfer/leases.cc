@@ -8,7 +8,8 @@ using std::chrono::milliseconds;
 
 Leases::Lease& Leases::lease_of(OwnerId owner, const Address& node) {
   if (Lease* known = find_stable(leases_, owner)) return *known;
-  Lease& lease = find_or_make(leases_, owner, context_, owner, peers_.id_of(node));
+  const PeerId peer = peers_.id_of(node);
+  Lease& lease = find_or_make(leases_, owner, context_, owner, peer, peers_.link_to(peer));
   check_by(lease, context_.now + context_.settings.orphan_time / 4);
   return lease;
 }
@@ -83,15 +84,14 @@ bool Leases::is_fresh(const Copy& copy) const {
   return vouched(copy) > context_.now - context_.length_of(kGiveUpAfter);
 }
 
-void Leases::note_alive(const Ref& ref, Time then) {
-  Lease* lease = find_stable(leases_, ref.id.owner);
+void Leases::note_alive(OwnerId owner, Time then) {
+  Lease* lease = find_stable(leases_, owner);
   if (lease == nullptr) return;
-  // One that has been asked must answer, unless the swarm itself may be filling its link.
-  if (lease->unanswered_since != kNever && ref.home != ref.owner_node) return;
   // Whatever else waits may need the owner itself, which others can reach and this node cannot.
   const auto& watches = lease->watches;
   if (watches.empty() || &watches.front() != &watches.back() || !lease->renewals.empty()) return;
-  lease->silence.on_proof(then);
+  const bool was_asked = lease->unanswered_since != kNever;
+  was_asked ? lease->silence.on_hearsay(then) : lease->silence.on_proof(then);
 }
 
 std::uint32_t Leases::age_for_peer(const Copy& copy) {
@@ -127,10 +127,16 @@ void Leases::start_round(Lease& lease) {
   lease.unanswered_since = std::min(lease.unanswered_since, context_.now);
 }
 
+void Leases::ask(Lease& lease) {
+  lease.round ? static_cast<void>(send_report(lease, {})) : start_round(lease);
+}
+
+// If the owner is overdue, a ping follows, to tell its silence from the link's.
 std::uint64_t Leases::send_report(Lease& lease, std::span<const wire::Reported> changes) {
   peers_.send(lease.node, wire::Report{{lease.owner}, next_round_, context_.settings.incarnation},
               changes);
-  lease.silence.on_asked(next_round_);
+  lease.silence.on_asked(next_round_, peers_.next_ping(lease.node));
+  if (lease.wait) peers_.ping(lease.node);
   return next_round_++;
 }
 
@@ -138,6 +144,7 @@ void Leases::on_confirm(const wire::Confirm& confirm) {
   Lease* lease = find_stable(leases_, confirm.route.owner);
   if (lease == nullptr) return;
   lease->silence.on_answered(confirm.round);
+  if (lease->silence.proof_age() < kPingAfter) lease->wait.reset();
   if (!lease->round || lease->round->number != confirm.round) return;
   finish_round(*lease, confirm.renews != 0);
 
@@ -167,11 +174,13 @@ void Leases::on_owner_gone(PeerId peer, OwnerId owner) {
 }
 
 // The reset may have swallowed a round, or the news of an owner's end, or be a restart.
-void Leases::on_reset(PeerId peer) {
+void Leases::on_reset(PeerId peer, Cause cause) {
   for (auto& [owner, lease] : leases_) {
     if (lease->node != peer) continue;
-    lease->silence.on_reset();
-    const bool urgent = lease->round && (lease->is_needed() || !peers_.is_suspect(peer));
+    lease->silence.on_ponged(peers_.last_ponged(peer));
+    lease->silence.on_reset(cause == Cause::kRefused);
+    const bool is_wanted = lease->is_needed() || !peers_.is_suspect(peer);
+    const bool urgent = lease->wait || (lease->round && is_wanted);
     if (lease->round) {
       const auto& unconfirmed = lease->round->changes;
       lease->changes.insert(lease->changes.end(), unconfirmed.begin(), unconfirmed.end());
@@ -193,12 +202,10 @@ void Leases::tick(Lease& lease) {
   }
   if (peers_.is_dial_put_off(lease.node)) return;
   lease.silence.tick();
-  lease.silence.allow_for(peers_.link_to(lease.node));
-  if (lease.silence.is_time_to_ask(kAskAfter)) {
-    lease.round ? static_cast<void>(send_report(lease, {})) : start_round(lease);
-  }
-  if (lease.silence.proof_age() <= kAskAfter) return lease.wait.reset();
+  if (lease.silence.proof_age() < kPingAfter) return lease.wait.reset();
   if (!lease.wait) lease.wait.emplace(peers_, lease.node);
+  lease.silence.on_ponged(peers_.last_ponged(lease.node));
+  if (lease.silence.is_time_to_ask(peers_.backoff(lease.node))) ask(lease);
   if (is_given_up(lease.owner)) give_up_on(lease);
 }
 
@@ -234,13 +241,18 @@ void Leases::check(Lease& lease) {
   const Duration orphan_time = context_.settings.orphan_time;
   const bool unused = !lease.is_needed() && !store_.holds_any_of(lease.owner) &&
                       lease.changes.empty() && !lease.round;
-  const Time long_ago = context_.now - orphan_time - context_.length_of(peers_.lag(lease.node));
+  // The question may still be behind payload, and the lag will have gone just before its answer.
+  if (lease.unanswered_since != kNever && !peers_.is_given_up(lease.node)) {
+    lease.unanswered_since =
+        std::min(lease.unanswered_since + context_.length_of(peers_.lag(lease.node)), context_.now);
+  }
+  const Time long_ago = context_.now - orphan_time;
   const bool is_in_doubt = lease.is_needed() && !is_given_up(lease.owner);
   if (unused || (lease.unanswered_since <= long_ago && !is_in_doubt)) {
     return end(lease, blame(lease.owner));
   }
   // An open round may be on a connection that the other end has dropped. Only sending finds out.
-  lease.round ? static_cast<void>(send_report(lease, {})) : start_round(lease);
+  ask(lease);
   Time orphaned = lease.unanswered_since + orphan_time;
   if (orphaned <= context_.now) orphaned = context_.now + context_.length_of(kAskAfter);
   check_by(lease, std::min(context_.now + orphan_time / 4, orphaned));

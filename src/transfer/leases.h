@@ -76,7 +76,7 @@ class Leases {
 
   // A holder's word, to a fetch, that the owner lived then. It spares the owner a question from
   // every node of a swarm.
-  void note_alive(const Ref& ref, Time then);
+  void note_alive(OwnerId owner, Time then);
 
   // For a Piece. Renews an ageing lease, so that the next reader need not.
   std::uint32_t age_for_peer(const Copy& copy);
@@ -84,7 +84,7 @@ class Leases {
   // REQUIRES: the objects that it lists have been dropped.
   void on_confirm(const wire::Confirm& confirm);
   void on_owner_gone(PeerId peer, OwnerId owner);
-  void on_reset(PeerId peer);
+  void on_reset(PeerId peer, Cause cause);
 
   void tick();
   bool idle() const { return watched_.empty(); }
@@ -102,7 +102,8 @@ class Leases {
   };
 
   struct Lease : ListHook<Watched>, ListHook<Unreported> {
-    Lease(const Context& context, OwnerId id, PeerId at) : owner(id), node(at), silence(context) {}
+    Lease(const Context& context, OwnerId id, PeerId at, const Silence& link)
+        : owner(id), node(at), silence(context, link) {}
 
     OwnerId owner;
     PeerId node;
@@ -117,7 +118,7 @@ class Leases {
 
     List<OwnerWatch> watches;
     List<OwnerWatch> renewals;
-    Silence silence;
+    OwnerSilence silence;
     std::optional<Peers::Wait> wait;  // Once it is overdue, in case the link is at fault.
 
     bool is_needed() const { return !watches.empty() || !renewals.empty(); }
@@ -132,6 +133,7 @@ class Leases {
   std::uint64_t send_report(Lease& lease, std::span<const wire::Reported> changes);
   void finish_round(Lease& lease, bool renews);
   void tick(Lease& lease);
+  void ask(Lease& lease);
   void give_up_on(Lease& lease);
   void check_by(Lease& lease, Time time);
   void check(Lease& lease);

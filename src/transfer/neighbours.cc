@@ -9,6 +9,8 @@ namespace {
 
 // With fewer than this, a node takes anyone.
 constexpr std::size_t kFewest = 4;
+// A whole swarm that asked more often could keep a slow source from sending anything else.
+constexpr Ticks kSlowAskedEvery = 16 * kSuspectAfter;
 
 bool contains(const std::vector<PeerId>& peers, PeerId peer) {
   return std::ranges::find(peers, peer) != peers.end();
@@ -20,13 +22,13 @@ bool belongs(const std::vector<PeerId>& nearest, PeerId peer) {
 
 }  // namespace
 
-Neighbours::Neighbours(Peers& peers, Random& random, Sources& sources, const Ref& ref)
-    : peers_(peers),
-      random_(random),
+Neighbours::Neighbours(Context& context, Peers& peers, Sources& sources, const Ref& ref)
+    : context_(context),
+      peers_(peers),
       sources_(sources),
       id_(ref.id),
       home_(peers.id_of(ref.home)),
-      phase_(random.below(kSuspectAfter)) {}
+      phase_(context.random.below(kSlowAskedEvery)) {}
 
 bool Neighbours::is_member(const Source& source) const {
   return source.peer() != home_ && source.state != Source::State::kTurnedAway;
@@ -97,7 +99,7 @@ Source* Neighbours::find_displaced() {
 }
 
 void Neighbours::fill_gap() {
-  if (std::exchange(has_gap_, false)) recruit(false);
+  if (std::exchange(has_gap_, false)) recruit(true);
 }
 
 // When the source is slow the whole swarm starves, and answering it makes the source slower still.
@@ -107,7 +109,7 @@ void Neighbours::tick(Ticks starved_for) {
   if (starved_for < kBriefly) return;
   const bool is_lonely = feeders() < kFewest && std::has_single_bit(starved_for);
   const Ticks turn = starved_for + phase_;
-  if (is_lonely || turn % kSuspectAfter == 0) recruit(turn % (4 * kSuspectAfter) != 0);
+  if (is_lonely || turn % kSuspectAfter == 0) recruit(turn % kSlowAskedEvery != 0);
 }
 
 // Those that everyone goes to first know the whole swarm, and may have a seat by now. Failing
@@ -116,19 +118,21 @@ void Neighbours::recruit(bool spare_the_slow) {
   bool asked = false;
   for (Source& source : sources_) {
     if (source.state == Source::State::kAsked || is_member(source)) continue;
-    if (spare_the_slow && peers_.link_to(source.peer()).proof_age() > kAskAfter) continue;
+    if (spare_the_slow && peers_.link_to(source.peer()).is_slow()) continue;
     ask_again(source);
     asked = true;
   }
   if (asked || sources_.empty()) return;
-  const auto index = static_cast<std::ptrdiff_t>(random_.below(sources_.size()));
+  const auto index = static_cast<std::ptrdiff_t>(context_.random.below(sources_.size()));
   Source& any = *std::next(sources_.begin(), index);
   if (any.state == Source::State::kReady) ask_again(any);
 }
 
 // One question at a time, or a whole swarm's would bury a source whose link is slow.
 void Neighbours::ask_again(Source& source) {
-  if (!std::exchange(source.asked_again, true)) peers_.send(source.peer(), wire::Watch{id_});
+  if (source.owes_answer()) return;
+  source.asked_at = context_.now;
+  peers_.send(source.peer(), wire::Watch{id_});
 }
 
 }  // namespace plasmid

@@ -15,7 +15,7 @@ namespace plasmid {
 
 class Neighbours {
  public:
-  Neighbours(Peers& peers, Random& random, Sources& sources, const Ref& ref);
+  Neighbours(Context& context, Peers& peers, Sources& sources, const Ref& ref);
 
   // Those of `others` to ask. With `starving`, any will do.
   std::vector<PeerId> choose(std::span<const Address> others, bool starving);
@@ -45,8 +45,8 @@ class Neighbours {
   void recruit(bool spare_the_slow);
   void ask_again(Source& source);
 
+  Context& context_;
   Peers& peers_;
-  Random& random_;
   Sources& sources_;
   ObjectId id_;
   PeerId home_;  // It is on no ring.

@@ -35,6 +35,11 @@ void Peers::on_heard(PeerId id) {
   peer.trouble = Cause::kSilent;
 }
 
+void Peers::on_reply(PeerId id, Time asked) {
+  at(id).silence.note_round_trip(asked);
+  on_heard(id);
+}
+
 void Peers::on_payload(PeerId id) {
   on_heard(id);
   at(id).is_mid_piece = true;
@@ -47,8 +52,10 @@ void Peers::on_piece(PeerId id, Time granted) {
 }
 
 void Peers::on_connected(PeerId id, Ticks handshake_age) {
-  at(id).silence.on_connected(handshake_age);
-  on_heard(id);
+  Peer& peer = at(id);
+  peer.silence.on_connected(handshake_age);
+  peer.heard = context_.ticks;
+  peer.trouble = Cause::kSilent;
 }
 
 void Peers::on_pong(PeerId id) {
@@ -94,10 +101,15 @@ std::vector<PeerId> Peers::tick() {
     // A sender's pings wait behind its payload, so on a slow link it must be answered unasked.
     if (std::exchange(peer.is_mid_piece, false)) send(peer.id, wire::Ack{0});
     peer.silence.tick();
-    if (peer.silence.is_time_to_ask(kPingAfter)) ping(peer.id);
     if (is_doubted(peer.id)) doubted.push_back(peer.id);
   });
   return doubted;
+}
+
+void Peers::ask_the_quiet() {
+  for (const Peer& peer : watched_) {
+    if (!peer.is_dial_put_off && peer.silence.is_time_to_ask(backoff(peer.id))) ping(peer.id);
+  }
 }
 
 }  // namespace plasmid

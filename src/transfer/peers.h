@@ -126,6 +126,8 @@ class Peers {
   // Only answers count, and Silence says for how much.
   void on_heard(PeerId id);
   void on_proof(PeerId id, Time asked) { at(id).silence.on_proof(asked); }
+  void on_reply(PeerId id, Time asked);  // One that the peer may also have sent unasked.
+  void on_fragment(PeerId id) { at(id).silence.on_fragment(); }
   void on_payload(PeerId id);
   void on_piece(PeerId id, Time granted);
   void on_connected(PeerId id, Ticks handshake_age);
@@ -138,10 +140,14 @@ class Peers {
 
   // Returns the ping's number.
   std::uint64_t ping(PeerId id);
-  bool has_ponged(PeerId id, std::uint64_t ping) const { return at(id).pongs >= ping; }
+  std::uint64_t next_ping(PeerId id) const { return at(id).pings + 1; }
+  std::uint64_t last_ponged(PeerId id) const { return at(id).pongs; }
+  bool has_ponged(PeerId id, std::uint64_t ping) const { return last_ponged(id) >= ping; }
 
-  // Counts silence and asks for signs of life. Returns the watched peers that are doubted.
+  // Counts silence. Returns the watched peers that are doubted.
   std::vector<PeerId> tick();
+  // At each tick, but last: a ping that has just gone with a question to an owner serves for both.
+  void ask_the_quiet();
   bool idle() const { return watched_.empty(); }
 
   bool is_awaited(PeerId id) const { return at(id).waits > 0; }
@@ -150,6 +156,10 @@ class Peers {
   const Silence& link_to(PeerId id) const { return at(id).silence; }
   // For how long messages to or from it have been queued behind others.
   Ticks lag(PeerId id) const { return at(id).silence.lag(); }
+
+  // If they are not behind payload, they are behind answers to others. A crowd must then ask less
+  // often, or its questions could come faster than they can be answered.
+  Ticks backoff(PeerId id) const { return holds_credit(id) ? 0 : std::min(lag(id), kDoubtAfter); }
 
   // Each implies those before it.
   bool is_doubted(PeerId id) const { return silence(id) >= kDoubtAfter || is_suspect(id); }

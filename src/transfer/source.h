@@ -31,6 +31,8 @@ struct Source final : Want, ListHook<Source> {
 
   bool is_whole() const { return plasmid::is_whole(holds); }
 
+  bool owes_answer() const { return asked_at != kNever; }
+
   Fetch& fetch;
   Peers::Wait wait;
   State state = State::kAsked;
@@ -38,9 +40,9 @@ struct Source final : Want, ListHook<Source> {
   std::uint8_t mismatches = 0;  // In a row.
   bool watched = false;  // It may keep a seat until told, even if the ref says the object is small.
   bool asked_for_more = false;
-  bool asked_again = false;  // For a seat or for introductions, and it has not answered.
-  bool displaced = false;    // By nearer neighbours. It goes once its pieces have landed.
-  Bitmap has;                // Of a large object.
+  bool displaced = false;  // By nearer neighbours. It goes once its pieces have landed.
+  Time asked_at = kNever;  // Of a Watch that it has not answered.
+  Bitmap has;              // Of a large object.
 };
 
 using Sources = std::list<Source>;

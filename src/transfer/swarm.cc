@@ -13,7 +13,7 @@ Swarm::Swarm(const Tools& tools, const Ref& ref, Copy& copy, Sources& sources, L
       layout_(copy.layout()),
       picker_(layout_.all_blocks()),
       last_block_(tools.context.ticks),
-      neighbours_(tools.peers, tools.context.random, sources, ref) {
+      neighbours_(tools.context, tools.peers, sources, ref) {
   copy.landed = std::make_unique<Bitmap>(layout_.all_blocks());
 }
 
@@ -75,7 +75,6 @@ void Swarm::ask_for_more(Source& source) {
 }
 
 void Swarm::on_holding(Source& source, wire::Holds holds) {
-  source.asked_again = false;
   neighbours_.on_changed();
   if (source.state == Source::State::kAsked) source.has = Bitmap(layout_.all_blocks());
   if (source.state != Source::State::kReady) source.asked_for_more = false;

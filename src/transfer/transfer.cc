@@ -13,6 +13,7 @@ Transfer::Transfer(const Settings& settings, MutableBytes memory, Links& links, 
       restorer(store, spill_file),
       admission(store, spiller, settings.full_timeout, context.now),
       peers(context, links),
+      pongs(context, peers),
       budget(settings.inflight_bytes),
       rests(context),
       leases(context, peers, store),
@@ -20,13 +21,14 @@ Transfer::Transfer(const Settings& settings, MutableBytes memory, Links& links, 
       receiver(context, peers, budget, rests),
       referrals(context, peers),
       sender(context, peers, budget, store, leases, spill_buffers, referrals, rests),
+      lobby(context, peers),
       seats(context, peers, store, sender),
       fetcher({context, peers, receiver, seats}, store, leases),
       pushes(context, peers, store),
       arrivals(context, peers, store, admission, fetcher, leases) {}
 
 bool Transfer::on_message(PeerId peer, const wire::Message& message) {
-  using Answers = wire::Kinds<wire::Ack, wire::Confirm, wire::Located>;
+  using Answers = wire::Kinds<wire::Ack, wire::Confirm, wire::Renewed, wire::Located>;
   if (Answers::include(message)) peers.on_heard(peer);
   return wire::TransferKinds::include(message) ? on_peer_message(peer, message)
                                                : on_owner_message(peer, message);
@@ -34,10 +36,11 @@ bool Transfer::on_message(PeerId peer, const wire::Message& message) {
 
 bool Transfer::on_peer_message(PeerId peer, const wire::Message& message) {
   const wire::Cases cases{
-      [&](const wire::Ping&) { peers.send(peer, wire::Pong{}); },
+      [&](const wire::Ping&) { pongs.on_ping(peer); },
       [&](const wire::Pong&) {
         peers.on_pong(peer);
         arrivals.on_pong(peer);
+        lobby.on_pong(peer);
       },
       [&](const wire::Grant& grant) {
         seats.on_grant(peer, grant);
@@ -45,7 +48,10 @@ bool Transfer::on_peer_message(PeerId peer, const wire::Message& message) {
       },
       [&](const wire::Ack& ack) { return sender.on_ack(peer, ack); },
       [&](const wire::Watch& watch) { on_watch(peer, watch.object); },
-      [&](const wire::Unwatch& unwatch) { seats.on_unwatch(peer, unwatch.object); },
+      [&](const wire::Unwatch& unwatch) {
+        lobby.leave({peer, unwatch.object});
+        seats.on_unwatch(peer, unwatch.object);
+      },
       [&](const wire::More& more) { seats.on_more(peer, more.object); },
       [&](const wire::In<wire::Holding>& holding) {
         if (Fetch* fetch = fetcher.find_fetch_or_scout(holding.object))
@@ -72,13 +78,14 @@ bool Transfer::on_peer_message(PeerId peer, const wire::Message& message) {
 }
 
 bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
-  using ToHolder = wire::Kinds<wire::Confirm, wire::Drop, wire::Located, wire::OwnerGone,
-                               wire::Probe, wire::Demote>;
+  using ToHolder = wire::Kinds<wire::Confirm, wire::Renewed, wire::Drop, wire::Located,
+                               wire::OwnerGone, wire::Probe, wire::Demote>;
   const wire::Cases cases{
       [&](const wire::In<wire::Confirm>& confirm) {
         drop_freed(confirm.route.owner, confirm.items);
         leases.on_confirm(confirm);
       },
+      [&](const wire::Renewed& renewed) { leases.on_confirm({{renewed.owner}, renewed.round, 1}); },
       [&](const wire::In<wire::Drop>& drop) {
         drop_freed(drop.route.owner, drop.items);
         peers.send(peer, wire::Dropped{{drop.route.owner}, drop.batch});
@@ -101,17 +108,30 @@ bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
 }
 
 void Transfer::on_reset(PeerId peer, Cause cause) {
+  leases.on_reset(peer, cause);  // First, while it can be told which pings were answered.
   peers.on_reset(peer, cause);
+  pongs.on_reset(peer);
   arrivals.on_reset(peer);
+  lobby.on_reset(peer);
   seats.on_reset(peer);
   fetcher.on_reset(peer);
   receiver.on_reset(peer);
   sender.on_reset(peer);
   pushes.on_reset(peer);
-  leases.on_reset(peer);
 }
 
 void Transfer::on_watch(PeerId peer, const ObjectId& id) {
+  const Copy* copy = store.find(id);
+  if (copy == nullptr || copy->layout().is_small()) return answer_watch(peer, id);
+  lobby.enter({peer, id});
+  admit_watchers();
+}
+
+void Transfer::admit_watchers() {
+  lobby.admit([this](const Lobby::Watcher& next) { answer_watch(next.peer, next.object); });
+}
+
+void Transfer::answer_watch(PeerId peer, const ObjectId& id) {
   if (leases.is_reporting_damage(id)) {
     return peers.send(peer, wire::Holding{id, wire::Holds::kDamaged, 0});
   }
@@ -143,11 +163,13 @@ std::vector<PeerId> Transfer::tick() {
   context.tick();
   const std::vector<PeerId> doubted = peers.tick();
   leases.tick();
+  peers.ask_the_quiet();
   fetcher.tick();
   arrivals.tick();
   restorer.tick();
   spill_buffers.tick();
   referrals.tick();
+  lobby.tick();
   admission.expire();
   std::vector<PeerId> silent = pushes.tick();
   for (const PeerId peer : doubted) {
@@ -174,10 +196,11 @@ bool Transfer::needs_reset(PeerId peer) const {
 
 bool Transfer::needs_ticks() const {
   return !peers.idle() || !leases.idle() || !admission.idle() || !arrivals.idle() ||
-         !spill_file.idle() || !referrals.idle();
+         !spill_file.idle() || !referrals.idle() || !lobby.idle();
 }
 
 bool Transfer::flush() {
+  admit_watchers();
   arrivals.flush();
   fetcher.flush();
   spiller.flush();
@@ -193,6 +216,7 @@ bool Transfer::flush() {
   spill_buffers.flush();
   sender.flush();
   leases.flush();
+  pongs.flush();
   return admitted || store.releases() != releases || !arrivals.is_flushed() ||
          !fetcher.is_flushed() || !spill_buffers.is_flushed() || store.has_unspilled() ||
          peers.has_sent_to_self();
@@ -212,7 +236,7 @@ Window::Pace Transfer::greatest_pace() const {
 
 Time Transfer::deadline() const {
   return std::min({receiver.deadline(), sender.deadline(), leases.deadline(), admission.deadline(),
-                   arrivals.deadline()});
+                   arrivals.deadline(), pongs.deadline()});
 }
 
 }  // namespace plasmid

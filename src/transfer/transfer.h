@@ -11,7 +11,9 @@
 #include "transfer/budget.h"
 #include "transfer/fetcher.h"
 #include "transfer/leases.h"
+#include "transfer/lobby.h"
 #include "transfer/peers.h"
+#include "transfer/pongs.h"
 #include "transfer/push_queues.h"
 #include "transfer/receiver.h"
 #include "transfer/seats.h"
@@ -52,6 +54,7 @@ struct Transfer {
   Restorer restorer;
   Admission admission;
   Peers peers;
+  Pongs pongs;
   Budget budget;
   Rests rests;
   Leases leases;
@@ -59,6 +62,7 @@ struct Transfer {
   Receiver receiver;
   Referrals referrals;
   Sender sender;
+  Lobby lobby;
   Seats seats;
   Fetcher fetcher;
   PushQueues pushes;
@@ -68,6 +72,8 @@ struct Transfer {
   bool on_peer_message(PeerId peer, const wire::Message& message);
   bool on_owner_message(PeerId peer, const wire::Message& message);
   void on_watch(PeerId peer, const ObjectId& id);
+  void admit_watchers();
+  void answer_watch(PeerId peer, const ObjectId& id);
   bool needs_reset(PeerId peer) const;
   Window::Pace greatest_pace() const;
 };

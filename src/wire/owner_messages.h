@@ -43,6 +43,14 @@ struct Confirm {
   std::uint64_t renews;  // Zero: more were freed than fit here, so this is only a sign of life.
 };
 
+// Between nodes, stands for a Confirm that renews and lists nothing. Nearly all are such, and a
+// node may have to send a thousand of them every few ticks.
+struct Renewed {
+  static constexpr std::uint32_t kKind = 41;
+  OwnerId owner;
+  std::uint64_t round;
+};
+
 // Items: freed objects. Sent until answered by Dropped.
 struct Drop {
   static constexpr std::uint32_t kKind = 34;

@@ -84,6 +84,7 @@ class StarvedNode : public testing::Test, private IoThreads::Host, private Worke
   void go_round() {
     poller_.wait(os::now() + kTimeout);
     poller_.dispatch();
+    core_.flush();
     flush();
   }
 

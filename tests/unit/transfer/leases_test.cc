@@ -49,6 +49,16 @@ TEST_F(Lease, ASilentOwnerIsAskedAgainLongBeforeItsCopiesAreOrphans) {
   EXPECT_LT(now_ - asked, kOrphanTime / 2);
 }
 
+TEST_F(Lease, CopiesAreNoOrphansWhileTheQuestionWaitsBehindPayload) {
+  std::optional<Peers::Wait> sending(std::in_place, transfer_.peers, peer(1));
+  for (const Time end = now_ + 2 * kOrphanTime; now_ < end; pass(1)) {
+    transfer_.peers.on_heard(peer(1));
+  }
+  sending.reset();
+  pass(kTicksPerTimeout);
+  EXPECT_TRUE(is_held());
+}
+
 TEST_F(Lease, AReplicaIsReportedSinceAFreeMayHaveOvertakenIt) {
   confirm(next_report());
   const Pin landed = store_.pin_or_add(ref_of(2, kKiB));

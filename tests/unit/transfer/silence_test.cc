@@ -13,12 +13,15 @@ class Silences : public testing::Test {
       context_.now += each;
       context_.tick();
       silence_.tick();
-      if (silence_.is_time_to_ask(kPingAfter)) silence_.on_asked(context_.ticks);
+      owner_.tick();
+      if (owner_.is_time_to_ask(0)) owner_.on_asked(context_.ticks, context_.ticks);
+      if (silence_.is_time_to_ask(0)) silence_.on_asked(context_.ticks);
     }
   }
 
   Context context_{{.timeout = kTimeout}};
   Silence silence_{context_};
+  OwnerSilence owner_{context_, silence_};
 };
 
 TEST_F(Silences, ABurstOfOldAnswersProvesOnlyTheTimeOfTheirQuestions) {
@@ -47,20 +50,50 @@ TEST_F(Silences, ASecondBurstOfOldAnswersGivesNoNewTimeout) {
   EXPECT_EQ(silence_.length(), 10 - kBriefly);
 }
 
-TEST_F(Silences, AConnectionThatHasBrokenEarnsAnOwnerNoMoreTime) {
-  Silence link(context_);
-  link.on_asked(1);
-  link.on_connected(kGiveUpAfter);
-  link.on_reset();
-  pass(kSilentAfter);
-  silence_.allow_for(link);
-  EXPECT_EQ(silence_.length(), kSilentAfter);
-}
-
 TEST_F(Silences, ANodeThatIsStarvedCountsOnlyTheTicksThatItLivedThrough) {
   pass(5, kTimeout);
   silence_.on_answered(3);
   EXPECT_EQ(silence_.length(), 2);
+}
+
+TEST_F(Silences, AConnectionThatHasBrokenEarnsAnOwnerNoMoreTime) {
+  pass(kSilentAfter);
+  silence_.on_connected(0);
+  silence_.on_reset();
+  EXPECT_EQ(owner_.length(), kSilentAfter);
+}
+
+TEST_F(Silences, AHandshakeEarnsAnOwnerOnlyWhatTheTimeoutHasToSpare) {
+  pass(kGiveUpAfter);
+  silence_.on_connected(kBriefly);
+  pass(kTicksPerTimeout - kGiveUpAfter - 1);
+  EXPECT_GE(owner_.length(), kSilentAfter);
+}
+
+TEST_F(Silences, AnOwnerIsAsSilentAsItsLinkUntilAPongOvertakesIt) {
+  pass(kSilentAfter);
+  silence_.on_connected(1);
+  silence_.on_heard();
+  EXPECT_EQ(owner_.length(), 1);
+  silence_.on_answered(15);
+  owner_.on_ponged(15);
+  EXPECT_EQ(owner_.length(), kSilentAfter);
+}
+
+TEST_F(Silences, AnOwnerIsNotBlamedLaterForTheTimeThatItsAnswersWereQueued) {
+  for (Ticks tick = 0; tick < kTicksPerTimeout; ++tick, pass(1)) silence_.on_heard();
+  silence_.on_answered(18);
+  owner_.on_ponged(18);
+  EXPECT_LT(owner_.length(), kDoubtAfter);
+}
+
+TEST_F(Silences, HearsayStandsInForAnOwnerOnlyWhileItsNodeCanBeReached) {
+  silence_.on_connected(0);
+  pass(kSilentAfter);
+  owner_.on_hearsay(context_.now);
+  EXPECT_EQ(owner_.length(), 0);
+  silence_.on_reset();
+  EXPECT_EQ(owner_.length(), kSilentAfter);
 }
 
 // A get of an object on node 2, whose owner is on node 1.
@@ -268,7 +301,7 @@ TEST_F(Verdicts, AScatterIsNotBegunAgainBecauseItsOwnerIsFrozen) {
 
 TEST_F(Verdicts, AHoldersWordDoesNotStandInForAnOwnerThatHasBeenAsked) {
   pass(kAskAfter);
-  transfer_.leases.note_alive(ref_, now_);
+  transfer_.leases.note_alive(kOwner, now_);
   EXPECT_EQ(transfer_.leases.silence_of(kOwner), kAskAfter);
 }
 

@@ -40,6 +40,14 @@ class Reader : public CoreFixture {
   const Ref ref_ = ref_of(1, kLarge);
 };
 
+TEST_F(Reader, AsksASlowSourceOnTheOwnersNodeForNothingButProofs) {
+  pass(kSuspectAfter + kBriefly);
+  EXPECT_THAT(take<wire::Locate>(sent_to(1)), IsEmpty());
+  EXPECT_EQ(answer(1, Holds::kWhole, nodes(2, 3)), 1);
+  pass(kSuspectAfter / 2);
+  EXPECT_THAT(take<wire::Watch>(sent_to(1)), IsEmpty());
+}
+
 TEST_F(Reader, ThatStarvesAmongNeighboursSeldomAsksTheSourceAgain) {
   std::size_t watches = 0;
   for (Ticks tick = 0; tick < 4 * kSuspectAfter; ++tick) {

@@ -51,6 +51,7 @@ const Table kOfNodesAndOwners{
     {38, {40, 8}},    // Free
     {39, {40, 0}},    // Freed
     {40, {8, 0}},     // OwnerGone
+    {41, {16, 0}},    // Renewed
     {120, {32, 0}},   // Probe
     {121, {40, 0}},   // Alive
     {122, {40, 0}},   // LinkLost
