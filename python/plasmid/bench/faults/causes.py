@@ -1,5 +1,6 @@
 """Whether an error had a cause: a fault, of the party that it blames, that was bad enough."""
 
+import functools
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -26,6 +27,7 @@ class Causes:
         self._outages = outages
         self._stalls_count = stalls_count
         self._plan = history.plan
+        self._may_be_over_quota = functools.cache(self._find_excess)  # A call has many objects.
 
     def explain(self, call: Call, position: int, error: str) -> bool:
         if error == "NodeUnreachable":
@@ -75,10 +77,10 @@ class Causes:
         wants_two = self._history.objects[call.names[position]].copies > 1
         return is_out(call.to[position]) or (wants_two and all(map(is_out, others)))
 
-    def _may_be_over_quota(self, call: Call) -> bool:
+    def _find_excess(self, call: Call) -> bool:
         """Repairs and drains move primaries unseen, so all of an owner's count on every node."""
         held = (
-            thing.size + _ROUNDING_BYTES
+            thing.size + min(thing.size, _ROUNDING_BYTES)
             for thing in self._history.objects_from[call.host]
             if (thing.put.worker is call.worker or thing.owner is not thing.put.worker)
             and thing.put.start < call.end

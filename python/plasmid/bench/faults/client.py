@@ -40,6 +40,11 @@ class Client:
     def put_one(self, buffer: memoryview) -> list[Item]:
         return self._save("put", [buffer], [self.host], lambda: [self._store.put(buffer)])
 
+    def put_each(self, buffers: Sequence[memoryview]) -> list[Item]:
+        """Single puts, recorded as one call so that nothing slows the run."""
+        homes = [self.host] * len(buffers)
+        return self._save("put", buffers, homes, partial(_each, self._store.put, buffers))
+
     def create(self, buffer: memoryview, kind: str) -> list[Item]:
         def write_in_place() -> list[plasmid.Ref]:
             with self._store.create(len(buffer), kind=kind) as draft:
@@ -77,6 +82,11 @@ class Client:
             return self._store.get_many([item.ref for item in items], **how)
 
         return _successes(items, self._call("get", _names(items), fetch, zlib.crc32, **how))
+
+    def get_each(self, items: Sequence[Item]) -> None:
+        """Single gets, recorded as one call. The objects must have one owner and one home."""
+        refs = [item.ref for item in items]
+        self._call("get", _names(items), partial(_each, self._store.get, refs), zlib.crc32)
 
     def stream(self, items: Sequence[Item], *, stepwise: bool = False) -> dict[Item, memoryview]:
         """Recorded as a get: it makes the same promises. A scarce store gets its room back."""
@@ -189,6 +199,18 @@ class Client:
         ]
         self._recorder.write("return", **call, start=start, end=end, results=summaries, said=said)
         return results
+
+
+def _each(action: Callable, inputs: Sequence) -> list:
+    """Stops at the first error, which then stands for the rest."""
+    results = []
+    try:
+        for each in inputs:
+            results.append(action(each))  # noqa: PERF401
+    except plasmid.Error as error:
+        error.results = None
+        results += [error.with_traceback(None)] * (len(inputs) - len(results))
+    return results
 
 
 def _names(items: Sequence[Item]) -> list[str]:

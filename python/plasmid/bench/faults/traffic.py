@@ -25,9 +25,13 @@ NOISE_BYTES = 16 << 20
 _ARGUMENT_BYTES = (1_000, 200_000)
 _LARGE_BYTES = (300_000, 1_000_000)
 _SMALL_BYTES = (100, 64 << 10)
+_TINY_BYTES = (500, 4_000)
 _BATCH = 16
 _RUN = 32  # Twice what it takes for puts to be sealed without a message.
+_FAST_RUN = 400  # Enough to be written through a mapping, and read through the hatches.
+_WIDE_SCATTER = 800  # Enough for the node to lend frames to its sending threads.
 _REST_SECONDS = 0.25  # The mean, between two calls of a thread.
+_BURSTS_PER_REST = 0.15
 _PATIENCE_SECONDS = 0.2  # About what an index takes to arrive.
 _LIFE_TIMEOUTS = (0.5, 4)  # Of an object, before its owner frees it.
 _RESULT_LIFE_TIMEOUTS = (4, 10)
@@ -76,6 +80,7 @@ class Traffic:
             self._watch_home,
             self._put_run,
             self._read_at_once,
+            self._burst,
         ]
 
         def repeat(step: Callable[[], None]) -> None:
@@ -160,6 +165,26 @@ class Traffic:
 
     def _read_at_once(self) -> None:
         self._get(self._next("at once"))
+
+    def _burst(self) -> None:
+        """Hundreds of tiny objects, read back at once. All but a few are then freed."""
+        self._rest()
+        if self._random.random() < _BURSTS_PER_REST:
+            items = self._random.choice([self._run_fast, self._scatter_widely])()
+            self._own(items[:-_BATCH], (0, 0))
+            self._offer(self._own(items[-_BATCH:]))
+
+    def _run_fast(self) -> Batch:
+        if items := self._client.put_each([self._buffer(_TINY_BYTES) for _ in range(_FAST_RUN)]):
+            self._client.get_each(items)
+        return items
+
+    def _scatter_widely(self) -> Batch:
+        buffers = [self._buffer(_TINY_BYTES) for _ in range(_WIDE_SCATTER)]
+        homes = self._random.choices(self._plan.hosts, k=len(buffers))
+        if items := self._client.scatter(buffers, homes):
+            self._client.get(items)
+        return items
 
     def _save_results(self) -> None:
         """Objects that live long enough to be spilled, damaged, drained and repaired."""
