@@ -3,6 +3,9 @@
 import dataclasses
 import itertools
 
+import pytest
+
+from plasmid.bench.faults.checker import check
 from plasmid.bench.faults.plan import Plan
 
 OWNER, HOME, READER, OTHER = range(4)
@@ -60,3 +63,21 @@ class Record:
     def stats(self, at, used=0, peak=0, spilled=0):
         stats = {"store_used_bytes": used, "inflight_bytes": 0, "inflight_peak_bytes": peak}
         self.call(READER, "stats", "", at, at, [stats | {"spilled_bytes": spilled}])
+
+
+class Stories:
+    """A story keeps every promise when told with `true`, and breaks this one with `false`."""
+
+    def __init__(self) -> None:
+        self.all = []
+
+    def __call__(self, promise, true, false):
+        return lambda tell: self.all.append(
+            pytest.param(tell, promise, true, false, id=tell.__name__)
+        )
+
+
+def broken(tell, detail, *, scarce=False):
+    record = Record(scarce=scarce)
+    tell(record, detail)
+    return [promise for promise, _ in check(record.events).violations]

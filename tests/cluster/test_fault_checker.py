@@ -2,20 +2,13 @@
 
 import pytest
 
-from fault_record import CRC, END, HOME, OTHER, OWNER, READER, Record
+from fault_record import CRC, END, HOME, OTHER, OWNER, READER, Record, Stories, broken
 from plasmid.bench.faults.checker import check
-from plasmid.bench.faults.plan import INFLIGHT_BYTES, QUOTA_BYTES
+from plasmid.bench.faults.plan import INDEX_BYTES, INFLIGHT_BYTES
 from plasmid.bench.faults.verdict import Promise
 from plasmid.bench.report import BenchError
 
-STORIES = []
-
-
-def story(promise, true, false, *, scarce=False):
-    """The story keeps every promise when told with `true`, and breaks this one with `false`."""
-    return lambda tell: STORIES.append(
-        pytest.param(tell, promise, true, false, scarce, id=tell.__name__)
-    )
+story = Stories()
 
 
 @story(Promise.RIGHT_BYTES, CRC, CRC + 1)
@@ -27,25 +20,6 @@ def wrong_bytes(record, crc):
 def a_view_that_changes_after_a_free(record, crc):
     record.call(OWNER, "free", "a", 2, 3, [True])
     record.add("views", worker=str(READER), at=4, sums={"a": crc})
-
-
-@story(Promise.VIEWS, True, False, scarce=True)
-def a_view_that_changes_with_the_spill_file(record, in_memory):
-    record.flip(READER, 3, in_memory=in_memory)
-    record.add("views", worker=str(READER), at=4, sums={"a": CRC + 1})
-
-
-@story(Promise.OWNER_DEADLINE, 11.9, 12.1, scarce=True)
-def a_late_report_to_a_stream_larger_than_the_store(record, end):
-    record.fault("freeze node", OWNER, 10, 20)
-    record.get(9, end, "OwnerDied", stepwise=True)
-
-
-@story(Promise.JUSTIFIED, HOME, OTHER, scarce=True)
-def an_adoption_that_fails_for_damage_to_another_copy(record, damaged):
-    record.flip(damaged, 3)
-    facts = {"to": [READER], "sums": [CRC], "sizes": [9], "source": "a"}
-    record.call(READER, "adopt", "c", 4, 4.1, ["ObjectCorrupt"], **facts)
 
 
 @story(Promise.JUSTIFIED, OWNER, OTHER)
@@ -199,7 +173,24 @@ def a_late_gather_beside_a_get_that_was_slow_for_a_fault(record, frozen):
     record.call(OWNER, "free", "c", 9, 9, [True])
     record.fault("freeze node", frozen, 10, 10.9)
     record.get(10, 11.5, CRC)
-    record.get(10, 12.5, "ObjectFreed", name="c")
+    record.save("d", home=OWNER)
+    record.call(READER, "get", "cd", 10, 12.5, ["ObjectFreed", CRC])
+
+
+@story(Promise.GATHER_DEADLINE, 11.9, 12.5)
+def a_late_report_of_a_free_beside_a_slow_get(record, end):
+    record.call(OWNER, "free", "a", 9, 9, [True])
+    record.get(10, 11.5, CRC, name="b")
+    record.get(10, end, "ObjectFreed")
+
+
+@story(Promise.GATHER_DEADLINE, 11.9, 12.5)
+def a_late_report_of_a_lost_index_beside_a_slow_get(record, end):
+    record.save("c", home=OTHER, size=INDEX_BYTES[0])
+    record.get(8, 9.5, "ObjectLost", host=OWNER, name="c")
+    record.fault("kill node", OTHER, 7, 9)
+    record.get(10, 11.5, CRC)
+    record.get(10, end, "ObjectLost", name="c")
 
 
 @story(Promise.OWNER_DEADLINE, "cut sending", "cut receiving")
@@ -355,127 +346,11 @@ def a_read_long_after_the_scope(record, result):
     record.get(6, 6.1, result)
 
 
-@story(Promise.DAMAGE, READER, HOME, scarce=True)
-def damage_that_reaches_another_node(record, damaged):
-    record.flip(damaged, 2)
-    record.get(3, 4, CRC + 1)
-
-
-@story(Promise.DAMAGE, False, True, scarce=True)
-def damage_that_verify_misses(record, verify):
-    record.flip(READER, 2)
-    record.get(3, 4, CRC + 1, verify=verify)
-
-
-@story(Promise.DAMAGE, True, False, scarce=True)
-def damage_that_comes_out_of_the_spill_file(record, in_memory):
-    record.flip(READER, 2, in_memory=in_memory)
-    record.get(3, 4, CRC + 1)
-
-
-@story(Promise.JUSTIFIED, "a", "b", scarce=True)
-def corrupt_for_damage_to_another_object(record, damaged):
-    record.flip(HOME, 2, damaged)
-    record.get(3, 4, "ObjectCorrupt")
-
-
-@story(Promise.JUSTIFIED, "ObjectCorrupt", "ObjectLost", scarce=True)
-def the_wrong_error_for_damage(record, error):
-    record.flip(HOME, 2)
-    record.get(3, 4, error)
-
-
-@story(Promise.JUSTIFIED, [HOME, OTHER], [HOME], scarce=True)
-def corrupt_although_one_of_two_copies_is_sound(record, damaged):
-    record.save("c", copies=2)
-    for host in damaged:
-        record.flip(host, 3, "c")
-    record.get(4, 5, "ObjectCorrupt", name="c")
-
-
-@story(Promise.JUSTIFIED, "failed drain", "drain", scarce=True)
-def lost_with_a_drained_node(record, drain):
-    record.fault(drain, HOME, 9, 11)
-    record.fault("kill node", HOME, 10, 11)
-    record.get(10.5, 10.6, "ObjectLost")
-
-
-@story(Promise.DRAINING, "NodeUnreachable", 9, scarce=True)
-def a_primary_on_a_drained_node(record, result):
-    record.fault("drain", HOME, 9, 11)
-    record.save("c", at=10, result=result)
-
-
-@story(Promise.QUOTA, QUOTA_BYTES, QUOTA_BYTES + 1, scarce=True)
-def a_byte_over_the_quota(record, size):
-    record.save("c", size=size, home=OWNER, tags=[None])
-
-
-@story(Promise.JUSTIFIED, QUOTA_BYTES, QUOTA_BYTES // 2, scarce=True)
-def refused_well_under_the_quota(record, size):
-    record.save("c", size=size, result="StoreFull", message="over --quota")
-
-
-@story(Promise.ZERO, 0, 64, scarce=True)
-def a_leak_in_the_spill_file(record, spilled):
-    record.stats(60, spilled=spilled)
-
-
 @story(Promise.JUSTIFIED, "kill node", "kill worker")
 def a_detached_object_that_dies_with_its_creator(record, kill):
     record.save("c", detached=True)
     record.fault(kill, OWNER, 10, 10)
     record.call(READER, "get", "c", 12, 12.1, ["OwnerDied"])
-
-
-@story(Promise.JUSTIFIED, HOME, OTHER, scarce=True)
-def corrupt_although_the_home_was_only_silent(record, damaged):
-    record.fault("freeze node", HOME, 5, 9)
-    record.flip(damaged, 8)
-    record.get(12, 12.1, "ObjectCorrupt")
-
-
-@story(Promise.JUSTIFIED, 9.5, 8, scarce=True)
-def a_drain_that_promotes_damaged_cache(record, flipped):
-    record.flip(OTHER, flipped)
-    record.fault("drain", HOME, 9, 11)
-    record.fault("kill node", HOME, 10, 11)
-    record.get(12, 12.1, "ObjectCorrupt")
-
-
-@story(Promise.HOME, "failed drain", "freeze node", scarce=True)
-def a_home_that_gave_up_its_primary(record, fault):
-    record.fault(fault, HOME, 5, 9)
-    record.call(HOME, "look", "ab", 12, 12.1, [True, False])
-
-
-@story(Promise.JUSTIFIED, [HOME, OTHER], [HOME], scarce=True)
-def lost_to_a_reader_whose_own_disk_failed(record, wiped):
-    record.save("c", copies=2)
-    for host in wiped:
-        record.add("wipe", host=host, start=3, end=3)
-    record.get(4, 5, "ObjectLost", host=HOME, name="c")
-
-
-@story(Promise.JUSTIFIED, 3, 0.5, scarce=True)
-def lost_to_a_disk_that_failed_before_the_put(record, at):
-    record.add("wipe", host=HOME, start=at, end=at)
-    record.get(4, 5, "ObjectLost")
-
-
-@story(Promise.LOST_DEADLINE, 6.9, 7.1, scarce=True)
-def a_late_report_of_a_disk_that_failed_during_the_call(record, end):
-    for at in (5, 6):
-        record.add("wipe", host=HOME, start=at, end=at)
-    record.get(4, end, "ObjectLost")
-
-
-@story(Promise.JUSTIFIED, OTHER, HOME, scarce=True)
-def an_adopted_object_that_is_lost_to_an_earlier_wipe(record, wiped):
-    record.add("wipe", host=wiped, start=3, end=3)
-    facts = {"to": [OTHER], "sums": [CRC], "sizes": [9], "source": "a"}
-    record.call(OTHER, "adopt", "c", 4, 4.1, [9], **facts)
-    record.get(5, 6, "ObjectLost", name="c")
 
 
 @story(Promise.JUSTIFIED, 2.21, 2.19)
@@ -489,15 +364,10 @@ def a_crash(record, crashed):
         record.add("crash", host=HOME, what="the node ended with status -11")
 
 
-@pytest.mark.parametrize(("tell", "promise", "true", "false", "scarce"), STORIES)
-def test_the_checker_catches(tell, promise, true, false, scarce):
-    def broken(detail) -> list[Promise]:
-        record = Record(scarce=scarce)
-        tell(record, detail)
-        return [which for which, _ in check(record.events).violations]
-
-    assert broken(true) == []
-    assert broken(false) == [promise]
+@pytest.mark.parametrize(("tell", "promise", "true", "false"), story.all)
+def test_the_checker_catches(tell, promise, true, false):
+    assert broken(tell, true) == []
+    assert broken(tell, false) == [promise]
 
 
 def test_a_record_that_lacks_a_host_is_refused():

@@ -206,7 +206,7 @@ def _each(action: Callable, inputs: Sequence) -> list:
     results = []
     try:
         for each in inputs:
-            results.append(action(each))  # noqa: PERF401
+            results.append(action(each))
     except plasmid.Error as error:
         error.results = None
         results += [error.with_traceback(None)] * (len(inputs) - len(results))

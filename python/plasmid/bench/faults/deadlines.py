@@ -65,7 +65,7 @@ class Deadlines:
             waited = self._since_calm(call, thing)
             if result == "ObjectFreed" and thing.frees:  # Until then it was simply awaited.
                 waited = min(waited, since(thing.frees[0].start))
-            if waited > self._plan.timeout:
+            if waited > self._plan.timeout and succeeded(result):  # No error has to wait its turn.
                 waited -= max(0, 2 * self._time_in_line(call) - self._plan.timeout)
             yield waited, Promise.GATHER_DEADLINE
 
@@ -105,6 +105,7 @@ class Deadlines:
     def _wiped(self, call: Call, thing: Object, holders: dict[int, float]) -> float:
         """When the last of these hosts first had its disk wiped. A second wipe adds no time."""
         wipes = self._history.wipes(thing, call.end)
+        wipes = [wipe for wipe in wipes if self._history.may_have_had(thing, wipe)]
         firsts = (min((w.end for w in wipes if w.host == h), default=-math.inf) for h in holders)
         return max(firsts)
 

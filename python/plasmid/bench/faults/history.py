@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from plasmid.bench.faults.damage import ANY_OBJECT
-from plasmid.bench.faults.plan import Plan
+from plasmid.bench.faults.plan import DRAINS, Plan
 from plasmid.bench.faults.spans import Span, Spans
 from plasmid.bench.report import BenchError
 
@@ -137,7 +137,19 @@ class History:
         # An adopted object shares the first one's bytes, in the spill file too.
         first = self.objects.get(thing.put.source)
         shared = self.wipes(first, thing.put.start) if first else []
-        return hits + [wipe for wipe in shared if wipe.host == thing.home]
+        return hits + [w for w in shared if w.host == thing.home and self.may_have_had(first, w)]
+
+    def may_have_had(self, thing: Object, wipe: Flip) -> bool:
+        """Whether the host may have had a copy. Repairs and drains can put one anywhere."""
+        until = wipe.end + self.plan.clock_error
+        hosts = {thing.home} | {
+            host
+            for host, fetch, result in thing.fetches
+            if fetch.start <= until and result not in ("ObjectLost", "ObjectCorrupt")
+        }
+        drains = (f.maybe for f in self.faults if f.kind in DRAINS and f.host in hosts)
+        was_moved = Spans(drains).touching(thing.put.start, until)
+        return wipe.host in hosts or thing.copies > 1 or bool(was_moved)
 
     def wipes(self, thing: Object, until: float) -> list[Flip]:
         return [flip for flip in self.damage_to(thing, until) if flip.is_wipe]
