@@ -70,6 +70,7 @@ An entry describes the code as it was when the entry was written. The [documents
 |---|---|
 | [simulator](simulator.md) | The simulator runs the real decisions on real frames and bytes, from one seed |
 | [fault-test](fault-test.md) | Real processes are harmed at random, and a checker written from the documents alone judges what clients saw |
+| [last-violations](last-violations.md) | A holder says why it has no copy, an owner's waits for candidates overlap, and five checks were wrong |
 | [failure-tests](failure-tests.md) | To strike at a chosen moment, tests use both TCP relays, which need no root, and network namespaces |
 | [fuzzing](fuzzing.md) | Three real nodes talk to each other while the fuzzer interferes |
 | [planted-bugs](planted-bugs.md) | Known bugs are planted one at a time, to show that the simulator's checks can fail |

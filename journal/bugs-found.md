@@ -371,3 +371,22 @@ call was told of that first answer. The error is now `NodeUnreachable`.
 ## A short cut of a relay that had become the only holder gave `ObjectLost`
 Found by reading the fix for relays that become leads, and shown by a unit test. A relay counted as having denied it even while it was
 silent, so the verdict came after a third of a timeout. It now counts so only once it has been heard since it became a lead.
+
+## `ObjectLost` for an object that had been freed
+Found by the fault test, twice. A holder obeyed the free and denied having a copy, and the owner was silent or slow when it was asked why.
+The holder now says that it was freed. [The journal](last-violations.md) has more on this and the next four.
+
+## A holder with a failed disk made `ObjectLost` late
+Found by the fault test with `--bad-disks`. Each of ten tries began with its claim to have the object, which put off the deadline.
+A claim no longer does, and the holder says at the first try that its disk has failed.
+
+## A scatter with `copies=2` waited for one node after another
+Found by the fault test: up to 18.7 s, with a timeout of 2. A copy that could not be read was offered to every node in turn, and silent
+candidates were found out one at a time. The first is now given up on at once, and the others are probed together.
+
+## A gather heard of a loss only when its turn came
+Found by the fault test on 20 machines, as a late `ObjectFreed`. Behind other calls to the same holder, `ObjectLost` could be as late.
+A gather now asks ahead.
+
+## An owner took a holder's reports for proof that it could hear
+Found by the simulator. A holder behind a one-way cut was missed late. Only its answers count now.

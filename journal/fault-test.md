@@ -365,3 +365,5 @@ Without wipes, the longest wait under rule 3a was 1.81 s, with `T` = 2 s.
 | ample 11 | 3d | A gather of 165 ended with `ObjectFreed` after 2.10 s, with no fault during it. Probably slow, not late |
 
 The rule for two copies is still weak in scarce rounds: any second node that was gone or damaged excuses an error, since the record seldom shows which node had the second copy.
+
+These, and the nine on 20 machines, have [since been traced](last-violations.md).

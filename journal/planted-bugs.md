@@ -143,4 +143,4 @@ Those five were run again by themselves, and the table has their new results.
 | failed disk fails its reader at once | 2b no false error | 1453, 3299, 7401 |
 
 At 1600abb the whole tool ran again, with 61 plants. It counts 60 as caught. "Failed disk fails its reader at once" failed only two seeds of the
-three that it asks for, 1453 and 3299.
+three that it asks for, 1453 and 3299. With [an ambush for it](last-violations.md#where-the-checks-were-wrong), it fails three of the first 1,100.

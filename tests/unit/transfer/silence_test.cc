@@ -305,6 +305,19 @@ TEST_F(Verdicts, AHoldersWordDoesNotStandInForAnOwnerThatHasBeenAsked) {
   EXPECT_EQ(transfer_.leases.silence_of(kOwner), kAskAfter);
 }
 
+TEST_F(Verdicts, AHandshakeThatAThawCompletesDelaysNoVerdict) {
+  constexpr Ticks kThawAt = 15;
+  hear_worker(encoded(wire::Cancel{1}));
+  ref_.home = node(1);
+  hear_worker(encoded(wire::Get{2}, {ref_}));
+  pass(kThawAt - kSuspectAfter);
+  reset(1);
+  pass(kSuspectAfter);
+  transfer_.peers.on_connected(peer(1), kSuspectAfter);
+  pass(kTicksPerTimeout - kThawAt - 1);
+  EXPECT_THAT(take<wire::Got>(replies()), SizeIs(1));
+}
+
 TEST_F(Verdicts, PeersThatOnlyShakeHandsAndHangUpAreGivenUpOn) {
   for (Ticks tick = 0; tick < kTicksPerTimeout && replies().empty(); ++tick) {
     for (const int number : {1, 2, 1, 2}) {
