@@ -84,7 +84,9 @@ void Silence::on_heard() {
 
 void Silence::on_fragment() {
   has_spoken_ = true;
-  if (pings_.oldest_open() != nullptr) contact_age_ = std::min(contact_age_, kOldestBytes);
+  // On a new connection the first ping may have left long after the cut began.
+  if (pings_.oldest_open() == nullptr || connections_ > 0) return;
+  contact_age_ = std::min(contact_age_, kOldestBytes);
 }
 
 // A peer that only ever shakes hands and hangs up must not be waited for without end.

@@ -63,6 +63,14 @@ TEST_F(Silences, AConnectionThatHasBrokenEarnsAnOwnerNoMoreTime) {
   EXPECT_EQ(owner_.length(), kSilentAfter);
 }
 
+TEST_F(Silences, RequestsOnAConnectionThatHasAnsweredNothingGiveNoTime) {
+  pass(kSuspectAfter);
+  silence_.on_connected(kSuspectAfter);
+  pass(kSuspectAfter);
+  silence_.on_fragment();
+  EXPECT_EQ(silence_.length(), 2 * kSuspectAfter);
+}
+
 TEST_F(Silences, AHandshakeEarnsAnOwnerOnlyWhatTheTimeoutHasToSpare) {
   pass(kGiveUpAfter);
   silence_.on_connected(kBriefly);
