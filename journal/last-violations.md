@@ -14,7 +14,7 @@ four rounds of `--bad-disks --seed 119`. Those rounds found three more violation
 | Scatters of up to `9.4 T` (scarce 31, bad disks 120) | A copy that its holder could not give was offered to each node in turn, at 0.6 to 1.7 s each | It is given up on at the first such answer, until the next retry | `Repair.ACopyThatItsHolderCannotGive...` |
 | | The nodes after a silent candidate were probed only once it was dead, and the next was chosen before they could answer | They are probed when it misses one beat, and those that do not answer are last choices | `Repair.CandidatesThatAreSilentTogether...` |
 | | A draining source that fell silent was never probed, so each candidate would have waited it out. Found by reading | Whoever may have a primary is probed when a reader searches | `Repair.ALeavingHolderThat...` |
-| `ObjectFreed` after up to `1.35 T`, for gathers of nothing but objects freed long before (three on 20 machines) | A small read learns that its object is gone only when its turn comes. `ObjectLost` could be as late, against 3a | Every four ticks a gather asks the holder about one object, and about all if that one is gone | `Verdicts.AGatherHearsOfItsLoss...` |
+| `ObjectFreed` after up to `1.35 T`, for gathers of nothing but objects freed long before (three on 20 machines) | A small read learns that its object is gone only when its turn comes. `ObjectLost` could be as late, against 3a | Every four ticks a gather asks the holder about one object, and about all if that one is gone. A stream that has been given nothing for that long asks about all | `Verdicts.AGatherHearsOfItsLoss...` |
 | A holder was missed late (seed 145362, which no longer reaches it) | Its own reports counted as life, though it could hear nothing | Only answers count | `Repair.AHolderThatReportsBut...` |
 | `OwnerDied` after `1.02 T` (20 machines) | Probably a handshake that lay in a frozen node. The thaw completed it, and its age was taken for a slow link | A handshake buys an owner two ticks at most (064336a) | `Verdicts.AHandshakeThatAThawCompletes...` |
 

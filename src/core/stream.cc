@@ -1,6 +1,7 @@
 #include "core/stream.h"
 
 #include <algorithm>
+#include <map>
 
 namespace plasmid {
 namespace {
@@ -66,6 +67,15 @@ void StreamRequest::look_out() {
   if (!is_asked_) return;
   const std::size_t count = std::min(refs_.size() - begun_, kMostLookedOutFor);
   for (std::size_t offset = 0; offset < count; ++offset) read_at(offset).look_out(*this);
+}
+
+// A worker that has long been given nothing may be waiting in line for objects that are gone.
+void StreamRequest::tick() {
+  look_out();
+  if (!is_asked_ || transfer_.context.ticks_since(asked_at_) % kSuspectAfter != kAskAfter) return;
+  std::map<std::size_t, Read*> in_order;
+  for (const auto& [read, tracked] : reads_) in_order.emplace(tracked.index, tracked.read.get());
+  for (const auto& [index, read] : in_order) read->ask_ahead();
 }
 
 Taken StreamRequest::try_take() {

@@ -31,7 +31,7 @@ class StreamRequest final : public Request,
   bool on_next();
   // Answers, and reads on.
   void flush() override;
-  void tick() override { look_out(); }
+  void tick() override;
 
  private:
   Transfer& transfer() override { return transfer_; }

@@ -138,6 +138,32 @@ class Verdicts : public CoreFixture {
     return waited;
   }
 
+  // For just under a timeout, a call for three lost objects waits behind a gather from their home.
+  template <class Call>
+  void wait_in_line() {
+    std::vector<Ref> refs;
+    for (std::uint64_t number = 2; number < 30; ++number) {
+      refs.push_back(ref_of(number, 200 * kKiB));
+      refs.back().home = node(2);
+    }
+    const std::vector lost(refs.end() - 3, refs.end());
+    refs.resize(refs.size() - lost.size());
+    hear_worker(encoded(wire::Get{2}, refs));
+    hear_worker(encoded(Call{3}, lost));
+    for (Ticks tick = 0; tick < kTicksPerTimeout - 1; ++tick) {
+      transfer_.peers.on_proof(peer(2), now_);
+      for (const wire::Watch& watch : take<wire::Watch>(sent_to(2))) {
+        const bool has_it = watch.object.number < lost.front().id.number;
+        const wire::Holds holds = has_it ? wire::Holds::kWhole : wire::Holds::kNothing;
+        hear(2, encoded(wire::Holding{watch.object, holds, has_it ? 1U : 0U}, {}));
+      }
+      for (const Ref& ref : lost) {
+        hear(1, encoded(wire::Located{{kOwner}, 0, ref.id.number, wire::Fate::kLive}, {}));
+      }
+      pass_with_owner(1, {});
+    }
+  }
+
   Ref ref_ = ref_of(1, kKiB);
   ErrorCode error_{};
 };
@@ -213,30 +239,13 @@ TEST_F(Verdicts, AHolderThatComesBackWithACopyThatItCannotReadDelaysNoVerdict) {
 }
 
 TEST_F(Verdicts, AGatherHearsOfItsLossWhileItWaitsItsTurnBehindAnother) {
-  std::vector<Ref> refs;
-  for (std::uint64_t number = 2; number < 30; ++number) {
-    refs.push_back(ref_of(number, 200 * kKiB));
-    refs.back().home = node(2);
-  }
-  const std::vector lost(refs.end() - 3, refs.end());
-  refs.resize(refs.size() - lost.size());
-  hear_worker(encoded(wire::Get{2}, refs));
-  hear_worker(encoded(wire::Get{3}, lost));
-  for (Ticks tick = 0; tick < kTicksPerTimeout - 1; ++tick) {
-    transfer_.peers.on_proof(peer(2), now_);
-    for (const wire::Watch& watch : take<wire::Watch>(sent_to(2))) {
-      const bool has_it = watch.object.number < lost.front().id.number;
-      const wire::Holds holds = has_it ? wire::Holds::kWhole : wire::Holds::kNothing;
-      hear(2, encoded(wire::Holding{watch.object, holds, has_it ? 1U : 0U}, {}));
-    }
-    for (const Ref& ref : lost) {
-      hear(1, encoded(wire::Located{{kOwner}, 0, ref.id.number, wire::Fate::kLive}, {}));
-    }
-    pass_with_owner(1, {});
-  }
-  const auto answers = take<wire::Got>(replies());
-  ASSERT_THAT(answers, SizeIs(1));
-  EXPECT_EQ(answers[0].items.at(2).failure.code, ErrorCode::kObjectLost);
+  wait_in_line<wire::Get>();
+  EXPECT_EQ(take<wire::Got>(replies()).at(0).items.at(2).failure.code, ErrorCode::kObjectLost);
+}
+
+TEST_F(Verdicts, AStreamHearsOfALossWhileItWaitsItsTurn) {
+  wait_in_line<wire::Stream>();
+  EXPECT_THAT(take<wire::Streamed>(replies()), SizeIs(1));
 }
 
 TEST_F(Verdicts, HoldersThatARepairAddsMeanwhileDelayNoVerdict) {
