@@ -54,3 +54,11 @@ for machines that have no such host, and have not measured on one.
 What is left is a long list of misses of under 1% each. We know of no step that could be removed for the fifth that is lacking.
 
 ## The result
+`plasmid bench job --profile crumbs --mode cold --runs 1 --seed 1`, in turn. Many other changes lie between the two.
+
+| | 906410b | 6b074dc |
+|---|---|---|
+| Seconds | 12.66, 12.66, 11.56 | 11.64, 12.47, 12.73 |
+| CPU s | 399, 400, 364 | 367, 393, 398 |
+
+**No gain shows**, and the goal is still missed.

@@ -52,6 +52,9 @@ node's time was then waiting for cache lines that workers had written, one after
 | `put_many` of 20,000, ms | 37, 50, 39 | 54, 57, 41 |
 | remote `get_many`, ms | 175, 110, 121 | 116, 157, 180 |
 
-Sixty-four now do at least what four do, but not much more: the node's one thread still enters every object and answers every get.
+A later run of 6b074dc had 1,005,000 and 1,838,000 puts, and 729,000 and 675,000 gets, for 4 and 64 workers. Three more pairs with
+`--runs 5` put `put_many` at 37, 47 and 36 ms before and 41, 37 and 35 after, and `get_many` at 100, 126 and 151 before and 104, 90 and 92 after.
+
+So the convoy has gone, but 64 workers get no more than 4 do: the node's one thread still enters every object and answers every get.
 Python threads gain nothing from each other, since these calls keep the GIL, and handing it over would cost more than the call. A call after
 a pause is no faster. It is the waking of one to three processors, and nothing may spin while idle.

@@ -40,5 +40,5 @@ The same command, in turn, on 906410b and on these changes. Others lie between t
 | Thousands a second | 107, 129, 93 | 206, 172, 197 |
 | CPU µs an object, in all processes | 27.6, 24.3, 29.5 | 25.3, 25.7, 26.1 |
 
-That is 1.8 times, by the medians. The same gain on the EPYC would pass the goal, but it has not been run there, and here **the goal is
+That is 1.8 times, by the medians. One run at full size, on 6b074dc, gave only 157,000, and has no partner. The same gain on the EPYC would pass the goal, but it has not been run there, and here **the goal is
 missed**. What is left is even: the node's bookkeeping takes 3 µs an object, and so do the worker's hashing, copying and Python.
