@@ -390,3 +390,6 @@ A gather now asks ahead.
 
 ## An owner took a holder's reports for proof that it could hear
 Found by the simulator. A holder behind a one-way cut was missed late. Only its answers count now.
+## One frozen reader held up all others in a holder's lobby
+Found by review, and shown by a unit test. A reader that froze with a thousand Watches in line was let in four at a tick, and pinged in vain
+each time, so a Watch behind them waited for ten timeouts. Those of a peer that owes the lobby a pong now go to the end of the line.

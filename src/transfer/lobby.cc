@@ -33,8 +33,13 @@ void Lobby::on_reset(PeerId peer) {
 }
 
 // The peer that was pinged may have failed, so a few more are let in, and one of those is pinged.
+// Its own Watches go last: it may have thousands in line.
 void Lobby::tick() {
-  if (room_ == 0) room_ = kFewAnswers;
+  if (room_ > 0) return;
+  room_ = kFewAnswers;
+  std::ranges::stable_partition(waiting_, [this](const Watcher& watcher) {
+    return std::ranges::find(markers_, watcher.peer, &Marker::peer) == markers_.end();
+  });
 }
 
 }  // namespace plasmid

@@ -75,5 +75,17 @@ TEST_F(Rush, GetsNoAnswerToAWatchThatWasTakenBack) {
   EXPECT_EQ(take_answers(), kEnd - kFirst - 1);
 }
 
+using Lobbies = CoreFixture;
+
+TEST_F(Lobbies, LetOthersPassAReaderThatFrozeWithManyWatches) {
+  const auto watch = [&](int number, std::uint64_t object) {
+    transfer_.lobby.enter({peer(number), ref_of(object, kLarge).id});
+  };
+  for (std::uint64_t object = 0; object < 1000; ++object) watch(1, object);
+  watch(2, 0);
+  pass(1);
+  EXPECT_THAT(take<wire::Holding>(sent_to(2)), SizeIs(1));
+}
+
 }  // namespace
 }  // namespace plasmid
