@@ -240,7 +240,9 @@ TEST_F(Verdicts, AHolderThatComesBackWithACopyThatItCannotReadDelaysNoVerdict) {
 
 TEST_F(Verdicts, AGatherHearsOfItsLossWhileItWaitsItsTurnBehindAnother) {
   wait_in_line<wire::Get>();
-  EXPECT_EQ(take<wire::Got>(replies()).at(0).items.at(2).failure.code, ErrorCode::kObjectLost);
+  const auto answers = take<wire::Got>(replies());
+  ASSERT_THAT(answers, SizeIs(1));
+  EXPECT_EQ(answers[0].items.at(2).failure.code, ErrorCode::kObjectLost);
 }
 
 TEST_F(Verdicts, AStreamHearsOfALossWhileItWaitsItsTurn) {
