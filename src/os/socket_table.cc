@@ -44,7 +44,7 @@ std::uint8_t read_end(Call call, int socket, void* ip, __be16& port) {
 
 }  // namespace
 
-// It asks for the sockets that are in no state, and should be told that there are none.
+// As a test, this asks for the sockets that are in no state. The kernel should say there are none.
 std::optional<SocketTable> SocketTable::open() {
   Fd kernel(socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
   struct {

@@ -196,7 +196,7 @@ void Admission::expire() {
     for_each_member(line.claims, [&](Claim& claim) {
       const Time hope = claim.leads_ ? line.head.last_hope : last_stir_;
       if (now_ - std::max(claim.since_, hope) < full_timeout_) return;
-      // One that would fit has only been waiting behind one that does not.
+      // A claim that fits has only been waiting behind one that does not, so it is met instead.
       if (attempt(claim, line) || (claim.leads_ && line.head.is_relieved)) return;
       if (claim.give_up()) claim.unlink();
       changed_ = true;

@@ -50,7 +50,7 @@ Compactor::Progress Compactor::step(std::uint64_t wanted, std::uint64_t least, T
   return moved_bytes_ > before ? Progress::kMoved : Progress::kNotYet;
 }
 
-// Or else the first claim in line would use up every step in vain, and those behind it get none.
+// Without this, the first claim in line would use up every step in vain, and leave others none.
 bool Compactor::is_known_to_be_stuck(std::uint64_t least, Time now) const {
   return now < dead_end_.until && least >= dead_end_.least && store_.used() == dead_end_.used &&
          store_.idle_bytes() == dead_end_.idle;

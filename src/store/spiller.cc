@@ -25,7 +25,7 @@ bool Spiller::make_room(std::uint64_t bytes) {
   return !entries_.empty() && !failed_;
 }
 
-// One that the file has no room for goes to the back, so that a smaller one is tried next time.
+// A copy that the file has no room for goes to the back, so that a smaller one is tried next time.
 bool Spiller::queue_next() {
   Pin copy = store_.pin_idlest();
   if (!copy) return false;

@@ -1,12 +1,15 @@
 // This node's dealings with the owners of its copies.
 //
-// One exchange does three jobs. A Report tells the owner which copies came and went; its Confirm
-// says which to drop, proves that it lives, and so renews the lease on all that it has recorded
-// here. A copy is readable only under a fresh lease, or while the word of the holder that it came
-// from is as fresh. That is why a cached copy stops being served within a timeout of a free or of
-// its owner's death, even if no message gets through.
+// One exchange does three jobs. The node's Report tells an owner which copies have come and gone.
+// The owner's Confirm says which copies to drop. It also proves that the owner lives, and so renews
+// the lease on all the copies that the owner has recorded here.
 //
-// Silence fails readers. Only proof, or silence for the whole --orphan-time, destroys copies.
+// A worker may read a copy only while that lease is fresh, or while the lease of the holder that
+// the copy came from is. That is why a cached copy stops being served within one timeout of a free
+// or of its owner's death, even if no message gets through.
+//
+// An owner's silence only fails readers. Its copies are destroyed on proof that it has ended, or
+// after silence for the whole --orphan-time.
 #pragma once
 
 #include <cstdint>
@@ -20,11 +23,13 @@
 
 namespace plasmid {
 
-// Something that cannot go on without an owner. It is off the list when it is called.
+// Something that cannot go on without an owner. A watch has left its list by the time that it is
+// called.
 class OwnerWatch : public ListHook<OwnerWatch> {
  public:
   virtual void on_owner_lost(const Failure& failure) = 0;
-  // It may yet come back. True to wait on, and be called again at each tick of its silence.
+  // The owner may yet come back. True to go on waiting, and to be called again at each tick of the
+  // owner's silence.
   virtual bool on_owner_silent(const Failure& failure) {
     on_owner_lost(failure);
     return false;

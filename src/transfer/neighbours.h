@@ -1,7 +1,9 @@
-// Whom one large fetch trades with: those next to it on the Rings, once the swarm has formed.
+// Chooses the peers that one large download trades blocks with. Once the swarm has formed, they are
+// the nodes next to this one on the Rings.
 //
-// A newcomer is introduced to its neighbours of the moment, and takes its place between them. They
-// then let each other go, however far ahead of it they are: an even graph is worth more.
+// A newcomer is introduced to the nodes that are then its neighbours, and takes its place between
+// them. Those nodes let each other go, even if they have far more blocks than the newcomer, because
+// an even graph is worth more.
 #pragma once
 
 #include <cstdint>

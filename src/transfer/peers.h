@@ -1,5 +1,6 @@
-// The other nodes: their short names, the way to send to them, and how long each has been silent.
-// Only a peer that something waits for is watched, so idle nodes say nothing to each other.
+// The other nodes, as this one knows them. It gives each a short name, its PeerId, sends messages
+// to them, and counts how long each has been silent. A peer is watched only while something waits
+// for it, so idle nodes say nothing to each other. An id stays valid for as long as the node runs.
 #pragma once
 
 #include <cstdint>
@@ -73,7 +74,8 @@ class Peers {
     Peer& peer_;
   };
 
-  // Its link is needed too, and is not closed for want of descriptors.
+  // A Watch that also needs the peer's link, which is therefore not closed when descriptors run
+  // short.
   class Wait : Watch {
    public:
     Wait(Peers& peers, PeerId id) : Watch(peers, id) { ++peer_.waits; }

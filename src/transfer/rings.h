@@ -1,9 +1,9 @@
-// Who should trade blocks with whom. A node has a place on each of three rings, by hashes of its
-// address, and its neighbours are the nodes next to it there.
+// Says who should trade blocks with whom. Each node has a place on each of three rings, given by
+// hashes of its address. Its neighbours are the nodes next to it on those rings.
 //
-// So everyone has six, in whatever order they came, and every link of a swarm carries the same load
-// both ways. Any two nodes are a few hops apart. And swarms among the same nodes, whoever their
-// sources, share their connections and their packets.
+// So every node has six neighbours, in whatever order the nodes joined, and every link of a swarm
+// carries the same load in both directions. Any two nodes are a few hops apart. Swarms among the
+// same nodes also share their connections and their packets, whichever nodes their sources are.
 #pragma once
 
 #include <array>

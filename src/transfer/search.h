@@ -1,9 +1,10 @@
-// The hunt for a whole copy, for as long as a fetch knows of none that answers. It asks the owner
-// who might have one, and keeps count of which of those leads may still come good.
+// The hunt for a whole copy. A fetch has a Search for as long as it knows of no whole copy whose
+// holder answers. The Search asks the owner who might have one, and keeps track of which of those
+// leads may still come good.
 //
-// It has no clock of its own. Each question about time is asked for one waiter, by the tick at
-// which that waiter last had `hope`: when its call began, or a whole copy was last known to be
-// there.
+// It has no clock of its own, since each waiter has its own deadline. Its questions about time take
+// the tick at which one waiter last had `hope`: when that waiter's call began, or when a whole copy
+// was last known to exist.
 #pragma once
 
 #include <cstdint>

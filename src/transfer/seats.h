@@ -1,8 +1,12 @@
-// The serving side of a swarm: who is being told about each large object's blocks.
+// The serving side of a swarm. For each large object, it knows which peers are watching, and tells
+// them which blocks they may grant.
 //
-// Seats are few, which is what spares the source of a broadcast. Everyone who asks, seated or not,
-// is introduced to its neighbours among those who did. A primary is a seeder: it shows each block
-// to one watcher before it shows any to two, so that its link carries each block once.
+// Only a watcher that has a seat is served. Seats are few, which is what spares the source of a
+// broadcast. Every peer that asks, seated or not, is introduced to its neighbours among the others
+// that have asked.
+//
+// A holder with a primary is a seeder. It shows every block to one watcher before it shows any
+// block to two, so that its link carries each block only once.
 #pragma once
 
 #include <cstdint>

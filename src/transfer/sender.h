@@ -1,5 +1,6 @@
-// Answers grants with pieces of the store: in order for each peer, and equal bytes among peers.
-// An express grant is answered at once instead, while such pieces fit in a window of their own.
+// Answers peers' grants with pieces of the store. One peer's grants are answered in order, and busy
+// peers get equal shares of the bytes. An express grant is answered at once instead, as long as
+// such pieces fit in a window of their own.
 #pragma once
 
 #include <cstdint>

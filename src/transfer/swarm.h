@@ -1,5 +1,6 @@
-// The part of a fetch that only a large object has: which blocks to ask which source for.
-// With one source, this is simply a pipelined transfer.
+// Decides which block of a large object to ask of which source, and how much of the window each
+// source gets. Each LargeDownload has one. With a single source, the result is simply a pipelined
+// transfer.
 #pragma once
 
 #include <cstdint>

@@ -1,5 +1,5 @@
-// The store, and everything in a node that decides about other nodes, joined up: it hands each
-// event to the part that owns the state. docs/architecture.md has the map.
+// Joins up the store and all the parts of a node that decide about other nodes. It passes each
+// event to the part that owns the state concerned. docs/architecture.md has a map of the parts.
 #pragma once
 
 #include <cstdint>
