@@ -90,4 +90,3 @@ the pages on the protocol and the fault test.
 7. **Comments inside `.cc` files** are often as terse as the headers' were.
 8. `SpillBuffers` checks a block by itself, since it has only that block and its checksum in memory.
 9. The benchmarks parse sizes by themselves and have two probers. The list of commands is in both C++ and Python.
-10. `src/transfer` has over fifty files, and could give the swarm a directory.

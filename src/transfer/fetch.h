@@ -27,7 +27,7 @@
 #include "transfer/leases.h"
 #include "transfer/search.h"
 #include "transfer/source.h"
-#include "transfer/swarm.h"
+#include "transfer/swarm/swarm.h"
 #include "transfer/wait_reason.h"
 
 namespace plasmid {

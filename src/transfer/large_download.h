@@ -7,7 +7,7 @@
 #include <cstdint>
 
 #include "transfer/download.h"
-#include "transfer/swarm.h"
+#include "transfer/swarm/swarm.h"
 
 namespace plasmid {
 

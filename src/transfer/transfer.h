@@ -16,8 +16,8 @@
 #include "transfer/pongs.h"
 #include "transfer/push_queues.h"
 #include "transfer/receiver.h"
-#include "transfer/seats.h"
 #include "transfer/sender.h"
+#include "transfer/swarm/seats.h"
 
 namespace plasmid {
 

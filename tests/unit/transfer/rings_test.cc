@@ -1,4 +1,4 @@
-#include "transfer/rings.h"
+#include "transfer/swarm/rings.h"
 
 #include "unit/core_fixture.h"
 

@@ -7,10 +7,10 @@
 #include <optional>
 
 #include "store/copy.h"
-#include "transfer/neighbours.h"
-#include "transfer/picker.h"
-#include "transfer/seats.h"
 #include "transfer/source.h"
+#include "transfer/swarm/neighbours.h"
+#include "transfer/swarm/picker.h"
+#include "transfer/swarm/seats.h"
 
 namespace plasmid {
 

@@ -10,8 +10,8 @@
 #include <span>
 #include <vector>
 
-#include "transfer/rings.h"
 #include "transfer/source.h"
+#include "transfer/swarm/rings.h"
 
 namespace plasmid {
 

@@ -1,4 +1,4 @@
-#include "transfer/picker.h"
+#include "transfer/swarm/picker.h"
 
 #include <bit>
 

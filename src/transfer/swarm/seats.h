@@ -15,9 +15,9 @@
 
 #include "store/store.h"
 #include "transfer/peers.h"
-#include "transfer/rings.h"
-#include "transfer/seeding.h"
 #include "transfer/sender.h"
+#include "transfer/swarm/rings.h"
+#include "transfer/swarm/seeding.h"
 #include "wire/peer_messages.h"
 
 namespace plasmid {

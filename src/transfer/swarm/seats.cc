@@ -1,4 +1,4 @@
-#include "transfer/seats.h"
+#include "transfer/swarm/seats.h"
 
 #include <algorithm>
 #include <map>

@@ -1,8 +1,8 @@
-#include "transfer/neighbours.h"
+#include "transfer/swarm/neighbours.h"
 
 #include <bit>
 
-#include "transfer/seats.h"
+#include "transfer/swarm/seats.h"
 
 namespace plasmid {
 namespace {

@@ -1,4 +1,4 @@
-#include "transfer/swarm.h"
+#include "transfer/swarm/swarm.h"
 
 #include <bit>
 #include <cmath>
