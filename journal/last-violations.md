@@ -46,7 +46,7 @@ Each change is a commit of its own, and the fault test's have stories that must 
 | 974e80a | the simulator saw messages wait behind payload in a socket, but not in the node's frame. In seed 166859 they waited seven ticks, which the guarantees except | it sees both |
 
 A review then found three of these looser than the promises, and d9ed031 tightened them: load excuses only objects that arrive, and a wipe counts only
-where a copy may have been. The runs below came before that.
+where a copy may have been. All but the last of the runs below came before that.
 
 Excusing a gather whenever its links were half full was measured too. It would have excused 43 to 61% of them, and was dropped.
 
@@ -70,5 +70,6 @@ Stalls are taken off every wait, so these say less about deadlines than a quiet 
 | 87906a9 | 201, 1201, 2201 | 35 | 2,500 | 23% | 6.8 s | 0 |
 | 27f9ad5 | 301, 1301, 2301 | 28 | 1,966 | 24% | 6.9 s | 2, both seed 1302's, above |
 | aecc837 | 401, 1401, 2401 | 28 | 1,946 | 41% | 6.6 s | 0 |
+| 25642de, with the tightened rules and more traffic | 501, 1501, 2501 | 7 | 509 | 38% | 4.4 s | 0 |
 
 Seeds 100,000 to 199,999 of the simulator, at 87906a9, failed only 166859. Nothing was repeated on separate machines.
