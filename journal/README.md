@@ -43,6 +43,7 @@ An entry describes the code as it was when the entry was written. The [documents
 | [proof-of-life](proof-of-life.md) | An answer proves life only as of when its question was sent, so old answers cannot delay an error |
 | [one-deadline](one-deadline.md) | Each waiter has one deadline, which only a sign of a whole copy puts off |
 | [swamped-nodes](swamped-nodes.md) | A crowd asks a slow node for less, and a starved node reads all its sockets before it judges anyone |
+| [blaming-an-owner](blaming-an-owner.md) | One packet proves a node and its owner, an owner is blamed only on evidence, and a crowd is answered in batches |
 | [slow-dials](slow-dials.md) | A connection that does not open is kept while fresh ones are tried beside it, so a healed network is noticed quickly |
 | [durability](durability.md) | First copies, repairs and drains are one job, which the owner does |
 | [promotion](promotion.md) | A home that was only silent keeps its primary, and a cached copy is hashed again before it counts as one |

@@ -393,3 +393,15 @@ Found by the simulator. A holder behind a one-way cut was missed late. Only its 
 ## One frozen reader held up all others in a holder's lobby
 Found by review, and shown by a unit test. A reader that froze with a thousand Watches in line was let in four at a tick, and pinged in vain
 each time, so a Watch behind them waited for ten timeouts. Those of a peer that owes the lobby a pong now go to the end of the line.
+
+## A primary was dropped as an orphan while its owner lived
+Found by the simulator, with a slowed link and an `--orphan-time` of six timeouts. The holder's report waited 16 s behind its own payload. That
+lag was excused only while it lasted, and it ended a moment before the answer came. It is now added to the owner's time at each check.
+
+## An owner was blamed for an answer that was one packet behind its node's
+Found in the traces of false `OwnerDied` errors, in the simulator and on 500 starved nodes. A pong overtook the owner's answer, which made the
+link look sound. A pong now [waits for that answer](blaming-an-owner.md).
+
+## A swarm buried its source in questions
+Found in the same traces. Each reader asked the owner for holders if the home took a tick to answer, and asked a slow source for neighbours whenever
+one left. Both now wait, and the source answers in batches.

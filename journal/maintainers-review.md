@@ -79,7 +79,7 @@ the pages on the protocol and the fault test.
 
 ## What is left, worst first
 1. **Silence is counted four ways**: by `Silence` for peers and owners, by `Search`, by an owner's `Holders` in beats, and by a waiting `Call`.
-   The allowances in `Silence` each answer one failure that was seen, and together they are hard to reason about. A `Cause` is also sorted
+   An owner's silence has since been [given a class and a rule of its own](blaming-an-owner.md), but a peer's still has several allowances. A `Cause` is also sorted
    into passing and lasting three times, each a little differently (`Failure::is_silence`, `Peers::is_suspect`, `holders.cc`).
 2. **When a search calls an object lost** is decided by `Fetch::verdict_of_search` and five questions to `Search`. The rule should be in one place.
 3. **`Transfer` is a bag of public members, and holds the store.** `src/core` reaches through it, and sets the fields of a `Copy` itself.

@@ -110,3 +110,5 @@ The late errors of both lists were then traced, and all but 75098 mended by [one
 | 73999 | the same with 1,000 nodes, where the owner's answers seem to wait behind those to everyone else |
 
 Seeds 100,000 to 199,999 were last run before the final fixes. [One deadline](one-deadline.md#runs) lists what they left open.
+
+Both seeds of the table pass since [owners are blamed only on evidence](blaming-an-owner.md), which has the later runs.

@@ -2,6 +2,7 @@
 
 Two kinds of load gave false deaths: a slow link under a crowd of readers, in the simulator, and too few cores under a cold cluster,
 on real processes. Both are much rarer now. **Neither is gone.** All runs were on a machine that others kept very busy.
+[Later work](blaming-an-owner.md) took up both again.
 
 ## A slow link under 1,000 readers
 With a timeout of 2 s, the answers of a broadcast's source or owner waited behind its own traffic. The traces showed four causes.
