@@ -112,3 +112,17 @@ The late errors of both lists were then traced, and all but 75098 mended by [one
 Seeds 100,000 to 199,999 were last run before the final fixes. [One deadline](one-deadline.md#runs) lists what they left open.
 
 Both seeds of the table pass since [owners are blamed only on evidence](blaming-an-owner.md), which has the later runs.
+
+## A second look at the changes to tests, from 906410b to a260f87
+By someone who wrote none of them. The fault test's own rules were checked apart. No limit, timing or seed became easier.
+
+| Change | Verdict |
+|---|---|
+| 974e80a: messages behind a node's own frame excuse a deadline | Right: "Not promised" says behind payload, not in a socket, and the bound is the same `T/20`. In 3,000 seeds it excuses the same 2,972 of 34,840 looks at a deadline as before |
+| b89dab2: a failed disk may be a holder's, and a free is no loss | The node that is blamed must still have had a failed read. The second is stricter |
+| 6a: a scatter whose copy goes bad gives a reader's error | It names a case that the promise had left open. No other promise was reworded |
+| 5204a35: a seeder's test drops its copy as damaged, not freed | The same assertion. A free now has an answer and a test of its own |
+| 59cbe2d: the wide scatter's test has smaller objects | It still demands that two threads start and end, and checks every byte |
+| 25642de: a gather's test no longer saw that the one in front still waits | Put back |
+| 064336a: `AHoldersWordDoesNotStandIn...` | Unchanged, but now true only while the owner's node is not connected. A new test covers both cases |
+| Six planted bugs that were reworded | Five are caught. "Old answer counts as new" is not, in 10,000 seeds, even with its old reach |
