@@ -1,6 +1,8 @@
 #include "transfer/lobby.h"
 
 #include <algorithm>
+#include <iterator>
+#include <vector>
 
 namespace plasmid {
 namespace {
@@ -37,9 +39,13 @@ void Lobby::on_reset(PeerId peer) {
 void Lobby::tick() {
   if (room_ > 0) return;
   room_ = kFewAnswers;
-  std::ranges::stable_partition(waiting_, [this](const Watcher& watcher) {
-    return std::ranges::find(markers_, watcher.peer, &Marker::peer) == markers_.end();
-  });
+  const auto was_pinged = [this](const Watcher& watcher) {
+    return std::ranges::find(markers_, watcher.peer, &Marker::peer) != markers_.end();
+  };
+  std::vector<Watcher> last;
+  std::ranges::copy_if(waiting_, std::back_inserter(last), was_pinged);
+  std::erase_if(waiting_, was_pinged);
+  waiting_.insert(waiting_.end(), last.begin(), last.end());
 }
 
 }  // namespace plasmid
