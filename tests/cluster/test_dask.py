@@ -285,6 +285,16 @@ def test_more_results_than_the_stores_hold(start_dask, tmp_path, spills):
     wait_until_empty(*bed.stores)
 
 
+def test_inputs_that_are_loaded_do_not_keep_out_those_on_disk(start_dask, tmp_path):
+    bed = start_dask(0, store="32MiB", full_timeout="10m", spill_dir=tmp_path, spill_limit="1GiB")
+    blocks = [bed.on("w0", block, seed, 4 * MIB) for seed in range(10)]
+    wait_until(lambda: bed.stores[0].stats()["store_pinned_bytes"] == 0, "none is loaded")
+    # The second task starts at once after the first, whose five inputs are then still loaded.
+    first = bed.client.submit(total, *blocks[:5])
+    second = bed.client.submit(lambda _, *inputs: total(*inputs), first, *blocks)
+    assert second.result() == total(*(block(seed, 4 * MIB) for seed in range(10)))
+
+
 @pytest.mark.parametrize("kind", [plasmid.dask.Worker, plasmid.dask.Nanny])
 def test_a_local_cluster_takes_the_class(cluster, here, kind):
     options = {"plasmid_socket": cluster.nodes[0].socket, "scheduler_kwargs": {"dashboard": False}}

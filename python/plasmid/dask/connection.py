@@ -96,7 +96,7 @@ class Connection:
     def load(self, refs: Sequence[Ref]) -> list[Any]:
         """The values, with UNLOADED for those that are lost."""
         try:
-            if self._fit_together(refs):
+            if self.fit_together(refs):
                 return self.store.get_values(refs, writable=True)
         except plasmid.Error as error:
             logger.debug("Loading results one by one: %r", error)
@@ -158,7 +158,8 @@ class Connection:
         stats = self.store.stats()
         return size <= _free_bytes(stats) + stats["spill_limit_bytes"] - stats["spilled_bytes"]
 
-    def _fit_together(self, refs: Sequence[Ref]) -> bool:
+    def fit_together(self, refs: Sequence[Ref]) -> bool:
+        """Whether all of them can be viewed at once."""
         stats = self.store.stats()
         size = sum(ref.size for ref in refs)
         return not stats["spilled_bytes"] or size <= stats["store_capacity_bytes"] * 3 // 4

@@ -37,11 +37,12 @@ class Results(MutableMapping[Key, object]):
         """Lets go of what has not been used since the last time."""
         self._expected = {key: stored for key, stored in self._expected.items() if stored.used}
         for stored in [stored for stored in self._loaded if not stored.used]:
-            self._unload(stored)
+            self.unload(stored)
         for stored in itertools.chain(self._loaded, self._expected.values()):
             stored.used = False
 
-    def _unload(self, stored: Stored) -> None:
+    def unload(self, stored: Stored) -> None:
+        """Lets go of the value, which stays in the store."""
         stored.value = UNLOADED
         self._loaded.discard(stored)
 
@@ -70,7 +71,7 @@ class Results(MutableMapping[Key, object]):
         if stored is None:
             del self.private[key]
         else:
-            self._unload(stored)
+            self.unload(stored)
             stored.free()
 
     def __contains__(self, key: object) -> bool:

@@ -177,9 +177,10 @@ class Worker(distributed.Worker):
         await self._load(keys)
         return await super().get_data(comm, keys, *args, **kwargs)
 
-    async def _load(self, keys: Iterable[Key]) -> None:
+    async def _load(self, keys: Collection[Key]) -> None:
         """Has those that are stored ready until the next `await`, and forgets the lost ones."""
         stored = self._results.stored
+        await self._make_room_for([stored[key] for key in keys if key in stored])
         wanted = {key: (one, one.value) for key in keys if (one := stored.get(key))}
         idle = {
             key: one
@@ -200,6 +201,16 @@ class Worker(distributed.Worker):
             else:
                 self._results.keep_loaded(one, value)
         self._forget(lost)
+
+    async def _make_room_for(self, wanted: list[Stored]) -> None:
+        """If they cannot all be in the store at once, the loaded ones must not pin its room."""
+        ours = [one for one in wanted if one.connection is self._connection]
+        if all(one.value is not UNLOADED for one in ours):
+            return
+        with contextlib.suppress(plasmid.Error):  # Loading meets it too, and deals with it.
+            if not await self._in_thread(self._connection.fit_together, [one.ref for one in ours]):
+                for one in ours:
+                    self._results.unload(one)
 
     def _load_now(self, ref: Ref) -> Any:
         return self._connection.store.get_value(ref, writable=True)
