@@ -34,11 +34,12 @@ bool Silence::is_slow() const {
   return was_slow_ || (open != nullptr && is_over_a_tick_ago(open->sent));
 }
 
-// A handshake may be the first thing that a new node says, or the last before a cut. So unless the
-// link is known to be slow, it buys an owner no more than the timeout has to spare.
+// A handshake may be the first thing that a new node says, or the last before a cut. So until more
+// follows, it buys an owner no more than the timeout has to spare. That the last connection was
+// slow earns nothing: a freeze looks the same.
 Ticks Silence::grace() const {
   const Ticks excused = is_connected_ ? unheard_ - length() : 0;
-  return was_slow_ || has_spoken_ ? excused : std::min(excused, kBriefly);
+  return has_spoken_ ? excused : std::min(excused, kBriefly);
 }
 
 void Silence::tick() {
@@ -116,11 +117,13 @@ Ticks OwnerSilence::behind_link() const {
   return proof_age() - std::min(proof_age(), link_.proof_age());
 }
 
-// Time that the link spent delivering older answers is excused for good.
+// Time that the link spent delivering older answers is excused for good, but for the first of it.
+// An owner that is away for half a timeout is heard with that much to spare.
 void OwnerSilence::tick() {
+  constexpr Ticks kToSpare = kGiveUpAfter - kPingAfter - (kTicksPerTimeout / 2);
   reports_.tick();
   ++hearsay_age_;
-  unheard_ = std::min(unheard_ + 1, behind_link() + link_.unheard());
+  unheard_ = std::min(unheard_ + 1, behind_link() + link_.unheard() + kToSpare);
 }
 
 void OwnerSilence::on_answered(std::uint64_t round) {

@@ -78,6 +78,16 @@ TEST_F(Silences, AHandshakeEarnsAnOwnerOnlyWhatTheTimeoutHasToSpare) {
   EXPECT_GE(owner_.length(), kSilentAfter);
 }
 
+TEST_F(Silences, AnAnswerThatWasOnceLateDoesNotMakeAHandshakeEarnMore) {
+  pass(kSuspectAfter);
+  silence_.on_answered(kPingAfter);
+  silence_.on_reset();
+  pass(kGiveUpAfter);
+  silence_.on_connected(0);
+  pass(kBriefly);
+  EXPECT_GE(owner_.length(), kSilentAfter);
+}
+
 TEST_F(Silences, AnOwnerIsAsSilentAsItsLinkUntilAPongOvertakesIt) {
   pass(kSilentAfter);
   silence_.on_connected(1);
