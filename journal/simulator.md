@@ -125,4 +125,4 @@ By someone who wrote none of them. The fault test's own rules were checked apart
 | 59cbe2d: the wide scatter's test has smaller objects | It still demands that two threads start and end, and checks every byte |
 | 25642de: a gather's test no longer saw that the one in front still waits | Put back |
 | 064336a: `AHoldersWordDoesNotStandIn...` | Unchanged, but now true only while the owner's node is not connected. A new test covers both cases |
-| Six planted bugs that were reworded | Five are caught. "Old answer counts as new" is not, in 10,000 seeds, even with its old reach |
+| Six planted bugs that were reworded | Five are caught. "Old answer counts as new" was not, in 10,000 seeds, even with its old reach. With a new ambush it fails seeds 241, 500 and 663 |

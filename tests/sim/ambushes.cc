@@ -88,6 +88,18 @@ class Ambushes {
     run_.advance(timeout_);
   }
 
+  // The home thaws and answers an old ping, when nothing has reached it for a third of a timeout.
+  void old_answer_arrives() {
+    const Objects objects = save(1, run_.scenario.largest_object, 1);
+    cache_on(kReader, save(1, 1, 1));  // So that the two are connected.
+    const Duration cut_after = timeout_ / 4 + dice_.up_to(timeout_ / 10);
+    faults_.pause(kHome, cut_after + timeout_ / 3);
+    worker_on(kReader).get(objects);
+    run_.advance(cut_after);
+    faults_.separate(kReader, kHome, kForGood);
+    run_.advance(2 * timeout_);
+  }
+
  private:
   static constexpr Duration kForGood = std::chrono::hours(10);
 
@@ -150,6 +162,7 @@ void lay_ambush(World& world, Machines& machines, Faults& faults, Workload& work
   Dice& dice = world.run.dice;
   if (scenario.spill_bytes > 0 && dice.one_in(3)) return ambushes.readers_own_disk_fails();
   if (!scenario.is_roomy()) return ambushes.cache_is_no_stand_in();
+  if (scenario.calls % 5 == 0) return ambushes.old_answer_arrives();
   if (dice.one_in(4)) return ambushes.free_overtakes_a_search();
   dice.one_in(2) ? ambushes.second_holder_stumbles() : ambushes.free_overtakes_a_repair();
 }
