@@ -17,7 +17,7 @@ about 280 kB of them, 240 kB of holders' lists, and 700 kB of introductions.
 |---|---|
 | A ping follows each overdue `Report`, and its pong waits up to half a tick for the owner (`Pongs`) | one packet and one round prove both |
 | An owner is as silent as its link, until a pong overtakes its answer or its node refuses a connection (`OwnerSilence`) | blame needs evidence. This replaced `allow_for` and its three allowances |
-| A handshake alone earns an owner two ticks, unless the link is known to be slow | the old grace made errors late after a restart |
+| A handshake alone earns an owner two ticks | the old grace made errors late after a restart. An exception for links known to be slow [did so too](bugs-found.md#a-handshake-gave-a-dead-owner-a-new-timeout), and went |
 | Owners are asked after three ticks, as peers are, and a plain `Confirm` travels as `Renewed` | a tick more to spare for a cut; 56 bytes in place of 112 |
 | Readers ask less often while answers lag, unless it is behind their own payload | open questions cannot pile up without end |
 | On a connection that has brought an answer, any bytes show that a cut is at most ten ticks old | the kernel would have broken the connection |

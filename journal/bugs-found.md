@@ -405,3 +405,15 @@ link look sound. A pong now [waits for that answer](blaming-an-owner.md).
 ## A swarm buried its source in questions
 Found in the same traces. Each reader asked the owner for holders if the home took a tick to answer, and asked a slow source for neighbours whenever
 one left. Both now wait, and the source answers in batches.
+
+## A frozen owner behind a slow link was blamed late
+Found by a cluster test, at 2.1 s for a timeout of 2. The new rule for blaming owners excused all of a link's lag, where the old had excused all but two
+ticks, and the simulator allows a lagging link its time. The first three ticks now count against the owner again.
+
+## A handshake gave a dead owner a new timeout
+Found by the fault test, at 2.4 s. A node shook hands and froze. It seems that an answer which a freeze had once made late had marked its link as slow, which
+earned the owner all the time of the handshake. The record cannot show that; a unit test has the schedule. Only bytes on the new connection earn that time now.
+
+## A Dask task waited for room that its own inputs pinned
+Found by a cluster test that hung once, with `plasmid top` showing the wait and who held the pins. Seven inputs were loaded and five were on disk, and only the
+five were counted against the store. If a task's inputs do not fit together, the worker now lets go of the loaded ones first.
