@@ -367,3 +367,66 @@ Without wipes, the longest wait under rule 3a was 1.81 s, with `T` = 2 s.
 The rule for two copies is still weak in scarce rounds: any second node that was gone or damaged excuses an error, since the record seldom shows which node had the second copy.
 
 These, and the nine on 20 machines, have [since been traced](last-violations.md).
+
+## The check of the faster system, at a260f87 and 07c867d
+The promises were listed again from the documents, by someone who had not read the system.
+
+### New traffic
+The old traffic had at most 32 puts in a run and 16 objects in a scatter. So 1501a91 added a thread that makes runs of 400 single puts and gets, and
+scatters 800 objects to all hosts. No limit, seed or schedule changed. The excuse for `StoreFull` became stricter, since 4 KiB of rounding for each tiny object would have covered anything.
+
+Seen from outside, through `/proc`: a worker had its allotment mapped in about 1% of samples, and 130 of 192 workers had passed messages through a hatch.
+Nodes with `--threads 3` started two more threads, which we take for the sending ones. **The other nodes were never seen to.**
+At 07c867d there were 10,929 such runs and 10,907 such scatters. A fault of the caller or its node began during 76 and 1,571 of them.
+
+### The checker's changes, reviewed
+They were made by someone who also [fixed the system](last-violations.md). Each made-up record below passed the changed rule, and is caught since d9ed031.
+
+| Commit | Was the old rule wrong? | Was the new one as strict as the promise? |
+|---|---|---|
+| 86d097a | Yes: 3a counts from the loss | No. A wipe on a node that had only been refused the object restarted the clock, so an `ObjectLost` after `1.9 T` passed |
+| 295061d | Yes: an adopted object shares the first one's bytes (9e) | No. A wipe from before the node had asked for the first object excused the loss of the adopted one |
+| 3079522 | For objects that arrive, yes: 2b gives them no deadline | No. Load also excused a late `ObjectLost` of a large object, against 3a, and a late `ObjectFreed` in a get of nothing else. The factor of two is a test's number, not a promise |
+| 27f9ad5 | Yes: nothing can be reported before it happens | Yes. It counts from the start of the first free |
+
+With `copies=2` a first wipe on any node still restarts the clock, as any node's fault does, since the record seldom shows where the second copy is.
+The ordinary and `--bad-disks` records of the first run below were also held to the deadlines and wipe rules of 906410b, and gave the same two violations.
+
+### Runs
+Each row is `plasmid bench faults` with those options, run once. The machine had other work throughout. Stalls are taken off every wait, so the
+first three rows say little about deadlines. The next three ran side by side.
+
+| Code | Options | Faults | Calls | Hosts stalled | Violations |
+|---|---|---|---|---|---|
+| a260f87 | `--rounds 36 --parallel 12` | 2,496 | 1,519,786 | 44% | **1** |
+| | `--rounds 18 --parallel 12 --scarce` | 1,282 | 1,009,115 | 25% | 0 |
+| | `--rounds 12 --parallel 12 --bad-disks` | 840 | 592,029 | 39% | **1** |
+| | `--seed 37 --rounds 8 --parallel 2` | 542 | 517,891 | 7% | **2** |
+| | `--seed 37 --rounds 8 --parallel 2 --scarce` | 586 | 473,560 | 7% | 0 |
+| | `--seed 101 --rounds 8 --parallel 2 --bad-disks` | 570 | 471,486 | 7% | 0 |
+| 07c867d | `--rounds 36 --parallel 10` | 2,501 | 2,288,788 | 12% | **1** |
+| | `--rounds 18 --parallel 10 --scarce` | 1,281 | 1,076,151 | 13% | 0 |
+| | `--rounds 12 --parallel 10 --bad-disks` | 834 | 707,558 | 10% | 0 |
+
+No run had wrong bytes, a changed view, an error without a cause, a read after a free, an exceeded budget or quota, a push out of order, a leak, a hang or a crash.
+Five nodes of the first row had too little calm to be judged for leaks. At 07c867d, 14.5 million objects were read and checked, 23,091 bits were flipped and 198
+files wiped. With `T` = 2 s, the longest wait under 3a or 3c was 1.72 s, and the longest call took 8.14 s.
+
+| Code, seed | Rule | What happened | State |
+|---|---|---|---|
+| a260f87, ample 30 | 3a | `OwnerDied` after 2.40 s, or 2.12 less stalls. The owner was dead and the reader could not send. The owner's node froze 62 ms after that healed, and the error came only with its thaw | 8567668 is meant to fix it. Not seen since, but it was seen only once |
+| a260f87, ample 40 | 3a | The only holder was dead, but for 45 ms in which it restarted empty and froze. The owner's node froze 0.86 s after the reader's thawed. `OwnerDied` came 2.40 s after that thaw, or 2.12 less stalls | not traced, and that seed was not run on 07c867d. It may be the same cause |
+| a260f87, bad disks 2 | 6a | Just after a scatter with `copies=2`, `locations` left out the home of one of its four objects. The home had been cut off for 0.69 s before the call, and was badly stalled. The object was still read after the other holder was killed | open. It looks like [seed 1302](last-violations.md#wrong-guesses) again |
+| a260f87, ample 44 | 3d | A gather of 74 objects and 8 MB, three of them freed, took 2.39 s with no fault, beside 17 MB of broadcasts | open; probably slow, which 2b allows |
+| 07c867d, ample 30 | 3d | A gather of 108, some of them gone before it began, took 2.15 s with no fault, beside seven other gathers and a broadcast | the same |
+
+One more of that last kind, after 2.005 s, came up in three rounds at 6b074dc.
+
+### Promises that nothing here checks
+Besides [the list](../docs/fault-test.md#what-is-not-checked) that there was:
+- **3c for a scatter to several nodes.** A call is late only if it is late for each destination, so one healthy node switches the rule off. A throwaway script
+  counted from the last fault of any destination instead. In the two runs of 66 rounds, 25 of 30,302 such scatters raised `NodeUnreachable` later than `T`, the latest after `1.34 T`.
+  All but two were in scarce rounds. The record cannot tell whether they waited for the failed node, or for a healthy one that was slow or full.
+- In scarce rounds, `ObjectCorrupt` and `ObjectFreed` have no deadline but `5 T`, and nor has a large object that a wipe has lost.
+- 3e, 9c, the limit in 9h, 9i, the `1.5 T` of 6b, and how far a stream runs ahead (9b).
+- Anything that takes a crowd: there are eight nodes, and no object is over 8 MB.
