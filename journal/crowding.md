@@ -70,6 +70,17 @@ then gave 1.34, 1.55 and 1.29, with the old code at 1.22 and 1.31 between them. 
 **Processor time, where there is some to spare.** A node that no longer rests wakes for every packet. With `--stagger --scale 0.5` on 190 nodes the nodes
 used 69 and 72 CPU s for 41, and the figure was 1.40 and 1.40 against 1.34, though the last task's own wait fell from 6.6 to 5.7 s.
 
+**`wide` itself is about 3% slower on the Xeon.** At full size on 32 cores, in turn, 07c867d gave 1.25, 1.25, 1.19, 1.23 and 1.23, and 906410b gave 1.20, 1.20, 1.20,
+1.19 and 1.17. A short test disturbed the first pair. Much else changed between the two, and two runs each of the throwaway build did not settle what is to blame:
+
+| `wide` | Over limit | Nodes' CPU s |
+|---|---|---|
+| nearly as kept | 1.22, 1.28 | 233, 247 |
+| crowded from 1% of waiting, and for 30 s | 1.24, 1.22 | 188, 195 |
+| that, with the old rests and windows | 1.24, 1.21 | 220, 196 |
+
+So the level probably falls too soon on a machine that is nearly full, which costs processor time. On 07c867d, one run each, `--slow-links 0.01` gave 1.25 and warm 1.32.
+
 **Arguments on a crowded machine** wait in the longer queues. In a third of `swarm` the median gather ended at 3.3 s for 2.4, which the index still hides.
 
 ## What is left of `swarm`

@@ -430,3 +430,5 @@ Besides [the list](../docs/fault-test.md#what-is-not-checked) that there was:
 - In scarce rounds, `ObjectCorrupt` and `ObjectFreed` have no deadline but `5 T`, and nor has a large object that a wipe has lost.
 - 3e, 9c, the limit in 9h, 9i, the `1.5 T` of 6b, and how far a stream runs ahead (9b).
 - Anything that takes a crowd: there are eight nodes, and no object is over 8 MB.
+
+A second reader went through that check's own changes to the rules (1501a91, d9ed031). Each only narrows an excuse.

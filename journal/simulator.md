@@ -126,3 +126,8 @@ By someone who wrote none of them. The fault test's own rules were checked apart
 | 25642de: a gather's test no longer saw that the one in front still waits | Put back |
 | 064336a: `AHoldersWordDoesNotStandIn...` | Unchanged, but now true only while the owner's node is not connected. A new test covers both cases |
 | Six planted bugs that were reworded | Five are caught. "Old answer counts as new" was not, in 10,000 seeds, even with its old reach. With a new ambush it fails seeds 241, 500 and 663 |
+
+## At 07c867d
+`simulate --seeds 100000` has no failure, over 426 million events, and `tools/plant_bugs.py` catches all 62 plants.
+The next 100,000 seeds have two late errors (3a), 126999 and 127514, which are not traced. Six of the fuzzers passed 10 million inputs each at
+a1617a8, just before. The core's passed 1.5 million there, and has not had its 10 million since aca120a. The long run under sanitizers was not repeated.
