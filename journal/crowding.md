@@ -62,6 +62,11 @@ slow tenth went from 1.38 to 1.63 with cores to spare, and from 1.80 to 1.93 wit
 
 The code that was kept (92e9630) and the old, in turn, one run each: thirty took **1.06** for 1.13 on 32 cores, and **1.14** for 1.31 on two. Eight jobs took 1.24.
 
+## Another wrong guess: that the source holds the swarm back
+On a full machine the source sends its first fifth late. So it was made to show three times as many blocks at once, with six pieces for each seat and a window twice the size.
+A third of `swarm` on 10 cores gave 1.31, and 1.37 with 24 pieces everywhere, against 1.37 without. Its last new block left 0.4 s sooner, and the median task took as long from
+the first block to its last (5.45 s for 5.44). The change was dropped.
+
 ## What it cost elsewhere
 **Slow links.** That 1.80 was itself a loss, against 1.22 to 1.35 before. A window's rate is a decaying maximum of short samples, so a token bucket's bursts made a
 25 Mbit/s link look good for the extra window, and every argument that it held waited behind that. `Rests` now measures a steady rate of its own. The slow tenth
@@ -69,6 +74,7 @@ then gave 1.34, 1.55 and 1.29, with the old code at 1.22 and 1.31 between them. 
 
 **Processor time, where there is some to spare.** A node that no longer rests wakes for every packet. With `--stagger --scale 0.5` on 190 nodes the nodes
 used 69 and 72 CPU s for 41, and the figure was 1.40 and 1.40 against 1.34, though the last task's own wait fell from 6.6 to 5.7 s.
+Counting a node as crowded from 3% of waiting gave 63 CPU s and 1.42.
 
 **`wide` itself is about 3% slower on the Xeon.** At full size on 32 cores, in turn, 07c867d gave 1.25, 1.25, 1.19, 1.23 and 1.23, and 906410b gave 1.20, 1.20, 1.20,
 1.19 and 1.17. A short test disturbed the first pair. Much else changed between the two, and two runs each of the throwaway build did not settle what is to blame:

@@ -124,7 +124,7 @@ By someone who wrote none of them. The fault test's own rules were checked apart
 | 5204a35: a seeder's test drops its copy as damaged, not freed | The same assertion. A free now has an answer and a test of its own |
 | 59cbe2d: the wide scatter's test has smaller objects | It still demands that two threads start and end, and checks every byte |
 | 25642de: a gather's test no longer saw that the one in front still waits | Put back |
-| 064336a: `AHoldersWordDoesNotStandIn...` | Unchanged, but now true only while the owner's node is not connected. A new test covers both cases |
+| 064336a: `AHoldersWordDoesNotStandIn...` | Unchanged, but now true only while the owner's node is not connected, and renamed to say so. A new test covers both cases |
 | Six planted bugs that were reworded | Five are caught. "Old answer counts as new" was not, in 10,000 seeds, even with its old reach. With a new ambush it fails seeds 241, 500 and 663 |
 
 ## At 07c867d

@@ -328,7 +328,7 @@ TEST_F(Verdicts, AScatterIsNotBegunAgainBecauseItsOwnerIsFrozen) {
   EXPECT_THAT(take<wire::Refused>(sent_to(1)), IsEmpty());
 }
 
-TEST_F(Verdicts, AHoldersWordDoesNotStandInForAnOwnerThatHasBeenAsked) {
+TEST_F(Verdicts, AHoldersWordDoesNotStandInForAnAskedOwnerWhoseNodeIsNotConnected) {
   pass(kAskAfter);
   transfer_.leases.note_alive(kOwner, now_);
   EXPECT_EQ(transfer_.leases.silence_of(kOwner), kAskAfter);
