@@ -52,7 +52,7 @@ install_system_packages() {
   "${as_root[@]}" "${command[@]}"
 }
 
-# pyproject.toml lists the Python packages. The package itself is used in place, from python/.
+# pyproject.toml lists the Python packages. Our own are used in place, from python/ and bench/.
 install_python_packages() {
   local stamp=".venv/installed-$1"
   [[ $stamp -nt pyproject.toml ]] && return
@@ -74,7 +74,7 @@ def requirements(extra):
 extra = "test" if sys.argv[1] == "test" else "bench"
 print(*project["build-system"]["requires"], *requirements(extra), sep="\n")
 link = pathlib.Path(sysconfig.get_path("purelib"), "plasmid.pth")
-link.write_text(f"{pathlib.Path('python').resolve()}\n")
+link.write_text("".join(f"{pathlib.Path(path).resolve()}\n" for path in ("python", "bench")))
 PYTHON
   echo "Installing Python packages into .venv, which can take a few minutes"
   .venv/bin/pip install --quiet --disable-pip-version-check --requirement .venv/requirements.txt

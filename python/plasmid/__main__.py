@@ -19,8 +19,13 @@ COMMANDS = {
     "free": ("plasmid.commands.objects", "free"),
     "run": ("plasmid.commands.run", "run"),
     "drain": ("plasmid.commands.drain", "drain"),
-    "bench": ("plasmid.bench", "main"),
+    "bench": ("plasmid_bench", "main"),
 }
+
+_NO_BENCHMARKS = (
+    "the benchmarks come with Plasmid's source, not with the wheel. "
+    "In a checkout, run `make` and then `.venv/bin/plasmid bench`"
+)
 
 
 def _describe(error: Exception) -> str:
@@ -41,9 +46,9 @@ def main(argv: list[str]) -> int:
         print(f"{' '.join(['plasmid', *argv[:1]])}: {_describe(error)}", file=sys.stderr)
         return 1
     except ModuleNotFoundError as error:
-        if error.name != "numpy":
+        if error.name != "plasmid_bench":
             raise
-        print(f"plasmid {argv[0]}: this needs NumPy; `pip install numpy` adds it", file=sys.stderr)
+        print(f"plasmid bench: {_NO_BENCHMARKS}", file=sys.stderr)
         return 1
     except KeyboardInterrupt:
         return 128 + signal.SIGINT

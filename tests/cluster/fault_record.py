@@ -5,8 +5,8 @@ import itertools
 
 import pytest
 
-from plasmid.bench.faults.checker import check
-from plasmid.bench.faults.plan import Plan
+from plasmid_bench.faults.checker import check
+from plasmid_bench.faults.plan import Plan
 
 OWNER, HOME, READER, OTHER = range(4)
 CRC, END = 1234, 100

@@ -12,7 +12,7 @@ import pytest
 
 import plasmid
 from plasmid import launch
-from plasmid.bench import network
+from plasmid_bench import network
 from relay import Relays
 from support import GIB, MIB, run
 

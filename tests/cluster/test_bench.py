@@ -14,11 +14,11 @@ from pathlib import Path
 
 import pytest
 
-from plasmid.bench import machine
-from plasmid.bench.job.workload import PROFILES, Workload
-from plasmid.bench.network import Network, can_make_namespaces
-from plasmid.bench.noise import Noise
 from plasmid.processes import Process
+from plasmid_bench import machine
+from plasmid_bench.job.workload import PROFILES, Workload
+from plasmid_bench.network import Network, can_make_namespaces
+from plasmid_bench.noise import Noise
 
 BENCH = [sys.executable, "-m", "plasmid", "bench"]
 SMALL_JOB = "job --nodes 7 --scale 0.02"

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from plasmid import machine
-from plasmid.bench.hosts import Hosts
+from plasmid_bench.hosts import Hosts
 
 JOB = [sys.executable, "-m", "plasmid", "bench", "job", "--profile=larkspur", "--scale=0.005"]
 HOSTS = 13  # The driver, ten tasks and two producers.

@@ -3,10 +3,10 @@
 import pytest
 
 from fault_record import CRC, END, HOME, OTHER, OWNER, READER, Record, Stories, broken
-from plasmid.bench.faults.checker import check
-from plasmid.bench.faults.plan import INDEX_BYTES, INFLIGHT_BYTES
-from plasmid.bench.faults.verdict import Promise
-from plasmid.bench.report import BenchError
+from plasmid_bench.faults.checker import check
+from plasmid_bench.faults.plan import INDEX_BYTES, INFLIGHT_BYTES
+from plasmid_bench.faults.verdict import Promise
+from plasmid_bench.report import BenchError
 
 story = Stories()
 

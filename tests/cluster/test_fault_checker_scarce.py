@@ -3,8 +3,8 @@
 import pytest
 
 from fault_record import CRC, HOME, OTHER, OWNER, READER, Stories, broken
-from plasmid.bench.faults.plan import QUOTA_BYTES
-from plasmid.bench.faults.verdict import Promise
+from plasmid_bench.faults.plan import QUOTA_BYTES
+from plasmid_bench.faults.verdict import Promise
 
 story = Stories()
 

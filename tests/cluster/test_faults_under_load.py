@@ -5,8 +5,8 @@ import sys
 
 import pytest
 
-from plasmid.bench.faults import checker, record
-from plasmid.bench.faults.verdict import Promise
+from plasmid_bench.faults import checker, record
+from plasmid_bench.faults.verdict import Promise
 
 SHORT_RUN = "bench faults --nodes 6 --seconds 25 --seed 1 --records"
 

@@ -54,4 +54,4 @@ def assert_stands_alone(venv: Path) -> None:
     assert done.stdout.splitlines()[:3] == expected, done.stderr
 
     bench = run("plasmid", "bench", "job", env=clean)
-    assert bench.returncode == 1 and "pip install numpy" in bench.stderr
+    assert bench.returncode == 1 and "In a checkout, run `make`" in bench.stderr

@@ -1,0 +1,89 @@
+"""`plasmid bench`: measures a real cluster. See docs/benchmarks.md."""
+
+import argparse
+import json
+import platform
+import signal
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+
+import plasmid
+from plasmid_bench import faults, machine
+from plasmid_bench.network import NetworkError
+from plasmid_bench.report import BenchError
+from plasmid_bench.scenarios import (
+    broadcast,
+    calls,
+    incast,
+    job,
+    links,
+    memory,
+    objects,
+    push_queue,
+    under_dask,
+    waits,
+)
+
+_SCENARIOS = {
+    "job": job,
+    "incast": incast,
+    "queue": push_queue,
+    "broadcast": broadcast,
+    "objects": objects,
+    "waits": waits,
+    "calls": calls,
+    "links": links,
+    "memory": memory,
+    "dask": under_dask,
+    "faults": faults,
+}
+
+
+def main(argv: Sequence[str]) -> int:
+    """Runs one scenario, and returns the exit status."""
+    options, node_options = _parser().parse_known_args(argv)
+    options.node_options = node_options
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        if options.json and not options.json.parent.is_dir():
+            raise BenchError(f"cannot write {options.json}: its directory does not exist")
+        results = _SCENARIOS[options.scenario].run(options)
+        if options.json:
+            document = _describe_run(options) | results
+            options.json.write_text(json.dumps(document, indent=2, default=str) + "\n")
+    except (BenchError, NetworkError, plasmid.Error, OSError) as error:
+        print(f"plasmid bench: {error}", file=sys.stderr)
+        return 1
+    except KeyboardInterrupt:
+        print("plasmid bench: interrupted", file=sys.stderr)
+        return 128 + signal.SIGINT
+    return 0
+
+
+def _parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(prog="plasmid bench", description="Measure a real cluster.")
+    scenarios = parser.add_subparsers(dest="scenario", required=True)
+    for name, module in _SCENARIOS.items():
+        scenario = scenarios.add_parser(
+            name,
+            help=module.__doc__,
+            description=module.__doc__,
+            epilog="Any other option, such as --timeout 2s, goes to every `plasmid node`.",
+            allow_abbrev=False,
+        )
+        module.add_options(scenario.add_argument)
+        scenario.add_argument("--json", type=Path, metavar="FILE", help="write all figures here")
+    return parser
+
+
+def _describe_run(options: argparse.Namespace) -> dict[str, object]:
+    return {
+        "scenario": options.scenario,
+        "options": {k: v for k, v in vars(options).items() if k not in ("scenario", "json")},
+        "machine": {
+            "cores": machine.cores(),
+            "memory_bytes": machine.total_memory(),
+            "kernel": platform.release(),
+        },
+    }

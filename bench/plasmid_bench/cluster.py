@@ -1,0 +1,142 @@
+"""Fresh nodes on a test network, and their workers, for the length of a `with` block."""
+
+import contextlib
+import os
+import random
+import shutil
+from collections.abc import Mapping, Sequence
+from typing import Self
+
+from plasmid import launch
+from plasmid_bench import machine
+from plasmid_bench.mailbox import FOR_PLASMID
+from plasmid_bench.network import Loopback, Network
+from plasmid_bench.report import BenchError, describe_size, progress
+from plasmid_bench.workers import Role, Worker, answers
+
+_MIB = 1 << 20
+_STORE_SPARE_BYTES = 8 * _MIB
+_STORE_SPARE_SHARE = 0.03
+_PROCESS_BYTES = 8 * _MIB  # A node or a forked worker, with its page tables and its sockets.
+_PORTS = range(10_000, 30_000)  # Below the ephemeral ones.
+_LOG_LINES_SHOWN = 10
+
+
+def build_network(rates: Sequence[float]) -> Network | Loopback:
+    """Hosts with these link rates, or plain loopback if none is capped."""
+    if not any(rates):
+        return Loopback()
+    progress(f"building a network of {len(rates):,} hosts")
+    return Network(rates)
+
+
+def store_for(content_bytes: int) -> int:
+    """The size of a store that holds this much with ease."""
+    return (int(content_bytes * (1 + _STORE_SPARE_SHARE)) + _STORE_SPARE_BYTES) // _MIB * _MIB
+
+
+def memory_needed(stores: Sequence[int], workers: int) -> int:
+    """About what a cluster with these stores takes."""
+    return sum(stores) + (len(stores) + workers) * _PROCESS_BYTES
+
+
+def memory_room() -> int:
+    """What a cluster may take without endangering the machine."""
+    return int(0.9 * min(machine.available_memory(), shutil.disk_usage("/dev/shm").free))
+
+
+def describe_room(room: int) -> str:
+    """The result of memory_room() in words, which name /dev/shm if that is the limit."""
+    if shutil.disk_usage("/dev/shm").free >= machine.available_memory():
+        return describe_size(room)
+    return f"{describe_size(room)} in /dev/shm (mount -o remount,size=... /dev/shm enlarges it)"
+
+
+def require_room(needed: int) -> None:
+    """Refuses to start nodes that need more memory than that."""
+    if needed > (room := memory_room()):
+        raise BenchError(
+            f"this machine is too small: the nodes need {describe_size(needed)} of memory and"
+            f" there is room for {describe_room(room)}. See --help for a smaller run"
+        )
+
+
+class Cluster:
+    """Node i runs on host i with a store of stores[i] bytes, under the command prefixes[i] if any.
+
+    `options` go to every node. Those in `relayed` listen on the port after their name's, which is
+    left for a relay. Nodes and workers end with this process, even by `kill -9`.
+    """
+
+    envelope = FOR_PLASMID
+
+    def __init__(
+        self,
+        network: Network | Loopback,
+        stores: Sequence[int],
+        options: Sequence[str],
+        prefixes: Mapping[int, Sequence[str]] | None = None,
+        relayed: Sequence[int] = (),
+    ) -> None:
+        require_room(memory_needed(stores, workers=len(stores)))
+        progress(f"  starting {len(stores):,} nodes, {describe_size(sum(stores))} of stores")
+        port = random.SystemRandom().choice(_PORTS)  # The last run's sockets may still be closing.
+        self.names = [f"{network.address(host)}:{port}" for host in range(len(stores))]
+        self._workers: list[Worker] = []
+        self._starting: list[Worker] = []
+        with contextlib.ExitStack() as cleanup:
+            directory = cleanup.enter_context(launch.scratch_directory())
+            self.nodes = launch.plan(directory, self.names, options)
+            cleanup.callback(self._kill_all)
+            own_store = any(option.partition("=")[0] == "--store" for option in options)
+            for host, node in enumerate(self.nodes):
+                node.command += [] if own_store else [f"--store={stores[host]}"]
+                if host in relayed:
+                    listen = f"{network.address(host)}:{port + 1}"
+                    node.command[node.command.index(node.name)] = listen
+                    node.command.append(f"--advertise={node.name}")
+                if prefixes and host in prefixes:  # Valgrind lacks the pidfds of --exit-with.
+                    node.command[:0] = ["setpriv", "--pdeathsig=KILL", *prefixes[host]]
+                else:
+                    node.command.append(f"--exit-with={os.getpid()}")
+                with network.inside(host):
+                    node.start()
+            for node in self.nodes:
+                node.wait_until_ready()
+            self._cleanup = cleanup.pop_all()
+        self.pids = [node.pid for node in self.nodes]
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> None:
+        with self._cleanup:
+            if isinstance(error, Exception):
+                self._report_dead_nodes()
+
+    def start_worker(self, node: int, role: Role) -> Worker:
+        """Forks a worker. Call wait_for_workers() before asking it anything."""
+        worker = Worker(f"a worker on node {node}", self.nodes[node].socket, role)
+        self._workers.append(worker)
+        self._starting.append(worker)
+        return worker
+
+    def wait_for_workers(self) -> None:
+        """Returns once all workers have connected and built their roles."""
+        answers(self._starting)
+        self._starting.clear()
+
+    def _report_dead_nodes(self) -> None:
+        dead = [node for node in self.nodes if not node.running]
+        if dead:
+            said = dead[0].log.read_text(errors="replace").splitlines()[-_LOG_LINES_SHOWN:]
+            summary = f"{len(dead)} nodes had ended; {dead[0].name} with status"
+            progress("\n".join([f"{summary} {dead[0].process.returncode}", *said]))
+
+    def _kill_all(self) -> None:
+        # All at once, so that their memory is freed in parallel and none has time to react.
+        started = [node.process for node in self.nodes if node.process]
+        for process in [*started, *self._workers]:
+            process.kill()
+        for process in [*started, *self._workers]:
+            process.wait()

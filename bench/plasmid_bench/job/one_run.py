@@ -1,0 +1,185 @@
+"""One run of the main job: fresh nodes and workers, the clock, the check, and the figures."""
+
+import contextlib
+import time
+from argparse import Namespace
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+
+from plasmid_bench import machine
+from plasmid_bench.cluster import Cluster, store_for
+from plasmid_bench.job.on_ray import RayCluster
+from plasmid_bench.job.roles import Driver, Producer, Task
+from plasmid_bench.job.workload import DRIVER, Job, Workload
+from plasmid_bench.mailbox import Mailbox
+from plasmid_bench.network import Loopback, Network
+from plasmid_bench.report import BenchError, describe_size, progress
+from plasmid_bench.workers import Worker, answers, ask_all, start_together
+
+PHASES = ("index_held", "scatters_done", "refs_received", "gathers_done")
+
+_IDLE_BYTES, _IDLE_SECONDS = 100_000, 0.25  # A link that carries less has only heartbeats.
+
+Figures = dict[str, float | None]
+
+
+@dataclass
+class Crew:
+    """The workers of one job."""
+
+    driver: Worker
+    producers: list[Worker]
+    tasks: list[Worker]
+
+
+def store_sizes(workload: Workload, batch: int) -> list[int]:
+    """Stores that fit each node's part, since many nodes of the real size would fit no machine."""
+    produced = workload.produced_bytes()
+    largest_batch = batch * workload.profile.jobs * workload.jobs[0].size.mean()
+    # A scatter stages through a quarter of the store at most. At the real size a whole batch fits.
+    staged = 4 * np.minimum(produced, largest_batch)
+    return [store_for(int(size)) for size in workload.stored_bytes() + staged]
+
+
+def measure(
+    network: Network | Loopback, workload: Workload, options: Namespace, system: str
+) -> Figures:
+    """Runs the workload once, on "plasmid" or on "ray"."""
+    memory_before = machine.available_memory()
+    with _start_cluster(network, workload, options, system) as cluster:
+        crews = [start_crew(cluster, workload, job, options) for job in workload.jobs]
+        cluster.wait_for_workers()
+        if workload.warm:
+            progress("  fetching the index before the clock")
+        for crew in crews:
+            ask_all(crew.tasks, "learn_index", crew.driver.ask("index"), workload.warm)
+        if options.against:
+            _wait_for_idle_links(network, workload.profile.nodes)
+
+        tasks = [task for crew in crews for task in crew.tasks]
+        producers = [producer for crew in crews for producer in crew.producers]
+        progress("  the clock runs")
+        with machine.Sampler(machine.available_memory, 0.1) as memory:
+            phases, cpu = _run_clock(cluster, tasks + producers)
+        figures = figures_of(workload, phases, cpu) | {
+            "peak_memory_gb": (memory_before - min(memory.samples)) / 1e9,
+            "largest_node_private_bytes": max(map(machine.private_memory, cluster.pids)),
+        }
+        progress(f"  {headline(figures)}; checking")
+        figures["checked_bytes"] = require_all_bytes(workload, sum(ask_all(tasks, "check")))
+        progress(f"  all {describe_size(figures['checked_bytes'])} are right")
+        return figures
+
+
+def _start_cluster(
+    network: Network | Loopback, workload: Workload, options: Namespace, system: str
+) -> Cluster | RayCluster:
+    if system == "ray":
+        return RayCluster(network, workload)
+    return Cluster(network, store_sizes(workload, options.batch), options.node_options)
+
+
+def _wait_for_idle_links(network: Network, nodes: int) -> None:
+    """Ray goes on sending copies of the index that it no longer needs. That is not on the clock."""
+    sent = np.zeros(nodes)
+    while True:
+        before, sent = sent, np.array(network.traffic())[:nodes, 0]
+        if (sent - before).max() < _IDLE_BYTES:
+            return
+        time.sleep(_IDLE_SECONDS)
+
+
+def start_crew(
+    cluster: Cluster | RayCluster, workload: Workload, job: Job, options: Namespace
+) -> Crew:
+    """Forks one job's workers."""
+    profile = workload.profile
+    driver = cluster.start_worker(DRIVER, partial(Driver, job=job))
+    expected = np.bincount(job.task, minlength=profile.nodes).tolist()
+    with contextlib.ExitStack() as stack:
+        mailboxes = {
+            node: stack.enter_context(contextlib.closing(Mailbox(expected[node], cluster.envelope)))
+            for node in profile.tasks
+        }
+        producer = partial(
+            Producer, job=job, names=cluster.names, mailboxes=mailboxes, batch=options.batch
+        )
+        producers = [cluster.start_worker(n, partial(producer, node=n)) for n in profile.producers]
+        task = partial(Task, job=job, eager=options.gather == "eager")
+        delays = workload.start_delays.tolist()
+        tasks = [
+            cluster.start_worker(n, partial(task, node=n, mailbox=mailboxes[n], delay=delays[n]))
+            for n in profile.tasks
+        ]
+    return Crew(driver, producers, tasks)
+
+
+def _run_clock(cluster: Cluster | RayCluster, workers: list[Worker]) -> tuple[list[dict], Figures]:
+    groups = {"node_cpu_seconds": cluster.pids, "worker_cpu_seconds": [w.pid for w in workers]}
+    before = {name: machine.cpu_seconds(pids) for name, pids in groups.items()}
+    start_together(workers, "run")
+    busy = machine.busy_seconds()
+    phases = answers(workers)
+    cpu: Figures = {"cpu_seconds": machine.busy_seconds() - busy}
+    return phases, cpu | {name: machine.cpu_seconds(groups[name]) - before[name] for name in groups}
+
+
+def figures_of(workload: Workload, phases: list[dict], usage: Figures) -> Figures:
+    """A run's figures, from the phases of its tasks and then its producers, and what it used."""
+    tasks = len(workload.profile.tasks) * workload.profile.jobs
+    delivered = int(workload.task_bytes().sum())
+    cost = {
+        "delivered_bytes": delivered,
+        "cpu_seconds_per_gb": usage["cpu_seconds"] / (delivered / 1e9),
+    }
+    return _waits(workload, phases[:tasks], phases[tasks:]) | usage | cost
+
+
+def _waits(workload: Workload, tasks: list[dict], producers: list[dict]) -> Figures:
+    profile = workload.profile
+    nodes = np.tile(profile.tasks, profile.jobs)
+    healthy = ~np.isin(nodes, profile.slow_tasks)
+    tasks = [phases for phases, counts in zip(tasks, healthy, strict=True) if counts]
+    nodes = nodes[healthy]
+
+    waits = np.array([max(phases.values()) for phases in tasks])
+    seconds = float((workload.start_delays[nodes] + waits).max())
+    limit = workload.wire_limit() if profile.rate else None
+    ratio = seconds / limit if limit else None
+    if profile.stagger:
+        own_limits = workload.task_bytes()[nodes] * 8 / profile.rate
+        ratio = float(np.percentile(waits[own_limits > 0] / own_limits[own_limits > 0], 99))
+    figures = {
+        "seconds": seconds,
+        "wire_limit_seconds": limit,
+        "over_wire_limit": ratio,
+        "wait_p50_seconds": float(np.percentile(waits, 50)),
+        "wait_p99_seconds": float(np.percentile(waits, 99)),
+    }
+    for phase in PHASES:
+        ends = [phases[phase] for phases in tasks + producers if phase in phases]
+        figures[f"{phase}_median_seconds"] = float(np.median(ends)) if ends else None
+        figures[f"{phase}_last_seconds"] = max(ends, default=None)
+    return figures
+
+
+def headline(figures: Figures) -> str:
+    """A run in one line."""
+    ratio = figures["over_wire_limit"]
+    return (
+        f"{figures['seconds']:.2f} s"
+        + (f", {ratio:.2f} times the wire limit" if ratio else "")
+        + f", {figures['cpu_seconds']:.1f} CPU s"
+        + f" (nodes {figures['node_cpu_seconds']:.1f}, workers {figures['worker_cpu_seconds']:.1f})"
+    )
+
+
+def require_all_bytes(workload: Workload, checked: int) -> int:
+    """Returns the count of bytes that the tasks have checked, if none is missing."""
+    task_nodes = len(workload.profile.tasks)
+    expected = sum(job.index_bytes * task_nodes + int(job.size.sum()) for job in workload.jobs)
+    if checked != expected:
+        raise BenchError(f"the tasks hold {checked} bytes, not {expected}")
+    return checked

@@ -1,0 +1,218 @@
+"""The main job: broadcast an index while small arguments are scattered and gathered."""
+
+import contextlib
+import dataclasses
+import itertools
+import math
+import statistics
+from argparse import Namespace
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from plasmid_bench import cluster, machine, meeting
+from plasmid_bench import options as parse
+from plasmid_bench.hosts import Hosts
+from plasmid_bench.job import across_hosts, on_ray, one_run
+from plasmid_bench.job.workload import FEWEST_NODES, PROFILES, Profile, Workload
+from plasmid_bench.network import allow_many_descriptors
+from plasmid_bench.report import BenchError, describe_rate, describe_size, print_table, progress
+
+_LARGEST_BATCH = 4000
+_CORES_FOR_FULL_PROFILES = 32
+_COLUMNS = {
+    "seconds": "seconds",
+    "wire limit": "wire_limit_seconds",
+    "over limit": "over_wire_limit",
+    "CPU s/GB": "cpu_seconds_per_gb",
+    "p50 wait": "wait_p50_seconds",
+    "p99 wait": "wait_p99_seconds",
+    "peak GB": "peak_memory_gb",
+}
+
+# Takes the run's number, whether it is warm, and the system.
+_Measure = Callable[[int, bool, str], one_run.Figures]
+
+
+def add_options(add: Callable[..., object]) -> None:
+    """Declares the scenario's options."""
+    add("--profile", choices=PROFILES, default="demo", help="default: demo")
+    add("--mode", choices=["cold", "warm", "both"], default="both", help="default: both")
+    add("--runs", type=parse.at_least(1), default=3, help="of each mode; default: 3")
+    add("--seed", type=parse.at_least(0), default=0, help="fixes sizes and places, not the bytes")
+    add("--scale", type=parse.factor, default=1.0, help="multiplies index and arguments a task")
+    add("--nodes", type=parse.at_least(FEWEST_NODES), help="instead of the profile's")
+    add("--rate", type=parse.rate, help="25Gbit, 100Mbit, none; with --hosts, what the links have")
+    add("--jobs", type=parse.at_least(1), default=1, help="split the load into jobs run at once")
+    add("--slow-links", type=parse.fraction, default=0, help="share of tasks at a quarter rate")
+    add("--stagger", action="store_true", help="tasks start at random over two wire limits")
+    add("--batch", type=parse.at_least(1), default=_LARGEST_BATCH, help="arguments a scatter")
+    add(
+        "--gather",
+        choices=["eager", "once"],
+        default="eager",
+        help="gather the refs that have come so far (default), or wait and gather all at once",
+    )
+    add("--against", choices=["ray"], help="follow each run with the same one on Ray")
+    add("--hosts", type=Path, metavar="FILE", help="run across machines: one HOST[:PORT] a line")
+    add("--rank", type=parse.at_least(0), help="with --hosts: this host's line, from 0")
+    add("--secret-file", type=Path, metavar="FILE", help="with --hosts: the same on all of them")
+    add("--node-log", type=Path, metavar="FILE", help="with --hosts: keep the node's output here")
+    add("--patience", type=parse.seconds, default=600, help="with --hosts: for a step; 600s")
+
+
+def run(options: Namespace) -> dict[str, object]:
+    """Runs the job, prints its tables and returns its figures."""
+    hosts = _read_hosts(options)
+    profile = _choose_profile(options, hosts)
+    modes = ["cold", "warm"] if options.mode == "both" else [options.mode]
+    if not profile.index_bytes:
+        modes = modes[:1]  # They would be the same.
+    names = {"plasmid": "Plasmid"}
+    if options.against:
+        if hosts or not profile.rate:
+            raise BenchError(
+                "--against needs capped links on one machine: give --rate, not --hosts"
+            )
+        names["ray"] = f"Ray {on_ray.version()}"
+    runs: dict[str, dict[str, list]] = {system: {mode: [] for mode in modes} for system in names}
+    place = _across(hosts, profile, options) if hosts else _on_this_machine(profile, options)
+    with place as measure:
+        for number, mode, system in itertools.product(range(options.runs), modes, names):
+            progress(f"{mode} run {number + 1} of {options.runs}, {names[system]}")
+            runs[system][mode].append(measure(number, mode == "warm", system))
+    results = {system: {mode: _summarize(runs[system][mode]) for mode in modes} for system in names}
+    if not options.rank:
+        labelled = {
+            f"{names[system]}, {mode}" if options.against else mode: results[system][mode]
+            for mode, system in itertools.product(modes, names)
+        }
+        _print(_describe(options.profile, profile, hosts), labelled)
+    return {"profile": dataclasses.asdict(profile), **results.pop("plasmid"), **results}
+
+
+@contextlib.contextmanager
+def _on_this_machine(profile: Profile, options: Namespace) -> Iterator[_Measure]:
+    _check_machine(profile, options)
+    head = [0] if options.against else []  # Ray's has a host of its own, and no cap.
+    with cluster.build_network(profile.link_rates + head) as network:
+        yield lambda number, warm, system: one_run.measure(
+            network, Workload(profile, options.seed, number, warm=warm), options, system
+        )
+
+
+@contextlib.contextmanager
+def _across(hosts: Hosts, profile: Profile, options: Namespace) -> Iterator[_Measure]:
+    allow_many_descriptors()
+    progress(f"{hosts.describe(hosts.rank)} of {len(hosts.names):,} waits for the others")
+    with contextlib.closing(meeting.join(hosts, options.patience)) as joined:
+        yield lambda number, warm, _: across_hosts.measure(joined, profile, options, number, warm)
+
+
+def _read_hosts(options: Namespace) -> Hosts | None:
+    needed = (options.hosts, options.rank, options.secret_file)
+    if all(value is None for value in (*needed, options.node_log)):
+        return None
+    if None in needed:
+        raise BenchError("to run across machines, give all of --hosts, --rank and --secret-file")
+    if options.nodes or options.slow_links or options.jobs > 1:
+        raise BenchError("--nodes, --slow-links and --jobs are for one machine, not for --hosts")
+    hosts = Hosts(*needed)
+    if len(hosts.names) < FEWEST_NODES:
+        raise BenchError(f"the job needs {FEWEST_NODES} hosts or more, not {len(hosts.names)}")
+    return hosts
+
+
+def _choose_profile(options: Namespace, hosts: Hosts | None) -> Profile:
+    named = PROFILES[options.profile]
+    if hosts:  # Real machines are as many, and their links as fast, as they are.
+        named = dataclasses.replace(named, nodes=len(hosts.names), rate=0)
+    profile = dataclasses.replace(
+        named,
+        nodes=options.nodes or named.nodes,
+        rate=named.rate if options.rate is None else options.rate,
+        index_bytes=round(named.index_bytes * options.scale),
+        arguments_per_task=named.arguments_per_task * options.scale,
+        jobs=options.jobs,
+        slow_links=options.slow_links,
+        stagger=options.stagger,
+    )
+    if (profile.slow_links or profile.stagger) and not profile.rate:
+        raise BenchError("--slow-links and --stagger need capped links: add --rate")
+    if len(profile.slow_tasks) == len(profile.tasks):
+        raise BenchError("--slow-links leaves no healthy task to measure")
+    if profile.arguments_per_task < profile.jobs:
+        raise BenchError("that leaves less than one argument a task: raise --scale")
+    if options.batch > _LARGEST_BATCH:
+        raise BenchError(f"the job scatters at most {_LARGEST_BATCH} arguments a call")
+    return profile
+
+
+def _check_machine(profile: Profile, options: Namespace) -> None:
+    workload = Workload(profile, options.seed, 0, warm=False)
+    stores = one_run.store_sizes(workload, options.batch)
+    needed = cluster.memory_needed(stores, profile.nodes * profile.jobs)
+    needed += int(workload.produced_bytes().sum())
+    fixed = cluster.memory_needed(
+        [cluster.store_for(0)] * profile.nodes, profile.nodes * profile.jobs
+    )
+    room = cluster.memory_room()
+    if needed > room:
+        # Give up nodes only if they would leave less than half of the room for data.
+        node_share = min(1, room / 2 / fixed)
+        scale = options.scale * min(1, 0.9 * (room / node_share - fixed) / (needed - fixed))
+        nodes = int(profile.nodes * node_share)
+        offer = f". Try --scale {math.floor(scale * 1000) / 1000:g}"
+        if node_share < 1:
+            offer = f"{offer} --nodes {nodes}" if nodes >= FEWEST_NODES else ""
+        raise BenchError(
+            f"this machine is too small: {options.profile} needs {describe_size(needed)} of memory"
+            f" and there is room for {cluster.describe_room(room)}{offer}"
+        )
+    if profile.rate and machine.cores() < _CORES_FOR_FULL_PROFILES:
+        progress(
+            f"capped profiles are sized for {_CORES_FOR_FULL_PROFILES} cores, and there are"
+            f" {machine.cores()}: unless you lower --rate or --nodes, they may be the limit"
+        )
+
+
+def _summarize(runs: list[dict]) -> dict[str, object]:
+    def over_runs(pick: Callable[[list[float]], float]) -> dict[str, float | None]:
+        return {
+            key: None if value is None else pick([run[key] for run in runs])
+            for key, value in runs[0].items()
+        }
+
+    return {"median": over_runs(statistics.median), "worst": over_runs(max), "runs": runs}
+
+
+def _describe(name: str, profile: Profile, hosts: Hosts | None) -> str:
+    parts = [
+        f"{name}: {profile.nodes:,} {'hosts' if hosts else 'nodes'}",
+        "links of unknown rate" if hosts and not profile.rate else describe_rate(profile.rate),
+        f"{describe_size(profile.index_bytes)} index" if profile.index_bytes else "no index",
+        f"{profile.arguments_per_task:,.0f} arguments a task",
+    ]
+    if profile.jobs > 1:
+        parts.append(f"split into {profile.jobs} jobs")
+    if profile.slow_links:
+        parts.append(f"{len(profile.slow_tasks)} slow tasks, whose waits are left out")
+    if profile.stagger:
+        parts.append("staggered (over limit is the p99 of each task's wait over its own bytes)")
+    return ", ".join(parts)
+
+
+def _print(title: str, results: dict[str, dict]) -> None:
+    rows = [
+        {"": f"{mode} {kind}"} | {name: result[kind][key] for name, key in _COLUMNS.items()}
+        for mode, result in results.items()
+        for kind in ("median", "worst")
+    ]
+    print_table(title, rows)
+    rows = [
+        {"": f"{mode}, {worker} worker"}
+        | {p.replace("_", " "): result["median"][f"{p}_{worker}_seconds"] for p in one_run.PHASES}
+        for mode, result in results.items()
+        for worker in ("median", "last")
+    ]
+    print_table("When each phase ended, in seconds (median of the runs)", rows)
+    print("\nEvery byte was checked.")
