@@ -417,3 +417,8 @@ earned the owner all the time of the handshake. The record cannot show that; a u
 ## A Dask task waited for room that its own inputs pinned
 Found by a cluster test that hung once, with `plasmid top` showing the wait and who held the pins. Seven inputs were loaded and five were on disk, and only the
 five were counted against the store. If a task's inputs do not fit together, the worker now lets go of the loaded ones first.
+
+## A test counted a descriptor that the node was about to close
+`test_descriptors_that_a_worker_sends_are_not_kept` failed 6 times in 12 under ASan. The node was right. Its welcome takes three reads, because a read
+stops at each descriptor, so a test that read once for each request was two answers behind. It counted the descriptor that a node holds while it handles
+a message: sending a marked file showed that file in every such count. The test now reads whole messages, and counts after each answer.

@@ -13,6 +13,7 @@ import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 import pytest
 
@@ -36,6 +37,7 @@ from support import (
 
 ANSWER_BYTES = 56
 PING, PONG, WELCOME, ALLOCATE, SEAL, GET, RELEASE, ASK_STATS = 1, 2, 64, 65, 66, 67, 68, 72
+STATS = 77
 
 
 def read_to_end(connection: socket.socket) -> bytes:
@@ -227,6 +229,13 @@ def raw_worker(node) -> socket.socket:
     return worker
 
 
+def next_kind(replies: BinaryIO) -> int:
+    """Reads one whole message."""
+    kind, length = struct.unpack("<II", replies.read(8))
+    replies.read(length + -length % 8)
+    return kind
+
+
 @pytest.mark.parametrize(
     "breach",
     [
@@ -295,30 +304,26 @@ def test_thousands_of_nodes_that_refuse_at_once_do_not_make_a_node_deaf(start_cl
         nowhere = struct.pack("<10x6BH", 255, 255, 127, 77, *divmod(index, 256), 1)
         return struct.pack("<4Q", index, 1, 1, 0) + 2 * nowhere + bytes(4)
 
-    def next_kind() -> int:
-        kind, length = struct.unpack("<II", replies.read(8))
-        replies.read(length + -length % 8)
-        return kind
-
     get = struct.pack("<2Q", 1, 0) + b"".join(map(ref_to_nowhere, range(3000)))
     [node] = start_cluster(1, timeout=0.4).nodes
     with raw_worker(node) as worker, worker.makefile("rb") as replies:
-        assert next_kind() == WELCOME
+        assert next_kind(replies) == WELCOME
         worker.sendall(struct.pack("<II", GET, len(get)) + get)
         wait_until(lambda: not any(fcntl.ioctl(worker, termios.TIOCOUTQ, bytes(4))), "it is read")
         worker.sendall(message(PING))
-        assert next_kind() == PONG, "so it came before the get had failed"
+        assert next_kind(replies) == PONG, "so it came before the get had failed"
 
 
 def test_descriptors_that_a_worker_sends_are_not_kept(cluster, here):
-    with raw_worker(cluster.nodes[0]) as worker:
-        worker.recv(KIB)
+    """A node holds one while it handles the message, so they are counted after the answer."""
+    with raw_worker(cluster.nodes[0]) as worker, worker.makefile("rb") as replies:
+        assert next_kind(replies) == WELCOME
         here.stats()
         open_files = len(descriptors(cluster.nodes[0].pid))
         for _ in range(10):
             socket.send_fds(worker, [message(ASK_STATS, 1)], [0] * 100)
-            worker.recv(64 * KIB)
-        assert len(descriptors(cluster.nodes[0].pid)) <= open_files
+            assert next_kind(replies) == STATS
+            assert len(descriptors(cluster.nodes[0].pid)) <= open_files
 
 
 def test_a_node_with_fewer_descriptors_than_peers_serves_them_all(start_cluster):
