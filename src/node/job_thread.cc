@@ -2,26 +2,10 @@
 
 #include <sys/eventfd.h>
 
-#include <system_error>
-
 namespace plasmid {
 
 JobThread::JobThread(os::Poller& poller)
     : wake_(poller, os::Fd(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)), *this) {}
-
-void JobThread::start() {
-  if (!thread_.joinable())
-    thread_ = std::jthread([this](const std::stop_token& stop) { work(stop); });
-}
-
-bool JobThread::try_to_start() {
-  try {
-    start();
-  } catch (const std::system_error&) {
-    return false;
-  }
-  return true;
-}
 
 // The thread starts with its first job: most nodes never have one.
 void JobThread::submit(Job job) {
@@ -29,7 +13,9 @@ void JobThread::submit(Job job) {
   jobs_.push_back(std::move(job));
   lock.unlock();
   has_jobs_.notify_one();
-  start();
+  if (!thread_.joinable()) {
+    thread_ = std::jthread([this](const std::stop_token& stop) { work(stop); });
+  }
 }
 
 void JobThread::work(const std::stop_token& stop) {

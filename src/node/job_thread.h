@@ -18,10 +18,6 @@ class JobThread final : private os::Poller::Handler {
 
   explicit JobThread(os::Poller& poller);
 
-  // For jobs that can do without it. False if the system has no thread to give.
-  bool try_to_start();
-  // Until the next job. REQUIRES: it has none.
-  void stop() { thread_ = {}; }
   void submit(Job job);
   // A job calls this to report its result. `ending` is then run by the node, as one of its events.
   void hand_back(Job ending);
@@ -30,7 +26,6 @@ class JobThread final : private os::Poller::Handler {
 
  private:
   void on_ready(bool readable, bool writable) override;
-  void start();
   void work(const std::stop_token& stop);
 
   os::PolledFd wake_;

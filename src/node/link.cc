@@ -74,39 +74,20 @@ bool Link::send_proof() {
   return send(socket_.fd.get(), proof.data(), proof.size(), flags) == std::ssize(proof);
 }
 
-ssize_t Link::send_some(int socket, const wire::FrameWriter::Unsent& unsent) const {
-  const ssize_t count = os::send_from(socket, unsent.head, unsent.payload, store_);
-  return count < 0 && os::would_block() ? 0 : count;
-}
-
-void Link::write_through(SendThreads& senders) {
-  if (writing_.is_under_way() || loan_.is_under_way() || !proof_.empty() || awaits_writable_) {
-    return write();
-  }
-  const auto unsent = writer().unsent();
-  if (unsent.empty() || !os::takes_one_send(unsent.payload)) return write();
-  active_ = true;
-  senders.lend(
-      loan_, [this, socket = socket_.fd.get(), unsent] { return send_some(socket, unsent); },
-      [this](ssize_t count) {
-        if (count < 0) return host_.on_broken(*this);
-        writer().mark_sent(count);
-        awaits_writable_ = count == 0;
-        writer().is_idle() ? socket_.fd.watch(true, false) : host_.on_writable(*this);
-      });
-}
-
 void Link::write() {
   active_ = true;
   // The thread that is writing goes on to what has been queued since.
-  if (writing_.is_under_way() || loan_.is_under_way()) return socket_.fd.watch(true, false);
+  if (writing_.is_under_way()) return socket_.fd.watch(true, false);
   if (!proof_.empty() && !send_proof()) return host_.on_broken(*this);
   const int socket = socket_.fd.get();
   for (std::uint64_t total = 0; !awaits_writable_;) {
     const auto unsent = writer().unsent();
     if (unsent.empty()) break;
     ssize_t count = 0;
-    const auto send = [&] { count = send_some(socket, unsent); };
+    const auto send = [&] {
+      count = os::send_from(socket, unsent.head, unsent.payload, store_);
+      if (count < 0 && os::would_block()) count = 0;
+    };
     if (!writing_.run(threads_.core_lock(), send)) return;
     if (count < 0) return host_.on_broken(*this);
     writer().mark_sent(count);

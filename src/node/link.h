@@ -5,7 +5,6 @@
 
 #include "core/channel.h"
 #include "node/io_threads.h"
-#include "node/send_threads.h"
 #include "os/store_file.h"
 
 namespace plasmid {
@@ -46,15 +45,12 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   // Sends as much as the socket takes. The link also counts as broken if the peer has stopped
   // reading.
   void write();
-  // The same, but a frame of messages and small pieces is left to one of those.
-  void write_through(SendThreads& senders);
   void finish_reading() { reading_.wait(); }
 
  private:
   void on_ready(bool readable, bool writable) override;
   void read();
   bool send_proof();
-  ssize_t send_some(int socket, const wire::FrameWriter::Unsent& unsent) const;
 
   Host& host_;
   IoThreads& threads_;
@@ -70,7 +66,6 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   // Last, so that they end before anything that they use.
   UnlockedIo reading_;
   UnlockedIo writing_;
-  SendThreads::Loan loan_;
 };
 
 }  // namespace plasmid

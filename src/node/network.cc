@@ -9,19 +9,15 @@ namespace {
 // Before the node looks at its sockets again. When all call all, most of the rest will have called
 // by then; and a node that is short of processor time would seem dead while it dialed them.
 constexpr std::size_t kMostDialsAtOnce = 32;
-// With less to do, the node would only wait for the thread that it has woken.
-constexpr std::size_t kLeastPushesToLend = 256;
-constexpr std::size_t kLeastLinksToLend = 3;
 
 }  // namespace
 
 Network::Network(const Settings& settings, const wire::Key& key, os::Poller& poller,
-                 os::Fd listening, const os::StoreFile& store, IoThreads& threads,
-                 SendThreads& senders, Core& core, std::function<void(int)> on_visitor)
+                 os::Fd listening, const os::StoreFile& store, IoThreads& threads, Core& core,
+                 std::function<void(int)> on_visitor)
     : settings_(settings),
       store_(store),
       threads_(threads),
-      senders_(senders),
       core_(core),
       on_visitor_(std::move(on_visitor)),
       greeter_(settings, key, poller, *this),
@@ -134,13 +130,7 @@ void Network::begin_round(Time now) {
   if (metronome_.take_tick(now)) tick();
 }
 
-bool Network::is_worth_lending(Time now) {
-  return core_.transfer().pushes.queued() >= kLeastPushesToLend &&
-         to_flush_.size() >= kLeastLinksToLend && senders_.start_if_useful(now);
-}
-
 bool Network::flush(Time now) {
-  const bool lends = is_worth_lending(now);
   List<Link> put_off;
   while (!to_flush_.empty()) {
     Link& link = take_front(to_flush_);
@@ -154,7 +144,7 @@ bool Network::flush(Time now) {
     } else if (is_to_dial) {
       dial(peer);
     } else if (link.is_attached()) {
-      lends ? link.write_through(senders_) : link.write();
+      link.write();
     }
   }
   to_flush_.swap(put_off);

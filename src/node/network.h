@@ -12,7 +12,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
  public:
   // `core` is not used before the first event.
   Network(const Settings& settings, const wire::Key& key, os::Poller& poller, os::Fd listening,
-          const os::StoreFile& store, IoThreads& threads, SendThreads& senders, Core& core,
+          const os::StoreFile& store, IoThreads& threads, Core& core,
           std::function<void(int socket)> on_visitor);
 
   Buffer& outbox(PeerId peer) override;
@@ -38,7 +38,6 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
 
   Peers& peers() { return core_.transfer().peers; }
   Link& link_to_flush(PeerId peer);
-  bool is_worth_lending(Time now);
   bool needs_dial(PeerId peer);
   void dial(PeerId peer);
   void reset(PeerId peer, Cause cause);
@@ -47,7 +46,6 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   const Settings& settings_;
   const os::StoreFile& store_;
   IoThreads& threads_;
-  SendThreads& senders_;
   Core& core_;
   std::function<void(int)> on_visitor_;
   Greeter greeter_;

@@ -30,13 +30,12 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
        os::Fd for_workers)
       : heap_(heap),
         threads_(*this, poller_, options.threads),
-        senders_(poller_, options.threads),
         signals_(poller_, std::move(signals), *this),
         exit_with_(poller_, std::move(resources.exit_with), *this),
         status_({resources.name, resources.key, os::now()}, std::move(resources.members),
                 std::move(resources.http), poller_, core_),
         network_(resources.settings, resources.key, poller_, std::move(resources.listening),
-                 resources.store, threads_, senders_, core_,
+                 resources.store, threads_, core_,
                  [this](int socket) { status_.on_visitor(socket); }),
         workers_({resources.name + '\n' + resources.peer_names, os::find_group(options.group)},
                  poller_, std::move(for_workers), resources.store, core_, status_,
@@ -87,7 +86,6 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
       trim_at_ = now + kTrimAfter;
       if (moved - moved_when_trimmed_ >= kBusyAfter) heap_.use_huge_pages();
     } else {
-      senders_.stop();
       heap_.trim();
       trim_at_ = kNever;
       moved_when_trimmed_ = moved;
@@ -112,7 +110,6 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
   Crowding crowding_;
   os::Poller poller_;
   IoThreads threads_;
-  SendThreads senders_;
   os::PolledFd signals_;
   os::PolledFd exit_with_;
   status::Service status_;

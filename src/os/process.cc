@@ -82,8 +82,6 @@ Duration cpu_time_of(pthread_t thread) {
   return pthread_getcpuclockid(thread, &clock) == 0 ? read_clock(clock) : Duration();
 }
 
-Duration cpu_time_of_process() { return read_clock(CLOCK_PROCESS_CPUTIME_ID); }
-
 ProcessorWait::ProcessorWait() : file_(open("/proc/self/schedstat", O_RDONLY | O_CLOEXEC)) {}
 
 // It is the second number in the file, in nanoseconds.

@@ -27,7 +27,6 @@ Fd watch_stop_signals();
 
 std::size_t usable_cores();
 Duration cpu_time_of(pthread_t thread);
-Duration cpu_time_of_process();
 
 // How long the process's first thread has been ready to run and had no core.
 class ProcessorWait {

@@ -189,10 +189,6 @@ Received receive_into(int socket, std::span<const MutableBytes> places) {
   return {count, left > 0};
 }
 
-bool takes_one_send(std::span<const Extent> payload) {
-  return std::ranges::all_of(payload, [](Extent part) { return part.length < kLeastForSendfile; });
-}
-
 ssize_t send_from(int socket, Bytes head, std::span<const Extent> payload, const StoreFile& store) {
   Vectors vectors;
   if (!head.empty()) vectors.push_back(vector_of(head));

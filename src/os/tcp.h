@@ -57,7 +57,5 @@ Received receive_into(int socket, std::span<const MutableBytes> places);
 // Sends `head`, then those parts of `file`, which is mapped at `memory`, or as much of them as one
 // system call takes. No payload is copied in user space.
 ssize_t send_from(int socket, Bytes head, std::span<const Extent> payload, const StoreFile& store);
-// Whether that sends it all with the head, given room.
-bool takes_one_send(std::span<const Extent> payload);
 
 }  // namespace plasmid::os

@@ -31,8 +31,6 @@ class FrameWriter {
   // The memory that waiting messages and pieces take.
   std::size_t backlog() const { return messages_.size() + (pieces_.size() * sizeof(Queued)); }
 
-  bool is_idle() const { return backlog() == 0 && rest_of_frame().empty(); }
-
   // Empty only if nothing is waiting.
   Unsent unsent();
   void mark_sent(std::size_t count);

@@ -59,25 +59,22 @@ def test_the_room_of_a_freed_object_is_not_written_by_its_fetch(crewed, backgrou
     wait_until_empty(*stores)
 
 
-def test_a_wide_scatter_is_sent_by_other_threads_and_outlasts_a_restart(start_cluster, background):
+def test_a_wide_scatter_outlasts_a_restart(start_cluster, background):
     cluster = start_cluster(7, threads=2)
     driver, reader = cluster.connect(0), cluster.connect(1)
     buffers, homes = (
         random_buffers(3000, KIB // 2),
         [node.name for node in cluster.nodes[1:6]] * 600,
     )
-    pid, delays = cluster.nodes[0].pid, random.Random(0)
-    pushed, threads = driver.put_many(buffers), 0
+    pushed, delays = driver.put_many(buffers), random.Random(0)
     for _ in range(5):
         driver.push(pushed, cluster.nodes[6].name)
         scatter = background(driver.scatter, buffers, homes)
         time.sleep(delays.random() / 200)
         cluster.nodes[6].restart()
         refs = scatter.result(PATIENCE_SECONDS)
-        threads = max(threads, process_status(pid, "Threads"))
         assert reader.get_many(refs) == buffers
         driver.free(refs)
-    wait_until(lambda: process_status(pid, "Threads") == threads - 2, "they end when it is idle")
 
 
 def test_links_that_break_under_their_threads_cost_no_bytes(crewed, background):

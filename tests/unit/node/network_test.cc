@@ -106,9 +106,7 @@ class StarvedNode : public testing::Test, private IoThreads::Host, private Worke
   os::StoreFile store_ = os::StoreFile::create(kMiB).value();
   os::Poller poller_;
   IoThreads threads_{*this, poller_, 1};
-  SendThreads senders_{poller_, 1};
-  Network network_{settings_, kKey,  poller_, std::move(own_.socket), store_, threads_,
-                   senders_,  core_, {}};
+  Network network_{settings_, kKey, poller_, std::move(own_.socket), store_, threads_, core_, {}};
   Core core_{settings_, store_.bytes(), network_, *this};
 };
 
