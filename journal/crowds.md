@@ -21,7 +21,7 @@ and the library's thread removes it when the allotment's time is up.
 | An index that workers read | Not built, for [the same reasons](small-calls.md#not-built-a-get-with-no-message) as before |
 | The library keeps the pins of views that have ended | Not built: it helps only a second get of one object, and would hide a free |
 | A ring for all messages, with the socket as its doorbell | Not built: descriptors, back-pressure and a worker's end would each need a second way |
-| A [hatch](../docs/protocol.md#the-hatches), used only while its reader spins | Built in 6b074dc |
+| A hatch (2 KiB of shared memory for messages), used only while its reader spins | Built in 6b074dc |
 
 A hatch needs no doorbell, since a reader closes it before it sleeps, and whatever it refuses goes over the socket as before.
 

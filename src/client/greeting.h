@@ -14,8 +14,7 @@ namespace plasmid {
 struct Greeting {
   os::Fd socket;
   os::Fd store_file;
-  os::Mapping shared{};  // See wire::SharedMemory.
-  std::uint64_t bytes_read = 0;
+  os::Mapping ledger{};
   wire::Welcome welcome{};
   std::string node;
   std::vector<std::string> peers;

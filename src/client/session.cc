@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <functional>
 
 #include "client/call.h"
 
@@ -46,8 +47,6 @@ Session::Session(Greeting greeting, os::Mapping mapping, SessionSocket socket)
     : greeting_(std::move(greeting)),
       memory_(std::move(greeting_.store_file), std::move(mapping), greeting_.welcome.file_size),
       socket_(std::move(socket)),
-      hatch_(wire::SharedMemory::kHatchToWorker.of(greeting_.shared.bytes()), greeting_.bytes_read),
-      outbox_({wire::SharedMemory::kHatchToNode.of(greeting_.shared.bytes()), 0}),
       directory_(greeting_.welcome.self, timeout(), outbox_.buffer()),
       thread_(thread_without_signals([this] { serve(); })) {}
 
@@ -221,14 +220,11 @@ void Session::read_for(const Call& call, std::unique_lock<std::mutex>& lock, Dea
     lock.lock();
   };
   const auto look = [&] {
-    hatch_.open();
     watch();
-    const bool has_news = hatch_.is_full() || call.result_ || os::now() >= until;
+    const bool has_news = call.result_ || os::now() >= until;
     return (has_news || socket_.is_readable()) && is_over();
   };
-  bool over = spinner.spin(deadline.began(), look, give_way);
-  if (hatch_.is_open()) over = is_over();  // Which closes it.
-  for (; !over; over = is_over()) {
+  for (bool over = spinner.spin(deadline.began(), look, give_way); !over; over = is_over()) {
     watch();
     reader_sleeps_ = true;
     lock.unlock();
@@ -265,15 +261,11 @@ void Session::serve() {
 }
 
 bool Session::read() {
-  const auto handle = [this](const wire::Message& message) { return on_message(message); };
-  const Bytes passed = hatch_.close();
-  if (!inbox_.receive_copy(passed, handle)) return false;
   const MutableBytes room = inbox_.room();
   const ssize_t count = recv(socket_.fd(), room.data(), room.size(), 0);
-  if (count > 0 || !passed.empty()) ++reads_;
   if (count <= 0) return count < 0 && os::would_block();
-  hatch_.note_on_socket(count);
-  return inbox_.receive(count, handle);
+  ++reads_;
+  return inbox_.receive(count, std::bind_front(&Session::on_message, this));
 }
 
 bool Session::on_message(const wire::Message& message) {

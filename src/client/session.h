@@ -23,7 +23,6 @@
 #include "os/unix_socket.h"
 #include "owner/directory.h"
 #include "wire/inbox.h"
-#include "wire/shared_memory.h"
 #include "wire/worker_messages.h"
 
 namespace plasmid {
@@ -46,7 +45,7 @@ class Session {
   std::uint64_t capacity() const { return greeting_.welcome.capacity; }
   bool must_confirm_pushes() const { return greeting_.welcome.must_confirm_pushes != 0; }
   std::uint64_t spill_bytes() const { return greeting_.welcome.spill_bytes; }
-  MutableBytes ledger() const { return wire::SharedMemory::kLedger.of(greeting_.shared.bytes()); }
+  MutableBytes ledger() const { return greeting_.ledger.bytes(); }
   StoreMemory& memory() { return memory_; }
 
   // A forked child has a copy of this object, with locks that nobody will release and no thread.
@@ -111,7 +110,6 @@ class Session {
 
   std::mutex mutex_;
   wire::Inbox inbox_{wire::kLargestWorkerMessage};
-  Hatch hatch_;  // Open only while a caller spins.
   os::SendQueue outbox_;
   std::vector<std::uint64_t> unpinned_;  // Not told yet: they go in batches.
   Directory directory_;

@@ -57,8 +57,7 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
 
   bool linger() override { return workers_.linger(); }
   Duration time_to_spare() override {
-    return has_more_to_do_ || workers_.has_open_hatches() ? Duration()
-                                                          : core_.transfer().time_to_spare();
+    return has_more_to_do_ ? Duration() : core_.transfer().time_to_spare();
   }
 
   Time deadline() override {
@@ -73,7 +72,6 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
     Rests& rests = core_.transfer().rests;
     rests.set_crowding(crowding_.level());
     poller.dispatch(rests.is_resting() ? os::Poller::Round::kWhole : os::Poller::Round::kShort);
-    workers_.read_hatches();
     network_.begin_round(now);
     flush();
     tend_heap(now);

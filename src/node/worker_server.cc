@@ -3,12 +3,10 @@
 #include <poll.h>
 
 #include "node/log.h"
-#include "wire/shared_memory.h"
+#include "wire/ledger.h"
 
 namespace plasmid {
 namespace {
-
-using Shared = wire::SharedMemory;
 
 // A worker that does not read its replies is not listened to until it does.
 constexpr std::size_t kMostUnread = 64 * kMiB;
@@ -54,29 +52,27 @@ void WorkerServer::accept(os::Fd socket) {
                      {{"uid", std::to_string(worker.uid)}});
   }
   os::Fd file = open_making_room([&] { return store_.open_for_worker(); });
-  os::Fd shared = open_making_room([] { return os::make_shared_memory(Shared::kAll.length); });
-  if (!file || !shared) return log::warn("worker_refused", explain(Cause::kNoDescriptors));
-  auto mapped = os::Mapping::map(shared.get(), Shared::kAll, os::Mapping::Access::kWrite);
+  os::Fd ledger = open_making_room([] { return os::make_shared_memory(wire::Ledger::kSize); });
+  if (!file || !ledger) return log::warn("worker_refused", explain(Cause::kNoDescriptors));
+  auto mapped =
+      os::Mapping::map(ledger.get(), {0, wire::Ledger::kSize}, os::Mapping::Access::kWrite);
   if (!mapped) return log::warn("worker_refused", mapped.error().message);
 
-  const OwnerId id = core_.add_worker(worker.pid, Shared::kLedger.of(mapped->bytes()));
+  const OwnerId id = core_.add_worker(worker.pid, mapped->bytes());
   Connection& connection = find_or_make(connections_, id, *this, id);
   connection.socket = {poller_, std::move(socket), connection};
   connection.socket.make_prompt();
   connection.store_file = std::move(file);
-  connection.shared = std::move(*mapped);
-  connection.hatch = {Shared::kHatchToNode.of(connection.shared.bytes()), 0};
-  if (!welcome(connection, shared)) return close(connection);
-  shared = {};  // First, so that a descriptor is sure to be free.
+  connection.ledger = std::move(*mapped);
+  if (!welcome(connection, ledger)) return close(connection);
+  ledger = {};  // First, so that a descriptor is sure to be free.
   os::Fd process = os::watch_process(worker.pid);
   if (!process && errno == ESRCH) return close_after_reading(connection);
   connection.exit_watch.process = {poller_, std::move(process), connection.exit_watch};
 }
 
-bool WorkerServer::welcome(Connection& connection, const os::Fd& shared) {
-  const std::array files{&std::as_const(connection.store_file), &shared};  // Each beside one byte.
-  connection.outbox =
-      os::SendQueue({Shared::kHatchToWorker.of(connection.shared.bytes()), files.size()});
+bool WorkerServer::welcome(Connection& connection, const os::Fd& ledger) {
+  const std::array files{&std::as_const(connection.store_file), &ledger};  // Each beside one byte.
   const Settings& settings = core_.transfer().context.settings;
   Buffer& buffer = outbox(connection.id);
   const wire::Welcome message{wire::kProtocolVersion,
@@ -109,27 +105,21 @@ void WorkerServer::Connection::on_ready(bool readable, bool writable) {
 }
 
 bool WorkerServer::Connection::read() {
-  if (!read_hatch()) return false;
   for (int i = 0; i < kMostReadsAtOnce; ++i) {
     const MutableBytes room = inbox.room();
     const ssize_t count = os::receive_with_fd(socket.get(), room, for_file);
     if (count <= 0) return count < 0 && os::would_block();
-    hatch.note_on_socket(count);
     // After the read: were the node frozen just before it, old leases would look fresh to new gets.
     server.core_.set_time(os::now());
-    if (!note_received(inbox.receive(count, std::bind_front(&Connection::on_message, this))))
+    if (!inbox.receive(count, std::bind_front(&Connection::on_message, this))) {
+      log::warn("worker_dropped", "it broke the protocol",
+                {{"pid", std::to_string(os::credentials_of(socket.get()).pid)}});
       return false;
+    }
+    if (!inbox.has_part_of_message()) for_file = {};
     if (count < std::ssize(room)) break;
   }
   return true;
-}
-
-bool WorkerServer::Connection::read_hatch() {
-  ListHook<WithOpenHatch>::unlink();
-  const Bytes passed = hatch.close();
-  if (passed.empty()) return true;
-  server.core_.set_time(os::now());  // As after any read.
-  return note_received(inbox.receive_copy(passed, std::bind_front(&Connection::on_message, this)));
 }
 
 bool WorkerServer::Connection::on_message(const wire::Message& message) {
@@ -137,22 +127,6 @@ bool WorkerServer::Connection::on_message(const wire::Message& message) {
   const auto ask = message.as<wire::AskOverview>();
   if (ask) server.send_overview(id, ask->tag, {ask->items.data(), ask->items.size()});
   return ask || server.core_.on_worker_message(id, message);
-}
-
-bool WorkerServer::Connection::note_received(bool is_understood) {
-  if (!inbox.has_part_of_message()) for_file = {};
-  if (is_understood) return true;
-  log::warn("worker_dropped", "it broke the protocol",
-            {{"pid", std::to_string(os::credentials_of(socket.get()).pid)}});
-  return false;
-}
-
-void WorkerServer::read_hatches() {
-  for (const Connection& connection : with_open_hatch_) connection.hatch.expect();
-  const bool is_over = core_.transfer().context.now >= last_call_ + kLongestLinger;
-  for_each_member(with_open_hatch_, [&](Connection& connection) {
-    if ((is_over || connection.hatch.is_full()) && !connection.read_hatch()) close(connection);
-  });
 }
 
 void WorkerServer::send_overview(OwnerId worker, wire::Tag tag, std::string_view node) {
@@ -188,22 +162,13 @@ void WorkerServer::note_call() {
 }
 
 bool WorkerServer::linger() {
-  const auto look = [this] {
-    return poller_.wait(os::now()) ||
-           std::ranges::any_of(with_open_hatch_, &Hatch::is_full, &Connection::hatch);
-  };
-  return has_lingered_ = spinner_.spin(last_call_, look, sched_yield);
+  return spinner_.spin(last_call_, [this] { return poller_.wait(os::now()); }, sched_yield);
 }
 
 bool WorkerServer::flush(Time now) {
   listener_.on_time(now);
-  const bool expects_calls = std::exchange(has_lingered_, false);
   while (!to_flush_.empty()) {
     Connection& connection = take_front(to_flush_);
-    if (expects_calls && connection.outbox.size() < kMostUnread) {
-      connection.hatch.open();
-      enlist(with_open_hatch_, connection);
-    }
     if (connection.outbox.send(connection.socket.get())) {
       connection.socket.watch(connection.outbox.size() < kMostUnread, connection.outbox.size() > 0);
     } else {

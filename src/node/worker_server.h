@@ -31,19 +31,15 @@ class WorkerServer final : public WorkerLinks {
 
   // Writes. True if a worker has gone, which gives the Core more to do.
   bool flush(Time now);
-  Time deadline() const { return has_open_hatches() ? Time() : listener_.deadline(); }
+  Time deadline() const { return listener_.deadline(); }
 
   // In a run of calls, polls for a moment after the last. True if it has found something.
   bool linger();
-  // The node must not sleep while it has any. They are closed once the run is over.
-  bool has_open_hatches() const { return !with_open_hatch_.empty(); }
-  void read_hatches();
 
  private:
   static constexpr Duration kLongestLinger = std::chrono::microseconds(250);
 
   struct Connection;
-  struct WithOpenHatch;
 
   // A worker's children can keep its socket open, so its end is watched for separately.
   struct ExitWatch final : os::Poller::Handler {
@@ -54,22 +50,19 @@ class WorkerServer final : public WorkerLinks {
     os::PolledFd process;
   };
 
-  struct Connection final : os::Poller::Handler, ListHook<Connection>, ListHook<WithOpenHatch> {
+  struct Connection final : os::Poller::Handler, ListHook<Connection> {
     Connection(WorkerServer& of, OwnerId worker) : server(of), id(worker) {}
     void on_ready(bool readable, bool writable) override;
-    // These are false if it must be closed.
+    // Both return false if the connection must be closed.
     bool read();
-    bool read_hatch();
     bool on_message(const wire::Message& message);
-    bool note_received(bool is_understood);
 
     WorkerServer& server;
     OwnerId id;
     os::PolledFd socket;
     os::Fd store_file;  // Shares its locks with the worker's.
     os::Fd for_file;    // The socket that came with an Open.
-    os::Mapping shared;
-    Hatch hatch;
+    os::Mapping ledger;
     ExitWatch exit_watch{*this};
     wire::Inbox inbox{wire::kLargestWorkerMessage};
     os::SendQueue outbox;
@@ -77,7 +70,7 @@ class WorkerServer final : public WorkerLinks {
 
   void accept(os::Fd socket);
   os::Fd open_making_room(const std::function<os::Fd()>& open);
-  bool welcome(Connection& connection, const os::Fd& shared);
+  bool welcome(Connection& connection, const os::Fd& ledger);
   void note_call();
   void send_overview(OwnerId worker, wire::Tag tag, std::string_view node);
   void close_after_reading(Connection& connection);
@@ -92,8 +85,6 @@ class WorkerServer final : public WorkerLinks {
   Listener listener_;
   StableMap<OwnerId, Connection> connections_;
   List<Connection> to_flush_;
-  List<Connection, WithOpenHatch> with_open_hatch_;
-  bool has_lingered_ = false;  // Before this round, so it is likely to after it.
   bool any_closed_ = false;
   os::Spinner spinner_{kLongestLinger};
   Time last_call_;

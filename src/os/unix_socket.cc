@@ -180,14 +180,9 @@ ssize_t SendQueue::send_some(int socket) {
 
 bool SendQueue::send(int socket) {
   if (size() == 0) return true;
-  if (!attached_ && hatch_.pass(Bytes(buffer_).subspan(sent_))) {
-    sent_ = buffer_.size();
-  } else {
-    const ssize_t count = send_some(socket);
-    if (count < 0) return would_block();
-    hatch_.note_on_socket(count);
-    sent_ += count;
-  }
+  const ssize_t count = send_some(socket);
+  if (count < 0) return would_block();
+  sent_ += count;
   // What is left is moved to the front only once it is the smaller part.
   if (sent_ < size()) return true;
   buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<std::ptrdiff_t>(sent_));

@@ -8,7 +8,6 @@
 #include <string>
 
 #include "base/bytes.h"
-#include "base/hatch.h"
 #include "os/fd.h"
 
 namespace plasmid::os {
@@ -50,11 +49,9 @@ std::array<Fd, 2> open_socket_pair();
 ssize_t send_with_fd(int socket, Bytes bytes, int fd);
 ssize_t receive_with_fd(int socket, MutableBytes room, Fd& fd);
 
-// Bytes that wait for a socket to take them, or for the hatch beside it.
+// Bytes that wait for a socket to take them.
 class SendQueue {
  public:
-  explicit SendQueue(Hatch hatch = {}) : hatch_(hatch) {}
-
   Buffer& buffer() { return buffer_; }
   std::size_t size() const { return buffer_.size() - sent_; }
 
@@ -72,7 +69,6 @@ class SendQueue {
 
   Buffer buffer_;
   std::size_t sent_ = 0;
-  Hatch hatch_;
   Fd attached_;
   std::size_t before_attached_ = 0;
 };

@@ -1,7 +1,6 @@
-// Feeds an Inbox messages of every kind, noise and false lengths, in reads of any size, from a
-// socket and the Hatch beside it. It must hand over exactly the stream's messages, hold no more
-// than has arrived, and whatever decodes must encode to the same again.
-#include "base/hatch.h"
+// Feeds an Inbox messages of every kind, noise and false lengths, in reads of any size. It must
+// hand over exactly the stream's messages, hold no more than has arrived, and whatever decodes must
+// encode to the same again.
 #include "forge.h"
 #include "wire/inbox.h"
 
@@ -35,39 +34,6 @@ void check_decoding(const wire::Message& message) {
   }
 }
 
-// Both ends of a connection, which take their steps in any order.
-class Connection {
- public:
-  explicit Connection(Bytes stream) : unsent_(stream) {}
-
-  bool is_drained() const { return unsent_.empty() && in_socket_.empty() && !reader_.is_full(); }
-  void open_hatch() { reader_.open(); }
-  Bytes close_hatch() { return reader_.close(); }
-
-  void send(std::size_t most) {
-    const Bytes part = unsent_.first(std::min(most, unsent_.size()));
-    unsent_ = unsent_.subspan(part.size());
-    if (writer_.pass(part)) return;
-    writer_.note_on_socket(part.size());
-    extend(in_socket_, part);
-  }
-
-  std::size_t read(MutableBytes room) {
-    Bytes unread = in_socket_;
-    const std::size_t count = pour(unread, room);
-    in_socket_.erase(in_socket_.begin(), in_socket_.end() - std::ssize(unread));
-    reader_.note_on_socket(count);
-    return count;
-  }
-
- private:
-  Bytes unsent_;
-  Buffer in_socket_;
-  alignas(std::uint64_t) std::array<std::byte, Hatch::kSize> shared_{};
-  Hatch writer_{shared_, 0};
-  Hatch reader_{shared_, 0};
-};
-
 }  // namespace
 
 void run(Input& input) {
@@ -86,20 +52,13 @@ void run(Input& input) {
     return true;
   };
   wire::Inbox inbox(wire::kLargestWorkerMessage);
-  Connection connection(stream);
-  for (std::size_t step = 0; !connection.is_drained(); ++step) {
-    const auto chooses = [&](std::size_t which) {
-      return ((choices >> ((step * 3 + which) % 64)) & 1) != 0;
-    };
-    if (chooses(0)) connection.open_hatch();
-    connection.send(read_sizes[(step / 2) % read_sizes.size()]);
-    if (chooses(1) && step % 5 != 0) continue;
-    if (inbox.receive_copy(connection.close_hatch(), handle)) {
-      const MutableBytes room = inbox.room();
-      check(room.size() <= std::max(stream.size() * 2, 16 * kKiB), "no length is taken on trust");
-      const std::size_t most = chooses(2) ? room.size() : read_sizes[step % read_sizes.size()];
-      if (inbox.receive(connection.read(room.first(std::min(most, room.size()))), handle)) continue;
-    }
+  Bytes unread = stream;
+  for (std::size_t step = 0; !unread.empty(); ++step) {
+    const MutableBytes room = inbox.room();
+    check(room.size() <= std::max(stream.size() * 2, 16 * kKiB), "no length is taken on trust");
+    const bool fills_room = ((choices >> (step % 64)) & 1) != 0;
+    const std::size_t most = fills_room ? room.size() : read_sizes[step % read_sizes.size()];
+    if (inbox.receive(pour(unread, room.first(std::min(most, room.size()))), handle)) continue;
     return check(load<wire::Prefix>(expected).length > wire::kLargestWorkerMessage,
                  "only a message that is too large is refused");
   }
