@@ -12,7 +12,6 @@ namespace {
 constexpr std::uint64_t kMostBytes = 64 * kKiB;
 constexpr std::uint64_t kCallsInRun = 16;
 constexpr std::uint64_t kGrowth = 4;
-constexpr std::uint64_t kLeastToMap = 256 * kKiB;  // Mapping costs as much as 50 writes or so.
 
 }  // namespace
 
@@ -76,11 +75,7 @@ void QuickPuts::take_answer() {
   const Wait already_here;
   Deadline deadline(already_here);
   const auto allotted = question_.wait_for<wire::Allotted>(deadline);
-  if (!allotted) return;
-  writer_.emplace(session_.ledger(), allotted->room);
-  if (allotted->room.length >= kLeastToMap && os::now() < expires_) {
-    session_.map_allotment(allotted->room, expires_);
-  }
+  if (allotted) writer_.emplace(session_.ledger(), allotted->room);
 }
 
 }  // namespace plasmid

@@ -101,21 +101,6 @@ bool Session::free_if_only_here(OwnerId owner, std::span<const std::uint64_t> nu
   return true;
 }
 
-void Session::map_allotment(Extent room, Time until) {
-  memory_.try_to_map(room);
-  const std::lock_guard lock(mutex_);
-  allotment_mapped_until_ = until;
-  if (!hung_up_) socket_.wake_thread_by(until);
-}
-
-void Session::unmap_allotment_if_over() {
-  if (allotment_mapped_until_ == kNever) return;
-  if (const Time now = os::now(); now >= allotment_mapped_until_) {
-    allotment_mapped_until_ = memory_.try_to_unmap() ? kNever : now + kReleaseWithin;
-  }
-  socket_.wake_thread_by(allotment_mapped_until_);
-}
-
 // Under the lock, so that a view cannot appear after the session has let go for want of any.
 Result<Bytes> Session::add_view(Extent extent) {
   const std::lock_guard lock(mutex_);
@@ -246,7 +231,6 @@ void Session::serve() {
     lock.lock();
     socket_.clear_alarm_if_past(os::now());
     exchange();
-    unmap_allotment_if_over();
     if (connected_) hang_up_if_unused();
   }
   const bool node_is_ending = !std::exchange(hung_up_, true);

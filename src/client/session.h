@@ -64,9 +64,6 @@ class Session {
   // Does so if this owner's node is all that holds them. The node has yet to hear of it.
   bool free_if_only_here(OwnerId owner, std::span<const std::uint64_t> numbers);
 
-  // See StoreMemory::try_to_map().
-  void map_allotment(Extent room, Time until);
-
   // Takes over a pin that the node has given, until end_view().
   Result<Bytes> add_view(Extent extent);
   void end_view(std::uint64_t offset);
@@ -92,7 +89,6 @@ class Session {
   void watch();
   void end(const Error& error);
   void hang_up_if_unused();
-  void unmap_allotment_if_over();
   bool on_message(const wire::Message& message);
   void unpin_all(const wire::Message& reply);
 
@@ -123,7 +119,6 @@ class Session {
   // calls that it answers by itself spin for long enough for it to come round to them.
   os::Spinner spinner_{std::chrono::microseconds(250)};
   os::Spinner local_spinner_{std::chrono::microseconds(1500)};
-  Time allotment_mapped_until_ = kNever;
   bool connected_ = true;
   bool hung_up_ = false;
   std::optional<Error> ended_;

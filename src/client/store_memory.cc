@@ -27,7 +27,6 @@ bool has_node_ended(int file, std::uint64_t size, bool expected) {
 Result<> StoreMemory::write(std::uint64_t offset, std::span<iovec> parts) {
   const std::shared_lock lock(writing_);
   if (!writable_) return not_writable();
-  if (copy_if_mapped(offset, parts)) return {};
   while (!parts.empty()) {
     const ssize_t count = pwritev(file_.get(), parts.data(), static_cast<int>(parts.size()),
                                   static_cast<off_t>(offset));
@@ -44,35 +43,6 @@ Result<> StoreMemory::write(std::uint64_t offset, std::span<iovec> parts) {
   return {};
 }
 
-bool StoreMemory::copy_if_mapped(std::uint64_t offset, std::span<const iovec> parts) {
-  std::uint64_t end = offset;
-  for (const iovec& part : parts) end += part.iov_len;
-  if (offset < mapped_from_ || end > mapped_from_ + mapped_room_.bytes().size()) return false;
-  std::byte* next = mapped_room_.bytes().data() + (offset - mapped_from_);
-  for (const iovec& part : parts) {
-    next = std::copy_n(static_cast<const std::byte*>(part.iov_base), part.iov_len, next);
-  }
-  return true;
-}
-
-// Only whole pages, since those at its ends may hold other objects too.
-void StoreMemory::try_to_map(Extent room) {
-  const std::uint64_t from = round_up(room.offset, os::page_size());
-  const std::uint64_t to = room.end() - (room.end() % os::page_size());
-  const std::unique_lock lock(writing_, std::try_to_lock);
-  if (!lock || !writable_ || from >= to) return;
-  mapped_room_ = os::Mapping::map(file_.get(), {from, to - from}, os::Mapping::Access::kWrite)
-                     .value_or(os::Mapping());
-  mapped_room_.populate();
-  mapped_from_ = from;
-}
-
-bool StoreMemory::try_to_unmap() {
-  const std::unique_lock lock(writing_, std::try_to_lock);
-  if (lock) mapped_room_ = {};
-  return lock.owns_lock();
-}
-
 Result<> StoreMemory::map_draft(Extent extent, os::Mapping& draft) {
   const std::unique_lock lock(writing_);
   if (!writable_) return not_writable();
@@ -86,7 +56,6 @@ Result<> StoreMemory::map_draft(Extent extent, os::Mapping& draft) {
 void StoreMemory::stop_writing() {
   const std::unique_lock lock(writing_);
   writable_ = false;
-  mapped_room_ = {};
   for (const os::Mapping* draft : std::exchange(drafts_, {})) draft->detach();
 }
 

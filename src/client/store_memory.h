@@ -1,7 +1,6 @@
 // A worker's hold on the store's memory. It reads through a read-only mapping. It writes with
 // system calls, or through a mapping of one draft's own pages, so no pointer that a caller is given
-// can change a sealed object. Only a fast run of small puts has a writable mapping over some, which
-// is of its allotment alone, lasts no longer, and is shown to nobody.
+// can change a sealed object.
 #pragma once
 
 #include <sys/uio.h>
@@ -25,12 +24,6 @@ class StoreMemory {
 
   // Consumes `parts`.
   Result<> write(std::uint64_t offset, std::span<iovec> parts);
-
-  // Writes to this room become plain copies. The kernel lets only one process at a time write to a
-  // file, so a crowd of workers would queue for that. Neither call waits for another thread's
-  // write.
-  void try_to_map(Extent room);
-  bool try_to_unmap();
 
   // The mapping stays the caller's, at the same address, until it has been given to end_draft().
   Result<> map_draft(Extent extent, os::Mapping& draft);
@@ -64,8 +57,6 @@ class StoreMemory {
     std::uint64_t views = 0;
   };
 
-  bool copy_if_mapped(std::uint64_t offset, std::span<const iovec> parts);
-
   os::Fd file_;
   os::Mapping mapping_;
   const std::uint64_t size_;
@@ -73,8 +64,6 @@ class StoreMemory {
   std::shared_mutex writing_;
   bool writable_ = true;
   Set<const os::Mapping*> drafts_;
-  os::Mapping mapped_room_;
-  std::uint64_t mapped_from_ = 0;
 
   std::mutex viewing_;
   bool viewable_ = true;

@@ -75,7 +75,6 @@ Mapping::~Mapping() {
 }
 
 // A fault for reading maps its neighbours too, and shared memory needs no other for writing.
-void Mapping::populate() const { madvise(bytes_.data(), bytes_.size(), MADV_POPULATE_READ); }
 
 void Mapping::put_copy(std::uint64_t offset, Bytes bytes) const {
   if (bytes.empty()) return;

@@ -33,9 +33,6 @@ class Mapping {
 
   MutableBytes bytes() const { return bytes_; }
 
-  // Spares it a fault for each page.
-  void populate() const;
-
   // Puts a private copy of `bytes` in the place of the pages from `offset` on.
   void put_copy(std::uint64_t offset, Bytes bytes) const;
 

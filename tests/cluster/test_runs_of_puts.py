@@ -58,19 +58,13 @@ def test_an_idle_worker_keeps_no_room(here):
     assert here.stats()["store_used_bytes"] == len(refs) * KIB
 
 
-def test_a_fast_run_maps_no_more_than_its_allotment_and_for_no_longer(here, there):
+def test_a_fast_run_maps_no_part_of_the_store_for_writing(here, there):
     before, buffers = store_mappings(), random_buffers(100, 60 * KIB)
-
-    def is_mapped() -> bool:
+    for _ in range(5):
         refs = list(map(here.put, buffers))
-        added = [span for span in store_mappings() if span not in before]
-        assert sum(map(len, added)) <= 4 * MIB
+        assert set(store_mappings()) <= set(before)
         assert there.get_many(refs) == buffers
         here.free(refs)
-        return bool(added)
-
-    wait_until(is_mapped, "an allotment is mapped")
-    wait_until(lambda: set(store_mappings()) <= set(before), "the mapping has gone")
 
 
 def test_a_run_fills_a_store_to_the_last_byte_and_then_says_so(start_cluster):
