@@ -13,7 +13,7 @@
 #include "node/startup.h"
 #include "node/status/service.h"
 #include "node/worker_server.h"
-#include "os/heap.h"
+#include "os/process.h"
 #include "os/supervisor.h"
 
 namespace plasmid {
@@ -21,15 +21,12 @@ namespace {
 
 // With nothing to do for this long, a node gives back the private memory that its last job left.
 constexpr Duration kTrimAfter = std::chrono::seconds(1);
-constexpr std::uint64_t kBusyAfter = 256 * kKiB;  // Of payload, without such a break.
 
 // Each thread goes round: wait, hand the events to the Core, let it decide, send what it queued.
 class Node final : private IoThreads::Host, private os::Poller::Handler {
  public:
-  Node(const NodeOptions& options, Resources& resources, os::Heap& heap, os::Fd signals,
-       os::Fd for_workers)
-      : heap_(heap),
-        threads_(*this, poller_, options.threads),
+  Node(const NodeOptions& options, Resources& resources, os::Fd signals, os::Fd for_workers)
+      : threads_(*this, poller_, options.threads),
         signals_(poller_, std::move(signals), *this),
         exit_with_(poller_, std::move(resources.exit_with), *this),
         status_({resources.name, resources.key, os::now()}, std::move(resources.members),
@@ -74,20 +71,13 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
     poller.dispatch(rests.is_resting() ? os::Poller::Round::kWhole : os::Poller::Round::kShort);
     network_.begin_round(now);
     flush();
-    tend_heap(now);
+    trim_heap_if_idle(now);
   }
 
-  void tend_heap(Time now) {
-    const Transfer& transfer = core_.transfer();
-    const std::uint64_t moved = transfer.sender.sent_bytes() + transfer.receiver.received_bytes();
-    if (now < trim_at_) {
-      trim_at_ = now + kTrimAfter;
-      if (moved - moved_when_trimmed_ >= kBusyAfter) heap_.use_huge_pages();
-    } else {
-      heap_.trim();
-      trim_at_ = kNever;
-      moved_when_trimmed_ = moved;
-    }
+  void trim_heap_if_idle(Time now) {
+    const bool is_idle = now >= trim_at_;
+    if (is_idle) os::trim_heap();
+    trim_at_ = is_idle ? kNever : now + kTrimAfter;
   }
 
   // What a broken connection leaves to do waits for the next round. On a node that is short of
@@ -100,8 +90,6 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
     has_more_to_do_ = network_.flush(now) || has_lost_a_worker || network_.has_more_to_dial();
   }
 
-  os::Heap& heap_;
-  std::uint64_t moved_when_trimmed_ = 0;
   bool has_more_to_do_ = false;
   Time trim_at_ = kNever;
   os::ProcessorWait processor_wait_;
@@ -121,7 +109,7 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
 }  // namespace
 
 Result<> run_node(const NodeOptions& options) {
-  os::Heap heap;
+  os::use_one_heap();
   Result<Resources> resources = acquire_resources(options);
   if (!resources) return fail(resources.error());
 
@@ -131,7 +119,7 @@ Result<> run_node(const NodeOptions& options) {
   Result<os::Fd> for_workers = socket_file->listen(options.group);
   if (!for_workers) return fail(for_workers.error());
 
-  Node node(options, *resources, heap, std::move(signals), std::move(*for_workers));
+  Node node(options, *resources, std::move(signals), std::move(*for_workers));
   log::info("ready", "the node is ready",
             {{"node", resources->name},
              {"store", format_size(options.store_bytes)},

@@ -1,6 +1,7 @@
 #include "os/process.h"
 
 #include <fcntl.h>
+#include <malloc.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -94,6 +95,10 @@ Duration ProcessorWait::total() const {
   if (space != end) std::from_chars(space + 1, end, waited);
   return std::chrono::nanoseconds(waited);
 }
+
+void use_one_heap() { mallopt(M_ARENA_MAX, 1); }
+
+void trim_heap() { malloc_trim(0); }
 
 void raise_descriptor_limit() {
   rlimit limit{};

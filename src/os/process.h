@@ -41,6 +41,11 @@ class ProcessorWait {
 // As `ps` shows it, with ? for all but printable ASCII. Empty if it cannot be read.
 std::string process_name(pid_t pid);
 
+// Makes all threads share malloc's main arena, which is the only one that trim_heap() can shrink.
+void use_one_heap();
+// Gives the heap's free pages back to the system.
+void trim_heap();
+
 void raise_descriptor_limit();
 std::uint64_t descriptor_limit();
 
