@@ -39,12 +39,8 @@ void IoThreads::run() {
 // A thread that brings the deadline forward is the one that sleeps until it, so none wakes another.
 void IoThreads::run_once(os::Poller& poller, Time latest) {
   if (helpers_.empty() && host_.linger()) return host_.serve(poller);
-  const Duration spare = host_.time_to_spare();
   const Time deadline = std::min(host_.deadline(), latest);
-  core_lock_.unlock_for([&] {
-    poller.rest(spare);
-    poller.wait(deadline);
-  });
+  core_lock_.unlock_for([&] { poller.wait(deadline); });
   host_.serve(poller);
 }
 

@@ -24,7 +24,6 @@ class IoThreads {
    public:
     // Polls for a moment instead of sleeping. Only the first thread does, while it is alone.
     virtual bool linger() = 0;
-    virtual Duration time_to_spare() = 0;
     virtual Time deadline() = 0;
     // Dispatches what the poller has found, and acts on it.
     virtual void serve(os::Poller& poller) = 0;

@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "core/core.h"
-#include "node/crowding.h"
 #include "node/disk_thread.h"
 #include "node/io_threads.h"
 #include "node/log.h"
@@ -53,9 +52,6 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
   void on_ready(bool /*readable*/, bool /*writable*/) override { threads_.stop(); }
 
   bool linger() override { return workers_.linger(); }
-  Duration time_to_spare() override {
-    return has_more_to_do_ ? Duration() : core_.transfer().time_to_spare();
-  }
 
   Time deadline() override {
     if (has_more_to_do_) return {};
@@ -65,10 +61,7 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
   void serve(os::Poller& poller) override {
     const Time now = os::now();
     core_.set_time(now);
-    if (crowding_.is_sample_due(now)) crowding_.sample(processor_wait_.total(), now);
-    Rests& rests = core_.transfer().rests;
-    rests.set_crowding(crowding_.level());
-    poller.dispatch(rests.is_resting() ? os::Poller::Round::kWhole : os::Poller::Round::kShort);
+    poller.dispatch();
     network_.begin_round(now);
     flush();
     trim_heap_if_idle(now);
@@ -92,8 +85,6 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
 
   bool has_more_to_do_ = false;
   Time trim_at_ = kNever;
-  os::ProcessorWait processor_wait_;
-  Crowding crowding_;
   os::Poller poller_;
   IoThreads threads_;
   os::PolledFd signals_;

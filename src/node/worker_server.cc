@@ -61,7 +61,6 @@ void WorkerServer::accept(os::Fd socket) {
   const OwnerId id = core_.add_worker(worker.pid, mapped->bytes());
   Connection& connection = find_or_make(connections_, id, *this, id);
   connection.socket = {poller_, std::move(socket), connection};
-  connection.socket.make_prompt();
   connection.store_file = std::move(file);
   connection.ledger = std::move(*mapped);
   if (!welcome(connection, ledger)) return close(connection);

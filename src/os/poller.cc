@@ -20,8 +20,7 @@ void control(int epoll, int operation, int fd, bool reading, bool writing) {
 
 }  // namespace
 
-Poller::Poller()
-    : epoll_(epoll_create1(EPOLL_CLOEXEC)), prompt_epoll_(epoll_create1(EPOLL_CLOEXEC)) {}
+Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)) {}
 
 // It finds all that a large cluster has sent. A node that is short of processor time would
 // otherwise count the silence of peers whose answers it has yet to read.
@@ -37,25 +36,14 @@ bool Poller::wait(Time deadline) {
   return count > 0;
 }
 
-void Poller::rest(Duration length) {
-  // A round with this many events was worth its waking, and there may be a crowd behind them.
-  constexpr std::size_t kBusyRound = 32;
-  if (ready_.size() >= kBusyRound || has_left_over_) return;
-  const auto whole = std::chrono::floor<std::chrono::milliseconds>(length).count();
-  epoll_event ignored{};
-  if (whole > 0) epoll_wait(prompt_epoll_.get(), &ignored, 1, static_cast<int>(whole));
-}
-
-void Poller::dispatch(Round round) {
+void Poller::dispatch() {
   constexpr std::uint64_t kBulkInRound = 200 * kKiB;
   const auto turn = [&](Ready ready) { return entries_[ready.fd].bulk_at; };
   if (!std::ranges::is_sorted(ready_, {}, turn)) std::ranges::sort(ready_, {}, turn);
   const std::uint64_t enough = bulk_bytes_ + kBulkInRound;
-  has_left_over_ = false;
   for (const Ready& ready : ready_) {
     Entry& entry = entries_[ready.fd];
-    has_left_over_ = round == Round::kShort && entry.bulk_at != 0 && bulk_bytes_ >= enough;
-    if (has_left_over_) return;
+    if (entry.bulk_at != 0 && bulk_bytes_ >= enough) return;
     entry.bulk_at = 0;
     if (entry.handler != nullptr) entry.handler->on_ready(ready.readable, ready.writable);
   }
@@ -93,10 +81,6 @@ void PolledFd::move_to(Poller& poller) {
   control(poller_->epoll_.get(), EPOLL_CTL_DEL, get(), false, false);
   poller_ = &poller;
   enter(handler);
-}
-
-void PolledFd::make_prompt() {
-  control(poller_->prompt_epoll_.get(), EPOLL_CTL_ADD, get(), true, false);
 }
 
 void PolledFd::watch(bool reading, bool writing) {

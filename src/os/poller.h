@@ -9,7 +9,7 @@
 namespace plasmid::os {
 
 // Level-triggered epoll. A handler may be called when there is nothing to do, and may close any
-// descriptor, its own included. While one thread waits or rests, another may change what is polled.
+// descriptor, its own included. While one thread waits, another may change what is polled.
 class Poller {
  public:
   class Handler {
@@ -21,22 +21,17 @@ class Poller {
     ~Handler() = default;
   };
 
-  enum class Round : std::uint8_t { kShort, kWhole };
-
   Poller();
-  // False if it could not get its descriptors.
-  explicit operator bool() const { return epoll_ && prompt_epoll_; }
+  // False if it could not get its descriptor.
+  explicit operator bool() const { return static_cast<bool>(epoll_); }
 
   // Sleeps until something is ready, or the deadline. True if something is.
   bool wait(Time deadline);
-  // Sleeps for the whole milliseconds of `length`, or until a prompt descriptor is readable. It
-  // does not sleep if the last dispatch() left work over.
-  void rest(Duration length);
   // Calls the handlers of the descriptors that wait() found ready. Handlers that last read payload
-  // in bulk come last and take turns. Once a short round has read enough, the rest of those are
+  // in bulk come last and take turns. Once a round has read enough, the rest of those are
   // left for the next round. So a short message waits for little payload, however many sockets are
-  // full. A whole round reads them all, and so answers each peer with fewer packets.
-  void dispatch(Round round = Round::kShort);
+  // full.
+  void dispatch();
 
  private:
   friend class PolledFd;
@@ -53,11 +48,9 @@ class Poller {
   };
 
   Fd epoll_;
-  Fd prompt_epoll_;
   std::vector<Entry> entries_;  // By descriptor, so that handing one over costs no system call.
   std::vector<Ready> ready_;
   std::uint64_t bulk_bytes_ = 0;  // Ever read.
-  bool has_left_over_ = false;
 };
 
 // A descriptor that is polled for as long as it is open. It starts out watched for reading.
@@ -75,8 +68,6 @@ class PolledFd {
   void hand_to(Poller::Handler& handler) { poller_->entries_[get()] = {&handler}; }
   void watch(bool reading, bool writing);
   void move_to(Poller& poller);
-  // Lets it cut Poller::rest() short.
-  void make_prompt();
   // Its handler has just read so much payload. See Poller::dispatch().
   void note_bulk(std::uint64_t bytes) {
     poller_->entries_[get()].bulk_at = poller_->bulk_bytes_ += bytes;

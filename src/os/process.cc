@@ -1,6 +1,5 @@
 #include "os/process.h"
 
-#include <fcntl.h>
 #include <malloc.h>
 #include <sched.h>
 #include <sys/mman.h>
@@ -9,9 +8,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
-#include <array>
 #include <atomic>
-#include <charconv>
 #include <csignal>
 #include <fstream>
 #include <limits>
@@ -81,19 +78,6 @@ std::size_t usable_cores() {
 Duration cpu_time_of(pthread_t thread) {
   clockid_t clock = 0;
   return pthread_getcpuclockid(thread, &clock) == 0 ? read_clock(clock) : Duration();
-}
-
-ProcessorWait::ProcessorWait() : file_(open("/proc/self/schedstat", O_RDONLY | O_CLOEXEC)) {}
-
-// It is the second number in the file, in nanoseconds.
-Duration ProcessorWait::total() const {
-  std::array<char, 64> text{};
-  const char* end =
-      text.data() + std::max<ssize_t>(pread(file_.get(), text.data(), text.size(), 0), 0);
-  const char* space = std::find(text.cbegin(), end, ' ');
-  std::int64_t waited = 0;
-  if (space != end) std::from_chars(space + 1, end, waited);
-  return std::chrono::nanoseconds(waited);
 }
 
 void use_one_heap() { mallopt(M_ARENA_MAX, 1); }

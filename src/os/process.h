@@ -28,16 +28,6 @@ Fd watch_stop_signals();
 std::size_t usable_cores();
 Duration cpu_time_of(pthread_t thread);
 
-// How long the process's first thread has been ready to run and had no core.
-class ProcessorWait {
- public:
-  ProcessorWait();
-  Duration total() const;  // Zero if the kernel does not count it.
-
- private:
-  Fd file_;
-};
-
 // As `ps` shows it, with ? for all but printable ASCII. Empty if it cannot be read.
 std::string process_name(pid_t pid);
 

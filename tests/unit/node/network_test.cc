@@ -92,7 +92,6 @@ class StarvedNode : public testing::Test, private IoThreads::Host, private Worke
 
  private:
   bool linger() override { return false; }
-  Duration time_to_spare() override { return {}; }
   Time deadline() override { return kNever; }
   void serve(os::Poller& /*poller*/) override {}
   Buffer& outbox(OwnerId /*worker*/) override { return to_workers_; }

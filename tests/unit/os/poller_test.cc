@@ -57,13 +57,5 @@ TEST_F(Rounds, ASocketWhosePayloadHasEndedIsReadInEveryRoundAgain) {
   EXPECT_EQ(round(), "AsB");
 }
 
-TEST_F(Rounds, ThereIsNoRestWhilePayloadIsLeftOver) {
-  round();
-  round();
-  const Time start = now();
-  poller_.rest(std::chrono::seconds(30));
-  EXPECT_LT(now() - start, std::chrono::seconds(30));
-}
-
 }  // namespace
 }  // namespace plasmid::os
