@@ -37,6 +37,7 @@ class Core {
   [[nodiscard]] bool on_peer_message(PeerId peer, const wire::Message& message);
   [[nodiscard]] bool on_worker_message(OwnerId worker, const wire::Message& message);
 
+  // The link broke (kReset), or a dial failed. Only kRefused proves that no node was listening.
   void on_reset(PeerId peer, Cause cause);
 
   // The oldest of the Disk's writes and reads is over.

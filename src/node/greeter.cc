@@ -18,7 +18,7 @@ constexpr std::size_t kMostStrangers = 4096;
 // What is not a node at all, such as a scan of ports, is not worth a line.
 void log_refusal(const wire::Handshake& handshake, int socket) {
   const Cause cause = handshake.failure();
-  if (cause == Cause::kNone || cause == Cause::kRefused) return;
+  if (cause == Cause::kNone || cause == Cause::kUnreachable) return;
   const std::string from = os::remote_host(socket).to_string();
   log::warn("peer_refused",
             cause == Cause::kWrongName ? "it dialed a name that is not this node's; see --advertise"
@@ -39,11 +39,17 @@ Greeter::Greeter(const Settings& settings, const wire::Key& key, os::Poller& pol
             "this kernel cannot keep other users off the port; give a --secret-file");
 }
 
+// A connection that times out after an ICMP error also gives ECONNREFUSED, though it was accepted.
+Cause Greeter::Greeting::last_failure() const {
+  if (errno == ECONNREFUSED && !is_connected) return Cause::kRefused;
+  return errno == ETIMEDOUT ? Cause::kSilent : Cause::kUnreachable;
+}
+
 Cause Greeter::Greeting::read() {
   const MutableBytes room = handshake.room();
   const ssize_t count = recv(socket.get(), room.data(), room.size(), 0);
   if (count < 0 && os::would_block()) return Cause::kNone;
-  if (count <= 0) return errno == ETIMEDOUT && count < 0 ? Cause::kSilent : Cause::kRefused;
+  if (count <= 0) return count < 0 ? last_failure() : Cause::kUnreachable;
   handshake.mark_filled(count);
   return Cause::kNone;
 }
@@ -52,10 +58,13 @@ Cause Greeter::Greeting::write() {
   Buffer& outbox = handshake.outbox();
   if (outbox.empty() || handshake.succeeded()) return Cause::kNone;
   const ssize_t count = send(socket.get(), outbox.data(), outbox.size(), MSG_NOSIGNAL);
-  if (count < 0 && !os::would_block()) return Cause::kRefused;
+  if (count < 0 && !os::would_block()) return last_failure();
   outbox.erase(outbox.begin(), outbox.begin() + std::max<ssize_t>(count, 0));
   socket.watch(true, !outbox.empty());
-  if (count > 0) hedge.socket = {};
+  if (count > 0) {
+    is_connected = true;
+    hedge.socket = {};
+  }
   return Cause::kNone;
 }
 

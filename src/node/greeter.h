@@ -64,12 +64,14 @@ class Greeter {
     void on_ready(bool readable, bool /*writable*/) override { greeter.advance(*this, readable); }
     Cause read();
     Cause write();
+    Cause last_failure() const;
 
     Greeter& greeter;
     os::PolledFd socket;
     wire::Handshake handshake;
     Hedge hedge{*this};
     Ticks age = 0;
+    bool is_connected = false;
     std::optional<Address> dialed;
     std::list<Greeting>::iterator place;  // Among the strangers, if it is one.
   };

@@ -93,8 +93,11 @@ void Network::dial(PeerId peer) {
   const Address& address = peers().address(peer);
   const auto open = [&] { return os::dial_tcp(address, unacknowledged_limit(settings_.timeout)); };
   os::Fd socket = open();
-  Cause failure = !socket && os::is_out_of_descriptors() ? Cause::kNoDescriptors : Cause::kRefused;
-  if (failure == Cause::kNoDescriptors && make_room()) socket = open();
+  Cause failure = errno == ECONNREFUSED ? Cause::kRefused : Cause::kUnreachable;
+  if (!socket && os::is_out_of_descriptors()) {
+    failure = Cause::kNoDescriptors;
+    if (make_room()) socket = open();
+  }
   if (!socket) return on_dial_failed(address, failure);
   greeter_.dial(address, std::move(socket));
 }

@@ -178,7 +178,7 @@ void Leases::on_reset(PeerId peer, Cause cause) {
   for (auto& [owner, lease] : leases_) {
     if (lease->node != peer) continue;
     lease->silence.on_ponged(peers_.last_ponged(peer));
-    lease->silence.on_reset(cause == Cause::kRefused);
+    lease->silence.on_reset(cause == Cause::kRefused || cause == Cause::kUnreachable);
     const bool is_wanted = lease->is_needed() || !peers_.is_suspect(peer);
     const bool urgent = lease->wait || (lease->round && is_wanted);
     if (lease->round) {

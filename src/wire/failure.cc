@@ -12,12 +12,16 @@ std::string_view explain(Cause cause) {
       return "it did not answer within the timeout";
     case Cause::kRefused:
       return "it cannot be connected to; check that a node is running there";
+    case Cause::kUnreachable:
+      return "it cannot be connected to; check the network, and that a node is running there";
     case Cause::kReset:
       return "the connection to it keeps breaking";
     case Cause::kWrongSecret:
       return "it has a different secret; give every node the same --secret-file";
     case Cause::kWrongVersion:
       return "it speaks another protocol version; run the same Plasmid on every node";
+    case Cause::kWrongEncryption:
+      return "it has the other setting of --encrypt; give the option to every node or to none";
     case Cause::kWrongName:
       return "the node there goes by another name; use its store.node, or set its --advertise";
     case Cause::kNoDescriptors:

@@ -13,7 +13,7 @@ namespace plasmid {
 enum class Cause : std::uint8_t {
   kNone,
   kSilent,
-  kRefused,
+  kRefused,  // connect() gave ECONNREFUSED: the machine answers, and nothing listens on the port.
   kReset,
   kWrongSecret,
   kWrongVersion,
@@ -29,6 +29,8 @@ enum class Cause : std::uint8_t {
   kCrowded,
   kOverQuota,
   kDiskFailed,
+  kUnreachable,  // A dial failed in another way, which says nothing of whether the node runs.
+  kWrongEncryption,
 };
 
 // Why something did not work for one object, small enough to send for each of thousands. The
@@ -43,7 +45,8 @@ struct Failure {
 
   // The node could not be heard from, which proves nothing about its copies.
   bool is_silence() const {
-    return cause == Cause::kSilent || cause == Cause::kRefused || cause == Cause::kReset;
+    return cause == Cause::kSilent || cause == Cause::kRefused || cause == Cause::kReset ||
+           cause == Cause::kUnreachable;
   }
 };
 

@@ -93,7 +93,7 @@ Cause Handshake::check_hello() const {
 }
 
 void Handshake::on_hello() {
-  if (hello_.magic != kMagic) return end(Cause::kRefused);
+  if (hello_.magic != kMagic) return end(Cause::kUnreachable);
   if (const Cause refusal = check_hello(); refusal != Cause::kNone) {
     extend(outbox_, bytes_of(Answer{kMagic, static_cast<std::uint32_t>(refusal), {}, {}}));
     return end(refusal);
@@ -104,7 +104,7 @@ void Handshake::on_hello() {
 }
 
 void Handshake::on_answer() {
-  if (answer_.magic != kMagic) return end(Cause::kRefused);
+  if (answer_.magic != kMagic) return end(Cause::kUnreachable);
   // A refusal is unsigned, so it is believed only as far as the wording of an error.
   for (const Cause refusal : {Cause::kWrongVersion, Cause::kWrongName}) {
     if (answer_.refusal == static_cast<std::uint32_t>(refusal)) return end(refusal);

@@ -144,6 +144,19 @@ TEST_F(StarvedNode, CountsNoSilenceOfAPeerThatItHasYetToDial) {
   }
 }
 
+TEST_F(StarvedNode, CallsItARefusalOnlyWhenNothingListens) {
+  const Address closed = Listening(0x7f000002).address;
+  const Listening rude(0x7f000003);
+  ping(closed);
+  ping(rude.address);
+  flush();
+  await_readable(rude.socket);
+  rude.take_call();
+  go_round();
+  EXPECT_EQ(peers().failure({}, peers().id_of(closed)).cause, Cause::kRefused);
+  EXPECT_EQ(peers().failure({}, peers().id_of(rude.address)).cause, Cause::kUnreachable);
+}
+
 TEST_F(StarvedNode, KeepsItsLinkWhenACrossedDialArrivesAfterTheFirstAnswer) {
   const Listening other(0x7f000002);
   ping(other.address);

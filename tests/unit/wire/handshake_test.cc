@@ -65,7 +65,7 @@ TEST(Handshake, AnotherVersionIsNamedAsTheCause) {
 TEST(Handshake, AStrangerWithAnotherProtocolIsToldNothing) {
   Handshake called = acceptor();
   EXPECT_THAT(tell(called, Buffer(200, std::byte{'G'})), IsEmpty());
-  EXPECT_EQ(called.failure(), Cause::kRefused);
+  EXPECT_EQ(called.failure(), Cause::kUnreachable);
 }
 
 TEST(Handshake, AReplayedDialerFails) {
