@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import os
 import platform
 import signal
 import sys
@@ -15,11 +16,13 @@ from plasmid_bench.report import BenchError
 from plasmid_bench.scenarios import (
     broadcast,
     calls,
+    gather,
     incast,
     job,
     links,
     memory,
     objects,
+    overload,
     push_queue,
     under_dask,
     waits,
@@ -30,6 +33,8 @@ _SCENARIOS = {
     "incast": incast,
     "queue": push_queue,
     "broadcast": broadcast,
+    "gather": gather,
+    "overload": overload,
     "objects": objects,
     "waits": waits,
     "calls": calls,
@@ -46,6 +51,8 @@ def main(argv: Sequence[str]) -> int:
     options.node_options = node_options
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
+        if options.build:
+            _use_build(options.build.resolve(), argv)
         if options.json and not options.json.parent.is_dir():
             raise BenchError(f"cannot write {options.json}: its directory does not exist")
         results = _SCENARIOS[options.scenario].run(options)
@@ -61,6 +68,18 @@ def main(argv: Sequence[str]) -> int:
     return 0
 
 
+def _use_build(checkout: Path, argv: Sequence[str]) -> None:
+    """Starts again with the package and the node of `checkout`, but with this harness."""
+    package, program = checkout / "python", checkout / ".venv/bin/plasmid"
+    if not program.exists() or not (package / "plasmid").is_dir():
+        raise BenchError(f"{checkout} is not a built checkout of Plasmid: run `make` there")
+    harness = Path(__file__).resolve().parents[1]
+    settings = {"PYTHONPATH": f"{harness}:{package}", "PLASMID_BINARY": str(program)}
+    if any(os.environ.get(name) != value for name, value in settings.items()):
+        command = [sys.executable, "-P", "-m", __name__, *argv]
+        os.execve(sys.executable, command, os.environ | settings)
+
+
 def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="plasmid bench", description="Measure a real cluster.")
     scenarios = parser.add_subparsers(dest="scenario", required=True)
@@ -74,6 +93,9 @@ def _parser() -> argparse.ArgumentParser:
         )
         module.add_options(scenario.add_argument)
         scenario.add_argument("--json", type=Path, metavar="FILE", help="write all figures here")
+        scenario.add_argument(
+            "--build", type=Path, metavar="DIR", help="measure the build in this other checkout"
+        )
     return parser
 
 

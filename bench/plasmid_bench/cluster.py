@@ -11,6 +11,7 @@ from plasmid import launch
 from plasmid_bench import machine
 from plasmid_bench.mailbox import FOR_PLASMID
 from plasmid_bench.network import Loopback, Network
+from plasmid_bench.racks import Racks
 from plasmid_bench.report import BenchError, describe_size, progress
 from plasmid_bench.workers import Role, Worker, answers
 
@@ -22,12 +23,12 @@ _PORTS = range(10_000, 30_000)  # Below the ephemeral ones.
 _LOG_LINES_SHOWN = 10
 
 
-def build_network(rates: Sequence[float]) -> Network | Loopback:
+def build_network(rates: Sequence[float], racks: Racks | None = None) -> Network | Loopback:
     """Hosts with these link rates, or plain loopback if none is capped."""
     if not any(rates):
         return Loopback()
     progress(f"building a network of {len(rates):,} hosts")
-    return Network(rates)
+    return Network(rates, racks)
 
 
 def store_for(content_bytes: int) -> int:
@@ -91,6 +92,8 @@ class Cluster:
             own_store = any(option.partition("=")[0] == "--store" for option in options)
             for host, node in enumerate(self.nodes):
                 node.command += [] if own_store else [f"--store={stores[host]}"]
+                if network.racks and network.racks.labelled:
+                    node.command.append(f"--rack=rack{network.racks.of(host)}")
                 if host in relayed:
                     listen = f"{network.address(host)}:{port + 1}"
                     node.command[node.command.index(node.name)] = listen

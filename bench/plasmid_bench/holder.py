@@ -1,6 +1,7 @@
 """The worker of the scenarios that are not the main job: it puts, moves and checks objects."""
 
 import time
+from collections import Counter
 from collections.abc import Sequence
 from functools import partial
 from typing import NamedTuple
@@ -9,7 +10,7 @@ import plasmid
 from plasmid_bench.cluster import Cluster
 from plasmid_bench.noise import WORD, Noise
 from plasmid_bench.report import BenchError
-from plasmid_bench.workers import Worker, sleep_until
+from plasmid_bench.workers import Worker, ask_all, sleep_until
 
 
 class Item(NamedTuple):
@@ -17,6 +18,13 @@ class Item(NamedTuple):
 
     ref: plasmid.Ref
     position: int
+
+
+class Fetch(NamedTuple):
+    """How a timed fetch ended."""
+
+    outcomes: Counter[str]  # The objects, by "ok" or the name of their error.
+    seconds: float
 
 
 class Holder:
@@ -27,7 +35,9 @@ class Holder:
         self._noise = noise
         self._position = node << 48  # Each node has a stretch of the noise to itself.
         self._pushes: list[plasmid.Push] = []
+        self._items: Sequence[Item] = []
         self._learned: list[plasmid.Ref] = []
+        self._results: Sequence[memoryview | plasmid.Error] = []
         self._seconds_making_bytes = 0.0
 
     def put(self, sizes: Sequence[int], node: str | None = None) -> list[Item]:
@@ -41,7 +51,7 @@ class Holder:
             draft.buffer[:] = memoryview(self._noise.read(position, size)).cast("B")
         return Item(draft.ref, position)
 
-    def spread(self, sizes: Sequence[int], nodes: Sequence[str]) -> list[Item]:
+    def spread(self, sizes: Sequence[int], nodes: Sequence[str], copies: int = 1) -> list[Item]:
         """Saves new objects on the nodes in turn."""
         start = time.monotonic()
         positions = []
@@ -51,7 +61,7 @@ class Holder:
         buffers = list(map(self._noise.read, positions, sizes))
         homes = [nodes[i % len(nodes)] for i in range(len(sizes))]
         self._seconds_making_bytes = time.monotonic() - start
-        return list(map(Item, self._store.scatter(buffers, homes), positions))
+        return list(map(Item, self._store.scatter(buffers, homes, copies=copies), positions))
 
     def seconds_making_bytes(self) -> float:
         """The part of the last call to save objects that was not the store's."""
@@ -74,6 +84,7 @@ class Holder:
 
     def learn(self, items: Sequence[Item]) -> None:
         """Keeps refs for fetch_learned()."""
+        self._items = items
         self._learned = [item.ref for item in items]
 
     def fetch_learned(self, start: float) -> float:
@@ -83,13 +94,29 @@ class Holder:
         _views = self._store.get_many(self._learned)
         return time.monotonic() - began
 
-    def timed_fetch(self, start: float) -> tuple[str, float]:
-        """Fetches what was learned at `start`. Returns "ok" or the error's name, and its wait."""
+    def timed_fetch(self, start: float) -> Fetch:
+        """Fetches what was learned at `start`, and keeps the views for check_results()."""
+        sleep_until(start)
         try:
-            self.fetch_learned(start)
+            self._results = self._store.get_many(self._learned)
         except plasmid.Error as error:
-            return type(error).__name__, time.monotonic() - start
-        return "ok", time.monotonic() - start
+            self._results = error.results or [error] * len(self._learned)
+        seconds = time.monotonic() - start
+        kinds = ("ok" if isinstance(r, memoryview) else type(r).__name__ for r in self._results)
+        return Fetch(Counter(kinds), seconds)
+
+    def retry_until(self, end: float) -> Fetch:
+        """Repeats timed_fetch() until `end`, and adds up the outcomes."""
+        start, outcomes = time.monotonic(), Counter()
+        while time.monotonic() < end:
+            outcomes += self.timed_fetch(start).outcomes
+        return Fetch(outcomes, time.monotonic() - start)
+
+    def check_results(self) -> None:
+        """Raises unless every view that the last timed fetch gave is what was put."""
+        for (ref, position), view in zip(self._items, self._results, strict=True):
+            if isinstance(view, memoryview) and not self._noise.matches(view, position, ref.size):
+                raise BenchError(f"{ref} is not what was put")
 
     def watch_order(self, items: Sequence[Item]) -> tuple[int, int]:
         """Watches pushed objects appear. Returns how often it looked, and saw one out of turn.
@@ -119,6 +146,22 @@ class Holder:
     def stats(self) -> dict[str, int]:
         """This node's own counters."""
         return self._store.stats()
+
+
+def finish_fetches(
+    readers: Sequence[Worker], fetches: Sequence[Fetch], *, may_fail: bool
+) -> Counter[str]:
+    """Checks all that the readers' timed fetches gave them, and adds up the outcomes."""
+    ask_all(readers, "check_results")
+    outcomes = sum((fetch.outcomes for fetch in fetches), Counter())
+    if not may_fail and outcomes.keys() != {"ok"}:
+        raise BenchError(f"reads failed without a fault: {describe_outcomes(outcomes)}")
+    return outcomes
+
+
+def describe_outcomes(outcomes: Counter[str]) -> str:
+    """Such as "3,900 ok, 100 ObjectLost"."""
+    return ", ".join(f"{count:,} {outcome}" for outcome, count in outcomes.most_common())
 
 
 def start_holders(cluster: Cluster, nodes: Sequence[int] | None = None) -> list[Worker]:

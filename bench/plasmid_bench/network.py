@@ -15,6 +15,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple, Self
 
+from plasmid_bench.racks import Racks
+
 MAX_HOSTS = 1023  # The ports of one Linux bridge.
 
 _MTU = 9000
@@ -29,7 +31,7 @@ class NetworkError(Exception):
 
 
 class Traffic(NamedTuple):
-    """Bytes that have crossed one host's link, headers included."""
+    """Bytes that have crossed one host's link or one rack's uplink, headers included."""
 
     sent: int
     received: int
@@ -104,8 +106,15 @@ def allow_many_descriptors() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
 
-def _address(prefix: str, host: int) -> str:
-    return f"{prefix}.{host // 250}.{host % 250 + 1}"
+def _address(prefix: str, number: int) -> str:
+    return f"{prefix}.{number // 250}.{number % 250 + 1}"
+
+
+def _cap(device: str, rate: float | None) -> list[str]:
+    if not rate:
+        return []
+    burst = max(128 << 10, int(rate / 8 / 1000))  # A millisecond, or two offloaded packets.
+    return [f"qdisc add dev {device} root tbf rate {rate:.0f} burst {burst} limit {_QUEUE_BYTES}"]
 
 
 def _mac(host: int) -> str:
@@ -117,6 +126,8 @@ class Loopback:
 
     With root they get a private namespace, because a large cluster uses up every ephemeral port.
     """
+
+    racks = None
 
     def __init__(self) -> None:
         allow_many_descriptors()
@@ -142,19 +153,22 @@ class Loopback:
 
 
 class Network:
-    """A namespace for each host, all on one bridge, with every link capped both ways. Needs root.
+    """A namespace for each host, with every link capped both ways. Needs root.
 
-    `rates` has each host's link rate in bits a second, or None for no cap.
+    `rates` has each host's link rate in bits a second, or None for no cap. The hosts share one
+    bridge. With `racks`, each rack has a bridge of its own instead, and an uplink to that one.
     """
 
-    def __init__(self, rates: Sequence[float | None]) -> None:
+    def __init__(self, rates: Sequence[float | None], racks: Racks | None = None) -> None:
         if len(rates) > MAX_HOSTS:
             raise NetworkError(f"one bridge joins at most {MAX_HOSTS} hosts, not {len(rates)}")
         if not can_make_namespaces():
             raise NetworkError("capped links need network namespaces: run this as root")
         allow_many_descriptors()
         self._rates = rates
-        self._cut: set[int] = set()
+        self.racks = racks
+        self._numbers = racks.address_numbers(len(rates)) if racks else range(len(rates))
+        self._cut: set[str] = set()
         with contextlib.ExitStack() as stack:
             self._switch, *self._hosts = (
                 stack.enter_context(contextlib.closing(_Namespace())) for _ in range(len(rates) + 1)
@@ -175,7 +189,15 @@ class Network:
 
     def address(self, host: int) -> str:
         """The host's IPv4 address."""
-        return _address("10.99", host)
+        return _address("10.99", self._numbers[host])
+
+    def in_address_order(self, hosts: Iterable[int]) -> list[int]:
+        """The hosts, from the lowest address to the highest."""
+        return sorted(hosts, key=self._numbers.__getitem__)
+
+    def namespace(self, host: int) -> str:
+        """A path by which other programs, such as nsenter, can enter the host."""
+        return self._hosts[host].path
 
     def inside(self, host: int) -> contextlib.AbstractContextManager[None]:
         """Sockets and processes that this thread makes in the block belong to the host."""
@@ -183,51 +205,74 @@ class Network:
 
     def traffic(self) -> list[Traffic]:
         """What each host has sent and received so far, as the switch counted it."""
-        with self._switch.entered():
-            lines = Path("/proc/thread-self/net/dev").read_text().splitlines()[2:]
-        ports = {name: counters for name, *counters in map(str.split, lines)}
-        rows = (ports[f"port{host}:"] for host in range(len(self._hosts)))
-        return [Traffic(sent=int(row[0]), received=int(row[8])) for row in rows]
+        return self._counters(f"port{host}" for host in range(len(self._hosts)))
+
+    def uplink_traffic(self) -> list[Traffic]:
+        """What has left and entered each rack so far."""
+        return self._counters(f"spine{rack}" for rack in range(self.racks.count))
 
     def cut(self, host: int, *, sending: bool = True, receiving: bool = True) -> None:
         """Makes the switch drop what the host sends, what is sent to it, or both, silently."""
-        self.heal(host)
-        hooks = ["ingress"] * sending + ["egress"] * receiving
-        filters = [f"filter add dev port{host} {hook} {_DROP_ALL}" for hook in hooks]
-        self._switch.run("tc", [f"qdisc add dev port{host} clsact", *filters])
-        self._cut.add(host)
+        self._drop(f"port{host}", ["ingress"] * sending + ["egress"] * receiving)
+
+    def cut_rack(self, rack: int) -> None:
+        """Silently drops all that would cross the rack's uplink."""
+        self._drop(f"spine{rack}", ["ingress", "egress"])
 
     def heal(self, host: int) -> None:
         """Ends the host's cut, if it has one."""
-        if host in self._cut:
-            self._switch.run("tc", [f"qdisc del dev port{host} clsact"])
-            self._cut.remove(host)
+        self._restore(f"port{host}")
 
-    def _cap(self, device: str, host: int) -> list[str]:
-        rate = self._rates[host]
-        if not rate:
-            return []
-        burst = max(128 << 10, int(rate / 8 / 1000))  # A millisecond, or two offloaded packets.
-        return [
-            f"qdisc add dev {device} root tbf rate {rate:.0f} burst {burst} limit {_QUEUE_BYTES}"
-        ]
+    def heal_all(self) -> None:
+        """Ends every cut, of hosts and of racks."""
+        for port in list(self._cut):
+            self._restore(port)
+
+    def _counters(self, ports: Iterable[str]) -> list[Traffic]:
+        with self._switch.entered():
+            lines = Path("/proc/thread-self/net/dev").read_text().splitlines()[2:]
+        devices = {name: counters for name, *counters in map(str.split, lines)}
+        rows = (devices[f"{port}:"] for port in ports)
+        return [Traffic(sent=int(row[0]), received=int(row[8])) for row in rows]
+
+    def _drop(self, port: str, hooks: Sequence[str]) -> None:
+        self._restore(port)
+        filters = [f"filter add dev {port} {hook} {_DROP_ALL}" for hook in hooks]
+        self._switch.run("tc", [f"qdisc add dev {port} clsact", *filters])
+        self._cut.add(port)
+
+    def _restore(self, port: str) -> None:
+        if port in self._cut:
+            self._switch.run("tc", [f"qdisc del dev {port} clsact"])
+            self._cut.remove(port)
 
     def _build_switch(self) -> None:
-        links = [
-            "link add switch type bridge mcast_snooping 0",
-            f"link set switch addrgenmode none mtu {_MTU} up",
-        ]
+        racks = range(self.racks.count if self.racks else 0)
+        links, routes, caps = [], [], []
+
+        def plug(port: str, bridge: str, rate: float | None) -> None:
+            links.append(f"link set {port} addrgenmode none")
+            links.append(f"link set {port} master {bridge} up")
+            caps.extend(_cap(port, rate))
+
+        for bridge in ["switch", *(f"rack{rack}" for rack in racks)]:
+            links.append(f"link add {bridge} type bridge mcast_snooping 0")
+            links.append(f"link set {bridge} addrgenmode none mtu {_MTU} up")
+        for rack in racks:
+            links.append(f"link add spine{rack} mtu {_MTU} type veth peer uplink{rack} mtu {_MTU}")
+            plug(f"spine{rack}", "switch", self.racks.uplink_rate)
+            plug(f"uplink{rack}", f"rack{rack}", self.racks.uplink_rate)
         for host, namespace in enumerate(self._hosts):
+            home = self.racks.of(host) if self.racks else None
             peer = f"name eth0 address {_mac(host)} mtu {_MTU} netns {namespace.path}"
-            links += [
-                f"link add port{host} mtu {_MTU} type veth peer {peer}",
-                f"link set port{host} addrgenmode none",
-                f"link set port{host} master switch up",
-            ]
-        hosts = range(len(self._hosts))
+            links.append(f"link add port{host} mtu {_MTU} type veth peer {peer}")
+            plug(f"port{host}", f"rack{home}" if self.racks else "switch", self._rates[host])
+            # Every bridge is told the way to every host, so that none floods a packet.
+            ways = [f"port{host}", *(f"spine{r}" if r == home else f"uplink{r}" for r in racks)]
+            routes += [f"fdb add {_mac(host)} dev {port} master static" for port in ways]
         self._switch.run("ip", links)
-        self._switch.run("bridge", (f"fdb add {_mac(h)} dev port{h} master static" for h in hosts))
-        self._switch.run("tc", (line for h in hosts for line in self._cap(f"port{h}", h)))
+        self._switch.run("bridge", routes)
+        self._switch.run("tc", caps)
 
     def _build_host(self, host: int) -> None:
         # Neighbours are static because the bridge would copy every ARP request to every host.
@@ -243,4 +288,4 @@ class Network:
             "link set eth0 up",
         ]
         self._hosts[host].run("ip", [*links, *neighbours])
-        self._hosts[host].run("tc", self._cap("eth0", host))
+        self._hosts[host].run("tc", _cap("eth0", self._rates[host]))

@@ -1,8 +1,9 @@
 """What the benchmarks say: progress on stderr, results on stdout."""
 
+import statistics
 import sys
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 _began = time.monotonic()
 
@@ -14,6 +15,21 @@ class BenchError(Exception):
 def progress(message: str) -> None:
     """Says what is about to happen."""
     print(f"[{time.monotonic() - _began:6.1f} s] {message}", file=sys.stderr, flush=True)
+
+
+def summarize(runs: Sequence[Mapping[str, object]]) -> dict[str, object]:
+    """The median and the worst of each figure that is a number, and the runs themselves."""
+
+    known = {
+        key: [run[key] for run in runs if run[key] is not None]
+        for key, value in runs[0].items()
+        if isinstance(value, float | int | None)
+    }
+
+    def over_runs(pick: Callable[[list[float]], float]) -> dict[str, float | None]:
+        return {key: pick(values) if values else None for key, values in known.items()}
+
+    return {"median": over_runs(statistics.median), "worst": over_runs(max), "runs": runs}
 
 
 def print_table(title: str, rows: Sequence[Mapping[str, object]]) -> None:

@@ -2,46 +2,24 @@
 
 import contextlib
 import dataclasses
-import json
 import os
 import re
 import signal
 import socket
 import subprocess
-import sys
 from collections import Counter
 from pathlib import Path
 
 import pytest
 
+from benchmarks import BENCH, SMALL_JOB, bench, needs_root, refusal
 from plasmid.processes import Process
 from plasmid_bench import machine
 from plasmid_bench.job.workload import PROFILES, Workload
-from plasmid_bench.network import Network, can_make_namespaces
+from plasmid_bench.network import Network
 from plasmid_bench.noise import Noise
 
-BENCH = [sys.executable, "-m", "plasmid", "bench"]
-SMALL_JOB = "job --nodes 7 --scale 0.02"
 AGAINST_RAY = "--against ray --rate 50Mbit --mode cold"
-
-needs_root = pytest.mark.skipif(not can_make_namespaces(), reason="capped links need root")
-
-
-@pytest.fixture
-def bench(tmp_path):
-    def run(arguments: str) -> dict:
-        results = tmp_path / "results.json"
-        subprocess.run([*BENCH, *arguments.split(), "--json", results], check=True)
-        return json.loads(results.read_text())
-
-    return run
-
-
-def refusal(arguments: str) -> str:
-    done = subprocess.run([*BENCH, *arguments.split()], capture_output=True, text=True)
-    assert done.returncode != 0
-    assert "Traceback" not in done.stderr
-    return done.stderr
 
 
 def test_the_check_notices_one_wrong_bit_a_missing_byte_and_other_data():
@@ -73,7 +51,7 @@ def test_the_wire_limit_is_the_busiest_link_over_its_rate(warm):
 
 
 @pytest.mark.parametrize("against", ["", "--against ray"])
-def test_calls_times_each_call_and_each_crowd(bench, against):
+def test_calls_times_each_call_and_each_crowd(against):
     small = "--singles 20 --many 50 --calls 64 --threads 2 --workers 2 --runs 1"
     figures = bench(f"calls {small} {against}")["ray" if against else "plasmid"]
     assert min(figures["seconds"][call] for call in ("put", "remote get", "put_many")) > 0
@@ -120,7 +98,7 @@ def test_a_cut_drops_only_the_chosen_directions_until_it_is_healed():
 
 
 @pytest.mark.parametrize("gather", ["eager", "once"])
-def test_the_job_runs_cold_and_warm_and_checks_every_byte(bench, gather):
+def test_the_job_runs_cold_and_warm_and_checks_every_byte(gather):
     results = bench(f"{SMALL_JOB} --runs 2 --batch 30 --gather {gather}")
     index_bytes = 5 * results["profile"]["index_bytes"]
     for cold, warm in zip(results["cold"]["runs"], results["warm"]["runs"], strict=True):
@@ -131,13 +109,13 @@ def test_the_job_runs_cold_and_warm_and_checks_every_byte(bench, gather):
 
 @needs_root
 @pytest.mark.parametrize("variation", ["", "--slow-links 0.2", "--stagger", "--jobs 2"])
-def test_no_job_beats_the_wire_limit(bench, variation):
+def test_no_job_beats_the_wire_limit(variation):
     results = bench(f"{SMALL_JOB} --runs 1 --mode cold --rate 50Mbit {variation}")
     assert results["cold"]["median"]["over_wire_limit"] > 0.9  # A token bucket starts full.
 
 
 @needs_root
-def test_the_job_on_ray_checks_as_many_bytes(bench):
+def test_the_job_on_ray_checks_as_many_bytes():
     results = bench(f"{SMALL_JOB} {AGAINST_RAY} --runs 1")
     ours, theirs = results["cold"]["median"], results["ray"]["cold"]["median"]
     assert theirs["checked_bytes"] == ours["checked_bytes"] > 0
@@ -200,26 +178,26 @@ def freeze_while_nodes_run(driver: subprocess.Popen, option: str) -> tuple[list[
     raise AssertionError("the benchmark ended by itself")
 
 
-def test_incast_moves_everything_in_both_directions_within_the_budget(bench):
+def test_incast_moves_everything_in_both_directions_within_the_budget():
     cases = bench("incast --others 8 --size 2MB --inflight 16MiB")["cases"]
     assert [case["case"] for case in cases] == ["push-in", "pull-in", "push-out", "pull-out"]
     assert all(case["peak_bytes"] < case["budget_bytes"] for case in cases)
 
 
-def test_a_longer_queue_costs_no_more_instructions_for_each_chunk(bench):
+def test_a_longer_queue_costs_no_more_instructions_for_each_chunk():
     # Each destination is offered 64 before the count begins, so a much shorter queue does less.
     assert bench("queue --cases work --short 1000 --long 20000")["work"]["ratio"] < 1.2
 
 
 @needs_root
-def test_receivers_see_pushes_in_order(bench):
+def test_receivers_see_pushes_in_order():
     results = bench("queue --cases order fair frozen --rate 200Mbit --seconds 1")
     assert results["order"]["looks"] > 0
     assert results["order"]["out_of_order"] == 0
 
 
 @needs_root
-def test_a_broadcast_outlives_its_relays_but_not_half_a_source(bench):
+def test_a_broadcast_outlives_its_relays_but_not_half_a_source():
     options = "--receivers 8 --workers 2 --size 16MB --at 0.3 --timeout 5s"
     clean, relays, source = bench(f"broadcast {options} --faults kill-relays kill-source")["cases"]
     assert clean["outcomes"] == {"ok": 16}
@@ -230,27 +208,27 @@ def test_a_broadcast_outlives_its_relays_but_not_half_a_source(bench):
     assert source["outcomes"] == {"ObjectLost": 16}
 
 
-def test_an_object_costs_at_most_256_bytes_of_bookkeeping(bench):
+def test_an_object_costs_at_most_256_bytes_of_bookkeeping():
     results = bench("objects --nodes 3 --scale 0.02")
     assert results["scatter"]["objects"] == 40_000
     assert 64 < results["tables"]["bytes_an_object"] <= 256
 
 
-def test_memory_runs_every_case(bench):
+def test_memory_runs_every_case():
     results = bench("memory --store 16MiB")
     assert results["fragments"]["mixed_all_moved_mib"] > 0
     assert results["jobs"]["store_bytes_after_job_20"] == 0
     assert results["repair"]["reads_all_right"] > 0
 
 
-def test_links_are_compared_with_iperf_and_a_far_peer_is_late(bench):
+def test_links_are_compared_with_iperf_and_a_far_peer_is_late():
     cases = bench("links --runs 1 --peers 2 --size 3MB --delay 100ms --cases fan-out uneven-in far")
     [fan_out], [uneven], [far] = cases["cases"].values()
     assert fan_out["iperf_gbit_s"] > 0 and uneven["gbit_s"] > 0
     assert 3e6 * 8e-9 / far["gbit_s"] > 0.2
 
 
-def test_dask_runs_its_programs_with_and_without_the_store(bench):
+def test_dask_runs_its_programs_with_and_without_the_store():
     options = "--rate none --receivers 1 --size 4MB --tasks 32 --runs 1"
     seconds = bench(f"dask {options} --cases broadcast tiny")["seconds"]
     assert set(seconds["broadcast"]) == set(seconds["32 tiny tasks"]) == {"plain", "plasmid"}

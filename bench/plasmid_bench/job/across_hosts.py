@@ -16,6 +16,7 @@ import numpy as np
 import plasmid
 from plasmid import launch
 from plasmid_bench import machine
+from plasmid_bench.faults.cut import Cutter
 from plasmid_bench.hosts import Hosts
 from plasmid_bench.job import one_run
 from plasmid_bench.job.roles import Driver, Producer, Task
@@ -32,7 +33,7 @@ _SHARED_OPTIONS = ("mode", "runs", "seed", "batch", "gather", "node_options")
 
 
 def measure(
-    meeting: Meeting, profile: Profile, options: Namespace, number: int, warm: bool
+    meeting: Meeting, profile: Profile, options: Namespace, number: int, warm: bool, variant: str
 ) -> one_run.Figures:
     """Runs the workload once, in step with the other hosts. All return the same figures."""
     with contextlib.ExitStack() as cleanup, meeting.sharing_failures():
@@ -44,7 +45,7 @@ def measure(
         workload = Workload(profile, options.seed, number, warm=warm, key=key)
         host = _Host(meeting, workload, options, cleanup)
         host.start_worker(key)
-        own = host.run_clock()
+        own = host.run_clock(faulty=variant == profile.fault)
         progress("  the clock has stopped; checking")
         own["checked_bytes"] = host.check()
         figures = meeting.step("the check", own, partial(_combine, workload))
@@ -63,7 +64,7 @@ def _agree(hosts: Hosts, plans: list[dict]) -> int:
 
 
 def _combine(workload: Workload, hosts: list[dict]) -> one_run.Figures:
-    phases = [host["phases"] for host in hosts[1:]]  # The tasks', then the producers'.
+    phases = [host["phases"] for host in hosts if host["phases"]]  # Tasks', then producers'.
     usage = {name: sum(host["usage"][name] for host in hosts) for name in hosts[0]["usage"]}
     checked = one_run.require_all_bytes(workload, sum(host["checked_bytes"] for host in hosts))
     return one_run.figures_of(workload, phases, usage) | {
@@ -90,6 +91,7 @@ class _Host:
         self._options = options
         self._cleanup = cleanup
         self._is_task = self._rank in workload.profile.tasks
+        self._is_victim = self._rank in workload.profile.victims
         self._memory_before = machine.available_memory()
         self._node = self._start_node()
         self._worker: Worker | None = None
@@ -111,7 +113,7 @@ class _Host:
             self._ask("fetching the index", "learn_index", ref, self._workload.warm)
         self._meeting.step("learning of the index")
 
-    def run_clock(self) -> dict[str, Any]:
+    def run_clock(self, *, faulty: bool) -> dict[str, Any]:
         """Returns this host's own figures, once every host's worker is done."""
         offset, error = self._meeting.clock_offset()
         notice = _NOTICE_SECONDS + _NOTICE_SECONDS_A_HOST * len(self._hosts.names)
@@ -124,7 +126,9 @@ class _Host:
             sleep_until(start)
             before = self._cpu_seconds()
             progress("  the clock runs")
-            phases = {} if self._rank == DRIVER else self._answer("the job")
+            if faulty and self._is_victim:
+                self._suffer_fault(start + self._workload.fault_seconds())
+            phases = {} if self._rank == DRIVER or self._is_victim else self._answer("the job")
             for phase, seconds in phases.items():
                 progress(f"  here, {phase.replace('_', ' ')} after {seconds:.2f} s")
             self._meeting.step("the job")  # A host that is done still serves the others.
@@ -139,7 +143,19 @@ class _Host:
 
     def check(self) -> int:
         """Compares all that this host's task holds with what was put."""
-        return self._ask("the check", "check") if self._is_task else 0
+        return self._ask("the check", "check") if self._is_task and not self._is_victim else 0
+
+    def _suffer_fault(self, moment: float) -> None:
+        """Freezes the node or cuts its port off. The benchmark's own port goes on working."""
+        cutter = None
+        if self._workload.profile.fault == "cut-relay":
+            driver = socket.gethostbyname(self._hosts.names[DRIVER].partition(":")[0])
+            cutter = Cutter(driver, self._hosts.own_address()[1])
+        sleep_until(moment)
+        if cutter:
+            self._cleanup.enter_context(cutter.cut("cut"))
+        else:
+            self._node.freeze()
 
     def _start_node(self) -> launch.Node:
         store = one_run.store_sizes(self._workload, self._options.batch)[self._rank]

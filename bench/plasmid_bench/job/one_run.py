@@ -3,12 +3,13 @@
 import contextlib
 import time
 from argparse import Namespace
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
 
-from plasmid_bench import machine
+from plasmid_bench import harm, machine, wire
 from plasmid_bench.cluster import Cluster, store_for
 from plasmid_bench.job.on_ray import RayCluster
 from plasmid_bench.job.roles import Driver, Producer, Task
@@ -16,7 +17,7 @@ from plasmid_bench.job.workload import DRIVER, Job, Workload
 from plasmid_bench.mailbox import Mailbox
 from plasmid_bench.network import Loopback, Network
 from plasmid_bench.report import BenchError, describe_size, progress
-from plasmid_bench.workers import Worker, answers, ask_all, start_together
+from plasmid_bench.workers import Worker, answers, ask_all, sleep_until, start_together
 
 PHASES = ("index_held", "scatters_done", "refs_received", "gathers_done")
 
@@ -32,51 +33,64 @@ class Crew:
     driver: Worker
     producers: list[Worker]
     tasks: list[Worker]
+    victims: list[Worker]  # Tasks that nobody waits for.
 
 
 def store_sizes(workload: Workload, batch: int) -> list[int]:
     """Stores that fit each node's part, since many nodes of the real size would fit no machine."""
-    produced = workload.produced_bytes()
-    largest_batch = batch * workload.profile.jobs * workload.jobs[0].size.mean()
+    produced, sizes = workload.produced_bytes(), workload.jobs[0].size
+    largest_batch = batch * workload.profile.jobs * sizes.sum() / max(len(sizes), 1)
     # A scatter stages through a quarter of the store at most. At the real size a whole batch fits.
     staged = 4 * np.minimum(produced, largest_batch)
     return [store_for(int(size)) for size in workload.stored_bytes() + staged]
 
 
 def measure(
-    network: Network | Loopback, workload: Workload, options: Namespace, system: str
+    network: Network | Loopback, workload: Workload, options: Namespace, variant: str
 ) -> Figures:
-    """Runs the workload once, on "plasmid" or on "ray"."""
-    memory_before = machine.available_memory()
-    with _start_cluster(network, workload, options, system) as cluster:
+    """Runs the workload once: on "plasmid", on "ray", or on Plasmid with the profile's fault."""
+    profile, memory_before = workload.profile, machine.available_memory()
+    with _start_cluster(network, workload, options, variant) as cluster:
         crews = [start_crew(cluster, workload, job, options) for job in workload.jobs]
         cluster.wait_for_workers()
         if workload.warm:
             progress("  fetching the index before the clock")
         for crew in crews:
-            ask_all(crew.tasks, "learn_index", crew.driver.ask("index"), workload.warm)
+            index = crew.driver.ask("index")
+            ask_all(crew.tasks + crew.victims, "learn_index", index, workload.warm)
         if options.against:
-            _wait_for_idle_links(network, workload.profile.nodes)
+            _wait_for_idle_links(network, profile.nodes)
+
+        def strike(start: float) -> None:
+            if variant == profile.fault:
+                sleep_until(start + workload.fault_seconds())
+                harm.inflict(variant, profile.victims, network, cluster)
 
         tasks = [task for crew in crews for task in crew.tasks]
         producers = [producer for crew in crews for producer in crew.producers]
+        victims = [victim for crew in crews for victim in crew.victims]
         progress("  the clock runs")
+        meter = wire.Meter(network, workload.demands(), profile.nodes)
         with machine.Sampler(machine.available_memory, 0.1) as memory:
-            phases, cpu = _run_clock(cluster, tasks + producers)
-        figures = figures_of(workload, phases, cpu) | {
+            phases, cpu = _run_clock(cluster, tasks + producers, victims, strike)
+        nodes = [pid for node, pid in enumerate(cluster.pids) if node not in profile.victims]
+        figures = figures_of(workload, phases, cpu) | meter.figures()
+        figures |= {
             "peak_memory_gb": (memory_before - min(memory.samples)) / 1e9,
-            "largest_node_private_bytes": max(map(machine.private_memory, cluster.pids)),
+            "largest_node_private_bytes": max(map(machine.private_memory, nodes)),
         }
         progress(f"  {headline(figures)}; checking")
         figures["checked_bytes"] = require_all_bytes(workload, sum(ask_all(tasks, "check")))
         progress(f"  all {describe_size(figures['checked_bytes'])} are right")
-        return figures
+    if variant == profile.fault:
+        network.heal_all()
+    return figures
 
 
 def _start_cluster(
-    network: Network | Loopback, workload: Workload, options: Namespace, system: str
+    network: Network | Loopback, workload: Workload, options: Namespace, variant: str
 ) -> Cluster | RayCluster:
-    if system == "ray":
+    if variant == "ray":
         return RayCluster(network, workload)
     return Cluster(network, store_sizes(workload, options.batch), options.node_options)
 
@@ -106,29 +120,43 @@ def start_crew(
         producer = partial(
             Producer, job=job, names=cluster.names, mailboxes=mailboxes, batch=options.batch
         )
-        producers = [cluster.start_worker(n, partial(producer, node=n)) for n in profile.producers]
+        producers = [
+            cluster.start_worker(n, partial(producer, node=n))
+            for n in profile.producers
+            if n not in profile.victims
+        ]
         task = partial(Task, job=job, eager=options.gather == "eager")
         delays = workload.start_delays.tolist()
-        tasks = [
-            cluster.start_worker(n, partial(task, node=n, mailbox=mailboxes[n], delay=delays[n]))
+        tasks = {
+            n: cluster.start_worker(n, partial(task, node=n, mailbox=mailboxes[n], delay=delays[n]))
             for n in profile.tasks
-        ]
-    return Crew(driver, producers, tasks)
+        }
+    victims = [tasks.pop(n) for n in profile.victims if n in tasks]
+    return Crew(driver, producers, list(tasks.values()), victims)
 
 
-def _run_clock(cluster: Cluster | RayCluster, workers: list[Worker]) -> tuple[list[dict], Figures]:
+def _run_clock(
+    cluster: Cluster | RayCluster,
+    workers: list[Worker],
+    victims: list[Worker],
+    strike: Callable[[float], None],
+) -> tuple[list[dict], Figures]:
     groups = {"node_cpu_seconds": cluster.pids, "worker_cpu_seconds": [w.pid for w in workers]}
     before = {name: machine.cpu_seconds(pids) for name, pids in groups.items()}
-    start_together(workers, "run")
+    start = start_together(workers + victims, "run")
     busy = machine.busy_seconds()
+    strike(start)
     phases = answers(workers)
     cpu: Figures = {"cpu_seconds": machine.busy_seconds() - busy}
     return phases, cpu | {name: machine.cpu_seconds(groups[name]) - before[name] for name in groups}
 
 
 def figures_of(workload: Workload, phases: list[dict], usage: Figures) -> Figures:
-    """A run's figures, from the phases of its tasks and then its producers, and what it used."""
-    tasks = len(workload.profile.tasks) * workload.profile.jobs
+    """A run's figures, from the phases of its tasks and then its producers, and what it used.
+
+    Victims have no phases.
+    """
+    tasks = len(_awaited_tasks(workload)) * workload.profile.jobs
     delivered = int(workload.task_bytes().sum())
     cost = {
         "delivered_bytes": delivered,
@@ -137,27 +165,34 @@ def figures_of(workload: Workload, phases: list[dict], usage: Figures) -> Figure
     return _waits(workload, phases[:tasks], phases[tasks:]) | usage | cost
 
 
-def _waits(workload: Workload, tasks: list[dict], producers: list[dict]) -> Figures:
-    profile = workload.profile
-    nodes = np.tile(profile.tasks, profile.jobs)
-    healthy = ~np.isin(nodes, profile.slow_tasks)
-    tasks = [phases for phases, counts in zip(tasks, healthy, strict=True) if counts]
-    nodes = nodes[healthy]
+def _awaited_tasks(workload: Workload) -> list[int]:
+    return sorted({*workload.profile.tasks} - {*workload.profile.victims})
 
-    waits = np.array([max(phases.values()) for phases in tasks])
+
+def wait_figures(workload: Workload, waits: np.ndarray) -> Figures:
+    """The figures that follow from the waits of each job's healthy tasks."""
+    profile = workload.profile
+    nodes = np.tile(profile.healthy_tasks, profile.jobs)
     seconds = float((workload.start_delays[nodes] + waits).max())
     limit = workload.wire_limit() if profile.rate else None
     ratio = seconds / limit if limit else None
     if profile.stagger:
         own_limits = workload.task_bytes()[nodes] * 8 / profile.rate
         ratio = float(np.percentile(waits[own_limits > 0] / own_limits[own_limits > 0], 99))
-    figures = {
+    return {
         "seconds": seconds,
         "wire_limit_seconds": limit,
         "over_wire_limit": ratio,
         "wait_p50_seconds": float(np.percentile(waits, 50)),
         "wait_p99_seconds": float(np.percentile(waits, 99)),
     }
+
+
+def _waits(workload: Workload, tasks: list[dict], producers: list[dict]) -> Figures:
+    profile = workload.profile
+    healthy = np.isin(_awaited_tasks(workload) * profile.jobs, profile.healthy_tasks)
+    tasks = [phases for phases, counts in zip(tasks, healthy, strict=True) if counts]
+    figures = wait_figures(workload, np.array([max(phases.values()) for phases in tasks]))
     for phase in PHASES:
         ends = [phases[phase] for phases in tasks + producers if phase in phases]
         figures[f"{phase}_median_seconds"] = float(np.median(ends)) if ends else None
@@ -167,18 +202,20 @@ def _waits(workload: Workload, tasks: list[dict], producers: list[dict]) -> Figu
 
 def headline(figures: Figures) -> str:
     """A run in one line."""
-    ratio = figures["over_wire_limit"]
-    return (
-        f"{figures['seconds']:.2f} s"
-        + (f", {ratio:.2f} times the wire limit" if ratio else "")
-        + f", {figures['cpu_seconds']:.1f} CPU s"
-        + f" (nodes {figures['node_cpu_seconds']:.1f}, workers {figures['worker_cpu_seconds']:.1f})"
-    )
+    parts = [f"{figures['seconds']:.2f} s"]
+    if ratio := figures["over_wire_limit"]:
+        parts.append(f"{ratio:.2f} times the wire limit")
+    if "cpu_seconds" in figures:
+        nodes, workers = figures["node_cpu_seconds"], figures["worker_cpu_seconds"]
+        parts.append(
+            f"{figures['cpu_seconds']:.1f} CPU s (nodes {nodes:.1f}, workers {workers:.1f})"
+        )
+    return ", ".join(parts)
 
 
 def require_all_bytes(workload: Workload, checked: int) -> int:
     """Returns the count of bytes that the tasks have checked, if none is missing."""
-    task_nodes = len(workload.profile.tasks)
+    task_nodes = len(_awaited_tasks(workload))
     expected = sum(job.index_bytes * task_nodes + int(job.size.sum()) for job in workload.jobs)
     if checked != expected:
         raise BenchError(f"the tasks hold {checked} bytes, not {expected}")

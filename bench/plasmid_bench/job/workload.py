@@ -4,7 +4,9 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from plasmid_bench import wire
 from plasmid_bench.noise import WORD, Noise
+from plasmid_bench.racks import Racks
 
 DRIVER = 0  # The node that seals the index.
 
@@ -25,6 +27,8 @@ class Profile:
     jobs: int = 1  # They share the index's bytes and the arguments out among them.
     slow_links: float = 0
     stagger: bool = False
+    racks: Racks | None = None
+    fault: str | None = None  # What befalls the victims in a faulty run.
 
     @property
     def tasks(self) -> range:
@@ -41,6 +45,20 @@ class Profile:
         """The tasks on slow links: the same in every run, and spread evenly."""
         count = int(np.ceil(round(self.slow_links * len(self.tasks), 6)))
         return [self.tasks[(2 * i + 1) * len(self.tasks) // (2 * count)] for i in range(count)]
+
+    @property
+    def victims(self) -> list[int]:
+        """The nodes that the fault hits. They only relay the index, in the clean run too."""
+        if self.fault is None:
+            return []
+        if self.fault.endswith("-rack"):
+            return list(self.racks.victims(self.nodes))
+        return [self.tasks[len(self.tasks) // 2]]
+
+    @property
+    def healthy_tasks(self) -> list[int]:
+        """The tasks whose waits count."""
+        return sorted({*self.tasks} - {*self.slow_tasks, *self.victims})
 
     @property
     def link_rates(self) -> list[float]:
@@ -74,6 +92,9 @@ class Job:
         self.producer = producers.start + np.arange(count) * len(producers) // max(count, 1)
         self.holder = random.integers(profile.nodes, size=count)
         self.task = random.integers(tasks.start, tasks.stop, size=count)
+        path = np.stack([self.producer, self.holder, self.task])
+        spared = ~np.isin(path, profile.victims).any(axis=0)
+        self.size, (self.producer, self.holder, self.task) = self.size[spared], path[:, spared]
         padded = -(-self.size // WORD) * WORD
         self.position = np.cumsum(padded) - padded
         self.argument_noise, self.index_noise = map(Noise, key.spawn(2))
@@ -97,7 +118,7 @@ class Workload:
             for column in ("size", "producer", "holder", "task")
         )
         self._index_bytes = sum(job.index_bytes for job in self.jobs)
-        self._moving_index_bytes = 0 if warm else self._index_bytes
+        self.moving_index_bytes = 0 if warm else self._index_bytes
         self._is_task = np.isin(np.arange(profile.nodes), profile.tasks)
 
         self.start_delays = np.zeros(profile.nodes)
@@ -105,24 +126,26 @@ class Workload:
             latest = _STAGGER_WIRE_LIMITS * self.wire_limit()
             self.start_delays = random.uniform(0, latest, profile.nodes)
 
-    def busiest_link_bytes(self) -> int:
-        """The most that any one link must carry in one direction."""
-        scattered = self._size * (self._producer != self._holder)
-        gathered = self._size * (self._holder != self._task)
-        sent = self._by_node(self._producer, scattered) + self._by_node(self._holder, gathered)
-        received = self._by_node(self._holder, scattered) + self._by_node(self._task, gathered)
-        # Anyone may relay the index, so only its first copy has a sender that the workload names.
-        sent[DRIVER] += self._moving_index_bytes
-        received += self._is_task * self._moving_index_bytes
-        return int(max(sent.max(), received.max()))
+    def demands(self) -> list[wire.Demand]:
+        """The scatters, the gathers and the broadcast."""
+        index, tasks = np.array([self.moving_index_bytes]), np.array([self.profile.tasks])
+        return [
+            wire.Demand(self._size, self._producer, self._holder[:, None]),
+            wire.Demand(self._size, self._holder, self._task[:, None]),
+            wire.Demand(index, np.array([DRIVER]), tasks),
+        ]
 
     def wire_limit(self) -> float:
         """Seconds that the busiest link needs at the full rate. Only for capped links."""
-        return self.busiest_link_bytes() * 8 / self.profile.rate
+        return wire.limit(self.demands(), self.profile.nodes, self.profile.rate, self.profile.racks)
+
+    def fault_seconds(self) -> float:
+        """When the fault strikes: a third of the way through a broadcast at the full rate."""
+        return self._index_bytes * 8 / self.profile.rate / 3
 
     def task_bytes(self) -> np.ndarray:
         """For each node, what its tasks must be given on the clock."""
-        return self._by_node(self._task, self._size) + self._is_task * self._moving_index_bytes
+        return self._by_node(self._task, self._size) + self._is_task * self.moving_index_bytes
 
     def produced_bytes(self) -> np.ndarray:
         """For each node, what it scatters."""

@@ -3,29 +3,26 @@
 import math
 import multiprocessing.connection
 import random
-import signal
 import statistics
 import time
 from argparse import Namespace
-from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
-from plasmid_bench import machine
+from plasmid_bench import harm, machine
 from plasmid_bench import options as parse
 from plasmid_bench.cluster import Cluster, build_network, store_for
-from plasmid_bench.holder import Item, start_holders
+from plasmid_bench.holder import Item, describe_outcomes, finish_fetches, start_holders
 from plasmid_bench.network import Network
 from plasmid_bench.report import BenchError, describe_rate, describe_size, print_table, progress
 from plasmid_bench.workers import Worker, answers, ask_each, sleep_until
 
 # The owner lives apart from the source, so that losing the source does not lose the owner.
 _OWNER, _SOURCE = 0, 1
-_FAULTS = ("kill-relays", "freeze-relays", "kill-source", "freeze-source")
-_SIGNALS = {"kill": signal.SIGKILL, "freeze": signal.SIGSTOP}
+_FAULTS = harm.faults("relays", "source")
 _POLL_SECONDS = 0.01
 _SAMPLE_SECONDS = 0.1
 
@@ -85,7 +82,7 @@ def run(options: Namespace) -> dict[str, object]:
             "over limit": result["over_wire_limit"],
             "source sent": result["source_sent_bytes"] / options.size,
             "most received": result["most_received_bytes"] / options.size,
-            "workers": ", ".join(f"{n} {outcome}" for outcome, n in result["outcomes"].items()),
+            "reads": describe_outcomes(result["outcomes"]),
         }
         for result in results
     ]
@@ -128,18 +125,14 @@ def _run_case(case: str, options: Namespace) -> dict:
             if fault:
                 _wait_to_strike(network, before[_SOURCE].sent, survivors, options)
                 struck = time.monotonic() - start
-                for node in victims:
-                    cluster.nodes[node].process.send_signal(_SIGNALS[fault.partition("-")[0]])
-            outcomes, waits = zip(*answers(survivors), strict=True)
-
-        served = [r for r, outcome in zip(survivors, outcomes, strict=True) if outcome == "ok"]
-        ask_each({reader: wishes[nodes[reader]] for reader in served}, "check")
-    if not fault and len(served) < len(survivors):
-        raise BenchError(f"fetches failed without a fault: {dict(Counter(outcomes))}")
+                harm.inflict(fault, victims, network, cluster)
+            fetches = answers(survivors)
+        outcomes = finish_fetches(survivors, fetches, may_fail=bool(fault))
+    waits = [fetch.seconds for fetch in fetches]
     return {
         "case": case,
         "fault_seconds": struck,
-        "outcomes": Counter(outcomes),
+        "outcomes": outcomes,
         "seconds": max(waits),
         "wait_p50_seconds": statistics.median(waits),
         "over_wire_limit": max(waits) / limit,

@@ -4,18 +4,25 @@ import contextlib
 import dataclasses
 import itertools
 import math
-import statistics
 from argparse import Namespace
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 
-from plasmid_bench import cluster, machine, meeting
+from plasmid_bench import cluster, machine, meeting, racks
 from plasmid_bench import options as parse
 from plasmid_bench.hosts import Hosts
-from plasmid_bench.job import across_hosts, on_ray, one_run
+from plasmid_bench.job import across_hosts, on_mpi, on_ray, on_tcp, one_run
 from plasmid_bench.job.workload import FEWEST_NODES, PROFILES, Profile, Workload
 from plasmid_bench.network import allow_many_descriptors
-from plasmid_bench.report import BenchError, describe_rate, describe_size, print_table, progress
+from plasmid_bench.report import (
+    BenchError,
+    describe_rate,
+    describe_size,
+    print_table,
+    progress,
+    summarize,
+)
 
 _LARGEST_BATCH = 4000
 _CORES_FOR_FULL_PROFILES = 32
@@ -27,9 +34,12 @@ _COLUMNS = {
     "p50 wait": "wait_p50_seconds",
     "p99 wait": "wait_p99_seconds",
     "peak GB": "peak_memory_gb",
+    "moved %": "moved_percent",
 }
+_UPLINK_COLUMNS = {"busiest uplink MB": "busiest_uplink_mb", "uplinks %": "uplinks_percent"}
+_PLASMID = {"plasmid": "Plasmid"}
 
-# Takes the run's number, whether it is warm, and the system.
+# Takes the run's number, whether it is warm, and the variant.
 _Measure = Callable[[int, bool, str], one_run.Figures]
 
 
@@ -40,6 +50,7 @@ def add_options(add: Callable[..., object]) -> None:
     add("--runs", type=parse.at_least(1), default=3, help="of each mode; default: 3")
     add("--seed", type=parse.at_least(0), default=0, help="fixes sizes and places, not the bytes")
     add("--scale", type=parse.factor, default=1.0, help="multiplies index and arguments a task")
+    add("--arguments", type=parse.at_least(0), help="a task, instead of the profile's")
     add("--nodes", type=parse.at_least(FEWEST_NODES), help="instead of the profile's")
     add("--rate", type=parse.rate, help="25Gbit, 100Mbit, none; with --hosts, what the links have")
     add("--jobs", type=parse.at_least(1), default=1, help="split the load into jobs run at once")
@@ -52,7 +63,26 @@ def add_options(add: Callable[..., object]) -> None:
         default="eager",
         help="gather the refs that have come so far (default), or wait and gather all at once",
     )
-    add("--against", choices=["ray"], help="follow each run with the same one on Ray")
+    racks.add_options(add)
+    add(
+        "--fault",
+        choices=["freeze-relay", "cut-relay", "cut-rack"],
+        help="follow each run with one in which this strikes, a third of the way into the index",
+    )
+    add(
+        "--against",
+        choices=["ray", "mpi", "tcp"],
+        help="follow each run with the same on Ray, on Open MPI (both then move only the index),"
+        " or over bare TCP",
+    )
+    add(
+        "--mpi-algorithms",
+        choices=on_mpi.ALGORITHMS,
+        nargs="+",
+        default=["default", "pipeline"],
+        help="default: default pipeline",
+    )
+    add("--mpi-segment", type=parse.size, default=1 << 18, help="when tuned; default: 256KiB")
     add("--hosts", type=Path, metavar="FILE", help="run across machines: one HOST[:PORT] a line")
     add("--rank", type=parse.at_least(0), help="with --hosts: this host's line, from 0")
     add("--secret-file", type=Path, metavar="FILE", help="with --hosts: the same on all of them")
@@ -64,40 +94,69 @@ def run(options: Namespace) -> dict[str, object]:
     """Runs the job, prints its tables and returns its figures."""
     hosts = _read_hosts(options)
     profile = _choose_profile(options, hosts)
-    modes = ["cold", "warm"] if options.mode == "both" else [options.mode]
-    if not profile.index_bytes:
-        modes = modes[:1]  # They would be the same.
-    names = {"plasmid": "Plasmid"}
-    if options.against:
-        if hosts or not profile.rate:
-            raise BenchError(
-                "--against needs capped links on one machine: give --rate, not --hosts"
-            )
-        names["ray"] = f"Ray {on_ray.version()}"
-    runs: dict[str, dict[str, list]] = {system: {mode: [] for mode in modes} for system in names}
+    modes, names = _choose_modes(profile, options), _choose_variants(profile, options, hosts)
+    runs: dict[str, dict[str, list]] = {variant: {mode: [] for mode in modes} for variant in names}
     place = _across(hosts, profile, options) if hosts else _on_this_machine(profile, options)
     with place as measure:
-        for number, mode, system in itertools.product(range(options.runs), modes, names):
-            progress(f"{mode} run {number + 1} of {options.runs}, {names[system]}")
-            runs[system][mode].append(measure(number, mode == "warm", system))
-    results = {system: {mode: _summarize(runs[system][mode]) for mode in modes} for system in names}
+        for number, mode, variant in itertools.product(range(options.runs), modes, names):
+            progress(f"{mode} run {number + 1} of {options.runs}, {names[variant]}")
+            figures = measure(number, mode == "warm", variant)
+            if variant == profile.fault:
+                figures["later_seconds"] = figures["seconds"] - runs["plasmid"][mode][-1]["seconds"]
+            runs[variant][mode].append(figures)
+    results = {name: {mode: summarize(runs[name][mode]) for mode in modes} for name in names}
     if not options.rank:
         labelled = {
-            f"{names[system]}, {mode}" if options.against else mode: results[system][mode]
-            for mode, system in itertools.product(modes, names)
+            f"{names[variant]}, {mode}" if len(names) > 1 else mode: results[variant][mode]
+            for mode, variant in itertools.product(modes, names)
         }
-        _print(_describe(options.profile, profile, hosts), labelled)
+        _print(_describe(options.profile, profile, hosts), profile, labelled)
     return {"profile": dataclasses.asdict(profile), **results.pop("plasmid"), **results}
+
+
+def _choose_modes(profile: Profile, options: Namespace) -> list[str]:
+    if profile.fault or not profile.arguments_per_task:
+        if options.mode == "warm":
+            raise BenchError("--fault, --against mpi and --arguments 0 are for cold runs")
+        return ["cold"]
+    modes = ["cold", "warm"] if options.mode == "both" else [options.mode]
+    return modes if profile.index_bytes else modes[:1]  # Without an index they are the same.
+
+
+def _choose_variants(profile: Profile, options: Namespace, hosts: Hosts | None) -> dict[str, str]:
+    """What takes turns at each workload: its key in the JSON, and its name in the tables."""
+    if not options.against:
+        return {"plasmid": "clean", profile.fault: profile.fault} if profile.fault else _PLASMID
+    if hosts or not profile.rate:
+        raise BenchError("--against needs capped links on one machine: give --rate, not --hosts")
+    if profile.fault:
+        raise BenchError("give either --against or --fault")
+    if options.against == "ray":
+        return _PLASMID | {"ray": f"Ray {on_ray.version()}"}
+    if profile.stagger or profile.jobs > 1:
+        raise BenchError(f"--against {options.against} takes neither --stagger nor --jobs")
+    if options.against == "tcp":
+        return _PLASMID | {"tcp": "bare TCP"}
+    mpi = f"Open MPI {on_mpi.version()}"
+    return _PLASMID | {f"mpi-{name}": f"{mpi} {name}" for name in options.mpi_algorithms}
 
 
 @contextlib.contextmanager
 def _on_this_machine(profile: Profile, options: Namespace) -> Iterator[_Measure]:
     _check_machine(profile, options)
-    head = [0] if options.against else []  # Ray's has a host of its own, and no cap.
-    with cluster.build_network(profile.link_rates + head) as network:
-        yield lambda number, warm, system: one_run.measure(
-            network, Workload(profile, options.seed, number, warm=warm), options, system
-        )
+    head = [0] if options.against == "ray" else []  # It has a host of its own, and no cap.
+    with cluster.build_network(profile.link_rates + head, profile.racks) as network:
+
+        def measure(number: int, warm: bool, variant: str) -> one_run.Figures:
+            workload = Workload(profile, options.seed, number, warm=warm)
+            if variant == "tcp":
+                return on_tcp.measure(network, workload)
+            if variant.startswith("mpi-"):
+                algorithm = variant.removeprefix("mpi-")
+                return on_mpi.measure(network, workload, algorithm, options.mpi_segment)
+            return one_run.measure(network, workload, options, variant)
+
+        yield measure
 
 
 @contextlib.contextmanager
@@ -105,7 +164,7 @@ def _across(hosts: Hosts, profile: Profile, options: Namespace) -> Iterator[_Mea
     allow_many_descriptors()
     progress(f"{hosts.describe(hosts.rank)} of {len(hosts.names):,} waits for the others")
     with contextlib.closing(meeting.join(hosts, options.patience)) as joined:
-        yield lambda number, warm, _: across_hosts.measure(joined, profile, options, number, warm)
+        yield partial(across_hosts.measure, joined, profile, options)
 
 
 def _read_hosts(options: Namespace) -> Hosts | None:
@@ -114,8 +173,10 @@ def _read_hosts(options: Namespace) -> Hosts | None:
         return None
     if None in needed:
         raise BenchError("to run across machines, give all of --hosts, --rank and --secret-file")
-    if options.nodes or options.slow_links or options.jobs > 1:
-        raise BenchError("--nodes, --slow-links and --jobs are for one machine, not for --hosts")
+    if options.nodes or options.slow_links or options.jobs > 1 or options.racks:
+        raise BenchError(
+            "--nodes, --slow-links, --jobs and --racks are for one machine, not for --hosts"
+        )
     hosts = Hosts(*needed)
     if len(hosts.names) < FEWEST_NODES:
         raise BenchError(f"the job needs {FEWEST_NODES} hosts or more, not {len(hosts.names)}")
@@ -126,21 +187,34 @@ def _choose_profile(options: Namespace, hosts: Hosts | None) -> Profile:
     named = PROFILES[options.profile]
     if hosts:  # Real machines are as many, and their links as fast, as they are.
         named = dataclasses.replace(named, nodes=len(hosts.names), rate=0)
+    nodes = options.nodes or named.nodes
+    rate = named.rate if options.rate is None else options.rate
+    arguments = 0 if options.against == "mpi" else options.arguments
     profile = dataclasses.replace(
         named,
-        nodes=options.nodes or named.nodes,
-        rate=named.rate if options.rate is None else options.rate,
+        nodes=nodes,
+        rate=rate,
         index_bytes=round(named.index_bytes * options.scale),
-        arguments_per_task=named.arguments_per_task * options.scale,
+        arguments_per_task=named.arguments_per_task * options.scale
+        if arguments is None
+        else arguments,
         jobs=options.jobs,
         slow_links=options.slow_links,
         stagger=options.stagger,
+        racks=racks.from_options(options, nodes, rate),
+        fault=options.fault,
     )
     if (profile.slow_links or profile.stagger) and not profile.rate:
         raise BenchError("--slow-links and --stagger need capped links: add --rate")
-    if len(profile.slow_tasks) == len(profile.tasks):
+    if profile.fault and not (profile.rate and profile.index_bytes):
+        raise BenchError("--fault needs an index, and a --rate by which to time the strike")
+    if profile.fault == "cut-rack" and not profile.racks:
+        raise BenchError("--fault cut-rack needs --racks")
+    if not profile.healthy_tasks:
         raise BenchError("--slow-links leaves no healthy task to measure")
-    if profile.arguments_per_task < profile.jobs:
+    if arguments == 0 and not profile.index_bytes:
+        raise BenchError("without an index and without arguments, there is nothing to move")
+    if 0 < profile.arguments_per_task < profile.jobs:
         raise BenchError("that leaves less than one argument a task: raise --scale")
     if options.batch > _LARGEST_BATCH:
         raise BenchError(f"the job scatters at most {_LARGEST_BATCH} arguments a call")
@@ -175,16 +249,6 @@ def _check_machine(profile: Profile, options: Namespace) -> None:
         )
 
 
-def _summarize(runs: list[dict]) -> dict[str, object]:
-    def over_runs(pick: Callable[[list[float]], float]) -> dict[str, float | None]:
-        return {
-            key: None if value is None else pick([run[key] for run in runs])
-            for key, value in runs[0].items()
-        }
-
-    return {"median": over_runs(statistics.median), "worst": over_runs(max), "runs": runs}
-
-
 def _describe(name: str, profile: Profile, hosts: Hosts | None) -> str:
     parts = [
         f"{name}: {profile.nodes:,} {'hosts' if hosts else 'nodes'}",
@@ -192,6 +256,10 @@ def _describe(name: str, profile: Profile, hosts: Hosts | None) -> str:
         f"{describe_size(profile.index_bytes)} index" if profile.index_bytes else "no index",
         f"{profile.arguments_per_task:,.0f} arguments a task",
     ]
+    if profile.racks:
+        parts.append(profile.racks.describe())
+    if profile.fault:
+        parts.append(f"{len(profile.victims)} nodes only relay, and their waits are left out")
     if profile.jobs > 1:
         parts.append(f"split into {profile.jobs} jobs")
     if profile.slow_links:
@@ -201,9 +269,12 @@ def _describe(name: str, profile: Profile, hosts: Hosts | None) -> str:
     return ", ".join(parts)
 
 
-def _print(title: str, results: dict[str, dict]) -> None:
+def _print(title: str, profile: Profile, results: dict[str, dict]) -> None:
+    columns = _COLUMNS | (_UPLINK_COLUMNS if profile.racks else {})
+    if profile.fault:
+        columns = {"later by": "later_seconds"} | columns
     rows = [
-        {"": f"{mode} {kind}"} | {name: result[kind][key] for name, key in _COLUMNS.items()}
+        {"": f"{mode} {kind}"} | {name: result[kind].get(key) for name, key in columns.items()}
         for mode, result in results.items()
         for kind in ("median", "worst")
     ]
@@ -213,6 +284,7 @@ def _print(title: str, results: dict[str, dict]) -> None:
         | {p.replace("_", " "): result["median"][f"{p}_{worker}_seconds"] for p in one_run.PHASES}
         for mode, result in results.items()
         for worker in ("median", "last")
+        if "checked_bytes" in result["median"]
     ]
     print_table("When each phase ended, in seconds (median of the runs)", rows)
-    print("\nEvery byte was checked.")
+    print("\nEvery byte that a task was given was checked.")
