@@ -33,7 +33,9 @@ class Racks:
     def address_numbers(self, hosts: int) -> list[int]:
         """For each host, the place of its address in the network's range."""
         in_a_rack = -(-hosts // self.count)
-        stride = -(-in_a_rack // _SUBNET) * _SUBNET if self.addresses == "subnets" else in_a_rack
+        stride = (
+            in_a_rack if self.addresses == "consecutive" else -(-in_a_rack // _SUBNET) * _SUBNET
+        )
         numbers = [self.of(host) * stride + host // self.count for host in range(hosts)]
         if self.addresses == "shuffled":
             random.Random(0).shuffle(numbers)

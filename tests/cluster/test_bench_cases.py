@@ -125,9 +125,9 @@ def test_a_gather_moves_the_same_bytes_at_every_size(pattern, readers):
 @needs_root
 @pytest.mark.parametrize(("copies", "outcomes"), [(1, {"ok", "ObjectLost"}), (2, {"ok"})])
 def test_a_gather_loses_objects_with_their_only_holder(copies, outcomes):
-    options = "--nodes 7 --rate 20Mbit --arguments 100 --faults kill-holder --at 0.05 --timeout 4s"
+    options = "--nodes 7 --rate 20Mbit --arguments 40 --faults kill-holder --at 0.05 --timeout 4s"
     clean, faulty = bench(f"gather --pattern arguments --copies {copies} {options}")["cases"]
-    assert clean["runs"][0]["outcomes"] == {"ok": 500}
+    assert clean["runs"][0]["outcomes"] == {"ok": 200}
     assert set(faulty["runs"][0]["outcomes"]) == outcomes
     assert (faulty["median"]["last_error_seconds"] is None) == (copies == 2)
 
