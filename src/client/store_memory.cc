@@ -44,13 +44,19 @@ Result<> StoreMemory::write(std::uint64_t offset, std::span<iovec> parts) {
 }
 
 Result<> StoreMemory::map_draft(Extent extent, os::Mapping& draft) {
-  const std::unique_lock lock(writing_);
+  const std::shared_lock lock(writing_);
   if (!writable_) return not_writable();
   auto mapping = os::Mapping::map(file_.get(), extent, os::Mapping::Access::kWrite);
   if (!mapping) return fail(mapping.error());
   draft = std::move(*mapping);
+  const std::lock_guard listing(listing_drafts_);
   drafts_.insert(&draft);
   return {};
+}
+
+bool StoreMemory::forget_draft(const os::Mapping& draft) {
+  const std::lock_guard listing(listing_drafts_);
+  return drafts_.erase(&draft) > 0;
 }
 
 void StoreMemory::stop_writing() {

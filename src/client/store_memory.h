@@ -30,8 +30,8 @@ class StoreMemory {
   // Runs `last_look` if the draft still reaches the store, and then detaches it. Says if it did.
   template <class LastLook>
   bool end_draft(const os::Mapping& draft, LastLook last_look) {
-    const std::unique_lock lock(writing_);
-    if (drafts_.erase(&draft) == 0) return false;
+    const std::shared_lock lock(writing_);
+    if (!forget_draft(draft)) return false;
     last_look();
     draft.detach();
     return true;
@@ -57,12 +57,16 @@ class StoreMemory {
     std::uint64_t views = 0;
   };
 
+  bool forget_draft(const os::Mapping& draft);
+
   os::Fd file_;
   os::Mapping mapping_;
   const std::uint64_t size_;
 
+  // Writers share this lock for as long as they copy or hash. Only stop_writing() takes it alone.
   std::shared_mutex writing_;
   bool writable_ = true;
+  std::mutex listing_drafts_;
   Set<const os::Mapping*> drafts_;
 
   std::mutex viewing_;

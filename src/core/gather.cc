@@ -21,7 +21,7 @@ void Gather::start() {
   const Store& store = transfer_.store;
   const bool has_room = std::ranges::all_of(reads_, [&](const Read& read) {
     const Copy* copy = store.find(read.ref.id);
-    return copy != nullptr && copy->storage().has_room();
+    return copy != nullptr && copy->storage().has_room() && !store.is_moving(*copy);
   });
   if (has_room) {
     try_take();  // It waits for nobody.
@@ -63,6 +63,8 @@ std::uint64_t Gather::bytes_without_room(std::uint64_t exact_above) const {
 }
 
 Taken Gather::try_take() {
+  const auto is_moving = [&](const Read& read) { return transfer_.store.is_moving(read.ref.id); };
+  if (std::ranges::any_of(reads_, is_moving)) return behind_a_move();
   // What is here is pinned first, so that making room for the rest cannot evict it.
   for (Read& read : reads_) {
     if (!read.failure) read.copy = transfer_.store.pin(read.ref.id);

@@ -20,6 +20,7 @@ class Gather final : public Request, public Claim, public Ticking, private Reade
   void start() override;
   Pending pending() const override;
   Taken try_take() override;
+  std::size_t objects() const override { return reads_.size(); }
   bool give_up() override;
   void tick() override;
 

@@ -3,7 +3,7 @@
 namespace plasmid {
 
 bool Read::take_room(Store& store) {
-  if (!copy) copy = store.pin_or_add(ref);
+  if (!copy && !store.is_moving(ref.id)) copy = store.pin_or_add(ref);
   if (copy && disk_failed_ && !copy->is_in_memory()) copy = store.fetch_anew(copy);
   return copy && (!needs_room() || store.find_room_for(copy));
 }

@@ -74,8 +74,6 @@ Mapping::~Mapping() {
   if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
 }
 
-// A fault for reading maps its neighbours too, and shared memory needs no other for writing.
-
 void Mapping::put_copy(std::uint64_t offset, Bytes bytes) const {
   if (bytes.empty()) return;
   make_private(bytes_.subspan(offset));

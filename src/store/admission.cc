@@ -1,6 +1,7 @@
 #include "store/admission.h"
 
 #include <algorithm>
+#include <limits>
 
 namespace plasmid {
 namespace {
@@ -46,6 +47,7 @@ void Admission::queue(Claim& claim, Rank rank) {
   if (line.claims.empty()) {
     line.gate = {};
     line.head = {};
+    line.rest = {};
     line.turn_at = now_ + kBetweenTurns;
   }
   line.claims.push_back(claim);
@@ -68,6 +70,10 @@ bool Admission::admit_waiting() {
     if ((has_turn && !yields) || (changed_ && !is_behind)) {
       admitted = admit_heads(line) || admitted;
       admitted = (line.gate.is_open() && admit_the_rest(line, has_turn)) || admitted;
+      // A change that came during a backoff is looked at when the backoff ends.
+      for (const Time until : {line.head.backoff.until, line.rest.until}) {
+        if (!has_turn && until > now_) line.turn_at = std::min(line.turn_at, until);
+      }
     }
     changed_ = changed_ || line.claims.empty();
     outranked = outranked || line.is_closed();
@@ -75,6 +81,7 @@ bool Admission::admit_waiting() {
   // The lines that yielded to an overdue one get their chance as soon as it is no longer overdue.
   const bool is_overdue = overdue_line() != nullptr;
   changed_ = was_overdue_ && !is_overdue;
+  changed_ = compactor_.finish_move(now_) || changed_;
   was_overdue_ = is_overdue;
   releases_seen_ = store_.releases();
   return admitted || changed_;
@@ -92,6 +99,7 @@ void Admission::close(Line& line, Duration patience) {
 void Admission::open(Line& line) {
   const bool holds_up_others = line.head.is_overdue || &line.claims.front() != &line.claims.back();
   line.gate.open(holds_up_others ? now_ + line.gate.patience() : now_);
+  line.rest = {};
   changed_ = true;
   if (is_for_workers(line)) shortfall_is_due_ = true;
 }
@@ -141,18 +149,53 @@ bool Admission::admit_heads(Line& line) {
 }
 
 bool Admission::admit_the_rest(Line& line, bool retry_all) {
+  if (!line.rest.is_over(now_, store_.obtainable())) return false;
   bool admitted = false;
+  std::size_t looked_at = 0;
+  std::uint64_t enough = std::numeric_limits<std::uint64_t>::max();
   for_each_member(line.claims, [&](Claim& claim) {
-    if (claim.leads_ || (!retry_all && unpinned() < claim.hopeless_below_)) return;
-    admitted = attempt(claim, line) || admitted;
+    if (claim.leads_) return;
+    looked_at += claim.objects();
+    if (!retry_all && unpinned() < claim.hopeless_below_) {
+      enough = std::min(enough, claim.hopeless_below_);
+    } else if (const Taken taken = attempt(claim, line); !taken) {
+      enough = std::min(enough, enough_for(taken.error()));
+    } else {
+      admitted = true;
+    }
   });
+  line.rest = {Backoff::end_after(looked_at, now_), enough};
   return admitted;
+}
+
+std::uint64_t Admission::enough_for(const Shortfall& shortfall) const {
+  return store_.obtainable() + std::max({shortfall.lacking, shortfall.footprint, std::uint64_t{1}});
+}
+
+// While the head backs off, this answers in its stead, from what its last attempt found.
+Taken Admission::try_head(Line& line) {
+  Head& head = line.head;
+  const bool lacks_bytes = head.shortfall.lacking > 0;
+  const bool has_new_holes = store_.has_more_to_evict() ||
+                             head.compactions != compactor_.passes() ||
+                             (head.shortfall.is_behind_a_move() && !store_.mover().is_busy());
+  if (!head.backoff.is_over(now_, store_.obtainable()) && (lacks_bytes || !has_new_holes)) {
+    if (lacks_bytes) head.shortfall.lacking = head.backoff.enough - store_.obtainable();
+    return tl::unexpected(head.shortfall);
+  }
+  Claim& claim = line.claims.front();
+  const Taken taken = claim.try_take();
+  if (taken) return taken;
+  head.backoff = {Backoff::end_after(claim.objects(), now_), enough_for(taken.error())};
+  head.shortfall = taken.error();
+  head.compactions = compactor_.passes();
+  return taken;
 }
 
 // Meets the claim, or else sets about making room for it.
 Taken Admission::attempt(Claim& claim, Line& line) {
   const std::uint64_t refilling = store_.files().refilling();
-  const Taken taken = claim.try_take();
+  const Taken taken = claim.leads_ ? try_head(line) : claim.try_take();
   const bool relieved =
       !taken && (store_.files().refilling() > 0 ? await_refill(taken.error(), line, refilling)
                                                 : make_room(taken.error(), line));
@@ -168,6 +211,7 @@ Taken Admission::attempt(Claim& claim, Line& line) {
 
 // True if room is being made.
 bool Admission::make_room(const Shortfall& shortfall, Line& line) {
+  if (shortfall.is_behind_a_move()) return true;
   if (shortfall.lacking > 0) return spiller_.make_room(shortfall.lacking);
   if (store_.has_more_to_evict()) {
     line.turn_at = std::min(line.turn_at, now_ + Compactor::kRest);
@@ -191,17 +235,28 @@ bool Admission::await_refill(const Shortfall& shortfall, const Line& line,
          line.gate.waits_for(store_.refilling_since());
 }
 
+// Claims are in order of age, so only the head and those that fail are looked at.
 void Admission::expire() {
+  if (store_.mover().is_busy()) return;  // A claim may be waiting for nothing but the move.
   for (Line& line : lines_) {
-    for_each_member(line.claims, [&](Claim& claim) {
+    for (auto next = line.claims.begin(); next != line.claims.end();) {
+      Claim& claim = *next++;
       const Time hope = claim.leads_ ? line.head.last_hope : last_stir_;
-      if (now_ - std::max(claim.since_, hope) < full_timeout_) return;
-      // A claim that fits has only been waiting behind one that does not, so it is met instead.
-      if (attempt(claim, line) || (claim.leads_ && line.head.is_relieved)) return;
-      if (claim.give_up()) claim.unlink();
-      changed_ = true;
-    });
+      if (now_ - std::max(claim.since_, hope) >= full_timeout_) {
+        meet_or_fail(claim, line);
+      } else if (!claim.leads_) {
+        break;
+      }
+    }
   }
+}
+
+// A claim that fits has only been waiting behind one that does not, so it is met instead.
+void Admission::meet_or_fail(Claim& claim, Line& line) {
+  if (claim.leads_) line.head.backoff = {};
+  if (attempt(claim, line) || (claim.leads_ && line.head.is_relieved)) return;
+  if (claim.give_up()) claim.unlink();
+  changed_ = true;
 }
 
 bool Admission::idle() const {
@@ -209,7 +264,7 @@ bool Admission::idle() const {
 }
 
 Time Admission::deadline() const {
-  Time deadline = kNever;
+  Time deadline = store_.mover().is_busy() ? compactor_.rested_at() : kNever;
   for (const Line& line : lines_) {
     if (line.claims.empty()) continue;
     deadline = std::min({deadline, line.turn_at, line.gate.opens_at()});

@@ -7,6 +7,9 @@
 // Strict order would deadlock, since the head may need memory from a worker who is waiting behind
 // it. No order at all would starve a large claim. So each line has a Gate, which lets other claims
 // pass the head only while the memory that the head waits for is not draining.
+//
+// Trying a claim costs time in proportion to its objects, and a busy node releases memory many
+// thousand times a second. So a failed attempt is repeated only as its Backoff allows.
 #pragma once
 
 #include <array>
@@ -28,6 +31,8 @@ struct Shortfall {
   std::uint64_t lacking = 0;  // Zero if the bytes are free, but no hole takes one of its objects.
   std::uint64_t total = 0;
   std::uint64_t footprint = 0;  // Of that object.
+
+  bool is_behind_a_move() const { return lacking == 0 && footprint == 0; }
 };
 
 using Taken = tl::expected<void, Shortfall>;
@@ -40,12 +45,34 @@ inline Taken short_of_holes(std::uint64_t total, std::uint64_t footprint) {
   return tl::unexpected(Shortfall{.total = total, .footprint = footprint});
 }
 
+// One of its objects is being moved by compaction, and cannot be pinned until it has arrived.
+inline Taken behind_a_move() { return tl::unexpected(Shortfall{}); }
+
 // The store has refused room for one object.
 inline Taken short_of_room(const Store& store, const Ref& ref) {
+  if (store.is_moving(ref.id)) return behind_a_move();
   const std::uint64_t bytes = store.footprint(ref);
   return bytes > store.obtainable() ? short_of_bytes(bytes - store.obtainable())
                                     : short_of_holes(bytes, bytes);
 }
+
+// When an attempt that looked at many objects, and failed, is worth making again: as soon as enough
+// memory is obtainable, and otherwise seldom enough to take a few percent of the node's time.
+struct Backoff {
+  static constexpr std::size_t kCheapAttempt = 64;  // Objects. So few are tried at every change.
+  static constexpr Duration kPerObject = std::chrono::microseconds(10);
+
+  static Time end_after(std::size_t objects, Time now) {
+    return objects > kCheapAttempt ? now + (kPerObject * static_cast<Duration::rep>(objects))
+                                   : Time::min();
+  }
+  bool is_over(Time now, std::uint64_t obtainable) const {
+    return now >= until || obtainable >= enough;
+  }
+
+  Time until = Time::min();
+  std::uint64_t enough = 0;
+};
 
 // Destroying a claim withdraws it.
 class Claim : public ListHook<Claim> {
@@ -53,6 +80,9 @@ class Claim : public ListHook<Claim> {
   // Takes all that it needs from the store, or takes nothing and says why. It must not submit
   // claims.
   virtual Taken try_take() = 0;
+
+  // How many objects try_take() looks at.
+  virtual std::size_t objects() const { return 1; }
 
   // No memory that it waits for has moved for a whole --full-timeout. True to leave the line.
   virtual bool give_up() = 0;
@@ -112,12 +142,17 @@ class Admission {
     Time overdue_at = kNever;
     bool is_overdue = false;
     bool is_relieved = false;  // Room is being made for it.
+    // What its last attempt found. Room is made by that while it backs off.
+    Backoff backoff{};
+    Shortfall shortfall{};
+    std::uint64_t compactions = 0;
   };
 
   struct Line {
     List<Claim> claims;
     Gate gate;
     Head head;
+    Backoff rest;  // For one pass over all the claims behind the head.
     Time turn_at;  // When the line is next tried even if it is outranked, or nothing has changed.
 
     bool is_closed() const { return !gate.is_open() && !claims.empty(); }
@@ -132,6 +167,9 @@ class Admission {
   bool admit_heads(Line& line);
   bool admit_the_rest(Line& line, bool retry_all);
   Taken attempt(Claim& claim, Line& line);
+  void meet_or_fail(Claim& claim, Line& line);
+  Taken try_head(Line& line);
+  std::uint64_t enough_for(const Shortfall& shortfall) const;
   bool await_refill(const Shortfall& shortfall, const Line& line, std::uint64_t refilling_before);
   bool make_room(const Shortfall& shortfall, Line& line);
   std::uint64_t unpinned() const { return store_.obtainable() + store_.idle_bytes(); }

@@ -46,8 +46,18 @@ Compactor::Progress Compactor::step(std::uint64_t wanted, std::uint64_t least, T
     dead_end_ = {least, store_.used(), store_.idle_bytes(), rested_at_ + kDeadEndLasts};
     return Progress::kStuck;
   }
-  if (to_slide_.empty()) steps_ = 0;
+  if (to_slide_.empty()) {
+    steps_ = 0;
+    ++passes_;
+  }
   return moved_bytes_ > before ? Progress::kMoved : Progress::kNotYet;
+}
+
+bool Compactor::finish_move(Time now) {
+  if (!mover_.is_busy() || now < rested_at_) return false;
+  rested_at_ = now + kRest;
+  effort_left_ = effort_in_step(store_);
+  return move_on();
 }
 
 // Without this, the first claim in line would use up every step in vain, and leave others none.

@@ -33,6 +33,12 @@ class Compactor {
   // of those that have `least`. It does nothing before rested_at().
   Progress step(std::uint64_t wanted, std::uint64_t least, Time now);
 
+  // One step of the move that is under way, whether or not a claim still wants the hole. True if
+  // the copy has now arrived.
+  bool finish_move(Time now);
+
+  // Grows whenever a plan has been carried out, so a claim that has waited for it may now fit.
+  std::uint64_t passes() const { return passes_; }
   Time rested_at() const { return rested_at_; }
   std::uint64_t moved_bytes() const { return moved_bytes_; }
 
@@ -84,6 +90,7 @@ class Compactor {
   std::uint64_t releases_seen_ = 0;
   Time rested_at_ = Time::min();
   std::uint64_t moved_bytes_ = 0;
+  std::uint64_t passes_ = 0;
 };
 
 }  // namespace plasmid

@@ -24,6 +24,7 @@ void Mover::begin_slide(Copy& copy, Extent hole) {
   allocator_.take(hole, hole);
   note_moved(copy, hole.offset);
   move_ = {&copy, hole.length};
+  ++moves_begun_;
 }
 
 std::uint64_t Mover::slide_on(std::uint64_t bytes) {
@@ -32,8 +33,13 @@ std::uint64_t Mover::slide_on(std::uint64_t bytes) {
   std::byte* next = memory_.subspan(to.offset + move_.done).data();
   std::memmove(next, next + move_.distance, bytes);
   move_.done += bytes;
-  if (move_.done == to.length) allocator_.release({to.end(), std::exchange(move_, {}).distance});
+  if (move_.done == to.length) end_move();
   return bytes;
+}
+
+void Mover::end_move() {
+  const Move move = std::exchange(move_, {});
+  allocator_.release({move.copy->own.extent.end(), move.distance});
 }
 
 bool Mover::slide_file(Copy& copy) {

@@ -2,7 +2,7 @@
 //
 // A large copy is moved in steps, so that the node does not pause. At most one copy is on its way
 // at a time. That copy already has its new extent, and its bytes are not to be read until it has
-// arrived. The Store sees to that by finishing the move as soon as anything pins the copy.
+// arrived. Workers' reads wait for that. Any other pin finishes the move at once.
 #pragma once
 
 #include <cstdint>
@@ -32,11 +32,14 @@ class Mover {
   void begin_slide(Copy& copy, Extent hole);
   // Moves at most so many bytes of the moving copy, and says how many.
   std::uint64_t slide_on(std::uint64_t bytes);
+  // For a moving copy whose bytes are no longer wanted.
+  void abandon() { end_move(); }
   // A file moves all at once, since its bytes are not copied. False if it stays where it is.
   bool slide_file(Copy& copy);
 
   bool is_busy() const { return move_.copy != nullptr; }
   bool is_moving(const Copy& copy) const { return move_.copy == &copy; }
+  std::uint64_t moves_begun() const { return moves_begun_; }
   // The moving copy also holds the end of its old extent, until it has arrived.
   std::uint64_t extra_bytes_held() const { return move_.distance; }
 
@@ -47,6 +50,7 @@ class Mover {
     std::uint64_t done = 0;
   };
 
+  void end_move();
   void note_moved(Copy& copy, std::uint64_t offset);
 
   MutableBytes memory_;
@@ -55,6 +59,7 @@ class Mover {
   LruList& cache_;
   LruList& idle_;
   Move move_;
+  std::uint64_t moves_begun_ = 0;
 };
 
 }  // namespace plasmid

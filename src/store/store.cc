@@ -63,7 +63,7 @@ void Store::evict_toward(std::uint64_t bytes) {
 }
 
 void Store::evict_coldest() {
-  const Pin coldest(*this, *cache_.oldest());
+  const Pin coldest(*this, *cache_.oldest(), Pin::EvenIfMoving{});
   coldest->must_be_kept() ? unload(*coldest) : evict(*coldest);
 }
 
@@ -142,7 +142,7 @@ void Store::make_cache(const Pin& copy) {
 void Store::drop(Copy& copy, ErrorCode why) {
   if (copy.is_dropped()) return;
   if (why == ErrorCode::kObjectFreed && copy.is_whole()) tombstones_.add(copy.id);
-  const Pin last(*this, copy);
+  const Pin last(*this, copy, Pin::EvenIfMoving{});
   remove_from_table(copy, why);
 }
 
@@ -181,7 +181,7 @@ void Store::evict(Copy& copy) {
 
 Pin Store::pin_idlest() {
   Copy* idlest = idle_.oldest();
-  return idlest == nullptr ? Pin() : Pin(*this, *idlest);
+  return idlest == nullptr || is_moving(*idlest) ? Pin() : Pin(*this, *idlest);
 }
 
 bool Store::find_room_for(const Pin& copy) {
@@ -195,6 +195,7 @@ bool Store::find_room_for(const Pin& copy) {
 void Store::unload(Copy& copy) {
   Copy& host = copy.host();
   host.unloaded = true;
+  if (mover_.is_moving(host)) mover_.abandon();
   if (host.own.has_room()) release(std::exchange(host.own.extent, {}), host.own.held_since);
 }
 
@@ -263,7 +264,6 @@ void Store::on_first_pin(Copy& copy) {
     return on_first_pin(*copy.adopted_from);
   if (!copy.is_linked()) return;
   copy.unlink();
-  if (mover_.is_moving(copy)) mover_.slide_on(copy.own.extent.length);
   if (copy.is_idle()) {
     idle_bytes_ -= copy.own.extent.length;
   } else {
@@ -308,6 +308,7 @@ void Store::add_to_lru(Copy& copy) {
 
 void Store::destroy(Copy& copy) {
   const Pool<Copy>::Pointer unowned(&copy);
+  if (mover_.is_moving(copy)) mover_.abandon();
   if (copy.adopted_from != nullptr) --copy.adopted_from->adopters;
   if (copy.own.has_room()) release(copy.own.extent, copy.own.held_since);
   if (copy.own.is_spilled()) unspilled_.push_back({copy.own.spilled_at, copy.layout().footprint()});

@@ -85,6 +85,11 @@ class Pin {
   Copy* operator->() const { return copy_; }
 
  private:
+  friend class Store;
+  // For the store's own changes to a copy, which read none of its bytes.
+  struct EvenIfMoving {};
+  Pin(Store& store, Copy& copy, EvenIfMoving /*tag*/);
+
   Store* store_ = nullptr;
   Copy* copy_ = nullptr;
 };
@@ -194,8 +199,12 @@ class Store {
 
   const Allocator& allocator() const { return allocator_; }
   Mover& mover() { return mover_; }
-  // A copy that is pinned is never moving.
+  // Pinning a copy that is moving finishes its move, which stalls the node if the copy is large.
   bool is_moving(const Copy& copy) const { return mover_.is_moving(copy.host()); }
+  bool is_moving(const ObjectId& id) const {
+    const Copy* copy = mover_.is_busy() ? find(id) : nullptr;
+    return copy != nullptr && is_moving(*copy);
+  }
   // REQUIRES: it is not moving.
   Bytes bytes(const Copy& copy) const { return copy.storage().extent.of(memory_); }
 
@@ -231,8 +240,8 @@ class Store {
     return quota_ == 0 || primary_bytes_of(owner) + more <= quota_;
   }
 
-  // Grows whenever memory is released, or loses its last pin.
-  std::uint64_t releases() const { return releases_; }
+  // Grows whenever memory is released, loses its last pin, or begins to be moved.
+  std::uint64_t releases() const { return releases_ + mover_.moves_begun(); }
 
   Era begin_era() { return ++era_; }
   News take_news() { return std::exchange(news_, {}); }
@@ -306,7 +315,11 @@ inline Space::~Space() {
   if (store_ != nullptr && extent_.length > 0) store_->release(*this);
 }
 
-inline Pin::Pin(Store& store, Copy& copy) : store_(&store), copy_(&copy) {
+inline Pin::Pin(Store& store, Copy& copy) : Pin(store, copy, EvenIfMoving{}) {
+  if (store.is_moving(copy)) store.mover_.slide_on(copy.storage().extent.length);
+}
+
+inline Pin::Pin(Store& store, Copy& copy, EvenIfMoving /*tag*/) : store_(&store), copy_(&copy) {
   if (copy.pins++ == 0) store.on_first_pin(copy);
 }
 

@@ -22,6 +22,7 @@ from plasmid_bench.workers import Worker
 _KIB, _MIB = 1 << 10, 1 << 20
 _NOISE = memoryview(np.random.default_rng(0).bytes(16 * _MIB))
 _TRIM_SECONDS = 1.5  # A node that has been idle for a second gives back its heap.
+_SETTLE_SECONDS = 0.5  # For a gather to be taken in: what is measured is the cost of its waiting.
 
 _Objects = dict[plasmid.Ref, memoryview]
 _Figures = dict[str, float | None]
@@ -195,6 +196,62 @@ def _fragments(start: Callable, store_bytes: int) -> _Figures:
     return figures
 
 
+def _reads_a_second(start: Callable, store_bytes: int, waiting: int) -> float:
+    """Of small objects from a full node, on which a gather of `waiting` refs has no room."""
+    with start(3) as cluster, ThreadPoolExecutor(1) as background:
+        full, reader, far = map(cluster.connect, range(3))
+        small, stats = full.put_many([bytes(1000)] * (store_bytes // 2500)), full.stats()
+        full.put(
+            bytes(stats["store_capacity_bytes"] - stats["store_used_bytes"] - store_bytes // 32)
+        )
+        with cluster.connect(0) as gatherer:
+            background.submit(gatherer.get_many, far.put_many([bytes(500)] * waiting))
+            while waiting and not full.stats()["waiting_for_room"]:
+                time.sleep(0.01)
+            time.sleep(_SETTLE_SECONDS)
+            began, reads = time.monotonic(), 0
+            while reads < len(small) and time.monotonic() < began + 2:
+                reader.get(small[reads])
+                reads += 1
+            return reads / (time.monotonic() - began)
+
+
+def _longest_put_during(store: plasmid.Store, action: Callable[[], object]) -> float:
+    """The milliseconds of the slowest small put on the same connection."""
+    with ThreadPoolExecutor(1) as background:
+        running, longest = background.submit(action), 0.0
+        while not running.done():
+            began = time.monotonic()
+            store.put(bytes(1000))
+            longest = max(longest, time.monotonic() - began)
+            time.sleep(0.0005)
+        running.result()
+    return longest * 1e3
+
+
+def _stalls(start: Callable, store_bytes: int) -> _Figures:
+    """What bystanders pay for a waiting gather, a read of a moving object and a large seal."""
+    waiting = store_bytes // 2500
+    alone, beside = (_reads_a_second(start, store_bytes, refs) for refs in (0, waiting))
+    with start(1) as cluster:
+        maker, reader, quarter = cluster.connect(), cluster.connect(), store_bytes // 4
+        left, large, right = (maker.create(int(n * quarter)).seal() for n in (1, 1.9, 1))
+        maker.free([left, right])
+
+        def read_in_mid_move() -> None:
+            while not reader.stats()["store_moved_bytes"]:
+                time.sleep(0.001)
+            reader.get(large).release()
+
+        with _probing(cluster.nodes[0]) as waits:
+            _timed(lambda: maker.create(large.size).discard(), read_in_mid_move)
+        return {
+            "slowdown_beside_a_waiting_gather": alone / beside,
+            "longest_pause_in_a_move_ms": max(waits),
+            "longest_put_in_a_seal_ms": _longest_put_during(maker, maker.create(large.size).seal),
+        }
+
+
 def _run_job(cluster: plasmid.LocalCluster, index: bytes, buffers: list, cancelled: bool) -> float:
     start = time.monotonic()
     with contextlib.ExitStack() as workers:
@@ -317,6 +374,7 @@ _CASES = {
     "pressure": _pressure,
     "spill": _spill,
     "fragments": _fragments,
+    "stalls": _stalls,
     "jobs": _jobs,
     "repair": _repair,
     "whole": _whole,

@@ -19,11 +19,13 @@ struct Asker final : Claim {
     if (auto taken = store.reserve(size)) space.emplace(std::move(*taken));
     return space ? Taken() : short_of_room(store, {.size = size});
   }
+  std::size_t objects() const override { return count; }
   bool give_up() override { return gave_up = true; }
 
   Store& store;
   std::uint64_t size;
   std::optional<Space> space;
+  std::size_t count = 1;
   int tries = 0;
   bool gave_up = false;
 };
@@ -44,6 +46,23 @@ class FullStore : public testing::Test {
   void release_one() {
     askers_.pop_front();
     admission_.admit_waiting();
+  }
+
+  // Turns one claim's memory into a primary.
+  ObjectId make_a_primary() {
+    askers_.pop_front();
+    const Pin copy = store_.pin_or_add(ref_of(1, kKiB));
+    copy->stage = Copy::Stage::kVisible;
+    store_.make_primary(copy);
+    return copy->id;
+  }
+
+  // As serving peers does, this ends a last pin again and again and frees nothing.
+  void serve_often(const ObjectId& primary) {
+    for (int i = 0; i < 1000; ++i) {
+      store_.pin(primary);
+      admission_.admit_waiting();
+    }
   }
 
   void pass(Duration time) {
@@ -86,6 +105,30 @@ TEST_F(FullStore, AClaimIsNotTriedAgainUntilSomethingIsReleased) {
   const int tries = blocked.tries;
   admission_.admit_waiting();
   EXPECT_EQ(blocked.tries, tries);
+}
+
+TEST_F(FullStore, ServingDoesNotRetryAClaimForManyObjectsButReleasedMemoryDoes) {
+  const ObjectId primary = make_a_primary();
+  Asker& gather = askers_.emplace_back(store_, kKiB);
+  gather.count = 200'000;
+  admission_.submit(gather, Rank::kWorker);
+  serve_often(primary);
+  EXPECT_LE(gather.tries, 2);
+  release_one();
+  EXPECT_TRUE(gather.space);
+}
+
+TEST_F(FullStore, ServingDoesNotRetryALongLineButReleasedMemoryDoes) {
+  const ObjectId primary = make_a_primary();
+  ask(4 * kKiB);
+  const Asker& second = ask(kKiB);
+  for (int i = 0; i < 1000; ++i) ask(kKiB);
+  pass(milliseconds(30));  // The gate opens, so that claims may pass the head.
+  const int tries = second.tries;
+  serve_often(primary);
+  EXPECT_EQ(second.tries, tries);
+  release_one();
+  EXPECT_TRUE(second.space);
 }
 
 TEST_F(FullStore, AWithdrawnClaimLetsTheNextOneIn) {

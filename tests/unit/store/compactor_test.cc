@@ -67,6 +67,17 @@ TEST_F(Compaction, ALargeCopyMovesInStepsAndIsWholeWhenPinnedMidway) {
   EXPECT_TRUE(store_.reserve(kCapacity - used - 16 * kKiB));
 }
 
+TEST_F(Compaction, FreeingAMovingCopyEndsItsMoveWithoutCopyingTheRest) {
+  add(1, kMiB);
+  add(2, 6 * kMiB);
+  free(1);
+  ASSERT_EQ(step(kCapacity - store_.used()), Progress::kMoved);
+  const Buffer before = memory_;
+  store_.drop(*store_.find({kOwner, 2}), ErrorCode::kObjectFreed);
+  EXPECT_TRUE(memory_ == before);
+  EXPECT_TRUE(store_.reserve(kCapacity - 16 * kKiB));
+}
+
 TEST_F(Compaction, NothingMovesInVainAroundAPin) {
   for (std::uint64_t number = 0; number < 32; ++number) add(number, kCapacity / 32);
   for (const std::uint64_t number : {3, 20}) free(number);
