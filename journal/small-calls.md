@@ -46,7 +46,7 @@ the best that a one-way message could do; in the same minute the fourth gave 1.6
 back from a frozen worker: that needs a word which both can swap. Our guess was that one trip would do. It is the simplest, and
 holds nothing, but it is quick only while the node spins.
 
-What was chosen is in [the protocol](../docs/protocol.md#the-ledger):
+The allotment was chosen then:
 - **No ring and no doorbell.** Nobody can see an object but through a message to the node, so it reads its ledgers then. A full
   ledger is simply the end of the allotment.
 - **Nobody waits for an allotment.** The put that asks for one goes the long way, and so does any that fails. Errors, queues and

@@ -7,7 +7,7 @@
 #include <mutex>
 #include <string>
 
-#include "client/quick_puts.h"
+#include "client/call.h"
 #include "client/session.h"
 #include "plasmid/client.h"
 
@@ -17,7 +17,6 @@ struct Client::State {
   explicit State(std::shared_ptr<Session> opened) : session(std::move(opened)) {}
 
   std::shared_ptr<Session> session;
-  QuickPuts quick_puts{*session};
 
   std::atomic<std::uint64_t> unthrottled = 0;  // The backlog of the pushes since the last Throttle.
 

@@ -8,7 +8,6 @@
 
 #include "os/unix_socket.h"
 #include "wire/inbox.h"
-#include "wire/ledger.h"
 
 namespace plasmid {
 namespace {
@@ -63,12 +62,10 @@ Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) 
     return fail(trusted.error());
   const Time give_up = os::now() + kLongestGreeting;
   wire::Inbox inbox(wire::kLargestWorkerMessage);
-  os::Fd ledger;
   while (greeting.node.empty()) {
     pollfd readable{.fd = greeting.socket.get(), .events = POLLIN};
     poll(&readable, 1, os::milliseconds_until(std::min(give_up, deadline.wake_at())));
-    os::Fd& next_file = greeting.store_file ? ledger : greeting.store_file;
-    const ssize_t count = os::receive_with_fd(readable.fd, inbox.room(), next_file);
+    const ssize_t count = os::receive_with_fd(readable.fd, inbox.room(), greeting.store_file);
     if (count > 0) {
       const auto take = [&](const wire::Message& message) {
         return take_welcome(message, greeting);
@@ -82,11 +79,7 @@ Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) 
     if (auto ended = deadline.check()) return fail(gave_up(*ended, socket_path));
     if (os::now() >= give_up) return unreachable(socket_path, explain(Cause::kSilent));
   }
-  if (!ledger) return unreachable(socket_path, "this process is out of descriptors");
-  auto mapping =
-      os::Mapping::map(ledger.get(), {0, wire::Ledger::kSize}, os::Mapping::Access::kWrite);
-  if (!mapping) return fail(mapping.error());
-  greeting.ledger = std::move(*mapping);
+  if (!greeting.store_file) return unreachable(socket_path, "this process is out of descriptors");
   return greeting;
 }
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "client/deadline.h"
-#include "os/mapping.h"
+#include "os/fd.h"
 #include "wire/worker_messages.h"
 
 namespace plasmid {
@@ -14,7 +14,6 @@ namespace plasmid {
 struct Greeting {
   os::Fd socket;
   os::Fd store_file;
-  os::Mapping ledger{};
   wire::Welcome welcome{};
   std::string node;
   std::vector<std::string> peers;

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <tuple>
 
+#include "base/checksum.h"
 #include "base/layout.h"
 #include "client/client_state.h"
 #include "client/copies.h"
@@ -232,6 +233,23 @@ class Saver {
   std::vector<Result<Ref>> results_;
 };
 
+// Gives nothing if the node declines. The caller then goes the long way, which can wait for room
+// and says who holds it.
+std::optional<Result<Ref>> put_in_one_trip(Session& session, Bytes buffer, const Wait& wait) {
+  if (session.is_inherited()) return std::nullopt;
+  Deadline deadline(wait);
+  Ref ref{.size = buffer.size(), .checksum = checksum_of(buffer), .home = session.address()};
+  session.issue(std::span(&ref, 1));
+  Call call(session);
+  call.mark_local();
+  call.send(wire::Put{0, ref}, buffer);
+  const auto outcomes = call.wait_for<wire::Done>(deadline, std::nullopt);
+  if (outcomes && !outcomes->empty() && !outcomes->front().failure) return ref;
+  session.abandon(std::span(&ref.id.number, 1));
+  if (outcomes) return std::nullopt;
+  return fail(outcomes.error());
+}
+
 }  // namespace
 
 std::vector<Result<Ref>> Client::scatter(std::span<const Bytes> buffers,
@@ -247,14 +265,13 @@ std::vector<Result<Ref>> Client::scatter(std::span<const Bytes> buffers,
 
 std::vector<Result<Ref>> Client::put_many(std::span<const Bytes> buffers,
                                           const PutOptions& options) {
-  if (buffers.size() <= QuickPuts::kMostObjects) {
-    std::vector<Ref> refs(buffers.size());
-    if (state_->quick_puts.put(buffers, options, refs)) return {refs.begin(), refs.end()};
-  }
   return scatter(buffers, std::vector(buffers.size(), state_->session->address()), options);
 }
 
 Result<Ref> Client::put(Bytes buffer, const PutOptions& options) {
+  if (buffer.size() <= wire::Put::kLargest && options.copies == 1 && !options.detached) {
+    if (auto result = put_in_one_trip(*state_->session, buffer, options.wait)) return *result;
+  }
   return std::move(put_many(std::span(&buffer, 1), options).front());
 }
 

@@ -64,11 +64,6 @@ Result<> Session::check_usable() {
   return ended_ ? fail(*ended_) : Result<>();
 }
 
-bool Session::is_connected() {
-  const std::lock_guard lock(mutex_);
-  return !ended_ && !socket_.is_broken();
-}
-
 bool Session::has_unsent() {
   const std::lock_guard lock(mutex_);
   return outbox_.size() > 0;

@@ -45,7 +45,6 @@ class Session {
   std::uint64_t capacity() const { return greeting_.welcome.capacity; }
   bool must_confirm_pushes() const { return greeting_.welcome.must_confirm_pushes != 0; }
   std::uint64_t spill_bytes() const { return greeting_.welcome.spill_bytes; }
-  MutableBytes ledger() const { return greeting_.ledger.bytes(); }
   StoreMemory& memory() { return memory_; }
 
   // A forked child has a copy of this object, with locks that nobody will release and no thread.
@@ -53,8 +52,6 @@ class Session {
   bool is_inherited() const { return os::this_process() != process_; }
 
   Result<> check_usable();
-  // Asks the kernel, which knows of a node's death before the thread has read of it.
-  bool is_connected();
   bool has_unsent();
   Error silence_error() const;
 

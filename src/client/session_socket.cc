@@ -39,8 +39,6 @@ Result<SessionSocket> SessionSocket::open(os::Fd socket) {
   return os::last_error("open a connection to the node");
 }
 
-bool SessionSocket::is_broken() const { return shows(fd_, POLLRDHUP); }
-
 bool SessionSocket::is_readable() const { return shows(fd_, POLLIN); }
 
 void SessionSocket::sleep_as_thread() const {

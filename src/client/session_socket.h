@@ -13,7 +13,6 @@ class SessionSocket {
   static Result<SessionSocket> open(os::Fd socket);
 
   int fd() const { return fd_.get(); }
-  bool is_broken() const;
   bool is_readable() const;
 
   // Until the socket is broken or ready for what is watched, or until the alarm.

@@ -18,7 +18,6 @@ Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLi
 }
 
 bool Core::on_peer_message(PeerId peer, const wire::Message& message) {
-  tools_.allotments.collect();
   note_incarnation(peer, message);
   if (wire::ToOwnerKinds::include(message)) return forward_to_owner(peer, message);
   return on_owner_answer(message) || transfer_.on_message(peer, message);
@@ -66,7 +65,6 @@ bool Core::forward_to_owner(PeerId peer, const wire::Message& message) {
 }
 
 bool Core::on_worker_message(OwnerId worker, const wire::Message& message) {
-  tools_.allotments.collect();
   if (const auto ask = message.as<wire::AskStats>()) {
     send_stats(worker, ask->tag);
     return true;
@@ -87,9 +85,9 @@ void Core::on_reset(PeerId peer, Cause cause) {
   }
 }
 
-OwnerId Core::add_worker(int process, MutableBytes ledger) {
+OwnerId Core::add_worker(int process) {
   const OwnerId id{next_owner_++};
-  workers_.emplace(id, std::make_unique<Worker>(tools_, id, process, ledger, answered_));
+  workers_.emplace(id, std::make_unique<Worker>(tools_, id, process, answered_));
   return id;
 }
 
@@ -111,9 +109,8 @@ void Core::flush() {
     resident_.flush(*workers_.at(resident()), now);
     answered_.clear();  // Only this takes them off their workers' backlogs.
     for_each_member(tools_.throttles, [](Deferred& throttle) { throttle.flush(); });
-    tools_.allotments.flush();  // Before anything is spilled or moved for want of their room.
-  } while (transfer_.flush() || tools_.allotments.flush() || !answered_.empty() ||
-           !resident_.is_flushed() || !tools_.deferred.empty());
+  } while (transfer_.flush() || !answered_.empty() || !resident_.is_flushed() ||
+           !tools_.deferred.empty());
   metronome_.run_if(transfer_.needs_ticks() || !tools_.throttles.empty(), now);
 }
 
@@ -126,13 +123,11 @@ void Core::deliver_to_self() {
 
 std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
   const Store& store = transfer_.store;
-  const std::uint64_t allotted = tools_.allotments.unfilled_bytes();
   return {{"store_capacity_bytes", store.capacity()},
-          {"store_used_bytes", store.used() - allotted},
-          {"store_allotted_bytes", allotted},
+          {"store_used_bytes", store.used()},
           {"store_primary_bytes", store.primary_bytes()},
           {"store_evictable_bytes", store.cache_bytes()},
-          {"store_pinned_bytes", store.pinned_bytes() - allotted},
+          {"store_pinned_bytes", store.pinned_bytes()},
           {"store_moved_bytes", transfer_.admission.moved_bytes()},
           {"waiting_for_room", transfer_.admission.waiting()},
           {"spill_limit_bytes", transfer_.spill_file.limit()},

@@ -29,8 +29,7 @@ class Core {
   // Acts on all the events since the last call.
   void flush();
   Time deadline() const {
-    return std::min({transfer_.deadline(), metronome_.deadline(), resident_.deadline(),
-                     tools_.allotments.deadline()});
+    return std::min({transfer_.deadline(), metronome_.deadline(), resident_.deadline()});
   }
 
   // False for a breach of the protocol: the link must then be reset, or the worker removed.
@@ -44,8 +43,8 @@ class Core {
   void on_disk_done(bool succeeded) { transfer_.spill_file.on_done(succeeded); }
 
   OwnerId resident() const { return tools_.resident.id(); }
-  // `process` is only for naming it to people. `ledger` must last until the worker is removed.
-  OwnerId add_worker(int process = 0, MutableBytes ledger = {});
+  // `process` is only for naming it to people.
+  OwnerId add_worker(int process = 0);
   // REQUIRES: the worker's process can no longer touch the store.
   void remove_worker(OwnerId id);
 

@@ -52,7 +52,7 @@ bool Worker::on_request(const wire::Message& message) {
                    Drafts::is_page_size(allocate.page_size) &&
                    start<Drafts>(allocate.tag, allocate);
           },
-          [&](const wire::Allot& allot) { on_allot(allot); },
+          [&](const wire::In<wire::Put>& put) { return on_put(put); },
           [&](const wire::In<wire::Scatter>& scatter) {
             return start<Scatter>(scatter.tag, scatter.items);
           },
@@ -158,9 +158,23 @@ bool Worker::forward_from_owner(const wire::Message& message) {
   });
 }
 
-void Worker::on_allot(const wire::Allot& allot) {
-  const Extent room = allotment_.renew(allot.bytes);
-  wire::append(outbox(), wire::Allotted{allot.tag, room});
+bool Worker::on_put(const wire::In<wire::Put>& put) {
+  Transfer& transfer = tools_.transfer;
+  const Ref& ref = put.ref;
+  if (ref.size != put.items.size() || ref.size > wire::Put::kLargest || ref.is_file() ||
+      ref.id.owner != id_ || transfer.store.find(ref.id) != nullptr) {
+    return false;
+  }
+  if (refuse_if_draining(put.tag, 1)) return true;
+  const Pin copy =
+      transfer.admission.can_spare(ref.size) ? transfer.store.add_whole(ref, put.items) : Pin();
+  if (!copy) {
+    wire::append(outbox(), wire::Done{put.tag});
+    return true;
+  }
+  copy->vouched = transfer.context.now;
+  save_here(put.tag, std::span(&copy, 1));
+  return true;
 }
 
 bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
@@ -202,7 +216,6 @@ bool Worker::refuse_if_draining(wire::Tag tag, std::size_t objects) {
 void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
   Transfer& transfer = tools_.transfer;
   const Address& self = transfer.context.settings.self;
-  if (transfer.context.settings.quota_bytes != 0) allotment_.close();  // It counts on the same.
   std::vector<wire::Outcome> outcomes(copies.size());
   for (std::size_t i = 0; i < copies.size(); ++i) {
     if (transfer.store.is_within_quota(copies[i]->id.owner,
@@ -269,7 +282,6 @@ void Worker::on_answered(wire::Tag tag) {
 void Worker::end_owner() {
   if (!std::exchange(is_owner_, false)) return;
   requests_.clear();
-  allotment_.end();
   for (const PeerId holder : std::exchange(holders_, {})) {
     tools_.transfer.peers.send(holder, wire::OwnerGone{id_});
   }

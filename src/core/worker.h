@@ -1,4 +1,4 @@
-// All that a node keeps for one worker: its unanswered requests, its views and its allotment.
+// All that a node keeps for one worker: its unanswered requests and its views.
 // Destroying a Worker releases all of them, so a worker may die at any point and leave nothing
 // behind.
 #pragma once
@@ -8,7 +8,6 @@
 #include <memory>
 #include <vector>
 
-#include "core/allotment.h"
 #include "core/request.h"
 #include "core/views.h"
 #include "core/worker_tools.h"
@@ -18,13 +17,9 @@ namespace plasmid {
 
 class Worker {
  public:
-  Worker(WorkerTools& tools, OwnerId id, int process, MutableBytes ledger,
+  Worker(WorkerTools& tools, OwnerId id, int process,
          std::vector<std::unique_ptr<Request>>& answered)
-      : tools_(tools),
-        id_(id),
-        process_(process),
-        answered_(answered),
-        allotment_(tools.allotments, id, ledger) {}
+      : tools_(tools), id_(id), process_(process), answered_(answered) {}
 
   // Takes both families of requests, and wire::FromOwnerKinds. False for a breach of the protocol.
   bool on_message(const wire::Message& message);
@@ -72,7 +67,7 @@ class Worker {
   bool forward_from_owner(const wire::Message& message);
   template <class Kind, class... Arguments>
   bool start(wire::Tag tag, Arguments&&... arguments);
-  void on_allot(const wire::Allot& allot);
+  bool on_put(const wire::In<wire::Put>& put);
   bool on_seal(const wire::In<wire::Seal>& seal);
   bool refuse_if_draining(wire::Tag tag, std::size_t objects);
   void save_here(wire::Tag tag, std::span<const Pin> copies);
@@ -86,7 +81,6 @@ class Worker {
   OwnerId id_;
   int process_;
   std::vector<std::unique_ptr<Request>>& answered_;
-  Allotment allotment_;
   bool is_owner_ = true;
   bool has_roster_ = false;
   const bool must_confirm_pushes_ = tools_.transfer.pushes.has_too_many_abandoned();

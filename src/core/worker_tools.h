@@ -3,7 +3,6 @@
 
 #include <cstdint>
 
-#include "core/allotment.h"
 #include "core/request.h"
 #include "owner/directory.h"
 
@@ -33,7 +32,6 @@ struct WorkerTools {
   std::uint64_t next_owner_request = 0;
   List<Deferred> deferred{};
   List<Deferred> throttles{};  // Flushed at every round, until they leave.
-  Allotments allotments{transfer};
   List<Ticking> ticking{};
 };
 

@@ -3,7 +3,6 @@
 #include <poll.h>
 
 #include "node/log.h"
-#include "wire/ledger.h"
 
 namespace plasmid {
 namespace {
@@ -52,26 +51,19 @@ void WorkerServer::accept(os::Fd socket) {
                      {{"uid", std::to_string(worker.uid)}});
   }
   os::Fd file = open_making_room([&] { return store_.open_for_worker(); });
-  os::Fd ledger = open_making_room([] { return os::make_shared_memory(wire::Ledger::kSize); });
-  if (!file || !ledger) return log::warn("worker_refused", explain(Cause::kNoDescriptors));
-  auto mapped =
-      os::Mapping::map(ledger.get(), {0, wire::Ledger::kSize}, os::Mapping::Access::kWrite);
-  if (!mapped) return log::warn("worker_refused", mapped.error().message);
+  if (!file) return log::warn("worker_refused", explain(Cause::kNoDescriptors));
 
-  const OwnerId id = core_.add_worker(worker.pid, mapped->bytes());
+  const OwnerId id = core_.add_worker(worker.pid);
   Connection& connection = find_or_make(connections_, id, *this, id);
   connection.socket = {poller_, std::move(socket), connection};
   connection.store_file = std::move(file);
-  connection.ledger = std::move(*mapped);
-  if (!welcome(connection, ledger)) return close(connection);
-  ledger = {};  // First, so that a descriptor is sure to be free.
-  os::Fd process = os::watch_process(worker.pid);
+  if (!welcome(connection)) return close(connection);
+  os::Fd process = open_making_room([&] { return os::watch_process(worker.pid); });
   if (!process && errno == ESRCH) return close_after_reading(connection);
   connection.exit_watch.process = {poller_, std::move(process), connection.exit_watch};
 }
 
-bool WorkerServer::welcome(Connection& connection, const os::Fd& ledger) {
-  const std::array files{&std::as_const(connection.store_file), &ledger};  // Each beside one byte.
+bool WorkerServer::welcome(Connection& connection) {
   const Settings& settings = core_.transfer().context.settings;
   Buffer& buffer = outbox(connection.id);
   const wire::Welcome message{wire::kProtocolVersion,
@@ -83,11 +75,9 @@ bool WorkerServer::welcome(Connection& connection, const os::Fd& ledger) {
                               settings.spill_bytes,
                               core_.workers().at(connection.id)->must_confirm_pushes() ? 1U : 0U};
   wire::append(buffer, message, options_.names);
-  for (const os::Fd* file : files) {
-    const Bytes one_byte = Bytes(buffer).first(1);
-    if (os::send_with_fd(connection.socket.get(), one_byte, file->get()) != 1) return false;
-    buffer.erase(buffer.begin());
-  }
+  const int file = connection.store_file.get();
+  if (os::send_with_fd(connection.socket.get(), Bytes(buffer).first(1), file) != 1) return false;
+  buffer.erase(buffer.begin());
   return true;
 }
 

@@ -62,7 +62,6 @@ class WorkerServer final : public WorkerLinks {
     os::PolledFd socket;
     os::Fd store_file;  // Shares its locks with the worker's.
     os::Fd for_file;    // The socket that came with an Open.
-    os::Mapping ledger;
     ExitWatch exit_watch{*this};
     wire::Inbox inbox{wire::kLargestWorkerMessage};
     os::SendQueue outbox;
@@ -70,7 +69,7 @@ class WorkerServer final : public WorkerLinks {
 
   void accept(os::Fd socket);
   os::Fd open_making_room(const std::function<os::Fd()>& open);
-  bool welcome(Connection& connection, const os::Fd& ledger);
+  bool welcome(Connection& connection);
   void note_call();
   void send_overview(OwnerId worker, wire::Tag tag, std::string_view node);
   void close_after_reading(Connection& connection);

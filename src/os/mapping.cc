@@ -34,14 +34,6 @@ void make_private(MutableBytes pages) {
 
 std::uint64_t page_size() { return sysconf(_SC_PAGESIZE); }
 
-Fd make_shared_memory(std::uint64_t size) {
-  Fd file(memfd_create("plasmid", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  const bool is_made =
-      file && ftruncate(file.get(), static_cast<off_t>(size)) == 0 &&
-      fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) == 0;
-  return is_made ? std::move(file) : Fd();
-}
-
 Result<Mapping> Mapping::map(int file, Extent extent, Access access) {
   extent.length = round_up(extent.length, page_size());
   std::byte* start = reserve_aligned(extent);

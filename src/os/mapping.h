@@ -12,9 +12,6 @@ namespace plasmid::os {
 
 std::uint64_t page_size();
 
-// Memory for another process to share but not resize. Empty, with errno, on failure.
-Fd make_shared_memory(std::uint64_t size);
-
 // Part of a file, mapped. One that can write to the file is not inherited by a forked child.
 class Mapping {
  public:

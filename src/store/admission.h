@@ -122,6 +122,11 @@ class Admission {
     return std::max(bytes, std::min(bytes + spiller_.headroom(), to_be_had()));
   }
 
+  // Whether a new primary of this size may take its room at once, with no claim.
+  bool can_spare(std::uint64_t size) const {
+    return idle() && with_headroom(Layout(size).footprint()) <= store_.obtainable();
+  }
+
   // Meets the queued claims that have come to fit. True if that may have made more work.
   bool admit_waiting();
 

@@ -47,14 +47,6 @@ std::optional<Space> Store::reserve_for(const Copy& copy) {
   return copy.is_file ? reserve_file(copy.size) : reserve(copy.size);
 }
 
-std::optional<Space> Store::reserve_if_cheap(std::uint64_t bytes) {
-  for (const std::uint64_t spared = cache_bytes_ - std::min(cache_bytes_, 2 * bytes);;) {
-    if (const auto extent = allocator_.allocate(bytes)) return Space(*this, *extent, era_);
-    if (cache_bytes_ <= spared) return std::nullopt;
-    evict_coldest();
-  }
-}
-
 void Store::evict_toward(std::uint64_t bytes) {
   for (std::size_t evicted = 0; evicted < kMostEvictedAtOnce; ++evicted) {
     if (cache_.oldest() == nullptr || capacity() - used() + files_.refilling() >= bytes) return;
@@ -103,6 +95,15 @@ Pin Store::add(const Ref& ref, Space space) {
   copy.staged = space.staged_;
   give_room(copy, std::move(space));
   return {*this, copy};
+}
+
+Pin Store::add_whole(const Ref& ref, Bytes bytes) {
+  std::optional<Space> space = reserve(ref.size);
+  if (!space) return {};
+  std::ranges::copy(bytes, space->extent().of(memory_).begin());
+  Pin copy = add(ref, std::move(*space));
+  copy->stage = Copy::Stage::kWhole;
+  return copy;
 }
 
 void Store::give_room(Copy& copy, Space space) {

@@ -47,13 +47,6 @@ class Space {
 
   Extent extent() const { return extent_; }
 
-  // Gives up its first bytes. REQUIRES: they are whole granules, and it is not staged.
-  Space split_off(std::uint64_t bytes) {
-    const Extent first{extent_.offset, bytes};
-    extent_ = {first.end(), extent_.length - bytes};
-    return {*store_, first, held_since_};
-  }
-
  private:
   friend class Store;
   Space(Store& store, Extent extent, Era era) : store_(&store), extent_(extent), held_since_(era) {}
@@ -123,8 +116,6 @@ class Store {
   bool has_more_to_evict() const { return has_more_to_evict_; }
   // Evicts cache until so much is free, or will be once it has been refilled.
   void evict_toward(std::uint64_t bytes);
-  // For room that the caller can do without. It evicts at most twice as many bytes as it asks for.
-  std::optional<Space> reserve_if_cheap(std::uint64_t bytes);
   // Counts the space in staged_bytes() until it is released, or until the copy that is made of it
   // is first unpinned.
   void mark_staged(Space& space);
@@ -162,6 +153,8 @@ class Store {
   // REQUIRES: the store has no copy of this object.
   Pin add(const Ref& ref, Space space);
   Pin adopt(const Ref& ref, const Pin& source);
+  // A new copy of a small object, made from `bytes`. Empty if there is no room.
+  Pin add_whole(const Ref& ref, Bytes bytes);
   // The copy that is here, or else a new one. Empty if there is no room.
   Pin pin_or_add(const Ref& ref);
   void make_primary(const Pin& copy);

@@ -20,7 +20,7 @@ inline constexpr std::size_t kLargestWorkerMessage = (kMostObjects + 1) * sizeof
 // The most nodes that one request may name. Each costs a connection, and is remembered for good.
 inline constexpr std::size_t kMostNodes = 8192;
 
-// The node's first message, which brings the descriptors of the store and of a Ledger. Items: the
+// The node's first message, which brings the descriptor of the store. Items: the
 // node's name, then the names of its peers, a line each.
 struct Welcome {
   static constexpr std::uint32_t kKind = 64;
@@ -62,17 +62,15 @@ struct Seal {
   Tag tag;
 };
 
-// Ends this worker's allotment, and asks for another of up to `bytes`. See ledger.h.
-struct Allot {
+// Saves one small object in one round trip. Items: its bytes. The node never queues a Put. If there
+// is no room at once, Done has no items, and the worker asks again with Allocate and Seal.
+struct Put {
   static constexpr std::uint32_t kKind = 170;
+  // The node's thread copies these bytes, which beyond this size costs more than a second trip.
+  static constexpr std::size_t kLargest = 16384;
+  using Item = std::byte;
   Tag tag;
-  std::uint64_t bytes;
-};
-
-struct Allotted {
-  static constexpr std::uint32_t kKind = 190;
-  Tag tag;
-  Extent room;  // It may be empty.
+  Ref ref;
 };
 
 // Items: objects that a call will check, and get again if they are damaged. The Gets that name it
@@ -250,10 +248,10 @@ struct Overview {
 
 // In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
 using RequestKinds =
-    Kinds<Ping, Allot, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Sync, AskPresence,
-          Close, Audit, Locate, Free, Stream, Next, Adopt, Open, Throttle, Verify>;
+    Kinds<Ping, Put, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Sync, AskPresence, Close,
+          Audit, Locate, Free, Stream, Next, Adopt, Open, Throttle, Verify>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain, AskNumbers>;
-using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats, Overview, Allotted,
-                         Presence, Undrained, Owners, Numbers>;
+using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats, Overview, Presence,
+                         Undrained, Owners, Numbers>;
 
 }  // namespace plasmid::wire

@@ -1,4 +1,4 @@
-"""A worker in a run of small puts seals them by itself, in room that its node has allotted."""
+"""Small single puts, whose bytes travel in the request and take one round trip."""
 
 import itertools
 import signal
@@ -10,6 +10,7 @@ import plasmid
 from support import (
     KIB,
     MIB,
+    PATIENCE_SECONDS,
     frozen,
     random_buffers,
     random_bytes,
@@ -20,21 +21,17 @@ from support import (
 
 
 def begin_run(store: plasmid.Store) -> list[plasmid.Ref]:
-    """Puts until the store has an allotment, and gives the refs."""
-    refs = []
-
-    def is_allotted() -> bool:
-        refs.extend(store.put(bytes(KIB)) for _ in range(20))
-        return store.stats()["store_allotted_bytes"] > 0
-
-    wait_until(is_allotted, "room is allotted")
-    return refs
+    return [store.put(bytes(KIB)) for _ in range(100)]
 
 
 def test_each_object_can_be_read_anywhere_as_soon_as_its_put_returns(cluster, here, there):
     readers = itertools.cycle([here, there, cluster.connect(0)])
     begin_run(here)
-    for data in [b"", *random_buffers(600, 4 * KIB), random_bytes(64 * KIB)]:
+    for data in [
+        b"",
+        *random_buffers(600, 4 * KIB),
+        *map(random_bytes, [16 * KIB, 16 * KIB + 1, 64 * KIB]),
+    ]:
         assert next(readers).get(here.put(data), verify=True) == data
 
 
@@ -54,7 +51,6 @@ def test_threads_that_put_singly_and_a_few_at_a_time_get_their_own_objects(here,
 
 def test_an_idle_worker_keeps_no_room(here):
     refs = begin_run(here)
-    wait_until(lambda: here.stats()["store_allotted_bytes"] == 0, "the room is taken back")
     assert here.stats()["store_used_bytes"] == len(refs) * KIB
 
 
@@ -81,6 +77,15 @@ def test_a_run_keeps_to_the_quota_with_large_puts_among_it(start_cluster):
         for size in itertools.cycle([KIB] * 200 + [100 * KIB]):
             store.put(bytes(size))
     assert 4 * MIB - 100 * KIB < store.stats()["store_primary_bytes"] <= 4 * MIB
+
+
+def test_a_small_put_waits_for_room(start_cluster, background):
+    store = start_cluster(1, store="8MiB").connect()
+    refs = store.put_many([bytes(KIB)] * (store.stats()["store_capacity_bytes"] // KIB))
+    waiting = background(store.put, b"late")
+    wait_until(lambda: store.stats()["waiting_for_room"] == 1, "it waits")
+    store.free(refs[0])
+    assert store.get(waiting.result(PATIENCE_SECONDS)) == b"late"
 
 
 def test_a_drain_ends_a_run(cluster, here):
@@ -122,7 +127,8 @@ def test_a_worker_frozen_anywhere_in_a_run_holds_up_nobody_and_spoils_nothing(
     worker, data = start_worker(script, cluster.nodes[0].socket), random_bytes(KIB)
     worker.stdout.readline()
     for _ in range(20):
-        wait_until(lambda: here.stats()["store_allotted_bytes"] > 0, "it is in a run")
+        seen = here.stats()["objects"]
+        wait_until(lambda seen=seen: here.stats()["objects"] != seen, "it is in a run")
         worker.send_signal(signal.SIGSTOP)
         refs = here.put_many([data * 60] * 1000)
         worker.send_signal(signal.SIGCONT)
@@ -131,7 +137,7 @@ def test_a_worker_frozen_anywhere_in_a_run_holds_up_nobody_and_spoils_nothing(
     assert worker.poll() is None
 
 
-def test_a_forked_child_cannot_put_into_its_parents_allotment(cluster, start_worker):
+def test_a_forked_child_cannot_put_on_its_parents_connection(cluster, start_worker):
     script = """
         store = plasmid.connect(sys.argv[1])
         for _ in range(20):

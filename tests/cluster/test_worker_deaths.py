@@ -22,12 +22,9 @@ from support import (
 
 HUGE_PAGE = 2 * MIB
 
-# A put in an allotment has one write, which lies between its claim and its seal.
-IN_A_RUN = """step = os.environ.pop("DIE_AT_STEP")
-while store.stats()["store_allotted_bytes"] == 0:
-    [store.put(bytes(100)) for _ in range(20)]
-os.environ["DIE_AT_STEP"] = step
-store.free([store.put(b"one"), *store.put_many([b"a", b"few"]), store.put(bytes(60_000))])"""
+SMALL_PUTS = (
+    'store.free([store.put(b"one"), *store.put_many([b"a", b"few"]), store.put(bytes(60_000))])'
+)
 
 
 @pytest.mark.parametrize(
@@ -39,7 +36,7 @@ store.free([store.put(b"one"), *store.put_many([b"a", b"few"]), store.put(bytes(
         "with store.create(1 << 20) as draft: draft.buffer[0] = 1",
         "store.get_many([store.put(b'own'), plasmid.Ref.parse(sys.argv[2])])",
         "store.push(store.put(bytes(1 << 20)), store.nodes()[1]).wait()",
-        IN_A_RUN,
+        SMALL_PUTS,
     ],
     ids=["put", "put_many", "scatter", "create", "get", "push", "run"],
 )

@@ -2,7 +2,7 @@
 //
 // Three nodes do honest work with each other, which supplies the checksums, ids and rounds that a
 // fuzzer could not guess. Between any two steps of it the input may forge a message of any kind,
-// tamper with one on its way, damage a copy or a ledger, reset a link, kill a worker or a node, or
+// tamper with one on its way, damage a copy, reset a link, kill a worker or a node, or
 // let time pass. Whatever it does, no node may crash, take a wrong byte or exceed its budget; and
 // once the workers have gone, every node must come to rest holding nothing.
 #include <memory>
@@ -39,8 +39,7 @@ class Scene {
         &Scene::forge_crowd,  &Scene::forge_owner, &Scene::forge_request, &Scene::forge_request,
         &Scene::forge_worker, &Scene::forge_piece, &Scene::tamper,        &Scene::damage,
         &Scene::reset_link,   &Scene::kill_worker, &Scene::restart_node,  &Scene::replicate,
-        &Scene::turn_disk,    &Scene::open_view,   &Scene::put_alone,     &Scene::put_alone,
-        &Scene::scribble};
+        &Scene::turn_disk,    &Scene::open_view,   &Scene::put_small,     &Scene::put_small};
     const std::size_t choice = input_.below(256);
     (this->*kSteps[choice % kSteps.size()])();
     if (choice >= 192) return;  // Several events may come before one flush.
@@ -167,23 +166,9 @@ class Scene {
     });
   }
 
-  void put_alone() {
-    as_any_worker([&](FakeNode& node, FakeWorker& worker) {
-      const OwnerId id = worker.id();
-      for (std::size_t steps = 1 + input_.below(6); steps > 0 && node.has_worker(id); --steps) {
-        worker.put_alone(input_.below(4) * 500);
-        node.serve_workers();
-      }
-    });
-  }
-
-  // The first word holds the bytes claimed, and from bit 32 the number of entries.
-  void scribble() {
-    as_any_worker([&](FakeNode& /*node*/, FakeWorker& worker) {
-      const std::size_t word = input_.one_in(2) ? 0 : input_.below(10);
-      const auto low = forge_.make<std::uint64_t>();
-      worker.scribble(word, low ^ (word == 0 ? forge_.make<std::uint64_t>() << 32 : 0));
-    });
+  void put_small() {
+    as_any_worker(
+        [&](FakeNode& /*node*/, FakeWorker& worker) { worker.put_small(input_.below(4) * 500); });
   }
 
   void get() {

@@ -30,10 +30,8 @@ void FakeNode::flush() {
 
 FakeWorker& FakeNode::worker(std::size_t slot) {
   if (!workers_[slot]) {
-    ledgers_[slot].assign(wire::Ledger::kSize, {});
-    const OwnerId id = owners_.emplace_back(core_.add_worker(0, ledgers_[slot]));
-    workers_[slot].emplace(wire::Route{id, address()}, settings_.timeout, memory_, ledgers_[slot],
-                           refs_);
+    const OwnerId id = owners_.emplace_back(core_.add_worker());
+    workers_[slot].emplace(wire::Route{id, address()}, settings_.timeout, memory_, refs_);
   }
   return *workers_[slot];
 }

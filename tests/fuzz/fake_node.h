@@ -80,7 +80,6 @@ class FakeNode final : private Links, private WorkerLinks {
   bool stirred_ = false;
   bool damaged_ = false;
   std::vector<OwnerId> owners_;  // Every worker that it has had.
-  std::array<Buffer, kWorkers> ledgers_;
   std::array<std::optional<FakeWorker>, kWorkers> workers_;
   std::map<PeerId, Channel> channels_;
   std::vector<Address> hung_up_on_;

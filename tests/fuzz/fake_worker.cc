@@ -16,32 +16,12 @@ void FakeWorker::open_view() {
   if (!views_.empty()) wire::append(outbox_, wire::Open{next_tag_++, views_.back()});
 }
 
-void FakeWorker::put_alone(std::uint64_t size) {
-  if (!writer_) return wire::append(outbox_, wire::Allot{allot_tag_ = next_tag_++, 4 * size});
-  if (const auto claimed = std::exchange(claimed_, {})) {
-    Ref ref{.size = claimed->length, .home = self_.node};
-    ref.checksum = write(claimed->offset, ref.size);
-    directory_.issue(ref);
-    refs_.push_back(ref);
-    if (writer_->seal(std::span(&ref, 1))) return;
-  } else if (const auto offset = writer_->claim(1, Layout(size).footprint())) {
-    claimed_ = {*offset, size};
-    return;
-  }
-  writer_.reset();
-}
-
-void FakeWorker::scribble(std::size_t word, std::uint64_t value) {
-  Bytes bytes = bytes_of(value);
-  pour(bytes, ledger_.subspan(word * sizeof value));
-  stop_alone();
-}
-
-// Writing into room that it has given up would be damage, which is another step's business.
-void FakeWorker::stop_alone() {
-  allot_tag_ = 0;
-  writer_.reset();
-  claimed_.reset();
+void FakeWorker::put_small(std::uint64_t size) {
+  const Buffer bytes(size, static_cast<std::byte>(next_tag_));
+  Ref ref{.size = size, .checksum = checksum_of(bytes), .home = self_.node};
+  directory_.issue(ref);
+  refs_.push_back(ref);
+  request(wire::Put{0, ref}, bytes);
 }
 
 void FakeWorker::release_views() {
@@ -57,7 +37,6 @@ void FakeWorker::cancel_recent(std::size_t age) {
 void FakeWorker::say_forged(Bytes message) {
   wire::AllKinds::dispatch(message_in(message), [&](const auto& decoded) {
     if constexpr (requires { decoded.tag; }) forged_tags_.insert(decoded.tag);
-    if (decoded.kKind == wire::Allot::kKind || decoded.kKind == wire::Close::kKind) stop_alone();
     closed_ = closed_ || decoded.kKind == wire::Close::kKind;
   });
   extend(outbox_, message);
@@ -70,8 +49,6 @@ void FakeWorker::read_inbox(Time now) {
     const wire::Message message = wire::take_message(unread).value();
     if (Directory::takes(message)) {
       check(directory_.on_message(message, now), "a node passes on only what an owner can read");
-    } else if (const auto allotted = message.as<wire::Allotted>()) {
-      on_allotted(*allotted);
     } else if (const auto done = message.as<wire::Done>()) {
       on_done(*done);
     } else if (const auto got = message.as<wire::Got>()) {
@@ -81,12 +58,6 @@ void FakeWorker::read_inbox(Time now) {
     }
   }
   directory_.on_time(now);
-}
-
-void FakeWorker::on_allotted(const wire::Allotted& allotted) {
-  if (allotted.tag == allot_tag_ && allot_tag_ != 0 && !forged_tags_.contains(allotted.tag)) {
-    writer_.emplace(ledger_, allotted.room);
-  }
 }
 
 void FakeWorker::on_done(const wire::In<wire::Done>& done) {

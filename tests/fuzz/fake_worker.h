@@ -6,7 +6,6 @@
 
 #include "forge.h"
 #include "owner/directory.h"
-#include "wire/ledger.h"
 
 namespace plasmid::fuzz {
 
@@ -15,13 +14,8 @@ namespace plasmid::fuzz {
 class FakeWorker {
  public:
   // The ref of each object that it seals is added to `refs`.
-  FakeWorker(const wire::Route& self, Duration timeout, MutableBytes memory, MutableBytes ledger,
-             std::vector<Ref>& refs)
-      : self_(self),
-        memory_(memory),
-        ledger_(ledger),
-        refs_(refs),
-        directory_(self, timeout, outbox_) {}
+  FakeWorker(const wire::Route& self, Duration timeout, MutableBytes memory, std::vector<Ref>& refs)
+      : self_(self), memory_(memory), refs_(refs), directory_(self, timeout, outbox_) {}
 
   OwnerId id() const { return self_.owner; }
   Buffer& inbox() { return inbox_; }
@@ -32,10 +26,7 @@ class FakeWorker {
   void put(std::vector<Ref> refs);
   // A breach unless it is a file's.
   void open_view();
-  // The next step toward sealing an object by itself: it asks, claims, or writes and seals.
-  void put_alone(std::uint64_t size);
-  // Overwrites one word of its ledger.
-  void scribble(std::size_t word, std::uint64_t value);
+  void put_small(std::uint64_t size);
   void release_views();
   void cancel_recent(std::size_t age);
   void say_forged(Bytes message);
@@ -49,14 +40,11 @@ class FakeWorker {
   void read_inbox(Time now);
 
  private:
-  void stop_alone();
-  void on_allotted(const wire::Allotted& allotted);
   void on_done(const wire::In<wire::Done>& done);
   std::uint64_t write(std::uint64_t offset, std::uint64_t size);
 
   wire::Route self_;
   MutableBytes memory_;
-  MutableBytes ledger_;
   std::vector<Ref>& refs_;
   Buffer inbox_;
   Buffer outbox_;
@@ -66,9 +54,6 @@ class FakeWorker {
   std::map<wire::Tag, std::vector<Ref>> drafts_;
   std::set<wire::Tag> forged_tags_;  // A reply to one of these may not be room to write in.
   std::vector<std::uint64_t> views_;
-  wire::Tag allot_tag_ = 0;
-  std::optional<wire::LedgerWriter> writer_;
-  std::optional<Extent> claimed_;
 };
 
 }  // namespace plasmid::fuzz

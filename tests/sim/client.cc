@@ -26,14 +26,13 @@ wire::Route route_to_owner(const Object& object) {
 }  // namespace
 
 Client::Client(World& world, OwnerId id, OwnerId resident, NodeId node, Memory memory,
-               Buffer ledger, Process& node_process)
+               Process& node_process)
     : Process(world.run),
       world_(world),
       id_(id),
       resident_(resident),
       node_(node),
       memory_(std::move(memory)),
-      ledger_(std::move(ledger)),
       node_process_(node_process),
       owner_(world.catalog.add_owner(id, node)),
       directory_({id, address_of(node)}, world.run.scenario.timeout, to_node) {}

@@ -9,7 +9,6 @@
 #include "owner/directory.h"
 #include "sim/process.h"
 #include "sim/world.h"
-#include "wire/ledger.h"
 
 namespace plasmid::sim {
 
@@ -25,7 +24,7 @@ class Client final : public Process {
   };
   using OnSaved = std::function<void(Object&)>;
 
-  Client(World& world, OwnerId id, OwnerId resident, NodeId node, Memory memory, Buffer ledger,
+  Client(World& world, OwnerId id, OwnerId resident, NodeId node, Memory memory,
          Process& node_process);
 
   OwnerId id() const { return id_; }
@@ -80,15 +79,11 @@ class Client final : public Process {
   struct PutRun {
     std::vector<std::uint64_t> sizes;  // The next is the last.
     OnSaved on_saved;
-    std::optional<wire::LedgerWriter> writer{};
-    std::optional<std::uint64_t> claimed{};
-    Object* written = nullptr;
   };
 
   Time step() override;
   void take_put_step();
-  void seal_put();
-  void end_put_run();
+  void schedule_put_step();
   void on_owner_message(const wire::Message& message);
   void on_reply(const wire::Message& message);
   Buffer& outbox();
@@ -118,7 +113,6 @@ class Client final : public Process {
   OwnerId resident_;
   NodeId node_;
   Memory memory_;
-  Buffer ledger_;
   Process& node_process_;
   Owner& owner_;
   Directory directory_;

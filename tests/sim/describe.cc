@@ -65,7 +65,8 @@ std::string show(const wire::In<M>& message) {
   SHOW(number);
   SHOW(fate);
   SHOW(code);
-  if constexpr (wire::HasItems<M> && !std::is_same_v<M, wire::Rejected>) {
+  if constexpr (wire::HasItems<M> && !std::is_same_v<M, wire::Rejected> &&
+                !std::is_same_v<M, wire::Put>) {
     for (const auto& item : message.items.first(std::min(message.items.size(), kMostItemsShown))) {
       text += " " + words(item);
     }
@@ -93,15 +94,15 @@ std::string describe(const Failure& failure) {
 std::string describe(const wire::Message& message) {
   std::string text = fmt::format("kind {}", message.kind);
   const auto keep = [&](const auto& decoded) { text = show(decoded); };
-  std::ignore = wire::TransferKinds::dispatch(message, keep) ||
-                wire::ToOwnerKinds::dispatch(message, keep) ||
-                wire::FromOwnerKinds::dispatch(message, keep) ||
-                wire::RequestKinds::dispatch(message, keep) ||
-                wire::RepairRequestKinds::dispatch(message, keep) ||
-                wire::NoticeKinds::dispatch(message, keep) ||
-                wire::Kinds<wire::Streamed, wire::OwnerGone, wire::Renewed, wire::Done, wire::Got,
-                            wire::Rejected, wire::Holders, wire::Allotted, wire::Undrained,
-                            wire::Numbers>::dispatch(message, keep);
+  std::ignore =
+      wire::TransferKinds::dispatch(message, keep) || wire::ToOwnerKinds::dispatch(message, keep) ||
+      wire::FromOwnerKinds::dispatch(message, keep) ||
+      wire::RequestKinds::dispatch(message, keep) ||
+      wire::RepairRequestKinds::dispatch(message, keep) ||
+      wire::NoticeKinds::dispatch(message, keep) ||
+      wire::Kinds<wire::Streamed, wire::OwnerGone, wire::Renewed, wire::Done, wire::Got,
+                  wire::Rejected, wire::Holders, wire::Undrained, wire::Numbers>::dispatch(message,
+                                                                                           keep);
   return text;
 }
 

@@ -62,10 +62,9 @@ Machine::~Machine() {
 }
 
 Client& Machine::add_client() {
-  Buffer ledger(wire::Ledger::kSize);
-  const OwnerId id = core_.add_worker(0, ledger);
-  return *clients_.emplace_back(std::make_unique<Client>(world_, id, core_.resident(), id_, memory_,
-                                                         std::move(ledger), *this));
+  const OwnerId id = core_.add_worker();
+  return *clients_.emplace_back(
+      std::make_unique<Client>(world_, id, core_.resident(), id_, memory_, *this));
 }
 
 Client* Machine::find_client(OwnerId id) const {

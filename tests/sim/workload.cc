@@ -143,7 +143,7 @@ void Workload::read_everywhere(Objects objects) {
   }
 }
 
-// Some are asked for at once, when their node may not have looked at its ledgers yet.
+// Some are asked for at once.
 void Workload::put_in_a_run(Client& client) {
   std::vector<std::uint64_t> sizes(dice_.spread(1, 40));
   for (std::uint64_t& size : sizes) size = any_size() % kAlwaysAffordable;

@@ -57,7 +57,6 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
 
   Time now_{std::chrono::hours(1)};
   Buffer memory_ = Buffer(4 * kLarge);
-  Buffer ledger_ = Buffer(wire::Ledger::kSize);
   std::map<PeerId, Buffer> to_peers_;
   std::map<PeerId, std::vector<wire::Piece>> pieces_;
   std::map<OwnerId, Buffer> to_workers_;
@@ -72,7 +71,7 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
              *this};
   Transfer& transfer_ = core_.transfer();
   Store& store_ = transfer_.store;
-  OwnerId worker_ = core_.add_worker(0, ledger_);
+  OwnerId worker_ = core_.add_worker();
 
  private:
   Buffer& outbox(PeerId to) override { return to_peers_[to]; }

@@ -42,6 +42,8 @@ void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message
       call.scatter_start = allocated.mapped();
     for (const Ref& ref : seal->items) add_item(call, ref.id, node_at(ref.home));
     push_order_.on_asked(call);
+  } else if (const auto put = message.as<wire::Put>()) {
+    add_item(begin(Kind::kSeal, node, {worker, put->tag}), put->ref.id, node);
   } else if (const auto verify = message.as<wire::Verify>()) {
     verified_[{worker, verify->tag}] = run_.now();
   } else if (const auto get = message.as<wire::Get>()) {
@@ -138,6 +140,7 @@ void Calls::on_reply(OwnerId worker, const wire::Message& message) {
 
 void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcomes) {
   if (call.kind == Kind::kAllocate) return verdicts_.judge_allocation(call, outcomes[0].failure);
+  if (call.kind == Kind::kSeal && outcomes.empty()) return;  // A Put that was declined.
   for (std::size_t i = 0; i < call.items.size(); ++i) {
     const Call::Item& item = call.items[i];
     const Failure& failure = outcomes[call.kind == Kind::kFree ? 0 : i].failure;

@@ -28,10 +28,6 @@ void Census::on_appeared(Presence& presence) {
   if (presence.is_primary) presence.recorded = run_.now();
 }
 
-void Census::on_sealed_alone(Object& object) {
-  on_appeared(catalog_.presence(object, node_at(object.ref.home)));
-}
-
 void Census::check_bytes(const Presence& presence, Bytes stored) {
   const Object& object = presence.object;
   if (presence.may_look_wrong || object.content.is_at(stored)) return;

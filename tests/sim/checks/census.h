@@ -14,8 +14,6 @@ class Census {
       : run_(run), outages_(outages), catalog_(catalog) {}
 
   void take(NodeId node, const Store& store);
-  // By its worker, in an allotment. It counts as held from now on, whatever its node knows.
-  void on_sealed_alone(Object& object);
   void on_node_died(NodeId node);
   // When the owner reads it.
   void on_report(const wire::In<wire::Report>& report);

@@ -15,9 +15,9 @@ inline std::string leftovers_in(Core& core) {
     if (value != 0) text += fmt::format(" {}={}", name, value);
   };
   for (const auto& [name, value] : core.stats()) {
-    for (const char* gauge : {"store_used_bytes", "store_allotted_bytes", "store_primary_bytes",
-                              "store_evictable_bytes", "objects", "files", "inflight_bytes",
-                              "fetches", "queued_pushes", "detached_objects", "spilled_bytes"}) {
+    for (const char* gauge :
+         {"store_used_bytes", "store_primary_bytes", "store_evictable_bytes", "objects", "files",
+          "inflight_bytes", "fetches", "queued_pushes", "detached_objects", "spilled_bytes"}) {
       if (name == gauge) add(name, value);
     }
   }

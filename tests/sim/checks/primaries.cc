@@ -74,11 +74,6 @@ void Primaries::judge_refusal(const Call& call, const Failure& failure) {
   run_.violate("8b draining", "{} gave {}, without cause", call.name, describe(failure));
 }
 
-void Primaries::judge_sealed_alone(const Object& object) {
-  if (drained_until_[node_at(object.ref.home)] != kNever) return;
-  run_.violate("8b draining", "{} was put on a draining node", short_name(object.ref.id));
-}
-
 // A primary may come and go between two looks at the store, so those that could have count too.
 bool Primaries::is_over_quota(const Call& call, OwnerId owner, NodeId node,
                               std::uint64_t more) const {

@@ -19,7 +19,6 @@ class Primaries {
   void on_node_died(NodeId node);
 
   void judge_refusal(const Call& call, const Failure& failure);
-  void judge_sealed_alone(const Object& object);
   bool is_over_quota(const Call& call, OwnerId owner, NodeId node, std::uint64_t more) const;
   void judge_replication(const Call& call, Object& object, const Failure& failure);
   void judge_drained(NodeId node, const Store& store);

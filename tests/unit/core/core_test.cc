@@ -29,6 +29,20 @@ TEST_F(Breaches, APeerMayNotAcknowledgeOrSettleWhatWasNotSent) {
   EXPECT_FALSE(hear(1, encoded(wire::Stored{1, 1})));
 }
 
+TEST_F(Breaches, APutMustBeSmallNewItsWorkersOwnAndAsLongAsItsRefSays) {
+  const auto put = [&](const Ref& ref, std::size_t length) {
+    Buffer message;
+    wire::append(message, wire::Put{1, ref}, Buffer(length));
+    return hear_worker(message);
+  };
+  const auto own = [&](std::uint64_t size) { return Ref{.id = {worker_, 1}, .size = size}; };
+  EXPECT_FALSE(put(own(100), 200));
+  EXPECT_FALSE(put(own(wire::Put::kLargest + 1), wire::Put::kLargest + 1));
+  EXPECT_FALSE(put(ref_of(1, 100), 100));
+  EXPECT_TRUE(put(own(100), 100));
+  EXPECT_FALSE(put(own(100), 100));
+}
+
 TEST_F(Breaches, APeerThatKeepsResettingFailsAPushInTheEnd) {
   ASSERT_TRUE(hear_worker(encoded(wire::Push{1, node(1)}, {ref_of(1, kKiB)})));
   for (int resets = 0; resets < 10'000 && replies().empty(); ++resets) reset(1);
@@ -173,10 +187,10 @@ TEST_F(Backlog, AbandonedPushesHoldBackOnlyWorkersThatWereToldAndOnlyFromLongQue
   };
   const std::vector<Ref> refs(wire::kMostBacklog / (5 * sizeof(Ref)), ref_of(1, kKiB));
   ASSERT_TRUE(hear_worker(encoded(wire::Push{1, node(1)}, refs)));
-  core_.remove_worker(std::exchange(worker_, core_.add_worker(0, {})));
+  core_.remove_worker(std::exchange(worker_, core_.add_worker()));
   EXPECT_TRUE(is_taken(1, 1));
 
-  worker_ = core_.add_worker(0, {});
+  worker_ = core_.add_worker();
   EXPECT_FALSE(is_taken(1, 1));
   EXPECT_TRUE(is_taken(2, 2));
   pass(2 * kTicksPerTimeout);  // The silent node's pushes fail.

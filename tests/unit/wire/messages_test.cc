@@ -94,11 +94,10 @@ const Table kOfWorkers{
     {171, {8, 18}},  // Scatter
     {160, {24, 0}},  // Open
     {103, {88, 0}},  // Adopt
-    {170, {16, 0}},  // Allot
+    {170, {80, 1}},  // Put
     {176, {8, 72}},  // Verify
     {180, {8, 1}},   // AskOverview
     {181, {8, 1}},   // Overview
-    {190, {24, 0}},  // Allotted
     {191, {24, 0}},  // Presence
     {192, {24, 0}},  // Undrained
     {193, {8, 8}},   // Owners
