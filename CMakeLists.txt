@@ -34,7 +34,7 @@ plasmid_layer(owner plasmid::wire)
 plasmid_layer(transfer plasmid::store plasmid::owner)
 plasmid_layer(core plasmid::transfer)
 plasmid_layer(os plasmid::base Threads::Threads)
-plasmid_layer(node plasmid::core plasmid::os spdlog::spdlog nlohmann_json::nlohmann_json)
+plasmid_layer(node plasmid::core plasmid::os OpenSSL::SSL spdlog::spdlog nlohmann_json::nlohmann_json)
 plasmid_layer(client plasmid::owner plasmid::os)
 
 include(cmake/Page.cmake)

@@ -201,9 +201,9 @@ class Client {
   // Ends the owner, and fails calls that other threads are waiting in. Idempotent.
   void close();
 
-  // This node's name, and the names in its --peers.
+  // This node's name, and the names in its --peers as it last read them.
   const std::string& node() const;
-  const std::vector<std::string>& nodes() const;
+  std::vector<std::string> nodes() const;
 
   // Between "HOST:PORT" and the address that it stands for. Names are resolved once.
   [[nodiscard]] Result<Address> address_of(std::string_view name) const;

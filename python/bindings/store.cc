@@ -73,7 +73,7 @@ class Store {
   }
 
   const std::string& node() const { return client_->node(); }
-  const std::vector<std::string>& nodes() const { return client_->nodes(); }
+  std::vector<std::string> nodes() const { return client_->nodes(); }
 
   Ref put(nb::handle object, std::int64_t copies, bool detached, Timeout timeout) {
     const Buffer buffer(object);

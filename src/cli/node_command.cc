@@ -63,8 +63,9 @@ void add_options(CLI::App& app, NodeOptions& options) {
   add_duration(app, "--orphan-time", options.orphan_time,
                "How long the objects of a silent owner are kept");
   app.add_option("--secret-file", options.secret_file,
-                 "The cluster's shared secret; required beyond loopback")
+                 "The cluster's secrets, one on each line; required beyond loopback")
       ->type_name("FILE");
+  app.add_flag("--encrypt", options.encrypt, "TLS between nodes; give it to all of them or none");
   app.add_option("--peers", options.peers_file, "The cluster's nodes, one HOST:PORT on each line")
       ->type_name("FILE");
   app.add_option("--http", options.http, "Where to serve metrics, health, status and a web page")
@@ -103,7 +104,9 @@ int node_command(Arguments arguments) {
   NodeOptions options;
   CLI::App app("Runs a node in the foreground, until SIGTERM or SIGINT.", "plasmid node");
   app.get_formatter()->column_width(32);
-  app.footer("A SIZE is bytes, or has a unit: 500MB, 64GiB. A TIME is like 250ms, 10s, 5m or 1h.");
+  app.footer(
+      "SIGHUP reads --secret-file and --peers again.\n"
+      "A SIZE is bytes, or has a unit: 500MB, 64GiB. A TIME is like 250ms, 10s, 5m or 1h.");
   add_options(app, options);
   try {
     parse(app, arguments);

@@ -22,7 +22,11 @@ toml::table parse(std::istream& input) {
   }
 }
 
-std::string as_argument(std::string_view key, const toml::node& value) {
+std::string as_argument(std::string_view key, const toml::node& value, bool is_flag) {
+  if (is_flag) {
+    if (const auto* flag = value.as_boolean()) return flag->get() ? "true" : "false";
+    refuse(value.source(), fmt::format("{} takes true or false", key));
+  }
   if (const auto* text = value.as_string()) return text->get();
   if (const auto* number = value.as_integer()) return std::to_string(number->get());
   if (const auto* number = value.as_floating_point()) return fmt::format("{:f}", number->get());
@@ -40,7 +44,8 @@ std::vector<CLI::ConfigItem> TomlOptions::from_config(std::istream& input) const
     if (option == nullptr || !option->get_configurable()) {
       refuse(value.source(), fmt::format("{} is not an option", key.str()));
     }
-    options.push_back({.name = name, .inputs = {as_argument(key.str(), value)}});
+    const bool is_flag = option->get_expected_max() == 0;
+    options.push_back({.name = name, .inputs = {as_argument(key.str(), value, is_flag)}});
   }
   return options;
 }

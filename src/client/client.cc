@@ -46,7 +46,7 @@ void Client::close() {
 }
 
 const std::string& Client::node() const { return state_->session->node(); }
-const std::vector<std::string>& Client::nodes() const { return state_->session->peers(); }
+std::vector<std::string> Client::nodes() const { return state_->session->peers(); }
 
 Result<Address> Client::address_of(std::string_view name) const {
   const std::lock_guard lock(state_->names_mutex);
@@ -60,8 +60,9 @@ Result<Address> Client::address_of(std::string_view name) const {
 
 std::string Client::name_of(const Address& address) const {
   const std::lock_guard lock(state_->names_mutex);
-  if (!std::exchange(state_->peers_resolved, true)) {
-    for (const std::string& name : nodes()) {
+  if (!state_->names.contains(address) && state_->resolved_peers != nodes()) {
+    state_->resolved_peers = nodes();
+    for (const std::string& name : state_->resolved_peers) {
       if (const Result<Address> peer = os::resolve(name)) state_->names.emplace(*peer, name);
     }
   }

@@ -23,7 +23,7 @@ struct Client::State {
   std::mutex names_mutex;
   std::map<std::string, Address, std::less<>> addresses;
   Map<Address, std::string> names;
-  bool peers_resolved = false;
+  std::vector<std::string> resolved_peers;
 };
 
 // The error of a whole request, for one of its objects.

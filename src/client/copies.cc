@@ -94,8 +94,8 @@ class Copier {
 
 Result<> check_copies(const Session& session, std::uint32_t copies) {
   if (copies == 1) return {};
-  const std::size_t others =
-      session.peers().size() - std::ranges::count(session.peers(), session.node());
+  const std::vector<std::string> peers = session.peers();
+  const std::size_t others = peers.size() - std::ranges::count(peers, session.node());
   const std::size_t most = std::min<std::size_t>(others + 1, wire::kMostCopies);
   if (copies >= 1 && copies <= most) return {};
   if (copies > 1 && others == 0) {

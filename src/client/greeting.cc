@@ -30,13 +30,16 @@ std::string why_refused(std::string_view path) {
   return os::last_error("connect").value().message;
 }
 
-bool take_welcome(const wire::Message& message, Greeting& greeting) {
+bool take_greeting(const wire::Message& message, Greeting& greeting) {
+  if (const auto members = message.as<wire::Members>()) {
+    greeting.peers = peers_in(members->items);
+    return true;
+  }
   const auto welcome = message.as<wire::Welcome>();
   if (!welcome || welcome->version != wire::kProtocolVersion) return false;
   greeting.welcome = *welcome;
-  std::istringstream names(std::string(welcome->items.begin(), welcome->items.end()));
-  std::getline(names, greeting.node);
-  for (std::string name; std::getline(names, name);) greeting.peers.push_back(name);
+  greeting.node.assign(welcome->items.begin(), std::ranges::find(welcome->items, '\n'));
+  greeting.peers = peers_in(welcome->items);
   return true;
 }
 
@@ -55,6 +58,13 @@ Result<> check_node_user(int socket, const std::string& path) {
 
 }  // namespace
 
+std::vector<std::string> peers_in(std::span<const char> names) {
+  std::istringstream lines(std::string(std::ranges::find(names, '\n'), names.end()));
+  std::vector<std::string> peers;
+  for (std::string name; std::getline(lines >> std::ws, name);) peers.push_back(name);
+  return peers;
+}
+
 Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) {
   Greeting greeting{os::connect_unix(socket_path)};
   if (!greeting.socket) return unreachable(socket_path, why_refused(socket_path));
@@ -62,13 +72,13 @@ Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) 
     return fail(trusted.error());
   const Time give_up = os::now() + kLongestGreeting;
   wire::Inbox inbox(wire::kLargestWorkerMessage);
-  while (greeting.node.empty()) {
+  while (greeting.node.empty() || inbox.has_part_of_message()) {
     pollfd readable{.fd = greeting.socket.get(), .events = POLLIN};
     poll(&readable, 1, os::milliseconds_until(std::min(give_up, deadline.wake_at())));
     const ssize_t count = os::receive_with_fd(readable.fd, inbox.room(), greeting.store_file);
     if (count > 0) {
       const auto take = [&](const wire::Message& message) {
-        return take_welcome(message, greeting);
+        return take_greeting(message, greeting);
       };
       if (inbox.receive(count, take)) continue;
       return unreachable(socket_path, explain(Cause::kWrongVersion));

@@ -19,6 +19,9 @@ struct Greeting {
   std::vector<std::string> peers;
 };
 
+// From the items of a Welcome or of Members.
+std::vector<std::string> peers_in(std::span<const char> names);
+
 Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline);
 
 }  // namespace plasmid

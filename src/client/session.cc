@@ -247,8 +247,18 @@ bool Session::read() {
   return inbox_.receive(count, std::bind_front(&Session::on_message, this));
 }
 
+std::vector<std::string> Session::peers() const {
+  if (is_inherited()) return greeting_.peers;
+  const std::lock_guard lock(mutex_);
+  return greeting_.peers;
+}
+
 bool Session::on_message(const wire::Message& message) {
   if (message.kind == wire::Pong::kKind) return true;
+  if (const auto members = message.as<wire::Members>()) {
+    greeting_.peers = peers_in(members->items);
+    return true;
+  }
   if (Directory::takes(message)) return ended_ || directory_.on_message(message, os::now());
   return wire::ReplyKinds::dispatch(message, [&](const auto& reply) {
     const auto call = calls_.find(reply.tag);

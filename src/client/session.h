@@ -38,7 +38,7 @@ class Session {
   ~Session();
 
   const std::string& node() const { return greeting_.node; }
-  const std::vector<std::string>& peers() const { return greeting_.peers; }
+  std::vector<std::string> peers() const;
   const Address& address() const { return greeting_.welcome.self.node; }
   OwnerId resident() const { return greeting_.welcome.resident; }
   Duration timeout() const { return Duration(greeting_.welcome.timeout_ns); }
@@ -101,7 +101,7 @@ class Session {
   std::mutex opening_;  // The outbox takes the socket of one Open at a time.
   Time silent_until_;   // A call on many files waits for a silent node once, and not for each.
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   wire::Inbox inbox_{wire::kLargestWorkerMessage};
   os::SendQueue outbox_;
   std::vector<std::uint64_t> unpinned_;  // Not told yet: they go in batches.

@@ -76,6 +76,11 @@ bool Core::on_worker_message(OwnerId worker, const wire::Message& message) {
   return workers_.at(worker)->on_message(message);
 }
 
+void Core::set_roster(std::vector<Address> roster) {
+  transfer_.context.roster = std::move(roster);
+  for (auto& [id, worker] : workers_) worker->on_new_roster();
+}
+
 void Core::on_reset(PeerId peer, Cause cause) {
   transfer_.on_reset(peer, cause);
   for (auto& [number, request] : tools_.owner_requests) request->on_reset(peer);

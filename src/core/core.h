@@ -39,6 +39,9 @@ class Core {
   // The link broke (kReset), or a dial failed. Only kRefused proves that no node was listening.
   void on_reset(PeerId peer, Cause cause);
 
+  // Replaces Settings::roster. Copies on a node that has left stay where they are.
+  void set_roster(std::vector<Address> roster);
+
   // The oldest of the Disk's writes and reads is over.
   void on_disk_done(bool succeeded) { transfer_.spill_file.on_done(succeeded); }
 

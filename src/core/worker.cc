@@ -133,7 +133,7 @@ void Worker::on_drain(const wire::Drain& drain) {
 
 void Worker::send_roster_once() {
   if (std::exchange(has_roster_, true)) return;
-  wire::append(outbox(), wire::Roster{}, tools_.transfer.context.settings.roster);
+  wire::append(outbox(), wire::Roster{}, tools_.transfer.context.roster);
 }
 
 bool Worker::forward_from_owner(const wire::Message& message) {

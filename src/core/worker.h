@@ -34,6 +34,9 @@ class Worker {
     if (is_owner_ && concerned) wire::append(outbox(), notice);
   }
   void send_roster_once();
+  void on_new_roster() {
+    if (std::exchange(has_roster_, false)) send_roster_once();
+  }
   // Tells the holders that the owner has ended. Its views stay pinned for as long as the Worker
   // lives.
   void end_owner();

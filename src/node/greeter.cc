@@ -1,11 +1,8 @@
 #include "node/greeter.h"
 
-#include <sys/socket.h>
-
 #include <vector>
 
 #include "node/log.h"
-#include "os/random.h"
 #include "os/tcp.h"
 #include "wire/codec.h"
 
@@ -19,53 +16,24 @@ constexpr std::size_t kMostStrangers = 4096;
 void log_refusal(const wire::Handshake& handshake, int socket) {
   const Cause cause = handshake.failure();
   if (cause == Cause::kNone || cause == Cause::kUnreachable) return;
-  const std::string from = os::remote_host(socket).to_string();
   log::warn("peer_refused",
             cause == Cause::kWrongName ? "it dialed a name that is not this node's; see --advertise"
                                        : explain(cause),
-            {{"host", from.substr(0, from.rfind(':'))},
+            {{"host", os::remote_host_name(socket)},
              {"its_protocol", std::to_string(handshake.dialer_version())},
              {"protocol", std::to_string(wire::kProtocolVersion)}});
 }
 
 }  // namespace
 
-Greeter::Greeter(const Settings& settings, const wire::Key& key, os::Poller& poller, Host& host)
-    : settings_(settings), key_(key), poller_(poller), host_(host) {
-  if (key != wire::key_from_secret("")) return;
+Greeter::Greeter(const Settings& settings, const wire::Keyring& keyring, os::Poller& poller,
+                 Host& host)
+    : settings_(settings), keyring_(keyring), poller_(poller), host_(host) {
+  if (!keyring.accepts(wire::key_from_secret(""))) return;
   sockets_ = os::SocketTable::open();
   if (sockets_) return;
   log::warn("secret_weak",
             "this kernel cannot keep other users off the port; give a --secret-file");
-}
-
-// A connection that times out after an ICMP error also gives ECONNREFUSED, though it was accepted.
-Cause Greeter::Greeting::last_failure() const {
-  if (errno == ECONNREFUSED && !is_connected) return Cause::kRefused;
-  return errno == ETIMEDOUT ? Cause::kSilent : Cause::kUnreachable;
-}
-
-Cause Greeter::Greeting::read() {
-  const MutableBytes room = handshake.room();
-  const ssize_t count = recv(socket.get(), room.data(), room.size(), 0);
-  if (count < 0 && os::would_block()) return Cause::kNone;
-  if (count <= 0) return count < 0 ? last_failure() : Cause::kUnreachable;
-  handshake.mark_filled(count);
-  return Cause::kNone;
-}
-
-Cause Greeter::Greeting::write() {
-  Buffer& outbox = handshake.outbox();
-  if (outbox.empty() || handshake.succeeded()) return Cause::kNone;
-  const ssize_t count = send(socket.get(), outbox.data(), outbox.size(), MSG_NOSIGNAL);
-  if (count < 0 && !os::would_block()) return last_failure();
-  outbox.erase(outbox.begin(), outbox.begin() + std::max<ssize_t>(count, 0));
-  socket.watch(true, !outbox.empty());
-  if (count > 0) {
-    is_connected = true;
-    hedge.socket = {};
-  }
-  return Cause::kNone;
 }
 
 void Greeter::Hedge::on_ready(bool readable, bool writable) {
@@ -75,28 +43,29 @@ void Greeter::Hedge::on_ready(bool readable, bool writable) {
 }
 
 void Greeter::dial(const Address& peer, os::Fd connecting) {
-  Greeting& greeting = find_or_make(
-      dials_, peer, *this, std::move(connecting),
-      wire::Handshake::dial(key_, settings_.self, peer, os::unpredictable<wire::Nonce>()));
+  Greeting& greeting = find_or_make(dials_, peer, *this, std::move(connecting),
+                                    Connection::dial(keyring_, settings_.self, peer));
   greeting.dialed = peer;
   advance(greeting, false);
 }
 
 void Greeter::accept(os::Fd socket) {
   if (strangers_.size() == kMostStrangers) strangers_.pop_front();
-  Greeting& greeting = strangers_.emplace_back(
-      *this, std::move(socket),
-      wire::Handshake::accept(key_, settings_.self, os::unpredictable<wire::Nonce>()));
+  Greeting& greeting = strangers_.emplace_back(*this, std::move(socket),
+                                               Connection::accept(keyring_, settings_.self));
   greeting.place = std::prev(strangers_.end());
   advance(greeting, true);  // On a busy node the Hello is here already.
 }
 
 void Greeter::advance(Greeting& greeting, bool readable) {
-  Cause failure = readable ? greeting.read() : Cause::kNone;
-  if (failure == Cause::kNone) failure = greeting.write();
-  if (failure == Cause::kNone) failure = greeting.handshake.failure();
+  Connection& connection = greeting.connection;
+  const Cause failure = connection.shake_hands(greeting.socket.get(), readable);
   if (failure != Cause::kNone) return end(greeting, failure);
-  if (!greeting.handshake.succeeded()) return;
+  greeting.socket.watch(true, connection.awaits_writable());
+  if (connection.has_spoken()) greeting.hedge.socket = {};
+  if (!connection.is_open()) return;
+  // The secret may have been withdrawn since the Hello.
+  if (!keyring_.accepts(connection.handshake().key())) return end(greeting, Cause::kReset);
   end(greeting, is_trusted(greeting.socket.get()) ? Cause::kNone : Cause::kWrongSecret);
 }
 
@@ -114,9 +83,10 @@ bool Greeter::is_trusted(int socket) const {
 
 void Greeter::end(Greeting& greeting, Cause failure) {
   const bool dialed = greeting.dialed.has_value();
-  if (!dialed) log_refusal(greeting.handshake, greeting.socket.get());
-  Greeted greeted{greeting.dialed.value_or(greeting.handshake.dialer()), std::move(greeting.socket),
-                  std::move(greeting.handshake.outbox()), greeting.age};
+  const wire::Handshake& handshake = greeting.connection.handshake();
+  if (!dialed) log_refusal(handshake, greeting.socket.get());
+  Greeted greeted{greeting.dialed.value_or(handshake.dialer()), std::move(greeting.socket),
+                  std::move(greeting.connection), greeting.age};
   if (dialed) {
     dials_.erase(greeted.peer);
   } else {
@@ -140,7 +110,7 @@ void Greeter::tick() {
   std::vector<Greeting*> late;
   for (auto& [peer, dial] : dials_) {
     if (++dial->age >= kSuspectAfter) late.push_back(dial.get());
-    if (dial->age == 1 || dial->handshake.outbox().empty()) continue;
+    if (dial->age == 1 || dial->connection.has_spoken()) continue;
     dial->hedge.socket = {poller_, os::dial_tcp(peer, unacknowledged_limit(settings_.timeout)),
                           dial->hedge};
     if (dial->hedge.socket) dial->hedge.socket.watch(true, true);

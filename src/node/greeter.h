@@ -6,10 +6,10 @@
 #include <optional>
 
 #include "base/map.h"
+#include "node/connection.h"
 #include "os/poller.h"
 #include "os/socket_table.h"
 #include "transfer/context.h"
-#include "wire/handshake.h"
 
 namespace plasmid {
 
@@ -18,7 +18,7 @@ class Greeter {
   struct Greeted {
     Address peer;
     os::PolledFd socket;
-    Buffer proof;  // For a connection that this node dialed: to be sent before anything else.
+    Connection connection;
     Ticks age;
   };
 
@@ -31,7 +31,8 @@ class Greeter {
     ~Host() = default;
   };
 
-  Greeter(const Settings& settings, const wire::Key& key, os::Poller& poller, Host& host);
+  // `keyring` may change between events.
+  Greeter(const Settings& settings, const wire::Keyring& keyring, os::Poller& poller, Host& host);
 
   // REQUIRES: this peer is not being dialed.
   void dial(const Address& peer, os::Fd connecting);
@@ -58,20 +59,16 @@ class Greeter {
   };
 
   struct Greeting final : os::Poller::Handler {
-    Greeting(Greeter& of, os::Fd fd, wire::Handshake begun)
-        : greeter(of), socket(of.poller_, std::move(fd), *this), handshake(std::move(begun)) {}
+    Greeting(Greeter& of, os::Fd fd, Connection begun)
+        : greeter(of), socket(of.poller_, std::move(fd), *this), connection(std::move(begun)) {}
 
     void on_ready(bool readable, bool /*writable*/) override { greeter.advance(*this, readable); }
-    Cause read();
-    Cause write();
-    Cause last_failure() const;
 
     Greeter& greeter;
     os::PolledFd socket;
-    wire::Handshake handshake;
+    Connection connection;
     Hedge hedge{*this};
     Ticks age = 0;
-    bool is_connected = false;
     std::optional<Address> dialed;
     std::list<Greeting>::iterator place;  // Among the strangers, if it is one.
   };
@@ -81,7 +78,7 @@ class Greeter {
   void end(Greeting& greeting, Cause failure);
 
   const Settings& settings_;
-  wire::Key key_;
+  const wire::Keyring& keyring_;
   std::optional<os::SocketTable> sockets_;  // Only without a secret.
   os::Poller& poller_;
   Host& host_;

@@ -1,7 +1,5 @@
 #include "node/link.h"
 
-#include <sys/socket.h>
-
 #include "os/tcp.h"
 
 namespace plasmid {
@@ -25,12 +23,12 @@ thread_local std::array<std::byte, 64 * kKiB> scratch;
 
 }  // namespace
 
-void Link::attach(os::PolledFd socket, Buffer proof) {
+void Link::attach(os::PolledFd socket, Connection opened) {
   socket_.fd = std::move(socket);
   socket_.fd.hand_to(*this);
-  proof_ = std::move(proof);
-  unanswered_dial_ = !proof_.empty();
-  if (!unanswered_dial_) read();  // The dialer's first frame came with its Proof.
+  connection_ = std::move(opened);
+  unanswered_dial_ = connection_->handshake().is_dialer();
+  if (!unanswered_dial_) read();  // The dialer's first frame came with its last word.
 }
 
 void Link::on_ready(bool readable, bool writable) {
@@ -44,12 +42,12 @@ void Link::on_ready(bool readable, bool writable) {
 
 void Link::read() {
   const int socket = socket_.fd.get();
-  for (std::uint64_t total = 0; total < kMostReadAtOnce;) {
+  for (std::uint64_t total = 0; total < kMostReadAtOnce || connection_->hides_input();) {
     Channel::Read read(channel_, scratch);
     os::Received got{};
     bool would_block = false;
     const auto receive = [&] {
-      got = os::receive_into(socket, read.places());
+      got = connection_->receive(socket, read.places());
       would_block = got.count < 0 && os::would_block();
       if (got.count > 0) read.mark_filled(got.count);
     };
@@ -67,25 +65,18 @@ void Link::read() {
   }
 }
 
-// A new socket has room for this much, and the first frame can share its packet.
-bool Link::send_proof() {
-  const Buffer proof = std::exchange(proof_, {});
-  const int flags = MSG_NOSIGNAL | (writer().unsent().empty() ? 0 : MSG_MORE);
-  return send(socket_.fd.get(), proof.data(), proof.size(), flags) == std::ssize(proof);
-}
-
 void Link::write() {
   active_ = true;
   // The thread that is writing goes on to what has been queued since.
   if (writing_.is_under_way()) return socket_.fd.watch(true, false);
-  if (!proof_.empty() && !send_proof()) return host_.on_broken(*this);
   const int socket = socket_.fd.get();
+  if (!connection_->finish_handshake(socket, writer().backlog() > 0)) return host_.on_broken(*this);
   for (std::uint64_t total = 0; !awaits_writable_;) {
     const auto unsent = writer().unsent();
     if (unsent.empty()) break;
     ssize_t count = 0;
     const auto send = [&] {
-      count = os::send_from(socket, unsent.head, unsent.payload, store_);
+      count = connection_->send(socket, unsent.head, unsent.payload, store_);
       if (count < 0 && os::would_block()) count = 0;
     };
     if (!writing_.run(threads_.core_lock(), send)) return;

@@ -3,7 +3,10 @@
 // link in the middle of either.
 #pragma once
 
+#include <optional>
+
 #include "core/channel.h"
+#include "node/connection.h"
 #include "node/io_threads.h"
 #include "os/store_file.h"
 
@@ -32,9 +35,10 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   PeerId peer() const { return peer_; }
   wire::FrameWriter& writer() { return channel_.writer(); }
 
-  // `proof` is empty if the peer dialed.
-  void attach(os::PolledFd socket, Buffer proof);
+  void attach(os::PolledFd socket, Connection opened);
   bool is_attached() const { return static_cast<bool>(socket_.fd); }
+  // Of the secret that the peer has proved. REQUIRES: is_attached()
+  const wire::Key& key() const { return connection_->handshake().key(); }
 
   // This node dialed, and has yet to see the peer use the connection. True only once.
   bool take_unanswered_dial() { return std::exchange(unanswered_dial_, false); }
@@ -50,7 +54,6 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
  private:
   void on_ready(bool readable, bool writable) override;
   void read();
-  bool send_proof();
 
   Host& host_;
   IoThreads& threads_;
@@ -58,7 +61,7 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   const os::StoreFile& store_;
   Channel channel_;
   IoThreads::Socket socket_;
-  Buffer proof_;
+  std::optional<Connection> connection_;
   bool unanswered_dial_ = false;
   bool is_widened_ = false;
   bool active_ = true;

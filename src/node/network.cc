@@ -12,15 +12,16 @@ constexpr std::size_t kMostDialsAtOnce = 32;
 
 }  // namespace
 
-Network::Network(const Settings& settings, const wire::Key& key, os::Poller& poller,
+Network::Network(const Settings& settings, wire::Keyring keyring, os::Poller& poller,
                  os::Fd listening, const os::StoreFile& store, IoThreads& threads, Core& core,
-                 std::function<void(int)> on_visitor)
+                 OnVisitor on_visitor)
     : settings_(settings),
       store_(store),
       threads_(threads),
       core_(core),
       on_visitor_(std::move(on_visitor)),
-      greeter_(settings, key, poller, *this),
+      keyring_(std::move(keyring)),
+      greeter_(settings, keyring_, poller, *this),
       listener_(
           poller, std::move(listening), [this](os::Fd fd) { greeter_.accept(std::move(fd)); },
           [this] { return make_room(); }),
@@ -60,7 +61,7 @@ void Network::reset(PeerId peer, Cause cause) {
 // It wins only once, since a peer that dials yet again has lost that one too. And by
 // the time that the loser gets here, its dialer may have left it and answered on the winner.
 void Network::on_greeted(Greeter::Greeted greeted) {
-  if (greeted.peer == wire::kVisitor) return on_visitor_(greeted.socket.get());
+  if (greeted.peer == wire::kVisitor) return on_visitor_(greeted.socket.get(), greeted.connection);
   const PeerId peer = peers().id_of(greeted.peer);
   if (warned_.erase(peer) > 0)
     log::info("peer_back", "connected again", {{"peer", greeted.peer.to_string()}});
@@ -73,12 +74,15 @@ void Network::on_greeted(Greeter::Greeted greeted) {
   }
   greeter_.hang_up(greeted.peer);
   peers().on_connected(peer, greeted.age);
-  link_to_flush(peer).attach(std::move(greeted.socket), std::move(greeted.proof));
+  link_to_flush(peer).attach(std::move(greeted.socket), std::move(greeted.connection));
 }
 
 void Network::on_dial_failed(const Address& peer, Cause cause) {
   const PeerId id = peers().id_of(peer);
-  if (warned_.insert(id).second) {
+  // An outage is logged once, and again if the peer comes back with the wrong options.
+  const auto [warned, is_first] = warned_.try_emplace(id, cause);
+  if (is_first || (cause != warned->second && !Failure{.cause = cause}.is_silence())) {
+    warned->second = cause;
     log::warn("peer_unreachable", explain(cause), {{"peer", peer.to_string()}});
   }
   if (cause != Cause::kSilent) resting_.insert(id);
@@ -100,6 +104,15 @@ void Network::dial(PeerId peer) {
   }
   if (!socket) return on_dial_failed(address, failure);
   greeter_.dial(address, std::move(socket));
+}
+
+void Network::set_keys(std::vector<wire::Key> keys) {
+  keyring_.keys = std::move(keys);
+  std::vector<PeerId> withdrawn;
+  for (const auto& [peer, link] : links_) {
+    if (link->is_attached() && !keyring_.accepts(link->key())) withdrawn.push_back(peer);
+  }
+  for (const PeerId peer : withdrawn) reset(peer, Cause::kReset);
 }
 
 // A link is spared once for having been used since it was last looked at.

@@ -10,10 +10,11 @@ namespace plasmid {
 
 class Network final : public Links, private Greeter::Host, private Link::Host {
  public:
+  using OnVisitor = std::function<void(int socket, Connection& connection)>;
+
   // `core` is not used before the first event.
-  Network(const Settings& settings, const wire::Key& key, os::Poller& poller, os::Fd listening,
-          const os::StoreFile& store, IoThreads& threads, Core& core,
-          std::function<void(int socket)> on_visitor);
+  Network(const Settings& settings, wire::Keyring keyring, os::Poller& poller, os::Fd listening,
+          const os::StoreFile& store, IoThreads& threads, Core& core, OnVisitor on_visitor);
 
   Buffer& outbox(PeerId peer) override;
   void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) override;
@@ -26,6 +27,9 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   bool flush(Time now);
   bool has_more_to_dial() const { return !to_flush_.empty(); }
   Time deadline() const;
+
+  // Closes the connections that were made with any other key.
+  void set_keys(std::vector<wire::Key> keys);
 
   // Closes a connection that is not in use, to get its descriptor. False if there is none.
   bool make_room();
@@ -47,14 +51,15 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   const os::StoreFile& store_;
   IoThreads& threads_;
   Core& core_;
-  std::function<void(int)> on_visitor_;
+  OnVisitor on_visitor_;
+  wire::Keyring keyring_;
   Greeter greeter_;
   Listener listener_;
   Metronome metronome_;
   StableMap<PeerId, Link> links_;
   List<Link> to_flush_;
-  Set<PeerId> resting_;  // A dial was refused, and the next waits for a tick.
-  Set<PeerId> warned_;   // Since they were last connected.
+  Set<PeerId> resting_;        // A dial was refused, and the next waits for a tick.
+  Map<PeerId, Cause> warned_;  // The last cause that was logged since each was connected.
   std::size_t dials_in_round_ = 0;
   bool any_reset_ = false;
 };

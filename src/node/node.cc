@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "core/core.h"
+#include "node/cluster_files.h"
 #include "node/disk_thread.h"
 #include "node/io_threads.h"
 #include "node/log.h"
@@ -21,35 +22,60 @@ namespace {
 // With nothing to do for this long, a node gives back the private memory that its last job left.
 constexpr Duration kTrimAfter = std::chrono::seconds(1);
 
+// What workers are told: this node's name, and then those of its peers, a line each.
+std::string names_of(const status::Member& self, std::span<const status::Member> peers) {
+  std::string names = self.name + '\n';
+  for (const status::Member& peer : peers) names += peer.name + '\n';
+  return names;
+}
+
+struct Signals {
+  os::Fd hangups;
+  os::Fd stops;
+};
+
 // Each thread goes round: wait, hand the events to the Core, let it decide, send what it queued.
-class Node final : private IoThreads::Host, private os::Poller::Handler {
+class Node final : private IoThreads::Host, private Reloader::Host, private os::Poller::Handler {
  public:
-  Node(const NodeOptions& options, Resources& resources, os::Fd signals, os::Fd for_workers)
-      : threads_(*this, poller_, options.threads),
-        signals_(poller_, std::move(signals), *this),
+  Node(const NodeOptions& options, Resources& resources, Signals signals, os::Fd for_workers)
+      : self_(resources.self),
+        threads_(*this, poller_, options.threads),
+        signals_(poller_, std::move(signals.stops), *this),
         exit_with_(poller_, std::move(resources.exit_with), *this),
-        status_({resources.name, resources.key, os::now()}, std::move(resources.members),
-                std::move(resources.http), poller_, core_),
-        network_(resources.settings, resources.key, poller_, std::move(resources.listening),
+        status_(self_, resources.keyring, resources.peers, std::move(resources.http), poller_,
+                core_),
+        network_(resources.settings, resources.keyring, poller_, std::move(resources.listening),
                  resources.store, threads_, core_,
-                 [this](int socket) { status_.on_visitor(socket); }),
-        workers_({resources.name + '\n' + resources.peer_names, os::find_group(options.group)},
-                 poller_, std::move(for_workers), resources.store, core_, status_,
+                 std::bind_front(&status::Service::on_visitor, &status_)),
+        workers_({names_of(self_, resources.peers), os::find_group(options.group)}, poller_,
+                 std::move(for_workers), resources.store, core_, status_,
                  [this] { return network_.make_room(); }),
         disk_(resources.spill_file
                   ? std::make_unique<DiskThread>(poller_, std::move(resources.spill_file),
                                                  resources.store.bytes(), core_)
                   : nullptr),
         pages_(poller_, resources.store, core_),
+        reloader_(options, self_, resources.peers, poller_, std::move(signals.hangups), *this),
         core_(resources.settings, resources.store.bytes(), network_, workers_, disk_.get()) {
     core_.transfer().store.files().set_host(pages_);
   }
 
   void run() { threads_.run(); }
-  bool is_using_disk() { return disk_ && disk_->is_busy(); }
+  bool is_using_disk() { return (disk_ && disk_->is_busy()) || reloader_.is_busy(); }
 
  private:
   void on_ready(bool /*readable*/, bool /*writable*/) override { threads_.stop(); }
+
+  void on_secrets(std::vector<wire::Key> keys) override {
+    status_.set_keys(keys);
+    network_.set_keys(std::move(keys));
+  }
+
+  void on_peers(std::vector<status::Member> peers) override {
+    core_.set_roster(addresses_of(peers));
+    workers_.set_names(names_of(self_, peers));
+    status_.set_peers(std::move(peers));
+  }
 
   bool linger() override { return workers_.linger(); }
 
@@ -83,6 +109,7 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
     has_more_to_do_ = network_.flush(now) || has_lost_a_worker || network_.has_more_to_dial();
   }
 
+  const status::Member self_;
   bool has_more_to_do_ = false;
   Time trim_at_ = kNever;
   os::Poller poller_;
@@ -94,6 +121,7 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
   WorkerServer workers_;
   std::unique_ptr<DiskThread> disk_;
   PageThread pages_;
+  Reloader reloader_;
   Core core_;  // Last, since its requests may still say something as they are destroyed.
 };
 
@@ -101,21 +129,23 @@ class Node final : private IoThreads::Host, private os::Poller::Handler {
 
 Result<> run_node(const NodeOptions& options) {
   os::use_one_heap();
+  Signals signals{os::watch_hangups()};  // One that comes during the start is kept for later.
   Result<Resources> resources = acquire_resources(options);
   if (!resources) return fail(resources.error());
 
   // Until here a signal may simply kill the process: there was no file to leave behind.
-  os::Fd signals = os::watch_stop_signals();
+  signals.stops = os::watch_stop_signals();
   std::optional<os::SocketFile> socket_file(std::in_place, options.socket);
   Result<os::Fd> for_workers = socket_file->listen(options.group);
   if (!for_workers) return fail(for_workers.error());
 
   Node node(options, *resources, std::move(signals), std::move(*for_workers));
   log::info("ready", "the node is ready",
-            {{"node", resources->name},
+            {{"node", resources->self.name},
              {"store", format_size(options.store_bytes)},
              {"socket", options.socket},
              {"http", resources->http_name},
+             {"encrypt", options.encrypt ? "yes" : "no"},
              {"version", PLASMID_VERSION}});
   os::notify_supervisor("READY=1");
   node.run();

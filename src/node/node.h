@@ -20,6 +20,7 @@ struct NodeOptions {
   std::string group;  // A Unix group whose members may connect, beside the node's own user.
   std::string secret_file;
   std::string peers_file;
+  bool encrypt = false;
   std::string spill_dir;
   std::uint64_t spill_bytes = 0;  // Zero: most of what is free there.
   std::uint64_t quota_bytes = 0;  // Zero: none.
@@ -33,6 +34,7 @@ struct NodeOptions {
 };
 
 // Checks the options, then serves until SIGTERM or SIGINT. An error says what to do about it.
+// SIGHUP reads the secrets and the peers again.
 Result<> run_node(const NodeOptions& options);
 
 }  // namespace plasmid

@@ -3,12 +3,8 @@
 #include <fmt/core.h>
 #include <sodium/core.h>
 #include <sodium/randombytes.h>
-#include <sys/stat.h>
 
-#include <boost/algorithm/string/trim.hpp>
-#include <fstream>
-#include <sstream>
-
+#include "node/cluster_files.h"
 #include "node/log.h"
 #include "node/network.h"
 #include "os/disk_file.h"
@@ -24,7 +20,6 @@ namespace {
 
 constexpr std::uint64_t kSmallestStore = 4 * kKiB;
 constexpr std::uint64_t kProcessBytes = 16 * kMiB;
-constexpr std::size_t kShortestGoodSecret = 16;
 constexpr int kHttpBacklog = 128;
 constexpr Duration kHttpUnacknowledgedLimit = std::chrono::seconds(10);
 constexpr Duration kShortestTimeout = std::chrono::milliseconds(100);
@@ -34,14 +29,6 @@ template <class... Arguments>
 tl::unexpected<Error> refuse(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   return fail(ErrorCode::kInvalidArgument,
               fmt::format(format, std::forward<Arguments>(arguments)...));
-}
-
-Result<std::string> read_file(const std::string& path, std::string_view option) {
-  std::ifstream file(path);
-  if (!file) return os::last_error(fmt::format("read {} {}", option, path));
-  std::ostringstream text;
-  text << file.rdbuf();
-  return text.str();
 }
 
 Result<> take_limits(const NodeOptions& options, Resources& resources) {
@@ -69,55 +56,24 @@ Result<> take_limits(const NodeOptions& options, Resources& resources) {
   return {};
 }
 
-// Whoever has seen a Hello can test guesses at leisure, and a node sends one to any address in a
-// ref.
-void warn_if_weak(const std::string& path, std::string_view secret) {
-  if (secret.size() < kShortestGoodSecret) {
-    log::warn("secret_weak",
-              "it is short enough to guess; head -c 32 /dev/urandom | base64 makes one",
-              {{"file", path}});
+Result<> take_secrets(const NodeOptions& options, Resources& resources) {
+  if (options.secret_file.empty()) {
+    if (options.encrypt) return refuse("--encrypt needs a --secret-file to derive its keys from");
+    resources.keyring = {{wire::key_from_secret("")}};
+    return {};
   }
-  struct stat status{};
-  if (stat(path.c_str(), &status) == 0 && (status.st_mode & S_IROTH) != 0) {
-    log::warn("secret_weak", "every user who can reach it can read it; chmod 600 it",
-              {{"file", path}});
-  }
-}
-
-Result<> take_secret(const NodeOptions& options, Resources& resources) {
-  std::string secret;
-  if (!options.secret_file.empty()) {
-    auto text = read_file(options.secret_file, "--secret-file");
-    if (!text) return fail(text.error());
-    secret = boost::trim_copy(*text);
-    if (secret.empty()) return refuse("--secret-file {} is empty", options.secret_file);
-    warn_if_weak(options.secret_file, secret);
-  }
-  resources.key = wire::key_from_secret(secret);
-  return {};
+  auto keys = read_secrets(options.secret_file);
+  if (!keys) return fail(keys.error());
+  resources.keyring = {std::move(*keys), options.encrypt};
+  return options.encrypt ? Tls::check_available() : Result<>();
 }
 
 Result<> take_peers(const NodeOptions& options, Resources& resources) {
   if (options.peers_file.empty()) return {};
-  auto text = read_file(options.peers_file, "--peers");
-  if (!text) return fail(text.error());
-  std::istringstream lines(*text);
-  for (std::string line; std::getline(lines, line);) {
-    const std::string name = boost::trim_copy(line.substr(0, line.find('#')));
-    if (name.empty()) continue;
-    if (auto parts = os::split_name(name); !parts) {
-      return refuse("in --peers {}: {}", options.peers_file, parts.error().message);
-    }
-    resources.peer_names += name + '\n';
-    status::Member& member = resources.members.emplace_back(status::Member{name});
-    if (const Result<Address> address = os::resolve(name)) {
-      member.address = *address;
-      resources.settings.roster.push_back(*address);
-    } else {
-      log::warn("peer_unknown", "no copies will be placed on it",
-                {{"peer", name}, {"error", address.error().message}});
-    }
-  }
+  auto peers = read_peers(options.peers_file);
+  if (!peers) return fail(peers.error());
+  resources.peers = std::move(*peers);
+  resources.settings.roster = addresses_of(resources.peers);
   return {};
 }
 
@@ -135,26 +91,31 @@ tl::unexpected<Error> cannot_listen(const std::string& where, std::string_view o
   return os::last_error("listen on " + where);
 }
 
+// Debian resolves a machine's own name to 127.0.1.1. Without --peers that may be what is wanted.
+void warn_if_only_seems_public(const std::string& name, const Address& address) {
+  if (!address.is_loopback() || name == address.to_string() || name.starts_with("localhost"))
+    return;
+  log::warn("name_local", "no other machine can reach it; give --listen an address on the network",
+            {{"node", name}, {"address", address.to_string()}});
+}
+
 Result<> take_name(const NodeOptions& options, const Address& listen, Resources& resources) {
   const std::uint16_t port = os::bound_port(resources.listening.get());
-  resources.name = options.advertise;
+  std::string name = options.advertise;
   if (options.advertise.empty() && listen.is_wildcard()) {
-    resources.name =
-        os::outward_address(port).value_or(Address::from_ipv4(0x7f000001, port)).to_string();
+    name = os::outward_address(port).value_or(Address::from_ipv4(0x7f000001, port)).to_string();
   } else if (options.advertise.empty()) {
-    resources.name =
-        fmt::format("{}:{}", options.listen.substr(0, options.listen.rfind(':')), port);
+    name = fmt::format("{}:{}", options.listen.substr(0, options.listen.rfind(':')), port);
   }
-  const Result<Address> self = os::resolve(resources.name);
+  const Result<Address> self = os::resolve(name);
   if (!self) return fail(self.error());
   if (self->is_wildcard() || self->port == 0) {
-    return refuse("--advertise {} is not an address that others can connect to", resources.name);
+    return refuse("--advertise {} is not an address that others can connect to", name);
   }
   resources.settings.self = *self;
-  if (std::ranges::count(resources.members, *self, &status::Member::address) == 0) {
-    resources.members.push_back({resources.name, *self});
-  }
-  return {};
+  resources.self = {name, *self};
+  if (options.peers_file.empty()) warn_if_only_seems_public(name, *self);
+  return check_reachable(resources.self, resources.peers);
 }
 
 Result<> take_port(const NodeOptions& options, Resources& resources) {
@@ -245,7 +206,7 @@ Result<Resources> acquire_resources(const NodeOptions& options) {
   os::raise_descriptor_limit();
   Resources resources;
   for (const auto step :
-       {take_limits, take_secret, take_peers, take_port, take_http_port, check_socket,
+       {take_limits, take_secrets, take_peers, take_port, take_http_port, check_socket,
         take_exit_with, take_spill_file, check_memory_limit, take_store, start_listening}) {
     if (auto taken = step(options, resources); !taken) return fail(taken.error());
   }

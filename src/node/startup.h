@@ -15,10 +15,9 @@ namespace plasmid {
 
 struct Resources {
   Settings settings;
-  wire::Key key{};
-  std::string name;
-  std::string peer_names;               // A line each.
-  std::vector<status::Member> members;  // Those, and this node.
+  wire::Keyring keyring;
+  status::Member self;
+  std::vector<status::Member> peers;
   os::Fd listening;
   os::Fd http;  // Empty without --http.
   std::string http_name;

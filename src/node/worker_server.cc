@@ -37,6 +37,14 @@ bool WorkerServer::send_file(OwnerId worker, std::uint64_t offset, bool writable
   return os::send_with_fd(socket.get(), bytes_of(offset), file) > 0;
 }
 
+void WorkerServer::set_names(std::string names) {
+  if (names == options_.names) return;
+  options_.names = std::move(names);
+  for (const auto& [id, connection] : connections_) {
+    wire::append(outbox(id), wire::Members{}, options_.names);
+  }
+}
+
 os::Fd WorkerServer::open_making_room(const std::function<os::Fd()>& open) {
   os::Fd fd = open();
   return !fd && os::is_out_of_descriptors() && make_room_() ? open() : std::move(fd);

@@ -29,6 +29,9 @@ class WorkerServer final : public WorkerLinks {
   Buffer& outbox(OwnerId worker) override;
   bool send_file(OwnerId worker, std::uint64_t offset, bool writable) override;
 
+  // Tells the workers that are connected too.
+  void set_names(std::string names);
+
   // Writes. True if a worker has gone, which gives the Core more to do.
   bool flush(Time now);
   Time deadline() const { return listener_.deadline(); }

@@ -22,6 +22,14 @@ Duration read_clock(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
+Fd watch_signals(std::initializer_list<int> numbers) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : numbers) sigaddset(&signals, number);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return Fd(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+}
+
 }  // namespace
 
 // The kernel zeroes the page in a child, however that was made.
@@ -55,12 +63,14 @@ std::string process_name(pid_t pid) {
 
 Fd watch_stop_signals() {
   std::signal(SIGPIPE, SIG_IGN);
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGTERM);
-  sigaddset(&signals, SIGINT);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-  return Fd(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+  return watch_signals({SIGTERM, SIGINT});
+}
+
+Fd watch_hangups() { return watch_signals({SIGHUP}); }
+
+bool take_signal(int watched) {
+  signalfd_siginfo signal{};
+  return read(watched, &signal, sizeof signal) > 0;
 }
 
 std::uint64_t descriptor_limit() {

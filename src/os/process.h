@@ -24,6 +24,9 @@ Fd watch_process(pid_t pid);
 
 // Readable at SIGTERM or SIGINT, which then do nothing else. Also ignores SIGPIPE.
 Fd watch_stop_signals();
+// The same for SIGHUP. It is readable until the signal is taken.
+Fd watch_hangups();
+bool take_signal(int watched);
 
 std::size_t usable_cores();
 Duration cpu_time_of(pthread_t thread);

@@ -82,6 +82,18 @@ Fd open_tcp(const SocketAddress& address, Duration unacknowledged_limit) {
   return fd;
 }
 
+// Keeps errno, which may be the result of the send that was corked.
+void set_cork(int socket, int corked) {
+  const int saved = errno;
+  setsockopt(socket, IPPROTO_TCP, TCP_CORK, &corked, sizeof corked);
+  errno = saved;
+}
+
+bool is_ready_for(int socket, short event) {
+  pollfd asked{.fd = socket, .events = event};
+  return poll(&asked, 1, 0) > 0;
+}
+
 iovec vector_of(Bytes bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
 
 }  // namespace
@@ -154,6 +166,11 @@ Address remote_host(int socket) {
   return address_of(remote.any, 0);
 }
 
+std::string remote_host_name(int socket) {
+  const std::string name = remote_host(socket).to_string();
+  return name.substr(0, name.rfind(':'));
+}
+
 std::uint16_t bound_port(int socket) {
   SocketAddress local{Address{}};
   socklen_t length = sizeof local;
@@ -161,10 +178,12 @@ std::uint16_t bound_port(int socket) {
   return ntohs(local.any.sa_family == AF_INET ? local.v4.sin_port : local.v6.sin6_port);
 }
 
-bool has_hung_up(int socket) {
-  pollfd asked{.fd = socket, .events = POLLRDHUP};
-  return poll(&asked, 1, 0) > 0;
-}
+bool has_hung_up(int socket) { return is_ready_for(socket, POLLRDHUP); }
+bool is_readable(int socket) { return is_ready_for(socket, POLLIN); }
+bool is_writable(int socket) { return is_ready_for(socket, POLLOUT); }
+
+Cork::Cork(int socket) : socket_(socket) { set_cork(socket_, 1); }
+Cork::~Cork() { set_cork(socket_, 0); }
 
 // SO_RCVBUF is capped at 208 KB on most machines, and stops the kernel's own tuning. A low-water
 // mark makes it enlarge the buffer to fit, within tcp_rmem, and the buffer stays when the mark has

@@ -41,11 +41,26 @@ inline Duration idle_limit(Duration unacknowledged_limit) { return 12 * unacknow
 std::uint16_t bound_port(int socket);
 // Where a connection comes from, with no port.
 Address remote_host(int socket);
+std::string remote_host_name(int socket);
 
 // The other end has closed it, though there may be more to read.
 bool has_hung_up(int socket);
+bool is_readable(int socket);
+bool is_writable(int socket);
 // Only a limit: it takes no memory.
 void widen_receive_buffer(int socket, int bytes);
+
+// While one exists, the socket sends only full packets.
+class Cork {
+ public:
+  explicit Cork(int socket);
+  Cork(const Cork&) = delete;
+  Cork& operator=(const Cork&) = delete;
+  ~Cork();
+
+ private:
+  int socket_;
+};
 
 struct Received {
   ssize_t count;

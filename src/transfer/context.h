@@ -62,6 +62,7 @@ struct Context {
   bool has_waited_out(Ticks since) const { return ticks - since >= kGiveUpAfter; }
 
   const Settings settings;
+  std::vector<Address> roster = settings.roster;  // As it is now.
   Time now;
   Ticks ticks = 0;
   std::array<Time, 32> ticked_at{};  // The latest of them.

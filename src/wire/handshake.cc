@@ -10,6 +10,9 @@ namespace {
 
 constexpr std::uint32_t kMagic = 0x4d534c50;  // "PLSM"
 
+// This refusal must be understood by every version.
+static_assert(static_cast<int>(Cause::kWrongVersion) == 5);
+
 template <Plain T>
 MutableBytes room_in(T& value) {
   return std::as_writable_bytes(std::span(&value, 1));
@@ -24,21 +27,25 @@ Key key_from_secret(std::string_view secret) {
   return key;
 }
 
-Handshake Handshake::dial(const Key& key, const Address& self, const Address& peer, Nonce nonce) {
-  Handshake handshake(key, self, Step::kAnswer);
-  handshake.hello_ = {kMagic, kProtocolVersion, self, peer, nonce, {}};
+Handshake Handshake::dial(const Keyring& keyring, const Address& self, const Address& peer,
+                          Nonce nonce) {
+  Handshake handshake(self, Step::kAnswer);
+  handshake.key_ = keyring.keys.front();
+  const std::uint16_t encrypts = keyring.encrypts ? 1 : 0;
+  handshake.hello_ = {kMagic, kProtocolVersion, encrypts, self, peer, nonce, {}};
   handshake.hello_.signature = handshake.sign(Step::kHello);
   extend(handshake.outbox_, bytes_of(handshake.hello_));
   return handshake;
 }
 
-Handshake Handshake::accept(const Key& key, const Address& self, Nonce nonce) {
-  Handshake handshake(key, self, Step::kHello);
+Handshake Handshake::accept(const Keyring& keyring, const Address& self, Nonce nonce) {
+  Handshake handshake(self, Step::kHello);
+  handshake.keyring_ = &keyring;
   handshake.answer_ = {kMagic, 0, nonce, {}};
   return handshake;
 }
 
-// Covers the step as well, so that no signature can stand in for another.
+// Covers the step as well, so that no signature can stand in for another, or for the key for TLS.
 Signature Handshake::sign(Step step) const {
   struct Transcript {
     Hello hello;
@@ -85,9 +92,17 @@ void Handshake::mark_filled(std::size_t count) {
   }
 }
 
-Cause Handshake::check_hello() const {
+bool Handshake::find_key_of_hello() {
+  return std::ranges::any_of(keyring_->keys, [this](const Key& key) {
+    key_ = key;
+    return is_signed(Step::kHello, hello_.signature);
+  });
+}
+
+Cause Handshake::check_hello() {
   if (hello_.version != kProtocolVersion) return Cause::kWrongVersion;
-  if (!is_signed(Step::kHello, hello_.signature)) return Cause::kWrongSecret;
+  if (!find_key_of_hello()) return Cause::kWrongSecret;
+  if (encrypts() != keyring_->encrypts) return Cause::kWrongEncryption;
   if (hello_.to != self_ || hello_.from == self_) return Cause::kWrongName;
   return Cause::kNone;
 }
@@ -106,7 +121,7 @@ void Handshake::on_hello() {
 void Handshake::on_answer() {
   if (answer_.magic != kMagic) return end(Cause::kUnreachable);
   // A refusal is unsigned, so it is believed only as far as the wording of an error.
-  for (const Cause refusal : {Cause::kWrongVersion, Cause::kWrongName}) {
+  for (const Cause refusal : {Cause::kWrongVersion, Cause::kWrongEncryption, Cause::kWrongName}) {
     if (answer_.refusal == static_cast<std::uint32_t>(refusal)) return end(refusal);
   }
   if (answer_.refusal != 0 || !is_signed(Step::kAnswer, answer_.signature)) {

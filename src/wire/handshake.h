@@ -1,15 +1,17 @@
 // Two nodes prove the shared secret to each other before anything else is parsed.
 //
-//   dialer:   Hello   who I am, whom I want, my nonce, all signed
+//   dialer:   Hello   who I am, whom I want, whether TLS is to follow, my nonce, all signed
 //   acceptor: Answer  my nonce, signed together with the Hello
 //   dialer:   Proof   a signature over both, which a replay cannot make
 //
 // All three have a fixed size, so a stranger can make a node hold no more than this object.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
 #include "base/bytes.h"
 #include "plasmid/address.h"
@@ -26,11 +28,21 @@ inline constexpr Address kVisitor{};
 
 Key key_from_secret(std::string_view secret);
 
+// What a node shakes hands with. It offers the first key and accepts all, so that a cluster can
+// change its secret one node at a time.
+struct Keyring {
+  std::vector<Key> keys;  // Never empty.
+  bool encrypts = false;  // Both ends must agree.
+
+  bool accepts(const Key& key) const { return std::ranges::find(keys, key) != keys.end(); }
+};
+
 class Handshake {
  public:
-  // `nonce` must be unpredictable.
-  static Handshake dial(const Key& key, const Address& self, const Address& peer, Nonce nonce);
-  static Handshake accept(const Key& key, const Address& self, Nonce nonce);
+  // `nonce` must be unpredictable. An acceptor reads `keyring` when the Hello has come.
+  static Handshake dial(const Keyring& keyring, const Address& self, const Address& peer,
+                        Nonce nonce);
+  static Handshake accept(const Keyring& keyring, const Address& self, Nonce nonce);
 
   // Where the peer's next bytes go. Empty once the handshake has ended.
   MutableBytes room();
@@ -39,13 +51,22 @@ class Handshake {
   // What to send next, also after a failure. The dialer's Proof is here once it has succeeded, and
   // may share a packet with its first frame.
   Buffer& outbox() { return outbox_; }
+  const Buffer& outbox() const { return outbox_; }
 
   bool succeeded() const { return step_ == Step::kSucceeded; }
   Cause failure() const { return failure_; }
 
-  // The acceptor may believe this only once the handshake has succeeded.
+  bool is_dialer() const { return keyring_ == nullptr; }
+
+  // The acceptor may believe these only once the handshake has succeeded.
   const Address& dialer() const { return hello_.from; }
   std::uint32_t dialer_version() const { return hello_.version; }
+  bool encrypts() const { return hello_.encrypts != 0; }
+  // The one that both sides have proved.
+  const Key& key() const { return key_; }
+
+  // Depends on the secret and on all that was said, and is never sent. REQUIRES: succeeded()
+  Key key_for_tls() const { return sign(Step::kSucceeded); }
 
  private:
   enum class Step : std::uint8_t { kHello, kAnswer, kProof, kSucceeded, kFailed };
@@ -53,7 +74,8 @@ class Handshake {
   // The first two fields of each, and their sizes, stay the same in every version.
   struct Hello {
     std::uint32_t magic;
-    std::uint32_t version;
+    std::uint16_t version;
+    std::uint16_t encrypts;
     Address from;
     Address to;
     Nonce nonce;
@@ -66,16 +88,18 @@ class Handshake {
     Signature signature;
   };
 
-  Handshake(const Key& key, const Address& self, Step step) : key_(key), self_(self), step_(step) {}
+  Handshake(const Address& self, Step step) : self_(self), step_(step) {}
 
   Signature sign(Step step) const;
   bool is_signed(Step step, const Signature& signature) const;
-  Cause check_hello() const;
+  bool find_key_of_hello();
+  Cause check_hello();
   void on_hello();
   void on_answer();
   void end(Cause failure);
 
-  Key key_;
+  const Keyring* keyring_ = nullptr;  // Only an acceptor has one.
+  Key key_{};
   Address self_;
   Step step_;
   Cause failure_ = Cause::kNone;

@@ -37,6 +37,12 @@ struct Welcome {
   std::uint64_t must_confirm_pushes;
 };
 
+// Comes unasked when --peers has changed. Items: as in Welcome.
+struct Members {
+  static constexpr std::uint32_t kKind = 182;
+  using Item = char;
+};
+
 // Items: sizes. Done gives offsets. The drafts live under this tag until Seal or Cancel.
 struct Allocate {
   static constexpr std::uint32_t kKind = 65;

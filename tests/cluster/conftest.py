@@ -1,9 +1,11 @@
 """Fixtures for the tests on real processes.
 
 $PLASMID_BINARY and $PLASMID_CLIENT_STRESS choose other builds, as `make test-sanitized` does.
+$PLASMID_TEST_ENCRYPT=1 gives --encrypt to the clusters of all tests.
 """
 
 import contextlib
+import os
 import random
 import shutil
 import signal
@@ -48,11 +50,18 @@ def no_sanitizer_reports(tmp_path_factory, monkeypatch):
 
 
 @pytest.fixture
-def start_cluster():
+def encrypt():
+    """Whether clusters get --encrypt. A test chooses with support.plain_and_encrypted."""
+    return os.environ.get("PLASMID_TEST_ENCRYPT") == "1"
+
+
+@pytest.fixture
+def start_cluster(encrypt):
     """Takes the arguments of LocalCluster. Stores are small, so that a cluster starts quickly."""
     with contextlib.ExitStack() as clusters:
 
         def start(nodes: int = 3, store: object = "64MiB", **options) -> plasmid.LocalCluster:
+            options = {"encrypt": encrypt, **options}
             return clusters.enter_context(checked_cluster(nodes, store=store, **options))
 
         yield start

@@ -8,7 +8,7 @@ import threading
 import time
 from collections.abc import Callable
 
-HELLO_BYTES = 92
+HELLO_BYTES, ANSWER_BYTES, PROOF_BYTES = 92, 56, 32
 _DIALER_PORT = struct.Struct("<24xH")  # Where a Hello says who is calling.
 _CHUNK = 16 << 10
 

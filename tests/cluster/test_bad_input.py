@@ -63,6 +63,8 @@ def test_a_second_node_does_not_take_over_a_live_socket(cluster, node):
         ({"inflight": "1"}, "--inflight"),
         ({"timeout": "soon"}, "--timeout"),
         ({"secret_file": "/no/such/secret"}, "/no/such/secret"),
+        ({"encrypt": True}, "--encrypt needs a --secret-file"),
+        ({"secret_file": "/dev/zero"}, "larger than"),
         ({"peers": "/no/such/peers"}, "/no/such/peers"),
         ({"config": "/no/such/config"}, "/no/such/config"),
         ({"config": "/no/such/config"}, "--config"),

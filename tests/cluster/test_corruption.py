@@ -149,7 +149,7 @@ def test_damage_in_a_relays_memory_goes_no_further(start_testbed, background, wh
 
 
 def test_a_relay_passes_on_only_what_it_has_checked(start_testbed, background):
-    testbed = start_testbed(3, timeout=10 * TIMEOUT)
+    testbed = start_testbed(3, timeout=10 * TIMEOUT, encrypt=False)
     source, *readers = map(testbed.connect, range(3))
     ref = source.put(data := marked_bytes(8 * MIB))
     testbed.slow_down(0)
@@ -165,7 +165,7 @@ def test_a_relay_passes_on_only_what_it_has_checked(start_testbed, background):
 
 @pytest.mark.parametrize("size", [KIB, MIB])
 def test_a_wire_that_damages_all_payload_gives_an_error_and_costs_no_copy(start_testbed, size):
-    testbed = start_testbed(3)
+    testbed = start_testbed(3, encrypt=False)
     owner, reader, neighbour = map(testbed.connect, range(3))
     ref = owner.put(data := marked_bytes(size))
     wire = testbed.wires[0][1]

@@ -28,6 +28,7 @@ NODE = [machine.native_binary(), "node"]
         ('\nstor = "1MiB"', "line 2 of --config: stor is not an option"),
         ('[node]\nstore = "1MiB"', "node is not an option"),
         ('peers = ["a:1", "b:1"]', "peers takes a string or a number"),
+        ('encrypt = "yes"', "encrypt takes true or false"),
         ('store = "plenty"', "--store.*plenty"),
     ],
 )
@@ -46,7 +47,9 @@ def test_the_sample_file_starts_a_node_that_reports_to_systemd_and_stops_cleanly
     local |= {"store": "8MiB", "spill-dir": str(scratch)}
     assert local.keys() == options.keys()
     lines = [f"{key} = '{value}'\n" for key, value in local.items()]
-    (scratch / "node.toml").write_text("".join(lines) + "spill_limit = 4_000_000\ntimeout = 2.5")
+    (scratch / "node.toml").write_text(
+        "".join(lines) + "spill_limit = 4_000_000\ntimeout = 2.5\nencrypt = true"
+    )
 
     with (
         socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd,
@@ -58,6 +61,7 @@ def test_the_sample_file_starts_a_node_that_reports_to_systemd_and_stops_cleanly
         with running(*NODE, "--config", scratch / "node.toml", env=environment, stderr=log) as node:
             assert systemd.recv(100) == b"READY=1"
             store = plasmid.connect(local["socket"])
+            assert events(scratch / "log")[0]["encrypt"] == "yes"
             assert store.stats()["spill_limit_bytes"] == 4_000_000
             assert get_json(events(scratch / "log")[0]["http"], "/cluster")["states"]["down"] == 0
         assert systemd.recv(100) == b"STOPPING=1"
@@ -80,7 +84,7 @@ def test_the_documented_srun_line_starts_a_node_without_root(scratch):
         r"^    (srun (?:.*\\\n)*.*)", (ROOT / "docs/operations.md").read_text(), re.M
     )
     shutil.copy(PROGRAM, scratch)
-    (scratch / ".plasmid-secret").write_text("open sesame")
+    (scratch / ".plasmid-secret").write_text("open sesame, and long enough")
     srun, log = ["sh", "-c", "exec " + line.replace("64GiB", "16MiB")], scratch / "log"
     with (
         one_machine_slurm(scratch) as as_user,

@@ -85,9 +85,9 @@ def test_a_node_without_a_secret_tells_another_users_program_nothing(start_node)
 
 @pytest.mark.parametrize(
     "secret, mode, complaint",
-    [("x" * 44, 0o644, "every user"), ("open sesame", 0o600, "guess"), ("x" * 44, 0o640, None)],
+    [("x" * 44, 0o644, "every user"), ("x" * 44, 0o640, None)],
 )
-def test_a_secret_that_others_could_read_or_guess_is_pointed_out(
+def test_a_secret_that_others_could_read_is_pointed_out(
     start_node, scratch, secret, mode, complaint
 ):
     (path := scratch / "secret").write_text(secret)

@@ -19,7 +19,7 @@ import pytest
 
 import plasmid
 from faults import TIMEOUT
-from relay import HELLO_BYTES, split_name
+from relay import ANSWER_BYTES, HELLO_BYTES, split_name
 from support import (
     KIB,
     MIB,
@@ -27,6 +27,7 @@ from support import (
     acts_as_others,
     descriptors,
     measures_memory,
+    plain_and_encrypted,
     process_status,
     random_bytes,
     run_small_job,
@@ -35,7 +36,6 @@ from support import (
     wait_until_empty,
 )
 
-ANSWER_BYTES = 56
 PING, PONG, WELCOME, ALLOCATE, SEAL, GET, RELEASE, ASK_STATS = 1, 2, 64, 65, 66, 67, 68, 72
 STATS = 77
 
@@ -96,6 +96,7 @@ def strangers(node, count: int, trickling: bool) -> Iterator[list[socket.socket]
         yield crowd
 
 
+@plain_and_encrypted
 def test_a_node_without_the_secret_learns_nothing_and_changes_nothing(start_cluster):
     ours, theirs = start_cluster(1), start_cluster(1, timeout=TIMEOUT)
     owner, outsider = ours.connect(), theirs.connect()
@@ -110,7 +111,8 @@ def test_a_node_without_the_secret_learns_nothing_and_changes_nothing(start_clus
     assert owner.get(ref) == b"confidential"
 
 
-def test_a_replayed_connection_learns_nothing_and_changes_nothing(start_testbed):
+@plain_and_encrypted
+def test_a_replayed_connection_learns_nothing_and_changes_nothing(start_testbed, encrypt):
     testbed = start_testbed(2)
     owner, reader = testbed.connect(0), testbed.connect(1)
     ref = owner.put(b"confidential")
@@ -119,7 +121,7 @@ def test_a_replayed_connection_learns_nothing_and_changes_nothing(start_testbed)
     [recorded], [answered] = (
         list(wire.streams) for wire in (testbed.wires[1][0], testbed.wires[0][1])
     )
-    assert b"confidential" in answered
+    assert (b"confidential" in answered) != encrypt
     wait_until(lambda: owner.stats()["inflight_bytes"] == 0, "all is acknowledged")
     before = owner.stats()
 
@@ -131,6 +133,7 @@ def test_a_replayed_connection_learns_nothing_and_changes_nothing(start_testbed)
     assert len(testbed.wires[1][0].streams) == 4  # The replays did not displace the real link.
 
 
+@plain_and_encrypted
 def test_a_node_says_nothing_more_to_one_that_replays_an_answer(start_testbed):
     testbed = start_testbed(2)
     sender, destination = testbed.connect(0), testbed.connect(1)
@@ -144,6 +147,7 @@ def test_a_node_says_nothing_more_to_one_that_replays_an_answer(start_testbed):
 
 
 @pytest.mark.parametrize("start", [b"", b"PLSM", b"PLSM\1\0\0\0", b"GET / HTTP/1.1\r\n"])
+@plain_and_encrypted
 def test_garbage_gets_at_most_a_refusal(cluster, here, start):
     before = here.stats()
     heard = say_to(cluster.nodes[0], start + random_bytes(64 * KIB))
@@ -153,6 +157,7 @@ def test_garbage_gets_at_most_a_refusal(cluster, here, start):
 
 @pytest.mark.parametrize("trickling", [False, True], ids=["idle", "trickling"])
 @pytest.mark.parametrize("spare_descriptors", [2000, 200])
+@plain_and_encrypted
 def test_a_thousand_strangers_do_not_stop_a_job(start_cluster, trickling, spare_descriptors):
     cluster = start_cluster(4)
     node = cluster.nodes[0]
@@ -162,6 +167,7 @@ def test_a_thousand_strangers_do_not_stop_a_job(start_cluster, trickling, spare_
 
 @measures_memory
 @pytest.mark.parametrize("trickling", [False, True], ids=["idle", "trickling"])
+@plain_and_encrypted
 def test_strangers_get_little_memory_and_little_time(start_cluster, trickling):
     [node] = start_cluster(1, timeout=TIMEOUT).nodes
     memory, open_files = process_status(node.pid, "RssAnon"), len(descriptors(node.pid))
@@ -326,6 +332,7 @@ def test_descriptors_that_a_worker_sends_are_not_kept(cluster, here):
             assert len(descriptors(cluster.nodes[0].pid)) <= open_files
 
 
+@plain_and_encrypted
 def test_a_node_with_fewer_descriptors_than_peers_serves_them_all(start_cluster):
     cluster = start_cluster(12, store="16MiB")
     stores = [cluster.connect(index) for index in range(12)]

@@ -26,15 +26,17 @@ struct Side {
   Buffer heard{};
 };
 
-// The dialer, then the acceptor.
-std::array<Side, 2> begin(const wire::Key& dialers_key, const Address& dialed, std::uint8_t day) {
-  static const wire::Key key = wire::key_from_secret("ours");
-  return {Side{wire::Handshake::dial(dialers_key, address_of(0), dialed, {day, 0})},
-          Side{wire::Handshake::accept(key, address_of(1), {day, 1})}};
+wire::Key key_of(std::string_view secret) { return wire::key_from_secret(secret); }
+
+// The dialer, then the acceptor, which encrypts and is about to change its secret.
+std::array<Side, 2> begin(const wire::Keyring& dialers, const Address& dialed, std::uint8_t day) {
+  static const wire::Keyring acceptors{{key_of("next"), key_of("ours")}, true};
+  return {Side{wire::Handshake::dial(dialers, address_of(0), dialed, {day, 0})},
+          Side{wire::Handshake::accept(acceptors, address_of(1), {day, 1})}};
 }
 
 std::array<Side, 2> record(const wire::Key& key) {
-  auto sides = begin(key, address_of(1), 0);
+  auto sides = begin({{key}, true}, address_of(1), 0);
   for (const int to : {1, 0, 1})
     sides[to].hear(sides[1 - to].said().subspan(sides[to].heard.size()));
   check(sides[0].handshake.succeeded() && sides[1].handshake.succeeded(), "honest sides agree");
@@ -44,11 +46,12 @@ std::array<Side, 2> record(const wire::Key& key) {
 }  // namespace
 
 void run(Input& input) {
-  static const std::array keys{wire::key_from_secret("ours"), wire::key_from_secret("theirs")};
+  static const std::array keys{key_of("ours"), key_of("theirs")};
   static std::array<Side, 2> earlier = record(keys[0]);
   const bool wrong_key = input.one_in(8);
   const bool wrong_name = input.one_in(8);
-  auto sides = begin(keys[wrong_key ? 1 : 0], address_of(wrong_name ? 2 : 1), 1);
+  const bool is_plain = input.one_in(8);
+  auto sides = begin({{keys[wrong_key ? 1 : 0]}, !is_plain}, address_of(wrong_name ? 2 : 1), 1);
 
   while (!input.is_used_up()) {
     const std::size_t to = input.below(2);
@@ -65,6 +68,7 @@ void run(Input& input) {
   for (const std::size_t side : {0, 1}) {
     if (!sides[side].handshake.succeeded()) continue;
     check(!wrong_key && !wrong_name, "only the right secret and the right name succeed");
+    check(!is_plain, "encryption cannot be talked away");
     check(std::ranges::equal(sides[side].heard, sides[1 - side].said()),
           "only the other side's own words succeed");
   }

@@ -23,7 +23,11 @@ constexpr std::string_view kNoSuchNode = "that node is not among the names in --
 
 Result<std::string_view> part_of(const Overview* overview, std::string_view node) {
   if (overview == nullptr) return fail(ErrorCode::kTimeout, std::string(kBusy));
-  return node.empty() ? overview->cluster : overview->nodes.find(node)->second;
+  if (node.empty()) return overview->cluster;
+  // The survey may have been made with another list of peers.
+  const auto part = overview->nodes.find(node);
+  if (part != overview->nodes.end()) return part->second;
+  return fail(ErrorCode::kInvalidArgument, std::string(kNoSuchNode));
 }
 
 HttpReply refusal(unsigned status, std::string_view why) {
@@ -33,38 +37,55 @@ HttpReply refusal(unsigned status, std::string_view why) {
 
 }  // namespace
 
-Service::Service(Identity self, std::vector<Member> members, os::Fd http, os::Poller& poller,
-                 const Core& core)
+Service::Service(Member self, wire::Keyring keyring, std::vector<Member> peers, os::Fd http,
+                 os::Poller& poller, const Core& core)
     : self_(std::move(self)),
-      members_(std::move(members)),
+      keyring_(std::move(keyring)),
       core_(core),
       reports_(kReportsGoodFor, [this] { surveyor_.hand_back([this] { make_reports(); }); }),
       overview_(kOverviewGoodFor, [this] { surveyor_.submit([this] { make_overview(); }); }),
       surveyor_(poller) {
+  set_peers(std::move(peers));
   if (!http) return;
   http_ = std::make_unique<HttpServer>(std::move(http), std::bind_front(&Service::route, this));
+}
+
+void Service::set_keys(std::vector<wire::Key> keys) {
+  const std::lock_guard lock(mutex_);
+  keyring_.keys = std::move(keys);
+}
+
+void Service::set_peers(std::vector<Member> peers) {
+  if (std::ranges::count(peers, self_.address, &Member::address) == 0) peers.push_back(self_);
+  const std::lock_guard lock(mutex_);
+  members_ = std::move(peers);
 }
 
 void Service::make_reports() {
   const Snapshot snapshot = take_snapshot(core_);
   const Time now = os::now();
-  reports_.put(std::make_shared<Reports>(Reports{as_json(snapshot, self_, now),
-                                                 as_metrics(snapshot, self_, now),
+  reports_.put(std::make_shared<Reports>(Reports{as_json(snapshot, identity(), now),
+                                                 as_metrics(snapshot, identity(), now),
                                                  core_.transfer().context.draining}));
 }
 
 void Service::make_overview() {
-  const std::vector<Answer> answers = survey(members_, self_.key, stop_.get_token());
-  previous_ = std::make_shared<Overview>(status::make_overview(members_, answers, previous_.get()));
+  std::unique_lock lock(mutex_);
+  const std::vector<Member> members = members_;
+  const wire::Keyring keyring = keyring_;
+  lock.unlock();
+  const std::vector<Answer> answers = survey(members, keyring, stop_.get_token());
+  previous_ = std::make_shared<Overview>(status::make_overview(members, answers, previous_.get()));
   surveyor_.hand_back([this, made = previous_] { overview_.put(made); });
 }
 
-void Service::on_visitor(int socket) {
-  answer_visitor(socket, as_json(take_snapshot(core_), self_, os::now()));
+void Service::on_visitor(int socket, Connection& connection) {
+  answer_visitor(socket, connection, as_json(take_snapshot(core_), identity(), os::now()));
 }
 
 // Asked before the wait for a survey, during which the name is kept. It may be of any length.
 bool Service::can_show(std::string_view node) const {
+  const std::lock_guard lock(mutex_);
   return node.empty() || std::ranges::find(members_, node, &Member::name) != members_.end();
 }
 

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <stop_token>
 #include <vector>
 
@@ -18,12 +19,15 @@ namespace plasmid::status {
 class Service {
  public:
   // `http` is a listening socket, or empty. `core` is not used before the first event.
-  Service(Identity self, std::vector<Member> members, os::Fd http, os::Poller& poller,
-          const Core& core);
+  Service(Member self, wire::Keyring keyring, std::vector<Member> peers, os::Fd http,
+          os::Poller& poller, const Core& core);
   ~Service() { stop_.request_stop(); }
 
   // For a connection that has shaken hands as wire::kVisitor.
-  void on_visitor(int socket);
+  void on_visitor(int socket, Connection& connection);
+
+  void set_keys(std::vector<wire::Key> keys);
+  void set_peers(std::vector<Member> peers);
 
   // The overview of one node, or of the cluster for no name. `reply` is called as an event of the
   // node, or at once.
@@ -36,14 +40,18 @@ class Service {
     bool is_draining;
   };
 
+  Identity identity() const { return {self_.name, keyring_.keys.front(), started_}; }
   bool can_show(std::string_view node) const;
   void make_reports();
   void make_overview();
   void route(std::string_view path, const HttpServer::Respond& respond);
   void route_to_overview(std::string_view node, const HttpServer::Respond& respond);
 
-  const Identity self_;
-  const std::vector<Member> members_;
+  const Member self_;
+  const Time started_ = os::now();
+  mutable std::mutex mutex_;  // For the next two, which only the node's own events change.
+  wire::Keyring keyring_;
+  std::vector<Member> members_;  // The peers, and this node.
   const Core& core_;
   std::stop_source stop_;
   Latest<Reports> reports_;

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "wire/handshake.h"
+#include "node/connection.h"
 
 namespace plasmid::status {
 
@@ -27,10 +27,10 @@ struct Answer {
 };
 
 // Blocks for some seconds if nodes are silent. Gives an answer for each member.
-std::vector<Answer> survey(std::span<const Member> members, const wire::Key& key,
+std::vector<Answer> survey(std::span<const Member> members, const wire::Keyring& keyring,
                            const std::stop_token& stop);
 
 // The other end. It never blocks, and keeps nothing.
-void answer_visitor(int socket, std::string_view report);
+void answer_visitor(int socket, Connection& connection, std::string_view report);
 
 }  // namespace plasmid::status

@@ -10,7 +10,7 @@
 namespace plasmid {
 namespace {
 
-constexpr wire::Key kKey{1};
+const wire::Keyring kKeyring{{wire::Key{1}}};
 
 void await_readable(const os::Fd& socket) {
   pollfd asked{.fd = socket.get(), .events = POLLIN};
@@ -70,7 +70,7 @@ class StarvedNode : public testing::Test, private IoThreads::Host, private Worke
 
   FarEnd call_as(const Address& from) const {
     FarEnd end{os::dial_tcp(own_.address, kTimeout),
-               wire::Handshake::dial(kKey, from, own_.address, {})};
+               wire::Handshake::dial(kKeyring, from, own_.address, {})};
     end.say(std::exchange(end.handshake.outbox(), {}));
     return end;
   }
@@ -105,7 +105,8 @@ class StarvedNode : public testing::Test, private IoThreads::Host, private Worke
   os::StoreFile store_ = os::StoreFile::create(kMiB).value();
   os::Poller poller_;
   IoThreads threads_{*this, poller_, 1};
-  Network network_{settings_, kKey, poller_, std::move(own_.socket), store_, threads_, core_, {}};
+  Network network_{settings_, kKeyring, poller_, std::move(own_.socket),
+                   store_,    threads_, core_,   {}};
   Core core_{settings_, store_.bytes(), network_, *this};
 };
 
@@ -162,7 +163,7 @@ TEST_F(StarvedNode, KeepsItsLinkWhenACrossedDialArrivesAfterTheFirstAnswer) {
   ping(other.address);
   flush();
   await_readable(other.socket);
-  FarEnd winner{other.take_call(), wire::Handshake::accept(kKey, other.address, {})};
+  FarEnd winner{other.take_call(), wire::Handshake::accept(kKeyring, other.address, {})};
   FarEnd loser = call_as(other.address);
   winner.shake();
   go_round();

@@ -5,12 +5,19 @@
 namespace plasmid::wire {
 namespace {
 
+const Keyring kOurs{{key_from_secret("ours")}};
+const Keyring kOursEncrypted{kOurs.keys, true};
+
 Handshake dialer(std::string_view secret = "ours", const Address& to = node(2), Nonce nonce = {1}) {
-  return Handshake::dial(key_from_secret(secret), node(1), to, nonce);
+  return Handshake::dial({{key_from_secret(secret)}}, node(1), to, nonce);
 }
 
-Handshake acceptor(Nonce nonce = {2}) {
-  return Handshake::accept(key_from_secret("ours"), node(2), nonce);
+Handshake encrypting_dialer(Nonce nonce = {1}) {
+  return Handshake::dial(kOursEncrypted, node(1), node(2), nonce);
+}
+
+Handshake acceptor(Nonce nonce = {2}, const Keyring& keyring = kOurs) {
+  return Handshake::accept(keyring, node(2), nonce);
 }
 
 // Gives it the bytes one at a time, and returns what it says to them.
@@ -62,6 +69,45 @@ TEST(Handshake, AnotherVersionIsNamedAsTheCause) {
   EXPECT_EQ(calling.failure(), Cause::kWrongVersion);
 }
 
+TEST(Handshake, TheOtherSettingOfEncryptIsNamedAsTheCause) {
+  for (const Meeting& meeting :
+       {Meeting{encrypting_dialer()}, Meeting{dialer(), acceptor({2}, kOursEncrypted)}}) {
+    EXPECT_EQ(meeting.calling.failure(), Cause::kWrongEncryption);
+    EXPECT_EQ(meeting.called.failure(), Cause::kWrongEncryption);
+  }
+}
+
+TEST(Handshake, EncryptionCannotBeStruckFromAHello) {
+  Buffer hello = Meeting{encrypting_dialer()}.hello;
+  hello[6] = std::byte{0};
+  Handshake called = acceptor();
+  tell(called, hello);
+  EXPECT_EQ(called.failure(), Cause::kWrongSecret);
+}
+
+TEST(Handshake, TheFirstKeyIsOfferedAndAllAreAccepted) {
+  const Keyring both{{key_from_secret("new"), key_from_secret("ours")}};
+  const Meeting with_old{dialer(), acceptor({2}, both)};
+  EXPECT_TRUE(with_old.called.succeeded());
+  EXPECT_EQ(with_old.called.key(), key_from_secret("ours"));
+  EXPECT_EQ(Meeting{Handshake::dial(both, node(1), node(2), {1})}.calling.failure(),
+            Cause::kWrongSecret);
+}
+
+TEST(Handshake, TheKeyForTlsIsSharedAndFreshAndNeverSent) {
+  const auto meet = [](Nonce dialers, Nonce acceptors) {
+    return Meeting{encrypting_dialer(dialers), acceptor(acceptors, kOursEncrypted)};
+  };
+  const Meeting meeting = meet({1}, {2});
+  const Key key = meeting.calling.key_for_tls();
+  EXPECT_EQ(meeting.called.key_for_tls(), key);
+  EXPECT_NE(meet({3}, {2}).called.key_for_tls(), key);
+  EXPECT_NE(meet({1}, {3}).calling.key_for_tls(), key);
+  for (const Buffer& said : {meeting.hello, meeting.answer, meeting.proof}) {
+    EXPECT_TRUE(std::ranges::search(said, bytes_of(key)).empty());
+  }
+}
+
 TEST(Handshake, AStrangerWithAnotherProtocolIsToldNothing) {
   Handshake called = acceptor();
   EXPECT_THAT(tell(called, Buffer(200, std::byte{'G'})), IsEmpty());
@@ -93,7 +139,7 @@ TEST(Handshake, NoSignatureThatWasSeenStandsInForTheProof) {
 }
 
 TEST(Handshake, AHelloReflectedToItsSenderIsRefused) {
-  Handshake itself = Handshake::accept(key_from_secret("ours"), node(1), {3});
+  Handshake itself = Handshake::accept(kOurs, node(1), {3});
   tell(itself, Meeting{}.hello);
   EXPECT_EQ(itself.failure(), Cause::kWrongName);
 }

@@ -98,6 +98,7 @@ const Table kOfWorkers{
     {176, {8, 72}},  // Verify
     {180, {8, 1}},   // AskOverview
     {181, {8, 1}},   // Overview
+    {182, {0, 1}},   // Members
     {191, {24, 0}},  // Presence
     {192, {24, 0}},  // Undrained
     {193, {8, 8}},   // Owners

@@ -1,0 +1,200 @@
+#include "node/cluster_files.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/algorithm/string/trim.hpp>
+#include <sstream>
+
+#include "node/log.h"
+#include "os/process.h"
+#include "os/tcp.h"
+
+namespace plasmid {
+namespace {
+
+constexpr std::size_t kLargestFile = kMiB;
+constexpr std::size_t kShortestSecret = 16;
+// A stranger's Hello is checked against each of them.
+constexpr std::size_t kMostSecrets = 16;
+constexpr std::string_view kHowToMakeOne = "head -c 32 /dev/urandom | base64 makes a good one";
+
+tl::unexpected<Error> bad_file(std::string_view option, std::string_view path,
+                               std::string_view why) {
+  return fail(ErrorCode::kInvalidArgument, fmt::format("in {} {}: {}", option, path, why));
+}
+
+// Without the white space at their ends.
+Result<std::vector<std::string>> read_lines(const std::string& path, std::string_view option) {
+  const os::Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const auto cannot_read = [&] { return os::last_error(fmt::format("read {} {}", option, path)); };
+  if (!file) return cannot_read();
+  std::string text;
+  std::array<char, 4 * kKiB> part{};
+  while (const ssize_t count = read(file.get(), part.data(), part.size())) {
+    if (count < 0) return cannot_read();
+    text.append(part.data(), count);
+    if (text.size() > kLargestFile) return bad_file(option, path, "it is larger than 1 MiB");
+  }
+  std::vector<std::string> lines;
+  std::istringstream stream(text);
+  for (std::string line; std::getline(stream, line);) lines.push_back(boost::trim_copy(line));
+  return lines;
+}
+
+// Every line opens the cluster, and whoever has seen a Hello can test guesses at leisure. So a line
+// that would be a weak key spoils the whole file. The result is empty for a good line.
+std::string_view weakness_of(std::string_view line) {
+  if (!std::ranges::all_of(line, [](char each) { return each >= ' ' && each <= '~'; })) {
+    return "is not printable ASCII, and a binary file cannot be split into secrets";
+  }
+  if (line.starts_with("-----")) return "is the armour of a PEM file, which anyone can guess";
+  if (line.size() < kShortestSecret) return "has under 16 characters, so it could be guessed";
+  return {};
+}
+
+void warn_if_public(const std::string& path) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0 || (status.st_mode & S_IROTH) == 0) return;
+  log::warn("secret_weak", "every user who can reach it can read it; chmod 600 it",
+            {{"file", path}});
+}
+
+status::Member look_up(const std::string& name, std::span<const status::Member> earlier) {
+  const Result<Address> address = os::resolve(name);
+  if (address) return {name, *address};
+  const auto known = std::ranges::find(earlier, name, &status::Member::name);
+  status::Member member = known != earlier.end() ? *known : status::Member{name};
+  log::warn("peer_unknown",
+            member.address ? "its last address is kept" : "no copies will be placed on it",
+            {{"peer", name}, {"error", address.error().message}});
+  return member;
+}
+
+// A pipe, as from a shell's <(...), would now be empty or would block.
+Result<> check_can_reread(const std::string& path, std::string_view option) {
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0 || S_ISREG(status.st_mode)) return {};
+  return bad_file(option, path, "only a regular file can be read again");
+}
+
+void log_bad_file(const Error& error) {
+  log::warn("reload_failed", "the node goes on with what it had from that file",
+            {{"error", error.message}});
+}
+
+}  // namespace
+
+Result<std::vector<wire::Key>> read_secrets(const std::string& path) {
+  const auto refuse = [&](std::string_view why) {
+    return bad_file("--secret-file", path, fmt::format("{}; {}", why, kHowToMakeOne));
+  };
+  const auto lines = read_lines(path, "--secret-file");
+  if (!lines) return fail(lines.error());
+  std::vector<wire::Key> keys;
+  for (std::size_t index = 0; index < lines->size(); ++index) {
+    const std::string& line = (*lines)[index];
+    if (line.empty() || line.starts_with('#')) continue;
+    if (const std::string_view weakness = weakness_of(line); !weakness.empty()) {
+      return refuse(fmt::format("line {} {}", index + 1, weakness));
+    }
+    keys.push_back(wire::key_from_secret(line));
+  }
+  if (keys.empty()) return refuse("it is empty, or has only comments, and needs a secret");
+  if (keys.size() > kMostSecrets) {
+    return bad_file("--secret-file", path, fmt::format("it has over {} secrets", kMostSecrets));
+  }
+  warn_if_public(path);
+  return keys;
+}
+
+Result<std::vector<status::Member>> read_peers(const std::string& path,
+                                               std::span<const status::Member> earlier) {
+  const auto lines = read_lines(path, "--peers");
+  if (!lines) return fail(lines.error());
+  std::vector<status::Member> peers;
+  for (const std::string& line : *lines) {
+    const std::string name = boost::trim_copy(line.substr(0, line.find('#')));
+    if (name.empty()) continue;
+    if (const auto parts = os::split_name(name); !parts) {
+      return bad_file("--peers", path, parts.error().message);
+    }
+    peers.push_back(look_up(name, earlier));
+  }
+  return peers;
+}
+
+Result<> check_reachable(const status::Member& self, std::span<const status::Member> peers) {
+  const auto is_on_loopback = [](const status::Member& member) {
+    return member.address && member.address->is_loopback();
+  };
+  const auto remote = std::ranges::find_if(
+      peers, [&](const status::Member& peer) { return peer.address && !is_on_loopback(peer); });
+  if (!is_on_loopback(self) || remote == peers.end()) return {};
+  return fail(
+      ErrorCode::kInvalidArgument,
+      fmt::format("this node's name {} resolves to loopback, where its peer {} cannot reach "
+                  "it; give --listen and any --advertise an address of this machine on the "
+                  "network, or correct the name in /etc/hosts",
+                  self.name, remote->name));
+}
+
+std::vector<Address> addresses_of(std::span<const status::Member> peers) {
+  std::vector<Address> addresses;
+  for (const status::Member& peer : peers) {
+    if (peer.address) addresses.push_back(*peer.address);
+  }
+  return addresses;
+}
+
+Reloader::Reloader(const NodeOptions& options, status::Member self,
+                   std::vector<status::Member> peers, os::Poller& poller, os::Fd hangups,
+                   Host& host)
+    : options_(options),
+      self_(std::move(self)),
+      peers_(std::move(peers)),
+      host_(host),
+      hangups_(poller, std::move(hangups), *this),
+      thread_(poller) {}
+
+void Reloader::on_ready(bool /*readable*/, bool /*writable*/) {
+  if (!os::take_signal(hangups_.get())) return;
+  if (options_.secret_file.empty() && options_.peers_file.empty()) {
+    return log::warn("reload_failed", "the node has neither --secret-file nor --peers to read");
+  }
+  thread_.submit([this] {
+    if (!options_.secret_file.empty()) reload_secrets();
+    if (!options_.peers_file.empty()) reload_peers();
+  });
+}
+
+// Both log only once the change is in force, so that an operator can wait for the line.
+void Reloader::reload_secrets() {
+  const std::string& path = options_.secret_file;
+  auto keys = check_can_reread(path, "--secret-file").and_then([&] { return read_secrets(path); });
+  if (!keys) return log_bad_file(keys.error());
+  thread_.hand_back([this, read = std::move(*keys)] {
+    host_.on_secrets(read);
+    log::info("secrets_reloaded", "the first is offered, and all are accepted",
+              {{"secrets", std::to_string(read.size())}});
+  });
+}
+
+void Reloader::reload_peers() {
+  const std::string& path = options_.peers_file;
+  auto peers = check_can_reread(path, "--peers").and_then([&] { return read_peers(path, peers_); });
+  if (!peers) return log_bad_file(peers.error());
+  if (const Result<> reachable = check_reachable(self_, *peers); !reachable) {
+    return log_bad_file(reachable.error());
+  }
+  peers_ = std::move(*peers);
+  thread_.hand_back([this, read = peers_] {
+    host_.on_peers(read);
+    log::info("peers_reloaded", "the list is in use", {{"peers", std::to_string(read.size())}});
+  });
+}
+
+}  // namespace plasmid

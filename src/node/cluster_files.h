@@ -1,0 +1,62 @@
+// The two files that describe a node's cluster, --secret-file and --peers. A node reads them at its
+// start, and again at each SIGHUP.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "node/job_thread.h"
+#include "node/node.h"
+#include "node/status/survey.h"
+#include "wire/handshake.h"
+
+namespace plasmid {
+
+// A key for each secret in the file, in order. There is at least one.
+Result<std::vector<wire::Key>> read_secrets(const std::string& path);
+
+// Blocks while it looks the hosts up. One that is not found keeps its address from `earlier`, if it
+// has one there, so that an outage of DNS does not shrink the cluster.
+Result<std::vector<status::Member>> read_peers(const std::string& path,
+                                               std::span<const status::Member> earlier = {});
+
+// Fails if `self` is on loopback, where some of `peers` could not reach it.
+Result<> check_reachable(const status::Member& self, std::span<const status::Member> peers);
+
+std::vector<Address> addresses_of(std::span<const status::Member> peers);
+
+// Reads the files at each SIGHUP, on a thread of its own, since a file system or DNS may hang. Each
+// file stands alone: a mistake in --peers does not keep a secret from being withdrawn.
+class Reloader final : private os::Poller::Handler {
+ public:
+  // Called as events of the node, and only for a file that is good.
+  class Host {
+   public:
+    virtual void on_secrets(std::vector<wire::Key> keys) = 0;
+    virtual void on_peers(std::vector<status::Member> peers) = 0;
+
+   protected:
+    ~Host() = default;
+  };
+
+  // `hangups` is from os::watch_hangups(). `peers` are those that the node has started with.
+  Reloader(const NodeOptions& options, status::Member self, std::vector<status::Member> peers,
+           os::Poller& poller, os::Fd hangups, Host& host);
+
+  // Whether destroying this object would have to wait.
+  bool is_busy() { return thread_.is_busy(); }
+
+ private:
+  void on_ready(bool readable, bool writable) override;
+  void reload_secrets();
+  void reload_peers();
+
+  const NodeOptions& options_;
+  const status::Member self_;
+  std::vector<status::Member> peers_;  // The thread's own.
+  Host& host_;
+  os::PolledFd hangups_;
+  JobThread thread_;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,225 @@
+#include "node/tls.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <array>
+#include <optional>
+
+#include "base/units.h"
+#include "node/log.h"
+
+namespace plasmid {
+namespace {
+
+constexpr const char* kCipherName = "TLS_AES_128_GCM_SHA256";
+constexpr std::array<unsigned char, 2> kCipherId{0x13, 0x01};
+// The same for all, since the key already belongs to this one connection.
+constexpr std::array<unsigned char, 7> kIdentity{'p', 'l', 'a', 's', 'm', 'i', 'd'};
+
+constexpr std::size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+// AES-GCM is safe for 2^24.5 records under one key (RFC 8446, section 5.5), which a link sends in
+// five minutes, and OpenSSL does not change keys by itself.
+constexpr std::uint64_t kRecordsUnderOneKey = 1 << 16;
+
+std::string last_openssl_error() {
+  const char* reason = ERR_reason_error_string(ERR_peek_error());
+  return reason != nullptr ? reason : "OpenSSL gives no reason";
+}
+
+// Cuts a frame into the plaintexts of records, so that small pieces share one.
+class Records {
+ public:
+  Records(Bytes head, std::span<const Extent> payload, Bytes memory)
+      : part_(head), payload_(payload), memory_(memory) {}
+
+  bool is_used_up() const { return part_.empty() && payload_.empty(); }
+
+  // Valid until this thread's next call.
+  Bytes next() {
+    thread_local std::array<std::byte, kRecordBytes> record;
+    std::size_t size = 0;
+    while (size < record.size() && !is_used_up()) {
+      const Bytes taken = take(record.size() - size);
+      if (taken.size() == record.size()) return taken;
+      std::ranges::copy(taken, record.begin() + size);
+      size += taken.size();
+    }
+    return Bytes(record).first(size);
+  }
+
+ private:
+  Bytes take(std::size_t most) {
+    if (part_.empty()) {
+      part_ = payload_.front().of(memory_);
+      payload_ = payload_.subspan(1);
+    }
+    const Bytes taken = part_.first(std::min(most, part_.size()));
+    part_ = part_.subspan(taken.size());
+    return taken;
+  }
+
+  Bytes part_;
+  std::span<const Extent> payload_;
+  Bytes memory_;
+};
+
+}  // namespace
+
+// OpenSSL takes a pre-shared key in the form of a session to resume.
+struct TlsCallbacks {
+  static SSL_SESSION* make_session(SSL* ssl) {
+    const wire::Key& key = static_cast<const Tls*>(SSL_get_app_data(ssl))->key_;
+    const SSL_CIPHER* cipher = SSL_CIPHER_find(ssl, kCipherId.data());
+    SSL_SESSION* session = SSL_SESSION_new();
+    if (session != nullptr && cipher != nullptr &&
+        SSL_SESSION_set1_master_key(session, key.data(), key.size()) == 1 &&
+        SSL_SESSION_set_cipher(session, cipher) == 1 &&
+        SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION) == 1) {
+      return session;
+    }
+    SSL_SESSION_free(session);
+    return nullptr;
+  }
+
+  static int offer_key(SSL* ssl, const EVP_MD* /*digest*/, const unsigned char** identity,
+                       std::size_t* length, SSL_SESSION** session) {
+    *identity = kIdentity.data();
+    *length = kIdentity.size();
+    *session = make_session(ssl);
+    return *session != nullptr ? 1 : 0;
+  }
+
+  static int find_key(SSL* ssl, const unsigned char* /*identity*/, std::size_t /*length*/,
+                      SSL_SESSION** session) {
+    *session = make_session(ssl);
+    return *session != nullptr ? 1 : 0;
+  }
+};
+
+namespace {
+
+bool configure(SSL_CTX* context) {
+  SSL_CTX_set_psk_use_session_callback(context, TlsCallbacks::offer_key);
+  SSL_CTX_set_psk_find_session_callback(context, TlsCallbacks::find_key);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_clear_options(context, SSL_OP_ALLOW_NO_DHE_KEX | SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  // Frames say where they end, so a connection that is cut short is just a broken one.
+  SSL_CTX_set_options(context, SSL_OP_NO_TICKET | SSL_OP_IGNORE_UNEXPECTED_EOF);
+  // Only a connection that is in the middle of a record holds a buffer.
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
+  SSL_CTX_set_read_ahead(context, 1);
+  return SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+         SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) == 1 &&
+         SSL_CTX_set_ciphersuites(context, kCipherName) == 1 &&
+         SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
+         SSL_CTX_set_num_tickets(context, 0) == 1 && SSL_CTX_set_max_early_data(context, 0) == 1;
+}
+
+// Null if it cannot be made. A node without --encrypt never asks, and so never sets OpenSSL up.
+SSL_CTX* shared_context() {
+  using Context = std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)>;
+  static const Context context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  static const bool is_configured = context && configure(context.get());
+  return is_configured ? context.get() : nullptr;
+}
+
+}  // namespace
+
+void Tls::FreeSsl::operator()(SSL* ssl) const { SSL_free(ssl); }
+
+Result<> Tls::check_available() {
+  if (shared_context() != nullptr) return {};
+  return fail(ErrorCode::kSystem, "cannot set up TLS 1.3 for --encrypt: " + last_openssl_error());
+}
+
+Tls::Tls(Role role, const wire::Key& key, int socket)
+    : key_(key), socket_(socket), ssl_(SSL_new(shared_context())) {
+  if (!ssl_ || SSL_set_fd(ssl_.get(), socket) != 1 || SSL_set_app_data(ssl_.get(), this) != 1) {
+    ssl_.reset();
+  } else if (role == Role::kClient) {
+    // No certificate is trusted, so a server that shows one instead of the key is refused.
+    SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
+    SSL_set_connect_state(ssl_.get());
+  } else {
+    SSL_set_accept_state(ssl_.get());
+  }
+}
+
+// Gives the errno for a call that returned `result`: EAGAIN if it may be tried again, ESHUTDOWN if
+// the peer has closed the connection, ECONNRESET if it broke, and EBADMSG if TLS rejected it.
+int Tls::note_failure(int result) {
+  const int error = SSL_get_error(ssl_.get(), result);
+  if (error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE) return EAGAIN;
+  if (error == SSL_ERROR_ZERO_RETURN) return ESHUTDOWN;
+  if (error != SSL_ERROR_SSL) return ECONNRESET;
+  log::warn("tls_failed", "the traffic was damaged or tampered with, so the connection is closed",
+            {{"host", os::remote_host_name(socket_)}, {"error", last_openssl_error()}});
+  return EBADMSG;
+}
+
+// A new socket has room for the few hundred bytes that this writes, so only reads ever wait.
+Tls::Progress Tls::shake_hands() {
+  if (!ssl_) return Progress::kFailed;
+  ERR_clear_error();
+  const int result = SSL_do_handshake(ssl_.get());
+  if (result == 1) return SSL_session_reused(ssl_.get()) == 1 ? Progress::kDone : Progress::kFailed;
+  const bool waits = note_failure(result) == EAGAIN && SSL_want_read(ssl_.get());
+  return waits ? Progress::kWaiting : Progress::kFailed;
+}
+
+os::Received Tls::receive(std::span<const MutableBytes> places) {
+  const std::lock_guard lock(mutex_);
+  ERR_clear_error();
+  ssize_t total = 0;
+  for (MutableBytes place : places) {
+    for (std::size_t count = 0; !place.empty(); place = place.subspan(count)) {
+      if (SSL_read_ex(ssl_.get(), place.data(), place.size(), &count) != 1) {
+        // The end of a connection stays readable, so what came before it can be reported first.
+        errno = note_failure(0);
+        const bool is_failure = errno == EBADMSG || (total == 0 && errno != ESHUTDOWN);
+        return {is_failure ? -1 : total, false};
+      }
+      total += static_cast<ssize_t>(count);
+    }
+  }
+  return {total, true};
+}
+
+ssize_t Tls::send(Bytes head, std::span<const Extent> payload, Bytes memory) {
+  const std::lock_guard lock(mutex_);
+  ERR_clear_error();
+  std::optional<os::Cork> cork;  // Otherwise each record would be a packet of its own.
+  ssize_t total = 0;
+  for (Records records(head, payload, memory); !records.is_used_up();) {
+    const Bytes record = records.next();
+    if (!cork && !records.is_used_up()) cork.emplace(socket_);
+    std::size_t count = 0;
+    if (SSL_write_ex(ssl_.get(), record.data(), record.size(), &count) != 1) {
+      errno = note_failure(0);
+      return total > 0 && errno == EAGAIN ? total : -1;
+    }
+    total += static_cast<ssize_t>(count);
+    if (!count_record()) {
+      errno = ECONNRESET;
+      return -1;
+    }
+  }
+  return total;
+}
+
+// Changes the sending key when it is due. That waits until the socket has room, since OpenSSL reads
+// nothing while a KeyUpdate is unsent, and two nodes in that state would deadlock.
+bool Tls::count_record() {
+  if (++records_under_key_ < kRecordsUnderOneKey || !os::is_writable(socket_)) return true;
+  records_under_key_ = 0;
+  return SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1 &&
+         SSL_do_handshake(ssl_.get()) == 1;
+}
+
+bool Tls::hides_input() {
+  const std::lock_guard lock(mutex_);
+  return SSL_has_pending(ssl_.get()) == 1 && !os::is_readable(socket_);
+}
+
+}  // namespace plasmid

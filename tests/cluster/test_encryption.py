@@ -1,0 +1,161 @@
+"""What someone on the path between nodes with --encrypt can see, and can do."""
+
+import threading
+from collections.abc import Callable
+
+import pytest
+
+import plasmid
+from faults import TIMEOUT
+from relay import ANSWER_BYTES, HELLO_BYTES, PROOF_BYTES
+from support import KIB, MIB, plain_and_encrypted, random_bytes, run_small_job
+from watching import events
+
+RECORD_HEADER_BYTES = 5
+HOLDER, READER = 0, 1
+
+
+@plain_and_encrypted
+def test_only_a_plain_cluster_shows_payloads_refs_and_reports_on_the_wire(start_testbed, encrypt):
+    testbed = start_testbed(3, timeout="10m")
+    owner, reader, other = map(testbed.connect, range(3))
+    gene = random_bytes(16)
+    refs = owner.put_many([gene, gene * KIB, gene * 200_000])
+    reader.get_many(refs)
+    refs += other.scatter([gene], [reader.node])
+    assert owner.overview()["states"]["down"] == 0
+
+    captured = b"".join(stream for row in testbed.wires for wire in row for stream in wire.streams)
+    owner_ids = [bytes(ref)[:8] for ref in refs]
+    for secret in (gene, *owner_ids, b"store_used_bytes"):
+        assert (secret in captured) != encrypt, secret
+
+
+class Meddler(threading.local):
+    """A Wire's `tamper` that replaces two neighbouring TLS records of a connection.
+
+    `attack` takes the records from number `at` on, and gives what to deliver in their place. Each
+    connection has a thread of its own, and so its own fields, but all share the list `attacked`.
+    """
+
+    def __init__(self, attack: Callable[..., bytes], at: int, times: int, attacked: list) -> None:
+        self._attack, self._at, self._times, self._attacked = attack, at, times, attacked
+        self._pending = bytearray()
+        self._held: list[bytes] = []
+        self._records = 0
+        self._preamble = 0
+
+    def __call__(self, chunk: bytes, offset: int) -> bytes:
+        if offset == 0:
+            is_dialer = len(chunk) == HELLO_BYTES
+            self._preamble = HELLO_BYTES + PROOF_BYTES if is_dialer else ANSWER_BYTES
+        passed = chunk[: self._preamble]
+        self._preamble -= len(passed)
+        self._pending += chunk[len(passed) :]
+        while len(self._pending) >= RECORD_HEADER_BYTES:
+            size = RECORD_HEADER_BYTES + int.from_bytes(self._pending[3:5], "big")
+            if len(self._pending) < size:
+                break
+            passed += self._on_record(bytes(self._pending[:size]))
+            del self._pending[:size]
+        return passed
+
+    def _on_record(self, record: bytes) -> bytes:
+        self._records += 1
+        is_in_pair = self._records > self._at and len(self._held) < 2
+        if not is_in_pair or len(self._attacked) >= self._times:
+            return record
+        self._held.append(record)
+        if len(self._held) < 2:
+            return b""
+        self._attacked.append(self._records)
+        return self._attack(*self._held)
+
+
+ATTACKS = {
+    "alters": lambda first, second: first + second[:-20] + bytes([second[-20] ^ 1]) + second[-19:],
+    "replays": lambda first, second: first + first + second,
+    "reorders": lambda first, second: second + first,
+    "drops": lambda first, second: second,
+    "truncates": lambda first, second: first[:-10] + second,
+}
+
+
+def rejections(node) -> int:
+    return sum(event["event"] == "tls_failed" for event in events(node.log))
+
+
+@pytest.mark.parametrize("at", [0, 50], ids=["in the handshake", "in the payload"])
+@pytest.mark.parametrize("attack", ATTACKS)
+def test_a_relay_that_meddles_for_a_while_costs_only_time(start_testbed, attack, at):
+    testbed = start_testbed(2, timeout=10, encrypt=True)
+    holder, reader = testbed.connect(HOLDER), testbed.connect(READER)
+    testbed.wires[HOLDER][READER].tamper = Meddler(ATTACKS[attack], at, 2, attacked := [])
+    ref = holder.put(data := random_bytes(8 * MIB))
+    assert reader.get(ref) == data
+    assert len(attacked) == 2 and rejections(testbed.nodes[READER]) == 2
+    assert reader.stats()["bad_blocks"] == 0, "TLS let damage through, for a checksum to catch"
+
+
+@pytest.mark.parametrize("attack", ATTACKS)
+def test_a_relay_that_meddles_with_every_connection_gives_an_error(start_testbed, attack):
+    testbed = start_testbed(2, encrypt=True)
+    holder, reader = testbed.connect(HOLDER), testbed.connect(READER)
+    testbed.wires[HOLDER][READER].tamper = Meddler(ATTACKS[attack], 6, 10**9, attacked := [])
+    ref = holder.put(random_bytes(200 * KIB))  # One block, which no connection lives to deliver.
+    with pytest.raises((plasmid.ObjectLost, plasmid.OwnerDied)):
+        reader.get(ref, timeout=10 * TIMEOUT)
+    assert attacked and rejections(testbed.nodes[READER]) and not reader.contains(ref)
+
+
+def test_a_connection_that_is_cut_in_the_middle_of_a_record_costs_only_time(start_testbed):
+    testbed = start_testbed(2, timeout=10, encrypt=True)
+    holder, reader = testbed.connect(HOLDER), testbed.connect(READER)
+    wire, end = testbed.wires[HOLDER][READER], MIB
+
+    def cut_short(chunk: bytes, offset: int) -> bytes:
+        if len(wire.streams) > 2:
+            return chunk
+        if offset == end:
+            raise ConnectionResetError
+        return chunk[: end - offset]
+
+    wire.tamper = cut_short
+    assert reader.get(holder.put(data := random_bytes(8 * MIB))) == data
+    assert [len(stream) for stream in wire.streams[:2]] == [end, end]
+
+
+def test_nodes_that_differ_in_encrypt_refuse_each_other_and_all_are_told_why(start_testbed):
+    testbed = start_testbed(2, encrypt=True)
+    testbed.nodes[1].command.remove("--encrypt=True")
+    testbed.nodes[1].restart()
+    stores = [testbed.connect(0), testbed.connect(1)]
+    for ours, theirs in (stores, stores[::-1]):
+        with pytest.raises(plasmid.Error, match=f"{theirs.node}.*other setting of --encrypt"):
+            ours.get(theirs.put(b"confidential"))
+        with pytest.raises(plasmid.NodeUnreachable, match="other setting of --encrypt"):
+            ours.scatter([b"confidential"], [theirs.node])
+    for node in testbed.nodes:
+        told = {event["event"] for event in events(node.log) if "--encrypt" in event["msg"]}
+        assert told == {"peer_unreachable", "peer_refused"}
+    said = [stream for row in testbed.wires for wire in row for stream in wire.streams]
+    assert max(map(len, said)) == HELLO_BYTES
+
+
+def test_a_relay_cannot_talk_nodes_out_of_encrypting(start_testbed):
+    testbed = start_testbed(2, encrypt=True)
+    testbed.nodes[1].command.remove("--encrypt=True")
+    testbed.nodes[1].restart()
+    sender, wire = testbed.connect(0), testbed.wires[0][1]
+    wire.tamper = lambda chunk, offset: chunk[:6] + bytes(2) + chunk[8:] if offset == 0 else chunk
+    with pytest.raises(plasmid.NodeUnreachable, match="different secret"):
+        sender.scatter([b"confidential"], [testbed.nodes[1].name])
+    assert {len(stream) for stream in wire.streams} <= {0, HELLO_BYTES} and wire.streams[0][6] == 0
+
+
+def test_several_threads_share_encrypted_links(start_cluster):
+    cluster = start_cluster(4, threads=3, encrypt=True)
+    stores = [cluster.connect(index) for index in range(4)]
+    run_small_job(stores)
+    run_small_job(stores[::-1])
+    assert [len(events(node.log)) for node in cluster.nodes] == [1] * 4

@@ -1,0 +1,211 @@
+"""The secret file and --peers: what they may hold, and changing them while a cluster works."""
+
+import contextlib
+import secrets
+import signal
+import threading
+from collections.abc import Iterable
+from pathlib import Path
+
+import pytest
+
+import plasmid
+from faults import TIMEOUT
+from plasmid import launch, machine
+from support import (
+    PATIENCE_SECONDS,
+    plain_and_encrypted,
+    random_bytes,
+    run,
+    run_small_job,
+    wait_until,
+)
+from watching import events, running
+
+GOOD = "a secret that is long enough"
+BAD_SECRET_FILES = {
+    "empty": (b"", "empty"),
+    "blank lines": (b"\n \n\t\r\n", "empty"),
+    "only a comment": (b"# the secret of our cluster\n", "only comments"),
+    "short": (b"open sesame", "line 1 has under 16 characters"),
+    "a short line": (f"{GOOD}\n\nAA==\n".encode(), "line 3 has under 16 characters"),
+    "binary": (bytes(range(255, -1, -1)), "line 1 is not printable"),
+    "a PEM file": (f"-----BEGIN PRIVATE KEY-----\n{GOOD}".encode(), "line 1 is the armour"),
+    "too many": (f"{GOOD}\n".encode() * 17, "over 16 secrets"),
+}
+
+
+def write_lines(path: Path, lines: Iterable[str]) -> None:
+    path.write_text("".join(f"{line}\n" for line in lines))
+
+
+def reload(node: launch.Node) -> list[dict[str, str]]:
+    """Gives what the node has logged about its two files."""
+
+    def verdicts() -> list[dict[str, str]]:
+        return [event for event in events(node.log) if "reload" in event["event"]]
+
+    before = len(verdicts())
+    node.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: len(verdicts()) == before + 2, "both files have been read")
+    return verdicts()[before:]
+
+
+def give(node: launch.Node, path: Path, *lines: str) -> None:
+    """The nodes of a local cluster share their files, but each reads them only when told to."""
+    write_lines(path, lines)
+    assert [event["event"] for event in reload(node)] == ["secrets_reloaded", "peers_reloaded"]
+
+
+def add_node(cluster: plasmid.LocalCluster, cleanup: contextlib.ExitStack) -> launch.Node:
+    [name] = launch.claim_names(1, cleanup)
+    model = cluster.nodes[0].command
+    node = launch.Node(
+        cluster.directory, len(cluster.nodes), name, model[model.index("--socket") + 2 :]
+    )
+    node.start()
+    node.wait_until_ready()
+    cluster.nodes.append(node)
+    return node
+
+
+def start_and_fail(scratch: Path, *options: object) -> str:
+    ended = run(
+        machine.native_binary(), "node", "--socket", scratch / "s", "--store=8MiB", *options
+    )
+    assert ended.returncode == 1
+    return ended.stderr
+
+
+@pytest.mark.parametrize("text, complaint", BAD_SECRET_FILES.values(), ids=BAD_SECRET_FILES)
+def test_a_node_does_not_start_with_a_weak_secret(scratch, text, complaint):
+    (scratch / "secret").write_bytes(text)
+    said = start_and_fail(scratch, "--listen=127.0.0.1:0", "--secret-file", scratch / "secret")
+    assert complaint in said and GOOD not in said and "sesame" not in said
+
+
+def test_blank_lines_and_comments_are_no_secrets(start_cluster):
+    cluster = start_cluster(2, timeout=TIMEOUT)
+    ours, theirs = cluster.nodes
+    comment = "# since the first of January"
+    write_lines(cluster.directory / "secret", ["", comment, f"  {GOOD}\r", ""])
+    assert reload(ours)[0]["secrets"] == "1"
+    ref = cluster.connect(0).put(b"confidential")
+
+    give(theirs, cluster.directory / "secret", GOOD)
+    assert cluster.connect(1).get(ref) == b"confidential"
+
+
+def test_a_bad_file_is_logged_and_changes_nothing(start_cluster):
+    cluster = start_cluster(2)
+    node, (here, there) = cluster.nodes[0], map(cluster.connect, range(2))
+    write_lines(cluster.directory / "peers", [node.name, "no port"])
+    for text, complaint in [BAD_SECRET_FILES["a short line"], BAD_SECRET_FILES["empty"]]:
+        (cluster.directory / "secret").write_bytes(text)
+        of_secrets, of_peers = reload(node)
+        assert of_secrets["event"] == of_peers["event"] == "reload_failed"
+        assert complaint in of_secrets["error"] and "no port" in of_peers["error"]
+    (cluster.directory / "secret").unlink()
+    write_lines(cluster.directory / "peers", ["192.0.2.1:7000"])
+    of_secrets, of_peers = reload(node)
+    assert "No such file" in of_secrets["error"] and "loopback" in of_peers["error"]
+
+    assert here.nodes() == cluster.names
+    assert there.get(here.put(b"as before", copies=2)) == b"as before"
+
+
+def test_peers_that_came_through_a_pipe_are_kept(scratch):
+    script = (
+        f"exec $0 node --listen 127.0.0.1:0 --socket {scratch}/s --store 8MiB --peers <(echo $1)"
+    )
+    with (
+        (scratch / "log").open("w") as log,
+        running("bash", "-c", script, machine.native_binary(), "127.0.0.1:1", stderr=log) as node,
+    ):
+        wait_until(lambda: events(scratch / "log"), "the node is ready")
+        node.send_signal(signal.SIGHUP)
+        [failure] = wait_until(lambda: events(scratch / "log")[1:], "the node has answered")
+        assert "regular file" in failure["error"]
+        with plasmid.connect(scratch / "s") as store:
+            assert store.nodes() == ["127.0.0.1:1"]
+
+
+def test_a_node_on_loopback_with_peers_elsewhere_says_how_to_fix_that(scratch):
+    write_lines(scratch / "peers", ["localhost:7000", "192.0.2.1:7000"])
+    said = start_and_fail(scratch, "--listen=localhost:0", "--peers", scratch / "peers")
+    assert all(word in said for word in ("loopback", "192.0.2.1:7000", "--listen", "/etc/hosts"))
+
+
+@plain_and_encrypted
+def test_a_connection_made_with_a_withdrawn_secret_is_closed_and_no_other(start_testbed):
+    testbed = start_testbed(3)
+    path = Path(testbed.nodes[0].log).with_name("secret")
+    old, new = path.read_text(), secrets.token_hex(32)
+    give(testbed.nodes[0], path, old, new)
+    give(testbed.nodes[1], path, new)
+    owner, renewed, left_behind = map(testbed.connect, range(3))
+    ref = owner.put(b"for all")
+    assert renewed.get(ref) == left_behind.get(ref) == b"for all"
+
+    give(testbed.nodes[0], path, new)
+    ref = owner.put(b"for those with the new secret")
+    with pytest.raises(plasmid.Error, match="different secret"):
+        left_behind.get(ref)
+    assert renewed.get(ref) == b"for those with the new secret"
+    assert len(testbed.wires[1][0].streams) == 1
+
+
+def test_workers_and_copies_and_surveys_follow_the_list_of_peers(start_cluster):
+    cluster = start_cluster(2)
+    first, second = cluster.nodes
+    store = cluster.connect(0)
+    assert set(store.locations(store.put(b"before", copies=2))) == {first.name, second.name}
+    with contextlib.ExitStack() as cleanup:
+        third = add_node(cluster, cleanup)
+        give(first, cluster.directory / "peers", first.name, third.name)
+        wait_until(lambda: store.nodes() == [first.name, third.name], "the worker knows")
+        assert set(store.locations(store.put(b"after", copies=2))) == {first.name, third.name}
+        assert [node["node"] for node in store.overview()["nodes"]] == store.nodes()
+        assert cluster.connect(0).nodes() == store.nodes()
+
+
+@plain_and_encrypted
+def test_the_secret_and_the_nodes_change_under_the_main_job_and_no_call_fails(
+    start_cluster, background
+):
+    cluster = start_cluster(5)
+    secret_file, peers_file = cluster.directory / "secret", cluster.directory / "peers"
+    old, new = secret_file.read_text(), secrets.token_hex(32)
+    stores, leaving = [cluster.connect(index) for index in range(4)], cluster.nodes[4]
+    kept = {stores[3].put(data, copies=2): data for data in map(random_bytes, [10, 500_000])}
+    jobs, done = [], threading.Event()
+
+    def work() -> None:
+        while not done.is_set():
+            run_small_job(stores.copy())
+            jobs.append(len(stores))
+
+    def let_a_job_end() -> None:
+        before = len(jobs)
+        wait_until(lambda: len(jobs) > before or working.done(), "a job has ended")
+
+    def tell_all(path: Path, *lines: str) -> None:
+        for node in cluster.nodes:
+            give(node, path, *lines)
+            let_a_job_end()
+
+    working = background(work)
+    with contextlib.ExitStack() as cleanup:
+        cleanup.callback(done.set)
+        tell_all(secret_file, old, new)
+        add_node(cluster, cleanup)
+        tell_all(peers_file, *cluster.names)
+        stores.append(cluster.connect(5))
+        tell_all(secret_file, new, old)
+        tell_all(secret_file, new)
+        tell_all(peers_file, *(store.node for store in stores))
+        cluster.connect(4).drain()
+        launch.stop([leaving])
+        let_a_job_end()
+    working.result(PATIENCE_SECONDS)
+    assert 5 in jobs and stores[-1].get_many(list(kept)) == list(kept.values())
