@@ -6,11 +6,14 @@ import time
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
+
 from plasmid_bench.workers import sleep_until
 
 _KEPT = 256  # The objects that a thread reads in turn.
 _STEP = 16  # Calls between two looks at the clock.
 _CROWD_SECONDS = 0.5
+_PAUSE_FOR_FREE = 0.2  # Ray frees in the background.
 
 
 def _time_each(call: Callable, arguments: Iterable, pause: float = 0) -> tuple[float, list]:
@@ -50,6 +53,15 @@ class Caller:
         """The median seconds, and the refs."""
         seconds, self._made = _time_each(self._store.put, self._objects(count), pause)
         return seconds, self._made
+
+    def put_large(self, size: int) -> float:
+        """The median seconds of five puts of an array, each into a store that has just held one."""
+        data, seconds = np.frombuffer(np.random.default_rng(0).bytes(size), "u1"), []
+        for _ in range(6):
+            took, self._made = _time_each(self._store.put, [data], _PAUSE_FOR_FREE)
+            seconds.append(took)
+            self.free_all()
+        return statistics.median(seconds[1:])
 
     def get(self, refs: list, pause: float = 0) -> float:
         """The median seconds."""

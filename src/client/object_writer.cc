@@ -6,11 +6,16 @@
 
 #include "base/checksum.h"
 #include "base/layout.h"
+#include "os/process.h"
 
 namespace plasmid {
 namespace {
 
 constexpr std::uint64_t kMostPending = 512 * kKiB;  // What stays in cache.
+// One core copies far more slowly than memory allows, so a larger object is shared among threads.
+constexpr std::uint64_t kLeastForThreads = 32 * kMiB;
+constexpr std::uint64_t kSliceBytes = 8 * kMiB;
+constexpr std::size_t kMostHelpers = 7;
 
 // A gap shorter than a granule can only be the padding of the object before it.
 constexpr std::array<std::byte, kGranule - 1> kPadding{};
@@ -43,6 +48,10 @@ class Joined {
     return seam_;
   }
 
+  void skip(std::uint64_t length) {
+    while (length > 0) length -= take_at_most(length).size();
+  }
+
  private:
   Bytes take_at_most(std::uint64_t length) {
     for (; rest_.empty() && !parts_.empty(); parts_ = parts_.subspan(1)) rest_ = parts_.front();
@@ -71,6 +80,9 @@ std::uint64_t ObjectWriter::add(std::uint64_t offset, Bytes object) {
     write(offset, object);
     return checksum;
   }
+  if (object.size() >= kLeastForThreads) {
+    return add_in_parallel(offset, object.size(), std::span(&object, 1));
+  }
   const auto sums =
       hash_blocks(object, [&](Extent block) { write(offset + block.offset, block.of(object)); });
   return add_list(offset + layout.extent(layout.root()).offset, sums);
@@ -78,6 +90,7 @@ std::uint64_t ObjectWriter::add(std::uint64_t offset, Bytes object) {
 
 std::uint64_t ObjectWriter::add_joined(std::uint64_t offset, std::uint64_t size,
                                        std::span<const Bytes> parts) {
+  if (size >= kLeastForThreads) return add_in_parallel(offset, size, parts);
   const Layout layout(size);
   Joined joined(parts);
   std::vector<std::uint64_t> sums(layout.data_blocks());
@@ -88,6 +101,45 @@ std::uint64_t ObjectWriter::add_joined(std::uint64_t offset, std::uint64_t size,
     flush();
   }
   if (layout.is_small()) return sums.front();
+  return add_list(offset + layout.extent(layout.root()).offset, sums);
+}
+
+// The kernel lets one thread at a time write to a file, so the threads copy through a mapping. That
+// covers only the pages which this object has to itself. Its two ends are written as usual.
+std::uint64_t ObjectWriter::add_in_parallel(std::uint64_t offset, std::uint64_t size,
+                                            std::span<const Bytes> parts) {
+  const std::uint64_t head = round_up(offset, os::page_size()) - offset;
+  const std::uint64_t tail = (offset + size) % os::page_size();
+  os::Mapping pages;
+  if (result_) result_ = memory_.map_draft({offset + head, size - head - tail}, pages);
+  if (!result_) return 0;
+
+  const Layout layout(size);
+  std::vector<std::uint64_t> sums(layout.data_blocks());
+  const std::size_t blocks_in_slice = (kSliceBytes / layout.block_size()) + 1;
+  const std::size_t slices = (sums.size() + blocks_in_slice - 1) / blocks_in_slice;
+  const std::size_t helpers = std::min({slices / 2, os::usable_cores() - 1, kMostHelpers});
+  os::for_each_in_parallel(slices, helpers, [&](std::size_t slice) {
+    Joined source(parts);
+    source.skip(slice * blocks_in_slice * layout.block_size());
+    const std::size_t end = std::min((slice + 1) * blocks_in_slice, sums.size());
+    for (std::size_t index = slice * blocks_in_slice; index < end; ++index) {
+      const Extent block = layout.extent(static_cast<std::uint32_t>(index));
+      const Bytes bytes = source.take(block.length);
+      sums[index] = checksum_of(bytes);
+      const std::uint64_t from = std::max(block.offset, head);
+      const std::uint64_t to = std::min(block.end(), size - tail);
+      if (from < to) pages.write(from - head, bytes.subspan(from - block.offset, to - from));
+    }
+  });
+  // If the connection has ended meanwhile, the writes below fail.
+  memory_.end_draft(pages, [] {});
+
+  Joined ends(parts);
+  write(offset, ends.take(head));
+  flush();
+  ends.skip(size - head - tail);
+  write(offset + size - tail, ends.take(tail));
   return add_list(offset + layout.extent(layout.root()).offset, sums);
 }
 

@@ -26,6 +26,8 @@ class ObjectWriter {
 
  private:
   std::uint64_t add_list(std::uint64_t offset, std::span<const std::uint64_t> sums);
+  std::uint64_t add_in_parallel(std::uint64_t offset, std::uint64_t size,
+                                std::span<const Bytes> parts);
   void write(std::uint64_t offset, Bytes bytes);
   void flush();
 

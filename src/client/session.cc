@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <csignal>
 #include <functional>
 
 #include "client/call.h"
@@ -13,18 +12,6 @@ namespace {
 
 // Views end in bursts, which share a message.
 constexpr Duration kReleaseWithin = std::chrono::milliseconds(1);
-
-// Signals are the program's business, and are left to its own threads.
-template <class Work>
-std::thread thread_without_signals(Work work) {
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
-  std::thread thread(work);
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  return thread;
-}
 
 }  // namespace
 
@@ -48,7 +35,7 @@ Session::Session(Greeting greeting, os::Mapping mapping, SessionSocket socket)
       memory_(std::move(greeting_.store_file), std::move(mapping), greeting_.welcome.file_size),
       socket_(std::move(socket)),
       directory_(greeting_.welcome.self, timeout(), outbox_.buffer()),
-      thread_(thread_without_signals([this] { serve(); })) {}
+      thread_(os::thread_without_signals([this] { serve(); })) {}
 
 Session::~Session() {
   close();

@@ -72,6 +72,13 @@ void Mapping::put_copy(std::uint64_t offset, Bytes bytes) const {
   std::ranges::copy(bytes, bytes_.subspan(offset).begin());
 }
 
+// Shared memory that is mapped for reading needs no further fault to be written.
+void Mapping::write(std::uint64_t offset, Bytes bytes) const {
+  const std::uint64_t lead = offset % page_size();
+  madvise(&bytes_[offset - lead], lead + bytes.size(), MADV_POPULATE_READ);
+  std::ranges::copy(bytes, bytes_.subspan(offset).begin());
+}
+
 void Mapping::detach() const { make_private(bytes_); }
 
 }  // namespace plasmid::os

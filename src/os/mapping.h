@@ -33,6 +33,9 @@ class Mapping {
   // Puts a private copy of `bytes` in the place of the pages from `offset` on.
   void put_copy(std::uint64_t offset, Bytes bytes) const;
 
+  // Copies `bytes` in. Pages are mapped in bulk first, which spares a fault for each.
+  void write(std::uint64_t offset, Bytes bytes) const;
+
   // For a forked child, which may have something else of its own at these addresses.
   void forget() { bytes_ = {}; }
 

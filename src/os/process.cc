@@ -12,6 +12,8 @@
 #include <csignal>
 #include <fstream>
 #include <limits>
+#include <system_error>
+#include <vector>
 
 namespace plasmid::os {
 namespace {
@@ -88,6 +90,36 @@ std::size_t usable_cores() {
 Duration cpu_time_of(pthread_t thread) {
   clockid_t clock = 0;
   return pthread_getcpuclockid(thread, &clock) == 0 ? read_clock(clock) : Duration();
+}
+
+std::thread thread_without_signals(std::function<void()> work) {
+  struct AllBlocked {
+    AllBlocked() {
+      sigset_t all;
+      sigfillset(&all);
+      pthread_sigmask(SIG_SETMASK, &all, &before);
+    }
+    ~AllBlocked() { pthread_sigmask(SIG_SETMASK, &before, nullptr); }
+    sigset_t before{};
+  };
+  const AllBlocked while_it_starts;
+  return std::thread(std::move(work));
+}
+
+void for_each_in_parallel(std::size_t count, std::size_t helpers,
+                          const std::function<void(std::size_t)>& act) {
+  std::atomic<std::size_t> next = 0;
+  const auto work = [&] {
+    for (std::size_t index = next++; index < count; index = next++) act(index);
+  };
+  std::vector<std::thread> threads;
+  threads.reserve(helpers);
+  try {
+    while (threads.size() < helpers) threads.push_back(thread_without_signals(work));
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): fewer threads do the work.
+  }
+  work();
+  for (std::thread& thread : threads) thread.join();
 }
 
 void use_one_heap() { mallopt(M_ARENA_MAX, 1); }

@@ -4,7 +4,9 @@
 #include <pthread.h>
 #include <sys/types.h>
 
+#include <functional>
 #include <string>
+#include <thread>
 
 #include "base/time.h"
 #include "os/fd.h"
@@ -30,6 +32,13 @@ bool take_signal(int watched);
 
 std::size_t usable_cores();
 Duration cpu_time_of(pthread_t thread);
+
+// Starts a thread that takes no signals, which are the business of the program's own threads.
+std::thread thread_without_signals(std::function<void()> work);
+
+// Calls `act` with every index below `count`, on the caller's thread and on up to `helpers` more.
+void for_each_in_parallel(std::size_t count, std::size_t helpers,
+                          const std::function<void(std::size_t)>& act);
 
 // As `ps` shows it, with ? for all but printable ASCII. Empty if it cannot be read.
 std::string process_name(pid_t pid);

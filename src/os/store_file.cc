@@ -11,10 +11,10 @@
 #include <functional>
 #include <limits>
 #include <optional>
-#include <thread>
 #include <vector>
 
 #include "os/file.h"
+#include "os/process.h"
 
 namespace plasmid::os {
 namespace {
@@ -68,19 +68,14 @@ bool populate_slice(MutableBytes memory, Extent slice) {
 bool for_each_slice(Extent part, const std::function<bool(Extent)>& act) {
   constexpr std::uint64_t kSlice = 64 * kMiB;
   constexpr std::uint64_t kMostHelpers = 7;
-  std::atomic<std::uint64_t> next = part.offset / kSlice * kSlice;
+  const std::uint64_t first = part.offset / kSlice;
+  const std::uint64_t slices = (round_up(part.end(), kSlice) / kSlice) - first;
   std::atomic<bool> succeeded = true;
-  const auto work = [&] {
-    for (std::uint64_t at = 0; succeeded && (at = next.fetch_add(kSlice)) < part.end();) {
-      const std::uint64_t from = std::max(at, part.offset);
-      if (!act({from, std::min(at + kSlice, part.end()) - from})) succeeded = false;
-    }
-  };
-  {
-    std::vector<std::jthread> helpers(std::min(part.length / kGiB, kMostHelpers));
-    for (std::jthread& helper : helpers) helper = std::jthread(work);
-    work();
-  }
+  for_each_in_parallel(slices, std::min(part.length / kGiB, kMostHelpers), [&](std::size_t index) {
+    const std::uint64_t from = std::max((first + index) * kSlice, part.offset);
+    const std::uint64_t to = std::min((first + index + 1) * kSlice, part.end());
+    if (succeeded && !act({from, to - from})) succeeded = false;
+  });
   return succeeded;
 }
 

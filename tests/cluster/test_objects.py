@@ -17,6 +17,17 @@ EDGES = [4 * KIB, 60 * KIB, 256 * KIB, 300 * KIB, 8 * MIB]
 SIZES = [0, 1, *(edge + step for edge in EDGES for step in (-1, 0, 1))]
 
 
+@pytest.mark.parametrize("size", [32 * MIB, 40 * MIB + 1, 61_440 * 600 + 7])
+def test_an_object_that_threads_copy_is_right_and_spares_its_neighbours(here, there, size):
+    data, before = random_bytes(size), here.put(b"before")
+    whole, after = here.put(data), here.put(b"after")
+    assert here.get_many([before, whole, after], verify=True) == [b"before", data, b"after"]
+    here.free(whole)
+    parts = [data[:100], b"", data[100 : 9 * MIB], data[9 * MIB : -3], data[-3:]]
+    assert there.get(here.put_joined(parts)) == data
+    assert here.get_many([before, after], verify=True) == [b"before", b"after"]
+
+
 def test_objects_of_every_edge_size_arrive_intact(cluster, here, there):
     pushed_to = cluster.connect(2)
     for size in SIZES:

@@ -30,6 +30,7 @@ def add_options(add: Callable[..., object]) -> None:
     add("--calls", type=count, default=500_000, help="of a crowd, at most; default: 500000")
     add("--threads", type=count, nargs="*", default=[1, 4, 16], help="default: 1 4 16")
     add("--workers", type=count, nargs="*", default=[4, 64], help="default: 4 64")
+    add("--large", type=parse.size, default=0, help="also time one put of this size")
     add("--runs", type=count, default=5, help="of which the median is shown; default: 5")
     add("--against", choices=["ray"], help="measure that too, once, with the same code")
 
@@ -42,7 +43,7 @@ def run(options: Namespace) -> dict[str, object]:
     role = functools.partial(
         Caller, size=options.size, noise=Caller.noise_for(objects, options.size)
     )
-    store = store_for(2 * max(objects, options.calls, _LEAST_OBJECTS) * (options.size + 64))
+    store = store_for(2 * max(objects, options.calls, _LEAST_OBJECTS) * (options.size + 64) + 2 * options.large)
     places = [1] + [0] * max([2, *options.workers])  # A reader elsewhere, and all others together.
 
     with Cluster(Loopback(), [store, store], options.node_options) as cluster:
@@ -64,6 +65,8 @@ def _measure(workers: list, options: Namespace) -> _Figures:
     progress("timing calls")
     remote, *local = workers
     seconds = _time_singles(*local[:2], remote, options) | _time_many(local[0], remote, options)
+    if options.large:
+        seconds[f"put of {describe_size(options.large)}"] = local[0].ask("put_large", options.large)
     rates = {}
     for call in ("put", "get"):
         for threads in options.threads:
