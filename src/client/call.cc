@@ -33,6 +33,10 @@ bool Call::begin() {
     result_ = fail(*session_.ended_);
     return false;
   }
+  if (tag_ == 0 && !detached_ && session_.is_clogged()) {
+    result_ = fail(session_.silence_error());
+    return false;
+  }
   if (tag_ == 0) tag_ = session_.next_tag_++;
   result_.reset();
   kept_pins_ = false;

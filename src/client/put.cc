@@ -236,7 +236,8 @@ class Saver {
 // Gives nothing if the node declines. The caller then goes the long way, which can wait for room
 // and says who holds it.
 std::optional<Result<Ref>> put_in_one_trip(Session& session, Bytes buffer, const Wait& wait) {
-  if (session.is_inherited()) return std::nullopt;
+  // No payload is queued for a node that is not reading.
+  if (session.is_inherited() || session.has_unsent()) return std::nullopt;
   Deadline deadline(wait);
   Ref ref{.size = buffer.size(), .checksum = checksum_of(buffer), .home = session.address()};
   session.issue(std::span(&ref, 1));

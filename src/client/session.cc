@@ -12,6 +12,7 @@ namespace {
 
 // Views end in bursts, which share a message.
 constexpr Duration kReleaseWithin = std::chrono::milliseconds(1);
+constexpr std::size_t kMostUnsent = 16 * kMiB;
 
 }  // namespace
 
@@ -137,8 +138,24 @@ Buffer& Session::outbox() {
 // A broken socket is left for whoever reads to find.
 void Session::send() {
   if (hung_up_) return;
-  outbox_.send(socket_.fd());
+  send_some();
   watch();
+}
+
+bool Session::send_some() {
+  const std::size_t before = outbox_.size();
+  const bool is_intact = outbox_.send(socket_.fd());
+  const bool is_stuck = before > 0 && outbox_.size() == before;
+  stuck_since_ = is_stuck ? std::min(stuck_since_, os::now()) : kNever;
+  return is_intact;
+}
+
+// Calls that time out leave their requests in the outbox, so a program that keeps calling a frozen
+// node would otherwise grow without limit.
+bool Session::is_clogged() {
+  if (outbox_.size() < kMostUnsent) return false;
+  send();  // It may be this process that was frozen.
+  return stuck_since_ <= os::now() - timeout();
 }
 
 void Session::watch() { socket_.watch(reader_ == nullptr, outbox_.size() > 0); }
@@ -166,7 +183,7 @@ void Session::exchange() {
   const Time now = os::now();
   if (!ended_ && directory_.deadline() <= now) directory_.on_time(now);
   outbox();
-  connected_ = connected_ && outbox_.send(socket_.fd());
+  connected_ = connected_ && send_some();
   watch();
   if (!connected_) return socket_.wake_thread_by(now);
   if (!ended_) socket_.wake_thread_by(directory_.deadline());

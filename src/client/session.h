@@ -77,6 +77,8 @@ class Session {
   // These REQUIRE the lock.
   Buffer& outbox();
   void send();
+  bool send_some();
+  bool is_clogged();
   void release_soon();
   void exchange();
   // Reads in the thread's stead, until `call` is settled or the time has come.
@@ -104,6 +106,7 @@ class Session {
   mutable std::mutex mutex_;
   wire::Inbox inbox_{wire::kLargestWorkerMessage};
   os::SendQueue outbox_;
+  Time stuck_since_ = kNever;            // While the socket takes nothing of the outbox.
   std::vector<std::uint64_t> unpinned_;  // Not told yet: they go in batches.
   Directory directory_;
   Map<wire::Tag, Call*> calls_;

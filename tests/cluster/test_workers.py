@@ -1,5 +1,6 @@
 """A worker's life: threads, signals, forks, closing and exiting."""
 
+import contextlib
 import signal
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -12,6 +13,25 @@ from support import MIB, frozen, random_buffers, random_bytes, wait_until, wait_
 
 def assert_clean_exit(worker, output: str = "") -> None:
     assert (*worker.communicate(), worker.returncode) == (output, "", 0)
+
+
+def test_calls_that_time_out_on_a_frozen_node_are_not_queued_without_limit(start_cluster):
+    cluster = start_cluster(1, timeout=1)
+    store = cluster.connect()
+    ref = store.put(b"kept")
+
+    def is_refused() -> bool:
+        with pytest.raises((plasmid.Timeout, plasmid.NodeUnreachable)) as raised:
+            store.get_many([ref] * 10_000, timeout=0)
+        return raised.type is plasmid.NodeUnreachable
+
+    def works() -> bool:
+        with contextlib.suppress(plasmid.NodeUnreachable):
+            return store.get(ref) == b"kept"
+
+    with frozen(cluster.nodes[0]):
+        wait_until(is_refused, "calls are refused at once")
+    wait_until(works, "the node has caught up")
 
 
 def test_importing_the_package_loads_nothing_heavy(start_worker):

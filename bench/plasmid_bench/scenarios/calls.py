@@ -43,7 +43,9 @@ def run(options: Namespace) -> dict[str, object]:
     role = functools.partial(
         Caller, size=options.size, noise=Caller.noise_for(objects, options.size)
     )
-    store = store_for(2 * max(objects, options.calls, _LEAST_OBJECTS) * (options.size + 64) + 2 * options.large)
+    store = store_for(
+        2 * max(objects, options.calls, _LEAST_OBJECTS) * (options.size + 64) + 2 * options.large
+    )
     places = [1] + [0] * max([2, *options.workers])  # A reader elsewhere, and all others together.
 
     with Cluster(Loopback(), [store, store], options.node_options) as cluster:
