@@ -5,17 +5,16 @@ option(PLASMID_PYTHON "Build the Python module (needs nanobind)" OFF)
 option(PLASMID_TESTS "Build the C++ tests (needs GoogleTest)" OFF)
 option(PLASMID_WERROR "Treat warnings as errors" OFF)
 set(PLASMID_SANITIZE "" CACHE STRING "The argument of -fsanitize=, if any")
-set(PLASMID_PREBUILT "" CACHE PATH "For a wheel: a build to pack, in the place of a new one")
-
-if(SKBUILD AND PLASMID_PREBUILT)
-  set(built ${PLASMID_PREBUILT})
-  include(cmake/Wheel.cmake)
-  return()
-endif()
 
 include(GNUInstallDirs)
 include(cmake/Compiler.cmake)
-include(cmake/Dependencies.cmake)
+if(SKBUILD)
+  include(cmake/wheel/Static.cmake)
+else()
+  include(cmake/Dependencies.cmake)
+  set(fmt_library fmt::fmt)
+  set(spdlog_library spdlog::spdlog)
+endif()
 
 # One static library for src/<name>/, called plasmid::<name>. The other arguments are what it links.
 function(plasmid_layer name)
@@ -26,7 +25,7 @@ function(plasmid_layer name)
   target_link_libraries(plasmid_${name} PUBLIC ${ARGN})
 endfunction()
 
-plasmid_layer(base tl::expected fmt::fmt PkgConfig::xxhash PkgConfig::sodium
+plasmid_layer(base tl::expected ${fmt_library} PkgConfig::xxhash PkgConfig::sodium
               $<BUILD_INTERFACE:Boost::headers>)
 plasmid_layer(wire plasmid::base)
 plasmid_layer(store plasmid::wire)
@@ -34,7 +33,8 @@ plasmid_layer(owner plasmid::wire)
 plasmid_layer(transfer plasmid::store plasmid::owner)
 plasmid_layer(core plasmid::transfer)
 plasmid_layer(os plasmid::base Threads::Threads)
-plasmid_layer(node plasmid::core plasmid::os OpenSSL::SSL spdlog::spdlog nlohmann_json::nlohmann_json)
+plasmid_layer(node plasmid::core plasmid::os OpenSSL::SSL ${spdlog_library}
+              nlohmann_json::nlohmann_json)
 plasmid_layer(client plasmid::owner plasmid::os)
 
 include(cmake/Page.cmake)
@@ -46,18 +46,10 @@ target_include_directories(plasmid_base PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
   $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 
-# Where a program looks first for the libraries that a wheel carries. The older kind of search path
-# also serves those libraries' own needs.
-function(plasmid_find_carried_libraries target)
-  set_target_properties(${target} PROPERTIES INSTALL_RPATH "${ARGN}" BUILD_WITH_INSTALL_RPATH ON)
-  target_link_options(${target} PRIVATE LINKER:--disable-new-dtags)
-endfunction()
-
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
 add_executable(plasmid ${cli_sources})
 target_include_directories(plasmid SYSTEM PRIVATE ${TOML_HEADERS})
 target_link_libraries(plasmid PRIVATE plasmid::node CLI11::CLI11)
-plasmid_find_carried_libraries(plasmid "$ORIGIN/../libexec/plasmid")
 
 if(PLASMID_PYTHON)
   add_subdirectory(python)
@@ -69,8 +61,7 @@ if(PLASMID_TESTS)
 endif()
 
 if(SKBUILD)
-  set(built ${PROJECT_BINARY_DIR})
-  include(cmake/Wheel.cmake)
+  include(cmake/wheel/Contents.cmake)
 else()
   include(cmake/Install.cmake)
 endif()

@@ -3,7 +3,7 @@
 # make example  aligns real reads with bowtie2 under Dask, on a local cluster
 # make test     lint, unit tests, tests on real local clusters, and a little of all that soak does
 # make soak     the long runs: simulator, fuzzers, real faults, sanitizers, pip install
-# make wheel    leaves in dist/ a wheel with the package and the command
+# make wheel    leaves in dist/ a manylinux wheel with the package and the command
 # make lint     checks formatting, static analysis and the shape of the code
 # make format   rewrites the sources in the project's style
 # make clean    removes all that was built, and .venv
@@ -14,11 +14,11 @@ JOBS ?= $(shell n=$$(nproc); echo $$((n < 8 ? n : 8)))
 BUILD := build/release
 DIST := dist
 BIN := .venv/bin
-CXX_SOURCES = $(shell find $(wildcard include src python tests bench examples) \
+CXX_SOURCES = $(shell find $(wildcard include src python tests bench examples cmake) \
                            -name '*.h' -o -name '*.cc')
 
 .NOTPARALLEL:
-.PHONY: all help demo example wheel lint format clean needs-build needs-test \
+.PHONY: all help demo example wheel lint format clean needs-build needs-wheel needs-test \
         build-tests build-fuzzers test test-native test-cluster test-fuzz test-sanitized \
         soak soak-sim soak-fuzz soak-faults soak-sanitized soak-install
 
@@ -37,9 +37,14 @@ demo: all
 example: needs-test all
 	$(BIN)/python examples/align.py
 
-wheel: all
-	$(BIN)/pip wheel . --quiet --no-deps --no-build-isolation --disable-pip-version-check \
-	    --config-settings cmake.define.PLASMID_PREBUILT="$(CURDIR)"/$(BUILD) --wheel-dir $(DIST)
+# auditwheel refuses a wheel that needs more than glibc 2.28, and otherwise tags it as manylinux.
+wheel: needs-wheel
+	@rm -f build/wheel/*.whl
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(BIN)/pip wheel . --quiet --no-deps --no-build-isolation \
+	    --disable-pip-version-check --wheel-dir build/wheel --config-settings build-dir=build/wheel \
+	    --config-settings cmake.toolchain-file="$(CURDIR)"/cmake/wheel/Manylinux.cmake
+	PATH="$(CURDIR)/$(BIN):$$PATH" auditwheel repair --only-plat --plat manylinux_2_28_$$(uname -m) \
+	    --wheel-dir $(DIST) build/wheel/*.whl
 
 test: lint test-native test-cluster test-fuzz test-sanitized
 
@@ -48,7 +53,7 @@ soak: soak-sim soak-fuzz soak-faults soak-sanitized soak-install
 test-native: build-tests
 	ctest --test-dir $(BUILD) --output-on-failure --parallel $(JOBS)
 
-test-cluster: build-tests
+test-cluster: build-tests wheel
 	$(BIN)/python -m pytest --numprocesses $(JOBS)
 
 test-fuzz: build-fuzzers
@@ -94,6 +99,9 @@ clean:
 
 needs-build:
 	@tools/install.sh build
+
+needs-wheel:
+	@tools/install.sh wheel
 
 needs-test:
 	@tools/install.sh test

@@ -11,6 +11,4 @@ target_compile_options(nanobind-static PRIVATE -w)
 target_compile_definitions(_native PRIVATE PLASMID_VERSION="${PROJECT_VERSION}")
 target_include_directories(_native PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(_native PRIVATE plasmid::client)
-# The second is for pip install --target.
-plasmid_find_carried_libraries(_native "$ORIGIN/../../../../libexec/plasmid" "$ORIGIN/../libexec/plasmid")
 install(TARGETS _native LIBRARY DESTINATION plasmid COMPONENT python)

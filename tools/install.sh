@@ -2,6 +2,7 @@
 # Installs what is missing on Debian 12: system packages by apt, Python packages into .venv.
 #
 #   tools/install.sh build    what `make` and `make demo` need
+#   tools/install.sh wheel    that, and what `make wheel` needs
 #   tools/install.sh test     that, and what `make test` needs
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -61,18 +62,15 @@ install_python_packages() {
 import pathlib, sys, sysconfig, tomllib
 
 project = tomllib.loads(pathlib.Path("pyproject.toml").read_text())
-extras = project["project"]["optional-dependencies"]
+extras, groups = project["project"]["optional-dependencies"], project["dependency-groups"]
 
-def requirements(extra):
-    for wanted in extras[extra]:
-        if wanted.startswith("plasmid["):  # One extra that includes others.
-            for other in wanted.removeprefix("plasmid[").removesuffix("]").split(","):
-                yield from requirements(other.strip())
-        else:
-            yield wanted
-
-extra = "test" if sys.argv[1] == "test" else "bench"
-print(*project["build-system"]["requires"], *requirements(extra), sep="\n")
+print(*project["build-system"]["requires"], *project["project"].get("dependencies", []), sep="\n")
+for wanted in groups["build"] + groups[sys.argv[1]]:
+    if wanted.startswith("plasmid["):  # The package's own extras.
+        for extra in wanted.removeprefix("plasmid[").removesuffix("]").split(","):
+            print(*extras[extra], sep="\n")
+    else:
+        print(wanted)
 link = pathlib.Path(sysconfig.get_path("purelib"), "plasmid.pth")
 link.write_text("".join(f"{pathlib.Path(path).resolve()}\n" for path in ("python", "bench")))
 PYTHON
@@ -82,8 +80,8 @@ PYTHON
 }
 
 case "${1:-}" in
-  build) install_system_packages "${build_packages[@]}" ;;
+  build | wheel) install_system_packages "${build_packages[@]}" ;;
   test) install_system_packages "${build_packages[@]}" "${test_packages[@]}" ;;
-  *) echo "usage: $0 build|test" >&2 && exit 2 ;;
+  *) echo "usage: $0 build|wheel|test" >&2 && exit 2 ;;
 esac
 install_python_packages "$1"

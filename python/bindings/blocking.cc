@@ -1,5 +1,6 @@
 #include "bindings/blocking.h"
 
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <chrono>
@@ -31,7 +32,8 @@ void Unlocked::lock() {
 }
 
 bool Unlocked::signal_raised() {
-  if (::gettid() != ::getpid()) return false;  // Only the main thread runs handlers.
+  // Only the main thread runs handlers. glibc 2.28, the wheel's floor, has no gettid().
+  if (::syscall(SYS_gettid) != ::getpid()) return false;
   lock();
   const bool raised = PyErr_Occurred() != nullptr || PyErr_CheckSignals() != 0;
   thread_ = PyEval_SaveThread();
