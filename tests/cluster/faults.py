@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import Future, wait
 from pathlib import Path
 
 import pytest
@@ -14,7 +15,7 @@ import plasmid
 from plasmid import launch
 from plasmid_bench import network
 from relay import Relays
-from support import GIB, MIB, run
+from support import GIB, MIB, PATIENCE_SECONDS, run
 
 TIMEOUT = 2  # The nodes' --timeout, in seconds.
 SLOW_BYTES_A_SECOND = 2 * MIB
@@ -131,17 +132,32 @@ def _seconds_kept_from_a_processor(pid: int) -> float:
 
 
 @contextlib.contextmanager
-def raises_in_time(error: type[plasmid.Error], testbed: Testbed) -> Iterator:
-    """The block must raise `error` within TIMEOUT. `pytest -rP` shows how long it took.
+def _takes_at_most(limit: float, what: str, testbed: Testbed) -> Iterator[None]:
+    """Time for which the machine kept the nodes or the test waiting for a processor does not count.
 
-    Time for which the machine kept the nodes or the test waiting for a processor does not count.
+    `pytest -rP` shows how long the block took.
     """
     pids = [os.getpid(), *(node.pid for node in testbed.nodes if node.running)]
     starved = -sum(map(_seconds_kept_from_a_processor, pids))
     start = time.monotonic()
-    with pytest.raises(error) as raised:
-        yield raised
+    yield
     seconds = time.monotonic() - start
     starved += sum(map(_seconds_kept_from_a_processor, pids))
-    print(f"{error.__name__} after {seconds:.3f} s, with {starved:.3f} s of waiting for a core")
-    assert seconds - starved <= TIMEOUT
+    print(f"{what} after {seconds:.3f} s, with {starved:.3f} s of waiting for a core")
+    assert seconds - starved <= limit
+
+
+@contextlib.contextmanager
+def raises_in_time(error: type[plasmid.Error], testbed: Testbed) -> Iterator:
+    """The block must raise `error` within TIMEOUT."""
+    with _takes_at_most(TIMEOUT, error.__name__, testbed), pytest.raises(error) as raised:
+        yield raised
+
+
+def assert_not_held_up(call: Future, testbed: Testbed) -> None:
+    """The call, which began just after a fault, must end without waiting for a verdict on it.
+
+    No silence shorter than half the timeout is a failure, so a quarter is too short for a verdict.
+    """
+    with _takes_at_most(TIMEOUT / 4, "a bystander was done", testbed):
+        wait([call], PATIENCE_SECONDS)

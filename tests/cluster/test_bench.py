@@ -18,6 +18,7 @@ from plasmid_bench import machine
 from plasmid_bench.job.workload import PROFILES, Workload
 from plasmid_bench.network import Network
 from plasmid_bench.noise import Noise
+from support import PATIENCE_SECONDS
 
 AGAINST_RAY = "--against ray --rate 50Mbit --mode cold"
 
@@ -191,9 +192,21 @@ def test_a_longer_queue_costs_no_more_instructions_for_each_chunk():
 
 @needs_root
 def test_receivers_see_pushes_in_order():
-    results = bench("queue --cases order fair frozen --rate 200Mbit --seconds 1")
+    results = bench("queue --cases order --rate 200Mbit --seconds 1")
     assert results["order"]["looks"] > 0
     assert results["order"]["out_of_order"] == 0
+
+
+@needs_root
+def test_backlogged_destinations_get_equal_bytes_whatever_the_size_of_their_objects():
+    # Taking turns by objects, or by the blocks of each, would make them differ many times over.
+    assert bench("queue --cases fair --rate 200Mbit --seconds 3")["fair"]["spread"] < 0.15
+
+
+@needs_root
+def test_pushes_to_healthy_nodes_do_not_wait_for_the_verdict_on_a_frozen_one():
+    frozen = bench("queue --cases frozen --rate 200Mbit --seconds 1 --timeout 1h")["frozen"]
+    assert frozen["beside_frozen_seconds"] < PATIENCE_SECONDS
 
 
 @needs_root

@@ -5,7 +5,14 @@ import time
 import pytest
 
 import plasmid
-from faults import LONG_TRANSFER, NODE_FAULTS, TIMEOUT, raises_in_time, strike_process
+from faults import (
+    LONG_TRANSFER,
+    NODE_FAULTS,
+    TIMEOUT,
+    assert_not_held_up,
+    raises_in_time,
+    strike_process,
+)
 from support import (
     KIB,
     MIB,
@@ -65,6 +72,7 @@ def test_a_failure_costs_its_readers_one_timeout_and_others_nothing(
         if holder_is_struck:
             testbed.speed_up(home)  # What it has already sent must not prolong its life.
         unaffected = background(reader.get, unrelated)
+        assert_not_held_up(unaffected, testbed)
         doomed.result(PATIENCE_SECONDS)
     assert unaffected.result(PATIENCE_SECONDS) == unrelated_data
     assert not reader.contains(ref)
@@ -164,6 +172,7 @@ def test_sending_to_a_failed_node_fails_in_time_and_delays_no_other(
             doomed = background(send)
         testbed.speed_up(0)
         unaffected = sender.push(refs[-1], other.node)
+        assert_not_held_up(background(unaffected.wait, PATIENCE_SECONDS), testbed)
         doomed.result(PATIENCE_SECONDS)
     unaffected.wait(PATIENCE_SECONDS)
 
