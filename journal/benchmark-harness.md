@@ -39,3 +39,18 @@ The first guess was "when the source has sent the size, plus headers". With the 
 frozen at 1.03 times the size, all 500 receivers got `ObjectLost`. In clean runs it sends 1.10 to
 1.16 times the size, so some chunks probably leave twice before the last leaves once. `--at whole`
 waits for the first complete receiver instead, which is later than needed but certain.
+
+## Faults in mid-run, and what to compare with (2027-01-05)
+
+**A victim of `job --fault` has no part in the arguments.** In the job as defined, every node holds arguments that have no second
+copy, so freezing any relay ends in `ObjectLost` and the run measures only the timeout. The workload therefore leaves out each
+argument that a victim would make, hold or read, in the clean run too. `gather --pattern arguments` measures the loss of a holder.
+
+**The fault strikes by the clock**, at a third of the index's time on one link. Striking by the store's own progress would need a
+call that another build may lack, and the switch's counters do not exist across machines.
+
+**Bare TCP is not iperf3.** iperf3 sends one small buffer that stays in cache. `--against tcp` moves the job's own bytes from
+shared memory into committed pages. With 8 nodes at 40 Gbit/s on a busy machine it took 1.22 times the wire limit (worst of
+three: 1.28), where c6586bb took 2.06 (2.27).
+
+**Open MPI needs an idle machine.** Its ranks poll. Beside other builds, its pipeline took 12.4 times the wire limit in one run.

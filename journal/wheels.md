@@ -1,11 +1,43 @@
-# A wheel that needs no libraries
+# The wheel is linked statically for glibc 2.28, with Zig as its compiler
 
-The command and the module link fmt, spdlog, libsodium and xxHash, and a compute node may have none of them. Linking them in was
-ruled out by xxHash, whose vector instructions are chosen at run time only in the shared library. `auditwheel` was not tried:
-it puts a Python script in the place of a native command. So the wheel carries the libraries, and both programs look for them
-relative to where they are.
+2027-01-05. This stands, and replaces the first design, which is among the options below.
 
-- They went first in `PREFIX/lib/plasmid`, which `pip install --target` leaves out. `libexec/plasmid` works for that, for
-  `--user` and for a virtual environment, each tried as `nobody` in a minimal Debian 12 from `debootstrap`.
-- `make wheel` first compiled everything again: 106 s, and 375 CPU seconds. It now packs the build that `make` left, so the
-  wheel holds the programs that were tested, and its test takes 4 s. `pip install .` compiles, and then packs in the same way.
+## The problem
+Clusters often run Rocky Linux 8 or 9, with glibc 2.28 or 2.34, and their nodes have no compiler. The first wheel needed Debian 12's
+libstdc++ (`GLIBCXX_3.4.30`), which neither has. It had no manylinux tag, and it carried four libraries without their licences.
+We also want to build with nothing but Debian's packages and PyPI, which rules out the manylinux container images.
+
+## The options
+| Option | Floor | What it costs |
+|---|---|---|
+| Pack the ordinary build, with its shared libraries in `libexec/plasmid` (c6586bb) | Debian 12 | Nothing to compile: its test took 4 s |
+| Let `auditwheel` graft the shared libraries in | Debian 12 | Not built. It puts a Python script in the place of the native command |
+| GCC, with libstdc++ linked statically | glibc 2.34 at best | Not built. Debian's libsodium, spdlog and OpenSSL ask for symbols of 2.33 and 2.34, and its libstdc++ for one of 2.36 |
+| Zig from PyPI, with libc++ and Debian's static archives | glibc 2.28 | A second compiler of 440 MB, and a second build of 6 to 9 CPU minutes |
+
+An archive, unlike a shared library, has no symbol versions until it is linked. So Debian's archives of libsodium, xxHash and
+OpenSSL link against Zig's model of glibc 2.28 as they are.
+
+## The decision
+Zig. `auditwheel` then has nothing to graft, and only checks and tags the wheel. The search paths for carried libraries are gone.
+
+The wheel no longer holds the very binaries that `make test` tests, so `tests/cluster/test_wheel.py` checks where the two could
+differ. They are equally fast within the noise of a busy machine. Three interleaved rounds, each the median of three runs:
+
+| `plasmid bench` | GCC | The wheel |
+|---|---|---|
+| `links --cases pair --size 1GB`, nodes' CPU s/GB | 0.35, 0.34, 0.35 | 0.34, 0.34, 0.34 |
+| The same, Gbit/s | 21.8, 27.1, 22.6 | 23.6, 29.9, 23.0 |
+| `links --cases uneven-in --size 1GB`, Gbit/s | 20.4, 40.0, 21.0 | 21.9, 26.6, 23.1 |
+| `job --profile crumbs --nodes 24`, seconds | 0.46, 0.20, 0.42 | 0.40, 0.40, 0.33 |
+
+The floor is checked from the symbols that the binaries need. The wheel has not been run on a machine with glibc 2.28.
+
+## Wrong guesses
+- **That xxHash rules out static linking.** Only Debian's shared xxHash picks its vector instructions at run time. But the header can
+  be compiled once for each instruction set, and choosing among the three takes five lines.
+- **That `auditwheel`'s approval means that the wheel loads.** The module called `gettid`, which came with glibc 2.30. A module may
+  have undefined symbols, so the link succeeded, and a symbol without a version escapes the audit. The test now looks for such symbols.
+- **That the same source behaves the same.** With the wheel's module, Python crashed at exit if a daemon thread was inside a call.
+  glibc unwinds such a thread with libgcc_s, and the module read its frames with Zig's unwinder. One of 325 cluster tests showed it
+  when they were run against the wheel. The module now uses libgcc_s.
