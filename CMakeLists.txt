@@ -32,8 +32,9 @@ plasmid_layer(store plasmid::wire)
 plasmid_layer(owner plasmid::wire)
 plasmid_layer(transfer plasmid::store plasmid::owner)
 plasmid_layer(core plasmid::transfer)
+plasmid_layer(datasets plasmid::core)
 plasmid_layer(os plasmid::base Threads::Threads)
-plasmid_layer(node plasmid::core plasmid::os OpenSSL::SSL ${spdlog_library}
+plasmid_layer(node plasmid::datasets plasmid::os OpenSSL::SSL ${spdlog_library}
               nlohmann_json::nlohmann_json)
 plasmid_layer(client plasmid::owner plasmid::os)
 

@@ -2,7 +2,7 @@
 
     make example
 
-The index is broadcast as a bundle, the reads are scattered, and the alignments are gathered. Dask
+The index is broadcast as a dataset, the reads are scattered, and the alignments are gathered. Dask
 carries only refs. With --mm, all the aligners on a node map one copy of the index: the store's.
 
 On a real cluster, run `plasmid node` and `dask worker --worker-class plasmid.dask.Worker` on each
@@ -36,11 +36,11 @@ def bowtie2(index: Path, reads: bytes | memoryview) -> bytes:
     return subprocess.run(command, input=reads, stdout=subprocess.PIPE, check=True).stdout
 
 
-def align(index: plasmid.Ref, reads: plasmid.Ref) -> plasmid.Ref:
+def align(index: str, reads: plasmid.Ref) -> plasmid.Ref:
     """The task. The first on each node fetches the index, from whichever nodes have parts of it."""
-    with plasmid.connect() as store, plasmid.files.paths(store, {"index": index}) as paths:
+    with plasmid.connect() as store, plasmid.datasets.open(store, index) as dataset:
         # Detached, it belongs to the node, and outlives this connection.
-        return store.put(bowtie2(paths["index"], store.get(reads)), detached=True)
+        return store.put(bowtie2(dataset.path, store.get(reads)), detached=True)
 
 
 def local_node() -> str:
@@ -52,11 +52,13 @@ def align_everywhere(
     store: plasmid.Store, client: distributed.Client, index: Path, shards: list[bytes]
 ) -> bytes:
     places = list(itertools.islice(itertools.cycle(client.run(local_node).items()), len(shards)))
-    with store.scope():  # Frees the index and the reads.
-        bundle = plasmid.files.put(store, index)
+    # An index on a shared filesystem needs no put: the tasks could open it by its path.
+    name = plasmid.datasets.put(store, index)
+    with store.scope(), contextlib.ExitStack() as cleanup:  # The scope frees the reads.
+        cleanup.callback(plasmid.datasets.free, store, name)
         reads = store.scatter(shards, [node for _, node in places])
         tasks = [
-            client.submit(align, bundle, ref, workers=[worker], allow_other_workers=True)
+            client.submit(align, name, ref, workers=[worker], allow_other_workers=True)
             for ref, (worker, _) in zip(reads, places, strict=True)
         ]
         results = client.gather(tasks)

@@ -19,10 +19,9 @@ with plasmid.LocalCluster(nodes=3, store="16MiB") as cluster:
     for read in map(bytes, views):
         print(read.decode(), "occurs", bytes(reference).count(read), "times")
 
-    # A tool that knows nothing of the store gets a path to the same memory.
-    script = plasmid.files.put(driver, __file__)
-    with plasmid.files.paths(task, {"script": script}) as paths:
-        same = subprocess.run(["cmp", paths["script"], __file__]).returncode == 0
+    # A tool that knows nothing of the store gets an ordinary file in its memory.
+    with plasmid.datasets.open(task, __file__) as script:
+        same = subprocess.run(["cmp", script.path, __file__]).returncode == 0
     print("cmp finds the file", "the same" if same else "different")
 
     driver.free(genome)

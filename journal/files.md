@@ -1,5 +1,7 @@
 # Paths to objects, without root or a second copy
 
+This no longer stands: [datasets](datasets.md) replaced it on 2027-01-05.
+
 Aligners open an index by name, check its size, and map it. An object is a range of one large file, and no path leads to a range.
 
 ## Whose pages

@@ -44,13 +44,6 @@ class Holder:
         """Saves new objects here, or on the given node."""
         return self.spread(sizes, [node or self._store.node])
 
-    def put_file(self, size: int) -> Item:
-        """Saves a new object here that has a file of its own."""
-        position, self._position = self._position, self._position + -(-size // WORD) * WORD
-        with self._store.create(size, kind="file") as draft:
-            draft.buffer[:] = memoryview(self._noise.read(position, size)).cast("B")
-        return Item(draft.ref, position)
-
     def spread(self, sizes: Sequence[int], nodes: Sequence[str], copies: int = 1) -> list[Item]:
         """Saves new objects on the nodes in turn."""
         start = time.monotonic()

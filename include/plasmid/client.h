@@ -63,6 +63,24 @@ struct Owned {
   std::vector<Ref> refs{};  // A thousand at most. Their homes may differ from the originals'.
 };
 
+struct DatasetOptions {
+  Wait wait{};
+  std::uint32_t copies = 1;  // It is kept on this many nodes, and a lost copy is made again.
+  std::string label{};       // For listings. The default is the path.
+};
+
+// A dataset, wherever it is held.
+struct DatasetInfo {
+  std::string name;   // Empty for the dataset of a path.
+  std::string label;  // Or that path.
+  std::uint64_t bytes = 0;
+  std::uint32_t user = 0;  // Who read its files.
+  std::uint32_t wanted_copies = 0;
+  std::vector<Address> primaries;
+  std::vector<Address> cached;
+  std::chrono::nanoseconds idle = std::chrono::nanoseconds::max();  // Since its last use anywhere.
+};
+
 struct GetOptions {
   Wait wait{};
   bool verify = false;  // Check a copy that is already on this node, too.
@@ -106,21 +124,25 @@ class PendingGet {
   std::unique_ptr<State> state_;
 };
 
-// A sealed object as a read-only file, which is the store's own memory. It is pinned as by a View.
-class File {
+// A dataset on this node: ordinary read-only files, which take the place of pages of the store.
+// They last for as long as the Dataset lives, even after a free or the node's death.
+class Dataset {
  public:
   struct State;
-  explicit File(std::unique_ptr<State> state);
-  File(File&&) noexcept;
-  File& operator=(File&&) noexcept;
-  ~File();
+  explicit Dataset(std::unique_ptr<State> state);
+  Dataset(Dataset&&) noexcept;
+  Dataset& operator=(Dataset&&) noexcept;
+  ~Dataset();
 
-  // Under /proc. Any process of this user can open it, for as long as the File lives.
+  // Of the file or the directory. It ends in the name that the master copy has.
   std::string path() const;
 
  private:
   std::unique_ptr<State> state_;
 };
+
+// Is it a word that Client::put_dataset gives?
+bool is_dataset_name(std::string_view text);
 
 // An object that is being written in place, in the store's own memory. If it is destroyed before it
 // is sealed, the object is dropped.
@@ -220,17 +242,13 @@ class Client {
   [[nodiscard]] std::vector<Result<Ref>> scatter(std::span<const Bytes> buffers,
                                                  std::span<const Address> nodes,
                                                  const PutOptions& options = {});
-  [[nodiscard]] Result<Draft> create(std::uint64_t size, const PutOptions& options = {},
-                                     Ref::Kind kind = Ref::Kind::kBytes);
+  [[nodiscard]] Result<Draft> create(std::uint64_t size, const PutOptions& options = {});
 
   [[nodiscard]] Result<View> get(const Ref& ref, const GetOptions& options = {});
   [[nodiscard]] std::vector<Result<View>> get_many(std::span<const Ref> refs,
                                                    const GetOptions& options = {});
   // The same without blocking, so that one thread can have many under way.
   [[nodiscard]] Result<PendingGet> start_get(std::span<const Ref> refs);
-  // As get_many, for objects that were created as Ref::Kind::kFile. Each takes a descriptor.
-  [[nodiscard]] std::vector<Result<File>> open(std::span<const Ref> refs,
-                                               const GetOptions& options = {});
   // For more than fits in the store at once. Each ref comes once for each time that it is named.
   [[nodiscard]] Result<Stream> stream(std::span<const Ref> refs);
 
@@ -255,6 +273,18 @@ class Client {
 
   // The nodes that the owner has recorded as holders.
   [[nodiscard]] Result<std::vector<Address>> locations(const Ref& ref, const Wait& wait = {});
+
+  // Brings a dataset to this node. `source` is a name from put_dataset(), or else the path of a
+  // file or a directory, which one process in the cluster reads unless some node has it already.
+  [[nodiscard]] Result<Dataset> open_dataset(const std::string& source, const Wait& wait = {});
+  // Saves a file or a directory as a dataset that needs no master copy, and gives its name. The
+  // name works on any node until it is freed, for as long as one copy exists.
+  [[nodiscard]] Result<std::string> put_dataset(const std::string& path,
+                                                const DatasetOptions& options = {});
+  // Freeing twice is not an error.
+  [[nodiscard]] Result<> free_dataset(std::string_view name, const Wait& wait = {});
+  // The datasets of all the nodes in --peers that answer.
+  [[nodiscard]] Result<std::vector<DatasetInfo>> datasets(const Wait& wait = {});
 
   [[nodiscard]] Result<std::map<std::string, std::uint64_t>> stats(const Wait& wait = {});
   // What `plasmid top` shows, in JSON: of all the nodes in --peers, or of the one that is named.

@@ -37,20 +37,17 @@ void bind_memory(nb::module_& module);
 void bind_scope(nb::module_& module);
 void bind_stream(nb::module_& module);
 void bind_store(nb::module_& module);
+void bind_datasets(nb::module_& module);
 void bind_event_loop(nb::module_& module);
 
 // These raise TypeError for anything else.
+Client& client_of(nb::handle store);
 const Ref& to_ref(nb::handle object);
 std::vector<Ref> to_refs(nb::handle iterable);
 std::vector<Ref> one_or_many_refs(nb::handle object);
 
-// From "bytes", "file" or "bundle". Raises InvalidArgument for anything else.
-Ref::Kind to_kind(std::string_view name);
-
 // A read-only memoryview that keeps the object pinned until it is released or collected.
 nb::object to_memoryview(View view);
-
-nb::object to_file(File file);
 
 // An iterator of (ref, view). `timeout` is for each step.
 nb::object to_iterator(Stream stream, std::optional<double> timeout);

@@ -1,4 +1,4 @@
-// The store's memory as Python sees it: views and files to read, and drafts to write.
+// The store's memory as Python sees it: views to read, and drafts to write.
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
 
@@ -87,16 +87,6 @@ nb::object copy_on_write(nb::handle view) {
   return memoryview_of(nb::cast(OwnPages{pin, unwrap(pinned->copy_on_write())}));
 }
 
-// Empty once it is closed.
-struct PythonFile {
-  std::optional<File> file;
-
-  std::string path() const {
-    if (!file) raise({ErrorCode::kInvalidArgument, "the file is closed"});
-    return file->path();
-  }
-};
-
 // The buffer protocol. A memoryview holds on to its exporter, and so to the memory.
 int export_bytes(PyObject* self, Bytes bytes, bool read_only, Py_buffer* buffer, int flags) {
   static const std::byte kSomewhere{};  // Consumers expect an address even for no bytes.
@@ -129,8 +119,6 @@ nb::object to_memoryview(View view) {
   return memoryview_of(pin);
 }
 
-nb::object to_file(File file) { return nb::cast(PythonFile{std::move(file)}); }
-
 nb::object to_draft(Draft draft, Client& client, bool detached) {
   return nb::cast(PythonDraft(std::move(draft), client, detached));
 }
@@ -144,14 +132,6 @@ void bind_memory(nb::module_& module) {
                                        "Keeps copy-on-write pages for the memoryviews of them.");
   module.def("copy_on_write", &copy_on_write, "view"_a,
              "A writable memoryview of the object that a get gave. Nobody else sees the writes.");
-
-  nb::class_<PythonFile>(module, "File",
-                         "An object as a read-only file, from Store.open.\n\n"
-                         "The object stays pinned until this is closed or collected.")
-      .def_prop_ro("path", &PythonFile::path, "A path that this user's processes can open.")
-      .def(
-          "close", [](PythonFile& self) { self.file.reset(); }, "Ends the path and the pin.")
-      .attr("__module__") = "plasmid";
 
   nb::class_<PythonDraft>(module, "Draft", nb::type_slots(kWritableSlots<PythonDraft>),
                           "An object being written in place, from Store.create.\n\n"

@@ -18,4 +18,5 @@ NB_MODULE(_native, module) {
   bind_stream(module);
   bind_event_loop(module);
   bind_store(module);
+  bind_datasets(module);
 }

@@ -17,8 +17,6 @@ namespace {
 
 using namespace nb::literals;
 
-constexpr std::array<std::string_view, 3> kKindNames{"bytes", "file", "bundle"};
-
 using RefType = PlainType<Ref>;
 
 bool is_ref(nb::handle object) { return RefType::find_in(object) != nullptr; }
@@ -79,13 +77,6 @@ const Ref& to_ref(nb::handle object) {
   return *RefType::find_in(object);
 }
 
-Ref::Kind to_kind(std::string_view name) {
-  const auto* found = std::ranges::find(kKindNames, name);
-  if (found != kKindNames.end()) return static_cast<Ref::Kind>(found - kKindNames.begin());
-  raise({ErrorCode::kInvalidArgument,
-         fmt::format("kind is 'bytes', 'file' or 'bundle', not '{}'", name)});
-}
-
 std::vector<Ref> to_refs(nb::handle iterable) {
   std::vector<Ref> refs;
   refs.reserve(nb::len_hint(iterable));
@@ -112,9 +103,6 @@ void bind_ref(nb::module_& module) {
       "parse", [](std::string_view text) { return unwrap(Ref::parse(text)); }, "text"_a,
       "Reads what str(ref) gave.");
   add_property("size", [](const Ref& ref) { return ref.size; }, "The object's size in bytes.");
-  add_property(
-      "kind", [](const Ref& ref) { return kKindNames.at(static_cast<std::size_t>(ref.kind)); },
-      "'bytes'; 'file' if it can be opened by path; 'bundle' if it lists files.");
   add("__bytes__", &to_bytes, nb::is_method());
   add("__str__", [](const Ref& ref) { return ref.to_string(); }, nb::is_method());
   add("__repr__", &describe, nb::is_method());

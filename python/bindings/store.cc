@@ -72,6 +72,7 @@ class Store {
     client_->close();
   }
 
+  Client& client() const { return *client_; }
   const std::string& node() const { return client_->node(); }
   std::vector<std::string> nodes() const { return client_->nodes(); }
 
@@ -117,12 +118,10 @@ class Store {
                      detached);
   }
 
-  nb::object create(std::int64_t size, std::int64_t copies, bool detached,
-                    std::string_view kind_name, Timeout timeout) {
-    const Ref::Kind kind = to_kind(kind_name);
+  nb::object create(std::int64_t size, std::int64_t copies, bool detached, Timeout timeout) {
     if (size < 0) raise({ErrorCode::kInvalidArgument, fmt::format("size {} is negative", size)});
     Draft draft = unwrap(blocking(timeout, [&](const Wait& wait) {
-      return client_->create(size, to_put_options(wait, copies, detached), kind);
+      return client_->create(size, to_put_options(wait, copies, detached));
     }));
     return to_draft(std::move(draft), *client_, detached);
   }
@@ -147,14 +146,6 @@ class Store {
   }
 
   PendingGet start_get(nb::handle objects) { return unwrap(client_->start_get(to_refs(objects))); }
-
-  nb::list open(nb::handle objects, Timeout timeout, bool verify) {
-    const std::vector<Ref> refs = to_refs(objects);
-    std::vector<Result<File>> files = blocking(timeout, [&](const Wait& wait) {
-      return client_->open(refs, {.wait = wait, .verify = verify});
-    });
-    return unwrap_all(files, to_file);
-  }
 
   nb::object stream(nb::handle objects, Timeout timeout) {
     to_wait(timeout);  // A bad timeout is reported here, not at the first step.
@@ -302,10 +293,8 @@ void bind_writing(nb::class_<Store>& store) {
            "Places buffers[i] on nodes[i], and returns their refs once all are saved there.\n\n"
            "The whole may be larger than this node's store. If some fail, the error's\n"
            "`results` has a ref or an error for each buffer.")
-      .def("create", &Store::create, "size"_a, nb::kw_only(), copies, detached, "kind"_a = "bytes",
-           timeout_argument(), nb::keep_alive<0, 1>(),
-           "Returns a Draft of `size` bytes, to be written in place.\n\n"
-           "With kind='file' the object can be opened by path: see plasmid.files.")
+      .def("create", &Store::create, "size"_a, nb::kw_only(), copies, detached, timeout_argument(),
+           nb::keep_alive<0, 1>(), "Returns a Draft of `size` bytes, to be written in place.")
       .def("scope", &Store::scope, nb::keep_alive<0, 1>(),
            "`with store.scope():` frees what this thread or task puts inside it, unless detached.")
       .def("adopt", &Store::adopt, "ref"_a, timeout_argument(),
@@ -328,8 +317,6 @@ void bind_reading(nb::class_<Store>& store) {
            "Gets all the objects at once, and returns their views in order.\n\n"
            "If some fail, the error's `results` has a view or an error for each ref.")
       .def("_start_get", &Store::start_get, "refs"_a)
-      .def("open", &Store::open, "refs"_a, timeout_argument(), nb::kw_only(), "verify"_a = false,
-           "As get_many, for objects of the kind 'file', and returns a File for each.")
       .def("stream", &Store::stream, "refs"_a, timeout_argument(),
            "Yields (ref, view) for each object as it arrives, in bounded memory.\n\n"
            "For gathers larger than the store: let go of each view when done with it. A step\n"
@@ -385,6 +372,11 @@ void bind_push(nb::module_& module) {
 }
 
 }  // namespace
+
+Client& client_of(nb::handle store) {
+  if (!nb::isinstance<Store>(store)) throw nb::type_error("expected a plasmid.Store");
+  return nb::cast<const Store&>(store).client();
+}
 
 void bind_store(nb::module_& module) {
   bind_push(module);

@@ -12,7 +12,7 @@ import os
 from typing import TYPE_CHECKING
 
 from plasmid import layout
-from plasmid._native import Draft, File, Push, Ref, Scope, Stream, __version__
+from plasmid._native import Dataset, Draft, Push, Ref, Scope, Stream, __version__
 from plasmid.errors import (
     Cancelled,
     ClusterError,
@@ -30,15 +30,15 @@ from plasmid.errors import (
 from plasmid.store import Store
 
 if TYPE_CHECKING:
-    from plasmid import aio, files
+    from plasmid import aio, datasets
     from plasmid.cluster import LocalCluster as LocalCluster
 
 __all__ = [
     "Cancelled",
     "ClusterError",
+    "Dataset",
     "Draft",
     "Error",
-    "File",
     "InvalidArgument",
     "LocalCluster",
     "NodeUnreachable",
@@ -57,7 +57,7 @@ __all__ = [
     "__version__",
     "aio",
     "connect",
-    "files",
+    "datasets",
 ]
 
 
@@ -77,7 +77,7 @@ if not TYPE_CHECKING:  # Or a checker would accept any name.
             from plasmid.cluster import LocalCluster
 
             return LocalCluster
-        if name in ("aio", "files"):
+        if name in ("aio", "datasets"):
             return importlib.import_module(f"plasmid.{name}")
         raise AttributeError(f"module 'plasmid' has no attribute {name!r}")
 

@@ -6,6 +6,7 @@ import signal
 import sys
 
 from plasmid import machine
+from plasmid.commands.common import describe
 from plasmid.errors import Error
 
 # Each is a function from a command's arguments to its exit status.
@@ -14,9 +15,11 @@ COMMANDS = {
     "down": ("plasmid.commands.updown", "down"),
     "status": ("plasmid.commands.status", "status"),
     "top": ("plasmid.commands.top", "top"),
-    "put": ("plasmid.commands.objects", "put"),
-    "get": ("plasmid.commands.objects", "get"),
-    "free": ("plasmid.commands.objects", "free"),
+    "put": ("plasmid.commands.datasets", "put"),
+    "get": ("plasmid.commands.datasets", "get"),
+    "free": ("plasmid.commands.datasets", "free"),
+    "ls": ("plasmid.commands.datasets", "ls"),
+    "sweep": ("plasmid.commands.datasets", "sweep"),
     "run": ("plasmid.commands.run", "run"),
     "drain": ("plasmid.commands.drain", "drain"),
     "bench": ("plasmid_bench", "main"),
@@ -28,12 +31,6 @@ _NO_BENCHMARKS = (
 )
 
 
-def _describe(error: Exception) -> str:
-    if isinstance(error, OSError) and error.filename:
-        return f"{error.filename}: {error.strerror}"
-    return str(error)
-
-
 def main(argv: list[str]) -> int:
     try:
         if not argv or argv[0] not in COMMANDS:
@@ -43,7 +40,7 @@ def main(argv: list[str]) -> int:
     except BrokenPipeError:  # As in `plasmid status | head`. Flushing at exit would fail again.
         os._exit(128 + signal.SIGPIPE)
     except (Error, OSError) as error:
-        print(f"{' '.join(['plasmid', *argv[:1]])}: {_describe(error)}", file=sys.stderr)
+        print(f"{' '.join(['plasmid', *argv[:1]])}: {describe(error)}", file=sys.stderr)
         return 1
     except ModuleNotFoundError as error:
         if error.name != "plasmid_bench":

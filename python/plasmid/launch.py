@@ -11,7 +11,7 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from plasmid import layout, machine, processes
-from plasmid._native import Store
+from plasmid._native import Store, sweep_datasets
 from plasmid.errors import ClusterError, NodeUnreachable, Timeout
 from plasmid.janitor import janitor
 
@@ -116,6 +116,7 @@ def stop(nodes: Sequence[Node]) -> None:
     processes.stop([processes.Process.of(node.pid) for node in running])
     for node in running:
         node.process.wait()
+    sweep_datasets()
 
 
 @contextlib.contextmanager

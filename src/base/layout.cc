@@ -61,4 +61,13 @@ std::optional<std::uint32_t> Layout::audit(Bytes stored, std::uint64_t ref_check
   return std::nullopt;
 }
 
+std::uint64_t add_checksums(MutableBytes stored, std::uint64_t size) {
+  const Layout layout(size);
+  for (std::uint32_t block = 0; block < layout.root(); ++block) {
+    const std::uint64_t sum = checksum_of(layout.extent(block).of(stored));
+    std::ranges::copy(bytes_of(sum), layout.extent_of_sum(block).of(stored).begin());
+  }
+  return checksum_of(layout.extent(layout.root()).of(stored));
+}
+
 }  // namespace plasmid

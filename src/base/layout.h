@@ -81,4 +81,7 @@ class Layout {
   std::uint32_t data_blocks_ = 1;
 };
 
+// For an object that was written in place: adds its list of checksums, and returns the ref's.
+std::uint64_t add_checksums(MutableBytes stored, std::uint64_t size);
+
 }  // namespace plasmid

@@ -36,14 +36,9 @@ class Call {
     const std::lock_guard lock(session_.mutex_);
     if (!begin()) return;
     request.tag = tag_;
-    Buffer& outbox = session_.outbox();
-    if (attached_) session_.outbox_.attach(std::move(attached_));
-    wire::append(outbox, request, items...);
+    wire::append(session_.outbox(), request, items...);
     session_.send();
   }
-
-  // The descriptor is sent with the next request.
-  void attach(os::Fd fd) { attached_ = std::move(fd); }
 
   wire::Tag tag() const { return tag_; }
   bool is_settled() const;
@@ -96,7 +91,6 @@ class Call {
 
   Session& session_;
   wire::Tag tag_ = 0;
-  os::Fd attached_;
   bool detached_ = false;
   bool is_local_ = false;
   bool kept_pins_ = false;

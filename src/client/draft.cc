@@ -8,14 +8,12 @@
 namespace plasmid {
 
 struct Draft::State {
-  State(std::shared_ptr<Session> of, std::uint64_t object_size, const PutOptions& options,
-        Ref::Kind kind)
+  State(std::shared_ptr<Session> of, std::uint64_t object_size, const PutOptions& options)
       : session(std::move(of)),
         size(object_size),
         copies(options.copies),
         object(std::in_place, *session,
-               std::vector<Ref>{{.size = size, .home = session->address(), .kind = kind}},
-               options.detached) {}
+               std::vector<Ref>{{.size = size, .home = session->address()}}, options.detached) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State() { discard(); }
@@ -28,15 +26,6 @@ struct Draft::State {
       session->memory().end_draft(mapping, [] {});
     }
     object.reset();
-  }
-
-  // The list of checksums, which follows, stays in the store's own pages.
-  Result<> map_file(std::uint64_t offset, Deadline& deadline) {
-    const Result<os::Fd> file = object.value().open_file(offset, deadline);
-    if (!file) return fail(file.error());
-    const MutableBytes pages = mapping.bytes().first(round_up(size, kPage));
-    if (os::map_over(pages, file->get(), 0, os::Mapping::Access::kWrite)) return {};
-    return os::last_error("map a new file");
   }
 
   std::shared_ptr<Session> session;
@@ -78,19 +67,19 @@ Result<Ref> Draft::seal(const Wait& wait) {
   return saved;
 }
 
-Result<Draft> Client::create(std::uint64_t size, const PutOptions& options, Ref::Kind kind) {
+Result<Draft> Client::create(std::uint64_t size, const PutOptions& options) {
   if (auto possible = check_copies(*state_->session, options.copies); !possible)
     return fail(possible.error());
-  auto draft = std::make_unique<Draft::State>(state_->session, size, options, kind);
+  auto draft = std::make_unique<Draft::State>(state_->session, size, options);
   NewObjects& object = draft->object.value();
   Deadline deadline(options.wait);
   object.ask_for_room(os::page_size());
   const auto offsets = object.wait_for_room(deadline);
   if (!offsets) return fail(offsets.error());
   const Extent pages{offsets->front().value, Layout(size).footprint()};
-  Result<> mapped = state_->session->memory().map_draft(pages, draft->mapping);
-  if (mapped && kind == Ref::Kind::kFile) mapped = draft->map_file(pages.offset, deadline);
-  return mapped.map([&] { return Draft(std::move(draft)); });
+  return state_->session->memory().map_draft(pages, draft->mapping).map([&] {
+    return Draft(std::move(draft));
+  });
 }
 
 }  // namespace plasmid

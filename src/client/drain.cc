@@ -5,7 +5,6 @@
 #include <limits>
 #include <thread>
 
-#include "base/units.h"
 #include "client/call.h"
 #include "client/client_state.h"
 
@@ -99,15 +98,18 @@ Result<> Client::drain(const DrainOptions& options) {
   }
   std::uint64_t fewest = std::numeric_limits<std::uint64_t>::max();
   for (Time last_gain = os::now();;) {
-    const Result<wire::Undrained> remaining = set_draining(session, true, deadline);
+    Result<wire::Undrained> remaining = set_draining(session, true, deadline);
     if (!remaining) return fail(remaining.error());
+    const auto counters = stats(options.wait);
+    if (!counters) return fail(counters.error());
+    remaining->objects += counters->at("dataset_primaries");
     if (remaining->objects == 0) return {};
     if (std::exchange(fewest, remaining->objects) > remaining->objects) last_gain = os::now();
     if (os::now() - last_gain > options.patience) {
       return fail(ErrorCode::kTimeout,
-                  fmt::format("{} primaries of {} have not left {}: their owner is silent, or too "
+                  fmt::format("{} primaries have not left {}: their owner is silent, or too "
                               "few other nodes in its --peers are up and have room",
-                              remaining->objects, format_size(remaining->bytes), session.node()));
+                              remaining->objects, session.node()));
     }
     if (auto paused = pause(session, remaining->objects, deadline); !paused) return paused;
   }

@@ -1,6 +1,4 @@
-// The calls that wait for all their objects at once: get, open and adopt.
-#include <fmt/core.h>
-
+// The calls that wait for all their objects at once: get and adopt.
 #include <numeric>
 
 #include "base/layout.h"
@@ -118,43 +116,13 @@ Result<PendingGet> Client::start_get(std::span<const Ref> refs) {
   return PendingGet(std::move(gather));
 }
 
-struct File::State {
-  std::unique_ptr<View::State> pin;
-  os::Fd descriptor;
-};
-
-File::File(std::unique_ptr<State> state) : state_(std::move(state)) {}
-File::File(File&&) noexcept = default;
-File& File::operator=(File&&) noexcept = default;
-File::~File() = default;
-
-std::string File::path() const {
-  return fmt::format("/proc/{}/fd/{}", getpid(), state_->descriptor.get());
-}
-
-std::vector<Result<File>> Client::open(std::span<const Ref> refs, const GetOptions& options) {
-  Deadline deadline(options.wait);
-  std::vector<Result<File>> files;
-  for (Pinned& pinned : gather_as_asked(state_->session, refs, options.verify, deadline)) {
-    const Ref& ref = refs[files.size()];
-    if (!ref.is_file())
-      pinned = fail_for(ref, {ErrorCode::kInvalidArgument, "it was not created as a file"});
-    files.push_back(std::move(pinned).and_then([&](auto pin) -> Result<File> {
-      Result<os::Fd> opened = pin->open_file();
-      if (!opened) return fail_for(ref, opened.error());
-      return File(std::make_unique<File::State>(std::move(pin), std::move(*opened)));
-    }));
-  }
-  return files;
-}
-
 // The view keeps the bytes in place until the node has given them their second id.
 Result<Ref> Client::adopt(const Ref& ref, const Wait& wait) {
   Session& session = *state_->session;
   Deadline deadline(wait);
   const Pinned source = std::move(gather(state_->session, std::span(&ref, 1), deadline).front());
   if (!source) return fail(source.error());
-  Ref mine{.size = ref.size, .checksum = ref.checksum, .home = session.address(), .kind = ref.kind};
+  Ref mine{.size = ref.size, .checksum = ref.checksum, .home = session.address()};
   session.issue(std::span(&mine, 1));
   Call call(session);
   call.send(wire::Adopt{0, (*source)->offset, mine});

@@ -28,11 +28,6 @@ class NewObjects {
   // The offsets, good until seal().
   Result<std::span<const wire::Outcome>> wait_for_room(Deadline& deadline);
 
-  // For the draft of a file, at one of those offsets.
-  Result<os::Fd> open_file(std::uint64_t offset, Deadline& deadline) {
-    return session_.open_file({.offset = offset, .draft = call_.tag()}, deadline);
-  }
-
   void seal();
   bool would_wait() const { return !call_.is_settled(); }
   std::vector<Result<Ref>> wait_until_saved(Deadline& deadline);

@@ -174,14 +174,4 @@ Result<> ObjectWriter::finish() {
   return result_;
 }
 
-std::uint64_t add_checksums(MutableBytes stored, std::uint64_t size) {
-  const Layout layout(size);
-  const MutableBytes root = layout.extent(layout.root()).of(stored);
-  if (!layout.is_small()) {
-    const auto sums = hash_blocks(stored.first(size), [](Extent /*block*/) {});
-    std::ranges::copy(std::as_bytes(std::span(sums)), root.begin());
-  }
-  return checksum_of(root);
-}
-
 }  // namespace plasmid

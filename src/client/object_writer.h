@@ -37,7 +37,4 @@ class ObjectWriter {
   Result<> result_;
 };
 
-// For an object that was written in place: adds its list of checksums, and returns the ref's.
-std::uint64_t add_checksums(MutableBytes stored, std::uint64_t size);
-
 }  // namespace plasmid

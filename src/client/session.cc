@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "client/call.h"
+#include "wire/dataset_messages.h"
 
 namespace plasmid {
 namespace {
@@ -264,12 +265,14 @@ bool Session::on_message(const wire::Message& message) {
     return true;
   }
   if (Directory::takes(message)) return ended_ || directory_.on_message(message, os::now());
-  return wire::ReplyKinds::dispatch(message, [&](const auto& reply) {
+  const auto settle = [&](const auto& reply) {
     const auto call = calls_.find(reply.tag);
     if (call == calls_.end()) return unpin_all(message);
     call->second->settle(Reply(message));
     calls_.erase(call);
-  });
+  };
+  return wire::ReplyKinds::dispatch(message, settle) ||
+         wire::DatasetReplyKinds::dispatch(message, settle);
 }
 
 // For a reply that nobody waits for any more.

@@ -65,9 +65,6 @@ class Session {
   Result<Bytes> add_view(Extent extent);
   void end_view(std::uint64_t offset);
 
-  // Asks the node for a descriptor. In open_file.cc.
-  Result<os::Fd> open_file(const wire::Open& request, Deadline& deadline);
-
   void ask_for_audit(const wire::Audit& request);
   void close();
 
@@ -99,9 +96,6 @@ class Session {
   const pid_t process_ = os::this_process();
   StoreMemory memory_;
   SessionSocket socket_;
-
-  std::mutex opening_;  // The outbox takes the socket of one Open at a time.
-  Time silent_until_;   // A call on many files waits for a silent node once, and not for each.
 
   mutable std::mutex mutex_;
   wire::Inbox inbox_{wire::kLargestWorkerMessage};

@@ -16,17 +16,12 @@ struct View::State {
   State& operator=(const State&) = delete;
   ~State() { session->end_view(offset); }
 
-  Result<os::Fd> open_file() const;
-  Result<os::Mapping> map_file(std::uint64_t length, os::Mapping::Access access) const;
-  Result<> turn_to_file();
-
   std::shared_ptr<Session> session;
   std::uint64_t offset;
   Bytes stored;
   std::uint64_t size;
   os::Mapping own_pages;
   MutableBytes writable;
-  std::unique_ptr<os::Mapping> file;
 };
 
 using Pinned = Result<std::unique_ptr<View::State>>;

@@ -1,6 +1,7 @@
 #include "core/core.h"
 
 #include "core/owner_request.h"
+#include "wire/dataset_messages.h"
 
 namespace plasmid {
 
@@ -18,6 +19,9 @@ Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLi
 }
 
 bool Core::on_peer_message(PeerId peer, const wire::Message& message) {
+  if (layer_ && wire::DatasetPeerKinds::include(message)) {
+    return layer_->on_peer_message(transfer_.peers.address(peer), message);
+  }
   note_incarnation(peer, message);
   if (wire::ToOwnerKinds::include(message)) return forward_to_owner(peer, message);
   return on_owner_answer(message) || transfer_.on_message(peer, message);
@@ -73,6 +77,12 @@ bool Core::on_worker_message(OwnerId worker, const wire::Message& message) {
     send_owners(worker, ask->tag);
     return true;
   }
+  if (layer_ && wire::DatasetRequestKinds::include(message)) {
+    return layer_->on_worker_message(worker, message);
+  }
+  if (const auto cancel = message.as<wire::Cancel>(); cancel && layer_) {
+    layer_->on_cancel(worker, cancel->tag);
+  }
   return workers_.at(worker)->on_message(message);
 }
 
@@ -83,6 +93,7 @@ void Core::set_roster(std::vector<Address> roster) {
 
 void Core::on_reset(PeerId peer, Cause cause) {
   transfer_.on_reset(peer, cause);
+  if (layer_) layer_->on_reset(transfer_.peers.address(peer), cause);
   for (auto& [number, request] : tools_.owner_requests) request->on_reset(peer);
   for (auto& [id, worker] : workers_) {
     worker->notify(peer, wire::LinkLost{{id, transfer_.peers.address(peer)},
@@ -96,7 +107,19 @@ OwnerId Core::add_worker(int process) {
   return id;
 }
 
+Layer::Seat Core::attach(Layer& layer) {
+  layer_ = &layer;
+  const OwnerId id = add_worker();
+  return {id, resident_.add_guest(id)};
+}
+
+void Core::publish(const Pin& copy) {
+  copy->vouched = transfer_.context.now;
+  transfer_.leases.publish(copy, transfer_.context.settings.self);
+}
+
 void Core::remove_worker(OwnerId id) {
+  if (layer_) layer_->on_worker_removed(id);
   workers_.at(id)->end_owner();
   answered_.clear();
   workers_.erase(id);
@@ -115,7 +138,7 @@ void Core::flush() {
     answered_.clear();  // Only this takes them off their workers' backlogs.
     for_each_member(tools_.throttles, [](Deferred& throttle) { throttle.flush(); });
   } while (transfer_.flush() || !answered_.empty() || !resident_.is_flushed() ||
-           !tools_.deferred.empty());
+           !tools_.deferred.empty() || (layer_ && layer_->flush()));
   metronome_.run_if(transfer_.needs_ticks() || !tools_.throttles.empty(), now);
 }
 
@@ -128,18 +151,22 @@ void Core::deliver_to_self() {
 
 std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
   const Store& store = transfer_.store;
+  const Layer::Usage datasets = layer_ ? layer_->usage() : Layer::Usage{};
   return {{"store_capacity_bytes", store.capacity()},
           {"store_used_bytes", store.used()},
           {"store_primary_bytes", store.primary_bytes()},
-          {"store_evictable_bytes", store.cache_bytes()},
-          {"store_pinned_bytes", store.pinned_bytes()},
+          {"store_evictable_bytes", store.cache_bytes() + datasets.evictable_bytes},
+          {"store_pinned_bytes", store.pinned_bytes() - datasets.evictable_bytes},
           {"store_moved_bytes", transfer_.admission.moved_bytes()},
           {"waiting_for_room", transfer_.admission.waiting()},
           {"spill_limit_bytes", transfer_.spill_file.limit()},
           {"spilled_bytes", transfer_.spill_file.used()},
           {"spill_failures", transfer_.spill_file.failures()},
           {"objects", store.objects()},
-          {"files", store.files().count()},
+          {"datasets", datasets.count},
+          {"dataset_primaries", datasets.primaries},
+          {"dataset_bytes", datasets.bytes},
+          {"dataset_read_bytes", datasets.read_bytes},
           {"inflight_budget_bytes", transfer_.context.settings.inflight_bytes},
           {"inflight_bytes", transfer_.budget.used()},
           {"inflight_peak_bytes", transfer_.budget.peak()},
@@ -152,13 +179,13 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
           {"bad_blocks", transfer_.context.errors.bad_blocks},
           {"detached_objects", tools_.resident.objects()},
           {"draining", transfer_.context.draining ? 1 : 0},
-          {"workers", workers_.size() - 1}};
+          {"workers", workers_.size() - (layer_ ? 2 : 1)}};
 }
 
 void Core::send_owners(OwnerId worker, wire::Tag tag) {
   std::vector<OwnerId> owners;
   for (const auto& [id, other] : workers_) {
-    if (other->is_owner()) owners.push_back(id);
+    if (other->is_owner() && (id == resident() || !is_built_in(id))) owners.push_back(id);
   }
   wire::append(tools_.links.outbox(worker), wire::Owners{tag}, owners);
 }

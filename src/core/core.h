@@ -13,6 +13,7 @@
 #include <utility>
 #include <vector>
 
+#include "core/layer.h"
 #include "core/resident.h"
 #include "core/worker.h"
 #include "transfer/transfer.h"
@@ -29,7 +30,8 @@ class Core {
   // Acts on all the events since the last call.
   void flush();
   Time deadline() const {
-    return std::min({transfer_.deadline(), metronome_.deadline(), resident_.deadline()});
+    return std::min({transfer_.deadline(), metronome_.deadline(), resident_.deadline(),
+                     layer_ ? layer_->deadline() : kNever});
   }
 
   // False for a breach of the protocol: the link must then be reset, or the worker removed.
@@ -51,6 +53,15 @@ class Core {
   // REQUIRES: the worker's process can no longer touch the store.
   void remove_worker(OwnerId id);
 
+  // Gives the layer a worker of its own. The Core is not used once the layer has been destroyed.
+  Layer::Seat attach(Layer& layer);
+  // Shows other nodes a whole copy of an object that the layer's worker owns.
+  void publish(const Pin& copy);
+  // Whether the worker is a part of the node, rather than a process.
+  bool is_built_in(OwnerId worker) const { return resident_.hosts(worker); }
+
+  const WorkerTools& tools() const { return tools_; }
+  WorkerLinks& worker_links() { return resident_; }
   Transfer& transfer() { return transfer_; }
   const Transfer& transfer() const { return transfer_; }
   const StableMap<OwnerId, Worker>& workers() const { return workers_; }
@@ -72,6 +83,7 @@ class Core {
   std::uint64_t next_owner_;
   StableMap<OwnerId, Worker> workers_;
   std::vector<std::unique_ptr<Request>> answered_;
+  Layer* layer_ = nullptr;
 };
 
 }  // namespace plasmid

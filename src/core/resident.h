@@ -13,8 +13,15 @@ class Resident final : public WorkerLinks {
       : others_(others), directory_(self, timeout, said_) {}
 
   Buffer& outbox(OwnerId worker) override {
+    if (worker == guest_) return for_guest_;
     return worker == directory_.id() ? heard_ : others_.outbox(worker);
   }
+  // For one more worker in the node's process. Returns the buffer that has the messages for it.
+  Buffer& add_guest(OwnerId worker) {
+    guest_ = worker;
+    return for_guest_;
+  }
+  bool hosts(OwnerId worker) const { return worker == directory_.id() || worker == guest_; }
   bool send_file(OwnerId worker, std::uint64_t offset, bool writable) override {
     return others_.send_file(worker, offset, writable);
   }
@@ -31,6 +38,8 @@ class Resident final : public WorkerLinks {
   Buffer heard_;
   Buffer said_;
   Directory directory_;
+  std::optional<OwnerId> guest_;
+  Buffer for_guest_;
 };
 
 }  // namespace plasmid

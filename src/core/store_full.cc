@@ -15,7 +15,7 @@ using Shares = std::vector<std::pair<std::uint64_t, OwnerId>>;
 std::string name_of(const WorkerTools& tools, OwnerId owner) {
   if (owner == tools.resident.id()) return "detached objects";
   if (const Worker* worker = find_stable(tools.workers, owner)) {
-    return fmt::format("process {}", worker->process());
+    return worker->process() == 0 ? "datasets" : fmt::format("process {}", worker->process());
   }
   const Address& node = tools.transfer.peers.address(tools.transfer.leases.node_of(owner));
   return fmt::format("owner {:x} on {}", static_cast<std::uint64_t>(owner), node.to_string());
@@ -69,13 +69,13 @@ Error no_room(const WorkerTools& tools, std::uint64_t needed, bool for_files) {
     return error;
   }
   return {ErrorCode::kStoreFull,
-          fmt::format("no room for {} on {} within --full-timeout; free objects or release views. "
-                      "Of its {}, idle primary copies hold {}, and views, drafts and transfers "
-                      "hold {}.{} {}{}",
-                      format_size(needed), node, format_size(store.capacity()),
-                      format_size(store.idle_bytes()), format_size(store.pinned_bytes()),
-                      holders(tools), state_of_disk(tools.transfer),
-                      rule_for_files(store.files(), for_files))};
+          fmt::format(
+              "no room for {} on {} within --full-timeout; free objects or release views. "
+              "Of its {}, idle primary copies hold {}, and views, drafts, datasets and transfers "
+              "hold {}.{} {}{}",
+              format_size(needed), node, format_size(store.capacity()),
+              format_size(store.idle_bytes()), format_size(store.pinned_bytes()), holders(tools),
+              state_of_disk(tools.transfer), rule_for_files(store.files(), for_files))};
 }
 
 Error too_much_pending(const WorkerTools& tools, std::uint64_t backlog) {

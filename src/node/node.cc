@@ -4,7 +4,9 @@
 #include <optional>
 
 #include "core/core.h"
+#include "datasets/datasets.h"
 #include "node/cluster_files.h"
+#include "node/dataset_files.h"
 #include "node/disk_thread.h"
 #include "node/io_threads.h"
 #include "node/log.h"
@@ -56,12 +58,15 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
                   : nullptr),
         pages_(poller_, resources.store, core_),
         reloader_(options, self_, resources.peers, poller_, std::move(signals.hangups), *this),
-        core_(resources.settings, resources.store.bytes(), network_, workers_, disk_.get()) {
+        dataset_files_(poller_, resources.store, os::find_group(options.group)),
+        core_(resources.settings, resources.store.bytes(), network_, workers_, disk_.get()),
+        datasets_(core_, dataset_files_) {
     core_.transfer().store.files().set_host(pages_);
   }
 
   void run() { threads_.run(); }
   bool is_using_disk() { return (disk_ && disk_->is_busy()) || reloader_.is_busy(); }
+  void remove_files() { dataset_files_.close(); }
 
  private:
   void on_ready(bool /*readable*/, bool /*writable*/) override { threads_.stop(); }
@@ -122,7 +127,9 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
   std::unique_ptr<DiskThread> disk_;
   PageThread pages_;
   Reloader reloader_;
-  Core core_;  // Last, since its requests may still say something as they are destroyed.
+  DatasetFiles dataset_files_;
+  Core core_;  // After the links, since its requests may still say something as they are destroyed.
+  datasets::Datasets datasets_;
 };
 
 }  // namespace
@@ -150,6 +157,7 @@ Result<> run_node(const NodeOptions& options) {
   os::notify_supervisor("READY=1");
   node.run();
   os::notify_supervisor("STOPPING=1");
+  node.remove_files();
   log::info("stopped", "the node has stopped");
   if (!node.is_using_disk()) return {};
   // The disk may hang, and nothing in the spill file outlives the node anyway.

@@ -7,6 +7,7 @@
 #include "node/cluster_files.h"
 #include "node/log.h"
 #include "node/network.h"
+#include "os/dataset_home.h"
 #include "os/disk_file.h"
 #include "os/memory_limit.h"
 #include "os/process.h"
@@ -204,6 +205,8 @@ Result<> start_listening(const NodeOptions& options, Resources& resources) {
 
 Result<Resources> acquire_resources(const NodeOptions& options) {
   os::raise_descriptor_limit();
+  os::sweep_datasets();  // First, since a killed node's files may take the room that this one
+                         // needs.
   Resources resources;
   for (const auto step :
        {take_limits, take_secrets, take_peers, take_port, take_http_port, check_socket,

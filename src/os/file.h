@@ -1,7 +1,10 @@
-// Taking and giving back the space under a range of a file, on disk or in memory.
+// Writing a file, and taking and giving back the space under a range of one.
 #pragma once
 
 #include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
 
 #include "base/bytes.h"
 
@@ -18,6 +21,16 @@ inline bool allocate_range(int file, Extent range) {
 inline void punch_hole(int file, Extent range) {
   fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(range.offset),
             static_cast<off_t>(range.length));
+}
+
+// Writes at the file's position. On failure it is false, and errno says why.
+inline bool write_all(int file, Bytes bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count = write(file, bytes.data(), bytes.size());
+    if (count < 0 && errno != EINTR) return false;
+    bytes = bytes.subspan(std::max<ssize_t>(count, 0));
+  }
+  return true;
 }
 
 }  // namespace plasmid::os

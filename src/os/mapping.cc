@@ -66,12 +66,6 @@ Mapping::~Mapping() {
   if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
 }
 
-void Mapping::put_copy(std::uint64_t offset, Bytes bytes) const {
-  if (bytes.empty()) return;
-  make_private(bytes_.subspan(offset));
-  std::ranges::copy(bytes, bytes_.subspan(offset).begin());
-}
-
 // Shared memory that is mapped for reading needs no further fault to be written.
 void Mapping::write(std::uint64_t offset, Bytes bytes) const {
   const std::uint64_t lead = offset % page_size();

@@ -30,9 +30,6 @@ class Mapping {
 
   MutableBytes bytes() const { return bytes_; }
 
-  // Puts a private copy of `bytes` in the place of the pages from `offset` on.
-  void put_copy(std::uint64_t offset, Bytes bytes) const;
-
   // Copies `bytes` in. Pages are mapped in bulk first, which spares a fault for each.
   void write(std::uint64_t offset, Bytes bytes) const;
 

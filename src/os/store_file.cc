@@ -116,6 +116,22 @@ std::vector<Extent> gaps_between(std::span<const Extent> kept, std::uint64_t siz
 
 }  // namespace
 
+void LentRanges::add(Extent range) {
+  const std::lock_guard lock(mutex_);
+  starts_by_end_.emplace(range.end(), range.offset);
+}
+
+void LentRanges::remove(Extent range) {
+  const std::lock_guard lock(mutex_);
+  starts_by_end_.erase(range.end());
+}
+
+bool LentRanges::contains(std::uint64_t offset) const {
+  const std::lock_guard lock(mutex_);
+  const auto range = starts_by_end_.upper_bound(offset);
+  return range != starts_by_end_.end() && range->second <= offset;
+}
+
 Result<StoreFile> StoreFile::create(std::uint64_t size) {
   if (auto room = check_room(size); !room) return fail(room.error());
   Fd file(open(kDirectory, O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC, 0600));

@@ -9,7 +9,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <span>
 
 #include "os/fd.h"
@@ -17,6 +19,18 @@
 #include "os/own_files.h"
 
 namespace plasmid::os {
+
+// The ranges of the store that are mapped to other files. It is safe on any thread.
+class LentRanges {
+ public:
+  void add(Extent range);
+  void remove(Extent range);
+  bool contains(std::uint64_t offset) const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<std::uint64_t, std::uint64_t> starts_by_end_;
+};
 
 struct StoreFile {
   // Every page is committed here, so that no later write can meet a full /dev/shm.
@@ -34,6 +48,7 @@ struct StoreFile {
   std::uint64_t size = 0;
   Mapping mapping;
   std::unique_ptr<OwnFiles> files{};
+  std::unique_ptr<LentRanges> lent = std::make_unique<LentRanges>();
 
   MutableBytes bytes() const { return mapping.bytes().first(size); }
 };

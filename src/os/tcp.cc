@@ -211,8 +211,10 @@ Received receive_into(int socket, std::span<const MutableBytes> places) {
 ssize_t send_from(int socket, Bytes head, std::span<const Extent> payload, const StoreFile& store) {
   Vectors vectors;
   if (!head.empty()) vectors.push_back(vector_of(head));
-  for (; !payload.empty() && payload.front().length < kLeastForSendfile;
-       payload = payload.subspan(1)) {
+  const auto is_copied = [&](Extent part) {
+    return part.length < kLeastForSendfile || store.lent->contains(part.offset);
+  };
+  for (; !payload.empty() && is_copied(payload.front()); payload = payload.subspan(1)) {
     vectors.push_back(vector_of(payload.front().of(store.bytes())));
   }
   if (vectors.empty()) {

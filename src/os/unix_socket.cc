@@ -135,12 +135,6 @@ bool peer_is_in_group(int socket, gid_t group) {
   return std::ranges::find(groups, group) != groups.end();
 }
 
-std::array<Fd, 2> open_socket_pair() {
-  std::array ends{-1, -1};
-  socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0, ends.data());
-  return {Fd(ends[0]), Fd(ends[1])};
-}
-
 ssize_t send_with_fd(int socket, Bytes bytes, int fd) {
   FdMessage message(bytes);
   cmsghdr* header = CMSG_FIRSTHDR(&message.header);
@@ -165,22 +159,9 @@ ssize_t receive_with_fd(int socket, MutableBytes room, Fd& fd) {
   return count;
 }
 
-ssize_t SendQueue::send_some(int socket) {
-  const Bytes unsent = Bytes(buffer_).subspan(sent_);
-  if (!attached_) return ::send(socket, unsent.data(), unsent.size(), MSG_NOSIGNAL);
-  if (before_attached_ > 0) {
-    const ssize_t count = ::send(socket, unsent.data(), before_attached_, MSG_NOSIGNAL);
-    if (count > 0) before_attached_ -= count;
-    return count;
-  }
-  const ssize_t count = send_with_fd(socket, unsent, attached_.get());
-  if (count > 0) attached_ = {};
-  return count;
-}
-
 bool SendQueue::send(int socket) {
   if (size() == 0) return true;
-  const ssize_t count = send_some(socket);
+  const ssize_t count = ::send(socket, &buffer_[sent_], size(), MSG_NOSIGNAL);
   if (count < 0) return would_block();
   sent_ += count;
   // What is left is moved to the front only once it is the smaller part.

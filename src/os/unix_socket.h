@@ -42,9 +42,6 @@ ucred credentials_of(int socket);
 bool peer_is_in_group(int socket, gid_t group);
 std::optional<gid_t> find_group(const std::string& name);
 
-// Two that are connected. Both are empty, with errno, on failure.
-std::array<Fd, 2> open_socket_pair();
-
 // As send() and recv(), with a descriptor beside the first byte.
 ssize_t send_with_fd(int socket, Bytes bytes, int fd);
 ssize_t receive_with_fd(int socket, MutableBytes room, Fd& fd);
@@ -55,22 +52,12 @@ class SendQueue {
   Buffer& buffer() { return buffer_; }
   std::size_t size() const { return buffer_.size() - sent_; }
 
-  // It goes beside the next byte that is queued, in the place of any that has not gone yet.
-  void attach(Fd fd) {
-    attached_ = std::move(fd);
-    before_attached_ = size();
-  }
-
   // Sends what the socket takes now. False if it is broken.
   bool send(int socket);
 
  private:
-  ssize_t send_some(int socket);
-
   Buffer buffer_;
   std::size_t sent_ = 0;
-  Fd attached_;
-  std::size_t before_attached_ = 0;
 };
 
 }  // namespace plasmid::os

@@ -209,10 +209,17 @@ Taken Admission::attempt(Claim& claim, Line& line) {
   return taken;
 }
 
+// Nothing is evicted for a claim that would still not fit.
+bool Admission::reclaim(std::uint64_t bytes) {
+  return reclaimer_ != nullptr &&
+         reclaimer_->reclaim(bytes, bytes - std::min(bytes, spiller_.spillable()));
+}
+
 // True if room is being made.
 bool Admission::make_room(const Shortfall& shortfall, Line& line) {
   if (shortfall.is_behind_a_move()) return true;
-  if (shortfall.lacking > 0) return spiller_.make_room(shortfall.lacking);
+  if (shortfall.lacking > 0)
+    return reclaim(shortfall.lacking) || spiller_.make_room(shortfall.lacking);
   if (store_.has_more_to_evict()) {
     line.turn_at = std::min(line.turn_at, now_ + Compactor::kRest);
     return true;
@@ -220,6 +227,7 @@ bool Admission::make_room(const Shortfall& shortfall, Line& line) {
   const Compactor::Progress progress = compactor_.step(shortfall.total, shortfall.footprint, now_);
   if (progress == Compactor::Progress::kStuck) {
     // Pins are in the way. If they stay, only spilling can clear a stretch between them.
+    if (reclaim(1)) return true;
     const auto bytes = std::clamp<std::uint64_t>(spiller_.spillable(), 1, shortfall.footprint);
     return (line.gate.is_open() || line.head.is_relieved) && spiller_.make_room(bytes);
   }

@@ -97,6 +97,17 @@ class Claim : public ListHook<Claim> {
   std::uint64_t hopeless_below_ = 0;  // It is not tried again while less memory is unpinned.
 };
 
+// Holds pinned memory that is only cache, and lets go of it when asked.
+class Reclaimer {
+ public:
+  // True if `bytes` are on their way back to the store, or as many as it has. It lets go of nothing
+  // if it has fewer than `least`. It must not touch the store before the call has returned.
+  virtual bool reclaim(std::uint64_t bytes, std::uint64_t least) = 0;
+
+ protected:
+  ~Reclaimer() = default;
+};
+
 class Admission {
  public:
   // While a line is closed, those of later ranks are tried only in a turn now and then. A turn
@@ -106,6 +117,8 @@ class Admission {
 
   Admission(Store& store, Spiller& spiller, Duration full_timeout, const Time& now)
       : store_(store), spiller_(spiller), full_timeout_(full_timeout), now_(now) {}
+
+  void set_reclaimer(Reclaimer& reclaimer) { reclaimer_ = &reclaimer; }
 
   // Meets the claim now if it fits and no closed line is in its way, or else queues it.
   void submit(Claim& claim, Rank rank);
@@ -176,11 +189,13 @@ class Admission {
   Taken try_head(Line& line);
   std::uint64_t enough_for(const Shortfall& shortfall) const;
   bool await_refill(const Shortfall& shortfall, const Line& line, std::uint64_t refilling_before);
+  bool reclaim(std::uint64_t bytes);
   bool make_room(const Shortfall& shortfall, Line& line);
   std::uint64_t unpinned() const { return store_.obtainable() + store_.idle_bytes(); }
 
   Store& store_;
   Spiller& spiller_;
+  Reclaimer* reclaimer_ = nullptr;
   Compactor compactor_{store_};
   Duration full_timeout_;
   const Time& now_;

@@ -203,3 +203,12 @@ def contents_of(root: Path) -> dict[str, bytes | None]:
         str(path.relative_to(root)): None if path.is_dir() else path.read_bytes()
         for path in root.rglob("*")
     }
+
+
+def read_dataset(store: plasmid.Store, source: str | Path) -> dict[str, bytes | None]:
+    with plasmid.datasets.open(store, source) as dataset:
+        return contents_of(dataset.path)
+
+
+def total_of(counter: str, stores: list[plasmid.Store]) -> int:
+    return sum(store.stats()[counter] for store in stores)

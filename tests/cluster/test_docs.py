@@ -18,7 +18,8 @@ def script_of(document: str, directory, language: str = "python"):
 
 
 @pytest.mark.parametrize(
-    "document", ["README.md", "docs/guide.md", "docs/python.md", "docs/runtimes.md"]
+    "document",
+    ["README.md", "docs/datasets.md", "docs/guide.md", "docs/python.md", "docs/runtimes.md"],
 )
 def test_the_examples_run(document, tmp_path):
     done = run(sys.executable, script_of(document, tmp_path))

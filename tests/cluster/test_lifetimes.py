@@ -104,8 +104,10 @@ def test_a_file_is_put_got_and_freed_from_three_nodes(cluster, command, scratch,
 def test_the_commands_work_in_a_pipeline_and_show_progress_while_they_wait(cluster):
     put = [PROGRAM, "put", "-", "--socket", cluster.nodes[0].socket]
     ref = subprocess.run(put, input=b"GATTACA", capture_output=True, check=True).stdout.strip()
-    get = [PROGRAM, "get", ref, "--socket", cluster.nodes[1].socket]
-    with frozen(cluster.nodes[0]):
-        getting = subprocess.Popen(get, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
-        assert getting.stderr.readline().startswith(b"Fetching: 0 B of 7 B")
-    assert getting.communicate()[0] == b"GATTACA"
+    of_object = str(cluster.connect(0).put(b"GATTACA"))
+    for name, shown in ((ref, b"Fetching: 0 B, "), (of_object, b"Fetching: 0 B of 7 B")):
+        get = [PROGRAM, "get", name, "--socket", cluster.nodes[1].socket]
+        with frozen(cluster.nodes[0]):
+            getting = subprocess.Popen(get, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+            assert getting.stderr.readline().startswith(shown)
+        assert getting.communicate()[0] == b"GATTACA"

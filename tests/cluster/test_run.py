@@ -1,8 +1,10 @@
-"""`plasmid run`: promise 10f."""
+"""`plasmid run`: promises 10f and 10g."""
 
 import contextlib
 import os
 import pty
+import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -10,19 +12,19 @@ from pathlib import Path
 
 import pytest
 
-from plasmid import files
+from plasmid import datasets
 from support import PROGRAM, is_running, run, wait_until, wait_until_empty, write_tree
 
 
 @pytest.fixture
-def bundle(here, scratch):
-    return files.put(here, write_tree(scratch / "index", {"a": b"alpha\n", "b": b"beta\n"}))
+def dataset(here, scratch):
+    return datasets.put(here, write_tree(scratch / "index", {"a": b"alpha\n", "b": b"beta\n"}))
 
 
 @pytest.fixture
-def runner(cluster, bundle):
-    """The words before a command that is to run on node 1, with the bundle as INDEX."""
-    return [PROGRAM, "run", "--socket", cluster.nodes[1].socket, f"--input=INDEX={bundle}", "--"]
+def runner(cluster, dataset):
+    """The words before a command that is to run on node 1, with the dataset as INDEX."""
+    return [PROGRAM, "run", "--socket", cluster.nodes[1].socket, f"--input=INDEX={dataset}", "--"]
 
 
 @pytest.fixture
@@ -47,29 +49,29 @@ def test_a_command_gets_its_paths_as_arguments_and_in_its_environment(runner):
     done = run(*runner, "sh", "-c", script, "sh", "{INDEX}/a", input="input\n")
     *words, path = done.stdout.split()
     assert (done.returncode, words, done.stderr) == (0, ["input", "alpha", "beta", "{other}"], "")
-    assert not Path(path).parent.exists()
+    assert Path(path).name == "index"
 
 
-def test_the_exit_status_is_the_commands(runner, here, bundle):
+def test_the_exit_status_is_the_commands(runner, here, dataset):
     assert run(*runner, "sh", "-c", "exit 42").returncode == 42
     for number in (signal.SIGKILL, signal.SIGPIPE, signal.SIGINT):
         assert run(*runner, "sh", "-c", f"kill -{number} $$").returncode == -number
     assert run(*runner, "no-such-program").returncode == 127
     assert run(*runner, "/etc/passwd").returncode == 126
-    files.free(here, bundle)
+    datasets.free(here, dataset)
     failed = run(*runner, "echo", "ran")
     assert (failed.returncode, failed.stdout) == (125, "") and "freed" in failed.stderr
 
 
-def test_signals_are_passed_on(start):
+def test_signals_are_passed_on(start, there):
     traps = "".join(f"trap 'echo {name}' {name}; " for name in ("HUP", "INT", "USR1"))
-    process, (path,) = start(traps + "echo $INDEX; while :; do sleep 0.01; done")
+    process, _ = start(traps + "echo ready; while :; do sleep 0.01; done")
     for number in (signal.SIGHUP, signal.SIGINT, signal.SIGUSR1):
         process.send_signal(number)
         assert f"SIG{process.stdout.readline().strip()}" == number.name
     process.terminate()
     assert process.wait() == -signal.SIGTERM
-    assert not Path(path).parent.exists()
+    wait_until(lambda: there.stats()["store_pinned_bytes"] == 0, "the input is only cache")
 
 
 def test_ctrl_c_at_a_terminal_arrives_once(runner):
@@ -96,29 +98,54 @@ def test_ctrl_c_at_a_terminal_arrives_once(runner):
 
 
 @pytest.mark.parametrize("kill", [os.kill, os.killpg])
-def test_nothing_is_left_after_kill_9(start, here, there, bundle, kill):
+def test_nothing_is_left_after_kill_9(start, here, there, dataset, kill):
     process, (path, *pids) = start("sleep 1000 < $INDEX/a & echo $INDEX $$ $!; wait")
     kill(process.pid, signal.SIGKILL)
     wait_until(lambda: not any(is_running(int(pid)) for pid in pids), "the command has gone")
-    wait_until(lambda: not Path(path).parent.exists(), "the directory has gone")
-    files.free(here, bundle)
+    wait_until(lambda: there.stats()["store_pinned_bytes"] == 0, "the input is only cache")
+    datasets.free(here, dataset)
     wait_until_empty(here, there)
+    assert not Path(path).parent.exists()
 
 
-def test_a_directory_that_was_left_is_removed_by_the_next_run_and_no_other(start, runner, scratch):
-    _, (path,) = start("echo $INDEX; read _")
-    left = write_tree(Path(f"/tmp/plasmid-inputs-{scratch.name}"), {"x": b""})
-    left.chmod(0o700)
-    assert run(*runner, "true").returncode == 0
-    wait_until(lambda: not left.exists(), "it has gone")  # Another test's run may be at it.
-    assert Path(path, "a").exists()
+def test_a_killed_nodes_files_are_removed_at_its_next_start_but_not_those_in_use(
+    start, cluster, there, scratch
+):
+    process, (path,) = start("echo $INDEX; read _; cat $INDEX/a")
+    with datasets.open(there, write_tree(scratch / "unused", {"x": b"x"})) as unused:
+        left = unused.path
+    cluster.nodes[1].restart()
+    assert not left.parent.exists()
+    assert process.communicate("\n")[0] == "alpha\n" and process.returncode == 0
+    assert not Path(path).parents[1].exists()
 
 
-def test_a_directory_that_others_could_have_moved_there_is_not_removed(runner, scratch):
-    (shared := write_tree(scratch / "shared", {"private/x": b""})).chmod(0o770)
-    moved = shared.rename(f"/tmp/plasmid-inputs-{scratch.name}")
-    assert run(*runner, "true").returncode == 0
-    assert (moved.rename(shared) / "private/x").exists()
+def test_a_sweep_removes_a_killed_nodes_files_and_no_living_nodes(cluster, here, there, dataset):
+    with datasets.open(here, dataset) as kept, datasets.open(there, dataset) as left:
+        paths = kept.path, left.path
+    cluster.nodes[1].kill()
+    assert run(PROGRAM, "sweep").returncode == 0
+    assert (paths[0] / "a").exists()
+    wait_until(lambda: not paths[1].parents[1].exists(), "it has gone")  # Others may be at it.
+
+
+def test_a_node_that_is_stopped_removes_its_files(cluster, here, dataset):
+    with datasets.open(here, dataset) as opened:
+        home = opened.path.parents[1]
+    cluster.nodes[0].process.terminate()
+    cluster.nodes[0].process.wait()
+    wait_until(lambda: not home.exists(), "it has gone")
+
+
+def test_a_directory_that_others_could_have_moved_there_is_not_removed(scratch):
+    shared = write_tree(Path(f"/dev/shm/{scratch.name}"), {"private/x": b""})
+    shared.chmod(0o770)
+    moved = shared.rename(f"/dev/shm/plasmid-datasets-{scratch.name}")
+    try:
+        assert run(PROGRAM, "sweep").returncode == 0
+        assert (moved / "private/x").exists()
+    finally:
+        shutil.rmtree(moved)
 
 
 def test_a_command_keeps_its_files_when_the_node_dies(start, cluster):
@@ -127,10 +154,26 @@ def test_a_command_keeps_its_files_when_the_node_dies(start, cluster):
     assert process.communicate("\n")[0] == "alpha\n" and process.returncode == 0
 
 
-def test_more_files_than_descriptors_is_a_clear_error(cluster, here, scratch):
-    many = files.put(here, write_tree(scratch / "many", {str(i): b"x" for i in range(200)}))
-    words = [PROGRAM, "run", "--socket", cluster.nodes[1].socket, "-i", f"x={many}", "--"]
-    script = "cat $x/199; ulimit -n"
-    assert run("prlimit", "--nofile=64:400", *words, "sh", "-c", script).stdout == "x64\n"
-    refused = run("prlimit", "--nofile=64", *words, "true")
-    assert refused.returncode == 125 and "ulimit -Hn" in refused.stderr
+def test_outputs_are_saved_and_named_apart_from_the_commands_own_output(runner, here, scratch):
+    outputs = ["-o", f"BAM={scratch}/out.bam", "-o", f"DIR={scratch}/dir", "--copies=2"]
+    script = "cat $INDEX/a | tee {BAM}; cp -r $INDEX $DIR; chmod u+w $DIR"
+    done = run(*runner[:-1], *outputs, "--", "sh", "-c", script)
+    assert (done.returncode, done.stdout) == (0, "alpha\n")
+    names = dict(line.split("=") for line in done.stderr.splitlines())
+    with datasets.open(here, names["BAM"]) as bam, datasets.open(here, names["DIR"]) as directory:
+        assert (bam.path.name, bam.path.read_text()) == ("out.bam", "alpha\n")
+        assert (directory.path / "b").read_text() == "beta\n"
+
+    done = run(*runner[:-1], *outputs, "--names", scratch / "names", "--", "true")
+    assert (done.returncode, done.stderr) == (0, "")
+    assert re.fullmatch(r"BAM=dataset-\w+\nDIR=dataset-\w+\n", (scratch / "names").read_text())
+
+
+@pytest.mark.parametrize(("script", "status"), [("touch $A $B; exit 3", 3), ("touch $A", 125)])
+def test_no_output_is_saved_unless_the_command_succeeds_and_writes_all(
+    runner, here, dataset, scratch, script, status
+):
+    outputs = ["-o", f"A={scratch}/a", "-o", f"B={scratch}/b"]
+    done = run(*runner[:-1], *outputs, "--", "sh", "-c", script)
+    assert done.returncode == status and "dataset-" not in done.stderr
+    assert [listed["name"] for listed in datasets.ls(here)] == [dataset]

@@ -198,5 +198,5 @@ def test_a_forked_child_connects_anew_and_harms_nothing_of_its_parent(cluster, s
 
 
 def test_the_optional_modules_need_no_import_of_their_own(start_worker):
-    worker = start_worker("print(plasmid.aio.__name__, plasmid.files.__name__)")
-    assert_clean_exit(worker, "plasmid.aio plasmid.files\n")
+    worker = start_worker("print(plasmid.aio.__name__, plasmid.datasets.__name__)")
+    assert_clean_exit(worker, "plasmid.aio plasmid.datasets\n")

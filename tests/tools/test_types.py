@@ -17,7 +17,7 @@ PUBLIC_MODULES = [
     "plasmid",
     "plasmid.aio",
     "plasmid.dask",
-    "plasmid.files",
+    "plasmid.datasets",
     "plasmid.proxystore",
     "plasmid.values",
 ]

@@ -45,9 +45,9 @@ class Client:
         homes = [self.host] * len(buffers)
         return self._save("put", buffers, homes, partial(_each, self._store.put, buffers))
 
-    def create(self, buffer: memoryview, kind: str) -> list[Item]:
+    def create(self, buffer: memoryview) -> list[Item]:
         def write_in_place() -> list[plasmid.Ref]:
-            with self._store.create(len(buffer), kind=kind) as draft:
+            with self._store.create(len(buffer)) as draft:
                 draft.buffer[:] = buffer
             return [draft.ref]
 

@@ -144,7 +144,7 @@ class Traffic:
     def _broadcast(self) -> None:
         buffer = self._buffer(INDEX_BYTES)
         if self._random.random() < 0.5:
-            items = self._client.create(buffer, self._random.choice(["bytes", "file"]))
+            items = self._client.create(buffer)
         else:  # So that the source and the owner can fail apart.
             items = self._client.scatter([buffer], [self._random.choice(self._plan.hosts)])
         if self._own(items):

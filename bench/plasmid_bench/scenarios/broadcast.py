@@ -50,7 +50,6 @@ def add_options(add: Callable[..., object]) -> None:
     add("--workers", type=parse.at_least(1), default=3, help="on each receiver; default: 3")
     add("--size", type=parse.size, default=48_000_000, help="default: 48MB")
     add("--rate", type=parse.rate, default=100e6, help="of every link; default: 100Mbit")
-    add("--file", action="store_true", help="an object that is a file; its owner is on the source")
     add("--faults", choices=_FAULTS, nargs="+", default=[], help="run these after a clean run")
     add("--shapes", choices=_SHAPES, nargs="+", default=[], help="and these, which have no fault")
     add("--fraction", type=parse.fraction, default=0.05, help="of relays hit; default: 0.05")

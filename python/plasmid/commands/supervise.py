@@ -22,9 +22,7 @@ CANNOT_RUN, NOT_FOUND = 126, 127  # As in a shell.
 WATCHED = signal.valid_signals() - {signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU}
 
 
-def supervise(
-    command: list[str], environment: dict[bytes, bytes], descriptor_limits: tuple[int, int]
-) -> int:
+def supervise(command: list[str], environment: dict[bytes, bytes]) -> int:
     """Returns the exit status, or minus the signal that ended it. Signals stay blocked."""
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, WATCHED)
@@ -36,7 +34,6 @@ def supervise(
             signal.signal(number, signal.SIG_DFL)
         if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
             signal.signal(signal.SIGINT, signal.SIG_DFL)
-        resource.setrlimit(resource.RLIMIT_NOFILE, descriptor_limits)
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         try:
             os.execvpe(command[0], command, environment)

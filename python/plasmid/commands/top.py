@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable
 
 import plasmid
+from plasmid import datasets
 from plasmid.commands.common import node_parser
 from plasmid.commands.top_screen import MEASURES, Line, View, draw, printable
 from plasmid.errors import Error, InvalidArgument, NodeUnreachable
@@ -48,7 +49,8 @@ def top(argv: list[str]) -> int:
         if args.http:
             return _ask_http(args.http, node)
         with plasmid.connect(args.socket, timeout=ANSWER_SECONDS) as store:
-            return store.overview(node, ANSWER_SECONDS)
+            overview = store.overview(node, ANSWER_SECONDS)
+            return overview | {"datasets": _datasets(store, node, overview)}
 
     overview = ask(args.node)
     if sys.stdout.isatty() and not (args.once or args.json):
@@ -63,6 +65,14 @@ def top(argv: list[str]) -> int:
         for line in draw(overview, View(args.sort), PRINTED_WIDTH, PRINTED_HEIGHT):
             print("\n" * (line[0][1] == "heading") + "".join(text for text, _ in line).rstrip())
     return 0
+
+
+def _datasets(store: plasmid.Store, node: str, overview: dict) -> list[dict]:
+    """These never go by way of --http, which has no password: paths often name patients."""
+    if not overview["stats"] or not overview["stats"].get("datasets"):
+        return []
+    listed = datasets.ls(store, timeout=ANSWER_SECONDS)
+    return [each for each in listed if not node or node in each["primaries"] + each["cached"]]
 
 
 def _ask_http(address: str, node: str) -> dict:

@@ -42,6 +42,7 @@ def draw(overview: dict, view: View, width: int, height: int) -> list[Line]:
     lines = [_states(overview) if nodes else _state(overview), *_totals(overview["stats"])]
     tables = [
         _waits(overview["waits"], width),
+        dataset_table(overview.get("datasets", []), width),
         _owners(overview["owners"], width),
         _pins(overview["pins"], width),
     ]
@@ -111,6 +112,10 @@ def _totals(stats: dict) -> list[Line]:
         f"Queues  calls {stats['waiting_calls']:,}, fetches {stats['fetches']:,}, "
         f"pushes {stats['queued_pushes']:,}, for room {stats['waiting_for_room']:,}",
     ]
+    if stats.get("datasets"):
+        texts.insert(
+            1, f"Files   {stats['datasets']:,} copies of datasets, {size['dataset_bytes']}"
+        )
     return [[(text, "")] for text in texts]
 
 
@@ -169,6 +174,30 @@ def _waits(waits: list[dict], width: int) -> list[Line]:
         return [f"{wait['seconds']:.1f} s", wait["waits_for"], wait["node"], _process(wait), call]
 
     return _plain_table([">WAITING", "FOR", "ON", "PROCESS", "CALL"], list(map(row, waits)), width)
+
+
+def dataset_table(datasets: list[dict], width: int) -> list[Line]:
+    def row(dataset: dict) -> list[str]:
+        kept = f"{len(dataset['primaries'])} of {dataset['wanted_copies']}"
+        return [
+            dataset["label"] or dataset["path"],
+            format_size(dataset["size"]),
+            dataset["user"],
+            f"{dataset['copies']:,}",
+            kept if dataset["name"] else "cache",
+            _ago(dataset["idle_seconds"]),
+            dataset["name"] or "",
+        ]
+
+    headings = ["DATASET", ">SIZE", "USER", ">COPIES", "KEPT", "LAST USE", "NAME"]
+    return _plain_table(headings, list(map(row, datasets)), width)
+
+
+def _ago(seconds: float) -> str:
+    for unit, length in (("d", 86400), ("h", 3600), ("min", 60), ("s", 1)):
+        if seconds >= length:
+            return f"{seconds // length:.0f} {unit} ago"
+    return "now"
 
 
 def _owners(owners: list[dict], width: int) -> list[Line]:

@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from plasmid import launch, layout, machine
-from plasmid._native import Store, format_size
+from plasmid._native import Store, format_size, sweep_datasets
 from plasmid.errors import ClusterError
 from plasmid.processes import Process, stop
 
@@ -92,6 +92,7 @@ def _running(directory: Path) -> list[Process]:
 
 def _remove(directory: Path) -> None:
     stop(_running(directory))
+    sweep_datasets()
     if directory.exists():
         shutil.rmtree(directory)
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "node/status/report.h"
 
@@ -26,6 +27,8 @@ constexpr std::array kShownStats{"store_capacity_bytes",
                                  "inflight_budget_bytes",
                                  "inflight_bytes",
                                  "objects",
+                                 "datasets",
+                                 "dataset_bytes",
                                  "workers",
                                  "fetches",
                                  "queued_pushes",
@@ -178,6 +181,7 @@ class Builder {
 
   void read_memory(const json& report, Node& node) {
     processes_[report.at("detached_owner")] = {{"pid", nullptr}, {"process", "detached objects"}};
+    dataset_owners_.insert(report.value("dataset_owner", ""));
     for (json worker : report.at("workers")) {
       processes_[worker.at("owner")] = {{"pid", worker.at("pid")},
                                         {"process", worker.at("process")}};
@@ -227,7 +231,9 @@ class Builder {
   std::string render(const Scope& scope, json into) const {
     std::vector<json> owners;
     owners.reserve(scope.owners.size());
-    for (const auto& [label, owner] : scope.owners) owners.push_back(owner);
+    for (const auto& [label, owner] : scope.owners) {
+      if (!dataset_owners_.contains(label)) owners.push_back(owner);
+    }
     into["owners"] = largest(std::move(owners), [](const json& owner) {
       return sum_of(owner, "primary_bytes", "cache_bytes");
     });
@@ -246,6 +252,8 @@ class Builder {
   const Overview* previous_;
   std::map<std::string, std::string> names_;  // By address.
   std::map<std::string, json> processes_;     // By their labels as owners.
+  // A copy of a dataset has two ids, and so would be counted twice among the owners.
+  std::set<std::string> dataset_owners_;
   std::vector<Node> nodes_;
   Overview overview_;
 };

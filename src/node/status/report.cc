@@ -71,6 +71,7 @@ std::string as_json(const Snapshot& snapshot, const Identity& self, Time now) {
                     {"uptime_seconds", in_seconds(now - self.started)},
                     {"stats", stats},
                     {"detached_owner", label_of(snapshot.resident, self.key)},
+                    {"dataset_owner", label_of(snapshot.dataset_owner, self.key)},
                     {"owners", list(snapshot.owners)},
                     {"workers", list(snapshot.workers)},
                     {"waits", list(snapshot.waits)},

@@ -36,7 +36,8 @@ void add_owners(const Core& core, Snapshot& snapshot) {
   }
 }
 
-void add_worker(const Transfer& transfer, const Worker& worker, Snapshot& snapshot) {
+void add_worker(const Core& core, const Worker& worker, Snapshot& snapshot) {
+  const Transfer& transfer = core.transfer();
   std::uint64_t draft_bytes = 0;
   std::size_t examined = 0;
   for (const auto& [tag, request] : worker.requests()) {
@@ -53,6 +54,10 @@ void add_worker(const Transfer& transfer, const Worker& worker, Snapshot& snapsh
     snapshot.waits.push_back(wait);
   }
   if (worker.id() == snapshot.resident) return;
+  if (core.is_built_in(worker.id())) {
+    snapshot.dataset_owner = worker.id();
+    return;
+  }
   snapshot.workers.push_back({worker.id(), worker.process(), worker.views().bytes(), draft_bytes});
 }
 
@@ -77,7 +82,7 @@ Snapshot take_snapshot(const Core& core) {
   Snapshot snapshot{core.stats(), core.resident()};
   for (const std::string_view reason : kReasons) snapshot.longest_waits[reason] = {};
   add_owners(core, snapshot);
-  for (const auto& [id, worker] : core.workers()) add_worker(core.transfer(), *worker, snapshot);
+  for (const auto& [id, worker] : core.workers()) add_worker(core, *worker, snapshot);
   add_late_peers(core.transfer().peers, snapshot);
 
   snapshot.stats.emplace_back("waiting_calls", snapshot.waits.size());

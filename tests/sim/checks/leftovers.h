@@ -16,7 +16,7 @@ inline std::string leftovers_in(Core& core) {
   };
   for (const auto& [name, value] : core.stats()) {
     for (const char* gauge :
-         {"store_used_bytes", "store_primary_bytes", "store_evictable_bytes", "objects", "files",
+         {"store_used_bytes", "store_primary_bytes", "store_evictable_bytes", "objects",
           "inflight_bytes", "fetches", "queued_pushes", "detached_objects", "spilled_bytes"}) {
       if (name == gauge) add(name, value);
     }

@@ -105,9 +105,26 @@ const Table kOfWorkers{
     {194, {16, 0}},  // Numbers
 };
 
+const Table kOfDatasets{
+    {220, {168, 8}},  // DatasetStatus
+    {221, {24, 0}},   // DatasetPoll
+    {222, {104, 8}},  // DatasetAdvice
+    {223, {24, 0}},   // KeepDataset
+    {224, {16, 0}},   // ForgetDataset
+    {225, {8, 0}},    // ListDatasets
+    {226, {64, 1}},   // DatasetCopy
+    {227, {8, 1}},    // DatasetList
+    {228, {32, 8}},   // OpenDataset
+    {229, {8, 1}},    // LoadDataset
+    {230, {24, 0}},   // DatasetProgress
+    {231, {8, 1}},    // DatasetOpened
+    {232, {24, 0}},   // FreeDataset
+};
+
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {
   Table pinned = kOfNodesAndOwners;
   pinned.insert(kOfWorkers.begin(), kOfWorkers.end());
+  pinned.insert(kOfDatasets.begin(), kOfDatasets.end());
   EXPECT_THAT(sizes_by_kind(AllKinds{}), testing::ContainerEq(pinned));
 }
 

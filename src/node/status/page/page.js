@@ -93,7 +93,8 @@ function drawTiles({ cluster, scope }) {
     tile(`Store, ${count(stats.objects)} copies`,
       `${size(stats.store_used_bytes)} of ${size(stats.store_capacity_bytes)}`,
       `${size(stats.store_pinned_bytes)} pinned, ${size(stats.store_evictable_bytes)} evictable` +
-      (stats.spilled_bytes ? `, ${size(stats.spilled_bytes)} spilled` : ""),
+      (stats.spilled_bytes ? `, ${size(stats.spilled_bytes)} spilled` : "") +
+      (stats.datasets ? `; ${size(stats.dataset_bytes)} in ${count(stats.datasets)} copies of datasets` : ""),
       { kept: storeUse(stats) - cache, cache }),
     tile("In flight", size(stats.inflight_bytes),
       `${percent(budgetUse(stats))} of a budget of ${size(stats.inflight_budget_bytes)}`,

@@ -1,0 +1,101 @@
+// What plasmid.datasets is made of.
+#include <nanobind/stl/filesystem.h>
+#include <nanobind/stl/optional.h>
+#include <nanobind/stl/string.h>
+#include <nanobind/stl/string_view.h>
+
+#include <filesystem>
+#include <optional>
+#include <utility>
+
+#include "bindings/bindings.h"
+#include "bindings/blocking.h"
+#include "bindings/errors.h"
+#include "os/dataset_home.h"
+
+namespace plasmid::python {
+namespace {
+
+using namespace nb::literals;
+
+// Empty once it is closed.
+struct PythonDataset {
+  std::optional<Dataset> dataset;
+
+  std::filesystem::path path() const {
+    if (!dataset) raise({ErrorCode::kInvalidArgument, "the dataset is closed"});
+    return dataset->path();
+  }
+};
+
+// A name in a filesystem need not be valid UTF-8.
+std::string from_bytes(const nb::bytes& text) { return {text.c_str(), text.size()}; }
+
+PythonDataset open(nb::handle store, const std::filesystem::path& source, Timeout timeout) {
+  Client& client = client_of(store);
+  return {unwrap(
+      blocking(timeout, [&](const Wait& wait) { return client.open_dataset(source, wait); }))};
+}
+
+std::string put(nb::handle store, const std::filesystem::path& path, std::int64_t copies,
+                const nb::bytes& label, Timeout timeout) {
+  Client& client = client_of(store);
+  DatasetOptions options{
+      .copies = std::in_range<std::uint32_t>(copies) ? static_cast<std::uint32_t>(copies) : 0,
+      .label = from_bytes(label)};
+  return unwrap(blocking(timeout, [&](const Wait& wait) {
+    options.wait = wait;
+    return client.put_dataset(path, options);
+  }));
+}
+
+void free(nb::handle store, std::string_view name, Timeout timeout) {
+  Client& client = client_of(store);
+  unwrap(blocking(timeout, [&](const Wait& wait) { return client.free_dataset(name, wait); }));
+}
+
+nb::list list(nb::handle store, Timeout timeout) {
+  Client& client = client_of(store);
+  const auto names_of = [&](const std::vector<Address>& nodes) {
+    nb::list names;
+    for (const Address& node : nodes) names.append(client.name_of(node));
+    return names;
+  };
+  nb::list rows;
+  const auto ask = [&](const Wait& wait) { return client.datasets(wait); };
+  for (const DatasetInfo& info : unwrap(blocking(timeout, ask))) {
+    rows.append(nb::make_tuple(info.name, nb::bytes(info.label.data(), info.label.size()),
+                               info.bytes, info.user, info.wanted_copies, names_of(info.primaries),
+                               names_of(info.cached),
+                               std::chrono::duration<double>(info.idle).count()));
+  }
+  return rows;
+}
+
+}  // namespace
+
+void bind_datasets(nb::module_& module) {
+  nb::class_<PythonDataset>(module, "Dataset",
+                            "A dataset's files on this node, from plasmid.datasets.open.\n\n"
+                            "They last until this is closed or collected, even if the node dies.")
+      .def_prop_ro("path", &PythonDataset::path, "The read-only file or directory.")
+      .def(
+          "close", [](PythonDataset& self) { self.dataset.reset(); }, nb::call_guard<Unlocked>(),
+          "Lets the node evict the files.")
+      .def("__fspath__", [](const PythonDataset& self) { return nb::str(nb::cast(self.path())); })
+      .def("__enter__", [](nb::object self) { return self; })
+      .def("__exit__", [](nb::handle self, const nb::args&) { self.attr("close")(); })
+      .attr("__module__") = "plasmid";
+
+  const auto timeout = "timeout"_a = nb::none();
+  module.def("open_dataset", &open, "store"_a, "source"_a, timeout);
+  module.def("put_dataset", &put, "store"_a, "path"_a, "copies"_a, "label"_a, timeout);
+  module.def("free_dataset", &free, "store"_a, "name"_a, timeout);
+  module.def("list_datasets", &list, "store"_a, timeout);
+  module.def(
+      "is_dataset_name",
+      [](const std::filesystem::path& text) { return is_dataset_name(text.native()); }, "text"_a);
+  module.def("sweep_datasets", [] { os::sweep_datasets(); }, nb::call_guard<Unlocked>());
+}
+
+}  // namespace plasmid::python

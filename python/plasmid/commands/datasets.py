@@ -1,0 +1,194 @@
+"""`plasmid put`, `get`, `free`, `ls` and `sweep`: files and directories that outlive a command."""
+
+import argparse
+import json
+import os
+import secrets
+import shutil
+import stat
+import sys
+import tempfile
+from contextlib import AbstractContextManager
+from pathlib import Path
+from typing import BinaryIO
+
+import plasmid
+from plasmid import datasets
+from plasmid._native import format_size, sweep_datasets
+from plasmid.commands.common import node_parser, progress
+from plasmid.commands.top_screen import dataset_table, printable
+from plasmid.janitor import janitor
+
+CHUNK_BYTES = 4 << 20
+
+
+def put(argv: list[str]) -> int:
+    parser = node_parser(
+        "put",
+        "Saves a file or a directory as a dataset, and prints its name. The name works on any "
+        "node until `plasmid free`, for as long as one copy exists.",
+    )
+    parser.add_argument("path", metavar="PATH", help="or - for standard input")
+    parser.add_argument("--copies", type=int, default=1, metavar="K", help="keep it on K nodes")
+    parser.add_argument("--label", default="", metavar="TEXT", help="for `plasmid ls`")
+    args = parser.parse_args(argv)
+
+    if args.path != "-":
+        os.stat(args.path)  # A mistyped path is named even if no node is running.
+    with plasmid.connect(args.socket) as store:
+        if args.path == "-":
+            name = _put_stream(store, sys.stdin.buffer, args.copies, args.label or "standard input")
+        else:
+            with _progress("Reading", store, "dataset_read_bytes"):
+                name = datasets.put(store, args.path, copies=args.copies, label=args.label)
+        try:
+            print(name, flush=True)
+        except OSError:
+            datasets.free(store, name)  # Nobody else knows the name.
+            raise
+    return 0
+
+
+def _progress(label: str, store: plasmid.Store, counter: str) -> AbstractContextManager:
+    before = store.stats()[counter]
+    return progress(label, None, lambda: store.stats()[counter] - before)
+
+
+def _put_stream(store: plasmid.Store, stream: BinaryIO, copies: int, label: str) -> str:
+    """A stream has no size until it ends, so it waits on disk. /tmp is often in memory."""
+    spool = Path(os.environ.get("TMPDIR") or "/var/tmp", f"plasmid-put-{secrets.token_hex(8)}")
+    with janitor(spool):
+        spool.mkdir(0o700)
+        with (spool / "stdin").open("wb") as file:
+            while chunk := stream.read(CHUNK_BYTES):
+                _check_room(store, file.tell() + len(chunk))
+                file.write(chunk)
+        return datasets.put(store, file.name, copies=copies, label=label)
+
+
+def _check_room(store: plasmid.Store, size: int) -> None:
+    stats = store.stats()
+    free_now = stats["store_capacity_bytes"] - stats["store_used_bytes"]
+    room = min(
+        free_now
+        + stats["store_evictable_bytes"]
+        + (stats["spill_limit_bytes"] - stats["spilled_bytes"]),
+        stats["store_capacity_bytes"] - stats["store_pinned_bytes"],
+    )
+    if size > room:
+        raise plasmid.StoreFull(
+            f"standard input is longer than the {format_size(room)} that {store.node} has room for"
+        )
+
+
+def get(argv: list[str]) -> int:
+    parser = node_parser("get", "Fetches a dataset or an object, and writes a copy of it.")
+    parser.add_argument("name", metavar="NAME", help="a dataset's name, or an object's ref")
+    parser.add_argument(
+        "-o",
+        "--output",
+        default="-",
+        metavar="PATH",
+        help="a file, or for a directory a new directory; default: standard output",
+    )
+    args = parser.parse_args(argv)
+
+    ref = None if datasets.is_name(args.name) else _parse_ref(args.name)
+    with plasmid.connect(args.socket) as store:
+        if ref is not None:
+            _get_object(store, ref, args.output)
+            return 0
+        with _progress("Fetching", store, "received_bytes"):
+            dataset = datasets.open(store, args.name)
+        with dataset:
+            if dataset.path.is_file():
+                _copy_file(dataset.path, args.output)
+            elif args.output == "-":
+                parser.error("this is a directory: name a new directory for it with --output")
+            else:
+                _copy_tree(dataset.path, Path(args.output))
+    return 0
+
+
+def _parse_ref(text: str) -> plasmid.Ref:
+    try:
+        return plasmid.Ref.parse(text)
+    except plasmid.InvalidArgument as error:
+        raise plasmid.InvalidArgument(f"not the name of a dataset, and {error}") from None
+
+
+def _get_object(store: plasmid.Store, ref: plasmid.Ref, path: str) -> None:
+    with progress("Fetching", ref.size, lambda: store.arrived_bytes(ref)):
+        view = store.get(ref, verify=store.contains(ref))
+    # Opened only now, so that a failed fetch leaves an existing file as it was.
+    with view, _open_output(path) as file:
+        file.write(view)
+
+
+def _open_output(path: str | Path) -> BinaryIO:
+    return open(sys.stdout.fileno(), "wb", closefd=False) if path == "-" else open(path, "wb")
+
+
+def _copy_file(source: Path, path: str | Path) -> None:
+    """A new file gets the original's time and executable bit, and is writable."""
+    is_new = path != "-" and not os.path.lexists(path)
+    with source.open("rb") as original, _open_output(path) as copy:
+        shutil.copyfileobj(original, copy, CHUNK_BYTES)
+    if is_new:
+        status, mode = source.stat(), os.stat(path).st_mode
+        if status.st_mode & stat.S_IXUSR:
+            os.chmod(path, mode | (mode & 0o444) >> 2)
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def _copy_tree(source: Path, path: Path) -> None:
+    """The directory appears whole, or not at all."""
+    if os.path.lexists(path):
+        raise plasmid.InvalidArgument(f"{path} exists: a directory needs a new place")
+    with tempfile.TemporaryDirectory(prefix=".plasmid-", dir=path.parent) as partial:
+        root = Path(partial, "tree")
+        for directory, _, files in os.walk(source):
+            (copy := root / Path(directory).relative_to(source)).mkdir()
+            for name in files:
+                _copy_file(Path(directory, name), copy / name)
+        root.rename(path)
+
+
+def free(argv: list[str]) -> int:
+    parser = node_parser(
+        "free", "Removes every copy of datasets that were put, or of objects, whoever owns them."
+    )
+    parser.add_argument("names", nargs="+", metavar="NAME", help="or an object's ref")
+    args = parser.parse_args(argv)
+
+    refs = [_parse_ref(text) for text in args.names if not datasets.is_name(text)]
+    with plasmid.connect(args.socket) as store:
+        for name in filter(datasets.is_name, args.names):
+            datasets.free(store, name)
+        store.free(refs)
+    return 0
+
+
+def ls(argv: list[str]) -> int:
+    parser = node_parser("ls", "Lists the datasets of all the nodes that answer.")
+    parser.add_argument("--json", action="store_true", help="print JSON, with each copy's node")
+    args = parser.parse_args(argv)
+
+    with plasmid.connect(args.socket) as store:
+        listed = datasets.ls(store)
+    if args.json:
+        print(json.dumps(listed, indent=2))
+    else:
+        for line in dataset_table(listed, sys.maxsize):
+            print(printable("".join(text for text, _ in line)).rstrip())
+    return 0
+
+
+def sweep(argv: list[str]) -> int:
+    argparse.ArgumentParser(
+        "plasmid sweep",
+        description="Removes the datasets that this user's killed nodes have left in /dev/shm, "
+        "except for those that commands are using. A node does the same when it starts.",
+    ).parse_args(argv)
+    sweep_datasets()
+    return 0

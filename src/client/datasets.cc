@@ -1,0 +1,196 @@
+// A worker's calls on datasets. Only a worker ever reads a master copy, with its own permissions.
+#include <fmt/core.h>
+
+#include <map>
+
+#include "client/call.h"
+#include "client/client_state.h"
+#include "client/copies.h"
+#include "client/source_tree.h"
+#include "os/dataset_home.h"
+#include "os/random.h"
+#include "wire/dataset_messages.h"
+
+namespace plasmid {
+
+// The node keeps the dataset until the call is cancelled. The lock keeps it if the node dies.
+struct Dataset::State {
+  explicit State(std::shared_ptr<Session> of) : session(std::move(of)), call(*session) {}
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+  ~State() {
+    lock = {};
+    call.cancel();
+    if (!root.empty()) os::sweep_datasets(root.parent_path().parent_path());
+  }
+
+  std::shared_ptr<Session> session;
+  Call call;
+  std::filesystem::path root;
+  os::Fd lock;
+};
+
+namespace {
+
+using Opened = std::unique_ptr<Dataset::State>;
+
+constexpr int kMostLoads = 3;
+constexpr Duration kBetweenReports = std::chrono::milliseconds(20);
+
+Error about(std::string_view source, Error error) {
+  error.message = fmt::format("{}: {}", source, error.message);
+  return error;
+}
+
+Result<wire::DatasetKey> parse_name(std::string_view name) {
+  if (const auto key = wire::DatasetKey::parse(name)) return *key;
+  return fail(ErrorCode::kInvalidArgument, fmt::format("'{}' is not the name of a dataset", name));
+}
+
+// One call's requests for a dataset, and its loads.
+class Opener {
+ public:
+  Opener(std::shared_ptr<Session> session, std::string_view source, const Wait& wait)
+      : session_(std::move(session)), source_(source), deadline_(wait) {}
+
+  Result<Opened> open_name(const wire::DatasetKey& key) { return open(key, nullptr); }
+
+  // With `copies`, it is a put. Gives the key too.
+  Result<std::pair<Opened, wire::DatasetKey>> open_path(std::uint8_t copies,
+                                                        const std::string& label) {
+    for (int load = 0; load < kMostLoads; ++load) {
+      Result<SourceTree> tree =
+          SourceTree::scan(source_, [this](auto /*bytes*/) { return check_deadline(); });
+      if (!tree) return fail(tree.error());
+      if (!label.empty()) tree->set_label(label);
+      wire::DatasetKey key = copies == 0 ? tree->key() : os::unpredictable<wire::DatasetKey>();
+      key.copies = copies;
+      Result<Opened> opened = open(key, &*tree);
+      if (!opened) return fail(opened.error());
+      if (*opened) return std::pair(std::move(*opened), key);
+    }
+    return fail(ErrorCode::kInvalidArgument,
+                fmt::format("{} kept changing while it was being read", source_));
+  }
+
+ private:
+  Result<> check_deadline() {
+    if (const auto ended = deadline_.check()) return fail(gave_up(*ended, source_));
+    return {};
+  }
+
+  // Null if the master copy changed while it was being read.
+  Result<Opened> open(const wire::DatasetKey& key, const SourceTree* tree) {
+    auto dataset = std::make_unique<Dataset::State>(session_);
+    Call& call = dataset->call;
+    const wire::Shape shape = tree != nullptr ? tree->manifest().plan().shape : wire::Shape();
+    if (tree != nullptr && !shape.is_sound()) {
+      return fail(ErrorCode::kStoreFull, source_ + " is larger than any store");
+    }
+    call.send(wire::OpenDataset{0, key, shape.unpacked_bytes}, shape.parts);
+    while (true) {
+      const Result<wire::Message> reply = call.wait(deadline_);
+      if (!reply) return fail(about(source_, reply.error()));
+      if (const auto opened = reply->as<wire::DatasetOpened>()) {
+        dataset->root = std::string(opened->items.begin(), opened->items.end());
+        dataset->lock = os::keep_directory(dataset->root.parent_path());
+        if (!dataset->lock) return os::last_error("open " + dataset->root.string());
+        return dataset;
+      }
+      const auto order = reply->as<wire::LoadDataset>();
+      if (!order || tree == nullptr)
+        return fail(ErrorCode::kSystem, "the node's reply does not fit");
+      const Result<bool> is_sound = load(*tree, {order->items.begin(), order->items.end()}, call);
+      if (!is_sound) return fail(is_sound.error());
+      if (!*is_sound) return nullptr;
+    }
+  }
+
+  Result<bool> load(const SourceTree& tree, const std::string& directory, Call& call) {
+    Time next_report;
+    std::uint64_t unreported = 0;
+    Result<bool> is_sound = tree.copy_to(directory, [&](std::uint64_t bytes) -> Result<> {
+      unreported += bytes;
+      if (os::now() < next_report) return {};
+      call.send(wire::DatasetProgress{0, std::exchange(unreported, 0), 0});
+      Result<> usable = session_->check_usable().and_then([this] { return check_deadline(); });
+      if (usable) next_report = os::now() + kBetweenReports;
+      return usable;
+    });
+    if (is_sound && *is_sound) call.send(wire::DatasetProgress{0, unreported, 1});
+    return is_sound;
+  }
+
+  std::shared_ptr<Session> session_;
+  std::string source_;
+  Deadline deadline_;
+};
+
+}  // namespace
+
+Dataset::Dataset(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Dataset::Dataset(Dataset&&) noexcept = default;
+Dataset& Dataset::operator=(Dataset&&) noexcept = default;
+Dataset::~Dataset() = default;
+
+std::string Dataset::path() const { return state_->root; }
+
+bool is_dataset_name(std::string_view text) { return wire::DatasetKey::parse(text).has_value(); }
+
+Result<Dataset> Client::open_dataset(const std::string& source, const Wait& wait) {
+  Opener opener(state_->session, source, wait);
+  if (const auto key = wire::DatasetKey::parse(source)) {
+    return opener.open_name(*key).map([](Opened opened) { return Dataset(std::move(opened)); });
+  }
+  return opener.open_path(0, {}).map([](auto opened) { return Dataset(std::move(opened.first)); });
+}
+
+Result<std::string> Client::put_dataset(const std::string& path, const DatasetOptions& options) {
+  if (auto possible = check_copies(*state_->session, options.copies); !possible) {
+    return fail(possible.error());
+  }
+  if (options.label.size() > wire::kLongestLabel) {
+    return fail(ErrorCode::kInvalidArgument,
+                fmt::format("a label has at most {} bytes", wire::kLongestLabel));
+  }
+  return Opener(state_->session, path, options.wait)
+      .open_path(static_cast<std::uint8_t>(options.copies), options.label)
+      .map([](const auto& opened) { return opened.second.to_string(); });
+}
+
+Result<> Client::free_dataset(std::string_view name, const Wait& wait) {
+  const Result<wire::DatasetKey> key = parse_name(name);
+  if (!key) return fail(key.error());
+  Deadline deadline(wait);
+  Call call(*state_->session);
+  call.send(wire::FreeDataset{0, *key});
+  return call.wait_for<wire::Done>(deadline, 0).map([](auto /*nothing*/) {});
+}
+
+Result<std::vector<DatasetInfo>> Client::datasets(const Wait& wait) {
+  Deadline deadline(wait);
+  Call call(*state_->session);
+  call.send(wire::ListDatasets{});
+  Result<Bytes> listed = call.wait_for<wire::DatasetList>(deadline, std::nullopt);
+  if (!listed) return fail(listed.error());
+
+  std::map<wire::DatasetKey, DatasetInfo> by_key;
+  while (const auto message = wire::take_message(*listed)) {
+    const auto copy = message->as<wire::DatasetCopy>();
+    if (!copy) continue;
+    DatasetInfo& info = by_key[copy->key];
+    if (!copy->key.is_path()) info.name = copy->key.to_string();
+    info.label.assign(copy->items.begin(), copy->items.end());
+    info.bytes = copy->file_bytes;
+    info.user = copy->user;
+    info.wanted_copies = copy->key.copies;
+    info.idle = std::min(info.idle, Duration(copy->idle_ns));
+    (copy->is_primary != 0 ? info.primaries : info.cached).push_back(copy->node);
+  }
+  std::vector<DatasetInfo> all;
+  all.reserve(by_key.size());
+  for (auto& [key, info] : by_key) all.push_back(std::move(info));
+  return all;
+}
+
+}  // namespace plasmid

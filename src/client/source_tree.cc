@@ -1,0 +1,225 @@
+#include "client/source_tree.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sodium/crypto_generichash.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/units.h"
+#include "os/fd.h"
+#include "os/file.h"
+#include "os/process.h"
+
+namespace plasmid {
+namespace {
+
+namespace fs = std::filesystem;
+using std::chrono::milliseconds;
+using std::chrono::seconds;
+
+// A filesystem gives all changes within one tick of its clock the same time. These are the longest
+// ticks of those that keep fractions of a second, and of those that do not.
+constexpr Duration kFineTick = milliseconds(20);
+constexpr Duration kCoarseTick = seconds(2);
+// The file server's clock is taken to be no further behind this machine's.
+constexpr Duration kMostSkew = std::chrono::minutes(5);
+
+constexpr std::uint64_t kCopiedAtOnce = kMiB;
+
+Duration since_epoch(const statx_timestamp& time) {
+  constexpr std::int64_t kFurthest = std::chrono::floor<seconds>(Duration::max()).count() - 1;
+  return seconds(std::clamp<std::int64_t>(time.tv_sec, -kFurthest, kFurthest)) +
+         Duration(time.tv_nsec);
+}
+
+tl::unexpected<Error> refuse(const fs::path& path, std::string_view why) {
+  return fail(ErrorCode::kInvalidArgument, fmt::format("{}: {}", path.string(), why));
+}
+
+tl::unexpected<Error> unreadable(const fs::path& path) {
+  return refuse(path, std::generic_category().message(errno));
+}
+
+// The last name stays as it was given, even if it is a link, since tools look at its suffix.
+Result<fs::path> resolve(const std::string& given) {
+  std::error_code error;
+  fs::path path = fs::absolute(given, error);
+  if (!path.has_filename()) path = path.parent_path();
+  const bool is_named = path.has_filename() && path.filename() != "." && path.filename() != "..";
+  if (!error && is_named) path = fs::canonical(path.parent_path(), error) / path.filename();
+  if (!error && !is_named) path = fs::canonical(path, error);
+  if (error) return refuse(given, error.message());
+  if (!path.has_filename()) return refuse(given, "it is the whole filesystem");
+  return path;
+}
+
+Result<> copy_file(const fs::path& from, std::uint64_t size, int to, const SourceTree::Step& step) {
+  const os::Fd file(open(from.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!file) return unreadable(from);
+  while (size > 0) {
+    const ssize_t count = sendfile(to, file.get(), nullptr, std::min(size, kCopiedAtOnce));
+    if (count < 0 && errno != EINTR) return unreadable(from);
+    if (count == 0) break;
+    if (count < 0) continue;
+    size -= count;
+    if (auto stepped = step(count); !stepped) return stepped;
+  }
+  char beyond = 0;
+  if (size == 0 && read(file.get(), &beyond, 1) == 0) return {};
+  return refuse(from, "it is not as long as `stat` says");
+}
+
+}  // namespace
+
+class SourceTree::Scanner {
+ public:
+  Scanner(SourceTree& tree, const Step& step) : tree_(tree), step_(step) {
+    crypto_generichash_init(&hash_, nullptr, 0, crypto_generichash_BYTES_MIN);
+  }
+
+  Result<> scan() {
+    digest(std::as_bytes(std::span(tree_.path_.native())));
+    if (auto added = add(tree_.path_, 0); !added) return added;
+    std::array<std::uint8_t, crypto_generichash_BYTES_MIN> sum{};
+    crypto_generichash_final(&hash_, sum.data(), sum.size());
+    std::copy_n(sum.begin(), tree_.key_.digest.size(), tree_.key_.digest.begin());
+    tree_.settled_at_ = os::now() + longest_tick_;
+    return {};
+  }
+
+ private:
+  using Identity = std::array<std::uint64_t, 3>;
+
+  void digest(Bytes bytes) {
+    const std::array<std::uint64_t, 1> length{bytes.size()};
+    for (const Bytes part : {bytes_of(length), bytes}) {
+      crypto_generichash_update(&hash_, reinterpret_cast<const std::uint8_t*>(part.data()),
+                                part.size());
+    }
+  }
+
+  // The device's number is left out of the key, since it differs between machines.
+  Result<> add(const fs::path& path, std::uint32_t parent) {
+    if (auto stepped = step_(0); !stepped) return stepped;
+    struct statx status{};
+    if (statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &status) != 0 ||
+        faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0) {
+      return unreadable(path);
+    }
+    const bool is_directory = S_ISDIR(status.stx_mode);
+    if (!is_directory && !S_ISREG(status.stx_mode)) {
+      return refuse(path, "it is neither a file nor a directory");
+    }
+    const wire::Manifest::Entry& entry = tree_.manifest_.entries.emplace_back(wire::Manifest::Entry{
+        path.filename(), parent, is_directory, (status.stx_mode & 0111) != 0,
+        is_directory ? 0 : status.stx_size, since_epoch(status.stx_mtime).count()});
+    digest(bytes_of(parent));
+    digest(std::as_bytes(std::span(entry.name)));
+    if (is_directory) {
+      digest({});
+      return add_children(path, {status.stx_dev_major, status.stx_dev_minor, status.stx_ino});
+    }
+    const Duration changed = since_epoch(status.stx_ctime);
+    digest(bytes_of(std::array<std::uint64_t, 4>{status.stx_ino, entry.size,
+                                                 static_cast<std::uint64_t>(entry.modified_ns),
+                                                 static_cast<std::uint64_t>(changed.count())}));
+    if (changed > std::chrono::system_clock::now().time_since_epoch() - kMostSkew) {
+      const bool is_coarse = status.stx_ctime.tv_nsec == 0;
+      longest_tick_ = std::max(longest_tick_, is_coarse ? kCoarseTick : kFineTick);
+    }
+    return {};
+  }
+
+  Result<> add_children(const fs::path& directory, const Identity& identity) {
+    if (std::ranges::count(above_, identity) > 0) {
+      return refuse(directory, "it links to a directory that it is in");
+    }
+    if (above_.size() == wire::kMostLevels) {
+      return refuse(tree_.path_, fmt::format("it is more than {} levels deep", wire::kMostLevels));
+    }
+    std::vector<std::string> names;
+    std::error_code error;
+    for (fs::directory_iterator next(directory, error); !error && next != end(next);
+         next.increment(error)) {
+      names.push_back(next->path().filename());
+    }
+    if (error) return refuse(directory, error.message());
+    std::ranges::sort(names);
+
+    const auto self = static_cast<std::uint32_t>(tree_.manifest_.entries.size() - 1);
+    above_.push_back(identity);
+    for (const std::string& name : names) {
+      if (auto added = add(directory / name, self); !added) return added;
+    }
+    above_.pop_back();
+    return {};
+  }
+
+  crypto_generichash_state hash_{};
+  SourceTree& tree_;
+  const Step& step_;
+  std::vector<Identity> above_;
+  Duration longest_tick_{};
+};
+
+Result<SourceTree> SourceTree::scan(const std::string& path, const Step& step) {
+  Result<fs::path> resolved = resolve(path);
+  if (!resolved) return fail(resolved.error());
+  SourceTree tree;
+  tree.path_ = std::move(*resolved);
+  tree.manifest_.label = tree.path_.string().substr(0, wire::kLongestLabel);
+  tree.manifest_.user = geteuid();
+  return Scanner(tree, step).scan().map([&] { return std::move(tree); });
+}
+
+// A file that cannot be read may have been removed, which is only a change.
+Result<bool> SourceTree::copy_to(const fs::path& directory, const Step& step) const {
+  const Result<> copied =
+      wait_until_changes_show(step).and_then([&] { return copy_files(directory, step); });
+  const Result<SourceTree> again = scan(path_, step);
+  if (!again) return fail(again.error());
+  if (again->key_ != key_) return false;
+  return copied.map([] { return true; });
+}
+
+// A second change in the same tick as the last would leave the key as it is. So nothing is read
+// until that tick is over, and from then on every change shows.
+Result<> SourceTree::wait_until_changes_show(const Step& step) const {
+  while (os::now() < settled_at_) {
+    std::this_thread::sleep_until(std::min(settled_at_, os::now() + kFineTick));
+    if (auto stepped = step(0); !stepped) return stepped;
+  }
+  return {};
+}
+
+// If the node has taken its files away, it has given up this load, and will say what to do instead.
+// The small files follow the manifest in the order of their entries.
+Result<> SourceTree::copy_files(const fs::path& directory, const Step& step) const {
+  const auto open_part = [&](std::uint32_t part) {
+    return os::Fd(open((directory / std::to_string(part)).c_str(), O_WRONLY | O_CLOEXEC));
+  };
+  const auto cannot_write = [&]() -> Result<> {
+    if (errno == ENOENT) return {};
+    return os::last_error("write to " + directory.string());
+  };
+  const os::Fd pack = open_part(0);
+  if (!pack || !os::write_all(pack.get(), manifest_.encode())) return cannot_write();
+  const wire::Manifest::Plan plan = manifest_.plan();
+  const std::vector<std::string> paths = manifest_.paths();
+  for (std::size_t i = 0; i < paths.size(); ++i) {
+    if (manifest_.entries[i].is_directory) continue;
+    const std::uint32_t part = plan.places[i].part;
+    const os::Fd own = part == 0 ? os::Fd() : open_part(part);
+    if (part != 0 && !own) return cannot_write();
+    Result<> copied = copy_file(path_.parent_path() / paths[i], manifest_.entries[i].size,
+                                part == 0 ? pack.get() : own.get(), step);
+    if (!copied) return copied;
+  }
+  return {};
+}
+
+}  // namespace plasmid

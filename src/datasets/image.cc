@@ -1,0 +1,208 @@
+#include "datasets/image.h"
+
+#include "base/check.h"
+#include "core/store_full.h"
+
+namespace plasmid::datasets {
+namespace {
+
+// The kernel allows a process 65,530. An image takes one for each part, and splits the store's.
+constexpr std::size_t kMostMappings = 56000;
+
+std::size_t mappings_of(const wire::Shape& shape) { return shape.parts.size() + 1; }
+
+}  // namespace
+
+Image::Image(Images& images, const Key& key, wire::Shape shape)
+    : images_(images), key_(key), shape_(std::move(shape)) {
+  if (Layout(shape_.room()).footprint(kPage) > images_.store().capacity()) {
+    give_up();
+  } else {
+    images_.site_.core().transfer().admission.submit(*this, Admission::Rank::kWorker);
+  }
+}
+
+Taken Image::try_take() {
+  Store& store = images_.store();
+  const std::uint64_t needed = Layout(shape_.room()).footprint(kPage);
+  if (needed > store.obtainable()) return short_of_bytes(needed - store.obtainable());
+  if (images_.mappings_ + mappings_of(shape_) > kMostMappings) return short_of_bytes(1);
+  std::optional<Space> space = store.reserve(shape_.room(), kPage);
+  if (!space) return short_of_holes(needed + kPage - kGranule, needed + kPage - kGranule);
+
+  Ref nameless{.id = {images_.owner(), 0}};
+  while (store.find(nameless.id) != nullptr) --nameless.id.number;
+  room_ = store.add(nameless, std::move(*space));
+  store.drop(*room_, ErrorCode::kCancelled);
+  images_.mappings_ += mappings_of(shape_);
+  enter(Stage::kCreating);
+  images_.files_.create(room_->own.extent, shape_, [this](Result<std::string> directory) {
+    if (!directory) return fail_with(std::move(directory.error()));
+    parts_directory_ = std::move(*directory);
+    enter(Stage::kEmpty);
+  });
+  return {};
+}
+
+bool Image::give_up() {
+  fail_with(no_room(images_.site_.core().tools(), Layout(shape_.room()).footprint(kPage)));
+  return true;
+}
+
+void Image::enter(Stage stage) {
+  stage_ = stage;
+  images_.on_change_(key_);
+}
+
+void Image::fail_with(Error error) {
+  error_ = std::move(error);
+  enter(Stage::kFailed);
+}
+
+bool Image::can_fetch(const Ref& source) const {
+  return is_writable() && images_.store().find(source.id) == nullptr;
+}
+
+// The Get finds a copy that has its room already, and so only fills it.
+void Image::fetch(const Ref& source) {
+  ref_ = source;
+  fetched_ = images_.store().adopt(source, room_);
+  fetched_->stage = Copy::Stage::kArriving;
+  fetch_tag_ = images_.next_tag_++;
+  images_.fetches_.emplace(fetch_tag_, this);
+  enter(Stage::kFetching);
+  wire::append(images_.said_, wire::Get{fetch_tag_}, std::span(&source, 1));
+}
+
+void Image::stop_fetching() {
+  images_.fetches_.erase(fetch_tag_);
+  wire::append(images_.said_, wire::Cancel{fetch_tag_});
+  fetched_ = {};
+  enter(Stage::kEmpty);
+}
+
+// The bytes are good even if their source has gone since the last of them came.
+void Image::on_got(const Failure& failure) {
+  if (fetched_->is_whole() && fetched_->dropped != ErrorCode::kObjectCorrupt) return install(false);
+  fetch_failure_ = failure ? failure : Failure{ErrorCode::kObjectCorrupt};
+  fetched_ = {};
+  enter(Stage::kEmpty);
+}
+
+void Image::install(bool is_loaded) {
+  enter(Stage::kInstalling);
+  images_.files_.install(room_->own.extent, is_loaded, [=, this](Result<Contents> contents) {
+    if (is_retired_) return;
+    if (!contents) return fail_with(std::move(contents.error()));
+    contents_ = std::move(*contents);
+    publish(is_loaded ? contents_.checksum : ref_.checksum);
+  });
+}
+
+// A worker can put any id in the store's table, by asking for a ref that it has made up.
+void Image::publish(std::uint64_t checksum) {
+  const Address& self = images_.site_.self();
+  ref_ = {{images_.owner()}, shape_.image_size(), checksum, self, self};
+  do {
+    ref_.id.number = images_.directory_.reserve(1);
+  } while (images_.store().find(ref_.id) != nullptr);
+  images_.directory_.record(ref_);
+  own_ = images_.store().adopt(ref_, room_);
+  images_.site_.core().publish(own_);
+  enter(Stage::kWhole);
+}
+
+bool Image::is_damaged() const {
+  return own_ &&
+         (own_->is_dropped() || (fetched_ && fetched_->dropped == ErrorCode::kObjectCorrupt));
+}
+
+void Image::set_primary(bool is_primary) {
+  if (own_->is_dropped()) return;
+  is_primary ? images_.store().make_primary(own_) : images_.store().make_cache(own_);
+}
+
+// An adopted copy that is not a primary leaves the store when the last peer has finished reading
+// it.
+void Image::retire() {
+  is_retired_ = true;
+  Claim::unlink();
+  if (stage_ == Stage::kFetching) stop_fetching();
+  if (own_) images_.directory_.abandon(std::span(&ref_.id.number, 1), images_.site_.now());
+  if (fetched_ && !fetched_->is_dropped()) images_.store().make_cache(fetched_);
+  own_ = fetched_ = {};
+}
+
+Images::Images(Site& site, Layer::Seat seat, FileHost& files,
+               std::function<void(const Key&)> on_change)
+    : site_(site),
+      files_(files),
+      on_change_(std::move(on_change)),
+      heard_(seat.inbox),
+      directory_({seat.worker, site.self()}, site.settings().timeout, said_) {}
+
+std::shared_ptr<Image> Images::make(const Key& key, wire::Shape shape) {
+  return {new Image(*this, key, std::move(shape)), [this](Image* image) {
+            retired_.emplace_back(image);
+            image->retire();
+          }};
+}
+
+bool Images::flush() {
+  const Buffer heard = std::exchange(heard_, {});
+  for (Bytes rest = heard; const auto message = wire::take_message(rest);) on_message(*message);
+  if (directory_.deadline() <= site_.now()) directory_.on_time(site_.now());
+  const Buffer said = std::exchange(said_, {});
+  for (Bytes rest = said; const auto message = wire::take_message(rest);) {
+    check(site_.core().on_worker_message(owner(), *message), "a node understands its own worker");
+  }
+  retired_.remove_if([](const auto& image) { return !image->room_; });
+  for (const auto& image : retired_) remove_if_unread(*image);
+  return !said.empty() || !heard.empty();
+}
+
+// An image has a pin of its own, so the view that comes with a Got is released at once.
+void Images::on_message(const wire::Message& message) {
+  if (const auto got = message.as<wire::Got>()) {
+    const wire::Outcome& outcome = got->items.front();
+    if (!outcome.failure) wire::append(said_, wire::Release{}, std::span(&outcome.value, 1));
+    on_reply(got->tag, outcome.failure);
+  } else if (const auto rejected = message.as<wire::Rejected>()) {
+    on_reply(rejected->tag, {static_cast<ErrorCode>(rejected->code)});
+  } else if (Directory::takes(message)) {
+    std::ignore = directory_.on_message(message, site_.now());
+  }
+}
+
+void Images::on_reply(wire::Tag tag, const Failure& failure) {
+  Image** found = find_in(fetches_, tag);
+  if (found == nullptr) return;
+  Image& image = **found;
+  fetches_.erase(tag);
+  image.on_got(failure);
+}
+
+void Images::remove_if_unread(Image& image) {
+  if (image.is_being_removed_ || image.room_->adopters > 0 ||
+      image.removal_failed_at_ == site_.beats()) {
+    return;
+  }
+  image.is_being_removed_ = true;
+  files_.remove(image.room_->own.extent, [this, &image](const Result<>& removed) {
+    image.is_being_removed_ = false;
+    if (removed) {
+      mappings_ -= mappings_of(image.shape_);
+      image.room_ = {};
+    } else {
+      image.removal_failed_at_ = site_.beats();
+    }
+  });
+}
+
+std::uint64_t Images::returning_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const auto& image : retired_) bytes += image->removal_failed_at_ ? 0 : image->room_bytes();
+  return bytes;
+}
+
+}  // namespace plasmid::datasets

@@ -1,0 +1,153 @@
+// One copy of a dataset on this node: room in the store, the files that stand in for that room's
+// pages, and the objects under whose ids its bytes arrive and are served.
+//
+// The room belongs to no object, so it outlasts the node that the bytes came from. A fetch lands in
+// it under the source's id, and stays in that swarm afterwards. The whole image then gets a second
+// id that this node owns, which is the one that this node offers to others.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "datasets/site.h"
+#include "owner/directory.h"
+
+namespace plasmid::datasets {
+
+struct Contents {
+  std::string root;  // The path that tools are given.
+  std::string label;
+  std::uint32_t user = 0;
+  std::uint64_t file_bytes = 0;
+  std::uint64_t checksum = 0;  // Of the image, if it was asked for.
+};
+
+// Does the system calls for images, which it knows by their rooms. Jobs end in the order given,
+// each as an event of the node.
+class FileHost {
+ public:
+  template <class T>
+  using Done = std::function<void(Result<T>)>;
+
+  // Puts a file for each part in the place of the room's pages, and gives their directory.
+  virtual void create(Extent room, const wire::Shape& shape, Done<std::string> done) = 0;
+  // Turns the parts into the tree that their manifest describes.
+  virtual void install(Extent room, bool add_checksums, Done<Contents> done) = 0;
+  // Removes the files, and gives the room the store's own pages again. After a failure it can be
+  // tried again.
+  virtual void remove(Extent room, Done<void> done) = 0;
+
+ protected:
+  ~FileHost() = default;
+};
+
+class Images;
+
+class Image final : private Claim {
+ public:
+  enum class Stage : std::uint8_t {
+    kWaitingForRoom,
+    kCreating,
+    kEmpty,
+    kFetching,
+    kInstalling,
+    kWhole,
+    kFailed,
+  };
+
+  Image(Images& images, const Key& key, wire::Shape shape);
+
+  Stage stage() const { return stage_; }
+  const wire::Shape& shape() const { return shape_; }
+  const Error& error() const { return error_; }
+  const Contents& contents() const { return contents_; }
+  // Where a loader writes the parts.
+  const std::string& parts_directory() const { return parts_directory_; }
+  // While it is whole, this node's own object. While it is being fetched, the source's.
+  const Ref& ref() const { return ref_; }
+  std::uint64_t room_bytes() const { return room_ ? room_->own.extent.length : 0; }
+
+  // An earlier fetch may still be sending blocks out of the room, or have its id in the store.
+  bool is_writable() const { return stage_ == Stage::kEmpty && room_->adopters == 0; }
+  bool can_fetch(const Ref& source) const;
+  void fetch(const Ref& source);
+  void stop_fetching();
+  std::uint64_t arrived_bytes() const { return fetched_ ? fetched_->arrived_bytes() : 0; }
+  // After a fetch has failed, the image is empty again.
+  Failure take_fetch_failure() { return std::exchange(fetch_failure_, {}); }
+
+  void on_loaded() { install(true); }
+  bool is_damaged() const;
+  // Only for the store's accounts: an image is pinned for as long as it lasts.
+  void set_primary(bool is_primary);
+
+ private:
+  friend class Images;
+
+  Taken try_take() override;
+  bool give_up() override;
+  void enter(Stage stage);
+  void fail_with(Error error);
+  void on_got(const Failure& failure);
+  void install(bool is_loaded);
+  void publish(std::uint64_t checksum);
+  void retire();
+
+  Images& images_;
+  Key key_;
+  wire::Shape shape_;
+  Stage stage_ = Stage::kWaitingForRoom;
+  Error error_{};
+  Failure fetch_failure_;
+  std::string parts_directory_;
+  Contents contents_;
+  Ref ref_;
+  wire::Tag fetch_tag_ = 0;
+  Pin room_;  // A copy that is in no table. The two below are adopted from it.
+  Pin fetched_;
+  Pin own_;
+  bool is_retired_ = false;
+  bool is_being_removed_ = false;
+  std::optional<Beats> removal_failed_at_;
+};
+
+// Makes images, removes them once nobody needs them, and is the worker that owns their objects.
+class Images {
+ public:
+  // `on_change` is told the key of an image that has entered a new stage.
+  Images(Site& site, Layer::Seat seat, FileHost& files, std::function<void(const Key&)> on_change);
+
+  // The image is removed, in the background, when the last pointer to it has gone.
+  std::shared_ptr<Image> make(const Key& key, wire::Shape shape);
+
+  OwnerId owner() const { return directory_.id(); }
+  bool flush();
+  Time deadline() const { return directory_.deadline(); }
+  bool is_removing() const { return !retired_.empty(); }
+  // The room that will soon be the store's again.
+  std::uint64_t returning_bytes() const;
+
+ private:
+  friend class Image;
+
+  Store& store() const { return site_.core().transfer().store; }
+  void on_message(const wire::Message& message);
+  void on_reply(wire::Tag tag, const Failure& failure);
+  void remove_if_unread(Image& image);
+
+  Site& site_;
+  FileHost& files_;
+  std::function<void(const Key&)> on_change_;
+  Buffer& heard_;
+  Buffer said_;
+  Directory directory_;
+  wire::Tag next_tag_ = 1;
+  Map<wire::Tag, Image*> fetches_;
+  std::size_t mappings_ = 0;
+  std::list<std::unique_ptr<Image>> retired_;
+};
+
+}  // namespace plasmid::datasets

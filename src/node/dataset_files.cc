@@ -1,0 +1,175 @@
+#include "node/dataset_files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "base/check.h"
+#include "os/file.h"
+
+namespace plasmid {
+namespace {
+
+namespace fs = std::filesystem;
+using Access = os::Mapping::Access;
+
+constexpr mode_t kReadable = 0444;
+constexpr mode_t kExecutable = 0555;
+
+tl::unexpected<Error> cannot_make(const fs::path& path) {
+  if (errno != ENOSPC) return os::last_error("make " + path.string());
+  return fail(ErrorCode::kStoreFull,
+              "something else has filled /dev/shm, so there is no room there");
+}
+
+bool make_directory(const fs::path& path) {
+  return mkdir(path.c_str(), 0700) == 0 && chmod(path.c_str(), 0755) == 0;
+}
+
+bool finish(const fs::path& path, const wire::Manifest::Entry& entry) {
+  const std::chrono::nanoseconds modified(entry.modified_ns);
+  const auto seconds = std::chrono::floor<std::chrono::seconds>(modified);
+  const std::int64_t nanoseconds =
+      ((entry.modified_ns % 1'000'000'000) + 1'000'000'000) % 1'000'000'000;
+  const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {seconds.count(), nanoseconds}}};
+  const mode_t mode = entry.is_directory || entry.is_executable ? kExecutable : kReadable;
+  return chmod(path.c_str(), mode) == 0 && utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0;
+}
+
+}  // namespace
+
+template <class T, class Work>
+void DatasetFiles::run(Work work, Done<T> done) {
+  thread_->submit([&thread = *thread_, work = std::move(work), done = std::move(done)] {
+    thread.hand_back([done, result = work()] { done(result); });
+  });
+}
+
+// Nothing waits for the pages to be mapped. Bytes that come first only land more slowly.
+void DatasetFiles::create(Extent room, const wire::Shape& shape, Done<std::string> done) {
+  run([=, this] { return create_parts(room, shape); }, std::move(done));
+  thread_->submit([this, room] {
+    const Placed& image = by_offset_.at(room.offset);
+    if (image.pages.empty()) return;
+    store_.populate({room.offset, image.pages.back().end() - room.offset});
+  });
+}
+
+// A loader may be another user of the group, so all who can enter the home can write the parts.
+Result<std::string> DatasetFiles::create_parts(Extent room, const wire::Shape& shape) {
+  Placed& image = by_offset_[room.offset] = {.shape = shape, .pages = {}, .parts = {}, .tree = {}};
+  if (os::page_size() != kPage) return fail(ErrorCode::kSystem, "datasets need pages of 4 KiB");
+  os::sweep_datasets();
+  if (!home_) {
+    Result<os::DatasetHome> made = os::DatasetHome::create(group_);
+    if (!made) return fail(made.error());
+    home_.emplace(std::move(*made));
+  }
+  image.tree = home_->path() / std::to_string(++made_);
+  image.parts = image.tree.string() + ".parts";
+  if (!make_directory(image.parts)) return cannot_make(image.parts);
+
+  store_.lent->add(room);
+  for (std::uint64_t offset = room.offset; const std::uint64_t size : shape.parts) {
+    const fs::path path = image.parts / std::to_string(image.pages.size());
+    const Extent pages{offset, round_up(size, kPage)};
+    os::punch_hole(store_.file.get(), pages);
+    const os::Fd file(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+    if (!file || fchmod(file.get(), 0666) != 0 || !os::allocate_range(file.get(), {0, size}) ||
+        !os::map_over(pages.of(store_.bytes()), file.get(), 0, Access::kWrite)) {
+      return cannot_make(path);
+    }
+    image.pages.push_back(pages);
+    offset = pages.end();
+  }
+  return image.parts.string();
+}
+
+void DatasetFiles::install(Extent room, bool add_checksums, Done<datasets::Contents> done) {
+  const auto work = [=, this] {
+    return install_tree(room).map([&](datasets::Contents contents) {
+      const std::uint64_t size = by_offset_.at(room.offset).shape.image_size();
+      if (add_checksums) contents.checksum = plasmid::add_checksums(room.of(store_.bytes()), size);
+      return contents;
+    });
+  };
+  run(work, std::move(done));
+}
+
+// Directories are finished last, since making an entry changes the time of the one that it is in.
+Result<datasets::Contents> DatasetFiles::install_tree(Extent room) {
+  const Placed& image = by_offset_.at(room.offset);
+  const auto manifest =
+      wire::Manifest::decode(store_.bytes().subspan(room.offset, image.shape.parts.front()));
+  if (!manifest) return fail(manifest.error());
+  const wire::Manifest::Plan plan = manifest->plan();
+  if (plan.shape != image.shape) {
+    return fail(ErrorCode::kObjectCorrupt, "its manifest is not sound: the sizes do not add up");
+  }
+  if (const std::uint64_t unpacked = image.shape.unpacked_bytes; unpacked > 0) {
+    os::punch_hole(store_.file.get(), {room.end() - unpacked, unpacked});
+  }
+  if (!make_directory(image.tree)) return cannot_make(image.tree);
+  const std::vector<std::string> paths = manifest->paths();
+  for (std::size_t i = 0; i < paths.size(); ++i) {
+    const wire::Manifest::Entry& entry = manifest->entries[i];
+    const fs::path path = image.tree / paths[i];
+    if (entry.is_directory) {
+      if (mkdir(path.c_str(), 0700) != 0) return cannot_make(path);
+    } else if (auto made = install_file(image, entry, plan.places[i], path); !made) {
+      return fail(made.error());
+    }
+  }
+  for (std::size_t i = paths.size(); i-- > 0;) {
+    const fs::path path = image.tree / paths[i];
+    if (!finish(path, manifest->entries[i])) return cannot_make(path);
+  }
+  chmod(image.tree.c_str(), kExecutable);
+  os::remove_unless_kept(image.parts);  // The pack lives on in its mapping.
+  return datasets::Contents{image.tree / paths.front(), manifest->label, manifest->user,
+                            manifest->file_bytes()};
+}
+
+// The kernel refuses to run a program that anyone has mapped for writing.
+Result<> DatasetFiles::install_file(const Placed& image, const wire::Manifest::Entry& entry,
+                                    wire::Manifest::Place place, const fs::path& path) const {
+  const MutableBytes part = image.pages[place.part].of(store_.bytes());
+  if (place.part == 0) {
+    const os::Fd file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+    if (file && os::write_all(file.get(), part.subspan(place.offset, entry.size))) return {};
+    return cannot_make(path);
+  }
+  const fs::path from = image.parts / std::to_string(place.part);
+  if (renameat2(AT_FDCWD, from.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) != 0) {
+    return cannot_make(path);
+  }
+  if (!entry.is_executable) return {};
+  const os::Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file && os::map_over(part, file.get(), 0, Access::kRead)) return {};
+  return cannot_make(path);
+}
+
+void DatasetFiles::remove(Extent room, Done<void> done) {
+  run([=, this] { return remove_files(room); }, std::move(done));
+}
+
+// The room stays taken for as long as a command keeps the files, or /dev/shm has no pages for it.
+Result<> DatasetFiles::remove_files(Extent room) {
+  const Placed& image = by_offset_.at(room.offset);
+  check(os::map_over(room.of(store_.bytes()), store_.file.get(), room.offset, Access::kWrite),
+        "a part of the store can be mapped again");
+  store_.lent->remove(room);
+  if (!os::remove_unless_kept(image.parts) || !os::remove_unless_kept(image.tree) ||
+      !store_.commit(room)) {
+    return os::last_error("take back a dataset's room");
+  }
+  by_offset_.erase(room.offset);
+  return {};
+}
+
+void DatasetFiles::close() {
+  thread_ = nullptr;
+  home_.reset();
+  os::sweep_datasets();
+}
+
+}  // namespace plasmid

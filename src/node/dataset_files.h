@@ -1,0 +1,55 @@
+// The real FileHost. An image's files are mapped over its room, and the store's own pages there are
+// given back to the kernel. So code that reads or writes the store by offset works unchanged, and a
+// dataset adds nothing to the node's memory. All of this is slow, so a thread does it.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "datasets/image.h"
+#include "node/job_thread.h"
+#include "os/dataset_home.h"
+#include "os/store_file.h"
+
+namespace plasmid {
+
+class DatasetFiles final : public datasets::FileHost {
+ public:
+  DatasetFiles(os::Poller& poller, const os::StoreFile& store, std::optional<gid_t> group)
+      : store_(store), group_(group), thread_(std::make_unique<JobThread>(poller)) {}
+
+  void create(Extent room, const wire::Shape& shape, Done<std::string> done) override;
+  void install(Extent room, bool add_checksums, Done<datasets::Contents> done) override;
+  void remove(Extent room, Done<void> done) override;
+
+  // For a node that has stopped: removes all the files that no command is using.
+  void close();
+
+ private:
+  struct Placed {
+    wire::Shape shape;
+    std::vector<Extent> pages;    // Of each part, in the store.
+    std::filesystem::path parts;  // Has the parts until they are installed.
+    std::filesystem::path tree;   // Has the dataset's root.
+  };
+
+  template <class T, class Work>
+  void run(Work work, Done<T> done);
+  Result<std::string> create_parts(Extent room, const wire::Shape& shape);
+  Result<datasets::Contents> install_tree(Extent room);
+  Result<> install_file(const Placed& image, const wire::Manifest::Entry& entry,
+                        wire::Manifest::Place place, const std::filesystem::path& path) const;
+  Result<> remove_files(Extent room);
+
+  const os::StoreFile& store_;
+  std::optional<gid_t> group_;
+  // These three are the thread's own.
+  std::optional<os::DatasetHome> home_;
+  std::map<std::uint64_t, Placed> by_offset_;
+  std::uint64_t made_ = 0;
+  std::unique_ptr<JobThread> thread_;
+};
+
+}  // namespace plasmid

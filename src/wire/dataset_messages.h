@@ -1,0 +1,169 @@
+// What nodes and workers say about datasets. Between nodes every message states a fact or asks for
+// one, and is repeated for as long as it matters, so any of them may be lost.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "plasmid/ref.h"
+#include "wire/codec.h"
+#include "wire/manifest.h"
+#include "wire/route.h"
+
+namespace plasmid::wire {
+
+// Between nodes.
+
+// What a node has of a dataset. Items: if it is whole, the parts of its Shape.
+struct DatasetStatus {
+  static constexpr std::uint32_t kKind = 220;
+  using Item = std::uint64_t;
+
+  enum class Stage : std::uint8_t {
+    kAbsent,
+    kLoading,  // It will soon be whole without any other node's help.
+    kWhole,
+    kFreed,
+  };
+  enum class Asks : std::uint8_t {
+    kNothing,       // All the others are answered by DatasetAdvice.
+    kCount,         // "Keep this dataset's primaries up to its number of copies."
+    kSource,        // "Where can I fetch it?"
+    kSourceOrLoad,  // The same, from a node that could read the master copy.
+  };
+
+  DatasetKey key;
+  Ref image{};  // If it is whole, the node's own object. Otherwise the one that is being fetched.
+  std::uint64_t unpacked_bytes = 0;
+  std::array<ObjectId, 4> failed{};  // The latest images that the node could not fetch.
+  Stage stage = Stage::kAbsent;
+  Asks asks = Asks::kNothing;
+  std::uint8_t is_primary = 0;  // Or will be, once it is whole.
+  std::uint8_t is_draining = 0;
+  std::uint8_t has_room = 0;  // For one more primary, of the size that the DatasetPoll gave.
+  std::array<std::uint8_t, 3> unused{};
+
+  bool operator==(const DatasetStatus&) const = default;
+};
+
+// Answered by DatasetStatus.
+struct DatasetPoll {
+  static constexpr std::uint32_t kKind = 221;
+  DatasetKey key;
+  std::uint64_t room = 0;
+};
+
+// A keeper's answer, which it sends again when it changes. Items: the parts of the Shape, for a
+// kFetch of an image that the node is not fetching yet.
+struct DatasetAdvice {
+  static constexpr std::uint32_t kKind = 222;
+  using Item = std::uint64_t;
+
+  enum class Step : std::uint8_t {
+    kWait,
+    kFetch,
+    kLoad,
+    kNoneAnswered,  // Nobody who answered has a copy, but some members were silent.
+    kNoneExists,
+  };
+
+  DatasetKey key;
+  Ref image{};
+  std::uint64_t unpacked_bytes = 0;
+  std::uint32_t primaries = 0;  // That are whole, on nodes that are not draining.
+  Step step = Step::kWait;
+  ErrorCode stuck{};  // If there are too few and no member can take another, why not.
+  std::array<std::uint8_t, 2> unused{};
+
+  bool operator==(const DatasetAdvice&) const = default;
+};
+
+// From a keeper: "become a primary", or "your copy is only cache from now on".
+struct KeepDataset {
+  static constexpr std::uint32_t kKind = 223;
+  DatasetKey key;
+  std::uint64_t as_primary;
+};
+
+// Answered by a DatasetStatus of kFreed.
+struct ForgetDataset {
+  static constexpr std::uint32_t kKind = 224;
+  DatasetKey key;
+};
+
+// From a worker to its node, which answers with DatasetList. That node asks each member the same,
+// and gets a DatasetCopy for each whole copy there, and then an empty DatasetList.
+struct ListDatasets {
+  static constexpr std::uint32_t kKind = 225;
+  Tag tag;
+};
+
+// Items: the label.
+struct DatasetCopy {
+  static constexpr std::uint32_t kKind = 226;
+  using Item = char;
+  Tag tag;
+  DatasetKey key;
+  std::uint64_t file_bytes;
+  std::int64_t idle_ns;  // Since its last use on that node. Zero while it is in use.
+  std::uint32_t user;
+  Address node;
+  std::uint8_t is_primary;
+  std::uint8_t unused = 0;
+};
+
+// Items: DatasetCopy messages.
+struct DatasetList {
+  static constexpr std::uint32_t kKind = 227;
+  using Item = std::byte;
+  Tag tag;
+};
+
+using DatasetPeerKinds = Kinds<DatasetStatus, DatasetPoll, DatasetAdvice, KeepDataset,
+                               ForgetDataset, ListDatasets, DatasetCopy, DatasetList>;
+
+// Between a worker and its node.
+
+// Answered by DatasetOpened, perhaps after a LoadDataset. The dataset is in use until Cancel.
+// Items: the parts of its Shape, if this worker can load it. For a put's key, that makes it a put.
+struct OpenDataset {
+  static constexpr std::uint32_t kKind = 228;
+  using Item = std::uint64_t;
+  Tag tag;
+  DatasetKey key;
+  std::uint64_t unpacked_bytes = 0;
+};
+
+// "Write the image's parts into the files 0, 1, ... of this directory." Items: its path.
+struct LoadDataset {
+  static constexpr std::uint32_t kKind = 229;
+  using Item = char;
+  Tag tag;
+};
+
+// The loader is getting on. When it has finished, the reply is again one to OpenDataset.
+struct DatasetProgress {
+  static constexpr std::uint32_t kKind = 230;
+  Tag tag;
+  std::uint64_t read_bytes;  // Since it last said.
+  std::uint64_t has_finished;
+};
+
+// Items: the path of the dataset's root.
+struct DatasetOpened {
+  static constexpr std::uint32_t kKind = 231;
+  using Item = char;
+  Tag tag;
+};
+
+// Answered by Done, with no items.
+struct FreeDataset {
+  static constexpr std::uint32_t kKind = 232;
+  Tag tag;
+  DatasetKey key;
+};
+
+using DatasetRequestKinds = Kinds<OpenDataset, DatasetProgress, FreeDataset, ListDatasets>;
+using DatasetReplyKinds = Kinds<LoadDataset, DatasetOpened, DatasetList>;
+
+}  // namespace plasmid::wire

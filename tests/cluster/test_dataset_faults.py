@@ -1,0 +1,286 @@
+"""Datasets while nodes fail: promises 10c and 10d."""
+
+import contextlib
+import itertools
+import random
+import signal
+import subprocess
+import threading
+import time
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+import plasmid
+from faults import RELAYED_FAULTS, TIMEOUT, raises_in_time
+from plasmid import datasets
+from support import (
+    MIB,
+    PATIENCE_SECONDS,
+    PROGRAM,
+    contents_of,
+    frozen,
+    in_parallel,
+    random_bytes,
+    read_dataset,
+    total_of,
+    wait_until,
+    wait_until_empty,
+    wait_until_midway,
+    write_tree,
+)
+
+TREE = {"large": random_bytes(6 * MIB), "small": b"GATTACA"}
+TREE_BYTES = sum(map(len, TREE.values()))
+
+
+@pytest.fixture
+def directory(scratch):
+    return write_tree(scratch / "index", TREE)
+
+
+def primaries_of(store: plasmid.Store, name: str) -> list[str]:
+    return next((each["primaries"] for each in datasets.ls(store) if each["name"] == name), [])
+
+
+def wait_for_primaries(store: plasmid.Store, name: str, count: int) -> list[str]:
+    return wait_until(
+        lambda: len(found := primaries_of(store, name)) == count and found, "they are repaired"
+    )
+
+
+@pytest.mark.parametrize("fault", RELAYED_FAULTS)
+def test_one_surviving_copy_spares_the_filesystem(start_testbed, directory, fault):
+    """Of eight nodes only two are left, so the loader and most likely the keepers are not."""
+    testbed = start_testbed(8)
+    loader, survivor, newcomer = map(testbed.connect, range(3))
+    read_dataset(loader, directory), read_dataset(survivor, directory)
+    for index in (0, *range(3, 8)):
+        testbed.strike(index, fault)
+    assert read_dataset(newcomer, directory) == TREE
+    assert total_of("dataset_read_bytes", [survivor, newcomer]) == 0
+
+
+def test_a_copy_is_found_after_every_other_node_has_restarted(cluster, here, directory):
+    read_dataset(here, directory)
+    for node in cluster.nodes[1:]:
+        node.restart()
+    newcomer = cluster.connect(1)
+    assert read_dataset(newcomer, directory) == TREE
+    assert newcomer.stats()["dataset_read_bytes"] == 0
+
+
+@pytest.mark.parametrize("fault", RELAYED_FAULTS)
+def test_the_master_copy_is_read_again_if_its_only_holder_fails_midway(
+    start_testbed, background, directory, fault
+):
+    testbed = start_testbed(4)
+    loader, *others = map(testbed.connect, range(4))
+    read_dataset(loader, directory)
+    testbed.slow_down(0)
+    reads = [background(read_dataset, store, directory) for store in others]
+    wait_until_midway(others[0])
+    testbed.strike(0, fault)
+    assert [read.result(PATIENCE_SECONDS) for read in reads] == [TREE] * 3
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+@pytest.mark.parametrize("reader", [0, 1], ids=["same node", "other node"])
+def test_another_command_takes_over_from_a_loader_that_fails(start_cluster, scratch, fault, reader):
+    cluster = start_cluster(2, store="600MiB", timeout=TIMEOUT)
+    with (path := scratch / "index").open("wb") as file:
+        file.seek(250 * MIB), file.write(b"end")
+    command = [PROGRAM, "run", "--socket", cluster.nodes[0].socket, "-i", f"X={path}", "--"]
+    here = cluster.connect(0)
+    with subprocess.Popen([*command, "tail", "-c3", "{X}"], stdout=subprocess.PIPE) as loader:
+        try:
+            wait_until(lambda: here.stats()["dataset_read_bytes"] > 0, "it is loading")
+            loader.send_signal(fault)
+            with datasets.open(cluster.connect(reader), path) as dataset:
+                assert subprocess.run(["cmp", dataset.path, path]).returncode == 0
+        finally:
+            loader.send_signal(signal.SIGCONT)
+        assert fault == signal.SIGKILL or loader.stdout.read() == b"end"
+
+
+def test_a_damaged_copy_is_dropped_and_never_passed_on(cluster, here, there, directory):
+    with datasets.open(here, directory) as dataset:
+        (large := dataset.path / "large").chmod(0o644)
+        with large.open("r+b") as file:
+            file.write(b"damage")
+    assert read_dataset(there, directory) == TREE
+    assert read_dataset(here, directory) == TREE
+
+
+@pytest.mark.parametrize("fault", RELAYED_FAULTS)
+def test_a_put_outlives_each_of_its_holders_in_turn(start_testbed, directory, fault):
+    testbed = start_testbed(6)
+    stores = {store.node: store for store in map(testbed.connect, range(6))}
+    names = list(stores)
+    name = datasets.put(stores[names[0]], directory, copies=2)
+    assert len(primaries_of(stores[names[0]], name)) == 2
+    victim = names[0]
+    for _ in range(3):
+        testbed.strike(names.index(victim), fault)
+        del stores[victim]
+        victim = wait_for_primaries(next(iter(stores.values())), name, 2)[0]
+    assert all(read_dataset(store, name) == TREE for store in stores.values())
+
+
+def test_a_primary_that_was_only_silent_leaves_no_surplus(start_testbed, directory):
+    testbed = start_testbed(4)
+    name = datasets.put(testbed.connect(0), directory, copies=2)
+    other = testbed.connect(1)
+    with frozen(testbed.nodes[0]):
+        wait_for_primaries(other, name, 2)
+    wait_until(lambda: datasets.ls(other)[0]["copies"] == 3, "it is back")
+    wait_for_primaries(other, name, 2)
+
+
+def test_a_cached_copy_is_promoted_when_the_only_primary_dies(cluster, here, there, directory):
+    read_dataset(there, name := datasets.put(here, directory))
+    cluster.nodes[0].kill()
+    assert read_dataset(cluster.connect(2), name) == TREE
+    wait_for_primaries(there, name, 1)
+
+
+def test_a_put_fails_and_leaves_nothing_with_too_few_nodes(start_cluster, directory):
+    cluster = start_cluster(3, store="16MiB", timeout=TIMEOUT)
+    here, there = cluster.connect(0), cluster.connect(1)
+    cluster.nodes[2].kill()
+    with pytest.raises(plasmid.NodeUnreachable, match="cannot make 3 copies"):
+        datasets.put(here, directory, copies=3)
+    wait_until_empty(here, there)
+    there.put(bytes(12 * MIB))
+    with pytest.raises(plasmid.StoreFull, match="cannot make 2 copies"):
+        datasets.put(here, directory, copies=2)
+    wait_until_empty(here)
+
+
+def test_draining_and_restarting_every_node_in_turn_loses_nothing(start_cluster, directory):
+    cluster = start_cluster(4, timeout="10m")
+    names = [datasets.put(cluster.connect(0), directory, copies=copies) for copies in (1, 3)]
+    for index, node in enumerate(cluster.nodes):
+        store = cluster.connect(index)
+        store.drain()
+        with pytest.raises(plasmid.NodeUnreachable, match="drain"):
+            datasets.put(store, directory)
+        assert read_dataset(store, directory) == TREE
+        node.restart()
+    assert [read_dataset(cluster.connect(3), name) for name in names] == [TREE] * 2
+    assert [len(primaries_of(cluster.connect(0), name)) for name in names] == [1, 3]
+
+
+@pytest.mark.parametrize("fault", ["frozen", "cut"])
+@pytest.mark.parametrize("away", [0, 1], ids=["primary", "cache"])
+def test_a_holder_that_missed_a_free_does_not_bring_it_back(start_testbed, directory, fault, away):
+    testbed = start_testbed(4)
+    stores = list(map(testbed.connect, range(4)))
+    read_dataset(stores[1], name := datasets.put(stores[0], directory))
+    heal = testbed.strike(away, fault)
+    datasets.free(stores[2], name)
+    testbed.nodes[2].restart()
+    heal()
+    wait_until_empty(stores[0], stores[1], stores[3])
+    for store in (stores[away], testbed.connect(2)):
+        with pytest.raises(plasmid.ObjectFreed):
+            datasets.open(store, name)
+
+
+@pytest.mark.parametrize("fault", RELAYED_FAULTS)
+@pytest.mark.parametrize("midway", [False, True])
+def test_with_every_copy_gone_readers_hear_so_in_time(
+    start_testbed, background, directory, fault, midway
+):
+    testbed = start_testbed(3)
+    name, reader = datasets.put(testbed.connect(0), directory), testbed.connect(1)
+    read = partial(read_dataset, reader, name)
+    if midway:
+        testbed.slow_down(0)
+        read = background(read).result
+        wait_until_midway(reader)
+    heal = testbed.strike(0, fault)
+    with raises_in_time(plasmid.ObjectLost, testbed):
+        read()
+    wait_until_empty(reader)
+    if fault != "killed":
+        testbed.speed_up(0), heal()
+        assert read_dataset(reader, name) == TREE
+
+
+class Chaos:
+    """Readers on every node, a writer of the master copy, and one fault after another.
+
+    Each version of the master copy is a directory that never changes, behind one link.
+    """
+
+    def __init__(self, testbed, scratch: Path, seed: int):
+        self.testbed, self.scratch, self.random = testbed, scratch, random.Random(seed)
+        self.over = threading.Event()
+        self.struck = [0] * len(testbed.nodes)  # Odd while the node is suffering.
+        self.reads = itertools.count()
+        self.version = 0
+        self.publish()
+        self.name = datasets.put(testbed.connect(0), scratch / "latest", copies=3)
+
+    def tree(self, version: int) -> dict[str, bytes]:
+        return {"large": random.Random(version).randbytes(3 * MIB), "version": b"%d" % version}
+
+    def publish(self) -> None:
+        made = write_tree(self.scratch / str(self.version + 1), self.tree(self.version + 1))
+        (self.scratch / "link").symlink_to(made)
+        (self.scratch / "link").rename(self.scratch / "latest")
+        self.version += 1
+
+    def read(self, node: int) -> None:
+        """Only a node that is itself struck may fail a read."""
+        while not self.over.wait(0.02):
+            struck, oldest = self.struck[node], self.version
+            try:
+                with plasmid.connect(self.testbed.nodes[node].socket) as store:
+                    assert read_dataset(store, self.name) == self.tree(1)
+                    with datasets.open(store, self.scratch / "latest") as dataset:
+                        seen = contents_of(dataset.path)
+                assert int(seen["version"]) >= oldest and seen == self.tree(int(seen["version"]))
+                next(self.reads)
+            except plasmid.Error as error:
+                is_excused = struck % 2 or struck != self.struck[node]
+                assert is_excused or "kept changing" in str(error), error
+
+    def strike(self, faults: int) -> None:
+        for _ in range(faults):
+            node = self.random.randrange(len(self.struck))
+            self.publish()
+            time.sleep(self.random.uniform(0, 0.06))
+            self.struck[node] += 1
+            heal = self.testbed.strike(node, self.random.choice(RELAYED_FAULTS))
+            self.publish()
+            time.sleep(self.random.uniform(0, 1.2 * TIMEOUT))
+            heal()
+            wait_for_primaries(self.testbed.connect(node), self.name, 3)
+            self.struck[node] += 1
+
+    def run(self, faults: int) -> None:
+        def until_over(job, *arguments):
+            with contextlib.ExitStack() as ending:
+                ending.callback(self.over.set)
+                job(*arguments)
+
+        readers = (partial(until_over, self.read, node) for node in range(len(self.struck)))
+        in_parallel(partial(until_over, self.strike, faults), *readers)
+
+
+@pytest.mark.parametrize(
+    ("seed", "faults"),
+    [(0, 8), *(pytest.param(seed, 60, marks=pytest.mark.soak) for seed in range(1, 9))],
+)
+def test_random_faults_under_load_fail_no_bystander_and_give_no_old_or_mixed_bytes(
+    start_testbed, scratch, seed, faults
+):
+    chaos = Chaos(start_testbed(6, store="24MiB"), scratch, seed)
+    chaos.run(faults)
+    assert next(chaos.reads) > faults
+    stores = list(map(chaos.testbed.connect, range(6)))
+    datasets.free(stores[0], chaos.name)
+    wait_until(lambda: total_of("store_pinned_bytes", stores) == 0, "only cache is left")

@@ -1,0 +1,355 @@
+"""Datasets on a healthy cluster: promise 10. test_dataset_faults.py has the rest."""
+
+import json
+import os
+import shutil
+import stat
+import subprocess
+import sys
+import threading
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+import plasmid
+from plasmid import datasets
+from support import (
+    KIB,
+    MIB,
+    PROGRAM,
+    acts_as_others,
+    contents_of,
+    frozen,
+    in_parallel,
+    measures_memory,
+    process_status,
+    random_bytes,
+    read_dataset,
+    restart_under,
+    run,
+    store_file,
+    total_of,
+    wait_until,
+    wait_until_empty,
+    with_own_shm,
+    write_tree,
+)
+
+TREE = {
+    "genome.1.bt2": random_bytes(3 * MIB + 1),
+    "page": random_bytes(64 * KIB),
+    "empty": b"",
+    "notes/read me \n\udcff.txt": b"hello",
+    "notes/deeper/nothing here": None,
+    "notes/deeper": None,
+    "notes": None,
+}
+TREE_BYTES = sum(len(data) for data in TREE.values() if data)
+
+
+@pytest.fixture
+def directory(scratch):
+    return write_tree(scratch / "index", TREE)
+
+
+def file_of(scratch: Path, name: str, size: int) -> Path:
+    return write_tree(scratch, {name: random_bytes(size)}) / name
+
+
+def test_nodes_that_start_together_read_the_master_copy_once(start_cluster, directory):
+    stores = list(map(start_cluster(12, timeout="10m").connect, range(12)))
+    *together, late = stores
+    seen = in_parallel(*(partial(read_dataset, store, directory) for store in together * 2))
+    assert seen == [TREE] * 22 and read_dataset(late, directory) == TREE
+    assert total_of("dataset_read_bytes", stores) == TREE_BYTES
+    assert max(store.stats()["sent_bytes"] for store in stores) < 8 * TREE_BYTES
+
+
+def test_the_next_job_moves_nothing_and_asks_nobody(cluster, here, there, directory):
+    read_dataset(here, directory), read_dataset(there, directory)
+    before = there.stats()
+    with frozen(cluster.nodes[0]), frozen(cluster.nodes[2]):
+        assert read_dataset(there, directory) == TREE
+    for counter in ("received_bytes", "dataset_read_bytes", "store_used_bytes"):
+        assert there.stats()[counter] == before[counter]
+
+
+@pytest.mark.parametrize("size", [0, 1, 4096, 16 * KIB - 1, 16 * KIB, 252 * KIB, MIB + 1])
+def test_a_single_file_keeps_its_name_and_exactly_its_bytes(here, there, scratch, size):
+    (scratch / "reads.fq.gz").symlink_to(original := file_of(scratch, "blob", size))
+    with datasets.open(there, datasets.put(here, scratch / "reads.fq.gz")) as dataset:
+        assert (dataset.path.name, dataset.path.is_symlink()) == ("reads.fq.gz", False)
+        assert dataset.path.read_bytes() == original.read_bytes()
+
+
+def test_files_are_read_only_and_keep_their_times_and_executable_bits(here, there, directory):
+    shutil.copy("/bin/echo", directory / "program")
+    write_tree(directory, {"script": b"#!/bin/sh\necho script"}).joinpath("script").chmod(0o700)
+    for age, path in enumerate([*directory.rglob("*"), directory]):
+        os.utime(path, ns=(0, 10**18 - age * 10**17 - 7))
+    read_dataset(here, directory)
+    for store in (here, there):
+        with datasets.open(store, directory) as dataset:
+            for path in [*directory.rglob("*"), directory]:
+                copy, original = (dataset.path / path.relative_to(directory)).lstat(), path.stat()
+                mode = 0o555 if original.st_mode & 0o111 else 0o444
+                assert copy.st_mode == stat.S_IFMT(original.st_mode) | mode
+                assert copy.st_mtime_ns == original.st_mtime_ns
+            assert run(dataset.path / "program", "ran").stdout == "ran\n"
+            assert run(dataset.path / "script").stdout == "script\n"
+
+
+def test_a_dataset_takes_the_place_of_pages_of_the_store(cluster, here, there, scratch):
+    def store_pages() -> int:
+        return store_file(cluster.nodes[1].pid).stat().st_blocks * 512
+
+    before = store_pages()
+    name = datasets.put(here, file_of(scratch, "index", 20 * MIB))
+    with datasets.open(there, name) as one, datasets.open(cluster.connect(1), name) as other:
+        assert one.path == other.path
+        assert 20 * MIB <= before - store_pages() <= there.stats()["store_used_bytes"] < 21 * MIB
+    datasets.free(here, name)
+    wait_until_empty(here, there)
+    assert store_pages() == before
+
+
+def test_a_hundred_thousand_small_files_cost_about_their_size(start_cluster, scratch):
+    here, there = map(start_cluster(2, store="600MiB", timeout="10m").connect, range(2))
+    tree = {f"{i // 1000}/{i}": b"%d" % i * 150 for i in range(100_000)}
+    many = write_tree(scratch / "many", tree)
+    with datasets.open(here, many), datasets.open(there, many) as dataset:
+        assert all((dataset.path / name).read_bytes() == data for name, data in tree.items())
+        assert there.stats()["store_used_bytes"] < 1.25 * 4096 * len(tree)
+
+
+def test_more_large_files_than_an_image_has_parts(start_cluster, scratch):
+    here, there = map(start_cluster(2, store="128MiB", timeout="10m").connect, range(2))
+    tree = {str(i): random_bytes(16 * KIB + i % 7) for i in range(4200)}
+    assert read_dataset(there, datasets.put(here, write_tree(scratch / "many", tree))) == tree
+
+
+@pytest.mark.parametrize("wanted_for", ["dataset", "object"])
+def test_only_unused_copies_of_paths_are_evicted_and_the_oldest_first(here, scratch, wanted_for):
+    paths = [file_of(scratch, name, 12 * MIB) for name in ("used", "put", "older", "newer", "new")]
+    used, put, older, newer, new = paths
+    with datasets.open(here, used):
+        datasets.put(here, put, label="put")
+        for path in (newer, older, newer):
+            datasets.open(here, path).close()
+        here.put(bytes(8 * MIB))
+        datasets.open(here, new).close() if wanted_for == "dataset" else here.put(bytes(12 * MIB))
+        left = {Path(each["label"] or each["path"]).name for each in datasets.ls(here)}
+    assert left - {"new"} == {"used", "put", "newer"}
+
+
+def test_datasets_that_cannot_be_evicted_fill_the_store(start_cluster, scratch):
+    store = start_cluster(1, full_timeout=0.3).connect()
+    name = datasets.put(store, file_of(scratch, "kept", 40 * MIB))
+    datasets.open(store, file_of(scratch, "cached", 10 * MIB)).close()
+    with pytest.raises(plasmid.StoreFull, match="of datasets"):
+        datasets.open(store, file_of(scratch, "more", 30 * MIB))
+    assert store.stats()["datasets"] == 2  # Evicting would not have helped.
+    datasets.free(store, name)
+    datasets.open(store, scratch / "more").close()
+
+
+def test_puts_of_datasets_share_one_quota(start_cluster, scratch):
+    store = start_cluster(1, quota="10MiB").connect()
+    path = file_of(scratch, "file", 6 * MIB)
+    datasets.put(store, path)
+    with pytest.raises(plasmid.StoreFull, match="--quota"):
+        datasets.put(store, path)
+    datasets.open(store, path).close()
+
+
+def rewrite_in_place(path: Path) -> None:
+    status = path.stat()
+    path.write_bytes(random_bytes(status.st_size))
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+@pytest.mark.parametrize("change", ["rewritten", "added", "removed", "renamed", "relinked"])
+def test_any_change_makes_a_new_dataset(here, there, directory, change):
+    (link := directory / "link").symlink_to("page")
+    before = read_dataset(here, directory)
+    with datasets.open(there, directory) as old:
+        {
+            "rewritten": lambda: rewrite_in_place(directory / "page"),
+            "added": lambda: (directory / "notes/deeper/new").touch(),
+            "removed": lambda: (directory / "empty").unlink(),
+            "renamed": lambda: (directory / "empty").rename(directory / "void"),
+            "relinked": lambda: (link.unlink(), link.symlink_to("empty")),
+        }[change]()
+        assert read_dataset(there, directory) == contents_of(directory) != before
+        assert contents_of(old.path) == before
+
+
+def test_a_second_change_just_after_the_first_is_seen(here, scratch):
+    for version in range(100):
+        write_tree(scratch / "ref", {"file": b"%04d" % version})
+        assert read_dataset(here, scratch / "ref") == {"file": b"%04d" % version}
+
+
+def test_files_that_change_while_they_are_read_give_an_error_or_one_version(here, scratch):
+    """The writer leaves `a` at most one version ahead of `z`, whichever moment is looked at."""
+    tree = write_tree(scratch / "ref", {"a": b"0" * 9, "m": bytes(4 * MIB), "z": b"0" * 9})
+    stop = threading.Event()
+
+    def keep_changing() -> None:
+        for version in range(1, 10**9):
+            for name in "az":
+                with (tree / name).open("r+b") as file:
+                    file.write(b"%09d" % version)
+            if stop.wait(0.05 if version % 50 == 0 else 0):
+                return
+
+    def read_often() -> None:
+        try:
+            for _ in range(20):
+                try:
+                    seen = read_dataset(here, tree)
+                    assert int(seen["a"]) - int(seen["z"]) in (0, 1)
+                except plasmid.InvalidArgument as error:
+                    assert "kept changing" in str(error)
+        finally:
+            stop.set()
+
+    in_parallel(keep_changing, read_often)
+    assert read_dataset(here, tree) == contents_of(tree)
+
+
+@pytest.mark.parametrize("call", [datasets.open, datasets.put])
+@pytest.mark.parametrize(
+    ("obstacle", "said"),
+    [
+        ("loop", "links to a directory that it is in"),
+        ("cycle", "Too many levels of symbolic links"),
+        ("pipe", "neither a file nor a directory"),
+        ("dangling", "zzz: No such file"),
+        ("large", "--store"),
+        ("deep", "levels deep"),
+        ("sizeless", "not as long as"),
+    ],
+)
+def test_what_cannot_be_a_dataset_gives_a_clear_error_and_leaves_nothing(
+    here, directory, call, obstacle, said
+):
+    path = directory / "zzz"
+    {
+        "loop": lambda: path.symlink_to(directory),
+        "cycle": lambda: path.symlink_to(path),
+        "pipe": lambda: os.mkfifo(path),
+        "dangling": lambda: path.symlink_to("nowhere"),
+        "large": lambda: path.write_bytes(bytes(65 * MIB)),
+        "deep": lambda: (path / ("a/" * 300)).mkdir(parents=True),
+        "sizeless": lambda: path.symlink_to("/proc/version"),
+    }[obstacle]()
+    with pytest.raises((plasmid.InvalidArgument, plasmid.StoreFull), match=said):
+        call(here, directory)
+    wait_until_empty(here)
+
+
+def test_a_full_dev_shm_gives_a_clear_error_and_leaves_nothing(start_cluster, scratch):
+    cluster = start_cluster(1, store="8MiB")
+    restart_under(node := cluster.nodes[0], *with_own_shm("16m,nr_inodes=20"))
+    store, shm = cluster.connect(), Path(f"/proc/{node.pid}/root/dev/shm")
+    many = write_tree(scratch / "many", {str(i): bytes(20 * KIB) for i in range(30)})
+    with pytest.raises(plasmid.StoreFull, match="/dev/shm"):
+        datasets.open(store, many)
+    wait_until_empty(store)
+    assert list(shm.glob("*/*")) == []
+    assert store.get(store.put(bytes(7 * MIB))) == bytes(7 * MIB)
+
+
+@acts_as_others
+def test_only_callers_who_can_read_the_source_get_it_and_only_the_group_can_enter(
+    start_cluster, scratch, directory
+):
+    scratch.chmod(0o755)
+    cluster = start_cluster(1, group="users")
+    cluster.directory.chmod(0o711)
+    script = """if True:
+        import grp, os, sys, plasmid, plasmid.datasets
+        os.setgroups([grp.getgrnam("users").gr_gid]), os.setgid(60001), os.setuid(60001)
+        with plasmid.datasets.open(plasmid.connect(sys.argv[1]), sys.argv[2]) as dataset:
+            print(dataset.path, len((dataset.path / "page").read_bytes()))
+    """
+    as_member = partial(run, sys.executable, "-c", script, cluster.nodes[0].socket, directory)
+    path, size = as_member().stdout.split()
+    assert int(size) == len(TREE["page"])
+    assert "denied" in run("ls", path, user=60002, group=60002, extra_groups=[]).stderr
+    (directory / "page").chmod(0o600)
+    read_dataset(cluster.connect(), directory)
+    assert "page: Permission denied" in as_member().stderr
+
+
+def test_put_get_and_free_of_a_directory(cluster, command, directory, scratch):
+    here, there = (f"--socket={node.socket}" for node in cluster.nodes[:2])
+    name = command("put", here, "--copies=2", directory).stdout.strip()
+    assert "--output" in command("get", there, name).stderr
+    assert "exists" in command("get", there, name, "-o", directory).stderr
+    assert command("get", there, name, "-o", scratch / "copy").returncode == 0
+    assert contents_of(scratch / "copy") == TREE
+    assert command("free", there, name).returncode == command("free", here, name).returncode == 0
+    wait_until_empty(*map(cluster.connect, range(3)))
+    assert "freed" in command("get", there, name, "-o", scratch / "late").stderr
+
+
+def test_an_open_dataset_outlasts_a_free_and_its_connection(cluster, here, there, directory):
+    with datasets.open(there, name := datasets.put(here, directory)) as dataset:
+        datasets.free(here, name)
+        there.close()
+        wait_until_empty(here)
+        assert contents_of(dataset.path) == TREE
+    wait_until_empty(cluster.connect(1))
+
+
+def test_a_name_that_nobody_has_is_lost_at_once(here):
+    with pytest.raises(plasmid.ObjectLost, match="dataset-01"):
+        datasets.open(here, "dataset-01" + "0" * 30)
+
+
+@measures_memory
+def test_a_stream_is_put_in_bounded_memory_and_refused_early(start_cluster, scratch):
+    cluster = start_cluster(1, store="256MiB")
+    command = [PROGRAM, "put", "-", "--socket", cluster.nodes[0].socket]
+    (spool := scratch / "spool").mkdir()
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    start = partial(subprocess.Popen, command, env=os.environ | {"TMPDIR": str(spool)}, **pipes)
+    block = random_bytes(MIB)
+    with start() as putting:
+        putting.stdin.writelines([block] * 200)
+        assert process_status(putting.pid, "RssAnon") * KIB < 40 * MIB
+        name = putting.communicate()[0].decode().strip()
+    with datasets.open(cluster.connect(), name) as dataset:
+        assert dataset.path.read_bytes() == block * 200
+
+    with start(bufsize=0) as putting:
+        with pytest.raises(BrokenPipeError):
+            putting.stdin.writelines([block] * 100)
+        assert b"has room for" in putting.stderr.read() and putting.wait() == 1
+    assert list(spool.iterdir()) == [] and cluster.connect().stats()["datasets"] == 1
+
+
+def test_ls_and_top_show_the_whole_clusters_datasets(cluster, here, there, command, directory):
+    name = datasets.put(here, directory, copies=2, label="hg38\x1b[2J")
+    read_dataset(here, directory)
+    socket = f"--socket={cluster.nodes[2].socket}"
+    with datasets.open(there, directory):
+        by_path, by_name = json.loads(command("ls", socket, "--json").stdout)
+    assert by_path == {
+        **dict.fromkeys(("name", "label")),
+        "path": str(directory),
+        "size": TREE_BYTES,
+        "user": directory.owner(),
+        "copies": 2,
+        "wanted_copies": 0,
+        "primaries": [],
+        "cached": sorted([here.node, there.node]),
+        "idle_seconds": 0,
+    }
+    assert (by_name["name"], len(by_name["primaries"])) == (name, 2) and by_name["idle_seconds"] > 0
+    wait_until(lambda: here.overview()["stats"]["datasets"] == 4, "a survey has seen them")
+    for shown in (command("ls", socket).stdout, command("top", socket).stdout):
+        assert "hg38?[2J" in shown and str(directory) in shown and name in shown
