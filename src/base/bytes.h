@@ -65,6 +65,12 @@ T load(Bytes bytes) {
   return value;
 }
 
+// With GCC 12, std::ranges::copy from one span to another moves a single byte at a time.
+// REQUIRES: `to` is at least as long as `from`.
+inline void copy_bytes(Bytes from, MutableBytes to) {
+  if (!from.empty()) std::memmove(to.data(), from.data(), from.size());
+}
+
 inline void extend(Buffer& buffer, Bytes bytes) {
   buffer.insert(buffer.end(), bytes.begin(), bytes.end());
 }

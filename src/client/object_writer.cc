@@ -15,7 +15,7 @@ constexpr std::uint64_t kMostPending = 512 * kKiB;  // What stays in cache.
 // One core copies far more slowly than memory allows, so a larger object is shared among threads.
 constexpr std::uint64_t kLeastForThreads = 32 * kMiB;
 constexpr std::uint64_t kSliceBytes = 8 * kMiB;
-constexpr std::size_t kMostHelpers = 7;
+constexpr std::size_t kMostHelpers = 15;
 
 // A gap shorter than a granule can only be the padding of the object before it.
 constexpr std::array<std::byte, kGranule - 1> kPadding{};
@@ -126,10 +126,10 @@ std::uint64_t ObjectWriter::add_in_parallel(std::uint64_t offset, std::uint64_t 
     for (std::size_t index = slice * blocks_in_slice; index < end; ++index) {
       const Extent block = layout.extent(static_cast<std::uint32_t>(index));
       const Bytes bytes = source.take(block.length);
-      sums[index] = checksum_of(bytes);
       const std::uint64_t from = std::max(block.offset, head);
       const std::uint64_t to = std::min(block.end(), size - tail);
       if (from < to) pages.write(from - head, bytes.subspan(from - block.offset, to - from));
+      sums[index] = checksum_of(bytes);  // The copy has brought them into the cache.
     }
   });
   // If the connection has ended meanwhile, the writes below fail.

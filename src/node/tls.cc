@@ -42,7 +42,7 @@ class Records {
     while (size < record.size() && !is_used_up()) {
       const Bytes taken = take(record.size() - size);
       if (taken.size() == record.size()) return taken;
-      std::ranges::copy(taken, record.begin() + size);
+      copy_bytes(taken, MutableBytes(record).subspan(size));
       size += taken.size();
     }
     return Bytes(record).first(size);

@@ -70,7 +70,7 @@ Mapping::~Mapping() {
 void Mapping::write(std::uint64_t offset, Bytes bytes) const {
   const std::uint64_t lead = offset % page_size();
   madvise(&bytes_[offset - lead], lead + bytes.size(), MADV_POPULATE_READ);
-  std::ranges::copy(bytes, bytes_.subspan(offset).begin());
+  copy_bytes(bytes, bytes_.subspan(offset));
 }
 
 void Mapping::detach() const { make_private(bytes_); }

@@ -100,7 +100,7 @@ Pin Store::add(const Ref& ref, Space space) {
 Pin Store::add_whole(const Ref& ref, Bytes bytes) {
   std::optional<Space> space = reserve(ref.size);
   if (!space) return {};
-  std::ranges::copy(bytes, space->extent().of(memory_).begin());
+  copy_bytes(bytes, space->extent().of(memory_));
   Pin copy = add(ref, std::move(*space));
   copy->stage = Copy::Stage::kWhole;
   return copy;

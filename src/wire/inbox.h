@@ -34,7 +34,7 @@ class Inbox {
       return false;
     }
     filled_ = unread.size();
-    if (unread.data() != buffer_.data()) std::ranges::copy(unread, buffer_.begin());
+    if (unread.data() != buffer_.data()) copy_bytes(unread, buffer_);
     if (filled_ == 0 && buffer_.size() > kLargestKept) buffer_ = Buffer();
     return true;
   }
