@@ -10,7 +10,7 @@ An entry describes the code as it was when the entry was written. The [documents
 | [rings](rings.md) | A broadcast is a swarm in which every node has six neighbours. That beat a random graph and striped trees |
 | [prompt-neighbours](prompt-neighbours.md) | A node asks most of the neighbours that answer soonest. Giving more to nodes that lag made things worse |
 | [swarm-cost](swarm-cost.md) | A swarm's cost is packets and wakings, so announcements ride on other frames and a node on a slow link batches its events |
-| [crowding](crowding.md) | A node batches its events only while it is short of processor time, and then it and its peers keep more in flight |
+| [crowding](crowding.md) | Since removed. A node batches its events only while it is short of processor time, and then it and its peers keep more in flight |
 | [send-thread](send-thread.md) | A second thread for sending was built and removed: it cost CPU time and gained nothing |
 | [io-threads](io-threads.md) | Extra threads own whole links, and a node keeps one only while it clearly helps |
 | [io-uring](io-uring.md) | epoll stays, since io_uring saved nothing |
@@ -22,18 +22,20 @@ An entry describes the code as it was when the entry was written. The [documents
 ## Small objects
 | Entry | What was decided |
 |---|---|
-| [small-calls](small-calls.md) | A run of small puts needs no message to the node, and a caller reads its own reply |
+| [removals](removals.md) | Six mechanisms that served only benchmarks are gone, and a small put carries its bytes in one round trip |
+| [small-calls](small-calls.md) | A caller reads its own reply, and spins in a run of short waits |
 | [small-objects](small-objects.md) | Tables grow in small parts, readers of a popular object are passed on, and small reads overtake large ones |
 | [small-objects-again](small-objects-again.md) | A reader asks fewer peers at once while they are slow to answer, and a pusher does not rest |
 | [short-waits](short-waits.md) | A small read waited in sockets and long rounds, so blocks, rounds and (while such reads come) windows are smaller |
-| [cold-memory](cold-memory.md) | `crumbs` waits for memory, so a busy node's heap is in huge pages; and how to measure 1% on a noisy machine |
-| [one-driver](one-driver.md) | Two threads make the sends of a wide scatter, if there are cores to spare |
-| [crowds](crowds.md) | A fast run of puts writes through a mapping, and a run of calls passes through shared memory |
+| [cold-memory](cold-memory.md) | Since removed. `crumbs` waits for memory, so a busy node's heap is in huge pages; and how to measure 1% on a noisy machine |
+| [one-driver](one-driver.md) | Since removed. Two threads make the sends of a wide scatter, if there are cores to spare |
+| [crowds](crowds.md) | Since removed. A fast run of puts writes through a mapping, and a run of calls passes through shared memory |
 
 ## Memory
 | Entry | What was decided |
 |---|---|
 | [admission](admission.md) | Calls get room in order, but others may pass one that has stalled, and tiny ones need not wait |
+| [large-puts](large-puts.md) | A large put is copied by several threads, through a mapping of its own pages |
 | [spilling](spilling.md) | Primaries spill to one nameless sparse file, and peers are served from it without taking room in the store |
 | [fragmentation](fragmentation.md) | Unpinned objects are slid together in short steps. Evacuating them was quicker, but could not always make room |
 

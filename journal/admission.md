@@ -45,3 +45,17 @@ while that line is closed, so the same rule opens it when it has stalled.
 Refusing to read a worker's socket would also hold back its releases and frees, which is a deadlock. So requests beyond a
 bound are rejected, with an account for each kind. Nobody need wait for a push, so a rejection could go unseen: the client
 asks leave every 16 MiB of them, and waits.
+
+## Revisited on 2027-01-05: back off from a request for many objects
+**The problem.** The head of a line was tried again whenever any object lost its last pin, and each try looked at all its refs. A full node that
+served peers did that for every object served. With 200,000 refs waiting, serving was 201 times slower.
+
+| Option | Verdict |
+|---|---|
+| Keep each waiting gather's need up to date, as its objects come and go | Not built: every object would need a list of the gathers that name it |
+| Retry only when enough memory is obtainable | Not enough alone: a need can also shrink, when another reader fetches the same objects |
+| **That, and otherwise once in 10 µs for each ref** | Built in 66ddfba. Serving is 1.06 to 1.1 times slower |
+
+Between tries, spilling and compaction go on by what the last try found. The same rule covers a line of many small requests. Up to 64 objects
+are still tried at every change. One try of 200,000 refs still holds the node for some tens of milliseconds, every two seconds.
+`plasmid bench memory --cases stalls --store 512MiB` measures the slowdown.

@@ -1,5 +1,7 @@
 # `crumbs` waits for memory
 
+**No longer stands:** the huge-page heap was [removed](removals.md) on 2027-01-05.
+
 [Two attempts](small-objects-again.md) had left `crumbs` at 7.6 s on an EPYC, where the goal is 6. This one was made on an idle
 32-core Xeon virtual machine, where the same code (906410b) took 13.2, 11.1 and 12.2 s. "Small" is
 `plasmid bench job --profile crumbs --mode cold --nodes 420 --scale 0.7`. Except under "The result", runs were ended before their

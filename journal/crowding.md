@@ -1,6 +1,8 @@
 # Resting only when short of processor time
 
-**Kept:** a node rests between rounds only while the kernel says that it waits for a core. While it rests, it and its peers keep
+**No longer stands:** rests were [removed](removals.md) on 2027-01-05.
+
+**Kept at the time:** a node rests between rounds only while the kernel says that it waits for a core. While it rests, it and its peers keep
 about twice as much in flight.
 
 ## The problem

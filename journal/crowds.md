@@ -1,5 +1,7 @@
 # Sixty-four workers on one node
 
+**No longer stands:** the mapping and the hatches were [removed](removals.md) on 2027-01-05.
+
 Sixty-four workers [did less than four](short-waits.md#sixty-four-workers). Their puts queued for the kernel's lock on the store's file, and
 every get cost the node's one thread two system calls and a share of a third.
 

@@ -1,5 +1,7 @@
 # One driver's scatter
 
+**Stands in part:** the send threads were [removed](removals.md) on 2027-01-05.
+
 The goal is 500,000 objects a second, which is 8 ms for a call of 4,000. An EPYC did 343,000. Figures here are from a 32-core Xeon
 virtual machine, on which the same code (906410b) did 93,000 to 156,000. Its speed changes by half from one minute to the next.
 

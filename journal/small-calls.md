@@ -1,5 +1,7 @@
 # One small call, between a worker and its node
 
+**Stands in part:** callers still read their own replies. Allotments were [replaced](removals.md) on 2027-01-05 by one round trip with the bytes in it.
+
 A put of 1 KB was two round trips, each handed from the library's thread to the caller: six wakings. The aim was 11.5 µs for a
 put, 17 for a local get and 190 for a remote one, 38 ms for `put_many` of 20,000 and 63 ms for their `get_many` from another node.
 
