@@ -91,6 +91,8 @@ lint: build-tests
 
 format: needs-test
 	@clang-format-19 -i $(CXX_SOURCES)
+	@$(MAKE) --no-print-directory all
+	$(BIN)/python tools/stub_docstrings.py
 	$(BIN)/ruff check --quiet --fix-only
 	$(BIN)/ruff format --quiet
 

@@ -1,8 +1,10 @@
 """`plasmid bench`: measures a real cluster. See docs/benchmarks.md."""
 
 import argparse
+import contextlib
 import json
 import os
+import pickle
 import platform
 import signal
 import sys
@@ -28,6 +30,7 @@ from plasmid_bench.scenarios import (
     waits,
 )
 
+_STDOUT = Path("-")
 _SCENARIOS = {
     "job": job,
     "incast": incast,
@@ -49,16 +52,24 @@ def main(argv: Sequence[str]) -> int:
     """Runs one scenario, and returns the exit status."""
     options, node_options = _parser().parse_known_args(argv)
     options.node_options = node_options
+    if options.build:
+        return _run_on_other_build(options)
+    return run(options)
+
+
+def run(options: argparse.Namespace) -> int:
+    """Like main(), for options that are already parsed."""
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        if options.build:
-            _use_build(options.build.resolve(), argv)
         if options.json and not options.json.parent.is_dir():
             raise BenchError(f"cannot write {options.json}: its directory does not exist")
-        results = _SCENARIOS[options.scenario].run(options)
-        if options.json:
-            document = _describe_run(options) | results
-            options.json.write_text(json.dumps(document, indent=2, default=str) + "\n")
+        with contextlib.redirect_stdout(sys.stderr if options.json == _STDOUT else sys.stdout):
+            results = _SCENARIOS[options.scenario].run(options)
+        document = json.dumps(_describe_run(options) | results, indent=2, default=str)
+        if options.json == _STDOUT:
+            print(document)
+        elif options.json:
+            options.json.write_text(f"{document}\n")
     except (BenchError, NetworkError, plasmid.Error, OSError) as error:
         print(f"plasmid bench: {error}", file=sys.stderr)
         return 1
@@ -68,16 +79,22 @@ def main(argv: Sequence[str]) -> int:
     return 0
 
 
-def _use_build(checkout: Path, argv: Sequence[str]) -> None:
-    """Starts again with the package and the node of `checkout`, but with this harness."""
+def _run_on_other_build(options: argparse.Namespace) -> int:
+    """Starts again with this harness, but with the package and the node of another checkout.
+
+    The options go along ready parsed, since an older package may not be able to parse them.
+    """
+    checkout = options.build.resolve()
     package, program = checkout / "python", checkout / ".venv/bin/plasmid"
     if not program.exists() or not (package / "plasmid").is_dir():
-        raise BenchError(f"{checkout} is not a built checkout of Plasmid: run `make` there")
+        print(f"plasmid bench: {checkout} is not a built checkout: run `make`", file=sys.stderr)
+        return 1
     harness = Path(__file__).resolve().parents[1]
     settings = {"PYTHONPATH": f"{harness}:{package}", "PLASMID_BINARY": str(program)}
-    if any(os.environ.get(name) != value for name, value in settings.items()):
-        command = [sys.executable, "-P", "-m", __name__, *argv]
-        os.execve(sys.executable, command, os.environ | settings)
+    script = (
+        f"import pickle, {__name__}; exit({__name__}.run(pickle.loads({pickle.dumps(options)})))"
+    )
+    os.execve(sys.executable, [sys.executable, "-P", "-c", script], os.environ | settings)
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -92,7 +109,14 @@ def _parser() -> argparse.ArgumentParser:
             allow_abbrev=False,
         )
         module.add_options(scenario.add_argument)
-        scenario.add_argument("--json", type=Path, metavar="FILE", help="write all figures here")
+        scenario.add_argument(
+            "--json",
+            type=Path,
+            nargs="?",
+            const=_STDOUT,
+            metavar="FILE",
+            help="print all figures as JSON, or write them to FILE",
+        )
         scenario.add_argument(
             "--build", type=Path, metavar="DIR", help="measure the build in this other checkout"
         )

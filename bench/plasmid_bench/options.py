@@ -2,38 +2,47 @@
 
 import argparse
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 
-_SIZE_UNITS = {"": 1, "b": 1, "kb": 1e3, "mb": 1e6, "gb": 1e9}
-_SIZE_UNITS |= {"kib": 1 << 10, "mib": 1 << 20, "gib": 1 << 30}
+from plasmid import Error, _native
+
 _RATE_UNITS = {"mbit": 1e6, "gbit": 1e9}
 
 
-def _quantity(text: str, units: Mapping[str, float], example: str) -> float:
-    match = re.fullmatch(r"(\d+(?:\.\d+)?) ?([a-z]*)(?:/s)?", text.lower())
-    if not match or match[2] not in units or float(match[1]) == 0:
-        raise argparse.ArgumentTypeError(f"expected something like {example}, not {text!r}")
-    return float(match[1]) * units[match[2]]
+def _as_a_node_would(parse: Callable[[str], float], text: str) -> float:
+    try:
+        value = parse(text)
+    except Error as error:
+        raise argparse.ArgumentTypeError(str(error)) from None
+    if value == 0:
+        raise argparse.ArgumentTypeError(f"expected more than nothing, not {text!r}")
+    return value
 
 
 def size(text: str) -> int:
     """Bytes."""
-    return round(_quantity(text, _SIZE_UNITS, "48MB or 16MiB"))
-
-
-def rate(text: str) -> float:
-    """Bits a second, or 0 for no cap."""
-    return 0 if text == "none" else _quantity(text, _RATE_UNITS, "100Mbit, 25Gbit or none")
+    return int(_as_a_node_would(_native.parse_size, text))
 
 
 def seconds(text: str) -> float:
     """A length of time."""
-    return _quantity(text, {"s": 1, "ms": 1e-3}, "2s or 50ms")
+    return _as_a_node_would(_native.parse_duration, text)
+
+
+def rate(text: str) -> float:
+    """Bits a second, or 0 for no cap."""
+    if text == "none":
+        return 0
+    if not (match := re.fullmatch(r"(.*?) ?([mg]bit)(?:/s)?", text.lower())):
+        raise argparse.ArgumentTypeError(f"expected 100Mbit, 25Gbit or none, not {text!r}")
+    return factor(match[1]) * _RATE_UNITS[match[2]]
 
 
 def factor(text: str) -> float:
     """A number above zero."""
-    return _quantity(text, {"": 1}, "0.5")
+    if not re.fullmatch(r"\d+(\.\d+)?", text) or float(text) == 0:
+        raise argparse.ArgumentTypeError(f"expected a number above zero, not {text!r}")
+    return float(text)
 
 
 def fraction(text: str) -> float:

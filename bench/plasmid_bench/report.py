@@ -5,6 +5,8 @@ import sys
 import time
 from collections.abc import Callable, Mapping, Sequence
 
+from tabulate import tabulate
+
 _began = time.monotonic()
 
 
@@ -35,10 +37,9 @@ def summarize(runs: Sequence[Mapping[str, object]]) -> dict[str, object]:
 def print_table(title: str, rows: Sequence[Mapping[str, object]]) -> None:
     """Prints rows under their keys. None is a figure that does not apply."""
     lines = [list(rows[0]), *([_cell(value) for value in row.values()] for row in rows)]
-    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
+    sides = ["left"] + ["right"] * (len(rows[0]) - 1)
     print(f"\n{title}".rstrip())
-    for first, *rest in lines:
-        print(first.ljust(widths[0]), *map(str.rjust, rest, widths[1:]), sep="  ", flush=True)
+    print(tabulate(lines, tablefmt="plain", colalign=sides, disable_numparse=True), flush=True)
 
 
 def print_figures(title: str, figures: Mapping[str, object]) -> None:
@@ -58,7 +59,7 @@ def _cell(value: object) -> str:
 
 
 def describe_size(size: float) -> str:
-    """Such as "96 MB"."""
+    """Such as "96 MB". The workloads are defined in decimal units, and so are the links."""
     for unit, factor in (("TB", 1e12), ("GB", 1e9), ("MB", 1e6), ("KB", 1e3)):
         if size >= factor:
             return f"{size / factor:.3g} {unit}"

@@ -1,7 +1,12 @@
 #include <nanobind/stl/string.h>
+#include <nanobind/stl/string_view.h>
+
+#include <chrono>
+#include <string_view>
 
 #include "base/units.h"
 #include "bindings/bindings.h"
+#include "bindings/errors.h"
 
 NB_MODULE(_native, module) {
   using namespace plasmid;
@@ -12,6 +17,15 @@ NB_MODULE(_native, module) {
 
   module.attr("__version__") = PLASMID_VERSION;
   module.def("format_size", &format_size, "A size as the native program prints it.");
+  module.def(
+      "parse_size", [](std::string_view text) { return unwrap(parse_size(text)); },
+      "Bytes, from a size as the node's options take it.");
+  module.def(
+      "parse_duration",
+      [](std::string_view text) {
+        return std::chrono::duration<double>(unwrap(parse_duration(text))).count();
+      },
+      "Seconds, from a duration as the node's options take it.");
   bind_ref(module);
   bind_memory(module);
   bind_scope(module);

@@ -3,9 +3,11 @@
 #include "plasmid/scope.h"
 
 #include <nanobind/stl/string.h>
+#include <nanobind/stl/vector.h>
 
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "bindings/bindings.h"
 #include "bindings/blocking.h"
@@ -65,15 +67,21 @@ class Scope {
     return refs;
   }
 
-  void exit(nb::handle self) {
-    if (!std::exchange(open_, false)) return;
+  // Closes the scope, and returns the objects that the caller must now free.
+  std::vector<Ref> leave(nb::handle self) {
+    if (!std::exchange(open_, false)) return {};
     if (innermost().is(self)) set_innermost(outer_);
-    const plasmid::Scope::Contents had = objects_.release();
+    plasmid::Scope::Contents had = objects_.release();
     if (Scope* outer = find(outer_, *client_)) {
       for (const Ref& ref : had.kept) outer->add(ref);
     }
+    return std::move(had.ending);
+  }
+
+  void exit(nb::handle self) {
+    const std::vector<Ref> ending = leave(self);
     // The owner is this connection, so only its end fails this, and the objects end with it.
-    std::ignore = blocking({}, [&](const Wait& wait) { return client_->free(had.ending, wait); });
+    std::ignore = blocking({}, [&](const Wait& wait) { return client_->free(ending, wait); });
     raise_if_interrupted();
   }
 
@@ -108,6 +116,7 @@ void bind_scope(nb::module_& module) {
            "Spares one object or many, and returns them. They pass to the enclosing scope, if any.")
       .def("__enter__", [](const nb::object& self) { return nb::cast<Scope&>(self).enter(self); })
       .def("__exit__", [](nb::handle self, const nb::args&) { nb::cast<Scope&>(self).exit(self); })
+      .def("_leave", [](nb::handle self) { return nb::cast<Scope&>(self).leave(self); })
       .def("__repr__", &Scope::repr)
       .attr("__module__") = "plasmid";
 }

@@ -76,7 +76,7 @@ class Store {
   const std::string& node() const { return client_->node(); }
   std::vector<std::string> nodes() const { return client_->nodes(); }
 
-  Ref put(nb::handle object, std::int64_t copies, bool detached, Timeout timeout) {
+  Ref put(nb::handle object, Timeout timeout, std::int64_t copies, bool detached) {
     const Buffer buffer(object);
     const auto put = [&](const Wait& wait) {
       return client_->put(buffer.bytes(), to_put_options(wait, copies, detached));
@@ -85,7 +85,7 @@ class Store {
                      detached);
   }
 
-  nb::list put_many(nb::handle objects, std::int64_t copies, bool detached, Timeout timeout) {
+  nb::list put_many(nb::handle objects, Timeout timeout, std::int64_t copies, bool detached) {
     const Buffers buffers(objects);
     const auto put = [&](const Wait& wait) {
       return client_->put_many(buffers.bytes(), to_put_options(wait, copies, detached));
@@ -93,7 +93,7 @@ class Store {
     return hand_over(blocking(timeout, put, are_quick_to_put(buffers.bytes())), detached);
   }
 
-  Ref put_joined(nb::handle objects, std::int64_t copies, bool detached, Timeout timeout) {
+  Ref put_joined(nb::handle objects, Timeout timeout, std::int64_t copies, bool detached) {
     const Buffers parts(objects);
     Result<Ref> made = blocking(timeout, [&](const Wait& wait) {
       return client_->put_joined(parts.bytes(), to_put_options(wait, copies, detached));
@@ -101,8 +101,8 @@ class Store {
     return hand_over(std::move(made), detached);
   }
 
-  nb::list scatter(nb::handle objects, nb::handle names, std::int64_t copies, bool detached,
-                   Timeout timeout) {
+  nb::list scatter(nb::handle objects, nb::handle names, Timeout timeout, std::int64_t copies,
+                   bool detached) {
     const Buffers buffers(objects);
     const std::vector<Address> places = addresses_of(names);
     if (places.size() != buffers.bytes().size()) {
@@ -118,7 +118,7 @@ class Store {
                      detached);
   }
 
-  nb::object create(std::int64_t size, std::int64_t copies, bool detached, Timeout timeout) {
+  nb::object create(std::int64_t size, Timeout timeout, std::int64_t copies, bool detached) {
     if (size < 0) raise({ErrorCode::kInvalidArgument, fmt::format("size {} is negative", size)});
     Draft draft = unwrap(blocking(timeout, [&](const Wait& wait) {
       return client_->create(size, to_put_options(wait, copies, detached));
@@ -212,7 +212,7 @@ class Store {
     return owners;
   }
 
-  void drain(bool force, double patience, Timeout timeout) {
+  void drain(Timeout timeout, bool force, double patience) {
     const auto limit = to_wait(patience).timeout.value_or(std::chrono::nanoseconds::max());
     unwrap(
         blocking(timeout, [&](const Wait& wait) { return client_->drain({wait, force, limit}); }));
@@ -278,22 +278,22 @@ void bind_writing(nb::class_<Store>& store) {
   const auto copies = "copies"_a = 1;
   const auto detached = "detached"_a = false;
   store
-      .def("put", &Store::put, "buffer"_a, nb::kw_only(), copies, detached, timeout_argument(),
+      .def("put", &Store::put, "buffer"_a, timeout_argument(), nb::kw_only(), copies, detached,
            "Copies a contiguous buffer into the store, and returns its ref once it is saved.\n\n"
            "With `copies`, it is saved on that many nodes, and copied again when one is lost.\n"
            "If `detached`, this node owns it, and it outlives this connection and any scope.")
-      .def("put_many", &Store::put_many, "buffers"_a, nb::kw_only(), copies, detached,
-           timeout_argument(),
+      .def("put_many", &Store::put_many, "buffers"_a, timeout_argument(), nb::kw_only(), copies,
+           detached,
            "Puts each buffer, far faster than one call each, and returns their refs.\n\n"
            "If some fail, the error's `results` has a ref or an error for each buffer.")
-      .def("put_joined", &Store::put_joined, "parts"_a, nb::kw_only(), copies, detached,
-           timeout_argument(), "The same as put(b''.join(parts)), without making that copy.")
-      .def("scatter", &Store::scatter, "buffers"_a, "nodes"_a, nb::kw_only(), copies, detached,
-           timeout_argument(),
+      .def("put_joined", &Store::put_joined, "parts"_a, timeout_argument(), nb::kw_only(), copies,
+           detached, "The same as put(b''.join(parts)), without making that copy.")
+      .def("scatter", &Store::scatter, "buffers"_a, "nodes"_a, timeout_argument(), nb::kw_only(),
+           copies, detached,
            "Places buffers[i] on nodes[i], and returns their refs once all are saved there.\n\n"
            "The whole may be larger than this node's store. If some fail, the error's\n"
            "`results` has a ref or an error for each buffer.")
-      .def("create", &Store::create, "size"_a, nb::kw_only(), copies, detached, timeout_argument(),
+      .def("create", &Store::create, "size"_a, timeout_argument(), nb::kw_only(), copies, detached,
            nb::keep_alive<0, 1>(), "Returns a Draft of `size` bytes, to be written in place.")
       .def("scope", &Store::scope, nb::keep_alive<0, 1>(),
            "`with store.scope():` frees what this thread or task puts inside it, unless detached.")
@@ -339,8 +339,8 @@ void bind_draining(nb::class_<Store>& store) {
            "What would end with this node: a dict for each owner on it that has objects.\n\n"
            "The keys are `owner`, `detached`, `silent`, `objects`, `bytes` and `refs` (up to "
            "1,000).")
-      .def("drain", &Store::drain, nb::kw_only(), "force"_a = false, "patience"_a = 60.0,
-           timeout_argument(),
+      .def("drain", &Store::drain, timeout_argument(), nb::kw_only(), "force"_a = false,
+           "patience"_a = 60.0,
            "Returns once this node's primaries are saved on others, so that it can be stopped.\n\n"
            "Raises InvalidArgument if owned_here() finds anything, unless forced, and Timeout if\n"
            "nothing moves for `patience` seconds. The node takes no more puts until resume().")

@@ -13,7 +13,7 @@ from plasmid.errors import Error
 COMMANDS = {
     "up": ("plasmid.commands.updown", "up"),
     "down": ("plasmid.commands.updown", "down"),
-    "status": ("plasmid.commands.status", "status"),
+    "status": ("plasmid.commands.top", "status"),
     "top": ("plasmid.commands.top", "top"),
     "put": ("plasmid.commands.datasets", "put"),
     "get": ("plasmid.commands.datasets", "get"),

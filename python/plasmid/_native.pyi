@@ -1,4 +1,4 @@
-# The types of python/bindings, which has the docstrings. tests/tools/test_types.py compares them.
+# The types of python/bindings. `make format` copies the docstrings from there.
 
 from collections.abc import Callable, Iterable
 from os import PathLike
@@ -9,19 +9,38 @@ from typing_extensions import Buffer
 
 _T = TypeVar("_T")
 _Refs = TypeVar("_Refs", bound=Ref | Iterable[Ref])
-
 __version__: str
 
-def format_size(arg: int, /) -> str: ...
-def copy_on_write(view: memoryview) -> memoryview: ...
+def format_size(arg: int, /) -> str:
+    """A size as the native program prints it."""
+
+def parse_size(arg: str, /) -> int:
+    """Bytes, from a size as the node's options take it."""
+
+def parse_duration(arg: str, /) -> float:
+    """Seconds, from a duration as the node's options take it."""
+
+def copy_on_write(view: memoryview) -> memoryview:
+    """A writable memoryview of the object that a get gave. Nobody else sees the writes."""
 
 @final
 class Ref:
+    """Names an object, with all that a reader needs to fetch and check it.
+
+    A small immutable value: hash it, compare it, pickle it, or send it as
+    bytes(ref) or str(ref). Holding one keeps nothing alive. Ref(data) is
+    Ref.from_bytes(data).
+    """
+
     def __new__(cls, data: Buffer) -> Ref: ...
     @staticmethod
-    def from_bytes(arg: Buffer, /) -> Ref: ...
+    def from_bytes(arg: Buffer, /) -> Ref:
+        """Reads what bytes(ref) gave."""
+
     @staticmethod
-    def parse(text: str) -> Ref: ...
+    def parse(text: str) -> Ref:
+        """Reads what str(ref) gave."""
+
     @property
     def size(self) -> int: ...
     def __bytes__(self) -> bytes: ...
@@ -30,125 +49,262 @@ class Ref:
     def __gt__(self, other: Ref, /) -> bool: ...
     def __ge__(self, other: Ref, /) -> bool: ...
 
-class Pin: ...
-class OwnPages: ...
+class Pin:
+    """Keeps an object in place for the memoryviews of it."""
+
+class OwnPages:
+    """Keeps copy-on-write pages for the memoryviews of them."""
 
 class Dataset:
+    """A dataset's files on this node, from plasmid.datasets.open.
+
+    They last until this is closed or collected, even if the node dies.
+    """
+
     @property
-    def path(self) -> Path: ...
-    def close(self) -> None: ...
+    def path(self) -> Path:
+        """The read-only file or directory."""
+
+    def close(self) -> None:
+        """Lets the node evict the files."""
+
     def __fspath__(self) -> str: ...
     def __enter__(self) -> Self: ...
     def __exit__(self, *args: object) -> None: ...
 
 class Draft:
+    """An object being written in place, from Store.create.
+
+    Leaving its `with` block seals it, and an exception discards it.
+    """
+
     @property
-    def buffer(self) -> memoryview: ...
+    def buffer(self) -> memoryview:
+        """A writable memoryview. Kept past the seal, it no longer reaches the object."""
+
     @property
-    def ref(self) -> Ref: ...
-    def seal(self, timeout: float | None = None) -> Ref: ...
-    def discard(self) -> None: ...
+    def ref(self) -> Ref:
+        """The object's ref, once it is sealed."""
+
+    def seal(self, timeout: float | None = None) -> Ref:
+        """Makes the object immutable, and returns its ref once it is saved."""
+
+    def discard(self) -> None:
+        """Gives the space back, unless it is sealed."""
+
     def __enter__(self) -> Self: ...
     def __exit__(self, *args: object) -> None: ...
 
 class Scope:
-    def keep(self, refs: _Refs) -> _Refs: ...
+    """From Store.scope. Leaving its `with` block frees what was put inside it."""
+
+    def keep(self, refs: _Refs) -> _Refs:
+        """Spares one object or many, and returns them. They pass to the enclosing scope, if any."""
+
+    def _leave(self) -> list[Ref]: ...
     def __enter__(self) -> Self: ...
     def __exit__(self, *args: object) -> None: ...
 
 class Stream:
+    """Objects as they arrive, from Store.stream."""
+
     def __iter__(self) -> Self: ...
     def __next__(self) -> tuple[Ref, memoryview]: ...
-    def close(self) -> None: ...
+    def close(self) -> None:
+        """Gives up the rest, as dropping the stream does."""
 
 class Push:
-    def wait(self, timeout: float | None = None) -> None: ...
-    def cancel(self) -> None: ...
+    """A push in progress, from Store.push."""
+
+    def wait(self, timeout: float | None = None) -> None:
+        """Returns once every object is visible at the destination, or raises the first error.
+
+        After Timeout the push goes on, and can be waited for again.
+        """
+
+    def cancel(self) -> None:
+        """Stops what has not arrived. wait() then raises Cancelled, unless everything had."""
 
 class Bell:
+    """A descriptor that is readable while tickets have rung."""
+
     def __init__(self) -> None: ...
     def fileno(self) -> int: ...
-    def take(self) -> list[int]: ...
+    def take(self) -> list[int]:
+        """The numbers of the tickets that have rung since the last time."""
 
 class Ticket:
+    """Ties the store's calls to an event loop."""
+
     def __init__(self, bell: Bell, number: int) -> None: ...
-    def run(self, call: Callable[[], _T]) -> _T: ...
-    def cancel(self) -> None: ...
+    def run(self, call: Callable[[], _T]) -> _T:
+        """Returns call(). A wait in it that raises Timeout rings the bell when it would not."""
+
+    def cancel(self) -> None:
+        """From any thread, makes the waits in run() raise Cancelled."""
 
 class PendingGet:
+    """A get_many in progress. Dropping it gives up."""
+
     def wait(self, timeout: float | None = None) -> list[memoryview]: ...
 
 class Store:
+    """A worker's connection to its node, from plasmid.connect. Any thread may use it.
+
+    It owns the objects that it creates. They end at close(), on leaving `with`, or when the
+    process exits, but not when the Store is garbage collected. A forked child connects anew.
+
+    A `timeout` is in seconds and raises Timeout. Failures end a call even without one.
+    """
+
     def __init__(self, socket_path: str, timeout: float | None = None) -> None: ...
     def __enter__(self) -> Self: ...
     def __exit__(self, *args: object) -> None: ...
     @property
-    def node(self) -> str: ...
-    def nodes(self) -> list[str]: ...
-    def stats(self, timeout: float | None = None) -> dict[str, int]: ...
-    def overview(self, node: str = "", timeout: float | None = None) -> dict[str, Any]: ...
-    def close(self) -> None: ...
+    def node(self) -> str:
+        """'HOST:PORT', the name that others use for this node."""
+
+    def nodes(self) -> list[str]:
+        """The names in this node's --peers."""
+
+    def stats(self, timeout: float | None = None) -> dict[str, int]:
+        """This node's counters, by name."""
+
+    def overview(self, node: str = "", timeout: float | None = None) -> dict[str, Any]:
+        """What `plasmid top` shows: of all the nodes in --peers, or of the one that is named."""
+
+    def close(self) -> None:
+        """Ends this owner and its objects. Views stay valid."""
+
     def put(
         self,
         buffer: Buffer,
+        timeout: float | None = None,
         *,
         copies: int = 1,
         detached: bool = False,
-        timeout: float | None = None,
-    ) -> Ref: ...
+    ) -> Ref:
+        """Copies a contiguous buffer into the store, and returns its ref once it is saved.
+
+        With `copies`, it is saved on that many nodes, and copied again when one is lost.
+        If `detached`, this node owns it, and it outlives this connection and any scope.
+        """
+
     def put_many(
         self,
         buffers: Iterable[Buffer],
+        timeout: float | None = None,
         *,
         copies: int = 1,
         detached: bool = False,
-        timeout: float | None = None,
-    ) -> list[Ref]: ...
+    ) -> list[Ref]:
+        """Puts each buffer, far faster than one call each, and returns their refs.
+
+        If some fail, the error's `results` has a ref or an error for each buffer.
+        """
+
     def put_joined(
         self,
         parts: Iterable[Buffer],
+        timeout: float | None = None,
         *,
         copies: int = 1,
         detached: bool = False,
-        timeout: float | None = None,
-    ) -> Ref: ...
+    ) -> Ref:
+        """The same as put(b''.join(parts)), without making that copy."""
+
     def scatter(
         self,
         buffers: Iterable[Buffer],
         nodes: Iterable[str],
+        timeout: float | None = None,
         *,
         copies: int = 1,
         detached: bool = False,
-        timeout: float | None = None,
-    ) -> list[Ref]: ...
+    ) -> list[Ref]:
+        """Places buffers[i] on nodes[i], and returns their refs once all are saved there.
+
+        The whole may be larger than this node's store. If some fail, the error's
+        `results` has a ref or an error for each buffer.
+        """
+
     def create(
-        self,
-        size: int,
-        *,
-        copies: int = 1,
-        detached: bool = False,
-        timeout: float | None = None,
-    ) -> Draft: ...
-    def scope(self) -> Scope: ...
-    def adopt(self, ref: Ref, timeout: float | None = None) -> Ref: ...
-    def free(self, refs: Ref | Iterable[Ref], timeout: float | None = None) -> None: ...
-    def get(
-        self, ref: Ref, timeout: float | None = None, *, verify: bool = False
-    ) -> memoryview: ...
+        self, size: int, timeout: float | None = None, *, copies: int = 1, detached: bool = False
+    ) -> Draft:
+        """Returns a Draft of `size` bytes, to be written in place."""
+
+    def scope(self) -> Scope:
+        """`with store.scope():` frees what this thread or task puts inside it, unless detached."""
+
+    def adopt(self, ref: Ref, timeout: float | None = None) -> Ref:
+        """Returns a new ref, owned by this worker, to the same bytes on this node.
+
+        Nothing is copied, though the object is fetched if it is not here. The new object
+        outlives the first and its owner.
+        """
+
+    def free(self, refs: Ref | Iterable[Ref], timeout: float | None = None) -> None:
+        """Ends one object or many, whoever owns them. Every copy goes.
+
+        Views that were already handed out stay valid. Freeing twice is not an error.
+        """
+
+    def get(self, ref: Ref, timeout: float | None = None, *, verify: bool = False) -> memoryview:
+        """Returns a read-only memoryview of the object, fetching it to this node if need be.
+
+        The object stays pinned until the view is released or collected. What is fetched
+        is always checked; `verify` also checks a copy that was already here.
+        """
+
     def get_many(
         self, refs: Iterable[Ref], timeout: float | None = None, *, verify: bool = False
-    ) -> list[memoryview]: ...
+    ) -> list[memoryview]:
+        """Gets all the objects at once, and returns their views in order.
+
+        If some fail, the error's `results` has a view or an error for each ref.
+        """
+
     def _start_get(self, refs: Iterable[Ref]) -> PendingGet: ...
-    def stream(self, refs: Iterable[Ref], timeout: float | None = None) -> Stream: ...
-    def push(self, refs: Ref | Iterable[Ref], node: str) -> Push: ...
-    def contains(self, ref: Ref, timeout: float | None = None) -> bool: ...
-    def arrived_bytes(self, ref: Ref, timeout: float | None = None) -> int: ...
-    def locations(self, ref: Ref, timeout: float | None = None) -> list[str]: ...
-    def owned_here(self, timeout: float | None = None) -> list[dict[str, Any]]: ...
+    def stream(self, refs: Iterable[Ref], timeout: float | None = None) -> Stream:
+        """Yields (ref, view) for each object as it arrives, in bounded memory.
+
+        For gathers larger than the store: let go of each view when done with it. A step
+        raises the error of an object that failed, which has its `ref`, and the iterator
+        can then go on with the rest. `timeout` is for each step.
+        """
+
+    def push(self, refs: Ref | Iterable[Ref], node: str) -> Push:
+        """Starts to copy one object or many to `node`, where they appear in order.
+
+        Returns a Push at once. The copying goes on if that is dropped.
+        """
+
+    def contains(self, ref: Ref, timeout: float | None = None) -> bool:
+        """Is the object whole on this node now? Fetches nothing."""
+
+    def arrived_bytes(self, ref: Ref, timeout: float | None = None) -> int:
+        """How much of the object is on this node now: the progress of a fetch."""
+
+    def locations(self, ref: Ref, timeout: float | None = None) -> list[str]:
+        """The nodes that the object's owner has recorded as holding it."""
+
+    def owned_here(self, timeout: float | None = None) -> list[dict[str, Any]]:
+        """What would end with this node: a dict for each owner on it that has objects.
+
+        The keys are `owner`, `detached`, `silent`, `objects`, `bytes` and `refs` (up to 1,000).
+        """
+
     def drain(
-        self, *, force: bool = False, patience: float = 60.0, timeout: float | None = None
-    ) -> None: ...
-    def resume(self, timeout: float | None = None) -> None: ...
+        self, timeout: float | None = None, *, force: bool = False, patience: float = 60.0
+    ) -> None:
+        """Returns once this node's primaries are saved on others, so that it can be stopped.
+
+        Raises InvalidArgument if owned_here() finds anything, unless forced, and Timeout if
+        nothing moves for `patience` seconds. The node takes no more puts until resume().
+        """
+
+    def resume(self, timeout: float | None = None) -> None:
+        """Puts a drained node back in service."""
 
 def open_dataset(store: Store, source: str | PathLike, timeout: float | None = None) -> Dataset: ...
 def put_dataset(

@@ -15,7 +15,8 @@ from functools import partial
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 import plasmid
-from plasmid import Draft, Push, Ref, Store, _native, values
+from plasmid import Draft, Push, Ref, Scope, Store, _native, datasets, values
+from plasmid._native import Dataset
 from plasmid.errors import Error, InvalidArgument, Timeout
 
 if TYPE_CHECKING:
@@ -130,6 +131,10 @@ class AsyncStore:
         """'HOST:PORT', the name that others use for this node."""
         return self.store.node
 
+    def nodes(self) -> list[str]:
+        """The names in this node's --peers."""
+        return self.store.nodes()
+
     def close(self) -> None:
         """Ends this owner and its objects, and fails the calls that wait. It does not wait."""
         self.store.close()
@@ -180,19 +185,23 @@ class AsyncStore:
         """Starts to copy one object or many to `node`. The AsyncPush tells when they are there."""
         return AsyncPush(await self.run(partial(self.store.push, refs, node)), self._waiting)
 
-    async def put(self, buffer: "Buffer", *, timeout: float | None = None, **options: Any) -> Ref:
+    async def put(self, buffer: "Buffer", timeout: float | None = None, **options: Any) -> Ref:
         """Copies a buffer into the store. The options are `copies` and `detached`."""
         return await self._write(partial(self.store.put, buffer, **options), timeout)
 
     async def put_many(
-        self, buffers: Iterable["Buffer"], *, timeout: float | None = None, **options: Any
+        self, buffers: Iterable["Buffer"], timeout: float | None = None, **options: Any
     ) -> list[Ref]:
         """Puts each buffer, and returns their refs."""
         return await self._write(partial(self.store.put_many, buffers, **options), timeout)
 
-    async def put_value(
-        self, value: object, *, timeout: float | None = None, **options: Any
+    async def put_joined(
+        self, parts: Iterable["Buffer"], timeout: float | None = None, **options: Any
     ) -> Ref:
+        """The same as put(b''.join(parts)), without making that copy."""
+        return await self._write(partial(self.store.put_joined, parts, **options), timeout)
+
+    async def put_value(self, value: object, timeout: float | None = None, **options: Any) -> Ref:
         """Puts anything that pickles. It must not change until this returns."""
         return await self._write(partial(self.store.put_value, value, **options), timeout)
 
@@ -200,7 +209,6 @@ class AsyncStore:
         self,
         buffers: Iterable["Buffer"],
         nodes: Iterable[str],
-        *,
         timeout: float | None = None,
         **options: Any,
     ) -> list[Ref]:
@@ -209,7 +217,7 @@ class AsyncStore:
 
     @contextlib.asynccontextmanager
     async def create(
-        self, size: int, *, timeout: float | None = None, **options: Any
+        self, size: int, timeout: float | None = None, **options: Any
     ) -> AsyncIterator[Draft]:
         """`async with store.create(size) as draft`: sealed on leaving, dropped on an exception."""
         draft = await self._write(partial(self.store.create, size, **options), timeout)
@@ -218,6 +226,23 @@ class AsyncStore:
             await self._call(self._askers, draft.seal, None, self._undo)
         finally:
             draft.discard()
+
+    @contextlib.asynccontextmanager
+    async def scope(self) -> AsyncIterator[Scope]:
+        """`async with store.scope():` frees what this task puts inside it, unless detached."""
+        scope = self.store.scope().__enter__()
+        try:
+            yield scope
+        finally:
+            # The objects are freed even if this task is cancelled meanwhile. Only the end of the
+            # connection fails that, and they end with it.
+            freeing = asyncio.wrap_future(self._askers.submit(self.store.free, scope._leave()))
+            with contextlib.suppress(Error):
+                await asyncio.shield(freeing)
+
+    async def open(self, source: str | os.PathLike, timeout: float | None = None) -> Dataset:
+        """As plasmid.datasets.open: brings a dataset to this node, until the result is closed."""
+        return await self._write(partial(datasets.open, self.store, source), timeout)
 
     async def adopt(self, ref: Ref, timeout: float | None = None) -> Ref:
         """Returns a new ref, owned by this worker, to the same bytes on this node."""
@@ -241,8 +266,28 @@ class AsyncStore:
         """This node's counters, by name."""
         return await self.run(self.store.stats, timeout)
 
+    async def arrived_bytes(self, ref: Ref, timeout: float | None = None) -> int:
+        """How much of the object is on this node."""
+        return await self.run(partial(self.store.arrived_bytes, ref), timeout)
+
+    async def overview(self, node: str = "", timeout: float | None = None) -> dict[str, Any]:
+        """What `plasmid status` shows, of the cluster or of one node."""
+        return await self.run(partial(self.store.overview, node), timeout)
+
+    async def owned_here(self, timeout: float | None = None) -> list[dict[str, Any]]:
+        """The objects that would die with this node, by owner."""
+        return await self.run(self.store.owned_here, timeout)
+
+    async def drain(self, timeout: float | None = None, **options: Any) -> None:
+        """Has this node's primaries saved on others. The options are `force` and `patience`."""
+        await self.run(partial(self.store.drain, **options), timeout)
+
+    async def resume(self, timeout: float | None = None) -> None:
+        """Puts a drained node back in service."""
+        await self.run(self.store.resume, timeout)
+
     async def run(self, call: Callable[[], T], timeout: float | None = None) -> T:
-        """Makes any other blocking call on a thread, cancellably: `run(store.store.drain)`."""
+        """Makes any other blocking call on a thread, cancellably, such as datasets.ls."""
         return await self._call(self._askers, call, timeout, None)
 
     async def _write(self, call: Callable[[], T], timeout: float | None) -> T:
@@ -274,6 +319,8 @@ class AsyncStore:
         made = getattr(error, "results", None) if error else write.result()
         if isinstance(made, Draft):
             made.discard()
+        elif isinstance(made, Dataset):
+            made.close()
         elif made:
             refs = [made] if isinstance(made, Ref) else [r for r in made if isinstance(r, Ref)]
             self._askers.submit(self.store.free, refs)

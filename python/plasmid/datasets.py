@@ -17,7 +17,7 @@ from plasmid._native import Dataset, Store
 __all__ = ["free", "is_name", "ls", "open", "put"]
 
 
-def open(store: Store, source: str | os.PathLike, *, timeout: float | None = None) -> Dataset:
+def open(store: Store, source: str | os.PathLike, timeout: float | None = None) -> Dataset:
     """Brings a dataset to this node, and keeps it there until the result is closed.
 
     `source` is a name from put(), or else the path of a file or a directory that this process can
@@ -29,10 +29,10 @@ def open(store: Store, source: str | os.PathLike, *, timeout: float | None = Non
 def put(
     store: Store,
     path: str | os.PathLike,
+    timeout: float | None = None,
     *,
     copies: int = 1,
     label: str = "",
-    timeout: float | None = None,
 ) -> str:
     """Saves a file or a directory on `copies` nodes, and returns a name that works on any node.
 
@@ -42,12 +42,12 @@ def put(
     return _native.put_dataset(store, path, copies, os.fsencode(label), timeout)
 
 
-def free(store: Store, name: str, *, timeout: float | None = None) -> None:
+def free(store: Store, name: str, timeout: float | None = None) -> None:
     """Removes every copy of a dataset that was put. Whoever has it open keeps its files."""
     _native.free_dataset(store, name, timeout)
 
 
-def ls(store: Store, *, timeout: float | None = None) -> list[dict[str, Any]]:
+def ls(store: Store, timeout: float | None = None) -> list[dict[str, Any]]:
     """The datasets on all the nodes that answer, the most recently used first.
 
     Each has a `name` and a `label` if it was put, and otherwise a `path`. `copies` counts the nodes

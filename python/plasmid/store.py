@@ -14,10 +14,10 @@ class Store(_native.Store):
     def put_value(
         self,
         value: object,
+        timeout: float | None = None,
         *,
         copies: int = 1,
         detached: bool = False,
-        timeout: float | None = None,
     ) -> Ref:
         """Puts anything that pickles. The bytes of its arrays go straight into the store."""
         parts = values.to_parts(value)

@@ -23,7 +23,7 @@ constexpr std::array kCommands{
     Command{"node", "Run a node in the foreground", node_command},
     Command{"up", "Start a cluster on this machine", python_command},
     Command{"down", "Stop the cluster that `up` started", python_command},
-    Command{"status", "Show what nodes hold and move", python_command},
+    Command{"status", "Print the cluster's state once, as text or JSON", python_command},
     Command{"top", "Watch the whole cluster: memory, rates, waits, nodes in trouble",
             python_command},
     Command{"run", "Run a command with datasets as read-only files", python_command},

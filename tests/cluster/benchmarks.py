@@ -3,7 +3,6 @@
 import json
 import subprocess
 import sys
-import tempfile
 
 import pytest
 
@@ -17,9 +16,7 @@ needs_root = pytest.mark.skipif(not can_make_namespaces(), reason="capped links 
 
 def bench(arguments: str) -> dict:
     """The figures of a run that succeeds."""
-    with tempfile.NamedTemporaryFile() as results:
-        subprocess.run([*BENCH, *arguments.split(), "--json", results.name], check=True)
-        return json.load(results)
+    return json.loads(subprocess.check_output([*BENCH, *arguments.split(), "--json"]))
 
 
 def refusal(arguments: str) -> str:

@@ -34,6 +34,47 @@ async def cancel(task: asyncio.Task) -> None:
         await task
 
 
+def test_every_call_of_a_store_has_its_counterpart():
+    assert {name for name in dir(plasmid.Store) if name[0] != "_"} <= set(dir(AsyncStore))
+
+
+@in_a_loop
+async def test_a_scope_frees_its_own_tasks_objects_without_holding_up_the_loop(cluster, here):
+    store, made, may_leave = AsyncStore(here), [], asyncio.Event()
+
+    async def in_a_scope() -> None:
+        async with store.scope() as scope:
+            made.extend([scope.keep(await store.put(b"kept")), await store.put(b"freed")])
+            await may_leave.wait()
+
+    task = asyncio.create_task(in_a_scope())
+    while len(made) < 2:
+        await asyncio.sleep(0.001)
+    outside = await store.put(b"another task's")
+    with frozen(cluster.nodes[0]):
+        may_leave.set()
+        await asyncio.sleep(0.05)
+        assert not task.done()
+        await cancel(task)
+    wait_until(lambda: not here.contains(made[1]), "the scope's object is freed")
+    assert await store.get_many([made[0], outside]) == [b"kept", b"another task's"]
+
+
+@in_a_loop
+async def test_datasets_and_drains_work_from_a_loop(cluster, here, there, scratch):
+    store = AsyncStore(here)
+    (scratch / "genome").write_text("GATTACA")
+    with await store.open(scratch / "genome") as dataset:
+        assert dataset.path.read_text() == "GATTACA"
+    [ref] = there.scatter([b"moved"], [store.node])
+    assert await store.owned_here() == []
+    await store.drain(patience=60)
+    assert set(await store.locations(ref)) - {store.node}
+    assert (await store.overview(store.node))["state"] == "draining"
+    await store.resume()
+    assert await store.get(await store.put_joined([b"AC", b"GT"])) == b"ACGT"
+
+
 @in_a_loop
 async def test_each_call_does_what_the_blocking_one_does(cluster, there):
     async with await connect(cluster.nodes[0].socket) as store:

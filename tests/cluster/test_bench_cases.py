@@ -157,6 +157,17 @@ def test_another_checkouts_package_and_node_are_the_ones_measured(tmp_path):
     assert "the other package" in said and "the other node" in said
 
 
+@needs_root
+@pytest.mark.parametrize("labels", ["", "--labels"])
+def test_nodes_are_told_their_rack_only_if_labels_are_asked_for(tmp_path, monkeypatch, labels):
+    node = tmp_path / "node"
+    node.write_text('#!/bin/sh\necho "$@"\nexit 1\n')
+    node.chmod(0o700)
+    monkeypatch.setenv("PLASMID_BINARY", str(node))
+    said = refusal(f"{SMALL_JOB} --rate 50Mbit --racks 2 {labels}")
+    assert "--listen" in said and ("--rack=rack0" in said) == bool(labels)
+
+
 @pytest.mark.parametrize(
     ("arguments", "complaint"),
     [

@@ -176,7 +176,7 @@ def test_top_prints_once_from_up_a_socket_or_http(command, start_cluster):
     assert "2 of 2 up" in command("top").stdout
     node = start_cluster(3, http="127.0.0.1:0").nodes[0]
     assert "3 of 3 up" in command("top", "--http", http_address(node)).stdout
-    printed = command("top", "--socket", node.socket, "--node", node.name, "--json").stdout
+    printed = command("status", "--socket", node.socket, "--node", node.name, "--json").stdout
     assert json.loads(printed)["stats"]["sent_bytes_per_second"] == 0
     assert "not among" in command("top", "--socket", node.socket, "--node", "a:1").stderr
     assert "cannot ask" in command("top", "--http", node.name).stderr

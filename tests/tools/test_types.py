@@ -2,7 +2,9 @@
 
 import ast
 import importlib
+import inspect
 import re
+import runpy
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -10,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from plasmid import _native
+from plasmid import Store, _native, aio, datasets
 
 STUB = Path(__file__).resolve().parents[2] / "python/plasmid/_native.pyi"
 PUBLIC_MODULES = [
@@ -62,6 +64,27 @@ def compiled(namespace: object, prefix: str = "") -> Iterator[tuple[str, str | N
 
 def test_the_stub_has_the_names_parameters_and_defaults_of_the_module():
     assert dict(stubbed(ast.parse(STUB.read_text()).body)) == dict(compiled(_native))
+
+
+def test_the_stub_has_the_docstrings_of_the_module():
+    """If not, run `make format`."""
+
+    def docstrings(tree: ast.Module) -> list[str | None]:
+        named = (n for n in ast.walk(tree) if isinstance(n, ast.ClassDef | ast.FunctionDef))
+        return [(ast.get_docstring(node) or "").strip() for node in named]
+
+    tool = runpy.run_path(STUB.parents[2] / "tools/stub_docstrings.py")
+    found = docstrings(ast.parse(STUB.read_text()))
+    assert found == docstrings(tool["documented"](STUB.read_text()))
+    assert any(text.startswith("Copies a contiguous buffer") for text in found)
+
+
+def test_a_timeout_is_never_keyword_only():
+    sources = [STUB, *map(Path, map(inspect.getfile, (Store.put_value, aio, datasets)))]
+    for source in sources:
+        for node in ast.walk(ast.parse(source.read_text())):
+            if isinstance(node, ast.arguments):
+                assert "timeout" not in [argument.arg for argument in node.kwonlyargs], source
 
 
 def test_the_public_modules_pass_a_type_check(tmp_path):

@@ -23,7 +23,7 @@ _BUSY = 0.2  # Of the hosts' time.
 
 def add_options(add: Callable[..., object]) -> None:
     add("--nodes", type=parse.at_least(2), default=8, help="in a cluster (default: 8)")
-    add("--seconds", type=parse.factor, default=60, help="of faults in a round (default: 60)")
+    add("--seconds", type=parse.seconds, default=60, help="of faults in a round (default: 60)")
     add("--rounds", type=parse.at_least(1), default=1, help="each with the next seed (default: 1)")
     add("--parallel", type=parse.at_least(1), default=1, help="rounds at once (default: 1)")
     add("--seed", type=parse.at_least(0), default=1, help="of the schedule of faults (default: 1)")

@@ -30,7 +30,7 @@ def add_options(add: Callable[..., object]) -> None:
     add("--short", type=parse.at_least(4), default=1000, help="pushes queued; default: 1000")
     add("--long", type=parse.at_least(4), default=100_000, help="pushes queued; default: 100000")
     add("--rate", type=parse.rate, default=1e9, help="of the links, but for work; default: 1Gbit")
-    add("--seconds", type=parse.factor, default=4.0, help="of backlog on the link; default: 4")
+    add("--seconds", type=parse.seconds, default=4.0, help="of backlog on the link; default: 4")
 
 
 def run(options: Namespace) -> dict[str, object]:

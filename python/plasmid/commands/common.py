@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 
-from plasmid._native import format_size
+from plasmid._native import format_size, parse_duration
 from plasmid.errors import Error
 
 # A short job shows nothing, and a log gets fewer lines than a terminal.
@@ -32,6 +32,14 @@ def describe(error: Exception) -> str:
     return str(error)
 
 
+def duration(text: str) -> float:
+    """An option's seconds, written as for a node: 60, 60s or 1m."""
+    try:
+        return parse_duration(text)
+    except Error as error:
+        raise argparse.ArgumentTypeError(str(error)) from None
+
+
 @contextlib.contextmanager
 def progress(label: str, total: int | None, done: Callable[[], int]) -> Iterator[None]:
     """While the block runs, shows on standard error how many of `total` bytes are `done()`."""
@@ -49,16 +57,27 @@ def _report(
     label: str, total: int | None, done: Callable[[], int], finished: threading.Event
 ) -> None:
     started = time.monotonic()
-    terminal = sys.stderr.isatty()
-    pause = FIRST_REPORT_SECONDS
-    with contextlib.suppress(Error):  # The command itself will meet it too.
-        while not finished.wait(pause):
-            count = max(0, done() if total is None else min(done(), total))
+    if finished.wait(FIRST_REPORT_SECONDS):
+        return
+    from tqdm import tqdm  # Most commands have ended by now, and need not load it.
+
+    def counted() -> int:
+        return max(0, done() if total is None else min(done(), total))
+
+    shape = "{desc} |{bar}| {remaining} left" if total else "{desc}"
+    with (
+        contextlib.suppress(Error),  # The command itself will meet it too.
+        tqdm(total=total, initial=counted(), bar_format=shape, leave=False, disable=None) as bar,
+    ):
+        while not finished.is_set():
+            count = counted()
             line = f"{label}: {format_size(count)}"
             if total is not None:
                 line += f" of {format_size(total)} ({count / max(total, 1):.0%})"
             line += f", {format_size(int(count / (time.monotonic() - started)))}/s"
-            print(line, end="\x1b[K\r" if terminal else "\n", file=sys.stderr, flush=True)
-            pause = TERMINAL_SECONDS if terminal else LOG_SECONDS
-    if terminal:
-        print(end="\x1b[K", file=sys.stderr, flush=True)
+            if bar.disable:  # Standard error is not a terminal.
+                print(line, file=sys.stderr, flush=True)
+            else:
+                bar.update(count - bar.n)
+                bar.set_description_str(line)
+            finished.wait(LOG_SECONDS if bar.disable else TERMINAL_SECONDS)

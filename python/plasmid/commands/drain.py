@@ -4,7 +4,7 @@ import sys
 
 import plasmid
 from plasmid._native import format_size
-from plasmid.commands.common import node_parser, progress
+from plasmid.commands.common import duration, node_parser, progress
 
 REFS_SHOWN = 10
 
@@ -22,10 +22,10 @@ def drain(argv: list[str]) -> int:
     action.add_argument("--cancel", action="store_true", help="put the node back in service")
     parser.add_argument(
         "--patience",
-        type=float,
+        type=duration,
         default=60,
-        metavar="SECONDS",
-        help="give up when no object has moved for this long; default: 60",
+        metavar="DURATION",
+        help="give up when no object has moved for this long; default: 60s",
     )
     args = parser.parse_args(argv)
 

@@ -1,5 +1,6 @@
-"""`plasmid top`: the whole cluster in a terminal. A node gathers the figures; this draws them."""
+"""`plasmid top` and `status`: the whole cluster. A node gathers the figures; this draws them."""
 
+import argparse
 import contextlib
 import curses
 import http.client
@@ -8,6 +9,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable
+from functools import partial
 
 import plasmid
 from plasmid import datasets
@@ -19,7 +21,7 @@ ANSWER_SECONDS = 15
 REFRESH_SECONDS = 2
 RATE_SECONDS = 1.1  # A node surveys the cluster once a second at most.
 KEY_MILLISECONDS = 100
-PRINTED_WIDTH, PRINTED_HEIGHT = 100, 60
+PRINTED_WIDTH = 100
 KEYS = "q quit   s sort   ↑↓ choose a node   enter its details   esc back"
 COLOURS = {
     "down": curses.COLOR_RED,
@@ -32,39 +34,61 @@ COLOURS = {
 Ask = Callable[[str], dict]  # From a node's name, or "" for the cluster, to its overview.
 
 
-def top(argv: list[str]) -> int:
-    parser = node_parser(
-        "top",
-        "Shows every node in one node's --peers: memory and who holds it, rates, what calls wait "
-        "for, and the nodes that are down, slow or full.",
+def status(argv: list[str]) -> int:
+    parser = _parser(
+        "status", "Prints once what `plasmid top` shows. Exits with 1 if a node is down."
     )
+    parser.add_argument("--json", action="store_true", help="print JSON; with --node, all counters")
+    args = parser.parse_args(argv)
+    overview = _ask_with_rates(args)
+    print(json.dumps(overview, indent=2) if args.json else _as_text(overview, args.sort))
+    return int(any(node["state"] == "down" for node in overview.get("nodes", [overview])))
+
+
+def top(argv: list[str]) -> int:
+    args = _parser(
+        "top",
+        "Watches every node in one node's --peers: memory and who holds it, rates, what calls wait "
+        "for, and the nodes that are down, slow or full. `plasmid status` prints the same once.",
+    ).parse_args(argv)
+    if sys.stdout.isatty():
+        ask = partial(_ask, args)
+        curses.wrapper(_interact, _Feed(ask, args.node, ask(args.node)), View(args.sort))
+    else:
+        print(_as_text(_ask_with_rates(args), args.sort))
+    return 0
+
+
+def _parser(command: str, description: str) -> argparse.ArgumentParser:
+    parser = node_parser(command, description)
     parser.add_argument("--http", metavar="HOST:PORT", help="ask a node's --http, not its socket")
     parser.add_argument("--node", default="", metavar="NAME", help="show this one of the nodes")
     parser.add_argument("--sort", choices=MEASURES, default="store", help="default: store")
-    parser.add_argument("--once", action="store_true", help="print once; the default in a pipe")
-    parser.add_argument("--json", action="store_true", help="print once, as JSON")
-    args = parser.parse_args(argv)
+    return parser
 
-    def ask(node: str) -> dict:
-        if args.http:
-            return _ask_http(args.http, node)
-        with plasmid.connect(args.socket, timeout=ANSWER_SECONDS) as store:
-            overview = store.overview(node, ANSWER_SECONDS)
-            return overview | {"datasets": _datasets(store, node, overview)}
 
-    overview = ask(args.node)
-    if sys.stdout.isatty() and not (args.once or args.json):
-        curses.wrapper(_interact, _Feed(ask, args.node, overview), View(args.sort))
-        return 0
+def _ask(args: argparse.Namespace, node: str) -> dict:
+    if args.http:
+        return _ask_http(args.http, node)
+    with plasmid.connect(args.socket, timeout=ANSWER_SECONDS) as store:
+        overview = store.overview(node, ANSWER_SECONDS)
+        return overview | {"datasets": _datasets(store, node, overview)}
+
+
+def _ask_with_rates(args: argparse.Namespace) -> dict:
+    overview = _ask(args, args.node)
     if overview["stats"] and "sent_bytes_per_second" not in overview["stats"]:
         time.sleep(RATE_SECONDS)
-        overview = ask(args.node)
-    if args.json:
-        print(json.dumps(overview, indent=2))
-    else:
-        for line in draw(overview, View(args.sort), PRINTED_WIDTH, PRINTED_HEIGHT):
-            print("\n" * (line[0][1] == "heading") + "".join(text for text, _ in line).rstrip())
-    return 0
+        overview = _ask(args, args.node)
+    return overview
+
+
+def _as_text(overview: dict, measure: str) -> str:
+    lines = draw(overview, View(measure), PRINTED_WIDTH, height=sys.maxsize)
+    return "\n".join(
+        "\n" * (line[0][1] == "heading") + "".join(text for text, _ in line).rstrip()
+        for line in lines
+    )
 
 
 def _datasets(store: plasmid.Store, node: str, overview: dict) -> list[dict]:

@@ -1,13 +1,19 @@
-"""What `plasmid top` draws: from an overview to lines that fit a terminal of any size."""
+"""What `plasmid top` and `status` draw: from an overview to lines that fit any terminal."""
 
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
+from tabulate import DataRow, TableFormat, tabulate
+
 from plasmid._native import format_size
 
 Span = tuple[str, str]  # Text, and its style: a node's state, "heading", "chosen" or "".
 Line = list[Span]
+
+# Marks the edges of cells, so that a table can be taken apart again and each cell given its style.
+_EDGES = DataRow("\0", "\0", "\0")
+_CELLS = TableFormat(None, None, None, None, _EDGES, _EDGES, padding=0, with_header_hide=None)
 
 MARKS = {"down": "X", "slow": "!", "full": "F", "draining": "d", "ok": ""}  # Gravest first.
 LEVELS = "▁▂▃▄▅▆▇█"
@@ -134,13 +140,12 @@ def _map(nodes: list[dict], view: View, width: int, most_lines: int) -> list[Lin
 def _table(headings: Sequence[str], rows: list[Sequence[str]], room: int) -> list[list[str]]:
     """Pads the cells. Headings that begin with > are of numbers."""
     names = [heading.lstrip(">") for heading in headings]
-    widths = [max(map(len, column)) for column in zip(names, *rows, strict=True)]
-    gap = "  " if sum(widths) + 2 * len(widths) <= room else " "
-    pads = [str.rjust if heading.startswith(">") else str.ljust for heading in headings]
-    return [
-        [pad(cell, width) + gap for pad, cell, width in zip(pads, row, widths, strict=True)]
-        for row in (names, *rows)
-    ]
+    sides = ["right" if heading.startswith(">") else "left" for heading in headings]
+    cells = [list(map(printable, row)) for row in (names, *rows)]
+    lines = tabulate(cells, tablefmt=_CELLS, colalign=sides, disable_numparse=True).split("\n")
+    padded = [line.split("\0")[1:-1] for line in lines]
+    gap = "  " if sum(map(len, padded[0])) + 2 * len(names) <= room else " "
+    return [[cell + gap for cell in row] for row in padded]
 
 
 def _plain_table(headings: Sequence[str], rows: list[Sequence[str]], width: int) -> list[Line]:
