@@ -60,7 +60,7 @@ learned of it: it kept the peer's seats for good, and missed an `OwnerGone` unti
 Connections now have TCP keepalive.
 
 ## A worker and a peer could crash a node with a division by zero
-Found by reading `Seats`, and confirmed by `Seeder.HasNothingMoreForASeatThatOutlivedItsCopy`; 1.3 million inputs of the
+Found by reading `Seats`, and confirmed by `Seeder.SendsNothingForASlotThatOutlivedItsCopy`; 1.3 million inputs of the
 core fuzzer had missed it. A watcher's seat outlives the copy of a large object. If a worker then sealed an empty object
 under the same id, the watcher's `More` divided by that one's block size. `More` now gets "nothing" for a small copy, and
 the fuzzer's workers now reuse ids.

@@ -12,7 +12,7 @@ class Bitmap {
   static constexpr std::uint32_t kWordBits = 64;
 
   Bitmap() = default;
-  explicit Bitmap(std::uint32_t bits) : words_((bits + kWordBits - 1) / kWordBits) {}
+  explicit Bitmap(std::uint32_t bits) : bits_(bits), words_((bits + kWordBits - 1) / kWordBits) {}
 
   static Bitmap full(std::uint32_t bits) {
     Bitmap bitmap(bits);
@@ -23,6 +23,7 @@ class Bitmap {
 
   static std::uint64_t mask(std::uint32_t bit) { return std::uint64_t{1} << (bit % kWordBits); }
 
+  std::uint32_t size() const { return bits_; }
   bool test(std::uint32_t bit) const { return (words_[bit / kWordBits] & mask(bit)) != 0; }
   void set(std::uint32_t bit) { words_[bit / kWordBits] |= mask(bit); }
   void reset(std::uint32_t bit) { words_[bit / kWordBits] &= ~mask(bit); }
@@ -30,6 +31,7 @@ class Bitmap {
   std::span<const std::uint64_t> words() const { return words_; }
 
  private:
+  std::uint32_t bits_ = 0;
   std::vector<std::uint64_t> words_;
 };
 

@@ -13,18 +13,11 @@ namespace plasmid {
 using Ticks = std::uint64_t;
 
 inline constexpr Ticks kTicksPerTimeout = 20;
-inline constexpr Ticks kBriefly = 2;       // For waits that are only a courtesy.
-inline constexpr Ticks kReportWithin = 3;  // The longest that a location report is held back.
-inline constexpr Ticks kAskAfter = 4;      // A question that may have been lost is put again.
-inline constexpr Ticks kGiveUpAfter = 16;  // No wait fails sooner, and no lease lasts longer.
-
-// By the length of a peer's silence. Other holders are asked so early that they can be away for
-// half a timeout themselves, and still answer before the end.
-inline constexpr Ticks kPingAfter = 3;     // An owner that is quiet for as long is asked too.
-inline constexpr Ticks kDoubtAfter = 5;    // Its fetches look for other holders as well.
-inline constexpr Ticks kSuspectAfter = 8;  // They take back their grants.
-inline constexpr Ticks kSilentAfter = 17;  // The rest is for the error to reach the reader.
-inline constexpr Ticks kTimeToAnswer = kSilentAfter - kDoubtAfter;  // For those asked in a search.
+inline constexpr Ticks kBriefly = 2;        // For waits that are only a courtesy.
+inline constexpr Ticks kReportWithin = 3;   // The longest that a location report is held back.
+inline constexpr Ticks kAskAfter = 4;       // A question that may have been lost is put again.
+inline constexpr Ticks kConnectWithin = 8;  // For a handshake, and for TCP's acknowledgements.
+inline constexpr Ticks kGiveUpAfter = 16;   // No lease lasts longer, nor a wait for one's own node.
 
 inline Duration tick_length(Duration timeout) {
   return timeout / static_cast<Duration::rep>(kTicksPerTimeout);
@@ -36,7 +29,7 @@ inline Duration ticks_length(Duration timeout, Ticks ticks) {
 
 // How long a connection may go unacknowledged by the peer's kernel. See os::dial_tcp().
 inline Duration unacknowledged_limit(Duration timeout) {
-  return ticks_length(timeout, kSuspectAfter);
+  return ticks_length(timeout, kConnectWithin);
 }
 
 // Says when the next tick is due. It runs only while there is something to watch, so that an idle

@@ -62,6 +62,9 @@ void add_options(CLI::App& app, NodeOptions& options) {
                "How long a call waits for room before StoreFull");
   add_duration(app, "--orphan-time", options.orphan_time,
                "How long the objects of a silent owner are kept");
+  app.add_option("--rack", options.rack,
+                 "Its rack's name, if addresses do not follow the racks; give it to all nodes")
+      ->type_name("NAME");
   app.add_option("--secret-file", options.secret_file,
                  "The cluster's secrets, one on each line; required beyond loopback")
       ->type_name("FILE");

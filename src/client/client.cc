@@ -121,7 +121,7 @@ Result<> Client::free(std::span<const Ref> refs, const Wait& wait) {
 Result<std::vector<Address>> Client::locations(const Ref& ref, const Wait& wait) {
   Deadline deadline(wait);
   Call call(*state_->session);
-  call.send(wire::Locate{{ref.id.owner, ref.owner_node}, 0, ref.id.number, 0});
+  call.send(wire::Locate{{ref.id.owner, ref.owner_node}, 0, ref.id.number});
   const Result<wire::Message> reply = call.wait(deadline);
   if (!reply) return fail_for(ref, reply.error());
   if (const auto holders = reply->as<wire::Holders>()) {

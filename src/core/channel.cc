@@ -23,15 +23,13 @@ void Channel::Read::mark_filled(std::size_t count) {
 }
 
 bool Channel::report(Read& read) {
-  if (reader_.awaits_payload()) core_.transfer().peers.on_payload(peer_);
+  if (reader_.awaits_payload()) core_.transfer().receiver().on_payload(peer_);
   read_ = &read;
-  if (!reader_.mark_filled(read.count_)) return false;
-  if (reader_.is_mid_head()) core_.transfer().peers.on_fragment(peer_);
-  return true;
+  return reader_.mark_filled(read.count_);
 }
 
 MutableBytes Channel::granted_place(std::size_t index) {
-  return core_.transfer().receiver.place_of(peer_, index).value_or(Extent{}).of(memory_);
+  return core_.transfer().receiver().place_of(peer_, index).value_or(Extent{}).of(memory_);
 }
 
 MutableBytes Channel::place_of(std::size_t index) {
@@ -43,11 +41,11 @@ MutableBytes Channel::place_of(std::size_t index) {
 // Pieces that were revoked since the Read was made have a landing still, which is passed over.
 void Channel::on_landed(const wire::Piece& piece) {
   const Bytes place = piece.is_missing() ? Bytes() : granted_place(0);
-  if (place.empty()) return core_.transfer().fetcher.on_piece(peer_, piece, checksum_of({}));
+  if (place.empty()) return core_.transfer().receiver().land(peer_, piece, checksum_of({}));
   const auto next = [&]() -> const Read::Landing& { return read_->landings_.at(read_->landed_++); };
   const Read::Landing* landing = &next();
   while (landing->place.data() != place.data()) landing = &next();
-  core_.transfer().fetcher.on_piece(peer_, piece, landing->checksum);
+  core_.transfer().receiver().land(peer_, piece, landing->checksum);
 }
 
 }  // namespace plasmid

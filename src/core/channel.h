@@ -11,8 +11,6 @@
 
 namespace plasmid {
 
-// Joins the byte stream of one link to the Core. Whoever moves the bytes, a socket or the
-// simulator, puts them where a Read says: payload goes straight to its place in the store.
 class Channel final : private wire::FrameReader::Sink {
  public:
   // One read from the link. Filling it needs nothing from the Core, which may decide other things
@@ -55,7 +53,7 @@ class Channel final : private wire::FrameReader::Sink {
   }
 
   bool accepts(std::span<const wire::Piece> pieces) override {
-    return core_.transfer().receiver.match(peer_, pieces);
+    return core_.transfer().receiver().match(peer_, pieces);
   }
 
   MutableBytes granted_place(std::size_t index);

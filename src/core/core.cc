@@ -6,65 +6,81 @@
 namespace plasmid {
 
 // Owners and requests count on from the incarnation, so nothing from an earlier life matches them.
-// A request's number is never zero, which is a fetch's tag.
 Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLinks& worker_links,
            Disk* disk)
-    : transfer_(settings, memory, links, disk),
+    : context_(settings),
+      store_(memory.first(memory.size() - settings.spill_buffer_bytes), settings.quota_bytes),
+      spill_file_(disk, settings.spill_bytes, std::max(settings.full_timeout, settings.timeout),
+                  context_.now),
+      spiller_(store_, spill_file_, context_.now),
+      restorer_(store_, spill_file_),
+      admission_(store_, spiller_, settings.full_timeout, context_.now),
+      transfer_(context_, {memory, store_, spill_file_, restorer_, admission_}, links),
       metronome_(settings.timeout),
       resident_({OwnerId{settings.incarnation}, settings.self}, settings.timeout, worker_links),
-      tools_{transfer_, resident_, resident_.directory(),
+      tools_{context_,  store_,    spill_file_,
+             spiller_,  restorer_, admission_,
+             transfer_, resident_, resident_.directory(),
              workers_,  {},        (settings.incarnation >> 1) + 1},
       next_owner_(settings.incarnation) {
   add_worker();  // The resident.
 }
 
-bool Core::on_peer_message(PeerId peer, const wire::Message& message) {
+bool Core::on_peer_message(PeerId link, const wire::Message& message) {
+  const PeerId peer = peer_at(link);
   if (layer_ && wire::DatasetPeerKinds::include(message)) {
-    return layer_->on_peer_message(transfer_.peers.address(peer), message);
+    return layer_->on_peer_message(transfer_.peers().address(peer), message);
   }
+  if (message.kind == wire::OwnerPing::kKind) return forward_to_owner(link, message);
   note_incarnation(peer, message);
-  if (wire::ToOwnerKinds::include(message)) return forward_to_owner(peer, message);
-  return on_owner_answer(message) || transfer_.on_message(peer, message);
+  if (!is_probe_link(link)) {
+    if (wire::ToOwnerKinds::include(message)) return forward_to_owner(link, message);
+    if (on_owner_answer(message)) return true;
+  }
+  if (!transfer_.on_message(link, message)) return false;
+  if (message.kind == wire::AskAgain::kKind) ask_owners_again(peer);
+  if (const auto pong = message.as<wire::NodePong>()) {
+    for_each_member(find_or_make(tools_.holder_probes, peer),
+                    [&](HolderProbe& probe) { probe.on_pong(Time(Duration(pong->sent))); });
+  }
+  return true;
 }
 
-// False unless it answers a worker. A Located with no tag is for a fetch, and so for the Transfer.
+// False unless it answers a worker.
 bool Core::on_owner_answer(const wire::Message& message) {
   return wire::Kinds<wire::Freed, wire::Located, wire::Replicated, wire::Census>::dispatch(
       message, [&](const auto& answer) {
         if (OwnerRequest** request = find_in(tools_.owner_requests, answer.tag))
           (*request)->on_answer(answer);
-        return answer.tag != 0;
       });
 }
 
 // Whatever says that a peer has a copy also says in which life, so no owner counts on a copy from
 // an earlier one for longer than it takes to hear from the peer.
 void Core::note_incarnation(PeerId peer, const wire::Message& message) {
-  wire::Kinds<wire::Stored, wire::Report, wire::Alive>::dispatch(message, [&](const auto& said) {
+  wire::Kinds<wire::Stored, wire::Report, wire::NodePong>::dispatch(message, [&](const auto& said) {
     std::uint64_t& known = incarnations_.try_emplace(peer, said.incarnation).first->second;
     if (std::exchange(known, said.incarnation) == said.incarnation) return;
     for (auto& [id, worker] : workers_) {
-      worker->notify(peer, wire::Restarted{{id, transfer_.peers.address(peer)}});
+      if (OwnerPort* owner = worker->owner()) owner->on_restarted(peer);
     }
   });
 }
 
-bool Core::forward_to_owner(PeerId peer, const wire::Message& message) {
-  return wire::ToOwnerKinds::dispatch(message, [&](auto decoded) {
-    if constexpr (requires { decoded.items; }) {
-      if (decoded.items.size() > wire::kMostItems) return false;
-    }
-    Worker* worker = find_stable(workers_, decoded.route.owner);
-    if (worker == nullptr || !worker->is_owner()) {
-      transfer_.peers.send(peer, wire::OwnerGone{decoded.route.owner});
-    } else {
-      worker->add_holder(peer);
-      if (message.kind == wire::Report::kKind) transfer_.pongs.on_owner_asked(peer);
-      if (wire::Kinds<wire::Replicate, wire::Leaving>::include(message)) worker->send_roster_once();
-      decoded.route.node = transfer_.peers.address(peer);
-      wire::append(worker->outbox(), decoded);
-    }
+bool Core::forward_to_owner(PeerId link, const wire::Message& message) {
+  const auto find_or_deny = [&](OwnerId id) {
+    Worker* worker = find_stable(workers_, id);
+    OwnerPort* owner = worker == nullptr ? nullptr : worker->owner();
+    if (owner == nullptr) transfer_.peers().send(link, wire::OwnerGone{id});
+    return owner;
+  };
+  if (const auto ping = message.as<wire::OwnerPing>()) {
+    if (OwnerPort* owner = find_or_deny(ping->owner)) owner->on_ping(link, ping->sent);
     return true;
+  }
+  return wire::ToOwnerKinds::dispatch(message, [&](const auto& request) {
+    OwnerPort* owner = find_or_deny(request.route.owner);
+    return owner == nullptr || owner->to_owner(link, message);
   });
 }
 
@@ -87,18 +103,24 @@ bool Core::on_worker_message(OwnerId worker, const wire::Message& message) {
 }
 
 void Core::set_roster(std::vector<Address> roster) {
-  transfer_.context.roster = std::move(roster);
-  for (auto& [id, worker] : workers_) worker->on_new_roster();
+  context_.roster = std::move(roster);
+  for (auto& [id, worker] : workers_) {
+    if (OwnerPort* owner = worker->owner()) owner->on_new_roster();
+  }
 }
 
-void Core::on_reset(PeerId peer, Cause cause) {
-  transfer_.on_reset(peer, cause);
-  if (layer_) layer_->on_reset(transfer_.peers.address(peer), cause);
-  for (auto& [number, request] : tools_.owner_requests) request->on_reset(peer);
+void Core::on_reset(PeerId link, Cause cause) {
+  transfer_.on_reset(link, cause);
+  if (is_probe_link(link)) return;
+  ask_owners_again(link);
+  if (layer_) layer_->on_reset(transfer_.peers().address(link), cause);
   for (auto& [id, worker] : workers_) {
-    worker->notify(peer, wire::LinkLost{{id, transfer_.peers.address(peer)},
-                                        static_cast<std::uint64_t>(cause)});
+    if (OwnerPort* owner = worker->owner()) owner->on_link_lost(link);
   }
+}
+
+void Core::ask_owners_again(PeerId node) {
+  for (OwnerRequest& request : find_or_make(tools_.requests_by_node, node)) request.ask();
 }
 
 OwnerId Core::add_worker(int process) {
@@ -114,8 +136,8 @@ Layer::Seat Core::attach(Layer& layer) {
 }
 
 void Core::publish(const Pin& copy) {
-  copy->vouched = transfer_.context.now;
-  transfer_.leases.publish(copy, transfer_.context.settings.self);
+  copy->vouched = context_.now;
+  transfer_.leases().publish(copy, context_.settings.self);
 }
 
 void Core::remove_worker(OwnerId id) {
@@ -126,66 +148,87 @@ void Core::remove_worker(OwnerId id) {
 }
 
 void Core::flush() {
-  const Time now = transfer_.context.now;
-  if (metronome_.take_tick(now)) {
-    for (const PeerId peer : transfer_.tick()) on_reset(peer, Cause::kSilent);
-    for (Ticking& request : tools_.ticking) request.tick();
-  }
+  const Time now = context_.now;
+  if (metronome_.take_tick(now)) tick();
   do {
     deliver_to_self();
     while (!tools_.deferred.empty()) take_front(tools_.deferred).flush();
     resident_.flush(*workers_.at(resident()), now);
     answered_.clear();  // Only this takes them off their workers' backlogs.
     for_each_member(tools_.throttles, [](Deferred& throttle) { throttle.flush(); });
-  } while (transfer_.flush() || !answered_.empty() || !resident_.is_flushed() ||
+  } while (flush_transfers() || !answered_.empty() || !resident_.is_flushed() ||
            !tools_.deferred.empty() || (layer_ && layer_->flush()));
-  metronome_.run_if(transfer_.needs_ticks() || !tools_.throttles.empty(), now);
+  metronome_.run_if(needs_ticks(), now);
+}
+
+bool Core::needs_ticks() const {
+  return transfer_.needs_ticks() || !admission_.idle() || !spill_file_.idle() ||
+         !tools_.throttles.empty();
+}
+
+void Core::tick() {
+  context_.tick();
+  for (const PeerId link : transfer_.tick()) on_reset(link, Cause::kSilent);
+  restorer_.tick();
+  admission_.expire();
+  for (Ticking& request : tools_.ticking) request.tick();
+}
+
+// True if that has made more work.
+bool Core::flush_transfers() {
+  transfer_.flush_arrivals();
+  spiller_.flush();
+  const bool admitted = admission_.admit_waiting();
+  const std::uint64_t releases = store_.releases();
+  if (const auto shortfall = admission_.take_shortfall()) transfer_.give_way(shortfall->lacking);
+  restorer_.flush();
+  return transfer_.flush() || admitted || store_.releases() != releases || store_.has_unspilled();
 }
 
 // All that can breach the protocol here is a worker's word as an owner, which harms only itself.
 void Core::deliver_to_self() {
-  const Buffer sent = transfer_.peers.take_sent_to_self();
+  const Buffer sent = transfer_.peers().take_sent_to_self();
   Bytes unread = sent;
   while (auto message = wire::take_message(unread)) std::ignore = on_peer_message(kSelf, *message);
 }
 
 std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
-  const Store& store = transfer_.store;
+  const Transfer::Counts counts = transfer_.counts();
   const Layer::Usage datasets = layer_ ? layer_->usage() : Layer::Usage{};
-  return {{"store_capacity_bytes", store.capacity()},
-          {"store_used_bytes", store.used()},
-          {"store_primary_bytes", store.primary_bytes()},
-          {"store_evictable_bytes", store.cache_bytes() + datasets.evictable_bytes},
-          {"store_pinned_bytes", store.pinned_bytes() - datasets.evictable_bytes},
-          {"store_moved_bytes", transfer_.admission.moved_bytes()},
-          {"waiting_for_room", transfer_.admission.waiting()},
-          {"spill_limit_bytes", transfer_.spill_file.limit()},
-          {"spilled_bytes", transfer_.spill_file.used()},
-          {"spill_failures", transfer_.spill_file.failures()},
-          {"objects", store.objects()},
+  return {{"store_capacity_bytes", store_.capacity()},
+          {"store_used_bytes", store_.used()},
+          {"store_primary_bytes", store_.primary_bytes()},
+          {"store_evictable_bytes", store_.cache_bytes() + datasets.evictable_bytes},
+          {"store_pinned_bytes", store_.pinned_bytes() - datasets.evictable_bytes},
+          {"store_moved_bytes", admission_.moved_bytes()},
+          {"waiting_for_room", admission_.waiting()},
+          {"spill_limit_bytes", spill_file_.limit()},
+          {"spilled_bytes", spill_file_.used()},
+          {"spill_failures", spill_file_.failures()},
+          {"objects", store_.objects()},
           {"datasets", datasets.count},
           {"dataset_primaries", datasets.primaries},
           {"dataset_bytes", datasets.bytes},
           {"dataset_read_bytes", datasets.read_bytes},
-          {"inflight_budget_bytes", transfer_.context.settings.inflight_bytes},
-          {"inflight_bytes", transfer_.budget.used()},
-          {"inflight_peak_bytes", transfer_.budget.peak()},
-          {"sent_bytes", transfer_.sender.sent_bytes()},
-          {"received_bytes", transfer_.receiver.received_bytes()},
-          {"fetches", transfer_.fetcher.fetches()},
-          {"queued_pushes", transfer_.pushes.queued()},
-          {"failed_reads", transfer_.context.errors.failed_reads},
-          {"refusals_for_room", transfer_.context.errors.refusals_for_room},
-          {"bad_blocks", transfer_.context.errors.bad_blocks},
+          {"inflight_budget_bytes", context_.settings.inflight_bytes},
+          {"inflight_bytes", counts.inflight_bytes},
+          {"inflight_peak_bytes", counts.inflight_peak_bytes},
+          {"sent_bytes", counts.sent_bytes},
+          {"received_bytes", counts.received_bytes},
+          {"fetches", counts.fetches},
+          {"queued_pushes", counts.queued_pushes},
+          {"failed_reads", context_.errors.failed_reads},
+          {"refusals_for_room", context_.errors.refusals_for_room},
+          {"bad_blocks", context_.errors.bad_blocks},
           {"detached_objects", tools_.resident.objects()},
-          {"draining", transfer_.context.draining ? 1 : 0},
+          {"draining", context_.draining ? 1 : 0},
           {"workers", workers_.size() - (layer_ ? 2 : 1)}};
 }
 
 void Core::send_owners(OwnerId worker, wire::Tag tag) {
   std::vector<OwnerId> owners;
   for (const auto& [id, other] : workers_) {
-    if (other->is_owner() && (id == resident() || !is_built_in(id))) owners.push_back(id);
+    if (other->owner() != nullptr && (id == resident() || !is_built_in(id))) owners.push_back(id);
   }
   wire::append(tools_.links.outbox(worker), wire::Owners{tag}, owners);
 }

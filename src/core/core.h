@@ -26,26 +26,27 @@ class Core {
   Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLinks& worker_links,
        Disk* disk = nullptr);
 
-  void set_time(Time now) { transfer_.context.now = now; }
+  void set_time(Time now) { context_.now = now; }
   // Acts on all the events since the last call.
   void flush();
   Time deadline() const {
-    return std::min({transfer_.deadline(), metronome_.deadline(), resident_.deadline(),
+    return std::min({transfer_.deadline(), admission_.deadline(), metronome_.deadline(), resident_.deadline(),
                      layer_ ? layer_->deadline() : kNever});
   }
 
   // False for a breach of the protocol: the link must then be reset, or the worker removed.
-  [[nodiscard]] bool on_peer_message(PeerId peer, const wire::Message& message);
+  [[nodiscard]] bool on_peer_message(PeerId link, const wire::Message& message);
   [[nodiscard]] bool on_worker_message(OwnerId worker, const wire::Message& message);
 
   // The link broke (kReset), or a dial failed. Only kRefused proves that no node was listening.
-  void on_reset(PeerId peer, Cause cause);
+  void on_reset(PeerId link, Cause cause);
+  void on_dial(PeerId link) { transfer_.detector().on_dial(link); }
 
   // Replaces Settings::roster. Copies on a node that has left stay where they are.
   void set_roster(std::vector<Address> roster);
 
   // The oldest of the Disk's writes and reads is over.
-  void on_disk_done(bool succeeded) { transfer_.spill_file.on_done(succeeded); }
+  void on_disk_done(bool succeeded) { spill_file_.on_done(succeeded); }
 
   OwnerId resident() const { return tools_.resident.id(); }
   // `process` is only for naming it to people.
@@ -62,19 +63,34 @@ class Core {
 
   const WorkerTools& tools() const { return tools_; }
   WorkerLinks& worker_links() { return resident_; }
+  const Context& context() const { return context_; }
+  Store& store() { return store_; }
+  const Store& store() const { return store_; }
+  const Admission& admission() const { return admission_; }
+  const SpillFile& spill_file() const { return spill_file_; }
+  bool needs_ticks() const;
   Transfer& transfer() { return transfer_; }
   const Transfer& transfer() const { return transfer_; }
   const StableMap<OwnerId, Worker>& workers() const { return workers_; }
   std::vector<std::pair<std::string_view, std::uint64_t>> stats() const;
 
  private:
-  bool forward_to_owner(PeerId peer, const wire::Message& message);
+  bool forward_to_owner(PeerId link, const wire::Message& message);
+  void ask_owners_again(PeerId node);
+  void tick();
+  bool flush_transfers();
   bool on_owner_answer(const wire::Message& message);
   void note_incarnation(PeerId peer, const wire::Message& message);
   void send_owners(OwnerId worker, wire::Tag tag);
   void send_stats(OwnerId worker, wire::Tag tag);
   void deliver_to_self();
 
+  Context context_;
+  Store store_;
+  SpillFile spill_file_;
+  Spiller spiller_;
+  Restorer restorer_;
+  Admission admission_;
   Transfer transfer_;
   Metronome metronome_;
   Resident resident_;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/scatter.h"
+#include "core/long_calls.h"
 #include "core/store_full.h"
 
 namespace plasmid {
@@ -15,39 +15,38 @@ Drafts::Drafts(Worker& worker, wire::Tag tag, const wire::In<wire::Allocate>& al
       staged_(allocate.staged != 0),
       are_files_(allocate.files != 0) {
   for (const std::uint64_t size : sizes_) {
-    needed_ = are_files_
-                  ? transfer_.store.add_footprint(needed_, {.size = size, .kind = Ref::Kind::kFile})
-                  : Store::add_footprint(needed_, size, alignment_);
+    needed_ = are_files_ ? store_.add_footprint(needed_, {.size = size, .kind = Ref::Kind::kFile})
+                         : Store::add_footprint(needed_, size, alignment_);
   }
 }
 
 std::uint64_t Drafts::footprint(std::uint64_t size) const {
-  return are_files_ ? transfer_.store.files().footprint(size) : Layout(size).footprint(alignment_);
+  return are_files_ ? store_.files().footprint(size) : Layout(size).footprint(alignment_);
 }
 
 void Drafts::start() {
   auto* scatter = worker_.find_request<Scatter>(scatter_);
   if (scatter != nullptr && !scatter->add(*this)) return;
-  if (needed_ > transfer_.store.capacity()) return reject_as_full(needed_);
+  if (needed_ > store_.capacity()) return reject_as_full(needed_);
   // The seal is where each object is held to the quota. This spares writing one that cannot be.
   const std::uint64_t least = sizes_.empty() ? 0 : std::ranges::min(sizes_);
-  if (!staged_ && !transfer_.store.is_within_quota(worker_.id(), least)) {
+  if (!staged_ && !store_.is_within_quota(worker_.id(), least)) {
     return reject(over_quota(worker_.tools(), worker_.id(), least));
   }
-  if (staged_) return transfer_.admission.submit(*this, Admission::Rank::kStaging);
-  transfer_.admission.submit_for_worker(*this, needed_);
+  if (staged_) return admission_.submit(*this, Admission::Rank::kStaging);
+  admission_.submit_for_worker(*this, needed_);
 }
 
 // What is staged leaves as much again to everything else. If it could fill the store, two nodes
 // that scatter to each other would have nowhere to put what they are sent.
 std::uint64_t Drafts::wanted() const {
-  if (!staged_) return transfer_.admission.with_headroom(needed_);
-  const std::uint64_t staged = transfer_.store.staged_bytes();
+  if (!staged_) return admission_.with_headroom(needed_);
+  const std::uint64_t staged = store_.staged_bytes();
   return staged == 0 ? needed_ : staged + 2 * needed_;
 }
 
 Taken Drafts::try_take() {
-  Store& store = transfer_.store;
+  Store& store = store_;
   if (wanted() > store.obtainable()) return short_of_bytes(wanted() - store.obtainable());
   std::vector<Space> spaces;
   std::vector<wire::Outcome> offsets;
@@ -72,7 +71,7 @@ Taken Drafts::try_take() {
 
 bool Drafts::make_files(std::span<const Space> spaces) {
   for (std::size_t i = 0; i < spaces.size(); ++i) {
-    if (!transfer_.store.files().make(spaces[i].extent(), sizes_[i])) return false;
+    if (!store_.files().make(spaces[i].extent(), sizes_[i])) return false;
   }
   return true;
 }
@@ -88,9 +87,9 @@ void Drafts::refuse(const Failure& failure) {
   reply<wire::Done>(std::vector(sizes_.size(), wire::Outcome{0, failure}));
 }
 
-Ticks Drafts::since() const {
+Time Drafts::since() const {
   const auto* scatter = worker_.find_request<Scatter>(scatter_);
-  return scatter != nullptr ? scatter->since() : transfer_.context.ticks;
+  return scatter != nullptr ? scatter->since() : context_.now;
 }
 
 bool Drafts::give_up() {
@@ -105,14 +104,14 @@ std::optional<std::vector<Pin>> Drafts::seal(std::span<const Ref> refs) {
   for (const Ref& ref : refs) {
     const std::size_t index = copies.size();
     const bool detached = ref.id.owner == worker_.tools().resident.id();
-    if ((ref.id.owner != worker_.id() && !detached) ||
-        ref.owner_node != transfer_.context.settings.self || ref.size != sizes_[index] ||
-        ref.is_file() != are_files_ || transfer_.store.find(ref.id) != nullptr) {
+    if ((ref.id.owner != worker_.id() && !detached) || ref.owner_node != context_.settings.self ||
+        ref.size != sizes_[index] || ref.is_file() != are_files_ ||
+        store_.find(ref.id) != nullptr) {
       return std::nullopt;
     }
-    const Pin& copy = copies.emplace_back(transfer_.store.add(ref, std::move(spaces_[index])));
+    const Pin& copy = copies.emplace_back(store_.add(ref, std::move(spaces_[index])));
     copy->stage = Copy::Stage::kWhole;
-    copy->vouched = transfer_.context.now;
+    copy->vouched = context_.now;
   }
   return copies;
 }

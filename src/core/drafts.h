@@ -26,7 +26,7 @@ class Drafts final : public Request, public Claim, public ListHook<Drafts> {
   bool waits_for_room() const { return ListHook<Claim>::is_linked(); }
   void refuse(const Failure& failure);
   // When the worker's call began. In a scatter, that is earlier than this request.
-  Ticks since() const;
+  Time since() const;
 
   // Turns the drafts into copies that are whole, but not visible yet. Gives nothing if the refs do
   // not describe these drafts.

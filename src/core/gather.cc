@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "core/long_calls.h"
 #include "core/store_full.h"
-#include "core/verify.h"
 
 namespace plasmid {
 
@@ -13,12 +13,14 @@ Gather::Gather(Worker& worker, wire::Tag tag, const wire::In<wire::Get>& get)
   const auto* verify = get.verify != 0 ? worker.find_request<Verify>(get.verify) : nullptr;
   for (std::size_t i = 0; i < reads_.size(); ++i) {
     reads_[i].ref = get.items[i];
-    reads_[i].since = verify != nullptr ? verify->since() : transfer_.context.ticks;
+    reads_[i].since = verify != nullptr ? verify->since() : context_.now;
   }
 }
 
+WorkerTools& Gather::tools() { return worker_.tools(); }
+
 void Gather::start() {
-  const Store& store = transfer_.store;
+  const Store& store = store_;
   const bool has_room = std::ranges::all_of(reads_, [&](const Read& read) {
     const Copy* copy = store.find(read.ref.id);
     return copy != nullptr && copy->storage().has_room() && !store.is_moving(*copy);
@@ -29,7 +31,7 @@ void Gather::start() {
     const bool for_files = std::ranges::any_of(reads_, &Ref::is_file, &Read::ref);
     reject(no_room(worker_.tools(), needed, for_files));
   } else {
-    transfer_.admission.submit_for_worker(*this, needed);
+    admission_.submit_for_worker(*this, needed);
     waits_for_room_ = Claim::is_linked();
     look_out();
   }
@@ -52,7 +54,7 @@ std::uint64_t Gather::bytes_without_room(std::uint64_t exact_above) const {
   const auto total = [&](auto counts) {
     std::uint64_t bytes = 0;
     for (const Read& read : reads_) {
-      if (read.needs_room() && counts(read)) bytes = transfer_.store.add_footprint(bytes, read.ref);
+      if (read.needs_room() && counts(read)) bytes = store_.add_footprint(bytes, read.ref);
     }
     return bytes;
   };
@@ -63,11 +65,11 @@ std::uint64_t Gather::bytes_without_room(std::uint64_t exact_above) const {
 }
 
 Taken Gather::try_take() {
-  const auto is_moving = [&](const Read& read) { return transfer_.store.is_moving(read.ref.id); };
+  const auto is_moving = [&](const Read& read) { return store_.is_moving(read.ref.id); };
   if (std::ranges::any_of(reads_, is_moving)) return behind_a_move();
   // What is here is pinned first, so that making room for the rest cannot evict it.
   for (Read& read : reads_) {
-    if (!read.failure) read.copy = transfer_.store.pin(read.ref.id);
+    if (!read.failure) read.copy = store_.pin(read.ref.id);
   }
   if (Taken taken = take_room(); !taken) {
     for (Read& read : reads_) read.copy = {};
@@ -78,25 +80,13 @@ Taken Gather::try_take() {
   for (Read& read : reads_) {
     if (!read.failure) read.begin(*this);
   }
-  if (unsettled_ > 1) worker_.tools().ticking.push_back(*this);
+  transfer_.fetcher().start_together();
   count_settled();
   return {};
 }
 
-// A small read finds out that its object is gone when its turn comes, which other calls can put off
-// for long. That delays this call only if all that it waits for are gone. So it asks about one, and
-// about the rest if that fails.
-void Gather::tick() {
-  const Ticks age = transfer_.context.ticks - reads_.front().since;
-  if (age % kAskAfter != 0 || sampled_ == reads_.size()) return;
-  const bool has_failed = static_cast<bool>(reads_[sampled_].failure);
-  while (sampled_ < reads_.size() && !reads_[sampled_].ask_ahead()) ++sampled_;
-  if (!has_failed) return;
-  for (Read& read : reads_ | std::views::drop(sampled_ + 1)) read.ask_ahead();
-}
-
 Taken Gather::take_room() {
-  Store& store = transfer_.store;
+  Store& store = store_;
   const std::uint64_t needed = bytes_without_room(store.obtainable());
   is_lone_ = needed <= kLargestLoneRead;
   if (needed > store.obtainable()) return short_of_bytes(needed - store.obtainable());

@@ -10,7 +10,7 @@
 
 namespace plasmid {
 
-class Gather final : public Request, public Claim, public Ticking, private Reader {
+class Gather final : public Request, public Claim, private Reader {
  public:
   Gather(Worker& worker, wire::Tag tag, const wire::In<wire::Get>& get);
 
@@ -22,10 +22,9 @@ class Gather final : public Request, public Claim, public Ticking, private Reade
   Taken try_take() override;
   std::size_t objects() const override { return reads_.size(); }
   bool give_up() override;
-  void tick() override;
 
  private:
-  Transfer& transfer() override { return transfer_; }
+  WorkerTools& tools() override;
   Lane lane_for_small() const override { return is_lone_ ? Lane::kLoneReads : Lane::kSmallReads; }
   void on_settled(Read& read) override;
 
@@ -36,7 +35,6 @@ class Gather final : public Request, public Claim, public Ticking, private Reade
 
   std::vector<Read> reads_;
   std::size_t unsettled_;
-  std::size_t sampled_ = 0;  // The read whose holder was last asked ahead of its turn.
   bool is_lone_ = false;
   bool waits_for_room_ = false;
   mutable std::size_t known_settled_ = 0;  // So many at the front. For pending().

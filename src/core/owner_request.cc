@@ -1,27 +1,28 @@
 #include "core/owner_request.h"
 
+#include "core/worker.h"
+
 namespace plasmid {
 
 OwnerRequest::OwnerRequest(Worker& worker, wire::Tag tag, const wire::Route& route)
     : Request(worker, tag),
       route_(route),
-      owner_node_(transfer_.peers.id_of(route.node)),
+      owner_node_(transfer_.peers().id_of(route.node)),
       number_(worker.tools().next_owner_request++),
       owner_requests_(worker.tools().owner_requests) {}
 
 void OwnerRequest::start() {
+  const Failure failure = transfer_.detector().wait(*this, {owner_node_, route_.owner}, asked_at_);
+  if (failure) return on_party_failed(failure);
   owner_requests_.emplace(number_, this);
-  transfer_.leases.watch(*this, route_.owner, route_.node);
+  find_or_make(worker_.tools().requests_by_node, owner_node_).push_back(*this);
   ask();
-}
-
-void OwnerRequest::on_reset(PeerId peer) {
-  if (peer == owner_node_) ask();
 }
 
 void OwnerRequest::forget() {
   owner_requests_.erase(number_);
-  unlink();
+  ListHook<OwnerRequest>::unlink();
+  Detector::Wait::unlink();
 }
 
 void OwnerRequest::finish(const Failure& failure) {
@@ -31,7 +32,7 @@ void OwnerRequest::finish(const Failure& failure) {
 }
 
 void FreeRequest::ask() {
-  transfer_.peers.send(owner_node_, wire::Free{{route_.owner}, number_}, objects_);
+  transfer_.peers().send(owner_node_, wire::Free{{route_.owner}, number_}, objects_);
 }
 
 // The owner may not have heard of this node's copies yet, and the caller must not see them again.
@@ -41,17 +42,16 @@ void FreeRequest::on_answer(const wire::Freed& /*freed*/) {
 }
 
 // An owner that has ended took its objects with it, which is all that was asked.
-void FreeRequest::on_owner_lost(const Failure& failure) {
+void FreeRequest::on_party_failed(const Failure& failure) {
   finish(failure.cause == Cause::kEnded ? Failure{} : failure);
 }
 
 void LocateRequest::ask() {
-  transfer_.peers.send(owner_node_,
-                       wire::Locate{{route_.owner}, number_, object_, wire::kMostItems});
+  transfer_.peers().send(owner_node_, wire::Locate{{route_.owner}, number_, object_});
 }
 
 void LocateRequest::on_answer(const wire::In<wire::Located>& located) {
-  if (located.fate == wire::Fate::kFreed) {
+  if (located.is_freed != 0) {
     return finish({ErrorCode::kObjectFreed, Cause::kNone, route_.node});
   }
   forget();
@@ -59,7 +59,7 @@ void LocateRequest::on_answer(const wire::In<wire::Located>& located) {
 }
 
 void ReplicateRequest::ask() {
-  transfer_.peers.send(owner_node_, wire::Replicate{{route_.owner}, number_, copies_}, objects_);
+  transfer_.peers().send(owner_node_, wire::Replicate{{route_.owner}, number_, copies_}, objects_);
 }
 
 void ReplicateRequest::answer(std::span<const Failure> failures) {
@@ -71,7 +71,7 @@ void ReplicateRequest::answer(std::span<const Failure> failures) {
 }
 
 void CensusRequest::ask() {
-  transfer_.peers.send(owner_node_, wire::AskCensus{{route_.owner}, number_});
+  transfer_.peers().send(owner_node_, wire::AskCensus{{route_.owner}, number_});
 }
 
 void CensusRequest::on_answer(const wire::In<wire::Census>& census) {

@@ -6,11 +6,11 @@
 #include <span>
 #include <vector>
 
-#include "core/worker.h"
+#include "core/request.h"
 
 namespace plasmid {
 
-class OwnerRequest : public Request, public OwnerWatch {
+class OwnerRequest : public Request, public ListHook<OwnerRequest>, private Detector::Wait {
  public:
   // The route names the owner's node.
   OwnerRequest(Worker& worker, wire::Tag tag, const wire::Route& route);
@@ -18,8 +18,8 @@ class OwnerRequest : public Request, public OwnerWatch {
 
   void start() override;
   Pending pending() const override;
-  void on_reset(PeerId peer);
-  void on_owner_lost(const Failure& failure) override { finish(failure); }
+  virtual void ask() = 0;
+  void on_party_failed(const Failure& failure) override { finish(failure); }
 
   // The wrong kind of answer is ignored.
   virtual void on_answer(const wire::Freed& /*freed*/) {}
@@ -28,7 +28,6 @@ class OwnerRequest : public Request, public OwnerWatch {
   virtual void on_answer(const wire::In<wire::Census>& /*census*/) {}
 
  protected:
-  virtual void ask() = 0;
   void finish(const Failure& failure);
   void forget();
 
@@ -47,7 +46,7 @@ class FreeRequest final : public OwnerRequest {
       : OwnerRequest(worker, tag, route), objects_(objects.begin(), objects.end()) {}
 
   void on_answer(const wire::Freed& freed) override;
-  void on_owner_lost(const Failure& failure) override;
+  void on_party_failed(const Failure& failure) override;
 
  private:
   void ask() override;
@@ -78,7 +77,7 @@ class ReplicateRequest final : public OwnerRequest {
   void on_answer(const wire::In<wire::Replicated>& replicated) override {
     answer(replicated.items);
   }
-  void on_owner_lost(const Failure& failure) override {
+  void on_party_failed(const Failure& failure) override {
     answer(std::vector(objects_.size(), failure));
   }
 

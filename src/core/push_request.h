@@ -11,12 +11,10 @@
 
 namespace plasmid {
 
-// A worker's push, the second half of its scatter, or its directory's placement. A push outlives
-// its worker. The others do not, since their objects would not.
 class PushRequest final : public Request {
  public:
   PushRequest(Worker& worker, wire::Tag tag, std::vector<PushOrder::Item> items, wire::Keep keep,
-              Ticks since)
+              Time since)
       : Request(worker, tag),
         order_(std::make_shared<PushOrder>(
             PushOrder{std::move(items), [this] { answer(); }, keep, since})) {}
@@ -24,7 +22,7 @@ class PushRequest final : public Request {
   ~PushRequest() override {
     order_->on_done = [] {};
     if (order_->keep != wire::Keep::kCache) cancel();
-    transfer_.pushes.abandon(*order_);
+    transfer_.pushes().abandon(*order_);
   }
 
   std::optional<Error> objection() const override {
@@ -33,8 +31,8 @@ class PushRequest final : public Request {
     return too_many_abandoned(worker_.tools(), to);
   }
 
-  void start() override { transfer_.pushes.start(order_); }
-  void cancel() override { transfer_.pushes.cancel(*order_); }
+  void start() override { transfer_.pushes().start(order_); }
+  void cancel() override { transfer_.pushes().cancel(*order_); }
   Pending pending() const override;
 
  private:

@@ -1,17 +1,11 @@
 // One object that a worker wants, from the request until the object is readable under a fresh
 // lease, or has failed. The Read then *settles*, and tells its Reader.
 //
-// A Read has one base for each thing that it can wait for, and its state is which of them are
-// waiting:
+// A Read has one base for each thing that it can wait for: room, another node, the spill file and a
+// fresh lease. Whichever it waits for, it also waits for its owner, and fails if that owner does.
 //
-//     It waits for       as a            and meanwhile watches the owner
-//     room, by itself    Claim           by looking out
-//     another node       FetchWaiter     through the fetch
-//     the spill file     RestoreWaiter   as an OwnerWatch
-//     a fresh lease      OwnerWatch
-//
-// While it or its call waits for room, a Read *looks out*: it joins a fetch as a scout would, or
-// watches the owner if the copy is here. So it fails as early as it would with room.
+// While it or its call waits for room, a Read *looks out*: it joins the object's fetch without
+// taking any bytes. So it fails as early as it would with room.
 #pragma once
 
 #include "transfer/transfer.h"
@@ -19,11 +13,12 @@
 namespace plasmid {
 
 class Read;
+struct WorkerTools;
 
 // The call that a Read is part of: a Gather or a StreamRequest.
 class Reader {
  public:
-  virtual Transfer& transfer() = 0;
+  virtual WorkerTools& tools() = 0;
   virtual Lane lane_for_small() const { return Lane::kSmallReads; }
   // It must not destroy any Read.
   virtual void on_settled(Read& read) = 0;
@@ -32,12 +27,16 @@ class Reader {
   ~Reader() = default;
 };
 
-class Read final : private FetchWaiter, private OwnerWatch, private RestoreWaiter, private Claim {
+class Read final : private Fetcher::Waiter,
+                   private Leases::Waiter,
+                   private Detector::Wait,
+                   private RestoreWaiter,
+                   private Claim {
  public:
   Ref ref;
   Pin copy;  // Empty once it has failed.
   Failure failure;
-  Ticks since = 0;  // When its call began.
+  Time since;  // When its call began.
 
   // REQUIRES of both: `copy` is what the store has of this object, if anything.
   bool needs_room() const {
@@ -54,21 +53,24 @@ class Read final : private FetchWaiter, private OwnerWatch, private RestoreWaite
     reader_ = &reader;
     settle(why);
   }
-  using FetchWaiter::ask_ahead;
-  WaitReason wait_reason(const Transfer& transfer) const;
+  WaitReason wait_reason() const;
 
  private:
   Taken try_take() override;
   bool give_up() override;
   void on_fetched(const Failure& result) override;
   void on_restored(Restored result) override;
-  void on_renewed() override { on_fetched({}); }
-  void on_owner_lost(const Failure& result) override { settle(result); }
+  void on_renewed() override { show(); }
+  void on_party_failed(const Failure& result) override { settle(result); }
+  bool wait_for_owner(PeerId node);
+  bool wait_for_owner();
+  void show();
   void stop_looking_out();
   void begin_again();
   void settle(const Failure& result);
 
   Reader* reader_ = nullptr;
+  Time whole_at_;  // Its lease must have been fresh then, however long a renewal takes.
   bool is_looking_out_ = false;
   bool disk_failed_ = false;  // So only another node can help.
 };

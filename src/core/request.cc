@@ -6,7 +6,12 @@
 namespace plasmid {
 
 Request::Request(Worker& worker, wire::Tag tag)
-    : worker_(worker), transfer_(worker.tools().transfer), tag_(tag) {}
+    : worker_(worker),
+      context_(worker.tools().context),
+      store_(worker.tools().store),
+      admission_(worker.tools().admission),
+      transfer_(worker.tools().transfer),
+      tag_(tag) {}
 
 void Request::reject(const Error& error) {
   wire::append(outbox(), wire::Rejected{tag_, static_cast<std::uint64_t>(error.code)},
@@ -15,7 +20,7 @@ void Request::reject(const Error& error) {
 }
 
 void Request::reject_as_full(std::uint64_t needed) {
-  ++transfer_.context.errors.refusals_for_room;
+  ++context_.errors.refusals_for_room;
   reject(no_room(worker_.tools(), needed));
 }
 

@@ -14,6 +14,7 @@
 namespace plasmid {
 
 class Worker;
+struct WorkerTools;
 
 // An error if the refs name more than wire::kMostNodes.
 template <std::ranges::sized_range Refs>
@@ -73,9 +74,12 @@ class Request {
   void mark_answered();
 
   Worker& worker_;
+  Context& context_;
+  Store& store_;
+  Admission& admission_;
   Transfer& transfer_;
   const wire::Tag tag_;
-  Time asked_at_ = transfer_.context.now;
+  Time asked_at_ = context_.now;
 
  private:
   std::optional<wire::BacklogShare> share_;

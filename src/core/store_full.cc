@@ -17,7 +17,8 @@ std::string name_of(const WorkerTools& tools, OwnerId owner) {
   if (const Worker* worker = find_stable(tools.workers, owner)) {
     return worker->process() == 0 ? "datasets" : fmt::format("process {}", worker->process());
   }
-  const Address& node = tools.transfer.peers.address(tools.transfer.leases.node_of(owner));
+  const Address& node =
+      tools.transfer.peers().address(tools.transfer.leases().node_of(owner).value_or(kSelf));
   return fmt::format("owner {:x} on {}", static_cast<std::uint64_t>(owner), node.to_string());
 }
 
@@ -34,7 +35,7 @@ std::string list(const WorkerTools& tools, std::string_view lead, Shares shares)
 
 std::string holders(const WorkerTools& tools) {
   Shares primaries;
-  for (const Store::Share& share : tools.transfer.store.shares()) {
+  for (const Store::Share& share : tools.store.shares()) {
     primaries.emplace_back(share.primary_bytes, share.owner);
   }
   Shares views;
@@ -42,11 +43,11 @@ std::string holders(const WorkerTools& tools) {
   return list(tools, "Most primary copies", primaries) + list(tools, "Most views", views);
 }
 
-std::string state_of_disk(const Transfer& transfer) {
-  const SpillFile& file = transfer.spill_file;
+std::string state_of_disk(const WorkerTools& tools) {
+  const SpillFile& file = tools.spill_file;
   if (file.limit() == 0) return "With no --spill-dir, nothing spills";
   if (file.is_stuck()) return "The disk of --spill-dir hangs";
-  if (transfer.spiller.is_failing()) return "Writing to --spill-dir fails, as the node's log says";
+  if (tools.spiller.is_failing()) return "Writing to --spill-dir fails, as the node's log says";
   return fmt::format("{} is spilled, of a --spill-limit of {}", format_size(file.used()),
                      format_size(file.limit()));
 }
@@ -61,8 +62,8 @@ std::string rule_for_files(const Files& files, bool asked_for) {
 }  // namespace
 
 Error no_room(const WorkerTools& tools, std::uint64_t needed, bool for_files) {
-  const Store& store = tools.transfer.store;
-  const std::string node = tools.transfer.context.settings.self.to_string();
+  const Store& store = tools.store;
+  const std::string node = tools.context.settings.self.to_string();
   if (needed > store.capacity()) {
     Error error = never_fits(needed, node, store.capacity());
     error.message += rule_for_files(store.files(), for_files);
@@ -75,31 +76,31 @@ Error no_room(const WorkerTools& tools, std::uint64_t needed, bool for_files) {
               "hold {}.{} {}{}",
               format_size(needed), node, format_size(store.capacity()),
               format_size(store.idle_bytes()), format_size(store.pinned_bytes()), holders(tools),
-              state_of_disk(tools.transfer), rule_for_files(store.files(), for_files))};
+              state_of_disk(tools), rule_for_files(store.files(), for_files))};
 }
 
 Error too_much_pending(const WorkerTools& tools, std::uint64_t backlog) {
   return {ErrorCode::kStoreFull,
           fmt::format("this connection's unfinished calls of that kind hold {} on {} already; wait "
                       "for some of them, or cancel them",
-                      format_size(backlog), tools.transfer.context.settings.self.to_string())};
+                      format_size(backlog), tools.context.settings.self.to_string())};
 }
 
 Error too_many_abandoned(const WorkerTools& tools, PeerId to) {
   return {ErrorCode::kStoreFull,
           fmt::format("{} holds too many pushes of connections that have ended, and its queue for "
                       "{} is long; see whether that node is full or stopped",
-                      tools.transfer.context.settings.self.to_string(),
-                      tools.transfer.peers.address(to).to_string())};
+                      tools.context.settings.self.to_string(),
+                      tools.transfer.peers().address(to).to_string())};
 }
 
 Error over_quota(const WorkerTools& tools, OwnerId owner, std::uint64_t needed) {
-  const Settings& settings = tools.transfer.context.settings;
+  const Settings& settings = tools.context.settings;
   return {ErrorCode::kStoreFull,
           fmt::format("no room for {} on {}: this owner keeps {} there, of a --quota of {}; free "
                       "some of its objects",
                       format_size(needed), settings.self.to_string(),
-                      format_size(tools.transfer.store.primary_bytes_of(owner)),
+                      format_size(tools.store.primary_bytes_of(owner)),
                       format_size(settings.quota_bytes))};
 }
 

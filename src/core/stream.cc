@@ -16,6 +16,8 @@ constexpr std::size_t kMostLookedOutFor = 256;
 StreamRequest::StreamRequest(Worker& worker, wire::Tag tag, std::span<const Ref> refs)
     : Request(worker, tag), refs_(refs.begin(), refs.end()) {}
 
+WorkerTools& StreamRequest::tools() { return worker_.tools(); }
+
 void StreamRequest::start() {
   for (const Ref& ref : refs_) watchlist_.add_object(ref);
   worker_.tools().ticking.push_back(*this);
@@ -23,7 +25,7 @@ void StreamRequest::start() {
 }
 
 bool StreamRequest::on_next() {
-  asked_at_ = transfer_.context.now;
+  asked_at_ = context_.now;
   note_change();
   return !std::exchange(is_asked_, true);
 }
@@ -42,13 +44,13 @@ void StreamRequest::flush() {
   if (is_asked_ && !settled_.empty()) answer();
   if (begun_ == refs_.size()) return;
   if (!is_asked_ || !reads_.empty()) {
-    if (transfer_.admission.is_clear_for(Admission::Rank::kWorker)) read_ahead();
-  } else if (next_footprint() > transfer_.store.capacity()) {
+    if (admission_.is_clear_for(Admission::Rank::kWorker)) read_ahead();
+  } else if (next_footprint() > store_.capacity()) {
     fail_next(Cause::kNeverFits);
-  } else if (full_at_ == transfer_.store.releases()) {
+  } else if (full_at_ == store_.releases()) {
     if (!try_take()) fail_next(Cause::kNoRoom);
   } else {
-    transfer_.admission.submit(*this, Admission::Rank::kWorker);
+    admission_.submit(*this, Admission::Rank::kWorker);
     if (ListHook<Claim>::is_linked()) look_out();
   }
 }
@@ -69,14 +71,7 @@ void StreamRequest::look_out() {
   for (std::size_t offset = 0; offset < count; ++offset) read_at(offset).look_out(*this);
 }
 
-// A worker that has long been given nothing may be waiting in line for objects that are gone.
-void StreamRequest::tick() {
-  look_out();
-  if (!is_asked_ || transfer_.context.ticks_since(asked_at_) % kSuspectAfter != kAskAfter) return;
-  std::map<std::size_t, Read*> in_order;
-  for (const auto& [read, tracked] : reads_) in_order.emplace(tracked.index, tracked.read.get());
-  for (const auto& [index, read] : in_order) read->ask_ahead();
-}
+void StreamRequest::tick() { look_out(); }
 
 Taken StreamRequest::try_take() {
   const Taken taken = begin_next();
@@ -85,18 +80,18 @@ Taken StreamRequest::try_take() {
 }
 
 bool StreamRequest::give_up() {
-  full_at_ = transfer_.store.releases();
+  full_at_ = store_.releases();
   fail_next(Cause::kNoRoom);
   return true;
 }
 
 // A quarter of the store is left to those who need room now, which may include this very worker.
 void StreamRequest::read_ahead() {
-  const Store& store = transfer_.store;
+  const Store& store = store_;
   const std::uint64_t window = std::min(store.capacity() / 8, kMostAhead);
   while (begun_ < refs_.size() && reads_.size() < kMostObjectsAhead) {
     const std::uint64_t bytes = next_footprint();
-    const std::uint64_t to_be_had = transfer_.admission.to_be_had();
+    const std::uint64_t to_be_had = admission_.to_be_had();
     if (bytes_ + bytes > window || bytes + store.capacity() / 4 > to_be_had || !begin_next())
       return;
   }
@@ -106,17 +101,17 @@ Taken StreamRequest::begin_next() {
   Read& read = read_at(0);
   if (read.failure) {
     on_settled(track_next());
-  } else if (read.take_room(transfer_.store)) {
+  } else if (read.take_room(store_)) {
     track_next().begin(*this);
   } else {
     read.copy = {};
-    return short_of_room(transfer_.store, read.ref);
+    return short_of_room(store_, read.ref);
   }
   return {};
 }
 
 void StreamRequest::fail_next(Cause cause) {
-  read_at(0).fail(*this, {ErrorCode::kStoreFull, cause, transfer_.context.settings.self});
+  read_at(0).fail(*this, {ErrorCode::kStoreFull, cause, context_.settings.self});
 }
 
 Read& StreamRequest::track_next() {
@@ -135,7 +130,7 @@ void StreamRequest::answer() {
     const std::size_t index = reads_.at(read).index;
     items.push_back(
         {index, {read->copy ? worker_.views().add(std::move(read->copy)) : 0, read->failure}});
-    bytes_ -= transfer_.store.footprint(refs_[index]);
+    bytes_ -= store_.footprint(refs_[index]);
     reads_.erase(read);
   }
   is_asked_ = false;

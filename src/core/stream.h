@@ -7,8 +7,8 @@
 #include <span>
 #include <vector>
 
+#include "core/long_calls.h"
 #include "core/read.h"
-#include "core/watchlist.h"
 #include "core/worker.h"
 
 namespace plasmid {
@@ -34,11 +34,11 @@ class StreamRequest final : public Request,
   void tick() override;
 
  private:
-  Transfer& transfer() override { return transfer_; }
+  WorkerTools& tools() override;
   void on_settled(Read& read) override;
   void note_change() { enlist(worker_.tools().deferred, *this); }
 
-  std::uint64_t next_footprint() const { return transfer_.store.footprint(refs_[begun_]); }
+  std::uint64_t next_footprint() const { return store_.footprint(refs_[begun_]); }
   Taken begin_next();
   Read& read_at(std::size_t offset);
   void look_out();
@@ -53,7 +53,7 @@ class StreamRequest final : public Request,
   };
 
   std::vector<Ref> refs_;
-  Watchlist watchlist_{transfer_};
+  Watchlist watchlist_{transfer_, context_.now};
   std::size_t begun_ = 0;
   std::deque<std::unique_ptr<Read>>
       upcoming_;                     // From there on. Several, once it has waited for room.

@@ -16,7 +16,7 @@ class Throttle final : public Request, public Deferred {
 
  private:
   PeerId to_;
-  Time began_ = transfer_.context.now;
+  Time began_ = context_.now;
 };
 
 }  // namespace plasmid

@@ -17,23 +17,15 @@ constexpr std::size_t kMostExamined = 64;
 
 }  // namespace
 
-WaitReason Read::wait_reason(const Transfer& transfer) const {
-  if (Claim::is_linked()) return {kRoom};
-  if (RestoreWaiter::is_linked()) return {kDisk};
-  if (FetchWaiter::is_linked()) return FetchWaiter::wait_reason();
-  if (OwnerWatch::is_linked()) return {kOwner, transfer.leases.node_of(ref.id.owner)};
-  return {};
-}
-
 Request::Pending Gather::pending() const {
   if (Claim::is_linked()) return {"get", {kRoom}, reads_.size()};
-  while (known_settled_ < reads_.size() && !reads_[known_settled_].wait_reason(transfer_)) {
+  while (known_settled_ < reads_.size() && !reads_[known_settled_].wait_reason()) {
     ++known_settled_;
   }
   WaitReason worst;
   for (const Read& read :
        reads_ | std::views::drop(known_settled_) | std::views::take(kMostExamined)) {
-    worst.consider(read.wait_reason(transfer_));
+    worst.consider(read.wait_reason());
   }
   return {"get", worst, unsettled_};
 }
@@ -42,7 +34,7 @@ Request::Pending StreamRequest::pending() const {
   WaitReason worst{ListHook<Claim>::is_linked() ? kRoom : kNone};
   std::size_t examined = 0;
   for (auto next = reads_.begin(); next != reads_.end() && examined++ < kMostExamined; ++next) {
-    worst.consider(next->first->wait_reason(transfer_));
+    worst.consider(next->first->wait_reason());
   }
   return {"stream", is_asked_ ? worst : WaitReason{}, refs_.size() - begun_ + reads_.size()};
 }
@@ -56,7 +48,7 @@ Request::Pending Drafts::pending() const {
 Request::Pending PushRequest::pending() const {
   PeerId to = order_->items.back().to;
   for (const auto& item : order_->items | std::views::reverse | std::views::take(kMostExamined)) {
-    if (transfer_.peers.is_doubted(item.to)) to = item.to;
+    if (transfer_.detector().is_suspect(item.to)) to = item.to;
   }
   const bool is_scatter = order_->keep == wire::Keep::kScattered;
   return {

@@ -3,23 +3,49 @@
 #include <algorithm>
 
 #include "core/drafts.h"
-#include "core/drain.h"
 #include "core/gather.h"
+#include "core/long_calls.h"
 #include "core/owner_request.h"
 #include "core/push_request.h"
-#include "core/scatter.h"
 #include "core/store_full.h"
 #include "core/stream.h"
 #include "core/throttle.h"
-#include "core/verify.h"
 
 namespace plasmid {
 
+namespace {
+
+struct Remaining {
+  std::uint64_t objects = 0;
+  std::uint64_t bytes = 0;
+};
+
+// Asks the owners on other nodes to save elsewhere what this node keeps for them, and returns how
+// much that is. It remembers nothing: asking again makes up for whatever was lost.
+Remaining ask_to_leave(WorkerTools& tools) {
+  Transfer& transfer = tools.transfer;
+  Remaining remaining;
+  Map<OwnerId, std::vector<std::uint64_t>> by_owner;
+  tools.store.for_each_primary([&](const Copy& copy) {
+    if (transfer.leases().node_of(copy.id.owner) == kSelf) return;
+    by_owner[copy.id.owner].push_back(copy.id.number);
+    ++remaining.objects;
+    remaining.bytes += copy.size;
+  });
+  for (const auto& [owner, numbers] : by_owner) {
+    wire::append_in_parts(transfer.peers().links().outbox(*transfer.leases().node_of(owner)),
+                          wire::Leaving{{owner}}, numbers);
+  }
+  return remaining;
+}
+
+}  // namespace
+
 bool Worker::on_message(const wire::Message& message) {
-  if (!is_owner_ && message.kind != wire::Release::kKind) return false;
+  if (!owner_ && message.kind != wire::Release::kKind) return false;
   handling_ = message;
   if (wire::RepairRequestKinds::include(message)) return on_repair_request(message);
-  return wire::FromOwnerKinds::include(message) ? forward_from_owner(message) : on_request(message);
+  return OwnerPort::takes_from_owner(message) ? owner_->from_owner(message) : on_request(message);
 }
 
 template <class Kind, class... Arguments>
@@ -69,11 +95,11 @@ bool Worker::on_request(const wire::Message& message) {
           [&](const wire::Open& open) { return on_open(open); },
           [&](const wire::In<wire::Release>& release) { return views_.release(release.items); },
           [&](const wire::In<wire::Push>& push) {
-            return start_push(push.tag, push.items, transfer.peers.id_of(push.to),
+            return start_push(push.tag, push.items, transfer.peers().id_of(push.to),
                               wire::Keep::kCache);
           },
           [&](const wire::Throttle& throttle) {
-            return start<Throttle>(throttle.tag, transfer.peers.id_of(throttle.to));
+            return start<Throttle>(throttle.tag, transfer.peers().id_of(throttle.to));
           },
           [&](const wire::Cancel& cancel) { on_cancel(cancel.tag); },
           [&](const wire::Sync& sync) {
@@ -97,8 +123,8 @@ bool Worker::on_repair_request(const wire::Message& message) {
       message,
       wire::Cases{
           [&](const wire::In<wire::Place>& place) {
-            const PeerId to = tools_.transfer.peers.id_of(place.to);
-            add_holder(to);
+            const PeerId to = tools_.transfer.peers().id_of(place.to);
+            owner_->add_holder(to);
             return wire::is_placement(place.keep) &&
                    start_push(place.tag, place.items, to, place.keep);
           },
@@ -120,59 +146,29 @@ bool Worker::start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wir
   std::vector<PushOrder::Item> items;
   items.reserve(refs.size());
   for (const Ref& ref : refs) items.push_back({ref, to});
-  return !items.empty() &&
-         start<PushRequest>(tag, std::move(items), keep, tools_.transfer.context.ticks);
+  return !items.empty() && start<PushRequest>(tag, std::move(items), keep, tools_.context.now);
 }
 
 void Worker::on_drain(const wire::Drain& drain) {
-  Transfer& transfer = tools_.transfer;
-  transfer.context.draining = drain.draining != 0;
-  const Remaining remaining = transfer.context.draining ? ask_to_leave(transfer) : Remaining{};
+  tools_.context.draining = drain.draining != 0;
+  const Remaining remaining = tools_.context.draining ? ask_to_leave(tools_) : Remaining{};
   wire::append(outbox(), wire::Undrained{drain.tag, remaining.objects, remaining.bytes});
 }
 
-void Worker::send_roster_once() {
-  if (std::exchange(has_roster_, true)) return;
-  wire::append(outbox(), wire::Roster{}, tools_.transfer.context.roster);
-}
-
-bool Worker::forward_from_owner(const wire::Message& message) {
-  if (sizeof(wire::Prefix) + message.body.size() > wire::kMostMessageBytesInFrame) return false;
-  return wire::FromOwnerKinds::dispatch(message, [&](const auto& decoded) {
-    if (decoded.route.owner != id_) return false;
-    Peers& peers = tools_.transfer.peers;
-    const PeerId to = peers.id_of(decoded.route.node);
-    if (const auto confirm = message.as<wire::Confirm>()) {
-      tools_.transfer.pongs.on_owner_answered(to);
-      if (confirm->renews != 0 && confirm->items.empty()) {
-        peers.send(to, wire::Renewed{id_, confirm->round});
-        return true;
-      }
-    }
-    peers.send(to, decoded);
-    // Slow is not dead: a probe that is queued behind payload is answered from here.
-    if (message.kind == wire::Probe::kKind && peers.lag(to) > 0 && !peers.is_doubted(to)) {
-      wire::append(outbox(), wire::Alive{decoded.route});
-    }
-    return true;
-  });
-}
-
 bool Worker::on_put(const wire::In<wire::Put>& put) {
-  Transfer& transfer = tools_.transfer;
   const Ref& ref = put.ref;
   if (ref.size != put.items.size() || ref.size > wire::Put::kLargest || ref.is_file() ||
-      ref.id.owner != id_ || transfer.store.find(ref.id) != nullptr) {
+      ref.id.owner != id_ || tools_.store.find(ref.id) != nullptr) {
     return false;
   }
   if (refuse_if_draining(put.tag, 1)) return true;
   const Pin copy =
-      transfer.admission.can_spare(ref.size) ? transfer.store.add_whole(ref, put.items) : Pin();
+      tools_.admission.can_spare(ref.size) ? tools_.store.add_whole(ref, put.items) : Pin();
   if (!copy) {
     wire::append(outbox(), wire::Done{put.tag});
     return true;
   }
-  copy->vouched = transfer.context.now;
+  copy->vouched = tools_.context.now;
   save_here(put.tag, std::span(&copy, 1));
   return true;
 }
@@ -183,10 +179,10 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
   auto* drafts = find_request<Drafts>(seal.tag);
   std::optional<std::vector<Pin>> copies = drafts ? drafts->seal(seal.items) : std::nullopt;
   if (!copies) return false;
-  const Ticks since = drafts->since();
+  const Time since = drafts->since();
   requests_.erase(seal.tag);
 
-  const Address& self = transfer.context.settings.self;
+  const Address& self = tools_.context.settings.self;
   if (refuse_if_draining(seal.tag, copies->size())) return true;
   for (const Ref& ref : seal.items) {
     if (ref.id.owner != id_) tools_.resident.record(ref);
@@ -199,14 +195,14 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
   items.reserve(copies->size());
   for (Pin& copy : *copies) {
     const Ref& ref = seal.items[items.size()];
-    items.push_back({ref, transfer.peers.id_of(ref.home), std::move(copy)});
-    holders_.insert(items.back().to);
+    items.push_back({ref, transfer.peers().id_of(ref.home), std::move(copy)});
+    owner_->add_holder(items.back().to);
   }
   return start<PushRequest>(seal.tag, std::move(items), wire::Keep::kScattered, since);
 }
 
 bool Worker::refuse_if_draining(wire::Tag tag, std::size_t objects) {
-  const Context& context = tools_.transfer.context;
+  const Context& context = tools_.context;
   if (!context.draining) return false;
   const Failure refused{ErrorCode::kNodeUnreachable, Cause::kDraining, context.settings.self};
   wire::append(outbox(), wire::Done{tag}, std::vector(objects, wire::Outcome{0, refused}));
@@ -215,13 +211,12 @@ bool Worker::refuse_if_draining(wire::Tag tag, std::size_t objects) {
 
 void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
   Transfer& transfer = tools_.transfer;
-  const Address& self = transfer.context.settings.self;
+  const Address& self = tools_.context.settings.self;
   std::vector<wire::Outcome> outcomes(copies.size());
   for (std::size_t i = 0; i < copies.size(); ++i) {
-    if (transfer.store.is_within_quota(copies[i]->id.owner,
-                                       transfer.store.charge_for(*copies[i]))) {
-      transfer.store.make_primary(copies[i]);
-      transfer.leases.publish(copies[i], self);
+    if (tools_.store.is_within_quota(copies[i]->id.owner, tools_.store.charge_for(*copies[i]))) {
+      tools_.store.make_primary(copies[i]);
+      transfer.leases().publish(copies[i], self);
     } else {
       outcomes[i].failure = {ErrorCode::kStoreFull, Cause::kOverQuota, self};
     }
@@ -230,7 +225,7 @@ void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
 }
 
 bool Worker::on_adopt(const wire::Adopt& adopt) {
-  Store& store = tools_.transfer.store;
+  Store& store = tools_.store;
   const Ref& ref = adopt.ref;
   const Pin* viewed = views_.find(adopt.offset);
   if (viewed == nullptr || !(*viewed)->matches(ref) || ref.id.owner != id_ ||
@@ -239,7 +234,7 @@ bool Worker::on_adopt(const wire::Adopt& adopt) {
   }
   if (refuse_if_draining(adopt.tag, 1)) return true;
   const Pin copy = store.adopt(ref, *viewed);
-  copy->vouched = tools_.transfer.context.now;
+  copy->vouched = tools_.context.now;
   save_here(adopt.tag, std::span(&copy, 1));
   return true;
 }
@@ -268,7 +263,7 @@ void Worker::on_cancel(wire::Tag tag) {
 }
 
 void Worker::on_ask_presence(const wire::AskPresence& ask) {
-  const Copy* copy = tools_.transfer.store.find(ask.object);
+  const Copy* copy = tools_.store.find(ask.object);
   if (copy == nullptr) return wire::append(outbox(), wire::Presence{ask.tag});
   wire::append(outbox(),
                wire::Presence{ask.tag, copy->arrived_bytes(), copy->is_visible() ? 1U : 0U});
@@ -280,11 +275,10 @@ void Worker::on_answered(wire::Tag tag) {
 }
 
 void Worker::end_owner() {
-  if (!std::exchange(is_owner_, false)) return;
+  if (!owner_) return;
   requests_.clear();
-  for (const PeerId holder : std::exchange(holders_, {})) {
-    tools_.transfer.peers.send(holder, wire::OwnerGone{id_});
-  }
+  owner_->end();
+  owner_.reset();
 }
 
 }  // namespace plasmid

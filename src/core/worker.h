@@ -21,22 +21,13 @@ class Worker {
          std::vector<std::unique_ptr<Request>>& answered)
       : tools_(tools), id_(id), process_(process), answered_(answered) {}
 
-  // Takes both families of requests, and wire::FromOwnerKinds. False for a breach of the protocol.
+  // Takes both families of requests, and what it says as an owner. False for a breach of the
+  // protocol.
   bool on_message(const wire::Message& message);
 
-  bool is_owner() const { return is_owner_; }
-  // Notes a node that has turned to this owner, so that the node is told when the owner ends.
-  void add_holder(PeerId peer) { holders_.insert(peer); }
-  // Passes on news of a node, if this owner has had dealings with that node.
-  template <class Notice>
-  void notify(PeerId peer, const Notice& notice) {
-    const bool concerned = holders_.contains(peer) || id_ == tools_.resident.id();
-    if (is_owner_ && concerned) wire::append(outbox(), notice);
-  }
-  void send_roster_once();
-  void on_new_roster() {
-    if (std::exchange(has_roster_, false)) send_roster_once();
-  }
+  // Null once the owner has ended.
+  OwnerPort* owner() { return owner_ ? &*owner_ : nullptr; }
+
   // Tells the holders that the owner has ended. Its views stay pinned for as long as the Worker
   // lives.
   void end_owner();
@@ -59,7 +50,7 @@ class Worker {
   // See wire::Welcome. A worker that was not told this counts on all its pushes being taken.
   bool must_confirm_pushes() const { return must_confirm_pushes_; }
   bool may_push_to(PeerId to) const {
-    return !must_confirm_pushes_ || !tools_.transfer.pushes.is_clogged(to);
+    return !must_confirm_pushes_ || !tools_.transfer.pushes().is_clogged(to);
   }
 
  private:
@@ -67,7 +58,6 @@ class Worker {
   bool on_repair_request(const wire::Message& message);
   bool start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wire::Keep keep);
   void on_drain(const wire::Drain& drain);
-  bool forward_from_owner(const wire::Message& message);
   template <class Kind, class... Arguments>
   bool start(wire::Tag tag, Arguments&&... arguments);
   bool on_put(const wire::In<wire::Put>& put);
@@ -84,11 +74,9 @@ class Worker {
   OwnerId id_;
   int process_;
   std::vector<std::unique_ptr<Request>>& answered_;
-  bool is_owner_ = true;
-  bool has_roster_ = false;
-  const bool must_confirm_pushes_ = tools_.transfer.pushes.has_too_many_abandoned();
-  Set<PeerId> holders_{kSelf};  // Every node that may have a copy of something it owns.
-  wire::Message handling_{};    // Only during on_message(), for start() to charge.
+  std::optional<OwnerPort> owner_{std::in_place, tools_, id_};
+  const bool must_confirm_pushes_ = tools_.transfer.pushes().has_too_many_abandoned();
+  wire::Message handling_{};  // Only during on_message(), for start() to charge.
   std::map<std::uint32_t, std::uint64_t> backlogs_;
   StableMap<wire::Tag, Request> requests_;
   Views views_;

@@ -21,7 +21,7 @@ const Error& freed_error() {
 Datasets::Datasets(Core& core, FileHost& files)
     : site_(core),
       images_(site_, core.attach(*this), files, [this](const Key& key) { changed_.insert(key); }) {
-  core.transfer().admission.set_reclaimer(*this);
+  core.admission().set_reclaimer(*this);
 }
 
 Dataset& Datasets::dataset_for(const Key& key) {
@@ -173,7 +173,7 @@ std::optional<Error> Datasets::objection_to_put(const Use& use) const {
     return not_sent({ErrorCode::kNodeUnreachable, Cause::kDraining, site_.self()});
   }
   const Core& core = site_.core();
-  if (core.transfer().store.is_within_quota(images_.owner(), use.shape.image_size())) return {};
+  if (core.store().is_within_quota(images_.owner(), use.shape.image_size())) return {};
   return over_quota(core.tools(), images_.owner(), use.shape.image_size());
 }
 
@@ -277,8 +277,8 @@ Layer::Usage Datasets::usage() const {
 bool Datasets::has_room_for_primary(std::uint64_t room) const {
   const Transfer& transfer = site_.core().transfer();
   const std::uint64_t available =
-      transfer.admission.to_be_had() + images_.returning_bytes() + usage().evictable_bytes;
-  return room <= available && transfer.store.is_within_quota(images_.owner(), room);
+      tools_.admission.to_be_had() + images_.returning_bytes() + usage().evictable_bytes;
+  return room <= available && tools_.store.is_within_quota(images_.owner(), room);
 }
 
 bool Datasets::reclaim(std::uint64_t bytes, std::uint64_t least) {

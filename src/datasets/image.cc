@@ -18,7 +18,7 @@ Image::Image(Images& images, const Key& key, wire::Shape shape)
   if (Layout(shape_.room()).footprint(kPage) > images_.store().capacity()) {
     give_up();
   } else {
-    images_.site_.core().transfer().admission.submit(*this, Admission::Rank::kWorker);
+    images_.site_.core().admission().submit(*this, Admission::Rank::kWorker);
   }
 }
 

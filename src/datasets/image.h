@@ -133,7 +133,7 @@ class Images {
  private:
   friend class Image;
 
-  Store& store() const { return site_.core().transfer().store; }
+  Store& store() const { return site_.core().store(); }
   void on_message(const wire::Message& message);
   void on_reply(wire::Tag tag, const Failure& failure);
   void remove_if_unread(Image& image);

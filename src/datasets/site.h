@@ -32,10 +32,10 @@ class Site {
   explicit Site(Core& core) : core_(core) {}
 
   Core& core() const { return core_; }
-  const Settings& settings() const { return core_.transfer().context.settings; }
+  const Settings& settings() const { return core_.context().settings; }
   const Address& self() const { return settings().self; }
-  Time now() const { return core_.transfer().context.now; }
-  bool is_draining() const { return core_.transfer().context.draining; }
+  Time now() const { return core_.context().now; }
+  bool is_draining() const { return core_.context().draining; }
 
   Beats beats() const { return beats_; }
   void beat() { ++beats_; }
@@ -46,7 +46,7 @@ class Site {
   Beats patience() const { return settings().timeout * 7 / 10 / beat_length(); }
 
   std::vector<Address> members() const {
-    std::vector<Address> all = core_.transfer().context.roster;
+    std::vector<Address> all = core_.context().roster;
     all.push_back(self());
     std::ranges::sort(all);
     all.erase(std::unique(all.begin(), all.end()), all.end());
@@ -55,7 +55,7 @@ class Site {
 
   template <class M, class... Items>
   void send(const Address& to, const M& message, const Items&... items) const {
-    Peers& peers = core_.transfer().peers;
+    Peers& peers = core_.transfer().peers();
     peers.send(peers.id_of(to), message, items...);
   }
 

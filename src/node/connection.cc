@@ -6,9 +6,10 @@
 
 namespace plasmid {
 
-Connection Connection::dial(const wire::Keyring& keyring, const Address& self,
-                            const Address& peer) {
-  return Connection(wire::Handshake::dial(keyring, self, peer, os::unpredictable<wire::Nonce>()));
+Connection Connection::dial(const wire::Keyring& keyring, const Address& self, const Address& peer,
+                            wire::Purpose purpose) {
+  return Connection(
+      wire::Handshake::dial(keyring, self, peer, os::unpredictable<wire::Nonce>(), purpose));
 }
 
 Connection Connection::accept(const wire::Keyring& keyring, const Address& self) {

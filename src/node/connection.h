@@ -17,7 +17,8 @@ namespace plasmid {
 class Connection {
  public:
   // `keyring` must last until the handshake has ended.
-  static Connection dial(const wire::Keyring& keyring, const Address& self, const Address& peer);
+  static Connection dial(const wire::Keyring& keyring, const Address& self, const Address& peer,
+                         wire::Purpose purpose = wire::Purpose::kUsual);
   static Connection accept(const wire::Keyring& keyring, const Address& self);
 
   // Goes as far as the socket allows. Returns why the handshake has failed, or kNone.

@@ -42,9 +42,10 @@ void Greeter::Hedge::on_ready(bool readable, bool writable) {
   greeting.on_ready(readable, writable);
 }
 
-void Greeter::dial(const Address& peer, os::Fd connecting) {
-  Greeting& greeting = find_or_make(dials_, peer, *this, std::move(connecting),
-                                    Connection::dial(keyring_, settings_.self, peer));
+void Greeter::dial(const Endpoint& peer, os::Fd connecting) {
+  Greeting& greeting =
+      find_or_make(dials_, peer, *this, std::move(connecting),
+                   Connection::dial(keyring_, settings_.self, peer.first, peer.second));
   greeting.dialed = peer;
   advance(greeting, false);
 }
@@ -85,8 +86,8 @@ void Greeter::end(Greeting& greeting, Cause failure) {
   const bool dialed = greeting.dialed.has_value();
   const wire::Handshake& handshake = greeting.connection.handshake();
   if (!dialed) log_refusal(handshake, greeting.socket.get());
-  Greeted greeted{greeting.dialed.value_or(handshake.dialer()), std::move(greeting.socket),
-                  std::move(greeting.connection), greeting.age};
+  Greeted greeted{greeting.dialed.value_or(Endpoint{handshake.dialer(), handshake.purpose()}),
+                  std::move(greeting.socket), std::move(greeting.connection)};
   if (dialed) {
     dials_.erase(greeted.peer);
   } else {
@@ -109,10 +110,10 @@ void Greeter::tick() {
   while (!strangers_.empty() && strangers_.front().age > kTicksPerTimeout) strangers_.pop_front();
   std::vector<Greeting*> late;
   for (auto& [peer, dial] : dials_) {
-    if (++dial->age >= kSuspectAfter) late.push_back(dial.get());
+    if (++dial->age >= kConnectWithin) late.push_back(dial.get());
     if (dial->age == 1 || dial->connection.has_spoken()) continue;
-    dial->hedge.socket = {poller_, os::dial_tcp(peer, unacknowledged_limit(settings_.timeout)),
-                          dial->hedge};
+    dial->hedge.socket = {
+        poller_, os::dial_tcp(peer.first, unacknowledged_limit(settings_.timeout)), dial->hedge};
     if (dial->hedge.socket) dial->hedge.socket.watch(true, true);
   }
   for (Greeting* dial : late) end(*dial, Cause::kSilent);

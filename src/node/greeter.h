@@ -15,17 +15,18 @@ namespace plasmid {
 
 class Greeter {
  public:
+  using Endpoint = std::pair<Address, wire::Purpose>;
+
   struct Greeted {
-    Address peer;
+    Endpoint peer;
     os::PolledFd socket;
     Connection connection;
-    Ticks age;
   };
 
   class Host {
    public:
     virtual void on_greeted(Greeted greeted) = 0;
-    virtual void on_dial_failed(const Address& peer, Cause cause) = 0;
+    virtual void on_dial_failed(const Endpoint& peer, Cause cause) = 0;
 
    protected:
     ~Host() = default;
@@ -35,9 +36,9 @@ class Greeter {
   Greeter(const Settings& settings, const wire::Keyring& keyring, os::Poller& poller, Host& host);
 
   // REQUIRES: this peer is not being dialed.
-  void dial(const Address& peer, os::Fd connecting);
-  void hang_up(const Address& peer) { dials_.erase(peer); }
-  bool is_dialing(const Address& peer) const { return dials_.contains(peer); }
+  void dial(const Endpoint& peer, os::Fd connecting);
+  void hang_up(const Endpoint& peer) { dials_.erase(peer); }
+  bool is_dialing(const Endpoint& peer) const { return dials_.contains(peer); }
 
   void accept(os::Fd socket);
   // Closes the stranger that has had the most time, if it has had a fair amount.
@@ -69,7 +70,7 @@ class Greeter {
     Connection connection;
     Hedge hedge{*this};
     Ticks age = 0;
-    std::optional<Address> dialed;
+    std::optional<Endpoint> dialed;
     std::list<Greeting>::iterator place;  // Among the strangers, if it is one.
   };
 
@@ -82,7 +83,7 @@ class Greeter {
   std::optional<os::SocketTable> sockets_;  // Only without a secret.
   os::Poller& poller_;
   Host& host_;
-  StableMap<Address, Greeting> dials_;
+  StableMap<Endpoint, Greeting> dials_;
   std::list<Greeting> strangers_;  // Oldest first.
 };
 

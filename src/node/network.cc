@@ -27,6 +27,16 @@ Network::Network(const Settings& settings, wire::Keyring keyring, os::Poller& po
           [this] { return make_room(); }),
       metronome_(settings.timeout) {}
 
+Greeter::Endpoint Network::endpoint_of(PeerId link) {
+  return {peers().address(link),
+          is_probe_link(link) ? wire::Purpose::kProbes : wire::Purpose::kUsual};
+}
+
+PeerId Network::link_to(const Greeter::Endpoint& endpoint) {
+  const PeerId peer = peers().id_of(endpoint.first);
+  return endpoint.second == wire::Purpose::kProbes ? probe_link_to(peer) : peer;
+}
+
 Link& Network::link_to_flush(PeerId peer) {
   Link& link =
       find_or_make(links_, peer, static_cast<Link::Host&>(*this), threads_, core_, peer, store_);
@@ -41,8 +51,7 @@ void Network::send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) {
 }
 
 void Network::disconnect(PeerId peer) {
-  greeter_.hang_up(peers().address(peer));
-  peers().set_dial_put_off(peer, false);
+  greeter_.hang_up(endpoint_of(peer));
   links_.erase(peer);
 }
 
@@ -61,49 +70,52 @@ void Network::reset(PeerId peer, Cause cause) {
 // It wins only once, since a peer that dials yet again has lost that one too. And by
 // the time that the loser gets here, its dialer may have left it and answered on the winner.
 void Network::on_greeted(Greeter::Greeted greeted) {
-  if (greeted.peer == wire::kVisitor) return on_visitor_(greeted.socket.get(), greeted.connection);
-  const PeerId peer = peers().id_of(greeted.peer);
+  const Address& address = greeted.peer.first;
+  if (address == wire::kVisitor) return on_visitor_(greeted.socket.get(), greeted.connection);
+  const PeerId peer = link_to(greeted.peer);
   if (warned_.erase(peer) > 0)
-    log::info("peer_back", "connected again", {{"peer", greeted.peer.to_string()}});
+    log::info("peer_back", "connected again", {{"peer", address.to_string()}});
   if (Link* old = find_stable(links_, peer); old != nullptr && old->is_attached()) {
-    const bool has_lost = old->take_unanswered_dial() && settings_.self < greeted.peer;
-    if (has_lost || os::has_hung_up(greeted.socket.get())) {
-      return peers().on_connected(peer, greeted.age);
-    }
+    const bool has_lost = old->take_unanswered_dial() && settings_.self < address;
+    if (has_lost || os::has_hung_up(greeted.socket.get())) return;
     reset(peer, Cause::kReset);
   }
   greeter_.hang_up(greeted.peer);
-  peers().on_connected(peer, greeted.age);
   link_to_flush(peer).attach(std::move(greeted.socket), std::move(greeted.connection));
 }
 
-void Network::on_dial_failed(const Address& peer, Cause cause) {
-  const PeerId id = peers().id_of(peer);
-  // An outage is logged once, and again if the peer comes back with the wrong options.
-  const auto [warned, is_first] = warned_.try_emplace(id, cause);
-  if (is_first || (cause != warned->second && !Failure{.cause = cause}.is_silence())) {
-    warned->second = cause;
-    log::warn("peer_unreachable", explain(cause), {{"peer", peer.to_string()}});
-  }
+void Network::on_dial_failed(const Greeter::Endpoint& peer, Cause cause) {
+  const PeerId id = link_to(peer);
+  if (!is_probe_link(id)) log_failure(id, cause);
   if (cause != Cause::kSilent) resting_.insert(id);
   reset(id, cause);
 }
 
+void Network::log_failure(PeerId id, Cause cause) {
+  // An outage is logged once, and again if the peer comes back with the wrong options.
+  const auto [warned, is_first] = warned_.try_emplace(id, cause);
+  if (is_first || (cause != warned->second && !Failure{.cause = cause}.is_silence())) {
+    warned->second = cause;
+    log::warn("peer_unreachable", explain(cause), {{"peer", peers().address(id).to_string()}});
+  }
+}
+
 bool Network::needs_dial(PeerId peer) {
-  return !resting_.contains(peer) && !greeter_.is_dialing(peers().address(peer));
+  return !resting_.contains(peer) && !greeter_.is_dialing(endpoint_of(peer));
 }
 
 void Network::dial(PeerId peer) {
   const Address& address = peers().address(peer);
   const auto open = [&] { return os::dial_tcp(address, unacknowledged_limit(settings_.timeout)); };
+  core_.on_dial(peer);
   os::Fd socket = open();
   Cause failure = errno == ECONNREFUSED ? Cause::kRefused : Cause::kUnreachable;
   if (!socket && os::is_out_of_descriptors()) {
     failure = Cause::kNoDescriptors;
     if (make_room()) socket = open();
   }
-  if (!socket) return on_dial_failed(address, failure);
-  greeter_.dial(address, std::move(socket));
+  if (!socket) return on_dial_failed(endpoint_of(peer), failure);
+  greeter_.dial(endpoint_of(peer), std::move(socket));
 }
 
 void Network::set_keys(std::vector<wire::Key> keys) {
@@ -120,7 +132,7 @@ bool Network::make_room() {
   if (greeter_.shed_stranger()) return true;
   for (int pass = 0; pass < 2; ++pass) {
     for (auto& [peer, link] : links_) {
-      if (!link->is_attached() || link->is_linked() || peers().is_awaited(peer)) continue;
+      if (!link->is_attached() || link->is_linked() || core_.transfer().is_in_use(peer)) continue;
       if (link->take_activity()) continue;
       reset(peer, Cause::kReset);
       return true;
@@ -153,8 +165,6 @@ bool Network::flush(Time now) {
     const PeerId peer = link.peer();
     const bool is_to_dial = !link.is_attached() && needs_dial(peer);
     const bool must_wait = is_to_dial && ++dials_in_round_ > kMostDialsAtOnce;
-    // One that has failed before gets no more time for that, or a dead rack might never run out.
-    peers().set_dial_put_off(peer, must_wait && !warned_.contains(peer));
     if (must_wait) {
       put_off.push_back(link);
     } else if (is_to_dial) {

@@ -1,5 +1,5 @@
 // The real Links: one TCP connection for each pair of nodes, made by whichever first has something
-// to say, and used in both directions.
+// to say, and used in both directions. A probe link is a second such connection.
 #pragma once
 
 #include "node/greeter.h"
@@ -36,12 +36,15 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
 
  private:
   void on_greeted(Greeter::Greeted greeted) override;
-  void on_dial_failed(const Address& peer, Cause cause) override;
+  void on_dial_failed(const Greeter::Endpoint& peer, Cause cause) override;
   void on_broken(Link& link) override { reset(link.peer(), Cause::kReset); }
   void on_writable(Link& link) override { enlist(to_flush_, link); }
 
-  Peers& peers() { return core_.transfer().peers; }
+  Peers& peers() { return core_.transfer().peers(); }
+  Greeter::Endpoint endpoint_of(PeerId link);
+  PeerId link_to(const Greeter::Endpoint& endpoint);
   Link& link_to_flush(PeerId peer);
+  void log_failure(PeerId id, Cause cause);
   bool needs_dial(PeerId peer);
   void dial(PeerId peer);
   void reset(PeerId peer, Cause cause);

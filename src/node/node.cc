@@ -61,7 +61,7 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
         dataset_files_(poller_, resources.store, os::find_group(options.group)),
         core_(resources.settings, resources.store.bytes(), network_, workers_, disk_.get()),
         datasets_(core_, dataset_files_) {
-    core_.transfer().store.files().set_host(pages_);
+    core_.store().files().set_host(pages_);
   }
 
   void run() { threads_.run(); }

@@ -29,6 +29,7 @@ struct NodeOptions {
   Duration timeout = std::chrono::seconds(10);
   Duration full_timeout = std::chrono::seconds(60);
   Duration orphan_time = std::chrono::hours(1);
+  std::string rack;
   std::size_t threads = 0;  // Zero: as many as the payload needs.
   int exit_with = 0;        // A process whose end stops the node.
 };

@@ -44,7 +44,7 @@ void PageThread::refill(Extent room) {
 void PageThread::commit_in_the_end(Extent room) {
   if (store_.commit(room)) {
     is_stuck_ = false;
-    return thread_.hand_back([this, room] { core_.transfer().store.on_refilled(room); });
+    return thread_.hand_back([this, room] { core_.store().on_refilled(room); });
   }
   if (!is_stuck_.exchange(true)) {
     thread_.hand_back([] {

@@ -72,14 +72,14 @@ void WorkerServer::accept(os::Fd socket) {
 }
 
 bool WorkerServer::welcome(Connection& connection) {
-  const Settings& settings = core_.transfer().context.settings;
+  const Settings& settings = core_.context().settings;
   Buffer& buffer = outbox(connection.id);
   const wire::Welcome message{wire::kProtocolVersion,
                               {connection.id, settings.self},
                               store_.size,
                               settings.timeout.count(),
                               core_.resident(),
-                              core_.transfer().store.capacity(),
+                              core_.store().capacity(),
                               settings.spill_bytes,
                               core_.workers().at(connection.id)->must_confirm_pushes() ? 1U : 0U};
   wire::append(buffer, message, options_.names);
@@ -154,7 +154,7 @@ void WorkerServer::close(Connection& connection) {
 
 // Calls that are read together count once.
 void WorkerServer::note_call() {
-  const Time now = core_.transfer().context.now;
+  const Time now = core_.context().now;
   if (now != last_call_) spinner_.note_wait(now - std::exchange(last_call_, now));
 }
 

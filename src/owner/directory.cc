@@ -52,16 +52,21 @@ bool Directory::are_only_here(std::span<const std::uint64_t> numbers) {
 bool Directory::on_message(const wire::Message& message, Time now) {
   if (has_been_frozen(now)) on_time(now);
   const bool understood =
-      wire::NoticeKinds::include(message) ? on_notice(message) : on_request(message, now);
+      wire::NoticeKinds::include(message) ? on_notice(message, now) : on_request(message, now);
   schedule(now);
   return understood;
 }
 
-bool Directory::on_notice(const wire::Message& message) {
+bool Directory::on_notice(const wire::Message& message, Time now) {
   return wire::NoticeKinds::dispatch(
       message,
       wire::Cases{
-          [&](const wire::LinkLost& lost) { holders_.on_link_lost(lost); },
+          [&](const wire::Ping&) { wire::append(outbox_, wire::Pong{}); },
+          [&](const wire::Probed& probed) {
+            holders_.on_probed(holders_.index_of(probed.route.node), probed.is_alive != 0);
+            if (probed.is_alive != 0) drops_.on_heard(probed.route.node, now);
+          },
+          [&](const wire::LinkLost& lost) { holders_.on_link_lost(lost.route.node); },
           [&](const wire::Restarted& restarted) { holders_.on_restarted(restarted.route.node); },
           [&](const wire::In<wire::Roster>& roster) { holders_.on_roster(roster.items); },
           [&](const wire::In<wire::Placed>& placed) {
@@ -79,7 +84,7 @@ bool Directory::on_request(const wire::Message& message, Time now) {
       [&](const wire::In<wire::Free>& request) {
         free(request.items, wire::Freed{request.route, request.tag}, now);
       },
-      [&](const wire::Alive&) {},
+      [&](const wire::In<wire::Lookup>& lookup) { on_lookup(lookup); },
       [&](const wire::In<wire::Replicate>& request) { on_replicate(request); },
       [&](const wire::In<wire::Leaving>& leaving) { on_leaving(leaving); },
       [&](const wire::AskCensus& request) { on_census(request); },
@@ -87,7 +92,6 @@ bool Directory::on_request(const wire::Message& message, Time now) {
   return wire::ToOwnerKinds::dispatch(message, [&](const auto& request) {
     // Only an answer is proof of life: a node's own requests arrive though nothing reaches it.
     const HolderIndex sender = holders_.index_of(request.route.node);
-    if (message.kind == wire::Alive::kKind) holders_.on_heard(sender);
     if (holders_.is_down(sender)) holders_.check(sender);
     drops_.on_heard(request.route.node, now);
     apply_news();
@@ -120,31 +124,47 @@ void Directory::on_report(const wire::In<wire::Report>& report) {
   wire::append(outbox_, wire::Confirm{report.route, report.round, renews ? 1U : 0U}, freed);
 }
 
-// A fetch is also told of holders that this owner takes for dead, since it may reach them. That it
-// has to ask is a reason to check on the primaries.
 void Directory::on_locate(const wire::Locate& locate) {
-  wire::Located answer{locate.route, locate.tag, locate.number, wire::Fate::kFreed};
-  std::vector<Address> chosen;
-  if (const Record* record = records_.find(locate.number)) {
-    answer.fate = record->damaged ? wire::Fate::kDamaged : wire::Fate::kLive;
-    const bool for_fetch = locate.tag == 0;
-    const std::size_t count = record->locations.size();
-    const std::size_t wanted = std::min({count, locate.limit, wire::kMostItems});
-    const std::size_t first = wanted < count ? random_.below(count) : 0;
-    for (std::size_t i = 0; i < count; ++i) {
-      const Location& location = record->locations[(first + i) % count];
-      const bool kept = location.role() == Role::kKept;
-      if (for_fetch && location.may_be_primary()) holders_.check(location.holder());
-      const bool credible = kept || (location.has_copy() && !holders_.is_down(location.holder()));
-      if (!for_fetch && !credible) continue;
-      if (chosen.size() == wanted) {
-        ++answer.unnamed;
-      } else {
-        chosen.push_back(holders_.address(location.holder()));
-      }
+  const Record* record = records_.find(locate.number);
+  std::vector<Address> holders;
+  for (std::size_t i = 0; record != nullptr && i < record->locations.size(); ++i) {
+    const Location& location = record->locations[i];
+    const bool is_credible = location.role() == Role::kKept ||
+                             (location.has_copy() && !holders_.is_down(location.holder()));
+    if (is_credible && holders.size() < wire::kMostItems) {
+      holders.push_back(holders_.address(location.holder()));
     }
   }
-  wire::append(outbox_, answer, chosen);
+  wire::append(outbox_, wire::Located{locate.route, locate.tag, record == nullptr ? 1U : 0U},
+               holders);
+}
+
+// A search is also told of holders that this owner takes for dead, since it may reach them. That it
+// has to ask is a reason to check on the primaries.
+void Directory::on_lookup(const wire::In<wire::Lookup>& lookup) {
+  std::map<HolderIndex, std::vector<std::uint64_t>> found;
+  std::vector<wire::Listing> listings;
+  for (const auto& [number, most_holders] : lookup.items) {
+    const Record* record = records_.find(number);
+    if (record == nullptr) {
+      listings.push_back({wire::Fate::kFreed, 1});
+      continue;
+    }
+    const std::size_t count = record->locations.size();
+    const std::size_t named = std::min(count, most_holders);
+    const std::size_t first = named < count ? random_.below(count) : 0;
+    for (std::size_t i = 0; i < named; ++i) {
+      const Location& location = record->locations[(first + i) % count];
+      if (location.may_be_primary()) holders_.check(location.holder());
+      found[location.holder()].push_back(number);
+    }
+    listings.push_back(
+        {record->damaged ? wire::Fate::kDamaged : wire::Fate::kLive, named == count});
+  }
+  for (const auto& [holder, numbers] : found) {
+    wire::append(outbox_, wire::Found{lookup.route, holders_.address(holder)}, numbers);
+  }
+  wire::append(outbox_, wire::Listed{lookup.route, lookup.tag}, listings);
 }
 
 // The objects have just been saved at their homes, which is later than what is believed of those.
@@ -235,7 +255,6 @@ void Directory::beat() {
   if (records_.empty()) holders_.stop_watching();
   holders_.beat(replicated_ > 0);
   for (const HolderIndex holder : repairs_.destinations()) {
-    // Were this owner's node frozen, its answer might be read long after it gave up on the owner.
     holders_.check(holder);
     if (holders_.is_overdue(holder)) holders_.scout_beyond(holder);
   }

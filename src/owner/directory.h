@@ -54,10 +54,11 @@ class Directory {
   std::size_t objects() const { return records_.size(); }
 
  private:
-  bool on_notice(const wire::Message& message);
+  bool on_notice(const wire::Message& message, Time now);
   bool on_request(const wire::Message& message, Time now);
   void on_report(const wire::In<wire::Report>& report);
   void on_locate(const wire::Locate& locate);
+  void on_lookup(const wire::In<wire::Lookup>& lookup);
   void on_replicate(const wire::In<wire::Replicate>& request);
   void on_leaving(const wire::In<wire::Leaving>& leaving);
   void on_census(const wire::AskCensus& request);

@@ -9,11 +9,6 @@ namespace {
 constexpr Ticks kBeatsShunned = 60;
 constexpr std::size_t kScoutedForDead = 8;
 
-// The others are what any busy link may suffer.
-bool is_refusal(Cause cause) {
-  return cause != Cause::kReset && cause != Cause::kSilent && cause != Cause::kNoDescriptors;
-}
-
 }  // namespace
 
 Holders::Holders(const wire::Route& self, Buffer& outbox) : self_(self.owner), outbox_(outbox) {
@@ -35,24 +30,20 @@ void Holders::on_roster(std::span<const Address> roster) {
 
 void Holders::on_heard(HolderIndex index) {
   Holder& holder = holders_[index];
-  holder.awaited = holder.refused = false;
-  holder.silence = 0;
+  holder.probe_age = 0;
   if (!std::exchange(holder.down, false)) return;
   --down_count_;
   has_news_ = true;
 }
 
-void Holders::on_link_lost(const wire::LinkLost& notice) {
-  const HolderIndex* index = find_in(indexes_, notice.route.node);
-  if (index == nullptr) return;
-  Holder& holder = holders_[*index];
-  if (!holder.relied_on && !holder.awaited) return;
-  if (is_refusal(static_cast<Cause>(notice.cause))) {
-    // One may be a handshake that broke, so it is tried again at once.
-    if (std::exchange(holder.refused, true)) return take_for_dead(*index);
-    holder.probed = false;
-  }
-  check(*index);
+void Holders::on_probed(HolderIndex index, bool is_alive) {
+  if (!std::exchange(holders_[index].probing, false)) return;
+  is_alive ? on_heard(index) : take_for_dead(index);
+}
+
+void Holders::on_link_lost(const Address& address) {
+  const HolderIndex* index = find_in(indexes_, address);
+  if (index != nullptr && holders_[*index].relied_on) check(*index);
 }
 
 void Holders::on_restarted(const Address& address) {
@@ -89,9 +80,11 @@ void Holders::clear_news() {
 void Holders::check(HolderIndex index) {
   if (index == kOwnNode) return;
   Holder& holder = holders_[index];
-  holder.awaited = true;
   idle_ = false;
-  if (!std::exchange(holder.probed, true)) wire::append(outbox_, wire::Probe{route_to(index)});
+  holder.wanted = holder.probed && !holder.probing;
+  if (holder.probed || holder.probing) return;
+  holder.probed = holder.probing = true;
+  wire::append(outbox_, wire::Probe{route_to(index)});
 }
 
 void Holders::check_the_dead() {
@@ -126,7 +119,7 @@ void Holders::shun(HolderIndex index) {
 void Holders::stop_watching() {
   for (HolderIndex index = 0; index < holders_.size(); ++index) {
     if (is_down(index)) shun(index);
-    holders_[index].relied_on = false;
+    holders_[index].relied_on = holders_[index].wanted = holders_[index].probing = false;
     on_heard(index);
   }
 }
@@ -137,8 +130,8 @@ void Holders::beat(bool anything_to_guard) {
     Holder& holder = holders_[index];
     holder.probed = false;
     holder.guarded = holder.guarded && anything_to_guard;
-    if (holder.awaited && ++holder.silence >= kBeatsToGiveUp) take_for_dead(index);
-    if (holder.awaited || holder.guarded || holder.down) check(index);
+    if (holder.probing) ++holder.probe_age;
+    if (holder.probing || holder.wanted || holder.guarded || holder.down) check(index);
     if (holder.shunned_for > 0 && --holder.shunned_for > 0) idle_ = false;
   }
 }

@@ -1,8 +1,9 @@
 // The nodes that one owner deals with, and which of them it takes for dead.
 //
-// A holder is probed at every beat only while it keeps an object that has several copies, is being
-// given one, or is taken for dead. Otherwise it takes a reason: a broken link, or a reader that
-// cannot find a copy.
+// The owner's node does the probing, and its Detector gives the verdict. The owner only chooses
+// when to ask: at every beat for a holder that keeps an object with several copies, is being given
+// one, or is taken for dead. Otherwise it takes a reason: a broken link, or a reader that cannot
+// find a copy.
 #pragma once
 
 #include <algorithm>
@@ -34,7 +35,8 @@ class Holders {
 
   void on_roster(std::span<const Address> roster);
   void on_heard(HolderIndex index);
-  void on_link_lost(const wire::LinkLost& notice);
+  void on_probed(HolderIndex index, bool is_alive);
+  void on_link_lost(const Address& address);
   void on_restarted(const Address& address);
   void take_for_dead(HolderIndex index);
 
@@ -44,7 +46,7 @@ class Holders {
 
   // It has been given a primary, so its fate matters.
   void rely_on(HolderIndex index) { holders_[index].relied_on = true; }
-  // Probes it now, or at the next beat if it has been probed in this one.
+  // Has it probed now, or at the next beat if it has been probed in this one.
   void check(HolderIndex index);
   void check_the_dead();
   // Checks those that would be chosen after one that fails: the more are dead, the more of them. So
@@ -56,7 +58,7 @@ class Holders {
   void shun(HolderIndex index);
 
   bool is_down(HolderIndex index) const { return holders_[index].down; }
-  bool is_overdue(HolderIndex index) const { return holders_[index].silence > 0; }
+  bool is_overdue(HolderIndex index) const { return holders_[index].probe_age > 0; }
   bool is_shunned(HolderIndex index) const { return holders_[index].shunned_for > 0; }
   bool any_down() const { return down_count_ > 0; }
 
@@ -83,18 +85,18 @@ class Holders {
     bool relied_on = false;
     bool guarded = false;
     bool down = false;
-    bool awaited = false;
-    bool refused = false;  // A connection, since it was last heard.
+    bool wanted = false;   // It is to be probed.
+    bool probing = false;  // The node has yet to answer.
     bool probed = false;   // In this beat.
     News news = News::kNone;
-    Ticks silence = 0;  // In beats, as is this.
+    Ticks probe_age = 0;  // In beats, as is this. It only guides the choice of new holders.
     Ticks shunned_for = 0;
   };
 
   // One beat of silence may be only a probe that was sent just before it.
   using Misgivings = std::pair<bool, Ticks>;
   Misgivings misgivings_about(HolderIndex index) const {
-    return {holders_[index].silence > 1, holders_[index].shunned_for};
+    return {holders_[index].probe_age > 1, holders_[index].shunned_for};
   }
 
   std::size_t place_after(HolderIndex index) const;

@@ -14,7 +14,13 @@ constexpr std::uint64_t kMostHashedAtOnce = 4 * kMiB;
 
 }  // namespace
 
+void Arrivals::Arrival::stop() {
+  stop_waiting();
+  Detector::Wait::unlink();
+}
+
 void Arrivals::Arrival::on_fetched(const Failure& failure) {
+  stop();
   outcome = failure;
   if (failure) copy = {};
   queue.note_change();
@@ -53,15 +59,13 @@ void Arrivals::on_withdraw(PeerId peer, const wire::Withdraw& withdraw) {
   const std::uint64_t index = withdraw.offer - queue->settled_on_link;
   if (index >= queue->offers.size()) return;
   if (index == queue->started) queue->ListHook<Claim>::unlink();
-  queue->offers[index].stop_waiting();
   queue->offers[index].on_fetched(failure_here(ErrorCode::kCancelled, Cause::kNone));
 }
 
-void Arrivals::on_pong(PeerId peer) {
+void Arrivals::on_noted(PeerId peer) {
   OfferQueue* queue = find_stable(queues_, peer);
-  if (queue == nullptr || !queue->wait || !peers_.has_ponged(peer, queue->ping_after_refusal))
-    return;
-  queue->wait.reset();
+  if (queue == nullptr || !queue->watch || --queue->unnoted_refusals > 0) return;
+  queue->watch.reset();
   queue->note_change();
 }
 
@@ -69,11 +73,12 @@ void Arrivals::on_reset(PeerId peer) {
   const OfferQueue* queue = find_stable(queues_, peer);
   if (queue == nullptr) return;
   for (const Arrival& arrival : queue->offers) {
-    if (!arrival.copy || !arrival.copy->landed) continue;
+    if (!arrival.copy || !arrival.copy->landed || arrival.copy->is_dropped()) continue;
     Interrupted& interrupted = interrupted_.emplace_back();
     interrupted.copy = arrival.copy;
     interrupted.since = context_.ticks;
-    fetcher_.find(arrival.copy->id)->add_waiter(interrupted, context_.ticks);
+    fetcher_.fetch(arrival.offer.ref, arrival.copy, holder_for(arrival), Lane::kPushes, interrupted,
+                   context_.now);
   }
   if (!queue->offers.empty()) --busy_queues_;
   queues_.erase(peer);
@@ -143,10 +148,25 @@ Taken Arrivals::try_start(Arrival& arrival) {
   } else if (!store_.prepare(*arrival.copy)) {
     arrival.on_fetched(failure_here(ErrorCode::kStoreFull, Cause::kNoDescriptors));
   } else {
-    const Address& holder = arrival.offer.held != 0 ? peers_.address(arrival.queue.peer) : ref.home;
-    fetcher_.fetch(ref, arrival.copy, holder, Lane::kPushes, arrival, context_.ticks);
+    start_fetch(arrival);
   }
   return {};
+}
+
+const Address& Arrivals::holder_for(const Arrival& arrival) const {
+  return arrival.offer.held != 0 ? peers_.address(arrival.queue.peer) : arrival.offer.ref.home;
+}
+
+// A scatter does not wait for its owner, since its sender would only begin again.
+void Arrivals::start_fetch(Arrival& arrival) {
+  const Ref& ref = arrival.offer.ref;
+  if (arrival.offer.keep != wire::Keep::kScattered) {
+    const Party owner{peers_.id_of(ref.owner_node), ref.id.owner};
+    if (const Failure failure = detector_.wait(arrival, owner, context_.now)) {
+      return arrival.on_fetched(failure);
+    }
+  }
+  fetcher_.fetch(ref, arrival.copy, holder_for(arrival), Lane::kPushes, arrival, context_.now);
 }
 
 // What has landed is thrown away only once, so that a push ends however busy the readers are.
@@ -182,7 +202,7 @@ void Arrivals::start_again_from(OfferQueue& queue, std::size_t first) {
     Arrival& arrival = queue.offers[--queue.started];
     if (!arrival.copy) continue;  // It has failed, and stays so.
     arrival.gave_way = arrival.gave_way || arrival.copy->has(arrival.copy->layout().root());
-    arrival.stop_waiting();
+    arrival.stop();
     arrival.copy = {};
     arrival.outcome.reset();
     arrival.checked = 0;
@@ -219,7 +239,7 @@ bool Arrivals::settle_front(OfferQueue& queue) {
     stored.offers = 0;
   };
   for (; queue.started > 0 && queue.offers.front().outcome; --queue.started) {
-    if (queue.wait && queue.offers.front().copy) break;
+    if (queue.watch && queue.offers.front().copy) break;
     if (!check_cached(queue.offers.front(), allowance)) break;
     // It went bad while it waited for its turn. Those behind it may have the room for another.
     if (queue.offers.front().is_damaged()) {
@@ -243,8 +263,7 @@ bool Arrivals::settle_front(OfferQueue& queue) {
 void Arrivals::refuse(OfferQueue& queue, const Failure& failure) {
   peers_.send(queue.peer, wire::Refused{failure});
   if (failure.code == ErrorCode::kCancelled) return;  // The sender knows.
-  queue.ping_after_refusal = peers_.ping(queue.peer);
-  if (!queue.wait) queue.wait.emplace(peers_, queue.peer);
+  if (queue.unnoted_refusals++ == 0) queue.watch.emplace(detector_, Party{queue.peer});
 }
 
 Failure Arrivals::make_visible(Arrival& arrival) {

@@ -12,10 +12,11 @@ namespace plasmid {
 
 class Arrivals {
  public:
-  Arrivals(const Context& context, Peers& peers, Store& store, Admission& admission,
-           Fetcher& fetcher, Leases& leases)
+  Arrivals(const Context& context, Peers& peers, Detector& detector, Store& store,
+           Admission& admission, Fetcher& fetcher, Leases& leases)
       : context_(context),
         peers_(peers),
+        detector_(detector),
         store_(store),
         admission_(admission),
         fetcher_(fetcher),
@@ -24,7 +25,7 @@ class Arrivals {
   // False for a breach of the protocol.
   bool on_offer(PeerId peer, const wire::Offer& offer);
   void on_withdraw(PeerId peer, const wire::Withdraw& withdraw);
-  void on_pong(PeerId peer);
+  void on_noted(PeerId peer);
   void on_reset(PeerId peer);
 
   // Gives up the room of unfinished pushes, if that comes to `bytes`, and queues them again. For
@@ -40,11 +41,11 @@ class Arrivals {
  private:
   struct OfferQueue;
 
-  struct Arrival final : FetchWaiter {
+  struct Arrival final : Fetcher::Waiter, Detector::Wait {
     Arrival(OfferQueue& in, const wire::Offer& offered) : queue(in), offer(offered) {}
     void on_fetched(const Failure& failure) override;
-    // A scatter's sender would only begin again.
-    bool needs_owner() const override { return offer.keep != wire::Keep::kScattered; }
+    void on_party_failed(const Failure& failure) override { on_fetched(failure); }
+    void stop();
     bool is_primary() const { return offer.keep != wire::Keep::kCache; }
     bool is_damaged() const { return copy && copy->dropped == ErrorCode::kObjectCorrupt; }
 
@@ -70,14 +71,14 @@ class Arrivals {
     std::size_t started = 0;  // So many at the front.
     std::uint64_t settled_on_link = 0;
 
-    // Nothing is shown after a refusal until this ping shows that the sender has heard of it. Were
-    // it lost in a reset, that object would be offered again, and might then arrive out of order.
-    std::uint64_t ping_after_refusal = 0;
-    std::optional<Peers::Wait> wait;
+    // Nothing is shown after a refusal until the sender has noted it. Were it lost in a reset, that
+    // object would be offered again, and might then arrive out of order.
+    std::uint64_t unnoted_refusals = 0;
+    std::optional<Detector::Watch> watch;  // Meanwhile.
   };
 
   // Keeps a large fetch going after a reset, for the same offer to join when it is made again.
-  struct Interrupted final : FetchWaiter {
+  struct Interrupted final : Fetcher::Waiter {
     void on_fetched(const Failure& /*failure*/) override {}
 
     Pin copy;
@@ -86,6 +87,8 @@ class Arrivals {
 
   Failure decline(const Arrival& arrival) const;
   Taken try_start(Arrival& arrival);
+  const Address& holder_for(const Arrival& arrival) const;
+  void start_fetch(Arrival& arrival);
   static std::size_t first_to_give_way(const OfferQueue& queue);
   void start_again_from(OfferQueue& queue, std::size_t first);
   void start_more(OfferQueue& queue);
@@ -99,6 +102,7 @@ class Arrivals {
 
   const Context& context_;
   Peers& peers_;
+  Detector& detector_;
   Store& store_;
   Admission& admission_;
   Fetcher& fetcher_;

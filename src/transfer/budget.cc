@@ -38,7 +38,7 @@ std::uint64_t Window::size_with(Duration slack) const {
       kSmallestWindow + (bytes_per_second_ * seconds(slack + 2 * least_latency_));
   const double for_far = (3 * bytes_under_way_) + (bytes_per_second_ * seconds(slack));
   const auto usual = static_cast<std::uint64_t>(std::max(for_near, for_far));
-  return std::min(usual + budget_.extra_window_, largest_window(budget_));
+  return std::min(usual, largest_window(budget_));
 }
 
 // A sender stays close to its size whatever the pieces. With much more in flight, a destination of
@@ -62,11 +62,6 @@ std::uint64_t Window::cost_of_exchange() const { return usual_latency_ > kSlack 
 // Several peers cover for each other while one is busy elsewhere.
 std::uint64_t Window::pieces_of(std::uint64_t length, std::size_t peers) const {
   return std::max(kFewestPieces, (peers > 1 ? size_with(kShortSlack) : size()) / cost_of(length));
-}
-
-Window::Pace Window::pace() const {
-  const Time oldest = charges_.empty() ? context_.now : charges_.front().since_;
-  return {context_.now - oldest, bytes_per_second_};
 }
 
 // The usual latency is that of the smallest pieces. A sender's large ones may fill its whole window

@@ -11,6 +11,7 @@
 #include "base/timeouts.h"
 #include "plasmid/address.h"
 #include "wire/backlog.h"
+#include "wire/route.h"
 
 namespace plasmid {
 
@@ -21,12 +22,14 @@ struct Settings {
   Duration timeout{};
   Duration full_timeout{};
   Duration orphan_time{};
+  wire::Rack rack{};
   std::vector<Address> roster{};         // Where this node's owners may place copies.
   std::uint64_t quota_bytes = 0;         // Of one owner's primaries. Zero: no limit.
   std::uint64_t spill_bytes = 0;         // The limit of the spill file, if there is a Disk.
   std::uint64_t spill_buffer_bytes = 0;  // So much at the end of the memory is for SpillBuffers.
   std::size_t drops_in_step = 8192;  // Of an owner that has ended. Others are served in between.
-  std::uint64_t swamped_bytes = 4 << 20;  // Of small objects asked for again, in about a tick.
+  std::uint64_t swamped_bytes = 4 << 20;       // Of small objects asked for again, in about a tick.
+  std::uint64_t shared_swarm_bytes = 1 << 20;  // The least for which objects share a swarm.
   std::uint64_t abandoned_push_bytes = 128 << 20;  // These two: see PushQueues::is_clogged().
   std::size_t long_push_queue = 1024;
   std::uint64_t throttle_bytes = wire::kMostBacklog / 2;  // Of one worker's queued pushes.
@@ -47,25 +50,24 @@ struct Context {
 
   void tick() { ticked_at[++ticks % ticked_at.size()] = now; }
 
-  // Counts the ticks that this node has lived through, as far back as it remembers them. Further
-  // back, it goes by the clock.
-  Ticks ticks_since(Time then) const {
-    Ticks count = 0;
-    for (; count < std::min(ticks, ticked_at.size()); ++count) {
-      if (ticked_at[(ticks - count) % ticked_at.size()] <= then) return count;
-    }
-    return count == ticks ? count : std::max<Ticks>(count, (now - then) / length_of(1));
+  // The last tick at or before `then`. Long ago, one tick is as good as another.
+  Ticks tick_at(Time then) const {
+    Ticks tick = ticks;
+    while (ticks - tick < ticked_at.size() && ticked_at[tick % ticked_at.size()] > then) --tick;
+    return tick;
   }
 
-  // A silence may fail a call only if the call has waited through it. A call that began later may
-  // have begun after the network healed.
-  bool has_waited_out(Ticks since) const { return ticks - since >= kGiveUpAfter; }
+  // When a coming tick is expected.
+  Time time_of(Ticks tick) const {
+    const Time expected = ticked_at[ticks % ticked_at.size()] + length_of(tick - ticks);
+    return expected > now ? expected : now + length_of(1) / 8;
+  }
 
   const Settings settings;
   std::vector<Address> roster = settings.roster;  // As it is now.
   Time now;
-  Ticks ticks = 0;
-  std::array<Time, 32> ticked_at{};  // The latest of them.
+  std::array<Time, 32> ticked_at{};  // The latest ticks.
+  Ticks ticks = ticked_at.size();    // Counts only those that the node has lived through.
   Random random;
   ErrorCounts errors;
   bool draining = false;  // The node takes no new primaries.

@@ -1,63 +1,133 @@
 #include "transfer/download.h"
 
 namespace plasmid {
-namespace {
 
-// A fault on the wire is worth another try. The same fault this often is not.
-constexpr std::uint8_t kMostMismatches = 8;
-
-}  // namespace
-
-void Download::on_piece(Source& source, std::uint32_t block, std::uint64_t checksum, Time vouched) {
-  const Layout layout = copy_->layout();
-  if (block != layout.root() && !copy_->has(layout.root())) return want_again(block);
-  if (checksum != layout.expected(tools().store.bytes(*copy_), ref().checksum, block)) {
-    return on_mismatch(source, block);
+Failure denial_of(wire::Holds holds, const Address& holder) {
+  switch (holds) {
+    case wire::Holds::kFreed:
+      return {ErrorCode::kObjectFreed};
+    case wire::Holds::kDamaged:
+      return {ErrorCode::kObjectCorrupt, Cause::kNone, holder};
+    case wire::Holds::kUnreadable:
+      return {ErrorCode::kObjectLost, Cause::kDiskFailed, holder};
+    default:
+      return {ErrorCode::kObjectLost, Cause::kNoCopy, holder};
   }
-  source.mismatches = 0;
-  note_delivery(source);
-  tools().store.note_progress(*copy_);
-  note_vouched(vouched);
-  on_block(source, block);
 }
 
-// The bytes are discarded. The holder checks its copy before it sees the next grant, so asking it
-// again tells a bad copy from a bad wire.
-void Download::on_mismatch(Source& source, std::uint32_t block) {
-  const Failure why{ErrorCode::kObjectCorrupt, Cause::kNone, tools().peers.address(source.peer())};
-  ++tools().context.errors.bad_blocks;
-  tools().peers.send(source.peer(), wire::Audit{id(), block});
-  want_again(block);
-  audit(copy_->layout().root());  // The fault may be in this node's own list of checksums.
-  if (++source.mismatches >= kMostMismatches) bar(source, why);
+Download::Download(Tools& tools, const Ref& ref, Pin copy, Lane lane)
+    : Want(lane),
+      tools_(tools),
+      copy_(std::move(copy)),
+      missing_blocks_(Layout(ref.size).all_blocks()),
+      is_referable_(lane != Lane::kPushes) {
+  if (missing_blocks_ > 1) copy_->landed = std::make_unique<Bitmap>(missing_blocks_);
+}
+
+// The grants are revoked first, so that nothing lands in memory that has been given back.
+Download::~Download() {
+  cancel();
+  leave_swarm();
+  if (is_complete()) return;
+  copy_->landed.reset();
+  tools_.store.drop(*copy_, failure_);
+}
+
+void Download::share(std::span<Download* const> downloads, PeerId holder) {
+  std::vector<Swarm::Member*> members;
+  std::uint64_t blocks = 0;
+  for (Download* download : downloads) {
+    download->has_started_ = true;
+    members.push_back(download);
+    blocks += download->missing_blocks_;
+    if (blocks < Swarm::kMostSharedBlocks && download != downloads.back()) continue;
+    download->tools_.swarms.start(std::exchange(members, {}), holder, download->lane());
+    blocks = 0;
+  }
+}
+
+void Download::take_from(PeerId holder) {
+  if (std::exchange(has_started_, true)) is_referable_ = false;
+  if (swarm() != nullptr && swarm()->is_shared() && swarm()->holder() != holder) leave_swarm();
+  if (swarm() != nullptr) return tools_.swarms.turn_to(*swarm(), holder);
+  if (!copy_->layout().is_small()) {
+    return tools_.swarms.start(std::array<Swarm::Member*, 1>{this}, holder, lane());
+  }
+  aim_at(holder, tools_.peers.links());
+  tools_.receiver.queue(*this);
+}
+
+void Download::let_holder_go() { cancel(); }
+
+void Download::go_alone() {
+  if (swarm() != nullptr && swarm()->is_shared()) leave_swarm();
+}
+
+Range Download::range_of(std::uint32_t block) const {
+  const bool is_referable = is_referable_ && block == copy_->layout().root();
+  return {id(), block, copy_->extent_of(block), is_referable};
+}
+
+std::optional<Range> Download::choose() {
+  if (is_in_flight() || is_complete()) return std::nullopt;
+  return range_of(0);
+}
+
+void Download::on_piece(const Landed& piece) {
+  if (piece.missing == wire::Holds::kReferred) return tools_.receiver.queue(*this);
+  if (piece.missing) return on_refused(*this, *piece.missing, piece.granted_at);
+  if (land(*this, piece)) return;
+  if (is_faulty()) return on_refused(*this, wire::Holds::kDamaged, piece.granted_at);
+  tools_.receiver.queue(*this);
+}
+
+// After a mismatch, the holder checks its copy before it sees the next grant. So asking it again
+// tells a bad copy from a bad wire.
+bool Download::land(Want& from, const Landed& piece) {
+  const Layout layout = copy_->layout();
+  if (piece.block != layout.root() && !copy_->has(layout.root())) return false;
+  if (piece.checksum != layout.expected(tools_.store.bytes(*copy_), copy_->checksum, piece.block)) {
+    ++tools_.context.errors.bad_blocks;
+    ++from.mismatches;
+    is_referable_ = false;
+    tools_.peers.send(from.peer(), wire::Audit{id(), piece.block});
+    // The fault may be in this node's own list of checksums.
+    if (copy_->has(layout.root())) audit(layout.root());
+    return false;
+  }
+  from.mismatches = 0;
+  tools_.store.note_progress(*copy_);
+  copy_->vouched = std::max(copy_->vouched, piece.vouched);
+  if (copy_->landed) copy_->landed->set(piece.block);
+  if (--missing_blocks_ > 0) return true;
+  copy_->landed.reset();
+  copy_->stage = Copy::Stage::kWhole;
+  enlist(tools_.changed, *this);
+  return true;
 }
 
 void Download::audit(std::uint32_t block) {
   const Layout layout = copy_->layout();
-  if (!copy_->has(layout.root())) return;
-  const auto damaged = layout.audit(tools().store.bytes(*copy_), ref().checksum, block);
-  if (damaged) want_again(*damaged);
+  if (!copy_->landed || !copy_->has(layout.root())) return;
+  const auto damaged = layout.audit(tools_.store.bytes(*copy_), copy_->checksum, block);
+  if (!damaged) return;
+  copy_->landed->reset(*damaged);
+  ++missing_blocks_;
+  want_again(*damaged);
 }
 
-void Download::on_missing(Source& source, std::uint32_t block) {
-  want_again(block);
-  const ErrorCode code = source.mismatches > 0 ? ErrorCode::kObjectCorrupt : ErrorCode::kObjectLost;
-  const PeerId peer = source.peer();
-  const bool was_searching = search() != nullptr;
-  lose_source(source, {code, Cause::kNoCopy, tools().peers.address(peer)});
-  // The search wants to hear why the block was missing before it fails too.
-  if (was_searching && search() != nullptr && search()->has_lead(peer)) ask(peer);
+void Download::on_refused(const Want& by, wire::Holds holds, Time asked) {
+  const bool is_useless =
+      by.is_faulty() || holds == wire::Holds::kUnreadable || holds == wire::Holds::kOtherSize;
+  // A holder that has just sent a bad block has dropped its copy for that reason.
+  if (by.mismatches > 0 && holds != wire::Holds::kFreed) holds = wire::Holds::kDamaged;
+  report({is_useless ? Setback::Kind::kUseless : Setback::Kind::kDenied,
+          denial_of(holds, tools_.peers.address(by.peer())), asked});
 }
 
-void Download::on_ended(const Failure& failure) {
-  const Pin copy = std::move(copy_);  // Held until the waiters have been told.
-  copy->landed.reset();
-  if (failure) {
-    tools().store.drop(*copy, failure.code);
-  } else {
-    copy->stage = Copy::Stage::kWhole;
-  }
-  Fetch::on_ended(failure);
+void Download::report(const Setback& setback) {
+  setback_ = setback;
+  enlist(tools_.changed, *this);
 }
 
 }  // namespace plasmid

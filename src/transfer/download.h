@@ -1,54 +1,92 @@
-// A fetch that fills a copy in the store.
+// Fills one copy in the store, from a holder that its fetch chooses.
 //
-// Every block is checked as it lands, and one that fails is fetched again. When the download ends,
-// its copy is either whole or dropped, so no reader ever sees a part of it. The two subclasses
-// decide which block to ask of which source.
+// Every block is checked as it lands, and one that fails is fetched again. A download that is
+// destroyed before its last block drops its copy, so no reader ever sees a part of an object.
+//
+// A small object is asked of its holder directly, in one round trip. A large object has a swarm of
+// its own. Objects that are read together from one holder share a swarm, whatever their sizes.
 #pragma once
 
-#include <cstdint>
+#include <optional>
 
-#include "transfer/fetch.h"
+#include "store/store.h"
+#include "transfer/receiver.h"
+#include "transfer/swarm/swarm.h"
 
 namespace plasmid {
 
-class Download : public Fetch {
+class Download final : public ListHook<Download>, private Want, public Swarm::Member {
  public:
-  Download* as_download() final { return this; }
+  struct Tools {
+    Context& context;
+    Peers& peers;
+    Store& store;
+    Receiver& receiver;
+    Swarms& swarms;
+    List<Download> changed{};  // These are complete, or have had a setback.
+  };
 
-  // `checksum` is of the bytes that landed. `vouched` is when the owner last said that the object
-  // was live, as far as the source knows.
-  void on_piece(Source& source, std::uint32_t block, std::uint64_t checksum, Time vouched);
-  // The source has answered a grant with word that it does not have the block.
-  virtual void on_missing(Source& source, std::uint32_t block);
+  // Why the holder will not do, or not as it was being used.
+  struct Setback {
+    enum class Kind : std::uint8_t {
+      kReleased,  // From a shared swarm. Nothing is known against the holder.
+      kDenied,    // It has no copy.
+      kUseless,   // It cannot give the right bytes, though it may go on claiming to.
+    };
+    Kind kind;
+    Failure why{};
+    Time asked{};
+  };
+
+  // REQUIRES: the copy is arriving.
+  Download(Tools& tools, const Ref& ref, Pin copy, Lane lane);
+  ~Download();
+
+  const ObjectId& id() const { return copy_->id; }
+  Copy& copy() const override { return *copy_; }
+  bool is_complete() const { return copy_->is_whole(); }
+  std::optional<Setback> take_setback() { return std::exchange(setback_, std::nullopt); }
+
+  // Starts these in shared swarms. REQUIRES: none has been started.
+  static void share(std::span<Download* const> downloads, PeerId holder);
+  // Starts, or turns to another holder. Blocks that have landed are kept.
+  void take_from(PeerId holder);
+  // Asks no more of the holder. A swarm's other members are still asked.
+  void let_holder_go();
+  // Leaves a shared swarm, for one of its own.
+  void go_alone();
+  // The holder may refer it elsewhere only once, and only before any trouble.
+  bool take_referral() { return std::exchange(is_referable_, false); }
+
+  // A piece is on its way from the holder, and would be thrown away by take_from().
+  bool is_in_flight() const { return granted_count() > 0; }
   // Checks a block once more, and fetches it again if it has gone bad.
-  // REQUIRES: the block has landed, or is the root.
+  // REQUIRES: the block has landed.
   void audit(std::uint32_t block);
-
-  // Each of these messages concerns one kind of download, and the other kind ignores it.
-  virtual void on_referred(PeerId /*peer*/, const Address& /*relay*/) {}
-  virtual void on_have(PeerId /*peer*/, const wire::In<wire::Have>& /*have*/) {}
-  virtual void on_watched_by(PeerId /*peer*/) {}
-
- protected:
-  Download(FetchTools& tools, const Ref& ref, Pin copy, Lane lane)
-      : Fetch(tools, ref, lane), copy_(std::move(copy)) {}
-
-  // REQUIRES: the download has not ended.
-  Copy& copy() const { return *copy_; }
-  Range range_of(std::uint32_t block) const { return {id(), block, copy_->extent_of(block)}; }
-
-  virtual void note_vouched(Time vouched) { copy_->vouched = std::max(copy_->vouched, vouched); }
-  void on_ended(const Failure& failure) override;
+  // The reason for which the copy is dropped, if it is not complete by then.
+  void fail(ErrorCode code) { failure_ = code; }
 
  private:
-  // A block has landed and passed its check.
-  virtual void on_block(Source& source, std::uint32_t block) = 0;
-  // A granted block did not land, or one that had landed is found damaged.
-  virtual void want_again(std::uint32_t block) = 0;
+  std::optional<Range> choose() override;
+  void on_piece(const Landed& piece) override;
 
-  void on_mismatch(Source& source, std::uint32_t block);
+  Range range_of(std::uint32_t block) const override;
+  bool land(Want& from, const Landed& piece) override;
+  void on_refused(const Want& by, wire::Holds holds, Time asked) override;
+  void on_released() override { report({Setback::Kind::kReleased}); }
 
+  void report(const Setback& setback);
+
+  Tools& tools_;
   Pin copy_;
+  std::uint32_t missing_blocks_;
+  bool is_referable_;
+  bool has_started_ = false;
+  ErrorCode failure_ = ErrorCode::kCancelled;
+  std::optional<Setback> setback_;
 };
+
+// What a reader is told of a holder that gave this answer.
+Failure denial_of(wire::Holds holds, const Address& holder);
 
 }  // namespace plasmid

@@ -1,99 +1,468 @@
 #include "transfer/fetcher.h"
 
-#include "transfer/large_download.h"
+#include <algorithm>
 
 namespace plasmid {
+namespace {
 
-std::unique_ptr<Fetch> Fetcher::make_download(const Ref& ref, const Pin& copy, Lane lane) {
-  if (!copy->layout().is_small()) return std::make_unique<LargeDownload>(tools_, ref, copy, lane);
-  return std::unique_ptr<Fetch>(new (small_downloads_) SmallDownload(tools_, ref, copy, lane));
+// Bars a holder that always answers and never delivers.
+constexpr std::uint32_t kMostSetbacks = 100;
+
+}  // namespace
+
+// Starting and ending
+
+void Fetcher::Waiter::stop_waiting() {
+  if (!is_linked()) return;
+  unlink();
+  if (fetch_ != nullptr) enlist(fetch_->fetcher.deserted_, *fetch_);
 }
 
-std::unique_ptr<Fetch> Fetcher::make_scout(const Ref& ref) {
-  return std::unique_ptr<Fetch>(new (scouts_) Scout(tools_, ref));
+Fetcher::Fetch* Fetcher::find(const ObjectId& id) const {
+  const auto found = fetches_.find(id);
+  return found == fetches_.end() ? nullptr : found->second.get();
+}
+
+Fetcher::Fetch& Fetcher::join(const Ref& ref, Waiter& waiter, Time since, bool takes_bytes) {
+  // A download that has completed in this round tells its waiters first.
+  if (!downloads_.changed.empty()) {
+    Fetch* done = find(ref.id);
+    if (done != nullptr && done->download && done->download->is_complete()) end(*done, {});
+  }
+  auto& fetch = fetches_[ref.id];
+  if (!fetch) fetch = pool_.make(*this, ref);
+  waiter.fetch_ = fetch.get();
+  waiter.since_ = since;
+  waiter.takes_bytes_ = takes_bytes;
+  fetch->waiters.push_back(waiter);
+  if (fetch->search() != nullptr) review_by(*fetch, searches_.context.now);
+  return *fetch;
 }
 
 void Fetcher::fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane lane,
-                    FetchWaiter& waiter, Ticks since) {
-  auto& fetch = fetches_[ref.id];
-  const bool is_new = !fetch || fetch->has_ended() || fetch->as_download() == nullptr;
-  if (is_new) {
-    const auto earlier = std::exchange(fetch, make_download(ref, copy, lane));
-    if (earlier && !earlier->has_ended()) fetch->take_over_from(*earlier);
+                    Waiter& waiter, Time since) {
+  Fetch& fetch = join(ref, waiter, since, true);
+  const PeerId peer = searches_.peers.id_of(holder);
+  if (lane == Lane::kPushes) fetch.pusher = peer;
+  if (fetch.search() != nullptr) {
+    ask(fetch, peer);
+  } else if (!fetch.holder) {
+    set_holder(fetch, peer);
   }
-  fetch->add_waiter(waiter, since);
-  if (lane == Lane::kPushes) {
-    fetch->try_pusher(tools_.peers.id_of(holder));
-  } else if (is_new) {
-    fetch->try_holder(tools_.peers.id_of(holder));
+  // A download can outlast its copy's place in the store, as when the copy's owner has ended.
+  if (fetch.download && &fetch.download->copy() == &*copy) return;
+  fetch.download.emplace(downloads_, ref, copy, lane);
+  if (lane == Lane::kPushes) return start(fetch);  // Pushes keep their order.
+  enlist(starting_, fetch);
+}
+
+void Fetcher::monitor(const Ref& ref, Waiter& waiter, Time since) {
+  Fetch& fetch = join(ref, waiter, since, false);
+  if (fetch.holder || fetch.search() != nullptr) return;
+  set_holder(fetch, searches_.peers.id_of(ref.home));
+  start(fetch);
+}
+
+void Fetcher::start(Fetch& fetch) {
+  fetch.ListHook<Starting>::unlink();
+  if (!fetch.holder) return;
+  if (fetch.download && fetch.holder->node() != kSelf) {
+    fetch.download->take_from(fetch.holder->node());
+  }
+  calm_down(fetch);
+}
+
+// Readers that want the same objects make the same groups, and so meet in the same swarms.
+void Fetcher::start_together() {
+  using Source = std::pair<PeerId, OwnerId>;
+  const Settings& settings = searches_.context.settings;
+  const auto source_of = [](const Fetch& fetch) {
+    return Source{fetch.holder->node(), fetch.ref.id.owner};
+  };
+  const auto may_share = [&](const Fetch& fetch) {
+    return fetch.download && !fetch.trouble && fetch.holder->node() != kSelf &&
+           fetch.ref.size < Swarm::kLeastForOwnSwarm;
+  };
+  Map<Source, std::uint64_t> bytes;
+  if (!starting_.empty() && &starting_.front() != &starting_.back()) {
+    for (const Fetch& fetch : starting_) {
+      if (may_share(fetch)) bytes[source_of(fetch)] += fetch.ref.size;
+    }
+  }
+  boost::unordered::erase_if(
+      bytes, [&](const auto& entry) { return entry.second < settings.shared_swarm_bytes; });
+  std::map<Source, std::vector<Download*>> groups;
+  while (!starting_.empty()) {
+    Fetch& fetch = take_front(starting_);
+    if (!bytes.empty() && may_share(fetch) && bytes.contains(source_of(fetch))) {
+      groups[source_of(fetch)].push_back(&*fetch.download);
+      calm_down(fetch);
+    } else {
+      start(fetch);
+    }
+  }
+  for (auto& [source, downloads] : groups) {
+    std::ranges::sort(downloads, {}, &Download::id);
+    Download::share(downloads, source.first);
   }
 }
 
-void Fetcher::scout(const Ref& ref, FetchWaiter& waiter, Ticks since) {
-  auto& fetch = fetches_[ref.id];
-  const bool is_new = !fetch || fetch->has_ended();
-  if (is_new) fetch = make_scout(ref);
-  fetch->add_waiter(waiter, since, Interest::kVerdict);
-  if (is_new) fetch->try_holder(tools_.peers.id_of(ref.home));
+// The fetch leaves the table first, since a waiter that is told may start another.
+void Fetcher::end(Fetch& fetch, const Failure& failure) {
+  const Failure result = failure.code != ErrorCode::kObjectFreed
+                             ? failure
+                             : Failure{failure.code, Cause::kNone, fetch.ref.owner_node};
+  List<Waiter> waiters;
+  waiters.swap(fetch.waiters);
+  if (fetch.download) fetch.download->fail(result.code);
+  fetches_.erase(ObjectId(fetch.ref.id));
+  for (Waiter& waiter : waiters) waiter.fetch_ = nullptr;
+  while (!waiters.empty()) take_front(waiters).on_fetched(result);
 }
 
-// The copy's room is given back.
-void Fetcher::turn_into_scout(Fetch& fetch) {
-  const Ref ref = fetch.ref();
-  auto scout = make_scout(ref);
-  scout->take_over_from(fetch);
-  scout->try_holder(tools_.peers.id_of(ref.home));
-  fetches_.at(ref.id) = std::move(scout);
+void Fetcher::on_download_changed(Download& download) {
+  Fetch& fetch = *find(download.id());
+  if (download.is_complete()) return end(fetch, {});
+  const std::optional<Download::Setback> setback = download.take_setback();
+  if (!setback || !fetch.holder) return;
+  const PeerId holder = fetch.holder->node();
+  if (setback->kind == Download::Setback::Kind::kReleased) return download.take_from(holder);
+  on_denial(fetch, holder, *setback);
 }
 
-Download* Fetcher::find(const ObjectId& id) const {
-  Fetch* fetch = find_fetch_or_scout(id);
-  return fetch == nullptr ? nullptr : fetch->as_download();
+// If only readers that wait for room are left, the copy's room is given back.
+void Fetcher::on_deserted(Fetch& fetch) {
+  if (fetch.waiters.empty()) return end(fetch, {ErrorCode::kCancelled});
+  if (std::ranges::none_of(fetch.waiters, &Waiter::takes_bytes_)) fetch.download.reset();
 }
 
-Fetch* Fetcher::find_fetch_or_scout(const ObjectId& id) const {
-  const auto found = fetches_.find(id);
-  return found == fetches_.end() || found->second->has_ended() ? nullptr : found->second.get();
+bool Fetcher::is_downloading(const ObjectId& id) const {
+  const Fetch* fetch = find(id);
+  return fetch != nullptr && fetch->download && !fetch->download->is_complete();
 }
 
-void Fetcher::on_piece(PeerId peer, const wire::Piece& piece, std::uint64_t checksum) {
-  const Receiver::Landed landed = tools_.receiver.land(peer, piece);
-  tools_.peers.on_piece(peer, landed.granted_at);
-  if (landed.want == nullptr) return;
-  auto& source = static_cast<Source&>(*landed.want);
-  Download& download = *source.fetch.as_download();  // A scout grants nothing.
-  if (piece.is_missing()) return download.on_missing(source, landed.block);
-  // The sender took the age after it had the grant, so this errs on the old side.
-  const Time vouched = piece.lease_age_ms == wire::Piece::kAncient
-                           ? Time::min()
-                           : landed.granted_at - std::chrono::milliseconds(piece.lease_age_ms);
-  download.on_piece(source, landed.block, checksum, vouched);
+void Fetcher::on_freed(const ObjectId& id) {
+  if (Fetch* fetch = find(id)) end(*fetch, {ErrorCode::kObjectFreed});
 }
 
-void Fetcher::on_doubted(PeerId peer) {
-  for_each_source(peer, [](Source& source) { source.fetch.on_doubted(source); });
+void Fetcher::audit(const ObjectId& id, std::uint32_t block) {
+  if (is_downloading(id)) find(id)->download->audit(block);
 }
 
-void Fetcher::on_reset(PeerId peer) {
-  for (Fetch& fetch : tools_.ticking) fetch.on_reset(peer);
-  for_each_source(peer, [](Source& source) { source.fetch.on_unreachable(source); });
+// While the holder is healthy
+
+bool Fetcher::is_healthy(PeerId peer) const {
+  return peer != kSelf && !searches_.detector.is_suspect(peer) &&
+         !downloads_.receiver.is_stalled(peer);
+}
+
+// A swarm of many objects would bury the holder and the owner if each object were asked about. So
+// its fetches wait for as long as any of its blocks keep landing.
+bool Fetcher::is_fed_by_others(const Fetch& fetch) {
+  const Swarm* swarm = fetch.download ? fetch.download->swarm() : nullptr;
+  return swarm != nullptr && swarm->is_shared() && swarm->is_fed();
+}
+
+// Whom to probe for a holder. Only the owner can name other holders, so nothing is gained by
+// suspecting its own node. Probing just the owner halves what a crowd asks of a broadcast's source.
+// A push is different, since it goes on while its owner is frozen.
+Party Fetcher::party_for(const Fetch& fetch, PeerId holder) const {
+  const bool is_pusher = holder != kSelf && holder == fetch.pusher;
+  if (is_pusher || searches_.peers.address(holder) != fetch.ref.owner_node) return {holder};
+  return {holder, fetch.ref.id.owner};
+}
+
+void Fetcher::set_holder(Fetch& fetch, PeerId holder) {
+  fetch.holder.emplace(searches_.detector, party_for(fetch, holder));
+}
+
+void Fetcher::rely_on(Fetch& fetch, PeerId holder) {
+  set_holder(fetch, holder);
+  fetch.ListHook<Calm>::unlink();
+  fetch.poll.unlink();
+  start(fetch);
+}
+
+void Fetcher::calm_down(Fetch& fetch) {
+  if (fetch.search() != nullptr || fetch.ListHook<Calm>::is_linked()) return;
+  const PeerId holder = fetch.holder->node();
+  fetch.polled = searches_.context.ticks;
+  find_or_make(calm_, holder).push_back(fetch);
+  if (!is_healthy(holder)) recover(fetch);
+}
+
+// A fetch that waits for its turn, or for room, would not otherwise notice that its holder has lost
+// the object.
+void Fetcher::poll(PeerId holder, List<Fetch, Calm>& fetches) {
+  const Ticks every = searches_.detector.is_backed_up(holder) ? kTicksPerTimeout : kAskAfter;
+  const Ticks now = searches_.context.ticks;
+  for (std::size_t count = 0; count < wire::kMostItems && !fetches.empty(); ++count) {
+    Fetch& fetch = fetches.front();
+    if (fetch.polled + every > now) return;
+    fetch.polled = now;
+    fetches.push_back(take_front(fetches));
+    const Swarm* swarm = fetch.download ? fetch.download->swarm() : nullptr;
+    if (swarm == nullptr || !swarm->is_fed()) searches_.questions.ask({holder}, fetch.poll);
+  }
 }
 
 void Fetcher::tick() {
-  for_each_member(tools_.ticking, [](Fetch& fetch) { fetch.tick(); });
+  for (auto& [holder, fetches] : calm_) poll(holder, *fetches);
+  boost::unordered::erase_if(calm_, [](const auto& entry) { return entry.second->empty(); });
+}
+
+// A large object is not relayed by one node, but by a swarm of all who read it.
+void Fetcher::on_referral(PeerId peer, const wire::Referral& referral) {
+  Fetch* fetch = find(referral.object);
+  if (!is_downloading(referral.object) || !fetch->download->take_referral()) return;
+  if (fetch->trouble || fetch->holder->node() != peer) return;
+  fetch->download->go_alone();
+  const PeerId relay = searches_.peers.id_of(referral.relay);
+  if (!Layout(fetch->ref.size).is_small() || !is_healthy(relay)) {
+    return fetch->download->take_from(peer);
+  }
+  trouble_of(*fetch).referrer.emplace(searches_.detector, Party{peer});
+  rely_on(*fetch, relay);
+}
+
+// Recovery
+
+Fetcher::Trouble& Fetcher::trouble_of(Fetch& fetch) {
+  if (!fetch.trouble) fetch.trouble = std::make_unique<Trouble>(fetch);
+  return *fetch.trouble;
+}
+
+// Gives the fetch's search, or null if it has only turned back from a relay.
+Search* Fetcher::recover(Fetch& fetch) {
+  Trouble& trouble = trouble_of(fetch);
+  if (trouble.referrer) {
+    const PeerId referrer = trouble.referrer->node();
+    trouble.referrer.reset();
+    rely_on(fetch, referrer);
+    return nullptr;
+  }
+  review_by(fetch, searches_.context.now);
+  if (trouble.search) return &*trouble.search;
+  Search& search = trouble.search.emplace(searches_, fetch.ref);
+  fetch.ListHook<Calm>::unlink();
+  fetch.poll.unlink();
+  const PeerId holder = fetch.holder->node();
+  for (const PeerId peer : {holder, searches_.peers.id_of(fetch.ref.home), fetch.pusher}) {
+    ask(fetch, peer);
+  }
+  search.on_claim(holder);
+  if (holder == kSelf) fetch.holder.reset();
+  if (leases_.is_reporting_damage(fetch.ref.id)) {
+    search.note_damage(denial_of(wire::Holds::kDamaged, searches_.context.settings.self));
+  }
+  return &search;
+}
+
+void Fetcher::ask(Fetch& fetch, PeerId peer) {
+  if (peer == kSelf || std::ranges::count(fetch.trouble->barred, peer) > 0) return;
+  fetch.search()->ask(party_for(fetch, peer));
+}
+
+void Fetcher::lose_holder(Fetch& fetch) {
+  fetch.holder.reset();
+  if (fetch.download) fetch.download->let_holder_go();
+}
+
+void Fetcher::on_slow(PeerId peer) {
+  List<Fetch, Calm>* fetches = find_stable(calm_, peer);
+  if (fetches == nullptr) return;
+  for_each_member(*fetches, [this](Fetch& fetch) {
+    if (!is_fed_by_others(fetch)) recover(fetch);
+  });
+}
+
+// The peer may have restarted, so it is no holder until it says again that it has a copy.
+void Fetcher::on_reset(PeerId peer) {
+  if (List<Fetch, Calm>* fetches = find_stable(calm_, peer)) {
+    for_each_member(*fetches, [this](Fetch& fetch) { recover(fetch); });
+  }
+  List<Search::Candidate>* candidates = find_stable(searches_.candidates, peer);
+  if (candidates == nullptr) return;
+  for_each_member(*candidates, [&](Search::Candidate& candidate) {
+    Fetch& fetch = *find(candidate.question.object);
+    fetch.search()->on_reset(peer);
+    review_by(fetch, searches_.context.now);
+    if (!fetch.holder || fetch.holder->node() != peer) return;
+    lose_holder(fetch);
+    if (++fetch.trouble->setbacks % kMostSetbacks != 0) return;
+    on_denial(fetch, peer,
+              {Download::Setback::Kind::kUseless,
+               searches_.detector.blame(ErrorCode::kObjectLost, peer), searches_.context.now});
+  });
+}
+
+void Fetcher::on_denial(Fetch& fetch, PeerId peer, const Download::Setback& setback) {
+  if (setback.why.code == ErrorCode::kObjectFreed) return end(fetch, setback.why);
+  const bool was_holder = fetch.holder && fetch.holder->node() == peer;
+  if (!was_holder && fetch.search() == nullptr) return;
+  Search* search = recover(fetch);
+  if (search == nullptr) return;
+  search->on_denial(peer, setback.why, setback.asked);
+  if (setback.why.code == ErrorCode::kObjectCorrupt) search->note_damage(setback.why);
+  if (was_holder) lose_holder(fetch);
+  const bool is_hopeless = was_holder && ++fetch.trouble->setbacks % kMostSetbacks == 0;
+  if (is_hopeless || setback.kind == Download::Setback::Kind::kUseless) {
+    fetch.trouble->barred.push_back(peer);
+    search->remove(peer);
+  }
+}
+
+void Fetcher::on_answers(PeerId peer, const wire::In<wire::Answers>& answers) {
+  const auto batch = searches_.questions.take_answered({peer}, answers.tag, answers.items.size());
+  if (!batch) return;
+  searches_.detector.on_proof({peer}, batch->asked);
+  for (std::size_t i = 0; i < answers.items.size(); ++i) {
+    Fetch* fetch = find(batch->objects[i]);
+    if (fetch == nullptr || (fetch->download && fetch->download->is_complete())) continue;
+    if (answers.items[i] != wire::Holds::kWhole) {
+      const Failure why = denial_of(answers.items[i], searches_.peers.address(peer));
+      on_denial(*fetch, peer, {Download::Setback::Kind::kDenied, why, batch->asked});
+    } else if (Search* search = fetch->search()) {
+      search->on_claim(peer);
+      review_by(*fetch, searches_.context.now);
+    }
+  }
+}
+
+void Fetcher::on_found(const wire::In<wire::Found>& found) {
+  const PeerId holder = searches_.peers.id_of(found.holder);
+  for (const std::uint64_t number : found.items) {
+    Fetch* fetch = find({found.route.owner, number});
+    if (fetch != nullptr && fetch->search() != nullptr) ask(*fetch, holder);
+  }
+}
+
+void Fetcher::on_listed(PeerId peer, const wire::In<wire::Listed>& listed) {
+  const Party owner{peer, listed.route.owner};
+  const auto batch = searches_.questions.take_answered(owner, listed.tag, listed.items.size());
+  if (!batch) return;
+  searches_.detector.on_proof(owner, batch->asked);
+  for (std::size_t i = 0; i < listed.items.size(); ++i) {
+    Fetch* fetch = find(batch->objects[i]);
+    if (fetch == nullptr) continue;
+    const auto [fate, is_complete] = listed.items[i];
+    if (fate == wire::Fate::kFreed) {
+      end(*fetch, {ErrorCode::kObjectFreed});
+    } else if (Search* search = fetch->search()) {
+      search->on_listed(fate, is_complete != 0, batch->asked);
+      review_by(*fetch, searches_.context.now);
+    }
+  }
+}
+
+void Fetcher::review_by(Fetch& fetch, Time time) {
+  Trouble& trouble = *fetch.trouble;
+  if (trouble.is_linked() && trouble.review_at <= time) return;
+  trouble.unlink();
+  trouble.review_at = time;
+  reviews_.insert(trouble);
+}
+
+void Fetcher::review(Fetch& fetch) {
+  Trouble& trouble = *fetch.trouble;
+  const Context& context = searches_.context;
+  if (!settle_on_holder(fetch)) {
+    trouble.healthy_since = kNever;
+    return judge(fetch);
+  }
+  // The search lingers for a tick. A holder may find its copy unreadable as soon as it is asked for
+  // it, and the other candidates must not then get a new timeout.
+  trouble.search->stop_asking_owner();
+  trouble.healthy_since = std::min(trouble.healthy_since, context.now);
+  const Time over = trouble.healthy_since + context.length_of(1);
+  if (over > context.now) return review_by(fetch, over);
+  trouble.healthy_since = kNever;
+  trouble.search.reset();
+  calm_down(fetch);
+}
+
+// True if the fetch now has a healthy holder. A piece that is on its way is given up only if its
+// sender has stalled. That takes longer each time, so the fetch cannot go back and forth for ever.
+bool Fetcher::settle_on_holder(Fetch& fetch) {
+  if (fetch.holder && is_healthy(fetch.holder->node())) return true;
+  Search& search = *fetch.search();
+  if (const Swarm* swarm = fetch.download ? fetch.download->swarm() : nullptr) {
+    for (const PeerId peer : swarm->whole_sources()) {
+      if (!search.has_candidate(peer)) ask(fetch, peer);
+    }
+  }
+  const auto claimant = search.claimant([this](PeerId peer) { return is_healthy(peer); });
+  if (!claimant) return false;
+  if (fetch.holder) {
+    const bool is_coming = fetch.download && fetch.download->is_in_flight() &&
+                           !downloads_.receiver.is_stalled(fetch.holder->node());
+    if (is_coming || !is_healthy(*claimant)) return false;
+  }
+  rely_on(fetch, *claimant);
+  return is_healthy(*claimant);
+}
+
+// Verdicts
+
+// The fetch goes on for the waiters whose deadline has not come. They began later.
+void Fetcher::judge(Fetch& fetch) {
+  const Context& context = searches_.context;
+  Search& search = *fetch.search();
+  Search::Prospects prospects;
+  if (const Swarm* swarm = fetch.download ? fetch.download->swarm() : nullptr) {
+    prospects = {swarm->last_block(), swarm->feeders()};
+  }
+  List<Waiter> expired;
+  Time next = kNever;
+  for_each_member(fetch.waiters, [&](Waiter& waiter) {
+    const Ticks deadline = search.deadline(waiter.since_, prospects);
+    if (deadline > context.ticks) {
+      next = std::min({next, context.time_of(deadline), search.pursue(waiter.since_, prospects)});
+    } else {
+      waiter.unlink();
+      expired.push_back(waiter);
+    }
+  });
+  if (next != kNever) review_by(fetch, next);
+  if (expired.empty()) return;
+  if (fetch.waiters.empty()) {
+    const Failure verdict = search.verdict(expired.back().since_);
+    fetch.waiters.swap(expired);
+    return end(fetch, verdict);
+  }
+  enlist(deserted_, fetch);
+  while (!expired.empty()) {
+    Waiter& waiter = take_front(expired);
+    waiter.on_fetched(search.verdict(waiter.since_));
+  }
 }
 
 void Fetcher::flush() {
-  while (!tools_.finished.empty()) {
-    Fetch& fetch = take_front(tools_.finished);
-    if (!fetch.has_waiters()) {
-      fetch.end({ErrorCode::kCancelled});
-      fetches_.erase(ObjectId(fetch.id()));
-    } else if (fetch.as_download() != nullptr && !fetch.has_takers()) {
-      turn_into_scout(fetch);
-    }
+  while (!downloads_.changed.empty()) on_download_changed(take_front(downloads_.changed));
+  while (!deserted_.empty()) on_deserted(take_front(deserted_));
+  start_together();
+  while (deadline() <= searches_.context.now) {
+    Trouble& trouble = *reviews_.begin();
+    trouble.unlink();
+    review(trouble.fetch);
   }
   shrink_if_sparse(fetches_);
+}
+
+bool Fetcher::is_flushed() const {
+  return downloads_.changed.empty() && deserted_.empty() && starting_.empty() &&
+         deadline() > searches_.context.now;
+}
+
+WaitReason Fetcher::wait_reason(const Waiter& waiter) const {
+  using enum WaitReason::Kind;
+  const Fetch& fetch = *waiter.fetch_;
+  const Swarm* swarm = fetch.download ? fetch.download->swarm() : nullptr;
+  if (swarm != nullptr && swarm->is_fed()) return swarm->wait_reason();
+  if (const Search* search = fetch.search()) return search->wait_reason();
+  if (swarm != nullptr) return swarm->wait_reason();
+  const bool is_in_flight = fetch.download && fetch.download->is_in_flight();
+  return is_in_flight ? WaitReason{kLink, fetch.holder->node()} : WaitReason{kBudget};
 }
 
 }  // namespace plasmid

@@ -1,60 +1,160 @@
-// All of a node's fetches. An object has at most one, however many readers and pushes want it. The
-// Fetcher picks the kind of each fetch, passes events on to it, and destroys it once it has ended.
+// All of a node's fetches, and their recovery from failures. A fetch brings one object into the
+// store for its waiters, or tells them why it cannot. An object has at most one.
+//
+// A fetch relies on one holder at a time, at first the ref's home. While that holder is healthy,
+// the fetch simply waits for its turn: slow is not dead. When the holder denies having a copy,
+// stalls, is suspect or loses its link, the fetch starts a Search, and turns to the first other
+// holder that answers. None of that fails a call. Only the search's deadline does.
 #pragma once
 
-#include <cstdint>
-#include <memory>
+#include <boost/intrusive/set.hpp>
 
 #include "base/pool.h"
-#include "transfer/scout.h"
-#include "transfer/small_download.h"
+#include "transfer/download.h"
+#include "transfer/leases.h"
+#include "transfer/search.h"
+#include "transfer/wait_reason.h"
 
 namespace plasmid {
 
 class Fetcher {
+  struct Fetch;
+
  public:
-  Fetcher(const Swarm::Tools& tools, Store& store, Leases& leases) : tools_{tools, store, leases} {}
+  // Something that waits for a fetch. A fetch that has no waiter left is given up.
+  class Waiter : public ListHook<Waiter> {
+   public:
+    Waiter() = default;
+    Waiter(const Waiter&) = delete;
+    Waiter& operator=(const Waiter&) = delete;
 
-  // Starts to fill `copy` from `holder`, or joins the fetch that is filling it.
+    // With no failure, the copy is whole. This call must not destroy any waiter.
+    virtual void on_fetched(const Failure& failure) = 0;
+    void stop_waiting();
+
+   protected:
+    ~Waiter() { stop_waiting(); }
+
+   private:
+    friend class Fetcher;
+    Fetch* fetch_ = nullptr;
+    Time since_;
+    bool takes_bytes_ = false;
+  };
+
+  Fetcher(Context& context, Peers& peers, Detector& detector, Questions& questions, Store& store,
+          const Leases& leases, Receiver& receiver, Swarms& swarms)
+      : searches_{context, peers, detector, questions},
+        downloads_{context, peers, store, receiver, swarms},
+        leases_(leases) {}
+
+  // Starts to fill `copy` from `holder`, or joins the fetch that is filling it. `since` is when the
+  // waiter's call began, which may have been to wait for something else.
   // REQUIRES: the copy is arriving, and is not dropped.
-  void fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane lane, FetchWaiter& waiter,
-             Ticks since);
-  // Joins the fetch without taking its bytes, or starts a scout.
-  // REQUIRES: the store has no whole copy.
-  void scout(const Ref& ref, FetchWaiter& waiter, Ticks since);
+  void fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane lane, Waiter& waiter,
+             Time since);
+  // For a reader that is still waiting for room. It takes no bytes, but hears of a failure as early
+  // as it would with room. REQUIRES: the store has no whole copy.
+  void monitor(const Ref& ref, Waiter& waiter, Time since);
+  // Ends one call's fetch()es. Those from one holder may then share a swarm.
+  void start_together();
 
-  // Neither of these finds a fetch that has ended.
-  Download* find(const ObjectId& id) const;
-  Fetch* find_fetch_or_scout(const ObjectId& id) const;
+  bool is_downloading(const ObjectId& id) const;
+  void on_freed(const ObjectId& id);
+  // Checks a block that has landed once more, and fetches it again if it has gone bad.
+  void audit(const ObjectId& id, std::uint32_t block);
 
-  // `checksum` is of the bytes that were put at Receiver::place_of(), if there was such a place.
-  void on_piece(PeerId peer, const wire::Piece& piece, std::uint64_t checksum);
-
-  void on_doubted(PeerId peer);
+  void on_answers(PeerId peer, const wire::In<wire::Answers>& answers);
+  void on_found(const wire::In<wire::Found>& found);
+  void on_listed(PeerId peer, const wire::In<wire::Listed>& listed);
+  void on_referral(PeerId peer, const wire::Referral& referral);
+  // The peer has stalled, or is suspect.
+  void on_slow(PeerId peer);
   void on_reset(PeerId peer);
-  void tick();
 
-  // Gives up the fetches that nobody waits for, and forgets those that have ended.
+  void tick();
   void flush();
-  bool is_flushed() const { return tools_.finished.empty(); }
+  bool is_flushed() const;
+  Time deadline() const { return reviews_.empty() ? kNever : reviews_.begin()->review_at; }
+
   std::size_t fetches() const { return fetches_.size(); }
+  // REQUIRES: it is waiting.
+  WaitReason wait_reason(const Waiter& waiter) const;
 
  private:
-  std::unique_ptr<Fetch> make_download(const Ref& ref, const Pin& copy, Lane lane);
-  std::unique_ptr<Fetch> make_scout(const Ref& ref);
-  void turn_into_scout(Fetch& fetch);
+  struct Starting;
+  struct Calm;
+  struct Deserted;
 
-  template <class Visit>
-  void for_each_source(PeerId peer, Visit visit) {
-    if (List<Source>* sources = find_stable(tools_.sources_by_peer, peer)) {
-      for_each_member(*sources, visit);
-    }
-  }
+  using ReviewHook =
+      boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
-  FetchTools tools_;
-  Pool<SmallDownload> small_downloads_;
-  Pool<Scout> scouts_;
-  Map<ObjectId, std::unique_ptr<Fetch>> fetches_;
+  // All that a fetch needs only once something has gone wrong.
+  struct Trouble : ReviewHook {
+    explicit Trouble(Fetch& of) : fetch(of) {}
+    bool operator<(const Trouble& other) const { return review_at < other.review_at; }
+
+    Fetch& fetch;
+    std::optional<Search> search;
+    Time review_at = kNever;
+    Time healthy_since = kNever;  // Of the holder that the search has found.
+    std::vector<PeerId> barred;   // They keep sending bad bytes, or none.
+    std::uint32_t setbacks = 0;
+    // The holder that referred the fetch to a relay, and to which it turns back at any trouble.
+    std::optional<Detector::Watch> referrer;
+  };
+
+  struct Fetch : ListHook<Starting>, ListHook<Calm>, ListHook<Deserted> {
+    Fetch(Fetcher& of, const Ref& sought) : fetcher(of), ref(sought), poll(sought.id) {}
+
+    Search* search() const { return trouble && trouble->search ? &*trouble->search : nullptr; }
+
+    Fetcher& fetcher;
+    Ref ref;
+    PeerId pusher = kSelf;  // It is asked in any search, since the owner may not know of its copy.
+    List<Waiter> waiters;
+    std::optional<Detector::Watch> holder;
+    Ticks polled = 0;
+    Question poll;
+    std::optional<Download> download;  // While any waiter takes the bytes.
+    std::unique_ptr<Trouble> trouble;
+  };
+
+  Fetch* find(const ObjectId& id) const;
+  Fetch& join(const Ref& ref, Waiter& waiter, Time since, bool takes_bytes);
+  void start(Fetch& fetch);
+  void end(Fetch& fetch, const Failure& failure);
+  void on_download_changed(Download& download);
+  void on_deserted(Fetch& fetch);
+
+  bool is_healthy(PeerId peer) const;
+  static bool is_fed_by_others(const Fetch& fetch);
+  Party party_for(const Fetch& fetch, PeerId holder) const;
+  void set_holder(Fetch& fetch, PeerId holder);
+  void rely_on(Fetch& fetch, PeerId holder);
+  void calm_down(Fetch& fetch);
+  void poll(PeerId holder, List<Fetch, Calm>& fetches);
+
+  static Trouble& trouble_of(Fetch& fetch);
+  Search* recover(Fetch& fetch);
+  void ask(Fetch& fetch, PeerId peer);
+  void lose_holder(Fetch& fetch);
+  void on_denial(Fetch& fetch, PeerId peer, const Download::Setback& setback);
+  void review_by(Fetch& fetch, Time time);
+  void review(Fetch& fetch);
+  bool settle_on_holder(Fetch& fetch);
+  void judge(Fetch& fetch);
+
+  Search::Tools searches_;
+  Download::Tools downloads_;
+  const Leases& leases_;
+  List<Fetch, Starting> starting_;
+  List<Fetch, Deserted> deserted_;  // A waiter has left each of these.
+  // The fetches that are not searching, by holder, in the order in which they were last polled.
+  StableMap<PeerId, List<Fetch, Calm>> calm_;
+  boost::intrusive::multiset<Trouble, boost::intrusive::constant_time_size<false>> reviews_;
+  Pool<Fetch> pool_;
+  Map<ObjectId, Pool<Fetch>::Pointer> fetches_;
 };
 
 }  // namespace plasmid

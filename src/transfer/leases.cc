@@ -9,27 +9,21 @@ using std::chrono::milliseconds;
 Leases::Lease& Leases::lease_of(OwnerId owner, const Address& node) {
   if (Lease* known = find_stable(leases_, owner)) return *known;
   const PeerId peer = peers_.id_of(node);
-  Lease& lease = find_or_make(leases_, owner, context_, owner, peer, peers_.link_to(peer));
+  Lease& lease = find_or_make(leases_, owner, owner, peer);
+  find_or_make(by_node_, peer).push_back(lease);
   check_by(lease, context_.now + context_.settings.orphan_time / 4);
   return lease;
 }
 
-void Leases::watch(OwnerWatch& watch, OwnerId owner, const Address& node,
-                   std::optional<Ticks> since) {
-  Lease& lease = lease_of(owner, node);
-  add_watch(lease, lease.watches, watch, since.value_or(context_.ticks));
+std::optional<PeerId> Leases::node_of(OwnerId owner) const {
+  const Lease* lease = find_stable(leases_, owner);
+  return lease == nullptr ? std::nullopt : std::optional(lease->node);
 }
 
-void Leases::await_renewal(OwnerWatch& watch, OwnerId owner, const Address& node, Ticks since) {
-  Lease& lease = lease_of(owner, node);
-  add_watch(lease, lease.renewals, watch, since);
+void Leases::await_renewal(Waiter& waiter, OwnerId owner) {
+  Lease& lease = *leases_.at(owner);
+  lease.waiters.push_back(waiter);
   if (!lease.round) check_by(lease, context_.now);  // Not at once: others may join the round.
-}
-
-void Leases::add_watch(Lease& lease, List<OwnerWatch>& list, OwnerWatch& watch, Ticks since) {
-  watch.since_ = since;
-  list.push_back(watch);
-  enlist(watched_, lease);
 }
 
 void Leases::publish(const Pin& copy, const Address& owner_node) {
@@ -66,6 +60,12 @@ void Leases::note_gone(const ObjectId& id, wire::Change how) {
 
 void Leases::add_change(Lease& lease, wire::Reported change) {
   lease.changes.push_back(change);
+  // While an owner is away, the same copies can come and go without end.
+  if (lease.changes.size() > (2 * lease.distinct_changes) + (4 * wire::kMostItems)) {
+    std::ranges::sort(lease.changes);
+    lease.changes.erase(std::ranges::unique(lease.changes).begin(), lease.changes.end());
+    lease.distinct_changes = lease.changes.size();
+  }
   if (change.change == wire::Change::kDamaged) lease.damaged.insert(change.number);
   if (unreported_.empty()) unreported_since_ = context_.now;
   enlist(unreported_, lease);
@@ -80,28 +80,19 @@ Time Leases::vouched(const Copy& copy) const {
   return lease == nullptr ? copy.vouched : std::max(copy.vouched, lease->renewed);
 }
 
-bool Leases::is_fresh(const Copy& copy) const {
-  return vouched(copy) > context_.now - context_.length_of(kGiveUpAfter);
+// A lease goes by the clock and not by ticks, since it must run out while this node is frozen.
+bool Leases::was_fresh(const Copy& copy, Time at) const {
+  return vouched(copy) > at - context_.length_of(kGiveUpAfter);
 }
 
-void Leases::note_alive(OwnerId owner, Time then) {
-  Lease* lease = find_stable(leases_, owner);
-  if (lease == nullptr) return;
-  // Whatever else waits may need the owner itself, which others can reach and this node cannot.
-  const auto& watches = lease->watches;
-  if (watches.empty() || &watches.front() != &watches.back() || !lease->renewals.empty()) return;
-  const bool was_asked = lease->unanswered_since != kNever;
-  was_asked ? lease->silence.on_hearsay(then) : lease->silence.on_proof(then);
-}
-
-std::uint32_t Leases::age_for_peer(const Copy& copy) {
+std::uint32_t Leases::age_for_peer(const Copy& copy, bool is_for_swarm) {
   const Time since = vouched(copy);
-  const bool seeds = copy.primary && !copy.layout().is_small();
-  if (copy.is_visible() && since <= context_.now - context_.length_of(seeds ? 1 : kGiveUpAfter)) {
-    Lease* lease = find_stable(leases_, copy.id.owner);
-    if (lease != nullptr && lease->unanswered_since == kNever) start_round(*lease);
+  // A swarm passes on what its seeder says, and would otherwise ask the owner from every node.
+  const Ticks old_at = copy.primary && is_for_swarm ? 1 : kGiveUpAfter;
+  if (copy.is_visible() && since <= context_.now - context_.length_of(old_at)) {
+    if (Lease* lease = find_stable(leases_, copy.id.owner)) start_round(*lease);
   }
-  if (!is_fresh(copy)) return wire::Piece::kAncient;
+  if (!was_fresh(copy, context_.now)) return wire::Piece::kAncient;
   return static_cast<std::uint32_t>(std::chrono::ceil<milliseconds>(context_.now - since).count());
 }
 
@@ -121,37 +112,28 @@ void Leases::start_round(Lease& lease) {
       change = damaged ? wire::Change::kDamaged : wire::Change::kGone;
     }
   }
-  lease.round = Round{send_report(lease, changes), context_.now, {changes.begin(), changes.end()}};
+  lease.round = Round{next_round_++, context_.now, {changes.begin(), changes.end()}};
+  peers_.send(lease.node,
+              wire::Report{{lease.owner}, lease.round->number, context_.settings.incarnation},
+              changes);
   lease.changes.resize(lease.changes.size() - count);
   if (lease.changes.empty()) lease.changes.shrink_to_fit();
-  lease.unanswered_since = std::min(lease.unanswered_since, context_.now);
-}
-
-void Leases::ask(Lease& lease) {
-  lease.round ? static_cast<void>(send_report(lease, {})) : start_round(lease);
-}
-
-// If the owner is overdue, a ping follows, to tell its silence from the link's.
-std::uint64_t Leases::send_report(Lease& lease, std::span<const wire::Reported> changes) {
-  peers_.send(lease.node, wire::Report{{lease.owner}, next_round_, context_.settings.incarnation},
-              changes);
-  lease.silence.on_asked(next_round_, peers_.next_ping(lease.node));
-  if (lease.wait) peers_.ping(lease.node);
-  return next_round_++;
+  if (!lease.watch) lease.watch.emplace(detector_, Party{lease.node, lease.owner});
 }
 
 void Leases::on_confirm(const wire::Confirm& confirm) {
   Lease* lease = find_stable(leases_, confirm.route.owner);
-  if (lease == nullptr) return;
-  lease->silence.on_answered(confirm.round);
-  if (lease->silence.proof_age() < kPingAfter) lease->wait.reset();
-  if (!lease->round || lease->round->number != confirm.round) return;
+  if (lease == nullptr || !lease->round || lease->round->number != confirm.round) return;
+  detector_.on_proof({lease->node, lease->owner}, lease->round->sent);
   finish_round(*lease, confirm.renews != 0);
-
-  List<OwnerWatch> renewals;
-  renewals.swap(lease->renewals);
-  while (!renewals.empty()) take_front(renewals).on_renewed();
+  wake_waiters(*lease);
   if (!lease->changes.empty() && !lease->ListHook<Unreported>::is_linked()) start_round(*lease);
+}
+
+void Leases::wake_waiters(Lease& lease) {
+  List<Waiter> waiters;
+  waiters.swap(lease.waiters);
+  while (!waiters.empty()) take_front(waiters).on_renewed();
 }
 
 void Leases::finish_round(Lease& lease, bool renews) {
@@ -163,70 +145,26 @@ void Leases::finish_round(Lease& lease, bool renews) {
   }
   if (renews) lease.renewed = lease.round->sent;
   lease.round.reset();
-  lease.unanswered_since = kNever;
+  lease.watch.reset();
 }
 
 void Leases::on_owner_gone(PeerId peer, OwnerId owner) {
   Lease* lease = find_stable(leases_, owner);
   if (lease == nullptr || lease->node != peer) return;
   lease->has_ended = true;
-  end(*lease, {ErrorCode::kOwnerDied, Cause::kEnded, peers_.address(peer)});
+  end(*lease);
 }
 
-// The reset may have swallowed a round, or the news of an owner's end, or be a restart.
-void Leases::on_reset(PeerId peer, Cause cause) {
-  for (auto& [owner, lease] : leases_) {
-    if (lease->node != peer) continue;
-    lease->silence.on_ponged(peers_.last_ponged(peer));
-    lease->silence.on_reset(cause == Cause::kRefused || cause == Cause::kUnreachable);
-    const bool is_wanted = lease->is_needed() || !peers_.is_suspect(peer);
-    const bool urgent = lease->wait || (lease->round && is_wanted);
-    if (lease->round) {
-      const auto& unconfirmed = lease->round->changes;
-      lease->changes.insert(lease->changes.end(), unconfirmed.begin(), unconfirmed.end());
-      lease->round.reset();
+// With no round open, news of an owner's end or of a restart may still have been lost.
+void Leases::ask_again(PeerId node) {
+  List<Lease, AtNode>* leases = find_stable(by_node_, node);
+  if (leases == nullptr) return;
+  for (Lease& lease : *leases) {
+    if (const std::optional<Round> round = std::exchange(lease.round, std::nullopt)) {
+      lease.changes.insert(lease.changes.end(), round->changes.begin(), round->changes.end());
+      start_round(lease);
     }
-    check_by(*lease, context_.now + (urgent ? Duration{} : context_.settings.timeout));
-  }
-}
-
-void Leases::tick() {
-  for_each_member(watched_, [this](Lease& lease) { tick(lease); });
-}
-
-void Leases::tick(Lease& lease) {
-  if (!lease.is_needed()) {
-    lease.silence.restart();
-    lease.wait.reset();
-    return lease.ListHook<Watched>::unlink();
-  }
-  if (peers_.is_dial_put_off(lease.node)) return;
-  lease.silence.tick();
-  if (lease.silence.proof_age() < kPingAfter) return lease.wait.reset();
-  if (!lease.wait) lease.wait.emplace(peers_, lease.node);
-  lease.silence.on_ponged(peers_.last_ponged(lease.node));
-  if (lease.silence.is_time_to_ask(peers_.backoff(lease.node))) ask(lease);
-  if (is_given_up(lease.owner)) give_up_on(lease);
-}
-
-Ticks Leases::silence_of(OwnerId owner) const {
-  const Lease* lease = find_stable(leases_, owner);
-  return lease == nullptr ? 0 : lease->silence.length();
-}
-
-void Leases::give_up_on(Lease& lease) {
-  const Failure failure = blame(lease.owner);
-  for (List<OwnerWatch>* list : {&lease.watches, &lease.renewals}) {
-    List<OwnerWatch> due;
-    for_each_member(*list, [&](OwnerWatch& watch) {
-      if (!context_.has_waited_out(watch.since_)) return;
-      watch.unlink();
-      due.push_back(watch);
-    });
-    while (!due.empty()) {
-      OwnerWatch& watch = take_front(due);
-      if (watch.on_owner_silent(failure)) list->push_back(watch);
-    }
+    check_by(lease, context_.now + context_.settings.timeout);
   }
 }
 
@@ -237,37 +175,25 @@ void Leases::check_by(Lease& lease, Time time) {
 }
 
 void Leases::check(Lease& lease) {
-  if (lease.has_ended) return on_owner_gone(lease.node, lease.owner);
-  const Duration orphan_time = context_.settings.orphan_time;
-  const bool unused = !lease.is_needed() && !store_.holds_any_of(lease.owner) &&
-                      lease.changes.empty() && !lease.round;
-  // The question may still be behind payload, and the lag will have gone just before its answer.
-  if (lease.unanswered_since != kNever && !peers_.is_given_up(lease.node)) {
-    lease.unanswered_since =
-        std::min(lease.unanswered_since + context_.length_of(peers_.lag(lease.node)), context_.now);
-  }
-  const Time long_ago = context_.now - orphan_time;
-  const bool is_in_doubt = lease.is_needed() && !is_given_up(lease.owner);
-  if (unused || (lease.unanswered_since <= long_ago && !is_in_doubt)) {
-    return end(lease, blame(lease.owner));
-  }
-  // An open round may be on a connection that the other end has dropped. Only sending finds out.
-  ask(lease);
-  Time orphaned = lease.unanswered_since + orphan_time;
-  if (orphaned <= context_.now) orphaned = context_.now + context_.length_of(kAskAfter);
-  check_by(lease, std::min(context_.now + orphan_time / 4, orphaned));
+  const Duration orphan_time =
+      std::max(context_.settings.orphan_time, context_.length_of(Detector::kPatience));
+  const Duration silence = context_.length_of(lease.watch ? detector_.overdue(*lease.watch) : 0);
+  const bool is_unused = lease.waiters.empty() && !store_.holds_any_of(lease.owner) &&
+                         lease.changes.empty() && !lease.round;
+  if (lease.has_ended || is_unused || silence >= orphan_time) return end(lease);
+  start_round(lease);
+  const Duration left = std::max(orphan_time - silence, context_.length_of(1));
+  check_by(lease, context_.now + std::min(orphan_time / 4, left));
 }
 
-void Leases::end(Lease& lease, const Failure& failure) {
+void Leases::end(Lease& lease) {
   const OwnerId owner = lease.owner;
-  for (List<OwnerWatch>* list : {&lease.watches, &lease.renewals}) {
-    while (!list->empty()) take_front(*list).on_owner_lost(failure);
-  }
   // An orphan's go at once: its owner could come back and save more between two steps.
   const std::size_t step = lease.has_ended ? context_.settings.drops_in_step : SIZE_MAX;
   if (store_.drop_up_to(step, owner, ErrorCode::kOwnerDied)) {
     return check_by(lease, context_.now + milliseconds(1));
   }
+  wake_waiters(lease);
   checks_.erase({lease.check_at, owner});
   leases_.erase(owner);
 }
@@ -285,11 +211,7 @@ void Leases::flush() {
   for (const ObjectId& id : store_.take_evicted()) note_gone(id, wire::Change::kGone);
   while (!checks_.empty() && checks_.begin()->first <= context_.now) {
     Lease& lease = *leases_.at(checks_.extract(checks_.begin()).value().second);
-    // A check is this late when this node was frozen, which is no silence of the owner's.
-    const Duration late = context_.now - std::exchange(lease.check_at, kNever);
-    if (late > context_.length_of(kBriefly) && lease.unanswered_since != kNever) {
-      lease.unanswered_since = std::min(lease.unanswered_since + late, context_.now);
-    }
+    lease.check_at = kNever;
     check(lease);
   }
   if (report_time() > context_.now) return;

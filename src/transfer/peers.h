@@ -1,35 +1,40 @@
-// The other nodes, as this one knows them. It gives each a short name, its PeerId, sends messages
-// to them, and counts how long each has been silent. A peer is watched only while something waits
-// for it, so idle nodes say nothing to each other. An id stays valid for as long as the node runs.
+// The other nodes, as this one knows them. Each has a short name, its PeerId, which stays valid for
+// as long as the node runs.
 #pragma once
 
-#include <cstdint>
 #include <deque>
-#include <utility>
-#include <vector>
 
-#include "base/list.h"
 #include "base/map.h"
-#include "transfer/silence.h"
-#include "wire/codec.h"
-#include "wire/failure.h"
+#include "transfer/context.h"
 #include "wire/frame.h"
+#include "wire/peer_messages.h"
 
 namespace plasmid {
 
 enum class PeerId : std::uint32_t {};
 inline constexpr PeerId kSelf{0};
 
-// The network, real or simulated. All that is sent to a peer arrives in order, up to a reset,
-// which both ends come to hear of. None of these calls back.
+// A peer may have a second link, which carries only the Detector's pings and their answers. That
+// probe link has an id of its own, so the network treats it like any other link.
+inline constexpr std::uint32_t kProbeLinkBit = 1U << 31U;
+inline PeerId probe_link_to(PeerId peer) {
+  return PeerId{static_cast<std::uint32_t>(peer) | kProbeLinkBit};
+}
+inline PeerId peer_at(PeerId link) {
+  return PeerId{static_cast<std::uint32_t>(link) & ~kProbeLinkBit};
+}
+inline bool is_probe_link(PeerId link) { return link != peer_at(link); }
+
+// The network, real or simulated. All that is sent on a link arrives in order, up to a reset, which
+// both ends come to hear of. None of these calls back.
 class Links {
  public:
   // Where to append messages. Connects if there is no link.
-  virtual Buffer& outbox(PeerId peer) = 0;
+  virtual Buffer& outbox(PeerId link) = 0;
   // Sends the store's bytes at `offset`. They stay pinned until acknowledged or reset.
   virtual void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) = 0;
   // Forgets the link and all that waits on it, without reporting a reset.
-  virtual void disconnect(PeerId peer) = 0;
+  virtual void disconnect(PeerId link) = 0;
   // Returns once no other thread is writing this peer's payload to the store. Its next read will
   // ask the Receiver again where that belongs.
   virtual void finish_reading(PeerId /*peer*/) {}
@@ -39,148 +44,91 @@ class Links {
 };
 
 class Peers {
-  struct Peer : ListHook<Peer> {
-    Peer(const Context& context, PeerId number, const Address& at)
-        : id(number), address(at), silence(context) {}
-
-    PeerId id;
-    Address address;
-    std::uint32_t watches = 0;
-    std::uint32_t waits = 0;
-    Buffer held;  // To go with whatever is sent next.
-    std::uint32_t exchanges = 0;
-    Silence silence;
-    Ticks heard = 0;
-    std::uint64_t pings = 0;
-    std::uint64_t pongs = 0;
-    bool is_mid_piece = false;  // Payload has come since the last tick, but not all of its piece.
-    bool is_dial_put_off = false;
-    Cause trouble = Cause::kSilent;  // How its link last failed, unless it was heard since.
-  };
-
  public:
-  // While one exists, the peer is watched.
-  class Watch {
-   public:
-    Watch(Peers& peers, PeerId id) : peer_(peers.at(id)) {
-      ++peer_.watches;
-      if (id != kSelf) enlist(peers.watched_, peer_);
-    }
-    Watch(const Watch&) = delete;
-    Watch& operator=(const Watch&) = delete;
-    ~Watch() { --peer_.watches; }
-
-   protected:
-    Peer& peer_;
-  };
-
-  // A Watch that also needs the peer's link, which is therefore not closed when descriptors run
-  // short.
-  class Wait : Watch {
-   public:
-    Wait(Peers& peers, PeerId id) : Watch(peers, id) { ++peer_.waits; }
-    ~Wait() { --peer_.waits; }
-  };
-
-  // Pieces are on their way to or from the peer, so something will soon be sent to it anyway.
+  // While one exists, pieces are on their way to or from the peer, so something will soon be sent
+  // to it anyway.
   class Exchange {
    public:
-    Exchange(Peers& peers, PeerId id) : peers_(peers), wait_(peers, id), peer_(peers.at(id)) {
-      ++peer_.exchanges;
-    }
+    Exchange(Peers& peers, PeerId id) : peers_(peers), id_(id) { ++peers.at(id).exchanges; }
+    Exchange(const Exchange&) = delete;
+    Exchange& operator=(const Exchange&) = delete;
     ~Exchange() {
-      if (--peer_.exchanges == 0 && !peer_.held.empty()) peers_.outbox(peer_.id);
+      if (--peers_.at(id_).exchanges == 0) peers_.send_held(id_);
     }
 
    private:
     Peers& peers_;
-    Wait wait_;
-    Peer& peer_;
+    PeerId id_;
   };
 
-  Peers(const Context& context, Links& links);
+  Peers(const Context& context, Links& links) : links_(links) {
+    set_rack(id_of(context.settings.self), context.settings.rack);
+  }
 
-  PeerId id_of(const Address& address);
+  PeerId id_of(const Address& address) {
+    const auto [entry, is_new] = ids_.try_emplace(address, static_cast<PeerId>(peers_.size()));
+    if (is_new) peers_.push_back({address});
+    return entry->second;
+  }
   std::size_t count() const { return peers_.size(); }  // Ids count up from kSelf.
-  const Address& address(PeerId id) const { return at(id).address; }
+  const Address& address(PeerId link) const { return at(peer_at(link)).address; }
+
+  wire::Rack rack(PeerId id) const { return at(id).rack; }
+  void set_rack(PeerId id, wire::Rack rack) { at(id).rack = rack; }
 
   template <class M>
-  void send(PeerId id, const M& message) {
-    wire::append(outbox(id), message);
+  void send(PeerId link, const M& message) {
+    wire::append(outbox(link), message);
   }
   template <wire::HasItems M>
-  void send(PeerId id, const M& message, std::span<const typename M::Item> items) {
-    wire::append(outbox(id), message, items);
+  void send(PeerId link, const M& message, std::span<const typename M::Item> items) {
+    wire::append(outbox(link), message, items);
   }
-  void send_piece(PeerId id, wire::Piece piece, std::uint64_t offset);
-  Links& links() { return links_; }
-
   // For news that is not worth a packet of its own: during an Exchange, it waits for the next.
   template <wire::HasItems M>
   void send_soon(PeerId id, const M& message, std::span<const typename M::Item> items) {
-    wire::append(at(id).exchanges > 0 ? at(id).held : outbox(id), message, items);
+    wire::append(is_exchanging(id) ? at(id).held : outbox(id), message, items);
   }
+  void send_piece(PeerId id, wire::Piece piece, std::uint64_t offset) {
+    send_held(id);
+    links_.send_piece(id, piece, offset);
+  }
+  Links& links() { return links_; }
+
+  bool is_exchanging(PeerId id) const { return at(id).exchanges > 0; }
+  void on_reset(PeerId id) { at(id).held.clear(); }
 
   // A node is its own peer too, so that nothing else has a case for it.
   Buffer take_sent_to_self() { return std::exchange(to_self_, {}); }
   bool has_sent_to_self() const { return !to_self_.empty(); }
 
-  // Only answers count, and Silence says for how much.
-  void on_heard(PeerId id);
-  void on_proof(PeerId id, Time asked) { at(id).silence.on_proof(asked); }
-  void on_reply(PeerId id, Time asked);  // One that the peer may also have sent unasked.
-  void on_fragment(PeerId id) { at(id).silence.on_fragment(); }
-  void on_payload(PeerId id);
-  void on_piece(PeerId id, Time granted);
-  void on_connected(PeerId id, Ticks handshake_age);
-  void on_pong(PeerId id);
-  void on_reset(PeerId id, Cause cause);
-
-  // This node has yet to get round to calling the peer, which is no silence of the peer's.
-  void set_dial_put_off(PeerId id, bool is) { at(id).is_dial_put_off = is; }
-  bool is_dial_put_off(PeerId id) const { return at(id).is_dial_put_off; }
-
-  // Returns the ping's number.
-  std::uint64_t ping(PeerId id);
-  std::uint64_t next_ping(PeerId id) const { return at(id).pings + 1; }
-  std::uint64_t last_ponged(PeerId id) const { return at(id).pongs; }
-  bool has_ponged(PeerId id, std::uint64_t ping) const { return last_ponged(id) >= ping; }
-
-  // Counts silence. Returns the watched peers that are doubted.
-  std::vector<PeerId> tick();
-  // At each tick, but last: a ping that has just gone with a question to an owner serves for both.
-  void ask_the_quiet();
-  bool idle() const { return watched_.empty(); }
-
-  bool is_awaited(PeerId id) const { return at(id).waits > 0; }
-  bool holds_credit(PeerId id) const { return at(id).exchanges > 0; }
-  Ticks silence(PeerId id) const { return at(id).silence.length(); }
-  const Silence& link_to(PeerId id) const { return at(id).silence; }
-  // For how long messages to or from it have been queued behind others.
-  Ticks lag(PeerId id) const { return at(id).silence.lag(); }
-
-  // If they are not behind payload, they are behind answers to others. A crowd must then ask less
-  // often, or its questions could come faster than they can be answered.
-  Ticks backoff(PeerId id) const { return holds_credit(id) ? 0 : std::min(lag(id), kDoubtAfter); }
-
-  // Each implies those before it.
-  bool is_doubted(PeerId id) const { return silence(id) >= kDoubtAfter || is_suspect(id); }
-  bool is_suspect(PeerId id) const;
-  bool is_given_up(PeerId id) const { return silence(id) >= kSilentAfter; }
-
-  // Blames a peer that does not answer.
-  Failure failure(ErrorCode code, PeerId id) const { return {code, at(id).trouble, address(id)}; }
-
  private:
+  struct Peer {
+    Address address;
+    wire::Rack rack{};
+    std::uint32_t exchanges = 0;
+    Buffer held{};  // It goes ahead of whatever is sent next.
+  };
+
   Peer& at(PeerId id) { return peers_[static_cast<std::size_t>(id)]; }
   const Peer& at(PeerId id) const { return peers_[static_cast<std::size_t>(id)]; }
-  Buffer& outbox(PeerId id);
 
-  const Context& context_;
+  Buffer& outbox(PeerId link) {
+    if (link == kSelf) return to_self_;
+    if (!is_probe_link(link)) send_held(link);
+    return links_.outbox(link);
+  }
+
+  void send_held(PeerId id) {
+    Buffer& held = at(id).held;
+    if (held.empty()) return;
+    extend(links_.outbox(id), held);
+    held.clear();
+  }
+
   Links& links_;
   std::deque<Peer> peers_;
   Map<Address, PeerId> ids_;
-  List<Peer> watched_;
   Buffer to_self_;
 };
 

@@ -19,8 +19,8 @@ void PushQueues::start(const std::shared_ptr<PushOrder>& order) {
     Queue& queue = find_or_make(queues_, to, to);
     queue.waiting.push_back({order, index});
     enlist(changed_, queue);
-    if (queue.wait) continue;
-    queue.wait.emplace(peers_, to);
+    if (queue.watch) continue;
+    queue.watch.emplace(detector_, Party{to});
     active_.push_back(queue);
   }
 }
@@ -75,6 +75,7 @@ bool PushQueues::on_refused(PeerId peer, const wire::Refused& refused) {
     for (const Entry& entry : queue->offered) peers_.send(peer, wire::Withdraw{entry.number});
     start_over(*queue);
   }
+  if (refused.failure.code != ErrorCode::kCancelled) peers_.send(peer, wire::Noted{});
   settle_offered(*queue, refused.failure);
   return true;
 }
@@ -91,7 +92,7 @@ void PushQueues::start_over(Queue& queue) {
   queue.waiting.insert(queue.waiting.begin(), queue.offered.begin(), queue.offered.end());
   queued_ += queue.offered.size();
   for (Entry& entry : queue.offered) entry.is_closed = true;
-  if (++queue.restarts == kMostRestarts) fail_older_than(queue, 0);
+  if (++queue.restarts == kMostRestarts) fail_if(queue, [](Time /*since*/) { return true; });
   enlist(changed_, queue);
   erase_void(queue);
 }
@@ -137,7 +138,7 @@ void PushQueues::settle(Entry& entry, const Failure& failure) {
 void PushQueues::note_if_empty(Queue& queue) {
   if (!queue.offered.empty() || !queue.waiting.empty()) return;
   queue.ListHook<Active>::unlink();
-  queue.wait.reset();
+  queue.watch.reset();
   queue.window = kFirstWindow;
   queue.restarts = 0;
 }
@@ -153,24 +154,24 @@ void PushQueues::on_reset(PeerId peer) {
   note_if_empty(*queue);
 }
 
-// Each push gets its full time, so one begun just after a heal is not failed for what went before.
+// A refusal does not hasten this, since a push to a node that restarts in time still succeeds.
 std::vector<PeerId> PushQueues::tick() {
   std::vector<PeerId> silent;
   for (Queue& queue : active_) {
-    if (peers_.is_given_up(queue.peer) && fail_older_than(queue, kGiveUpAfter)) {
-      silent.push_back(queue.peer);
-    }
+    const auto is_due = [&](Time since) { return detector_.has_timed_out(queue.peer, since); };
+    if (is_due(Time::min()) && fail_if(queue, is_due)) silent.push_back(queue.peer);
   }
   return silent;
 }
 
-// True if there were any.
-bool PushQueues::fail_older_than(Queue& queue, Ticks age) {
-  const Failure failure = peers_.failure(ErrorCode::kNodeUnreachable, queue.peer);
+// Fails the pushes whose calls began at such a time. True if there were any.
+template <class Predicate>
+bool PushQueues::fail_if(Queue& queue, Predicate is_due) {
+  const Failure failure = detector_.blame(ErrorCode::kNodeUnreachable, queue.peer);
   bool any = false;
   for (auto* entries : {&queue.offered, &queue.waiting}) {
     for (Entry& entry : *entries) {
-      if (entry.is_closed || context_.ticks - entry.order->since < age) continue;
+      if (entry.is_closed || !is_due(entry.order->since)) continue;
       settle(entry, failure);
       any = true;
     }

@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "store/store.h"
-#include "transfer/peers.h"
+#include "transfer/detector.h"
 #include "wire/backlog.h"
 #include "wire/peer_messages.h"
 
@@ -31,7 +31,7 @@ struct PushOrder {
   std::vector<Item> items;
   std::function<void()> on_done;  // Not after cancel().
   wire::Keep keep = wire::Keep::kCache;
-  Ticks since = 0;  // When its call began.
+  Time since{};  // When its call began.
   std::size_t settled = 0;
   bool cancelled = false;
   std::unique_ptr<wire::BacklogShare> abandoned{};
@@ -39,8 +39,8 @@ struct PushOrder {
 
 class PushQueues {
  public:
-  PushQueues(const Context& context, Peers& peers, const Store& store)
-      : context_(context), peers_(peers), store_(store) {}
+  PushQueues(const Context& context, Peers& peers, Detector& detector, const Store& store)
+      : context_(context), peers_(peers), detector_(detector), store_(store) {}
 
   // REQUIRES: at least one item.
   void start(const std::shared_ptr<PushOrder>& order);
@@ -98,7 +98,7 @@ class PushQueues {
     std::uint32_t restarts = 0;  // Since anything was settled.
     bool has_cancelled = false;  // They are erased at the next flush, all in one pass.
 
-    std::optional<Peers::Wait> wait;
+    std::optional<Detector::Watch> watch;
   };
 
   void offer_more(Queue& queue);
@@ -106,12 +106,14 @@ class PushQueues {
   void start_over(Queue& queue);
   void settle_offered(Queue& queue, const Failure& failure);
   void settle(Entry& entry, const Failure& failure);
-  bool fail_older_than(Queue& queue, Ticks age);
+  template <class Predicate>
+  bool fail_if(Queue& queue, Predicate is_due);
   void erase_void(Queue& queue);
   void note_if_empty(Queue& queue);
 
   const Context& context_;
   Peers& peers_;
+  Detector& detector_;
   const Store& store_;
   std::uint64_t abandoned_bytes_ = 0;
   StableMap<PeerId, Queue> queues_;

@@ -5,18 +5,21 @@
 #include "wire/peer_messages.h"
 
 namespace plasmid {
+namespace {
 
-constexpr int kLatencySamples = 10;  // About as many as the average remembers.
+using std::chrono::milliseconds;
 
-void Granted::revoke() {
-  links.finish_reading(want->peer());
-  want = nullptr;
-}
+constexpr int kLatencySamples = 10;  // About as many as an average remembers.
+// Shorter hiccups are common on a busy machine, and over before another peer could help.
+constexpr Duration kShortestStall = milliseconds(150);
+constexpr int kRoundTripsToStall = 4;
 
-Receiver::Receiver(const Context& context, Peers& peers, Budget& budget, Rests& rests)
+}  // namespace
+
+Receiver::Receiver(const Context& context, Peers& peers, Detector& detector, Budget& budget)
     : context_(context),
       peers_(peers),
-      rests_(rests),
+      detector_(detector),
       windows_{Window(context, budget, Direction::kReceiving),
                Window(context, budget, Direction::kReceiving),
                Window(context, budget, Direction::kReceiving),
@@ -55,30 +58,72 @@ std::optional<Extent> Receiver::place_of(PeerId peer, std::size_t index) const {
   return grant.want == nullptr ? std::nullopt : std::optional(grant.place);
 }
 
-Receiver::Landed Receiver::land(PeerId peer, const wire::Piece& piece) {
+void Receiver::on_payload(PeerId peer) {
+  if (Inlet* inlet = find_stable(inlets_, peer)) inlet->last_progress = context_.now;
+}
+
+void Receiver::land(PeerId peer, const wire::Piece& piece, std::uint64_t checksum) {
   Inlet& inlet = *inlets_.at(peer);
   Granted& grant = *inlet.granted.front();
-  const Landed landed{grant.want, grant.block, grant.charge.since()};
-  if (grant.want != nullptr) --grant.want->granted_count_;
-  rests_.note_tempo(piece.tempo, landed.granted_at);
-  if (!piece.is_missing()) {
+  Want* const want = grant.want;
+  Landed landed{grant.block, grant.unit, grant.charge.since(), {}, checksum, Time::min()};
+  if (want != nullptr) --want->granted_count_;
+  if (piece.is_missing()) {
+    landed.missing = piece.holds;
+  } else {
     grant.charge.note_delivery(inlet.distance);
     received_bytes_ += piece.length;
     ++inlet.to_acknowledge;
     enlist(to_acknowledge_, inlet);
   }
+  // The sender took the age after it had the grant, so this errs on the old side.
+  if (piece.lease_age_ms != wire::Piece::kAncient) {
+    landed.vouched = landed.granted_at - milliseconds(piece.lease_age_ms);
+  }
+  detector_.on_proof({peer}, landed.granted_at);
+
   Queue& queue = inlet.queues[static_cast<std::size_t>(grant.lane)];
   queue.owed_bytes -= grant.place.length;
-  const Duration latency = context_.now - landed.granted_at;
-  queue.latency += (latency - queue.latency) / (queue.latency == Duration{} ? 1 : kLatencySamples);
+  note_latency(queue, context_.now - landed.granted_at);
   queue.wants.splice(queue.wants.begin(), queue.at_share);
   inlet.granted.pop_front();
   inlet.has_delivered = true;
-  if (inlet.granted.empty()) inlet.exchange.reset();
+  inlet.is_stalled = false;
+  inlet.last_progress = context_.now;
+  if (inlet.granted.empty()) {
+    inlet.in_flight.reset();
+    inlet.ListHook<Owing>::unlink();
+  }
   for (std::size_t lane = 0; lane < kLanes; ++lane) {
     if (!inlet.queues[lane].wants.empty()) turns_[lane].join(inlet.queues[lane]);
   }
-  return landed;
+  if (want != nullptr) want->on_piece(landed);
+}
+
+void Receiver::note_latency(Queue& queue, Duration latency) {
+  queue.latency += (latency - queue.latency) / (queue.latency == Duration{} ? 1 : kLatencySamples);
+  mean_latency_ += (latency - mean_latency_) / kLatencySamples;
+  Duration& longest = queue.inlet->longest_latency;
+  longest = std::max(latency, longest - longest / kLatencySamples);
+}
+
+bool Receiver::is_stalled(PeerId peer) const {
+  const Inlet* inlet = find_stable(inlets_, peer);
+  return inlet != nullptr && inlet->is_stalled;
+}
+
+// A piece that does come after a stall has a long latency, so its peer's next stall takes longer.
+std::vector<PeerId> Receiver::find_stalled() {
+  std::vector<PeerId> stalled;
+  if (context_.now < next_look_) return stalled;
+  next_look_ = owing_.empty() ? kNever : context_.now + kShortestStall / 3;
+  for (Inlet& inlet : owing_) {
+    const Duration round_trip = std::max(inlet.longest_latency, mean_latency_);
+    const Duration quiet = context_.now - inlet.last_progress;
+    inlet.is_stalled = quiet >= std::max(kShortestStall, kRoundTripsToStall * round_trip);
+    if (inlet.is_stalled) stalled.push_back(inlet.peer);
+  }
+  return stalled;
 }
 
 void Receiver::flush() {
@@ -107,8 +152,8 @@ Step Receiver::grant_next(Queue& queue, Window& window) {
   Inlet& inlet = *queue.inlet;
   const std::size_t granted = inlet.granted.size();
   if (granted == wire::kMostGrants) return {Step::Kind::kIdle};
-  const bool stalled =
-      granted > 0 && is_stalled(inlet.granted.front()->charge, granted, inlet.has_delivered);
+  const bool stalled = inlet.is_stalled || (granted > 0 && must_wait(inlet.granted.front()->charge,
+                                                                     granted, inlet.has_delivered));
   while (!queue.wants.empty()) {
     Want& want = queue.wants.front();
     // A lone read would not wait behind what is overdue, unless that is another of its kind.
@@ -123,8 +168,10 @@ Step Receiver::grant_next(Queue& queue, Window& window) {
       continue;
     }
     if (!window.is_under_ceiling(range->place.length)) return {Step::Kind::kAtCeiling};
-    // Large reads from one peer share it. Pushes keep their order.
-    if (want.lane_ == Lane::kLargeReads) queue.wants.push_back(take_front(queue.wants));
+    // Swarms that read from one peer share it. Pushes keep their order.
+    if (want.is_in_swarm() && want.lane_ != Lane::kPushes) {
+      queue.wants.push_back(take_front(queue.wants));
+    }
     grant(queue, want, *range, window);
     return {Step::Kind::kMoved, range->place.length};
   }
@@ -133,24 +180,31 @@ Step Receiver::grant_next(Queue& queue, Window& window) {
 
 void Receiver::grant(Queue& queue, Want& want, const Range& range, Window& window) {
   Inlet& inlet = *queue.inlet;
-  const bool opens_exchange = want.lane_ == Lane::kSmallReads && queue.owed_bytes == 0;
+  const bool opens_exchange =
+      want.lane_ == Lane::kSmallReads && !want.is_in_swarm() && queue.owed_bytes == 0;
   const std::uint64_t surcharge = opens_exchange ? window.cost_of_exchange() : 0;
   queue.owed_bytes += range.place.length;
-  if (!inlet.exchange) inlet.exchange.emplace(peers_, inlet.peer);
-  want.granted_.push_back(*inlet.granted.emplace_back(
-      pool_.make(want, want.lane_, range, window, surcharge, peers_.links())));
+  if (!inlet.in_flight) {
+    inlet.in_flight.emplace(peers_, detector_, inlet.peer);
+    inlet.last_progress = context_.now;
+    owing_.push_back(inlet);
+    next_look_ = std::min(next_look_, context_.now + kShortestStall);
+  }
+  want.granted_.push_back(
+      *inlet.granted.emplace_back(pool_.make(want, want.lane_, range, window, surcharge)));
   ++want.granted_count_;
   inlet.has_delivered = false;
-  const auto length = static_cast<std::uint32_t>(range.place.length);
   const bool express = want.lane_ == Lane::kLoneReads;
   if (express) window.note_lone_read();
-  peers_.send(inlet.peer, wire::Grant{range.object, range.block, length, express ? 1U : 0U,
-                                      range.is_referable ? 1U : 0U});
-  want.on_granted(range.block);
+  peers_.send(inlet.peer,
+              wire::Grant{range.object, range.block, static_cast<std::uint32_t>(range.place.length),
+                          express, range.is_referable, range.unit, range.swarm});
+  want.on_granted(range);
 }
 
 Time Receiver::deadline() const {
-  return std::ranges::min(windows_ | std::views::transform(&Window::deadline));
+  return std::min(owing_.empty() ? kNever : next_look_,
+                  std::ranges::min(windows_ | std::views::transform(&Window::deadline)));
 }
 
 }  // namespace plasmid

@@ -4,24 +4,19 @@
 #pragma once
 
 #include <array>
-#include <cstdint>
 #include <deque>
 #include <limits>
 #include <optional>
-#include <span>
 
 #include "base/pool.h"
 #include "transfer/budget.h"
-#include "transfer/peers.h"
-#include "transfer/rests.h"
-#include "transfer/turns.h"
+#include "transfer/detector.h"
 
 namespace plasmid {
 
 // Each has a window of its own, so that none waits in the queue of another. A lone read is
 // one of a get that is small as a whole. Its grant is express.
 enum class Lane : std::uint8_t { kLoneReads, kSmallReads, kLargeReads, kPushes };
-
 inline constexpr std::uint64_t kLargestLoneRead = 64 * kKiB;
 
 struct Range {
@@ -29,27 +24,35 @@ struct Range {
   std::uint32_t block = 0;
   Extent place;  // In the store.
   bool is_referable = false;
+  wire::SwarmKey swarm{};
+  std::uint32_t unit = 0;
+};
+
+// The answer to a grant.
+struct Landed {
+  std::uint32_t block;
+  std::uint32_t unit;
+  Time granted_at;
+  std::optional<wire::Holds> missing;  // Why the peer did not send the block.
+  std::uint64_t checksum;              // Of the bytes that landed.
+  Time vouched;                        // When the owner last said that the object was live.
 };
 
 class Want;
 
 struct Granted : ListHook<Granted> {
-  Granted(Want& for_want, Lane in, const Range& range, Window& window, std::uint64_t surcharge,
-          Links& over)
+  Granted(Want& for_want, Lane in, const Range& range, Window& window, std::uint64_t surcharge)
       : want(&for_want),
-        links(over),
         lane(in),
         block(range.block),
+        unit(range.unit),
         place(range.place),
         charge(window, place.length, surcharge) {}
 
-  // From here on its bytes drain to scratch, so a range has one writer.
-  void revoke();
-
   Want* want;  // Null once revoked.
-  Links& links;
   Lane lane;
   std::uint32_t block;
+  std::uint32_t unit;
   Extent place;
   Charge charge;
 };
@@ -57,43 +60,67 @@ struct Granted : ListHook<Granted> {
 // Something to be asked of one peer. Destroying it revokes its grants.
 class Want : public ListHook<Want> {
  public:
-  Want(PeerId peer, Lane lane) : peer_(peer), lane_(lane) {}
+  explicit Want(Lane lane) : lane_(lane) {}
   Want(const Want&) = delete;
   Want& operator=(const Want&) = delete;
 
   PeerId peer() const { return peer_; }
+  Lane lane() const { return lane_; }
+  bool is_queued() const { return ListHook<Want>::is_linked(); }
   const List<Granted>& granted() const { return granted_; }
   std::uint32_t granted_count() const { return granted_count_; }
 
+  // From here on the bytes of these grants drain to scratch, so that a range has one writer.
+  template <class Predicate>
+  void revoke_if(Predicate is_revoked) {
+    for_each_member(granted_, [&](Granted& grant) {
+      if (!is_revoked(grant)) return;
+      links_->finish_reading(peer_);
+      grant.want = nullptr;
+      grant.unlink();
+      --granted_count_;
+    });
+  }
+
   // What it would ask for now. With nothing, it is not asked again until it is queued again.
   virtual std::optional<Range> choose() = 0;
-  virtual void on_granted(std::uint32_t block) = 0;
+  virtual void on_granted(const Range& /*range*/) {}
+  // This call may destroy the want.
+  virtual void on_piece(const Landed& piece) = 0;
   // It asks for nothing while its peer owes so many bytes in its lane, to it or to other wants.
   virtual std::uint64_t share() const { return std::numeric_limits<std::uint64_t>::max(); }
+  virtual bool is_in_swarm() const { return false; }
+
+  // A fault on the wire is worth another try. The same fault this often is not.
+  bool is_faulty() const { return mismatches >= 8; }
+  std::uint8_t mismatches = 0;  // Blocks in a row that have failed their check.
 
  protected:
-  ~Want() {
-    for (Granted& grant : granted_) grant.revoke();
+  ~Want() { cancel(); }
+
+  void cancel() {
+    ListHook<Want>::unlink();
+    revoke_if([](const Granted& /*grant*/) { return true; });
+  }
+  void aim_at(PeerId peer, Links& links) {
+    cancel();
+    if (std::exchange(peer_, peer) != peer) mismatches = 0;
+    links_ = &links;
   }
 
  private:
   friend class Receiver;
 
-  PeerId peer_;
   Lane lane_;
+  PeerId peer_ = kSelf;
   std::uint32_t granted_count_ = 0;
+  Links* links_ = nullptr;
   List<Granted> granted_;
 };
 
 class Receiver {
  public:
-  struct Landed {
-    Want* want;  // Null if it was revoked.
-    std::uint32_t block;
-    Time granted_at;
-  };
-
-  Receiver(const Context& context, Peers& peers, Budget& budget, Rests& rests);
+  Receiver(const Context& context, Peers& peers, Detector& detector, Budget& budget);
 
   void queue(Want& want);
   // From grant to landing, lately, for the peer and lane of this want. Zero if none has landed.
@@ -102,21 +129,30 @@ class Receiver {
 
   // Puts the grants that these pieces answer first, in their order. False if there are none such.
   bool match(PeerId peer, std::span<const wire::Piece> pieces);
-  // These two REQUIRE that the piece was matched.
+  // These three REQUIRE that a piece was matched. `checksum` is of the bytes at place_of().
   std::optional<Extent> place_of(PeerId peer, std::size_t index) const;
-  Landed land(PeerId peer, const wire::Piece& piece);
+  void on_payload(PeerId peer);
+  void land(PeerId peer, const wire::Piece& piece, std::uint64_t checksum);
 
-  // REQUIRES: the peer's wants have been destroyed.
+  // A peer has stalled if it owes pieces, and has sent no byte for several of its round trips.
+  bool is_stalled(PeerId peer) const;
+  // All such peers, if it is time to look again.
+  std::vector<PeerId> find_stalled();
+
+  // REQUIRES: the peer's wants have been cancelled.
   void on_reset(PeerId peer) { inlets_.erase(peer); }
 
   // Acknowledges what has landed, and grants what fits.
   void flush();
   Time deadline() const;
+
   std::uint64_t received_bytes() const { return received_bytes_; }
 
  private:
   static constexpr std::size_t kLanes = 4;
+
   struct Inlet;
+  struct Owing;
 
   struct Queue : Turn {
     Inlet* inlet = nullptr;
@@ -126,7 +162,7 @@ class Receiver {
     Duration latency{};
   };
 
-  struct Inlet : ListHook<Inlet> {
+  struct Inlet : ListHook<Inlet>, ListHook<Owing> {
     explicit Inlet(PeerId id) : peer(id) {
       for (Queue& queue : queues) queue.inlet = this;
     }
@@ -135,23 +171,30 @@ class Receiver {
     std::array<Queue, kLanes> queues;
     std::deque<Pool<Granted>::Pointer> granted;
     Distance distance;
-    std::optional<Peers::Exchange> exchange;  // While anything is granted, even if it is revoked.
+    std::optional<InFlight> in_flight;  // While anything is granted, even if it is revoked.
     std::uint64_t to_acknowledge = 0;
+    Time last_progress;
+    Duration longest_latency{};  // It fades with each piece.
     bool has_delivered = false;  // Since the last grant.
+    bool is_stalled = false;
   };
 
   Step grant_next(Queue& queue, Window& window);
   void grant(Queue& queue, Want& want, const Range& range, Window& window);
+  void note_latency(Queue& queue, Duration latency);
 
   const Context& context_;
   Peers& peers_;
-  Rests& rests_;
+  Detector& detector_;
   std::array<Window, kLanes> windows_;
-  std::array<Turns<Queue>, kLanes> turns_;
+  std::array<RoundRobin<Queue>, kLanes> turns_;
   std::size_t first_lane_ = 0;
   Pool<Granted> pool_;
   StableMap<PeerId, Inlet> inlets_;
   List<Inlet> to_acknowledge_;
+  List<Inlet, Owing> owing_;
+  Time next_look_ = kNever;  // For stalls.
+  Duration mean_latency_{};  // Of all peers.
   std::uint64_t received_bytes_ = 0;
 };
 

@@ -1,104 +1,171 @@
 #include "transfer/search.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace plasmid {
+namespace {
 
-Search::Search(const Ref& ref, const Context& context, Peers& peers)
-    : id_(ref.id), context_(context), peers_(peers), owner_node_(peers.id_of(ref.owner_node)) {
-  ask();
+using std::chrono::milliseconds;
+
+// A whole swarm may be searching, and one of its first few holders will nearly always do.
+constexpr std::uint32_t kFirstHolders = 8;
+// For a party that may hold up a verdict while it answers, but has no time to be away.
+constexpr Ticks kShortPatience = 2;
+// For reports that are already on their way to reach the owner.
+constexpr Duration kReportGrace = milliseconds(250);
+// For a swarm's last blocks to cross a few hops.
+constexpr Duration kSwarmGrace = milliseconds(600);
+
+}  // namespace
+
+Search::Search(Tools& tools, const Ref& ref)
+    : tools_(tools),
+      owner_{tools.peers.id_of(ref.owner_node), ref.id.owner},
+      started_(tools.context.now),
+      owner_watch_(tools.detector, owner_),
+      lookup_(ref.id),
+      loss_{ErrorCode::kObjectLost, Cause::kNoCopy, ref.home} {
+  lookup_.most_holders = kFirstHolders;
 }
 
-void Search::ask() {
-  peers_.send(owner_node_, wire::Locate{{id_.owner}, 0, id_.number, limit_});
-  if (!question_) question_ = Question{context_.ticks};
+void Search::ask(const Party& party) {
+  const PeerId peer = party.node;
+  const auto [entry, is_new] =
+      candidates_.try_emplace(peer, tools_.detector, party, lookup_.object, listed_);
+  if (is_new) {
+    find_or_make(tools_.candidates, peer).push_back(entry->second);
+    tools_.detector.probe_now(party);
+  }
+  tools_.questions.ask({peer}, entry->second.question);
 }
 
-void Search::tick() {
-  if (!question_) ask();
+void Search::on_claim(PeerId peer) {
+  const auto found = candidates_.find(peer);
+  if (found == candidates_.end()) return;
+  found->second.has_claimed = true;
+  found->second.denied_at = Time::min();
+}
+
+void Search::on_denial(PeerId peer, const Failure& why, Time asked) {
+  const auto found = candidates_.find(peer);
+  if (found == candidates_.end()) return;
+  Candidate& candidate = found->second;
+  if (candidate.denied_at == Time::min()) {
+    last_denial_ = tools_.context.now;
+    if (loss_.code != ErrorCode::kObjectCorrupt) loss_ = why;
+  }
+  candidate.has_claimed = false;
+  candidate.denied_at = std::max(candidate.denied_at, asked);
 }
 
 void Search::on_reset(PeerId peer) {
-  if (peer == owner_node_ && question_) ask();
+  const auto found = candidates_.find(peer);
+  if (found == candidates_.end() || !std::exchange(found->second.has_claimed, false)) return;
+  tools_.questions.ask({peer}, found->second.question);
 }
 
-// Within three more ticks it has asked every holder of a large cluster. The list grows only with
-// each answer, or a whole swarm would ask them all at once when a silent owner came back.
-void Search::on_located(const wire::In<wire::Located>& located) {
-  constexpr std::uint64_t kGrowth = 8;
-  for (const Address& holder : located.items) add_lead(peers_.id_of(holder));
-  if (!question_) return;
-  if (located.unnamed == 0 || limit_ == wire::kMostItems) {
-    if (!listed_) first_listed_at_ = context_.ticks;
-    listed_ = question_;
-  } else {
-    limit_ = std::min(kGrowth * limit_, wire::kMostItems);
-    ++partial_lists_;
+// Corruption is the most telling cause, whatever happens after it.
+void Search::note_damage(const Failure& why) {
+  if (loss_.code != ErrorCode::kObjectCorrupt) loss_ = why;
+}
+
+void Search::on_listed(wire::Fate fate, bool is_complete, Time asked) {
+  if (fate == wire::Fate::kDamaged) note_damage({ErrorCode::kObjectCorrupt, {}, loss_.node});
+  answered_ = asked;
+  if (is_complete || lookup_.most_holders == wire::kMostItems) listed_ = asked;
+  lookup_.most_holders = wire::kMostItems;
+}
+
+Duration Search::grace() const { return std::min(kReportGrace, tools_.context.length_of(1)); }
+
+// The owner's list is final if it was asked for after this. By then the owner knows why holders
+// have said no, and of every copy that was made before the call began. A holder's death makes the
+// nodes that it served report at once, so there is no need to wait for reports that are held back.
+Time Search::final_list_due(Time since, const Prospects& swarm) const {
+  const Context& context = tools_.context;
+  const bool has_died = std::ranges::any_of(candidates_, [&](const auto& entry) {
+    return tools_.detector.has_refused(entry.first, since);
+  });
+  const Time reported = has_died ? since : since + context.length_of(kReportWithin + 1);
+  const Time drained = swarm.last_block + std::min(kSwarmGrace, context.length_of(kConnectWithin));
+  return std::max({last_denial_, started_ + grace(), reported, drained});
+}
+
+// The object can arrive for as long as any party that could deliver it has not failed.
+Ticks Search::deadline(Time since, const Prospects& swarm) const {
+  const Detector& detector = tools_.detector;
+  Ticks deadline = 0;
+  const auto await = [&](const Detector::Watch& party, Time from, Ticks patience) {
+    deadline = std::max(deadline, detector.expiry(party, from, patience));
+  };
+  if (listed_ < since) {
+    await(owner_watch_, since, Detector::kPatience);
+  } else if (listed_ < final_list_due(since, swarm)) {
+    await(owner_watch_, std::max({since, started_, swarm.last_block}), kShortPatience);
   }
-  question_.reset();
-}
-
-void Search::add_lead(PeerId peer) {
-  if (peer == kSelf) return;
-  leads_.try_emplace(peer, peers_, peer, context_.ticks, listed_ ? listed_->asked_at : 0,
-                     partial_lists_);
-}
-
-// The object may have been freed or moved, or found damaged, and the owner can say which.
-void Search::on_denied(PeerId peer) {
-  const auto lead = leads_.find(peer);
-  if (lead == leads_.end() || is_denied(peer)) return;
-  lead->second.answer = Answer::kDenied;
-  if (listed_) listed_->follows_denials = false;
-  if (question_) {
-    question_->follows_denials = false;
-  } else if (listed_ && is_denied_by_all()) {
-    ask();
+  for (const auto& [peer, candidate] : candidates_) {
+    if (is_denied(candidate, since)) continue;
+    // Repairs name new holders for as long as an object is lost, and each may be dead too.
+    const Time began = std::max(since, started_);
+    candidate.unlisted_at >= began ? await(candidate.watch, began, kShortPatience)
+                                   : await(candidate.watch, since, Detector::kPatience);
   }
+  for (const Detector::Watch* feeder : swarm.feeders) {
+    await(*feeder, std::max(since, swarm.last_block), kShortPatience);
+  }
+  return deadline;
 }
 
-// A silent one may be whole by now, so it gets the time that any lead gets.
-void Search::on_relay(PeerId peer) {
-  const auto lead = leads_.find(peer);
-  if (lead != leads_.end() && is_heard_since_found(peer, lead->second)) on_denied(peer);
+// An object is called lost only on its owner's word. A list is too old for that if the owner has
+// been silent ever since the call began, and so never told of the reports that were held back.
+Failure Search::verdict(Time since) const {
+  const Ticks silence = tools_.detector.overdue(owner_watch_) + Detector::kProbeAfter;
+  const bool is_stale = listed_ < since + grace() && silence >= Detector::kPatience;
+  if (listed_ < since || is_stale) return tools_.detector.blame(ErrorCode::kOwnerDied, owner_.node);
+  if (loss_.code == ErrorCode::kObjectCorrupt) return loss_;
+  Failure failure = loss_;
+  for (const auto& [peer, candidate] : candidates_) {
+    if (is_denied(candidate, since)) continue;
+    failure = tools_.detector.blame(ErrorCode::kObjectLost, peer);
+    if (candidate.unlisted_at == Time::min() && failure.node == loss_.node) break;
+  }
+  return failure;
 }
 
-void Search::on_claimed(PeerId peer) {
-  add_lead(peer);
-  leads_.at(peer).answer = Answer::kClaimed;
+Time Search::next_lookup(Time since, const Prospects& swarm) const {
+  // A copy on the owner's own node is as near as the owner's list, so its answer comes first.
+  const auto beside_owner = candidates_.find(owner_.node);
+  const bool may_be_beside_owner = beside_owner != candidates_.end() &&
+                                   !beside_owner->second.has_claimed &&
+                                   beside_owner->second.denied_at == Time::min();
+  if (lookup_.is_open() || may_be_beside_owner) return kNever;
+  if (answered_ < std::max(since, last_denial_)) return tools_.context.now;
+  if (listed_ < answered_) return answered_ + grace() / 2;
+  const Time refresh = answered_ + tools_.context.length_of(kAskAfter);
+  const Time final = final_list_due(since, swarm);
+  return listed_ < final ? std::min(refresh, final) : refresh;
 }
 
-std::vector<PeerId> Search::leads() const {
-  std::vector<PeerId> peers;
-  peers.reserve(leads_.size());
-  for (const auto& [peer, lead] : leads_) peers.push_back(peer);
-  return peers;
+Time Search::pursue(Time since, const Prospects& swarm) {
+  const Context& context = tools_.context;
+  const Time due = next_lookup(since, swarm);
+  const bool is_due = due <= context.now;
+  if (is_due && answered_ == Time::min()) tools_.detector.probe_now(owner_);
+  if (is_due) tools_.questions.ask(owner_, lookup_);
+  for (auto& [peer, candidate] : candidates_) {
+    // A denial from before the call began is no answer to it.
+    const bool is_stale = candidate.has_claimed ? is_due : !is_denied(candidate, since);
+    if (is_stale) tools_.questions.ask({peer}, candidate.question);
+  }
+  return std::min(is_due ? kNever : due, context.now + context.length_of(kAskAfter));
 }
 
-bool Search::is_denied_by_all() const {
-  return std::ranges::all_of(leads_, [this](const auto& entry) { return is_denied(entry.first); });
-}
-
-// A copy that was made at the last moment may have been reported only later.
-bool Search::knows_every_holder(Ticks hope) const {
-  return has_list_since(hope + kReportWithin) && listed_->follows_denials &&
-         context_.ticks >= hope + kReportWithin + kAskAfter;
-}
-
-// Only the holders that there were when hope was lost can put off the deadline, and only by the
-// time that the owner took to name them. Repairs name others for as long as the object is lost.
-bool Search::has_had_its_time(PeerId peer, const Lead& lead, Ticks hope) const {
-  if (lead.answer == Answer::kDenied || peers_.is_given_up(peer)) return true;
-  if (lead.answer == Answer::kClaimed || is_heard_since_found(peer, lead)) return false;
-  const Ticks named_at = lead.unlisted_at > hope ? first_listed_at_ : lead.found_at;
-  const Ticks grace = kTimeToAnswer - lead.partial_lists;
-  return context_.ticks >= std::max({hope + kSilentAfter, named_at + grace, lead.found_at + 1});
-}
-
-bool Search::has_run_out_of_leads(Ticks hope) const {
-  return std::ranges::all_of(
-      leads_, [&](const auto& entry) { return has_had_its_time(entry.first, entry.second, hope); });
+WaitReason Search::wait_reason() const {
+  if (tools_.detector.overdue(owner_watch_) > 1) return {WaitReason::Kind::kOwner, owner_.node};
+  for (const auto& [peer, candidate] : candidates_) {
+    if (candidate.denied_at == Time::min()) return {WaitReason::Kind::kHolder, peer};
+  }
+  return {WaitReason::Kind::kHolder, tools_.peers.id_of(loss_.node)};
 }
 
 }  // namespace plasmid

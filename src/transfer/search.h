@@ -1,88 +1,107 @@
-// The hunt for a whole copy. A fetch has a Search for as long as it knows of no whole copy whose
-// holder answers. The Search asks the owner who might have one, and keeps track of which of those
-// leads may still come good.
+// The hunt for another copy of one object, and the verdict if there is none.
 //
-// It has no clock of its own, since each waiter has its own deadline. Its questions about time take
-// the tick at which one waiter last had `hope`: when that waiter's call began, or when a whole copy
-// was last known to exist.
+// A search asks the owner who holds the object, and asks each of those candidates whether it does.
+// Search::deadline is the one place that decides whether an awaited object is lost.
 #pragma once
 
-#include <cstdint>
 #include <map>
 #include <optional>
-#include <vector>
 
-#include "transfer/peers.h"
-#include "wire/owner_messages.h"
+#include "transfer/detector.h"
+#include "transfer/questions.h"
+#include "transfer/wait_reason.h"
 
 namespace plasmid {
 
 class Search {
  public:
-  Search(const Ref& ref, const Context& context, Peers& peers);
+  // A node that may have a whole copy.
+  struct Candidate : ListHook<Candidate> {
+    Candidate(Detector& detector, const Party& party, const ObjectId& object, Time unlisted)
+        : watch(detector, party), question(object), unlisted_at(unlisted) {}
 
-  void tick();
+    Detector::Watch watch;
+    Question question;
+    Time unlisted_at;              // The owner did not know of its copy then.
+    Time denied_at = Time::min();  // It had no copy then, and has not claimed one since.
+    bool has_claimed = false;
+  };
+
+  struct Tools {
+    const Context& context;
+    Peers& peers;
+    Detector& detector;
+    Questions& questions;
+    StableMap<PeerId, List<Candidate>> candidates{};  // Of all searches.
+  };
+
+  // What the object's swarm, if it has one, may yet deliver without a whole copy.
+  struct Prospects {
+    Time last_block = Time::min();
+    std::vector<const Detector::Watch*> feeders{};  // They have blocks to give.
+  };
+
+  Search(Tools& tools, const Ref& ref);
+
+  // Asks the party's node whether it has a copy. It becomes a candidate if it is not one already.
+  void ask(const Party& party);
+  bool has_candidate(PeerId peer) const { return candidates_.contains(peer); }
+
+  void on_claim(PeerId peer);
+  // `asked` is when the question, or the grant, was sent.
+  void on_denial(PeerId peer, const Failure& why, Time asked);
+  // What the peer has claimed may have been true only of an earlier life.
   void on_reset(PeerId peer);
-  // Its items become leads.
-  void on_located(const wire::In<wire::Located>& located);
+  void remove(PeerId peer) { candidates_.erase(peer); }
+  // The owner has answered, and each holder that it named has been passed to ask().
+  void on_listed(wire::Fate fate, bool is_complete, Time asked);
+  void note_damage(const Failure& why);
 
-  void add_lead(PeerId peer);
-  // It has no whole copy, or only a bad one. That holds until it says otherwise.
-  void on_denied(PeerId peer);
-  // It last said that it has a part, and would have said since if it were whole.
-  void on_relay(PeerId peer);
-  void on_claimed(PeerId peer);
+  // A candidate that says it has a copy. One that is `healthy` comes first.
+  template <class Healthy>
+  std::optional<PeerId> claimant(Healthy healthy) const;
 
-  std::vector<PeerId> leads() const;
-  bool has_lead(PeerId peer) const { return leads_.contains(peer); }
-  bool is_denied(PeerId peer) const { return leads_.at(peer).answer == Answer::kDenied; }
-  bool is_denied_by_all() const;
+  // These take the time at which one waiter's call began. The first gives the tick at which that
+  // call fails, unless more is heard, and the second gives its error.
+  Ticks deadline(Time since, const Prospects& swarm) const;
+  Failure verdict(Time since) const;
+  // Asks what that call needs to have asked by now, and says when to come back.
+  Time pursue(Time since, const Prospects& swarm);
+  // For as long as the fetch has a healthy holder again.
+  void stop_asking_owner() { lookup_.unlink(); }
 
-  bool has_list_since(Ticks then) const { return listed_ && listed_->asked_at >= then; }
-  // Then the leads are all that there is to hope for.
-  bool knows_every_holder(Ticks hope) const;
-  // Each lead has denied it, or has had its time to answer.
-  bool has_run_out_of_leads(Ticks hope) const;
-  // For how long the owner has left a question unanswered.
-  Ticks unanswered_for() const { return question_ ? context_.ticks - question_->asked_at : 0; }
+  WaitReason wait_reason() const;
 
  private:
-  static constexpr std::uint64_t kFirstLimit = 4;
-
-  enum class Answer : std::uint8_t { kNone, kDenied, kClaimed };
-
-  struct Lead {
-    Lead(Peers& peers, PeerId id, Ticks now, Ticks unknown_at, Ticks lists)
-        : wait(peers, id), found_at(now), unlisted_at(unknown_at), partial_lists(lists) {}
-
-    Peers::Wait wait;
-    Ticks found_at;
-    Ticks unlisted_at;    // The owner did not know of it then.
-    Ticks partial_lists;  // Before it was named. Each took a tick.
-    Answer answer = Answer::kNone;
-  };
-
-  struct Question {
-    Ticks asked_at;
-    bool follows_denials = true;  // None has come since.
-  };
-
-  void ask();
-  bool is_heard_since_found(PeerId peer, const Lead& lead) const {
-    return peers_.silence(peer) < context_.ticks - lead.found_at;
+  bool is_denied(const Candidate& candidate, Time since) const {
+    return candidate.denied_at >= since;
   }
-  bool has_had_its_time(PeerId peer, const Lead& lead, Ticks hope) const;
+  Time next_lookup(Time since, const Prospects& swarm) const;
+  Duration grace() const;
+  Time final_list_due(Time since, const Prospects& swarm) const;
 
-  ObjectId id_;
-  const Context& context_;
-  Peers& peers_;
-  PeerId owner_node_;
-  std::optional<Question> question_;  // While it is open.
-  std::optional<Question> listed_;    // The last that was answered with the whole list.
-  Ticks first_listed_at_ = 0;         // When the first such answer came.
-  std::uint64_t limit_ = kFirstLimit;
-  Ticks partial_lists_ = 0;
-  std::map<PeerId, Lead> leads_;
+  Tools& tools_;
+  const Party owner_;
+  const Time started_;
+  Detector::Watch owner_watch_;
+  Question lookup_;
+  // When the owner was asked for its latest list, and for its latest complete one.
+  Time answered_ = Time::min();
+  Time listed_ = Time::min();
+  Time last_denial_ = Time::min();
+  Failure loss_;  // What the waiters are told, unless a candidate is silent.
+  std::map<PeerId, Candidate> candidates_;
 };
+
+template <class Healthy>
+std::optional<PeerId> Search::claimant(Healthy healthy) const {
+  std::optional<PeerId> any;
+  for (const auto& [peer, candidate] : candidates_) {
+    if (!candidate.has_claimed) continue;
+    if (healthy(peer)) return peer;
+    any = peer;
+  }
+  return any;
+}
 
 }  // namespace plasmid

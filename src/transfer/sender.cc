@@ -6,12 +6,43 @@ namespace {
 // To a peer that began a moment after another, or stalled: about what a window holds.
 constexpr std::int64_t kMostOwed = 2 * kMiB;
 
+// One in so many is served all the same and takes over, so that no relay is swamped in turn.
+constexpr std::uint32_t kReadersForRelay = 32;
+constexpr std::size_t kMostDemands = 65536;
+constexpr std::uint64_t kLeastCost = 4 * kKiB;  // A packet is worth this much copying.
+
 bool can_serve(const Copy* copy, const wire::Grant& grant) {
   return copy != nullptr && copy->has(grant.block) &&
          copy->extent_of(grant.block).length == grant.length;
 }
 
 }  // namespace
+
+std::optional<PeerId> Referrals::relay_for(PeerId reader, const Copy& copy) {
+  if (!copy.was_sent) return std::nullopt;
+  if (demands_.size() == kMostDemands && !demands_.contains(copy.id)) return std::nullopt;
+  Demand& demand = demands_[copy.id];
+  demand.last_request = context_.ticks;
+  pressure_ += std::max(copy.size, kLeastCost);
+  if (!copy.layout().is_small()) return demand.requests++ > 0 ? std::optional(kSelf) : std::nullopt;
+  const PeerId relay = demand.relay;
+  if (relay == kSelf || relay == reader || detector_.is_suspect(relay)) return std::nullopt;
+  if (pressure_ < context_.settings.swamped_bytes) return std::nullopt;
+  return ++demand.requests % kReadersForRelay == 0 ? std::nullopt : std::optional(relay);
+}
+
+void Referrals::on_delivered(PeerId reader, const Copy& copy) {
+  if (idle()) return;
+  if (Demand* demand = find_in(demands_, copy.id)) demand->relay = reader;
+}
+
+void Referrals::tick() {
+  boost::unordered::erase_if(demands_, [this](const auto& entry) {
+    return context_.ticks - entry.second.last_request > kAskAfter;
+  });
+  shrink_if_sparse(demands_);
+  pressure_ = idle() ? 0 : pressure_ / 2;
+}
 
 bool Sender::on_grant(PeerId peer, const wire::Grant& grant) {
   Outlet& outlet = find_or_make(outlets_, peer, *this, peer);
@@ -31,9 +62,9 @@ bool Sender::send_express(Outlet& outlet, const wire::Grant& grant) {
   if (!can_serve(copy, grant) || !copy->is_in_memory()) return false;
   const auto overtakes = static_cast<std::uint32_t>(outlet.grants.size());
   if (refer(outlet.peer, grant, *copy)) {
-    peers_.send_piece(outlet.peer, {.overtakes = overtakes}, 0);
+    peers_.send_piece(outlet.peer, {.overtakes = overtakes, .holds = wire::Holds::kReferred}, 0);
   } else {
-    send(outlet, *copy, {.length = grant.length, .overtakes = overtakes},
+    send(outlet, *copy, {grant.length, leases_.age_for_peer(*copy, false), overtakes},
          copy->extent_of(grant.block).offset, express_);
   }
   return true;
@@ -47,13 +78,10 @@ bool Sender::refer(PeerId reader, const wire::Grant& grant, const Copy& copy) {
 
 Sender::Sent& Sender::send(Outlet& outlet, Copy& copy, wire::Piece piece, std::uint64_t offset,
                            Window& window) {
-  if (!outlet.exchange) outlet.exchange.emplace(peers_, outlet.peer);
+  if (!outlet.in_flight) outlet.in_flight.emplace(peers_, detector_, outlet.peer);
   Sent& sent = outlet.unacknowledged.emplace_back(Pin(store_, copy), window, piece.length);
   store_.note_progress(copy);
   copy.was_sent = true;
-  if (rests_.is_resting()) piece.tempo = wire::Tempo::kResting;
-  if (window.pace().is_fast()) piece.tempo = wire::Tempo::kFast;
-  piece.lease_age_ms = leases_.age_for_peer(copy);
   peers_.send_piece(outlet.peer, piece, offset);
   sent_bytes_ += piece.length;
   return sent;
@@ -64,22 +92,32 @@ bool Sender::on_ack(PeerId peer, const wire::Ack& ack) {
   if (outlet == nullptr || ack.pieces > outlet->unacknowledged.size()) return false;
   for (std::uint64_t i = 0; i < ack.pieces; ++i) {
     outlet->unacknowledged.front().charge.note_delivery(outlet->distance);
-    peers_.on_proof(peer, outlet->unacknowledged.front().charge.since());
+    detector_.on_proof({peer}, outlet->unacknowledged.front().charge.since());
     referrals_.on_delivered(peer, *outlet->unacknowledged.front().copy);
     outlet->unacknowledged.pop_front();
     outlet->has_delivered = true;
   }
-  if (outlet->unacknowledged.empty()) outlet->exchange.reset();
+  if (outlet->unacknowledged.empty()) outlet->in_flight.reset();
   if (!outlet->grants.empty()) turns_.join(*outlet);
   return true;
 }
 
-bool Sender::is_serving(PeerId peer, const ObjectId& id) const {
+wire::Holds Sender::holds(const ObjectId& id) const {
+  const Copy* copy = store_.find(id);
+  if (copy != nullptr && copy->is_whole()) return wire::Holds::kWhole;
+  if (leases_.is_reporting_damage(id)) return wire::Holds::kDamaged;
+  return store_.was_lately_freed(id) ? wire::Holds::kFreed : wire::Holds::kNothing;
+}
+
+wire::Holds Sender::why_missing(const Copy* copy, const wire::Grant& grant) const {
+  if (copy == nullptr || !copy->is_whole()) return holds(grant.object);
+  if (!can_serve(copy, grant)) return wire::Holds::kOtherSize;
+  return copy->is_unreadable() ? wire::Holds::kUnreadable : wire::Holds::kNothing;
+}
+
+bool Sender::is_serving(PeerId peer) const {
   const Outlet* outlet = find_stable(outlets_, peer);
-  const auto is_of_it = [&](const Sent& sent) { return sent.copy->id == id; };
-  return outlet != nullptr &&
-         (std::ranges::any_of(outlet->unacknowledged, is_of_it) ||
-          std::ranges::find(outlet->grants, id, &wire::Grant::object) != outlet->grants.end());
+  return outlet != nullptr && (!outlet->unacknowledged.empty() || !outlet->grants.empty());
 }
 
 void Sender::flush() {
@@ -99,26 +137,26 @@ std::optional<SpillBuffers::Block> Sender::locate(Outlet& outlet, const Copy* co
 Step Sender::send_next(Outlet& outlet) {
   const auto& sent = outlet.unacknowledged;
   const bool stalled =
-      !sent.empty() && is_stalled(sent.front().charge, sent.size(), outlet.has_delivered);
+      !sent.empty() && must_wait(sent.front().charge, sent.size(), outlet.has_delivered);
   if (stalled || outlet.grants.empty()) return {Step::Kind::kIdle};
 
   const wire::Grant grant = outlet.grants.front();
   Copy* copy = store_.find(grant.object);
   std::optional<SpillBuffers::Block> bytes = locate(outlet, copy);
   if (!bytes) return {Step::Kind::kIdle};
-  if (!bytes->offset && copy != nullptr && copy->is_unreadable()) {
-    peers_.send(outlet.peer, wire::Holding{grant.object, wire::Holds::kUnreadable, 0});
-  }
   if (!bytes->offset || refer(outlet.peer, grant, *copy)) {
+    const wire::Holds why = bytes->offset ? wire::Holds::kReferred : why_missing(copy, grant);
     outlet.pop_grant();
-    peers_.send_piece(outlet.peer, wire::Piece{}, 0);
+    peers_.send_piece(outlet.peer, {.holds = why}, 0);
     return {Step::Kind::kMoved};
   }
   if (!window_.is_under_ceiling(grant.length)) return {Step::Kind::kAtCeiling};
 
   outlet.has_delivered = false;
   outlet.pop_grant();
-  send(outlet, *copy, {grant.length}, *bytes->offset, window_).buffer = std::move(bytes->hold);
+  const wire::Piece piece{grant.length,
+                          leases_.age_for_peer(*copy, grant.swarm != wire::SwarmKey{})};
+  send(outlet, *copy, piece, *bytes->offset, window_).buffer = std::move(bytes->hold);
   return {Step::Kind::kMoved, grant.length};
 }
 

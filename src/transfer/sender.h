@@ -11,24 +11,51 @@
 #include "transfer/budget.h"
 #include "transfer/leases.h"
 #include "transfer/peers.h"
-#include "transfer/referrals.h"
-#include "transfer/rests.h"
 #include "transfer/spill_buffers.h"
-#include "transfer/turns.h"
 #include "wire/peer_messages.h"
 
 namespace plasmid {
 
+// Spares the holder of popular small objects. While the holder is swamped with requests for objects
+// that it has served before, it refers each reader to the node that it last gave that object to.
+//
+// A referral is only a hint. If the other node cannot help, the reader comes back and is not
+// referred again. The reader of a large object goes to that object's swarm instead.
+class Referrals {
+ public:
+  Referrals(const Context& context, const Detector& detector)
+      : context_(context), detector_(detector) {}
+
+  // The node to refer this reader to, or nothing if the reader should be served here.
+  std::optional<PeerId> relay_for(PeerId reader, const Copy& copy);
+  void on_delivered(PeerId reader, const Copy& copy);
+
+  void tick();
+  bool idle() const { return demands_.empty(); }
+
+ private:
+  struct Demand {
+    PeerId relay = kSelf;
+    std::uint32_t requests = 0;
+    Ticks last_request = 0;
+  };
+
+  const Context& context_;
+  const Detector& detector_;
+  Map<ObjectId, Demand> demands_;  // An object that is read once has none.
+  std::uint64_t pressure_ = 0;     // The bytes asked for again. It halves at each tick.
+};
+
 class Sender {
  public:
-  Sender(const Context& context, Peers& peers, Budget& budget, Store& store, Leases& leases,
-         SpillBuffers& spill_buffers, Referrals& referrals, const Rests& rests)
+  Sender(const Context& context, Peers& peers, Detector& detector, Budget& budget, Store& store,
+         Leases& leases, SpillBuffers& spill_buffers)
       : peers_(peers),
+        detector_(detector),
         store_(store),
         leases_(leases),
         spill_buffers_(spill_buffers),
-        referrals_(referrals),
-        rests_(rests),
+        referrals_(context, detector),
         window_(context, budget, Direction::kSending),
         express_(context, budget, Direction::kSending) {}
 
@@ -37,11 +64,14 @@ class Sender {
   bool on_ack(PeerId peer, const wire::Ack& ack);
   void on_reset(PeerId peer) { outlets_.erase(peer); }
 
-  // A piece of this object is granted or on its way.
-  bool is_serving(PeerId peer, const ObjectId& id) const;
+  // What this node has of the object, which is never just a part.
+  wire::Holds holds(const ObjectId& id) const;
+  // A piece is granted to it, or on its way.
+  bool is_serving(PeerId peer) const;
 
+  void tick() { referrals_.tick(); }
+  bool idle() const { return referrals_.idle(); }
   void flush();
-  const Window& window() const { return window_; }
   Time deadline() const { return window_.deadline(); }
   std::uint64_t sent_bytes() const { return sent_bytes_; }
 
@@ -72,25 +102,26 @@ class Sender {
     SpillBuffers::Reader spilled;
     std::deque<Sent> unacknowledged;
     Distance distance;
-    std::optional<Peers::Exchange> exchange;  // While anything is unacknowledged.
-    bool has_delivered = false;               // Since the last piece was sent.
+    std::optional<InFlight> in_flight;  // While anything is unacknowledged.
+    bool has_delivered = false;         // Since the last piece was sent.
   };
 
   bool refer(PeerId reader, const wire::Grant& grant, const Copy& copy);
   bool send_express(Outlet& outlet, const wire::Grant& grant);
   Sent& send(Outlet& outlet, Copy& copy, wire::Piece piece, std::uint64_t offset, Window& window);
   Step send_next(Outlet& outlet);
+  wire::Holds why_missing(const Copy* copy, const wire::Grant& grant) const;
   static std::optional<SpillBuffers::Block> locate(Outlet& outlet, const Copy* copy);
 
   Peers& peers_;
+  Detector& detector_;
   Store& store_;
   Leases& leases_;
   SpillBuffers& spill_buffers_;
-  Referrals& referrals_;
-  const Rests& rests_;
+  Referrals referrals_;
   Window window_;
   Window express_;
-  Turns<Outlet> turns_;
+  RoundRobin<Outlet> turns_;
   StableMap<PeerId, Outlet> outlets_;
   std::uint64_t sent_bytes_ = 0;
 };

@@ -3,240 +3,246 @@
 #include <algorithm>
 
 namespace plasmid {
+namespace {
 
-Transfer::Transfer(const Settings& settings, MutableBytes memory, Links& links, Disk* disk)
-    : context(settings),
-      store(memory.first(memory.size() - settings.spill_buffer_bytes), settings.quota_bytes),
-      spill_file(disk, settings.spill_bytes, std::max(settings.full_timeout, settings.timeout),
-                 context.now),
-      spiller(store, spill_file, context.now),
-      restorer(store, spill_file),
-      admission(store, spiller, settings.full_timeout, context.now),
-      peers(context, links),
-      pongs(context, peers),
-      budget(settings.inflight_bytes),
-      rests(context),
-      leases(context, peers, store),
-      spill_buffers(memory, settings.spill_buffer_bytes, store, spill_file, leases),
-      receiver(context, peers, budget, rests),
-      referrals(context, peers),
-      sender(context, peers, budget, store, leases, spill_buffers, referrals, rests),
-      lobby(context, peers),
-      seats(context, peers, store, sender),
-      fetcher({context, peers, receiver, seats}, store, leases),
-      pushes(context, peers, store),
-      arrivals(context, peers, store, admission, fetcher, leases) {}
+Time time_of(std::int64_t sent) { return Time(Duration(sent)); }
 
-bool Transfer::on_message(PeerId peer, const wire::Message& message) {
-  using Answers = wire::Kinds<wire::Ack, wire::Confirm, wire::Renewed, wire::Located>;
-  if (Answers::include(message)) peers.on_heard(peer);
-  return wire::TransferKinds::include(message) ? on_peer_message(peer, message)
-                                               : on_owner_message(peer, message);
+}  // namespace
+
+Transfer::Transfer(Context& context, const Storage& storage, Links& links)
+    : context_(context),
+      store_(storage.store),
+      restorer_(storage.restorer),
+      peers_(context, links),
+      detector_(context, peers_),
+      questions_(context, peers_),
+      budget_(context.settings.inflight_bytes),
+      leases_(context, peers_, detector_, store_),
+      spill_buffers_(storage.memory, context.settings.spill_buffer_bytes, store_,
+                     storage.spill_file, leases_),
+      receiver_(context, peers_, detector_, budget_),
+      sender_(context, peers_, detector_, budget_, store_, leases_, spill_buffers_),
+      uploads_(context, peers_, detector_, store_, sender_),
+      swarms_(context, peers_, detector_, receiver_, uploads_),
+      fetcher_(context, peers_, detector_, questions_, store_, leases_, receiver_, swarms_),
+      pushes_(context, peers_, detector_, store_),
+      arrivals_(context, peers_, detector_, store_, storage.admission, fetcher_, leases_) {}
+
+bool Transfer::on_message(PeerId link, const wire::Message& message) {
+  if (on_probe_message(link, message)) return true;
+  if (is_probe_link(link)) return false;
+  detector_.on_message(link);
+  if (wire::BlockKinds::include(message)) return on_block_message(link, message);
+  if (wire::SwarmKinds::include(message)) return on_swarm_message(link, message);
+  if (wire::PushKinds::include(message)) return on_push_message(link, message);
+  return on_owner_message(link, message);
 }
 
-bool Transfer::on_peer_message(PeerId peer, const wire::Message& message) {
+bool Transfer::on_probe_message(PeerId link, const wire::Message& message) {
   const wire::Cases cases{
-      [&](const wire::Ping&) { pongs.on_ping(peer); },
-      [&](const wire::Pong&) {
-        peers.on_pong(peer);
-        arrivals.on_pong(peer);
-        lobby.on_pong(peer);
+      [&](const wire::NodePing& ping) {
+        peers_.send(link, wire::NodePong{ping.sent, context_.settings.incarnation});
       },
+      [&](const wire::NodePong& pong) { detector_.on_pong(link, {}, time_of(pong.sent)); },
+      [&](const wire::OwnerPong& pong) { detector_.on_pong(link, pong.owner, time_of(pong.sent)); },
+      [&](const wire::OwnerGone& gone) {
+        const Party owner{peer_at(link), gone.owner};
+        leases_.on_owner_gone(owner.node, gone.owner);
+        questions_.on_ended(owner);
+        detector_.on_ended(owner);
+      },
+  };
+  return wire::Kinds<wire::NodePing, wire::NodePong, wire::OwnerPong, wire::OwnerGone>::dispatch(
+      message, cases);
+}
+
+bool Transfer::on_block_message(PeerId peer, const wire::Message& message) {
+  const wire::Cases cases{
       [&](const wire::Grant& grant) {
-        seats.on_grant(peer, grant);
-        return sender.on_grant(peer, grant);
+        uploads_.on_grant(peer, grant);
+        return sender_.on_grant(peer, grant);
       },
-      [&](const wire::Ack& ack) { return sender.on_ack(peer, ack); },
-      [&](const wire::Watch& watch) { on_watch(peer, watch.object); },
-      [&](const wire::Unwatch& unwatch) {
-        lobby.leave({peer, unwatch.object});
-        seats.on_unwatch(peer, unwatch.object);
+      [&](const wire::Ack& ack) { return sender_.on_ack(peer, ack); },
+      [&](const wire::Audit& request) { audit(request); },
+      [&](const wire::Referral& referral) { fetcher_.on_referral(peer, referral); },
+      [&](const wire::In<wire::Query>& query) { answer(peer, query); },
+      [&](const wire::In<wire::Answers>& answers) { fetcher_.on_answers(peer, answers); },
+  };
+  return wire::BlockKinds::dispatch(message, cases);
+}
+
+void Transfer::answer(PeerId peer, const wire::In<wire::Query>& query) {
+  std::vector<wire::Holds> answers;
+  answers.reserve(query.items.size());
+  for (const ObjectId& id : query.items) answers.push_back(sender_.holds(id));
+  peers_.send(peer, wire::Answers{query.tag}, answers);
+}
+
+bool Transfer::on_swarm_message(PeerId peer, const wire::Message& message) {
+  const wire::Cases cases{
+      [&](const wire::Subscribe& request) {
+        if (request.data_units == 0 || request.data_units > wire::kMostUnits) return false;
+        Swarm* swarm = swarms_.find(request.swarm);
+        const Bitmap* landed = swarm == nullptr ? nullptr : &swarm->landed();
+        if (uploads_.on_subscribe(peer, request, landed) && swarm != nullptr) {
+          swarm->on_subscribed_by(peer);
+        }
+        return true;
       },
-      [&](const wire::More& more) { seats.on_more(peer, more.object); },
-      [&](const wire::In<wire::Holding>& holding) {
-        if (Fetch* fetch = fetcher.find_fetch_or_scout(holding.object))
-          fetch->on_holding(peer, holding);
+      [&](const wire::Unsubscribe& request) { uploads_.on_unsubscribe(peer, request.swarm); },
+      [&](const wire::More& more) { uploads_.on_more(peer, more.swarm); },
+      [&](const wire::In<wire::Availability>& news) {
+        if (Swarm* swarm = swarms_.find(news.swarm)) swarm->on_availability(peer, news);
       },
       [&](const wire::In<wire::Have>& have) {
-        if (Download* download = fetcher.find(have.object)) download->on_have(peer, have);
+        if (Swarm* swarm = swarms_.find(have.swarm)) swarm->on_have(peer, have);
       },
-      [&](const wire::Referral& referral) {
-        if (Download* download = fetcher.find(referral.object))
-          download->on_referred(peer, referral.relay);
-      },
-      [&](const wire::Audit& request) { audit(request); },
-      [&](const wire::Offer& offer) {
-        if (wire::is_placement(offer.keep)) restorer.try_again(offer.ref.id);
-        return arrivals.on_offer(peer, offer);
-      },
-      [&](const wire::Withdraw& withdraw) { arrivals.on_withdraw(peer, withdraw); },
-      [&](const wire::Stored& stored) { return pushes.on_stored(peer, stored); },
-      [&](const wire::Refused& refused) { return pushes.on_refused(peer, refused); },
-      [&](const wire::Full& full) { pushes.on_full(peer, full); },
   };
-  return wire::TransferKinds::dispatch(message, cases);
+  return wire::SwarmKinds::dispatch(message, cases);
+}
+
+bool Transfer::on_push_message(PeerId peer, const wire::Message& message) {
+  const wire::Cases cases{
+      [&](const wire::Offer& offer) {
+        if (wire::is_placement(offer.keep)) restorer_.try_again(offer.ref.id);
+        return arrivals_.on_offer(peer, offer);
+      },
+      [&](const wire::Withdraw& withdraw) { arrivals_.on_withdraw(peer, withdraw); },
+      [&](const wire::Noted&) { arrivals_.on_noted(peer); },
+      [&](const wire::Stored& stored) { return pushes_.on_stored(peer, stored); },
+      [&](const wire::Refused& refused) { return pushes_.on_refused(peer, refused); },
+      [&](const wire::Full& full) { pushes_.on_full(peer, full); },
+  };
+  return wire::PushKinds::dispatch(message, cases);
 }
 
 bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
-  using ToHolder = wire::Kinds<wire::Confirm, wire::Renewed, wire::Drop, wire::Located,
-                               wire::OwnerGone, wire::Probe, wire::Demote>;
+  using ToHolder = wire::Kinds<wire::Confirm, wire::Drop, wire::Found, wire::Listed, wire::Demote,
+                               wire::AskAgain>;
   const wire::Cases cases{
       [&](const wire::In<wire::Confirm>& confirm) {
         drop_freed(confirm.route.owner, confirm.items);
-        leases.on_confirm(confirm);
+        leases_.on_confirm(confirm);
       },
-      [&](const wire::Renewed& renewed) { leases.on_confirm({{renewed.owner}, renewed.round, 1}); },
       [&](const wire::In<wire::Drop>& drop) {
         drop_freed(drop.route.owner, drop.items);
-        peers.send(peer, wire::Dropped{{drop.route.owner}, drop.batch});
+        peers_.send(peer, wire::Dropped{{drop.route.owner}, drop.batch});
       },
-      [&](const wire::In<wire::Located>& located) {
-        Fetch* fetch = fetcher.find_fetch_or_scout({located.route.owner, located.number});
-        if (fetch != nullptr) fetch->on_located(located);
-      },
-      [&](const wire::OwnerGone& gone) { leases.on_owner_gone(peer, gone.owner); },
-      [&](const wire::Probe& probe) {
-        peers.send(peer, wire::Alive{{probe.route.owner}, context.settings.incarnation});
-      },
+      [&](const wire::In<wire::Found>& found) { fetcher_.on_found(found); },
+      [&](const wire::In<wire::Listed>& listed) { fetcher_.on_listed(peer, listed); },
       [&](const wire::In<wire::Demote>& demote) {
         for (const std::uint64_t number : demote.items) {
-          if (const Pin copy = store.pin({demote.route.owner, number})) store.make_cache(copy);
+          if (const Pin copy = store_.pin({demote.route.owner, number})) store_.make_cache(copy);
         }
+      },
+      [&](const wire::AskAgain&) {
+        leases_.ask_again(peer);
+        questions_.ask_again(peer);
       },
   };
   return ToHolder::dispatch(message, cases);
 }
 
-void Transfer::on_reset(PeerId peer, Cause cause) {
-  leases.on_reset(peer, cause);  // First, while it can be told which pings were answered.
-  peers.on_reset(peer, cause);
-  pongs.on_reset(peer);
-  arrivals.on_reset(peer);
-  lobby.on_reset(peer);
-  seats.on_reset(peer);
-  fetcher.on_reset(peer);
-  receiver.on_reset(peer);
-  sender.on_reset(peer);
-  pushes.on_reset(peer);
+void Transfer::on_reset(PeerId link, Cause cause) {
+  if (is_probe_link(link)) return detector_.on_reset(link, cause);
+  peers_.on_reset(link);
+  arrivals_.on_reset(link);
+  uploads_.on_reset(link);
+  swarms_.on_reset(link);
+  fetcher_.on_reset(link);
+  receiver_.on_reset(link);
+  sender_.on_reset(link);
+  pushes_.on_reset(link);
+  questions_.ask_again(link);
+  leases_.ask_again(link);
+  if (cause == Cause::kReset) leases_.report_now();
+  detector_.on_reset(link, cause);  // Last, since it may fail calls, which then tell their peers.
 }
 
-void Transfer::on_watch(PeerId peer, const ObjectId& id) {
-  const Copy* copy = store.find(id);
-  if (copy == nullptr || copy->layout().is_small()) return answer_watch(peer, id);
-  lobby.enter({peer, id});
-  admit_watchers();
-}
-
-void Transfer::admit_watchers() {
-  lobby.admit([this](const Lobby::Watcher& next) { answer_watch(next.peer, next.object); });
-}
-
-void Transfer::answer_watch(PeerId peer, const ObjectId& id) {
-  if (leases.is_reporting_damage(id)) {
-    return peers.send(peer, wire::Holding{id, wire::Holds::kDamaged, 0});
-  }
-  if (!seats.on_watch(peer, id)) return;
-  if (Download* download = fetcher.find(id)) download->on_watched_by(peer);
+bool Transfer::is_in_use(PeerId link) const {
+  return detector_.is_probing(link) || (!is_probe_link(link) && peers_.is_exchanging(link));
 }
 
 void Transfer::drop_freed(OwnerId owner, std::span<const std::uint64_t> numbers) {
   for (const std::uint64_t number : numbers) {
-    if (Download* download = fetcher.find({owner, number})) {
-      download->on_freed();
-    } else if (Copy* copy = store.find({owner, number})) {
-      store.drop(*copy, ErrorCode::kObjectFreed);
-    }
+    fetcher_.on_freed({owner, number});
+    if (Copy* copy = store_.find({owner, number})) store_.drop(*copy, ErrorCode::kObjectFreed);
   }
 }
 
 void Transfer::audit(const wire::Audit& request) {
-  const Pin copy = store.pin(request.object);
+  const Pin copy = store_.pin(request.object);
   // One that is on disk is checked each time that it is read.
   if (!copy || !copy->has(request.block) || !copy->is_in_memory()) return;
   const auto block = static_cast<std::uint32_t>(request.block);
-  if (Download* download = fetcher.find(request.object)) return download->audit(block);
-  if (!copy->layout().audit(store.bytes(*copy), copy->checksum, block)) return;
-  copy->storage().is_spilled() ? store.fall_back_on_disk(*copy) : leases.condemn(*copy);
+  if (!copy->is_whole()) return fetcher_.audit(request.object, block);
+  if (!copy->layout().audit(store_.bytes(*copy), copy->checksum, block)) return;
+  copy->storage().is_spilled() ? store_.fall_back_on_disk(*copy) : leases_.condemn(*copy);
 }
 
 std::vector<PeerId> Transfer::tick() {
-  context.tick();
-  const std::vector<PeerId> doubted = peers.tick();
-  leases.tick();
-  peers.ask_the_quiet();
-  fetcher.tick();
-  arrivals.tick();
-  restorer.tick();
-  spill_buffers.tick();
-  referrals.tick();
-  lobby.tick();
-  admission.expire();
-  std::vector<PeerId> silent = pushes.tick();
-  for (const PeerId peer : doubted) {
-    fetcher.on_doubted(peer);
-    if (needs_reset(peer) && std::ranges::find(silent, peer) == silent.end())
-      silent.push_back(peer);
+  const std::vector<PeerId> suspects = detector_.tick();
+  swarms_.tick();
+  fetcher_.tick();
+  arrivals_.tick();
+  spill_buffers_.tick();
+  sender_.tick();
+  std::vector<PeerId> links = pushes_.tick();
+  for (const PeerId peer : suspects) {
+    fetcher_.on_slow(peer);
+    if (needs_reset(peer) && std::ranges::find(links, peer) == links.end()) links.push_back(peer);
+    if (detector_.overdue(peer) % Detector::kPatience == 0) links.push_back(probe_link_to(peer));
   }
-  for (const PeerId peer : silent) peers.links().disconnect(peer);
-  return silent;
+  for (const PeerId link : links) peers_.links().disconnect(link);
+  return links;
 }
 
-// Only a reset gets back the credit and the pins that a silent peer holds. If others may be waiting
-// for that credit, it comes early, but not on a link known to be slow, where a handshake might
-// never end.
-bool Transfer::needs_reset(PeerId peer) const {
+// Only a reset gets back the credit and the pins that a silent peer holds, and empties what is
+// queued for it. If others may be waiting for that credit, the reset comes early.
+bool Transfer::needs_reset(PeerId suspect) const {
   const auto is_short = [this](Direction direction) {
-    return budget.used(direction) + Budget::kSmallest / 2 > budget.half();
+    return budget_.used(direction) + Budget::kSmallest / 2 > budget_.half();
   };
-  if (peers.is_suspect(peer) && peers.holds_credit(peer) && peers.lag(peer) == 0) {
-    if (is_short(Direction::kSending) || is_short(Direction::kReceiving)) return true;
-  }
-  return peers.is_given_up(peer) && peers.silence(peer) % kSilentAfter == 0;
+  const Ticks overdue = detector_.overdue(suspect);
+  const bool is_in_the_way = peers_.is_exchanging(suspect) &&
+                             (is_short(Direction::kSending) || is_short(Direction::kReceiving));
+  return overdue % Detector::kPatience == 0 || (is_in_the_way && overdue > kAskAfter);
 }
 
 bool Transfer::needs_ticks() const {
-  return !peers.idle() || !leases.idle() || !admission.idle() || !arrivals.idle() ||
-         !spill_file.idle() || !referrals.idle() || !lobby.idle();
+  return !detector_.idle() || !arrivals_.idle() || !sender_.idle();
+}
+
+void Transfer::flush_arrivals() {
+  fetcher_.flush();
+  arrivals_.flush();
 }
 
 bool Transfer::flush() {
-  admit_watchers();
-  arrivals.flush();
-  fetcher.flush();
-  spiller.flush();
-  const bool admitted = admission.admit_waiting();
-  const std::uint64_t releases = store.releases();
-  if (const auto shortfall = admission.take_shortfall()) arrivals.give_way(shortfall->lacking);
-  restorer.flush();
-  pushes.flush();
-  rests.note_totals(sender.sent_bytes(), receiver.received_bytes());
-  rests.review(greatest_pace(), pushes.queued() > 0);
-  budget.set_extra_window(rests.extra_window());
-  receiver.flush();
-  spill_buffers.flush();
-  sender.flush();
-  leases.flush();
-  pongs.flush();
-  return admitted || store.releases() != releases || !arrivals.is_flushed() ||
-         !fetcher.is_flushed() || !spill_buffers.is_flushed() || store.has_unspilled() ||
-         peers.has_sent_to_self();
-}
-
-Window::Pace Transfer::greatest_pace() const {
-  Window::Pace greatest;
-  for (const Window* window :
-       {&sender.window(), &receiver.window(Lane::kSmallReads), &receiver.window(Lane::kLargeReads),
-        &receiver.window(Lane::kPushes)}) {
-    const Window::Pace pace = window->pace();
-    greatest.longest_wait = std::max(greatest.longest_wait, pace.longest_wait);
-    greatest.bytes_per_second = std::max(greatest.bytes_per_second, pace.bytes_per_second);
+  for (const PeerId peer : receiver_.find_stalled()) {
+    swarms_.on_stalled(peer);
+    fetcher_.on_slow(peer);
   }
-  return greatest;
+  fetcher_.flush();
+  swarms_.flush();
+  pushes_.flush();
+  questions_.flush();
+  receiver_.flush();
+  spill_buffers_.flush();
+  sender_.flush();
+  leases_.flush();
+  return !arrivals_.is_flushed() || !fetcher_.is_flushed() || !swarms_.is_flushed() ||
+         !questions_.is_flushed() || !spill_buffers_.is_flushed() || peers_.has_sent_to_self();
 }
 
 Time Transfer::deadline() const {
-  return std::min({receiver.deadline(), sender.deadline(), leases.deadline(), admission.deadline(),
-                   arrivals.deadline(), pongs.deadline()});
+  return std::min({receiver_.deadline(), sender_.deadline(), leases_.deadline(),
+                   fetcher_.deadline(), arrivals_.deadline()});
+}
+
+Transfer::Counts Transfer::counts() const {
+  return {budget_.used(),     budget_.peak(),   sender_.sent_bytes(), receiver_.received_bytes(),
+          fetcher_.fetches(), pushes_.queued(), uploads_.tables()};
 }
 
 }  // namespace plasmid

@@ -1,81 +1,103 @@
-// Joins up the store and all the parts of a node that decide about other nodes. It passes each
-// event to the part that owns the state concerned. docs/architecture.md has a map of the parts.
+// All that a node decides about other nodes. It passes each event to the part that owns the state
+// concerned. docs/architecture.md has a map of the parts.
 #pragma once
 
 #include <cstdint>
 
 #include "store/admission.h"
 #include "store/restorer.h"
-#include "store/store.h"
 #include "transfer/arrivals.h"
-#include "transfer/budget.h"
 #include "transfer/fetcher.h"
-#include "transfer/leases.h"
-#include "transfer/lobby.h"
-#include "transfer/peers.h"
-#include "transfer/pongs.h"
 #include "transfer/push_queues.h"
-#include "transfer/receiver.h"
-#include "transfer/sender.h"
-#include "transfer/swarm/seats.h"
 
 namespace plasmid {
 
-struct Transfer {
-  Transfer(const Settings& settings, MutableBytes memory, Links& links, Disk* disk);
+class Transfer {
+ public:
+  struct Storage {
+    MutableBytes memory;
+    Store& store;
+    SpillFile& spill_file;
+    Restorer& restorer;
+    Admission& admission;
+  };
 
-  // Takes wire::TransferKinds, and what owners say to a holder. False for a breach of the protocol.
-  bool on_message(PeerId peer, const wire::Message& message);
+  struct Counts {
+    std::uint64_t inflight_bytes;
+    std::uint64_t inflight_peak_bytes;
+    std::uint64_t sent_bytes;
+    std::uint64_t received_bytes;
+    std::uint64_t fetches;
+    std::uint64_t queued_pushes;
+    std::uint64_t served_swarms;
+  };
 
+  Transfer(Context& context, const Storage& storage, Links& links);
+
+  // The parts that workers' requests use.
+  Peers& peers() { return peers_; }
+  Detector& detector() { return detector_; }
+  Leases& leases() { return leases_; }
+  Fetcher& fetcher() { return fetcher_; }
+  PushQueues& pushes() { return pushes_; }
+  const Peers& peers() const { return peers_; }
+  const Detector& detector() const { return detector_; }
+  const Leases& leases() const { return leases_; }
+  // The part that a link's payload goes to.
+  Receiver& receiver() { return receiver_; }
+
+  // Takes what nodes and owners say to a node. False for a breach of the protocol.
+  bool on_message(PeerId link, const wire::Message& message);
   // The link has gone, and all that was on its way with it.
-  void on_reset(PeerId peer, Cause cause);
+  void on_reset(PeerId link, Cause cause);
+  // Whether closing the link would interrupt anything.
+  bool is_in_use(PeerId link) const;
 
   void drop_freed(OwnerId owner, std::span<const std::uint64_t> numbers);
-
   // Hashes a block again, and drops the copy if that fails. Nobody else's word destroys a copy.
   void audit(const wire::Audit& request);
 
-  // Returns the peers whose links it has disconnected, for on_reset().
+  // Returns the links that it has disconnected, for on_reset().
   std::vector<PeerId> tick();
   bool needs_ticks() const;
 
-  // Acts on the events since the last call. True if that has made more work.
+  // These two act on the events since the last call. The first may release room, so it goes before
+  // the store admits what waits. The second returns true if it has made more work.
+  void flush_arrivals();
   bool flush();
+  // Takes back the room of unfinished pushes, for a read that lacks so many bytes.
+  void give_way(std::uint64_t bytes) { arrivals_.give_way(bytes); }
   Time deadline() const;
 
-  // How long peers' messages may be left to pile up, so that one waking handles several.
-  Duration time_to_spare() const { return rests.length(greatest_pace().longest_wait); }
-
-  // In the order in which they depend on each other.
-  Context context;
-  Store store;
-  SpillFile spill_file;
-  Spiller spiller;
-  Restorer restorer;
-  Admission admission;
-  Peers peers;
-  Pongs pongs;
-  Budget budget;
-  Rests rests;
-  Leases leases;
-  SpillBuffers spill_buffers;
-  Receiver receiver;
-  Referrals referrals;
-  Sender sender;
-  Lobby lobby;
-  Seats seats;
-  Fetcher fetcher;
-  PushQueues pushes;
-  Arrivals arrivals;
+  Counts counts() const;
 
  private:
-  bool on_peer_message(PeerId peer, const wire::Message& message);
+  bool on_probe_message(PeerId link, const wire::Message& message);
+  bool on_block_message(PeerId peer, const wire::Message& message);
+  bool on_swarm_message(PeerId peer, const wire::Message& message);
+  bool on_push_message(PeerId peer, const wire::Message& message);
   bool on_owner_message(PeerId peer, const wire::Message& message);
-  void on_watch(PeerId peer, const ObjectId& id);
-  void admit_watchers();
-  void answer_watch(PeerId peer, const ObjectId& id);
-  bool needs_reset(PeerId peer) const;
-  Window::Pace greatest_pace() const;
+  void answer(PeerId peer, const wire::In<wire::Query>& query);
+  bool needs_reset(PeerId suspect) const;
+
+  Context& context_;
+  Store& store_;
+  Restorer& restorer_;
+
+  // In the order in which they depend on each other.
+  Peers peers_;
+  Detector detector_;
+  Questions questions_;
+  Budget budget_;
+  Leases leases_;
+  SpillBuffers spill_buffers_;
+  Receiver receiver_;
+  Sender sender_;
+  Uploads uploads_;
+  Swarms swarms_;
+  Fetcher fetcher_;
+  PushQueues pushes_;
+  Arrivals arrivals_;
 };
 
 }  // namespace plasmid

@@ -14,19 +14,13 @@
 
 #include "base/bytes.h"
 #include "base/checksum.h"
+#include "wire/route.h"
 
 namespace plasmid::wire {
 
 inline constexpr std::size_t kLeadSize = 128;
 inline constexpr std::size_t kMostPiecesInFrame = 256;
 inline constexpr std::size_t kMostMessageBytesInFrame = 131072;
-
-// How a piece's sender is running, so that the receiver can keep step with it.
-enum class Tempo : std::uint32_t {
-  kUsual,
-  kFast,     // Its link is so fast that its window cannot wait for a receiver that rests.
-  kResting,  // It rests between rounds, so the receiver needs a larger window.
-};
 
 // Answers a Grant: the oldest unanswered one, unless it overtakes some.
 struct Piece {
@@ -36,7 +30,8 @@ struct Piece {
   std::uint32_t length = kMissing;
   std::uint32_t lease_age_ms = kAncient;  // Since the owner last vouched for the sender's copy.
   std::uint32_t overtakes = 0;
-  Tempo tempo = Tempo::kUsual;
+  Holds holds = Holds::kNothing;  // Why it is missing, if it is.
+  std::array<std::uint8_t, 3> unused{};
 
   bool is_missing() const { return length == kMissing; }
   std::uint32_t payload_size() const { return is_missing() ? 0 : length; }

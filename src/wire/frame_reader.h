@@ -42,7 +42,6 @@ class FrameReader {
   void next_places(Places& places, MutableBytes scratch);
 
   bool awaits_payload() const { return pieces_landed_ < header_.pieces; }
-  bool is_mid_head() const { return lead_filled_ > 0 || body_filled_ < body_.size(); }
 
   // False if the stream is damaged or breaks the protocol; the reader is then of no further use.
   [[nodiscard]] bool mark_filled(std::size_t count);

@@ -28,11 +28,11 @@ Key key_from_secret(std::string_view secret) {
 }
 
 Handshake Handshake::dial(const Keyring& keyring, const Address& self, const Address& peer,
-                          Nonce nonce) {
+                          Nonce nonce, Purpose purpose) {
   Handshake handshake(self, Step::kAnswer);
   handshake.key_ = keyring.keys.front();
-  const std::uint16_t encrypts = keyring.encrypts ? 1 : 0;
-  handshake.hello_ = {kMagic, kProtocolVersion, encrypts, self, peer, nonce, {}};
+  const std::uint8_t encrypts = keyring.encrypts ? 1 : 0;
+  handshake.hello_ = {kMagic, kProtocolVersion, encrypts, purpose, self, peer, nonce, {}};
   handshake.hello_.signature = handshake.sign(Step::kHello);
   extend(handshake.outbox_, bytes_of(handshake.hello_));
   return handshake;

@@ -37,11 +37,14 @@ struct Keyring {
   bool accepts(const Key& key) const { return std::ranges::find(keys, key) != keys.end(); }
 };
 
+// A pair of nodes has at most one connection for each. See Detector.
+enum class Purpose : std::uint8_t { kUsual, kProbes };
+
 class Handshake {
  public:
   // `nonce` must be unpredictable. An acceptor reads `keyring` when the Hello has come.
   static Handshake dial(const Keyring& keyring, const Address& self, const Address& peer,
-                        Nonce nonce);
+                        Nonce nonce, Purpose purpose = Purpose::kUsual);
   static Handshake accept(const Keyring& keyring, const Address& self, Nonce nonce);
 
   // Where the peer's next bytes go. Empty once the handshake has ended.
@@ -61,6 +64,7 @@ class Handshake {
   // The acceptor may believe these only once the handshake has succeeded.
   const Address& dialer() const { return hello_.from; }
   std::uint32_t dialer_version() const { return hello_.version; }
+  Purpose purpose() const { return hello_.purpose; }
   bool encrypts() const { return hello_.encrypts != 0; }
   // The one that both sides have proved.
   const Key& key() const { return key_; }
@@ -75,7 +79,8 @@ class Handshake {
   struct Hello {
     std::uint32_t magic;
     std::uint16_t version;
-    std::uint16_t encrypts;
+    std::uint8_t encrypts;
+    Purpose purpose;
     Address from;
     Address to;
     Nonce nonce;

@@ -22,6 +22,8 @@ enum class Change : std::uint64_t {
 struct Reported {
   std::uint64_t number;
   Change change;
+
+  auto operator<=>(const Reported&) const = default;
 };
 
 // "These copies came or went. Are you still there?" Answered by Confirm.
@@ -43,14 +45,6 @@ struct Confirm {
   std::uint64_t renews;  // Zero: more were freed than fit here, so this is only a sign of life.
 };
 
-// Between nodes, stands for a Confirm that renews and lists nothing. Nearly all are such, and a
-// node may have to send a thousand of them every few ticks.
-struct Renewed {
-  static constexpr std::uint32_t kKind = 41;
-  OwnerId owner;
-  std::uint64_t round;
-};
-
 // Items: freed objects. Sent until answered by Dropped.
 struct Drop {
   static constexpr std::uint32_t kKind = 34;
@@ -65,25 +59,72 @@ struct Dropped {
   std::uint64_t batch;
 };
 
+// A worker's question about one object. Answered by Located.
 struct Locate {
   static constexpr std::uint32_t kKind = 36;
   Route route;
-  std::uint64_t tag;  // Zero for a fetch; otherwise a worker's call.
+  Tag tag;
   std::uint64_t number;
-  std::uint64_t limit;
 };
 
-enum class Fate : std::uint64_t { kLive, kDamaged, kFreed };
-
-// Items: holders, a random few if there are more than the limit.
+// Items: the holders that the owner believes in.
 struct Located {
   static constexpr std::uint32_t kKind = 37;
   using Item = Address;
   Route route;
-  std::uint64_t tag;
+  Tag tag;
+  std::uint64_t is_freed;
+};
+
+struct Sought {
   std::uint64_t number;
+  std::uint64_t most_holders;
+};
+
+// A node's question for its searches. Answered by a Found for each holder, and then Listed.
+struct Lookup {
+  static constexpr std::uint32_t kKind = 41;
+  using Item = Sought;
+  Route route;
+  Tag tag;
+};
+
+// Items: objects that this holder may have.
+struct Found {
+  static constexpr std::uint32_t kKind = 42;
+  using Item = std::uint64_t;
+  Route route;
+  Address holder;
+  std::array<std::uint8_t, 6> unused{};
+};
+
+enum class Fate : std::uint8_t { kLive, kDamaged, kFreed };
+
+struct Listing {
   Fate fate;
-  std::uint64_t unnamed = 0;  // Because of the limit.
+  std::uint8_t is_complete;  // Zero: only a random few of its holders were named.
+};
+
+// Items: one for each object of the Lookup.
+struct Listed {
+  static constexpr std::uint32_t kKind = 43;
+  using Item = Listing;
+  Route route;
+  Tag tag;
+};
+
+// From an owner's node: "I dropped some of your questions to an owner that was not reading them."
+struct AskAgain {
+  static constexpr std::uint32_t kKind = 44;
+};
+
+// A node to an owner on it, or a worker to its node. Answered by Pong.
+struct Ping {
+  static constexpr std::uint32_t kKind = 1;
+};
+
+struct Pong {
+  static constexpr std::uint32_t kKind = 2;
 };
 
 struct Free {
@@ -105,7 +146,10 @@ struct OwnerGone {
   OwnerId owner;
 };
 
-using ToOwnerKinds = Kinds<Report, Dropped, Locate, Free, Alive, Leaving, Replicate, AskCensus>;
-using FromOwnerKinds = Kinds<Confirm, Drop, Located, Freed, Probe, Demote, Replicated, Census>;
+using ToOwnerKinds = Kinds<Report, Dropped, Locate, Lookup, Free, Leaving, Replicate, AskCensus>;
+// From an owner's own node, and never from a peer.
+using NoticeKinds = Kinds<Ping, Probed, LinkLost, Restarted, Roster, Placed>;
+using FromOwnerKinds =
+    Kinds<Confirm, Drop, Located, Found, Listed, Freed, Demote, Replicated, Census>;
 
 }  // namespace plasmid::wire

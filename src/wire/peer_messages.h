@@ -7,19 +7,57 @@
 #include "plasmid/ref.h"
 #include "wire/codec.h"
 #include "wire/failure.h"
+#include "wire/route.h"
 
 namespace plasmid::wire {
 
 // The most that one peer may have unanswered at another. More is a breach of the protocol.
 inline constexpr std::size_t kMostGrants = 2048;
 inline constexpr std::size_t kMostOffers = 4096;
+inline constexpr std::size_t kMostQuestions = 1024;  // In one Query or Lookup.
 
-struct Ping {
-  static constexpr std::uint32_t kKind = 1;
+inline constexpr std::uint32_t kMostUnits = 1 << 18;  // In one swarm.
+
+// A digest of the objects that a swarm trades.
+enum class SwarmKey : std::uint64_t {};
+
+// The Detector's probes. `sent` is the asker's clock, and comes back unchanged.
+struct NodePing {
+  static constexpr std::uint32_t kKind = 15;
+  std::int64_t sent;
 };
 
-struct Pong {
-  static constexpr std::uint32_t kKind = 2;
+struct NodePong {
+  static constexpr std::uint32_t kKind = 16;
+  std::int64_t sent;
+  std::uint64_t incarnation;
+};
+
+// The owner's node answers it, once the owner has shown that it lives.
+struct OwnerPing {
+  static constexpr std::uint32_t kKind = 17;
+  std::int64_t sent;
+  OwnerId owner;
+};
+
+struct OwnerPong {
+  static constexpr std::uint32_t kKind = 18;
+  std::int64_t sent;
+  OwnerId owner;
+};
+
+// "Do you have whole copies of these?"
+struct Query {
+  static constexpr std::uint32_t kKind = 22;
+  using Item = ObjectId;
+  Tag tag;
+};
+
+// Items: one for each object of the Query.
+struct Answers {
+  static constexpr std::uint32_t kKind = 23;
+  using Item = Holds;
+  Tag tag;
 };
 
 // "Send me this block; it has a place." Each is answered by one Piece, in order unless express.
@@ -28,8 +66,10 @@ struct Grant {
   ObjectId object;
   std::uint32_t block;
   std::uint32_t length;
-  std::uint32_t express = 0;    // It is all that a reader waits for, so it need not wait its turn.
-  std::uint32_t referable = 0;  // A Referral will do.
+  std::uint16_t express = 0;    // It is all that a reader waits for, so it need not wait its turn.
+  std::uint16_t referable = 0;  // A Referral will do.
+  std::uint32_t unit = 0;       // The block's number in the swarm, if there is one.
+  SwarmKey swarm{};
 };
 
 // "I have it, but am swamped: try that node first." The grant is then answered as missing.
@@ -40,55 +80,56 @@ struct Referral {
   std::array<std::uint8_t, 6> unused{};
 };
 
-// "This many more pieces have left my socket." A count of zero is a sign of life, sent while a
-// piece is slowly getting through.
+// "This many more pieces have left my socket."
 struct Ack {
   static constexpr std::uint32_t kKind = 4;
   std::uint64_t pieces;
 };
 
-// "What do you have of this object, and who else wants it? Keep me told."
-struct Watch {
+// "What do you have of this swarm's objects, and who else wants them? Keep me told."
+struct Subscribe {
   static constexpr std::uint32_t kKind = 5;
-  ObjectId object;
+  SwarmKey swarm;
+  ObjectId first;
+  std::uint32_t data_units;
+  std::uint32_t unit_bytes;  // On average.
+  Rack rack;
+  std::uint8_t wants_neighbours = 1;
+  std::array<std::uint8_t, 5> unused{};
 };
 
-struct Unwatch {
+struct Unsubscribe {
   static constexpr std::uint32_t kKind = 6;
-  ObjectId object;
+  SwarmKey swarm;
 };
 
-enum class Holds : std::uint32_t {
-  kNothing,
-  kPart,     // Have says which blocks.
-  kSeeding,  // All of it, but it shows each block to one watcher first, through Have.
-  kWhole,
-  kDamaged,     // Nothing, for a reason that the owner may not have heard yet.
-  kFreed,       // Nothing, for a reason that the owner may not live to give.
-  kUnreadable,  // Only in answer to a grant: its disk has just failed to give the block.
+struct Introduction {
+  Address node;
+  Rack rack;
 };
 
-// Answers Watch, and follows it whenever the answer changes. Items: others who want the object.
-struct Holding {
+// Answers Subscribe, and follows it whenever the answer changes. Items: others in the swarm.
+struct Availability {
   static constexpr std::uint32_t kKind = 7;
-  using Item = Address;
-  ObjectId object;
+  using Item = Introduction;
+  SwarmKey swarm;
   Holds holds;
-  std::uint32_t seated;  // Zero: too busy to serve you now.
+  std::uint8_t has_slot;  // Zero: too busy to serve you now.
+  std::array<std::uint8_t, 6> unused{};
 };
 
-// Items: words of the bitmap of blocks that may be granted.
+// Items: words of the bitmap of units that may be granted.
 struct Have {
   static constexpr std::uint32_t kKind = 8;
   using Item = std::uint64_t;
-  ObjectId object;
+  SwarmKey swarm;
   std::uint64_t first_word;
 };
 
 // To a seeder: "I have asked for all that you showed me."
 struct More {
   static constexpr std::uint32_t kKind = 9;
-  ObjectId object;
+  SwarmKey swarm;
 };
 
 // "This block failed its checksum. Was it you or the wire?"
@@ -133,6 +174,11 @@ struct Refused {
   Failure failure;
 };
 
+// "I have heard of that refusal, and have taken back what I will offer again."
+struct Noted {
+  static constexpr std::uint32_t kKind = 19;
+};
+
 // "This offer has waited for room for the whole --full-timeout." A push goes on waiting, but a
 // scatter must fail. A Refused could not say so, since offers are settled in order.
 struct Full {
@@ -140,7 +186,8 @@ struct Full {
   std::uint64_t offer;
 };
 
-using TransferKinds = Kinds<Ping, Pong, Grant, Ack, Watch, Unwatch, Holding, Have, More, Audit,
-                            Offer, Withdraw, Stored, Refused, Full, Referral>;
+using SwarmKinds = Kinds<Subscribe, Unsubscribe, Availability, Have, More>;
+using PushKinds = Kinds<Offer, Withdraw, Stored, Refused, Noted, Full>;
+using BlockKinds = Kinds<Grant, Ack, Audit, Referral, Query, Answers>;
 
 }  // namespace plasmid::wire

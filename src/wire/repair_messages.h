@@ -16,23 +16,22 @@ namespace plasmid::wire {
 inline constexpr std::uint64_t kMostCopies = 255;
 inline constexpr std::size_t kMostInCensus = 1000;
 
-// An owner to a holder: "Are you still there?" Answered by Alive.
+// An owner to its node: "Is this holder still there?" Answered by Probed.
 struct Probe {
   static constexpr std::uint32_t kKind = 120;
   Route route;
 };
 
-struct Alive {
+struct Probed {
   static constexpr std::uint32_t kKind = 121;
   Route route;
-  std::uint64_t incarnation;
+  std::uint64_t is_alive;  // Zero: it has failed.
 };
 
 // A node to an owner on it: its link to this holder broke, or could not be made.
 struct LinkLost {
   static constexpr std::uint32_t kKind = 122;
   Route route;
-  std::uint64_t cause;
 };
 
 // A node to an owner on it, ahead of anything that the holder says in its new life.
@@ -152,8 +151,5 @@ struct Numbers {
   Tag tag;
   std::uint64_t first;
 };
-
-// From an owner's own node, and never from a peer.
-using NoticeKinds = Kinds<LinkLost, Restarted, Roster, Placed>;
 
 }  // namespace plasmid::wire

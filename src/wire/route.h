@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <span>
 
+#include "base/checksum.h"
 #include "plasmid/ref.h"
 #include "wire/codec.h"
 #include "wire/failure.h"
@@ -14,6 +15,28 @@ namespace plasmid::wire {
 
 // Keeps every message well inside one frame.
 inline constexpr std::size_t kMostItems = 4096;
+
+// A digest of a node's --rack. Zero stands for none.
+enum class Rack : std::uint16_t {};
+
+inline Rack rack_named(std::string_view name) {
+  if (name.empty()) return {};
+  return static_cast<Rack>(1 + (checksum_of(std::as_bytes(std::span(name))) % 0xffff));
+}
+
+// What a node has of an object, or of a swarm's objects.
+enum class Holds : std::uint8_t {
+  kNothing,
+  kPart,     // Have says which blocks.
+  kSeeding,  // All of it, but it shows each block to one subscriber first, through Have.
+  kWhole,
+  kDamaged,  // Nothing, for a reason that the owner may not have heard yet.
+  kFreed,    // Nothing, for a reason that the owner may not live to give.
+  // The rest only answer a grant.
+  kUnreadable,  // Its disk has just failed to give the block.
+  kOtherSize,   // Its copy has no block of that length.
+  kReferred,    // See Referral.
+};
 
 // Pairs a request with its reply.
 using Tag = std::uint64_t;

@@ -39,7 +39,8 @@ class Scene {
         &Scene::forge_crowd,  &Scene::forge_owner, &Scene::forge_request, &Scene::forge_request,
         &Scene::forge_worker, &Scene::forge_piece, &Scene::tamper,        &Scene::damage,
         &Scene::reset_link,   &Scene::kill_worker, &Scene::restart_node,  &Scene::replicate,
-        &Scene::turn_disk,    &Scene::open_view,   &Scene::put_small,     &Scene::put_small};
+        &Scene::turn_disk,    &Scene::open_view,   &Scene::put_small,     &Scene::put_small,
+        &Scene::gather};
     const std::size_t choice = input_.below(256);
     (this->*kSteps[choice % kSteps.size()])();
     if (choice >= 192) return;  // Several events may come before one flush.
@@ -57,7 +58,7 @@ class Scene {
     for (auto& node : nodes_) {
       for (const Ref& ref : refs_) node->check_copy(ref);
       for (std::size_t slot = 0; slot < FakeNode::kWorkers; ++slot) node->drop_worker(slot);
-      for (const Address& peer : node->linked_peers()) node->hang_up(peer, Cause::kReset);
+      for (const Remote& peer : node->linked_peers()) node->hang_up(peer, Cause::kReset);
     }
     for (int rounds = 0;; ++rounds) {
       check(rounds < kMostRoundsToRest, "nodes without workers come to rest");
@@ -87,6 +88,7 @@ class Scene {
                             .spill_buffer_bytes = spills ? for_buffers : 0,
                             .drops_in_step = 2,
                             .swamped_bytes = 0,
+                            .shared_swarm_bytes = input_.one_in(4) ? kMiB : 0,
                             .abandoned_push_bytes = 1,
                             .long_push_queue = 0};
     const std::size_t store_bytes = input_.one_in(4) ? kSmallStore : kLargeStore;
@@ -102,9 +104,9 @@ class Scene {
   }
 
   // The handshake refuses a node's own name.
-  Address any_peer_of(const FakeNode& node) {
+  Remote any_peer_of(const FakeNode& node) {
     const auto peer = forge_.make<Address>();
-    return peer == node.address() ? address_of(peer.port % kNodes) : peer;
+    return {peer == node.address() ? address_of(peer.port % kNodes) : peer, input_.one_in(8)};
   }
 
   template <class Act>
@@ -123,8 +125,9 @@ class Scene {
   // No byte may move before both ends know of a reset.
   void spread_resets() {
     for (auto& node : nodes_) {
-      for (const Address& address : node->take_hung_up_on()) {
-        if (FakeNode* peer = node_at(address)) peer->on_hung_up_by(node->address(), Cause::kReset);
+      for (const auto& [address, is_for_probes] : node->take_hung_up_on()) {
+        FakeNode* peer = node_at(address);
+        if (peer != nullptr) peer->on_hung_up_by({node->address(), is_for_probes}, Cause::kReset);
       }
     }
   }
@@ -136,11 +139,11 @@ class Scene {
       any = node->serve_workers() || any;
       node->turn_disk(true);
       node->flush();
-      for (const Address& address : node->linked_peers()) {
+      for (const Remote& remote : node->linked_peers()) {
         spread_resets();
-        FakeNode* peer = node_at(address);
-        if (peer == nullptr) node->send_to_nobody(address);
-        any = (peer != nullptr && node->send_to(*peer, kEverything)) || any;
+        FakeNode* peer = node_at(remote.address);
+        if (peer == nullptr) node->send_to_nobody(remote);
+        any = (peer != nullptr && node->send_to(*peer, remote.is_for_probes, kEverything)) || any;
       }
     }
     spread_resets();
@@ -179,6 +182,14 @@ class Scene {
     });
   }
 
+  // Workers that read the latest objects together meet in one swarm.
+  void gather() {
+    as_any_worker([&](FakeNode& /*node*/, FakeWorker& worker) {
+      const std::size_t count = std::min(refs_.size(), 2 + input_.below(3));
+      worker.request(wire::Get{}, std::span(refs_).last(count));
+    });
+  }
+
   void push() {
     as_any_worker([&](FakeNode& /*node*/, FakeWorker& worker) {
       const wire::Push push{.to = forge_.make<Address>()};
@@ -212,9 +223,10 @@ class Scene {
   // Stops within a head, within a payload, or after a block or two.
   void trickle() {
     FakeNode& from = any_node();
-    FakeNode* to = node_at(any_peer_of(from));
+    const Remote remote = any_peer_of(from);
+    FakeNode* to = node_at(remote.address);
     spread_resets();
-    if (to != nullptr) from.send_to(*to, std::size_t{50} << input_.below(13));
+    if (to != nullptr) from.send_to(*to, remote.is_for_probes, std::size_t{50} << input_.below(13));
   }
 
   void wait() {
@@ -228,12 +240,22 @@ class Scene {
 
   Buffer forge_for_node() {
     if (input_.one_in(4)) return forge_.any_of(wire::AllKinds{});
-    return forge_.any_of(wire::TransferKinds{});
+    switch (input_.below(5)) {
+      case 0:
+        return forge_.any_of(
+            wire::Kinds<wire::NodePing, wire::NodePong, wire::OwnerPing, wire::OwnerPong>{});
+      case 1:
+        return forge_.any_of(wire::BlockKinds{});
+      case 2:
+        return forge_.any_of(wire::PushKinds{});
+      default:
+        return forge_.any_of(wire::SwarmKinds{});
+    }
   }
 
   void forge_peer() {
     FakeNode& node = any_node();
-    const Address peer = any_peer_of(node);
+    const Remote peer = any_peer_of(node);
     node.hear_forged(peer, message_in(forge_for_node()));
   }
 
@@ -241,7 +263,7 @@ class Scene {
     FakeNode& node = any_node();
     const Buffer message = forge_for_node();
     for (std::size_t peer = kNodes + input_.below(kAddresses - kNodes); peer < kAddresses; ++peer) {
-      node.hear_forged(address_of(peer), message_in(message));
+      node.hear_forged({address_of(peer)}, message_in(message));
     }
   }
 
@@ -259,7 +281,7 @@ class Scene {
 
   void forge_piece() {
     FakeNode& node = any_node();
-    const Address peer = any_peer_of(node);
+    const Remote peer = any_peer_of(node);
     const auto piece = forge_.make<wire::Piece>();
     if (piece.payload_size() <= kSmallStore) node.writer(peer).add_piece(piece, 0);
   }
@@ -280,7 +302,7 @@ class Scene {
 
   void reset_link() {
     FakeNode& node = any_node();
-    const Address peer = any_peer_of(node);
+    const Remote peer = any_peer_of(node);
     node.hang_up(peer, input_.one_in(3) ? Cause::kRefused : Cause::kReset);
   }
 
@@ -304,7 +326,10 @@ class Scene {
     spread_resets();
     start_node(index);
     for (auto& node : nodes_) {
-      if (node != nodes_[index]) node->on_hung_up_by(address_of(index), Cause::kReset);
+      if (node == nodes_[index]) continue;
+      for (const bool is_for_probes : {false, true}) {
+        node->on_hung_up_by({address_of(index), is_for_probes}, Cause::kReset);
+      }
     }
   }
 

@@ -66,7 +66,10 @@ class Owner {
     check(directory_.on_message(message, now_) == Directory::takes(message) ||
               message.as<wire::Placed>(),
           "it takes just what is meant for owners");
-    if (const auto locate = message.as<wire::Locate>()) limit_ = locate->limit;
+    if (const auto locate = message.as<wire::Locate>()) located_ = locate->number;
+    if (const auto lookup = message.as<wire::Lookup>()) {
+      sought_.assign(lookup->items.begin(), lookup->items.end());
+    }
     if (const auto free = message.as<wire::Free>()) {
       ++unanswered_frees_;
       for (const std::uint64_t number : free->items) holders_.erase(number);
@@ -99,7 +102,8 @@ class Owner {
       const wire::Message message = wire::take_message(unread).value();
       const auto look = [this](const auto& answer) { check_answer(answer); };
       check(wire::FromOwnerKinds::dispatch(message, look) ||
-                wire::Kinds<wire::Place, wire::Cancel>::dispatch(message, look),
+                wire::Kinds<wire::Place, wire::Cancel, wire::Probe, wire::Pong>::dispatch(message,
+                                                                                          look),
             "it says only what owners may");
     }
   }
@@ -109,20 +113,38 @@ class Owner {
 
   void check_answer(const wire::In<wire::Freed>& /*freed*/) { --unanswered_frees_; }
 
+  // A worker is not told of holders that are in doubt.
   void check_answer(const wire::In<wire::Located>& located) {
-    const auto object = holders_.find(located.number);
-    check((located.fate == wire::Fate::kFreed) == (object == holders_.end()), "its fate is true");
-    if (object == holders_.end()) return;
-    const std::set named(located.items.begin(), located.items.end());
-    check(std::ranges::includes(object->second, named), "it names only holders");
-    if (located.tag != 0) return;  // A worker is not told of those that are in doubt.
-    const bool is_whole_list = located.unnamed == 0;
-    check(is_whole_list ? named.size() <= limit_ : named.size() == limit_,
-          "it names as many as it may");
-    for (const Address& holder : object->second) {
-      const bool is_sure = !unsure_.contains({located.number, holder});
-      check(!is_whole_list || !is_sure || named.contains(holder), "it leaves out no holder");
+    check_holders(located_, located.is_freed != 0, {located.items.begin(), located.items.end()});
+  }
+
+  void check_answer(const wire::In<wire::Found>& found) {
+    for (const std::uint64_t number : found.items) found_[number].insert(found.holder);
+  }
+
+  void check_answer(const wire::In<wire::Listed>& listed) {
+    check(listed.items.size() == sought_.size(), "each question has an answer");
+    for (std::size_t i = 0; i < sought_.size(); ++i) {
+      const auto [number, limit] = sought_[i];
+      const auto [fate, is_whole_list] = listed.items[i];
+      const std::set<Address>& named = found_[number];
+      check_holders(number, fate == wire::Fate::kFreed, named);
+      if (fate == wire::Fate::kFreed) continue;
+      check(std::ranges::count(sought_, number, &wire::Sought::number) > 1 ||
+                (is_whole_list ? named.size() <= limit : named.size() == limit),
+            "it names as many as it may");
+      for (const Address& holder : holders_.at(number)) {
+        const bool is_sure = !unsure_.contains({number, holder});
+        check(!is_whole_list || !is_sure || named.contains(holder), "it leaves out no holder");
+      }
     }
+    found_.clear();
+  }
+
+  void check_holders(std::uint64_t number, bool is_freed, const std::set<Address>& named) {
+    check(is_freed == !holders_.contains(number), "its fate is true");
+    check(is_freed ? named.empty() : std::ranges::includes(holders_.at(number), named),
+          "it names only holders");
   }
 
   void check_answer(const wire::In<wire::Confirm>& confirm) { check_are_freed(confirm.items); }
@@ -132,7 +154,7 @@ class Owner {
     answer(wire::Dropped{drop.route, drop.batch});
   }
 
-  void check_answer(const wire::In<wire::Probe>& probe) { answer(wire::Alive{probe.route, 0}); }
+  void check_answer(const wire::In<wire::Probe>& probe) { answer(wire::Probed{probe.route, 1}); }
 
   void check_answer(const wire::In<wire::Place>& place) {
     for (const Ref& ref : place.items) {
@@ -170,7 +192,9 @@ class Owner {
   Directory directory_{{kOwner}, kTimeout, outbox_};
 
   std::map<std::uint64_t, std::set<Address>> holders_;
-  std::uint64_t limit_ = 0;  // Of the last Locate.
+  std::uint64_t located_ = 0;         // By the last Locate.
+  std::vector<wire::Sought> sought_;  // By the last Lookup.
+  std::map<std::uint64_t, std::set<Address>> found_;
   int unanswered_frees_ = 0;
   bool answers_all_ = false;
 };

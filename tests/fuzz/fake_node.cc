@@ -9,7 +9,7 @@ FakeNode::FakeNode(const Settings& settings, MutableBytes memory, std::vector<Re
       memory_(memory),
       refs_(refs),
       core_(settings, memory, *this, *this, settings.spill_bytes > 0 ? &disk_ : nullptr) {
-  core_.transfer().store.files().set_host(files_);
+  core_.store().files().set_host(files_);
   owners_.push_back(core_.resident());
   set_time(now);
 }
@@ -22,7 +22,8 @@ void FakeNode::set_time(Time now) {
 void FakeNode::flush() {
   if (!std::exchange(stirred_, false) && now_ < core_.deadline()) return;
   core_.flush();
-  check(core_.transfer().budget.peak() <= settings_.inflight_bytes, "the budget is kept");
+  check(core_.transfer().counts().inflight_peak_bytes <= settings_.inflight_bytes,
+        "the budget is kept");
   for (const auto& owner : status::take_snapshot(core_).owners) {
     check(owner.share.primary_bytes <= owner.share.bytes, "primaries are among an owner's copies");
   }
@@ -77,9 +78,20 @@ bool FakeNode::send_file(OwnerId /*worker*/, std::uint64_t offset, bool /*writab
   return true;
 }
 
+PeerId FakeNode::id_of(const Remote& peer) {
+  const PeerId id = core_.transfer().peers().id_of(peer.address);
+  return peer.is_for_probes ? probe_link_to(id) : id;
+}
+
+Remote FakeNode::remote_at(PeerId link) const {
+  return {core_.transfer().peers().address(link), is_probe_link(link)};
+}
+
 Channel& FakeNode::channel(PeerId peer) {
-  check(peer != kSelf, "a node has no link to itself");
-  return channels_.try_emplace(peer, core_, peer, memory_).first->second;
+  check(peer_at(peer) != kSelf, "a node has no link to itself");
+  const auto [entry, is_new] = channels_.try_emplace(peer, core_, peer, memory_);
+  if (is_new) core_.on_dial(peer);
+  return entry->second;
 }
 
 void FakeNode::send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) {
@@ -89,27 +101,27 @@ void FakeNode::send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) 
 
 void FakeNode::disconnect(PeerId peer) {
   channels_.erase(peer);
-  hung_up_on_.push_back(core_.transfer().peers.address(peer));
+  hung_up_on_.push_back(remote_at(peer));
 }
 
-void FakeNode::hang_up(const Address& peer, Cause cause) {
+void FakeNode::hang_up(const Remote& peer, Cause cause) {
   hung_up_on_.push_back(peer);
   on_hung_up_by(peer, cause);
 }
 
-void FakeNode::on_hung_up_by(const Address& peer, Cause cause) {
+void FakeNode::on_hung_up_by(const Remote& peer, Cause cause) {
   channels_.erase(id_of(peer));
   core_.on_reset(id_of(peer), cause);
   stirred_ = true;
 }
 
-std::vector<Address> FakeNode::linked_peers() {
-  std::vector<Address> peers;
-  for (const auto& [id, channel] : channels_) peers.push_back(core_.transfer().peers.address(id));
+std::vector<Remote> FakeNode::linked_peers() {
+  std::vector<Remote> peers;
+  for (const auto& [id, channel] : channels_) peers.push_back(remote_at(id));
   return peers;
 }
 
-void FakeNode::hear_forged(const Address& peer, const wire::Message& message) {
+void FakeNode::hear_forged(const Remote& peer, const wire::Message& message) {
   const PeerId id = id_of(peer);
   channel(id);
   stirred_ = true;
@@ -117,7 +129,7 @@ void FakeNode::hear_forged(const Address& peer, const wire::Message& message) {
 }
 
 // Takes what fits in the next place, or nothing if it has hung up.
-std::size_t FakeNode::receive(const Address& peer, Bytes bytes) {
+std::size_t FakeNode::receive(const Remote& peer, Bytes bytes) {
   static Buffer scratch(16 * kKiB);
   Channel& link = channel(id_of(peer));
   Channel::Read read(link, scratch);
@@ -129,15 +141,16 @@ std::size_t FakeNode::receive(const Address& peer, Bytes bytes) {
   return 0;
 }
 
-bool FakeNode::send_to(FakeNode& to, std::size_t most) {
-  const auto link = channels_.find(id_of(to.address()));
+bool FakeNode::send_to(FakeNode& to, bool is_for_probes, std::size_t most) {
+  const auto link = channels_.find(id_of({to.address(), is_for_probes}));
   if (link == channels_.end()) return false;
   wire::FrameWriter& writer = link->second.writer();
   for (std::size_t left = most; left > 0;) {
     const auto unsent = writer.unsent();
     if (unsent.empty()) return left < most;
     const Bytes next = unsent.head.empty() ? unsent.payload.front().of(memory_) : unsent.head;
-    const std::size_t count = to.receive(address(), next.first(std::min(left, next.size())));
+    const std::size_t count =
+        to.receive({address(), is_for_probes}, next.first(std::min(left, next.size())));
     if (count == 0) break;
     writer.mark_sent(count);
     left -= count;
@@ -145,7 +158,7 @@ bool FakeNode::send_to(FakeNode& to, std::size_t most) {
   return true;
 }
 
-void FakeNode::send_to_nobody(const Address& peer) {
+void FakeNode::send_to_nobody(const Remote& peer) {
   wire::FrameWriter& link = writer(peer);
   for (auto unsent = link.unsent(); !unsent.empty(); unsent = link.unsent()) {
     link.mark_sent(unsent.head.empty() ? unsent.payload.front().length : unsent.head.size());
@@ -155,7 +168,7 @@ void FakeNode::send_to_nobody(const Address& peer) {
 bool FakeNode::turn_disk(bool succeeds) {
   files_.refuses = !succeeds;
   const bool refills = succeeds && files_.is_refilling();
-  if (refills) files_.finish_refill(core_.transfer().store);
+  if (refills) files_.finish_refill(core_.store());
   stirred_ = stirred_ || refills;
   if (!disk_.is_busy()) return refills;
   disk_.finish_oldest(succeeds);
@@ -164,7 +177,7 @@ bool FakeNode::turn_disk(bool succeeds) {
 }
 
 void FakeNode::damage(const ObjectId& id, Input& input) {
-  const Copy* copy = core_.transfer().store.find(id);
+  const Copy* copy = core_.store().find(id);
   if (copy == nullptr || !copy->is_in_memory()) return;
   const auto block = static_cast<std::uint32_t>(input.below(copy->layout().all_blocks()));
   const MutableBytes bytes = copy->extent_of(block).of(memory_);
@@ -174,7 +187,7 @@ void FakeNode::damage(const ObjectId& id, Input& input) {
 
 // Its own workers can seal whatever they like. What came from a peer must be right.
 void FakeNode::check_copy(const Ref& ref) {
-  Store& store = core_.transfer().store;
+  Store& store = core_.store();
   const Pin copy = store.pin(ref.id);  // As any reader does, for it may be on the move.
   if (!copy || !copy->is_in_memory()) return;
   if (damaged_ || std::ranges::count(owners_, ref.id.owner) > 0) return;
@@ -185,15 +198,15 @@ void FakeNode::check_copy(const Ref& ref) {
 }
 
 void FakeNode::check_is_empty() {
-  const Transfer& transfer = core_.transfer();
-  check(transfer.store.used() == 0 && transfer.store.objects() == 0, "the store ends empty");
-  check(transfer.store.primary_bytes() == 0 && transfer.store.cache_bytes() == 0,
-        "the store's accounts end at zero");
-  check(transfer.spill_file.used() == 0, "the disk ends empty");
-  check(transfer.budget.used() == 0, "all credit comes back");
-  check(transfer.fetcher.fetches() == 0, "every fetch ends");
-  check(transfer.pushes.queued() == 0, "every push ends");
-  check(transfer.seats.tables() == 0, "every seat is given up");
+  const Store& store = core_.store();
+  const Transfer::Counts counts = core_.transfer().counts();
+  check(store.used() == 0 && store.objects() == 0, "the store ends empty");
+  check(store.primary_bytes() == 0 && store.cache_bytes() == 0, "the store's accounts end at zero");
+  check(core_.spill_file().used() == 0, "the disk ends empty");
+  check(counts.inflight_bytes == 0, "all credit comes back");
+  check(counts.fetches == 0, "every fetch ends");
+  check(counts.queued_pushes == 0, "every push ends");
+  check(counts.served_swarms == 0, "every upload slot is given up");
 }
 
 }  // namespace plasmid::fuzz

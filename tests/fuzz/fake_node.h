@@ -13,6 +13,12 @@
 
 namespace plasmid::fuzz {
 
+// The far end of a link.
+struct Remote {
+  Address address;
+  bool is_for_probes = false;
+};
+
 // A real Core and real Channels, with buffers in place of sockets. It treats a breach of the
 // protocol as a node does: the link is reset, or the worker is dropped.
 class FakeNode final : private Links, private WorkerLinks {
@@ -36,18 +42,18 @@ class FakeNode final : private Links, private WorkerLinks {
   // Lets every worker read and answer. True if any had something to read or to say.
   bool serve_workers();
 
-  wire::FrameWriter& writer(const Address& peer) { return channel(id_of(peer)).writer(); }
-  void hear_forged(const Address& peer, const wire::Message& message);
+  wire::FrameWriter& writer(const Remote& peer) { return channel(id_of(peer)).writer(); }
+  void hear_forged(const Remote& peer, const wire::Message& message);
   // Moves up to `most` bytes of what waits for `to`. True if there were any.
-  bool send_to(FakeNode& to, std::size_t most);
+  bool send_to(FakeNode& to, bool is_for_probes, std::size_t most);
   // As if the peer had read all that waits for it, and said nothing.
-  void send_to_nobody(const Address& peer);
+  void send_to_nobody(const Remote& peer);
 
-  std::vector<Address> linked_peers();
-  void hang_up(const Address& peer, Cause cause);
-  void on_hung_up_by(const Address& peer, Cause cause);
+  std::vector<Remote> linked_peers();
+  void hang_up(const Remote& peer, Cause cause);
+  void on_hung_up_by(const Remote& peer, Cause cause);
   // The peers that have yet to learn that this node has hung up on them.
-  std::vector<Address> take_hung_up_on() { return std::exchange(hung_up_on_, {}); }
+  std::vector<Remote> take_hung_up_on() { return std::exchange(hung_up_on_, {}); }
 
   // Only if something has happened or is due, as in a real node.
   void flush();
@@ -69,9 +75,10 @@ class FakeNode final : private Links, private WorkerLinks {
   Buffer& outbox(OwnerId worker) override;
   bool send_file(OwnerId worker, std::uint64_t offset, bool writable) override;
 
-  PeerId id_of(const Address& peer) { return core_.transfer().peers.id_of(peer); }
+  PeerId id_of(const Remote& peer);
+  Remote remote_at(PeerId link) const;
   Channel& channel(PeerId peer);
-  std::size_t receive(const Address& peer, Bytes bytes);
+  std::size_t receive(const Remote& peer, Bytes bytes);
 
   const Settings settings_;
   MutableBytes memory_;
@@ -82,7 +89,7 @@ class FakeNode final : private Links, private WorkerLinks {
   std::vector<OwnerId> owners_;  // Every worker that it has had.
   std::array<std::optional<FakeWorker>, kWorkers> workers_;
   std::map<PeerId, Channel> channels_;
-  std::vector<Address> hung_up_on_;
+  std::vector<Remote> hung_up_on_;
   FakeDisk disk_{memory_};
   sim::FakeFiles files_{memory_, 8};
   Core core_;  // Last, since its requests may still say something as they are destroyed.

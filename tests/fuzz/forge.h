@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "all_messages.h"
+#include "base/checksum.h"
 #include "base/layout.h"
 #include "input.h"
 
@@ -20,7 +21,7 @@ namespace plasmid::fuzz {
 inline constexpr auto kObjectSizes = std::to_array<std::uint64_t>(
     {0, 1, 1000, 70 * kKiB, Layout::kLargestSmallObject + 1, 1100 * kKiB});
 
-// More than an object has seats.
+// More than an object has upload slots.
 inline constexpr std::size_t kAddresses = 20;
 
 inline Address address_of(std::size_t node) {
@@ -96,6 +97,18 @@ class Forge {
   }
 
   void fill(OwnerId& owner) { owner = input_.one_in(8) ? OwnerId{number()} : known_ref().id.owner; }
+
+  // The key of the swarm of one object, or of the latest few. See subscription_to() in swarm.cc.
+  void fill(wire::SwarmKey& key) {
+    std::vector<Ref> refs{known_ref()};
+    if (input_.one_in(4) && refs_.size() > 1) refs.assign(refs_.end() - 2, refs_.end());
+    std::vector<std::uint64_t> names;
+    for (const Ref& ref : refs) {
+      names.insert(names.end(),
+                   {static_cast<std::uint64_t>(ref.id.owner), ref.id.number, ref.size});
+    }
+    key = wire::SwarmKey{checksum_of(std::as_bytes(std::span(names)))};
+  }
 
   void fill(Address& address) {
     address = address_of(input_.below(input_.one_in(4) ? kAddresses : nodes_));

@@ -2,7 +2,7 @@ file(GLOB_RECURSE sim_sources CONFIGURE_DEPENDS *.cc)
 add_executable(simulate ${sim_sources})
 set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 target_include_directories(simulate PRIVATE ..)
-target_link_libraries(simulate PRIVATE plasmid::node CLI11::CLI11)
+target_link_libraries(simulate PRIVATE plasmid::node plasmid::all_messages CLI11::CLI11)
 
 add_test(NAME simulator_keeps_the_guarantees COMMAND simulate --seeds 1000 --jobs 2)
 add_test(NAME simulator_replays_exactly COMMAND simulate --seed 1000 --seeds 200 --replay)

@@ -241,7 +241,7 @@ void Client::free(const std::vector<Object*>& objects) {
 }
 
 void Client::locate(const Object& object) {
-  wire::append(outbox(), wire::Locate{route_to_owner(object), expect({}), object.ref.id.number, 0});
+  wire::append(outbox(), wire::Locate{route_to_owner(object), expect({}), object.ref.id.number});
 }
 
 void Client::drain(std::uint64_t ticks) {

@@ -4,8 +4,9 @@
 
 #include <boost/core/demangle.hpp>
 
+#include "all_messages.h"
+#include "sim/run.h"
 #include "sim/scenario.h"
-#include "wire/worker_messages.h"
 
 namespace plasmid::sim {
 namespace {
@@ -29,6 +30,13 @@ std::string words(const wire::IndexedOutcome& item) {
 std::string words(const wire::Reported& reported) {
   return fmt::format("{}{}", "+-!*"[static_cast<int>(reported.change)], reported.number);
 }
+std::string words(const wire::Introduction& other) { return words(other.node); }
+std::string words(const wire::Sought& sought) { return std::to_string(sought.number); }
+
+std::string words(const wire::Listing& listing) {
+  return fmt::format("{}{}", "LDF"[static_cast<int>(listing.fate)], listing.is_complete ? "" : "+");
+}
+
 // Numbers that count on from an incarnation are told apart by their last digits.
 std::string words(auto number) {
   return std::to_string(static_cast<std::uint64_t>(number) % 100'000'000);
@@ -51,7 +59,11 @@ std::string show(const wire::In<M>& message) {
   SHOW(block);
   SHOW(pieces);
   SHOW(holds);
-  SHOW(seated);
+  SHOW(swarm);
+  SHOW(first);
+  SHOW(holder);
+  SHOW(is_alive);
+  SHOW(has_slot);
   SHOW(first_word);
   SHOW(held);
   SHOW(keep);
@@ -63,10 +75,12 @@ std::string show(const wire::In<M>& message) {
   SHOW(round);
   SHOW(renews);
   SHOW(number);
-  SHOW(fate);
+  SHOW(is_freed);
   SHOW(code);
+  if constexpr (requires { message.sent; })
+    text += fmt::format(" {:.3f}", seconds(Time(Duration(message.sent))));
   if constexpr (wire::HasItems<M> && !std::is_same_v<M, wire::Rejected> &&
-                !std::is_same_v<M, wire::Put>) {
+                !std::is_same_v<M, wire::Stats> && !std::is_same_v<M, wire::Put>) {
     for (const auto& item : message.items.first(std::min(message.items.size(), kMostItemsShown))) {
       text += " " + words(item);
     }
@@ -94,15 +108,7 @@ std::string describe(const Failure& failure) {
 std::string describe(const wire::Message& message) {
   std::string text = fmt::format("kind {}", message.kind);
   const auto keep = [&](const auto& decoded) { text = show(decoded); };
-  std::ignore =
-      wire::TransferKinds::dispatch(message, keep) || wire::ToOwnerKinds::dispatch(message, keep) ||
-      wire::FromOwnerKinds::dispatch(message, keep) ||
-      wire::RequestKinds::dispatch(message, keep) ||
-      wire::RepairRequestKinds::dispatch(message, keep) ||
-      wire::NoticeKinds::dispatch(message, keep) ||
-      wire::Kinds<wire::Streamed, wire::OwnerGone, wire::Renewed, wire::Done, wire::Got,
-                  wire::Rejected, wire::Holders, wire::Undrained, wire::Numbers>::dispatch(message,
-                                                                                           keep);
+  wire::AllKinds::dispatch(message, keep);
   return text;
 }
 

@@ -179,7 +179,7 @@ void Faults::damage_copy() {
 void Faults::damage(Presence& presence) {
   Machine* machine = machines_[presence.node].get();
   if (machine == nullptr) return;
-  const Copy* copy = machine->core().transfer().store.find(presence.object.ref.id);
+  const Copy* copy = machine->core().store().find(presence.object.ref.id);
   if (copy == nullptr || copy->size == 0) return;
   const auto block = static_cast<std::uint32_t>(dice_.below(copy->layout().all_blocks()));
   if (!copy->has(block)) return;

@@ -27,6 +27,7 @@ Settings settings_for(NodeId id, Run& run) {
           .spill_buffer_bytes = spill_buffer_bytes(run.scenario),
           .drops_in_step = 1 + (run.scenario.calls % 8),
           .swamped_bytes = run.scenario.calls % 3 * 16 * kKiB,
+          .shared_swarm_bytes = run.scenario.calls % 5 < 3 ? 4 * kKiB : kMiB,
           .throttle_bytes = Scenario::kThrottleBytes};
 }
 
@@ -41,12 +42,10 @@ Machine::Machine(World& world, NodeId id)
       drive_(world.run, memory_),
       files_(*memory_, world.run.scenario.most_files()),
       core_(settings_for(id, world.run), *memory_, shell_, *this, &drive_) {
-  core_.transfer().store.files().set_host(files_);
-  // No machine here really rests, but a crowded one has the larger windows, and so do its peers.
-  core_.transfer().rests.set_crowding((id + world.run.scenario.calls) % 8 == 0 ? 1 : 0);
+  core_.store().files().set_host(files_);
   drive_.on_failed_read = [this] {
     for (Presence* presence : world_.catalog.presences_on(id_)) {
-      const Copy* copy = core_.transfer().store.find(presence->object.ref.id);
+      const Copy* copy = core_.store().find(presence->object.ref.id);
       if (copy != nullptr && copy->storage().is_spilled()) presence->was_damaged = true;
     }
   };
@@ -85,16 +84,15 @@ Time Machine::step() {
     core_.flush();
   } while (shell_.flush());
 
-  world_.primaries.take(id_, core_.transfer().store, core_.transfer().context.draining);
-  world_.census.take(id_, core_.transfer().store);
+  world_.primaries.take(id_, core_.store(), core_.context().draining);
+  world_.census.take(id_, core_.store());
   // An operator may look at any moment.
   if (++steps_ % 32 == 0) status::take_snapshot(core_);
-  const Budget& budget = core_.transfer().budget;
-  world_.calls.on_step(id_, !core_.transfer().admission.idle());
-  if (budget.peak() > run_.scenario.inflight_bytes) {
+  world_.calls.on_step(id_, !core_.admission().idle());
+  if (core_.transfer().counts().inflight_peak_bytes > run_.scenario.inflight_bytes) {
     run_.violate("4a budget", "n{} admits to a peak over its budget", id_);
   }
-  if (core_.transfer().spill_file.used() > run_.scenario.spill_bytes) {
+  if (core_.spill_file().used() > run_.scenario.spill_bytes) {
     run_.violate("9h spill limit", "n{} has spilled more than its limit", id_);
   }
   send_replies();
@@ -109,7 +107,7 @@ void Machine::refill() {
   if (run_.now() < next_refill_) return;
   next_refill_ = kNever;
   do {
-    files_.finish_refill(core_.transfer().store);
+    files_.finish_refill(core_.store());
   } while (files_.is_refilling() && !run_.dice.one_in(8));
 }
 
@@ -138,7 +136,7 @@ void Machine::read_from(Client& client) {
 }
 
 void Machine::on_drain_answer(Bytes reply) {
-  const Store& store = core_.transfer().store;
+  const Store& store = core_.store();
   world_.primaries.take(id_, store, true);
   if (wire::take_message(reply)->as<wire::Undrained>()->objects == 0)
     world_.primaries.judge_drained(id_, store);

@@ -39,7 +39,8 @@ Shell::Shell(World& world, NodeId self, Memory memory, Core& core, std::function
 }
 
 PeerId Shell::peer_of(const Line& line) {
-  return core_.transfer().peers.id_of(address_of(line.socket->far_host()));
+  const PeerId peer = core_.transfer().peers().id_of(address_of(line.socket->far_host()));
+  return line.socket->is_for_probes() ? probe_link_to(peer) : peer;
 }
 
 Shell::Link& Shell::link_to_flush(PeerId peer) {
@@ -56,7 +57,7 @@ void Shell::send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) {
 
 void Shell::disconnect(PeerId peer) {
   world_.run.note("n{} drops its link to n{}", self_,
-                  node_at(core_.transfer().peers.address(peer)));
+                  node_at(core_.transfer().peers().address(peer)));
   dials_.erase(peer);
   links_.erase(peer);
 }
@@ -73,10 +74,12 @@ void Shell::reset(PeerId peer, Cause cause) {
 
 void Shell::dial(PeerId peer) {
   if (resting_.contains(peer) || dials_.contains(peer)) return;
-  const NodeId to = node_at(core_.transfer().peers.address(peer));
-  world_.run.note("n{} dials n{}", self_, to);
-  const Line& line = find_or_make(dials_, peer, *this, Socket::dial(world_.fabric, self_, to),
-                                  Line::Stage::kAwaitsAnswer);
+  const NodeId to = node_at(core_.transfer().peers().address(peer));
+  world_.run.note("n{} dials n{}{}", self_, to, is_probe_link(peer) ? " for probes" : "");
+  core_.on_dial(peer);
+  const Line& line =
+      find_or_make(dials_, peer, *this, Socket::dial(world_.fabric, self_, to, is_probe_link(peer)),
+                   Line::Stage::kAwaitsAnswer);
   line.socket->write(kGreeting);
 }
 
@@ -85,7 +88,8 @@ void Shell::greet(Line& line) {
   const bool failed = line.socket->has_failed();
   if (!failed && line.socket->read(step) == 0) return;
   if (line.stage == Line::Stage::kAwaitsAnswer) {
-    if (failed) return on_dial_failed(peer_of(line), Cause::kRefused);
+    const Cause cause = line.socket->was_refused() ? Cause::kRefused : Cause::kUnreachable;
+    if (failed) return on_dial_failed(peer_of(line), cause);
     line.socket->write(kGreeting);
     line.is_unanswered_dial = true;
     return on_greeted(std::move(dials_.at(peer_of(line))));
@@ -106,12 +110,10 @@ void Shell::on_greeted(std::unique_ptr<Line> line) {
   dials_.erase(peer);
   if (const Link* old = find_stable(links_, peer); old != nullptr && old->line) {
     const bool may_have_crossed = std::exchange(old->line->is_unanswered_dial, false);
-    if ((may_have_crossed && self_ < line->socket->far_host()) || line->socket->has_hung_up()) {
-      return core_.transfer().peers.on_connected(peer, line->age);
-    }
+    if ((may_have_crossed && self_ < line->socket->far_host()) || line->socket->has_hung_up())
+      return;
     reset(peer, Cause::kReset);
   }
-  core_.transfer().peers.on_connected(peer, line->age);
   line->stage = Line::Stage::kAttached;
   enlist(ready_, *line);
   link_to_flush(peer).line = std::move(line);
@@ -130,7 +132,7 @@ void Shell::tick() {
   strangers_.remove_if([](const auto& stranger) { return stranger->age > kTicksPerTimeout; });
   std::vector<PeerId> late;
   for (auto& [peer, line] : dials_) {
-    if (++line->age >= kSuspectAfter) late.push_back(peer);
+    if (++line->age >= kConnectWithin) late.push_back(peer);
     if (line->age > 1) line->socket->hedge();
   }
   for (const PeerId peer : late) on_dial_failed(peer, Cause::kSilent);

@@ -21,10 +21,11 @@ Fabric::Fabric(Run& in, Outages& cuts)
       outages(cuts),
       hosts(in.scenario.nodes, {in.scenario.bytes_per_second, in.scenario.latency}) {}
 
-std::shared_ptr<Socket> Socket::dial(Fabric& fabric, NodeId from, NodeId to) {
+std::shared_ptr<Socket> Socket::dial(Fabric& fabric, NodeId from, NodeId to, bool is_for_probes) {
   auto socket = std::make_shared<Socket>(fabric, from, to);
   socket->far_ = socket->unaccepted_ = std::make_shared<Socket>(fabric, to, from);
   socket->unaccepted_->far_ = socket;
+  socket->is_for_probes_ = socket->unaccepted_->is_for_probes_ = is_for_probes;
   socket->send_syn(kFirstSynRetry);
   return socket;
 }
@@ -50,6 +51,7 @@ void Socket::send_syn(Duration retry_after) {
 void Socket::on_syn_arrived() {
   if (established_) return;
   const auto& accept = fabric_.hosts[far_host_].accept;
+  was_refused_ = was_refused_ || (state_ == State::kOpen && !accept);
   if (state_ != State::kOpen || !accept) return abort();
   established_ = unaccepted_->established_ = true;
   moving_since_ = fabric_.run.now();

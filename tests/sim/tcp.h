@@ -36,7 +36,7 @@ struct Fabric {
 // One end of a connection.
 class Socket : public std::enable_shared_from_this<Socket> {
  public:
-  static std::shared_ptr<Socket> dial(Fabric& fabric, NodeId from, NodeId to);
+  static std::shared_ptr<Socket> dial(Fabric& fabric, NodeId from, NodeId to, bool is_for_probes);
 
   Socket(Fabric& fabric, NodeId host, NodeId far_host)
       : fabric_(fabric), id_(fabric.sockets++), host_(host), far_host_(far_host) {}
@@ -47,6 +47,10 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   bool has_failed() const { return state_ == State::kBroken || (far_closed_ && unread_.empty()); }
 
+  // Nothing was listening at the far end.
+  bool was_refused() const { return was_refused_; }
+  // Stands for what the dialer's Hello says.
+  bool is_for_probes() const { return is_for_probes_; }
   // Stands for a second socket that is dialed beside one that has not opened.
   void hedge();
 
@@ -98,6 +102,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::weak_ptr<Socket> far_;
   std::shared_ptr<Socket> unaccepted_;  // The far end, until the connection opens.
   State state_ = State::kOpen;
+  bool is_for_probes_ = false;
+  bool was_refused_ = false;
   bool established_ = false;
   bool far_closed_ = false;
 

@@ -212,7 +212,7 @@ void Workload::read_back() {
 bool Workload::end_drains() {
   bool any = false;
   for (const auto& machine : machines_) {
-    if (!machine->core().transfer().context.draining) continue;
+    if (!machine->core().context().draining) continue;
     machine->add_client().end_drain();
     any = true;
   }

@@ -66,7 +66,7 @@ void Service::make_reports() {
   const Time now = os::now();
   reports_.put(std::make_shared<Reports>(Reports{as_json(snapshot, identity(), now),
                                                  as_metrics(snapshot, identity(), now),
-                                                 core_.transfer().context.draining}));
+                                                 core_.context().draining}));
 }
 
 void Service::make_overview() {

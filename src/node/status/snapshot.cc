@@ -24,14 +24,14 @@ void keep_largest(std::vector<T>& all, std::size_t count, Measure measure) {
 
 void add_owners(const Core& core, Snapshot& snapshot) {
   const Transfer& transfer = core.transfer();
-  std::vector<Store::Share> shares = transfer.store.shares();
+  std::vector<Store::Share> shares = core.store().shares();
   keep_largest(shares, kMostListed, &Store::Share::bytes);
   for (const Store::Share& share : shares) {
     Snapshot::Owner& owner = snapshot.owners.emplace_back(Snapshot::Owner{share});
     if (core.workers().contains(share.owner)) {
-      owner.node = transfer.context.settings.self;
-    } else if (transfer.leases.knows(share.owner)) {
-      owner.node = transfer.peers.address(transfer.leases.node_of(share.owner));
+      owner.node = core.context().settings.self;
+    } else if (const auto node = transfer.leases().node_of(share.owner)) {
+      owner.node = transfer.peers().address(*node);
     }
   }
 }
@@ -46,9 +46,10 @@ void add_worker(const Core& core, const Worker& worker, Snapshot& snapshot) {
     draft_bytes += pending.draft_bytes;
     if (!pending.reason) continue;
     Snapshot::Wait wait{worker.process(), pending.call, pending.objects,
-                        transfer.context.now - request->asked_at(),
+                        core.context().now - request->asked_at(),
                         kReasons.at(static_cast<std::size_t>(pending.reason.kind) - 1)};
-    if (pending.reason.peer != kSelf) wait.peer = transfer.peers.address(pending.reason.peer);
+    if (pending.reason.peer != kSelf)
+      wait.peer = core.transfer().peers().address(pending.reason.peer);
     Duration& longest = snapshot.longest_waits[wait.reason];
     longest = std::max(longest, wait.length);
     snapshot.waits.push_back(wait);
@@ -61,17 +62,19 @@ void add_worker(const Core& core, const Worker& worker, Snapshot& snapshot) {
   snapshot.workers.push_back({worker.id(), worker.process(), worker.views().bytes(), draft_bytes});
 }
 
-std::string_view trouble_with(const Peers& peers, PeerId peer) {
-  if (!peers.is_awaited(peer)) return {};
-  if (!peers.is_doubted(peer)) return peers.lag(peer) > 0 ? "its link is backed up" : "";
-  const Cause cause = peers.failure({}, peer).cause;
+std::string_view trouble_with(const Detector& detector, PeerId peer) {
+  if (detector.overdue(peer) < kBriefly) {
+    return detector.is_backed_up(peer) ? "its link is backed up" : "";
+  }
+  const Cause cause = detector.blame({}, peer).cause;
   return cause == Cause::kSilent ? "it has gone silent" : explain(cause);
 }
 
-void add_late_peers(const Peers& peers, Snapshot& snapshot) {
+void add_late_peers(const Transfer& transfer, Snapshot& snapshot) {
+  const Peers& peers = transfer.peers();
   for (std::uint32_t number = 1; number < peers.count(); ++number) {
     const PeerId peer{number};
-    const std::string_view trouble = trouble_with(peers, peer);
+    const std::string_view trouble = trouble_with(transfer.detector(), peer);
     if (!trouble.empty()) snapshot.late_peers.push_back({peers.address(peer), trouble});
   }
 }
@@ -83,7 +86,7 @@ Snapshot take_snapshot(const Core& core) {
   for (const std::string_view reason : kReasons) snapshot.longest_waits[reason] = {};
   add_owners(core, snapshot);
   for (const auto& [id, worker] : core.workers()) add_worker(core, *worker, snapshot);
-  add_late_peers(core.transfer().peers, snapshot);
+  add_late_peers(core.transfer(), snapshot);
 
   snapshot.stats.emplace_back("waiting_calls", snapshot.waits.size());
   snapshot.stats.emplace_back("late_peers", snapshot.late_peers.size());

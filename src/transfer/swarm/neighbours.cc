@@ -1,16 +1,23 @@
-#include "transfer/swarm/neighbours.h"
-
+// The part of a Swarm that chooses whom to trade with. Once a swarm has formed, a node's sources
+// are the nodes next to it on the Rings.
+//
+// A newcomer is introduced to the nodes that are then its neighbours, and takes its place between
+// them. Those nodes let each other go, even if they have far more blocks than the newcomer, because
+// an even graph is worth more.
+#include <algorithm>
 #include <bit>
 
-#include "transfer/swarm/seats.h"
+#include "transfer/swarm/swarm.h"
 
 namespace plasmid {
 namespace {
 
-// With fewer than this, a node takes anyone.
+// With fewer neighbours than this, a node takes anyone.
 constexpr std::size_t kFewest = 4;
-// A whole swarm that asked more often could keep a slow source from sending anything else.
-constexpr Ticks kSlowAskedEvery = 16 * kSuspectAfter;
+// A whole swarm that asked more often could keep a slow holder from sending anything else.
+constexpr Ticks kRecruitEvery = kTicksPerTimeout;
+// A holder whose link is backed up is left alone for this many of those rounds.
+constexpr Ticks kPatientRounds = 6;
 
 bool contains(const std::vector<PeerId>& peers, PeerId peer) {
   return std::ranges::find(peers, peer) != peers.end();
@@ -22,117 +29,161 @@ bool belongs(const std::vector<PeerId>& nearest, PeerId peer) {
 
 }  // namespace
 
-Neighbours::Neighbours(Context& context, Peers& peers, Sources& sources, const Ref& ref)
-    : context_(context),
-      peers_(peers),
-      sources_(sources),
-      id_(ref.id),
-      home_(peers.id_of(ref.home)),
-      phase_(context.random.below(kSlowAskedEvery)) {}
-
-bool Neighbours::is_member(const Source& source) const {
-  return source.peer() != home_ && source.state != Source::State::kTurnedAway;
+Swarm::Source* Swarm::find_source(PeerId peer) {
+  const auto found = std::ranges::find(sources_, peer, &Source::peer);
+  return found == sources_.end() ? nullptr : &*found;
 }
 
-// Silent holders that a search waits for take no neighbour's place.
-bool Neighbours::has_room() const {
-  const auto counts = [this](const Source& source) {
-    return source.state != Source::State::kAsked || !peers_.is_suspect(source.peer());
-  };
-  return std::cmp_less(std::ranges::count_if(sources_, counts), Seats::kAtRelay);
+void Swarm::ask_holder() {
+  std::erase(barred_, holder_);  // Its fetch decides whether to go on with it.
+  Source* source = find_source(holder_);
+  // A whole swarm comes back at once after its holder was away, and most have their neighbours.
+  const bool is_lonely = std::cmp_less(sources_.size(), kFewest);
+  if (source == nullptr) return subscribe(holder_, is_lonely);
+  source->is_displaced = false;
+  if (source->state == Source::State::kServing) return tools_.receiver.queue(*source);
+  ask_again(*source, is_lonely);
 }
 
-Rings Neighbours::rings() const {
-  Rings rings(peers_);
+void Swarm::subscribe(PeerId peer, bool wants_neighbours) {
+  if (peer == kSelf || find_source(peer) != nullptr || contains(barred_, peer)) return;
+  Source& source = sources_.emplace_back(*this, peer);
+  find_or_make(tools_.sources, peer).push_back(source);
+  ask_again(source, wants_neighbours);
+}
+
+// One question at a time, or a whole swarm's would bury a source whose link is slow.
+void Swarm::ask_again(Source& source, bool wants_neighbours) {
+  if (source.asked_at != kNever) return;
+  source.asked_at = tools_.context.now;
+  subscription_.wants_neighbours = wants_neighbours ? 1 : 0;
+  tools_.peers.send(source.peer(), subscription_);
+}
+
+void Swarm::remove_source(Source& source) {
+  tools_.peers.send(source.peer(), wire::Unsubscribe{key()});
+  forget_source(source);
+}
+
+void Swarm::forget_source(Source& source) {
+  if (!contains(passed_over_, source.peer())) passed_over_.push_back(source.peer());
+  has_gap_ = has_gap_ || !source.is_displaced;
+  if (source.state != Source::State::kAsked && source.holds != wire::Holds::kWhole) {
+    picker_.forget_copies(source.has);
+  }
+  for (const Granted& grant : source.granted()) picker_.release(grant.unit);
+  sources_.remove_if([&](const Source& other) { return &other == &source; });
+  wake_sources();
+}
+
+void Swarm::on_reset(Tools& tools, PeerId peer) {
+  List<Source>* sources = find_stable(tools.sources, peer);
+  if (sources == nullptr) return;
+  for_each_member(*sources, [](Source& source) { source.swarm.forget_source(source); });
+}
+
+// Everyone goes to the holder first, so it has no place on the rings.
+bool Swarm::is_on_rings(const Source& source) const {
+  return source.peer() != holder_ && source.state != Source::State::kTurnedAway &&
+         !tools_.detector.is_suspect(source.peer());
+}
+
+bool Swarm::has_room() const {
+  const auto counts = [this](const Source& source) { return is_on_rings(source); };
+  return std::cmp_less(std::ranges::count_if(sources_, counts), Uploads::kSlotsAtRelay);
+}
+
+Rings Swarm::rings() const {
+  Rings rings(tools_.peers);
   for (const Source& source : sources_) {
-    if (is_member(source)) rings.add(source.peer());
+    if (is_on_rings(source)) rings.add(source.peer());
   }
   return rings;
 }
 
-std::vector<PeerId> Neighbours::choose(std::span<const Address> others, bool starving) {
-  if (starving) passed_over_.clear();
+// A node that is starving takes anyone.
+void Swarm::on_introduced(std::span<const wire::Introduction> others) {
+  if (others.empty()) return;
+  const bool is_starving = starved_for() >= kBriefly;
+  if (is_starving) passed_over_.clear();
   Rings known = rings();
-  std::vector<PeerId> chosen;
-  for (const Address& other : others) {
-    const PeerId peer = peers_.id_of(other);
-    if (find_source(sources_, peer) != nullptr || contains(passed_over_, peer)) continue;
+  std::vector<PeerId> strangers;
+  for (const auto& [address, rack] : others) {
+    const PeerId peer = tools_.peers.id_of(address);
+    if (peer == kSelf || find_source(peer) != nullptr || contains(passed_over_, peer)) continue;
+    tools_.peers.set_rack(peer, rack);
     known.add(peer);
-    chosen.push_back(peer);
+    strangers.push_back(peer);
   }
-  if (chosen.empty() || starving) return chosen;
   const std::vector<PeerId> nearest = known.around(kSelf);
-  std::erase_if(chosen, [&](PeerId peer) { return !belongs(nearest, peer); });
-  return chosen;
+  for (const PeerId peer : strangers) {
+    if ((is_starving || belongs(nearest, peer)) && has_room()) subscribe(peer);
+  }
 }
 
-bool Neighbours::would_choose(PeerId peer) const {
+void Swarm::on_subscribed_by(PeerId peer) {
+  if (sources_.empty() || is_over() || find_source(peer) != nullptr || !has_room()) return;
   Rings known = rings();
   known.add(peer);
-  return belongs(known.around(kSelf), peer);
+  if (belongs(known.around(kSelf), peer)) subscribe(peer);
 }
 
-void Neighbours::on_leaving(const Source& source) {
-  if (!contains(passed_over_, source.peer())) passed_over_.push_back(source.peer());
-  has_gap_ = has_gap_ || !source.displaced;
-}
-
-// Only one that has given this node a seat displaces another. A whole copy is always worth keeping.
-void Neighbours::review() {
-  Rings seated(peers_);
-  for (const Source& source : sources_) {
-    if (is_member(source) && source.state == Source::State::kReady) seated.add(source.peer());
+// Only a source that serves this node displaces another. A whole copy is always worth keeping.
+void Swarm::drop_displaced() {
+  if (!std::exchange(are_rings_reviewed_, true) && sources_.size() > kFewest) {
+    Rings serving(tools_.peers);
+    for (const Source& source : sources_) {
+      if (is_on_rings(source) && source.state == Source::State::kServing)
+        serving.add(source.peer());
+    }
+    const std::vector<PeerId> nearest = serving.around(kSelf);
+    for (Source& source : sources_) {
+      if (source.state != Source::State::kServing || source.is_whole()) continue;
+      source.is_displaced = source.is_displaced || !belongs(nearest, source.peer());
+    }
   }
-  const std::vector<PeerId> nearest = seated.around(kSelf);
-  for (Source& source : sources_) {
-    if (source.state != Source::State::kReady || source.is_whole()) continue;
-    source.displaced = source.displaced || !belongs(nearest, source.peer());
+  for (auto next = sources_.begin(); next != sources_.end();) {
+    Source& source = *next++;
+    if (source.is_displaced && source.granted_count() == 0) remove_source(source);
   }
 }
 
-Source* Neighbours::find_displaced() {
-  if (!std::exchange(reviewed_, true)) review();
-  const auto found = std::ranges::find_if(sources_, [](const Source& source) {
-    return source.displaced && source.granted_count() == 0;
-  });
-  return found == sources_.end() ? nullptr : &*found;
+// When the holder is slow the whole swarm starves, and answering it makes the holder slower still.
+// So only a node that is short of neighbours is in a hurry.
+void Swarm::tick() {
+  for (auto next = sources_.begin(); next != sources_.end();) {
+    Source& source = *next++;
+    if (source.peer() == holder_) continue;
+    const Ticks overdue = tools_.detector.overdue(source.peer());
+    has_gap_ = has_gap_ || overdue == kBriefly;
+    if (overdue >= Detector::kPatience) remove_source(source);
+  }
+  const Ticks starved = starved_for();
+  const bool is_lonely = std::cmp_less(std::ranges::count_if(sources_, &Source::feeds), kFewest);
+  const bool is_its_turn =
+      (is_lonely && std::has_single_bit(starved)) || (starved + phase_) % kRecruitEvery == 0;
+  if (std::exchange(has_gap_, false) || (starved >= kBriefly && is_its_turn)) recruit();
 }
 
-void Neighbours::fill_gap() {
-  if (std::exchange(has_gap_, false)) recruit(true);
-}
-
-// When the source is slow the whole swarm starves, and answering it makes the source slower still.
-// So only one that is short of neighbours is in a hurry.
-void Neighbours::tick(Ticks starved_for) {
-  fill_gap();
-  if (starved_for < kBriefly) return;
-  const bool is_lonely = feeders() < kFewest && std::has_single_bit(starved_for);
-  const Ticks turn = starved_for + phase_;
-  if (is_lonely || turn % kSuspectAfter == 0) recruit(turn % kSlowAskedEvery != 0);
-}
-
-// Those that everyone goes to first know the whole swarm, and may have a seat by now. Failing
+// Those that everyone goes to first know the whole swarm, and may have a slot by now. Failing
 // those, any neighbour.
-void Neighbours::recruit(bool spare_the_slow) {
-  bool asked = false;
+void Swarm::recruit() {
+  std::vector<Source*> neighbours;
+  const bool is_desperate = starved_for() >= kRecruitEvery * kPatientRounds;
+  bool has_asked = false;
   for (Source& source : sources_) {
-    if (source.state == Source::State::kAsked || is_member(source)) continue;
-    if (spare_the_slow && peers_.link_to(source.peer()).is_slow()) continue;
-    ask_again(source);
-    asked = true;
+    const bool is_spared = tools_.detector.is_suspect(source.peer()) ||
+                           (tools_.detector.is_backed_up(source.peer()) && !is_desperate);
+    if (source.state == Source::State::kAsked || is_spared) continue;
+    if (is_on_rings(source)) {
+      neighbours.push_back(&source);
+    } else {
+      ask_again(source);
+      has_asked = true;
+    }
   }
-  if (asked || sources_.empty()) return;
-  const auto index = static_cast<std::ptrdiff_t>(context_.random.below(sources_.size()));
-  Source& any = *std::next(sources_.begin(), index);
-  if (any.state == Source::State::kReady) ask_again(any);
-}
-
-// One question at a time, or a whole swarm's would bury a source whose link is slow.
-void Neighbours::ask_again(Source& source) {
-  if (source.owes_answer()) return;
-  source.asked_at = context_.now;
-  peers_.send(source.peer(), wire::Watch{id_});
+  if (has_asked || neighbours.empty()) return;
+  ask_again(*neighbours[tools_.context.random.below(neighbours.size())]);
 }
 
 }  // namespace plasmid

@@ -41,11 +41,18 @@ void Picker::forget_copies(const Bitmap& blocks) {
   }
 }
 
-bool Picker::wants_any(const Bitmap& offered) const {
-  for (std::size_t i = 0; i < offered.words().size(); ++i) {
-    if ((offered.words()[i] & wanted_.words()[i]) != 0) return true;
+bool Picker::wants_any(const Bitmap& offered, std::uint32_t likely) const {
+  return first_in(offered, wanted_, wanted_, likely < offered.size() ? likely : 0).has_value();
+}
+
+std::optional<std::uint32_t> Picker::first_from(std::uint32_t block, const Bitmap& offered) const {
+  std::uint64_t from_block = ~(Bitmap::mask(block) - 1);
+  for (std::uint32_t word = block / Bitmap::kWordBits; word < offered.words().size(); ++word) {
+    const std::uint64_t bits = offered.words()[word] & wanted_.words()[word] & from_block;
+    if (bits != 0) return (word * Bitmap::kWordBits) + std::countr_zero(bits);
+    from_block = ~std::uint64_t{0};
   }
-  return false;
+  return std::nullopt;
 }
 
 std::optional<std::uint32_t> Picker::pick(const Bitmap& offered, Random& random) const {

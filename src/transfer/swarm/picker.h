@@ -25,7 +25,9 @@ class Picker {
   void forget_copies(const Bitmap& blocks);
 
   // These REQUIRE a bitmap of as many blocks.
-  bool wants_any(const Bitmap& offered) const;
+  // Looks from `likely` on first.
+  bool wants_any(const Bitmap& offered, std::uint32_t likely) const;
+  std::optional<std::uint32_t> first_from(std::uint32_t block, const Bitmap& offered) const;
   std::optional<std::uint32_t> pick(const Bitmap& offered, Random& random) const;
 
  private:

@@ -6,23 +6,28 @@
 
 namespace plasmid {
 
-std::uint64_t Rings::place_of(PeerId peer, std::size_t ring) const {
-  return checksum_of(bytes_of(hash_value(peers_->address(peer)) + ring));
+// A sorted ring passes through each rack several times, and takes every third or every seventh
+// address on each pass. So the two sorted rings give a node different neighbours, all of them near.
+Rings::Place Rings::place_of(PeerId peer, std::size_t ring) const {
+  constexpr std::array<std::uint32_t, 2> kPasses{3, 7};
+  const Address& address = peers_->address(peer);
+  if (ring >= kPasses.size()) return {0, checksum_of(bytes_of(address))};
+  std::uint64_t host = 0;
+  for (const std::uint8_t byte : std::span(address.ip).last(6)) host = (host << 8U) | byte;
+  const auto pass = static_cast<std::uint32_t>((host + address.port) % kPasses[ring]);
+  return {(static_cast<std::uint32_t>(peers_->rack(peer)) << 8U) | pass,
+          (host << 16U) | address.port};
 }
 
 void Rings::add(PeerId peer) {
   for (std::size_t i = 0; i < rings_.size(); ++i) rings_[i].emplace(place_of(peer, i), peer);
 }
 
-void Rings::remove(PeerId peer) {
-  for (std::size_t i = 0; i < rings_.size(); ++i) rings_[i].erase(place_of(peer, i));
-}
-
 std::vector<PeerId> Rings::around(PeerId peer, std::size_t depth) const {
   std::vector<PeerId> others;
   for (std::size_t i = 0; i < rings_.size(); ++i) {
     const auto& ring = rings_[i];
-    const std::uint64_t place = place_of(peer, i);
+    const Place place = place_of(peer, i);
     const std::size_t below = ring.index_of(ring.lower_bound(place)) + ring.size() - 1;
     const std::size_t above = ring.index_of(ring.upper_bound(place));
     for (std::size_t step = 0; step < std::min(depth, ring.size()); ++step) {

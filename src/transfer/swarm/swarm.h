@@ -1,64 +1,229 @@
-// Decides which block of a large object to ask of which source, and how much of the window each
-// source gets. Each LargeDownload has one. With a single source, the result is simply a pipelined
-// transfer.
+// This node's part in a swarm: which block to ask of which neighbour, and which neighbours to keep.
+// With a single source, the result is simply a pipelined transfer.
+//
+// A swarm trades the blocks of one large object, or of a list of objects that are read together.
+// Nodes that read the same list derive the same key from it, and so meet in the same swarm. The
+// swarm numbers its *units*: first the data blocks of all its objects, and then their roots. A
+// small object is one data block.
+//
+// A swarm only moves bytes. Whether an object is lost is for its fetch to find out.
 #pragma once
 
-#include <cstdint>
+#include <list>
 #include <optional>
 
 #include "store/copy.h"
-#include "transfer/source.h"
-#include "transfer/swarm/neighbours.h"
+#include "transfer/receiver.h"
 #include "transfer/swarm/picker.h"
-#include "transfer/swarm/seats.h"
+#include "transfer/swarm/uploads.h"
+#include "transfer/wait_reason.h"
 
 namespace plasmid {
 
-class Swarm {
+class Swarm : public ListHook<Swarm> {
+  struct Source;
+
  public:
+  // An object this large keeps a swarm busy by itself, whatever else its readers want with it.
+  static constexpr std::uint64_t kLeastForOwnSwarm = 16 * kMiB;
+  // Choosing a block costs time in proportion to this.
+  static constexpr std::uint64_t kMostSharedBlocks = 32768;
+
+  // One of the objects that the swarm fills.
+  class Member {
+   public:
+    virtual Copy& copy() const = 0;
+    virtual Range range_of(std::uint32_t block) const = 0;
+    // Checks a piece. False if the block must be fetched again.
+    virtual bool land(Want& from, const Landed& piece) = 0;
+    // The holder cannot give the object, or any peer says that it was freed.
+    virtual void on_refused(const Want& by, wire::Holds holds, Time asked) = 0;
+    // It has had to leave a shared swarm, and must go on by itself.
+    virtual void on_released() = 0;
+
+    Swarm* swarm() const { return swarm_; }
+
+   protected:
+    ~Member() = default;
+    void leave_swarm();
+    // A block that had landed is found damaged.
+    void want_again(std::uint32_t block);
+
+   private:
+    friend class Swarm;
+    Swarm* swarm_ = nullptr;
+    std::uint32_t index_ = 0;
+  };
+
   struct Tools {
     Context& context;
     Peers& peers;
+    Detector& detector;
     Receiver& receiver;
-    Seats& seats;
+    Uploads& uploads;
+    StableMap<PeerId, List<Source>> sources{};  // Of all swarms.
+    std::vector<wire::SwarmKey> changed{};      // These have blocks to announce, or are over.
   };
 
-  Swarm(const Tools& tools, const Ref& ref, Copy& copy, Sources& sources, Lane lane);
+  Swarm(Tools& tools, std::span<Member* const> members, PeerId holder, Lane lane);
+  Swarm(const Swarm&) = delete;
+  Swarm& operator=(const Swarm&) = delete;
+  ~Swarm();
 
-  std::uint64_t share_of(const Source& source) const;
-  std::optional<std::uint32_t> choose(Source& source);
-  void on_granted(Source& source, std::uint32_t block);
+  wire::SwarmKey key() const { return subscription_.swarm; }
+  bool is_shared() const { return members_.size() > 1; }
+  bool is_over() const { return unfinished_ == 0; }
+  const Bitmap& landed() const { return landed_; }
 
-  void on_holding(Source& source, wire::Holds holds);
-  void on_have(Source& source, const wire::In<wire::Have>& have);
-  // Before the source is destroyed.
-  void on_leaving(Source& source);
+  // The peer that should have every object, and that introduces the others.
+  PeerId holder() const { return holder_; }
+  void set_holder(PeerId holder) { holder_ = holder; }
+  // Subscribes at the holder, unless it is a source already.
+  void ask_holder();
 
-  // A checked block has landed. True if it was the last.
-  bool on_block(std::uint32_t block);
-  // A granted block did not land, or one that had is found damaged.
-  void want_again(std::uint32_t block);
+  // A block has landed within the last tick.
+  bool is_fed() const { return last_block_ > tools_.context.now - tools_.context.length_of(1); }
+  Time last_block() const { return last_block_; }
+  std::vector<PeerId> whole_sources() const;
+  // The sources that owe a piece, or have a block that is wanted.
+  std::vector<const Detector::Watch*> feeders() const;
+  WaitReason wait_reason() const;
 
-  Neighbours& neighbours() { return neighbours_; }
-  bool is_starving() const { return starved_for() >= kBriefly; }
-
+  void on_availability(PeerId peer, const wire::In<wire::Availability>& availability);
+  void on_have(PeerId peer, const wire::In<wire::Have>& have);
+  void on_subscribed_by(PeerId peer);
+  static void on_stalled(Tools& tools, PeerId peer);
+  static void on_reset(Tools& tools, PeerId peer);
   void tick();
-  Ticks starved_for() const { return tools_.context.ticks - last_block_; }
+  // Tells its subscribers of the blocks that have landed since the last call.
+  void announce();
 
  private:
-  double weight_of(const Source& source) const;
-  void ask_for_more(Source& source);
-  void wake_sources();
+  // A peer that the swarm takes blocks from, or hopes to. The hook lists those at one peer.
+  struct Source final : Want, ListHook<Source> {
+    enum class State : std::uint8_t { kAsked, kServing, kTurnedAway };
 
-  const Tools& tools_;
-  Copy& copy_;
-  Sources& sources_;
-  Lane lane_;
-  Layout layout_;
+    Source(Swarm& of, PeerId id);
+
+    std::optional<Range> choose() override { return swarm.choose(*this); }
+    void on_granted(const Range& range) override { swarm.on_granted(*this, range); }
+    void on_piece(const Landed& piece) override { swarm.on_piece(*this, piece); }
+    std::uint64_t share() const override { return swarm.share_of(*this); }
+    bool is_in_swarm() const override { return true; }
+
+    bool is_whole() const { return holds == wire::Holds::kWhole || holds == wire::Holds::kSeeding; }
+    bool feeds() const { return state == State::kServing && !is_displaced; }
+
+    Swarm& swarm;
+    std::optional<Detector::Watch> watch;  // Not on the holder, until it gives a slot.
+    State state = State::kAsked;
+    wire::Holds holds = wire::Holds::kNothing;
+    Time asked_at = kNever;  // Of a subscription that it has not answered.
+    bool asked_for_more = false;
+    bool is_displaced = false;  // By nearer neighbours. It goes once its pieces have landed.
+    Bitmap has;
+    // Small objects are taken in runs, so that they travel and are announced together.
+    std::uint32_t run_end = 0;
+    std::uint64_t run_bytes = 0;
+  };
+
+  struct Part {
+    Member* member;  // Null once it is complete, or has left.
+    std::uint32_t block;
+  };
+
+  // Blocks, in swarm.cc.
+  Part part_of(std::uint32_t unit) const;
+  std::uint32_t unit_of(const Member& member, std::uint32_t block) const;
+  std::uint32_t data_units() const { return subscription_.data_units; }
+  std::optional<Range> choose(Source& source);
+  std::optional<std::uint32_t> choose_unit(Source& source);
+  void on_granted(Source& source, const Range& range);
+  void on_piece(Source& source, const Landed& piece);
+  void note_landed(std::uint32_t unit);
+  void want_again(std::uint32_t unit);
+  void remove_member(Member& member);
+  void on_refused(Source& source, Member* member, wire::Holds holds, Time asked);
+  void note_holds(Source& source, wire::Holds holds);
+  void ask_for_more(Source& source);
+  void take_back_from(Source& stalled);
+  void wake_sources();
+  std::uint64_t share_of(const Source& source) const;
+  double weight_of(const Source& source) const;
+
+  // Neighbours, in neighbours.cc.
+  Source* find_source(PeerId peer);
+  void subscribe(PeerId peer, bool wants_neighbours = true);
+  void ask_again(Source& source, bool wants_neighbours = true);
+  void remove_source(Source& source);
+  void forget_source(Source& source);
+  bool has_room() const;
+  bool is_on_rings(const Source& source) const;
+  Rings rings() const;
+  Ticks starved_for() const { return tools_.context.ticks - last_block_tick_; }
+  void on_introduced(std::span<const wire::Introduction> others);
+  void drop_displaced();
+  void recruit();
+
+  Tools& tools_;
+  const Lane lane_;
+  PeerId holder_;
+
+  std::vector<Member*> members_;
+  std::vector<std::uint32_t> first_units_;  // Of each member's data.
+  std::vector<std::uint32_t> rooted_;       // The members that have a root, in order.
+  wire::Subscribe subscription_;
+  Bitmap landed_;
   Picker picker_;
-  std::uint32_t landed_ = 0;
-  Ticks last_block_;
-  Neighbours neighbours_;
+  std::size_t unfinished_;
+  std::size_t missing_roots_ = 0;
+  std::vector<std::pair<std::uint32_t, std::uint64_t>> unannounced_;  // Words of `landed_`.
+  Time last_block_ = Time::min();
+  Ticks last_block_tick_;
+
+  std::list<Source> sources_;
+  std::vector<PeerId> passed_over_;
+  std::vector<PeerId> barred_;  // They keep sending bad bytes.
+  Ticks phase_;                 // So that a starving swarm does not ask all at once.
+  bool are_rings_reviewed_ = true;
+  bool has_gap_ = false;
+};
+
+// All of a node's swarms. Only so many run for each holder, and the others wait their turn. That
+// bounds the subscriptions that one reader can make a holder keep.
+class Swarms {
+ public:
+  Swarms(Context& context, Peers& peers, Detector& detector, Receiver& receiver, Uploads& uploads)
+      : tools_{context, peers, detector, receiver, uploads} {}
+
+  void start(std::span<Swarm::Member* const> members, PeerId holder, Lane lane);
+  void turn_to(Swarm& swarm, PeerId holder);
+  Swarm* find(wire::SwarmKey key) const;
+
+  void on_stalled(PeerId peer) { Swarm::on_stalled(tools_, peer); }
+  void on_reset(PeerId peer) { Swarm::on_reset(tools_, peer); }
+  void tick();
+  void flush();
+  bool is_flushed() const { return tools_.changed.empty(); }
+
+ private:
+  struct Line {
+    std::size_t running = 0;
+    List<Swarm> waiting;
+  };
+
+  struct Entry {
+    std::unique_ptr<Swarm> swarm;
+    std::optional<PeerId> counted_at{};  // The holder in whose line it runs.
+  };
+
+  void run_waiting(PeerId holder);
+  void erase(wire::SwarmKey key);
+
+  Swarm::Tools tools_;
+  StableMap<PeerId, Line> lines_;
+  List<Swarm> running_;
+  Map<wire::SwarmKey, Entry> swarms_;
 };
 
 }  // namespace plasmid

@@ -21,10 +21,10 @@ inline std::string leftovers_in(Core& core) {
       if (name == gauge) add(name, value);
     }
   }
-  add("staged_bytes", core.transfer().store.staged_bytes());
-  add("idle_bytes", core.transfer().store.idle_bytes());
-  add("seat_tables", core.transfer().seats.tables());
-  add("needs_ticks", core.transfer().needs_ticks() ? 1 : 0);
+  add("staged_bytes", core.store().staged_bytes());
+  add("idle_bytes", core.store().idle_bytes());
+  add("served_swarms", core.transfer().counts().served_swarms);
+  add("needs_ticks", core.needs_ticks() ? 1 : 0);
   return text;
 }
 

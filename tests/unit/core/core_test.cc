@@ -72,30 +72,36 @@ TEST_F(Breaches, AHolderThatAlwaysAnswersAndNeverDeliversFailsAGetInTheEnd) {
     if (take<wire::Grant>(sent_to(1)).empty()) {
       pass(1);
     } else {
-      transfer_.fetcher.on_piece(peer(1), wire::Piece{}, 0);
+      land(1, {});
     }
-    hear(1, encoded(wire::Located{{kOwner}, 0, 1, wire::Fate::kLive}, {node(1)}));
-    hear(1, encoded(wire::Holding{ref.id, wire::Holds::kWhole, 1}));
+    answer_as_owner({node(1)});
+    answer_as_holder(1, wire::Holds::kWhole);
   }
-  EXPECT_EQ(take<wire::Got>(replies()).at(0).items.at(0).failure.code, ErrorCode::kObjectLost);
+  EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
 }
 
-TEST_F(Breaches, ARefThatCallsALargeObjectSmallLeavesNoSeatTaken) {
+TEST_F(Breaches, ARefThatCallsALargeObjectSmallTakesNoUploadSlot) {
   ASSERT_TRUE(hear_worker(encoded(wire::Get{1}, {ref_of(1, kKiB)})));
-  transfer_.fetcher.on_piece(peer(1), wire::Piece{}, 0);
-  hear(1, encoded(wire::Located{{kOwner}, 0, 1, wire::Fate::kLive}, {node(2)}));
-  EXPECT_THAT(take<wire::Watch>(sent_to(2)), SizeIs(1));
-  ASSERT_TRUE(hear_worker(encoded(wire::Cancel{1})));
-  EXPECT_THAT(take<wire::Unwatch>(sent_to(2)), SizeIs(1));
+  land(1, {.holds = wire::Holds::kOtherSize});
+  answer_as_owner({node(2)});
+  ASSERT_EQ(answer_as_holder(2, wire::Holds::kWhole), 1);
+  EXPECT_THAT(take<wire::Subscribe>(sent_to(2)), IsEmpty());
 }
 
 TEST_F(Breaches, APeerThatHasBlocksBeyondTheObjectIsGrantedNone) {
-  const Ref ref = ref_of(1, kLarge);
-  ASSERT_TRUE(hear_worker(encoded(wire::Get{1}, {ref})));
-  hear(1, encoded(wire::Holding{ref.id, wire::Holds::kPart, 1}));
-  hear(1, encoded(wire::Have{ref.id, 0}, {std::uint64_t{1} << 63}));
-  hear(1, encoded(wire::Have{ref.id, std::uint64_t{1} << 40}, {UINT64_MAX}));
+  ASSERT_TRUE(hear_worker(encoded(wire::Get{1}, {ref_of(1, kLarge)})));
+  const wire::SwarmKey swarm = take<wire::Subscribe>(sent_to(1)).at(0).swarm;
+  hear(1, encoded(wire::Availability{swarm, wire::Holds::kPart, 1}));
+  hear(1, encoded(wire::Have{swarm, 0}, {std::uint64_t{1} << 63}));
+  hear(1, encoded(wire::Have{swarm, std::uint64_t{1} << 40}, {UINT64_MAX}));
   EXPECT_THAT(take<wire::Grant>(sent_to(1)), IsEmpty());
+}
+
+TEST_F(Breaches, AProbeLinkCarriesNothingButProbes) {
+  const PeerId link = probe_link_to(peer(1));
+  EXPECT_TRUE(hear_on(link, encoded(wire::NodePing{})));
+  EXPECT_FALSE(hear_on(link, encoded(wire::Grant{ref_of(1, 0).id, 0, 0})));
+  EXPECT_FALSE(hear_on(link, encoded(wire::Report{{worker_}})));
 }
 
 TEST_F(Breaches, APeerMayNotSpeakAsAWorker) {
@@ -139,7 +145,7 @@ TEST_F(Breaches, AVerifyThatNamesTooManyOwnersNodesMakesTheNodeRememberNone) {
     refs.push_back({{OwnerId{i}, 1}, 1, 0, Address::from_ipv4(i, 1), node(0)});
   }
   ASSERT_TRUE(hear_worker(encoded(wire::Verify{1}, refs)));
-  EXPECT_EQ(transfer_.peers.count(), 1);
+  EXPECT_EQ(transfer_.peers().count(), 1);
 }
 
 TEST_F(Breaches, ARequestThatNamesTooManyNodesMakesTheNodeRememberFew) {
@@ -155,7 +161,7 @@ TEST_F(Breaches, ARequestThatNamesTooManyNodesMakesTheNodeRememberFew) {
   ASSERT_TRUE(hear_worker(encoded(wire::Scatter{3}, homes)));
   ASSERT_TRUE(hear_worker(encoded(wire::Allocate{4, 0}, Items<wire::Allocate>(refs.size(), 1))));
   EXPECT_FALSE(hear_worker(encoded(wire::Seal{4}, refs)));
-  EXPECT_EQ(transfer_.peers.count(), 1 + wire::kMostNodes);
+  EXPECT_EQ(transfer_.peers().count(), 1 + wire::kMostNodes);
 }
 
 using Backlog = CoreFixture;
@@ -194,7 +200,7 @@ TEST_F(Backlog, AbandonedPushesHoldBackOnlyWorkersThatWereToldAndOnlyFromLongQue
   EXPECT_FALSE(is_taken(1, 1));
   EXPECT_TRUE(is_taken(2, 2));
   pass(2 * kTicksPerTimeout);  // The silent node's pushes fail.
-  EXPECT_FALSE(transfer_.pushes.has_too_many_abandoned());
+  EXPECT_FALSE(transfer_.pushes().has_too_many_abandoned());
   EXPECT_TRUE(is_taken(3, 1));
 }
 
@@ -207,9 +213,9 @@ TEST_F(Backlog, ABurstOfCancelsCostsOnePassOverTheQueue) {
   for (wire::Tag tag = 1; tag <= kPushes; ++tag) {
     ASSERT_TRUE(core_.on_worker_message(worker_, first_in(encoded(wire::Cancel{tag}))));
   }
-  EXPECT_EQ(transfer_.pushes.queued(), kPushes);
+  EXPECT_EQ(transfer_.pushes().queued(), kPushes);
   core_.flush();
-  EXPECT_EQ(transfer_.pushes.queued(), offered);
+  EXPECT_EQ(transfer_.pushes().queued(), offered);
 }
 
 }  // namespace

@@ -47,7 +47,7 @@ struct FarEnd {
 
   void ping() const {
     wire::FrameWriter writer;
-    wire::append(writer.messages(), wire::Ping{});
+    wire::append(writer.messages(), wire::NodePing{});
     const Bytes frame = writer.unsent().head;
     say({frame.begin(), frame.end()});
   }
@@ -75,8 +75,11 @@ class StarvedNode : public testing::Test, private IoThreads::Host, private Worke
     return end;
   }
 
-  Peers& peers() { return core_.transfer().peers; }
-  void ping(const Address& peer) { peers().ping(peers().id_of(peer)); }
+  Peers& peers() { return core_.transfer().peers(); }
+  void ping(const Address& peer) { peers().send(peers().id_of(peer), wire::NodePing{}); }
+  Cause trouble_with(const Address& peer) {
+    return core_.transfer().detector().blame({}, peers().id_of(peer)).cause;
+  }
   void flush() {
     network_.begin_round({});
     network_.flush({});
@@ -133,18 +136,6 @@ TEST_F(StarvedNode, DialsACrowdAPartAtATimeButWithoutAPause) {
   EXPECT_GT(network_deadline(), Time());
 }
 
-TEST_F(StarvedNode, CountsNoSilenceOfAPeerThatItHasYetToDial) {
-  std::vector<Listening> crowd;
-  for (int i = 0; i < 50; ++i) ping(crowd.emplace_back(0x7f000002).address);
-  const PeerId last = peers().id_of(crowd.back().address);
-  const Peers::Wait wait(peers(), last);
-  for (const Ticks silence : {0, 1}) {
-    flush();
-    peers().tick();
-    EXPECT_EQ(peers().silence(last), silence);
-  }
-}
-
 TEST_F(StarvedNode, CallsItARefusalOnlyWhenNothingListens) {
   const Address closed = Listening(0x7f000002).address;
   const Listening rude(0x7f000003);
@@ -154,8 +145,8 @@ TEST_F(StarvedNode, CallsItARefusalOnlyWhenNothingListens) {
   await_readable(rude.socket);
   rude.take_call();
   go_round();
-  EXPECT_EQ(peers().failure({}, peers().id_of(closed)).cause, Cause::kRefused);
-  EXPECT_EQ(peers().failure({}, peers().id_of(rude.address)).cause, Cause::kUnreachable);
+  EXPECT_EQ(trouble_with(closed), Cause::kRefused);
+  EXPECT_EQ(trouble_with(rude.address), Cause::kUnreachable);
 }
 
 TEST_F(StarvedNode, KeepsItsLinkWhenACrossedDialArrivesAfterTheFirstAnswer) {

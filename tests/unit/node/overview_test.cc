@@ -32,8 +32,8 @@ TEST_F(OverviewTest, ANodeThatAnswersLateIsSlow) {
 
 TEST_F(OverviewTest, ANodeThatAnswersTheSurveyButNotAPeerIsSlow) {
   const Answer prompt = report();
-  const Peers::Wait wait(transfer_.peers, peer(1));
-  pass(kDoubtAfter + 1);
+  const Detector::Watch watch(transfer_.detector(), {peer(1)});
+  pass(Detector::kProbeAfter + kBriefly + 1);
   EXPECT_EQ(verdict_on(prompt)["state"], "slow");
   EXPECT_EQ(verdict_on(prompt)["note"], "it has gone silent, says first:1");
 }

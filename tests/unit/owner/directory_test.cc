@@ -29,9 +29,18 @@ class Owner : public testing::Test {
     return take<wire::Confirm>(outbox_).at(0);
   }
 
-  Kept<wire::Located> locate(std::uint64_t number, std::uint64_t limit = wire::kMostItems) {
-    hear(encoded(wire::Locate{{kOwner, node(9)}, 0, number, limit}));
-    return take<wire::Located>(outbox_).at(0);
+  struct Listing {
+    Fate fate;
+    std::vector<Address> items;
+  };
+
+  // Asks as a node's search does.
+  Listing locate(std::uint64_t number, std::uint64_t limit = wire::kMostItems) {
+    hear(encoded(wire::Lookup{{kOwner, node(9)}, 0}, {{number, limit}}));
+    Listing listing{take<wire::Listed>(outbox_).at(0).items.at(0).fate, {}};
+    for (const wire::Found& found : take<wire::Found>(outbox_))
+      listing.items.push_back(found.holder);
+    return listing;
   }
 
   void free(const Items<wire::Free>& numbers) {
@@ -80,7 +89,7 @@ TEST_F(Owner, RemembersThatTheLastCopyWasDamaged) {
 TEST_F(Owner, SpreadsReadersOverAllItsHolders) {
   for (int holder = 2; holder <= 8; ++holder) report(holder, {{1, Change::kHeld}});
   std::set<Address> named;
-  for (int i = 0; i < 200; ++i) named.insert(locate(1, 2).items.at(0));
+  for (int i = 0; i < 200; ++i) named.insert(locate(1, 1).items.at(0));
   EXPECT_THAT(locate(1, 2).items, SizeIs(2));
   EXPECT_THAT(named, SizeIs(8));
 }

@@ -1,5 +1,8 @@
 // The races of repair, played out against a Directory one message at a time.
+#include <map>
+
 #include "owner/directory.h"
+#include "transfer/detector.h"
 #include "unit/support.h"
 #include "wire/worker_messages.h"
 
@@ -20,6 +23,7 @@ class Repair : public testing::Test {
     directory_.issue(ref);
     hear(encoded(wire::Replicate{from(0), 9, 2}, {1}));
     answer(placement_on(2));
+    take_probes();
     outbox_.clear();
   }
 
@@ -41,27 +45,51 @@ class Repair : public testing::Test {
     hear(encoded(wire::Placed{place.tag}, {{0, failure}}));
   }
 
-  void refuse_connection(int number) {
-    hear(encoded(wire::LinkLost{from(number), static_cast<std::uint64_t>(Cause::kRefused)}));
-  }
-
-  void kill(int number) {
-    refuse_connection(number);
-    refuse_connection(number);
-  }
-
-  // Returns the nodes that were probed.
-  std::vector<Address> beat(std::initializer_list<int> silent = {}) {
-    directory_.on_time(now_ += ticks_length(kTimeout, kAskAfter));
+  // Returns the nodes that the owner has asked about since the last call.
+  std::vector<Address> take_probes() {
     std::vector<Address> probed;
     for (const wire::Probe& probe : take<wire::Probe>(outbox_)) {
       probed.push_back(probe.route.node);
-      const auto is_it = [&](int number) { return node(number) == probe.route.node; };
-      if (std::ranges::none_of(silent, is_it)) hear(encoded(wire::Alive{probe.route, 0}));
+      open_probes_.try_emplace(probe.route.node, now_);
     }
     return probed;
   }
 
+  void answer_probe(const Address& holder, bool is_alive) {
+    if (open_probes_.erase(holder) == 0) return;
+    hear(encoded(wire::Probed{{kOwner, holder}, is_alive ? 1U : 0U}));
+  }
+
+  void break_link(int number) {
+    hear(encoded(wire::LinkLost{from(number)}));
+    take_probes();
+  }
+
+  // Its link breaks, and the probe's connection is refused.
+  void kill(int number) {
+    break_link(number);
+    ASSERT_TRUE(open_probes_.contains(node(number)));
+    answer_probe(node(number), false);
+  }
+
+  // Answers probes as the owner's node would. Returns the nodes that were probed.
+  std::vector<Address> beat(std::initializer_list<int> silent = {}) {
+    take_probes();
+    directory_.on_time(now_ += ticks_length(kTimeout, kAskAfter));
+    take_probes();
+    std::vector<Address> probed;
+    for (const auto& [holder, since] : std::map(open_probes_)) {
+      probed.push_back(holder);
+      const auto is_it = [&](int number) { return node(number) == holder; };
+      const bool is_alive = std::ranges::none_of(silent, is_it);
+      if (is_alive || now_ - since >= ticks_length(kTimeout, Detector::kPatience)) {
+        answer_probe(holder, is_alive);
+      }
+    }
+    return probed;
+  }
+
+  std::map<Address, Time> open_probes_;
   Time now_;
   Buffer outbox_;
   Directory directory_{from(0), kTimeout, outbox_};
@@ -75,10 +103,10 @@ TEST_F(Repair, OnlyTheHoldersOfSeveralCopiesAreProbedAndOnlyWhileThereAreAny) {
   EXPECT_THAT(beat(), IsEmpty());
 }
 
-TEST_F(Repair, OneRefusedConnectionIsNoDeath) {
-  refuse_connection(2);
-  hear(encoded(wire::Alive{from(2), 0}));
-  refuse_connection(2);
+TEST_F(Repair, ABrokenLinkIsNoDeath) {
+  break_link(2);
+  answer_probe(node(2), true);
+  break_link(2);
   EXPECT_THAT(take<wire::Place>(outbox_), IsEmpty());
 }
 
@@ -147,7 +175,7 @@ TEST_F(Repair, ACachedCopyIsPromotedUnlessItTurnsOutToBeEvicted) {
 TEST_F(Repair, ADeadHolderIsNotNamedAgainUntilItHasSaidInWhichLifeItIs) {
   kill(2);
   answer(placement_on(3));
-  hear(encoded(wire::Locate{from(2), 5, 1, 10}));
+  hear(encoded(wire::Locate{from(2), 5, 1}));
   EXPECT_THAT(take<wire::Located>(outbox_).at(0).items, UnorderedElementsAre(node(1), node(3)));
 }
 
@@ -207,9 +235,8 @@ TEST_F(Repair, ALeavingHolderIsDemotedOnlyOnceAnotherHasConfirmed) {
 TEST_F(Repair, TheNodesAfterADeadCandidateAreProbedTogether) {
   kill(2);
   placement_on(3);
-  take<wire::Probe>(outbox_);
   kill(3);
-  EXPECT_GT(take<wire::Probe>(outbox_).size(), 8);
+  EXPECT_GT(take_probes().size(), 8);
 }
 
 TEST_F(Repair, CandidatesThatAreSilentTogetherCostOneWait) {
@@ -232,7 +259,7 @@ TEST_F(Repair, ALeavingHolderThatAReaderCannotReachIsProbed) {
   Ref single{.home = node(7)};
   directory_.issue(single);
   hear(encoded(wire::Leaving{from(7)}, {single.id.number}));
-  hear(encoded(wire::Locate{from(8), 0, single.id.number, 10}));
+  hear(encoded(wire::Lookup{from(8), 0}, {{single.id.number, 10}}));
   EXPECT_THAT(beat(), testing::Contains(node(7)));
 }
 

@@ -3,7 +3,6 @@
 
 #include <deque>
 
-#include "transfer/turns.h"
 #include "unit/support.h"
 
 namespace plasmid {
@@ -68,7 +67,7 @@ class Windows : public testing::Test {
   Budget budget_{16 * kMiB};
   Window window_{context_, budget_, Direction::kSending};
   std::deque<Charge> charges_;
-  Turns<Peer> turns_;
+  RoundRobin<Peer> turns_;
   std::deque<Peer> peers_;
 };
 

@@ -5,14 +5,6 @@ namespace {
 
 using wire::Change;
 
-struct Watcher final : OwnerWatch {
-  void on_owner_lost(const Failure& why) override { failure = why; }
-  void on_renewed() override { renewed = true; }
-
-  Failure failure;
-  bool renewed = false;
-};
-
 // A cached copy of one object, whose owner is on node 1.
 class Lease : public CoreFixture {
  protected:
@@ -30,10 +22,10 @@ class Lease : public CoreFixture {
   }
 
   bool is_held() const { return store_.find(ref_.id) != nullptr; }
-  bool is_fresh() const { return transfer_.leases.is_fresh(*store_.find(ref_.id)); }
+  bool is_fresh() const { return transfer_.leases().was_fresh(*store_.find(ref_.id), now_); }
+  void get(const Ref& ref) { ASSERT_TRUE(hear_worker(encoded(wire::Get{1}, {ref}))); }
 
   const Ref ref_ = ref_of(1, kKiB);
-  Watcher watcher_;
 };
 
 TEST_F(Lease, NewCopiesAreReportedTogetherAndSoon) {
@@ -44,15 +36,14 @@ TEST_F(Lease, NewCopiesAreReportedTogetherAndSoon) {
 
 TEST_F(Lease, ASilentOwnerIsAskedAgainLongBeforeItsCopiesAreOrphans) {
   next_report();
-  const Time asked = now_;
-  next_report();
-  EXPECT_LT(now_ - asked, kOrphanTime / 2);
+  pass((kOrphanTime / tick_length(kTimeout) / 2) - 1);
+  EXPECT_THAT(take<wire::OwnerPing>(sent_to(1)), testing::Not(IsEmpty()));
 }
 
 TEST_F(Lease, CopiesAreNoOrphansWhileTheQuestionWaitsBehindPayload) {
-  std::optional<Peers::Wait> sending(std::in_place, transfer_.peers, peer(1));
+  std::optional<Peers::Exchange> sending(std::in_place, transfer_.peers(), peer(1));
   for (const Time end = now_ + 2 * kOrphanTime; now_ < end; pass(1)) {
-    transfer_.peers.on_heard(peer(1));
+    answer_owner_pings(probe_link_to(peer(1)));
   }
   sending.reset();
   pass(kTicksPerTimeout);
@@ -88,9 +79,11 @@ TEST_F(Lease, ACopyGoesStaleWithinTheTimeoutAndOneRoundTripRenewsIt) {
   EXPECT_TRUE(is_fresh());
   pass(kTicksPerTimeout);
   EXPECT_FALSE(is_fresh());
-  transfer_.leases.await_renewal(watcher_, kOwner, node(1), transfer_.context.ticks);
+  get(ref_);
+  EXPECT_THAT(replies(), IsEmpty());
   confirm(next_report());
-  EXPECT_TRUE(watcher_.renewed && is_fresh());
+  EXPECT_THAT(take<wire::Got>(replies()), SizeIs(1));
+  EXPECT_TRUE(is_fresh());
 }
 
 TEST_F(Lease, AGetWhoseCopyGoesBadBeforeTheRenewalWaitsForRoomToFetchAnother) {
@@ -99,12 +92,12 @@ TEST_F(Lease, AGetWhoseCopyGoesBadBeforeTheRenewalWaitsForRoomToFetchAnother) {
   confirm(next_report());
   pass(kTicksPerTimeout);
   ASSERT_TRUE(hear_worker(encoded(wire::Get{1}, {large})));
-  transfer_.leases.condemn(*view);
+  transfer_.leases().condemn(*view);
   confirm(next_report());
   EXPECT_THAT(take<wire::Got>(replies()), IsEmpty());
   view = {};
   pass(1);
-  EXPECT_THAT(take<wire::Watch>(sent_to(1)), SizeIs(1));
+  EXPECT_THAT(take<wire::Subscribe>(sent_to(1)), SizeIs(1));
 }
 
 TEST_F(Lease, ALateAnswerVouchesOnlyForTheTimeOfItsQuestion) {
@@ -115,11 +108,13 @@ TEST_F(Lease, ALateAnswerVouchesOnlyForTheTimeOfItsQuestion) {
 }
 
 TEST_F(Lease, AnAnswerToAnotherRoundIsIgnored) {
+  confirm(next_report());
+  pass(kTicksPerTimeout);
+  get(ref_);
   auto report = next_report();
-  transfer_.leases.await_renewal(watcher_, kOwner, node(1), transfer_.context.ticks);
   --report.round;
   confirm(report);
-  EXPECT_FALSE(watcher_.renewed);
+  EXPECT_THAT(replies(), IsEmpty());
 }
 
 TEST_F(Lease, AnAnswerDropsWhatItSaysWasFreed) {
@@ -128,18 +123,21 @@ TEST_F(Lease, AnAnswerDropsWhatItSaysWasFreed) {
 }
 
 TEST_F(Lease, ASilentOwnerFailsReadersInTimeAndCostsNoCopy) {
-  transfer_.leases.watch(watcher_, kOwner, node(1));
+  get(ref_of(2, kKiB));
   pass(kTicksPerTimeout / 2);
-  EXPECT_FALSE(watcher_.failure);
+  EXPECT_THAT(replies(), IsEmpty());
   pass(kTicksPerTimeout / 2);
-  EXPECT_EQ(watcher_.failure.code, ErrorCode::kOwnerDied);
+  EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
   EXPECT_TRUE(is_held());
 }
 
 TEST_F(Lease, AnOwnerThatAnswersIsWaitedOnForAsLongAsItTakes) {
-  transfer_.leases.watch(watcher_, kOwner, node(1));
-  for (const Time end = now_ + (2 * kOrphanTime); now_ < end;) confirm(next_report());
-  EXPECT_FALSE(watcher_.failure);
+  get(ref_of(2, kKiB));
+  for (const Time end = now_ + (2 * kOrphanTime); now_ < end; pass(1)) {
+    answer_as_owner({node(1)});
+    answer_as_holder(1, wire::Holds::kWhole);
+  }
+  EXPECT_THAT(replies(), IsEmpty());
   EXPECT_TRUE(is_held());
 }
 
@@ -152,10 +150,11 @@ TEST_F(Lease, OnlyTheOwnersOwnNodeCanProveItsEnd) {
 
 TEST_F(Lease, SilenceForTheWholeOrphanTimeDropsTheCopiesAndLeavesNothingToDo) {
   next_report();
-  pass((kOrphanTime / tick_length(kTimeout)) - 1);
+  pass(Detector::kProbeAfter + (kOrphanTime / tick_length(kTimeout)) - 1);
   EXPECT_TRUE(is_held());
   pass(1);
   EXPECT_FALSE(is_held());
+  pass(1);  // The detector forgets the owner at its next tick.
   EXPECT_EQ(core_.deadline(), kNever);
 }
 

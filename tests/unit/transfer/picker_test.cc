@@ -33,7 +33,7 @@ TEST_F(Picking, EveryBlockIsPickedExactlyOnce) {
 TEST_F(Picking, OnlyWhatIsOfferedAndWantedIsPicked) {
   const Bitmap offered = bitmap_of({70});
   picker_.claim(70);
-  EXPECT_FALSE(picker_.wants_any(offered));
+  EXPECT_FALSE(picker_.wants_any(offered, 0));
   EXPECT_FALSE(picker_.pick(offered, random_));
   picker_.release(70);
   EXPECT_EQ(picker_.pick(offered, random_), 70);

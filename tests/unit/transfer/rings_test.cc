@@ -13,13 +13,13 @@ class Crowd : public CoreFixture {
  protected:
   Crowd() {
     for (std::uint32_t host = 1; host <= 500; ++host) {
-      all_.push_back(transfer_.peers.id_of(Address::from_ipv4(0x0a010000 + host, 7000)));
+      all_.push_back(transfer_.peers().id_of(Address::from_ipv4(0x0a010000 + host, 7000)));
       rings_.add(all_.back());
     }
   }
 
   std::vector<PeerId> all_;
-  Rings rings_{transfer_.peers};
+  Rings rings_{transfer_.peers()};
 };
 
 TEST_F(Crowd, NeighboursAreMutualAndNearlyEveryoneHasSix) {
@@ -32,13 +32,12 @@ TEST_F(Crowd, NeighboursAreMutualAndNearlyEveryoneHasSix) {
   EXPECT_GT(with_six, all_.size() * 9 / 10);
 }
 
-TEST_F(Crowd, ANodeThatLeavesIsNobodysNeighbour) {
-  rings_.remove(all_[7]);
-  for (const PeerId peer : all_) EXPECT_THAT(rings_.around(peer, 2), Not(Contains(all_[7])));
+TEST_F(Crowd, ANodeIsNotItsOwnNeighbour) {
+  for (const PeerId peer : all_) EXPECT_THAT(rings_.around(peer, 2), Not(Contains(peer)));
 }
 
 TEST_F(Crowd, TheFirstToComeHasNoNeighbourAndTheSecondHasOne) {
-  Rings rings(transfer_.peers);
+  Rings rings(transfer_.peers());
   EXPECT_THAT(rings.around(all_[0], 2), IsEmpty());
   rings.add(all_[0]);
   EXPECT_THAT(rings.around(all_[0], 2), IsEmpty());

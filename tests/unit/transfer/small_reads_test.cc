@@ -23,17 +23,20 @@ TEST_F(SmallReads, ALoneGetIsGrantedAndLandsAheadOfALargeGather) {
   Items<wire::Get> many;
   for (std::uint64_t number = 1; number <= 30; ++number) many.push_back(ref_of(number, 200 * kKiB));
   hear_worker(encoded(wire::Get{1}, many));
+  const wire::SwarmKey swarm = take<wire::Subscribe>(sent_to(1)).at(0).swarm;
+  hear(1, encoded(wire::Availability{swarm, wire::Holds::kWhole, 1}));
   const auto ahead = static_cast<std::uint32_t>(take<wire::Grant>(sent_to(1)).size());
+  ASSERT_GT(ahead, 0);
   ASSERT_LT(ahead, many.size());
 
   const Ref lone = ref_of(99, kKiB);
   hear_worker(encoded(wire::Get{2}, {lone}));
   EXPECT_NE(take<wire::Grant>(sent_to(1)).at(0).express, 0);
   wire::Piece piece{.length = kKiB, .lease_age_ms = 0, .overtakes = ahead + 1};
-  EXPECT_FALSE(transfer_.receiver.match(peer(1), std::span(&piece, 1)));
+  EXPECT_FALSE(transfer_.receiver().match(peer(1), std::span(&piece, 1)));
   piece.overtakes = ahead;
-  ASSERT_TRUE(transfer_.receiver.match(peer(1), std::span(&piece, 1)));
-  transfer_.fetcher.on_piece(peer(1), piece, lone.checksum);
+  ASSERT_TRUE(transfer_.receiver().match(peer(1), std::span(&piece, 1)));
+  land(1, piece, lone.checksum);
   EXPECT_EQ(take<wire::Got>(replies()).at(0).tag, 2);
 }
 
@@ -71,10 +74,10 @@ class ThinGather : public CoreFixture {
     std::size_t most = 0;
     for (std::vector<int> asked; !(asked = take_asked()).empty(); core_.flush()) {
       most = std::max(most, asked.size());
-      core_.set_time(transfer_.context.now + delay);
+      core_.set_time(core_.context().now + delay);
       for (const int holder : asked) {
-        transfer_.fetcher.on_piece(peer(holder), {.length = kKiB, .lease_age_ms = 0},
-                                   refs_[holder - 1].checksum);
+        transfer_.receiver().land(peer(holder), {.length = kKiB, .lease_age_ms = 0},
+                                  refs_[holder - 1].checksum);
       }
     }
     EXPECT_THAT(take<wire::Got>(replies()), SizeIs(1));
@@ -108,26 +111,21 @@ class Referred : public CoreFixture {
     hear_worker(encoded(wire::Get{1}, {ref_}));
     EXPECT_NE(take<wire::Grant>(sent_to(1)).at(0).referable, 0);
     hear(1, encoded(wire::Referral{ref_.id, node(2)}));
-    hear_missing(1);
+    land(1, {.holds = wire::Holds::kReferred});
     EXPECT_EQ(take<wire::Grant>(sent_to(2)).at(0).referable, 0);
     EXPECT_THAT(sent_to(1), IsEmpty());
-  }
-
-  void hear_missing(int number) {
-    transfer_.fetcher.on_piece(peer(number), wire::Piece{}, 0);
-    core_.flush();
   }
 
   const Ref ref_ = ref_of(1, kKiB);
 };
 
 TEST_F(Referred, AReaderComesBackAtOnceIfTheRelayHasNoCopy) {
-  hear_missing(2);
+  land(2, {});
   EXPECT_EQ(take<wire::Grant>(sent_to(1)).at(0).referable, 0);
 }
 
 TEST_F(Referred, AReaderComesBackIfTheRelayIsSilent) {
-  pass(kDoubtAfter + 1);
+  pass(kBriefly + 1);
   EXPECT_EQ(take<wire::Grant>(sent_to(1)).at(0).referable, 0);
 }
 

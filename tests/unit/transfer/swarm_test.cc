@@ -16,56 +16,60 @@ class Reader : public CoreFixture {
     return all;
   }
 
-  // Answers all that the node was asked. Gives how often it was watched.
+  // Answers all that the node was asked about its copy. Gives how often it was asked.
   std::size_t answer(int number, Holds holds, const std::vector<Address>& others = {}) {
-    Buffer asked = std::exchange(sent_to(number), {});
-    for (std::size_t i = take<wire::Ping>(asked).size(); i > 0; --i) {
-      hear(number, encoded(wire::Pong{}));
+    if (number == 1) answer_owner_pings(peer(1));
+    Items<wire::Availability> introduced;
+    for (const Address& other : others) introduced.push_back({other, {}});
+    const auto subscriptions = take<wire::Subscribe>(sent_to(number));
+    for (const wire::Subscribe& subscription : subscriptions) {
+      swarm_ = subscription.swarm;
+      hear(number, encoded(wire::Availability{swarm_, holds, holds == Holds::kPart}, introduced));
     }
-    for (const wire::Report& report : take<wire::Report>(asked)) {
-      hear(number, encoded(wire::Confirm{{kOwner}, report.round, 1}));
-    }
-    const std::size_t watches = take<wire::Watch>(asked).size();
-    const wire::Holding holding{ref_.id, holds, holds == Holds::kPart ? 1U : 0U};
-    if (watches > 0) hear(number, encoded(holding, others));
-    return watches;
+    return subscriptions.size() +
+           answer_as_holder(number, holds == Holds::kPart ? Holds::kNothing : holds);
   }
 
   // The home has none, and the owner names a hundred holders.
   void search_among_many() {
     answer(1, Holds::kNothing);
-    hear(1, encoded(wire::Located{{kOwner}, 0, 1, wire::Fate::kLive}, nodes(2, 101)));
+    answer_as_owner(nodes(2, 101));
   }
 
+  wire::SwarmKey swarm_{};
   const Ref ref_ = ref_of(1, kLarge);
 };
 
-TEST_F(Reader, AsksASlowSourceOnTheOwnersNodeForNothingButProofs) {
-  pass(kSuspectAfter + kBriefly);
-  EXPECT_THAT(take<wire::Locate>(sent_to(1)), IsEmpty());
+TEST_F(Reader, AsksASlowSourceOnTheOwnersNodeEachQuestionOnlyOnce) {
+  pass(kAWhile + kBriefly);
+  EXPECT_THAT(take<wire::Lookup>(sent_to(1)), IsEmpty());
+  EXPECT_THAT(take<wire::Query>(sent_to(1)), SizeIs(testing::Le(1)));
   EXPECT_EQ(answer(1, Holds::kWhole, nodes(2, 3)), 1);
-  pass(kSuspectAfter / 2);
-  EXPECT_THAT(take<wire::Watch>(sent_to(1)), IsEmpty());
+  pass(kAWhile / 2);
+  EXPECT_THAT(take<wire::Subscribe>(sent_to(1)), IsEmpty());
 }
 
 TEST_F(Reader, ThatStarvesAmongNeighboursSeldomAsksTheSourceAgain) {
-  std::size_t watches = 0;
-  for (Ticks tick = 0; tick < 4 * kSuspectAfter; ++tick) {
-    watches += answer(1, Holds::kWhole, nodes(2, 5));
+  std::size_t polls = 0;
+  std::size_t subscriptions = 0;
+  for (Ticks tick = 0; tick < 4 * kAWhile; ++tick) {
+    polls += answer_as_holder(1, Holds::kWhole);
+    subscriptions += answer(1, Holds::kWhole, nodes(2, 5));
     for (int other = 2; other <= 5; ++other) answer(other, Holds::kPart);
     pass(1);
   }
-  EXPECT_THAT(watches, testing::AllOf(testing::Ge(4), testing::Le(5)));
+  EXPECT_THAT(subscriptions, testing::AllOf(testing::Ge(2), testing::Le(3)));
+  EXPECT_THAT(polls, testing::AllOf(testing::Ge(4), testing::Le(4 * kAWhile / kAskAfter)));
 }
 
 TEST_F(Reader, GivesUpWhenTheOwnerNamesOnlyRelaysThatItHasAlready) {
   answer(1, Holds::kPart, nodes(2, 3));
   for (Ticks tick = 0; tick < kTicksPerTimeout && replies().empty(); ++tick) {
     for (int other = 1; other <= 3; ++other) answer(other, Holds::kPart);
-    hear(1, encoded(wire::Located{{kOwner}, 0, 1, wire::Fate::kLive}, nodes(1, 3)));
+    answer_as_owner(nodes(1, 3));
     pass(1);
   }
-  EXPECT_EQ(take<wire::Got>(replies()).at(0).items.at(0).failure.code, ErrorCode::kObjectLost);
+  EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
 }
 
 TEST_F(Reader, WaitsOutAShortCutOfARelayThatHasBecomeTheOnlyHolder) {
@@ -74,10 +78,10 @@ TEST_F(Reader, WaitsOutAShortCutOfARelayThatHasBecomeTheOnlyHolder) {
     answer(2, Holds::kPart);
     pass(1);
   }
-  hear(1, encoded(wire::Holding{ref_.id, Holds::kNothing, 0}, {}));
+  hear(1, encoded(wire::Availability{swarm_, Holds::kNothing, 0}, {}));
   for (Ticks tick = 1; tick < kTicksPerTimeout / 2; ++tick) {
     answer(1, Holds::kNothing);
-    hear(1, encoded(wire::Located{{kOwner}, 0, 1, wire::Fate::kLive}, {node(2)}));
+    answer_as_owner({node(2)});
     pass(1);
   }
   EXPECT_TRUE(replies().empty());
@@ -85,20 +89,21 @@ TEST_F(Reader, WaitsOutAShortCutOfARelayThatHasBecomeTheOnlyHolder) {
 
 TEST_F(Reader, AsksEachSilentHolderOnlyOnce) {
   search_among_many();
-  pass(kSuspectAfter + kAskAfter);
+  pass(kAWhile + kAskAfter);
   for (int other = 2; other <= 101; ++other) {
-    EXPECT_THAT(take<wire::Watch>(sent_to(other)), SizeIs(1));
+    EXPECT_THAT(take<wire::Query>(sent_to(other)), SizeIs(1));
   }
 }
 
 TEST_F(Reader, LetsMostHoldersGoOnceOneHasAnswered) {
   search_among_many();
   answer(101, Holds::kWhole);
+  for (int other = 2; other <= 100; ++other) sent_to(other).clear();
   pass(kAskAfter);
   std::size_t pinged = 0;
-  for (int other = 2; other <= 100; ++other) pinged += take<wire::Ping>(sent_to(other)).size();
-  EXPECT_LE(pinged, Seats::kAtRelay);
-  EXPECT_THAT(take<wire::Unwatch>(sent_to(101)), IsEmpty());
+  for (int other = 2; other <= 100; ++other) pinged += take<wire::NodePing>(sent_to(other)).size();
+  EXPECT_LE(pinged, Uploads::kSlotsAtRelay);
+  EXPECT_THAT(take<wire::Unsubscribe>(sent_to(101)), IsEmpty());
 }
 
 // A get of a large object from nodes 1 to 3, which all have it whole.
@@ -106,8 +111,9 @@ class Downloader : public CoreFixture {
  protected:
   Downloader() {
     hear_worker(encoded(wire::Get{1}, {ref_}));
+    const wire::Availability whole{take<wire::Subscribe>(sent_to(1)).at(0).swarm, Holds::kWhole, 1};
     for (int number = 1; number <= 3; ++number) {
-      hear(number, encoded(wire::Holding{ref_.id, Holds::kWhole, 1}, {node(2), node(3)}));
+      hear(number, encoded(whole, {{node(2), {}}, {node(3), {}}}));
     }
   }
 
@@ -117,7 +123,7 @@ class Downloader : public CoreFixture {
     const auto grants = take<wire::Grant>(sent_to(number));
     for (const wire::Grant& grant : grants) {
       const bool is_root = grant.block == Layout(ref_.size).root();
-      transfer_.fetcher.on_piece(peer(number), {grant.length}, is_root ? ref_.checksum : 0);
+      transfer_.receiver().land(peer(number), {grant.length}, is_root ? ref_.checksum : 0);
     }
     core_.flush();
     return grants.size();

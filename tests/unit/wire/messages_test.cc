@@ -28,33 +28,43 @@ using Table = std::multimap<std::uint32_t, Sizes>;
 const Table kOfNodesAndOwners{
     {1, {0, 0}},      // Ping
     {2, {0, 0}},      // Pong
-    {3, {32, 0}},     // Grant
+    {3, {40, 0}},     // Grant
     {4, {8, 0}},      // Ack
-    {5, {16, 0}},     // Watch
-    {6, {16, 0}},     // Unwatch
-    {7, {24, 18}},    // Holding
-    {8, {24, 8}},     // Have
-    {9, {16, 0}},     // More
+    {5, {40, 0}},     // Subscribe
+    {6, {8, 0}},      // Unsubscribe
+    {7, {16, 20}},    // Availability
+    {8, {16, 8}},     // Have
+    {9, {8, 0}},      // More
     {10, {24, 0}},    // Audit
     {11, {80, 0}},    // Offer
     {12, {8, 0}},     // Withdraw
     {13, {16, 0}},    // Stored
     {14, {24, 0}},    // Refused
+    {15, {8, 0}},     // NodePing
+    {16, {16, 0}},    // NodePong
+    {17, {16, 0}},    // OwnerPing
+    {18, {16, 0}},    // OwnerPong
+    {19, {0, 0}},     // Noted
     {20, {8, 0}},     // Full
     {21, {40, 0}},    // Referral
+    {22, {8, 16}},    // Query
+    {23, {8, 1}},     // Answers
     {32, {48, 16}},   // Report
     {33, {48, 8}},    // Confirm
     {34, {40, 8}},    // Drop
     {35, {40, 0}},    // Dropped
-    {36, {56, 0}},    // Locate
-    {37, {64, 18}},   // Located
+    {36, {48, 0}},    // Locate
+    {37, {48, 18}},   // Located
     {38, {40, 8}},    // Free
     {39, {40, 0}},    // Freed
     {40, {8, 0}},     // OwnerGone
-    {41, {16, 0}},    // Renewed
+    {41, {40, 16}},   // Lookup
+    {42, {56, 8}},    // Found
+    {43, {40, 2}},    // Listed
+    {44, {0, 0}},     // AskAgain
     {120, {32, 0}},   // Probe
-    {121, {40, 0}},   // Alive
-    {122, {40, 0}},   // LinkLost
+    {121, {40, 0}},   // Probed
+    {122, {32, 0}},   // LinkLost
     {123, {32, 0}},   // Restarted
     {124, {0, 18}},   // Roster
     {125, {32, 72}},  // Place
@@ -136,11 +146,13 @@ TEST(Messages, ThePartsOfAFrameHavePinnedSizes) {
 }
 
 TEST(Messages, TheLongestThatAnOwnerSendsOrIsSentFitInAFrame) {
-  for (const Buffer& longest : {encoded(Report{}, Items<Report>(kMostItems)),
-                                encoded(Confirm{}, Items<Confirm>(2 * kMostItems)),
-                                encoded(Located{}, Items<Located>(kMostItems)),
-                                encoded(Replicated{}, Items<Replicated>(kMostItems)),
-                                encoded(Census{}, Items<Census>(kMostInCensus))}) {
+  for (const Buffer& longest :
+       {encoded(Report{}, Items<Report>(kMostItems)),
+        encoded(Confirm{}, Items<Confirm>(2 * kMostItems)),
+        encoded(Located{}, Items<Located>(kMostItems)),
+        encoded(Lookup{}, Items<Lookup>(kMostItems)), encoded(Found{}, Items<Found>(kMostItems)),
+        encoded(Replicated{}, Items<Replicated>(kMostItems)),
+        encoded(Census{}, Items<Census>(kMostInCensus))}) {
     EXPECT_LE(longest.size(), kMostMessageBytesInFrame);
   }
 }

@@ -1,0 +1,58 @@
+#include "core/long_calls.h"
+
+#include "core/worker.h"
+
+namespace plasmid {
+
+void Watchlist::add_node(const Address& node) {
+  if (nodes_.size() == wire::kMostNodes) return;
+  const PeerId peer = transfer_.peers().id_of(node);
+  nodes_.try_emplace(peer, transfer_.detector(), Party{peer});
+}
+
+void Watchlist::add_object(const Ref& ref) {
+  add_node(ref.home);
+  if (owners_.contains(ref.id.owner)) return;
+  const Party owner{transfer_.peers().id_of(ref.owner_node), ref.id.owner};
+  owners_.try_emplace(ref.id.owner, transfer_.detector(), owner);
+}
+
+void Watchlist::take_failed_nodes(std::vector<PeerId>& failed) {
+  std::erase_if(nodes_, [&](const auto& entry) {
+    const bool has_failed = transfer_.detector().has_timed_out(entry.first, since_);
+    if (has_failed) failed.push_back(entry.first);
+    return has_failed;
+  });
+}
+
+Scatter::Scatter(Worker& worker, wire::Tag tag, std::span<const Address> destinations)
+    : Request(worker, tag) {
+  for (const Address& destination : destinations) watchlist_.add_node(destination);
+}
+
+void Scatter::start() { worker_.tools().ticking.push_back(*this); }
+
+void Scatter::tick() {
+  watchlist_.take_failed_nodes(failed_);
+  for_each_member(drafts_, [this](Drafts& drafts) {
+    if (!failed_.empty() && drafts.waits_for_room()) refuse(drafts);
+  });
+}
+
+bool Scatter::add(Drafts& drafts) {
+  const bool has_news = !failed_.empty();
+  has_news ? refuse(drafts) : drafts_.push_back(drafts);
+  return !has_news;
+}
+
+void Scatter::refuse(Drafts& drafts) {
+  drafts.refuse(transfer_.detector().blame(ErrorCode::kNodeUnreachable, failed_.back()));
+  failed_.pop_back();
+}
+
+Verify::Verify(Worker& worker, wire::Tag tag, std::span<const Ref> refs) : Request(worker, tag) {
+  if (object_to_nodes_of(refs)) return;  // The Get that follows is rejected.
+  for (const Ref& ref : refs) watchlist_.add_object(ref);
+}
+
+}  // namespace plasmid

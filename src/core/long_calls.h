@@ -1,0 +1,62 @@
+// A stream, a scatter and a get with `verify` each reach their node in several steps. They have the
+// Detector watch all that they will need from their start, so that no step begins a new timeout.
+#pragma once
+
+#include <map>
+
+#include "core/drafts.h"
+#include "core/request.h"
+
+namespace plasmid {
+
+class Watchlist {
+ public:
+  Watchlist(Transfer& transfer, Time since) : transfer_(transfer), since_(since) {}
+
+  Time since() const { return since_; }
+  void add_node(const Address& node);
+  void add_object(const Ref& ref);
+  // Adds the nodes that have timed out, and watches them no longer.
+  void take_failed_nodes(std::vector<PeerId>& failed);
+
+ private:
+  Transfer& transfer_;
+  Time since_;
+  std::map<PeerId, Detector::Watch> nodes_;
+  std::map<OwnerId, Detector::Watch> owners_;
+};
+
+// A scatter's batches may have to wait for room. When a destination has failed, the worker is told
+// once, by the refusal of an Allocate.
+class Scatter final : public Request, public Ticking {
+ public:
+  Scatter(Worker& worker, wire::Tag tag, std::span<const Address> destinations);
+
+  void start() override;
+  void tick() override;
+  Time since() const { return watchlist_.since(); }
+
+  // For drafts that may have to wait for room. False if it has refused them.
+  bool add(Drafts& drafts);
+
+ private:
+  void refuse(Drafts& drafts);
+
+  Watchlist watchlist_{transfer_, context_.now};
+  std::vector<PeerId> failed_;  // And not named yet.
+  List<Drafts> drafts_;
+};
+
+// A worker finds damage only after a Gather has ended, and then asks for the object again.
+class Verify final : public Request {
+ public:
+  Verify(Worker& worker, wire::Tag tag, std::span<const Ref> refs);
+
+  void start() override {}
+  Time since() const { return watchlist_.since(); }
+
+ private:
+  Watchlist watchlist_{transfer_, context_.now};
+};
+
+}  // namespace plasmid

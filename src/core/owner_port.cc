@@ -1,0 +1,132 @@
+#include "core/owner_port.h"
+
+#include "core/worker_tools.h"
+
+namespace plasmid {
+namespace {
+
+// Beyond this, questions to an owner are dropped, and their senders are later told to ask again.
+constexpr std::size_t kMostUnread = 4 * kMiB;
+
+}  // namespace
+
+void HolderProbe::start() {
+  if (ListHook<HolderProbe>::is_linked()) return;
+  Detector& detector = tools_.transfer.detector();
+  started_ = tools_.context.now;
+  if (detector.wait(*this, {holder_}, started_)) return answer(false);
+  find_or_make(tools_.holder_probes, holder_).push_back(*this);
+  detector.probe_now({holder_});
+}
+
+void HolderProbe::on_pong(Time asked) {
+  asked >= started_ ? answer(true) : tools_.transfer.detector().probe_now({holder_});
+}
+
+void HolderProbe::answer(bool is_alive) {
+  ListHook<HolderProbe>::unlink();
+  Detector::Wait::unlink();
+  const wire::Route route{owner_, tools_.transfer.peers().address(holder_)};
+  wire::append(tools_.links.outbox(owner_), wire::Probed{route, is_alive ? 1U : 0U});
+}
+
+Buffer& OwnerPort::inbox() { return tools_.links.outbox(id_); }
+
+bool OwnerPort::takes_from_owner(const wire::Message& message) {
+  return wire::FromOwnerKinds::include(message) ||
+         wire::Kinds<wire::Pong, wire::Probe>::include(message);
+}
+
+bool OwnerPort::from_owner(const wire::Message& message) {
+  Peers& peers = tools_.transfer.peers();
+  if (message.as<wire::Pong>()) {
+    on_pong();
+    return true;
+  }
+  if (const auto probe = message.as<wire::Probe>()) {
+    const PeerId holder = peers.id_of(probe->route.node);
+    add_holder(holder);
+    probes_.try_emplace(holder, tools_, id_, holder).first->second.start();
+    return true;
+  }
+  if (sizeof(wire::Prefix) + message.body.size() > wire::kMostMessageBytesInFrame) return false;
+  return wire::FromOwnerKinds::dispatch(message, [&](const auto& decoded) {
+    if (decoded.route.owner != id_) return false;
+    peers.send(peers.id_of(decoded.route.node), decoded);
+    return true;
+  });
+}
+
+bool OwnerPort::to_owner(PeerId peer, const wire::Message& message) {
+  add_holder(peer);
+  if (inbox().size() >= kMostUnread) {
+    next_.turned_away.insert(peer);
+    ping_owner();
+    return true;
+  }
+  const bool needs_roster = wire::Kinds<wire::Replicate, wire::Leaving>::include(message);
+  if (needs_roster && !std::exchange(has_roster_, true)) {
+    wire::append(inbox(), wire::Roster{}, tools_.context.roster);
+  }
+  return wire::ToOwnerKinds::dispatch(message, [&](auto decoded) {
+    if constexpr (requires { decoded.items; }) {
+      if (decoded.items.size() > wire::kMostItems) return false;
+    }
+    decoded.route.node = tools_.transfer.peers().address(peer);
+    wire::append(inbox(), decoded);
+    return true;
+  });
+}
+
+void OwnerPort::on_ping(PeerId link, std::int64_t sent) {
+  next_.pings[link] = sent;
+  ping_owner();
+}
+
+// One ping to the owner serves a whole crowd.
+void OwnerPort::ping_owner() {
+  if (!asked_.empty() || next_.empty()) return;
+  std::swap(asked_, next_);
+  wire::append(inbox(), wire::Ping{});
+}
+
+void OwnerPort::on_pong() {
+  Peers& peers = tools_.transfer.peers();
+  const Askers answered = std::exchange(asked_, {});
+  for (const auto& [link, sent] : answered.pings) peers.send(link, wire::OwnerPong{sent, id_});
+  for (const PeerId peer : answered.turned_away) peers.send(peer, wire::AskAgain{});
+  ping_owner();
+}
+
+// Workers seal objects in the resident owner's name, so any node may hold some.
+bool OwnerPort::is_concerned_with(PeerId peer) const {
+  return holders_.contains(peer) || id_ == tools_.resident.id();
+}
+
+// It is only a hint, so an owner that is not reading can do without.
+void OwnerPort::on_link_lost(PeerId peer) {
+  if (!is_concerned_with(peer) || inbox().size() >= kMostUnread) return;
+  wire::append(inbox(), wire::LinkLost{{id_, tools_.transfer.peers().address(peer)}});
+}
+
+void OwnerPort::on_restarted(PeerId peer) {
+  if (!is_concerned_with(peer)) return;
+  wire::append(inbox(), wire::Restarted{{id_, tools_.transfer.peers().address(peer)}});
+}
+
+void OwnerPort::on_new_roster() {
+  if (has_roster_) wire::append(inbox(), wire::Roster{}, tools_.context.roster);
+}
+
+void OwnerPort::end() {
+  for (const Askers* askers : {&asked_, &next_}) {
+    for (const auto& [link, sent] : askers->pings) holders_.insert(link);
+  }
+  for (const PeerId link : std::exchange(holders_, {})) {
+    tools_.transfer.peers().send(link, wire::OwnerGone{id_});
+  }
+  asked_ = next_ = {};
+  probes_.clear();
+}
+
+}  // namespace plasmid

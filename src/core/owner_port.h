@@ -1,0 +1,74 @@
+// The node's end of one owner. It carries messages between that owner and other nodes, vouches for
+// the owner's life, and has the owner's holders probed.
+#pragma once
+
+#include <map>
+
+#include "transfer/transfer.h"
+
+namespace plasmid {
+
+struct WorkerTools;
+
+// An owner's open question about one holder.
+class HolderProbe final : public ListHook<HolderProbe>, private Detector::Wait {
+ public:
+  HolderProbe(WorkerTools& tools, OwnerId owner, PeerId holder)
+      : tools_(tools), owner_(owner), holder_(holder) {}
+
+  void start();
+  // Only a pong will do, since that also says whether the holder has restarted.
+  void on_pong(Time asked);
+
+ private:
+  void on_party_failed(const Failure& /*failure*/) override { answer(false); }
+  void answer(bool is_alive);
+
+  WorkerTools& tools_;
+  OwnerId owner_;
+  PeerId holder_;
+  Time started_;
+};
+
+class OwnerPort {
+ public:
+  OwnerPort(WorkerTools& tools, OwnerId id) : tools_(tools), id_(id) {}
+
+  static bool takes_from_owner(const wire::Message& message);
+  // These two return false for a breach of the protocol.
+  bool from_owner(const wire::Message& message);
+  bool to_owner(PeerId peer, const wire::Message& message);
+  void on_ping(PeerId link, std::int64_t sent);
+
+  // Notes a node that may have a copy, so that each is told of the other's end.
+  void add_holder(PeerId peer) { holders_.insert(peer); }
+  void on_link_lost(PeerId peer);
+  void on_restarted(PeerId peer);
+  void on_new_roster();
+  // Tells the holders, and all who are waiting for an answer.
+  void end();
+
+ private:
+  // Peers that wait to hear that the owner lives, or that it is reading again.
+  struct Askers {
+    Map<PeerId, std::int64_t> pings;  // The latest on each link.
+    Set<PeerId> turned_away;
+
+    bool empty() const { return pings.empty() && turned_away.empty(); }
+  };
+
+  Buffer& inbox();
+  bool is_concerned_with(PeerId peer) const;
+  void ping_owner();
+  void on_pong();
+
+  WorkerTools& tools_;
+  OwnerId id_;
+  Set<PeerId> holders_{kSelf};
+  bool has_roster_ = false;
+  Askers asked_;  // The owner's open ping is later than their questions.
+  Askers next_;   // These need another.
+  std::map<PeerId, HolderProbe> probes_;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,227 @@
+#include "transfer/detector.h"
+
+#include <algorithm>
+
+namespace plasmid {
+namespace {
+
+constexpr std::size_t kUsualLink = 0;
+constexpr std::size_t kProbeLink = 1;
+
+// By this time a cut of half a timeout is over.
+constexpr Ticks kRepeatIfBackedUp = (kTicksPerTimeout / 2) + 1;
+
+std::size_t index_of(PeerId link) { return is_probe_link(link) ? kProbeLink : kUsualLink; }
+
+}  // namespace
+
+Detector::Node& Detector::node_at(PeerId id) {
+  const auto index = static_cast<std::size_t>(id);
+  if (index >= nodes_.size()) nodes_.resize(index + 1);
+  if (!nodes_[index]) nodes_[index] = std::make_unique<Node>(id);
+  return *nodes_[index];
+}
+
+const Detector::Node* Detector::find_node(PeerId id) const {
+  const auto index = static_cast<std::size_t>(id);
+  return index < nodes_.size() ? nodes_[index].get() : nullptr;
+}
+
+Detector::Record* Detector::find(const Party& party) {
+  Node& node = node_at(party.node);
+  return party.owner ? find_stable(node.owners, *party.owner) : &node.record;
+}
+
+// A record outlasts its last watch until the next tick. So a silence goes on being counted when one
+// call follows another.
+Detector::Record& Detector::start_probing(const Party& party) {
+  Node& node = node_at(party.node);
+  Record& record = party.owner ? find_or_make(node.owners, *party.owner, node, party) : node.record;
+  if (!record.is_linked()) {
+    record.due = context_.ticks + kProbeAfter;
+    record.pinged.fill(kNever);
+    watched_.push_back(record);
+  }
+  return record;
+}
+
+Failure Detector::wait(Wait& wait, const Party& party, Time since) {
+  wait.unlink();
+  Record& record = start_probing(party);
+  if (expiry(record, since, kPatience) <= context_.ticks) return blame(record);
+  wait.since_ = since;
+  record.waits.push_back(wait);
+  return {};
+}
+
+void Detector::probe_now(const Party& party) {
+  Record& record = *find(party);
+  record.due = std::min(record.due, context_.ticks);
+  probe_if_due(record);
+}
+
+Ticks Detector::expiry(const Watch& watch, Time since, Ticks patience) const {
+  return expiry(watch.record_, since, patience);
+}
+
+Ticks Detector::expiry(const Record& record, Time since, Ticks patience) const {
+  if (record.has_ended || record.node.refused >= since) return 0;
+  return std::max(record.due + patience, context_.tick_at(since) + kPatience);
+}
+
+bool Detector::has_refused(PeerId node, Time since) const {
+  const Node* known = find_node(node);
+  return known != nullptr && known->refused >= since;
+}
+
+Ticks Detector::overdue(const Record& record) const {
+  return record.is_linked() ? context_.ticks - std::min(record.due, context_.ticks) : 0;
+}
+
+Ticks Detector::overdue(PeerId node) const {
+  const Node* known = find_node(node);
+  return known == nullptr ? 0 : overdue(known->record);
+}
+
+// A ping that was sent just before a tick is overdue at that tick, but has had no time.
+bool Detector::is_suspect(PeerId node) const {
+  const Ticks late = overdue(node);
+  return late > 1 || (late == 1 && is_late(find_node(node)->record.pinged[kUsualLink]));
+}
+
+bool Detector::is_backed_up(PeerId node) const {
+  const Node* known = find_node(node);
+  return known != nullptr && known->late_answer > context_.now - context_.settings.timeout;
+}
+
+bool Detector::is_late(Time pinged) const {
+  return pinged <= context_.now - context_.length_of(1) / 2;
+}
+
+bool Detector::is_probing(PeerId link) const {
+  const Node* node = find_node(peer_at(link));
+  const auto is_open = [&](const Record& record) {
+    return record.is_linked() && record.pinged[index_of(link)] != kNever;
+  };
+  return node != nullptr &&
+         (is_open(node->record) ||
+          std::ranges::any_of(node->owners, [&](const auto& at) { return is_open(*at.second); }));
+}
+
+Failure Detector::blame(ErrorCode code, PeerId node) const {
+  const Node* known = find_node(node);
+  return {code, known == nullptr ? Cause::kSilent : known->trouble, peers_.address(node)};
+}
+
+Failure Detector::blame(const Record& record) const {
+  const auto& [node, owner] = record.party;
+  if (record.has_ended) return {ErrorCode::kOwnerDied, Cause::kEnded, peers_.address(node)};
+  return blame(owner ? ErrorCode::kOwnerDied : ErrorCode::kNodeUnreachable, node);
+}
+
+// An owner's answer has come through its node, so it proves both.
+void Detector::on_proof(const Party& party, Time asked) {
+  const Ticks due = context_.tick_at(asked) + kProbeAfter;
+  Node& node = node_at(party.node);
+  node.trouble = Cause::kSilent;
+  node.refused = Time::min();
+  node.record.due = std::max(node.record.due, due);
+  if (Record* owner = party.owner ? find(party) : nullptr) owner->due = std::max(owner->due, due);
+}
+
+void Detector::on_pong(PeerId link, std::optional<OwnerId> owner, Time asked) {
+  if (asked > context_.now) return;  // It answers an earlier life, whose clock was another.
+  const Party party{peer_at(link), owner};
+  on_proof(party, asked);
+  if (!is_probe_link(link)) {
+    const bool is_slow = asked < context_.now - context_.length_of(kBriefly);
+    node_at(link).late_answer = is_slow ? context_.now : Time::min();
+  }
+  Record* record = find(party);
+  if (record == nullptr || !record->is_linked()) return;
+  if (Time& pinged = record->pinged[index_of(link)]; pinged <= asked) pinged = kNever;
+  probe_if_due(*record);
+}
+
+void Detector::on_ended(const Party& owner) {
+  Record* record = find(owner);
+  if (record == nullptr || std::exchange(record->has_ended, true)) return;
+  fail_expired_waits(*record);
+}
+
+void Detector::on_dial(PeerId link) {
+  if (!is_probe_link(link)) node_at(link).dialed = context_.now;
+}
+
+// A lost ping is replaced at once: after a cut, there is no time left to wait for the next.
+void Detector::on_reset(PeerId link, Cause cause) {
+  Node& node = node_at(peer_at(link));
+  const bool is_refusal = !is_probe_link(link) && cause == Cause::kRefused;
+  if (!is_probe_link(link)) node.trouble = cause;
+  if (is_refusal) node.refused = node.dialed;
+  std::vector<Record*> records{&node.record};
+  for (const auto& [id, owner] : node.owners) records.push_back(owner.get());
+  for (Record* record : records) {
+    if (!record->is_linked()) continue;
+    const bool was_open = std::exchange(record->pinged[index_of(link)], kNever) != kNever;
+    if (was_open && !is_probe_link(link)) ping(*record, link);
+    probe_if_due(*record);
+    if (is_refusal) fail_expired_waits(*record);
+  }
+}
+
+// An open ping is repeated, because only sending reveals a connection that the far end has dropped.
+// A crowd must do that seldom, or its pings could come faster than they can be answered. The probe
+// link is for a ping that has something ahead of it, which is true of few peers at a time.
+void Detector::probe_if_due(Record& record) {
+  const PeerId node = record.party.node;
+  if (node == kSelf && !record.party.owner) record.due = context_.ticks + kProbeAfter;
+  if (record.has_ended) return;
+  const bool is_due = record.due <= context_.ticks;
+  const auto needs_ping = [&](Time pinged, Ticks repeat_after) {
+    return pinged == kNever ? is_due : context_.tick_at(pinged) + repeat_after <= context_.ticks;
+  };
+  const Time usual = record.pinged[kUsualLink];
+  const bool is_queued = node != kSelf && (overdue(record) > 1 || is_late(usual)) &&
+                         (peers_.is_exchanging(node) || record.node.heard > usual);
+  if (is_due && is_queued && needs_ping(record.pinged[kProbeLink], kProbeAfter)) {
+    ping(record, probe_link_to(node));
+  }
+  if (needs_ping(usual, is_backed_up(node) ? kRepeatIfBackedUp : kProbeAfter)) ping(record, node);
+}
+
+void Detector::ping(Record& record, PeerId link) {
+  record.pinged[index_of(link)] = context_.now;
+  const std::int64_t sent = context_.now.time_since_epoch().count();
+  if (record.party.owner) return peers_.send(link, wire::OwnerPing{sent, *record.party.owner});
+  peers_.send(link, wire::NodePing{sent});
+}
+
+// The waits are set aside first, since one that is told may end or start others.
+void Detector::fail_expired_waits(Record& record) {
+  List<Wait> expired;
+  for_each_member(record.waits, [&](Wait& wait) {
+    if (expiry(record, wait.since_, kPatience) > context_.ticks) return;
+    wait.unlink();
+    expired.push_back(wait);
+  });
+  while (!expired.empty()) take_front(expired).on_party_failed(blame(record));
+}
+
+std::vector<PeerId> Detector::tick() {
+  std::vector<PeerId> suspects;
+  for_each_member(watched_, [&](Record& record) {
+    const auto [node, owner] = record.party;
+    if (record.watches == 0 && record.waits.empty()) {
+      record.unlink();
+      if (owner) node_at(node).owners.erase(*owner);
+      return;
+    }
+    if (!owner && is_suspect(node)) suspects.push_back(node);
+    probe_if_due(record);
+    if (overdue(record) >= kPatience) fail_expired_waits(record);
+  });
+  return suspects;
+}
+
+}  // namespace plasmid

@@ -1,0 +1,171 @@
+// The node's one failure detector. It keeps a record for each node or owner that something waits
+// for, probes those that have given no recent proof of life, and says which have failed. Nothing
+// else in the node keeps a clock about another's life. docs/failures.md has the whole design.
+//
+// A proof is an answer, and it is dated by when its question was sent: the answer may have lain in
+// a socket through a freeze or a cut. A peer's own requests prove nothing, since they go on
+// arriving when nothing reaches that peer.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/list.h"
+#include "transfer/peers.h"
+
+namespace plasmid {
+
+// A node, or an owner on a node.
+struct Party {
+  PeerId node;
+  std::optional<OwnerId> owner{};
+};
+
+class Detector {
+  struct Record;
+
+ public:
+  // A party is probed this long after its last proof.
+  static constexpr Ticks kProbeAfter = 3;
+  // It has failed when a proof is this overdue. That outlasts an outage of half a timeout and the
+  // reconnection after it, and leaves time for the error to reach the caller.
+  static constexpr Ticks kPatience = 15;
+
+  // While one exists, its party is probed. Silence is counted only for that long, so idle nodes say
+  // nothing to each other.
+  class Watch {
+   public:
+    Watch(Detector& detector, const Party& party);
+    Watch(const Watch&) = delete;
+    Watch& operator=(const Watch&) = delete;
+    ~Watch();
+
+    PeerId node() const;
+
+   private:
+    friend class Detector;
+    Record& record_;
+  };
+
+  // A call that cannot go on without a party. It too keeps that party probed.
+  class Wait : public ListHook<Wait> {
+   public:
+    // The wait is over by then. The failure's code is kOwnerDied or kNodeUnreachable.
+    virtual void on_party_failed(const Failure& failure) = 0;
+
+   protected:
+    ~Wait() = default;
+
+   private:
+    friend class Detector;
+    Time since_;
+  };
+
+  Detector(const Context& context, Peers& peers) : context_(context), peers_(peers) {}
+
+  // `since` is when the call began. If the party has already failed that call, this gives the
+  // failure instead of waiting.
+  [[nodiscard]] Failure wait(Wait& wait, const Party& party, Time since);
+  // Probes the party now, instead of when its last proof has aged. REQUIRES: it is being probed.
+  void probe_now(const Party& party);
+
+  // The tick at which the party fails a call that began at `since`, unless a proof comes first. A
+  // call must itself wait through a silence, since it may have begun just after a heal.
+  Ticks expiry(const Watch& watch, Time since, Ticks patience = kPatience) const;
+  // Whether silence alone has failed such a call.
+  bool has_timed_out(PeerId node, Time since) const {
+    return overdue(node) >= kPatience && context_.tick_at(since) + kPatience <= context_.ticks;
+  }
+  // Whether a connection to the node was refused after `since`, so that it has lost all it had.
+  bool has_refused(PeerId node, Time since) const;
+  // For how many ticks a proof has been overdue.
+  Ticks overdue(const Watch& watch) const { return overdue(watch.record_); }
+  Ticks overdue(PeerId node) const;
+  // A probe has gone unanswered for about a tick. That is a reason to look elsewhere, and no more.
+  bool is_suspect(PeerId node) const;
+  // The last pong on its usual link was slow to come.
+  bool is_backed_up(PeerId node) const;
+  // Whether a ping is open on that link.
+  bool is_probing(PeerId link) const;
+  // Says why a party does not answer.
+  Failure blame(ErrorCode code, PeerId node) const;
+
+  // `asked` is when the question that was answered was sent.
+  void on_proof(const Party& party, Time asked);
+  void on_pong(PeerId link, std::optional<OwnerId> owner, Time asked);
+  void on_message(PeerId peer) { node_at(peer).heard = context_.now; }
+  void on_ended(const Party& owner);
+  void on_dial(PeerId link);
+  void on_reset(PeerId link, Cause cause);
+
+  // Returns the nodes that are suspect.
+  std::vector<PeerId> tick();
+  bool idle() const { return watched_.empty(); }
+
+ private:
+  struct Node;
+
+  struct Record : ListHook<Record> {
+    Record(Node& on, const Party& of) : node(on), party(of) {}
+
+    Node& node;
+    const Party party;
+    Ticks due = 0;  // The party owes a proof from this tick on.
+    // The latest unanswered ping on the usual link, and on the probe link.
+    std::array<Time, 2> pinged{kNever, kNever};
+    bool has_ended = false;
+    std::uint32_t watches = 0;
+    List<Wait> waits;
+  };
+
+  struct Node {
+    explicit Node(PeerId id) : record(*this, {id}) {}
+
+    Record record;
+    StableMap<OwnerId, Record> owners;
+    Time heard = Time::min();  // On the usual link. That is no proof, only a sign of a queue.
+    Time late_answer = Time::min();
+    Time dialed = Time::min();
+    Time refused = Time::min();      // When a dial began that was refused, if no proof is later.
+    Cause trouble = Cause::kSilent;  // How its link last failed, if no proof is later.
+  };
+
+  Node& node_at(PeerId id);
+  const Node* find_node(PeerId id) const;
+  Record* find(const Party& party);
+  Record& start_probing(const Party& party);
+  Ticks overdue(const Record& record) const;
+  Ticks expiry(const Record& record, Time since, Ticks patience) const;
+  Failure blame(const Record& record) const;
+  bool is_late(Time pinged) const;
+  void probe_if_due(Record& record);
+  void ping(Record& record, PeerId link);
+  void fail_expired_waits(Record& record);
+
+  const Context& context_;
+  Peers& peers_;
+  std::vector<std::unique_ptr<Node>> nodes_;  // By PeerId.
+  List<Record> watched_;
+};
+
+// Held while pieces are on their way to or from a peer, whose failure would strand their credit.
+struct InFlight {
+  InFlight(Peers& peers, Detector& detector, PeerId peer)
+      : exchange(peers, peer), watch(detector, {peer}) {}
+
+  Peers::Exchange exchange;
+  Detector::Watch watch;
+};
+
+inline Detector::Watch::Watch(Detector& detector, const Party& party)
+    : record_(detector.start_probing(party)) {
+  ++record_.watches;
+}
+
+inline Detector::Watch::~Watch() { --record_.watches; }
+
+inline PeerId Detector::Watch::node() const { return record_.party.node; }
+
+}  // namespace plasmid

@@ -1,0 +1,100 @@
+// The failure detector's rules, which docs/failures.md lists.
+#include "unit/core_fixture.h"
+
+namespace plasmid {
+namespace {
+
+constexpr Ticks kProbeAfter = Detector::kProbeAfter;
+constexpr Ticks kPatience = Detector::kPatience;
+
+struct Call final : Detector::Wait {
+  void on_party_failed(const Failure& why) override { failure = why; }
+
+  Failure failure;
+};
+
+// A call has just begun to wait for node 1.
+class Detection : public CoreFixture {
+ protected:
+  Detection() { begin(call_, {peer(1)}); }
+
+  void begin(Call& call, const Party& party) { call.failure = detector_.wait(call, party, now_); }
+  Ticks overdue() { return detector_.overdue(peer(1)); }
+
+  Ticks ticks_until_failure(const Call& call) {
+    Ticks ticks = 0;
+    for (; !call.failure && ticks < 10 * kTicksPerTimeout; ++ticks) pass(1);
+    return ticks;
+  }
+
+  Detector& detector_ = transfer_.detector();
+  Call call_;
+};
+
+TEST_F(Detection, ASilentNodeIsProbedThenSuspectedThenFailed) {
+  pass(kProbeAfter - 1);
+  EXPECT_THAT(sent_to(1), IsEmpty());
+  pass(1);
+  EXPECT_THAT(take<wire::NodePing>(sent_to(1)), SizeIs(1));
+  EXPECT_FALSE(detector_.is_suspect(peer(1)));
+  pass(1);
+  EXPECT_TRUE(detector_.is_suspect(peer(1)));
+  EXPECT_EQ(1 + ticks_until_failure(call_), kPatience);
+  EXPECT_EQ(call_.failure.code, ErrorCode::kNodeUnreachable);
+}
+
+TEST_F(Detection, ABurstOfOldAnswersProvesOnlyTheTimeOfTheirQuestions) {
+  pass(14);
+  const auto pings = take<wire::NodePing>(sent_to(1));
+  for (int burst = 0; burst < 2; ++burst) {
+    for (const int i : {0, 1}) hear(1, encoded(wire::NodePong{pings.at(i).sent, 1}));
+    EXPECT_EQ(overdue(), 14 - (3 * kProbeAfter));
+  }
+}
+
+TEST_F(Detection, AnswersThatKeepComingWithinThePatienceAreNoFailure) {
+  for (int i = 0; i < 20; ++i) {
+    const Buffer asked = std::exchange(sent_to(1), {});
+    pass(kTicksPerTimeout / 4);
+    const Buffer later = std::exchange(sent_to(1), asked);
+    answer_pings(1);
+    extend(sent_to(1), later);
+  }
+  EXPECT_FALSE(call_.failure);
+}
+
+TEST_F(Detection, ANodeThatIsStarvedCountsOnlyTheTicksThatItLivedThrough) {
+  core_.flush();
+  for (Ticks tick = 0; tick < kProbeAfter + 2; ++tick) {
+    core_.set_time(now_ += kTimeout);
+    core_.flush();
+  }
+  EXPECT_EQ(overdue(), 2);
+}
+
+TEST_F(Detection, APeersRequestsAndConnectionsEarnItNoTime) {
+  for (Ticks tick = 0; tick < kProbeAfter + kPatience; ++tick, pass(1)) {
+    core_.on_dial(peer(1));
+    hear(1, encoded(wire::NodePing{}));
+    hear(1, encoded(wire::Query{}, {ref_of(1, 1).id}));
+    reset(1);
+  }
+  EXPECT_TRUE(call_.failure);
+}
+
+TEST_F(Detection, AnOwnersAnswerProvesItsNodeButNotTheReverse) {
+  Call on_owner;
+  Call on_frozen_owner;
+  begin(on_owner, {peer(1), kOwner});
+  begin(on_frozen_owner, {peer(2), OwnerId{8}});
+  for (Ticks tick = 0; tick < kProbeAfter + kPatience; ++tick, pass(1)) {
+    answer_owner_pings(peer(1));
+    hear(2, encoded(wire::NodePong{now_.time_since_epoch().count(), 1}));
+  }
+  EXPECT_FALSE(call_.failure);
+  EXPECT_FALSE(on_owner.failure);
+  EXPECT_EQ(on_frozen_owner.failure.code, ErrorCode::kOwnerDied);
+}
+
+}  // namespace
+}  // namespace plasmid
