@@ -30,8 +30,8 @@ class Core {
   // Acts on all the events since the last call.
   void flush();
   Time deadline() const {
-    return std::min({transfer_.deadline(), admission_.deadline(), metronome_.deadline(), resident_.deadline(),
-                     layer_ ? layer_->deadline() : kNever});
+    return std::min({transfer_.deadline(), admission_.deadline(), metronome_.deadline(),
+                     resident_.deadline(), layer_ ? layer_->deadline() : kNever});
   }
 
   // False for a breach of the protocol: the link must then be reset, or the worker removed.
@@ -66,7 +66,7 @@ class Core {
   const Context& context() const { return context_; }
   Store& store() { return store_; }
   const Store& store() const { return store_; }
-  const Admission& admission() const { return admission_; }
+  Admission& admission() { return admission_; }
   const SpillFile& spill_file() const { return spill_file_; }
   bool needs_ticks() const;
   Transfer& transfer() { return transfer_; }

@@ -202,7 +202,9 @@ void Fetcher::poll(PeerId holder, List<Fetch, Calm>& fetches) {
     fetch.polled = now;
     fetches.push_back(take_front(fetches));
     const Swarm* swarm = fetch.download ? fetch.download->swarm() : nullptr;
-    if (swarm == nullptr || !swarm->is_fed()) searches_.questions.ask({holder}, fetch.poll);
+    if (swarm != nullptr && swarm->is_fed()) continue;
+    searches_.questions.ask({holder}, fetch.poll);
+    searches_.detector.probe_now(party_for(fetch, holder));
   }
 }
 

@@ -37,7 +37,6 @@ void add_owners(const Core& core, Snapshot& snapshot) {
 }
 
 void add_worker(const Core& core, const Worker& worker, Snapshot& snapshot) {
-  const Transfer& transfer = core.transfer();
   std::uint64_t draft_bytes = 0;
   std::size_t examined = 0;
   for (const auto& [tag, request] : worker.requests()) {
