@@ -25,7 +25,7 @@ class Ambushes {
     const Objects objects = save(2, any_size(), copies);
     cache_on(kSecond, objects);
     fail(kHome, kForGood);
-    run_.advance(dice_.up_to(run_.scenario.tick()));
+    run_.advance(dice_.up_to(tick_));
     worker_on(kReader).get(objects);
     run_.advance(dice_.up_to(timeout_ / 3));
     silence(kSecond, timeout_ / 2 - dice_.up_to(timeout_ / 10) - Duration(1));
@@ -74,7 +74,7 @@ class Ambushes {
     faults_.separate(kReader, kSecond, timeout_ / 3);
     run_.advance(dice_.up_to(timeout_ / 4));
     owner_.free(objects);
-    run_.advance(dice_.up_to(run_.scenario.tick()));
+    run_.advance(dice_.up_to(tick_));
     silence(kOwner, dice_.up_to(2 * timeout_));
     run_.advance(timeout_);
   }
@@ -100,6 +100,58 @@ class Ambushes {
     run_.advance(2 * timeout_);
   }
 
+  // The reader can reach nobody but the owner, who names a new holder halfway through the timeout.
+  void new_holder_is_out_of_reach_too() {
+    const Objects objects = save(1, any_size(), 1);
+    for (const NodeId node : {kHome, kSecond}) faults_.separate(kReader, node, kForGood);
+    worker_on(kReader).get(objects);
+    run_.advance(timeout_ / 4 + dice_.up_to(timeout_ / 3));
+    worker_on(kSecond).get(objects);
+    run_.advance(2 * timeout_);
+  }
+
+  // The home falls silent, and the only other candidate is slow to say that it has no copy.
+  void denial_comes_late() {
+    const Objects objects = save_with_false_lead();
+    silence(kHome, kForGood);
+    faults_.pause(kSecond, dice_.up_to(timeout_));
+    worker_on(kReader).get(objects);
+    run_.advance(2 * timeout_);
+  }
+
+  // A node tells a search that it has no copy, and then gets one. It is away for a moment when the
+  // home dies and a second call joins that search.
+  void denial_goes_stale() {
+    const Objects objects = save_with_false_lead();
+    const Duration denied_by = 5 * tick_ + dice_.up_to(4 * tick_);
+    faults_.separate(kReader, kHome, denied_by + tick_);
+    worker_on(kReader).get(objects);
+    run_.advance(denied_by);
+    worker_on(kSecond).get(objects);
+    run_.advance(tick_);
+    faults_.kill(kHome, kForGood);
+    faults_.pause(kSecond, timeout_ / 2 - dice_.up_to(timeout_ / 10) - Duration(1));
+    worker_on(kReader).get(objects);
+    run_.advance(timeout_);
+  }
+
+  // The reader dials a dead node, and is paused before the refusal comes. It wakes to that refusal,
+  // and to a call for an object of the node's next life.
+  void refusal_goes_stale() {
+    const Objects of_last_life = save(1, 1, 1);
+    Client& reader = worker_on(kReader);
+    faults_.kill(kHome, tick_);
+    reader.get(of_last_life);
+    run_.advance(dice_.up_to(2 * run_.scenario.latency));
+    faults_.pause(kReader, timeout_ / 3);
+    run_.advance(2 * tick_);
+    worker_on(kHome).save({{any_size(), kHome}}, [&workload = workload_, &reader](Object& object) {
+      workload.remember(object);
+      reader.get({&object});
+    });
+    run_.advance(timeout_);
+  }
+
  private:
   static constexpr Duration kForGood = std::chrono::hours(10);
 
@@ -107,7 +159,7 @@ class Ambushes {
   std::uint64_t any_size() { return dice_.spread(1, run_.scenario.largest_object); }
 
   void await_answers() {
-    run_.advance(run_.scenario.tick());
+    run_.advance(tick_);
     run_.advance_until([this] { return world_.calls.unanswered() == nullptr; }, 10 * timeout_);
   }
 
@@ -127,6 +179,15 @@ class Ambushes {
     reader.get(objects);
     await_answers();
     reader.close();
+  }
+
+  // The second node loses its cached copy in a restart, and the owner goes on naming it.
+  Objects save_with_false_lead() {
+    Objects objects = save(1, dice_.spread(1, 16 * kKiB), 1);
+    cache_on(kSecond, objects);
+    faults_.kill(kSecond, tick_);
+    run_.advance(timeout_);
+    return objects;
   }
 
   // With primaries, until one more does not fit.
@@ -151,6 +212,7 @@ class Ambushes {
   Run& run_ = world_.run;
   Dice& dice_ = run_.dice;
   Duration timeout_ = run_.scenario.timeout;
+  Duration tick_ = run_.scenario.tick();
   Client& owner_ = worker_on(kOwner);
 };
 
@@ -160,6 +222,11 @@ void lay_ambush(World& world, Machines& machines, Faults& faults, Workload& work
   Ambushes ambushes(world, machines, faults, workload);
   const Scenario& scenario = world.run.scenario;
   Dice& dice = world.run.dice;
+  if (scenario.is_extra) {
+    return (ambushes.*
+            dice.among({&Ambushes::new_holder_is_out_of_reach_too, &Ambushes::denial_comes_late,
+                        &Ambushes::denial_goes_stale, &Ambushes::refusal_goes_stale}))();
+  }
   if (scenario.spill_bytes > 0 && dice.one_in(3)) return ambushes.readers_own_disk_fails();
   if (!scenario.is_roomy()) return ambushes.cache_is_no_stand_in();
   if (scenario.calls % 5 == 0) return ambushes.old_answer_arrives();

@@ -11,12 +11,14 @@
 #include <map>
 
 #include "base/check.h"
+#include "sim/scenario.h"
 #include "sim/simulation.h"
 
 namespace plasmid::sim {
 namespace {
 
 constexpr unsigned kMostJobs = 256;
+constexpr std::uint64_t kSeedsForExtra = 20;
 
 struct Options {
   std::uint64_t first = 0;
@@ -42,22 +44,30 @@ void report_failure(Tally& tally, std::uint64_t seed, std::string_view what) {
   std::fflush(stdout);
 }
 
+void run_seed(const Options& options, Tally& tally, unsigned job, std::uint64_t seed) {
+  tally.running[job] = seed;
+  alarm(options.seconds_for_seed);
+  Outcome outcome = simulate(seed, options.trace);
+  if (options.replay && simulate(seed, false).trace_hash != outcome.trace_hash) {
+    outcome.violation = "[replay] a second run went differently";
+  }
+  tally.events += outcome.events;
+  tally.answers += outcome.answers;
+  tally.errors += outcome.errors;
+  tally.landed_bytes += outcome.landed_bytes;
+  outcome.violation.empty() ? void(++tally.passed) : report_failure(tally, seed, outcome.violation);
+}
+
+// A range of ordinary seeds brings its share of the extra ones with it.
 void run_seeds(const Options& options, Tally& tally, unsigned job) {
   while (tally.failed < options.most_failures) {
     const std::uint64_t index = tally.taken++;
     if (index >= options.seeds) return;
-    const std::uint64_t seed = tally.running[job] = options.first + index;
-    alarm(options.seconds_for_seed);
-    Outcome outcome = simulate(seed, options.trace);
-    if (options.replay && simulate(seed, false).trace_hash != outcome.trace_hash) {
-      outcome.violation = "[replay] a second run went differently";
+    const std::uint64_t seed = options.first + index;
+    run_seed(options, tally, job, seed);
+    if (options.seeds > 1 && seed < Scenario::kFirstExtraSeed && seed % kSeedsForExtra == 0) {
+      run_seed(options, tally, job, Scenario::kFirstExtraSeed + (seed / kSeedsForExtra));
     }
-    tally.events += outcome.events;
-    tally.answers += outcome.answers;
-    tally.errors += outcome.errors;
-    tally.landed_bytes += outcome.landed_bytes;
-    outcome.violation.empty() ? void(++tally.passed)
-                              : report_failure(tally, seed, outcome.violation);
   }
 }
 
@@ -105,7 +115,7 @@ int main(int argc, char** argv) {
   plasmid::sim::Options options;
   CLI::App app("Runs Plasmid's nodes on a simulated network, and checks docs/guarantees.md.");
   app.add_option("--seed", options.first, "The first seed. Those that end in 999 have 1,000 nodes");
-  app.add_option("--seeds", options.seeds, "How many to run");
+  app.add_option("--seeds", options.seeds, "How many to run. Every twentieth brings an extra one");
   app.add_option("--jobs", options.jobs, "How many at once")
       ->check(CLI::Range(1U, plasmid::sim::kMostJobs));
   app.add_option("--most-failures", options.most_failures, "Stop after this many");

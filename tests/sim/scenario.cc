@@ -76,7 +76,11 @@ Scenario Scenario::draw(std::uint64_t seed, Dice& dice) {
   scenario.faults = dice.one_in(10) ? 0 : dice.spread(1, 12);
   scenario.traffic_bytes = 10 * kMiB;
   const std::uint64_t roll = dice.below(100);
-  if (seed % 1000 == 999) {
+  if (seed >= kFirstExtraSeed) {
+    scenario.shape = Shape::kAmbush;
+    scenario.is_extra = true;
+    draw_ambush(scenario, dice);
+  } else if (seed % 1000 == 999) {
     scenario.shape = Shape::kSwarm;
     draw_thousand(scenario, dice);
   } else if (roll < 15) {

@@ -28,7 +28,11 @@ struct Scenario {
   static constexpr std::uint64_t kLargestObject = 6 * kMiB;
   static constexpr std::uint64_t kThrottleBytes = kKiB;  // A push of a few objects is more.
 
-  // One seed in each thousand, the last, has 1,000 nodes.
+  // From here on, each seed is one of the extra ambushes. An ambush that is added among these
+  // leaves the ordinary seeds as they were.
+  static constexpr std::uint64_t kFirstExtraSeed = 1'000'000'000;
+
+  // One ordinary seed in each thousand, the last, has 1,000 nodes.
   static Scenario draw(std::uint64_t seed, Dice& dice);
 
   // Nothing is ever evicted from a roomy store, and nothing waits for it.
@@ -45,6 +49,7 @@ struct Scenario {
   Shape shape = Shape::kMixed;
   NodeId nodes = 0;
   std::uint64_t store_bytes = kRoomyStore;
+  bool is_extra = false;
   bool is_thrifty = false;  // Its workers stream and adopt, and its nodes may spill.
   bool has_files = false;   // Half of its objects have files of their own.
   std::uint64_t spill_bytes = 0;

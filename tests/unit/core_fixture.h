@@ -10,11 +10,11 @@ namespace plasmid {
 // A holder takes a swarm's key on trust, so any will do.
 inline wire::Subscribe subscription_to(const Ref& ref) {
   const Layout layout(ref.size);
-  return {wire::SwarmKey{ref.id.number},
-          ref.id,
-          layout.data_blocks(),
-          static_cast<std::uint32_t>(layout.block_size()),
-          {}};
+  return {.swarm = wire::SwarmKey{ref.id.number},
+          .first = ref.id,
+          .data_units = layout.data_blocks(),
+          .unit_bytes = static_cast<std::uint32_t>(layout.block_size()),
+          .wants_neighbours = 1};
 }
 
 // The Core of node 0. The test plays all its peers and workers.
@@ -24,7 +24,9 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
   static constexpr Ticks kAWhile = 8;  // Enough for suspicion, but too short for any error.
   static constexpr std::uint64_t kLarge = 2 * kMiB;
 
-  CoreFixture() { core_.set_time(now_); }
+  explicit CoreFixture(std::uint64_t store_bytes = 4 * kLarge) : memory_(store_bytes) {
+    core_.set_time(now_);
+  }
 
   PeerId peer(int number) { return transfer_.peers().id_of(node(number)); }
   Buffer& sent_to(int number) { return to_peers_[peer(number)]; }
@@ -54,10 +56,12 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
 
   void pass(Ticks ticks) {
     core_.flush();
-    for (; ticks > 0; --ticks) {
-      core_.set_time(now_ += tick_length(kTimeout));
-      core_.flush();
-    }
+    for (; ticks > 0; --ticks) pass_time(tick_length(kTimeout));
+  }
+
+  void pass_time(Duration time) {
+    core_.set_time(now_ += time);
+    core_.flush();
   }
 
   // The peer answers its oldest grant.
@@ -132,7 +136,7 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
   }
 
   Time now_{std::chrono::hours(1)};
-  Buffer memory_ = Buffer(4 * kLarge);
+  Buffer memory_;
   std::map<PeerId, Buffer> to_peers_;
   std::map<PeerId, std::vector<wire::Piece>> pieces_;
   std::map<OwnerId, Buffer> to_workers_;

@@ -65,10 +65,7 @@ TEST_F(Detection, AnswersThatKeepComingWithinThePatienceAreNoFailure) {
 
 TEST_F(Detection, ANodeThatIsStarvedCountsOnlyTheTicksThatItLivedThrough) {
   core_.flush();
-  for (Ticks tick = 0; tick < kProbeAfter + 2; ++tick) {
-    core_.set_time(now_ += kTimeout);
-    core_.flush();
-  }
+  for (Ticks tick = 0; tick < kProbeAfter + 2; ++tick) pass_time(kTimeout);
   EXPECT_EQ(overdue(), 2);
 }
 
@@ -94,6 +91,104 @@ TEST_F(Detection, AnOwnersAnswerProvesItsNodeButNotTheReverse) {
   EXPECT_FALSE(call_.failure);
   EXPECT_FALSE(on_owner.failure);
   EXPECT_EQ(on_frozen_owner.failure.code, ErrorCode::kOwnerDied);
+}
+
+TEST_F(Detection, APongFromAnotherClockProvesNothing) {
+  pass(kAWhile);
+  hear(1, encoded(wire::NodePong{(now_ + kTimeout).time_since_epoch().count(), 1}));
+  EXPECT_TRUE(detector_.is_suspect(peer(1)));
+}
+
+TEST_F(Detection, APongClearsSuspicionUntilItsPingHasAged) {
+  pass(kProbeAfter + 1);
+  answer_pings(1);
+  EXPECT_THAT(sent_to(1), IsEmpty());
+  EXPECT_FALSE(detector_.is_suspect(peer(1)));
+  pass(kProbeAfter - 1);
+  EXPECT_THAT(take<wire::NodePing>(sent_to(1)), SizeIs(1));
+}
+
+TEST_F(Detection, APingThatAResetSwallowedIsReplacedAtOnce) {
+  pass(kProbeAfter + 1);
+  reset(1);
+  EXPECT_THAT(take<wire::NodePing>(sent_to(1)), SizeIs(1));
+}
+
+TEST_F(Detection, ACallThatBeginsDuringASilenceWaitsThroughOneOfItsOwn) {
+  pass(kPatience);
+  Call later;
+  begin(later, {peer(1)});
+  EXPECT_EQ(ticks_until_failure(call_), kProbeAfter);
+  EXPECT_EQ(kProbeAfter + ticks_until_failure(later), kPatience);
+}
+
+TEST_F(Detection, NobodyIsProbedOnceNothingWaits) {
+  call_.unlink();
+  pass(kTicksPerTimeout);
+  EXPECT_THAT(sent_to(1), IsEmpty());
+  EXPECT_EQ(core_.deadline(), kNever);
+}
+
+TEST_F(Detection, APingThatIsStuckBehindPayloadGoesOnTheProbeLinkToo) {
+  const Peers::Exchange exchange(transfer_.peers(), peer(1));
+  pass(kProbeAfter);
+  EXPECT_THAT(probes_to(1), IsEmpty());
+  for (Ticks tick = 0; tick < 10 * kTicksPerTimeout; ++tick, pass(1)) {
+    sent_to(1).clear();
+    answer_pings(1);
+    ASSERT_LE(overdue(), 1);
+  }
+  EXPECT_FALSE(call_.failure);
+}
+
+TEST_F(Detection, APeerWithNothingInItsWayGetsNoProbeLink) {
+  ticks_until_failure(call_);
+  EXPECT_THAT(probes_to(1), IsEmpty());
+}
+
+TEST_F(Detection, APingIsAnsweredOnTheLinkThatItCameOn) {
+  hear_on(probe_link_to(peer(2)), encoded(wire::NodePing{5}));
+  EXPECT_EQ(take<wire::NodePong>(probes_to(2)).at(0).sent, 5);
+  EXPECT_THAT(sent_to(2), IsEmpty());
+}
+
+TEST_F(Detection, ARefusalFailsOnlyTheCallsThatBeganBeforeItsDial) {
+  pass(1);
+  core_.on_dial(peer(1));
+  pass(1);
+  Call during_the_dial;
+  begin(during_the_dial, {peer(1)});
+  reset(1, Cause::kRefused);
+  Call after_the_refusal;
+  begin(after_the_refusal, {peer(1)});
+  EXPECT_EQ(call_.failure.cause, Cause::kRefused);
+  EXPECT_FALSE(during_the_dial.failure);
+  EXPECT_FALSE(after_the_refusal.failure);
+
+  core_.on_dial(peer(1));
+  reset(1, Cause::kRefused);
+  EXPECT_TRUE(during_the_dial.failure);
+  EXPECT_TRUE(after_the_refusal.failure);
+}
+
+TEST_F(Detection, NoOtherFailureOfALinkIsEvidence) {
+  for (const Cause cause : {Cause::kReset, Cause::kUnreachable, Cause::kSilent}) {
+    core_.on_dial(peer(1));
+    reset(1, cause);
+  }
+  core_.on_dial(probe_link_to(peer(1)));
+  core_.on_reset(probe_link_to(peer(1)), Cause::kRefused);
+  EXPECT_FALSE(call_.failure);
+}
+
+TEST_F(Detection, WordOfAnOwnersEndFailsItsCallsAtOnceAndNoOthers) {
+  Call on_owner;
+  begin(on_owner, {peer(1), kOwner});
+  hear(2, encoded(wire::OwnerGone{kOwner}));
+  EXPECT_FALSE(on_owner.failure);
+  hear(1, encoded(wire::OwnerGone{kOwner}));
+  EXPECT_EQ(on_owner.failure.cause, Cause::kEnded);
+  EXPECT_FALSE(call_.failure);
 }
 
 }  // namespace

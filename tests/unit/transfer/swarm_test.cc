@@ -3,6 +3,7 @@
 namespace plasmid {
 namespace {
 
+using std::chrono::milliseconds;
 using wire::Holds;
 
 // A get of a large object whose home and owner are on node 1. No block ever comes.
@@ -135,12 +136,169 @@ class Downloader : public CoreFixture {
 TEST_F(Downloader, AsksASlowSourceForOnePieceAtATime) {
   std::vector<std::size_t> from_slow;
   for (int step = 1; step <= 9; ++step) {
-    core_.set_time(now_ += std::chrono::milliseconds(3));
+    core_.set_time(now_ += milliseconds(3));
     deliver(1);
     deliver(2);
     if (step % 3 == 0) from_slow.push_back(deliver(3));
   }
   EXPECT_THAT(from_slow, ElementsAre(testing::Gt(1), 1, 1));
+}
+
+TEST_F(Downloader, GivesTheGrantsOfAStalledSourceToTheOthers) {
+  const auto deliver_all_but_from_3 = [this] {
+    while (deliver(1) + deliver(2) > 0) {
+    }
+  };
+  deliver_all_but_from_3();
+  ASSERT_FALSE(store_.find(ref_.id)->is_whole());
+  pass_time(milliseconds(200));
+  deliver_all_but_from_3();
+  EXPECT_TRUE(store_.find(ref_.id)->is_whole());
+  EXPECT_EQ(transfer_.receiver().place_of(peer(3), 0), std::nullopt) << "a late piece has no place";
+}
+
+TEST_F(Reader, LeavesWithAStalledSourceWhatNoOtherHas) {
+  hear(1, encoded(
+              wire::Availability{take<wire::Subscribe>(sent_to(1)).at(0).swarm, Holds::kWhole, 1}));
+  ASSERT_THAT(take<wire::Grant>(sent_to(1)), testing::Not(IsEmpty()));
+  pass(kBriefly);
+  ASSERT_TRUE(transfer_.receiver().is_stalled(peer(1)));
+  EXPECT_NE(transfer_.receiver().place_of(peer(1), 0), std::nullopt);
+}
+
+// Gets of many small objects from node 1.
+class SharedSwarm : public CoreFixture {
+ protected:
+  SharedSwarm() {
+    for (std::uint64_t number = 1; number <= 12; ++number)
+      refs_.push_back(ref_of(number, 100 * kKiB));
+  }
+
+  // Of a get that is then withdrawn.
+  std::vector<Kept<wire::Subscribe>> subscriptions_for(const std::vector<Ref>& refs) {
+    hear_worker(encoded(wire::Get{1}, refs));
+    hear_worker(encoded(wire::Cancel{1}));
+    return take<wire::Subscribe>(sent_to(1));
+  }
+
+  wire::SwarmKey start() {
+    hear_worker(encoded(wire::Get{1}, refs_));
+    return take<wire::Subscribe>(sent_to(1)).at(0).swarm;
+  }
+
+  // Answers grants until there are no more, and returns them. The node lacks the object `missing`.
+  std::vector<wire::Grant> deliver(int number, std::uint64_t missing = 0) {
+    std::vector<wire::Grant> all;
+    for (std::size_t next = 0;; ++next) {
+      for (const wire::Grant& grant : take<wire::Grant>(sent_to(number))) all.push_back(grant);
+      if (next == all.size()) return all;
+      land(number,
+           all[next].object.number == missing ? wire::Piece{} : wire::Piece{all[next].length, 0});
+    }
+  }
+
+  std::vector<Ref> refs_;
+};
+
+TEST_F(SharedSwarm, HasOneKeyForOneListInAnyOrderAndAnotherForAnother) {
+  const auto subscriptions = subscriptions_for(refs_);
+  ASSERT_THAT(subscriptions, SizeIs(1));
+  std::ranges::reverse(refs_);
+  std::swap(refs_[3], refs_[7]);
+  EXPECT_EQ(subscriptions_for(refs_).at(0).swarm, subscriptions[0].swarm);
+  refs_.erase(refs_.begin() + 5);
+  EXPECT_NE(subscriptions_for(refs_).at(0).swarm, subscriptions[0].swarm);
+}
+
+TEST_F(SharedSwarm, IsNotWorthARoundTripForAShortList) {
+  refs_.resize(3);
+  EXPECT_THAT(subscriptions_for(refs_), IsEmpty());
+  EXPECT_THAT(take<wire::Grant>(sent_to(1)), testing::Not(IsEmpty()));
+}
+
+TEST_F(SharedSwarm, TakesFromANeighbourTheObjectsThatItHas) {
+  const wire::SwarmKey swarm = start();
+  hear(1, encoded(wire::Availability{swarm, Holds::kWhole, 0}, {{node(2), {}}}));
+  hear(2, encoded(wire::Availability{swarm, Holds::kPart, 1}));
+  hear(2, encoded(wire::Have{swarm, 0}, {0b101}));
+  std::vector<std::uint64_t> numbers;
+  for (const wire::Grant& grant : deliver(2)) numbers.push_back(grant.object.number);
+  EXPECT_THAT(numbers, UnorderedElementsAre(1, 3));
+  hear(1, encoded(wire::Availability{swarm, Holds::kWhole, 1}));
+  EXPECT_THAT(deliver(1), SizeIs(refs_.size() - 2));
+  EXPECT_THAT(take<wire::Got>(replies()), SizeIs(1));
+}
+
+TEST_F(SharedSwarm, IsLeftByAnObjectThatTheHolderLacksAndByNoOther) {
+  constexpr std::uint64_t kMissing = 5;
+  const wire::SwarmKey swarm = start();
+  hear(1, encoded(wire::Availability{swarm, Holds::kWhole, 1}));
+  std::vector<std::uint64_t> asked_alone;
+  for (const wire::Grant& grant : deliver(1, kMissing)) {
+    if (grant.swarm != swarm) asked_alone.push_back(grant.object.number);
+  }
+  EXPECT_THAT(asked_alone, ElementsAre(kMissing));
+  answer_as_owner({node(2)});
+  answer_as_holder(2, Holds::kWhole);
+  EXPECT_THAT(deliver(2), SizeIs(1));
+  const auto got = take<wire::Got>(replies()).at(0);
+  for (const wire::Outcome& outcome : got.items) EXPECT_FALSE(outcome.failure);
+}
+
+TEST_F(SharedSwarm, BreaksUpIfTheHolderLacksItsFirstObject) {
+  hear(1, encoded(wire::Availability{start(), Holds::kFreed, 0}));
+  EXPECT_THAT(replies(), IsEmpty()) << "that answer was about one object only";
+  EXPECT_THAT(deliver(1), SizeIs(refs_.size()));
+}
+
+// Many separate gets of large objects from node 1.
+class SwarmLine : public CoreFixture {
+ protected:
+  static constexpr std::uint64_t kRunning = 128;
+
+  SwarmLine() : CoreFixture(48 * kMiB) {
+    for (std::uint64_t number = 1; number <= kRunning + 2; ++number) get(number, 1);
+  }
+
+  void get(std::uint64_t number, int home) {
+    Ref ref = ref_of(number, Layout::kLargestSmallObject + 1);
+    ref.home = node(home);
+    hear_worker(encoded(wire::Get{number}, {ref}));
+  }
+};
+
+TEST_F(SwarmLine, LetsOnlySoManyRunForOneHolderAndTheRestInOrder) {
+  EXPECT_THAT(take<wire::Subscribe>(sent_to(1)), SizeIs(kRunning));
+  hear_worker(encoded(wire::Cancel{1}));
+  const auto next = take<wire::Subscribe>(sent_to(1));
+  ASSERT_THAT(next, SizeIs(1));
+  EXPECT_EQ(next[0].first.number, kRunning + 1);
+}
+
+TEST_F(SwarmLine, GivesNoTurnToOneThatWasWithdrawnWhileItWaited) {
+  sent_to(1).clear();
+  hear_worker(encoded(wire::Cancel{kRunning + 1}));
+  EXPECT_THAT(take<wire::Subscribe>(sent_to(1)), IsEmpty());
+  hear_worker(encoded(wire::Cancel{1}));
+  EXPECT_EQ(take<wire::Subscribe>(sent_to(1)).at(0).first.number, kRunning + 2);
+}
+
+TEST_F(SwarmLine, HoldsUpNoOtherHolder) {
+  get(kRunning + 3, 2);
+  EXPECT_THAT(take<wire::Subscribe>(sent_to(2)), SizeIs(1));
+}
+
+TEST_F(SwarmLine, DoesNotHideALossFromThoseThatWait) {
+  for (Ticks tick = 0; tick < kTicksPerTimeout - 1; ++tick, pass(1)) {
+    answer_as_owner({});
+    answer_as_holder(1, [](const ObjectId& id) {
+      return id.number == kRunning + 2 ? Holds::kNothing : Holds::kWhole;
+    });
+  }
+  const auto answers = take<wire::Got>(replies());
+  ASSERT_THAT(answers, SizeIs(1));
+  EXPECT_EQ(answers[0].tag, kRunning + 2);
+  EXPECT_EQ(answers[0].items.at(0).failure.code, ErrorCode::kObjectLost);
 }
 
 }  // namespace

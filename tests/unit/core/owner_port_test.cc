@@ -1,0 +1,128 @@
+// What a node does on behalf of an owner on it. The fixture's worker is that owner.
+#include "unit/core_fixture.h"
+
+namespace plasmid {
+namespace {
+
+class OwnersNode : public CoreFixture {
+ protected:
+  void ping_from(int number) { hear(number, encoded(wire::OwnerPing{number, worker_})); }
+  bool was_answered(int number) { return !take<wire::OwnerPong>(sent_to(number)).empty(); }
+
+  // Gives how many pings the owner had.
+  std::size_t let_owner_read() {
+    const std::size_t pings = take<wire::Ping>(replies()).size();
+    replies().clear();
+    for (std::size_t i = 0; i < pings; ++i) hear_worker(encoded(wire::Pong{}));
+    return pings;
+  }
+
+  void flood_from(int number) {
+    const Buffer report = encoded(wire::Report{{worker_}}, Items<wire::Report>(wire::kMostItems));
+    for (std::size_t sent = 0; sent < 16 * kMiB; sent += report.size()) {
+      ASSERT_TRUE(hear(number, report));
+    }
+  }
+
+  std::vector<Kept<wire::Probed>> probed() { return take<wire::Probed>(replies()); }
+};
+
+TEST_F(OwnersNode, PingsItsOwnerOnceForACrowd) {
+  constexpr int kCrowd = 1000;
+  for (int number = 1; number <= kCrowd; ++number) ping_from(number);
+  EXPECT_EQ(let_owner_read(), 1);
+  EXPECT_EQ(let_owner_read(), 1);  // For all who came after the first ping had left.
+  EXPECT_EQ(let_owner_read(), 0);
+  for (int number = 1; number <= kCrowd; ++number) {
+    ASSERT_EQ(take<wire::OwnerPong>(sent_to(number)).at(0).sent, number);
+  }
+}
+
+TEST_F(OwnersNode, VouchesOnlyWithAnAnswerToAPingThatIsLaterThanTheQuestion) {
+  ping_from(1);
+  ping_from(2);
+  EXPECT_FALSE(was_answered(1));
+  let_owner_read();
+  EXPECT_TRUE(was_answered(1));
+  EXPECT_FALSE(was_answered(2));
+}
+
+TEST_F(OwnersNode, TellsAllWhoAreWaitingOfTheOwnersEnd) {
+  ping_from(1);
+  hear_on(probe_link_to(peer(2)), encoded(wire::OwnerPing{2, worker_}));
+  core_.remove_worker(worker_);
+  ping_from(3);
+  for (Buffer* outbox : {&sent_to(1), &probes_to(2), &sent_to(3)}) {
+    EXPECT_THAT(take<wire::OwnerGone>(*outbox), SizeIs(1));
+  }
+}
+
+TEST_F(OwnersNode, QueuesOnlySoMuchForAFrozenOwner) {
+  flood_from(1);
+  const std::size_t queued = replies().size();
+  EXPECT_LT(queued, 5 * kMiB);
+  flood_from(2);
+  for (int i = 0; i < 1000; ++i) {
+    ping_from(1);
+    reset(1);
+  }
+  EXPECT_EQ(replies().size(), queued);
+}
+
+TEST_F(OwnersNode, TellsThoseThatItTurnedAwayToAskAgainOnceTheOwnerReads) {
+  hear(1, encoded(wire::Report{{worker_}}));
+  flood_from(2);
+  hear(3, encoded(wire::Lookup{{worker_}}, {{1, 1}}));
+  pass(kTicksPerTimeout);
+  EXPECT_THAT(take<wire::AskAgain>(sent_to(2)), IsEmpty());
+  while (let_owner_read() > 0) {
+  }
+  EXPECT_THAT(take<wire::AskAgain>(sent_to(1)), IsEmpty());
+  for (const int number : {2, 3}) {
+    EXPECT_THAT(take<wire::AskAgain>(sent_to(number)), testing::Not(IsEmpty()));
+  }
+}
+
+TEST_F(OwnersNode, CallsAHolderAliveOnlyOnAPongToALaterPing) {
+  const std::int64_t before = now_.time_since_epoch().count();
+  pass(1);
+  hear_worker(encoded(wire::Probe{{worker_, node(1)}}));
+  hear(1, encoded(wire::NodePong{before, 1}));
+  EXPECT_THAT(probed(), IsEmpty());
+  answer_pings(1);
+  EXPECT_EQ(probed().at(0).is_alive, 1);
+}
+
+TEST_F(OwnersNode, CallsASilentHolderDeadAfterTheDetectorsPatience) {
+  hear_worker(encoded(wire::Probe{{worker_, node(1)}}));
+  pass(Detector::kPatience - 1);
+  EXPECT_THAT(probed(), IsEmpty());
+  pass(1);
+  EXPECT_EQ(probed().at(0).is_alive, 0);
+}
+
+TEST_F(OwnersNode, TellsOfAHoldersRestartBeforeItSaysThatTheHolderLives) {
+  hear(1, encoded(wire::NodePong{0, 99}));
+  hear_worker(encoded(wire::Probe{{worker_, node(1)}}));
+  answer_pings(1);
+  EXPECT_EQ(first_in(replies()).kind, wire::Restarted::kKind);
+  EXPECT_THAT(probed(), SizeIs(1));
+}
+
+using AskingAgain = CoreFixture;
+
+TEST_F(AskingAgain, RepeatsEveryOpenQuestionToAnOwner) {
+  add_copy(ref_of(1, kKiB));
+  hear_worker(encoded(wire::Get{1}, {ref_of(2, kKiB)}));
+  land(1, {});
+  hear_worker(encoded(wire::Free{{kOwner, node(1)}, 2}, {3}));
+  pass(1);
+  sent_to(1).clear();
+  hear(1, encoded(wire::AskAgain{}));
+  EXPECT_THAT(take<wire::Report>(sent_to(1)).at(0).items, SizeIs(1));
+  EXPECT_THAT(take<wire::Lookup>(sent_to(1)), SizeIs(1));
+  EXPECT_THAT(take<wire::Free>(sent_to(1)), SizeIs(1));
+}
+
+}  // namespace
+}  // namespace plasmid
