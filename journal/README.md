@@ -43,6 +43,7 @@ An entry describes the code as it was when the entry was written. The [documents
 | Entry | What was decided |
 |---|---|
 | [proof-of-life](proof-of-life.md) | An answer proves life only as of when its question was sent, so old answers cannot delay an error |
+| [failure-detector](failure-detector.md) | One detector with a second connection for probes, eager recovery, and one deadline for each awaited object |
 | [one-deadline](one-deadline.md) | Each waiter has one deadline, which only a sign of a whole copy puts off |
 | [swamped-nodes](swamped-nodes.md) | A crowd asks a slow node for less, and a starved node reads all its sockets before it judges anyone |
 | [blaming-an-owner](blaming-an-owner.md) | One packet proves a node and its owner, an owner is blamed only on evidence, and a crowd is answered in batches |
