@@ -80,7 +80,7 @@ void add_options(CLI::App& app, NodeOptions& options) {
   app.add_option("--group", options.group, "A Unix group whose members may connect too")
       ->type_name("NAME");
   app.add_option("--threads", options.threads,
-                 "Threads that move bytes (default: as many as it needs)")
+                 "Threads that move bytes (default: 1, and on fast links half the cores, up to 6)")
       ->type_name("N")
       ->check(CLI::Range(1, 64).description(""));
   app.add_option("--exit-with", options.exit_with, "Stop when this process ends")->type_name("PID");

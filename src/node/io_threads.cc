@@ -12,25 +12,49 @@ namespace plasmid {
 namespace {
 
 constexpr Duration kReviewEvery = std::chrono::milliseconds(10);
-// A thread that moves less between reviews is busy with decisions, which cannot be shared.
-constexpr std::uint64_t kLeastForHelp = 8 * kMiB;
-constexpr std::uint64_t kLeastToDeal = 64 * kKiB;  // Of one link.
-constexpr std::size_t kMostThreads = 8;            // By then they wait for the lock.
+// Bytes a second, in and out together. This is a little more than a link of 10 Gbit/s can carry.
+// One thread fills such a link, and more would only add CPU time.
+constexpr double kFastRate = 2.7e9;
+constexpr Duration kHelpersStay = std::chrono::seconds(1);
+constexpr std::uint64_t kLeastToDeal = 64 * kKiB;  // Of one link, between two reviews.
+
+// Half of the cores are left to the workers. More than six threads would wait for the lock.
+std::size_t threads_for_this_machine() {
+  return std::clamp<std::size_t>(os::usable_cores() / 2, 1, 6);
+}
 
 }  // namespace
 
-// Half of the cores are left to the workers.
+void deal(std::span<LinkLoad> links, std::size_t threads) {
+  std::uint64_t total = 0;
+  for (const LinkLoad& link : links) total += link.bytes;
+  std::vector<std::uint64_t> loads(threads);
+  std::vector<LinkLoad*> displaced;
+  for (LinkLoad& link : links) {
+    std::uint64_t& load = loads[link.thread];
+    if (load == 0 || load + (link.bytes / 2) < total / threads) {
+      load += link.bytes;
+    } else {
+      displaced.push_back(&link);
+    }
+  }
+  for (LinkLoad* link : displaced) {
+    link->thread = std::ranges::min_element(loads) - loads.begin();
+    loads[link->thread] += link->bytes;
+  }
+}
+
 IoThreads::IoThreads(Host& host, os::Poller& first, std::size_t threads)
     : host_(host),
-      fixed_size_(threads),
-      scaler_(std::clamp<std::size_t>(os::usable_cores() / 2, 1, kMostThreads)),
+      is_size_fixed_(threads != 0),
+      full_size_(is_size_fixed_ ? threads : threads_for_this_machine()),
       first_(first) {}
 
 void IoThreads::run() {
   const std::lock_guard lock(core_lock_);
   while (!stopping_) {
     if (const Time now = os::now(); now >= reviewed_at_ + kReviewEvery) review(now);
-    const bool may_change = !helpers_.empty() && (fixed_size_ == 0 || !carrying_.empty());
+    const bool may_change = !helpers_.empty() && (!is_size_fixed_ || !carrying_.empty());
     run_once(first_.poller, may_change ? reviewed_at_ + kReviewEvery : kNever);
   }
   while (!helpers_.empty()) stop_helper();
@@ -52,31 +76,19 @@ void IoThreads::note_moved(Socket& socket, std::uint64_t bytes) {
 
 void IoThreads::review(Time now) {
   const std::chrono::duration<double> elapsed = now - std::exchange(reviewed_at_, now);
-  const std::uint64_t bytes = std::exchange(bytes_, 0);
-  const bool is_fast = bytes >= kLeastForHelp * size();
-  std::size_t wanted = std::max<std::size_t>(fixed_size_, 1);
-  if (fixed_size_ == 0 && (is_fast || !helpers_.empty())) {
-    const double rate = static_cast<double>(bytes) / elapsed.count();
-    wanted = scaler_.review({sample_loads(now), is_fast ? carrying_.size() : 0, rate}, now);
+  const double rate = static_cast<double>(std::exchange(bytes_, 0)) / elapsed.count();
+  // One thread at a time reads a link, so a single busy link has no use for helpers.
+  if (rate >= kFastRate && carrying_.size() > 1) helpers_needed_until_ = now + kHelpersStay;
+  const std::size_t wanted = is_size_fixed_ || now < helpers_needed_until_ ? full_size_ : 1;
+  while (size() < wanted && start_helper()) {
   }
-  if (wanted > size()) start_helper();
-  if (wanted < size()) stop_helper();
+  while (size() > wanted) stop_helper();
   if (!helpers_.empty()) deal_sockets();
   while (!carrying_.empty()) take_front(carrying_).bytes = 0;
 }
 
-std::vector<double> IoThreads::sample_loads(Time now) {
-  const std::chrono::duration<double> elapsed = now - std::exchange(sampled_at_, now);
-  std::vector<double> loads;
-  for (std::size_t thread = 0; thread < size(); ++thread) {
-    const Duration used = os::cpu_time_of(thread_at(thread).handle);
-    loads.push_back((used - std::exchange(thread_at(thread).sampled, used)) / elapsed);
-  }
-  return loads;
-}
-
 void IoThreads::deal_sockets() {
-  std::vector<Share> shares;
+  std::vector<LinkLoad> shares;
   for (const Socket& socket : carrying_) shares.push_back({socket.bytes, socket.thread});
   deal(shares, size());
   for (auto share = shares.begin(); Socket & socket : carrying_) move(socket, share++->thread);
@@ -90,21 +102,21 @@ void IoThreads::move(Socket& socket, std::size_t thread) {
 }
 
 // If the system has no descriptors or threads to give, the node goes on with those that it has.
-void IoThreads::start_helper() {
+bool IoThreads::start_helper() {
   auto helper = std::make_unique<Helper>();
-  if (!helper->poller) return;
+  if (!helper->poller) return false;
   helper->stop_signal = {helper->poller, os::Fd(eventfd(0, EFD_CLOEXEC)), *helper};
-  if (!helper->stop_signal) return;
+  if (!helper->stop_signal) return false;
   try {
     helper->thread = std::jthread([this, &self = *helper] {
       const std::lock_guard lock(core_lock_);
       while (!self.is_stopped) run_once(self.poller, kNever);
     });
   } catch (const std::system_error&) {
-    return;
+    return false;
   }
-  helper->state.handle = helper->thread.native_handle();
   helpers_.push_back(std::move(helper));
+  return true;
 }
 
 void IoThreads::stop_helper() {

@@ -1,21 +1,97 @@
-// The node's threads. There is one until payload keeps it busy without a break. Then more are
-// started, and the links that carry the payload are dealt among them.
+// The node's threads. A node has one until it moves payload fast. It then starts its helpers, all
+// at once, and deals the busy links among them. They end after a second of slower traffic.
 //
-// All run the same loop under the CoreLock, and differ only in what they poll. So the thread that
-// reads a block also checks it, decides what follows and sends that, and no byte or message is
-// handed from one thread to another. Lending frames to a thread cost half as much CPU time again.
+// All run the same loop under the CoreLock, and differ only in the sockets that they poll. So the
+// thread that reads a block also checks it, decides what follows and sends that, and no byte or
+// message is handed from one thread to another. See journal/io-threads.md.
 #pragma once
 
 #include <memory>
+#include <mutex>
+#include <span>
 #include <thread>
 #include <vector>
 
 #include "base/list.h"
-#include "node/core_lock.h"
-#include "node/thread_scaler.h"
 #include "os/poller.h"
 
 namespace plasmid {
+
+// Only the thread that holds this lock may touch the Core, or the shell around it. So decisions are
+// made one at a time and need no locks of their own. A thread releases it only to sleep, or for an
+// UnlockedIo.
+class CoreLock {
+ public:
+  // Spins first. The lock is held for microseconds, which is less than it costs to sleep and be
+  // woken.
+  void lock() {
+    constexpr int kTries = 2000;
+    for (int i = 0; i < kTries; ++i) {
+      if (mutex_.try_lock()) return;
+#ifdef __x86_64__
+      __builtin_ia32_pause();
+#endif
+    }
+    mutex_.lock();
+  }
+  void unlock() { mutex_.unlock(); }
+
+  template <class Work>
+  void unlock_for(Work work) {
+    unlock();
+    work();
+    lock();
+  }
+
+ private:
+  std::mutex mutex_;
+};
+
+// Lets a thread move bytes in one direction of one link while it does not hold the CoreLock. The
+// work must not block, since any thread that takes away the memory or the socket waits for it to
+// finish.
+// REQUIRES of every call: the CoreLock is held.
+class UnlockedIo {
+ public:
+  UnlockedIo() = default;
+  UnlockedIo(const UnlockedIo&) = delete;
+  UnlockedIo& operator=(const UnlockedIo&) = delete;
+  ~UnlockedIo() {
+    wait();
+    if (is_under_way()) *destroyed_ = true;
+  }
+
+  bool is_under_way() const { return destroyed_ != nullptr; }
+
+  // After this the work touches nothing more, though its thread has yet to report it.
+  void wait() { const std::lock_guard lock(working_); }
+
+  // False if the UnlockedIo was destroyed meanwhile, and so was its link. REQUIRES: !is_under_way()
+  template <class Work>
+  [[nodiscard]] bool run(CoreLock& lock, Work work) {
+    bool destroyed = false;
+    destroyed_ = &destroyed;
+    working_.lock();
+    lock.unlock_for([&] {
+      work();
+      working_.unlock();
+    });
+    if (!destroyed) destroyed_ = nullptr;
+    return !destroyed;
+  }
+
+ private:
+  std::mutex working_;
+  bool* destroyed_ = nullptr;  // On the stack of the thread that is at it.
+};
+
+struct LinkLoad {
+  std::uint64_t bytes;
+  std::size_t thread;
+};
+
+// Assigns the links to `threads` so that each moves about as many bytes, and reassigns few links.
+void deal(std::span<LinkLoad> links, std::size_t threads);
 
 class IoThreads {
  public:
@@ -52,12 +128,10 @@ class IoThreads {
 
  private:
   struct Thread {
-    explicit Thread(os::Poller& given) : poller(given), sampled(0) {}
+    explicit Thread(os::Poller& given) : poller(given) {}
 
     os::Poller& poller;
-    pthread_t handle = pthread_self();
     List<Socket> sockets;  // Those that were ever moved to it.
-    Duration sampled;      // Its CPU time at the last review.
   };
 
   struct Helper final : os::Poller::Handler {
@@ -77,15 +151,14 @@ class IoThreads {
 
   void run_once(os::Poller& poller, Time latest);
   void review(Time now);
-  std::vector<double> sample_loads(Time now);
   void deal_sockets();
   void move(Socket& socket, std::size_t thread);
-  void start_helper();
+  bool start_helper();
   void stop_helper();
 
   Host& host_;
-  const std::size_t fixed_size_;
-  ThreadScaler scaler_;
+  const bool is_size_fixed_;
+  const std::size_t full_size_;
   CoreLock core_lock_;
   bool stopping_ = false;
   Thread first_;
@@ -94,7 +167,7 @@ class IoThreads {
   List<Socket, Carrying> carrying_;
   std::uint64_t bytes_ = 0;
   Time reviewed_at_;
-  Time sampled_at_;
+  Time helpers_needed_until_;
 };
 
 }  // namespace plasmid

@@ -30,7 +30,7 @@ struct NodeOptions {
   Duration full_timeout = std::chrono::seconds(60);
   Duration orphan_time = std::chrono::hours(1);
   std::string rack;
-  std::size_t threads = 0;  // Zero: as many as the payload needs.
+  std::size_t threads = 0;  // Zero: one, and more while it moves payload fast.
   int exit_with = 0;        // A process whose end stops the node.
 };
 

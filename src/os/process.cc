@@ -18,12 +18,6 @@
 namespace plasmid::os {
 namespace {
 
-Duration read_clock(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
 Fd watch_signals(std::initializer_list<int> numbers) {
   sigset_t signals;
   sigemptyset(&signals);
@@ -85,11 +79,6 @@ std::size_t usable_cores() {
   cpu_set_t allowed;
   const bool fits = sched_getaffinity(0, sizeof allowed, &allowed) == 0;
   return fits ? CPU_COUNT(&allowed) : CPU_SETSIZE;
-}
-
-Duration cpu_time_of(pthread_t thread) {
-  clockid_t clock = 0;
-  return pthread_getcpuclockid(thread, &clock) == 0 ? read_clock(clock) : Duration();
 }
 
 std::thread thread_without_signals(std::function<void()> work) {

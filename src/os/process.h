@@ -1,7 +1,6 @@
 // The clock, and what a program asks the system about processes, threads and its own limits.
 #pragma once
 
-#include <pthread.h>
 #include <sys/types.h>
 
 #include <functional>
@@ -31,7 +30,6 @@ Fd watch_hangups();
 bool take_signal(int watched);
 
 std::size_t usable_cores();
-Duration cpu_time_of(pthread_t thread);
 
 // Starts a thread that takes no signals, which are the business of the program's own threads.
 std::thread thread_without_signals(std::function<void()> work);
