@@ -1,12 +1,23 @@
-// The connection itself, and the calls that move no object's bytes.
+// Connecting, and the calls in which no object's bytes pass through the worker: free, push, drain,
+// scopes and queries.
 #include "plasmid/client.h"
 
+#include <fmt/core.h>
+
+#include <algorithm>
 #include <cstring>
 #include <deque>
+#include <limits>
+#include <thread>
+#include <tuple>
+#include <utility>
 
-#include "client/call.h"
+#include "base/map.h"
 #include "client/client_state.h"
+#include "client/session.h"
 #include "os/tcp.h"
+#include "plasmid/scope.h"
+#include "wire/backlog.h"
 
 namespace plasmid {
 namespace {
@@ -16,6 +27,106 @@ Result<wire::Presence> presence_of(Session& session, const Ref& ref, const Wait&
   Call call(session);
   call.send(wire::AskPresence{0, ref.id});
   return call.wait_for<wire::Presence>(deadline);
+}
+
+Result<> throttle(Client::State& client, const Address& to, Deadline& deadline) {
+  Call call(*client.session);
+  call.send(wire::Throttle{0, to});
+  if (auto done = call.wait_for<wire::Done>(deadline, 0); !done) return fail(done.error());
+  client.unthrottled = 0;
+  return {};
+}
+
+// Returns once the push is sure to outlast this process.
+Result<> hand_over(Client::State& client, Call& push, std::span<const Ref> refs, const Address& to,
+                   Deadline& deadline) {
+  Session& session = *client.session;
+  for (bool must_wait = client.unthrottled >= wire::kMostBacklog / 16;; must_wait = true) {
+    if (auto allowed = must_wait ? throttle(client, to, deadline) : Result<>(); !allowed)
+      return allowed;
+    client.unthrottled += wire::backlog_of(refs.size_bytes());
+    push.send(wire::Push{0, to}, refs);
+    if (!session.has_unsent() && !session.must_confirm_pushes()) return {};
+    // The node answers in order, so the reply to a Sync shows that it has read the push, and
+    // follows any rejection of the push.
+    Call later(session);
+    later.send(wire::Sync{});
+    if (auto heard = later.wait(deadline); !heard) return fail(heard.error());
+    if (!push.is_settled() || push.wait(deadline)) return {};
+  }
+}
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+Result<wire::Undrained> set_draining(Session& session, bool draining, Deadline& deadline) {
+  Call call(session);
+  call.send(wire::Drain{0, draining ? 1U : 0U});
+  return call.wait_for<wire::Undrained>(deadline);
+}
+
+// An owner that has ended meanwhile owns nothing.
+Result<Owned> take_census(Session& session, OwnerId owner, Deadline& deadline) {
+  Call call(session);
+  call.send(wire::AskCensus{{owner, session.address()}});
+  const Result<wire::Message> reply = call.wait(deadline);
+  if (!reply) return fail(reply.error());
+  Owned owned{.owner = owner, .detached = owner == session.resident()};
+  if (const auto census = reply->as<wire::Census>()) {
+    owned.objects = census->objects;
+    owned.bytes = census->bytes;
+    owned.refs.assign(census->items.begin(), census->items.end());
+    std::ranges::sort(owned.refs);
+    return owned;
+  }
+  return call.wait_for<wire::Done>(deadline, 1).map([&](auto done) {
+    owned.silent = done[0].failure.cause != Cause::kEnded;
+    return owned;
+  });
+}
+
+Result<std::vector<Owned>> survey(Session& session, Deadline& deadline) {
+  Call call(session);
+  call.send(wire::AskOwners{});
+  const auto owners = call.wait_for<wire::Owners>(deadline, std::nullopt);
+  if (!owners) return fail(owners.error());
+  std::vector<Owned> all;
+  for (const OwnerId owner : *owners) {
+    Result<Owned> owned = take_census(session, owner, deadline);
+    if (!owned) return fail(owned.error());
+    if (owned->objects > 0 || owned->silent) all.push_back(std::move(*owned));
+  }
+  return all;
+}
+
+Result<> check_nothing_would_die(Session& session, Deadline& deadline) {
+  const Result<std::vector<Owned>> owners = survey(session, deadline);
+  if (!owners) return fail(owners.error());
+  if (owners->empty()) return {};
+  return fail(
+      ErrorCode::kInvalidArgument,
+      fmt::format("objects would die with their owners on {}; free them, or force the drain",
+                  session.node()));
+}
+
+// Checks twice, because a worker may put an object between the first check and the start of the
+// drain.
+Result<> start_unless_objects_would_die(Session& session, Deadline& deadline) {
+  if (auto safe = check_nothing_would_die(session, deadline); !safe) return safe;
+  if (auto started = set_draining(session, true, deadline); !started) return fail(started.error());
+  Result<> safe = check_nothing_would_die(session, deadline);
+  if (!safe) std::ignore = set_draining(session, false, deadline);
+  return safe;
+}
+
+// Each poll makes the node list all its remaining primaries, so the pause grows with their number.
+Result<> pause(const Session& session, std::uint64_t objects, Deadline& deadline) {
+  const Time until = os::now() + milliseconds(20) + microseconds(2) * objects;
+  while (os::now() < until) {
+    std::this_thread::sleep_until(std::min(until, deadline.wake_at()));
+    if (const auto ended = deadline.check()) return fail(gave_up(*ended, session.node()));
+  }
+  return {};
 }
 
 }  // namespace
@@ -80,8 +191,8 @@ Result<std::uint64_t> Client::arrived_bytes(const Ref& ref, const Wait& wait) {
   return presence_of(*state_->session, ref, wait).map([](auto here) { return here.arrived_bytes; });
 }
 
-// Every owner is asked before any is waited for, and one's failure does not spare another's
-// objects.
+// All owners are asked before any reply is awaited, so one owner's failure does not keep another's
+// objects from being freed.
 Result<> Client::free(std::span<const Ref> refs, const Wait& wait) {
   struct Batch {
     const Ref* first;
@@ -151,6 +262,115 @@ Result<std::map<std::string, std::uint64_t>> Client::stats(const Wait& wait) {
     }
     return named;
   });
+}
+
+struct Push::State {
+  explicit State(std::shared_ptr<Session> of) : session(std::move(of)), call(*session) {}
+
+  std::shared_ptr<Session> session;
+  Call call;
+  Address to;
+  std::vector<ObjectId> objects;
+};
+
+Push::Push(std::shared_ptr<State> state) : state_(std::move(state)) {}
+
+Result<> Push::wait(const Wait& wait) const {
+  if (state_->objects.empty()) return {};
+  Deadline deadline(wait);
+  const auto outcomes = state_->call.wait_for<wire::Done>(deadline, state_->objects.size());
+  if (!outcomes) {
+    return fail(outcomes.error().code, "the push of object " + state_->objects.front().to_string() +
+                                           " to " + state_->to.to_string() + ": " +
+                                           outcomes.error().message);
+  }
+  for (std::size_t i = 0; i < outcomes->size(); ++i) {
+    if (const Failure& failure = (*outcomes)[i].failure) {
+      return fail(describe(failure, state_->objects[i]));
+    }
+  }
+  return {};
+}
+
+void Push::cancel() const { state_->call.cancel(); }
+
+Result<Push> Client::push(std::span<const Ref> refs, const Address& node, const Wait& wait) {
+  if (auto allowed = check_count(refs.size()); !allowed) return fail(allowed.error());
+  if (auto usable = state_->session->check_usable(); !usable) return fail(usable.error());
+  auto push = std::make_shared<Push::State>(state_->session);
+  push->to = node;
+  push->objects.reserve(refs.size());
+  for (const Ref& ref : refs) push->objects.push_back(ref.id);
+  if (refs.empty()) return Push(std::move(push));
+  Deadline deadline(wait);
+  if (auto taken = hand_over(*state_, push->call, refs, node, deadline); !taken)
+    return fail(taken.error());
+  push->call.detach();
+  return Push(std::move(push));
+}
+
+Result<std::vector<Owned>> Client::owned_here(const Wait& wait) {
+  Deadline deadline(wait);
+  return survey(*state_->session, deadline);
+}
+
+Result<> Client::drain(const DrainOptions& options) {
+  Session& session = *state_->session;
+  Deadline deadline(options.wait);
+  if (!options.force) {
+    if (auto started = start_unless_objects_would_die(session, deadline); !started) return started;
+  }
+  std::uint64_t fewest = std::numeric_limits<std::uint64_t>::max();
+  for (Time last_gain = os::now();;) {
+    Result<wire::Undrained> remaining = set_draining(session, true, deadline);
+    if (!remaining) return fail(remaining.error());
+    const auto counters = stats(options.wait);
+    if (!counters) return fail(counters.error());
+    remaining->objects += counters->at("dataset_primaries");
+    if (remaining->objects == 0) return {};
+    if (std::exchange(fewest, remaining->objects) > remaining->objects) last_gain = os::now();
+    if (os::now() - last_gain > options.patience) {
+      return fail(ErrorCode::kTimeout,
+                  fmt::format("{} primaries have not left {}: their owner is silent, or too "
+                              "few other nodes in its --peers are up and have room",
+                              remaining->objects, session.node()));
+    }
+    if (auto paused = pause(session, remaining->objects, deadline); !paused) return paused;
+  }
+}
+
+Result<> Client::resume(const Wait& wait) {
+  Deadline deadline(wait);
+  return set_draining(*state_->session, false, deadline).map([](const wire::Undrained&) {});
+}
+
+Scope::~Scope() { std::ignore = close(); }
+
+Result<Ref> Scope::add(Result<Ref> made) {
+  if (made) refs_.push_back(*made);
+  return made;
+}
+
+std::vector<Result<Ref>> Scope::add(std::vector<Result<Ref>> made) {
+  for (const Result<Ref>& ref : made) {
+    if (ref) refs_.push_back(*ref);
+  }
+  return made;
+}
+
+Result<> Scope::close(const Wait& wait) {
+  const std::vector<Ref> ending = release().ending;
+  return ending.empty() ? Result<>() : client_->free(ending, wait);
+}
+
+Scope::Contents Scope::release() {
+  const Set<ObjectId> kept(kept_.begin(), kept_.end());
+  kept_.clear();
+  Contents contents;
+  for (const Ref& ref : std::exchange(refs_, {})) {
+    (kept.contains(ref.id) ? contents.kept : contents.ending).push_back(ref);
+  }
+  return contents;
 }
 
 }  // namespace plasmid

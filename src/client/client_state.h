@@ -7,7 +7,6 @@
 #include <mutex>
 #include <string>
 
-#include "client/call.h"
 #include "client/session.h"
 #include "plasmid/client.h"
 

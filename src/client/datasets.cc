@@ -3,12 +3,12 @@
 
 #include <map>
 
-#include "client/call.h"
 #include "client/client_state.h"
-#include "client/copies.h"
+#include "client/new_objects.h"
+#include "client/session.h"
 #include "client/source_tree.h"
 #include "os/dataset_home.h"
-#include "os/random.h"
+#include "os/process.h"
 #include "wire/dataset_messages.h"
 
 namespace plasmid {

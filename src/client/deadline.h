@@ -9,7 +9,6 @@
 
 namespace plasmid {
 
-// A caller's Wait, from the moment of the call. It spans all the requests that the call makes.
 class Deadline {
  public:
   explicit Deadline(const Wait& wait) : wait_(wait) {

@@ -1,14 +1,42 @@
-// The calls that wait for all their objects at once: get and adopt.
+// The calls that read objects: get, stream and adopt. The node's replies give pins, and each pin
+// becomes a View that holds it until the View is destroyed.
+#include <deque>
 #include <numeric>
 
 #include "base/layout.h"
-#include "client/call.h"
 #include "client/client_state.h"
-#include "client/view.h"
+#include "client/session.h"
 
 namespace plasmid {
 
+struct View::State {
+  State(std::shared_ptr<Session> of, std::uint64_t at, Bytes all, std::uint64_t object_size)
+      : session(std::move(of)), offset(at), stored(all), size(object_size) {}
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+  ~State() { session->end_view(offset); }
+
+  std::shared_ptr<Session> session;
+  std::uint64_t offset;
+  Bytes stored;
+  std::uint64_t size;
+  os::Mapping own_pages;
+  MutableBytes writable;
+};
+
 namespace {
+
+using Pinned = Result<std::unique_ptr<View::State>>;
+
+Pinned take_pin(const std::shared_ptr<Session>& session, const Ref& ref,
+                const wire::Outcome& outcome) {
+  if (outcome.failure) return fail(describe(outcome.failure, ref.id));
+  const auto stored = session->add_view({outcome.value, Layout(ref.size).stored_size()});
+  if (!stored) return fail_for(ref, stored.error());
+  return std::make_unique<View::State>(session, outcome.value, *stored, ref.size);
+}
+
+View to_view(std::unique_ptr<View::State> state) { return View(std::move(state)); }
 
 std::vector<Pinned> gather(const std::shared_ptr<Session>& session, std::span<const Ref> refs,
                            Deadline& deadline, wire::Tag verify = 0) {
@@ -31,7 +59,8 @@ std::vector<Pinned> gather(const std::shared_ptr<Session>& session, std::span<co
   return pinned;
 }
 
-// True if it has just been found damaged. The node then drops the copy, if it finds the same.
+// Hashes a pinned copy, and returns true if it is damaged. The node is then asked to check the same
+// block, and drops the copy if it agrees.
 bool reject_if_damaged(Session& session, const Ref& ref, Pinned& pinned) {
   if (!pinned) return false;
   const Layout layout(ref.size);
@@ -42,8 +71,8 @@ bool reject_if_damaged(Session& session, const Ref& ref, Pinned& pinned) {
   return true;
 }
 
-// What is damaged is fetched again, until the node finds no other copy or this one's memory has
-// spoilt too many.
+// Fetches damaged objects again, until they are intact, the node finds no other copy, or the tries
+// run out.
 std::vector<Pinned> gather_verified(const std::shared_ptr<Session>& session,
                                     std::span<const Ref> refs, Deadline& deadline) {
   constexpr int kMostTries = 8;
@@ -134,6 +163,82 @@ Result<Ref> Client::adopt(const Ref& ref, const Wait& wait) {
 
 Result<View> Client::get(const Ref& ref, const GetOptions& options) {
   return std::move(get_many(std::span(&ref, 1), options).front());
+}
+
+View::View(std::unique_ptr<State> state) : state_(std::move(state)) {}
+View::View(View&&) noexcept = default;
+View& View::operator=(View&&) noexcept = default;
+View::~View() = default;
+
+Bytes View::bytes() const { return state_->stored.first(state_->size); }
+
+Result<MutableBytes> View::copy_on_write() {
+  State& view = *state_;
+  if (view.writable.size() == view.size) return view.writable;
+  if (auto usable = view.session->check_usable(); !usable) return fail(usable.error());
+  return view.session->memory()
+      .map_copy_on_write({view.offset, view.size}, view.own_pages)
+      .map([&](MutableBytes bytes) { return view.writable = bytes; });
+}
+
+struct Stream::State {
+  State(std::shared_ptr<Session> of, std::span<const Ref> objects)
+      : session(std::move(of)), call(*session), refs(objects.begin(), objects.end()) {}
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+  ~State() {
+    if (received < refs.size()) call.cancel();
+  }
+
+  Result<> receive(const Wait& wait);
+
+  std::shared_ptr<Session> session;
+  Call call;
+  std::vector<Ref> refs;
+  std::size_t received = 0;
+  bool is_asking = true;
+  std::deque<Item> ready;
+};
+
+// Asks for more only when the caller has taken all that came, which bounds what the node pins for
+// this stream.
+Result<> Stream::State::receive(const Wait& wait) {
+  if (!std::exchange(is_asking, true)) call.send(wire::Next{});
+  Deadline deadline(wait);
+  const auto items = call.wait_for<wire::Streamed>(deadline, std::nullopt);
+  if (!items) return fail(items.error());
+  call.keep_pins();
+  is_asking = false;
+  for (const auto& [index, outcome] : *items) {
+    const Ref& ref = refs.at(index);
+    ready.push_back({ref, take_pin(session, ref, outcome).map(to_view)});
+  }
+  received += items->size();
+  return {};
+}
+
+Stream::Stream(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Stream::Stream(Stream&&) noexcept = default;
+Stream& Stream::operator=(Stream&&) noexcept = default;
+Stream::~Stream() = default;
+
+Result<std::optional<Stream::Item>> Stream::next(const Wait& wait) {
+  State& stream = *state_;
+  while (stream.ready.empty()) {
+    if (stream.received == stream.refs.size()) return std::nullopt;
+    if (auto received = stream.receive(wait); !received) return fail(received.error());
+  }
+  Item item = std::move(stream.ready.front());
+  stream.ready.pop_front();
+  return item;
+}
+
+Result<Stream> Client::stream(std::span<const Ref> refs) {
+  if (auto allowed = check_count(refs.size()); !allowed) return fail(allowed.error());
+  if (auto usable = state_->session->check_usable(); !usable) return fail(usable.error());
+  auto stream = std::make_unique<Stream::State>(state_->session, refs);
+  if (!refs.empty()) stream->call.send(wire::Stream{}, refs);
+  return Stream(std::move(stream));
 }
 
 }  // namespace plasmid

@@ -1,12 +1,12 @@
-// A batch of new objects on its way to being saved. The steps are to ask for room, write, seal, and
-// wait. If the batch is destroyed before the last step has ended, all of it is undone.
+// The steps that every kind of put shares: allocating and sealing new objects, and then making
+// their further copies.
 #pragma once
 
 #include <cstdint>
 #include <span>
 #include <vector>
 
-#include "client/call.h"
+#include "client/session.h"
 
 namespace plasmid {
 
@@ -44,5 +44,16 @@ class NewObjects {
   bool detached_;
   Step step_ = Step::kNew;
 };
+
+Result<> check_copies(const Session& session, std::uint32_t copies);
+
+// Asks the owner of new objects to save each on `copies` nodes. An object that cannot be saved so
+// is freed, and its ref is replaced by the error.
+// REQUIRES: the objects have one owner, which is on this node.
+void make_copies(Session& session, std::span<Result<Ref>> made, std::uint32_t copies,
+                 Deadline& deadline);
+
+// Frees objects of an owner on this node, and does not wait.
+void start_free(Session& session, OwnerId owner, std::span<const std::uint64_t> numbers);
 
 }  // namespace plasmid

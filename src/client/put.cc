@@ -1,4 +1,4 @@
-// Saving buffers, here or on other nodes.
+// The calls that make objects: put, scatter and create.
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -9,15 +9,15 @@
 #include "base/checksum.h"
 #include "base/layout.h"
 #include "client/client_state.h"
-#include "client/copies.h"
 #include "client/new_objects.h"
-#include "client/object_writer.h"
+#include "client/store_memory.h"
 
 namespace plasmid {
 namespace {
 
 constexpr std::size_t kMostInBatch = 4096;
-// The node sends one while the next is written, and the first and the last overlap with nothing.
+// The node sends one batch while the worker writes the next. Small batches shorten the first and
+// the last, which overlap with nothing.
 constexpr std::uint64_t kLargestBatch = kMiB;
 constexpr std::uint64_t kLargestReserve = 256 * kMiB;
 
@@ -39,12 +39,12 @@ std::vector<std::size_t> group_by_home(std::span<const Address> homes) {
   return order;
 }
 
-// Saves one call's buffers a batch at a time. Those for other nodes pass through this node's store,
-// of which they take no more than a reserve, so a scatter can be of any size.
-class Saver {
+// Saves one call's buffers a batch at a time. Buffers for other nodes are staged in this node's
+// store and take no more than `reserve_` of it, so a scatter can be larger than the store.
+class BatchWriter {
  public:
-  Saver(Session& session, std::span<const Bytes> buffers, std::span<const Address> homes,
-        const PutOptions& options)
+  BatchWriter(Session& session, std::span<const Bytes> buffers, std::span<const Address> homes,
+              const PutOptions& options)
       : session_(session),
         buffers_(buffers),
         homes_(homes),
@@ -74,7 +74,7 @@ class Saver {
 
  private:
   struct Batch {
-    // How things stood when it was made.
+    // The writer's state when this batch was made, to rewind to if the batch must be made again.
     std::size_t first = 0;
     std::uint64_t kept_before = 0;
     std::size_t known_failures = 0;
@@ -85,7 +85,8 @@ class Saver {
     bool has_asked = false;
   };
 
-  // So that homes which have failed together cost one timeout, even while there is no room.
+  // Has the node watch all destinations from the start, so that several failed ones cost one
+  // timeout together, even while the store has no room.
   void watch_homes() {
     std::vector<Address> others;
     for (const std::size_t index : order_) {
@@ -118,7 +119,7 @@ class Saver {
     return batch;
   }
 
-  // What has cost one wait is not waited for again.
+  // Fails an object at once if an earlier batch has already waited for the same failure.
   Result<> check_hopeless(const Address& home, std::uint64_t bytes) {
     if (stopped_) return fail(*stopped_);
     if (const Error* error = find_in(failed_homes_, home)) return fail(*error);
@@ -174,8 +175,8 @@ class Saver {
     if (!std::exchange(batch.has_asked, true)) batch.objects->ask_for_room(0, watch_.tag());
   }
 
-  // The node finds room for the next batch while this one is written. No further ahead: room that
-  // a later batch got first could be what an earlier one waits for.
+  // Lets the node allocate for the next batch while this one is written. Asking further ahead could
+  // deadlock: a later batch might take the memory that an earlier one waits for.
   void look_ahead_of(const Batch& batch) {
     if (next_ == order_.size()) return;
     Batch& next = ahead_.emplace(next_batch());
@@ -228,13 +229,14 @@ class Saver {
 
   std::optional<Error> stopped_;
   Map<Address, Error> failed_homes_;
-  std::size_t failures_ = 0;                                  // A home may fail more than once.
-  Map<Address, std::pair<std::uint64_t, Error>> full_homes_;  // With the least that did not fit.
+  std::size_t failures_ = 0;  // A home may fail more than once.
+  // For each full node, the smallest size that it has refused.
+  Map<Address, std::pair<std::uint64_t, Error>> full_homes_;
   std::vector<Result<Ref>> results_;
 };
 
-// Gives nothing if the node declines. The caller then goes the long way, which can wait for room
-// and says who holds it.
+// Returns nothing if the node declines. The caller then uses Allocate and Seal, which can wait for
+// memory, and whose errors say who holds it.
 std::optional<Result<Ref>> put_in_one_trip(Session& session, Bytes buffer, const Wait& wait) {
   // No payload is queued for a node that is not reading.
   if (session.is_inherited() || session.has_unsent()) return std::nullopt;
@@ -256,7 +258,8 @@ std::optional<Result<Ref>> put_in_one_trip(Session& session, Bytes buffer, const
 std::vector<Result<Ref>> Client::scatter(std::span<const Bytes> buffers,
                                          std::span<const Address> nodes,
                                          const PutOptions& options) {
-  if (buffers.size() == nodes.size()) return Saver(*state_->session, buffers, nodes, options).run();
+  if (buffers.size() == nodes.size())
+    return BatchWriter(*state_->session, buffers, nodes, options).run();
   const Result<Ref> error =
       fail(ErrorCode::kInvalidArgument,
            fmt::format("scatter takes a node for each buffer, and got {} for {}", nodes.size(),
@@ -274,6 +277,103 @@ Result<Ref> Client::put(Bytes buffer, const PutOptions& options) {
     if (auto result = put_in_one_trip(*state_->session, buffer, options.wait)) return *result;
   }
   return std::move(put_many(std::span(&buffer, 1), options).front());
+}
+
+Result<Ref> Client::put_joined(std::span<const Bytes> parts, const PutOptions& options) {
+  Session& session = *state_->session;
+  if (auto possible = check_copies(session, options.copies); !possible) {
+    return fail(possible.error());
+  }
+  std::uint64_t size = 0;
+  for (const Bytes part : parts) size += part.size();
+
+  Deadline deadline(options.wait);
+  NewObjects object(session, {{.size = size, .home = session.address()}}, options.detached);
+  object.ask_for_room();
+  const auto offsets = object.wait_for_room(deadline);
+  if (!offsets) return fail(offsets.error());
+  ObjectWriter writer(session.memory());
+  object.refs().front().checksum = writer.add_joined(offsets->front().value, size, parts);
+  if (auto written = writer.finish(); !written) return fail(written.error());
+  object.seal();
+  Result<Ref> saved = std::move(object.wait_until_saved(deadline).front());
+  make_copies(session, std::span(&saved, 1), options.copies, deadline);
+  return saved;
+}
+
+struct Draft::State {
+  State(std::shared_ptr<Session> of, std::uint64_t object_size, const PutOptions& options)
+      : session(std::move(of)),
+        size(object_size),
+        copies(options.copies),
+        object(std::in_place, *session,
+               std::vector<Ref>{{.size = size, .home = session->address()}}, options.detached) {}
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+  ~State() { discard(); }
+
+  // The draft's pages are unmapped first, because the node may then give them to another object.
+  void discard() {
+    if (session->is_inherited()) {
+      mapping.forget();
+    } else {
+      session->memory().end_draft(mapping, [] {});
+    }
+    object.reset();
+  }
+
+  std::shared_ptr<Session> session;
+  std::uint64_t size;
+  std::uint32_t copies;
+  std::optional<NewObjects> object;
+  os::Mapping mapping;
+};
+
+Draft::Draft(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Draft::Draft(Draft&&) noexcept = default;
+Draft& Draft::operator=(Draft&&) noexcept = default;
+Draft::~Draft() = default;
+
+std::span<std::byte> Draft::buffer() const {
+  const MutableBytes mapped = state_->mapping.bytes();
+  return mapped.first(std::min(state_->size, mapped.size()));
+}
+
+void Draft::discard() { state_->discard(); }
+
+Result<Ref> Draft::seal(const Wait& wait) {
+  State& draft = *state_;
+  if (!draft.object) {
+    return fail(ErrorCode::kInvalidArgument, "this draft has already been sealed or discarded");
+  }
+  Ref& ref = draft.object->refs().front();
+  const auto hash = [&] { ref.checksum = add_checksums(draft.mapping.bytes(), draft.size); };
+  Result<Ref> saved =
+      fail(ErrorCode::kNodeUnreachable,
+           "the connection that made this draft has ended, or is another process's");
+  if (!draft.session->is_inherited() && draft.session->memory().end_draft(draft.mapping, hash)) {
+    Deadline deadline(wait);
+    draft.object->seal();
+    saved = std::move(draft.object->wait_until_saved(deadline).front());
+    make_copies(*draft.session, std::span(&saved, 1), draft.copies, deadline);
+  }
+  draft.object.reset();
+  return saved;
+}
+
+Result<Draft> Client::create(std::uint64_t size, const PutOptions& options) {
+  if (auto possible = check_copies(*state_->session, options.copies); !possible)
+    return fail(possible.error());
+  auto draft = std::make_unique<Draft::State>(state_->session, size, options);
+  NewObjects& object = draft->object.value();
+  Deadline deadline(options.wait);
+  object.ask_for_room(os::page_size());
+  const auto offsets = object.wait_for_room(deadline);
+  if (!offsets) return fail(offsets.error());
+  const Extent pages{offsets->front().value, Layout(size).footprint()};
+  return state_->session->memory().map_draft(pages, draft->mapping).map([&] {
+    return Draft(std::move(draft));
+  });
 }
 
 }  // namespace plasmid

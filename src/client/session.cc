@@ -5,15 +5,19 @@
 #include <algorithm>
 #include <functional>
 
-#include "client/call.h"
+#include "base/timeouts.h"
 #include "wire/dataset_messages.h"
 
 namespace plasmid {
 namespace {
 
-// Views end in bursts, which share a message.
+// Views end in bursts, so a release waits this long to share a message with others.
 constexpr Duration kReleaseWithin = std::chrono::milliseconds(1);
 constexpr std::size_t kMostUnsent = 16 * kMiB;
+
+bool has_pins(const wire::Message& reply) {
+  return wire::Kinds<wire::Got, wire::Streamed>::include(reply);
+}
 
 }  // namespace
 
@@ -85,7 +89,7 @@ bool Session::free_if_only_here(OwnerId owner, std::span<const std::uint64_t> nu
   return true;
 }
 
-// Under the lock, so that a view cannot appear after the session has let go for want of any.
+// Holds the lock, because a closed session unmaps the store as soon as it has no views.
 Result<Bytes> Session::add_view(Extent extent) {
   const std::lock_guard lock(mutex_);
   if (!ended_) return memory_.add_view(extent);
@@ -121,14 +125,15 @@ void Session::close() {
     }
     if (!hung_up_) return;
   }
-  join_thread();  // It lets go of the store's memory, which the caller may be about to need.
+  // The thread unmaps the store, whose memory the caller may need for a new node.
+  join_thread();
 }
 
 void Session::join_thread() {
   std::call_once(joined_, [this] { thread_.join(); });
 }
 
-// What was unpinned goes ahead of any request, which may be counting on the room.
+// Releases go ahead of any request, because the request may need the memory that they free.
 Buffer& Session::outbox() {
   for_each_part(unpinned_, wire::kMostObjects,
                 [this](auto part) { wire::append(outbox_.buffer(), wire::Release{}, part); });
@@ -136,7 +141,7 @@ Buffer& Session::outbox() {
   return outbox_.buffer();
 }
 
-// A broken socket is left for whoever reads to find.
+// A broken socket is ignored here. The next read reports it.
 void Session::send() {
   if (hung_up_) return;
   send_some();
@@ -155,7 +160,8 @@ bool Session::send_some() {
 // node would otherwise grow without limit.
 bool Session::is_clogged() {
   if (outbox_.size() < kMostUnsent) return false;
-  send();  // It may be this process that was frozen.
+  // Try once more, since this process may have been frozen instead of the node.
+  send();
   return stuck_since_ <= os::now() - timeout();
 }
 
@@ -241,7 +247,7 @@ void Session::serve() {
   reader_left_.wait(lock, [this] { return reader_ == nullptr; });
   socket_ = {};
   lock.unlock();
-  memory_.let_go(node_is_ending);
+  memory_.unmap_store(node_is_ending);
 }
 
 bool Session::read() {
@@ -275,7 +281,7 @@ bool Session::on_message(const wire::Message& message) {
          wire::DatasetReplyKinds::dispatch(message, settle);
 }
 
-// For a reply that nobody waits for any more.
+// Releases the pins in a reply that no caller waits for any more.
 void Session::unpin_all(const wire::Message& reply) {
   const auto unpin = [&](const wire::Outcome& outcome) {
     if (!outcome.failure) unpinned_.push_back(outcome.value);
@@ -284,6 +290,117 @@ void Session::unpin_all(const wire::Message& reply) {
   if (const auto streamed = reply.as<wire::Streamed>()) {
     std::ranges::for_each(streamed->items, unpin, &wire::IndexedOutcome::outcome);
   }
+}
+
+Call::Call(Session& session) : session_(session) {}
+
+Call::~Call() {
+  if (session_.is_inherited()) {
+    std::ignore = settled_.release();
+    return;
+  }
+  const std::lock_guard lock(session_.mutex_);
+  if (session_.calls_.erase(tag_) > 0) {
+    if (!detached_) send_cancel();
+  } else if (result_ && *result_ && !kept_pins_ && has_pins((*result_)->message())) {
+    session_.unpin_all((*result_)->message());
+    session_.release_soon();
+  }
+}
+
+bool Call::begin() {
+  if (session_.ended_) {
+    result_ = fail(*session_.ended_);
+    return false;
+  }
+  if (tag_ == 0 && !detached_ && session_.is_clogged()) {
+    result_ = fail(session_.silence_error());
+    return false;
+  }
+  if (tag_ == 0) tag_ = session_.next_tag_++;
+  result_.reset();
+  kept_pins_ = false;
+  session_.calls_.emplace(tag_, this);
+  return true;
+}
+
+void Call::settle(Result<Reply> result) {
+  result_ = std::move(result);
+  for (const auto& ready : std::exchange(listeners_, {})) ready();
+  if (settled_) settled_->notify_all();
+  if (session_.reader_ == this && session_.reader_sleeps_) session_.socket_.wake_caller();
+}
+
+void Call::cancel() {
+  if (session_.is_inherited()) return;
+  const std::lock_guard lock(session_.mutex_);
+  if (session_.calls_.erase(tag_) > 0) settle(fail(ErrorCode::kCancelled, "it was cancelled"));
+  send_cancel();
+}
+
+void Call::send_cancel() {
+  if (session_.ended_) return;
+  wire::append(session_.outbox(), wire::Cancel{tag_});
+  session_.send();
+}
+
+bool Call::is_settled() const {
+  if (session_.is_inherited()) return true;
+  const std::lock_guard lock(session_.mutex_);
+  return result_.has_value();
+}
+
+Result<wire::Message> Call::wait(Deadline& deadline) {
+  if (session_.is_inherited()) return fail(session_.check_usable().error());
+  std::unique_lock lock(session_.mutex_);
+  if (auto settled = block(lock, deadline); !settled) return fail(settled.error());
+  const Result<Reply>& result = result_.value();
+  if (!result) return fail(result.error());
+  if (const auto rejected = result->message().as<wire::Rejected>()) {
+    return fail(static_cast<ErrorCode>(rejected->code),
+                {rejected->items.begin(), rejected->items.end()});
+  }
+  return result->message();
+}
+
+void Call::wait_for_reader(std::unique_lock<std::mutex>& lock, Deadline& deadline, Time until) {
+  lock.unlock();
+  deadline.before_sleeping();
+  lock.lock();
+  if (!settled_) settled_ = std::make_unique<std::condition_variable>();
+  settled_->wait_until(lock, until, [&] { return result_.has_value(); });
+}
+
+// A waiting caller watches its node as a node watches its peers.
+Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline) {
+  Metronome metronome(session_.timeout());
+  metronome.run_if(true, os::now());
+  std::uint64_t reads = session_.reads_;
+  for (Ticks silence = 0; !result_;) {
+    if (deadline.has_given_up_on_node(session_.reads_)) return fail(session_.silence_error());
+    const Time wake_at = std::min(metronome.deadline(), deadline.wake_at());
+    session_.can_read() ? session_.read_for(*this, lock, deadline, wake_at)
+                        : wait_for_reader(lock, deadline, wake_at);
+    if (result_) break;
+    if (metronome.take_tick(os::now())) {
+      silence = std::exchange(reads, session_.reads_) == session_.reads_ ? silence + 1 : 0;
+      if (silence == kAskAfter) {
+        wire::append(session_.outbox(), wire::Ping{});
+        session_.send();
+      }
+    }
+    if (silence >= kGiveUpAfter) {
+      deadline.give_up_on_node(session_.reads_);
+      return fail(session_.silence_error());
+    }
+    lock.unlock();
+    const std::optional<ErrorCode> ended = deadline.check();
+    lock.lock();
+    if (!ended || result_) continue;
+    if (deadline.ready()) listeners_.push_back(deadline.ready());
+    return fail(gave_up(*ended, session_.node()));
+  }
+  return {};
 }
 
 }  // namespace plasmid

@@ -16,10 +16,9 @@
 #include <vector>
 
 #include "client/deadline.h"
-#include "client/greeting.h"
-#include "client/session_socket.h"
+#include "client/node_socket.h"
 #include "client/store_memory.h"
-#include "os/spinner.h"
+#include "os/process.h"
 #include "os/unix_socket.h"
 #include "owner/directory.h"
 #include "wire/inbox.h"
@@ -47,8 +46,8 @@ class Session {
   std::uint64_t spill_bytes() const { return greeting_.welcome.spill_bytes; }
   StoreMemory& memory() { return memory_; }
 
-  // A forked child has a copy of this object, with locks that nobody will release and no thread.
-  // It must leave it alone; the calls here that change something check for that.
+  // A forked child inherits this object without its thread, and with locks that nobody will
+  // release. Calls that change anything check for that.
   bool is_inherited() const { return os::this_process() != process_; }
 
   Result<> check_usable();
@@ -58,7 +57,8 @@ class Session {
   // Fills in the ids and the owner of refs that are otherwise complete.
   void issue(std::span<Ref> refs);
   void abandon(std::span<const std::uint64_t> numbers);
-  // Does so if this owner's node is all that holds them. The node has yet to hear of it.
+  // Frees the objects, and returns true, if this session owns them and only its own node holds
+  // them. The order to drop them is queued but not sent.
   bool free_if_only_here(OwnerId owner, std::span<const std::uint64_t> numbers);
 
   // Takes over a pin that the node has given, until end_view().
@@ -78,7 +78,8 @@ class Session {
   bool is_clogged();
   void release_soon();
   void exchange();
-  // Reads in the thread's stead, until `call` is settled or the time has come.
+  // The caller reads the socket instead of the session's thread, until `call` is settled or `until`
+  // has come.
   void read_for(const Call& call, std::unique_lock<std::mutex>& lock, Deadline& deadline,
                 Time until);
   bool can_read() const { return reader_ == nullptr && connected_ && !hung_up_; }
@@ -100,17 +101,20 @@ class Session {
   mutable std::mutex mutex_;
   wire::Inbox inbox_{wire::kLargestWorkerMessage};
   os::SendQueue outbox_;
-  Time stuck_since_ = kNever;            // While the socket takes nothing of the outbox.
-  std::vector<std::uint64_t> unpinned_;  // Not told yet: they go in batches.
+  Time stuck_since_ = kNever;  // While the socket takes nothing of the outbox.
+  // Offsets of views that have ended, which are released in batches.
+  std::vector<std::uint64_t> unpinned_;
   Directory directory_;
   Map<wire::Tag, Call*> calls_;
   wire::Tag next_tag_ = 1;
-  std::uint64_t reads_ = 0;       // Any growth is a sign of the node's life.
-  const Call* reader_ = nullptr;  // Whose caller is reading, if any.
+  // Counts reads from the node. Any increase shows that the node is alive.
+  std::uint64_t reads_ = 0;
+  // The call whose caller is reading the socket, if there is one.
+  const Call* reader_ = nullptr;
   bool reader_sleeps_ = false;
   std::condition_variable reader_left_;
-  // A node that has to wake each of a crowd of workers serves them at a quarter of its rate. So
-  // calls that it answers by itself spin for long enough for it to come round to them.
+  // A node that must wake each of many workers serves them at a quarter of its usual rate. So a
+  // call that the node answers by itself spins longer, to outlast its turn in that queue.
   os::Spinner spinner_{std::chrono::microseconds(250)};
   os::Spinner local_spinner_{std::chrono::microseconds(1500)};
   bool connected_ = true;
@@ -119,6 +123,101 @@ class Session {
 
   std::once_flag joined_;
   std::thread thread_;
+};
+
+// A copy of a message from the node, which outlasts the buffer that it was read into.
+class Reply {
+ public:
+  explicit Reply(const wire::Message& message)
+      : kind_(message.kind), body_(message.body.begin(), message.body.end()) {}
+
+  wire::Message message() const { return {kind_, body_}; }
+
+ private:
+  std::uint32_t kind_;
+  Buffer body_;
+};
+
+// One request to the node, and the wait for its reply. Destroying a call that has had no reply
+// cancels the request.
+class Call {
+ public:
+  explicit Call(Session& session);
+  Call(const Call&) = delete;
+  Call& operator=(const Call&) = delete;
+  ~Call();
+
+  // Gives `request` this call's tag. A call can send again once it has had its reply.
+  template <class M, class... Items>
+  void send(M request, const Items&... items) {
+    if (session_.is_inherited()) return;
+    const std::lock_guard lock(session_.mutex_);
+    if (!begin()) return;
+    request.tag = tag_;
+    wire::append(session_.outbox(), request, items...);
+    session_.send();
+  }
+
+  wire::Tag tag() const { return tag_; }
+  bool is_settled() const;
+
+  // The reply is valid until the call sends again or is destroyed. If the deadline passes first,
+  // the request keeps running.
+  Result<wire::Message> wait(Deadline& deadline);
+
+  // For a reply of one kind that has no items.
+  template <class M>
+  Result<M> wait_for(Deadline& deadline) {
+    const Result<wire::Message> message = wait(deadline);
+    if (!message) return fail(message.error());
+    if (const auto reply = message->as<M>()) return static_cast<const M&>(*reply);
+    return misfit();
+  }
+
+  // For a reply of one kind, with an item for each of the request's.
+  template <class M>
+  Result<std::span<const typename M::Item>> wait_for(Deadline& deadline,
+                                                     std::optional<std::size_t> items) {
+    const Result<wire::Message> message = wait(deadline);
+    if (!message) return fail(message.error());
+    const auto reply = message->as<M>();
+    if (reply && items.value_or(reply->items.size()) == reply->items.size()) return reply->items;
+    return misfit();
+  }
+
+  // Undoes whatever the node holds under this tag.
+  void cancel();
+  // Lets the request run on after the call has been destroyed.
+  void detach() { detached_ = true; }
+  // A hint: the node needs nobody else to answer this, and next to no time.
+  void mark_local() { is_local_ = true; }
+  // The caller has taken over the pins of this reply.
+  void keep_pins() { kept_pins_ = true; }
+
+ private:
+  friend class Session;
+
+  static tl::unexpected<Error> misfit() {
+    return fail(ErrorCode::kSystem, "the node's reply does not fit the request");
+  }
+
+  bool begin();
+  void settle(Result<Reply> result);
+  Result<> block(std::unique_lock<std::mutex>& lock, Deadline& deadline);
+  void wait_for_reader(std::unique_lock<std::mutex>& lock, Deadline& deadline, Time until);
+  void send_cancel();
+
+  Session& session_;
+  wire::Tag tag_ = 0;
+  bool detached_ = false;
+  bool is_local_ = false;
+  bool kept_pins_ = false;
+  std::optional<Result<Reply>> result_;
+  // The Wait::ready callbacks to run when the call is settled.
+  std::vector<std::function<void()>> listeners_;
+  // On the heap, so that a forked child can leak it. Destroying it would hang if a thread of the
+  // parent was waiting on it.
+  std::unique_ptr<std::condition_variable> settled_;
 };
 
 }  // namespace plasmid

@@ -11,7 +11,6 @@
 
 #include "base/units.h"
 #include "os/fd.h"
-#include "os/file.h"
 #include "os/process.h"
 
 namespace plasmid {

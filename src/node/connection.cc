@@ -2,7 +2,7 @@
 
 #include <sys/socket.h>
 
-#include "os/random.h"
+#include "os/process.h"
 
 namespace plasmid {
 

@@ -4,7 +4,7 @@
 #include <sys/stat.h>
 
 #include "base/check.h"
-#include "os/file.h"
+#include "os/fd.h"
 
 namespace plasmid {
 namespace {

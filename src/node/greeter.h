@@ -8,7 +8,7 @@
 #include "base/map.h"
 #include "node/connection.h"
 #include "os/poller.h"
-#include "os/socket_table.h"
+#include "os/tcp.h"
 #include "transfer/context.h"
 
 namespace plasmid {

@@ -60,7 +60,8 @@ void IoThreads::run() {
   while (!helpers_.empty()) stop_helper();
 }
 
-// A thread that brings the deadline forward is the one that sleeps until it, so none wakes another.
+// The thread that moves the Core's deadline earlier is also the one that sleeps until then, so no
+// thread has to wake another.
 void IoThreads::run_once(os::Poller& poller, Time latest) {
   if (helpers_.empty() && host_.linger()) return host_.serve(poller);
   const Time deadline = std::min(host_.deadline(), latest);

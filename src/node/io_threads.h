@@ -63,7 +63,8 @@ class UnlockedIo {
 
   bool is_under_way() const { return destroyed_ != nullptr; }
 
-  // After this the work touches nothing more, though its thread has yet to report it.
+  // Waits until the work has stopped touching memory. Its thread may not have reported the result
+  // yet.
   void wait() { const std::lock_guard lock(working_); }
 
   // False if the UnlockedIo was destroyed meanwhile, and so was its link. REQUIRES: !is_under_way()
@@ -82,7 +83,8 @@ class UnlockedIo {
 
  private:
   std::mutex working_;
-  bool* destroyed_ = nullptr;  // On the stack of the thread that is at it.
+  // Points into the stack of the thread that is doing the work.
+  bool* destroyed_ = nullptr;
 };
 
 struct LinkLoad {

@@ -1,4 +1,4 @@
-// A thread that does slow jobs in order, so that the node never waits for one.
+// Threads for work that is too slow for the event loop.
 #pragma once
 
 #include <condition_variable>
@@ -8,10 +8,13 @@
 #include <thread>
 #include <vector>
 
+#include "core/core.h"
+#include "os/disk_file.h"
 #include "os/poller.h"
 
 namespace plasmid {
 
+// A thread that does slow jobs in order, so that the node never waits for one.
 class JobThread final : private os::Poller::Handler {
  public:
   using Job = std::function<void()>;
@@ -35,6 +38,27 @@ class JobThread final : private os::Poller::Handler {
   std::vector<Job> endings_;
   bool is_in_job_ = false;
   std::jthread thread_;
+};
+
+// The real Disk: a thread that does the spill file's jobs.
+class DiskThread final : public Disk {
+ public:
+  // `core` is not used before the first event.
+  DiskThread(os::Poller& poller, os::Fd file, MutableBytes memory, Core& core);
+
+  void write(Spans spans) override;
+  void read(Spans spans) override;
+  void erase(std::vector<Extent> ranges) override;
+
+  bool is_busy() { return thread_.is_busy(); }
+
+ private:
+  void finish(const char* attempt, bool succeeded);
+
+  os::DiskFile file_;
+  Core& core_;
+  int last_logged_ = 0;
+  JobThread thread_;
 };
 
 }  // namespace plasmid

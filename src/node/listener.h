@@ -11,8 +11,6 @@
 
 namespace plasmid {
 
-// Accepts connections. When descriptors run out it rests rather than spin, and those who call wait
-// in the kernel's queue.
 class Listener final : private os::Poller::Handler {
  public:
   // `make_room` closes some descriptor if it can, and says whether it did.

@@ -7,8 +7,8 @@
 #include "datasets/datasets.h"
 #include "node/cluster_files.h"
 #include "node/dataset_files.h"
-#include "node/disk_thread.h"
 #include "node/io_threads.h"
+#include "node/job_thread.h"
 #include "node/log.h"
 #include "node/network.h"
 #include "node/page_thread.h"
@@ -16,7 +16,6 @@
 #include "node/status/service.h"
 #include "node/worker_server.h"
 #include "os/process.h"
-#include "os/supervisor.h"
 
 namespace plasmid {
 namespace {

@@ -7,7 +7,7 @@
 namespace plasmid {
 namespace {
 
-// A worker that does not read its replies is not listened to until it does.
+// Backpressure: with this many bytes of replies unread, a worker's requests are no longer read.
 constexpr std::size_t kMostUnread = 64 * kMiB;
 constexpr int kMostReadsAtOnce = 16;
 
@@ -50,7 +50,7 @@ os::Fd WorkerServer::open_making_room(const std::function<os::Fd()>& open) {
   return !fd && os::is_out_of_descriptors() && make_room_() ? open() : std::move(fd);
 }
 
-// The socket file's mode keeps others out. This holds even if that mode is loosened.
+// The socket file's mode keeps other users out, and this check does too if that mode is loosened.
 void WorkerServer::accept(os::Fd socket) {
   const ucred worker = os::credentials_of(socket.get());
   const bool is_member = options_.group && os::peer_is_in_group(socket.get(), *options_.group);
@@ -89,7 +89,8 @@ bool WorkerServer::welcome(Connection& connection) {
   return true;
 }
 
-// The poller may call for nothing, and to be wrong here would free memory that is being written.
+// The poller may call spuriously, so the exit is confirmed: a mistake would free memory that the
+// worker is still writing.
 void WorkerServer::ExitWatch::on_ready(bool /*readable*/, bool /*writable*/) {
   pollfd ended{.fd = process.get(), .events = POLLIN};
   if (poll(&ended, 1, 0) != 1) return;
@@ -106,7 +107,8 @@ bool WorkerServer::Connection::read() {
     const MutableBytes room = inbox.room();
     const ssize_t count = os::receive_with_fd(socket.get(), room, for_file);
     if (count <= 0) return count < 0 && os::would_block();
-    // After the read: were the node frozen just before it, old leases would look fresh to new gets.
+    // The clock is read after the socket. If the node was frozen just before the read, an older
+    // time would make expired leases look fresh.
     server.core_.set_time(os::now());
     if (!inbox.receive(count, std::bind_front(&Connection::on_message, this))) {
       log::warn("worker_dropped", "it broke the protocol",
@@ -138,7 +140,7 @@ void WorkerServer::send_overview(OwnerId worker, wire::Tag tag, std::string_view
   });
 }
 
-// A worker that has gone may have started a push as its last act.
+// Reads what is left first, since a worker may have asked for a push just before it exited.
 void WorkerServer::close_after_reading(Connection& connection) {
   connection.read();
   close(connection);
@@ -152,7 +154,7 @@ void WorkerServer::close(Connection& connection) {
   any_closed_ = true;
 }
 
-// Calls that are read together count once.
+// Tells the spinner the time since the last call. Calls that were read together count as one.
 void WorkerServer::note_call() {
   const Time now = core_.context().now;
   if (now != last_call_) spinner_.note_wait(now - std::exchange(last_call_, now));

@@ -8,7 +8,7 @@
 #include "core/core.h"
 #include "node/listener.h"
 #include "node/status/service.h"
-#include "os/spinner.h"
+#include "os/process.h"
 #include "os/store_file.h"
 #include "os/unix_socket.h"
 #include "wire/inbox.h"

@@ -9,7 +9,7 @@
 #include <cstdlib>
 #include <filesystem>
 
-#include "os/file.h"
+#include "os/fd.h"
 
 namespace plasmid::os {
 

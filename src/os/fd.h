@@ -1,11 +1,14 @@
+// File descriptors, and the few operations on plain files that several modules share.
 #pragma once
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <string_view>
 #include <utility>
 
+#include "base/bytes.h"
 #include "plasmid/error.h"
 
 namespace plasmid::os {
@@ -43,5 +46,28 @@ tl::unexpected<Error> last_error(std::string_view attempt);
 
 inline bool would_block() { return errno == EAGAIN || errno == EINTR; }
 inline bool is_out_of_descriptors() { return errno == EMFILE || errno == ENFILE; }
+
+// Gives the range its blocks or pages, so that no write to it can fail for want of them. On failure
+// it is false, and errno says why.
+inline bool allocate_range(int file, Extent range) {
+  return fallocate(file, 0, static_cast<off_t>(range.offset), static_cast<off_t>(range.length)) ==
+         0;
+}
+
+// Gives back the range's blocks or pages, if the file system can. The file keeps its size.
+inline void punch_hole(int file, Extent range) {
+  fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(range.offset),
+            static_cast<off_t>(range.length));
+}
+
+// Writes at the file's position. On failure it is false, and errno says why.
+inline bool write_all(int file, Bytes bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count = write(file, bytes.data(), bytes.size());
+    if (count < 0 && errno != EINTR) return false;
+    bytes = bytes.subspan(std::max<ssize_t>(count, 0));
+  }
+  return true;
+}
 
 }  // namespace plasmid::os

@@ -8,7 +8,7 @@
 
 #include "base/check.h"
 #include "base/layout.h"
-#include "os/file.h"
+#include "os/fd.h"
 #include "os/mapping.h"
 
 namespace plasmid::os {

@@ -22,8 +22,8 @@ void control(int epoll, int operation, int fd, bool reading, bool writing) {
 
 Poller::Poller() : epoll_(epoll_create1(EPOLL_CLOEXEC)) {}
 
-// It finds all that a large cluster has sent. A node that is short of processor time would
-// otherwise count the silence of peers whose answers it has yet to read.
+// One call takes the events of a whole large cluster. Otherwise a node that is short of CPU would
+// take peers for silent whose answers it has yet to read.
 bool Poller::wait(Time deadline) {
   std::array<epoll_event, 4096> events;
   const int count = epoll_wait(epoll_.get(), events.data(), static_cast<int>(events.size()),

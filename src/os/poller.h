@@ -28,9 +28,8 @@ class Poller {
   // Sleeps until something is ready, or the deadline. True if something is.
   bool wait(Time deadline);
   // Calls the handlers of the descriptors that wait() found ready. Handlers that last read payload
-  // in bulk come last and take turns. Once a round has read enough, the rest of those are
-  // left for the next round. So a short message waits for little payload, however many sockets are
-  // full.
+  // in bulk come last and take turns, and once a round has read enough payload, the rest wait for
+  // the next round. So a short message waits behind little payload, however many sockets are full.
   void dispatch();
 
  private:
@@ -68,7 +67,7 @@ class PolledFd {
   void hand_to(Poller::Handler& handler) { poller_->entries_[get()] = {&handler}; }
   void watch(bool reading, bool writing);
   void move_to(Poller& poller);
-  // Its handler has just read so much payload. See Poller::dispatch().
+  // Records that the handler has just read `bytes` of payload. See Poller::dispatch().
   void note_bulk(std::uint64_t bytes) {
     poller_->entries_[get()].bulk_at = poller_->bulk_bytes_ += bytes;
   }

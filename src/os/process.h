@@ -1,12 +1,21 @@
-// The clock, and what a program asks the system about processes, threads and its own limits.
+// What a process asks of the system about itself: the clock, threads, signals, limits and
+// randomness.
 #pragma once
 
+#include <sched.h>
+#include <sodium.h>
 #include <sys/types.h>
 
+#include <algorithm>
+#include <cstdint>
+#include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
+#include <string_view>
 #include <thread>
 
+#include "base/bytes.h"
 #include "base/time.h"
 #include "os/fd.h"
 
@@ -48,5 +57,62 @@ void trim_heap();
 
 void raise_descriptor_limit();
 std::uint64_t descriptor_limit();
+
+// What memory cgroups, of either version, leave to this process.
+struct MemoryLimit {
+  std::string path;
+  std::uint64_t limit = 0;
+  std::uint64_t used = 0;  // Without the page cache, which the kernel can take back.
+
+  std::uint64_t free() const { return limit - std::min(limit, used); }
+};
+
+// Of this process's cgroup and those above it, the one with the least left.
+std::optional<MemoryLimit> tightest_memory_limit(const std::filesystem::path& root = "/");
+
+// Tells systemd "READY=1" or the like, if it started this process and is listening. This is one
+// datagram (see sd_notify(3)), for which libsystemd would bring five libraries into every node.
+void notify_supervisor(std::string_view state);
+
+// From the system. REQUIRES: sodium_init() has succeeded.
+template <Plain T>
+T unpredictable() {
+  T value;
+  randombytes_buf(&value, sizeof value);
+  return value;
+}
+
+// Waking a thread whose processor has gone idle takes 20 to 80 µs on a virtual machine, and a node
+// answers a small call in 2. So in a run of short waits, and only then, each end looks for the
+// other's next message for a moment before it sleeps. See journal/small-calls.md.
+class Spinner {
+ public:
+  explicit Spinner(Duration longest) : longest_(longest) {}
+
+  // To be called for every wait, whether it spun or slept. A wait counts as short at up to twice
+  // the longest spin, which allows for the time to wake.
+  void note_wait(Duration length) {
+    credit_ = length < 2 * longest_ ? std::min(credit_ + 1, 4 * kCredit) : credit_ / 2;
+  }
+
+  // Calls `look` until it gives true, or until the longest spin has passed `since`. It does not
+  // look at all unless recent waits were short. Between two looks it calls `give_way`, since the
+  // other end may need this processor. True if `look` gave true.
+  template <class Look, class GiveWay>
+  bool spin(Time since, Look look, GiveWay give_way) {
+    if (credit_ < kCredit || now() >= since + longest_) return false;
+    for (; now() < since + longest_; give_way()) {
+      if (look()) return true;
+    }
+    credit_ -= std::min(credit_, kCredit);
+    return false;
+  }
+
+ private:
+  static constexpr int kCredit = 8;  // The short waits that earn a spin, and that a miss costs.
+
+  Duration longest_;
+  int credit_ = 0;
+};
 
 }  // namespace plasmid::os

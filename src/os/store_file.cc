@@ -13,7 +13,7 @@
 #include <optional>
 #include <vector>
 
-#include "os/file.h"
+#include "os/fd.h"
 #include "os/process.h"
 
 namespace plasmid::os {

@@ -2,6 +2,8 @@
 // the system does: an empty Fd or -1, and errno.
 #pragma once
 
+#include <sys/types.h>
+
 #include <optional>
 #include <span>
 #include <string>
@@ -72,5 +74,20 @@ Received receive_into(int socket, std::span<const MutableBytes> places);
 // Sends `head`, then those parts of `file`, which is mapped at `memory`, or as much of them as one
 // system call takes. No payload is copied in user space.
 ssize_t send_from(int socket, Bytes head, std::span<const Extent> payload, const StoreFile& store);
+
+// Asks the kernel whose socket is at the other end of a TCP connection within this machine.
+class SocketTable {
+ public:
+  // Nothing if this kernel cannot tell.
+  static std::optional<SocketTable> open();
+
+  // Nothing if that end is on another machine, or has been closed.
+  std::optional<uid_t> user_at_other_end(int socket) const;
+
+ private:
+  explicit SocketTable(Fd kernel) : kernel_(std::move(kernel)) {}
+
+  Fd kernel_;
+};
 
 }  // namespace plasmid::os

@@ -104,8 +104,8 @@ Result<Fd> SocketFile::listen(const std::string& group) {
   return error;
 }
 
-// Both as it is written and as it resolves, since a link may lead into such a directory or out of
-// it.
+// Checks the path both as written and as resolved, since a symbolic link may lead into a public
+// directory or out of one.
 bool is_in_public_directory(const std::string& path) {
   namespace fs = std::filesystem;
   std::error_code ignored;  // The permissions are then unknown, which has every bit.
@@ -164,7 +164,8 @@ bool SendQueue::send(int socket) {
   const ssize_t count = ::send(socket, &buffer_[sent_], size(), MSG_NOSIGNAL);
   if (count < 0) return would_block();
   sent_ += count;
-  // What is left is moved to the front only once it is the smaller part.
+  // Unsent bytes are moved to the front only once they are the smaller part, which keeps the
+  // copying linear.
   if (sent_ < size()) return true;
   buffer_.erase(buffer_.begin(), buffer_.begin() + static_cast<std::ptrdiff_t>(sent_));
   if (buffer_.empty()) recycle(buffer_, 256 * kKiB);

@@ -1,9 +1,8 @@
-#include "os/memory_limit.h"
-
 #include <unistd.h>
 
 #include <fstream>
 
+#include "os/process.h"
 #include "unit/support.h"
 
 namespace plasmid {

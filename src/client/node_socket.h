@@ -1,0 +1,58 @@
+// A worker's socket to its node: connecting it, and sleeping on it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "client/deadline.h"
+#include "os/fd.h"
+#include "wire/worker_messages.h"
+
+namespace plasmid {
+
+// A new connection, and the contents of the node's Welcome.
+struct Greeting {
+  os::Fd socket;
+  os::Fd store_file;
+  wire::Welcome welcome{};
+  std::string node;
+  std::vector<std::string> peers;
+};
+
+// From the items of a Welcome or of Members.
+std::vector<std::string> peers_in(std::span<const char> names);
+
+Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline);
+
+// Two threads may sleep on a session's socket at once: the session's own thread, and one caller.
+// Those two sleeps need no lock. Every other call REQUIRES the session's lock.
+class SessionSocket {
+ public:
+  static Result<SessionSocket> open(os::Fd socket);
+
+  int fd() const { return fd_.get(); }
+  bool is_readable() const;
+
+  // Sleeps until the socket is broken or ready for what is watched, or until the alarm.
+  void sleep_as_thread() const;
+  void watch(bool reading, bool writing);
+  // Sets the alarm, unless it is already set for an earlier time.
+  void wake_thread_by(Time time);
+  void clear_alarm_if_past(Time now);
+
+  // Sleeps until the socket is readable, wake_caller() is called, or `until` has come.
+  void sleep_as_caller(Time until) const;
+  void wake_caller() const;
+
+ private:
+  os::Fd fd_;
+  os::Fd epoll_;
+  os::Fd timer_;
+  os::Fd wake_;
+  Time alarm_ = kNever;
+  bool reading_ = true;
+  bool writing_ = false;
+};
+
+}  // namespace plasmid
