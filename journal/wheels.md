@@ -31,7 +31,9 @@ differ. They are equally fast within the noise of a busy machine. Three interlea
 | `links --cases uneven-in --size 1GB`, Gbit/s | 20.4, 40.0, 21.0 | 21.9, 26.6, 23.1 |
 | `job --profile crumbs --nodes 24`, seconds | 0.46, 0.20, 0.42 | 0.40, 0.40, 0.33 |
 
-The floor is checked from the symbols that the binaries need. The wheel has not been run on a machine with glibc 2.28.
+Once, the cluster tests other than those of the benchmarks were run on the wheel's node and module: 801 passed and 13 were skipped.
+The wheel also ran a small encrypted cluster as `nobody`, in a minimal Debian 12 without a compiler. The floor is checked from the symbols
+that the binaries need. The wheel has not been run on a machine with glibc 2.28.
 
 ## Wrong guesses
 - **That xxHash rules out static linking.** Only Debian's shared xxHash picks its vector instructions at run time. But the header can
