@@ -2,7 +2,7 @@
 //
 // A large copy is moved in steps, so that the node does not pause. At most one copy is on its way
 // at a time. That copy already has its new extent, and its bytes are not to be read until it has
-// arrived. Workers' reads wait for that. Any other pin finishes the move at once.
+// arrived. Reads, grants and pushes wait for that. A pin would finish the move at once.
 #pragma once
 
 #include <cstdint>

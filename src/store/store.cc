@@ -133,8 +133,11 @@ void Store::make_primary(const Pin& copy) {
   owners_.at(copy->id.owner).primary_bytes += bytes;
 }
 
-void Store::make_cache(const Pin& copy) {
-  if (!std::exchange(copy->primary, false)) return;
+void Store::make_cache(const ObjectId& id) {
+  Copy* found = find(id);
+  if (found == nullptr || !found->primary) return;
+  const Pin copy(*this, *found, Pin::EvenIfMoving{});
+  copy->primary = false;
   const std::uint64_t bytes = charge_for(*copy);
   primary_bytes_ -= bytes;
   owners_.at(copy->id.owner).primary_bytes -= bytes;

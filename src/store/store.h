@@ -158,7 +158,8 @@ class Store {
   // The copy that is here, or else a new one. Empty if there is no room.
   Pin pin_or_add(const Ref& ref);
   void make_primary(const Pin& copy);
-  void make_cache(const Pin& copy);
+  // Does nothing unless the store has a primary of this object.
+  void make_cache(const ObjectId& id);
 
   template <class Visit>
   void for_each_primary(Visit visit) const {

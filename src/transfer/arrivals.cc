@@ -105,7 +105,8 @@ void Arrivals::start_more(OfferQueue& queue) {
   while (queue.started < queue.offers.size() && !queue.ListHook<Claim>::is_linked()) {
     Arrival& next = queue.offers[queue.started];
     if (const Failure refusal = next.outcome ? Failure{} : decline(next)) next.outcome = refusal;
-    if (next.outcome || store_.find(next.offer.ref.id) != nullptr) {
+    const Copy* here = store_.find(next.offer.ref.id);
+    if (next.outcome || (here != nullptr && !store_.is_moving(*here))) {
       try_start(queue.offers[queue.started++]);  // It needs no room.
     } else {
       admission_.submit(queue, Admission::Rank::kPush);
@@ -134,6 +135,7 @@ Failure Arrivals::decline(const Arrival& arrival) const {
 Taken Arrivals::try_start(Arrival& arrival) {
   if (arrival.outcome) return {};
   const Ref& ref = arrival.offer.ref;
+  if (store_.is_moving(ref.id)) return behind_a_move();
   const std::uint64_t bytes = store_.footprint(ref);
   const std::uint64_t wanted = arrival.is_primary() ? admission_.with_headroom(bytes) : bytes;
   if (wanted > store_.obtainable() && store_.find(ref.id) == nullptr) {

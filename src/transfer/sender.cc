@@ -59,7 +59,7 @@ bool Sender::send_express(Outlet& outlet, const wire::Grant& grant) {
   const bool fits = express_.is_under_ceiling(grant.length + (Budget::kSmallest / 2));
   if (!fits || !express_.has_room()) return false;
   Copy* copy = store_.find(grant.object);
-  if (!can_serve(copy, grant) || !copy->is_in_memory()) return false;
+  if (!can_serve(copy, grant) || !copy->is_in_memory() || store_.is_moving(*copy)) return false;
   const auto overtakes = static_cast<std::uint32_t>(outlet.grants.size());
   if (refer(outlet.peer, grant, *copy)) {
     peers_.send_piece(outlet.peer, {.overtakes = overtakes, .holds = wire::Holds::kReferred}, 0);
@@ -123,6 +123,9 @@ bool Sender::is_serving(PeerId peer) const {
 void Sender::flush() {
   window_.expire();
   express_.expire();
+  for (const PeerId peer : std::exchange(behind_a_move_, {})) {
+    if (Outlet* outlet = find_stable(outlets_, peer)) turns_.join(*outlet);
+  }
   turns_.run(window_, [this](Outlet& outlet) { return send_next(outlet); }, kMostOwed);
 }
 
@@ -142,6 +145,10 @@ Step Sender::send_next(Outlet& outlet) {
 
   const wire::Grant grant = outlet.grants.front();
   Copy* copy = store_.find(grant.object);
+  if (copy != nullptr && store_.is_moving(*copy)) {
+    behind_a_move_.push_back(outlet.peer);
+    return {Step::Kind::kIdle};
+  }
   std::optional<SpillBuffers::Block> bytes = locate(outlet, copy);
   if (!bytes) return {Step::Kind::kIdle};
   if (!bytes->offset || refer(outlet.peer, grant, *copy)) {

@@ -123,6 +123,7 @@ class Sender {
   Window express_;
   RoundRobin<Outlet> turns_;
   StableMap<PeerId, Outlet> outlets_;
+  std::vector<PeerId> behind_a_move_;  // Their next block is in a copy that compaction is moving.
   std::uint64_t sent_bytes_ = 0;
 };
 

@@ -132,7 +132,7 @@ bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
       [&](const wire::In<wire::Listed>& listed) { fetcher_.on_listed(peer, listed); },
       [&](const wire::In<wire::Demote>& demote) {
         for (const std::uint64_t number : demote.items) {
-          if (const Pin copy = store_.pin({demote.route.owner, number})) store_.make_cache(copy);
+          store_.make_cache({demote.route.owner, number});
         }
       },
       [&](const wire::AskAgain&) {

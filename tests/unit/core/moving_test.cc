@@ -37,6 +37,15 @@ TEST_F(Moving, AGetWaitsForTheMove) {
   EXPECT_EQ(got.value, 0);
 }
 
+TEST_F(Moving, APeersGrantWaitsForTheMove) {
+  const auto length = static_cast<std::uint32_t>(Layout(large_.size).block_size());
+  ASSERT_TRUE(hear(1, encoded(wire::Grant{.object = large_.id, .block = 0, .length = length})));
+  ASSERT_TRUE(store_.is_moving(large_.id));
+  EXPECT_THAT(pieces_[peer(1)], IsEmpty());
+  let_it_arrive();
+  EXPECT_EQ(pieces_[peer(1)].at(0).length, length);
+}
+
 TEST_F(Moving, AStreamWaitsForTheMove) {
   ASSERT_TRUE(hear_worker(encoded(wire::Stream{2}, {large_})));
   ASSERT_TRUE(store_.is_moving(large_.id));
