@@ -81,4 +81,7 @@ inline void recycle(Buffer& buffer, std::size_t keep) {
   buffer.clear();
 }
 
+// XXH3, 64 bits. It catches accidents; it is no defence against a forger.
+std::uint64_t checksum_of(Bytes bytes);
+
 }  // namespace plasmid

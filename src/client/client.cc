@@ -12,7 +12,7 @@
 #include <tuple>
 #include <utility>
 
-#include "base/map.h"
+#include "base/containers.h"
 #include "client/client_state.h"
 #include "client/session.h"
 #include "os/tcp.h"

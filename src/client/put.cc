@@ -6,7 +6,7 @@
 #include <numeric>
 #include <tuple>
 
-#include "base/checksum.h"
+#include "base/bytes.h"
 #include "base/layout.h"
 #include "client/client_state.h"
 #include "client/new_objects.h"

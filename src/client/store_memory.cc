@@ -6,7 +6,7 @@
 #include <thread>
 #include <vector>
 
-#include "base/checksum.h"
+#include "base/bytes.h"
 #include "base/layout.h"
 #include "os/process.h"
 #include "os/store_file.h"

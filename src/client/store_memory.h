@@ -11,7 +11,7 @@
 #include <span>
 #include <vector>
 
-#include "base/map.h"
+#include "base/containers.h"
 #include "os/fd.h"
 #include "os/mapping.h"
 

@@ -1,6 +1,6 @@
 #include "core/channel.h"
 
-#include "base/checksum.h"
+#include "base/bytes.h"
 
 namespace plasmid {
 

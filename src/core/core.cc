@@ -136,7 +136,7 @@ Layer::Seat Core::attach(Layer& layer) {
 }
 
 void Core::publish(const Pin& copy) {
-  copy->vouched = context_.now;
+  copy->mark_live_at(context_.now);
   transfer_.leases().publish(copy, context_.settings.self);
 }
 

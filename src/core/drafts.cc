@@ -45,15 +45,15 @@ std::uint64_t Drafts::wanted() const {
   return staged == 0 ? needed_ : staged + 2 * needed_;
 }
 
-Taken Drafts::try_take() {
+Allocated Drafts::try_allocate() {
   Store& store = store_;
   if (wanted() > store.obtainable()) return short_of_bytes(wanted() - store.obtainable());
-  std::vector<Space> spaces;
+  std::vector<Reservation> spaces;
   std::vector<wire::Outcome> offsets;
   spaces.reserve(sizes_.size());
   offsets.reserve(sizes_.size());
   for (const std::uint64_t size : sizes_) {
-    std::optional<Space> space =
+    std::optional<Reservation> space =
         are_files_ ? store.reserve_file(size) : store.reserve(size, alignment_);
     if (!space) return short_of_holes(needed_ + alignment_ - kGranule, footprint(size));
     if (staged_) store.mark_staged(*space);
@@ -69,7 +69,7 @@ Taken Drafts::try_take() {
   return {};
 }
 
-bool Drafts::make_files(std::span<const Space> spaces) {
+bool Drafts::make_files(std::span<const Reservation> spaces) {
   for (std::size_t i = 0; i < spaces.size(); ++i) {
     if (!store_.files().make(spaces[i].extent(), sizes_[i])) return false;
   }
@@ -77,13 +77,13 @@ bool Drafts::make_files(std::span<const Space> spaces) {
 }
 
 bool Drafts::has_file_at(std::uint64_t offset) const {
-  return are_files_ && std::ranges::any_of(spaces_, [&](const Space& space) {
+  return are_files_ && std::ranges::any_of(spaces_, [&](const Reservation& space) {
            return space.extent().offset == offset;
          });
 }
 
 void Drafts::refuse(const Failure& failure) {
-  ListHook<Claim>::unlink();
+  ListHook<AllocationRequest>::unlink();
   reply<wire::Done>(std::vector(sizes_.size(), wire::Outcome{0, failure}));
 }
 
@@ -110,8 +110,8 @@ std::optional<std::vector<Pin>> Drafts::seal(std::span<const Ref> refs) {
       return std::nullopt;
     }
     const Pin& copy = copies.emplace_back(store_.add(ref, std::move(spaces_[index])));
-    copy->stage = Copy::Stage::kWhole;
-    copy->vouched = context_.now;
+    copy->mark_whole();
+    copy->mark_live_at(context_.now);
   }
   return copies;
 }

@@ -12,7 +12,7 @@
 
 namespace plasmid {
 
-class Drafts final : public Request, public Claim, public ListHook<Drafts> {
+class Drafts final : public Request, public AllocationRequest, public ListHook<Drafts> {
  public:
   static bool is_page_size(std::uint64_t size) { return size % kGranule == 0 && size <= kMiB; }
 
@@ -20,10 +20,10 @@ class Drafts final : public Request, public Claim, public ListHook<Drafts> {
 
   void start() override;
   Pending pending() const override;
-  Taken try_take() override;
+  Allocated try_allocate() override;
   bool give_up() override;
 
-  bool waits_for_room() const { return ListHook<Claim>::is_linked(); }
+  bool waits_for_room() const { return ListHook<AllocationRequest>::is_linked(); }
   void refuse(const Failure& failure);
   // When the worker's call began. In a scatter, that is earlier than this request.
   Time since() const;
@@ -36,7 +36,7 @@ class Drafts final : public Request, public Claim, public ListHook<Drafts> {
 
  private:
   std::uint64_t footprint(std::uint64_t size) const;
-  bool make_files(std::span<const Space> spaces);
+  bool make_files(std::span<const Reservation> spaces);
   std::uint64_t wanted() const;
 
   std::vector<std::uint64_t> sizes_;
@@ -45,7 +45,7 @@ class Drafts final : public Request, public Claim, public ListHook<Drafts> {
   bool staged_;
   bool are_files_;
   std::uint64_t needed_ = 0;
-  std::vector<Space> spaces_;
+  std::vector<Reservation> spaces_;
 };
 
 }  // namespace plasmid

@@ -26,13 +26,13 @@ void Gather::start() {
     return copy != nullptr && copy->storage().has_room() && !store.is_moving(*copy);
   });
   if (has_room) {
-    try_take();  // It waits for nobody.
+    try_allocate();  // It waits for nobody.
   } else if (const auto needed = bytes_without_room(store.capacity()); needed > store.capacity()) {
     const bool for_files = std::ranges::any_of(reads_, &Ref::is_file, &Read::ref);
     reject(no_room(worker_.tools(), needed, for_files));
   } else {
     admission_.submit_for_worker(*this, needed);
-    waits_for_room_ = Claim::is_linked();
+    waits_for_room_ = AllocationRequest::is_linked();
     look_out();
   }
 }
@@ -45,7 +45,7 @@ void Gather::look_out() {
 void Gather::on_settled(Read& /*read*/) {
   count_settled();
   if (!waits_for_room_ || unsettled_ > 1) return;
-  Claim::unlink();  // Each has failed.
+  AllocationRequest::unlink();  // Each has failed.
   count_settled();
 }
 
@@ -64,14 +64,14 @@ std::uint64_t Gather::bytes_without_room(std::uint64_t exact_above) const {
   return total([&](const Read& read) { return seen.insert(read.ref.id).second; });
 }
 
-Taken Gather::try_take() {
+Allocated Gather::try_allocate() {
   const auto is_moving = [&](const Read& read) { return store_.is_moving(read.ref.id); };
   if (std::ranges::any_of(reads_, is_moving)) return behind_a_move();
   // What is here is pinned first, so that making room for the rest cannot evict it.
   for (Read& read : reads_) {
     if (!read.failure) read.copy = store_.pin(read.ref.id);
   }
-  if (Taken taken = take_room(); !taken) {
+  if (Allocated taken = take_room(); !taken) {
     for (Read& read : reads_) read.copy = {};
     look_out();
     return taken;
@@ -85,7 +85,7 @@ Taken Gather::try_take() {
   return {};
 }
 
-Taken Gather::take_room() {
+Allocated Gather::take_room() {
   Store& store = store_;
   const std::uint64_t needed = bytes_without_room(store.obtainable());
   is_lone_ = needed <= kLargestLoneRead;

@@ -10,7 +10,7 @@
 
 namespace plasmid {
 
-class Gather final : public Request, public Claim, private Reader {
+class Gather final : public Request, public AllocationRequest, private Reader {
  public:
   Gather(Worker& worker, wire::Tag tag, const wire::In<wire::Get>& get);
 
@@ -19,7 +19,7 @@ class Gather final : public Request, public Claim, private Reader {
   }
   void start() override;
   Pending pending() const override;
-  Taken try_take() override;
+  Allocated try_allocate() override;
   std::size_t objects() const override { return reads_.size(); }
   bool give_up() override;
 
@@ -29,7 +29,7 @@ class Gather final : public Request, public Claim, private Reader {
   void on_settled(Read& read) override;
 
   std::uint64_t bytes_without_room(std::uint64_t exact_above) const;
-  Taken take_room();
+  Allocated take_room();
   void look_out();
   void count_settled();
 

@@ -70,10 +70,10 @@ void Read::on_restored(Restored result) {
 // A damaged copy gives up its room for a fetch of another, but only when its last pin has gone.
 void Read::begin_again() {
   copy = {};
-  if (!try_take()) reader_->tools().admission.queue(*this, Admission::Rank::kWorker);
+  if (!try_allocate()) reader_->tools().admission.queue(*this, Admission::Rank::kWorker);
 }
 
-Taken Read::try_take() {
+Allocated Read::try_allocate() {
   Store& store = reader_->tools().store;
   if (take_room(store)) {
     begin(*reader_);
@@ -113,7 +113,7 @@ void Read::show() {
 
 WaitReason Read::wait_reason() const {
   using enum WaitReason::Kind;
-  if (Claim::is_linked()) return {kRoom};
+  if (AllocationRequest::is_linked()) return {kRoom};
   if (RestoreWaiter::is_linked()) return {kDisk};
   if (Fetcher::Waiter::is_linked()) return reader_->tools().transfer.fetcher().wait_reason(*this);
   if (!Leases::Waiter::is_linked()) return {};
@@ -126,7 +126,7 @@ void Read::settle(const Failure& result) {
   Leases::Waiter::unlink();
   Detector::Wait::unlink();
   RestoreWaiter::unlink();
-  if (result) Claim::unlink();
+  if (result) AllocationRequest::unlink();
   failure = result;
   if (failure) {
     copy = {};

@@ -31,7 +31,7 @@ class Read final : private Fetcher::Waiter,
                    private Leases::Waiter,
                    private Detector::Wait,
                    private RestoreWaiter,
-                   private Claim {
+                   private AllocationRequest {
  public:
   Ref ref;
   Pin copy;  // Empty once it has failed.
@@ -56,7 +56,7 @@ class Read final : private Fetcher::Waiter,
   WaitReason wait_reason() const;
 
  private:
-  Taken try_take() override;
+  Allocated try_allocate() override;
   bool give_up() override;
   void on_fetched(const Failure& result) override;
   void on_restored(Restored result) override;

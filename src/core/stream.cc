@@ -37,10 +37,10 @@ void StreamRequest::on_settled(Read& read) {
 
 void StreamRequest::flush() {
   while (!upcoming_.empty() && upcoming_.front()->failure) {
-    ListHook<Claim>::unlink();
+    ListHook<AllocationRequest>::unlink();
     settled_.push_back(&track_next());
   }
-  if (ListHook<Claim>::is_linked()) return;
+  if (ListHook<AllocationRequest>::is_linked()) return;
   if (is_asked_ && !settled_.empty()) answer();
   if (begun_ == refs_.size()) return;
   if (!is_asked_ || !reads_.empty()) {
@@ -48,10 +48,10 @@ void StreamRequest::flush() {
   } else if (next_footprint() > store_.capacity()) {
     fail_next(Cause::kNeverFits);
   } else if (full_at_ == store_.releases()) {
-    if (!try_take()) fail_next(Cause::kNoRoom);
+    if (!try_allocate()) fail_next(Cause::kNoRoom);
   } else {
     admission_.submit(*this, Admission::Rank::kWorker);
-    if (ListHook<Claim>::is_linked()) look_out();
+    if (ListHook<AllocationRequest>::is_linked()) look_out();
   }
 }
 
@@ -73,8 +73,8 @@ void StreamRequest::look_out() {
 
 void StreamRequest::tick() { look_out(); }
 
-Taken StreamRequest::try_take() {
-  const Taken taken = begin_next();
+Allocated StreamRequest::try_allocate() {
+  const Allocated taken = begin_next();
   taken ? read_ahead() : look_out();
   return taken;
 }
@@ -97,7 +97,7 @@ void StreamRequest::read_ahead() {
   }
 }
 
-Taken StreamRequest::begin_next() {
+Allocated StreamRequest::begin_next() {
   Read& read = read_at(0);
   if (read.failure) {
     on_settled(track_next());

@@ -14,7 +14,7 @@
 namespace plasmid {
 
 class StreamRequest final : public Request,
-                            public Claim,
+                            public AllocationRequest,
                             public Deferred,
                             public Ticking,
                             private Reader {
@@ -24,7 +24,7 @@ class StreamRequest final : public Request,
   std::optional<Error> objection() const override { return object_to_nodes_of(refs_); }
   void start() override;
   Pending pending() const override;
-  Taken try_take() override;
+  Allocated try_allocate() override;
   bool give_up() override;
 
   // False if the worker is already waiting for an answer.
@@ -39,7 +39,7 @@ class StreamRequest final : public Request,
   void note_change() { enlist(worker_.tools().deferred, *this); }
 
   std::uint64_t next_footprint() const { return store_.footprint(refs_[begun_]); }
-  Taken begin_next();
+  Allocated begin_next();
   Read& read_at(std::size_t offset);
   void look_out();
   void fail_next(Cause cause);

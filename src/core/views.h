@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <span>
 
-#include "base/map.h"
+#include "base/containers.h"
 #include "store/store.h"
 
 namespace plasmid {

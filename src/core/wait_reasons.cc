@@ -18,7 +18,7 @@ constexpr std::size_t kMostExamined = 64;
 }  // namespace
 
 Request::Pending Gather::pending() const {
-  if (Claim::is_linked()) return {"get", {kRoom}, reads_.size()};
+  if (AllocationRequest::is_linked()) return {"get", {kRoom}, reads_.size()};
   while (known_settled_ < reads_.size() && !reads_[known_settled_].wait_reason()) {
     ++known_settled_;
   }
@@ -31,7 +31,7 @@ Request::Pending Gather::pending() const {
 }
 
 Request::Pending StreamRequest::pending() const {
-  WaitReason worst{ListHook<Claim>::is_linked() ? kRoom : kNone};
+  WaitReason worst{ListHook<AllocationRequest>::is_linked() ? kRoom : kNone};
   std::size_t examined = 0;
   for (auto next = reads_.begin(); next != reads_.end() && examined++ < kMostExamined; ++next) {
     worst.consider(next->first->wait_reason());
@@ -40,7 +40,7 @@ Request::Pending StreamRequest::pending() const {
 }
 
 Request::Pending Drafts::pending() const {
-  if (Claim::is_linked()) return {staged_ ? "scatter" : "put", {kRoom}, sizes_.size()};
+  if (AllocationRequest::is_linked()) return {staged_ ? "scatter" : "put", {kRoom}, sizes_.size()};
   return {.draft_bytes = needed_};
 }
 

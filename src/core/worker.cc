@@ -168,7 +168,7 @@ bool Worker::on_put(const wire::In<wire::Put>& put) {
     wire::append(outbox(), wire::Done{put.tag});
     return true;
   }
-  copy->vouched = tools_.context.now;
+  copy->mark_live_at(tools_.context.now);
   save_here(put.tag, std::span(&copy, 1));
   return true;
 }
@@ -234,7 +234,7 @@ bool Worker::on_adopt(const wire::Adopt& adopt) {
   }
   if (refuse_if_draining(adopt.tag, 1)) return true;
   const Pin copy = store.adopt(ref, *viewed);
-  copy->vouched = tools_.context.now;
+  copy->mark_live_at(tools_.context.now);
   save_here(adopt.tag, std::span(&copy, 1));
   return true;
 }

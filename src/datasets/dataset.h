@@ -10,7 +10,7 @@
 #include <set>
 #include <vector>
 
-#include "base/list.h"
+#include "base/containers.h"
 #include "datasets/image.h"
 
 namespace plasmid::datasets {

@@ -22,12 +22,12 @@ Image::Image(Images& images, const Key& key, wire::Shape shape)
   }
 }
 
-Taken Image::try_take() {
+Allocated Image::try_allocate() {
   Store& store = images_.store();
   const std::uint64_t needed = Layout(shape_.room()).footprint(kPage);
   if (needed > store.obtainable()) return short_of_bytes(needed - store.obtainable());
   if (images_.mappings_ + mappings_of(shape_) > kMostMappings) return short_of_bytes(1);
-  std::optional<Space> space = store.reserve(shape_.room(), kPage);
+  std::optional<Reservation> space = store.reserve(shape_.room(), kPage);
   if (!space) return short_of_holes(needed + kPage - kGranule, needed + kPage - kGranule);
 
   Ref nameless{.id = {images_.owner(), 0}};
@@ -67,7 +67,7 @@ bool Image::can_fetch(const Ref& source) const {
 void Image::fetch(const Ref& source) {
   ref_ = source;
   fetched_ = images_.store().adopt(source, room_);
-  fetched_->stage = Copy::Stage::kArriving;
+  fetched_->begin_arrival();
   fetch_tag_ = images_.next_tag_++;
   images_.fetches_.emplace(fetch_tag_, this);
   enter(Stage::kFetching);
@@ -119,17 +119,17 @@ bool Image::is_damaged() const {
 
 void Image::set_primary(bool is_primary) {
   if (own_->is_dropped()) return;
-  is_primary ? images_.store().make_primary(own_) : images_.store().make_cache(own_);
+  is_primary ? images_.store().make_primary(own_) : images_.store().make_cache(own_->id);
 }
 
 // An adopted copy that is not a primary leaves the store when the last peer has finished reading
 // it.
 void Image::retire() {
   is_retired_ = true;
-  Claim::unlink();
+  AllocationRequest::unlink();
   if (stage_ == Stage::kFetching) stop_fetching();
   if (own_) images_.directory_.abandon(std::span(&ref_.id.number, 1), images_.site_.now());
-  if (fetched_ && !fetched_->is_dropped()) images_.store().make_cache(fetched_);
+  if (fetched_ && !fetched_->is_dropped()) images_.store().make_cache(fetched_->id);
   own_ = fetched_ = {};
 }
 

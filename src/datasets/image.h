@@ -46,7 +46,7 @@ class FileHost {
 
 class Images;
 
-class Image final : private Claim {
+class Image final : private AllocationRequest {
  public:
   enum class Stage : std::uint8_t {
     kWaitingForRoom,
@@ -87,7 +87,7 @@ class Image final : private Claim {
  private:
   friend class Images;
 
-  Taken try_take() override;
+  Allocated try_allocate() override;
   bool give_up() override;
   void enter(Stage stage);
   void fail_with(Error error);

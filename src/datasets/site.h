@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "base/checksum.h"
+#include "base/bytes.h"
 #include "core/core.h"
 #include "wire/dataset_messages.h"
 

@@ -5,7 +5,7 @@
 #include <list>
 #include <optional>
 
-#include "base/map.h"
+#include "base/containers.h"
 #include "node/connection.h"
 #include "os/poller.h"
 #include "os/tcp.h"

@@ -12,7 +12,7 @@
 #include <thread>
 #include <vector>
 
-#include "base/list.h"
+#include "base/containers.h"
 #include "os/poller.h"
 
 namespace plasmid {

@@ -10,7 +10,7 @@
 #include <span>
 #include <vector>
 
-#include "base/map.h"
+#include "base/containers.h"
 #include "base/time.h"
 #include "wire/owner_messages.h"
 

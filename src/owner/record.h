@@ -6,7 +6,7 @@
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 
-#include "base/number_map.h"
+#include "base/containers.h"
 #include "plasmid/ref.h"
 
 namespace plasmid {

@@ -26,31 +26,31 @@ const Admission::Line* Admission::overdue_line() const {
   return nullptr;
 }
 
-void Admission::submit(Claim& claim, Rank rank) {
-  if (!is_clear_for(rank) || !claim.try_take()) queue(claim, rank);
+void Admission::submit(AllocationRequest& request, Rank rank) {
+  if (!is_clear_for(rank) || !request.try_allocate()) queue(request, rank);
 }
 
-void Admission::submit_for_worker(Claim& claim, std::uint64_t bytes) {
+void Admission::submit_for_worker(AllocationRequest& request, std::uint64_t bytes) {
   const std::uint64_t allowance = store_.capacity() / kShareToSlipPast;
   const bool may_slip =
       !is_clear_for(Rank::kWorker) && bytes <= allowance / 4 && slipped_past_ + bytes <= allowance;
-  if (!may_slip) return submit(claim, Rank::kWorker);
+  if (!may_slip) return submit(request, Rank::kWorker);
   slipped_past_ += bytes;
-  if (!claim.try_take()) queue(claim, Rank::kWorker);
+  if (!request.try_allocate()) queue(request, Rank::kWorker);
 }
 
-void Admission::queue(Claim& claim, Rank rank) {
-  claim.since_ = now_;
-  claim.leads_ = false;
-  claim.hopeless_below_ = 0;
+void Admission::queue(AllocationRequest& request, Rank rank) {
+  request.since_ = now_;
+  request.leads_ = false;
+  request.hopeless_below_ = 0;
   Line& line = lines_[static_cast<std::size_t>(rank)];
-  if (line.claims.empty()) {
+  if (line.requests.empty()) {
     line.gate = {};
     line.head = {};
     line.rest = {};
     line.turn_at = now_ + kBetweenTurns;
   }
-  line.claims.push_back(claim);
+  line.requests.push_back(request);
   changed_ = true;
 }
 
@@ -61,7 +61,7 @@ bool Admission::admit_waiting() {
   bool admitted = false;
   bool outranked = false;
   for (Line& line : lines_) {
-    if (line.claims.empty()) continue;
+    if (line.requests.empty()) continue;
     const bool yields = overdue != nullptr && overdue != &line;
     const bool is_behind = yields || (outranked && overdue != &line);
     follow(line, news, is_behind);
@@ -75,7 +75,7 @@ bool Admission::admit_waiting() {
         if (!has_turn && until > now_) line.turn_at = std::min(line.turn_at, until);
       }
     }
-    changed_ = changed_ || line.claims.empty();
+    changed_ = changed_ || line.requests.empty();
     outranked = outranked || line.is_closed();
   }
   // The lines that yielded to an overdue one get their chance as soon as it is no longer overdue.
@@ -88,16 +88,17 @@ bool Admission::admit_waiting() {
 }
 
 void Admission::close(Line& line, Duration patience) {
-  line.gate.close(now_, store_.begin_era(),
+  line.gate.close(now_, store_.begin_epoch(),
                   std::max(std::min(patience, full_timeout_ / 2), kFirstPatience));
   slipped_past_ = 0;
   if (is_for_workers(line)) shortfall_is_due_ = false;
 }
 
-// The next memory to be released may be that of the claims that the line lets past. If the line
-// closed on that at once, each of their steps would take twice as long as the last.
+// The gate stays open for a while, because the next memory to be released may belong to the
+// requests that it lets past. Closing on that at once would double the time of each of their steps.
 void Admission::open(Line& line) {
-  const bool holds_up_others = line.head.is_overdue || &line.claims.front() != &line.claims.back();
+  const bool holds_up_others =
+      line.head.is_overdue || &line.requests.front() != &line.requests.back();
   line.gate.open(holds_up_others ? now_ + line.gate.patience() : now_);
   line.rest = {};
   changed_ = true;
@@ -105,8 +106,8 @@ void Admission::open(Line& line) {
 }
 
 void Admission::start_with_new_head(Line& line) {
-  line.claims.front().leads_ = true;
-  line.head = {.last_hope = last_stir_,
+  line.requests.front().leads_ = true;
+  line.head = {.last_progress = last_progress_,
                .overdue_at = is_for_workers(line) ? kNever : now_ + kLongestOutranked};
   close(line, kFirstPatience);
   changed_ = true;
@@ -114,21 +115,22 @@ void Admission::start_with_new_head(Line& line) {
 
 // Brings the line up to date with what has become of the memory that its head waits for.
 void Admission::follow(Line& line, const Store::News& news, bool outranked) {
-  if (!line.claims.front().leads_) return start_with_new_head(line);
+  if (!line.requests.front().leads_) return start_with_new_head(line);
   Head& head = line.head;
-  // An overdue line closes anew now and then, since the memory may have changed hands while it was
-  // open. That gives the head new hope, so a hopeless one must have had time to fail in between.
+  // An overdue line closes again now and then, since the memory may have changed hands while it was
+  // open. Closing restarts the head's timeout, so the interval is long enough for a hopeless head
+  // to fail first.
   if (now_ >= head.overdue_at) {
     close(line, kFirstPatience);
     head.is_overdue = true;
     head.overdue_at = now_ + kLongestOutranked + 3 * full_timeout_;
   }
   if (outranked) {
-    head.is_relieved = false;
-    head.last_hope = last_stir_;
+    head.is_making_room = false;
+    head.last_progress = last_progress_;
   }
-  const bool draining = head.is_relieved || line.gate.waits_for(news.released);
-  if (draining || line.gate.waits_for(news.progressed)) head.last_hope = last_stir_ = now_;
+  const bool draining = head.is_making_room || line.gate.waits_for(news.released);
+  if (draining || line.gate.waits_for(news.progressed)) head.last_progress = last_progress_ = now_;
   if (draining) line.gate.on_draining(now_);
   if (line.gate.is_due_to_close(now_)) {
     close(line, 2 * line.gate.patience());
@@ -139,9 +141,9 @@ void Admission::follow(Line& line, const Store::News& news, bool outranked) {
 
 bool Admission::admit_heads(Line& line) {
   for (bool admitted = false;; admitted = true) {
-    if (line.claims.empty()) return admitted;
+    if (line.requests.empty()) return admitted;
     if (admitted) follow(line, {}, false);
-    const Taken taken = attempt(line.claims.front(), line);
+    const Allocated taken = attempt(line.requests.front(), line);
     if (taken) continue;
     if (is_for_workers(line) && std::exchange(shortfall_is_due_, false)) shortfall_ = taken.error();
     return admitted;
@@ -153,12 +155,12 @@ bool Admission::admit_the_rest(Line& line, bool retry_all) {
   bool admitted = false;
   std::size_t looked_at = 0;
   std::uint64_t enough = std::numeric_limits<std::uint64_t>::max();
-  for_each_member(line.claims, [&](Claim& claim) {
-    if (claim.leads_) return;
-    looked_at += claim.objects();
-    if (!retry_all && unpinned() < claim.hopeless_below_) {
-      enough = std::min(enough, claim.hopeless_below_);
-    } else if (const Taken taken = attempt(claim, line); !taken) {
+  for_each_member(line.requests, [&](AllocationRequest& request) {
+    if (request.leads_) return;
+    looked_at += request.objects();
+    if (!retry_all && unpinned() < request.hopeless_below_) {
+      enough = std::min(enough, request.hopeless_below_);
+    } else if (const Allocated taken = attempt(request, line); !taken) {
       enough = std::min(enough, enough_for(taken.error()));
     } else {
       admitted = true;
@@ -172,8 +174,8 @@ std::uint64_t Admission::enough_for(const Shortfall& shortfall) const {
   return store_.obtainable() + std::max({shortfall.lacking, shortfall.footprint, std::uint64_t{1}});
 }
 
-// While the head backs off, this answers in its stead, from what its last attempt found.
-Taken Admission::try_head(Line& line) {
+// Tries the head, unless it is backing off. The result is then that of its last attempt.
+Allocated Admission::try_head(Line& line) {
   Head& head = line.head;
   const bool lacks_bytes = head.shortfall.lacking > 0;
   const bool has_new_holes = store_.has_more_to_evict() ||
@@ -183,33 +185,33 @@ Taken Admission::try_head(Line& line) {
     if (lacks_bytes) head.shortfall.lacking = head.backoff.enough - store_.obtainable();
     return tl::unexpected(head.shortfall);
   }
-  Claim& claim = line.claims.front();
-  const Taken taken = claim.try_take();
+  AllocationRequest& request = line.requests.front();
+  const Allocated taken = request.try_allocate();
   if (taken) return taken;
-  head.backoff = {Backoff::end_after(claim.objects(), now_), enough_for(taken.error())};
+  head.backoff = {Backoff::end_after(request.objects(), now_), enough_for(taken.error())};
   head.shortfall = taken.error();
   head.compactions = compactor_.passes();
   return taken;
 }
 
-// Meets the claim, or else sets about making room for it.
-Taken Admission::attempt(Claim& claim, Line& line) {
+// Meets the request, or else sets about making room for it.
+Allocated Admission::attempt(AllocationRequest& request, Line& line) {
   const std::uint64_t refilling = store_.files().refilling();
-  const Taken taken = claim.leads_ ? try_head(line) : claim.try_take();
-  const bool relieved =
+  const Allocated taken = request.leads_ ? try_head(line) : request.try_allocate();
+  const bool is_making_room =
       !taken && (store_.files().refilling() > 0 ? await_refill(taken.error(), line, refilling)
                                                 : make_room(taken.error(), line));
-  if (claim.leads_) line.head.is_relieved = relieved;
+  if (request.leads_) line.head.is_making_room = is_making_room;
   if (taken) {
-    claim.unlink();
-    last_stir_ = now_;
+    request.unlink();
+    last_progress_ = now_;
   } else {
-    claim.hopeless_below_ = store_.obtainable() + taken.error().lacking;
+    request.hopeless_below_ = store_.obtainable() + taken.error().lacking;
   }
   return taken;
 }
 
-// Nothing is evicted for a claim that would still not fit.
+// Nothing is evicted for a request that would still not fit.
 bool Admission::reclaim(std::uint64_t bytes) {
   return reclaimer_ != nullptr &&
          reclaimer_->reclaim(bytes, bytes - std::min(bytes, spiller_.spillable()));
@@ -221,7 +223,7 @@ bool Admission::make_room(const Shortfall& shortfall, Line& line) {
   if (shortfall.lacking > 0)
     return reclaim(shortfall.lacking) || spiller_.make_room(shortfall.lacking);
   if (store_.has_more_to_evict()) {
-    line.turn_at = std::min(line.turn_at, now_ + Compactor::kRest);
+    line.turn_at = std::min(line.turn_at, now_ + Compactor::kPause);
     return true;
   }
   const Compactor::Progress progress = compactor_.step(shortfall.total, shortfall.footprint, now_);
@@ -229,52 +231,52 @@ bool Admission::make_room(const Shortfall& shortfall, Line& line) {
     // Pins are in the way. If they stay, only spilling can clear a stretch between them.
     if (reclaim(1)) return true;
     const auto bytes = std::clamp<std::uint64_t>(spiller_.spillable(), 1, shortfall.footprint);
-    return (line.gate.is_open() || line.head.is_relieved) && spiller_.make_room(bytes);
+    return (line.gate.is_open() || line.head.is_making_room) && spiller_.make_room(bytes);
   }
-  line.turn_at = std::min(line.turn_at, compactor_.rested_at());
-  return progress == Compactor::Progress::kMoved || line.head.is_relieved;
+  line.turn_at = std::min(line.turn_at, compactor_.next_step_at());
+  return progress == Compactor::Progress::kMoved || line.head.is_making_room;
 }
 
-// Room from files that have come and gone since the line closed is no reason to hope.
+// Room from files that have come and gone since the line closed does not count as progress.
 bool Admission::await_refill(const Shortfall& shortfall, const Line& line,
                              std::uint64_t refilling_before) {
   store_.evict_toward(shortfall.total);
-  return line.head.is_relieved || store_.files().refilling() > refilling_before ||
+  return line.head.is_making_room || store_.files().refilling() > refilling_before ||
          line.gate.waits_for(store_.refilling_since());
 }
 
-// Claims are in order of age, so only the head and those that fail are looked at.
+// Requests are in order of age, so only the head and those that fail are looked at.
 void Admission::expire() {
-  if (store_.mover().is_busy()) return;  // A claim may be waiting for nothing but the move.
+  if (store_.mover().is_busy()) return;  // A request may be waiting for nothing but the move.
   for (Line& line : lines_) {
-    for (auto next = line.claims.begin(); next != line.claims.end();) {
-      Claim& claim = *next++;
-      const Time hope = claim.leads_ ? line.head.last_hope : last_stir_;
-      if (now_ - std::max(claim.since_, hope) >= full_timeout_) {
-        meet_or_fail(claim, line);
-      } else if (!claim.leads_) {
+    for (auto next = line.requests.begin(); next != line.requests.end();) {
+      AllocationRequest& request = *next++;
+      const Time progress = request.leads_ ? line.head.last_progress : last_progress_;
+      if (now_ - std::max(request.since_, progress) >= full_timeout_) {
+        meet_or_fail(request, line);
+      } else if (!request.leads_) {
         break;
       }
     }
   }
 }
 
-// A claim that fits has only been waiting behind one that does not, so it is met instead.
-void Admission::meet_or_fail(Claim& claim, Line& line) {
-  if (claim.leads_) line.head.backoff = {};
-  if (attempt(claim, line) || (claim.leads_ && line.head.is_relieved)) return;
-  if (claim.give_up()) claim.unlink();
+// A request that fits has only been waiting behind one that does not, so it is met instead.
+void Admission::meet_or_fail(AllocationRequest& request, Line& line) {
+  if (request.leads_) line.head.backoff = {};
+  if (attempt(request, line) || (request.leads_ && line.head.is_making_room)) return;
+  if (request.give_up()) request.unlink();
   changed_ = true;
 }
 
 bool Admission::idle() const {
-  return std::ranges::all_of(lines_, [](const Line& line) { return line.claims.empty(); });
+  return std::ranges::all_of(lines_, [](const Line& line) { return line.requests.empty(); });
 }
 
 Time Admission::deadline() const {
-  Time deadline = store_.mover().is_busy() ? compactor_.rested_at() : kNever;
+  Time deadline = store_.mover().is_busy() ? compactor_.next_step_at() : kNever;
   for (const Line& line : lines_) {
-    if (line.claims.empty()) continue;
+    if (line.requests.empty()) continue;
     deadline = std::min({deadline, line.turn_at, line.gate.opens_at()});
   }
   return deadline;
@@ -282,7 +284,7 @@ Time Admission::deadline() const {
 
 std::uint64_t Admission::waiting() const {
   std::uint64_t count = 0;
-  for (const Line& line : lines_) count += line.claims.size();
+  for (const Line& line : lines_) count += line.requests.size();
   return count;
 }
 

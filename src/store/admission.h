@@ -1,14 +1,14 @@
 // Decides who gets memory next, when there is not enough for all.
 //
-// A claim is met whole or not at all, so two claims never hold half each. Claims wait in one line
-// for each rank. Room is made for the claim at the head of a line: by evicting cache, then by
-// spilling primaries, or by joining holes.
+// A request is met whole or not at all, so two requests never hold half each. Requests wait in one
+// line for each rank. Room is made for the request at the head of a line: by evicting cache, then
+// by spilling primaries, or by joining holes.
 //
 // Strict order would deadlock, since the head may need memory from a worker who is waiting behind
-// it. No order at all would starve a large claim. So each line has a Gate, which lets other claims
-// pass the head only while the memory that the head waits for is not draining.
+// it. No order at all would starve a large request. So each line has a Gate, which lets other
+// requests pass the head only while the memory that the head waits for is not draining.
 //
-// Trying a claim costs time in proportion to its objects, and a busy node releases memory many
+// Trying a request costs time in proportion to its objects, and a busy node releases memory many
 // thousand times a second. So a failed attempt is repeated only as its Backoff allows.
 #pragma once
 
@@ -17,16 +17,66 @@
 #include <optional>
 #include <tl/expected.hpp>
 
-#include "base/list.h"
+#include "base/containers.h"
 #include "base/time.h"
 #include "store/compactor.h"
-#include "store/gate.h"
-#include "store/spiller.h"
+#include "store/copy.h"
+#include "store/spill.h"
 #include "store/store.h"
 
 namespace plasmid {
 
-// Why a claim could not be met.
+// Whether requests may pass the head of one of Admission's lines.
+//
+// A gate closes for each new head, and stays closed while the memory that was held at that moment
+// is draining. Once that memory has stalled for the gate's patience, the gate opens. If more of the
+// memory drains after all, the gate was opened too soon, and it closes again with more patience.
+//
+//                 nothing drains             more drains             its least time
+//                 for its patience                                   open has passed
+//     kClosed ----------------------> kOpen -------------> kClosing -----------------> kClosed
+class Gate {
+ public:
+  bool is_open() const { return state_ != State::kClosed; }
+  Duration patience() const { return patience_; }
+  // Whether memory that was taken in this epoch was already held when the gate last closed.
+  bool waits_for(Epoch taken_in) const { return taken_in < closed_in_; }
+
+  bool is_due_to_open(Time now) const { return state_ == State::kClosed && now >= until_; }
+  bool is_due_to_close(Time now) const { return state_ == State::kClosing && now >= until_; }
+  Time opens_at() const { return is_open() ? kNever : until_; }
+
+  void close(Time now, Epoch epoch, Duration patience) {
+    state_ = State::kClosed;
+    closed_in_ = epoch;
+    patience_ = patience;
+    until_ = now + patience;
+  }
+
+  void open(Time at_least_until) {
+    state_ = State::kOpen;
+    until_ = at_least_until;
+  }
+
+  // Some of the memory that it waits for has been released, or is about to be.
+  void on_draining(Time now) {
+    if (is_open()) {
+      state_ = State::kClosing;
+    } else {
+      until_ = now + patience_;
+    }
+  }
+
+ private:
+  enum class State : std::uint8_t { kClosed, kOpen, kClosing };
+
+  State state_ = State::kClosed;
+  Time until_;  // It neither opens nor closes by itself before then.
+  Epoch closed_in_ = 0;
+  Duration patience_{};
+};
+
+// Why a request could not be met.
 struct Shortfall {
   std::uint64_t lacking = 0;  // Zero if the bytes are free, but no hole takes one of its objects.
   std::uint64_t total = 0;
@@ -35,21 +85,22 @@ struct Shortfall {
   bool is_behind_a_move() const { return lacking == 0 && footprint == 0; }
 };
 
-using Taken = tl::expected<void, Shortfall>;
+using Allocated = tl::expected<void, Shortfall>;
 
-inline Taken short_of_bytes(std::uint64_t lacking) {
+inline Allocated short_of_bytes(std::uint64_t lacking) {
   return tl::unexpected(Shortfall{.lacking = lacking});
 }
 
-inline Taken short_of_holes(std::uint64_t total, std::uint64_t footprint) {
+inline Allocated short_of_holes(std::uint64_t total, std::uint64_t footprint) {
   return tl::unexpected(Shortfall{.total = total, .footprint = footprint});
 }
 
-// One of its objects is being moved by compaction, and cannot be pinned until it has arrived.
-inline Taken behind_a_move() { return tl::unexpected(Shortfall{}); }
+// One of the request's objects is being moved by compaction, and must not be pinned until it has
+// arrived.
+inline Allocated behind_a_move() { return tl::unexpected(Shortfall{}); }
 
-// The store has refused room for one object.
-inline Taken short_of_room(const Store& store, const Ref& ref) {
+// Says why the store has refused an extent for one object.
+inline Allocated short_of_room(const Store& store, const Ref& ref) {
   if (store.is_moving(ref.id)) return behind_a_move();
   const std::uint64_t bytes = store.footprint(ref);
   return bytes > store.obtainable() ? short_of_bytes(bytes - store.obtainable())
@@ -74,21 +125,22 @@ struct Backoff {
   std::uint64_t enough = 0;
 };
 
-// Destroying a claim withdraws it.
-class Claim : public ListHook<Claim> {
+// Destroying a request withdraws it.
+class AllocationRequest : public ListHook<AllocationRequest> {
  public:
   // Takes all that it needs from the store, or takes nothing and says why. It must not submit
-  // claims.
-  virtual Taken try_take() = 0;
+  // requests.
+  virtual Allocated try_allocate() = 0;
 
-  // How many objects try_take() looks at.
+  // How many objects try_allocate() looks at.
   virtual std::size_t objects() const { return 1; }
 
-  // No memory that it waits for has moved for a whole --full-timeout. True to leave the line.
+  // Called when none of the memory that the request waits for has been released for a whole --full-
+  // timeout. Returns true to leave the line.
   virtual bool give_up() = 0;
 
  protected:
-  ~Claim() = default;
+  ~AllocationRequest() = default;
 
  private:
   friend class Admission;
@@ -110,8 +162,8 @@ class Reclaimer {
 
 class Admission {
  public:
-  // While a line is closed, those of later ranks are tried only in a turn now and then. A turn
-  // holds no room back, so a head that has waited for a second becomes *overdue*, and then its line
+  // While a line is closed, lines of later ranks are tried only in an occasional turn. A turn
+  // reserves nothing, so a head that has waited for a second becomes *overdue*, and its line then
   // goes before all the others.
   enum class Rank : std::uint8_t { kWorker, kPush, kStaging };
 
@@ -120,12 +172,12 @@ class Admission {
 
   void set_reclaimer(Reclaimer& reclaimer) { reclaimer_ = &reclaimer; }
 
-  // Meets the claim now if it fits and no closed line is in its way, or else queues it.
-  void submit(Claim& claim, Rank rank);
-  // The same for a worker. A claim for very few `bytes` slips past a closed line, as long as all
-  // the claims that have slipped past add up to very little.
-  void submit_for_worker(Claim& claim, std::uint64_t bytes);
-  void queue(Claim& claim, Rank rank);
+  // Meets the request now if it fits and no closed line is in its way, or else queues it.
+  void submit(AllocationRequest& request, Rank rank);
+  // The same for a worker. A request for very few `bytes` slips past a closed line, as long as all
+  // the requests that have slipped past add up to very little.
+  void submit_for_worker(AllocationRequest& request, std::uint64_t bytes);
+  void queue(AllocationRequest& request, Rank rank);
   bool is_clear_for(Rank rank) const;
 
   // The bytes that eviction and spilling together could provide.
@@ -135,18 +187,18 @@ class Admission {
     return std::max(bytes, std::min(bytes + spiller_.headroom(), to_be_had()));
   }
 
-  // Whether a new primary of this size may take its room at once, with no claim.
+  // Whether a new primary of this size may take its room at once, with no request.
   bool can_spare(std::uint64_t size) const {
     return idle() && with_headroom(Layout(size).footprint()) <= store_.obtainable();
   }
 
-  // Meets the queued claims that have come to fit. True if that may have made more work.
+  // Meets the queued requests that have come to fit. True if that may have made more work.
   bool admit_waiting();
 
   // What the first worker lacked when its line opened. Pushes are asked to give that much back.
   std::optional<Shortfall> take_shortfall() { return std::exchange(shortfall_, {}); }
 
-  // Fails the claims that have had no hope for a whole --full-timeout.
+  // Fails the requests that have seen no progress for a whole --full-timeout.
   void expire();
   bool idle() const;
   Time deadline() const;
@@ -154,26 +206,27 @@ class Admission {
   std::uint64_t moved_bytes() const { return compactor_.moved_bytes(); }
 
  private:
-  // How the claim at the head of a line is faring. It starts afresh with each head.
+  // How the request at the head of a line is faring. It starts afresh with each head.
   struct Head {
-    Time last_hope{};  // The head fails when this is a whole --full-timeout ago.
+    Time last_progress{};  // The head fails when this is a whole --full-timeout ago.
     Time overdue_at = kNever;
     bool is_overdue = false;
-    bool is_relieved = false;  // Room is being made for it.
-    // What its last attempt found. Room is made by that while it backs off.
+    bool is_making_room = false;  // Room is being made for it.
+    // What the head's last attempt found. Spilling and compaction go by this while the head backs
+    // off.
     Backoff backoff{};
     Shortfall shortfall{};
     std::uint64_t compactions = 0;
   };
 
   struct Line {
-    List<Claim> claims;
+    List<AllocationRequest> requests;
     Gate gate;
     Head head;
-    Backoff rest;  // For one pass over all the claims behind the head.
+    Backoff rest;  // For one pass over all the requests behind the head.
     Time turn_at;  // When the line is next tried even if it is outranked, or nothing has changed.
 
-    bool is_closed() const { return !gate.is_open() && !claims.empty(); }
+    bool is_closed() const { return !gate.is_open() && !requests.empty(); }
   };
 
   bool is_for_workers(const Line& line) const { return &line == &lines_.front(); }
@@ -184,9 +237,9 @@ class Admission {
   void follow(Line& line, const Store::News& news, bool outranked);
   bool admit_heads(Line& line);
   bool admit_the_rest(Line& line, bool retry_all);
-  Taken attempt(Claim& claim, Line& line);
-  void meet_or_fail(Claim& claim, Line& line);
-  Taken try_head(Line& line);
+  Allocated attempt(AllocationRequest& request, Line& line);
+  void meet_or_fail(AllocationRequest& request, Line& line);
+  Allocated try_head(Line& line);
   std::uint64_t enough_for(const Shortfall& shortfall) const;
   bool await_refill(const Shortfall& shortfall, const Line& line, std::uint64_t refilling_before);
   bool reclaim(std::uint64_t bytes);
@@ -208,7 +261,8 @@ class Admission {
   bool changed_ = false;
   bool was_overdue_ = false;  // Any line, at the last admit_waiting().
   std::uint64_t releases_seen_ = 0;
-  Time last_stir_;  // When a claim was last met, or a head had reason to hope.
+  // When a request was last met, or a head last saw progress.
+  Time last_progress_;
 };
 
 }  // namespace plasmid

@@ -1,15 +1,21 @@
 #include "store/compactor.h"
 
 #include <algorithm>
+#include <cstring>
 #include <functional>
+#include <optional>
+#include <utility>
+
+#include "store/store.h"
 
 namespace plasmid {
 namespace {
 
 constexpr std::uint64_t kEffortToLook = kKiB;  // At one region, hole or copy.
 constexpr std::uint64_t kEffortToSlide = 2 * kKiB;
-// Looking in vain should take a small part of the node's time.
-constexpr Duration kRestForVainStep = std::chrono::milliseconds(20);
+// After a survey that found nothing, the compactor pauses this long for each of its steps, so that
+// fruitless surveys take little of the node's time.
+constexpr Duration kPauseForVainStep = std::chrono::milliseconds(20);
 constexpr Duration kDeadEndLasts = std::chrono::milliseconds(200);
 
 std::uint64_t effort_in_step(const Store& store) {
@@ -18,13 +24,61 @@ std::uint64_t effort_in_step(const Store& store) {
 
 }  // namespace
 
+std::uint64_t Mover::index_oldest(std::uint64_t most) {
+  const std::uint64_t indexed = cache_.index_oldest(most);
+  return indexed + idle_.index_oldest(most - indexed);
+}
+
+std::vector<Copy*> Mover::movable_from(std::uint64_t offset) {
+  std::vector<Copy*> copies;
+  cache_.collect_from(offset, copies);
+  idle_.collect_from(offset, copies);
+  std::ranges::sort(copies, {}, [](const Copy* copy) { return copy->own.extent.offset; });
+  return copies;
+}
+
+void Mover::begin_slide(Copy& copy, Extent hole) {
+  allocator_.take(hole, hole);
+  note_moved(copy, hole.offset);
+  move_ = {&copy, hole.length};
+  ++moves_begun_;
+}
+
+std::uint64_t Mover::slide_on(std::uint64_t bytes) {
+  const Extent to = move_.copy->own.extent;
+  bytes = std::min(bytes, to.length - move_.done);
+  std::byte* next = memory_.subspan(to.offset + move_.done).data();
+  std::memmove(next, next + move_.distance, bytes);
+  move_.done += bytes;
+  if (move_.done == to.length) end_move();
+  return bytes;
+}
+
+void Mover::end_move() {
+  const Move move = std::exchange(move_, {});
+  allocator_.release({move.copy->own.extent.end(), move.distance});
+}
+
+bool Mover::slide_file(Copy& copy) {
+  const std::optional<Extent> to = files_.slide_down(copy.own.extent);
+  if (to) note_moved(copy, to->offset);
+  return to.has_value();
+}
+
+void Mover::note_moved(Copy& copy, std::uint64_t offset) {
+  copy.own.extent.offset = offset;
+  (copy.is_idle() ? idle_ : cache_).index(copy);
+}
+
+Compactor::Compactor(Store& store) : store_(store), mover_(store.mover()) {}
+
 Compactor::Progress Compactor::step(std::uint64_t wanted, std::uint64_t least, Time now) {
   if (is_known_to_be_stuck(least, now)) return Progress::kStuck;
-  if (now < rested_at_) return Progress::kNotYet;
-  const bool is_under_way = rested_at_ > now - std::chrono::seconds(1);
+  if (now < next_step_at_) return Progress::kNotYet;
+  const bool is_under_way = next_step_at_ > now - std::chrono::seconds(1);
   const std::uint64_t releases =
       store_.releases() - std::exchange(releases_seen_, store_.releases());
-  rested_at_ = now + kRest;
+  next_step_at_ = now + kPause;
   effort_left_ = effort_in_step(store_);
   ++steps_;
   if (mover_.is_busy()) {
@@ -42,8 +96,8 @@ Compactor::Progress Compactor::step(std::uint64_t wanted, std::uint64_t least, T
   while (!to_slide_.empty() && effort_left_ > 0) slide_region();
 
   if (to_slide_.empty() && !has_moved_) {
-    rested_at_ += kRestForVainStep * (std::exchange(steps_, 0) - 1);
-    dead_end_ = {least, store_.used(), store_.idle_bytes(), rested_at_ + kDeadEndLasts};
+    next_step_at_ += kPauseForVainStep * (std::exchange(steps_, 0) - 1);
+    dead_end_ = {least, store_.used(), store_.idle_bytes(), next_step_at_ + kDeadEndLasts};
     return Progress::kStuck;
   }
   if (to_slide_.empty()) {
@@ -54,20 +108,21 @@ Compactor::Progress Compactor::step(std::uint64_t wanted, std::uint64_t least, T
 }
 
 bool Compactor::finish_move(Time now) {
-  if (!mover_.is_busy() || now < rested_at_) return false;
-  rested_at_ = now + kRest;
+  if (!mover_.is_busy() || now < next_step_at_) return false;
+  next_step_at_ = now + kPause;
   effort_left_ = effort_in_step(store_);
   return move_on();
 }
 
-// Without this, the first claim in line would use up every step in vain, and leave others none.
+// Without this, the first request in line would use up every step in vain, and leave others none.
 bool Compactor::is_known_to_be_stuck(std::uint64_t least, Time now) const {
   return now < dead_end_.until && least >= dead_end_.least && store_.used() == dead_end_.used &&
          store_.idle_bytes() == dead_end_.idle;
 }
 
-// True once all is indexed. It keeps up with what has been used since the last step, since a gather
-// pins all that it has here each time that it is tried.
+// Returns true once all copies are indexed. Copies that were used since the last step are indexed
+// again without charge, since a gather pins all its local objects at each attempt and would
+// otherwise undo every step.
 bool Compactor::index(std::uint64_t used_since) {
   const std::uint64_t most = used_since + effort_left_ / kEffortToLook;
   const std::uint64_t indexed = mover_.index_oldest(most);
@@ -167,7 +222,7 @@ void Compactor::slide_region() {
   if (rest.length == 0) to_slide_.pop_front();
 }
 
-// False if nothing can follow it yet.
+// Returns false if the next copy must wait for a later step.
 bool Compactor::slide(Copy& copy, Extent hole) {
   spend(kEffortToSlide);
   if (!copy.is_file) {

@@ -1,4 +1,4 @@
-// Joins holes, for a claim that finds enough bytes free but no hole that is large enough.
+// Joins holes, for a request that finds enough bytes free but no hole that is large enough.
 //
 // It slides unpinned copies toward the start of the store. Nobody else knows the offset of an
 // unpinned copy, so moving one takes no message. Pinned copies cut the store into *stretches*, and
@@ -16,30 +16,87 @@
 #include <vector>
 
 #include "base/time.h"
-#include "store/store.h"
+#include "store/allocator.h"
+#include "store/copy.h"
+#include "store/files.h"
 
 namespace plasmid {
+
+// Moves unpinned copies toward the start of the store. The Compactor decides which to move.
+//
+// A large copy is moved in steps, so that the node does not pause. At most one copy is on its way
+// at a time. That copy already has its new extent, and its bytes are not to be read until it has
+// arrived. Reads, grants and pushes wait for that. A pin would finish the move at once.
+class Mover {
+ public:
+  // Every copy that can be moved is in `cache` or in `idle`.
+  Mover(MutableBytes memory, Allocator& allocator, Files& files, LruList& cache, LruList& idle)
+      : memory_(memory), allocator_(allocator), files_(files), cache_(cache), idle_(idle) {}
+
+  // Copies can be found by address only once they are indexed: see LruList. Indexes at most `most`
+  // copies, and returns how many.
+  std::uint64_t index_oldest(std::uint64_t most);
+  bool is_indexed() const { return cache_.is_indexed() && idle_.is_indexed(); }
+  std::uint64_t region_end(std::uint64_t offset) const { return idle_.region_end(offset); }
+  // The indexed copies that start between `offset` and region_end(offset), in that order.
+  std::vector<Copy*> movable_from(std::uint64_t offset);
+
+  // REQUIRES: the copy is not pinned, the hole ends where it starts, and no other is moving.
+  void begin_slide(Copy& copy, Extent hole);
+  // Moves at most `bytes` of the moving copy, and returns how many.
+  std::uint64_t slide_on(std::uint64_t bytes);
+  // Ends the move without copying the rest, for a copy whose bytes are no longer wanted.
+  void abandon() { end_move(); }
+  // A file moves all at once, since its bytes are not copied. False if it stays where it is.
+  bool slide_file(Copy& copy);
+
+  bool is_busy() const { return move_.copy != nullptr; }
+  bool is_moving(const Copy& copy) const { return move_.copy == &copy; }
+  std::uint64_t moves_begun() const { return moves_begun_; }
+  // The moving copy also holds the end of its old extent, until it has arrived.
+  std::uint64_t extra_bytes_held() const { return move_.distance; }
+
+ private:
+  struct Move {
+    Copy* copy = nullptr;
+    std::uint64_t distance = 0;
+    std::uint64_t done = 0;
+  };
+
+  void end_move();
+  void note_moved(Copy& copy, std::uint64_t offset);
+
+  MutableBytes memory_;
+  Allocator& allocator_;
+  Files& files_;
+  LruList& cache_;
+  LruList& idle_;
+  Move move_;
+  std::uint64_t moves_begun_ = 0;
+};
+
+class Store;
 
 class Compactor {
  public:
   enum class Progress : std::uint8_t { kMoved, kNotYet, kStuck };
 
-  // Between steps, for the node to turn to its peers.
-  static constexpr Duration kRest = std::chrono::milliseconds(1);
+  // The pause between steps, in which the node serves its peers.
+  static constexpr Duration kPause = std::chrono::milliseconds(1);
 
-  explicit Compactor(Store& store) : store_(store), mover_(store.mover()) {}
+  explicit Compactor(Store& store);
 
   // One step toward a hole of `wanted` bytes. If no stretch has that much free, it joins the holes
-  // of those that have `least`. It does nothing before rested_at().
+  // of those that have `least`. It does nothing before next_step_at().
   Progress step(std::uint64_t wanted, std::uint64_t least, Time now);
 
-  // One step of the move that is under way, whether or not a claim still wants the hole. True if
+  // One step of the move that is under way, whether or not a request still wants the hole. True if
   // the copy has now arrived.
   bool finish_move(Time now);
 
-  // Grows whenever a plan has been carried out, so a claim that has waited for it may now fit.
+  // Grows whenever a plan has been carried out, so a request that has waited for it may now fit.
   std::uint64_t passes() const { return passes_; }
-  Time rested_at() const { return rested_at_; }
+  Time next_step_at() const { return next_step_at_; }
   std::uint64_t moved_bytes() const { return moved_bytes_; }
 
  private:
@@ -88,7 +145,7 @@ class Compactor {
   std::uint64_t effort_left_ = 0;  // Of this step, in bytes that could be moved with it.
   Duration::rep steps_ = 0;        // Since the survey began.
   std::uint64_t releases_seen_ = 0;
-  Time rested_at_ = Time::min();
+  Time next_step_at_ = Time::min();
   std::uint64_t moved_bytes_ = 0;
   std::uint64_t passes_ = 0;
 };

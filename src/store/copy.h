@@ -1,29 +1,30 @@
-// What a node knows about its copy of one object. The Store owns every Copy.
+// What a node knows about its copy of one object, and the lists in which unpinned copies age. The
+// Store owns every Copy.
 #pragma once
 
 #include <bit>
 #include <cstdint>
 #include <memory>
+#include <vector>
 
-#include "base/bitmap.h"
 #include "base/bytes.h"
+#include "base/containers.h"
 #include "base/layout.h"
-#include "base/list.h"
 #include "base/time.h"
 #include "plasmid/ref.h"
 #include "wire/failure.h"
 
 namespace plasmid {
 
-// A count that goes up each time that a line of claims closes. It tells the memory that was taken
-// before a claim began to wait from the memory that was taken afterwards.
-using Era = std::uint64_t;
+// A count that goes up each time that a line of requests closes. It tells the memory that was taken
+// before a request began to wait from the memory that was taken afterwards.
+using Epoch = std::uint64_t;
 
 // Where an object's bytes are. Several ids share one after an adoption.
 struct Storage {
   Extent extent;  // Empty while they are only on disk.
   std::uint64_t spilled_at = kNotSpilled;
-  Era held_since = 0;
+  Epoch held_since = 0;
 
   static constexpr std::uint64_t kNotSpilled = ~std::uint64_t{0};
 
@@ -32,31 +33,56 @@ struct Storage {
 };
 
 // This node's copy of an object. The hook is its place in an LruList.
-struct Copy : ListHook<Copy> {
-  enum class Stage : std::uint8_t {
-    kArriving,  // Served to peers as far as `landed` goes.
-    kWhole,     // Checked, but not for workers: it waits for its turn in a push, or is staged.
-    kVisible,
-  };
-
+//
+// Only src/store writes the public fields, which say where the bytes are and what keeps them there.
+// Transfers and leases record their progress through the methods.
+class Copy : public ListHook<Copy> {
+ public:
   ObjectId id;
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;
-  Storage own;                     // Unused if it was adopted.
-  Copy* adopted_from = nullptr;    // That one lasts while it has adopters.
-  std::unique_ptr<Bitmap> landed;  // The checked blocks of a large object that is arriving.
-  Time vouched = Time::min();      // When the object was last known to be live.
+  Storage own;                   // Unused if it was adopted.
+  Copy* adopted_from = nullptr;  // That one lasts while it has adopters.
   std::uint32_t pins = 0;
   std::uint32_t adopters = 0;
-  Stage stage = Stage::kArriving;
-  bool primary = false;       // Never evicted.
-  bool recorded : 1 = false;  // The owner knows of it, and will say when it is freed.
-  bool was_sent : 1 = false;  // To any peer.
-  bool staged = false;        // Only passing through, on its way to its home.
-  bool unloaded = false;      // Its bytes are on disk, and not or not yet in the room that it has.
-  bool unreadable = false;    // The disk has failed to give them, and not given them all since.
-  bool is_file = false;       // See store/files.h.
-  ErrorCode dropped{};        // Why it is out of the table. Pins and adopters alone keep its bytes.
+  bool primary = false;   // Never evicted.
+  bool staged = false;    // Only passing through, on its way to its home.
+  bool unloaded = false;  // Its bytes are on disk, and not or not yet in the room that it has.
+  bool is_file = false;   // See store/files.h.
+  ErrorCode dropped{};    // Why it is out of the table. Pins and adopters alone keep its bytes.
+
+  // A copy is first arriving, and is served to peers as far as its blocks have landed. It is then
+  // whole: checked, but hidden from workers while it waits for its turn in a push or is staged.
+  // Last it is visible. REQUIRES of these calls: the copy is pinned.
+  void begin_arrival() {
+    stage_ = Stage::kArriving;
+    if (!layout().is_small()) landed_ = std::make_unique<Bitmap>(layout().all_blocks());
+  }
+  void mark_landed(std::uint32_t block) {
+    if (landed_) landed_->set(block);
+  }
+  void mark_damaged(std::uint32_t block) { landed_->reset(block); }
+  void abandon_arrival() { landed_.reset(); }
+  void mark_whole() {
+    landed_.reset();
+    stage_ = Stage::kWhole;
+  }
+  void mark_visible() { stage_ = Stage::kVisible; }
+  // The checked blocks of a large object that is arriving, and otherwise null.
+  const Bitmap* landed() const { return landed_.get(); }
+
+  // The latest time at which the object is known to have been live.
+  Time live_at() const { return live_at_; }
+  void mark_live_at(Time time) { live_at_ = std::max(live_at_, time); }
+  // Whether the owner knows of this copy, and so will say when the object is freed.
+  bool is_recorded() const { return recorded_; }
+  void set_recorded(bool recorded) { recorded_ = recorded; }
+  // Whether any peer has been sent a block of it.
+  bool was_sent() const { return was_sent_; }
+  void mark_sent() { was_sent_ = true; }
+  // Whether the disk has failed to give its bytes, and has not given them all since.
+  bool is_unreadable() const { return host().unreadable_; }
+  void set_unreadable(bool unreadable) { host().unreadable_ = unreadable; }
 
   // The copy whose storage this one uses.
   Copy& host() { return adopted_from != nullptr ? *adopted_from : *this; }
@@ -64,11 +90,10 @@ struct Copy : ListHook<Copy> {
   const Storage& storage() const { return host().own; }
 
   Layout layout() const { return Layout(size); }
-  bool is_whole() const { return stage != Stage::kArriving; }
-  bool is_visible() const { return stage == Stage::kVisible; }
+  bool is_whole() const { return stage_ != Stage::kArriving; }
+  bool is_visible() const { return stage_ == Stage::kVisible; }
   bool is_dropped() const { return dropped != ErrorCode{}; }
   bool is_in_memory() const { return !host().unloaded; }
-  bool is_unreadable() const { return host().unreadable; }
   bool must_be_kept() const { return (primary && !is_dropped()) || adopters > 0; }
   // Once it is unpinned, its memory can be had only by spilling or moving it.
   bool is_idle() const { return must_be_kept() && !own.is_spilled(); }
@@ -78,13 +103,13 @@ struct Copy : ListHook<Copy> {
 
   bool has(std::uint64_t block) const {
     if (block >= layout().all_blocks()) return false;
-    return is_whole() || (landed && landed->test(static_cast<std::uint32_t>(block)));
+    return is_whole() || (landed_ && landed_->test(static_cast<std::uint32_t>(block)));
   }
 
   std::uint64_t arrived_bytes() const {
-    if (!landed) return is_whole() ? size : 0;
+    if (!landed_) return is_whole() ? size : 0;
     std::uint64_t blocks = 0;
-    for (const std::uint64_t word : landed->words()) blocks += std::popcount(word);
+    for (const std::uint64_t word : landed_->words()) blocks += std::popcount(word);
     return std::min(blocks * layout().block_size(), size);
   }
 
@@ -93,6 +118,16 @@ struct Copy : ListHook<Copy> {
     const Extent within = layout().extent(block);
     return {storage().extent.offset + within.offset, within.length};
   }
+
+ private:
+  enum class Stage : std::uint8_t { kArriving, kWhole, kVisible };
+
+  Stage stage_ = Stage::kArriving;
+  bool recorded_ : 1 = false;
+  bool was_sent_ : 1 = false;
+  bool unreadable_ : 1 = false;
+  std::unique_ptr<Bitmap> landed_;
+  Time live_at_ = Time::min();
 };
 
 // The failure to give a caller that was counting on a copy which the node `here` has dropped.
@@ -101,5 +136,44 @@ inline Failure why_dropped(const Copy& copy, const Ref& ref, const Address& here
   if (copy.dropped == ErrorCode::kObjectFreed) return {copy.dropped, Cause::kNone, ref.owner_node};
   return {copy.dropped, Cause::kNoCopy, here};
 }
+
+// A list of unpinned copies, least recently used first.
+//
+// The compactor needs to find copies by where they lie instead, and no put should pay for that. So
+// copies are *indexed* only when it asks: each is moved, by the same hook, to a list for its region
+// of the store. Indexed copies lose their order among themselves, but all count as older than the
+// copies that were used since.
+class LruList {
+ public:
+  explicit LruList(std::uint64_t capacity);
+  LruList(const LruList&) = delete;
+  LruList& operator=(const LruList&) = delete;
+  // A dropped copy that still has adopters belongs to its list.
+  ~LruList();
+
+  // A copy leaves by unlinking itself.
+  void add(Copy& copy) { unindexed_.push_back(copy); }
+  Copy* oldest();  // Null if there is none.
+
+  // Indexes at most so many, and says how many.
+  std::uint64_t index_oldest(std::uint64_t most);
+  bool is_indexed() const { return unindexed_.empty(); }
+  // Files an indexed copy under its new region, after it has been moved.
+  void index(Copy& copy);
+
+  // Of the region that `offset` is in.
+  std::uint64_t region_end(std::uint64_t offset) const {
+    return ((offset >> shift_) + 1) << shift_;
+  }
+  // Adds the indexed copies that start between `offset` and region_end(offset).
+  void collect_from(std::uint64_t offset, std::vector<Copy*>& copies);
+
+ private:
+  std::uint64_t capacity_;
+  int shift_;
+  List<Copy> unindexed_;
+  std::vector<List<Copy>> regions_;  // Empty until something is indexed.
+  std::size_t first_in_use_ = 0;     // None before it has a copy.
+};
 
 }  // namespace plasmid

@@ -11,7 +11,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "base/map.h"
+#include "base/containers.h"
 #include "store/allocator.h"
 
 namespace plasmid {

@@ -23,10 +23,10 @@ Pin Store::pin(const ObjectId& id) {
 }
 
 template <class Allocate>
-std::optional<Space> Store::reserve_by(std::uint64_t bytes, Allocate allocate) {
+std::optional<Reservation> Store::reserve_by(std::uint64_t bytes, Allocate allocate) {
   has_more_to_evict_ = false;
   for (std::size_t evicted = 0; bytes <= obtainable() && !has_more_to_evict_;) {
-    if (const std::optional<Extent> extent = allocate()) return Space(*this, *extent, era_);
+    if (const std::optional<Extent> extent = allocate()) return Reservation(*this, *extent, epoch_);
     if (cache_.oldest() == nullptr || files_.refilling() > 0) break;
     evict_coldest();
     has_more_to_evict_ = ++evicted == kMostEvictedAtOnce;
@@ -34,16 +34,16 @@ std::optional<Space> Store::reserve_by(std::uint64_t bytes, Allocate allocate) {
   return std::nullopt;
 }
 
-std::optional<Space> Store::reserve(std::uint64_t size, std::uint64_t alignment) {
+std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alignment) {
   const std::uint64_t bytes = Layout(size).footprint(alignment);
   return reserve_by(bytes, [&] { return allocator_.allocate(bytes, alignment); });
 }
 
-std::optional<Space> Store::reserve_file(std::uint64_t size) {
+std::optional<Reservation> Store::reserve_file(std::uint64_t size) {
   return reserve_by(files_.length_for(size), [&] { return files_.allocate(size); });
 }
 
-std::optional<Space> Store::reserve_for(const Copy& copy) {
+std::optional<Reservation> Store::reserve_for(const Copy& copy) {
   return copy.is_file ? reserve_file(copy.size) : reserve(copy.size);
 }
 
@@ -71,9 +71,9 @@ void Store::on_refilled(Extent room) {
   ++releases_;
 }
 
-void Store::mark_staged(Space& space) {
-  space.staged_ = true;
-  staged_bytes_ += space.extent_.length;
+void Store::mark_staged(Reservation& reservation) {
+  reservation.staged_ = true;
+  staged_bytes_ += reservation.extent_.length;
 }
 
 Copy& Store::add_to_table(const Ref& ref) {
@@ -90,31 +90,31 @@ Copy& Store::add_to_table(const Ref& ref) {
   return *copy;
 }
 
-Pin Store::add(const Ref& ref, Space space) {
+Pin Store::add(const Ref& ref, Reservation reservation) {
   Copy& copy = add_to_table(ref);
-  copy.staged = space.staged_;
-  give_room(copy, std::move(space));
+  copy.staged = reservation.staged_;
+  give_room(copy, std::move(reservation));
   return {*this, copy};
 }
 
 Pin Store::add_whole(const Ref& ref, Bytes bytes) {
-  std::optional<Space> space = reserve(ref.size);
-  if (!space) return {};
-  copy_bytes(bytes, space->extent().of(memory_));
-  Pin copy = add(ref, std::move(*space));
-  copy->stage = Copy::Stage::kWhole;
+  std::optional<Reservation> reservation = reserve(ref.size);
+  if (!reservation) return {};
+  copy_bytes(bytes, reservation->extent().of(memory_));
+  Pin copy = add(ref, std::move(*reservation));
+  copy->mark_whole();
   return copy;
 }
 
-void Store::give_room(Copy& copy, Space space) {
-  copy.own.extent = space.extent_;
-  copy.own.held_since = space.held_since_;
-  space.store_ = nullptr;
+void Store::give_room(Copy& copy, Reservation reservation) {
+  copy.own.extent = reservation.extent_;
+  copy.own.held_since = reservation.held_since_;
+  reservation.store_ = nullptr;
 }
 
 Pin Store::adopt(const Ref& ref, const Pin& source) {
   Copy& copy = add_to_table(ref);
-  copy.stage = Copy::Stage::kWhole;
+  copy.mark_whole();
   copy.adopted_from = &source->host();
   ++copy.adopted_from->adopters;
   return {*this, copy};
@@ -122,8 +122,9 @@ Pin Store::adopt(const Ref& ref, const Pin& source) {
 
 Pin Store::pin_or_add(const Ref& ref) {
   if (Pin here = pin(ref.id)) return here;
-  std::optional<Space> space = ref.is_file() ? reserve_file(ref.size) : reserve(ref.size);
-  return space ? add(ref, std::move(*space)) : Pin();
+  std::optional<Reservation> reservation =
+      ref.is_file() ? reserve_file(ref.size) : reserve(ref.size);
+  return reservation ? add(ref, std::move(*reservation)) : Pin();
 }
 
 void Store::make_primary(const Pin& copy) {
@@ -161,7 +162,7 @@ bool Store::drop_up_to(std::size_t count, OwnerId owner, ErrorCode why) {
   return holds_any_of(owner);
 }
 
-// From here on it belongs to its pins and adopters.
+// After this the copy is owned by its pins and adopters, and the last of them destroys it.
 void Store::remove_from_table(Copy& copy, ErrorCode why) {
   const auto owner = owners_.find(copy.id.owner);
   auto& [copies, all_bytes, primary_bytes] = owner->second;
@@ -190,9 +191,9 @@ Pin Store::pin_idlest() {
 
 bool Store::find_room_for(const Pin& copy) {
   if (copy->storage().has_room()) return true;
-  std::optional<Space> space = reserve_for(*copy);
-  if (!space) return false;
-  give_room(copy->host(), std::move(*space));
+  std::optional<Reservation> reservation = reserve_for(*copy);
+  if (!reservation) return false;
+  give_room(copy->host(), std::move(*reservation));
   return true;
 }
 
@@ -209,7 +210,7 @@ void Store::fall_back_on_disk(Copy& copy) {
   for (const Pin& old : pin_sharers(*host)) {
     remove_from_table(*old, ErrorCode::kObjectCorrupt);
     const Pin heir = enter_heir(*old, new_host);
-    heir->stage = old->stage;
+    old->is_visible() ? heir->mark_visible() : heir->mark_whole();
     if (new_host) continue;
     heir->own.spilled_at = std::exchange(host->own.spilled_at, Storage::kNotSpilled);
     heir->unloaded = true;
@@ -218,12 +219,12 @@ void Store::fall_back_on_disk(Copy& copy) {
 }
 
 Pin Store::fetch_anew(const Pin& unreadable) {
-  std::optional<Space> space = reserve_for(*unreadable);
-  if (!space) return {};
+  std::optional<Reservation> reservation = reserve_for(*unreadable);
+  if (!reservation) return {};
   ++unreadable->host().adopters;
   remove_from_table(*unreadable, ErrorCode::kObjectCorrupt);
   Pin heir = enter_heir(*unreadable, {});
-  give_room(*heir, std::move(*space));
+  give_room(*heir, std::move(*reservation));
   fallbacks_.emplace(&*heir, &unreadable->host());
   return heir;
 }
@@ -235,23 +236,25 @@ void Store::let_go_of_fallback(Copy& copy) {
   fallbacks_.erase(found);
   --fallback->adopters;
   if (copy.is_visible() || copy.dropped == ErrorCode::kObjectFreed) return;
-  enter_heir(copy, fallback)->stage = Copy::Stage::kVisible;
+  enter_heir(copy, fallback)->mark_visible();
 }
 
-// A copy that is to the owner what `old` was. Without a source it has no storage yet.
+// Adds a copy that takes the place of `old` in the owner's records. Without a `source` it has no
+// storage yet.
 Pin Store::enter_heir(const Copy& old, const Pin& source) {
   const Ref ref{.id = old.id,
                 .size = old.size,
                 .checksum = old.checksum,
                 .kind = old.is_file ? Ref::Kind::kFile : Ref::Kind::kBytes};
   Pin heir = source ? adopt(ref, source) : Pin(*this, add_to_table(ref));
-  heir->vouched = old.vouched;
-  heir->recorded = old.recorded;
+  heir->mark_live_at(old.live_at());
+  heir->set_recorded(old.is_recorded());
   if (old.primary) make_primary(heir);
   return heir;
 }
 
-// The copies in the table that use its storage. Nothing lists adopters, since only damage asks.
+// Pins all copies that share the storage of `host`. This scans the table, because it is needed only
+// after damage and is not worth an index.
 std::vector<Pin> Store::pin_sharers(Copy& host) {
   if (host.adopters == 0) return {Pin(*this, host)};
   std::vector<Pin> sharers;
@@ -272,13 +275,14 @@ void Store::on_first_pin(Copy& copy) {
     idle_bytes_ -= copy.own.extent.length;
   } else {
     cache_bytes_ -= copy.own.extent.length;
-    copy.own.held_since = era_;
+    copy.own.held_since = epoch_;
   }
 }
 
 void Store::on_last_unpin(Copy& copy) {
   if (std::exchange(copy.staged, false)) staged_bytes_ -= copy.own.extent.length;
-  if (copy.unloaded) unload(copy);  // It was given room, and then not read.
+  // An unloaded copy may have been given an extent that was then not read into.
+  if (copy.unloaded) unload(copy);
   if (!copy.is_dropped()) remove_if_useless(copy);
   if (!fallbacks_.empty()) let_go_of_fallback(copy);
 
@@ -293,7 +297,7 @@ void Store::on_last_unpin(Copy& copy) {
 
 void Store::remove_if_useless(Copy& copy) {
   if (!copy.is_visible()) return remove_from_table(copy, ErrorCode::kCancelled);
-  // Without memory of its own, it would be cache that nothing ever evicts.
+  // A cache copy with no extent of its own is in no LRU list, so nothing else would ever evict it.
   if (!copy.must_be_kept() && !copy.own.has_room()) evict(copy);
 }
 
@@ -318,12 +322,12 @@ void Store::destroy(Copy& copy) {
   if (copy.own.is_spilled()) unspilled_.push_back({copy.own.spilled_at, copy.layout().footprint()});
 }
 
-void Store::release(const Space& space) {
-  if (space.staged_) staged_bytes_ -= space.extent_.length;
-  release(space.extent_, space.held_since_);
+void Store::release(const Reservation& reservation) {
+  if (reservation.staged_) staged_bytes_ -= reservation.extent_.length;
+  release(reservation.extent_, reservation.held_since_);
 }
 
-void Store::release(Extent extent, Era held_since) {
+void Store::release(Extent extent, Epoch held_since) {
   if (files_.begin_refill(extent)) {
     refilling_since_ = std::min(refilling_since_, held_since);
   } else {

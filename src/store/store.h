@@ -20,40 +20,38 @@
 #include <utility>
 #include <vector>
 
-#include "base/map.h"
-#include "base/number_map.h"
-#include "base/pool.h"
+#include "base/containers.h"
 #include "store/allocator.h"
+#include "store/compactor.h"
 #include "store/copy.h"
 #include "store/files.h"
-#include "store/lru_list.h"
-#include "store/mover.h"
 #include "store/tombstones.h"
 
 namespace plasmid {
 
 class Store;
 
-// Room in the store that belongs to no object yet. It is released when the Space is destroyed.
-class Space {
+// An extent that belongs to no object yet. It is released when the Reservation is destroyed.
+class Reservation {
  public:
-  Space(Space&& other) noexcept
+  Reservation(Reservation&& other) noexcept
       : store_(std::exchange(other.store_, nullptr)),
         extent_(other.extent_),
         held_since_(other.held_since_),
         staged_(other.staged_) {}
-  Space& operator=(Space&&) = delete;
-  ~Space();
+  Reservation& operator=(Reservation&&) = delete;
+  ~Reservation();
 
   Extent extent() const { return extent_; }
 
  private:
   friend class Store;
-  Space(Store& store, Extent extent, Era era) : store_(&store), extent_(extent), held_since_(era) {}
+  Reservation(Store& store, Extent extent, Epoch epoch)
+      : store_(&store), extent_(extent), held_since_(epoch) {}
 
   Store* store_;
   Extent extent_;
-  Era held_since_;
+  Epoch held_since_;
   bool staged_ = false;
 };
 
@@ -89,13 +87,13 @@ class Pin {
 
 class Store {
  public:
-  // Tells Admission whether a wait is getting anywhere. Each field is the oldest era in which some
-  // memory was taken: memory that has since been released, and memory whose transfer has since
+  // Tells Admission whether a wait is getting anywhere. Each field is the oldest epoch in which
+  // some memory was taken: memory that has since been released, and memory whose transfer has since
   // moved a block.
   struct News {
-    static constexpr Era kNone = std::numeric_limits<Era>::max();
-    Era released = kNone;
-    Era progressed = kNone;
+    static constexpr Epoch kNone = std::numeric_limits<Epoch>::max();
+    Epoch released = kNone;
+    Epoch progressed = kNone;
   };
 
   // A `quota` of zero is none.
@@ -109,16 +107,16 @@ class Store {
   bool was_lately_freed(const ObjectId& id) const { return tombstones_.contains(id); }
   bool holds_any_of(OwnerId owner) const { return owners_.contains(owner); }
 
-  // Room for an object of `size`, evicting cache if it must.
-  std::optional<Space> reserve(std::uint64_t size, std::uint64_t alignment = kGranule);
-  std::optional<Space> reserve_file(std::uint64_t size);
-  // The last reserve() gave up only so that the node would not pause for long.
+  // Reserves an extent for an object of `size`, evicting cache if it must.
+  std::optional<Reservation> reserve(std::uint64_t size, std::uint64_t alignment = kGranule);
+  std::optional<Reservation> reserve_file(std::uint64_t size);
+  // Whether the last reserve() stopped evicting only to keep the node's pause short.
   bool has_more_to_evict() const { return has_more_to_evict_; }
   // Evicts cache until so much is free, or will be once it has been refilled.
   void evict_toward(std::uint64_t bytes);
-  // Counts the space in staged_bytes() until it is released, or until the copy that is made of it
-  // is first unpinned.
-  void mark_staged(Space& space);
+  // Counts the reservation in staged_bytes() until it is released, or until the copy that is made
+  // of it is first unpinned.
+  void mark_staged(Reservation& reservation);
 
   // Adds an object's footprint to `bytes`. The sum stops far beyond any capacity, and never
   // overflows.
@@ -146,12 +144,12 @@ class Store {
   bool prepare(const Copy& copy);
   void on_refilled(Extent room);
   // When the oldest of the room that is being refilled was taken.
-  Era refilling_since() const { return refilling_since_; }
+  Epoch refilling_since() const { return refilling_since_; }
 
   // These two make a new copy. An added one is arriving. An adopted one is whole, since it shares
   // the bytes of `source`.
   // REQUIRES: the store has no copy of this object.
-  Pin add(const Ref& ref, Space space);
+  Pin add(const Ref& ref, Reservation reservation);
   Pin adopt(const Ref& ref, const Pin& source);
   // A new copy of a small object, made from `bytes`. Empty if there is no room.
   Pin add_whole(const Ref& ref, Bytes bytes);
@@ -177,7 +175,7 @@ class Store {
 
   // The next primary to spill, if any: the one least recently used.
   Pin pin_idlest();
-  // Gives a copy that is only on disk the room to be read into. False if there is none.
+  // Gives a copy that is only on disk an extent to be read into. False if none is free.
   bool find_room_for(const Pin& copy);
   // REQUIRES: the copy is spilled, and nothing reads its memory.
   void unload(Copy& copy);
@@ -237,16 +235,16 @@ class Store {
   // Grows whenever memory is released, loses its last pin, or begins to be moved.
   std::uint64_t releases() const { return releases_ + mover_.moves_begun(); }
 
-  Era begin_era() { return ++era_; }
+  Epoch begin_epoch() { return ++epoch_; }
   News take_news() { return std::exchange(news_, {}); }
-  // A block of this copy has moved. That is news if it brings the end of a pin nearer.
+  // Records that a block of this copy was transferred, if that brings the end of its pin nearer.
   void note_progress(const Copy& copy) {
     if (copy.is_visible() && (copy.is_in_memory() || !copy.storage().has_room())) return;
     news_.progressed = std::min(news_.progressed, copy.storage().held_since);
   }
 
  private:
-  friend class Space;
+  friend class Reservation;
   friend class Pin;
 
   static constexpr std::uint64_t kFarBeyondCapacity = std::uint64_t{1} << 62;
@@ -258,8 +256,8 @@ class Store {
   };
 
   template <class Allocate>
-  std::optional<Space> reserve_by(std::uint64_t bytes, Allocate allocate);
-  std::optional<Space> reserve_for(const Copy& copy);
+  std::optional<Reservation> reserve_by(std::uint64_t bytes, Allocate allocate);
+  std::optional<Reservation> reserve_for(const Copy& copy);
   void evict_coldest();
   Copy& add_to_table(const Ref& ref);
   Pin enter_heir(const Copy& old, const Pin& lender);
@@ -267,14 +265,14 @@ class Store {
   std::vector<Pin> pin_sharers(Copy& host);
   void remove_from_table(Copy& copy, ErrorCode why);
   void evict(Copy& copy);
-  void give_room(Copy& copy, Space space);
+  void give_room(Copy& copy, Reservation reservation);
   void on_first_pin(Copy& copy);
   void on_last_unpin(Copy& copy);
   void remove_if_useless(Copy& copy);
   void add_to_lru(Copy& copy);
   void destroy(Copy& copy);
-  void release(Extent extent, Era held_since);
-  void release(const Space& space);
+  void release(Extent extent, Epoch held_since);
+  void release(const Reservation& reservation);
 
   MutableBytes memory_;
   std::uint64_t quota_;
@@ -282,14 +280,15 @@ class Store {
   Pool<Copy> pool_;
   Files files_{allocator_};
   bool has_more_to_evict_ = false;
-  // By owner first, so that one owner's end costs no more than its own objects.
+  // Keyed by owner first, so that dropping one owner's copies costs nothing for the others'.
   Map<OwnerId, Holdings> owners_;
   // Each unpinned copy that has storage of its own is in one of these.
   LruList cache_{memory_.size()};
   LruList idle_{memory_.size()};
   LruList on_disk_{memory_.size()};
   Mover mover_{memory_, allocator_, files_, cache_, idle_};
-  // For each copy of fetch_anew(), the storage that it stands in for, of which it is an adopter.
+  // Maps each copy that fetch_anew() made to the unreadable copy that it replaces. The new copy
+  // counts as an adopter of the old, which keeps the old one alive.
   Map<const Copy*, Copy*> fallbacks_;
   Tombstones tombstones_;
   std::vector<ObjectId> evicted_;
@@ -300,12 +299,12 @@ class Store {
   std::uint64_t idle_bytes_ = 0;
   std::uint64_t staged_bytes_ = 0;
   std::uint64_t releases_ = 0;
-  Era era_ = 0;
-  Era refilling_since_ = News::kNone;
+  Epoch epoch_ = 0;
+  Epoch refilling_since_ = News::kNone;
   News news_;
 };
 
-inline Space::~Space() {
+inline Reservation::~Reservation() {
   if (store_ != nullptr && extent_.length > 0) store_->release(*this);
 }
 

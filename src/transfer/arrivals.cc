@@ -26,8 +26,8 @@ void Arrivals::Arrival::on_fetched(const Failure& failure) {
   queue.note_change();
 }
 
-Taken Arrivals::OfferQueue::try_take() {
-  if (Taken taken = arrivals.try_start(offers[started]); !taken) return taken;
+Allocated Arrivals::OfferQueue::try_allocate() {
+  if (Allocated taken = arrivals.try_start(offers[started]); !taken) return taken;
   for (++started; started < offers.size(); ++started) {
     if (arrivals.decline(offers[started]) || !arrivals.try_start(offers[started])) break;
   }
@@ -58,7 +58,7 @@ void Arrivals::on_withdraw(PeerId peer, const wire::Withdraw& withdraw) {
   if (queue == nullptr) return;
   const std::uint64_t index = withdraw.offer - queue->settled_on_link;
   if (index >= queue->offers.size()) return;
-  if (index == queue->started) queue->ListHook<Claim>::unlink();
+  if (index == queue->started) queue->ListHook<AllocationRequest>::unlink();
   queue->offers[index].on_fetched(failure_here(ErrorCode::kCancelled, Cause::kNone));
 }
 
@@ -73,7 +73,7 @@ void Arrivals::on_reset(PeerId peer) {
   const OfferQueue* queue = find_stable(queues_, peer);
   if (queue == nullptr) return;
   for (const Arrival& arrival : queue->offers) {
-    if (!arrival.copy || !arrival.copy->landed || arrival.copy->is_dropped()) continue;
+    if (!arrival.copy || arrival.copy->landed() == nullptr || arrival.copy->is_dropped()) continue;
     Interrupted& interrupted = interrupted_.emplace_back();
     interrupted.copy = arrival.copy;
     interrupted.since = context_.ticks;
@@ -102,7 +102,7 @@ void Arrivals::flush() {
 }
 
 void Arrivals::start_more(OfferQueue& queue) {
-  while (queue.started < queue.offers.size() && !queue.ListHook<Claim>::is_linked()) {
+  while (queue.started < queue.offers.size() && !queue.ListHook<AllocationRequest>::is_linked()) {
     Arrival& next = queue.offers[queue.started];
     if (const Failure refusal = next.outcome ? Failure{} : decline(next)) next.outcome = refusal;
     const Copy* here = store_.find(next.offer.ref.id);
@@ -132,7 +132,7 @@ Failure Arrivals::decline(const Arrival& arrival) const {
   return crowded ? failure_here(ErrorCode::kStoreFull, Cause::kCrowded) : Failure{};
 }
 
-Taken Arrivals::try_start(Arrival& arrival) {
+Allocated Arrivals::try_start(Arrival& arrival) {
   if (arrival.outcome) return {};
   const Ref& ref = arrival.offer.ref;
   if (store_.is_moving(ref.id)) return behind_a_move();
@@ -209,7 +209,7 @@ void Arrivals::start_again_from(OfferQueue& queue, std::size_t first) {
     arrival.outcome.reset();
     arrival.checked = 0;
   }
-  queue.ListHook<Claim>::unlink();
+  queue.ListHook<AllocationRequest>::unlink();
   admission_.queue(queue, Admission::Rank::kPush);
 }
 

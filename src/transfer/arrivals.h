@@ -59,9 +59,9 @@ class Arrivals {
 
   // One sender's offers. It claims room for those that it has, and then goes to the back of the
   // line.
-  struct OfferQueue final : Claim, ListHook<OfferQueue> {
+  struct OfferQueue final : AllocationRequest, ListHook<OfferQueue> {
     OfferQueue(Arrivals& of, PeerId id) : arrivals(of), peer(id) {}
-    Taken try_take() override;
+    Allocated try_allocate() override;
     bool give_up() override;
     void note_change() { enlist(arrivals.changed_, *this); }
 
@@ -86,7 +86,7 @@ class Arrivals {
   };
 
   Failure decline(const Arrival& arrival) const;
-  Taken try_start(Arrival& arrival);
+  Allocated try_start(Arrival& arrival);
   const Address& holder_for(const Arrival& arrival) const;
   void start_fetch(Arrival& arrival);
   static std::size_t first_to_give_way(const OfferQueue& queue);

@@ -11,7 +11,7 @@
 #include <cstdint>
 #include <utility>
 
-#include "base/list.h"
+#include "base/containers.h"
 #include "base/units.h"
 #include "transfer/context.h"
 

@@ -12,7 +12,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/list.h"
+#include "base/containers.h"
 #include "transfer/peers.h"
 
 namespace plasmid {

@@ -21,7 +21,7 @@ Download::Download(Tools& tools, const Ref& ref, Pin copy, Lane lane)
       copy_(std::move(copy)),
       missing_blocks_(Layout(ref.size).all_blocks()),
       is_referable_(lane != Lane::kPushes) {
-  if (missing_blocks_ > 1) copy_->landed = std::make_unique<Bitmap>(missing_blocks_);
+  copy_->begin_arrival();
 }
 
 // The grants are revoked first, so that nothing lands in memory that has been given back.
@@ -29,7 +29,7 @@ Download::~Download() {
   cancel();
   leave_swarm();
   if (is_complete()) return;
-  copy_->landed.reset();
+  copy_->abandon_arrival();
   tools_.store.drop(*copy_, failure_);
 }
 
@@ -97,21 +97,20 @@ bool Download::land(Want& from, const Landed& piece) {
   }
   from.mismatches = 0;
   tools_.store.note_progress(*copy_);
-  copy_->vouched = std::max(copy_->vouched, piece.vouched);
-  if (copy_->landed) copy_->landed->set(piece.block);
+  copy_->mark_live_at(piece.vouched);
+  copy_->mark_landed(piece.block);
   if (--missing_blocks_ > 0) return true;
-  copy_->landed.reset();
-  copy_->stage = Copy::Stage::kWhole;
+  copy_->mark_whole();
   enlist(tools_.changed, *this);
   return true;
 }
 
 void Download::audit(std::uint32_t block) {
   const Layout layout = copy_->layout();
-  if (!copy_->landed || !copy_->has(layout.root())) return;
+  if (copy_->landed() == nullptr || !copy_->has(layout.root())) return;
   const auto damaged = layout.audit(tools_.store.bytes(*copy_), copy_->checksum, block);
   if (!damaged) return;
-  copy_->landed->reset(*damaged);
+  copy_->mark_damaged(*damaged);
   ++missing_blocks_;
   want_again(*damaged);
 }

@@ -9,7 +9,7 @@
 
 #include <boost/intrusive/set.hpp>
 
-#include "base/pool.h"
+#include "base/containers.h"
 #include "transfer/download.h"
 #include "transfer/leases.h"
 #include "transfer/search.h"

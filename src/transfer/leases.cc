@@ -28,10 +28,10 @@ void Leases::await_renewal(Waiter& waiter, OwnerId owner) {
 
 void Leases::publish(const Pin& copy, const Address& owner_node) {
   if (copy->is_visible()) return;
-  copy->stage = Copy::Stage::kVisible;
-  copy->recorded = copy->primary;
+  copy->mark_visible();
+  copy->set_recorded(copy->primary);
   Lease& lease = lease_of(copy->id.owner, owner_node);
-  if (!copy->recorded) add_change(lease, {copy->id.number, wire::Change::kHeld});
+  if (!copy->is_recorded()) add_change(lease, {copy->id.number, wire::Change::kHeld});
 }
 
 void Leases::condemn(Copy& copy) {
@@ -49,8 +49,8 @@ bool Leases::is_reporting_damage(const ObjectId& id) const {
 
 void Leases::report_unreadable(Copy& copy) {
   if (copy.is_dropped() || copy.is_in_memory()) return;
-  Copy& host = copy.host();
-  if (std::exchange(host.unreadable, true) && host.adopters == 0) return;
+  if (copy.is_unreadable() && copy.host().adopters == 0) return;
+  copy.set_unreadable(true);
   note_gone(copy.id, wire::Change::kUnreadable);
 }
 
@@ -76,8 +76,8 @@ void Leases::add_change(Lease& lease, wire::Reported change) {
 }
 
 Time Leases::vouched(const Copy& copy) const {
-  const Lease* lease = copy.recorded ? find_stable(leases_, copy.id.owner) : nullptr;
-  return lease == nullptr ? copy.vouched : std::max(copy.vouched, lease->renewed);
+  const Lease* lease = copy.is_recorded() ? find_stable(leases_, copy.id.owner) : nullptr;
+  return lease == nullptr ? copy.live_at() : std::max(copy.live_at(), lease->renewed);
 }
 
 // A lease goes by the clock and not by ticks, since it must run out while this node is frozen.
@@ -141,7 +141,7 @@ void Leases::finish_round(Lease& lease, bool renews) {
     if (change != wire::Change::kHeld && change != wire::Change::kGone) lease.damaged.erase(number);
     const bool held = change == wire::Change::kHeld || change == wire::Change::kUnreadable;
     Copy* copy = held ? store_.find({lease.owner, number}) : nullptr;
-    if (copy != nullptr && copy->is_visible()) copy->recorded = true;
+    if (copy != nullptr && copy->is_visible()) copy->set_recorded(true);
   }
   if (renews) lease.renewed = lease.round->sent;
   lease.round.reset();

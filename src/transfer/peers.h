@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "base/map.h"
+#include "base/containers.h"
 #include "transfer/context.h"
 #include "wire/frame.h"
 #include "wire/peer_messages.h"

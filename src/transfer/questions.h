@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/list.h"
+#include "base/containers.h"
 #include "transfer/detector.h"
 #include "wire/owner_messages.h"
 

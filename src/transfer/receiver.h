@@ -8,7 +8,7 @@
 #include <limits>
 #include <optional>
 
-#include "base/pool.h"
+#include "base/containers.h"
 #include "transfer/budget.h"
 #include "transfer/detector.h"
 

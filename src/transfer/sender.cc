@@ -19,7 +19,7 @@ bool can_serve(const Copy* copy, const wire::Grant& grant) {
 }  // namespace
 
 std::optional<PeerId> Referrals::relay_for(PeerId reader, const Copy& copy) {
-  if (!copy.was_sent) return std::nullopt;
+  if (!copy.was_sent()) return std::nullopt;
   if (demands_.size() == kMostDemands && !demands_.contains(copy.id)) return std::nullopt;
   Demand& demand = demands_[copy.id];
   demand.last_request = context_.ticks;
@@ -81,7 +81,7 @@ Sender::Sent& Sender::send(Outlet& outlet, Copy& copy, wire::Piece piece, std::u
   if (!outlet.in_flight) outlet.in_flight.emplace(peers_, detector_, outlet.peer);
   Sent& sent = outlet.unacknowledged.emplace_back(Pin(store_, copy), window, piece.length);
   store_.note_progress(copy);
-  copy.was_sent = true;
+  copy.mark_sent();
   peers_.send_piece(outlet.peer, piece, offset);
   sent_bytes_ += piece.length;
   return sent;

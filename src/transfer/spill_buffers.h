@@ -10,7 +10,7 @@
 #include <optional>
 #include <vector>
 
-#include "store/spill_file.h"
+#include "store/spill.h"
 #include "store/store.h"
 #include "transfer/leases.h"
 #include "wire/peer_messages.h"

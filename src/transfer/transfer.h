@@ -5,7 +5,7 @@
 #include <cstdint>
 
 #include "store/admission.h"
-#include "store/restorer.h"
+#include "store/spill.h"
 #include "transfer/arrivals.h"
 #include "transfer/fetcher.h"
 #include "transfer/push_queues.h"

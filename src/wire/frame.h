@@ -13,7 +13,6 @@
 #include <limits>
 
 #include "base/bytes.h"
-#include "base/checksum.h"
 #include "wire/route.h"
 
 namespace plasmid::wire {

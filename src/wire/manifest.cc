@@ -7,7 +7,7 @@
 #include <climits>
 #include <numeric>
 
-#include "base/checksum.h"
+#include "base/bytes.h"
 #include "base/layout.h"
 
 namespace plasmid::wire {

@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <span>
 
-#include "base/checksum.h"
+#include "base/bytes.h"
 #include "plasmid/ref.h"
 #include "wire/codec.h"
 #include "wire/failure.h"

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "input.h"
-#include "store/spill_file.h"
+#include "store/spill.h"
 
 namespace plasmid::fuzz {
 

@@ -1,6 +1,6 @@
 #include "fake_worker.h"
 
-#include "base/checksum.h"
+#include "base/bytes.h"
 
 namespace plasmid::fuzz {
 

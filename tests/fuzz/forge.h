@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "all_messages.h"
-#include "base/checksum.h"
+#include "base/bytes.h"
 #include "base/layout.h"
 #include "input.h"
 

@@ -7,8 +7,8 @@
 #include <map>
 #include <vector>
 
+#include "base/containers.h"
 #include "base/layout.h"
-#include "base/map.h"
 #include "sim/outages.h"
 
 namespace plasmid::sim {

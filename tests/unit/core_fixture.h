@@ -129,7 +129,7 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
   // A readable copy, which its owner has just vouched for.
   Pin add_copy(const Ref& ref, bool primary = false) {
     Pin copy = store_.pin_or_add(ref);
-    copy->vouched = now_;
+    copy->mark_live_at(now_);
     if (primary) store_.make_primary(copy);
     transfer_.leases().publish(copy, ref.owner_node);
     return copy;

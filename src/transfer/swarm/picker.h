@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/bitmap.h"
+#include "base/containers.h"
 #include "base/random.h"
 
 namespace plasmid {

@@ -4,8 +4,8 @@
 #include <bit>
 #include <cmath>
 
+#include "base/bytes.h"
 #include "base/check.h"
-#include "base/checksum.h"
 
 namespace plasmid {
 namespace {
@@ -71,7 +71,8 @@ Swarm::Swarm(Tools& tools, Members members, PeerId holder, Lane lane)
     member.swarm_ = this;
     member.index_ = index;
     const Copy& copy = member.copy();
-    for (std::uint32_t block = 0; copy.landed && block < copy.landed->size(); ++block) {
+    for (std::uint32_t block = 0; copy.landed() != nullptr && block < copy.landed()->size();
+         ++block) {
       if (copy.has(block)) note_landed(unit_of(member, block));
     }
   }

@@ -12,7 +12,7 @@
 #include <optional>
 #include <vector>
 
-#include "base/bitmap.h"
+#include "base/containers.h"
 #include "transfer/sender.h"
 #include "transfer/swarm/rings.h"
 

@@ -1,6 +1,6 @@
 #include "base/layout.h"
 
-#include "base/checksum.h"
+#include "base/bytes.h"
 #include "unit/support.h"
 
 namespace plasmid {

@@ -4,8 +4,7 @@
 #include <array>
 #include <map>
 
-#include "base/number_map.h"
-#include "base/pool.h"
+#include "base/containers.h"
 #include "base/random.h"
 
 namespace plasmid {

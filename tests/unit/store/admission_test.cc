@@ -11,20 +11,20 @@ namespace {
 using std::chrono::milliseconds;
 using Rank = Admission::Rank;
 
-struct Asker final : Claim {
+struct Asker final : AllocationRequest {
   Asker(Store& of, std::uint64_t bytes) : store(of), size(bytes) {}
 
-  Taken try_take() override {
+  Allocated try_allocate() override {
     ++tries;
     if (auto taken = store.reserve(size)) space.emplace(std::move(*taken));
-    return space ? Taken() : short_of_room(store, {.size = size});
+    return space ? Allocated() : short_of_room(store, {.size = size});
   }
   std::size_t objects() const override { return count; }
   bool give_up() override { return gave_up = true; }
 
   Store& store;
   std::uint64_t size;
-  std::optional<Space> space;
+  std::optional<Reservation> space;
   std::size_t count = 1;
   int tries = 0;
   bool gave_up = false;
@@ -52,7 +52,7 @@ class FullStore : public testing::Test {
   ObjectId make_a_primary() {
     askers_.pop_front();
     const Pin copy = store_.pin_or_add(ref_of(1, kKiB));
-    copy->stage = Copy::Stage::kVisible;
+    copy->mark_visible();
     store_.make_primary(copy);
     return copy->id;
   }

@@ -1,5 +1,6 @@
 #include "store/compactor.h"
 
+#include "store/store.h"
 #include "unit/support.h"
 
 namespace plasmid {
@@ -14,7 +15,7 @@ class Compaction : public testing::Test {
   // A primary whose bytes depend on its number and their place.
   void add(std::uint64_t number, std::uint64_t size) {
     const Pin copy = store_.pin_or_add(ref_of(number, size));
-    copy->stage = Copy::Stage::kVisible;
+    copy->mark_visible();
     store_.make_primary(copy);
     std::ranges::copy(contents(number, size), copy->own.extent.of(MutableBytes(memory_)).begin());
   }
@@ -34,7 +35,7 @@ class Compaction : public testing::Test {
   }
 
   Progress step(std::uint64_t wanted) {
-    return compactor_.step(wanted, wanted, std::max(Time(), compactor_.rested_at()));
+    return compactor_.step(wanted, wanted, std::max(Time(), compactor_.next_step_at()));
   }
 
   Buffer memory_ = Buffer(kCapacity);

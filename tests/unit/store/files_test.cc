@@ -1,5 +1,5 @@
 #include "sim/fake_files.h"
-#include "store/restorer.h"
+#include "store/spill.h"
 #include "unit/support.h"
 
 namespace plasmid {
@@ -16,7 +16,7 @@ class StoreOfFiles : public testing::Test, public Disk {
 
   Pin add(std::uint64_t number) {
     Pin copy = store_.pin_or_add(ref_of(number));
-    if (copy && store_.prepare(*copy)) copy->stage = Copy::Stage::kVisible;
+    if (copy && store_.prepare(*copy)) copy->mark_visible();
     return copy;
   }
 
@@ -53,7 +53,7 @@ TEST_F(StoreOfFiles, ADamagedFileThatFallsBackOnDiskIsStillAFile) {
 TEST_F(StoreOfFiles, AnUnreadableFileIsTriedAgainInAFile) {
   Copy& copy = add_spilled(1);
   store_.unload(*store_.pin(copy.id));
-  copy.unreadable = true;
+  copy.set_unreadable(true);
   const Time now;
   SpillFile file(this, kMiB, std::chrono::seconds(1), now);
   Restorer restorer(store_, file);

@@ -10,7 +10,7 @@ class StoreOfThree : public testing::Test {
  protected:
   Pin add(std::uint64_t number, OwnerId owner = kOwner) {
     Pin copy = store_.pin_or_add({.id = {owner, number}, .size = kKiB});
-    if (copy) copy->stage = Copy::Stage::kVisible;
+    if (copy) copy->mark_visible();
     return copy;
   }
 
@@ -87,7 +87,7 @@ TEST(Store, MuchCacheIsEvictedInSeveralGoes) {
   Buffer memory(4 * kMiB);
   Store store(memory);
   for (std::uint64_t number = 0; store.used() < store.capacity(); ++number) {
-    store.pin_or_add(ref_of(number, kGranule))->stage = Copy::Stage::kVisible;
+    store.pin_or_add(ref_of(number, kGranule))->mark_visible();
   }
   int goes = 1;
   for (; !store.reserve(3 * kMiB); ++goes) ASSERT_TRUE(store.has_more_to_evict());

@@ -53,7 +53,7 @@ TEST_F(Lease, CopiesAreNoOrphansWhileTheQuestionWaitsBehindPayload) {
 TEST_F(Lease, AReplicaIsReportedSinceAFreeMayHaveOvertakenIt) {
   confirm(next_report());
   const Pin landed = store_.pin_or_add(ref_of(2, kKiB));
-  landed->stage = Copy::Stage::kWhole;
+  landed->mark_whole();
   ASSERT_TRUE(hear(1, encoded(wire::Offer{ref_of(2, kKiB), 1, wire::Keep::kReplica})));
   EXPECT_TRUE(landed->primary);
   EXPECT_THAT(next_report().items, SizeIs(1));

@@ -1,9 +1,9 @@
-#include "store/lru_list.h"
+#include "store/copy.h"
 
 #include <algorithm>
 #include <bit>
 
-#include "base/pool.h"
+#include "base/containers.h"
 #include "base/units.h"
 
 namespace plasmid {

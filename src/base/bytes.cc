@@ -1,4 +1,4 @@
-#include "base/checksum.h"
+#include "base/bytes.h"
 
 #include <xxhash.h>
 #ifdef __x86_64__

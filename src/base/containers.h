@@ -1,0 +1,321 @@
+// The containers that the code shares. Hash tables and lists are Boost's. NumberMap and Pool exist
+// because Boost's equivalents pause to rehash millions of entries, or never give memory back.
+#pragma once
+
+#include <sanitizer/asan_interface.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/container/flat_map.hpp>
+#include <boost/intrusive/list.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <new>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "base/check.h"
+
+namespace plasmid {
+
+// The hash is not salted, so the order of iteration is the same in every replay of a seed.
+template <class Key, class Value>
+using Map = boost::unordered_flat_map<Key, Value>;
+
+template <class Key>
+using Set = boost::unordered_flat_set<Key>;
+
+// A Map moves its values as it grows. This one does not, so others may point at them.
+template <class Key, class Value>
+using StableMap = Map<Key, std::unique_ptr<Value>>;
+
+// Call it before inserting `more` entries. A burst that is larger than the table would otherwise
+// make it grow several times over.
+template <class Key, class Value>
+void make_room_in(Map<Key, Value>& map, std::size_t more) {
+  if (map.size() < more && map.bucket_count() < more) map.reserve(map.size() + more);
+}
+
+// The value at `key`, or null.
+template <class Key, class Value>
+Value* find_in(Map<Key, Value>& map, const Key& key) {
+  auto found = map.find(key);
+  return found == map.end() ? nullptr : &found->second;
+}
+
+template <class Key, class Value>
+Value* find_stable(const StableMap<Key, Value>& map, const Key& key) {
+  auto found = map.find(key);
+  return found == map.end() ? nullptr : found->second.get();
+}
+
+// Gives back the memory of a table that has mostly emptied. Call it after erasing.
+template <class Table>
+void shrink_if_sparse(Table& table) {
+  constexpr std::size_t kNotWorthIt = 128;
+  if (table.bucket_count() > kNotWorthIt && table.size() < table.bucket_count() / 8) {
+    table.rehash(2 * table.size());
+  }
+}
+
+// The value at `key`, made from `arguments` if there is none.
+template <class Key, class Value, class... Arguments>
+Value& find_or_make(StableMap<Key, Value>& map, const Key& key, Arguments&&... arguments) {
+  auto& value = map[key];
+  if (!value) value = std::make_unique<Value>(std::forward<Arguments>(arguments)...);
+  return *value;
+}
+
+// Intrusive linked lists. A member carries its own hook, so joining a list allocates nothing. It
+// can leave in constant time without knowing which list it is in, and it leaves by itself when it
+// is destroyed. Much of the node's state is simply which list something is in.
+// A type can be in one list for each Tag that it derives a hook from.
+template <class Tag>
+using ListHook =
+    boost::intrusive::list_base_hook<boost::intrusive::tag<Tag>,
+                                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+template <class T, class Tag = T>
+using List = boost::intrusive::list<T, boost::intrusive::base_hook<ListHook<Tag>>,
+                                    boost::intrusive::constant_time_size<false>>;
+
+// Adds `member` at the back unless it is in the list already.
+template <class Members>
+void enlist(Members& list, typename Members::reference member) {
+  if (Members::node_algorithms::inited(Members::value_traits::to_node_ptr(member))) {
+    list.push_back(member);
+  }
+}
+
+// REQUIRES: !list.empty()
+template <class Members>
+typename Members::reference take_front(Members& list) {
+  auto& member = list.front();
+  list.pop_front();
+  return member;
+}
+
+// `visit` may remove or destroy the member that it is given, but no other.
+template <class Members, class Visit>
+void for_each_member(Members& list, Visit visit) {
+  for (auto next = list.begin(); next != list.end();) visit(*next++);
+}
+
+// A set of blocks. Its words are exposed: they go on the wire, and are scanned 64 blocks at a time.
+class Bitmap {
+ public:
+  static constexpr std::uint32_t kWordBits = 64;
+
+  Bitmap() = default;
+  explicit Bitmap(std::uint32_t bits) : bits_(bits), words_((bits + kWordBits - 1) / kWordBits) {}
+
+  static Bitmap full(std::uint32_t bits) {
+    Bitmap bitmap(bits);
+    for (auto& word : bitmap.words_) word = ~std::uint64_t{0};
+    if (bits % kWordBits != 0) bitmap.words_.back() = mask(bits) - 1;
+    return bitmap;
+  }
+
+  static std::uint64_t mask(std::uint32_t bit) { return std::uint64_t{1} << (bit % kWordBits); }
+
+  std::uint32_t size() const { return bits_; }
+  bool test(std::uint32_t bit) const { return (words_[bit / kWordBits] & mask(bit)) != 0; }
+  void set(std::uint32_t bit) { words_[bit / kWordBits] |= mask(bit); }
+  void reset(std::uint32_t bit) { words_[bit / kWordBits] &= ~mask(bit); }
+
+  std::span<const std::uint64_t> words() const { return words_; }
+
+ private:
+  std::uint32_t bits_ = 0;
+  std::vector<std::uint64_t> words_;
+};
+
+// A table of one owner's objects, keyed by their numbers, that can hold millions.
+//
+// Numbers count up, so the table keeps a separate small hash table for each run of them. It
+// therefore grows and shrinks one run at a time and never pauses for long, and objects that were
+// made together are in cache together. Any insertion or erasure may move the values.
+template <class Value>
+class NumberMap {
+ public:
+  // A run with every number present all but fills a Map of 30,720 places, or of 3,840 if the values
+  // are too large for so many to stay in cache.
+  static constexpr std::uint64_t kRunLength = sizeof(Value) > 16 ? 3'250 : 26'000;
+
+  std::size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
+
+  Value* find(std::uint64_t number) {
+    const auto run = runs_.find(number / kRunLength);
+    return run == runs_.end() ? nullptr : find_in(run->second, number);
+  }
+  const Value* find(std::uint64_t number) const {
+    return const_cast<NumberMap*>(this)->find(number);
+  }
+
+  Value& at(std::uint64_t number) {
+    Value* value = find(number);
+    check(value != nullptr, "the table has this number");
+    return *value;
+  }
+
+  Value& operator[](std::uint64_t number) {
+    auto& run = runs_[number / kRunLength];
+    // It is likely to fill as the last one has, and is spared growing step by step.
+    if (run.empty() && is_full((number / kRunLength) - 1)) run.reserve(kRunLength);
+    const auto [entry, is_new] = run.try_emplace(number);
+    size_ += is_new ? 1 : 0;
+    return entry->second;
+  }
+
+  // REQUIRES: it is present.
+  void erase(std::uint64_t number) {
+    const auto run = runs_.find(number / kRunLength);
+    size_ -= run->second.erase(number);
+    if (run->second.empty()) {
+      runs_.erase(run);
+    } else {
+      shrink_if_sparse(run->second);
+    }
+  }
+
+  // Calls `visit(number, value)`, which must not insert or erase.
+  template <class Visit>
+  void for_each(Visit visit) {
+    for (auto& [index, run] : runs_) {
+      for (auto& [number, value] : run) visit(number, value);
+    }
+  }
+  template <class Visit>
+  void for_each(Visit visit) const {
+    for (const auto& [index, run] : runs_) {
+      for (const auto& [number, value] : run) visit(number, value);
+    }
+  }
+
+  // Any `count` of the numbers, or all if there are fewer.
+  std::vector<std::uint64_t> some(std::size_t count) const {
+    std::vector<std::uint64_t> numbers;
+    for (const auto& [index, run] : runs_) {
+      for (const auto& [number, value] : run) {
+        if (numbers.size() == count) return numbers;
+        numbers.push_back(number);
+      }
+    }
+    return numbers;
+  }
+
+  // The lowest numbers, in order: at least one unless it is empty, and at most `count`.
+  std::vector<std::uint64_t> lowest(std::size_t count) const {
+    std::vector<std::uint64_t> numbers;
+    if (empty()) return numbers;
+    for (const auto& [number, value] : runs_.begin()->second) numbers.push_back(number);
+    std::ranges::sort(numbers);
+    numbers.resize(std::min(count, numbers.size()));
+    return numbers;
+  }
+
+ private:
+  bool is_full(std::uint64_t index) const {
+    const auto run = runs_.find(index);
+    return run != runs_.end() && run->second.size() == kRunLength;
+  }
+
+  boost::container::flat_map<std::uint64_t, Map<std::uint64_t, Value>> runs_;
+  std::size_t size_ = 0;
+};
+
+// Memory for objects of one type that come and go by the million.
+//
+// The general heap would scatter them, and spend most of its time missing the cache. In a pool,
+// objects that are made together lie together in one slab. A slab is given back when its last
+// object has gone.
+// A pool must outlive its objects.
+template <class T>
+class Pool {
+ public:
+  struct Deleter {
+    void operator()(T* object) const {
+      object->~T();
+      deallocate(object);
+    }
+  };
+  using Pointer = std::unique_ptr<T, Deleter>;
+
+  Pool() = default;
+  Pool(const Pool&) = delete;
+  Pool& operator=(const Pool&) = delete;
+  ~Pool() { with_room_.clear_and_dispose(std::default_delete<Slab>()); }
+
+  template <class... Arguments>
+  Pointer make(Arguments&&... arguments) {
+    return Pointer(::new (allocate()) T(std::forward<Arguments>(arguments)...));
+  }
+
+  // The memory for one object, without the object.
+  void* allocate() { return take().bytes.data(); }
+  static void deallocate(void* memory) {
+    auto& place = *static_cast<Place*>(memory);
+    place.slab->pool.give_back(place);
+  }
+
+ private:
+  struct Slab;
+
+  struct Place {
+    alignas(T) std::array<std::byte, sizeof(T)> bytes;
+    union {
+      Slab* slab;  // While it is in use.
+      Place* next_freed;
+    };
+  };
+
+  struct Slab : ListHook<Slab> {
+    explicit Slab(Pool& of) : pool(of) {}
+
+    Pool& pool;
+    Place* freed = nullptr;
+    std::size_t used = 0;
+    std::array<Place, 32768 / sizeof(Place)> places;
+  };
+
+  Place& take() {
+    if (with_room_.empty()) with_room_.push_back(*new Slab(*this));
+    Slab& slab = with_room_.front();
+    Place& place = slab.freed != nullptr ? *std::exchange(slab.freed, slab.freed->next_freed)
+                                         : slab.places[slab.used];
+    if (++slab.used == slab.places.size()) slab.unlink();
+    place.slab = &slab;
+    ASAN_UNPOISON_MEMORY_REGION(&place.bytes, sizeof place.bytes);
+    return place;
+  }
+
+  // The last slab with room is kept, or making and ending one object would cost a slab each time.
+  void give_back(Place& place) {
+    Slab& slab = *place.slab;
+    place.next_freed = std::exchange(slab.freed, &place);
+    ASAN_POISON_MEMORY_REGION(&place.bytes, sizeof place.bytes);
+    enlist(with_room_, slab);
+    if (--slab.used > 0) return;
+    slab.freed = nullptr;
+    if (&with_room_.front() != &with_room_.back()) delete &slab;
+  }
+
+  List<Slab> with_room_;
+};
+
+// A base for a pooled type T that is owned through a pointer to another of its bases. Such an
+// object is made with `new (pool) T`, and a plain `delete` gives its memory back to that pool.
+template <class T>
+struct Pooled {
+  static void* operator new(std::size_t /*size*/, Pool<T>& pool) { return pool.allocate(); }
+  static void operator delete(void* memory) { Pool<T>::deallocate(memory); }
+  // For a constructor that throws.
+  static void operator delete(void* memory, Pool<T>& /*pool*/) { Pool<T>::deallocate(memory); }
+};
+
+}  // namespace plasmid

@@ -1,0 +1,235 @@
+#include "store/spill.h"
+
+#include <algorithm>
+
+namespace plasmid {
+namespace {
+
+// The file is sparse, and only the bytes in use count toward its limit. So an object that fits no
+// hole goes at the end, and the file need never be compacted.
+constexpr std::uint64_t kLongestFile = std::uint64_t{1} << 62;
+
+// A file system frees whole blocks, so the free parts of those at either end are erased too.
+constexpr std::uint64_t kLargestBlock = 64 * kKiB;
+
+// Jobs are short, because a read may have to wait for one write, and the node's thread hashes what
+// one read brings.
+constexpr std::uint64_t kBytesInJob = 8 * kMiB;
+// Small objects are spilled at least this much at a time, or a sixteenth of a small store.
+constexpr std::uint64_t kLeastBatch = 16 * kMiB;
+constexpr Duration kRestAfterFailure = std::chrono::seconds(1);
+
+void tell(List<RestoreWaiter>& waiters, Restored result) {
+  while (!waiters.empty()) take_front(waiters).on_restored(result);
+}
+
+}  // namespace
+
+SpillFile::SpillFile(Disk* disk, std::uint64_t limit, Duration patience, const Time& now)
+    : disk_(disk),
+      limit_(disk == nullptr ? 0 : limit),
+      patience_(patience),
+      now_(now),
+      ranges_(kLongestFile) {}
+
+std::optional<std::uint64_t> SpillFile::allocate(std::uint64_t length) {
+  const auto range = used() + length <= limit_ ? ranges_.allocate(length) : std::nullopt;
+  return range ? std::optional(range->offset) : std::nullopt;
+}
+
+void SpillFile::release(const std::vector<Extent>& ranges) {
+  if (ranges.empty()) return;
+  std::vector<Extent> erased;
+  erased.reserve(ranges.size());
+  for (const Extent& range : ranges) {
+    const Extent hole = ranges_.release(range);
+    const std::uint64_t from = std::max(hole.offset, range.offset / kLargestBlock * kLargestBlock);
+    const std::uint64_t to = std::min(hole.end(), round_up(range.end(), kLargestBlock));
+    erased.push_back({from, to - from});
+  }
+  disk_->erase(std::move(erased));
+}
+
+void SpillFile::write(Disk::Spans spans, Done done) {
+  expect(std::move(done));
+  disk_->write(std::move(spans));
+}
+
+void SpillFile::read(Disk::Spans spans, Done done) {
+  expect(std::move(done));
+  disk_->read(std::move(spans));
+}
+
+void SpillFile::expect(Done done) {
+  if (jobs_.empty()) busy_since_ = now_;
+  jobs_.push_back(std::move(done));
+}
+
+void SpillFile::on_done(bool succeeded) {
+  const Done done = std::move(jobs_.front());
+  jobs_.pop_front();
+  busy_since_ = now_;
+  if (!succeeded) ++failures_;
+  done(succeeded);
+}
+
+bool Spiller::make_room(std::uint64_t bytes) {
+  if (bytes > spillable() || now_ < rested_at_ || file_.is_stuck()) return false;
+  if (queued_ >= bytes) return !failed_;
+  if (file_.used() == 0) largest_ = 0;
+  const bool was_idle = entries_.empty();
+  const std::uint64_t goal = std::max(bytes, std::min(store_.capacity() / 16, kLeastBatch));
+  while (queued_ < goal && queue_next()) {
+  }
+  if (was_idle) write_next();
+  return !entries_.empty() && !failed_;
+}
+
+// A copy that the file has no room for goes to the back, so that a smaller one is tried next time.
+bool Spiller::queue_next() {
+  Pin copy = store_.pin_idlest();
+  if (!copy) return false;
+  const std::uint64_t length = copy->layout().footprint();
+  const std::optional<std::uint64_t> in_file = file_.allocate(length);
+  if (!in_file) return false;
+  largest_ = std::max(largest_, length);
+  queued_ += copy->own.extent.length;
+  entries_.push_back({std::move(copy), *in_file});
+  return true;
+}
+
+void Spiller::write_next() {
+  if (entries_.empty()) return;
+  Disk::Spans spans;
+  std::uint64_t left = kBytesInJob;
+  for (auto entry = entries_.begin(); entry != entries_.end() && left > 0; ++entry) {
+    const std::uint64_t from = entry->written;
+    const std::uint64_t length = std::min(entry->copy->layout().footprint() - from, left);
+    spans.push_back({entry->in_file + from, {entry->copy->own.extent.offset + from, length}});
+    entry->written += length;
+    left -= length;
+  }
+  file_.write(std::move(spans), [this](bool succeeded) { on_written(succeeded); });
+}
+
+void Spiller::on_written(bool succeeded) {
+  failed_ = !succeeded;
+  if (failed_) rested_at_ = now_ + kRestAfterFailure;
+  std::vector<Extent> unused;
+  for (; !entries_.empty(); entries_.pop_front()) {
+    const auto& [copy, in_file, written] = entries_.front();
+    const std::uint64_t length = copy->layout().footprint();
+    if (succeeded && written < length) break;
+    queued_ -= copy->own.extent.length;
+    if (succeeded) {
+      copy->own.spilled_at = in_file;
+    } else {
+      unused.push_back({in_file, length});
+    }
+  }
+  file_.release(unused);
+  write_next();
+}
+
+void Restorer::restore(const Pin& copy, RestoreWaiter& waiter) {
+  entry_for(copy).waiters.push_back(waiter);
+}
+
+void Restorer::try_again(const ObjectId& id) {
+  const Pin copy = store_.pin(id);
+  if (!copy || !copy->is_unreadable() || file_.is_stuck()) return;
+  if (store_.find_room_for(copy) && store_.prepare(*copy)) entry_for(copy).is_retry = true;
+}
+
+Restorer::Entry& Restorer::entry_for(const Pin& copy) {
+  Entry& entry = find_or_make(entries_, &std::as_const(*copy).host());
+  if (entry.copy) return entry;
+  entry.copy = Pin(store_, copy->host());
+  queued_.push_back(entry);
+  return entry;
+}
+
+void Restorer::flush() {
+  if (!reading_.empty()) return;
+  Disk::Spans spans;
+  for (std::uint64_t bytes = 0; !queued_.empty() && bytes < kBytesInJob;) {
+    Entry& entry = take_front(queued_);
+    if (entry.waiters.empty() && !entry.is_retry) {
+      finish(entry, Restored::kUnreadable);
+      continue;
+    }
+    reading_.push_back(entry);
+    bytes += ask(entry, kBytesInJob - bytes, spans);
+    if (one_at_a_time_ == 0) continue;
+    --one_at_a_time_;
+    break;
+  }
+  if (!spans.empty()) file_.read(std::move(spans), [this](bool succeeded) { on_read(succeeded); });
+}
+
+// The list of checksums comes with the first blocks, since they are checked against it.
+std::uint64_t Restorer::ask(Entry& entry, std::uint64_t bytes, Disk::Spans& spans) {
+  const Storage& storage = entry.copy->own;
+  const auto add = [&](Extent part) {
+    spans.push_back(
+        {storage.spilled_at + part.offset, {storage.extent.offset + part.offset, part.length}});
+    return part.length;
+  };
+  const Layout layout = entry.copy->layout();
+  if (layout.is_small()) {
+    entry.asked = 1;
+    return add({0, layout.footprint()});
+  }
+  if (entry.checked == 0) add(layout.extent(layout.root()));
+  const auto blocks = static_cast<std::uint32_t>(bytes / layout.block_size()) + 1;
+  entry.asked = std::min(entry.checked + blocks, layout.data_blocks());
+  const std::uint64_t from = layout.extent(entry.checked).offset;
+  return add({from, layout.extent(entry.asked - 1).end() - from});
+}
+
+void Restorer::on_read(bool succeeded) {
+  if (const std::size_t count = succeeded ? 0 : reading_.size(); count > 1) {
+    one_at_a_time_ = count;
+    return queued_.splice(queued_.begin(), reading_);
+  }
+  while (!reading_.empty()) {
+    Entry& entry = take_front(reading_);
+    if (!succeeded) {
+      finish(entry, Restored::kUnreadable);
+    } else if (!check(entry)) {
+      finish(entry, Restored::kDamaged);
+    } else if (entry.checked == entry.copy->layout().data_blocks()) {
+      finish(entry, Restored::kIntact);
+    } else {
+      store_.note_progress(*entry.copy);
+      queued_.push_back(entry);
+    }
+  }
+}
+
+bool Restorer::check(Entry& entry) {
+  const Copy& copy = *entry.copy;
+  const std::uint32_t first = std::exchange(entry.checked, entry.asked);
+  return !copy.layout().find_damage(store_.bytes(copy), copy.checksum, first, entry.asked);
+}
+
+void Restorer::finish(Entry& entry, Restored result) {
+  Pin copy = std::move(entry.copy);
+  List<RestoreWaiter> waiters;
+  waiters.swap(entry.waiters);
+  entries_.erase(&*copy);
+  if (result == Restored::kIntact) {
+    copy->unloaded = false;
+    copy->set_unreadable(false);
+  }
+  copy = {};
+  tell(waiters, result);
+}
+
+void Restorer::tick() {
+  if (!file_.is_stuck()) return;
+  for (Entry& entry : reading_) tell(entry.waiters, Restored::kUnreadable);
+  while (!queued_.empty()) finish(take_front(queued_), Restored::kUnreadable);
+}
+
+}  // namespace plasmid

@@ -1,0 +1,170 @@
+// Spilling. The SpillFile keeps track of the file's ranges and of the disk's jobs, the Spiller
+// writes primaries out, and the Restorer reads them back. The I/O itself is done by a Disk.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "base/time.h"
+#include "store/allocator.h"
+#include "store/store.h"
+
+namespace plasmid {
+
+// One file, real or simulated, that is read and written away from the node's thread. Jobs are done
+// in order. None of these calls back: each write and read is answered later by
+// Core::on_disk_done().
+class Disk {
+ public:
+  using Spans = std::vector<FileSpan>;
+
+  virtual void write(Spans spans) = 0;
+  virtual void read(Spans spans) = 0;
+  // These bytes will not be read again, so their blocks can go back to the file system.
+  virtual void erase(std::vector<Extent> ranges) = 0;
+
+ protected:
+  ~Disk() = default;
+};
+
+// Which of the file's ranges are taken, and who waits for each of the disk's jobs.
+class SpillFile {
+ public:
+  using Done = std::function<void(bool succeeded)>;
+
+  // Without a disk, there is never room.
+  SpillFile(Disk* disk, std::uint64_t limit, Duration patience, const Time& now);
+
+  std::optional<std::uint64_t> allocate(std::uint64_t length);
+  void release(const std::vector<Extent>& ranges);
+
+  void write(Disk::Spans spans, Done done);
+  void read(Disk::Spans spans, Done done);
+  void on_done(bool succeeded);
+
+  // Whether one job has lasted longer than the patience. Its memory stays pinned, but its waiters
+  // should fail.
+  bool is_stuck() const { return !jobs_.empty() && now_ - busy_since_ >= patience_; }
+  bool idle() const { return jobs_.empty(); }
+
+  std::uint64_t limit() const { return limit_; }
+  std::uint64_t used() const { return ranges_.used(); }
+  std::uint64_t failures() const { return failures_; }
+
+ private:
+  void expect(Done done);
+
+  Disk* disk_;
+  std::uint64_t limit_;
+  Duration patience_;
+  const Time& now_;
+  Allocator ranges_;
+  std::deque<Done> jobs_;
+  Time busy_since_;  // With the oldest job.
+  std::uint64_t failures_ = 0;
+};
+
+// Frees memory by writing idle primaries to the spill file, many in one job. A copy that has been
+// written stays in memory until its extent is wanted, as cache does. A copy that could not be
+// written stays as it was, so a failing disk loses nothing.
+class Spiller {
+ public:
+  Spiller(Store& store, SpillFile& file, const Time& now) : store_(store), file_(file), now_(now) {}
+
+  // Starts to make `bytes` more obtainable. True only if that is under way, and the last write
+  // succeeded.
+  bool make_room(std::uint64_t bytes);
+
+  // The memory that could be had by spilling, if the disk took it all.
+  std::uint64_t spillable() const { return file_.limit() == 0 ? 0 : store_.idle_bytes() + queued_; }
+
+  // What new primaries should leave obtainable, so that spilled objects can still be read back
+  // when the disk takes no more.
+  std::uint64_t headroom() const {
+    return file_.used() == 0 ? 0 : std::min(largest_, store_.capacity() / 4);
+  }
+
+  bool is_failing() const { return failed_; }
+
+  // Gives back the ranges of objects that have gone.
+  void flush() { file_.release(store_.take_unspilled()); }
+
+ private:
+  struct Entry {
+    Pin copy;
+    std::uint64_t in_file;
+    std::uint64_t written = 0;
+  };
+
+  bool queue_next();
+  void write_next();
+  void on_written(bool succeeded);
+
+  Store& store_;
+  SpillFile& file_;
+  const Time& now_;
+  std::deque<Entry> entries_;  // While there are any, a job is writing the first few.
+  std::uint64_t queued_ = 0;   // Their memory.
+  std::uint64_t largest_ = 0;
+  bool failed_ = false;  // The last write.
+  Time rested_at_ = Time::min();
+};
+
+enum class Restored : std::uint8_t { kIntact, kDamaged, kUnreadable };
+
+class RestoreWaiter : public ListHook<RestoreWaiter> {
+ public:
+  // Unless the result is kIntact, the copy is once more only on disk. This call must not destroy
+  // any waiter.
+  virtual void on_restored(Restored result) = 0;
+
+ protected:
+  ~RestoreWaiter() = default;
+};
+
+// Reads spilled objects back into the store for workers, and checks every block before a worker can
+// see it. Small objects share one job of the disk. A large object is read in parts, which take
+// turns with the other objects.
+class Restorer {
+ public:
+  Restorer(Store& store, SpillFile& file) : store_(store), file_(file) {}
+
+  // REQUIRES: the copy is not in memory, and has room there.
+  void restore(const Pin& copy, RestoreWaiter& waiter);
+  // Reads an unreadable copy back, if there is room, to see whether the disk has recovered.
+  void try_again(const ObjectId& id);
+
+  void flush();
+  // Fails the waiters if the disk is stuck.
+  void tick();
+
+ private:
+  struct Entry : ListHook<Entry> {
+    Pin copy;
+    List<RestoreWaiter> waiters;
+    // Data blocks that have been checked, and those that have been asked for.
+    std::uint32_t checked = 0;
+    std::uint32_t asked = 0;
+    // Set to read the copy although nobody waits for it.
+    bool is_retry = false;
+  };
+
+  Entry& entry_for(const Pin& copy);
+  static std::uint64_t ask(Entry& entry, std::uint64_t bytes, Disk::Spans& spans);
+  void on_read(bool succeeded);
+  bool check(Entry& entry);
+  void finish(Entry& entry, Restored result);
+
+  Store& store_;
+  SpillFile& file_;
+  StableMap<const Copy*, Entry> entries_;
+  List<Entry> queued_;
+  List<Entry> reading_;
+  // After a job for several copies has failed, this many are read singly, to find the one at fault.
+  std::size_t one_at_a_time_ = 0;
+};
+
+}  // namespace plasmid
