@@ -18,6 +18,7 @@ from plasmid_bench.report import BenchError
 from plasmid_bench.scenarios import (
     broadcast,
     calls,
+    datasets,
     gather,
     incast,
     job,
@@ -36,6 +37,7 @@ _SCENARIOS = {
     "incast": incast,
     "queue": push_queue,
     "broadcast": broadcast,
+    "datasets": datasets,
     "gather": gather,
     "overload": overload,
     "objects": objects,

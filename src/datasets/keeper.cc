@@ -87,7 +87,7 @@ void Keeper::poll_successors() {
   const std::vector<Address> all = ranked(key_, site_.members());
   const std::size_t self = std::ranges::find(all, site_.self()) - all.begin();
   for (std::size_t step = 1; step <= kSuccessorsPolled && step < all.size(); ++step) {
-    poll(all[(self + step) % all.size()]);
+    site_.send(all[(self + step) % all.size()], wire::DatasetPoll{key_});
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <ranges>
 #include <vector>
 
 #include "base/bytes.h"
@@ -79,8 +80,12 @@ inline std::vector<Address> ranked(const Key& key, std::vector<Address> nodes) {
     Key key;
     Address node;
   };
-  std::ranges::sort(nodes, {},
-                    [&](const Address& node) { return checksum_of(bytes_of(Pair{key, node})); });
+  std::vector<std::pair<std::uint64_t, Address>> scored;
+  scored.reserve(nodes.size());
+  for (const Address& node : nodes)
+    scored.emplace_back(checksum_of(bytes_of(Pair{key, node})), node);
+  std::ranges::sort(scored);
+  std::ranges::copy(std::views::values(scored), nodes.begin());
   return nodes;
 }
 

@@ -210,6 +210,12 @@ def test_pushes_to_healthy_nodes_do_not_wait_for_the_verdict_on_a_frozen_one():
 
 
 @needs_root
+def test_a_dataset_is_read_once_and_then_kept():
+    figures = bench("datasets --nodes 5 --size 4MB --files 4")
+    assert (figures["master_copy_reads"], figures["warm_moved_bytes"]) == (1, 0)
+
+
+@needs_root
 def test_a_broadcast_outlives_its_relays_but_not_half_a_source():
     options = "--receivers 8 --workers 2 --size 16MB --at 0.3 --timeout 5s"
     clean, relays, source = bench(f"broadcast {options} --faults kill-relays kill-source")["cases"]

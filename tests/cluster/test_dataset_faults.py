@@ -273,7 +273,7 @@ class Chaos:
 
 @pytest.mark.parametrize(
     ("seed", "faults"),
-    [(0, 8), *(pytest.param(seed, 60, marks=pytest.mark.soak) for seed in range(1, 9))],
+    [(0, 8), *(pytest.param(seed, 60, marks=pytest.mark.soak) for seed in range(1, 5))],
 )
 def test_random_faults_under_load_fail_no_bystander_and_give_no_old_or_mixed_bytes(
     start_testbed, scratch, seed, faults

@@ -7,6 +7,7 @@ import stat
 import subprocess
 import sys
 import threading
+import time
 from functools import partial
 from pathlib import Path
 
@@ -15,10 +16,12 @@ import pytest
 import plasmid
 from plasmid import datasets
 from support import (
+    IS_SANITIZED,
     KIB,
     MIB,
     PROGRAM,
     acts_as_others,
+    build_preload,
     contents_of,
     frozen,
     in_parallel,
@@ -185,10 +188,32 @@ def test_any_change_makes_a_new_dataset(here, there, directory, change):
         assert contents_of(old.path) == before
 
 
-def test_a_second_change_just_after_the_first_is_seen(here, scratch):
+@pytest.fixture
+def run_oddly(cluster, scratch):
+    """Prints a file with `plasmid run`, under odd_loader.cc."""
+    if IS_SANITIZED:
+        pytest.skip("a sanitizer must be the first library")
+    preload = f"LD_PRELOAD={build_preload('odd_loader.cc', scratch)}"
+    runner = ["env", preload, PROGRAM, "run", "--socket", cluster.nodes[0].socket]
+    return lambda path: run(*runner, "-i", f"X={path}", "--", "cat", "{X}")
+
+
+def test_a_second_change_just_after_the_first_is_seen(here, scratch, run_oddly):
     for version in range(100):
         write_tree(scratch / "ref", {"file": b"%04d" % version})
         assert read_dataset(here, scratch / "ref") == {"file": b"%04d" % version}
+    time.sleep(1 - time.time() % 1)  # So that both changes could fall in one second.
+    for version in "12":
+        (scratch / "file").write_text(version)
+        assert run_oddly(scratch / "file").stdout == version
+
+
+def test_a_forged_manifest_is_refused_and_leaves_nothing(here, scratch, run_oddly):
+    with datasets.open(here, __file__) as honest:
+        home = honest.path.parents[1]
+    refused = run_oddly(write_tree(scratch / "forged", {"x" * 13: b"text"}))
+    assert refused.returncode == 125 and "manifest is not sound" in refused.stderr
+    wait_until(lambda: len(list(home.iterdir())) == 1, "only the honest dataset is left")
 
 
 def test_files_that_change_while_they_are_read_give_an_error_or_one_version(here, scratch):
