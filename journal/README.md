@@ -60,6 +60,7 @@ An entry describes the code as it was when the entry was written. The [documents
 | [files](files.md) | Replaced by datasets. An object that tools will open is a file of its own from the start, which needs no root and no second copy |
 | [wheels](wheels.md) | The wheel is linked statically for glibc 2.28, with Zig as its compiler |
 | [operations](operations.md) | One node surveys the cluster over the others' ordinary ports |
+| [encryption](encryption.md) | TLS follows the existing handshake, with a key derived from it, and a secret changes in three reloads |
 | [local-clusters](local-clusters.md) | A local cluster claims its ports through the kernel, and leaves nothing behind whatever is killed |
 
 ## Measuring

@@ -1,0 +1,53 @@
+# TLS follows the existing handshake, and a secret changes in three reloads
+
+2027-01-05. This stands. The figures are from commit 76335fc and the commits just after it, on one machine of 32 cores that others
+were using too. So the CPU times are good to about 10%, and the wall times are upper bounds.
+
+## The problem
+Human genomes may not travel in the clear, and a node could not learn of a new machine or a new secret without a restart, which empties it.
+
+## Where TLS begins
+| Option | For | Against |
+|---|---|---|
+| TLS from the first byte, with the names and the version in the key's identity (not built) | One round trip fewer | Each stranger reaches OpenSSL's parser and takes 14 KB or more. A node with another version or the other setting of `--encrypt` sees only garbage |
+| **TLS after the Hello, Answer and Proof** | Strangers, refusals and several secrets work as they do without encryption. The key covers all that the Proof covers | A second round trip |
+
+The TLS handshake runs in the `Greeter`, and not in the link, so a link never has a state in which it cannot send. A survey's visit
+uses the same `Connection`. A TLS handshake costs 0.35 ms of CPU for both ends together, of which X25519 is about half, and leaves 14 KB at each end.
+
+## What it costs
+| `plasmid bench` | Plain | `--encrypt` |
+|---|---|---|
+| `job --profile rack --nodes 12 --mode cold`, times the wire limit, on the quietest occasion | 1.04, 1.05, 1.07 | 1.28, 1.32, 1.38 |
+| The same, nodes' CPU seconds for each GB | 0.93 | 1.7 to 1.9 |
+| `job --profile wide --mode cold --scale 0.6`, nodes' CPU seconds (one run each, on a saturated machine) | 60 | 231 |
+| `incast --inflight 16MiB`, 300 senders pushing: growth of private memory | 3.6 MiB | 9.3 MiB |
+| The same, with the socket queues | 7.1 MiB | 14.0 MiB |
+
+The goal for `rack` was 1.25, and no run of the code as it is has met it. Twelve encrypting nodes need about 23 cores at the wire limit, and the
+machine never had that many free for long. With all cores taken by others, the same runs took up to 5.1 times the limit, and plain ones 1.8.
+
+## Making records cheaper
+One thread sent 1 GB to itself over loopback. These are the median CPU seconds for both ends, of five interleaved runs; AES-GCM alone takes 0.46.
+
+| As built | Buffers never released | 64 KiB read buffer | Both, with 128 KiB | No `TCP_CORK` |
+|---|---|---|---|---|
+| 0.86 | 0.87 | 0.87 | 0.92 | 0.87 |
+
+So the smallest buffers stay: a connection holds 17 KiB for a direction only while it is in the middle of a record. The cork stays for
+real links, where each record would otherwise end in a short packet. Each variant was one line, so none was committed.
+
+**Kernel TLS could not be tried.** This kernel has no `tls` module (`TCP_ULP` gives `ENOENT`), and code that cannot be tested was not added.
+
+## Changing the secret
+Every line of the file is a key, so a short line, a binary file or a PEM header spoils the whole file rather than being skipped or
+accepted. A reload reads on a thread of its own, since DNS may hang, and it will not read a pipe again: the Slurm recipe gives `--peers` as one.
+
+Withdrawing a secret closes all of a node's connections at once. No call failed when 12 nodes did so in the middle of `rack` (at half scale
+and 2 Gbit/s), but the broadcast then took 15 to 25 s instead of 7 s. The swarm recovers badly from losing all its links, and that is not yet traced.
+
+## Wrong guesses
+- That one system call and one `malloc` for each record would matter. They do not, beside the cipher and the copies.
+- That both handshakes could share one time limit. On a saturated machine, two of three encrypted runs of `wide` failed with `NodeUnreachable`.
+  TLS now has a limit of its own, after which one run passed. That is too few to call it proved.
+- That OpenSSL changes its keys by itself. It does not, and AES-GCM's limit for one key is five minutes of a 10 Gbit/s link.
