@@ -29,20 +29,12 @@ std::size_t hash_value(const ObjectId& id);
 // All that a reader needs to fetch and check an object. A plain value: holding one keeps
 // nothing alive.
 struct Ref {
-  enum class Kind : std::uint32_t {
-    kBytes,
-    kFile,    // Has a memory file of its own on each node, so that it can be opened by path.
-    kBundle,  // Lists named files. To a node it is plain bytes.
-  };
-
   ObjectId id;
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;
   Address owner_node;
-  Address home;  // Where the object was first placed.
-  Kind kind = Kind::kBytes;
-
-  bool is_file() const { return kind == Kind::kFile; }
+  Address home;                // Where the object was first placed.
+  std::uint32_t reserved = 0;  // For later versions. A ref that uses it is refused.
 
   // Both forms carry a check of their own, so a damaged ref is refused, not followed.
   std::string to_bytes() const;

@@ -4,7 +4,7 @@
 // A small object is one block, and the ref's checksum is that block's. A large object is followed
 // in the store by the list of its blocks' checksums, and the ref's checksum covers that list. The
 // list is numbered as one more block, called the root, so it is announced, granted and checked like
-// the others. It starts on a new page, so that the bytes before it can be a file.
+// the others. It starts on a new page, so that the bytes before it can be files.
 #pragma once
 
 #include <algorithm>

@@ -115,7 +115,7 @@ Result<Ref> Ref::from_bytes(Bytes bytes) {
   }
   const auto packed = load<Packed>(bytes);
   if (packed.check != pack(packed.ref).check) return malformed("it was altered");
-  if (packed.ref.kind > Kind::kBundle) return malformed("it comes from a later version of Plasmid");
+  if (packed.ref.reserved != 0) return malformed("it comes from a later version of Plasmid");
   return packed.ref;
 }
 

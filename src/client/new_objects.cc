@@ -127,7 +127,7 @@ void NewObjects::ask_for_room(std::uint64_t page_size, wire::Tag scatter) {
   for (const Ref& ref : refs_) sizes.push_back(ref.size);
   const bool staged =
       std::ranges::any_of(refs_, [&](const Ref& ref) { return ref.home != session_.address(); });
-  call_.send(wire::Allocate{0, page_size, staged ? 1U : 0U, 0, scatter}, sizes);
+  call_.send(wire::Allocate{0, page_size, staged ? 1U : 0U, scatter}, sizes);
   step_ = Step::kDrafted;
 }
 

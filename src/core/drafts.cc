@@ -12,16 +12,10 @@ Drafts::Drafts(Worker& worker, wire::Tag tag, const wire::In<wire::Allocate>& al
       sizes_(allocate.items.begin(), allocate.items.end()),
       alignment_(std::max(allocate.page_size, kGranule)),
       scatter_(allocate.scatter),
-      staged_(allocate.staged != 0),
-      are_files_(allocate.files != 0) {
+      staged_(allocate.staged != 0) {
   for (const std::uint64_t size : sizes_) {
-    needed_ = are_files_ ? store_.add_footprint(needed_, {.size = size, .kind = Ref::Kind::kFile})
-                         : Store::add_footprint(needed_, size, alignment_);
+    needed_ = Store::add_footprint(needed_, size, alignment_);
   }
-}
-
-std::uint64_t Drafts::footprint(std::uint64_t size) const {
-  return are_files_ ? store_.files().footprint(size) : Layout(size).footprint(alignment_);
 }
 
 void Drafts::start() {
@@ -53,33 +47,16 @@ Allocated Drafts::try_allocate() {
   spaces.reserve(sizes_.size());
   offsets.reserve(sizes_.size());
   for (const std::uint64_t size : sizes_) {
-    std::optional<Reservation> space =
-        are_files_ ? store.reserve_file(size) : store.reserve(size, alignment_);
-    if (!space) return short_of_holes(needed_ + alignment_ - kGranule, footprint(size));
+    std::optional<Reservation> space = store.reserve(size, alignment_);
+    if (!space)
+      return short_of_holes(needed_ + alignment_ - kGranule, Layout(size).footprint(alignment_));
     if (staged_) store.mark_staged(*space);
     offsets.push_back({space->extent().offset});
     spaces.push_back(std::move(*space));
   }
-  if (are_files_ && !make_files(spaces)) {
-    reject({ErrorCode::kStoreFull, std::string(explain(Cause::kNoDescriptors))});
-    return {};
-  }
   spaces_ = std::move(spaces);
   wire::append(outbox(), wire::Done{tag_}, offsets);
   return {};
-}
-
-bool Drafts::make_files(std::span<const Reservation> spaces) {
-  for (std::size_t i = 0; i < spaces.size(); ++i) {
-    if (!store_.files().make(spaces[i].extent(), sizes_[i])) return false;
-  }
-  return true;
-}
-
-bool Drafts::has_file_at(std::uint64_t offset) const {
-  return are_files_ && std::ranges::any_of(spaces_, [&](const Reservation& space) {
-           return space.extent().offset == offset;
-         });
 }
 
 void Drafts::refuse(const Failure& failure) {
@@ -105,8 +82,7 @@ std::optional<std::vector<Pin>> Drafts::seal(std::span<const Ref> refs) {
     const std::size_t index = copies.size();
     const bool detached = ref.id.owner == worker_.tools().resident.id();
     if ((ref.id.owner != worker_.id() && !detached) || ref.owner_node != context_.settings.self ||
-        ref.size != sizes_[index] || ref.is_file() != are_files_ ||
-        store_.find(ref.id) != nullptr) {
+        ref.size != sizes_[index] || store_.find(ref.id) != nullptr) {
       return std::nullopt;
     }
     const Pin& copy = copies.emplace_back(store_.add(ref, std::move(spaces_[index])));

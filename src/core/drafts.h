@@ -32,18 +32,13 @@ class Drafts final : public Request, public AllocationRequest, public ListHook<D
   // not describe these drafts.
   std::optional<std::vector<Pin>> seal(std::span<const Ref> refs);
 
-  bool has_file_at(std::uint64_t offset) const;
-
  private:
-  std::uint64_t footprint(std::uint64_t size) const;
-  bool make_files(std::span<const Reservation> spaces);
   std::uint64_t wanted() const;
 
   std::vector<std::uint64_t> sizes_;
   std::uint64_t alignment_;
   wire::Tag scatter_;
   bool staged_;
-  bool are_files_;
   std::uint64_t needed_ = 0;
   std::vector<Reservation> spaces_;
 };

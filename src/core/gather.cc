@@ -28,8 +28,7 @@ void Gather::start() {
   if (has_room) {
     try_allocate();  // It waits for nobody.
   } else if (const auto needed = bytes_without_room(store.capacity()); needed > store.capacity()) {
-    const bool for_files = std::ranges::any_of(reads_, &Ref::is_file, &Read::ref);
-    reject(no_room(worker_.tools(), needed, for_files));
+    reject(no_room(worker_.tools(), needed));
   } else {
     admission_.submit_for_worker(*this, needed);
     waits_for_room_ = AllocationRequest::is_linked();
@@ -54,7 +53,7 @@ std::uint64_t Gather::bytes_without_room(std::uint64_t exact_above) const {
   const auto total = [&](auto counts) {
     std::uint64_t bytes = 0;
     for (const Read& read : reads_) {
-      if (read.needs_room() && counts(read)) bytes = store_.add_footprint(bytes, read.ref);
+      if (read.needs_room() && counts(read)) bytes = Store::add_footprint(bytes, read.ref.size);
     }
     return bytes;
   };
@@ -92,7 +91,7 @@ Allocated Gather::take_room() {
   if (needed > store.obtainable()) return short_of_bytes(needed - store.obtainable());
   for (Read& read : reads_) {
     if (read.failure || read.take_room(store)) continue;
-    return short_of_holes(needed, store.footprint(read.ref));
+    return short_of_holes(needed, Layout(read.ref.size).footprint());
   }
   return {};
 }

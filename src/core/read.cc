@@ -46,8 +46,6 @@ void Read::begin(Reader& reader) {
   stop_looking_out();
   if (!copy->matches(ref)) {
     settle({ErrorCode::kInvalidArgument, Cause::kWrongRef, self});
-  } else if (!tools.store.prepare(*copy)) {
-    settle({ErrorCode::kStoreFull, Cause::kNoDescriptors, self});
   } else if (!copy->is_in_memory()) {
     if (wait_for_owner()) tools.restorer.restore(copy, *this);
   } else if (copy->is_whole()) {

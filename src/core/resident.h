@@ -22,9 +22,6 @@ class Resident final : public WorkerLinks {
     return for_guest_;
   }
   bool hosts(OwnerId worker) const { return worker == directory_.id() || worker == guest_; }
-  bool send_file(OwnerId worker, std::uint64_t offset, bool writable) override {
-    return others_.send_file(worker, offset, writable);
-  }
 
   // Passes messages both ways between the directory and `self`, its place among the workers.
   void flush(Worker& self, Time now);

@@ -52,31 +52,20 @@ std::string state_of_disk(const WorkerTools& tools) {
                      format_size(file.limit()));
 }
 
-// Otherwise a store that is full of small files would be a riddle.
-std::string rule_for_files(const Files& files, bool asked_for) {
-  if (!asked_for && files.count() == 0) return "";
-  return fmt::format(". It has room for {} files, by its ulimit -n, so each takes at least {}",
-                     files.most(), format_size(files.length_for(0)));
-}
-
 }  // namespace
 
-Error no_room(const WorkerTools& tools, std::uint64_t needed, bool for_files) {
+Error no_room(const WorkerTools& tools, std::uint64_t needed) {
   const Store& store = tools.store;
   const std::string node = tools.context.settings.self.to_string();
-  if (needed > store.capacity()) {
-    Error error = never_fits(needed, node, store.capacity());
-    error.message += rule_for_files(store.files(), for_files);
-    return error;
-  }
-  return {ErrorCode::kStoreFull,
-          fmt::format(
-              "no room for {} on {} within --full-timeout; free objects or release views. "
-              "Of its {}, idle primary copies hold {}, and views, drafts, datasets and transfers "
-              "hold {}.{} {}{}",
-              format_size(needed), node, format_size(store.capacity()),
-              format_size(store.idle_bytes()), format_size(store.pinned_bytes()), holders(tools),
-              state_of_disk(tools), rule_for_files(store.files(), for_files))};
+  if (needed > store.capacity()) return never_fits(needed, node, store.capacity());
+  return {
+      ErrorCode::kStoreFull,
+      fmt::format(
+          "no room for {} on {} within --full-timeout; free objects or release views. "
+          "Of its {}, idle primary copies hold {}, and views, drafts, datasets and transfers "
+          "hold {}.{} {}",
+          format_size(needed), node, format_size(store.capacity()), format_size(store.idle_bytes()),
+          format_size(store.pinned_bytes()), holders(tools), state_of_disk(tools))};
 }
 
 Error too_much_pending(const WorkerTools& tools, std::uint64_t backlog) {

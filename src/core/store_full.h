@@ -8,7 +8,7 @@
 
 namespace plasmid {
 
-Error no_room(const WorkerTools& tools, std::uint64_t needed, bool for_files = false);
+Error no_room(const WorkerTools& tools, std::uint64_t needed);
 Error too_much_pending(const WorkerTools& tools, std::uint64_t backlog);
 Error too_many_abandoned(const WorkerTools& tools, PeerId to);
 Error over_quota(const WorkerTools& tools, OwnerId owner, std::uint64_t needed);

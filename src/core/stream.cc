@@ -130,7 +130,7 @@ void StreamRequest::answer() {
     const std::size_t index = reads_.at(read).index;
     items.push_back(
         {index, {read->copy ? worker_.views().add(std::move(read->copy)) : 0, read->failure}});
-    bytes_ -= store_.footprint(refs_[index]);
+    bytes_ -= Layout(refs_[index].size).footprint();
     reads_.erase(read);
   }
   is_asked_ = false;

@@ -38,7 +38,7 @@ class StreamRequest final : public Request,
   void on_settled(Read& read) override;
   void note_change() { enlist(worker_.tools().deferred, *this); }
 
-  std::uint64_t next_footprint() const { return store_.footprint(refs_[begun_]); }
+  std::uint64_t next_footprint() const { return Layout(refs_[begun_].size).footprint(); }
   Allocated begin_next();
   Read& read_at(std::size_t offset);
   void look_out();

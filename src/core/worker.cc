@@ -92,7 +92,6 @@ bool Worker::on_request(const wire::Message& message) {
           },
           [&](const wire::Next& next) { return on_next(next.tag); },
           [&](const wire::Adopt& adopt) { return on_adopt(adopt); },
-          [&](const wire::Open& open) { return on_open(open); },
           [&](const wire::In<wire::Release>& release) { return views_.release(release.items); },
           [&](const wire::In<wire::Push>& push) {
             return start_push(push.tag, push.items, transfer.peers().id_of(push.to),
@@ -157,8 +156,8 @@ void Worker::on_drain(const wire::Drain& drain) {
 
 bool Worker::on_put(const wire::In<wire::Put>& put) {
   const Ref& ref = put.ref;
-  if (ref.size != put.items.size() || ref.size > wire::Put::kLargest || ref.is_file() ||
-      ref.id.owner != id_ || tools_.store.find(ref.id) != nullptr) {
+  if (ref.size != put.items.size() || ref.size > wire::Put::kLargest || ref.id.owner != id_ ||
+      tools_.store.find(ref.id) != nullptr) {
     return false;
   }
   if (refuse_if_draining(put.tag, 1)) return true;
@@ -214,7 +213,7 @@ void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
   const Address& self = tools_.context.settings.self;
   std::vector<wire::Outcome> outcomes(copies.size());
   for (std::size_t i = 0; i < copies.size(); ++i) {
-    if (tools_.store.is_within_quota(copies[i]->id.owner, tools_.store.charge_for(*copies[i]))) {
+    if (tools_.store.is_within_quota(copies[i]->id.owner, copies[i]->layout().footprint())) {
       tools_.store.make_primary(copies[i]);
       transfer.leases().publish(copies[i], self);
     } else {
@@ -236,19 +235,6 @@ bool Worker::on_adopt(const wire::Adopt& adopt) {
   const Pin copy = store.adopt(ref, *viewed);
   copy->mark_live_at(tools_.context.now);
   save_here(adopt.tag, std::span(&copy, 1));
-  return true;
-}
-
-bool Worker::on_open(const wire::Open& open) {
-  const auto* drafts = find_request<Drafts>(open.draft);
-  const bool is_draft = drafts != nullptr && drafts->has_file_at(open.offset);
-  const Pin* viewed = views_.find(open.offset);
-  if (!is_draft && (viewed == nullptr || !(*viewed)->is_file)) return false;
-  wire::Outcome outcome;
-  if (!tools_.links.send_file(id_, open.offset, is_draft)) {
-    outcome.failure = {ErrorCode::kSystem, Cause::kNoDescriptors};
-  }
-  wire::append(outbox(), wire::Done{open.tag}, std::span(&outcome, 1));
   return true;
 }
 

@@ -15,8 +15,6 @@ class WorkerLinks {
  public:
   // Where to append messages.
   virtual Buffer& outbox(OwnerId worker) = 0;
-  // The descriptor of the file at `offset`. False if it was not sent.
-  virtual bool send_file(OwnerId worker, std::uint64_t offset, bool writable) = 0;
 
  protected:
   ~WorkerLinks() = default;

@@ -11,7 +11,6 @@
 #include "node/job_thread.h"
 #include "node/log.h"
 #include "node/network.h"
-#include "node/page_thread.h"
 #include "node/startup.h"
 #include "node/status/service.h"
 #include "node/worker_server.h"
@@ -55,13 +54,10 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
                   ? std::make_unique<DiskThread>(poller_, std::move(resources.spill_file),
                                                  resources.store.bytes(), core_)
                   : nullptr),
-        pages_(poller_, resources.store, core_),
         reloader_(options, self_, resources.peers, poller_, std::move(signals.hangups), *this),
         dataset_files_(poller_, resources.store, os::find_group(options.group)),
         core_(resources.settings, resources.store.bytes(), network_, workers_, disk_.get()),
-        datasets_(core_, dataset_files_) {
-    core_.store().files().set_host(pages_);
-  }
+        datasets_(core_, dataset_files_) {}
 
   void run() { threads_.run(); }
   bool is_using_disk() { return (disk_ && disk_->is_busy()) || reloader_.is_busy(); }
@@ -124,7 +120,6 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
   Network network_;
   WorkerServer workers_;
   std::unique_ptr<DiskThread> disk_;
-  PageThread pages_;
   Reloader reloader_;
   DatasetFiles dataset_files_;
   Core core_;  // After the links, since its requests may still say something as they are destroyed.

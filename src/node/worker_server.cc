@@ -31,12 +31,6 @@ Buffer& WorkerServer::outbox(OwnerId worker) {
   return connection.outbox.buffer();
 }
 
-bool WorkerServer::send_file(OwnerId worker, std::uint64_t offset, bool writable) {
-  const os::Fd socket = std::move(connections_.at(worker)->for_file);
-  const int file = writable ? store_.files->for_writer(offset) : store_.files->for_reader(offset);
-  return os::send_with_fd(socket.get(), bytes_of(offset), file) > 0;
-}
-
 void WorkerServer::set_names(std::string names) {
   if (names == options_.names) return;
   options_.names = std::move(names);
@@ -105,7 +99,7 @@ void WorkerServer::Connection::on_ready(bool readable, bool writable) {
 bool WorkerServer::Connection::read() {
   for (int i = 0; i < kMostReadsAtOnce; ++i) {
     const MutableBytes room = inbox.room();
-    const ssize_t count = os::receive_with_fd(socket.get(), room, for_file);
+    const ssize_t count = recv(socket.get(), room.data(), room.size(), 0);
     if (count <= 0) return count < 0 && os::would_block();
     // The clock is read after the socket. If the node was frozen just before the read, an older
     // time would make expired leases look fresh.
@@ -115,7 +109,6 @@ bool WorkerServer::Connection::read() {
                 {{"pid", std::to_string(os::credentials_of(socket.get()).pid)}});
       return false;
     }
-    if (!inbox.has_part_of_message()) for_file = {};
     if (count < std::ssize(room)) break;
   }
   return true;

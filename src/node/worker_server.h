@@ -27,7 +27,6 @@ class WorkerServer final : public WorkerLinks {
                Core& core, status::Service& status, std::function<bool()> make_room);
 
   Buffer& outbox(OwnerId worker) override;
-  bool send_file(OwnerId worker, std::uint64_t offset, bool writable) override;
 
   // Tells the workers that are connected too.
   void set_names(std::string names);
@@ -64,7 +63,6 @@ class WorkerServer final : public WorkerLinks {
     OwnerId id;
     os::PolledFd socket;
     os::Fd store_file;  // Shares its locks with the worker's.
-    os::Fd for_file;    // The socket that came with an Open.
     ExitWatch exit_watch{*this};
     wire::Inbox inbox{wire::kLargestWorkerMessage};
     os::SendQueue outbox;

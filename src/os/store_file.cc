@@ -144,7 +144,6 @@ Result<StoreFile> StoreFile::create(std::uint64_t size) {
   StoreFile store{std::move(file), size, std::move(*mapping)};
   if (!store.commit({0, size}))
     return too_large(size, fmt::format("{} filled up meanwhile", kDirectory));
-  store.files = std::make_unique<OwnFiles>(store.file.get(), store.bytes());
   return store;
 }
 

@@ -16,7 +16,6 @@
 
 #include "os/fd.h"
 #include "os/mapping.h"
-#include "os/own_files.h"
 
 namespace plasmid::os {
 
@@ -47,7 +46,6 @@ struct StoreFile {
   Fd file;
   std::uint64_t size = 0;
   Mapping mapping;
-  std::unique_ptr<OwnFiles> files{};
   std::unique_ptr<LentRanges> lent = std::make_unique<LentRanges>();
 
   MutableBytes bytes() const { return mapping.bytes().first(size); }

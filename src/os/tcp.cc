@@ -252,9 +252,8 @@ ssize_t send_from(int socket, Bytes head, std::span<const Extent> payload, const
     vectors.push_back(vector_of(payload.front().of(store.bytes())));
   }
   if (vectors.empty()) {
-    const auto [file, start] = store.files->locate(payload.front().offset);
-    auto offset = static_cast<off_t>(start);
-    return sendfile(socket, file, &offset, payload.front().length);
+    auto offset = static_cast<off_t>(payload.front().offset);
+    return sendfile(socket, store.file.get(), &offset, payload.front().length);
   }
   const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
   return sendmsg(socket, &message, MSG_NOSIGNAL | (payload.empty() ? 0 : MSG_MORE));

@@ -29,7 +29,6 @@ void Directory::record(const Ref& ref) {
   record.size = ref.size & Record::kSizeMask;
   bytes_ += record.size;
   record.checksum = ref.checksum;
-  record.kind = ref.kind;
   Location& location = record.find_or_add(home);
   location.set(Role::kKept);
   location.set_home(true);
@@ -208,8 +207,7 @@ void Directory::on_census(const wire::AskCensus& request) {
     const Record& record = records_.at(number);
     const Address& home =
         record.locations.empty() ? self_.node : holders_.address(record.locations[0].holder());
-    some.push_back(
-        {{self_.owner, number}, record.size, record.checksum, self_.node, home, record.kind});
+    some.push_back({{self_.owner, number}, record.size, record.checksum, self_.node, home});
   }
   wire::append(outbox_, census, some);
 }

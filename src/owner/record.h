@@ -60,8 +60,7 @@ struct Record {
   boost::container::small_vector<Location, 2> locations;
   std::uint64_t checksum = 0;
   std::uint64_t size : 48 = 0;
-  std::uint8_t copies = 1;  // The primaries that it should have.
-  Ref::Kind kind : 2 = Ref::Kind::kBytes;
+  std::uint8_t copies = 1;   // The primaries that it should have.
   bool damaged : 1 = false;  // A copy has failed its checksum, which explains a later loss.
 
   Location* find(HolderIndex holder) {

@@ -218,12 +218,8 @@ void Repairs::place(std::uint64_t number, Record& record, HolderIndex from, Hold
   placements_.at(batch.tag).numbers.push_back(number);
   tasks_.at(number).placement = batch.tag;
   ++placing_;
-  batch.refs.push_back({{self_.owner, number},
-                        record.size,
-                        record.checksum,
-                        self_.node,
-                        holders_.address(from),
-                        record.kind});
+  batch.refs.push_back(
+      {{self_.owner, number}, record.size, record.checksum, self_.node, holders_.address(from)});
   if (keep != wire::Keep::kPromoted) batch.bytes += record.size;
   if (batch.refs.size() == wire::kMostItems || batch.bytes >= kLargestPlacement) send(batch);
 }

@@ -196,11 +196,8 @@ Allocated Admission::try_head(Line& line) {
 
 // Meets the request, or else sets about making room for it.
 Allocated Admission::attempt(AllocationRequest& request, Line& line) {
-  const std::uint64_t refilling = store_.files().refilling();
   const Allocated taken = request.leads_ ? try_head(line) : request.try_allocate();
-  const bool is_making_room =
-      !taken && (store_.files().refilling() > 0 ? await_refill(taken.error(), line, refilling)
-                                                : make_room(taken.error(), line));
+  const bool is_making_room = !taken && make_room(taken.error(), line);
   if (request.leads_) line.head.is_making_room = is_making_room;
   if (taken) {
     request.unlink();
@@ -235,14 +232,6 @@ bool Admission::make_room(const Shortfall& shortfall, Line& line) {
   }
   line.turn_at = std::min(line.turn_at, compactor_.next_step_at());
   return progress == Compactor::Progress::kMoved || line.head.is_making_room;
-}
-
-// Room from files that have come and gone since the line closed does not count as progress.
-bool Admission::await_refill(const Shortfall& shortfall, const Line& line,
-                             std::uint64_t refilling_before) {
-  store_.evict_toward(shortfall.total);
-  return line.head.is_making_room || store_.files().refilling() > refilling_before ||
-         line.gate.waits_for(store_.refilling_since());
 }
 
 // Requests are in order of age, so only the head and those that fail are looked at.

@@ -102,7 +102,7 @@ inline Allocated behind_a_move() { return tl::unexpected(Shortfall{}); }
 // Says why the store has refused an extent for one object.
 inline Allocated short_of_room(const Store& store, const Ref& ref) {
   if (store.is_moving(ref.id)) return behind_a_move();
-  const std::uint64_t bytes = store.footprint(ref);
+  const std::uint64_t bytes = Layout(ref.size).footprint();
   return bytes > store.obtainable() ? short_of_bytes(bytes - store.obtainable())
                                     : short_of_holes(bytes, bytes);
 }
@@ -241,7 +241,6 @@ class Admission {
   void meet_or_fail(AllocationRequest& request, Line& line);
   Allocated try_head(Line& line);
   std::uint64_t enough_for(const Shortfall& shortfall) const;
-  bool await_refill(const Shortfall& shortfall, const Line& line, std::uint64_t refilling_before);
   bool reclaim(std::uint64_t bytes);
   bool make_room(const Shortfall& shortfall, Line& line);
   std::uint64_t unpinned() const { return store_.obtainable() + store_.idle_bytes(); }

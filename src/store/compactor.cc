@@ -59,12 +59,6 @@ void Mover::end_move() {
   allocator_.release({move.copy->own.extent.end(), move.distance});
 }
 
-bool Mover::slide_file(Copy& copy) {
-  const std::optional<Extent> to = files_.slide_down(copy.own.extent);
-  if (to) note_moved(copy, to->offset);
-  return to.has_value();
-}
-
 void Mover::note_moved(Copy& copy, std::uint64_t offset) {
   copy.own.extent.offset = offset;
   (copy.is_idle() ? idle_ : cache_).index(copy);
@@ -156,10 +150,6 @@ void Compactor::survey_region() {
     const Extent hole{at->first, at->second};
     pass_copies_before(hole.offset);
     pass(hole);
-    // A file starts on a page, so a hole before it that does not reach the previous page is no use.
-    const bool is_before_file =
-        copy != copies.end() && (*copy)->is_file && (*copy)->own.extent.offset == hole.end();
-    if (is_before_file && hole.length < kPage) continue;
     if (survey_.passed_pin || survey_.runs.size() == runs_before) {
       survey_.runs.push_back({hole, 0, std::exchange(survey_.passed_pin, false)});
     }
@@ -225,16 +215,9 @@ void Compactor::slide_region() {
 // Returns false if the next copy must wait for a later step.
 bool Compactor::slide(Copy& copy, Extent hole) {
   spend(kEffortToSlide);
-  if (!copy.is_file) {
-    mover_.begin_slide(copy, hole);
-    has_moved_ = true;
-    return move_on();
-  }
-  if (!mover_.slide_file(copy)) return true;
+  mover_.begin_slide(copy, hole);
   has_moved_ = true;
-  moved_bytes_ += copy.own.extent.length;
-  effort_left_ = 0;  // The room that it has left must be refilled first.
-  return false;
+  return move_on();
 }
 
 // False if a copy is still on its way. A small one always arrives, so that a region is sorted once.

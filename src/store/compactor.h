@@ -18,7 +18,6 @@
 #include "base/time.h"
 #include "store/allocator.h"
 #include "store/copy.h"
-#include "store/files.h"
 
 namespace plasmid {
 
@@ -30,8 +29,8 @@ namespace plasmid {
 class Mover {
  public:
   // Every copy that can be moved is in `cache` or in `idle`.
-  Mover(MutableBytes memory, Allocator& allocator, Files& files, LruList& cache, LruList& idle)
-      : memory_(memory), allocator_(allocator), files_(files), cache_(cache), idle_(idle) {}
+  Mover(MutableBytes memory, Allocator& allocator, LruList& cache, LruList& idle)
+      : memory_(memory), allocator_(allocator), cache_(cache), idle_(idle) {}
 
   // Copies can be found by address only once they are indexed: see LruList. Indexes at most `most`
   // copies, and returns how many.
@@ -47,8 +46,6 @@ class Mover {
   std::uint64_t slide_on(std::uint64_t bytes);
   // Ends the move without copying the rest, for a copy whose bytes are no longer wanted.
   void abandon() { end_move(); }
-  // A file moves all at once, since its bytes are not copied. False if it stays where it is.
-  bool slide_file(Copy& copy);
 
   bool is_busy() const { return move_.copy != nullptr; }
   bool is_moving(const Copy& copy) const { return move_.copy == &copy; }
@@ -68,7 +65,6 @@ class Mover {
 
   MutableBytes memory_;
   Allocator& allocator_;
-  Files& files_;
   LruList& cache_;
   LruList& idle_;
   Move move_;

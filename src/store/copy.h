@@ -48,7 +48,6 @@ class Copy : public ListHook<Copy> {
   bool primary = false;   // Never evicted.
   bool staged = false;    // Only passing through, on its way to its home.
   bool unloaded = false;  // Its bytes are on disk, and not or not yet in the room that it has.
-  bool is_file = false;   // See store/files.h.
   ErrorCode dropped{};    // Why it is out of the table. Pins and adopters alone keep its bytes.
 
   // A copy is first arriving, and is served to peers as far as its blocks have landed. It is then
@@ -97,9 +96,7 @@ class Copy : public ListHook<Copy> {
   bool must_be_kept() const { return (primary && !is_dropped()) || adopters > 0; }
   // Once it is unpinned, its memory can be had only by spilling or moving it.
   bool is_idle() const { return must_be_kept() && !own.is_spilled(); }
-  bool matches(const Ref& ref) const {
-    return size == ref.size && checksum == ref.checksum && is_file == ref.is_file();
-  }
+  bool matches(const Ref& ref) const { return size == ref.size && checksum == ref.checksum; }
 
   bool has(std::uint64_t block) const {
     if (block >= layout().all_blocks()) return false;

@@ -138,7 +138,7 @@ void Restorer::restore(const Pin& copy, RestoreWaiter& waiter) {
 void Restorer::try_again(const ObjectId& id) {
   const Pin copy = store_.pin(id);
   if (!copy || !copy->is_unreadable() || file_.is_stuck()) return;
-  if (store_.find_room_for(copy) && store_.prepare(*copy)) entry_for(copy).is_retry = true;
+  if (store_.find_room_for(copy)) entry_for(copy).is_retry = true;
 }
 
 Restorer::Entry& Restorer::entry_for(const Pin& copy) {

@@ -22,53 +22,22 @@ Pin Store::pin(const ObjectId& id) {
   return copy == nullptr ? Pin() : Pin(*this, *copy);
 }
 
-template <class Allocate>
-std::optional<Reservation> Store::reserve_by(std::uint64_t bytes, Allocate allocate) {
+std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alignment) {
+  const std::uint64_t bytes = Layout(size).footprint(alignment);
   has_more_to_evict_ = false;
   for (std::size_t evicted = 0; bytes <= obtainable() && !has_more_to_evict_;) {
-    if (const std::optional<Extent> extent = allocate()) return Reservation(*this, *extent, epoch_);
-    if (cache_.oldest() == nullptr || files_.refilling() > 0) break;
+    if (const auto extent = allocator_.allocate(bytes, alignment))
+      return Reservation(*this, *extent, epoch_);
+    if (cache_.oldest() == nullptr) break;
     evict_coldest();
     has_more_to_evict_ = ++evicted == kMostEvictedAtOnce;
   }
   return std::nullopt;
 }
 
-std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alignment) {
-  const std::uint64_t bytes = Layout(size).footprint(alignment);
-  return reserve_by(bytes, [&] { return allocator_.allocate(bytes, alignment); });
-}
-
-std::optional<Reservation> Store::reserve_file(std::uint64_t size) {
-  return reserve_by(files_.length_for(size), [&] { return files_.allocate(size); });
-}
-
-std::optional<Reservation> Store::reserve_for(const Copy& copy) {
-  return copy.is_file ? reserve_file(copy.size) : reserve(copy.size);
-}
-
-void Store::evict_toward(std::uint64_t bytes) {
-  for (std::size_t evicted = 0; evicted < kMostEvictedAtOnce; ++evicted) {
-    if (cache_.oldest() == nullptr || capacity() - used() + files_.refilling() >= bytes) return;
-    evict_coldest();
-  }
-}
-
 void Store::evict_coldest() {
   const Pin coldest(*this, *cache_.oldest(), Pin::EvenIfMoving{});
   coldest->must_be_kept() ? unload(*coldest) : evict(*coldest);
-}
-
-bool Store::prepare(const Copy& copy) {
-  if (!copy.is_file || !files_.lacks_file(copy.storage().extent)) return true;
-  check(!copy.is_whole() || !copy.is_in_memory(), "a file's bytes were put in its file");
-  return files_.make(copy.storage().extent, copy.size);
-}
-
-void Store::on_refilled(Extent room) {
-  files_.on_refilled(room);
-  if (files_.refilling() == 0) refilling_since_ = News::kNone;
-  ++releases_;
 }
 
 void Store::mark_staged(Reservation& reservation) {
@@ -84,8 +53,7 @@ Copy& Store::add_to_table(const Ref& ref) {
   copy->id = ref.id;
   copy->size = ref.size;
   copy->checksum = ref.checksum;
-  copy->is_file = ref.is_file();
-  holdings.bytes += charge_for(*copy);
+  holdings.bytes += copy->layout().footprint();
   ++objects_;
   return *copy;
 }
@@ -122,14 +90,13 @@ Pin Store::adopt(const Ref& ref, const Pin& source) {
 
 Pin Store::pin_or_add(const Ref& ref) {
   if (Pin here = pin(ref.id)) return here;
-  std::optional<Reservation> reservation =
-      ref.is_file() ? reserve_file(ref.size) : reserve(ref.size);
+  std::optional<Reservation> reservation = reserve(ref.size);
   return reservation ? add(ref, std::move(*reservation)) : Pin();
 }
 
 void Store::make_primary(const Pin& copy) {
   if (std::exchange(copy->primary, true)) return;
-  const std::uint64_t bytes = charge_for(*copy);
+  const std::uint64_t bytes = copy->layout().footprint();
   primary_bytes_ += bytes;
   owners_.at(copy->id.owner).primary_bytes += bytes;
 }
@@ -139,7 +106,7 @@ void Store::make_cache(const ObjectId& id) {
   if (found == nullptr || !found->primary) return;
   const Pin copy(*this, *found, Pin::EvenIfMoving{});
   copy->primary = false;
-  const std::uint64_t bytes = charge_for(*copy);
+  const std::uint64_t bytes = copy->layout().footprint();
   primary_bytes_ -= bytes;
   owners_.at(copy->id.owner).primary_bytes -= bytes;
 }
@@ -166,7 +133,7 @@ bool Store::drop_up_to(std::size_t count, OwnerId owner, ErrorCode why) {
 void Store::remove_from_table(Copy& copy, ErrorCode why) {
   const auto owner = owners_.find(copy.id.owner);
   auto& [copies, all_bytes, primary_bytes] = owner->second;
-  const std::uint64_t bytes = charge_for(copy);
+  const std::uint64_t bytes = copy.layout().footprint();
   all_bytes -= bytes;
   if (copy.primary) {
     primary_bytes -= bytes;
@@ -191,7 +158,7 @@ Pin Store::pin_idlest() {
 
 bool Store::find_room_for(const Pin& copy) {
   if (copy->storage().has_room()) return true;
-  std::optional<Reservation> reservation = reserve_for(*copy);
+  std::optional<Reservation> reservation = reserve(copy->size);
   if (!reservation) return false;
   give_room(copy->host(), std::move(*reservation));
   return true;
@@ -219,7 +186,7 @@ void Store::fall_back_on_disk(Copy& copy) {
 }
 
 Pin Store::fetch_anew(const Pin& unreadable) {
-  std::optional<Reservation> reservation = reserve_for(*unreadable);
+  std::optional<Reservation> reservation = reserve(unreadable->size);
   if (!reservation) return {};
   ++unreadable->host().adopters;
   remove_from_table(*unreadable, ErrorCode::kObjectCorrupt);
@@ -242,10 +209,7 @@ void Store::let_go_of_fallback(Copy& copy) {
 // Adds a copy that takes the place of `old` in the owner's records. Without a `source` it has no
 // storage yet.
 Pin Store::enter_heir(const Copy& old, const Pin& source) {
-  const Ref ref{.id = old.id,
-                .size = old.size,
-                .checksum = old.checksum,
-                .kind = old.is_file ? Ref::Kind::kFile : Ref::Kind::kBytes};
+  const Ref ref{.id = old.id, .size = old.size, .checksum = old.checksum};
   Pin heir = source ? adopt(ref, source) : Pin(*this, add_to_table(ref));
   heir->mark_live_at(old.live_at());
   heir->set_recorded(old.is_recorded());
@@ -328,11 +292,7 @@ void Store::release(const Reservation& reservation) {
 }
 
 void Store::release(Extent extent, Epoch held_since) {
-  if (files_.begin_refill(extent)) {
-    refilling_since_ = std::min(refilling_since_, held_since);
-  } else {
-    allocator_.release(extent);
-  }
+  allocator_.release(extent);
   ++releases_;
   news_.released = std::min(news_.released, held_since);
 }

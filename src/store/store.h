@@ -24,7 +24,6 @@
 #include "store/allocator.h"
 #include "store/compactor.h"
 #include "store/copy.h"
-#include "store/files.h"
 #include "store/tombstones.h"
 
 namespace plasmid {
@@ -109,11 +108,8 @@ class Store {
 
   // Reserves an extent for an object of `size`, evicting cache if it must.
   std::optional<Reservation> reserve(std::uint64_t size, std::uint64_t alignment = kGranule);
-  std::optional<Reservation> reserve_file(std::uint64_t size);
   // Whether the last reserve() stopped evicting only to keep the node's pause short.
   bool has_more_to_evict() const { return has_more_to_evict_; }
-  // Evicts cache until so much is free, or will be once it has been refilled.
-  void evict_toward(std::uint64_t bytes);
   // Counts the reservation in staged_bytes() until it is released, or until the copy that is made
   // of it is first unpinned.
   void mark_staged(Reservation& reservation);
@@ -124,27 +120,6 @@ class Store {
                                      std::uint64_t alignment = kGranule) {
     return std::min(bytes + Layout(size).footprint(alignment), kFarBeyondCapacity);
   }
-  std::uint64_t add_footprint(std::uint64_t bytes, const Ref& ref) const {
-    return std::min(bytes + footprint(ref), kFarBeyondCapacity);
-  }
-  // The length of a hole that is sure to take this object.
-  std::uint64_t footprint(const Ref& ref) const {
-    return ref.is_file() ? files_.footprint(ref.size) : Layout(ref.size).footprint();
-  }
-
-  // What a copy counts for in its owner's share and quota. A small file takes far more than its
-  // size.
-  std::uint64_t charge_for(const Copy& copy) const {
-    return copy.is_file ? files_.length_for(copy.size) : copy.layout().footprint();
-  }
-
-  Files& files() { return files_; }
-  const Files& files() const { return files_; }
-  // To be called before bytes are put in a copy's room. False if it needs a file and can have none.
-  bool prepare(const Copy& copy);
-  void on_refilled(Extent room);
-  // When the oldest of the room that is being refilled was taken.
-  Epoch refilling_since() const { return refilling_since_; }
 
   // These two make a new copy. An added one is arriving. An adopted one is whole, since it shares
   // the bytes of `source`.
@@ -213,9 +188,7 @@ class Store {
   std::uint64_t pinned_bytes() const { return used() - idle_bytes() - cache_bytes(); }
   std::uint64_t staged_bytes() const { return staged_bytes_; }
   // The bytes that are free, or could be had without spilling.
-  std::uint64_t obtainable() const {
-    return capacity() - used() + files_.refilling() + cache_bytes_;
-  }
+  std::uint64_t obtainable() const { return capacity() - used() + cache_bytes_; }
   std::uint64_t objects() const { return objects_; }
 
   // These count each id, whether its bytes are in memory, on disk or shared.
@@ -255,9 +228,6 @@ class Store {
     std::uint64_t primary_bytes = 0;
   };
 
-  template <class Allocate>
-  std::optional<Reservation> reserve_by(std::uint64_t bytes, Allocate allocate);
-  std::optional<Reservation> reserve_for(const Copy& copy);
   void evict_coldest();
   Copy& add_to_table(const Ref& ref);
   Pin enter_heir(const Copy& old, const Pin& lender);
@@ -278,7 +248,6 @@ class Store {
   std::uint64_t quota_;
   Allocator allocator_;
   Pool<Copy> pool_;
-  Files files_{allocator_};
   bool has_more_to_evict_ = false;
   // Keyed by owner first, so that dropping one owner's copies costs nothing for the others'.
   Map<OwnerId, Holdings> owners_;
@@ -286,7 +255,7 @@ class Store {
   LruList cache_{memory_.size()};
   LruList idle_{memory_.size()};
   LruList on_disk_{memory_.size()};
-  Mover mover_{memory_, allocator_, files_, cache_, idle_};
+  Mover mover_{memory_, allocator_, cache_, idle_};
   // Maps each copy that fetch_anew() made to the unreadable copy that it replaces. The new copy
   // counts as an adopter of the old, which keeps the old one alive.
   Map<const Copy*, Copy*> fallbacks_;
@@ -300,7 +269,6 @@ class Store {
   std::uint64_t staged_bytes_ = 0;
   std::uint64_t releases_ = 0;
   Epoch epoch_ = 0;
-  Epoch refilling_since_ = News::kNone;
   News news_;
 };
 

@@ -46,7 +46,7 @@ bool Arrivals::on_offer(PeerId peer, const wire::Offer& offer) {
   if (queue.offers.size() == wire::kMostOffers) return false;
   if (queue.offers.empty()) ++busy_queues_;
   Arrival& arrival = queue.offers.emplace_back(queue, offer);
-  if (store_.footprint(offer.ref) > store_.capacity()) {
+  if (Layout(offer.ref.size).footprint() > store_.capacity()) {
     arrival.outcome = failure_here(ErrorCode::kStoreFull, Cause::kNeverFits);
   }
   queue.note_change();
@@ -126,9 +126,9 @@ Failure Arrivals::decline(const Arrival& arrival) const {
   if (copy != nullptr && store_.is_fetched_anew(*copy)) {
     return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
   }
-  const bool crowded =
-      arrival.offer.keep == wire::Keep::kIfRoomy &&
-      admission_.to_be_had() < store_.add_footprint(store_.capacity() / kShareLeftToReaders, ref);
+  const bool crowded = arrival.offer.keep == wire::Keep::kIfRoomy &&
+                       admission_.to_be_had() <
+                           Store::add_footprint(store_.capacity() / kShareLeftToReaders, ref.size);
   return crowded ? failure_here(ErrorCode::kStoreFull, Cause::kCrowded) : Failure{};
 }
 
@@ -136,7 +136,7 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   if (arrival.outcome) return {};
   const Ref& ref = arrival.offer.ref;
   if (store_.is_moving(ref.id)) return behind_a_move();
-  const std::uint64_t bytes = store_.footprint(ref);
+  const std::uint64_t bytes = Layout(ref.size).footprint();
   const std::uint64_t wanted = arrival.is_primary() ? admission_.with_headroom(bytes) : bytes;
   if (wanted > store_.obtainable() && store_.find(ref.id) == nullptr) {
     return short_of_bytes(wanted - store_.obtainable());
@@ -147,8 +147,6 @@ Allocated Arrivals::try_start(Arrival& arrival) {
     arrival.on_fetched(failure_here(ErrorCode::kInvalidArgument, Cause::kWrongRef));
   } else if (arrival.copy->is_whole()) {
     arrival.on_fetched({});
-  } else if (!store_.prepare(*arrival.copy)) {
-    arrival.on_fetched(failure_here(ErrorCode::kStoreFull, Cause::kNoDescriptors));
   } else {
     start_fetch(arrival);
   }
@@ -279,7 +277,7 @@ Failure Arrivals::make_visible(Arrival& arrival) {
     return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
   }
   if (arrival.is_primary() && !arrival.copy->primary &&
-      !store_.is_within_quota(ref.id.owner, store_.charge_for(*arrival.copy))) {
+      !store_.is_within_quota(ref.id.owner, arrival.copy->layout().footprint())) {
     return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
   }
   // What is a primary when it is published is not reported.

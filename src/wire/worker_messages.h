@@ -49,8 +49,7 @@ struct Allocate {
   using Item = std::uint64_t;
   Tag tag;
   std::uint64_t page_size;   // If not zero, each draft gets whole pages of this size to itself.
-  std::uint32_t staged = 0;  // Not zero: some are only passing through, to homes elsewhere.
-  std::uint32_t files = 0;   // Not zero: each gets a file of its own.
+  std::uint64_t staged = 0;  // Not zero: some are only passing through, to homes elsewhere.
   Tag scatter = 0;           // That they are part of. Done may then blame one of its nodes instead.
 };
 
@@ -177,15 +176,6 @@ struct Adopt {
   Ref ref;
 };
 
-// Asks for the file of what this worker has pinned, or is drafting, at `offset`. A socket comes
-// with it, which the file's descriptor is sent over. Done then says whether that worked.
-struct Open {
-  static constexpr std::uint32_t kKind = 160;
-  Tag tag;
-  std::uint64_t offset;
-  Tag draft = 0;  // The tag of its Allocate, if it is a draft.
-};
-
 // Items: for each of the request's, whether it failed. Only for an Allocate do they have a value.
 struct Done {
   static constexpr std::uint32_t kKind = 74;
@@ -255,7 +245,7 @@ struct Overview {
 // In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
 using RequestKinds =
     Kinds<Ping, Put, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Sync, AskPresence, Close,
-          Audit, Locate, Free, Stream, Next, Adopt, Open, Throttle, Verify>;
+          Audit, Locate, Free, Stream, Next, Adopt, Throttle, Verify>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain, AskNumbers>;
 using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats, Overview, Presence,
                          Undrained, Owners, Numbers>;

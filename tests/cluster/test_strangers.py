@@ -321,7 +321,6 @@ def test_thousands_of_nodes_that_refuse_at_once_do_not_make_a_node_deaf(start_cl
 
 
 def test_descriptors_that_a_worker_sends_are_not_kept(cluster, here):
-    """A node holds one while it handles the message, so they are counted after the answer."""
     with raw_worker(cluster.nodes[0]) as worker, worker.makefile("rb") as replies:
         assert next_kind(replies) == WELCOME
         here.stats()

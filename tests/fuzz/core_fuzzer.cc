@@ -39,8 +39,7 @@ class Scene {
         &Scene::forge_crowd,  &Scene::forge_owner, &Scene::forge_request, &Scene::forge_request,
         &Scene::forge_worker, &Scene::forge_piece, &Scene::tamper,        &Scene::damage,
         &Scene::reset_link,   &Scene::kill_worker, &Scene::restart_node,  &Scene::replicate,
-        &Scene::turn_disk,    &Scene::open_view,   &Scene::put_small,     &Scene::put_small,
-        &Scene::gather};
+        &Scene::turn_disk,    &Scene::put_small,   &Scene::put_small,     &Scene::gather};
     const std::size_t choice = input_.below(256);
     (this->*kSteps[choice % kSteps.size()])();
     if (choice >= 192) return;  // Several events may come before one flush.
@@ -154,9 +153,7 @@ class Scene {
   void put() {
     as_any_worker([&](FakeNode& node, FakeWorker& worker) {
       std::vector<Ref> refs(1 + input_.below(2));
-      const Ref::Kind kind = input_.one_in(4) ? Ref::Kind::kFile : Ref::Kind::kBytes;
       for (Ref& ref : refs) {
-        ref.kind = kind;
         ref.size = input_.pick(kObjectSizes);
         ref.home = input_.one_in(3) ? forge_.make<Address>() : node.address();
         if (input_.one_in(8)) ref.id.number = 1;
@@ -309,10 +306,6 @@ class Scene {
   void turn_disk() {
     FakeNode& node = any_node();
     node.turn_disk(input_.one_in(2));
-  }
-
-  void open_view() {
-    as_any_worker([](FakeNode& /*node*/, FakeWorker& worker) { worker.open_view(); });
   }
 
   void kill_worker() {

@@ -9,7 +9,6 @@ FakeNode::FakeNode(const Settings& settings, MutableBytes memory, std::vector<Re
       memory_(memory),
       refs_(refs),
       core_(settings, memory, *this, *this, settings.spill_bytes > 0 ? &disk_ : nullptr) {
-  core_.store().files().set_host(files_);
   owners_.push_back(core_.resident());
   set_time(now);
 }
@@ -71,11 +70,6 @@ Buffer& FakeNode::outbox(OwnerId worker) {
       workers_, [&](const auto& slot) { return slot && slot->id() == worker; });
   check(found != workers_.end(), "nothing is said to a worker that has gone");
   return (*found)->inbox();
-}
-
-bool FakeNode::send_file(OwnerId /*worker*/, std::uint64_t offset, bool /*writable*/) {
-  check(files_.has_file_at(offset), "only a file that exists is sent");
-  return true;
 }
 
 PeerId FakeNode::id_of(const Remote& peer) {
@@ -166,11 +160,7 @@ void FakeNode::send_to_nobody(const Remote& peer) {
 }
 
 bool FakeNode::turn_disk(bool succeeds) {
-  files_.refuses = !succeeds;
-  const bool refills = succeeds && files_.is_refilling();
-  if (refills) files_.finish_refill(core_.store());
-  stirred_ = stirred_ || refills;
-  if (!disk_.is_busy()) return refills;
+  if (!disk_.is_busy()) return false;
   disk_.finish_oldest(succeeds);
   core_.on_disk_done(succeeds);
   return stirred_ = true;

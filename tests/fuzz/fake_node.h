@@ -9,7 +9,6 @@
 #include "core/core.h"
 #include "fake_disk.h"
 #include "fake_worker.h"
-#include "sim/fake_files.h"
 
 namespace plasmid::fuzz {
 
@@ -57,10 +56,9 @@ class FakeNode final : private Links, private WorkerLinks {
 
   // Only if something has happened or is due, as in a real node.
   void flush();
-  bool is_stirred() const { return stirred_ || files_.is_refilling(); }
+  bool is_stirred() const { return stirred_; }
 
-  // Ends the disk's oldest job, and the oldest refill. False if there is neither. After a failure,
-  // files are refused until the next success.
+  // Ends the disk's oldest job. False if there is none.
   bool turn_disk(bool succeeds);
 
   // Flips a bit in this node's copy, if it has one.
@@ -73,7 +71,6 @@ class FakeNode final : private Links, private WorkerLinks {
   void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) override;
   void disconnect(PeerId peer) override;
   Buffer& outbox(OwnerId worker) override;
-  bool send_file(OwnerId worker, std::uint64_t offset, bool writable) override;
 
   PeerId id_of(const Remote& peer);
   Remote remote_at(PeerId link) const;
@@ -91,7 +88,6 @@ class FakeNode final : private Links, private WorkerLinks {
   std::map<PeerId, Channel> channels_;
   std::vector<Remote> hung_up_on_;
   FakeDisk disk_{memory_};
-  sim::FakeFiles files_{memory_, 8};
   Core core_;  // Last, since its requests may still say something as they are destroyed.
 };
 

@@ -7,13 +7,9 @@ namespace plasmid::fuzz {
 void FakeWorker::put(std::vector<Ref> refs) {
   std::vector<std::uint64_t> sizes;
   for (const Ref& ref : refs) sizes.push_back(ref.size);
-  const wire::Allocate allocate{.files = refs.front().is_file() ? 1U : 0U};
+  const wire::Allocate allocate{};
   drafts_.emplace(next_tag_, std::move(refs));
   request(allocate, sizes);
-}
-
-void FakeWorker::open_view() {
-  if (!views_.empty()) wire::append(outbox_, wire::Open{next_tag_++, views_.back()});
 }
 
 void FakeWorker::put_small(std::uint64_t size) {

@@ -24,8 +24,6 @@ class FakeWorker {
   // The refs have their sizes and homes. One that has a number or an owner too is sealed under
   // that, even if other nodes know another object by it.
   void put(std::vector<Ref> refs);
-  // A breach unless it is a file's.
-  void open_view();
   void put_small(std::uint64_t size);
   void release_views();
   void cancel_recent(std::size_t age);

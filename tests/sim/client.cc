@@ -48,13 +48,9 @@ wire::Tag Client::expect(Pending pending) {
 }
 
 void Client::save(const std::vector<NewObject>& objects, Saving saving, OnSaved on_saved) {
-  const bool are_files = run_.scenario.has_files && run_.dice.one_in(2);
   std::vector<Ref> refs;
   for (const auto& [size, home] : objects) {
-    refs.push_back({.size = size,
-                    .owner_node = address_of(node_),
-                    .home = address_of(home),
-                    .kind = are_files ? Ref::Kind::kFile : Ref::Kind::kBytes});
+    refs.push_back({.size = size, .owner_node = address_of(node_), .home = address_of(home)});
   }
   if (!saving.detached) return allocate(refs, saving.copies, on_saved);
   const wire::Tag tag = expect_answer<wire::Numbers>([=, this](wire::Numbers numbers) mutable {
@@ -90,10 +86,10 @@ void Client::allocate(const std::vector<Ref>& refs, std::uint64_t copies, const 
     end_scatter();
   };
   expect({on_offsets, end_scatter});
-  wire::append(outbox(),
-               wire::Allocate{tag, run_.dice.one_in(8) ? 4096U : 0U, others.empty() ? 0U : 1U,
-                              refs.front().is_file() ? 1U : 0U, scatter},
-               sizes);
+  wire::append(
+      outbox(),
+      wire::Allocate{tag, run_.dice.one_in(8) ? 4096U : 0U, others.empty() ? 0U : 1U, scatter},
+      sizes);
 }
 
 std::vector<Object*> Client::write(std::vector<Ref> refs, Outcomes offsets) {
@@ -177,10 +173,7 @@ void Client::on_streamed(const wire::In<wire::Streamed>& streamed, Pending pendi
 void Client::adopt(const OnSaved& on_saved) {
   if (views_.empty()) return;
   const auto [source, offset] = run_.dice.any_of(views_);
-  Ref ref{.size = source->ref.size,
-          .checksum = source->ref.checksum,
-          .home = address_of(node_),
-          .kind = source->ref.kind};
+  Ref ref{.size = source->ref.size, .checksum = source->ref.checksum, .home = address_of(node_)};
   directory_.issue(ref);
   Object& mine = world_.catalog.add(ref, source->content);
   Presence& presence = world_.catalog.presence(mine, node_);
@@ -191,7 +184,6 @@ void Client::adopt(const OnSaved& on_saved) {
 
 bool Client::on_got(Object& object, std::uint64_t offset, bool verify) {
   check_bytes({&object, offset}, "1a right bytes");
-  if (object.ref.is_file()) open(offset);
   const Layout layout(object.ref.size);
   for (std::uint32_t block = verify ? layout.all_blocks() : 0; block-- > 0;) {
     if (layout.is_intact(memory_->subspan(offset), object.ref.checksum, block)) continue;
@@ -201,13 +193,6 @@ bool Client::on_got(Object& object, std::uint64_t offset, bool verify) {
   }
   views_.push_back({&object, offset});
   return true;
-}
-
-void Client::open(std::uint64_t offset) {
-  const wire::Tag tag = expect({[this](Outcomes sent) {
-    if (sent[0].failure) run_.violate("10a own file", "{} is sent no file", short_name(id_));
-  }});
-  wire::append(outbox(), wire::Open{tag, offset});
 }
 
 void Client::check_bytes(const View& view, std::string_view rule) {

@@ -105,7 +105,6 @@ class Client final : public Process {
   void gather(const std::vector<Object*>& objects, wire::Tag verify);
   // False if it is found damaged.
   bool on_got(Object& object, std::uint64_t offset, bool verify);
-  void open(std::uint64_t offset);
   void check_bytes(const View& view, std::string_view rule);
 
   World& world_;

@@ -40,9 +40,7 @@ Machine::Machine(World& world, NodeId id)
       memory_(new_memory(world.run.scenario.store_bytes + spill_buffer_bytes(world.run.scenario))),
       shell_(world, id, memory_, core_, [this] { wake(); }),
       drive_(world.run, memory_),
-      files_(*memory_, world.run.scenario.most_files()),
       core_(settings_for(id, world.run), *memory_, shell_, *this, &drive_) {
-  core_.store().files().set_host(files_);
   drive_.on_failed_read = [this] {
     for (Presence* presence : world_.catalog.presences_on(id_)) {
       const Copy* copy = core_.store().find(presence->object.ref.id);
@@ -74,7 +72,6 @@ Client* Machine::find_client(OwnerId id) const {
 Time Machine::step() {
   core_.set_time(run_.now());
   drive_.dispatch(core_);
-  refill();
   const bool peers_first = run_.dice.one_in(2);
   if (peers_first) shell_.dispatch();
   for (const auto& client : clients_) read_from(*client);
@@ -96,23 +93,7 @@ Time Machine::step() {
     run_.violate("9h spill limit", "n{} has spilled more than its limit", id_);
   }
   send_replies();
-  if (files_.is_refilling() && next_refill_ == kNever) {
-    next_refill_ =
-        run_.now() + run_.dice.spread(std::chrono::microseconds(20), std::chrono::milliseconds(10));
-  }
-  return std::min({core_.deadline(), shell_.deadline(), drive_.deadline(), next_refill_});
-}
-
-void Machine::refill() {
-  if (run_.now() < next_refill_) return;
-  next_refill_ = kNever;
-  do {
-    files_.finish_refill(core_.store());
-  } while (files_.is_refilling() && !run_.dice.one_in(8));
-}
-
-bool Machine::send_file(OwnerId /*worker*/, std::uint64_t offset, bool writable) {
-  return files_.has_file_at(offset) && !writable;
+  return std::min({core_.deadline(), shell_.deadline(), drive_.deadline()});
 }
 
 void Machine::read_from(Client& client) {

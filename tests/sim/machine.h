@@ -6,7 +6,6 @@
 
 #include "sim/client.h"
 #include "sim/drive.h"
-#include "sim/fake_files.h"
 #include "sim/shell.h"
 
 namespace plasmid::sim {
@@ -29,8 +28,6 @@ class Machine final : public Process, private WorkerLinks {
  private:
   Time step() override;
   Buffer& outbox(OwnerId worker) override { return replies_[worker]; }
-  bool send_file(OwnerId worker, std::uint64_t offset, bool writable) override;
-  void refill();
   void read_from(Client& client);
   void on_drain_answer(Bytes reply);
   void on_owner_ended(Client& client);
@@ -43,8 +40,6 @@ class Machine final : public Process, private WorkerLinks {
   std::map<OwnerId, Buffer> replies_;
   Shell shell_;
   Drive drive_;
-  FakeFiles files_;
-  Time next_refill_ = kNever;
   std::uint64_t steps_ = 0;
   Core core_;  // Last, since its requests may still say something as they are destroyed.
 };

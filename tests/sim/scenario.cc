@@ -99,20 +99,9 @@ Scenario Scenario::draw(std::uint64_t seed, Dice& dice) {
     draw_mixed(scenario, dice);
   }
   scenario.is_thrifty = !scenario.is_roomy() && seed % 2 == 1;
-  scenario.has_files = seed % 8 == 5 || seed % 8 == 6;
   if (scenario.is_thrifty) scenario.spill_bytes = scenario.store_bytes * dice.among({0, 1, 50, 50});
   if (!scenario.is_roomy() && seed % 5 == 0) scenario.quota_bytes = scenario.store_bytes / 2;
   return scenario;
-}
-
-std::uint64_t Scenario::footprint(std::uint64_t size, bool is_file, std::uint64_t alignment) const {
-  if (!is_file) return Layout(size).footprint(alignment);
-  const std::uint64_t share = store_bytes / kGranule * kGranule / most_files();
-  return round_up(std::max(Layout(size).footprint(), share), kPage) + kPage - kGranule;
-}
-
-std::uint64_t Scenario::room(const Ref& ref) const {
-  return footprint(ref.size, ref.is_file()) - (ref.is_file() ? kPage - kGranule : 0);
 }
 
 Duration Scenario::tick() const { return tick_length(timeout); }

@@ -37,12 +37,6 @@ struct Scenario {
 
   // Nothing is ever evicted from a roomy store, and nothing waits for it.
   bool is_roomy() const { return store_bytes == kRoomyStore; }
-  std::uint64_t most_files() const { return is_roomy() ? 16384 : 16; }
-  // The room that an object takes, and counts for in a quota.
-  std::uint64_t room(const Ref& ref) const;
-  // The room that a node looks for, which is more for a file.
-  std::uint64_t footprint(std::uint64_t size, bool is_file,
-                          std::uint64_t alignment = kGranule) const;
   Duration tick() const;
   std::string to_string() const;
 
@@ -51,7 +45,6 @@ struct Scenario {
   std::uint64_t store_bytes = kRoomyStore;
   bool is_extra = false;
   bool is_thrifty = false;  // Its workers stream and adopt, and its nodes may spill.
-  bool has_files = false;   // Half of its objects have files of their own.
   std::uint64_t spill_bytes = 0;
   std::uint64_t quota_bytes = 0;
   std::uint64_t inflight_bytes = 0;

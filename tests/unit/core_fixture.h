@@ -156,9 +156,6 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
  private:
   Buffer& outbox(PeerId to) override { return to_peers_[to]; }
   Buffer& outbox(OwnerId to) override { return to_workers_[to]; }
-  bool send_file(OwnerId /*to*/, std::uint64_t /*offset*/, bool /*writable*/) override {
-    return true;
-  }
   void disconnect(PeerId to) override { to_peers_[to].clear(); }
   void send_piece(PeerId to, wire::Piece piece, std::uint64_t /*offset*/) override {
     pieces_[to].push_back(piece);

@@ -33,8 +33,7 @@ void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message
       allocated_[{worker, allocate->tag}] = call.start;
     }
     for (const std::uint64_t size : allocate->items) {
-      call.footprint += run_.scenario.footprint(size, allocate->files != 0,
-                                                std::max(allocate->page_size, kGranule));
+      call.footprint += Layout(size).footprint(std::max(allocate->page_size, kGranule));
     }
   } else if (const auto seal = message.as<wire::Seal>()) {
     Call& call = begin(Kind::kSeal, node, {worker, seal->tag});
@@ -105,8 +104,7 @@ void Calls::on_get(Call& call, std::span<const Ref> refs) {
   for (const Ref& ref : refs) {
     add_item(call, ref.id, call.node);
     catalog_.presence(catalog_.at(ref.id), call.node).was_read = true;
-    if (named.insert(ref.id).second)
-      call.footprint += run_.scenario.footprint(ref.size, ref.is_file());
+    if (named.insert(ref.id).second) call.footprint += Layout(ref.size).footprint();
   }
 }
 

@@ -23,7 +23,7 @@ void Primaries::take(NodeId node, const Store& store, bool is_draining) {
   store.for_each_primary([&](const Copy& copy) {
     const std::uint64_t quota = run_.scenario.quota_bytes;
     Object& object = catalog_.at(copy.id);
-    if (quota > 0 && (kept[copy.id.owner] += run_.scenario.room(object.ref)) > quota) {
+    if (quota > 0 && (kept[copy.id.owner] += Layout(object.ref.size).footprint()) > quota) {
       run_.violate("9d quota", "n{} keeps too much of {}", node, short_name(copy.id.owner));
     }
     Presence& presence = catalog_.presence(object, node);
@@ -81,7 +81,7 @@ bool Primaries::is_over_quota(const Call& call, OwnerId owner, NodeId node,
     const Object& object = presence->object;
     const bool was_missed = presence->primary_until == Time{} && !object.is_live();
     const bool counts = presence->primary_until >= call.start || was_missed;
-    if (object.ref.id.owner == owner && counts) more += run_.scenario.room(object.ref);
+    if (object.ref.id.owner == owner && counts) more += Layout(object.ref.size).footprint();
   }
   return run_.scenario.quota_bytes > 0 && more > run_.scenario.quota_bytes;
 }

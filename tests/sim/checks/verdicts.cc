@@ -64,9 +64,7 @@ bool Verdicts::has_cause(const Call& call, const Call::Item& item, const Failure
     case ErrorCode::kNodeUnreachable:
       return call.is_sending() && was_unreachable({call.node, item.reader}, call.scatter_start);
     case ErrorCode::kStoreFull:
-      if (run_.scenario.footprint(object.ref.size, object.ref.is_file()) >
-          run_.scenario.store_bytes)
-        return true;
+      if (Layout(object.ref.size).footprint() > run_.scenario.store_bytes) return true;
       return (call.kind == Call::Kind::kSeal || call.is_stream) &&
              crowding_[item.reader] >= call.start;
     default:

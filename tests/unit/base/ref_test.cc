@@ -36,7 +36,7 @@ TEST(Ref, IsRefusedIfCutShortOrAddedTo) {
 
 TEST(Ref, FromALaterVersionIsRefusedAsSuch) {
   Ref later = kRef;
-  later.kind = Ref::Kind{3};
+  later.reserved = 1;
   EXPECT_THAT(Ref::parse(later.to_string()).error().message, HasSubstr("later version"));
 }
 

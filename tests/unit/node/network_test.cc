@@ -98,9 +98,6 @@ class StarvedNode : public testing::Test, private IoThreads::Host, private Worke
   Time deadline() override { return kNever; }
   void serve(os::Poller& /*poller*/) override {}
   Buffer& outbox(OwnerId /*worker*/) override { return to_workers_; }
-  bool send_file(OwnerId /*worker*/, std::uint64_t /*offset*/, bool /*writable*/) override {
-    return false;
-  }
 
   Listening own_{0x7f000001};
   Settings settings_{.self = own_.address, .inflight_bytes = kMiB, .timeout = kTimeout};

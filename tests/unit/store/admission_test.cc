@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "sim/fake_files.h"
 #include "unit/support.h"
 
 namespace plasmid {
@@ -150,19 +149,6 @@ TEST_F(FullStore, AClaimGivesUpOnlyAfterAWholeTimeoutWithNothingReleased) {
   pass(kTimeout / 4);
   EXPECT_TRUE(blocked.gave_up);
   EXPECT_TRUE(admission_.idle());
-}
-
-TEST_F(FullStore, FilesThatComeAndGoAreNoHopeForAClaim) {
-  sim::FakeFiles host(memory_, 1);
-  store_.files().set_host(host);
-  askers_.clear();
-  const Asker& hopeless = ask(8 * kKiB);
-  for (int i = 0; i < 3; ++i) {
-    ASSERT_TRUE(store_.prepare(*store_.pin_or_add({.id = {kOwner, 1}, .kind = Ref::Kind::kFile})));
-    pass(kTimeout / 2);
-    host.finish_refill(store_);
-  }
-  EXPECT_TRUE(hopeless.gave_up);
 }
 
 TEST_F(FullStore, AClaimThatFitsIsNotFailedWithTheOneAheadOfIt) {

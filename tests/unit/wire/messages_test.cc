@@ -102,7 +102,6 @@ const Table kOfWorkers{
     {101, {8, 0}},   // Next
     {102, {8, 40}},  // Streamed
     {171, {8, 18}},  // Scatter
-    {160, {24, 0}},  // Open
     {103, {88, 0}},  // Adopt
     {170, {80, 1}},  // Put
     {176, {8, 72}},  // Verify
