@@ -110,6 +110,16 @@ class Ambushes {
     run_.advance(2 * timeout_);
   }
 
+  // The reader loses both holders at once. If the object is large, nothing has been granted yet,
+  // so no stall warns the reader.
+  void holders_fall_silent_together() {
+    const Objects objects = save(1, run_.scenario.largest_object, 1);
+    cache_on(kSecond, objects);
+    for (const NodeId node : {kHome, kSecond}) silence(node, kForGood);
+    worker_on(kReader).get(objects);
+    run_.advance(2 * timeout_);
+  }
+
   // The home falls silent, and the only other candidate is slow to say that it has no copy.
   void denial_comes_late() {
     const Objects objects = save_with_false_lead();
@@ -223,9 +233,11 @@ void lay_ambush(World& world, Machines& machines, Faults& faults, Workload& work
   const Scenario& scenario = world.run.scenario;
   Dice& dice = world.run.dice;
   if (scenario.is_extra) {
-    return (ambushes.*
-            dice.among({&Ambushes::new_holder_is_out_of_reach_too, &Ambushes::denial_comes_late,
-                        &Ambushes::denial_goes_stale, &Ambushes::refusal_goes_stale}))();
+    const auto ambush =
+        dice.among({&Ambushes::new_holder_is_out_of_reach_too,
+                    &Ambushes::holders_fall_silent_together, &Ambushes::denial_comes_late,
+                    &Ambushes::denial_goes_stale, &Ambushes::refusal_goes_stale});
+    return (ambushes.*ambush)();
   }
   if (scenario.spill_bytes > 0 && dice.one_in(3)) return ambushes.readers_own_disk_fails();
   if (!scenario.is_roomy()) return ambushes.cache_is_no_stand_in();
