@@ -162,6 +162,20 @@ class Ambushes {
     run_.advance(timeout_);
   }
 
+  // A holder dies while every node that could replace it is draining. Nothing tells the owner when
+  // those drains end.
+  void repair_has_nowhere_to_go() {
+    save(1, any_size(), 2);
+    for (NodeId node = 0; node < run_.scenario.nodes; ++node) {
+      if (node != kHome && node != kSecond) worker_on(node).drain(0);
+    }
+    run_.advance(tick_);
+    faults_.kill(kSecond, kForGood);
+    run_.advance(2 * timeout_);
+    worker_on(kReader).end_drain();
+    run_.advance(2 * timeout_);
+  }
+
  private:
   static constexpr Duration kForGood = std::chrono::hours(10);
 
@@ -233,10 +247,10 @@ void lay_ambush(World& world, Machines& machines, Faults& faults, Workload& work
   const Scenario& scenario = world.run.scenario;
   Dice& dice = world.run.dice;
   if (scenario.is_extra) {
-    const auto ambush =
-        dice.among({&Ambushes::new_holder_is_out_of_reach_too,
-                    &Ambushes::holders_fall_silent_together, &Ambushes::denial_comes_late,
-                    &Ambushes::denial_goes_stale, &Ambushes::refusal_goes_stale});
+    const auto ambush = dice.among(
+        {&Ambushes::new_holder_is_out_of_reach_too, &Ambushes::holders_fall_silent_together,
+         &Ambushes::denial_comes_late, &Ambushes::denial_goes_stale, &Ambushes::refusal_goes_stale,
+         &Ambushes::repair_has_nowhere_to_go});
     return (ambushes.*ambush)();
   }
   if (scenario.spill_bytes > 0 && dice.one_in(3)) return ambushes.readers_own_disk_fails();

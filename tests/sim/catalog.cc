@@ -39,12 +39,12 @@ Bytes Content::block(std::uint32_t block) const {
 void Content::write_to(MutableBytes stored) const {
   const Layout layout(size());
   for (std::uint32_t i = 0; i < layout.all_blocks(); ++i) {
-    std::memcpy(layout.extent(i).of(stored).data(), block(i).data(), block(i).size());
+    std::ranges::copy(block(i), layout.extent(i).of(stored).begin());
   }
 }
 
 bool Content::is_at(Bytes stored) const {
-  return std::memcmp(stored.data(), data_.data(), size()) == 0;
+  return size() == 0 || std::memcmp(stored.data(), data_.data(), size()) == 0;
 }
 
 bool Object::is_home_unharmed() const {

@@ -164,6 +164,16 @@ TEST_F(Breaches, ARequestThatNamesTooManyNodesMakesTheNodeRememberFew) {
   EXPECT_EQ(transfer_.peers().count(), 1 + wire::kMostNodes);
 }
 
+using Draining = CoreFixture;
+
+TEST_F(Draining, ASmallPutIsRefused) {
+  ASSERT_TRUE(hear_worker(encoded(wire::Drain{1, 1})));
+  const Ref ref{.id = {worker_, 1}, .size = 100};
+  ASSERT_TRUE(hear_worker(encoded(wire::Put{2, ref}, Items<wire::Put>(ref.size))));
+  EXPECT_EQ(take<wire::Done>(replies()).at(0).items.at(0).failure.cause, Cause::kDraining);
+  EXPECT_EQ(store_.used(), 0);
+}
+
 using Backlog = CoreFixture;
 
 TEST_F(Backlog, RequestsBeyondItAreRejectedUntilSomeEnd) {
