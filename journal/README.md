@@ -55,7 +55,7 @@ An entry describes the code as it was when the entry was written. The [documents
 | Entry | What was decided |
 |---|---|
 | [python-values](python-values.md) | A Python value is one object, and `asyncio` waits without a thread for each call |
-| [dask](dask.md) | Each Dask worker owns its results, and whatever the store cannot move falls back on Dask's own way |
+| [dask](dask.md) | A Dask result enters the store only when plain Dask would serialize it |
 | [datasets](datasets.md) | A dataset is one object, mapped over real files. It has no owner, and a keeper that knows too little asks everyone |
 | [files](files.md) | Replaced by datasets. An object that tools will open is a file of its own from the start, which needs no root and no second copy |
 | [wheels](wheels.md) | The wheel is linked statically for glibc 2.28, with Zig as its compiler |

@@ -422,3 +422,6 @@ five were counted against the store. If a task's inputs do not fit together, the
 `test_descriptors_that_a_worker_sends_are_not_kept` failed 6 times in 12 under ASan. The node was right. Its welcome takes three reads, because a read
 stops at each descriptor, so a test that read once for each request was two answers behind. It counted the descriptor that a node holds while it handles
 a message: sending a marked file showed that file in every such count. The test now reads whole messages, and counts after each answer.
+
+## Dask programs gave other answers, and `put` stored pointers
+Found by a review. [The Dask entry](dask.md) has the first. `put` took the buffer of a `dtype=object` array, which holds only addresses, because it never asked for the buffer's format.

@@ -1,76 +1,82 @@
-# Dask
+# A Dask result enters the store only when plain Dask would serialize it
 
-Dask's `Worker.data` can be any mapping, but a mapping alone moves nothing: `get_data` reads values out
-of it and sends them over Dask's connections. So the worker is a subclass, and the questions were who
-owns a result, what still crosses Dask's channel, and from what size the store is worth it.
+2027-01-05. This stands, and replaces the first design, which stored every large result at once.
 
-Figures are from `plasmid bench dask`, at 10 Gbit/s, on 14 cores of a machine whose other 18 were busy.
+## The problem
+We told users that their programs do not change, and some silently gave other answers. The first worker serialized each large result as its task
+returned, and let go of the loaded value after a second of idleness. Plain Dask keeps the task's own object until another process needs it. A review found:
 
-## Who owns a result
-Each worker owns each result that Dask thinks it has; a receiver fetches, and then `adopt`s. Dask
-counts a replica as a full copy, so it drops the first one freely, and retires its worker. With the
-`adopt` taken out, `test_a_replica_serves_after_the_first_copy_has_gone` fails. Detached objects
-were not tried: a killed worker would leak them, and the scheduler would have to free them.
+| Program | On the first worker |
+|---|---|
+| A task changes its input in place, or writes to a `np.memmap` | The change was lost after 2 s |
+| A result has an extra attribute or a hard mask, or two arrays share memory | Lost, although the result never left its worker |
+| `da.broadcast_to(...).persist()` | 2,468 MiB instead of 178 |
+| 2 GiB persisted on four workers limited to 768 MiB | `KilledWorker`: the worker spilled by private memory, and the nanny killed by resident size |
+| A chain of `a + 1`; of `a += 1`; a bag queried after a pause; spilling | 2, 14 to 19, 20 and 6 times slower than plain Dask |
 
-Adopting gives each holder a ref of its own, and Dask sends each reader to any holder. Two workers of
-one node would then fetch two objects, and a broadcast would split into swarms. So a holder offers two
-refs, the one that all the copies came from and its own, and readers try the first. With only the
-holder's own, the test that a node keeps one copy fails. Once the first has gone, a node can get two.
+Our tests had compared a few friendly programs with a local run. None had compared the two kinds of worker.
 
-## What crosses Dask's channel
-One more request, `plasmid_offer`, answered with refs. Whatever is not offered or cannot be fetched
-is then asked for in Dask's own way. That one rule covers a full store, a dead node, a plain worker
-in the cluster and a value that will not unpickle, and Dask reports its own failures. Putting refs in
-the answer to `get_data` would save a round trip for mixed batches, but a plain worker would take
-them for results.
+## The options
+Figures are from `plasmid bench dask` at 10 Gbit/s, with the two sides interleaved, on 32 cores whose load average was 15 to 60.
 
-## Read-only or copy-on-write
-Read-only arrays would break programs that work on plain Dask: tasks that write to an input, and
-clients too, since Dask sends the flag along. So results are mapped privately. With the store in huge
-pages that costs nothing: a first pass over 2 GB took 0.22 s either way (a throwaway script).
+**When to serialize.** At once (c6586bb) gave the table above. Patching its cases would have needed a list of every type that pickling changes.
+Serializing on the first request from another worker removes them all, and moves the put onto the first reader's clock.
 
-A value is loaded only while in use, and for up to a second more. Kept loaded it would be pinned, so
-the store could never spill, and a nanny would count all of it against every worker that had read it.
+**With what.** Our own pickler differs from Dask's serializers in both directions: Dask keeps a broadcast array small and drops a hard mask. The snapshot now
+holds exactly the frames that Dask would have sent, so a replica is the same on either kind of worker, custom serializers included.
 
-## When the node fails
-Closing the worker would be simplest, but a cluster whose workers share a node would then hang.
-Instead the worker releases the lost keys, hands back the tasks that queue for them, and goes on as a
-plain one. The first version did that after one `--timeout` of silence too, which would have
-destroyed scattered data for a ten-second pause. It now waits for `worker-ttl`.
+**Who holds a replica.** The first design kept refs and loaded values on demand, so that the store could spill them. That needed a sweeper, a loader and a way to tell
+the scheduler that a dead node had lost results. Now Dask holds an ordinary value over a copy-on-write mapping. The mapping pins its pages and outlives the node, so nothing can be lost.
 
-The first test of handing back passed with that code removed: when the only copy is lost, the
-scheduler takes the tasks back itself. It now also runs with a replica elsewhere.
+**Where to spill.** Leaving it on Dask's disk is the plain side of this table. The store is given the same frames, and holds them through an untouched mapping.
 
-## The threshold
-Seconds for 200 arrays, each made on one of 6 workers and read once on the next, with all sizes sent
-through the store (`DASK_PLASMID__THRESHOLD=1`, `--cases sizes --receivers 5 --tasks 3200`):
+| 2 GiB on four workers limited to 768 MiB, median of 5 (worst) | Dask's disk | The store first |
+|---|---|---|
+| Three reductions | 2.30 s (2.54) | 1.38 s (1.52) |
+| Three passes of `a += 1`, which copy every page on write | 3.27 s (3.60) | 3.07 s (3.39) |
 
-| Size | Plain, median of 3 | Store | Plain, median of 5 | Store |
-|---|---|---|---|---|
-| 16 KiB | 0.90 | 0.90 | 0.83 | 0.95 |
-| 64 KiB | 1.07 | 1.04 | 0.87 | 0.97 |
-| 256 KiB | 0.88 | 1.15 | 1.09 | 1.02 |
-| 1 MiB | 0.78 | 1.10 | 0.93 | 1.05 |
-| 4 MiB | 0.97 | 1.21 | 0.85 | 1.09 |
-| 16 MiB | 1.53 | 1.09 | 1.40 | 1.13 |
+**How to count shared pages.** The worker counts resident size as plain Dask does, because it may run under Dask's own nanny. In a throwaway script, a rechunk of 1.5 GB
+under 768 MiB peaked at 731 to 877 MiB on plain workers and 739 to 872 on ours, in 12 runs each. Dask kills at 730, so that program survives only when the nanny's samples miss its peaks.
 
-The guess was that the store would win from about 512 KiB. For a result that is read once it wins
-only between 4 and 16 MiB, and below that costs up to 1.6 ms a result. The threshold stayed at 512 KiB
-all the same, for what this case does not show: one copy on a node, and relaying. It is a judgment.
-
-## The figures
-| Case | Plain, seconds | Store | Times faster |
+| That rechunk | Plain workers | Ours, killed by resident size | Ours, killed by private memory |
 |---|---|---|---|
-| 3 GB to 10 nodes, four single runs | 25.4, 25.2, 25.1, 25.9 | 3.19, 6.14, 3.32, 3.15 | 8.0, 4.1, 7.5, 8.2 |
-| 2 GB to 15 nodes | 22.6 | 2.62 | 8.6 |
-| 1 GB to 15 nodes by `client.replicate` | 12.6 | 2.76 | 4.6 |
-| 4,096 tiny tasks, median of 5 | 3.55 (worst 4.01) | 3.24 (4.04) | 1.10 |
-| again, median of 7 | 4.01 (4.99) | 4.25 (5.64) | 0.94 |
+| Runs that ended in `KilledWorker` | 0 of 18 | 2 of 10 | 0 of 8 |
+| Workers restarted in 8 runs | 15, and 13 | 16 | 0 |
+| The same under 1 GiB | 0, and 0 | 1 | 0 |
 
-3 GB to 15 nodes needs 51 GB, and was not run. In the run of 6.14 s, a pass over local memory also
-took 6 s and 13 s instead of 0.5, so the machine was probably at fault. The tiny tasks' runs differ
-by more than the two sides do. `replicate` goes in the scheduler's rounds, so it gains less.
+So `plasmid.dask.Nanny` leaves shared pages out. With `dask worker --worker-class`, the middle column applies.
 
-Putting the 3 GB result took 0.8 to 1.9 s, off that clock. It first seemed to take 6 s; that was the
-task's own page faults, which were slow once the stores had been committed. `replicate` on plain Dask
-twice failed to end, until Dask's memory manager, which drops replicas, was stopped for that case.
+## The decision
+Serialize on first request, with Dask's serializers; hand Dask ordinary values; spill to at most half of the store.
+
+| Seconds, median (worst) | Plain Dask | With Plasmid |
+|---|---|---|
+| 3 GB to 15 nodes, including the put: three single runs | 32.6, 32.1, 34.8 | 4.52, 2.86, 3.26 |
+| A chain of `a + 1`, 7 runs | 0.83 (0.94) | 0.76 (0.89) |
+| A chain of `a += 1` | 0.44 (0.47) | 0.44 (0.53) |
+| A bag, queried after a pause | 0.23 (0.29) | 0.22 (0.29) |
+| Reductions of a persisted array | 0.43 (0.47) | 0.44 (0.53) |
+| A stencil | 0.56 (0.64) | 0.57 (0.76) |
+| `x + x.T` | 0.32 (0.39) | 0.25 (0.29) |
+| A rechunk from rows to columns | 1.02 (2.15) | 0.75 (0.82) |
+
+The broadcast was 7.2, 11.3 and 10.7 times faster. The first of those runs had a load average of 62, and the others 30 to 40.
+
+What it costs:
+- A result that has been sent exists twice on its maker's machine: the original and the snapshot.
+- A worker that fetches a result late does not see in-place changes made since the first request. Serializing again for each reader would end the swarm.
+- Replicas and spilled results are pinned, so the node can neither spill nor compact them. A worker therefore waits only 3 s for room, and then lets Dask move the result.
+- Each worker's limit counts a shared result in full.
+
+## What stands from the first design
+- **Each worker owns its snapshots.** A reader fetches and then `adopt`s, since Dask freely drops the first replica or retires its worker.
+- **A holder offers two refs**: the one that all copies came from, and its own. Readers try the first, so a broadcast is one swarm and a node keeps one copy.
+- **One extra request**, `plasmid_offer`. Whatever is not offered or cannot be fetched is then asked for in Dask's own way. That one rule covers a full store,
+  a dead node, a plain worker and a value that will not unpickle.
+- **The threshold of 512 KiB is a judgment.** At a4ac9fb, a result that was read once gained only above 4 to 16 MiB, and cost up to 1.6 ms below that. The threshold is lower for
+  the sake of results that many workers read.
+
+## Wrong guesses
+- That untouched mappings, which the memory monitor cannot see, would cause kills. Touching them on arrival raised the median peak of the review's program from 677 to 719 MiB.
+- That a failed fetch could be passed around as an exception. Its traceback kept the frame, and so the snapshots in it, until the next garbage collection.
+- That the stores empty once a dead machine's results are dropped. A cached copy rightly stays until a new node at that address proves that its owner has ended.

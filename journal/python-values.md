@@ -7,7 +7,11 @@ But a draft's pages count in the writer's resident size while the original still
 nanny kills by that. So the client got `put_joined`, which writes with `pwritev`.
 
 NumPy puts strided arrays and arrays of times inside the pickle, where they would come back as
-copies. `values.reduce_array` takes them out.
+copies. Our pickler takes them out, and masked arrays too.
+
+That pickler once copied every strided array, which expanded a broadcast one: it now stores the distinct elements. The other losses that a review found
+under Dask (an extra attribute, shared memory, a `np.memmap`'s file) are `pickle`'s own. Keeping them would take a rule for each type, so they are
+[documented](../docs/python.md#values) and tested instead.
 
 ## asyncio without a thread for each call
 Streams and pushes could already be waited for again after a timeout. Gets got the same in

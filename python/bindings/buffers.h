@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <deque>
+#include <string_view>
 #include <vector>
 
 #include "bindings/errors.h"
@@ -16,11 +17,15 @@ namespace plasmid::python {
 class Buffer {
  public:
   explicit Buffer(nb::handle object) {
-    if (PyObject_GetBuffer(object.ptr(), &buffer_, PyBUF_STRIDES) != 0) throw nb::python_error();
-    if (PyBuffer_IsContiguous(&buffer_, 'A') == 0) {
+    if (PyObject_GetBuffer(object.ptr(), &buffer_, PyBUF_RECORDS_RO) != 0) {
+      // NumPy has no format for some types, such as times, but still gives their bytes.
+      PyErr_Clear();
+      if (has_object_dtype(object)) raise({ErrorCode::kInvalidArgument, kHoldsObjects});
+      if (PyObject_GetBuffer(object.ptr(), &buffer_, PyBUF_STRIDES) != 0) throw nb::python_error();
+    }
+    if (const char* why = why_unusable()) {
       PyBuffer_Release(&buffer_);
-      raise({ErrorCode::kInvalidArgument,
-             "the buffer is not contiguous: copy it first, with bytes() or ascontiguousarray()"});
+      raise({ErrorCode::kInvalidArgument, why});
     }
   }
   Buffer(const Buffer&) = delete;
@@ -32,6 +37,31 @@ class Buffer {
   }
 
  private:
+  static constexpr const char* kHoldsObjects =
+      "the buffer holds Python objects (dtype=object), whose addresses mean nothing to another "
+      "process: use put_value() or plasmid.values.dumps()";
+
+  static bool has_object_dtype(nb::handle object) {
+    const nb::object dtype = nb::getattr(object, "dtype", nb::none());
+    return nb::getattr(dtype, "hasobject", nb::none()).is(Py_True);
+  }
+
+  // In a format, 'O' is a Python object, and the names of fields stand between colons.
+  static bool has_object_code(std::string_view format) {
+    bool is_in_name = false;
+    for (const char code : format) {
+      if (code == ':') is_in_name = !is_in_name;
+      if (code == 'O' && !is_in_name) return true;
+    }
+    return false;
+  }
+
+  const char* why_unusable() const {
+    if (buffer_.format != nullptr && has_object_code(buffer_.format)) return kHoldsObjects;
+    if (PyBuffer_IsContiguous(&buffer_, 'A') != 0) return nullptr;
+    return "the buffer is not contiguous: copy it first, with bytes() or ascontiguousarray()";
+  }
+
   Py_buffer buffer_{};
 };
 

@@ -129,6 +129,7 @@ void bind_memory(nb::module_& module) {
                           {{Py_bf_getbuffer, reinterpret_cast<void*>(export_view)}});
   module.attr("Pin") = PlainType<View>::type();
   const nb::class_<OwnPages> own_pages(module, "OwnPages", nb::type_slots(kWritableSlots<OwnPages>),
+                                       nb::is_weak_referenceable(),
                                        "Keeps copy-on-write pages for the memoryviews of them.");
   module.def("copy_on_write", &copy_on_write, "view"_a,
              "A writable memoryview of the object that a get gave. Nobody else sees the writes.");

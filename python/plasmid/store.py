@@ -19,7 +19,10 @@ class Store(_native.Store):
         copies: int = 1,
         detached: bool = False,
     ) -> Ref:
-        """Puts anything that pickles. The bytes of its arrays go straight into the store."""
+        """Puts anything that pickles. The bytes of its arrays go straight into the store.
+
+        What pickle loses is lost here too, such as an attribute that was set on a data frame.
+        """
         parts = values.to_parts(value)
         return self.put_joined(parts, copies=copies, detached=detached, timeout=timeout)
 

@@ -27,28 +27,46 @@ _HEADER = struct.Struct("<8sQ")
 _ALIGNMENT = 64
 
 
-def reduce_array(array: Any) -> Any:
-    """For Pickler.reducer_override: keeps out of the pickle the arrays that NumPy would put in."""
-    numpy = sys.modules.get("numpy")
-    if numpy is None or type(array) is not numpy.ndarray or array.dtype.hasobject:
-        return NotImplemented
-    if array.dtype.kind in "mM":  # Times have no buffer.
-        return numpy.ndarray.view, (array.view(numpy.int64), array.dtype)
-    return NotImplemented if array.flags.forc else array.copy().__reduce_ex__(5)
-
-
 class _Pickler(pickle.Pickler):
-    def reducer_override(self, value: Any) -> Any:
-        return reduce_array(value)
+    """Keeps out of the pickle the arrays that NumPy would put in, so that they are read in place."""
+
+    def reducer_override(self, array: Any) -> Any:
+        numpy = sys.modules.get("numpy")
+        if numpy is None or not issubclass(type(array), numpy.ndarray):
+            return NotImplemented
+        if type(array) is numpy.ma.MaskedArray:
+            return _masked, (array.data, numpy.ma.getmask(array), array._fill_value, array.hardmask)
+        if type(array) is not numpy.ndarray:
+            return NotImplemented
+        if 0 in array.strides and not array.flags.forc:  # A copy would expand a broadcast.
+            once = tuple(slice(None if stride else 1) for stride in array.strides)
+            if array[once].shape != array.shape:
+                return numpy.broadcast_to, (array[once], array.shape)
+        if array.dtype.hasobject:
+            return NotImplemented
+        if array.dtype.kind in "mM":  # Times have no buffer.
+            return numpy.ndarray.view, (array.view(numpy.int64), array.dtype)
+        return NotImplemented if array.flags.forc else array.copy().__reduce_ex__(5)
 
 
-def to_parts(value: object, pickler: type[pickle.Pickler] = _Pickler) -> list["Buffer"]:
+def _masked(data: Any, mask: Any, fill_value: Any, is_hard: bool) -> Any:
+    import numpy
+
+    fill_value = None if fill_value is None else fill_value.copy()  # NumPy sets it in place.
+    return numpy.ma.MaskedArray(data, mask, fill_value=fill_value, hard_mask=is_hard)
+
+
+def to_parts(value: object) -> list["Buffer"]:
     """The buffers that, one after another, are the value's object. Its own are not copied."""
     stream: list[Any] = []
     buffers: list[pickle.PickleBuffer] = []
     file = types.SimpleNamespace(write=stream.append)  # It is handed large bytes as they are.
-    pickler(file, 5, buffer_callback=buffers.append).dump(value)
-    sections = [stream, *([buffer.raw()] for buffer in buffers)]
+    _Pickler(file, 5, buffer_callback=buffers.append).dump(value)
+    return join_sections([stream, *([buffer.raw()] for buffer in buffers)])
+
+
+def join_sections(sections: list[list[Any]]) -> list["Buffer"]:
+    """Adds the header and the padding. Each section is a list of flat buffers of bytes."""
     lengths = [sum(map(len, section)) for section in sections]
     header = _HEADER.pack(_MAGIC, len(lengths)) + struct.pack(f"<{len(lengths)}Q", *lengths)
     parts: list[Buffer] = [header]
@@ -82,7 +100,7 @@ def loads(view: "Buffer", *, writable: bool = False) -> Any:
 
 
 def sections_of(data: memoryview) -> list[memoryview]:
-    """The pickle, and then its buffers."""
+    """What join_sections was given: for a value, the pickle and then its buffers."""
     try:
         magic, count = _HEADER.unpack_from(data)
         lengths = struct.unpack_from(f"<{count}Q", data, _HEADER.size) if magic == _MAGIC else ()

@@ -57,6 +57,15 @@ class DaskTestbed:
             raise error
         return future
 
+    def ask_for(self, worker: str, *futures: distributed.Future) -> None:
+        """Has a worker put its results in the store, as for a reader that never takes them."""
+
+        async def ask(dask_worker) -> int:
+            return len(await dask_worker.handlers["plasmid_offer"](keys=keys))
+
+        keys, address = [future.key for future in futures], self.addresses[worker]
+        assert self.client.run(ask, workers=[address]) == {address: len(keys)}
+
     def bytes_moved_by_dask(self) -> int:
         """Of results, from worker to worker. Each of them lists whom it has served."""
 

@@ -1,9 +1,12 @@
-"""Unchanged Dask programs, on workers whose results are in the store."""
+"""What Dask's workers keep in the store, and what becomes of it when things fail."""
 
 import contextlib
 import functools
 import threading
+import time
+from pathlib import Path
 
+import dask
 import dask.array as da
 import dask.dataframe as dd
 import distributed
@@ -14,7 +17,7 @@ import pytest
 import plasmid
 import plasmid.dask
 from dask_testbed import LOOPBACK, DaskTestbed
-from support import MIB, frozen, wait_until, wait_until_empty
+from support import MIB, PATIENCE_SECONDS, frozen, wait_until, wait_until_empty, wait_until_midway
 
 SIZE = 8 * MIB
 
@@ -49,13 +52,19 @@ def place_in_store(array: np.ndarray) -> tuple[int, int] | None:
     return None
 
 
-def mapped_results() -> int:
-    with open("/proc/self/maps") as maps:
-        return sum(" rw-p " in line and " /dev/shm/" in line for line in maps)
+def bytes_in_use(store: plasmid.Store) -> int:
+    stats = store.stats()
+    return stats["store_used_bytes"] - stats["store_evictable_bytes"] + stats["inflight_bytes"]
 
 
-def stored_results(dask_worker) -> int:
-    return len(dask_worker.data.stored)
+def spill_everything(dask_worker) -> None:
+    while dask_worker.data.fast:
+        assert dask_worker.data.evict() > 0
+
+
+def bytes_on_disk(dask_worker) -> int:
+    files = Path(dask_worker.local_directory, "storage").iterdir()
+    return sum(file.stat().st_size for file in files)
 
 
 def array_program() -> da.Array:
@@ -101,8 +110,9 @@ def test_programs_give_plain_answers_and_leave_the_stores_empty(start_dask):
 def test_programs_give_plain_answers_after_a_loss_midway(start_dask, fault):
     bed = start_dask(0, 1, 1, 2, timeout=5)
     kept = [bed.on("w1", block, seed) for seed in range(3)]
+    bed.ask_for("w1", *kept)
     futures = start_programs(bed.client)
-    wait_until(lambda: bed.used_bytes("primary")[1] > 4 * SIZE, "the programs are under way")
+    wait_until_midway(bed.stores[1])
     if fault in ("worker", "machine"):
         bed.workers[1].kill()
     if fault == "machine":
@@ -114,20 +124,49 @@ def test_programs_give_plain_answers_after_a_loss_midway(start_dask, fault):
     assert bed.client.submit(total, *kept).result() == total(*map(block, range(3)))
     check_programs(futures)
     del futures, kept
-    wait_until_empty(*(s for s, node in zip(bed.stores, bed.nodes, strict=True) if node.running))
+    survivors = [store for store, node in zip(bed.stores, bed.nodes, strict=True) if node.running]
+    wait_until(lambda: not any(map(bytes_in_use, survivors)), "only cache is left")
+    for node in bed.nodes:
+        if not node.running:
+            node.restart()  # Until then, nothing proves that its workers' objects have ended (2c).
+    wait_until_empty(*survivors)
+
+
+def test_a_result_enters_the_store_when_another_worker_first_asks_for_it(start_dask):
+    bed = start_dask(0, 1, 2)
+    made, scattered = bed.on("w0", block, 1), bed.client.scatter(block(2), workers="w0")
+    assert bed.on("w0", total, made, scattered).result() == total(block(1), block(2))
+    assert np.array_equal(made.result(), block(1)) and bed.used_bytes() == [0, 0, 0]
+    bed.client.gather([bed.client.submit(total, made, workers=w, pure=False) for w in ("w1", "w2")])
+    assert all(SIZE < used < 1.1 * SIZE for used in bed.used_bytes())
+
+
+def test_a_key_that_is_used_again_is_not_served_from_its_old_snapshot(start_dask):
+    bed = start_dask(0, 1)
+    for seed in range(3):
+        data = bed.client.submit(block, seed, key="same", workers="w0")
+        assert bed.on("w1", total, data).result() == total(block(seed))
+        del data
+        wait_until(lambda: not bed.count("memory"), "Dask has dropped it")
+    assert bed.bytes_moved_by_dask() == 0
 
 
 def test_workers_on_a_node_share_one_copy_and_dask_moves_none_of_it(start_dask):
-    bed = start_dask(0, 0, 1, 1, 2)
+    bed = start_dask(0, 0, 0, 1, 1, 2)
     index = bed.on("w0", block, 1)
-    bed.on("w4", total, index)  # A second holder, with a ref of its own.
+    bed.on("w5", total, index)  # A second holder, with a ref of its own.
     tasks = [
-        bed.client.submit(place_in_store, index, workers=f"w{n}", pure=False) for n in range(4)
+        bed.client.submit(place_in_store, index, workers=f"w{n}", pure=False) for n in range(5)
     ]
-    first, second, third, fourth = bed.client.gather(tasks)
-    assert first == second is not None and third == fourth is not None
+    original, first, second, third, fourth = bed.client.gather(tasks)
+    assert original is None and first == second is not None and third == fourth is not None
     assert all(SIZE < used < 1.1 * SIZE for used in bed.used_bytes())
     assert bed.bytes_moved_by_dask() == 0
+
+
+def test_an_array_that_dask_splits_into_frames_is_still_read_in_place(start_dask):
+    bed = start_dask(0, 1)
+    assert bed.on("w1", place_in_store, bed.on("w0", np.ones, 70 * MIB, np.uint8)).result()
 
 
 def test_scattered_data_is_replicated_through_the_store(start_dask):
@@ -139,7 +178,7 @@ def test_scattered_data_is_replicated_through_the_store(start_dask):
     wait_until_empty(*bed.stores)
 
 
-@pytest.mark.parametrize("end", ["dropped", "retired", "killed", "node killed"])
+@pytest.mark.parametrize("end", ["dropped", "retired", "killed", "machine killed"])
 def test_a_replica_serves_after_the_first_copy_has_gone(start_dask, end):
     bed = start_dask(0, 1, 2, timeout=5)
     data = bed.client.scatter(block(1), workers="w0")  # It cannot be computed again.
@@ -155,7 +194,9 @@ def test_a_replica_serves_after_the_first_copy_has_gone(start_dask, end):
     elif end == "retired":
         bed.client.retire_workers([first])
     else:
-        (bed.workers[0] if end == "killed" else bed.nodes[0]).kill()
+        bed.workers[0].kill()
+    if end == "machine killed":
+        bed.nodes[0].kill()
     wait_until(lambda: bed.holders(data) == {"w1"}, "Dask knows")
     assert bed.client.submit(total, data, workers="w2").result() == total(block(1))
     assert bed.bytes_moved_by_dask() == 0
@@ -178,46 +219,64 @@ def test_the_memory_manager_drops_replicas_from_the_stores(start_dask):
 
 
 def test_a_silent_node_costs_time_but_no_data(start_dask):
-    bed = start_dask(0, timeout=2)
-    kept, dropped = bed.client.scatter([block(1), block(2)])  # They cannot be computed again.
-    wait_until(lambda: not any(bed.client.run(mapped_results).values()), "both are idle")
+    bed = start_dask(0, 1, timeout=2)
+    blocks = [block(1), block(2), block(3)]  # They cannot be computed again.
+    spilled, kept, dropped = bed.client.scatter(blocks, workers="w0")
+    bed.client.run(spill_everything)
+    bed.ask_for("w0", kept, dropped)
     with frozen(bed.nodes[0]):
         del dropped
-        waiting = bed.client.submit(total, kept)
+        waiting = bed.client.submit(total, spilled, kept, workers="w1")
         assert np.array_equal(bed.on("w0", block, 3).result(), block(3))
+        bed.client.run(spill_everything)
         for _ in range(2):  # Each outlasts the node's --timeout.
             with pytest.raises(plasmid.NodeUnreachable):
                 bed.stores[0].stats()
-    assert waiting.result() == total(block(1))
-    del kept, waiting
+        assert waiting.result() == total(block(1), block(2))
+    del spilled, kept, waiting
     wait_until_empty(*bed.stores)
 
 
-def test_a_worker_goes_on_without_its_node_and_comes_back_to_it(start_dask, monkeypatch):
-    monkeypatch.setenv("DASK_DISTRIBUTED__SCHEDULER__WORKER_TTL", "1s")
-    bed = start_dask(0, timeout=2)
+def test_a_dead_node_costs_no_data(start_dask):
+    bed = start_dask(0, 1, 2, timeout=5)
+    spilled = bed.client.scatter(block(1), workers="w1")  # Neither can be computed again.
+    bed.client.run(spill_everything)
+    mapped = bed.client.scatter(block(2), workers="w0")
+    assert bed.on("w1", place_in_store, mapped).result() and bed.used_bytes()[1] > 2 * SIZE
+    bed.workers[0].kill()
+    bed.nodes[1].kill()
+    bed.nodes[1].restart()
+    wait_until(lambda: bed.holders(mapped) == {"w1"}, "Dask knows")
+    for name in ("w1", "w2"):
+        assert bed.on(name, total, spilled, mapped).result() == total(block(1), block(2))
+
+
+def test_a_worker_goes_on_without_its_node_and_comes_back_to_it(start_dask):
+    bed = start_dask(0, 1, timeout=2)
     data = bed.on("w0", block, 1)
-    wait_until(lambda: not any(bed.client.run(mapped_results).values()), "it is idle")
+    bed.ask_for("w0", data)
     with frozen(bed.nodes[0]):
         assert bed.on("w0", total, data).result() == total(block(1))
+        assert bed.on("w0", total, bed.on("w1", block, 2)).result() == total(block(2))
     bed.nodes[0].kill()
     bed.nodes[0].restart()
-    wait_until(lambda: bed.on("w0", place_in_store, bed.on("w0", block, 3)).result(), "it is back")
+    wait_until(lambda: bed.on("w0", place_in_store, bed.on("w1", block, 3)).result(), "it is back")
+    assert bed.on("w1", place_in_store, data).result()
 
 
 @pytest.mark.parametrize("has_replica", [False, True])
-def test_tasks_that_queue_for_a_lost_input_still_run(start_dask, has_replica):
+def test_tasks_that_queue_for_an_input_in_a_dead_store_still_run(start_dask, has_replica):
     bed = start_dask(0, 1)
-    data, gate = bed.on("w0", block, 1), distributed.Event()
-    if has_replica:
-        bed.on("w1", total, data)
+    data, gate = bed.on("w1" if has_replica else "w0", block, 1), distributed.Event()
+    bed.client.run(spill_everything)
+    assert bed.on("w0", place_in_store, data).result()
     on_w0 = functools.partial(bed.client.submit, workers="w0", pure=False)
     busy = [on_w0(lambda _: gate.wait(), data) for _ in range(2)]
     wait_until(lambda: bed.count("executing") == 2, "both threads are taken")
     queued = [on_w0(total, data) for _ in range(3)]
     wait_until(lambda: bed.count("ready") == 3, "the others queue")
     bed.nodes[0].kill()
-    wait_until(lambda: not bed.client.run(stored_results)[bed.addresses["w0"]], "w0 has lost it")
+    bed.stores[0].close()
     gate.set()
     assert bed.client.gather(queued) == [total(block(1))] * 3 and all(bed.client.gather(busy))
 
@@ -232,6 +291,19 @@ def test_the_result_of_a_cancelled_task_is_freed(start_dask):
     gate.set()
     wait_until(lambda: not bed.count("cancelled"), "it has ended")
     wait_until_empty(*bed.stores)
+
+
+def test_the_result_of_a_cancelled_transfer_is_freed(start_dask):
+    bed = start_dask(0, 1)
+    data = bed.on("w0", block, 1)
+    bed.ask_for("w0", data)
+    with frozen(bed.nodes[0]):
+        future = bed.client.submit(total, data, workers="w1")
+        wait_until(lambda: bed.stores[1].stats()["fetches"], "it is being fetched")
+        del future
+        wait_until(lambda: bed.count("cancelled"), "it is cancelled")
+    wait_until(lambda: not bed.count("cancelled"), "it has arrived")
+    wait_until(lambda: not bytes_in_use(bed.stores[1]), "only cache is left")
 
 
 class Index:
@@ -277,36 +349,73 @@ def test_more_results_than_the_stores_hold(start_dask, tmp_path, spills):
     options = {"spill_dir": tmp_path, "spill_limit": "1GiB"} if spills else {}
     bed = start_dask(0, 1, store="32MiB", full_timeout="10m", **options)
     blocks = [bed.on("w0", block, seed, 4 * MIB) for seed in range(12)]
-    assert (bed.stores[0].stats()["spilled_bytes"] > 0) == spills
     blocks.append(bed.on("w0", block, 12, 40 * MIB))
     expected = total(*(block(seed, 4 * MIB) for seed in range(12)), block(12, 40 * MIB))
     assert [bed.on(name, total, *blocks).result() for name in ("w0", "w1")] == [expected] * 2
+    assert all(used > 24 * MIB for used in bed.used_bytes())
     del blocks
     wait_until_empty(*bed.stores)
 
 
-def test_inputs_that_are_loaded_do_not_keep_out_those_on_disk(start_dask, tmp_path):
-    bed = start_dask(0, store="32MiB", full_timeout="10m", spill_dir=tmp_path, spill_limit="1GiB")
-    blocks = [bed.on("w0", block, seed, 4 * MIB) for seed in range(10)]
-    wait_until(lambda: bed.stores[0].stats()["store_pinned_bytes"] == 0, "none is loaded")
-    # The second task starts at once after the first, whose five inputs are then still loaded.
+def test_spilled_results_fill_half_the_store_and_then_go_to_disk(start_dask):
+    bed = start_dask(0, store="32MiB", full_timeout="10m")
+    blocks = [bed.on("w0", block, seed, 3 * MIB) for seed in range(14)]
+    bed.client.run(spill_everything)
+    assert bed.used_bytes()[0] // MIB == 15
+    assert sum(bed.client.run(bytes_on_disk).values()) // MIB == 27
+    # The second task needs more than the store holds, while the first's inputs are still loaded.
     first = bed.client.submit(total, *blocks[:5])
     second = bed.client.submit(lambda _, *inputs: total(*inputs), first, *blocks)
-    assert second.result() == total(*(block(seed, 4 * MIB) for seed in range(10)))
+    assert second.result() == total(*(block(seed, 3 * MIB) for seed in range(14)))
+    del blocks, first, second
+    wait_until_empty(*bed.stores)
+
+
+@pytest.mark.parametrize("node", [0, 1], ids=["the holder's", "the reader's"])
+def test_a_store_whose_room_is_in_pieces_is_not_waited_for(start_dask, node):
+    bed = start_dask(0, 1, store="32MiB", full_timeout="10m")
+    store = bed.stores[node]
+    refs = [store.put(bytes(MIB)) for _ in range(28)]
+    views = store.get_many(refs[::4])
+    store.free(refs)
+    assert bed.on("w1", total, bed.on("w0", block, 1)).result(PATIENCE_SECONDS) == total(block(1))
+    assert bed.bytes_moved_by_dask() == SIZE and views
 
 
 @pytest.mark.parametrize("kind", [plasmid.dask.Worker, plasmid.dask.Nanny])
 def test_a_local_cluster_takes_the_class(cluster, here, kind):
     options = {"plasmid_socket": cluster.nodes[0].socket, "scheduler_kwargs": {"dashboard": False}}
     with (
-        distributed.LocalCluster(n_workers=2, worker_class=kind, **options, **LOOPBACK) as dask,
-        distributed.Client(dask) as client,
+        distributed.LocalCluster(n_workers=2, worker_class=kind, **options, **LOOPBACK) as workers,
+        distributed.Client(workers) as client,
     ):
         ones = client.submit(np.ones, SIZE, np.uint8)
-        sums = [client.submit(np.sum, ones, workers=[name], pure=False) for name in dask.workers]
+        sums = [client.submit(np.sum, ones, workers=[name], pure=False) for name in workers.workers]
         assert client.gather(sums) == [SIZE, SIZE]
         assert SIZE < here.stats()["store_used_bytes"] < 2 * SIZE
     wait_until_empty(here)
+
+
+def test_our_nanny_kills_for_private_memory_but_not_for_the_stores(start_cluster):
+    def hold(array: np.ndarray, seconds: float) -> int:
+        largest = array.max()
+        time.sleep(seconds)  # The nanny looks ten times a second.
+        return largest
+
+    cluster = start_cluster(1, store="512MiB")
+    socket, ref = cluster.nodes[0].socket, cluster.connect().put_value(np.ones(400 * MIB, np.uint8))
+    options = {"plasmid_socket": socket, "scheduler_kwargs": {"dashboard": False}} | LOOPBACK
+    with (
+        dask.config.set({"distributed.scheduler.allowed-failures": 0}),
+        dask.config.set({"distributed.worker.memory.pause": False}),  # The pages stay resident.
+        distributed.LocalCluster(
+            n_workers=1, worker_class=plasmid.dask.Nanny, memory_limit="400MiB", **options
+        ) as workers,
+        distributed.Client(workers) as client,
+    ):
+        assert client.submit(lambda: hold(plasmid.connect(socket).get_value(ref), 1)).result() == 1
+        with pytest.raises(distributed.KilledWorker):
+            client.submit(lambda: hold(np.ones(400 * MIB, np.uint8), PATIENCE_SECONDS)).result()
 
 
 def test_a_worker_with_no_node_says_so(scratch):

@@ -8,9 +8,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 from proxystore.connectors import protocols
+from proxystore.connectors.local import LocalConnector
 from proxystore.store import Store
 
 import plasmid
+from dask_programs import VALUES, describe
 from plasmid.proxystore import Connector
 from support import MIB, random_buffers, wait_until, wait_until_empty
 
@@ -65,6 +67,19 @@ def test_a_batch_that_does_not_fit_leaves_nothing(connectors, here):
     with pytest.raises(plasmid.StoreFull):
         connectors[0].put_batch([bytes(40 * MIB)] * 2)
     wait_until_empty(here)
+
+
+def test_the_connector_refuses_a_buffer_of_python_objects(connectors):
+    with pytest.raises(plasmid.InvalidArgument, match="put_value"):
+        connectors[0].put(np.array([{}, "a"]))
+
+
+def test_values_come_back_as_from_proxystores_own_connector(connectors):
+    def through(connector) -> dict[str, object]:
+        store = Store("values", connector, cache_size=0, register=False)
+        return {name: describe(store.get(store.put(make()))) for name, make in VALUES.items()}
+
+    assert through(connectors[0]) == through(LocalConnector())
 
 
 def test_objects_outlive_their_connector_unless_told_otherwise(cluster, connectors):

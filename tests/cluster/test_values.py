@@ -1,5 +1,6 @@
 """Python values, whose arrays are used where they lie."""
 
+import ctypes
 import os
 import pickle
 import random
@@ -48,6 +49,70 @@ def test_arrays_come_back_in_place_aligned_and_read_only(here, there):
 def test_arrays_with_no_buffer_of_their_own_come_back_too(here):
     arrays = [np.array([{}, "a"]), np.empty((0, 3)), np.ma.array([1, 2], mask=[0, 1])]
     assert repr(here.get_value(here.put_value(arrays))) == repr(arrays)
+
+
+@pytest.mark.parametrize("kind", ["int64", "datetime64[s]", "object"])
+def test_a_broadcast_array_is_not_expanded(here, kind):
+    array = np.broadcast_to(GRID[:5, None, ::2].astype(kind), (5, 1000, 250))
+    got = here.get_value(ref := here.put_value(array))
+    assert np.array_equal(got, array) and got.strides[1] == 0 and ref.size < 64 * KIB
+
+
+@pytest.mark.parametrize("is_hard", [False, True])
+@pytest.mark.parametrize("name", ARRAYS)
+def test_a_masked_array_keeps_its_mask_and_comes_back_in_place(here, name, is_hard):
+    data = ARRAYS[name]
+    array = np.ma.array(data, mask=np.ones(data.shape, bool), hard_mask=is_hard)
+    array.mask.flat[0], array.fill_value = False, data.flat[1]
+    got = here.get_value(here.put_value(array))
+    assert repr(got) == repr(array) and np.array_equal(got.data, data)
+    assert got.hardmask == is_hard and is_in_store(got.data.ctypes.data)
+    got.fill_value = data.flat[2]
+
+
+class Tagged(np.ndarray):
+    pass
+
+
+def test_a_value_loses_only_what_the_documents_say_that_pickle_loses(here, tmp_path):
+    def kept(value: dict) -> list:
+        frame, tagged, (whole, part), mapped = value.values()
+        tags = [getattr(one, "tag", None) for one in (frame, tagged)]
+        return [frame.attrs, type(tagged), tags, np.shares_memory(whole, part), mapped.filename]
+
+    frame, tagged = pd.DataFrame(GRID), GRID.view(Tagged)
+    frame.tag = tagged.tag = frame.attrs["source"] = "f.csv"
+    mapped = np.memmap(tmp_path / "mapped", mode="w+", shape=10)
+    value = {"frame": frame, "tagged": tagged, "pair": (GRID, GRID[:10]), "mapped": mapped}
+    expected = [{"source": "f.csv"}, Tagged, [None, None], False, None]
+    assert kept(here.get_value(here.put_value(value))) == expected
+    assert kept(pickle.loads(pickle.dumps(value))) == expected
+
+
+@pytest.mark.parametrize(
+    "objects",
+    [
+        np.array([{}, "a"]),
+        memoryview(np.array([{}, "a"])),
+        np.zeros(3, [("depth", "u4"), ("gene", "O")]),
+        np.zeros(3, [("when", "M8[s]"), ("gene", "O")]),
+        np.array(["GATTACA" * 9], np.dtypes.StringDType()),
+        (ctypes.py_object * 2)({}, "a"),
+    ],
+    ids=["array", "view", "records", "records with times", "strings", "ctypes"],
+)
+def test_a_buffer_of_python_objects_is_refused(here, objects):
+    for call in (here.put_many, here.put_joined, lambda both: here.scatter(both, [here.node] * 2)):
+        with pytest.raises(plasmid.InvalidArgument, match="put_value"):
+            call([b"sound", objects])
+    with pytest.raises(plasmid.InvalidArgument, match="put_value"):
+        here.put(objects)
+    wait_until_empty(here)
+
+
+def test_buffers_that_only_resemble_those_of_python_objects_are_put(here):
+    for array in (np.ones(3, [("Offset", "u4"), ("O", "S1")]), GRID.astype("datetime64[s]")):
+        assert here.get(here.put(array)) == array.tobytes()
 
 
 def test_an_arrow_table_comes_back_in_place_aligned_and_read_only(here, there):

@@ -1,4 +1,4 @@
-"""Dask workers that keep large results in the store, and move them by it. See docs/runtimes.md.
+"""Dask workers that send large results through the store. See docs/runtimes.md.
 
 dask worker SCHEDULER --worker-class plasmid.dask.Worker
 """

@@ -1,171 +1,215 @@
-"""Moves Dask's results into the store and out of it. Everything here blocks."""
+"""A Dask worker's connection to its node. It moves serialized results, and its calls block.
+
+Dask can always fall back on its own sockets and its own disk. So nothing here waits long for room
+or for a silent node, and a failure is None instead of an error.
+"""
 
 import contextlib
 import logging
+import os
+import queue
+import threading
 import time
 import weakref
-from collections.abc import Callable, Sequence
-from typing import Any, TypeVar
+from collections.abc import Callable, Iterator, Sequence
+from typing import TYPE_CHECKING, NamedTuple
 
-import cloudpickle
+from dask.typing import Key
 
 import plasmid
-from plasmid import Ref, values
+from plasmid import Ref, _native
+
+if TYPE_CHECKING:
+    from typing_extensions import Buffer
 
 logger = logging.getLogger("distributed.worker.plasmid")
 
-UNLOADED: Any = object()
+_CONNECT_SECONDS = 30
+_WATCH_SECONDS = 0.5
+_PATIENCE_SECONDS = 3  # For room, or for the node to answer.
+_BACKOFF_SECONDS = 10  # How long the store is left alone after patience has run out.
+_SLOWEST_PUT = 100e6  # In bytes a second. A put's timeout covers its copying too.
+_MOST_MAPPINGS = 16_384  # At Linux's limit of 65,530, malloc would fail in the user's tasks.
 
-_RETRY_SECONDS = 0.05
 
-T = TypeVar("T")
+class Offer(NamedTuple):
+    """Where a worker's snapshot of a result can be read.
 
-
-class Stored:
-    """A result that this worker owns in the store. Its object is freed when this is dropped.
-
-    `origin` is the ref that its copies on all workers were adopted from. If they all ask for that
-    one, they form one swarm, and those on one node share one copy.
+    `origin` is the object that the snapshots on all workers were adopted from. Readers try it
+    first, so that they form one swarm and those on one node share one copy.
     """
 
-    def __init__(self, connection: "Connection", ref: Ref, origin: Ref) -> None:
-        self.connection = connection
-        self.ref = ref
-        self.origin = origin
-        self.value = UNLOADED
-        self.used = True  # Since the last sweep.
-        self.free = weakref.finalize(self, connection.free_soon, ref)
-        self.free.atexit = False
+    origin: Ref
+    own: Ref
 
 
-class _Pickler(cloudpickle.Pickler):
-    def reducer_override(self, value: Any) -> Any:
-        reduced = values.reduce_array(value)
-        return super().reducer_override(value) if reduced is NotImplemented else reduced
+class Snapshot:
+    """A serialized result that this worker owns. Its object is freed when this is dropped."""
+
+    def __init__(self, store: plasmid.Store, offer: Offer, free: Callable[[Ref], None]) -> None:
+        self.store = store
+        self.offer = offer
+        self._free = free
+
+    def __del__(self) -> None:
+        self._free(self.offer.own)
+
+
+Fetched = tuple[Snapshot, memoryview]  # The second is a mapping of the first's bytes.
 
 
 class Connection:
-    """One connection to the node. Whatever the store cannot do is left for Dask to do.
+    """Safe across threads. A thread of its own frees objects, and reconnects after a restart."""
 
-    Values are loaded copy-on-write, since code that runs on Dask expects writable arrays. A silent
-    node is waited for, for `patience` seconds, since scattered data cannot be computed again.
-    """
+    def __init__(self, socket: str | os.PathLike[str] | None) -> None:
+        self._socket = socket
+        self._store = plasmid.connect(socket, _CONNECT_SECONDS)
+        self._backoff_until = 0.0
+        self._mappings: weakref.WeakSet[object] = weakref.WeakSet()
+        # The garbage collector may add to this anywhere, which only a SimpleQueue allows.
+        self._unfreed: queue.SimpleQueue[Ref] = queue.SimpleQueue()
+        self._closed = threading.Event()
+        threading.Thread(target=self._tend, name="plasmid", daemon=True).start()
 
-    def __init__(
-        self, store: plasmid.Store, free_soon: Callable[[Ref], None], patience: float
-    ) -> None:
-        self.store = store
-        self.free_soon = free_soon
-        self._patience = patience
-        self._is_silent = False
+    def close(self) -> None:
+        """Ends this worker's objects. Results that are mapped stay valid."""
+        self._closed.set()
+        self._store.close()
 
-    def check_node(self) -> None:
-        """Raises if the node has ended, or has been silent for too long."""
-        self._patiently(self.store.stats)
+    def is_usable(self) -> bool:
+        return time.monotonic() >= self._backoff_until and len(self._mappings) < _MOST_MAPPINGS
 
-    def free(self, refs: Sequence[Ref]) -> None:
-        with contextlib.suppress(plasmid.Error):  # They end with the connection.
-            self._patiently(lambda: self.store.free(refs))
+    def has_room(self, size: int, share: float = 15 / 16) -> bool:
+        """Whether what cannot be evicted would still be within `share` of the store.
 
-    def save(self, value: object) -> Stored | None:
-        """None if the value does not survive pickling, or the store cannot take it."""
-        try:
-            parts = values.to_parts(value, _Pickler)
-            if not self._has_room(sum(memoryview(part).nbytes for part in parts)):
-                return None
-            ref = self.store.put_joined(parts)
-            stored = Stored(self, ref, ref)
-            # Only arrays gain from being loaded again at once: their private memory goes.
-            has_arrays = any(isinstance(part, memoryview) for part in parts)
-            stored.value = self.store.get_value(ref, writable=True) if has_arrays else value
-        except Exception as error:
-            logger.debug("A result stays out of the store: %r", error)
-            return None
-        return stored
+        The default leaves room for checksums, for small holes and for other workers' puts.
+        """
+        if not self.is_usable():
+            return False
+        with self._attempt():
+            stats = self._store.stats(_PATIENCE_SECONDS)
+            taken = stats["store_used_bytes"] - stats["store_evictable_bytes"]
+            return taken + size <= share * stats["store_capacity_bytes"]
+        return False
 
-    def fetch(self, offers: Sequence[tuple[Ref, Ref]]) -> list[Stored | None]:
-        """Takes copies of another worker's results, each offered as (origin, its own ref)."""
-        with contextlib.suppress(plasmid.Error):
-            here = [self._first_here(offer) for offer in offers]
-            missing = sum(offer[0].size for offer, ref in zip(offers, here, strict=True) if not ref)
-            if self._has_room(missing):
-                first = [ref or origin for (origin, _), ref in zip(offers, here, strict=True)]
-                return list(map(self._adopt, offers, first, self._get_each(first)))
-        return [None] * len(offers)
+    def owns(self, snapshot: Snapshot) -> bool:
+        """False for those that ended with an earlier life of the node."""
+        return snapshot.store is self._store
 
-    def load(self, refs: Sequence[Ref]) -> list[Any]:
-        """The values, with UNLOADED for those that are lost."""
-        try:
-            if self.fit_together(refs):
-                return self.store.get_values(refs, writable=True)
-        except plasmid.Error as error:
-            logger.debug("Loading results one by one: %r", error)
-        return list(map(self._load_privately, refs))
+    def put(self, parts: Sequence["Buffer"]) -> Snapshot | None:
+        store = self._store
+        size = sum(memoryview(part).nbytes for part in parts)
+        with self._attempt():
+            ref = store.put_joined(parts, timeout=_PATIENCE_SECONDS + size / _SLOWEST_PUT)
+            return Snapshot(store, Offer(ref, ref), self._unfreed.put)
+        return None
 
-    def _load_privately(self, ref: Ref) -> Any:
-        try:
-            with self._patiently(lambda: self.store.get(ref)) as view:
-                return values.loads(bytearray(view))
-        except plasmid.StoreFull:
-            raise  # It is safe on disk.
-        except plasmid.Error as error:
-            logger.warning("A result is lost to this worker: %s", error)
-            return UNLOADED
+    def put_and_map(self, parts: Sequence["Buffer"]) -> memoryview | None:
+        """Copies bytes into the store, where only the mapping that is returned keeps them."""
+        if snapshot := self.put(parts):
+            with self._attempt():
+                return self._map(self._store.get(snapshot.offer.own, _PATIENCE_SECONDS))
+        return None
 
-    def _patiently(self, call: Callable[[], T]) -> T:
-        deadline = time.monotonic() + self._patience
+    def fetch(self, offers: dict[Key, Offer]) -> dict[Key, Fetched]:
+        """Takes copies of another worker's snapshots. Those that cannot be had are left out."""
+        fetched = {}
+        with self._attempt():
+            here = {key: self._first_here(offer) for key, offer in offers.items()}
+            missing = sum(offers[key].own.size for key, ref in here.items() if not ref)
+            if missing and not self.has_room(missing):
+                return {}
+            first = {key: ref or offers[key].origin for key, ref in here.items()}
+            views = self._get_each(list(first.values()))
+            for (key, tried), view in zip(first.items(), views, strict=True):
+                origin, own = offers[key]
+                if view is None and tried != own:  # The origin's owner has dropped it, or has died.
+                    origin = tried = own
+                    [view] = self._get_each([own])
+                if view is not None:
+                    fetched[key] = self._adopt(tried, origin), self._map(view)
+        return fetched
+
+    def _first_here(self, offer: Offer) -> Ref | None:
+        refs = dict.fromkeys(offer)
+        return next((ref for ref in refs if self._store.contains(ref, _PATIENCE_SECONDS)), None)
+
+    def _get_each(self, refs: Sequence[Ref]) -> Sequence[memoryview | None]:
+        """Waits for as long as a transfer takes, but not for room."""
+        store = self._store
+        pending = store._start_get(refs)
         while True:
             try:
-                result = call()
-            except (plasmid.NodeUnreachable, plasmid.OwnerDied):
-                self._is_silent = True
-                if time.monotonic() > deadline:
+                return pending.wait(_PATIENCE_SECONDS)
+            except plasmid.Timeout:
+                is_crowded = store.stats(_PATIENCE_SECONDS)["waiting_for_room"]
+                if is_crowded and not all(map(store.arrived_bytes, refs)):
                     raise
-                with contextlib.suppress(plasmid.Timeout):
-                    self.store.stats(timeout=0)  # Raises if the connection has ended.
-                time.sleep(_RETRY_SECONDS)
-            else:
-                self._is_silent = False
-                return result
+            except plasmid.Error as error:
+                if error.results is None:
+                    raise
+                logger.debug("Not all snapshots could be fetched: %r", error)
+                return [got if isinstance(got, memoryview) else None for got in error.results]
 
-    def _first_here(self, refs: Sequence[Ref]) -> Ref | None:
-        return next(filter(self.store.contains, dict.fromkeys(refs)), None)
+    def _adopt(self, ref: Ref, origin: Ref) -> Snapshot:
+        store = self._store
+        own = store.adopt(ref, _PATIENCE_SECONDS)
+        return Snapshot(store, Offer(origin, own), self._unfreed.put)
 
-    def _get_each(self, refs: Sequence[Ref]) -> list[memoryview | plasmid.Error]:
+    def _map(self, view: memoryview) -> memoryview:
+        """Copy-on-write, since tasks may write to their inputs. It outlives even the node."""
+        mapping = _native.copy_on_write(view)
+        self._mappings.add(mapping.obj)
+        return mapping
+
+    @contextlib.contextmanager
+    def _attempt(self) -> Iterator[None]:
+        """Swallows the store's errors, and backs off after those that take time to meet."""
         try:
-            return list(self.store.get_many(refs))
+            yield
         except plasmid.Error as error:
-            return error.results or [error] * len(refs)
+            logger.debug("Leaving this to Dask: %r", error)
+            if isinstance(error, plasmid.Timeout | plasmid.NodeUnreachable):
+                self._backoff_until = time.monotonic() + _BACKOFF_SECONDS
 
-    def _adopt(self, offer: tuple[Ref, Ref], tried: Ref, got: object) -> Stored | None:
-        origin, own = offer
-        if isinstance(got, plasmid.Error):
-            if tried == own:
-                return None
-            origin = tried = own  # Its first holder has dropped it, or has died.
+    def _tend(self) -> None:
+        refs: list[Ref] = []
+        while not self._closed.is_set():
+            refs += self._take_unfreed()
+            with self._attempt():
+                if refs:
+                    self._store.free(refs, _PATIENCE_SECONDS)
+                    refs.clear()
+                else:
+                    self._store.stats(_PATIENCE_SECONDS)
+                continue
+            if self._has_ended():
+                refs.clear()
+                self._reconnect()
+        self._store.close()
+
+    def _take_unfreed(self) -> list[Ref]:
+        taken = []
+        with contextlib.suppress(queue.Empty):
+            taken.append(self._unfreed.get(timeout=_WATCH_SECONDS))
+            while True:
+                taken.append(self._unfreed.get_nowait())
+        return taken
+
+    def _has_ended(self) -> bool:
         try:
-            stored = Stored(self, self.store.adopt(tried), origin)
+            self._store.stats(timeout=0)
         except plasmid.Error as error:
-            logger.debug("A result cannot come through the store: %r", error)
-            return None
-        stored.value = self.store.get_value(stored.ref, writable=True)
-        return stored
+            return not isinstance(error, plasmid.Timeout)
+        return False
 
-    # Asking is quick, whereas a call that does not fit would wait for --full-timeout.
-    def _has_room(self, size: int) -> bool:
-        if self._is_silent:
-            return False
-        stats = self.store.stats()
-        return size <= _free_bytes(stats) + stats["spill_limit_bytes"] - stats["spilled_bytes"]
-
-    def fit_together(self, refs: Sequence[Ref]) -> bool:
-        """Whether all of them can be viewed at once."""
-        stats = self.store.stats()
-        size = sum(ref.size for ref in refs)
-        return not stats["spilled_bytes"] or size <= stats["store_capacity_bytes"] * 3 // 4
-
-
-def _free_bytes(stats: dict[str, int]) -> int:
-    capacity = stats["store_capacity_bytes"]
-    spare = capacity // 16  # For checksums, and for holes that are too small.
-    return capacity - spare - stats["store_used_bytes"] + stats["store_evictable_bytes"]
+    def _reconnect(self) -> None:
+        if not self._closed.is_set():
+            logger.warning("Node %s has ended: going on as a plain worker", self._store.node)
+        self._store.close()
+        while not self._closed.wait(_WATCH_SECONDS):
+            with contextlib.suppress(plasmid.Error):
+                self._store = plasmid.connect(self._socket, _PATIENCE_SECONDS)
+                self._backoff_until = 0
+                logger.warning("Node %s is back", self._store.node)
+                return

@@ -1,43 +1,64 @@
-"""The worker: where results enter and leave Dask's state machine, they pass through a Connection.
+"""The worker. It serializes a result only when plain Dask would, and with Dask's own serializers.
 
-Each worker owns every stored result that Dask thinks it has, so Dask's bookkeeping stays true: a
-replica outlives its source, and what dies with a worker is what Dask expects to.
+Results stay in Dask's `data`, as the objects that their tasks returned. When another worker asks
+for a large one, its holder puts a snapshot in the store and answers with refs. The reader
+deserializes a mapping of that, and hands Dask an ordinary value. So the store never has the only
+copy of anything, and whatever it fails to deliver is then asked for in Dask's own way.
 """
 
 import asyncio
 import contextlib
-import math
+import inspect
 import os
+import types
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import dask.config
 import distributed
+import psutil
 from dask.typing import Key
-from dask.utils import parse_bytes, parse_timedelta
+from dask.utils import parse_bytes
 from distributed import worker_state_machine as events
+from distributed.comm.utils import from_frames, to_frames
 from distributed.metrics import time
+from distributed.protocol import to_serialize
 from distributed.sizeof import safe_sizeof
+from distributed.spill import SpillBuffer
+from distributed.utils import ensure_memoryview
 from distributed.worker import WORKER_ANY_RUNNING
 
-import plasmid
-from plasmid import Ref
-from plasmid.dask.connection import UNLOADED, Connection, Stored, logger
-from plasmid.dask.results import Results
+from plasmid import Ref, values
+from plasmid.dask.connection import Connection, Offer, Snapshot, logger
+from plasmid.dask.spilling import spill_to_store
 
 DEFAULT_THRESHOLD = "512KiB"
 
-_SWEEP_SECONDS = 0.5
-_CONNECT_SECONDS = 30
-_MOST_THREADS = 1024  # They start on demand, and Dask limits tasks and transfers.
+_MOST_THREADS = 1024  # They start on demand, and Dask limits the transfers under way.
+_CONTEXT = {"compression": None, "pickle-protocol": 5}  # Compressed arrays could not be mapped.
 
 T = TypeVar("T")
 
 
+class _Replica(NamedTuple):
+    value: object
+    snapshot: Snapshot
+
+
+class _Snapshots(distributed.WorkerPlugin):
+    """The snapshots of a worker's results. Each lasts until Dask drops its result or spills it."""
+
+    def __init__(self) -> None:
+        self.by_key: dict[Key, Snapshot | None] = {}  # None while it is being made.
+
+    def transition(self, key: Key, start: str, finish: str, **kwargs: Any) -> None:
+        self.by_key.pop(key, None)
+
+
 class Worker(distributed.Worker):
-    """A Dask worker whose large results are held in the store, and moved by it.
+    """A Dask worker that sends large results through the store, and spills them to it.
 
     `plasmid_socket` is its node's --socket; the default is that of plasmid.connect. Results smaller
     than Dask's setting `plasmid.threshold` are left to Dask.
@@ -46,68 +67,95 @@ class Worker(distributed.Worker):
     def __init__(
         self, *args: Any, plasmid_socket: str | os.PathLike[str] | None = None, **kwargs: Any
     ) -> None:
-        self._socket = plasmid_socket
         self._threshold = parse_bytes(dask.config.get("plasmid.threshold", DEFAULT_THRESHOLD))
-        self._connection = self._connect()
+        self._connection = Connection(plasmid_socket)
         self._store_threads = ThreadPoolExecutor(_MOST_THREADS, "plasmid")
-        self._unfreed: list[Ref] = []
-        self._tending: asyncio.Task[None] | None = None
-        super().__init__(*args, **kwargs)
-        self._results = Results(self.data, self._load_now)
-        self.memory_manager.data = self.state.data = self._results
+        self._serializing = asyncio.Lock()
+        try:
+            super().__init__(*args, **kwargs)
+        except BaseException:
+            self._connection.close()
+            raise
+        self.plugins["plasmid-snapshots"] = plugin = _Snapshots()
+        self._snapshots = snapshots = plugin.by_key
         self.handlers["plasmid_offer"] = self._offer
-        self.handlers["update_data"] = self._receive_scattered
-        self.monitor.get_process_memory = self._private_memory  # type: ignore[method-assign]
-
-    async def start_unsafe(self) -> Any:
-        self._tending = asyncio.create_task(self._tend())
-        return await super().start_unsafe()
+        if isinstance(self.data, SpillBuffer):
+            self.data.fast_to_slow_callbacks.append(lambda key, _: snapshots.pop(key, None))
+            spill_to_store(self.data, self._connection, self._threshold)
 
     async def close(self, *args: Any, **kwargs: Any) -> str | None:
         try:
             return await super().close(*args, **kwargs)
         finally:
-            if self._tending:
-                self._tending.cancel()
-            for key in list(self._results.stored):
-                del self._results[key]
-            self._connection.store.close()
+            self._connection.close()
             self._store_threads.shutdown(wait=False)
 
-    # Results that are made here.
+    # Readers go by the size that the scheduler tells them, so it must show which results are large.
 
     async def execute(self, key: Key, *, stimulus_id: str) -> events.StateMachineEvent:
-        task = self.state.tasks[key]
-        try:
-            if self._results.stored:
-                await self._load([needed.key for needed in task.dependencies])
-        except Exception as error:
-            return events.ExecuteFailureEvent.from_exception(
-                error, key=key, run_id=task.run_id, stimulus_id=stimulus_id
-            )
-        if any(needed.state != "memory" for needed in task.dependencies):
-            return events.RescheduleEvent(key=key, stimulus_id=stimulus_id)
         event = await super().execute(key, stimulus_id=stimulus_id)
         if isinstance(event, events.ExecuteSuccessEvent) and key not in self.state.actors:
-            event.nbytes = _size_with_attributes(event.value, event.nbytes)
-            if event.nbytes >= self._threshold:
-                stored = await self._in_thread(self._connection.save, event.value)
-                event.value = self._results.expect(key, stored) if stored else event.value
+            event.nbytes = self._size(event.value, event.nbytes)
         return event
 
-    async def _receive_scattered(
+    def update_data(
         self, data: dict[Key, object], stimulus_id: str | None = None
     ) -> dict[str, Any]:
-        sizes = {key: _size_with_attributes(v, safe_sizeof(v)) for key, v in data.items()}
-        if large := [k for k in data if sizes[k] >= self._threshold and k not in self._results]:
-            saved = await self._in_thread(
-                lambda: [self._connection.save(data[key]) for key in large]
-            )
-            data |= self._expect(zip(large, saved, strict=True))
-        return self.update_data(data, stimulus_id) | {"nbytes": sizes}
+        reply = super().update_data(data, stimulus_id)
+        sizes = {key: self._size(data[key], size) for key, size in reply["nbytes"].items()}
+        return reply | {"nbytes": sizes}
 
-    def _expect(self, arrived: Iterable[tuple[Key, Stored | None]]) -> dict[Key, object]:
-        return {key: self._results.expect(key, stored) for key, stored in arrived if stored}
+    def _size(self, value: object, estimate: int) -> int:
+        """Dask takes an instance of a class that it does not know for a few bytes."""
+        if estimate >= self._threshold or not type(value).__dictoffset__:
+            return estimate
+        # A proxy's `__dict__` is a property, and reading it would fetch the proxy's target.
+        if type(inspect.getattr_static(value, "__dict__", None)) is not types.GetSetDescriptorType:
+            return estimate
+        size = safe_sizeof(object.__getattribute__(value, "__dict__"), default_size=0)
+        return size if size >= self._threshold else estimate
+
+    # Results that other workers ask for.
+
+    async def _offer(self, keys: Collection[Key]) -> dict[Key, list[bytes]]:
+        snapshots = {key: await self._snapshot(key) for key in keys}
+        return {key: list(map(bytes, one.offer)) for key, one in snapshots.items() if one}
+
+    async def _snapshot(self, key: Key) -> Snapshot | None:
+        if not self._connection.is_usable():
+            return None
+        if found := self._live_snapshot(key):
+            return found
+        # One at a time: serializing may copy a result, and may first read it back from disk.
+        async with self._serializing:
+            if found := self._live_snapshot(key):
+                return found
+            self._snapshots[key] = None
+            try:
+                made = await self._make_snapshot(key)
+            except Exception as error:  # Dask's own transfer then meets it, and reports it.
+                logger.debug("%r cannot go through the store: %r", key, error)
+                made = None
+            is_still_held = key in self._snapshots
+            self._snapshots.pop(key, None)
+            if made and is_still_held:
+                self._snapshots[key] = made
+            return self._snapshots.get(key)
+
+    def _live_snapshot(self, key: Key) -> Snapshot | None:
+        snapshot = self._snapshots.get(key)
+        return snapshot if snapshot and self._connection.owns(snapshot) else None
+
+    async def _make_snapshot(self, key: Key) -> Snapshot | None:
+        if key not in self.data:
+            return None
+        value = self.data[key]
+        size = self._size(value, self.state.tasks[key].get_nbytes())
+        if size < self._threshold or not await self._in_thread(self._connection.has_room, size):
+            return None
+        frames = await to_frames([to_serialize(value)], on_error="raise", context=_CONTEXT)
+        parts = values.join_sections([[ensure_memoryview(frame)] for frame in frames])
+        return await self._in_thread(self._connection.put, parts)
 
     # Results that come from other workers.
 
@@ -126,16 +174,19 @@ class Worker(distributed.Worker):
             return events.GatherDepNetworkFailureEvent(
                 worker=worker, total_nbytes=total_nbytes, stimulus_id=stimulus_id
             )
-        if fetched:
-            data = {key: stored.value for key, stored in fetched.items()}
+        data = {key: replica.value for key, replica in fetched.items()}
+        if data:
             self._update_metrics_received_data(start, time(), data, self._get_cause(data), worker)
         event: events.StateMachineEvent = events.GatherDepSuccessEvent(
             worker=worker, total_nbytes=total_nbytes, data={}, stimulus_id=stimulus_id
         )
         if rest := [key for key in to_gather if key not in fetched]:
             event = await super().gather_dep(worker, rest, total_nbytes, stimulus_id=stimulus_id)
-        if isinstance(event, events.GatherDepSuccessEvent):
-            event.data |= self._expect(fetched.items())
+        if isinstance(event, events.GatherDepSuccessEvent) and (task := asyncio.current_task()):
+            event.data |= data
+            arriving = self._not_yet_held(fetched)
+            # Dask takes in the event from an earlier callback of the same task.
+            task.add_done_callback(lambda _: self._keep_snapshots(arriving))
         return event
 
     async def gather(self, who_has: dict[Key, list[str]]) -> dict[Key, object]:
@@ -148,140 +199,41 @@ class Worker(distributed.Worker):
         async def take(worker: str) -> None:
             with contextlib.suppress(OSError):
                 fetched = await self._fetch(worker, wanted[worker])
-                self.update_data(self._expect(fetched.items()))
+                arriving = self._not_yet_held(fetched)
+                self.update_data({key: replica.value for key, replica in fetched.items()})
+                self._keep_snapshots(arriving)
 
         await asyncio.gather(*map(take, wanted))
         return await super().gather(who_has)
 
-    async def _fetch(self, worker: str, keys: list[Key]) -> dict[Key, Stored]:
+    def _not_yet_held(self, fetched: dict[Key, _Replica]) -> dict[Key, Snapshot]:
+        return {key: replica.snapshot for key, replica in fetched.items() if key not in self.data}
+
+    def _keep_snapshots(self, arrived: dict[Key, Snapshot]) -> None:
+        self._snapshots.update({key: one for key, one in arrived.items() if key in self.data})
+
+    async def _fetch(self, worker: str, keys: list[Key]) -> dict[Key, _Replica]:
         """Those that can be had through the store. Raises OSError if the worker is unreachable."""
+        # Dask serializes nothing within a process, and snapshots use only its default serializers.
+        is_special = worker.startswith("inproc:") or self.rpc.serializers or self.rpc.deserializers
+        if is_special or not self._connection.is_usable():
+            return {}
+        replicas = {}
         try:
-            offers = await self.rpc(worker).plasmid_offer(keys=keys)
-            refs = [(Ref(origin), Ref(own)) for origin, own in offers.values()]
-            fetched = await self._in_thread(self._connection.fetch, refs)
+            offers = await self._ask_for_offers(worker, keys)
+            fetched = await self._in_thread(self._connection.fetch, offers) if offers else {}
+            for key, (snapshot, mapping) in fetched.items():
+                [value] = await from_frames(values.sections_of(mapping))
+                replicas[key] = _Replica(value, snapshot)
         except OSError:
             raise
         except Exception as error:  # Dask's own transfer then meets it, and reports it.
-            logger.debug("No results from %s through the store: %r", worker, error)
-            return {}
-        return {key: stored for key, stored in zip(offers, fetched, strict=True) if stored}
+            logger.debug("Not all results came from %s through the store: %r", worker, error)
+        return replicas
 
-    # Results that leave.
-
-    def _offer(self, keys: Collection[Key]) -> dict[Key, tuple[bytes, bytes]]:
-        found = {key: self._results.stored.get(key) for key in keys}
-        return {key: (bytes(one.origin), bytes(one.ref)) for key, one in found.items() if one}
-
-    async def get_data(self, comm: Any, keys: Collection[Any], *args: Any, **kwargs: Any) -> Any:
-        """Serves clients, and workers that the store cannot serve."""
-        await self._load(keys)
-        return await super().get_data(comm, keys, *args, **kwargs)
-
-    async def _load(self, keys: Collection[Key]) -> None:
-        """Has those that are stored ready until the next `await`, and forgets the lost ones."""
-        stored = self._results.stored
-        await self._make_room_for([stored[key] for key in keys if key in stored])
-        wanted = {key: (one, one.value) for key in keys if (one := stored.get(key))}
-        idle = {
-            key: one
-            for key, (one, value) in wanted.items()
-            if value is UNLOADED and one.connection is self._connection
-        }
-        if idle:
-            loaded = await self._in_thread(
-                self._connection.load, [one.ref for one in idle.values()]
-            )
-            wanted |= zip(idle, zip(idle.values(), loaded, strict=True), strict=True)
-        lost = []
-        for key, (one, value) in wanted.items():
-            if stored.get(key) is not one:
-                continue  # Dask dropped it meanwhile.
-            if value is UNLOADED:
-                lost.append(key)
-            else:
-                self._results.keep_loaded(one, value)
-        self._forget(lost)
-
-    async def _make_room_for(self, wanted: list[Stored]) -> None:
-        """If they cannot all be in the store at once, the loaded ones must not pin its room."""
-        ours = [one for one in wanted if one.connection is self._connection]
-        if all(one.value is not UNLOADED for one in ours):
-            return
-        with contextlib.suppress(plasmid.Error):  # Loading meets it too, and deals with it.
-            if not await self._in_thread(self._connection.fit_together, [one.ref for one in ours]):
-                for one in ours:
-                    self._results.unload(one)
-
-    def _load_now(self, ref: Ref) -> Any:
-        return self._connection.store.get_value(ref, writable=True)
-
-    def _free_soon(self, ref: Ref) -> None:
-        """From any thread, since the garbage collector calls it."""
-        self._unfreed.append(ref)
-        with contextlib.suppress(RuntimeError):  # The worker has closed, and its objects ended.
-            self.loop.add_callback(self._free)
-
-    async def _free(self) -> None:
-        if refs := [self._unfreed.pop() for _ in range(len(self._unfreed))]:
-            with contextlib.suppress(RuntimeError):
-                await self._in_thread(self._connection.free, refs)
-
-    # The node.
-
-    def _connect(self) -> Connection:
-        # A silent node gets as long as the scheduler gives a silent worker.
-        patience = parse_timedelta(dask.config.get("distributed.scheduler.worker-ttl")) or math.inf
-        return Connection(
-            plasmid.connect(self._socket, _CONNECT_SECONDS), self._free_soon, patience
-        )
-
-    async def _tend(self) -> None:
-        watching = asyncio.create_task(self._watch_node())
-        try:
-            while True:
-                await asyncio.sleep(_SWEEP_SECONDS)
-                self._results.sweep()
-        finally:
-            watching.cancel()
-
-    async def _watch_node(self) -> None:
-        """Without its node this is a plain Dask worker, until the node is back."""
-        while True:
-            try:
-                await asyncio.sleep(_SWEEP_SECONDS)
-                await self._in_thread(self._connection.check_node)
-            except plasmid.Error as error:
-                logger.warning("Going on without the store, and the results in it: %s", error)
-                self._connection.store.close()
-                self._forget(list(self._results.stored))
-                await self._reconnect()
-
-    async def _reconnect(self) -> None:
-        while True:
-            with contextlib.suppress(plasmid.Error):
-                self._connection = await self._in_thread(self._connect)
-                logger.warning("The store is back: %s", self._connection.store.node)
-                return
-            await asyncio.sleep(_SWEEP_SECONDS)
-
-    def _forget(self, keys: list[Key]) -> None:
-        """Tells the scheduler that these are gone, and hands back the tasks that need them."""
-        if not keys:
-            return
-        stimulus_id = f"plasmid-lost-{time()}"
-        dependents = {task for key in keys for task in self.state.tasks[key].dependents}
-        queued = [t.key for t in dependents if t.state in ("waiting", "ready", "constrained")]
-        self.handle_stimulus(
-            events.FreeKeysEvent(keys=queued, stimulus_id=stimulus_id),
-            events.FreeKeysEvent(keys=keys, stimulus_id=stimulus_id),
-        )
-        for key in queued:
-            self.batched_send(events.RescheduleMsg(key=key, stimulus_id=stimulus_id).to_dict())
-
-    def _private_memory(self) -> int:
-        """The store's pages are the node's to account for, and pausing would not free them."""
-        memory = self.monitor.proc.memory_info()
-        return memory.rss - memory.shared
+    async def _ask_for_offers(self, worker: str, keys: list[Key]) -> dict[Key, Offer]:
+        answer = await self.rpc(worker).plasmid_offer(keys=keys) or {}  # A plain worker says None.
+        return {key: Offer(*map(Ref, refs)) for key, refs in answer.items()}
 
     async def _in_thread(self, call: Callable[..., T], *arguments: object) -> T:
         loop = asyncio.get_running_loop()
@@ -289,13 +241,25 @@ class Worker(distributed.Worker):
 
 
 class Nanny(distributed.Nanny):
-    """Runs a Worker in a process of its own: `LocalCluster(worker_class=plasmid.dask.Nanny)`."""
+    """Runs a Worker in a process of its own: `LocalCluster(worker_class=plasmid.dask.Nanny)`.
+
+    Unlike Dask's own nanny, it does not kill a worker for pages that are shared: the node has paid
+    for the store's, and killing the worker would not free them.
+    """
 
     def __init__(self, *args: Any, worker_class: type = Worker, **kwargs: Any) -> None:
         super().__init__(*args, worker_class=worker_class, **kwargs)
+        if monitor := self.periodic_callbacks.get("memory_monitor"):
+            monitor.callback = self._check_private_memory
 
-
-def _size_with_attributes(value: object, size: int) -> int:
-    """Dask takes an instance of a class that it does not know for a few bytes."""
-    attributes = getattr(value, "__dict__", None)
-    return max(size, safe_sizeof(attributes)) if type(attributes) is dict and attributes else size
+    def _check_private_memory(self) -> None:
+        manager = self.memory_manager
+        if self.pid is None or not manager.memory_limit:
+            return
+        with contextlib.suppress(psutil.Error):  # The worker has just ended.
+            memory = psutil.Process(self.pid).memory_info()
+            if (
+                memory.rss - memory.shared
+                > manager.memory_terminate_fraction * manager.memory_limit
+            ):
+                manager.memory_monitor(self)
