@@ -60,7 +60,7 @@ Serialize on first request, with Dask's serializers; hand Dask ordinary values; 
 | `x + x.T` | 0.32 (0.39) | 0.25 (0.29) |
 | A rechunk from rows to columns | 1.02 (2.15) | 0.75 (0.82) |
 
-The broadcast was 7.2, 11.3 and 10.7 times faster. The first of those runs had a load average of 62, and the others 30 to 40.
+The broadcast was 7.2, 11.3 and 10.7 times faster. The first run came before large puts used several threads, and at a load average of 62; the others ran at 30 to 40.
 
 What it costs:
 - A result that has been sent exists twice on its maker's machine: the original and the snapshot.

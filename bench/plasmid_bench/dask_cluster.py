@@ -21,9 +21,16 @@ _ENVIRONMENT = {"DASK_LOGGING__DISTRIBUTED": "critical", "OPENBLAS_NUM_THREADS":
 
 @contextlib.contextmanager
 def start_dask(
-    network: Network | Loopback, hosts: int, store: int | None, node_options: Sequence[str]
+    network: Network | Loopback,
+    hosts: int,
+    store: int | None,
+    node_options: Sequence[str],
+    memory_limit: int,
 ) -> Iterator[distributed.Client]:
-    """The worker of host 3 is named "w3". With no `store` size, this is plain Dask."""
+    """The worker of host 3 is named "w3". With no `store` size, this is plain Dask.
+
+    With a `memory_limit` of 0, workers neither spill nor pause.
+    """
     with contextlib.ExitStack() as cleanup:
         directory = cleanup.enter_context(launch.scratch_directory())
         nodes = store and cleanup.enter_context(Cluster(network, [store] * hosts, node_options))
@@ -44,8 +51,8 @@ def start_dask(
 
         start(0, "scheduler", "--port=0")
         for host in range(hosts):
-            # No limit, so that plain Dask neither spills nor pauses.
-            worker = ["worker", f"--name=w{host}", "--nthreads=1", "--no-nanny", "--memory-limit=0"]
+            worker = ["worker", f"--name=w{host}", "--nthreads=1", "--no-nanny"]
+            worker.append(f"--memory-limit={memory_limit}")
             if nodes:
                 socket = str(nodes.nodes[host].socket)
                 start(host, *worker, "--worker-class=plasmid.dask.Worker", PLASMID_SOCKET=socket)

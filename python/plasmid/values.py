@@ -28,7 +28,7 @@ _ALIGNMENT = 64
 
 
 class _Pickler(pickle.Pickler):
-    """Keeps out of the pickle the arrays that NumPy would put in, so that they are read in place."""
+    """Keeps out of the pickle the arrays that NumPy would put in, so they are read in place."""
 
     def reducer_override(self, array: Any) -> Any:
         numpy = sys.modules.get("numpy")

@@ -248,6 +248,7 @@ def test_links_are_compared_with_iperf_and_a_far_peer_is_late():
 
 
 def test_dask_runs_its_programs_with_and_without_the_store():
-    options = "--rate none --receivers 1 --size 4MB --tasks 32 --runs 1"
-    seconds = bench(f"dask {options} --cases broadcast tiny")["seconds"]
+    options = "--rate none --receivers 1 --size 4MB --tasks 32 --runs 1 --workers 2 --share 2MB"
+    seconds = bench(f"dask {options} --cases broadcast tiny exchange")["seconds"]
+    assert {"x + x.T", "rows to columns"} < set(seconds)
     assert set(seconds["broadcast"]) == set(seconds["32 tiny tasks"]) == {"plain", "plasmid"}

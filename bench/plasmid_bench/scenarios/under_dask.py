@@ -6,7 +6,7 @@ import operator
 import statistics
 import time
 from argparse import Namespace
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 import numpy as np
@@ -18,27 +18,34 @@ from plasmid_bench.noise import Noise
 from plasmid_bench.report import BenchError, describe_rate, describe_size, print_table, progress
 
 if TYPE_CHECKING:
-    from distributed import Client, Future
+    from distributed import Client
+
+    from plasmid_bench.dask_programs import Program
 
 _RACK = PROFILES["rack"]
-_CASES = ("broadcast", "replicate", "tiny", "sizes")
-_SIZES = [16 << 10, 64 << 10, 256 << 10, 1 << 20, 4 << 20, 16 << 20]
-_STORE_FOR_SIZES = 512 << 20
+_CASES = ("broadcast", "replicate", "tiny", "sizes", "local", "spill", "exchange")
+_STORE_FOR_PROGRAMS = 1 << 30
+_LIMIT_FOR_SPILLING = 768 << 20
 _SIDES = ("plain", "plasmid")
 
-_made_at: list[float] = []  # In a worker: when its task had made each array.
-
-Start = Callable[[str, int], contextlib.AbstractContextManager["Client"]]
+Start = Callable[..., contextlib.AbstractContextManager["Client"]]
 Seconds = dict[str, list[float]]  # Each side's runs.
 
 
 def add_options(add: Callable[..., object]) -> None:
     """Declares the scenario's options."""
-    add("--cases", choices=_CASES, nargs="+", default=["broadcast", "tiny"])
-    add("--receivers", type=parse.at_least(1), default=len(_RACK.tasks), help="default: 15")
+    add("--cases", choices=_CASES, nargs="+", default=["broadcast", "local", "spill", "exchange"])
+    add(
+        "--receivers",
+        type=parse.at_least(1),
+        default=len(_RACK.tasks),
+        help="of a broadcast; default: 15",
+    )
     add("--size", type=parse.size, default=_RACK.index_bytes, help="to broadcast; default: 3GB")
     add("--rate", type=parse.rate, default=_RACK.rate, help="of every link; default: 10Gbit")
     add("--tasks", type=parse.at_least(16), default=4096, help="tiny ones; default: 4096")
+    add("--workers", type=parse.at_least(2), default=4, help="for the other cases; default: 4")
+    add("--share", type=parse.size, default=128 << 20, help="a worker's data; default: 128MiB")
     add("--runs", type=parse.at_least(1), default=3, help="default: 3")
 
 
@@ -46,24 +53,27 @@ def run(options: Namespace) -> dict[str, object]:
     """Runs each case on both sides, prints the table and returns the figures."""
     if not importlib.util.find_spec("distributed"):
         raise BenchError("this scenario needs Dask: install the package's `dask` extra")
-    from plasmid_bench.dask_cluster import start_dask
-
-    hosts = 1 + options.receivers
     seconds: dict[str, Seconds] = {}
-    with build_network([options.rate] * hosts) as network:
-
-        def start(side: str, store: int) -> contextlib.AbstractContextManager["Client"]:
-            progress(f"  starting {hosts} workers, {side}")
-            store_or_none = store if side == "plasmid" else None
-            return start_dask(network, hosts, store_or_none, options.node_options)
-
-        for case in options.cases:
-            progress(case)
-            measure = _small_results if case in ("tiny", "sizes") else _one_large_result
-            seconds |= measure(case, start, options)
-    title = f"dask: {hosts} workers, {describe_rate(options.rate)}; seconds in {options.runs} runs"
+    for case in options.cases:
+        seconds |= _run_case(case, options)
+    title = f"dask at {describe_rate(options.rate)}; seconds in {options.runs} runs"
     print_table(title, [_row(name, runs) for name, runs in seconds.items()])
     return {"seconds": seconds}
+
+
+def _run_case(case: str, options: Namespace) -> dict[str, Seconds]:
+    from plasmid_bench.dask_cluster import start_dask
+
+    is_one_result = case in ("broadcast", "replicate")
+    hosts = 1 + options.receivers if is_one_result else options.workers
+    with build_network([options.rate] * hosts) as network:
+
+        def start(side: str, store: int, memory_limit: int = 0):
+            progress(f"{case}: starting {hosts} workers, {side}")
+            store_or_none = store if side == "plasmid" else None
+            return start_dask(network, hosts, store_or_none, options.node_options, memory_limit)
+
+        return (_one_large_result if is_one_result else _in_turn)(case, start, options)
 
 
 def _row(name: str, runs: Seconds) -> dict[str, object]:
@@ -82,7 +92,7 @@ def _one_large_result(case: str, start: Start, options: Namespace) -> dict[str, 
     needed = (2 + options.receivers) * options.size
     if needed > memory_room():
         raise BenchError(f"this needs {describe_size(needed)}: lower --size or --receivers")
-    phases = [f"keep a result of {describe_size(options.size)}", case, "then read it all"]
+    phases = [case, "then read it all"]
     seconds: dict[str, Seconds] = {phase: {side: [] for side in _SIDES} for phase in phases}
     for _ in range(options.runs):
         for side in _SIDES:  # On a fresh cluster each time, so that connections start cold.
@@ -94,7 +104,10 @@ def _one_large_result(case: str, start: Start, options: Namespace) -> dict[str, 
 
 
 def _broadcast(client: "Client", size: int, by_replicate: bool) -> list[float]:
-    """Worker 0 makes an array, and a task on each of the others takes it as an argument."""
+    """Worker 0 makes an array, and a task on each of the others takes it as an argument.
+
+    The first clock includes putting the array in the store, which the first request causes.
+    """
     receivers = [f"w{host}" for host in range(1, len(client.nthreads()))]
     key = np.random.SeedSequence()
 
@@ -113,71 +126,43 @@ def _broadcast(client: "Client", size: int, by_replicate: bool) -> list[float]:
     marks.append(time.monotonic())
     on_each(np.max, index)
     marks.append(time.monotonic())
-    marks.insert(0, client.submit(_when_made, workers="w0").result())
     if not all(on_each(_is_index, index, key, size)):
         raise BenchError("a task was not given the array that was made")
     return list(map(operator.sub, marks[1:], marks))
 
 
 def _make_index(key: np.random.SeedSequence, size: int) -> np.ndarray:
-    index = np.frombuffer(Noise(key).read(0, size), np.uint8)
-    _made_at.append(time.monotonic())
-    return index
-
-
-def _when_made() -> float:
-    return _made_at[-1]
+    return np.frombuffer(Noise(key).read(0, size), np.uint8)
 
 
 def _is_index(index: np.ndarray, key: np.random.SeedSequence, size: int) -> bool:
     return Noise(key).matches(index.data, 0, size)
 
 
-def _small_results(case: str, start: Start, options: Namespace) -> dict[str, Seconds]:
+def _in_turn(case: str, start: Start, options: Namespace) -> dict[str, Seconds]:
     """Both clusters run all along, and take turns. The first turn warms them up."""
+    from plasmid_bench.dask_programs import programs
+
     seconds: dict[str, Seconds] = {}
-    with start("plain", 0) as plain, start("plasmid", _STORE_FOR_SIZES) as ours:
-        for name, program in _programs(case, options.tasks):
+    limit = _LIMIT_FOR_SPILLING if case == "spill" else 0
+    with start("plain", 0, limit) as plain, start("plasmid", _STORE_FOR_PROGRAMS, limit) as ours:
+        for name, program in programs(case, options.tasks, options.share).items():
             seconds[name] = {side: [] for side in _SIDES}
+            answers = set()
             for turn in range(1 + options.runs):
                 for side, client in zip(_SIDES, (plain, ours), strict=True):
-                    began = time.monotonic()
-                    program(client)
-                    seconds[name][side] += [time.monotonic() - began] if turn else []
+                    answer, took = _time(program, client)
+                    answers.add(answer)
+                    seconds[name][side] += [took] if turn else []
                     while client.who_has():  # Releasing is not left to the other side's clock.
                         time.sleep(0.01)
+            if len(answers) != 1:
+                raise BenchError(f"{name} gave different answers: {answers}")
     return seconds
 
 
-def _programs(case: str, tasks: int) -> Iterator[tuple[str, Callable[["Client"], None]]]:
-    if case == "tiny":
-        yield f"{tasks:,} tiny tasks", lambda client: _add_up(client, tasks // 2)
-        return
-    for size in _SIZES:
-        yield (
-            f"{tasks // 16} results of {size >> 10} KiB",
-            lambda client, size=size: _hand_over(client, tasks // 16, size),
-        )
-
-
-def _add_up(client: "Client", leaves: int) -> None:
-    """A binary tree of additions, whose inputs often lie on other workers."""
-    level: list[Future] = client.map(abs, range(leaves), pure=False)
-    while len(level) > 1:
-        odd = level[len(level) // 2 * 2 :]
-        level = client.map(operator.add, level[:-1:2], level[1::2], pure=False) + odd
-    if level[0].result() != sum(range(leaves)):
-        raise BenchError("the tiny tasks gave a wrong sum")
-
-
-def _hand_over(client: "Client", count: int, size: int) -> None:
-    """Each array is made on one worker and read on the next."""
-    names = [f"w{host}" for host in range(len(client.nthreads()))]
-    read = []
-    for n in range(count):
-        made = client.submit(
-            np.full, size, n % 256, np.uint8, workers=names[n % len(names)], pure=False
-        )
-        read.append(client.submit(np.max, made, workers=names[(n + 1) % len(names)]))
-    if client.gather(read) != [n % 256 for n in range(count)]:
-        raise BenchError("a task was not given the array that was made")
+def _time(program: "Program", client: "Client") -> tuple[float, float]:
+    starts = [time.monotonic()]
+    with client.as_current():
+        answer = program(client, lambda: starts.append(time.monotonic()))
+    return answer, time.monotonic() - starts[-1]
