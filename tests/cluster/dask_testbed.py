@@ -37,7 +37,9 @@ class DaskTestbed:
         for index, home in enumerate(homes):
             self.workers.append(cleanup.enter_context(self._start(f"w{index}", home, directory)))
             cleanup.callback(self.workers[-1].kill)
-        wait_until(lambda: self._all_running() and len(self.addresses) == len(homes), "all join")
+        # A worker is listed a moment before it is given tasks, and `on` would then use another.
+        taking_tasks = scheduler.scheduler.running
+        wait_until(lambda: self._all_running() and len(taking_tasks) == len(homes), "all join")
 
     @property
     def addresses(self) -> dict[str, str]:
