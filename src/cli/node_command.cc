@@ -63,7 +63,7 @@ void add_options(CLI::App& app, NodeOptions& options) {
   add_duration(app, "--orphan-time", options.orphan_time,
                "How long the objects of a silent owner are kept");
   app.add_option("--rack", options.rack,
-                 "Its rack's name, if addresses do not follow the racks; give it to all nodes")
+                 "Its rack's name, so that copies go to different racks; give it to all nodes")
       ->type_name("NAME");
   app.add_option("--secret-file", options.secret_file,
                  "The cluster's secrets, one on each line; required beyond loopback")

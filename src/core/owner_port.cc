@@ -26,8 +26,10 @@ void HolderProbe::on_pong(Time asked) {
 void HolderProbe::answer(bool is_alive) {
   ListHook<HolderProbe>::unlink();
   Detector::Wait::unlink();
-  const wire::Route route{owner_, tools_.transfer.peers().address(holder_)};
-  wire::append(tools_.links.outbox(owner_), wire::Probed{route, is_alive ? 1U : 0U});
+  const Peers& peers = tools_.transfer.peers();
+  const wire::Route route{owner_, peers.address(holder_)};
+  wire::append(tools_.links.outbox(owner_),
+               wire::Probed{route, is_alive ? 1U : 0U, peers.rack(holder_)});
 }
 
 Buffer& OwnerPort::inbox() { return tools_.links.outbox(id_); }
@@ -65,9 +67,7 @@ bool OwnerPort::to_owner(PeerId peer, const wire::Message& message) {
     return true;
   }
   const bool needs_roster = wire::Kinds<wire::Replicate, wire::Leaving>::include(message);
-  if (needs_roster && !std::exchange(has_roster_, true)) {
-    wire::append(inbox(), wire::Roster{}, tools_.context.roster);
-  }
+  if (needs_roster && !std::exchange(has_roster_, true)) on_new_roster();
   return wire::ToOwnerKinds::dispatch(message, [&](auto decoded) {
     if constexpr (requires { decoded.items; }) {
       if (decoded.items.size() > wire::kMostItems) return false;
@@ -115,7 +115,8 @@ void OwnerPort::on_restarted(PeerId peer) {
 }
 
 void OwnerPort::on_new_roster() {
-  if (has_roster_) wire::append(inbox(), wire::Roster{}, tools_.context.roster);
+  if (has_roster_)
+    wire::append(inbox(), wire::Roster{tools_.context.settings.rack}, tools_.context.roster);
 }
 
 void OwnerPort::end() {

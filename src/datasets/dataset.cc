@@ -204,7 +204,8 @@ Status Dataset::status() const {
                 .failed = search_.failed,
                 .asks = what_to_ask(),
                 .is_primary = is_primary_,
-                .is_draining = site_.is_draining() && !key_.is_path()};
+                .is_draining = site_.is_draining() && !key_.is_path(),
+                .rack = site_.settings().rack};
   if (is_whole() || is_in(Stage::kFetching)) status.image = image_->ref();
   if (is_whole()) {
     status.stage = Status::Stage::kWhole;

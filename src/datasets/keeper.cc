@@ -185,8 +185,10 @@ void Keeper::add_primaries(std::size_t count) {
   if (now < retry_at_ || !has_census()) return;
   std::vector<Address> able;
   std::vector<Address> able_to_fetch;
+  std::set<wire::Rack> used;
   bool are_some_full = false;
   for (const auto& [node, member] : members_) {
+    if (member.counts()) used.insert(member.status.rack);
     if (member.status.is_primary != 0 || member.status.is_draining != 0) continue;
     const bool can = member.status.has_room != 0 && !ordered_.contains(node);
     if (can) (member.is_whole() ? able : able_to_fetch).push_back(node);
@@ -194,6 +196,7 @@ void Keeper::add_primaries(std::size_t count) {
   }
   able = ranked(key_, std::move(able));
   std::ranges::copy(ranked(key_, std::move(able_to_fetch)), std::back_inserter(able));
+  put_new_racks_first(able, std::move(used));
   for (const Address& node : able | std::views::take(count)) {
     ordered_.insert(node);
     members_.at(node).status.is_primary = 1;
@@ -204,6 +207,15 @@ void Keeper::add_primaries(std::size_t count) {
   stuck_ = are_some_full ? ErrorCode::kStoreFull : ErrorCode::kNodeUnreachable;
   retry_at_ = now + kBetweenRepairTries;
   ordered_.clear();
+}
+
+// The first node of each rack that is not `used` moves to the front. Knowing of fewer nodes never
+// moves a node further back, which demote_surplus() relies on.
+void Keeper::put_new_racks_first(std::vector<Address>& nodes, std::set<wire::Rack> used) const {
+  auto front = nodes.begin();
+  for (auto node = nodes.begin(); node != nodes.end(); ++node) {
+    if (used.insert(members_.at(*node).status.rack).second) std::rotate(front++, node, node + 1);
+  }
 }
 
 // A primary is demoted only in favour of enough that rank before it, so two keepers with different
@@ -218,6 +230,7 @@ void Keeper::demote_surplus() {
   }
   if (sound.size() < key_.copies) return;
   sound = ranked(key_, std::move(sound));
+  put_new_racks_first(sound, {});
   surplus.insert(surplus.end(), sound.begin() + key_.copies, sound.end());
   for (const Address& node : surplus) {
     members_.at(node).status.is_primary = 0;

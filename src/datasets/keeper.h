@@ -60,6 +60,7 @@ class Keeper {
 
   void count_primaries();
   void add_primaries(std::size_t count);
+  void put_new_racks_first(std::vector<Address>& nodes, std::set<wire::Rack> used) const;
   void demote_surplus();
 
   Site& site_;

@@ -61,18 +61,26 @@ bool Directory::on_notice(const wire::Message& message, Time now) {
       message,
       wire::Cases{
           [&](const wire::Ping&) { wire::append(outbox_, wire::Pong{}); },
-          [&](const wire::Probed& probed) {
-            holders_.on_probed(holders_.index_of(probed.route.node), probed.is_alive != 0);
-            if (probed.is_alive != 0) drops_.on_heard(probed.route.node, now);
-          },
+          [&](const wire::Probed& probed) { on_probed(probed, now); },
           [&](const wire::LinkLost& lost) { holders_.on_link_lost(lost.route.node); },
           [&](const wire::Restarted& restarted) { holders_.on_restarted(restarted.route.node); },
-          [&](const wire::In<wire::Roster>& roster) { holders_.on_roster(roster.items); },
+          [&](const wire::In<wire::Roster>& roster) {
+            holders_.on_roster(roster.items, roster.rack);
+          },
           [&](const wire::In<wire::Placed>& placed) {
             apply_news();
             return repairs_.on_placed(placed);
           },
       });
+}
+
+void Directory::on_probed(const wire::Probed& probed, Time now) {
+  const HolderIndex holder = holders_.index_of(probed.route.node);
+  holders_.on_probed(holder, probed.is_alive != 0);
+  repairs_.choose_again();
+  if (probed.is_alive == 0) return;
+  holders_.on_rack(holder, probed.rack);
+  drops_.on_heard(probed.route.node, now);
 }
 
 bool Directory::on_request(const wire::Message& message, Time now) {
@@ -256,6 +264,7 @@ void Directory::beat() {
     holders_.check(holder);
     if (holders_.is_overdue(holder)) holders_.scout_beyond(holder);
   }
+  repairs_.choose_again();
   replications_.beat();
   if (++beat_count_ % (kTicksPerTimeout / kAskAfter) == 0) repairs_.retry_stuck();
 }

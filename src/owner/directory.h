@@ -56,6 +56,7 @@ class Directory {
  private:
   bool on_notice(const wire::Message& message, Time now);
   bool on_request(const wire::Message& message, Time now);
+  void on_probed(const wire::Probed& probed, Time now);
   void on_report(const wire::In<wire::Report>& report);
   void on_locate(const wire::Locate& locate);
   void on_lookup(const wire::In<wire::Lookup>& lookup);

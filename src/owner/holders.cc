@@ -1,5 +1,6 @@
 #include "owner/holders.h"
 
+#include <numeric>
 #include <utility>
 
 namespace plasmid {
@@ -8,6 +9,14 @@ namespace {
 // Long, since finding out that a node is full costs a whole --full-timeout.
 constexpr Ticks kBeatsShunned = 60;
 constexpr std::size_t kScoutedForDead = 8;
+
+// Neighbours by address usually share a rack. Steps of the golden section lead far from a node and
+// from each other, and a stride that is coprime to the length comes to every node once.
+std::size_t long_stride(std::size_t length) {
+  std::size_t stride = std::max<std::size_t>(length * 382 / 1000, 1);
+  while (std::gcd(stride, length) != 1) ++stride;
+  return stride;
+}
 
 }  // namespace
 
@@ -22,10 +31,12 @@ HolderIndex Holders::index_of(const Address& address) {
   return entry->second;
 }
 
-void Holders::on_roster(std::span<const Address> roster) {
+void Holders::on_roster(std::span<const Address> roster, wire::Rack own_rack) {
+  on_rack(kOwnNode, own_rack);
   roster_ = {kOwnNode};
   for (const Address& address : roster) roster_.push_back(index_of(address));
   std::ranges::sort(roster_, {}, [this](HolderIndex index) { return address(index); });
+  stride_ = have_racks() ? long_stride(roster_.size()) : 1;
 }
 
 void Holders::on_heard(HolderIndex index) {
@@ -94,16 +105,21 @@ void Holders::check_the_dead() {
 }
 
 void Holders::scout_beyond(HolderIndex failing) {
-  const std::size_t first = place_after(failing);
   const std::size_t count = kScoutedForDead * std::max<std::size_t>(down_count_, 1);
-  for (std::size_t i = 0; i < std::min(roster_.size(), count); ++i) {
-    check(roster_[(first + i) % roster_.size()]);
-  }
+  for (const HolderIndex index : line_after(failing, count)) check(index);
+}
+
+std::vector<HolderIndex> Holders::line_after(HolderIndex after, std::size_t count) const {
+  const std::size_t first = place_after(after);
+  std::vector<HolderIndex> line(std::min(roster_.size(), count));
+  for (std::size_t i = 0; i < line.size(); ++i) line[i] = in_line(first, i);
+  return line;
 }
 
 std::size_t Holders::place_after(HolderIndex index) const {
   const auto by_address = [this](HolderIndex other) { return address(other); };
-  return std::ranges::upper_bound(roster_, address(index), {}, by_address) - roster_.begin();
+  const auto next = std::ranges::upper_bound(roster_, address(index), {}, by_address);
+  return (next - roster_.begin()) + stride_ - 1;
 }
 
 void Holders::guard(HolderIndex index) {
@@ -118,7 +134,10 @@ void Holders::shun(HolderIndex index) {
 
 void Holders::stop_watching() {
   for (HolderIndex index = 0; index < holders_.size(); ++index) {
-    if (is_down(index)) shun(index);
+    if (is_down(index)) {
+      shun(index);
+      holders_[index].rack.reset();  // So it must answer before it is chosen for its rack.
+    }
     holders_[index].relied_on = holders_[index].wanted = holders_[index].probing = false;
     on_heard(index);
   }

@@ -33,7 +33,8 @@ class Holders {
   const Address& address(HolderIndex index) const { return holders_[index].address; }
   wire::Route route_to(HolderIndex index) const { return {self_, address(index)}; }
 
-  void on_roster(std::span<const Address> roster);
+  void on_roster(std::span<const Address> roster, wire::Rack own_rack);
+  void on_rack(HolderIndex index, wire::Rack rack) { holders_[index].rack = rack; }
   void on_heard(HolderIndex index);
   void on_probed(HolderIndex index, bool is_alive);
   void on_link_lost(const Address& address);
@@ -59,11 +60,20 @@ class Holders {
 
   bool is_down(HolderIndex index) const { return holders_[index].down; }
   bool is_overdue(HolderIndex index) const { return holders_[index].probe_age > 0; }
+  // One beat of silence may be only a probe that was sent just before it.
+  bool is_silent(HolderIndex index) const { return holders_[index].probe_age > 1; }
   bool is_shunned(HolderIndex index) const { return holders_[index].shunned_for > 0; }
   bool any_down() const { return down_count_ > 0; }
 
-  // The first live node that is `acceptable`, going round the roster from `after`. So one node's
-  // copies go to the same few others, and it has few to probe.
+  // Racks count only if the owner's own node has a label. Finding out about others takes probes.
+  bool have_racks() const { return rack(kOwnNode).value_or(wire::Rack{}) != wire::Rack{}; }
+  // None until it has answered a probe. The nodes that have no label are one rack.
+  std::optional<wire::Rack> rack(HolderIndex index) const { return holders_[index].rack; }
+
+  // The first `count` nodes in line after a node. That order is fixed, so one node's copies go to
+  // the same few others, and it has few to probe.
+  std::vector<HolderIndex> line_after(HolderIndex after, std::size_t count) const;
+  // The first live node in that line that is `acceptable`.
   template <class Acceptable>
   std::optional<HolderIndex> choose(HolderIndex after, Acceptable acceptable) const;
 
@@ -82,6 +92,7 @@ class Holders {
 
   struct Holder {
     Address address;
+    std::optional<wire::Rack> rack{};
     bool relied_on = false;
     bool guarded = false;
     bool down = false;
@@ -93,13 +104,15 @@ class Holders {
     Ticks shunned_for = 0;
   };
 
-  // One beat of silence may be only a probe that was sent just before it.
   using Misgivings = std::pair<bool, Ticks>;
   Misgivings misgivings_about(HolderIndex index) const {
-    return {holders_[index].probe_age > 1, holders_[index].shunned_for};
+    return {is_silent(index), holders_[index].shunned_for};
   }
 
   std::size_t place_after(HolderIndex index) const;
+  HolderIndex in_line(std::size_t first, std::size_t steps) const {
+    return roster_[(first + (steps * stride_)) % roster_.size()];
+  }
   void add_news(Holder& holder, News news);
 
   OwnerId self_;
@@ -107,6 +120,7 @@ class Holders {
   std::vector<Holder> holders_;
   Map<Address, HolderIndex> indexes_;
   std::vector<HolderIndex> roster_;  // By address.
+  std::size_t stride_ = 1;           // Through the roster, from one node in line to the next.
   std::size_t down_count_ = 0;
   bool has_news_ = false;
   bool idle_ = true;
@@ -117,7 +131,7 @@ std::optional<HolderIndex> Holders::choose(HolderIndex after, Acceptable accepta
   const std::size_t first = place_after(after);
   std::optional<HolderIndex> last_choice;
   for (std::size_t i = 0; i < roster_.size(); ++i) {
-    const HolderIndex index = roster_[(first + i) % roster_.size()];
+    const HolderIndex index = in_line(first, i);
     if (is_down(index) || !acceptable(index)) continue;
     if (misgivings_about(index) == Misgivings()) return index;
     if (!last_choice || misgivings_about(index) < misgivings_about(*last_choice)) {

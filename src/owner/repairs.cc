@@ -15,6 +15,8 @@ namespace {
 constexpr std::uint64_t kLargestPlacement = 32 * kMiB;
 // How many are asked before their answer is taken to be everyone's.
 constexpr std::size_t kFewNodes = 8;
+// After so many from live nodes, any rack will do. A rack that is used may be the one with room.
+constexpr std::ptrdiff_t kRefusalsToShareARack = kFewNodes / 2;
 
 // After a restart, a scatter that was under way may still put its primary there.
 Role role_after(Holders::News news, Role role) {
@@ -31,15 +33,14 @@ bool cannot_keep(Cause cause) {
 // The holders have answered, and would say the same to any other node.
 bool cannot_give(Cause cause) { return cause == Cause::kNoCopy || cause == Cause::kDiskFailed; }
 
-// For when the home has come back to find its place taken.
-void relieve_stand_in(Record& record) {
-  for (Location& location : record.locations | std::views::reverse) {
-    if (record.kept() <= record.copies) return;
-    if (location.role() == Role::kKept && !location.is_home()) location.set(Role::kSpare);
-  }
-}
-
 }  // namespace
+
+bool Repairs::Task::may_ask(const Record& record, HolderIndex holder) const {
+  const auto is_kept_there = [&](const Location& location) {
+    return location.holder() == holder && location.role() == Role::kKept;
+  };
+  return std::ranges::none_of(record.locations, is_kept_there) && !was_refused_by(holder);
+}
 
 bool Repairs::needs_work(const Record& record) const {
   const bool saved = record.is_saved();
@@ -118,6 +119,11 @@ void Repairs::retry_stuck() {
   for (const auto& [number, why] : std::exchange(stuck_, {})) look_at(number, records_.at(number));
 }
 
+void Repairs::choose_again() {
+  queue_.insert(queue_.begin(), choosing_.begin(), choosing_.end());
+  choosing_ = std::vector<std::uint64_t>();
+}
+
 std::vector<HolderIndex> Repairs::destinations() const {
   if (tasks_.empty()) return {};  // What was being placed has been freed.
   std::vector<HolderIndex> holders;
@@ -150,16 +156,17 @@ void Repairs::flush() {
 }
 
 void Repairs::advance(std::uint64_t number, Task& task, Record& record) {
-  const auto is_doubted_home = [&](const Location& at) {
-    return at.is_home() && at.may_be_surplus() && !task.was_refused_by(at.holder());
+  const auto is_to_confirm = [&](const Location& at) {
+    return is_wanted_back(record, at) && !task.was_refused_by(at.holder());
   };
-  if (const Location* home = best_of(record, is_doubted_home)) {
-    return place(number, record, home->holder(), home->holder(), wire::Keep::kPromoted);
+  if (const Location* back = best_of(record, is_to_confirm)) {
+    return place(number, record, back->holder(), back->holder(), wire::Keep::kPromoted);
   }
   if (record.is_saved()) demote_spares(number, record);
   if (!needs_work(record)) return static_cast<void>(tasks_.erase(number));
   if (record.is_saved()) return give_up(number, task.last_refusal);  // The home is asked later.
 
+  if (place_in_new_rack(number, task, record)) return;
   const auto promotable = [&](const Location& location) { return may_promote(location, task); };
   if (const Location* copy = best_of(record, promotable)) {
     return place(number, record, copy->holder(), copy->holder(), wire::Keep::kPromoted);
@@ -169,21 +176,50 @@ void Repairs::advance(std::uint64_t number, Task& task, Record& record) {
   copy_elsewhere(number, task, record, source->holder());
 }
 
+// A primary that was in doubt takes its place again if it is the home, or if its stand-in had to
+// share a rack. Otherwise one outage of a rack would leave the copies together for good.
+bool Repairs::is_wanted_back(const Record& record, const Location& location) const {
+  if (!location.may_be_surplus()) return false;
+  return location.is_home() || racks_.would_spread(record, location);
+}
+
+// Copies that can be promoted come first, and then the nodes in line. False if none will do.
+bool Repairs::place_in_new_rack(std::uint64_t number, const Task& task, Record& record) {
+  if (!holders_.have_racks()) return false;
+  const auto is_up = [this](HolderIndex holder) { return !holders_.is_down(holder); };
+  if (std::ranges::count_if(task.refused_by, is_up) >= kRefusalsToShareARack) return false;
+  const Location* source = best_of(record, std::mem_fn(&Location::has_copy));
+  if (source == nullptr || source->role() != Role::kKept) return false;
+  const HolderIndex from = source->holder();
+
+  std::vector<HolderIndex> candidates = holders_.line_after(from, Racks::kMostCandidates);
+  for (const Location& location : record.locations | std::views::take(Racks::kMostCandidates)) {
+    if (may_promote(location, task)) candidates.insert(candidates.begin(), location.holder());
+  }
+  std::erase_if(candidates, [&](HolderIndex holder) {
+    return !is_up(holder) || !task.may_ask(record, holder);
+  });
+  const auto [to, awaits_probe] = racks_.choose(record, candidates);
+  if (awaits_probe) choosing_.push_back(number);
+  if (!to) return awaits_probe;
+  const Location* copy = record.find(*to);
+  const bool promotes = copy != nullptr && may_promote(*copy, task);
+  place(number, record, promotes ? *to : from, *to, promotes ? wire::Keep::kPromoted : task.keep());
+  return true;
+}
+
 // Filling the first node in line to the brim would fail its readers, so that is the last resort.
 void Repairs::copy_elsewhere(std::uint64_t number, Task& task, Record& record, HolderIndex from) {
-  const auto acceptable = [&](HolderIndex holder) {
-    const Location* location = record.find(holder);
-    return (location == nullptr || location->role() != Role::kKept) && !task.was_refused_by(holder);
-  };
+  const auto acceptable = [&](HolderIndex holder) { return task.may_ask(record, holder); };
   std::optional<HolderIndex> to = holders_.choose(from, acceptable);
   if (!task.insists && (!to || task.refused_by.size() >= kFewNodes)) {
     task.insists = true;
     task.refused_by.clear();
     task.last_refusal = {};  // To decline is not to be full.
+    if (place_in_new_rack(number, task, record)) return;
     to = holders_.choose(from, acceptable);
   }
-  const wire::Keep keep = task.insists ? wire::Keep::kReplica : wire::Keep::kIfRoomy;
-  if (to) return place(number, record, from, *to, keep);
+  if (to) return place(number, record, from, *to, task.keep());
   const Failure too_few{ErrorCode::kNodeUnreachable, Cause::kTooFewNodes, self_.node};
   give_up(number, task.last_refusal ? task.last_refusal : too_few);
 }
@@ -264,7 +300,7 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, const Fai
   if (!failure) {
     holders_.on_heard(placement.to);  // Its probes may have been lost with a connection.
     location.set(Role::kKept);
-    relieve_stand_in(record);
+    relieve_stand_ins(record, location);
     if (record.copies > 1) holders_.guard(placement.to);
   } else if (placement.keep == wire::Keep::kPromoted && failure.cause == Cause::kNoCopy) {
     location.set(Role::kAbsent);
@@ -289,6 +325,20 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, const Fai
       return give_up(number, failure);
   }
   requeue(number, task);
+}
+
+// For when a holder has come back to find its place taken. One that shares a rack gives way first.
+// A stand-in may be in the home's own rack, so when the home is back it gives way even if it is not
+// surplus. It is promoted again if no other rack will take its copy.
+void Repairs::relieve_stand_ins(Record& record, const Location& back) const {
+  for (Location& location : record.locations | std::views::reverse) {
+    const bool may_give_way = back.is_home() || record.kept() > record.copies;
+    if (may_give_way && racks_.is_crowded(record, location)) location.set(Role::kSpare);
+  }
+  for (Location& location : record.locations | std::views::reverse) {
+    if (record.kept() <= record.copies) return;
+    if (location.role() == Role::kKept && !location.is_home()) location.set(Role::kSpare);
+  }
 }
 
 void Repairs::give_up(std::uint64_t number, const Failure& failure) {

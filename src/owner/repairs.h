@@ -4,7 +4,7 @@
 // An object that has too few primaries gets one more at a time: an existing copy is promoted, or
 // else a new one is pushed. Spare primaries are demoted to cache only once the object has enough,
 // and the home is demoted only if it asks to be. So mistaking a live holder for dead costs some
-// copying, and never a copy.
+// copying, and never a copy. Where nodes have racks, a holder in a new rack is tried first.
 #pragma once
 
 #include <cstdint>
@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "owner/holders.h"
+#include "owner/racks.h"
 #include "owner/record.h"
 
 namespace plasmid {
@@ -22,7 +23,7 @@ namespace plasmid {
 class Repairs {
  public:
   Repairs(const wire::Route& self, Records& records, Holders& holders, Buffer& outbox)
-      : self_(self), records_(records), holders_(holders), outbox_(outbox) {}
+      : self_(self), records_(records), holders_(holders), racks_(holders), outbox_(outbox) {}
 
   // After any change to a record.
   void look_at(std::uint64_t number, const Record& record);
@@ -36,10 +37,12 @@ class Repairs {
   // every object memory.
   void sweep();
   void retry_stuck();
+  // For the objects that wait to hear of some holder's rack.
+  void choose_again();
   void cancel_placements_of_freed();
 
   void flush();
-  bool has_work() const { return !queue_.empty() && placing_ < kMostPlacing; }
+  bool has_work() const { return !queue_.empty() && placing_ + choosing_.size() < kMostPlacing; }
   bool needs_beats() const { return !idle(); }
 
   // The holders that have yet to answer a placement.
@@ -54,7 +57,7 @@ class Repairs {
   static constexpr std::size_t kMostPlacing = 4 * wire::kMostItems;
 
   struct Task {
-    wire::Tag placement = 0;  // Zero while it is in the queue.
+    wire::Tag placement = 0;  // Zero while it is in the queue, or waits for a probe.
     std::vector<HolderIndex> refused_by{};
     Failure last_refusal{};
     bool insists = false;  // It has given up on finding a node with room to spare.
@@ -62,6 +65,8 @@ class Repairs {
     bool was_refused_by(HolderIndex holder) const {
       return std::ranges::count(refused_by, holder) > 0;
     }
+    bool may_ask(const Record& record, HolderIndex holder) const;
+    wire::Keep keep() const { return insists ? wire::Keep::kReplica : wire::Keep::kIfRoomy; }
   };
 
   struct Placement {
@@ -77,18 +82,21 @@ class Repairs {
     std::uint64_t bytes = 0;
   };
 
-  bool idle() const { return tasks_.empty() && stuck_.empty(); }
+  bool idle() const { return tasks_.empty() && stuck_.empty() && choosing_.empty(); }
   bool needs_work(const Record& record) const;
   void advance(std::uint64_t number, Task& task, Record& record);
+  bool place_in_new_rack(std::uint64_t number, const Task& task, Record& record);
   void copy_elsewhere(std::uint64_t number, Task& task, Record& record, HolderIndex from);
   template <class Suitable>
   const Location* best_of(const Record& record, Suitable suitable) const;
+  bool is_wanted_back(const Record& record, const Location& location) const;
   bool may_promote(const Location& location, const Task& task) const;
   void place(std::uint64_t number, Record& record, HolderIndex from, HolderIndex to,
              wire::Keep keep);
   void send(Batch& batch);
   void demote_spares(std::uint64_t number, Record& record);
   void settle(std::uint64_t number, const Placement& placement, const Failure& failure);
+  void relieve_stand_ins(Record& record, const Location& back) const;
   void give_up(std::uint64_t number, const Failure& failure);
   void requeue(std::uint64_t number, Task& task);
   void cancel_placements_with_news();
@@ -96,10 +104,12 @@ class Repairs {
   wire::Route self_;
   Records& records_;
   Holders& holders_;
+  Racks racks_;
   Buffer& outbox_;
 
   Map<std::uint64_t, Task> tasks_;
   std::deque<std::uint64_t> queue_;
+  std::vector<std::uint64_t> choosing_;
   Map<std::uint64_t, Failure> stuck_;
 
   std::map<wire::Tag, Placement> placements_;

@@ -41,8 +41,11 @@ bool Transfer::on_message(PeerId link, const wire::Message& message) {
 bool Transfer::on_probe_message(PeerId link, const wire::Message& message) {
   const wire::Cases cases{
       [&](const wire::NodePing& ping) {
+        const wire::Rack rack = context_.settings.rack;
+        if (rack != wire::Rack{}) peers_.send(link, wire::InRack{rack});
         peers_.send(link, wire::NodePong{ping.sent, context_.settings.incarnation});
       },
+      [&](const wire::InRack& said) { peers_.set_rack(peer_at(link), said.rack); },
       [&](const wire::NodePong& pong) { detector_.on_pong(link, {}, time_of(pong.sent)); },
       [&](const wire::OwnerPong& pong) { detector_.on_pong(link, pong.owner, time_of(pong.sent)); },
       [&](const wire::OwnerGone& gone) {
@@ -52,8 +55,8 @@ bool Transfer::on_probe_message(PeerId link, const wire::Message& message) {
         detector_.on_ended(owner);
       },
   };
-  return wire::Kinds<wire::NodePing, wire::NodePong, wire::OwnerPong, wire::OwnerGone>::dispatch(
-      message, cases);
+  return wire::Kinds<wire::NodePing, wire::InRack, wire::NodePong, wire::OwnerPong,
+                     wire::OwnerGone>::dispatch(message, cases);
 }
 
 bool Transfer::on_block_message(PeerId peer, const wire::Message& message) {

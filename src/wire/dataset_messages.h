@@ -41,7 +41,8 @@ struct DatasetStatus {
   std::uint8_t is_primary = 0;  // Or will be, once it is whole.
   std::uint8_t is_draining = 0;
   std::uint8_t has_room = 0;  // For one more primary, of the size that the DatasetPoll gave.
-  std::array<std::uint8_t, 3> unused{};
+  std::uint8_t unused = 0;
+  Rack rack{};
 
   bool operator==(const DatasetStatus&) const = default;
 };

@@ -33,6 +33,13 @@ struct NodePong {
   std::uint64_t incarnation;
 };
 
+// A node that has a --rack sends this ahead of each NodePong.
+struct InRack {
+  static constexpr std::uint32_t kKind = 29;
+  Rack rack;
+  std::array<std::uint8_t, 6> unused{};
+};
+
 // The owner's node answers it, once the owner has shown that it lives.
 struct OwnerPing {
   static constexpr std::uint32_t kKind = 17;

@@ -25,7 +25,9 @@ struct Probe {
 struct Probed {
   static constexpr std::uint32_t kKind = 121;
   Route route;
-  std::uint64_t is_alive;  // Zero: it has failed.
+  std::uint32_t is_alive;  // Zero: it has failed.
+  Rack rack{};
+  std::array<std::uint8_t, 2> unused{};
 };
 
 // A node to an owner on it: its link to this holder broke, or could not be made.
@@ -44,6 +46,8 @@ struct Restarted {
 struct Roster {
   static constexpr std::uint32_t kKind = 124;
   using Item = Address;
+  Rack rack{};  // The node's own.
+  std::array<std::uint8_t, 6> unused{};
 };
 
 // An owner to its node: "Push these as primaries." Each ref's home is a node that has a copy.

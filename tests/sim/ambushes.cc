@@ -1,6 +1,7 @@
 #include "sim/ambushes.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/timeouts.h"
 
@@ -176,6 +177,28 @@ class Ambushes {
     run_.advance(2 * timeout_);
   }
 
+  // A whole rack fails, and the copies must spread over the others, although some are cached next
+  // to a primary. A rack that was only cut off gets its copies back if it would otherwise be left
+  // out.
+  void rack_fails() {
+    const std::vector<RackId>& racks = run_.scenario.racks;
+    const std::set<RackId> all(racks.begin(), racks.end());
+    const Objects objects = save(dice_.between(1, 3), any_size(), dice_.between(2, 3));
+    const auto require = [&](std::size_t count) {
+      for (const Object* object : objects) world_.spread.require(*object, count);
+    };
+    require(all.size());
+    for (int i = 0; i < 3; ++i) cache_on(static_cast<NodeId>(dice_.below(racks.size())), objects);
+    const RackId lost = dice_.any_of(racks);
+    if (lost == racks[kOwner]) return;
+    const bool kills = dice_.one_in(2);
+    faults_.fail_rack(lost, kills, 5 * timeout_);
+    run_.advance(5 * timeout_ - tick_);
+    require(all.size() - 1);
+    run_.advance(3 * timeout_);
+    if (!kills) require(all.size());
+  }
+
  private:
   static constexpr Duration kForGood = std::chrono::hours(10);
 
@@ -246,6 +269,7 @@ void lay_ambush(World& world, Machines& machines, Faults& faults, Workload& work
   Ambushes ambushes(world, machines, faults, workload);
   const Scenario& scenario = world.run.scenario;
   Dice& dice = world.run.dice;
+  if (!scenario.racks.empty()) return ambushes.rack_fails();
   if (scenario.is_extra) {
     const auto ambush = dice.among(
         {&Ambushes::new_holder_is_out_of_reach_too, &Ambushes::holders_fall_silent_together,

@@ -83,6 +83,7 @@ struct Object {
   bool is_saved = false;     // Its ref has been handed out.
   std::uint64_t copies = 1;  // As confirmed to a caller.
   Time replicated = kNever;  // When they were.
+  Time first_asked{};        // When they were asked for.
   bool is_free_asked = false;
   Time freed = kNever;  // When the first free returned.
   std::map<NodeId, Presence> presences{};

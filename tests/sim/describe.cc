@@ -63,6 +63,7 @@ std::string show(const wire::In<M>& message) {
   SHOW(first);
   SHOW(holder);
   SHOW(is_alive);
+  SHOW(rack);
   SHOW(has_slot);
   SHOW(first_word);
   SHOW(held);

@@ -20,6 +20,13 @@ Faults::Faults(World& world, Machines& machines)
   menu_.add(1, [this] { slow_down(); });
   menu_.add(2, [this] { damage_wire(); });
   menu_.add(2, [this] { damage_copy(); });
+  if (!run_.scenario.racks.empty()) {
+    menu_.add(8, [this] {
+      const RackId rack = run_.scenario.racks[victim()];
+      const bool kills = dice_.one_in(2);
+      fail_rack(rack, kills, any_length());
+    });
+  }
   if (run_.scenario.spill_bytes == 0) return;
   menu_.add(6, [this] { damage_copy(); });
   menu_.add(4, [this] { fail_disk(); });
@@ -97,6 +104,17 @@ void Faults::separate(NodeId one, NodeId other, Duration length) {
   outage.to = isolation_of(other).from;
   outage.has_detour = true;
   cut_any_way(std::move(outage), length);
+}
+
+void Faults::fail_rack(RackId rack, bool kills, Duration length) {
+  Outage uplink{.kind = Outage::Kind::kCut};
+  for (NodeId node = 0; node < machines_.size(); ++node) {
+    const bool is_in_it = run_.scenario.racks[node] == rack;
+    uplink.from.push_back(is_in_it);
+    uplink.to.push_back(!is_in_it);
+    if (kills && is_in_it) kill(node, length);
+  }
+  if (!kills) cut_any_way(std::move(uplink), length);
 }
 
 void Faults::cut_any_way(Outage outage, Duration length) {

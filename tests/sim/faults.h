@@ -22,6 +22,8 @@ class Faults {
   void kill(NodeId node, Duration length);
   void isolate(NodeId node, Duration length);
   void separate(NodeId one, NodeId other, Duration length);
+  // Kills all its nodes, or cuts its uplink.
+  void fail_rack(RackId rack, bool kills, Duration length);
   void damage(Presence& presence);
   void fail_disk(NodeId node, std::uint64_t Drive::* which, std::uint64_t jobs, Duration length);
 

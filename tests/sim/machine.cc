@@ -12,6 +12,10 @@ std::uint64_t spill_buffer_bytes(const Scenario& scenario) {
   return scenario.spill_bytes == 0 ? 0 : SpillBuffers::bytes_for(scenario.store_bytes);
 }
 
+wire::Rack rack_of(NodeId id, const Scenario& scenario) {
+  return wire::rack_named(scenario.racks.empty() ? "" : std::to_string(scenario.racks[id]));
+}
+
 Settings settings_for(NodeId id, Run& run) {
   std::vector<Address> roster;
   for (NodeId node = 0; node < run.scenario.nodes; ++node) roster.push_back(address_of(node));
@@ -21,6 +25,7 @@ Settings settings_for(NodeId id, Run& run) {
           .timeout = run.scenario.timeout,
           .full_timeout = run.scenario.full_timeout,
           .orphan_time = run.scenario.orphan_time,
+          .rack = rack_of(id, run.scenario),
           .roster = std::move(roster),
           .quota_bytes = run.scenario.quota_bytes,
           .spill_bytes = run.scenario.spill_bytes,

@@ -19,6 +19,7 @@ namespace {
 
 constexpr unsigned kMostJobs = 256;
 constexpr std::uint64_t kSeedsForExtra = 20;
+constexpr std::uint64_t kSeedsForRacks = 10;
 
 struct Options {
   std::uint64_t first = 0;
@@ -65,8 +66,12 @@ void run_seeds(const Options& options, Tally& tally, unsigned job) {
     if (index >= options.seeds) return;
     const std::uint64_t seed = options.first + index;
     run_seed(options, tally, job, seed);
-    if (options.seeds > 1 && seed < Scenario::kFirstExtraSeed && seed % kSeedsForExtra == 0) {
+    if (options.seeds == 1 || seed >= Scenario::kFirstExtraSeed) continue;
+    if (seed % kSeedsForExtra == 0) {
       run_seed(options, tally, job, Scenario::kFirstExtraSeed + (seed / kSeedsForExtra));
+    }
+    if (seed % kSeedsForRacks == 0) {
+      run_seed(options, tally, job, Scenario::kFirstRackSeed + (seed / kSeedsForRacks));
     }
   }
 }
@@ -115,7 +120,7 @@ int main(int argc, char** argv) {
   plasmid::sim::Options options;
   CLI::App app("Runs Plasmid's nodes on a simulated network, and checks docs/guarantees.md.");
   app.add_option("--seed", options.first, "The first seed. Those that end in 999 have 1,000 nodes");
-  app.add_option("--seeds", options.seeds, "How many to run. Every twentieth brings an extra one");
+  app.add_option("--seeds", options.seeds, "How many to run. Some bring extra ones with them");
   app.add_option("--jobs", options.jobs, "How many at once")
       ->check(CLI::Range(1U, plasmid::sim::kMostJobs));
   app.add_option("--most-failures", options.most_failures, "Stop after this many");

@@ -57,6 +57,12 @@ Time Outages::last_broken(const Path& path, Time until) const {
   return last;
 }
 
+bool Outages::was_sidestepped(const Path& path, Time since) const {
+  return std::ranges::any_of(all_, [&](const Outage& outage) {
+    return outage.has_detour && outage.end >= since && breaks(outage, path);
+  });
+}
+
 Duration Outages::longest_break(const Path& path, Time since) const {
   const Duration recovery = run_.scenario.timeout / 2;
   Duration longest{};

@@ -50,6 +50,8 @@ class Outages {
 
   // The last moment, up to `until`, at which the path was broken.
   Time last_broken(const Path& path, Time until) const;
+  // Whether, after `since`, a cut that a third node could get around has broken the path.
+  bool was_sidestepped(const Path& path, Time since) const;
 
   // The longest break in the path that reaches past `since`, with breaks that leave no time to
   // recover in between counted as one.

@@ -1,6 +1,7 @@
 #include "sim/scenario.h"
 
 #include <fmt/chrono.h>
+#include <fmt/format.h>
 
 #include <array>
 
@@ -50,6 +51,20 @@ void draw_ambush(Scenario& scenario, Dice& dice) {
   if (dice.one_in(3)) scenario.store_bytes = scenario.largest_object * 4;
 }
 
+// The addresses follow the racks, alternate between them, or have nothing to do with them.
+void draw_racks(Scenario& scenario, Dice& dice) {
+  scenario.shape = dice.among({Shape::kAmbush, Shape::kMixed, Shape::kMixed, Shape::kSwarm});
+  scenario.shape == Shape::kSwarm ? draw_swarm(scenario, dice) : draw_mixed(scenario, dice);
+  if (scenario.shape != Shape::kSwarm) scenario.nodes = static_cast<NodeId>(dice.spread(4, 24));
+  if (scenario.shape == Shape::kAmbush) scenario.store_bytes = Scenario::kRoomyStore;
+  const std::uint64_t count = dice.between(2, 4);
+  const std::uint64_t layout = dice.below(3);
+  for (NodeId node = 0; node < scenario.nodes; ++node) {
+    const std::array racks{node * count / scenario.nodes, node % count, dice.below(count)};
+    scenario.racks.push_back(static_cast<RackId>(racks.at(layout)));
+  }
+}
+
 void draw_thousand(Scenario& scenario, Dice& dice) {
   scenario.nodes = 1000;
   scenario.calls = 40;
@@ -76,7 +91,9 @@ Scenario Scenario::draw(std::uint64_t seed, Dice& dice) {
   scenario.faults = dice.one_in(10) ? 0 : dice.spread(1, 12);
   scenario.traffic_bytes = 10 * kMiB;
   const std::uint64_t roll = dice.below(100);
-  if (seed >= kFirstExtraSeed) {
+  if (seed >= kFirstRackSeed) {
+    draw_racks(scenario, dice);
+  } else if (seed >= kFirstExtraSeed) {
     scenario.shape = Shape::kAmbush;
     scenario.is_extra = true;
     draw_ambush(scenario, dice);
@@ -110,14 +127,15 @@ std::string Scenario::to_string() const {
   constexpr std::array kShapes{"mixed", "crumbs", "swarm", "backlog", "ambush"};
   const auto ms = [](Duration length) { return std::chrono::duration<double, std::milli>(length); };
   return fmt::format(
-      "{}: {} nodes, store {}, spill {}, quota {}, inflight {}, timeout {}, full-timeout {}, "
+      "{}: {} nodes{}, store {}, spill {}, quota {}, inflight {}, timeout {}, full-timeout {}, "
       "orphan-time {}; "
       "links of "
       "{}/s and {}; {} calls and {} faults in {}",
-      kShapes.at(static_cast<std::size_t>(shape)), nodes, format_size(store_bytes),
-      format_size(spill_bytes), format_size(quota_bytes), format_size(inflight_bytes), ms(timeout),
-      ms(full_timeout), ms(orphan_time), format_size(bytes_per_second), ms(latency), calls, faults,
-      ms(storm));
+      kShapes.at(static_cast<std::size_t>(shape)), nodes,
+      racks.empty() ? "" : fmt::format(" in racks {}", fmt::join(racks, "")),
+      format_size(store_bytes), format_size(spill_bytes), format_size(quota_bytes),
+      format_size(inflight_bytes), ms(timeout), ms(full_timeout), ms(orphan_time),
+      format_size(bytes_per_second), ms(latency), calls, faults, ms(storm));
 }
 
 }  // namespace plasmid::sim

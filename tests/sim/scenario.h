@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/layout.h"
 #include "plasmid/ref.h"
@@ -11,6 +12,7 @@
 namespace plasmid::sim {
 
 using NodeId = std::uint32_t;
+using RackId = std::uint32_t;
 
 Address address_of(NodeId node);
 NodeId node_at(const Address& address);
@@ -31,6 +33,8 @@ struct Scenario {
   // From here on, each seed is one of the extra ambushes. An ambush that is added among these
   // leaves the ordinary seeds as they were.
   static constexpr std::uint64_t kFirstExtraSeed = 1'000'000'000;
+  // From here on, the nodes are labelled with racks.
+  static constexpr std::uint64_t kFirstRackSeed = 2'000'000'000;
 
   // One ordinary seed in each thousand, the last, has 1,000 nodes.
   static Scenario draw(std::uint64_t seed, Dice& dice);
@@ -42,6 +46,7 @@ struct Scenario {
 
   Shape shape = Shape::kMixed;
   NodeId nodes = 0;
+  std::vector<RackId> racks;  // Of each node. Empty if they have no labels.
   std::uint64_t store_bytes = kRoomyStore;
   bool is_extra = false;
   bool is_thrifty = false;  // Its workers stream and adopt, and its nodes may spill.

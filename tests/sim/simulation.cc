@@ -93,8 +93,10 @@ class Simulation {
       std::string_view rule, const std::function<bool()>& is_busy = [] { return false; }) {
     world_.durability.check_homes();
     const auto is_repaired = [&] { return !is_busy() && world_.durability.unrepaired().empty(); };
-    if (run_.advance_until(is_repaired, patience())) return;
-    run_.violate(rule, "{}", world_.durability.unrepaired());
+    if (!run_.advance_until(is_repaired, patience())) {
+      return run_.violate(rule, "{}", world_.durability.unrepaired());
+    }
+    for (const Object& object : world_.catalog.objects()) world_.spread.judge(object);
   }
 
   std::string leftovers() {

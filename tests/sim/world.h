@@ -6,6 +6,7 @@
 #include "sim/checks/census.h"
 #include "sim/checks/durability.h"
 #include "sim/checks/primaries.h"
+#include "sim/checks/spread.h"
 #include "sim/checks/wiretap.h"
 #include "sim/tcp.h"
 
@@ -22,8 +23,9 @@ struct World {
   Census census{run, outages, catalog};
   Primaries primaries{run, outages, catalog};
   Durability durability{run, outages, catalog, primaries};
+  Spread spread{run, outages, primaries};
   Wiretap wiretap{run, catalog};
-  Calls calls{run, outages, catalog, primaries, durability};
+  Calls calls{run, outages, catalog, primaries, durability, spread};
 };
 
 }  // namespace plasmid::sim

@@ -1,6 +1,7 @@
 """What `plasmid top` and `status` draw: from an overview to lines that fit any terminal."""
 
 import math
+from collections import Counter
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
@@ -38,8 +39,11 @@ class View:
     def value(self, node: dict) -> float:
         return MEASURES[self.measure][0](node["stats"]) if node["stats"] else 0
 
+    def rank(self, node: dict) -> tuple[int, float]:
+        return list(MARKS).index(node["state"]), -self.value(node)
+
     def ranked(self, nodes: list[dict]) -> list[dict]:
-        return sorted(nodes, key=lambda node: (list(MARKS).index(node["state"]), -self.value(node)))
+        return sorted(nodes, key=self.rank)
 
 
 def draw(overview: dict, view: View, width: int, height: int) -> list[Line]:
@@ -54,7 +58,11 @@ def draw(overview: dict, view: View, width: int, height: int) -> list[Line]:
     ]
     tables = [table for table in tables if len(table) > 1]
     if nodes:
-        lines += _map(nodes, view, width, most_lines=max(1, height // 4))
+        racks = _by_rack(nodes)
+        if len(racks) > 1:
+            tables.insert(0, _racks(racks, view, width))
+        else:
+            lines += _map(nodes, view, _full_scale(nodes, view), width, max(1, height // 4))
         tables.insert(0, _nodes(view.ranked(nodes), view, width))
     shares = _share(height - len(lines), [len(table) for table in tables])
     for index, ((heading, *rows), share) in enumerate(zip(tables, shares, strict=True)):
@@ -102,7 +110,8 @@ def _states(cluster: dict) -> Line:
 
 def _state(node: dict) -> Line:
     note = f": {node['note']}" if node["note"] else ""
-    return [(f"Node    {node['node']} is ", ""), (node["state"] + note, node["state"])]
+    rack = f", in rack {node['rack']}," if node["rack"] else ""
+    return [(f"Node    {node['node']}{rack} is ", ""), (node["state"] + note, node["state"])]
 
 
 def _totals(stats: dict) -> list[Line]:
@@ -125,9 +134,12 @@ def _totals(stats: dict) -> list[Line]:
     return [[(text, "")] for text in texts]
 
 
-def _map(nodes: list[dict], view: View, width: int, most_lines: int) -> list[Line]:
+def _full_scale(nodes: list[dict], view: View) -> float:
+    return MEASURES[view.measure][1] or max(1, *map(view.value, nodes))
+
+
+def _map(nodes: list[dict], view: View, top: float, width: int, most_lines: int) -> list[Line]:
     """A character for each node, or for the worst of each few if they would not fit."""
-    top = MEASURES[view.measure][1] or max(1, *map(view.value, nodes))
     each = math.ceil(len(nodes) / (width * most_lines))
     cells = []
     for start in range(0, len(nodes), each):
@@ -151,6 +163,39 @@ def _table(headings: Sequence[str], rows: list[Sequence[str]], room: int) -> lis
 def _plain_table(headings: Sequence[str], rows: list[Sequence[str]], width: int) -> list[Line]:
     heading, *padded = _table(headings, rows, width)
     return [[("".join(heading), "heading")], *([("".join(row), "")] for row in padded)]
+
+
+def _by_rack(nodes: list[dict]) -> dict[str, list[dict]]:
+    racks: dict[str, list[dict]] = {}
+    for node in nodes:
+        racks.setdefault(node["rack"] or "unknown", []).append(node)
+    return racks
+
+
+def _racks(racks: dict[str, list[dict]], view: View, width: int) -> list[Line]:
+    """A line for each, with its part of the map. They are ranked by their worst nodes."""
+
+    def row(name: str) -> list[str]:
+        stats = Counter()
+        for node in racks[name]:
+            stats.update(node["stats"])
+        up = sum(node["state"] != "down" for node in racks[name])
+        figures = ["-"] * 3
+        if stats["store_capacity_bytes"]:
+            figures = [
+                _percent("store", stats),
+                *(_rate(stats, way) for way in ("received", "sent")),
+            ]
+        return [name, f"{up}/{len(racks[name])}", *figures]
+
+    names = sorted(racks, key=lambda name: (min(map(view.rank, racks[name])), name))
+    heading, *rows = _table(["RACK", ">UP", ">STORE", ">IN", ">OUT"], list(map(row, names)), width)
+    top = _full_scale([node for nodes in racks.values() for node in nodes], view)
+    room = max(1, width - len("".join(heading)))
+    lines = [[("".join(heading) + "NODES", "heading")]]
+    for name, cells in zip(names, rows, strict=True):
+        lines.append([("".join(cells), ""), *_map(racks[name], view, top, room, most_lines=1)[0]])
+    return lines
 
 
 def _nodes(nodes: list[dict], view: View, width: int) -> list[Line]:

@@ -112,6 +112,9 @@ class Builder {
 
   void add(const Member& member, const Answer& answer) {
     Node& node = nodes_.emplace_back(Node{member.name});
+    if (previous_ != nullptr && previous_->racks.contains(node.name)) {
+      overview_.racks[node.name] = previous_->racks.at(node.name);
+    }
     if (!answer.failure.empty()) return node.worsen("down", answer.failure);
     try {
       read(parse_report(answer.report), node);
@@ -130,6 +133,7 @@ class Builder {
     for (const std::string_view state : kStates) states[std::string(state)] = 0;
     for (const Node& node : nodes_) {
       const json row{{"node", node.name},
+                     {"rack", overview_.racks[node.name]},
                      {"state", node.state},
                      {"note", node.note},
                      {"stats", node.scope.stats}};
@@ -151,6 +155,7 @@ class Builder {
   }
 
   void read(const json& report, Node& node) {
+    overview_.racks[node.name] = report.value("rack", "");
     const json& stats = report.at("stats");
     for (const char* name : kShownStats)
       node.scope.stats[name] = stats.at(name).get<std::uint64_t>();

@@ -22,6 +22,8 @@ struct Overview {
   std::string cluster;
   std::map<std::string, std::string, std::less<>> nodes;
   std::map<std::string, Counters> counters;
+  // By node. One that is down stays in the rack that it last reported.
+  std::map<std::string, std::string> racks;
 };
 
 // `previous` may be null.

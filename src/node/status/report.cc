@@ -66,6 +66,7 @@ std::string as_json(const Snapshot& snapshot, const Identity& self, Time now) {
   json stats = json::object();
   for (const auto& [name, value] : snapshot.stats) stats[std::string(name)] = value;
   const json report{{"node", self.name},
+                    {"rack", self.rack},
                     {"version", PLASMID_VERSION},
                     {"protocol", wire::kProtocolVersion},
                     {"uptime_seconds", in_seconds(now - self.started)},

@@ -11,6 +11,7 @@ namespace plasmid::status {
 
 struct Identity {
   std::string name;
+  std::string rack;
   wire::Key key;
   Time started;
 };

@@ -37,9 +37,10 @@ HttpReply refusal(unsigned status, std::string_view why) {
 
 }  // namespace
 
-Service::Service(Member self, wire::Keyring keyring, std::vector<Member> peers, os::Fd http,
-                 os::Poller& poller, const Core& core)
+Service::Service(Member self, std::string rack, wire::Keyring keyring, std::vector<Member> peers,
+                 os::Fd http, os::Poller& poller, const Core& core)
     : self_(std::move(self)),
+      rack_(std::move(rack)),
       keyring_(std::move(keyring)),
       core_(core),
       reports_(kReportsGoodFor, [this] { surveyor_.hand_back([this] { make_reports(); }); }),

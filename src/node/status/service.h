@@ -19,8 +19,8 @@ namespace plasmid::status {
 class Service {
  public:
   // `http` is a listening socket, or empty. `core` is not used before the first event.
-  Service(Member self, wire::Keyring keyring, std::vector<Member> peers, os::Fd http,
-          os::Poller& poller, const Core& core);
+  Service(Member self, std::string rack, wire::Keyring keyring, std::vector<Member> peers,
+          os::Fd http, os::Poller& poller, const Core& core);
   ~Service() { stop_.request_stop(); }
 
   // For a connection that has shaken hands as wire::kVisitor.
@@ -40,7 +40,7 @@ class Service {
     bool is_draining;
   };
 
-  Identity identity() const { return {self_.name, keyring_.keys.front(), started_}; }
+  Identity identity() const { return {self_.name, rack_, keyring_.keys.front(), started_}; }
   bool can_show(std::string_view node) const;
   void make_reports();
   void make_overview();
@@ -48,6 +48,7 @@ class Service {
   void route_to_overview(std::string_view node, const HttpServer::Respond& respond);
 
   const Member self_;
+  const std::string rack_;
   const Time started_ = os::now();
   mutable std::mutex mutex_;  // For the next two, which only the node's own events change.
   wire::Keyring keyring_;

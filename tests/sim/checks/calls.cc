@@ -11,12 +11,13 @@ namespace plasmid::sim {
 using Kind = Call::Kind;
 
 Calls::Calls(Run& run, const Outages& outages, Catalog& catalog, Primaries& primaries,
-             Durability& durability)
+             Durability& durability, Spread& spread)
     : run_(run),
       outages_(outages),
       catalog_(catalog),
       primaries_(primaries),
       durability_(durability),
+      spread_(spread),
       crowding_(run.scenario.nodes),
       verdicts_(run, outages, crowding_),
       deadlines_(run, outages, crowding_),
@@ -144,6 +145,7 @@ void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcome
     const Failure& failure = outcomes[call.kind == Kind::kFree ? 0 : i].failure;
     if (call.kind == Kind::kReplicate) {
       primaries_.judge_replication(call, item.object, failure);
+      spread_.judge(item.object);
     } else if (failure.cause == Cause::kDraining) {
       primaries_.judge_refusal(call, failure);
     } else if (failure.cause == Cause::kOverQuota) {

@@ -9,6 +9,7 @@
 #include "sim/checks/durability.h"
 #include "sim/checks/primaries.h"
 #include "sim/checks/push_order.h"
+#include "sim/checks/spread.h"
 #include "sim/checks/verdicts.h"
 #include "wire/worker_messages.h"
 
@@ -17,7 +18,7 @@ namespace plasmid::sim {
 class Calls {
  public:
   Calls(Run& run, const Outages& outages, Catalog& catalog, Primaries& primaries,
-        Durability& durability);
+        Durability& durability, Spread& spread);
 
   // As the node reads or writes them.
   void on_request(NodeId node, OwnerId worker, const wire::Message& message);
@@ -47,6 +48,7 @@ class Calls {
   Catalog& catalog_;
   Primaries& primaries_;
   Durability& durability_;
+  Spread& spread_;
   Crowding crowding_;
   Verdicts verdicts_;
   Deadlines deadlines_;

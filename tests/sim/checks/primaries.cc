@@ -95,6 +95,7 @@ void Primaries::judge_replication(const Call& call, Object& object, const Failur
   }
   object.copies = call.copies;
   object.replicated = run_.now();
+  object.first_asked = call.start;
   const std::uint64_t saved = object.count_holders(is_saved);
   for (auto& [node, holder] : object.presences) holder.is_original = is_saved(holder);
   if (saved >= call.copies) return;

@@ -49,6 +49,7 @@ const Table kOfNodesAndOwners{
     {21, {40, 0}},    // Referral
     {22, {8, 16}},    // Query
     {23, {8, 1}},     // Answers
+    {29, {8, 0}},     // InRack
     {32, {48, 16}},   // Report
     {33, {48, 8}},    // Confirm
     {34, {40, 8}},    // Drop
@@ -66,7 +67,7 @@ const Table kOfNodesAndOwners{
     {121, {40, 0}},   // Probed
     {122, {32, 0}},   // LinkLost
     {123, {32, 0}},   // Restarted
-    {124, {0, 18}},   // Roster
+    {124, {8, 18}},   // Roster
     {125, {32, 72}},  // Place
     {126, {8, 32}},   // Placed
     {127, {32, 8}},   // Demote

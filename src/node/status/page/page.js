@@ -5,6 +5,7 @@
 const REFRESH_MS = 2000;
 const PATIENCE_MS = 15000;
 const MOST_ROWS = 100;
+const MAP_HEIGHT = 310;
 const MARKS = { down: "×", slow: "!", full: "F", draining: "d", ok: "" };  // Gravest first.
 
 const $ = (id) => document.getElementById(id);
@@ -27,6 +28,7 @@ const MEASURES = {
 };
 
 let shown = null;  // The last answers: { cluster, scope }.
+let map = {};  // What layOutMap() last made, and for which nodes: { cells, layout }.
 
 function size(bytes = 0) {
   const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
@@ -106,15 +108,41 @@ function drawTiles({ cluster, scope }) {
       `${count(stats.waiting_for_room)} for room`));
 }
 
+// Pairs of a rack's name and its nodes. Those with no label come last.
+function byRack(nodes) {
+  const racks = new Map(nodes.map((node) => [node.rack, []]));
+  for (const node of nodes) racks.get(node.rack).push(node);
+  return [...racks].sort(([a], [b]) => !a - !b || a.localeCompare(b, "en", { numeric: true }));
+}
+
+// A row for each rack, or one block if there is only one. Returns the cells by their nodes' names.
+function layOutMap(racks) {
+  const cells = new Map(racks.flatMap(([, nodes]) => nodes.map(({ node }) => [node, element("a")])));
+  $("map").className = racks.length > 1 ? "racks" : "";
+  $("map").replaceChildren(...racks.flatMap(([name, nodes]) => [
+    element("span", { className: "rack" }, name || "unknown"),
+    element("div", { className: "cells" }, ...nodes.map(({ node }) => cells.get(node))),
+  ]));
+  return cells;
+}
+
+function cellSide(racks) {
+  const width = $("map").lastChild.clientWidth;
+  const longest = Math.max(...racks.map(([, nodes]) => nodes.length));
+  const side = racks.length > 1 ? Math.min(width / longest, MAP_HEIGHT / racks.length + 4)
+    : Math.sqrt((width * MAP_HEIGHT) / longest);
+  return Math.max(10, Math.min(48, Math.floor(side) - 2));
+}
+
 // Cells are kept from one drawing to the next, so that a tooltip or a click is not lost.
 function drawMap(nodes, measure, valueOf) {
-  const map = $("map");
   const top = measure.top ?? Math.max(1, ...nodes.map(valueOf));
-  if (map.children.length !== nodes.length) map.replaceChildren(...nodes.map(() => element("a")));
-  const side = Math.sqrt((map.clientWidth * 310) / nodes.length) - 2;
-  map.style.setProperty("--cell", `${Math.max(10, Math.min(48, side))}px`);
-  nodes.forEach((node, index) => {
-    Object.assign(map.children[index], {
+  const racks = byRack(nodes);
+  const layout = JSON.stringify(nodes.map(({ node, rack }) => [node, rack]));
+  if (layout !== map.layout) map = { layout, cells: layOutMap(racks) };
+  $("map").style.setProperty("--cell", `${cellSide(racks)}px`);
+  nodes.forEach((node) => {
+    Object.assign(map.cells.get(node.node), {
       className: `cell ${node.state}${node.node === chosenNode() ? " chosen" : ""}`,
       href: `#${node.node}`,
       title: `${node.node}: ${node.note || measure.show(valueOf(node))}`,
@@ -127,11 +155,12 @@ function drawMap(nodes, measure, valueOf) {
 function drawNodes(nodes, valueOf) {
   const rank = (node) => Object.keys(MARKS).indexOf(node.state);
   const listed = nodes
-    .filter((node) => node.node.includes($("filter").value))
+    .filter((node) => node.node.includes($("filter").value) || node.rack === $("filter").value)
     .sort((a, b) => rank(a) - rank(b) || valueOf(b) - valueOf(a))
     .slice(0, MOST_ROWS);
   const rows = fill($("nodes"), {
     "node": (node) => nodeLink(node.node),
+    ...(nodes.some((node) => node.rack) && { "rack": (node) => node.rack || "–" }),
     "state": stateOf,
     "store#": ({ stats }) => percent(storeUse(stats)),
     "budget#": ({ stats }) => percent(budgetUse(stats)),
@@ -142,9 +171,9 @@ function drawNodes(nodes, valueOf) {
   }, listed, "No node has such a name.");
   listed.forEach((node, index) => {
     if (!node.note) return;
-    const [name, state, ...figures] = rows[index].children;
-    const note = element("td", { className: "note", colSpan: figures.length }, node.note);
-    rows[index].replaceChildren(name, state, note);
+    const figures = rows[index].querySelectorAll(".number");
+    figures.forEach((figure) => figure.remove());
+    rows[index].append(element("td", { className: "note", colSpan: figures.length }, node.note));
   });
 }
 

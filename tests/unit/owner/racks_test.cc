@@ -1,0 +1,176 @@
+// Where a Directory puts copies when its nodes have racks, and what finding out costs.
+#include "owner/racks.h"
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "owner/directory.h"
+#include "unit/support.h"
+#include "wire/worker_messages.h"
+
+namespace plasmid {
+namespace {
+
+// Plays the owner's node, which is node 0, and all the others.
+class Racked : public testing::Test {
+ protected:
+  // A rack of zero is no label.
+  void start(int nodes, const std::function<int(int)>& rack_of) {
+    Items<wire::Roster> roster;
+    for (int number = 0; number < nodes; ++number) {
+      roster.push_back(node(number));
+      racks_[node(number)] = rack_of(number);
+    }
+    hear(encoded(wire::Roster{static_cast<wire::Rack>(rack_of(0))}, roster));
+  }
+
+  // Returns the nodes that keep it.
+  std::set<Address> put(int home, std::uint64_t copies) {
+    Ref ref{.size = 1, .home = node(home)};
+    directory_.issue(ref);
+    keepers_ = {node(home)};
+    hear(encoded(wire::Replicate{{kOwner, node(0)}, 9, copies}, {ref.id.number}));
+    play();
+    return keepers_;
+  }
+
+  std::set<int> racks_of(const std::set<Address>& nodes) const {
+    std::set<int> racks;
+    for (const Address& each : nodes) racks.insert(racks_.at(each));
+    return racks;
+  }
+
+  void hear(const Buffer& message) {
+    ASSERT_TRUE(directory_.on_message(first_in(message), now_));
+    directory_.on_time(now_);
+  }
+
+  void beat() {
+    directory_.on_time(now_ += ticks_length(kTimeout, kAskAfter));
+    play();
+  }
+
+  // Answers the owner, a round trip at a time, until it has no more to say.
+  void play() {
+    for (; !outbox_.empty(); ++round_trips_) {
+      Buffer said = std::exchange(outbox_, {});
+      for (const auto& demote : take<wire::Demote>(said)) keepers_.erase(demote.route.node);
+      for (const auto& probe : take<wire::Probe>(said)) answer(probe.route);
+      for (const auto& place : take<wire::Place>(said)) answer(place);
+    }
+  }
+
+  void answer(const wire::Route& probed) {
+    probed_.insert(probed.node);
+    const int rack = racks_.at(probed.node);
+    if (rack != silent_rack_) hear(encoded(wire::Probed{probed, 1, static_cast<wire::Rack>(rack)}));
+  }
+
+  void answer(const wire::Place& place) {
+    const Failure refusal = refusal_of_(racks_.at(place.to), place.keep);
+    if (!refusal) keepers_.insert(place.to);
+    hear(encoded(wire::Placed{place.tag}, {{0, refusal}}));
+  }
+
+  void lose(const Address& holder) {
+    silent_rack_ = racks_.at(holder);
+    beat();
+    hear(encoded(wire::Probed{{kOwner, holder}, 0}));
+  }
+
+  std::map<Address, int> racks_;
+  int silent_rack_ = -1;
+  std::function<Failure(int, wire::Keep)> refusal_of_ = [](int, wire::Keep) { return Failure{}; };
+  std::set<Address> keepers_;  // Of the latest object.
+  std::set<Address> probed_;
+  int round_trips_ = 0;
+  Time now_;
+  Buffer outbox_;
+  Directory directory_{{kOwner, node(0)}, kTimeout, outbox_};
+};
+
+int in_forties(int number) { return 1 + (number / 40); }
+
+TEST_F(Racked, WithoutLabelsCopiesGoToTheNextAddressesAndNobodyIsAskedFirst) {
+  start(600, [](int) { return 0; });
+  EXPECT_THAT(put(7, 3), ElementsAre(node(7), node(8), node(9)));
+  EXPECT_THAT(probed_, IsEmpty());
+}
+
+TEST_F(Racked, LeavingARackOfFortyTakesOneProbe) {
+  start(600, in_forties);
+  EXPECT_THAT(racks_of(put(0, 2)), SizeIs(2));
+  EXPECT_THAT(probed_, SizeIs(1));
+  EXPECT_EQ(round_trips_, 3);  // The probe, the placement, and the answer to the call.
+}
+
+TEST_F(Racked, TheSecondCopiesOfAllNodesAreSpreadEvenly) {
+  start(600, in_forties);
+  std::map<Address, int> copies;
+  for (int home = 0; home < 600; ++home) {
+    const std::set<Address> keepers = put(home, 2);
+    ASSERT_THAT(racks_of(keepers), SizeIs(2));
+    for (const Address& keeper : keepers) ASSERT_LE(++copies[keeper], 3);
+  }
+}
+
+TEST_F(Racked, AddressesNeedNotFollowTheRacks) {
+  start(600, [](int number) { return 1 + (number * number % 15); });
+  for (int home = 0; home < 600; ++home) ASSERT_THAT(racks_of(put(home, 3)), SizeIs(3));
+}
+
+TEST_F(Racked, TheOnlyNodeOfAnotherRackIsFoundInAFewRoundTrips) {
+  start(41, in_forties);
+  EXPECT_THAT(put(0, 2), ElementsAre(node(0), node(40)));
+  EXPECT_LE(round_trips_, 6);
+}
+
+TEST_F(Racked, WithTooFewRacksOneIsUsedTwiceAndFewNodesAreAsked) {
+  start(600, [](int number) { return 1 + (number / 300); });
+  const std::set<Address> keepers = put(0, 3);
+  EXPECT_THAT(keepers, SizeIs(3));
+  EXPECT_THAT(racks_of(keepers), SizeIs(2));
+  EXPECT_LE(probed_.size(), Racks::kMostCandidates);
+}
+
+TEST_F(Racked, ARackIsSharedIfTheOtherDeclines) {
+  start(80, in_forties);
+  refusal_of_ = [](int rack, wire::Keep) {
+    return rack == 2 ? Failure{ErrorCode::kStoreFull, Cause::kCrowded} : Failure{};
+  };
+  const std::set<Address> keepers = put(0, 2);
+  EXPECT_THAT(keepers, SizeIs(2));
+  EXPECT_THAT(racks_of(keepers), ElementsAre(1));
+}
+
+TEST_F(Racked, AnOwnerThatHasToInsistStillChoosesAnotherRack) {
+  start(41, in_forties);
+  refusal_of_ = [](int, wire::Keep keep) {
+    const bool declines = keep == wire::Keep::kIfRoomy;
+    return declines ? Failure{ErrorCode::kStoreFull, Cause::kCrowded} : Failure{};
+  };
+  EXPECT_THAT(put(0, 2), ElementsAre(node(0), node(40)));
+}
+
+TEST_F(Racked, ASilentRackCostsLessThanATimeout) {
+  start(80, in_forties);
+  silent_rack_ = 2;
+  EXPECT_THAT(put(0, 2), SizeIs(1));
+  for (Ticks i = 0; i < kBeatsToGiveUp; ++i) beat();
+  EXPECT_THAT(keepers_, SizeIs(2));
+}
+
+TEST_F(Racked, ARackThatReturnsGetsItsCopyBack) {
+  start(3, [](int number) { return number == 2 ? 2 : 1; });
+  ASSERT_THAT(put(0, 2), ElementsAre(node(0), node(2)));
+  lose(node(2));
+  play();
+  ASSERT_THAT(keepers_, SizeIs(3));
+  silent_rack_ = -1;
+  beat();
+  EXPECT_THAT(keepers_, ElementsAre(node(0), node(2)));
+}
+
+}  // namespace
+}  // namespace plasmid
