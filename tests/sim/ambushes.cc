@@ -199,6 +199,15 @@ class Ambushes {
     if (!kills) require(all.size());
   }
 
+  // The home has spilled its copies, and they go bad on the disk before its own worker asks.
+  void spilled_copy_rots() {
+    const Objects objects = save(2, any_size(), dice_.between(1, 2));
+    crowd(kHome);
+    for (Object* object : objects) faults_.damage(object->presences.at(kHome));
+    worker_on(kHome).get(objects);
+    run_.advance(timeout_);
+  }
+
  private:
   static constexpr Duration kForGood = std::chrono::hours(10);
 
@@ -271,6 +280,7 @@ void lay_ambush(World& world, Machines& machines, Faults& faults, Workload& work
   Dice& dice = world.run.dice;
   if (!scenario.racks.empty()) return ambushes.rack_fails();
   if (scenario.is_extra) {
+    if (scenario.spill_bytes > 0 && dice.one_in(2)) return ambushes.spilled_copy_rots();
     const auto ambush = dice.among(
         {&Ambushes::new_holder_is_out_of_reach_too, &Ambushes::holders_fall_silent_together,
          &Ambushes::denial_comes_late, &Ambushes::denial_goes_stale, &Ambushes::refusal_goes_stale,
