@@ -27,6 +27,9 @@ uses the same `Connection`. A TLS handshake costs 0.35 ms of CPU for both ends t
 The goal for `rack` was 1.25, and no run of the code as it is has met it. Twelve encrypting nodes need about 23 cores at the wire limit, and the
 machine never had that many free for long. With all cores taken by others, the same runs took up to 5.1 times the limit, and plain ones 1.8.
 
+Those runs predate the rule that starts more threads at 2.7 GB/s. One encrypting thread never reaches that rate, so `rack` then took 1.64 to 1.80,
+and 1.31 to 1.38 with `--threads 3`. An encrypted byte now counts four times. Since then `rack` has run only on a saturated machine (1.45 at best).
+
 ## Making records cheaper
 One thread sent 1 GB to itself over loopback. These are the median CPU seconds for both ends, of five interleaved runs; AES-GCM alone takes 0.46.
 

@@ -55,7 +55,7 @@ void Link::read() {
     active_ = true;
     unanswered_dial_ = false;
     if (got.count <= 0 || !channel_.report(read)) return host_.on_broken(*this);
-    threads_.note_moved(socket_, got.count);
+    threads_.note_moved(socket_, got.count * connection_->weight_of_a_byte());
     total += got.count;
     if (total >= kBulkRead) socket_.fd.note_bulk(got.count);
     if (total >= kFastRead && !std::exchange(is_widened_, true)) {
@@ -82,7 +82,7 @@ void Link::write() {
     if (!writing_.run(threads_.core_lock(), send)) return;
     if (count < 0) return host_.on_broken(*this);
     writer().mark_sent(count);
-    threads_.note_moved(socket_, count);
+    threads_.note_moved(socket_, count * connection_->weight_of_a_byte());
     total += count;
     awaits_writable_ = count == 0 || total >= kMostWrittenAtOnce;
   }
