@@ -12,7 +12,7 @@ An entry describes the code as it was when the entry was written. The [documents
 | [swarm-cost](swarm-cost.md) | A swarm's cost is packets and wakings, so announcements ride on other frames and a node on a slow link batches its events |
 | [crowding](crowding.md) | Since removed. A node batches its events only while it is short of processor time, and then it and its peers keep more in flight |
 | [send-thread](send-thread.md) | A second thread for sending was built and removed: it cost CPU time and gained nothing |
-| [io-threads](io-threads.md) | Extra threads own whole links, and a node keeps one only while it clearly helps |
+| [io-threads](io-threads.md) | Extra threads own whole links, and a node starts a fixed number of them on fast links |
 | [io-uring](io-uring.md) | epoll stays, since io_uring saved nothing |
 | [congestion-control](congestion-control.md) | Cubic, or else reno, instead of BBR; and a fast link's socket holds a whole window |
 | [huge-pages](huge-pages.md) | The store keeps its huge pages, though they gain less than we expected |

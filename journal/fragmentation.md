@@ -60,5 +60,5 @@ object of a fifth of the store; the fault test has seen that. Only mapping would
 **The problem.** Pinning an object in mid-move finished the move at once. For 3 GB that stalled the whole node for 488 ms.
 
 A move cannot be called off, since its source and its target overlap. Reading each block from wherever it lies would pin both places, and hold
-the move up for as long as readers kept coming. So a read now waits, and the move goes on in its steps of 8 MiB whether or not the request that
+the move up for as long as readers kept coming. So a worker's read, a peer's grant or a push now waits, and the move goes on in its steps of 8 MiB whether or not the request that
 began it is still there. The longest pause in the same probe is 3 ms. Freeing a moving object ends its move without copying the rest.

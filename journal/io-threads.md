@@ -1,5 +1,7 @@
 # Threads for payload
 
+**Stands, except for the trial of each new thread,** which [a fixed number](#revisited-on-2027-01-05-a-fixed-number-on-fast-links) has replaced.
+
 A node with several fast peers was held to one core: reading from four of them went no faster than from one. A
 [send thread](send-thread.md) had lost, because every frame was handed over, and a waking costs 20 µs or more in a virtual machine.
 
@@ -68,3 +70,34 @@ packet in a full token bucket, were 18%. These rivals are in 8370bb7:
 | `SO_RCVLOWAT` set to the rest of the frame | 50.4 CPU s, against 52.1 and 48.7 |
 | Naps of 0.4 to 1 ms between rounds | On eight nodes of a busy Xeon, 20% less CPU time, but 1.5 times the limit against 1.2 |
 | The same, less the time that the round took | 0 to 9% less, and no faster |
+
+## Revisited on 2027-01-05: a fixed number on fast links
+**The problem.** `ThreadScaler` added one thread at a time and gave each a trial of 50 ms. At 40 Gbit/s the main job lasts about a second, and
+was over before the node had the threads that it needed.
+
+**The options.** The figures are the wait over the wire limit for `plasmid bench job --profile rack --nodes 8 --rate 40Gbit --mode cold --runs 1`, in
+four interleaved rounds on a 32-core Xeon virtual machine. Other work used some of its cores in every round: fewest in the third, and most in the fourth.
+
+| Rule | Round 1 | 2 | 3 | 4 | The nodes' CPU s in round 3 |
+|---|---|---|---|---|---|
+| One thread | 2.21 | 2.11 | 2.08 | 2.35 | 8.7 |
+| The scaler (41f7ff7) | 2.39 | 1.88 | 1.87 | 2.08 | 10.0 |
+| Six threads from the start (`--threads 6`) | 1.56 | 1.33 | 1.29 | 1.84 | 16.9 |
+| **Six threads once the node moves 2.7 GB/s** (19564d3) | 1.61 | 1.50 | 1.34 | 2.25 | 17.3 |
+
+The scaler's row is from before the redesign of failure handling, and the others are from after it. On the code from before, four threads gave 1.54, 1.46
+and 1.41 where the scaler gave 1.81 and 2.11, and bare TCP took 1.47 in one run. With a load average above 30 the threads gained little or nothing, and bare TCP
+was far ahead: 1.14 to 1.44, against 1.90 to 2.88.
+
+Threads from the start are quickest, but a node with helpers does not spin for its workers' small calls, and 1,000 idle nodes would have 6,000 threads.
+
+**The decision.** A node starts half its cores, up to six, as soon as it has moved 2.7 GB/s over several links for 10 ms. That is a little more than
+10 Gbit/s each way, so slower links never start any. The helpers end after a second below that rate. The scaler's 126 lines are gone.
+
+It costs 70% more CPU time at 40 Gbit/s. A processor on which one thread cannot reach 2.7 GB/s never starts helpers by itself, and needs `--threads`.
+
+On slower links nothing has changed. In three rounds with c6586bb, `wide` on 600 nodes took 1.19, 1.15 and 1.09 times its limit against 1.16, 1.14 and 1.13, with
+a fifth more CPU time in the nodes, which [no longer rest](removals.md). `rack` at 10 Gbit/s took 1.08, 1.07 and 1.06 against 1.07 each time.
+
+**Wrong guesses.** The first threshold was 1 GB/s, which started helpers on 10 Gbit/s links too. With 18 nodes on one busy machine that was slower in each of three
+rounds: 2.43, 2.14 and 2.63, against 1.62, 1.78 and 2.25.

@@ -19,13 +19,14 @@ The runs were on a 32-core Xeon virtual machine with a load average of 40 to 100
 | Ray 2.61.0, into pages that it has used before | 20 to 43 |
 | Ray 2.61.0, its first three puts | 160 to 370 |
 
-`plasmid bench calls --large 1GB --against ray` repeats the comparison.
+On a quieter machine, three runs of `plasmid bench calls --runs 1 --large 1GB --against ray` gave 32, 26 and 28 ms, against Ray's 45, 40 and 40. Ray's best, from
+a plain script with its default options, was 20 ms, which Plasmid did not reach.
 
 ## The decision
 From 32 MiB, a put maps the whole pages of its own extent for the length of the call, as a draft does. No sealed object is ever under that mapping.
 Its two ends share pages with neighbours, and go by `pwritev`. The threads last only as long as the put.
 
-Ray copies and does not hash, so on an equal number of cores it stays ahead. A put needs more than twice Ray's six threads to come near it.
+Ray copies and does not hash, so on an equal number of cores it probably stays ahead. A put needed sixteen threads to draw level with it.
 
 ## Wrong guesses
 We took the first result for the limit of the memory. A profile showed that GCC 12 had compiled `std::ranges::copy` between two spans of bytes into a loop
