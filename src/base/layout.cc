@@ -41,6 +41,11 @@ std::uint64_t Layout::expected(Bytes stored, std::uint64_t ref_checksum,
   return load<std::uint64_t>(extent_of_sum(block).of(stored));
 }
 
+void Layout::add_sum(MutableBytes stored, std::uint32_t block) const {
+  const std::uint64_t sum = checksum_of(extent(block).of(stored));
+  std::ranges::copy(bytes_of(sum), extent_of_sum(block).of(stored).begin());
+}
+
 bool Layout::is_intact(Bytes stored, std::uint64_t ref_checksum, std::uint32_t block) const {
   return checksum_of(extent(block).of(stored)) == expected(stored, ref_checksum, block);
 }
@@ -63,10 +68,7 @@ std::optional<std::uint32_t> Layout::audit(Bytes stored, std::uint64_t ref_check
 
 std::uint64_t add_checksums(MutableBytes stored, std::uint64_t size) {
   const Layout layout(size);
-  for (std::uint32_t block = 0; block < layout.root(); ++block) {
-    const std::uint64_t sum = checksum_of(layout.extent(block).of(stored));
-    std::ranges::copy(bytes_of(sum), layout.extent_of_sum(block).of(stored).begin());
-  }
+  for (std::uint32_t block = 0; block < layout.root(); ++block) layout.add_sum(stored, block);
   return checksum_of(layout.extent(layout.root()).of(stored));
 }
 

@@ -59,6 +59,9 @@ class Layout {
   // What `block` must hash to. REQUIRES: unless it is the root, `stored` has a checked root.
   std::uint64_t expected(Bytes stored, std::uint64_t ref_checksum, std::uint32_t block) const;
 
+  // Puts a data block's checksum in the list. REQUIRES: !is_small()
+  void add_sum(MutableBytes stored, std::uint32_t block) const;
+
   // Hashes one block. It has the same requirement as expected().
   bool is_intact(Bytes stored, std::uint64_t ref_checksum, std::uint32_t block) const;
 

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "os/fd.h"
+#include "os/process.h"
 
 namespace plasmid {
 namespace {
@@ -35,6 +36,16 @@ bool finish(const fs::path& path, const wire::Manifest::Entry& entry) {
   return chmod(path.c_str(), mode) == 0 && utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0;
 }
 
+// As add_checksums(), on several threads.
+std::uint64_t hash_image(MutableBytes stored, std::uint64_t size) {
+  constexpr std::uint64_t kMostHelpers = 3;
+  const Layout layout(size);
+  os::for_each_in_parallel(
+      layout.root(), std::min(size / (64 * kMiB), kMostHelpers),
+      [&](std::size_t block) { layout.add_sum(stored, static_cast<std::uint32_t>(block)); });
+  return checksum_of(layout.extent(layout.root()).of(stored));
+}
+
 }  // namespace
 
 template <class T, class Work>
@@ -44,14 +55,8 @@ void DatasetFiles::run(Work work, Done<T> done) {
   });
 }
 
-// Nothing waits for the pages to be mapped. Bytes that come first only land more slowly.
 void DatasetFiles::create(Extent room, const wire::Shape& shape, Done<std::string> done) {
   run([=, this] { return create_parts(room, shape); }, std::move(done));
-  thread_->submit([this, room] {
-    const Placed& image = by_offset_.at(room.offset);
-    if (image.pages.empty()) return;
-    store_.populate({room.offset, image.pages.back().end() - room.offset});
-  });
 }
 
 // A loader may be another user of the group, so all who can enter the home can write the parts.
@@ -74,10 +79,14 @@ Result<std::string> DatasetFiles::create_parts(Extent room, const wire::Shape& s
     const Extent pages{offset, round_up(size, kPage)};
     os::punch_hole(store_.file.get(), pages);
     const os::Fd file(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-    if (!file || fchmod(file.get(), 0666) != 0 || !os::allocate_range(file.get(), {0, size}) ||
+    if (!file || fchmod(file.get(), 0666) != 0 ||
+        ftruncate(file.get(), static_cast<off_t>(size)) != 0 ||
         !os::map_over(pages.of(store_.bytes()), file.get(), 0, Access::kWrite)) {
       return cannot_make(path);
     }
+    // Populating is the quicker way, since it runs on several threads, but older kernels lack it.
+    if (!store_.populate(pages) && !os::allocate_range(file.get(), {0, size}))
+      return cannot_make(path);
     image.pages.push_back(pages);
     offset = pages.end();
   }
@@ -88,7 +97,7 @@ void DatasetFiles::install(Extent room, bool add_checksums, Done<datasets::Conte
   const auto work = [=, this] {
     return install_tree(room).map([&](datasets::Contents contents) {
       const std::uint64_t size = by_offset_.at(room.offset).shape.image_size();
-      if (add_checksums) contents.checksum = plasmid::add_checksums(room.of(store_.bytes()), size);
+      if (add_checksums) contents.checksum = hash_image(room.of(store_.bytes()), size);
       return contents;
     });
   };

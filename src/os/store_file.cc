@@ -64,14 +64,14 @@ bool populate_slice(MutableBytes memory, Extent slice) {
   return madvise(memory.data() + slice.offset, slice.length, MADV_POPULATE_WRITE) == 0;
 }
 
-// On several threads if there is much to do. Stops at the first slice that fails.
-bool for_each_slice(Extent part, const std::function<bool(Extent)>& act) {
+// With one more thread for each `share` of bytes. Stops at the first slice that fails.
+bool for_each_slice(Extent part, std::uint64_t share, const std::function<bool(Extent)>& act) {
   constexpr std::uint64_t kSlice = 64 * kMiB;
   constexpr std::uint64_t kMostHelpers = 7;
   const std::uint64_t first = part.offset / kSlice;
   const std::uint64_t slices = (round_up(part.end(), kSlice) / kSlice) - first;
   std::atomic<bool> succeeded = true;
-  for_each_in_parallel(slices, std::min(part.length / kGiB, kMostHelpers), [&](std::size_t index) {
+  for_each_in_parallel(slices, std::min(part.length / share, kMostHelpers), [&](std::size_t index) {
     const std::uint64_t from = std::max((first + index) * kSlice, part.offset);
     const std::uint64_t to = std::min((first + index + 1) * kSlice, part.end());
     if (succeeded && !act({from, to - from})) succeeded = false;
@@ -148,14 +148,15 @@ Result<StoreFile> StoreFile::create(std::uint64_t size) {
 }
 
 bool StoreFile::commit(Extent part) const {
-  return for_each_slice(part, [this](Extent slice) {
+  return for_each_slice(part, kGiB, [this](Extent slice) {
     if (populate_slice(bytes(), slice)) return true;
     return errno == EINVAL && allocate_range(file.get(), slice);
   });
 }
 
 bool StoreFile::populate(Extent part) const {
-  return for_each_slice(part, [this](Extent slice) { return populate_slice(bytes(), slice); });
+  return for_each_slice(part, 64 * kMiB,
+                        [this](Extent slice) { return populate_slice(bytes(), slice); });
 }
 
 Fd StoreFile::open_for_worker() const {

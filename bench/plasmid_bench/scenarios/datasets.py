@@ -16,7 +16,7 @@ from plasmid_bench import options as parse
 from plasmid_bench.cluster import Cluster, build_network, store_for
 from plasmid_bench.report import BenchError, describe_rate, describe_size, print_table, progress
 
-_PAGE = 4096
+_SPARE_BYTES_A_FILE = 20_000  # A small one takes whole pages, and its bytes a second time.
 _NODES_TIMED_WARM = 10
 
 
@@ -32,27 +32,26 @@ def run(options: Namespace) -> dict[str, object]:
     """Times a first job and the next one, prints the table and returns the figures."""
     if not options.rate:
         raise BenchError("this scenario compares with the limit of the links: give --rate a value")
-    stores = [store_for(2 * options.size + _PAGE * options.files)] * options.nodes
+    stores = [store_for(options.size + _SPARE_BYTES_A_FILE * options.files)] * options.nodes
     with (
         tempfile.TemporaryDirectory() as scratch,
         build_network([options.rate] * options.nodes) as network,
         Cluster(network, stores, options.node_options) as cluster,
     ):
         source = _make_source(Path(scratch, "index"), options)
+        reading = _seconds_to_read_and_hash(cluster.nodes[0], source, options.size)
         progress("  the clock runs")
         cold = _seconds_to_start(cluster.nodes, source)
         counters = _sum_counters(cluster.nodes)
         warm = [_seconds_to_start([node], source) for node in cluster.nodes[:_NODES_TIMED_WARM]]
         moved_warm = _sum_counters(cluster.nodes)["received_bytes"] - counters["received_bytes"]
         _start_all(cluster.nodes, source, "diff", "-rq", "{X}", source)
-        os.utime(source / "0")  # It is a new dataset now, which one node loads by itself.
-        alone = _seconds_to_start(cluster.nodes[:1], source)
     limit = options.size * 8 / options.rate
     figures = {
         "cold_seconds": cold,
         "wire_limit_seconds": limit,
-        "load_alone_seconds": alone,
-        "over_wire_limit": (cold - alone) / limit,
+        "read_and_hash_seconds": reading,
+        "over_wire_limit": (cold - reading) / limit,
         "master_copy_reads": counters["dataset_read_bytes"] / options.size,
         "room_over_size": counters["dataset_bytes"] / options.nodes / options.size,
         "warm_seconds": statistics.median(warm),
@@ -73,6 +72,17 @@ def _make_source(directory: Path, options: Namespace) -> Path:
     for number in range(options.files):
         (directory / str(number)).write_bytes(os.urandom(options.size // options.files))
     return directory
+
+
+def _seconds_to_read_and_hash(node: launch.Node, source: Path, size: int) -> float:
+    """What one process needs to read the files straight into a plain object, and seal it."""
+    with plasmid.connect(node.socket) as store:
+        start, done = time.monotonic(), 0
+        with store.create(size) as draft:
+            for path in source.iterdir():
+                with path.open("rb") as file:
+                    done += file.readinto(draft.buffer[done:])
+        return time.monotonic() - start
 
 
 def _seconds_to_start(nodes: Sequence[launch.Node], source: Path) -> float:
