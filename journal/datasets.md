@@ -39,3 +39,6 @@ clock, so every later change shows in the second `stat`. Files that last changed
 - We expected a holder that missed a free to hear of it from its keeper, or from the census that its missing fellows would cause. A test froze the only
   primary and restarted the node that freed it. When that holder was its own keeper, nothing was missing and it never asked anyone. A keeper now also
   polls the three nodes that rank after it, every 6 s.
+- We took a broken link to a keeper for its failure, and moved on to the next at once. But two nodes that dial each other at the same moment break one of
+  their two links, and a census makes that likely. Four new nodes then had two keepers, and read the master copy twice, in 23 runs of 40. Now only a refused
+  connection or silence passes a node over, and a broken link just has its questions asked again: 0 of 40.

@@ -185,7 +185,9 @@ Result<std::vector<DatasetInfo>> Client::datasets(const Wait& wait) {
     info.user = copy->user;
     info.wanted_copies = copy->key.copies;
     info.idle = std::min(info.idle, Duration(copy->idle_ns));
-    (copy->is_primary != 0 ? info.primaries : info.cached).push_back(copy->node);
+    // A node answers again if its link broke meanwhile.
+    std::vector<Address>& holders = copy->is_primary != 0 ? info.primaries : info.cached;
+    if (std::ranges::count(holders, copy->node) == 0) holders.push_back(copy->node);
   }
   std::vector<DatasetInfo> all;
   all.reserve(by_key.size());

@@ -56,11 +56,20 @@ Result<fs::path> resolve(const std::string& given) {
   return path;
 }
 
+// Some network filesystems do not support sendfile.
+ssize_t copy_some(int from, int to, std::size_t most) {
+  const ssize_t sent = sendfile(to, from, nullptr, most);
+  if (sent >= 0 || errno != EINVAL) return sent;
+  Buffer bytes(most);
+  const ssize_t count = read(from, bytes.data(), most);
+  return count <= 0 || os::write_all(to, Bytes(bytes).first(count)) ? count : -1;
+}
+
 Result<> copy_file(const fs::path& from, std::uint64_t size, int to, const SourceTree::Step& step) {
   const os::Fd file(open(from.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   if (!file) return unreadable(from);
   while (size > 0) {
-    const ssize_t count = sendfile(to, file.get(), nullptr, std::min(size, kCopiedAtOnce));
+    const ssize_t count = copy_some(file.get(), to, std::min(size, kCopiedAtOnce));
     if (count < 0 && errno != EINTR) return unreadable(from);
     if (count == 0) break;
     if (count < 0) continue;
@@ -202,8 +211,9 @@ Result<> SourceTree::copy_files(const fs::path& directory, const Step& step) con
     return os::Fd(open((directory / std::to_string(part)).c_str(), O_WRONLY | O_CLOEXEC));
   };
   const auto cannot_write = [&]() -> Result<> {
-    if (errno == ENOENT) return {};
-    return os::last_error("write to " + directory.string());
+    if (errno != ENOENT) return os::last_error("write to " + directory.string());
+    if (access(directory.parent_path().c_str(), F_OK) == 0) return {};
+    return fail(ErrorCode::kSystem, "the node has ended, or this process has another /dev/shm");
   };
   const os::Fd pack = open_part(0);
   if (!pack || !os::write_all(pack.get(), manifest_.encode())) return cannot_write();

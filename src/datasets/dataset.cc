@@ -269,7 +269,11 @@ void Dataset::on_heard(const Address& node) {
   if (unanswered_since_) answering_.insert(node);
 }
 
-void Dataset::on_reset(const Address& peer) {
+void Dataset::ask_again(const Address& peer) {
+  if (peer == keeper_ && reported_.asks != Asks::kNothing) report(true);
+}
+
+void Dataset::on_refused(const Address& peer) {
   if (unanswered_since_ && peer == keeper_) turn_to(next_keepers().front());
 }
 

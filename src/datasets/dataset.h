@@ -39,7 +39,8 @@ class Dataset {
   bool on_advice(const Address& from, const wire::In<Advice>& advice);
   void on_keep(bool as_primary);
   void on_heard(const Address& node);
-  void on_reset(const Address& peer);
+  void on_refused(const Address& peer);
+  void ask_again(const Address& peer);
   void on_beat();
   // Acts on all that has happened since the last call.
   void advance();

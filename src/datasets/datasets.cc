@@ -99,14 +99,23 @@ void Datasets::on_keep(const Address& from, const wire::KeepDataset& keep) {
     dataset_for(keep.key).on_keep(keep.as_primary != 0);
 }
 
+// A broken link says nothing about the node: two nodes that dial each other at once break one. So
+// what it may have lost is sent again, though only once in a beat, since a dial can fail at once.
 void Datasets::on_reset(const Address& peer, Cause cause) {
+  const bool is_refused = cause == Cause::kRefused;
+  if (!is_refused && !asked_again_.insert(peer).second) return;
   for (auto& [key, keeper] : keepers_) {
-    keeper.on_reset(peer, cause);
+    is_refused ? keeper.on_refused(peer) : keeper.ask_again(peer);
     changed_.insert(key);
   }
-  for (Dataset& dataset : std::views::values(datasets_)) dataset.on_reset(peer);
+  for (Dataset& dataset : std::views::values(datasets_)) {
+    is_refused ? dataset.on_refused(peer) : dataset.ask_again(peer);
+  }
   for (Round& round : std::views::values(rounds_)) {
-    if (round.awaited.erase(peer) > 0 && cause != Cause::kRefused) round.has_doubts = true;
+    if (is_refused) round.awaited.erase(peer);
+    if (!round.awaited.contains(peer)) continue;
+    if (round.freed) site_.send(peer, wire::ForgetDataset{*round.freed});
+    if (!round.freed) site_.send(peer, wire::ListDatasets{round.number});
   }
 }
 
@@ -245,8 +254,7 @@ void Datasets::finish_rounds() {
   std::erase_if(rounds_, [&](const auto& entry) {
     const auto& [worker, tag] = entry.first;
     const Round& round = entry.second;
-    const bool is_alone =
-        round.freed && round.answers <= 1 && (round.has_doubts || !round.awaited.empty());
+    const bool is_alone = round.freed && round.answers <= 1 && !round.awaited.empty();
     const Beats limit = is_alone ? site_.patience() : kAnswerWithin;
     if (!round.awaited.empty() && site_.beats() - round.began < limit) return false;
     if (!round.freed) {
@@ -318,7 +326,8 @@ bool Datasets::flush() {
   for (const Key& key : std::exchange(changed_, {})) advance(key);
   finish_rounds();
   const bool has_spoken = images_.flush();
-  const bool is_busy = has_changes || !rounds_.empty() || !tombstones_.empty();
+  const bool is_busy =
+      has_changes || !asked_again_.empty() || !rounds_.empty() || !tombstones_.empty();
   if (is_busy && next_beat_ == kNever) next_beat_ = site_.now() + site_.beat_length();
   return is_beat_due || has_changes || has_spoken || !changed_.empty();
 }
@@ -337,6 +346,7 @@ void Datasets::advance(const Key& key) {
 // The beats stop when nothing has changed since the last, and nothing is waited for.
 void Datasets::beat() {
   site_.beat();
+  asked_again_.clear();
   next_beat_ = images_.is_removing() ? site_.now() + site_.beat_length() : kNever;
   for (auto& [key, dataset] : datasets_) {
     if (!dataset.needs_beats()) continue;

@@ -41,7 +41,6 @@ class Datasets final : public Layer, private Reclaimer {
     Beats began = 0;
     std::set<Address> awaited;
     std::size_t answers = 0;
-    bool has_doubts = false;  // Some member could not be reached.
     Buffer copies;
   };
 
@@ -80,6 +79,7 @@ class Datasets final : public Layer, private Reclaimer {
   std::map<Key, Keeper> keepers_;
   std::map<Key, Tombstone> tombstones_;
   std::map<RequestId, Round> rounds_;
+  std::set<Address> asked_again_;  // In this beat.
   wire::Tag next_round_ = 1;
   Time next_beat_ = kNever;
   std::uint64_t bytes_to_reclaim_ = 0;

@@ -24,6 +24,8 @@ bool Keeper::on_status(const Address& from, const wire::In<Status>& status) {
   if (is_whole && (!shape.is_sound() || shape.image_size() != status.image.size)) return false;
   if (is_whole) room_ = shape.room();
   members_[from] = {static_cast<const Status&>(status), std::move(shape), site_.beats(), {}};
+  // The status may have crossed an order, and is then no sign that the node has failed to obey.
+  if (is_lately_ordered(from)) members_[from].status.is_primary = 1;
 
   if (!is_whole) {
     std::erase(sources_, from);
@@ -35,19 +37,27 @@ bool Keeper::on_status(const Address& from, const wire::In<Status>& status) {
   return true;
 }
 
-// If the peer lives, the next census finds it again.
-void Keeper::on_reset(const Address& peer, Cause cause) {
+void Keeper::on_refused(const Address& peer) {
   members_.erase(peer);
   std::erase(sources_, peer);
   if (loader_ == peer) loader_.reset();
-  if (census_ && census_->awaited.erase(peer) > 0 && cause != Cause::kRefused) {
-    census_->has_doubts = true;
-  }
+  if (census_) census_->awaited.erase(peer);
+}
+
+void Keeper::ask_again(const Address& peer) {
+  if (is_lately_ordered(peer)) site_.send(peer, wire::KeepDataset{key_, 1});
+  if (members_.contains(peer) || (census_ && census_->awaited.contains(peer))) poll(peer);
+}
+
+bool Keeper::is_lately_ordered(const Address& node) const {
+  const auto order = ordered_.find(node);
+  return order != ordered_.end() && site_.beats() - order->second < kAnswerWithin;
 }
 
 void Keeper::on_beat() {
   const Beats now = site_.beats();
   if (census_ && census_->is_over) census_.reset();
+  if (census_) std::ranges::for_each(census_->awaited, [&](const Address& node) { poll(node); });
   std::erase_if(sources_, [&](const Address& node) { return !is_fresh(members_.at(node)); });
   if (loader_ && !is_fresh(members_.at(*loader_))) loader_.reset();
   std::erase_if(members_, [&](const auto& entry) {
@@ -105,7 +115,6 @@ bool Keeper::has_census() {
 
 void Keeper::advance() {
   if (census_ && (census_->awaited.empty() || site_.beats() - census_->began >= kCensusLasts)) {
-    census_->has_doubts = census_->has_doubts || !census_->awaited.empty();
     census_->is_over = true;
   }
   if (!key_.is_path()) count_primaries();
@@ -140,7 +149,8 @@ Advice Keeper::advise(const Address& asker, const Member& member) {
     loader_ = asker;
     advice.step = Step::kLoad;
   } else {
-    advice.step = !has_census() || census_->has_doubts ? Step::kNoneAnswered : Step::kNoneExists;
+    advice.step =
+        has_census() && census_->awaited.empty() ? Step::kNoneExists : Step::kNoneAnswered;
   }
   return advice;
 }
@@ -198,11 +208,11 @@ void Keeper::add_primaries(std::size_t count) {
   std::ranges::copy(ranked(key_, std::move(able_to_fetch)), std::back_inserter(able));
   put_new_racks_first(able, std::move(used));
   for (const Address& node : able | std::views::take(count)) {
-    ordered_.insert(node);
+    ordered_[node] = site_.beats();
     members_.at(node).status.is_primary = 1;
     site_.send(node, wire::KeepDataset{key_, 1});
   }
-  if (able.size() >= count || (census_->has_doubts && now - *short_since_ < site_.patience()))
+  if (able.size() >= count || (!census_->awaited.empty() && now - *short_since_ < site_.patience()))
     return;
   stuck_ = are_some_full ? ErrorCode::kStoreFull : ErrorCode::kNodeUnreachable;
   retry_at_ = now + kBetweenRepairTries;

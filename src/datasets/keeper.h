@@ -22,7 +22,8 @@ class Keeper {
 
   // False if the status is malformed.
   bool on_status(const Address& from, const wire::In<Status>& status);
-  void on_reset(const Address& peer, Cause cause);
+  void on_refused(const Address& peer);
+  void ask_again(const Address& peer);
   void on_beat();
   // Acts on all that it has heard since the last call.
   void advance();
@@ -45,12 +46,12 @@ class Keeper {
 
   struct Census {
     Beats began = 0;
-    std::set<Address> awaited;
-    bool has_doubts = false;  // Some member could not be reached, and may have a copy.
-    bool is_over = false;     // It then serves until the next beat.
+    std::set<Address> awaited;  // Once it is over, these are the members that were silent.
+    bool is_over = false;       // It then serves until the next beat.
   };
 
   bool is_fresh(const Member& member) const { return site_.beats() - member.heard < kAnswerWithin; }
+  bool is_lately_ordered(const Address& node) const;
   bool has_census();
   void poll(const Address& node);
   void poll_successors();
@@ -75,7 +76,8 @@ class Keeper {
 
   std::uint32_t primaries_ = 0;
   bool is_changing_primaries_ = false;
-  std::set<Address> ordered_;  // To become primaries. One that has failed is not asked again.
+  // When each was told to become a primary. One that has failed is not asked again.
+  std::map<Address, Beats> ordered_;
   std::optional<Beats> short_since_;
   ErrorCode stuck_{};
   Beats retry_at_ = 0;

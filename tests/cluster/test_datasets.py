@@ -69,6 +69,15 @@ def test_nodes_that_start_together_read_the_master_copy_once(start_cluster, dire
     assert max(store.stats()["sent_bytes"] for store in stores) < 8 * TREE_BYTES
 
 
+def test_nodes_that_dial_each_other_at_once_still_read_it_once(start_cluster, scratch):
+    """One of two such links is broken off, which must not be taken for a keeper's failure."""
+    path = file_of(scratch, "index", 24 * MIB)
+    for _ in range(10):
+        stores = list(map(start_cluster(4, store="32MiB", timeout="10m").connect, range(4)))
+        in_parallel(*(partial(datasets.open, store, path) for store in stores))
+        assert total_of("dataset_read_bytes", stores) == 24 * MIB
+
+
 def test_the_next_job_moves_nothing_and_asks_nobody(cluster, here, there, directory):
     read_dataset(here, directory), read_dataset(there, directory)
     before = there.stats()
@@ -285,6 +294,12 @@ def test_a_full_dev_shm_gives_a_clear_error_and_leaves_nothing(start_cluster, sc
     wait_until_empty(store)
     assert list(shm.glob("*/*")) == []
     assert store.get(store.put(bytes(7 * MIB))) == bytes(7 * MIB)
+
+
+def test_a_caller_with_another_dev_shm_is_told_so(cluster, here, directory):
+    runner = [PROGRAM, "run", "--socket", cluster.nodes[0].socket, "-i", f"X={directory}"]
+    assert "another /dev/shm" in run(*with_own_shm("1m"), *runner, "--", "true").stderr
+    wait_until_empty(here)
 
 
 @acts_as_others
