@@ -42,8 +42,12 @@ void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message
       call.scatter_start = allocated.mapped();
     for (const Ref& ref : seal->items) add_item(call, ref.id, node_at(ref.home));
     push_order_.on_asked(call);
+  } else if (const auto drain = message.as<wire::Drain>(); drain && drain->draining == 0) {
+    primaries_.on_drain_ended(node);
   } else if (const auto put = message.as<wire::Put>()) {
-    add_item(begin(Kind::kSeal, node, {worker, put->tag}), put->ref.id, node);
+    Call& call = begin(Kind::kSeal, node, {worker, put->tag});
+    call.must_be_refused = primaries_.was_draining(node, kNever);
+    add_item(call, put->ref.id, node);
   } else if (const auto verify = message.as<wire::Verify>()) {
     verified_[{worker, verify->tag}] = run_.now();
   } else if (const auto get = message.as<wire::Get>()) {
@@ -158,6 +162,8 @@ void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcome
     ++answers_;
     errors_ += failure ? 1 : 0;
     if (failure) continue;
+    if (call.must_be_refused)
+      run_.violate("8b draining", "{} succeeded on a draining node", call.name);
     if (call.kind == Kind::kFree) item.object.freed = std::min(item.object.freed, run_.now());
     if (call.kind == Kind::kPush) push_order_.on_stored(call, item);
   }

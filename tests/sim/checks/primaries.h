@@ -16,6 +16,10 @@ class Primaries {
 
   // After each of a node's steps, and ahead of the Census.
   void take(NodeId node, const Store& store, bool is_draining);
+  // At once, since a put may follow within the same step.
+  void on_drain_ended(NodeId node) {
+    drained_until_[node] = std::min(drained_until_[node], run_.now());
+  }
   void on_node_died(NodeId node);
 
   void judge_refusal(const Call& call, const Failure& failure);
