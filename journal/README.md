@@ -49,6 +49,7 @@ An entry describes the code as it was when the entry was written. The [documents
 | [blaming-an-owner](blaming-an-owner.md) | One packet proves a node and its owner, an owner is blamed only on evidence, and a crowd is answered in batches |
 | [slow-dials](slow-dials.md) | A connection that does not open is kept while fresh ones are tried beside it, so a healed network is noticed quickly |
 | [durability](durability.md) | First copies, repairs and drains are one job, which the owner does |
+| [sweep](sweep.md) | After news of a holder, an owner changes roles in one pass and looks for repairs in steps |
 | [rack-placement](rack-placement.md) | An owner learns a node's rack by probing it, and looks for holders in long strides |
 | [promotion](promotion.md) | A home that was only silent keeps its primary, and a cached copy is hashed again before it counts as one |
 

@@ -92,4 +92,5 @@ call with 16 million objects took 13 ms. Nothing was changed for either.
 - **No Ack for small pieces.** A fifth of the frames are Acks. But pins and the budget must come back, so a timer has to send
   those that no other message takes along, and here we reckon that is over half.
 - **A sweep in steps.** News of a holder must reach each record before anything else touches it. An owner therefore still visits
-  all its records in one go when a holder fails or restarts. A census no longer does.
+  all its records in one go when a holder fails or restarts. A census no longer does. The rest of the sweep
+  [now goes in steps](sweep.md).

@@ -14,6 +14,7 @@
 #include <cstdint>
 #include <memory>
 #include <new>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -195,6 +196,19 @@ class NumberMap {
     for (const auto& [index, run] : runs_) {
       for (const auto& [number, value] : run) visit(number, value);
     }
+  }
+
+  // Visits whole runs, from the one that has `first`, until about `count` values have been visited.
+  // Returns the number to go on from, or none at the end.
+  template <class Visit>
+  std::optional<std::uint64_t> for_some(std::uint64_t first, std::size_t count, Visit visit) const {
+    std::size_t visited = 0;
+    for (auto run = runs_.lower_bound(first / kRunLength); run != runs_.end(); ++run) {
+      if (visited >= count) return run->first * kRunLength;
+      for (const auto& [number, value] : run->second) visit(number, value);
+      visited += run->second.size();
+    }
+    return std::nullopt;
   }
 
   // Any `count` of the numbers, or all if there are fewer.

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace plasmid {
+namespace {
+
+// The owner's other work, and its client's other threads, get their turn meanwhile.
+constexpr Duration kBetweenSweepSteps = std::chrono::milliseconds(1);
+
+}  // namespace
 
 Directory::Directory(const wire::Route& self, Duration timeout, Buffer& outbox)
     : self_(self),
@@ -239,7 +245,7 @@ void Directory::free(std::span<const std::uint64_t> numbers, std::optional<wire:
 
 // Before anything that the holders said later.
 void Directory::apply_news() {
-  if (holders_.has_news()) repairs_.sweep();
+  if (holders_.has_news()) repairs_.apply_news();
 }
 
 void Directory::on_time(Time now) {
@@ -250,10 +256,11 @@ void Directory::on_time(Time now) {
   }
   if (beats_.take_tick(now)) beat();
   apply_news();
+  if (repairs_.can_sweep()) repairs_.sweep_some();
   repairs_.flush();
   replications_.flush();
   schedule(now);
-  due_ = kNever;
+  due_ = repairs_.can_sweep() ? now + kBetweenSweepSteps : kNever;
 }
 
 void Directory::beat() {
@@ -265,12 +272,14 @@ void Directory::beat() {
     if (holders_.is_overdue(holder)) holders_.scout_beyond(holder);
   }
   repairs_.choose_again();
+  repairs_.sweep_some();  // So that puts which keep the queue full cannot stop a sweep.
   replications_.beat();
   if (++beat_count_ % (kTicksPerTimeout / kAskAfter) == 0) repairs_.retry_stuck();
 }
 
 void Directory::schedule(Time now) {
-  if (holders_.has_news() || repairs_.has_work() || !replications_.idle()) due_ = now;
+  if (holders_.has_news() || repairs_.has_work() || repairs_.can_sweep() || !replications_.idle())
+    due_ = now;
   beats_.run_if(!holders_.idle() || repairs_.needs_beats() || !replications_.idle(), now);
 }
 

@@ -79,6 +79,9 @@ class Holders {
 
   // Also true when a holder has come back.
   bool has_news() const { return has_news_; }
+  bool has_bad_news() const {
+    return std::ranges::any_of(holders_, [](const Holder& of) { return of.news != News::kNone; });
+  }
   News news_of(HolderIndex index) const { return holders_[index].news; }
   void clear_news();
 

@@ -13,6 +13,7 @@ namespace {
 
 // A placement is answered as a whole, so this is how much can be copied and not yet count.
 constexpr std::uint64_t kLargestPlacement = 32 * kMiB;
+constexpr std::size_t kSweptInStep = 16'384;
 // How many are asked before their answer is taken to be everyone's.
 constexpr std::size_t kFewNodes = 8;
 // After so many from live nodes, any rack will do. A rack that is used may be the one with room.
@@ -21,7 +22,6 @@ constexpr std::ptrdiff_t kRefusalsToShareARack = kFewNodes / 2;
 // After a restart, a scatter that was under way may still put its primary there.
 Role role_after(Holders::News news, Role role) {
   if (news == Holders::News::kDown) return role == Role::kKept ? Role::kSpare : role;
-  if (news == Holders::News::kNone) return role;
   return role == Role::kCached || role == Role::kAbsent ? Role::kAbsent : Role::kUnsure;
 }
 
@@ -77,16 +77,35 @@ void Repairs::requeue(std::uint64_t number, Task& task) {
   queue_.push_back(number);
 }
 
-void Repairs::sweep() {
+// The roles cannot change in steps: news must reach a record before any later message does.
+void Repairs::apply_news() {
   cancel_placements_with_news();
   stuck_.clear();
-  records_.for_each([this](std::uint64_t number, Record& record) {
-    for (Location& location : record.locations) {
-      location.set(role_after(holders_.news_of(location.holder()), location.role()));
-    }
-    look_at(number, record);
-  });
+  if (holders_.has_bad_news()) {
+    records_.for_each([this](std::uint64_t /*number*/, Record& record) {
+      for (Location& location : record.locations) {
+        const Holders::News news = holders_.news_of(location.holder());
+        if (news != Holders::News::kNone) location.set(role_after(news, location.role()));
+      }
+    });
+  }
   holders_.clear_news();
+  sweeps_again_ = sweep_from_.has_value();
+  if (sweeps_again_) return;
+  sweep_from_ = 0;
+  if (records_.size() <= kSweptInStep) sweep_some();
+}
+
+void Repairs::sweep_some() {
+  if (!sweep_from_) return;
+  sweep_from_ =
+      records_.for_some(*sweep_from_, kSweptInStep, std::bind_front(&Repairs::look_at, this));
+  if (!sweep_from_ && std::exchange(sweeps_again_, false)) sweep_from_ = 0;
+}
+
+bool Repairs::is_working_on(std::uint64_t number) const {
+  if (tasks_.contains(number)) return true;
+  return sweep_from_ && !stuck_.contains(number) && needs_work(records_.at(number));
 }
 
 void Repairs::cancel_placements_with_news() {

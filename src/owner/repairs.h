@@ -33,9 +33,12 @@ class Repairs {
   // False if it is malformed.
   bool on_placed(const wire::In<wire::Placed>& placed);
 
-  // Applies the holders' news to every record. Those are rare, and an index by holder would cost
-  // every object memory.
-  void sweep();
+  // Applies the holders' news to every record, and starts a sweep of the records for work. News is
+  // rare, and an index by holder would cost every object memory.
+  void apply_news();
+  // A sweep goes in steps, since a task costs twenty times as much as a change of role.
+  bool can_sweep() const { return sweep_from_ && queue_.size() < kMostPlacing; }
+  void sweep_some();
   void retry_stuck();
   // For the objects that wait to hear of some holder's rack.
   void choose_again();
@@ -48,7 +51,7 @@ class Repairs {
   // The holders that have yet to answer a placement.
   std::vector<HolderIndex> destinations() const;
 
-  bool is_working_on(std::uint64_t number) const { return tasks_.contains(number); }
+  bool is_working_on(std::uint64_t number) const;
   // For an object that has too few copies and is not being worked on.
   Failure why_stuck(std::uint64_t number) const;
 
@@ -82,7 +85,9 @@ class Repairs {
     std::uint64_t bytes = 0;
   };
 
-  bool idle() const { return tasks_.empty() && stuck_.empty() && choosing_.empty(); }
+  bool idle() const {
+    return tasks_.empty() && stuck_.empty() && choosing_.empty() && !sweep_from_;
+  }
   bool needs_work(const Record& record) const;
   void advance(std::uint64_t number, Task& task, Record& record);
   bool place_in_new_rack(std::uint64_t number, const Task& task, Record& record);
@@ -111,6 +116,8 @@ class Repairs {
   std::deque<std::uint64_t> queue_;
   std::vector<std::uint64_t> choosing_;
   Map<std::uint64_t, Failure> stuck_;
+  std::optional<std::uint64_t> sweep_from_;  // The records from this number on are yet to be swept.
+  bool sweeps_again_ = false;                // There has been news since this sweep began.
 
   std::map<wire::Tag, Placement> placements_;
   std::size_t placing_ = 0;                   // The objects in them.

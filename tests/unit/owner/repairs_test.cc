@@ -103,6 +103,39 @@ TEST_F(Repair, OnlyTheHoldersOfSeveralCopiesAreProbedAndOnlyWhileThereAreAny) {
   EXPECT_THAT(beat(), IsEmpty());
 }
 
+// Two homes restart, the second when the sweep for the first has passed some of its objects.
+TEST_F(Repair, ASweepOfManyRecordsGoesInStepsAndMissesNoNews) {
+  constexpr std::size_t kObjects = 100'000;
+  for (std::size_t i = 0; i < kObjects; ++i) {
+    Ref ref{.size = 1, .home = node(i % 100 == 0 ? 7 : i % 100 == 1 ? 8 : 9)};
+    directory_.issue(ref);
+  }
+  std::map<Address, std::size_t> asked;
+  const auto count_placements = [&] {
+    for (const auto& place : take<wire::Place>(outbox_)) asked[place.to] += place.items.size();
+  };
+  hear(encoded(wire::Restarted{from(7)}));
+  count_placements();
+  EXPECT_LT(asked[node(7)], kObjects / 400);
+  hear(encoded(wire::Restarted{from(8)}));
+  while (directory_.deadline() < now_ + tick_length(kTimeout)) {
+    directory_.on_time(now_ = directory_.deadline());
+  }
+  count_placements();
+  EXPECT_EQ(asked, (std::map<Address, std::size_t>{{node(7), 1000}, {node(8), 1000}}));
+}
+
+TEST_F(Repair, ACallDoesNotFailBecauseTheSweepHasYetToReachItsObject) {
+  Ref last{.size = 1, .home = node(7)};
+  for (int i = 0; i < 100'000; ++i) directory_.issue(last);
+  hear(encoded(wire::Replicate{from(0), 10, 2}, {last.id.number}));
+  answer(placement_on(8));
+  outbox_.clear();
+  hear(encoded(wire::Restarted{from(8)}));
+  hear(encoded(wire::Replicate{from(0), 11, 2}, {last.id.number}));
+  EXPECT_THAT(take<wire::Replicated>(outbox_), IsEmpty());
+}
+
 TEST_F(Repair, ABrokenLinkIsNoDeath) {
   break_link(2);
   answer_probe(node(2), true);
