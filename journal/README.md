@@ -9,8 +9,8 @@ An entry describes the code as it was when the entry was written. The [documents
 | [first-design](first-design.md) | Before anything ran: plain structs on the wire, epoll, and one connection for each pair of nodes |
 | [rings](rings.md) | A broadcast is a swarm in which every node has six neighbours. That beat a random graph and striped trees |
 | [prompt-neighbours](prompt-neighbours.md) | A node asks most of the neighbours that answer soonest. Giving more to nodes that lag made things worse |
-| [swarm-cost](swarm-cost.md) | A swarm's cost is packets and wakings, so announcements ride on other frames and a node on a slow link batches its events |
-| [crowding](crowding.md) | Since removed. A node batches its events only while it is short of processor time, and then it and its peers keep more in flight |
+| [swarm-cost](swarm-cost.md) | A swarm's cost is packets and wakings, so announcements ride on other frames and (until [removals](removals.md)) a node on a slow link batched its events |
+| [crowding](crowding.md) | No longer stands: see [removals](removals.md). A node batches its events only while it is short of processor time, and then it and its peers keep more in flight |
 | [send-thread](send-thread.md) | A second thread for sending was built and removed: it cost CPU time and gained nothing |
 | [io-threads](io-threads.md) | Extra threads own whole links, and a node starts a fixed number of them on fast links |
 | [io-uring](io-uring.md) | epoll stays, since io_uring saved nothing |
@@ -42,11 +42,11 @@ An entry describes the code as it was when the entry was written. The [documents
 ## Failures
 | Entry | What was decided |
 |---|---|
-| [proof-of-life](proof-of-life.md) | An answer proves life only as of when its question was sent, so old answers cannot delay an error |
 | [failure-detector](failure-detector.md) | One detector with a second connection for probes, eager recovery, and one deadline for each awaited object |
-| [one-deadline](one-deadline.md) | Each waiter has one deadline, which only a sign of a whole copy puts off |
-| [swamped-nodes](swamped-nodes.md) | A crowd asks a slow node for less, and a starved node reads all its sockets before it judges anyone |
-| [blaming-an-owner](blaming-an-owner.md) | One packet proves a node and its owner, an owner is blamed only on evidence, and a crowd is answered in batches |
+| [proof-of-life](proof-of-life.md) | No longer stands: see [failure-detector](failure-detector.md). An answer proves life only as of when its question was sent, so old answers cannot delay an error |
+| [one-deadline](one-deadline.md) | No longer stands: see [failure-detector](failure-detector.md). Each waiter has one deadline, which only a sign of a whole copy puts off |
+| [swamped-nodes](swamped-nodes.md) | No longer stands: see [failure-detector](failure-detector.md). A crowd asks a slow node for less, and a starved node reads all its sockets before it judges anyone |
+| [blaming-an-owner](blaming-an-owner.md) | No longer stands: see [failure-detector](failure-detector.md). One packet proves a node and its owner, an owner is blamed only on evidence, and a crowd is answered in batches |
 | [slow-dials](slow-dials.md) | A connection that does not open is kept while fresh ones are tried beside it, so a healed network is noticed quickly |
 | [durability](durability.md) | First copies, repairs and drains are one job, which the owner does |
 | [sweep](sweep.md) | After news of a holder, an owner changes roles in one pass and looks for repairs in steps |
@@ -78,7 +78,7 @@ An entry describes the code as it was when the entry was written. The [documents
 |---|---|
 | [simulator](simulator.md) | The simulator runs the real decisions on real frames and bytes, from one seed |
 | [fault-test](fault-test.md) | Real processes are harmed at random, and a checker written from the documents alone judges what clients saw |
-| [last-violations](last-violations.md) | A holder says why it has no copy, an owner's waits for candidates overlap, and five checks were wrong |
+| [last-violations](last-violations.md) | Stands in part: see [failure-detector](failure-detector.md). A holder says why it has no copy, an owner's waits for candidates overlap, and five checks were wrong |
 | [failure-tests](failure-tests.md) | To strike at a chosen moment, tests use both TCP relays, which need no root, and network namespaces |
 | [fuzzing](fuzzing.md) | Three real nodes talk to each other while the fuzzer interferes |
 | [planted-bugs](planted-bugs.md) | Known bugs are planted one at a time, to show that the simulator's checks can fail |

@@ -1,5 +1,7 @@
 # Blaming an owner, and answering a crowd
 
+**No longer stands:** [one failure detector](failure-detector.md) replaced `OwnerSilence`, `Pongs`, `Renewed` and the `Lobby` on 2027-01-05.
+
 ## The problem
 [Swamped nodes](swamped-nodes.md) left false `OwnerDied` errors: 2 in 100,000 simulated seeds, and on real processes with
 `plasmid bench broadcast --receivers 500 --workers 1 --size 12MB --timeout 2s` on 14 cores, where 1 of 5 new runs failed, for 499 readers at once.

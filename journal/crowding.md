@@ -1,6 +1,6 @@
 # Resting only when short of processor time
 
-**No longer stands:** rests were [removed](removals.md) on 2027-01-05.
+**No longer stands:** rests were [removed](removals.md) on 2027-01-05. For a node that is starved of processor time, see [one failure detector](failure-detector.md).
 
 **Kept at the time:** a node rests between rounds only while the kernel says that it waits for a core. While it rests, it and its peers keep
 about twice as much in flight.

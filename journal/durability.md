@@ -1,5 +1,7 @@
 # Copies, repair and drain
 
+**Stands in part:** since 2027-01-05 the owner's node probes holders, with [one failure detector](failure-detector.md), and one refused connection means dead.
+
 **The problem.** Machines get rebooted and tasks are short, so objects need more than one primary, an owner that is not
 a task, and a way to empty a node. None of that may cost the main job anything: it has two million objects of one copy.
 [docs/durability.md](../docs/durability.md) says how it works. This says why, and what went wrong on the way.

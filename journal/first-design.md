@@ -1,5 +1,7 @@
 # Choices made before anything ran
 
+**Stands in part:** since 2027-01-05 a pair of nodes may have a second connection, for the probes of [one failure detector](failure-detector.md).
+
 These were decided by argument, not by a race. Each says what would change our mind.
 
 ## Plain structs on the wire, not FlatBuffers

@@ -1,5 +1,8 @@
 # The fault test's last violations
 
+**Stands in part:** on 2027-01-05, [one failure detector](failure-detector.md) replaced the rules here about hope, handshakes and asking ahead.
+A holder still says why it has no copy, and the changes to repairs and to the checks remain.
+
 ## The problem
 At 1600abb the [fault test](fault-test.md) had 7 violations in 3,916 faults, a run on 20 machines had nine more, and two simulated seeds
 had late errors. None had been traced. A record shows only what clients saw, so each cause below was read from the record and the code,

@@ -1,5 +1,7 @@
 # One deadline for each waiter
 
+**No longer stands:** on 2027-01-05, [one failure detector](failure-detector.md) and a deadline that is worked out from it replaced each waiter's hope.
+
 ## The problem
 100,000 simulated seeds had 10 late errors, and the next 100,000 had 8. The fault test had about one in a thousand faults. Earlier
 fixes had each mended one seed, and two of them had made others late. This time all 18 seeds, and the records of seven real calls, were read first.

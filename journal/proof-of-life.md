@@ -1,5 +1,7 @@
 # Proof of life
 
+**No longer stands:** [one failure detector](failure-detector.md) replaced `Silence`, scouts and vigils on 2027-01-05. It keeps the rule that an answer is dated by its question.
+
 ## The problem
 Silence ran from the last answer that was *heard*. A thaw or a heal delivers old answers, so the fault test saw errors as late as
 2.83 s with a timeout of 2 s. A second holder had only what was left of the timeout, a read that waited for room had no deadline, and a

@@ -1,5 +1,8 @@
 # Nodes that are swamped, and not dead
 
+**No longer stands:** [one failure detector](failure-detector.md) replaced these rules for judging a slow node on 2027-01-05. The limits on
+dials and accepts in a round remain, as do unpadded frames and the rule for an idle upload slot.
+
 Two kinds of load gave false deaths: a slow link under a crowd of readers, in the simulator, and too few cores under a cold cluster,
 on real processes. Both are much rarer now. **Neither is gone.** All runs were on a machine that others kept very busy.
 [Later work](blaming-an-owner.md) took up both again.
