@@ -25,7 +25,8 @@ Network::Network(const Settings& settings, wire::Keyring keyring, os::Poller& po
       listener_(
           poller, std::move(listening), [this](os::Fd fd) { greeter_.accept(std::move(fd)); },
           [this] { return make_room(); }),
-      metronome_(settings.timeout) {}
+      metronome_(settings.timeout),
+      rests_(std::min<Duration>(settings.timeout, std::chrono::seconds(10))) {}
 
 Greeter::Endpoint Network::endpoint_of(PeerId link) {
   return {peers().address(link),
@@ -141,21 +142,23 @@ bool Network::make_room() {
   return false;
 }
 
-void Network::tick() {
+void Network::end_rests() {
   for (const PeerId peer : std::exchange(resting_, {})) {
     if (links_.contains(peer)) link_to_flush(peer);
   }
-  greeter_.tick();
 }
 
 Time Network::deadline() const {
-  return has_more_to_dial() ? Time() : std::min(metronome_.deadline(), listener_.deadline());
+  return has_more_to_dial()
+             ? Time()
+             : std::min({metronome_.deadline(), rests_.deadline(), listener_.deadline()});
 }
 
 void Network::begin_round(Time now) {
   dials_in_round_ = 0;
   listener_.on_time(now);
-  if (metronome_.take_tick(now)) tick();
+  if (metronome_.take_tick(now)) greeter_.tick();
+  if (rests_.take_tick(now)) end_rests();
 }
 
 bool Network::flush(Time now) {
@@ -174,7 +177,8 @@ bool Network::flush(Time now) {
     }
   }
   to_flush_.swap(put_off);
-  metronome_.run_if(!greeter_.idle() || !resting_.empty(), now);
+  metronome_.run_if(!greeter_.idle(), now);
+  rests_.run_if(!resting_.empty(), now);
   return std::exchange(any_reset_, false);
 }
 

@@ -48,7 +48,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   bool needs_dial(PeerId peer);
   void dial(PeerId peer);
   void reset(PeerId peer, Cause cause);
-  void tick();
+  void end_rests();
 
   const Settings& settings_;
   const os::StoreFile& store_;
@@ -59,6 +59,8 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   Greeter greeter_;
   Listener listener_;
   Metronome metronome_;
+  // Ticks at least twice a second, or a long --timeout would hide a restarted node for long.
+  Metronome rests_;
   StableMap<PeerId, Link> links_;
   List<Link> to_flush_;
   Set<PeerId> resting_;        // A dial was refused, and the next waits for a tick.
