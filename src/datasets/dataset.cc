@@ -137,7 +137,9 @@ void Dataset::watch_fetch() {
     if (search_.failures == search_.failed.size()) turn_to(site_.self());
   }
   if (!is_in(Stage::kFetching)) return;
-  if (std::exchange(search_.arrived_bytes, image_->arrived_bytes()) != search_.arrived_bytes) {
+  // A fetch that fails forgets its blocks, which is no progress.
+  const std::uint64_t arrived = image_->arrived_bytes();
+  if (arrived > std::exchange(search_.arrived_bytes, arrived)) {
     search_.last_progress = search_.last_seen = site_.beats();
   }
   const bool has_better_way =
