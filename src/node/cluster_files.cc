@@ -158,16 +158,18 @@ Reloader::Reloader(const NodeOptions& options, status::Member self,
       peers_(std::move(peers)),
       host_(host),
       hangups_(poller, std::move(hangups), *this),
-      thread_(poller) {}
+      secrets_thread_(poller),
+      peers_thread_(poller) {}
 
 void Reloader::on_ready(bool /*readable*/, bool /*writable*/) {
   if (!os::take_signal(hangups_.get())) return;
   if (options_.secret_file.empty() && options_.peers_file.empty()) {
     return log::warn("reload_failed", "the node has neither --secret-file nor --peers to read");
   }
-  thread_.submit([this] {
+  secrets_thread_.submit([this] {
     if (!options_.secret_file.empty()) reload_secrets();
-    if (!options_.peers_file.empty()) reload_peers();
+    if (options_.peers_file.empty()) return;
+    secrets_thread_.hand_back([this] { peers_thread_.submit([this] { reload_peers(); }); });
   });
 }
 
@@ -176,7 +178,7 @@ void Reloader::reload_secrets() {
   const std::string& path = options_.secret_file;
   auto keys = check_can_reread(path, "--secret-file").and_then([&] { return read_secrets(path); });
   if (!keys) return log_bad_file(keys.error());
-  thread_.hand_back([this, read = std::move(*keys)] {
+  secrets_thread_.hand_back([this, read = std::move(*keys)] {
     host_.on_secrets(read);
     log::info("secrets_reloaded", "the first is offered, and all are accepted",
               {{"secrets", std::to_string(read.size())}});
@@ -191,7 +193,7 @@ void Reloader::reload_peers() {
     return log_bad_file(reachable.error());
   }
   peers_ = std::move(*peers);
-  thread_.hand_back([this, read = peers_] {
+  peers_thread_.hand_back([this, read = peers_] {
     host_.on_peers(read);
     log::info("peers_reloaded", "the list is in use", {{"peers", std::to_string(read.size())}});
   });

@@ -25,8 +25,9 @@ Result<> check_reachable(const status::Member& self, std::span<const status::Mem
 
 std::vector<Address> addresses_of(std::span<const status::Member> peers);
 
-// Reads the files at each SIGHUP, on a thread of its own, since a file system or DNS may hang. Each
-// file stands alone: a mistake in --peers does not keep a secret from being withdrawn.
+// Reads the files at each SIGHUP, first the secrets and then the peers. Each has a thread of its
+// own, since a file system or DNS may hang. So neither a mistake in --peers, nor look-ups that an
+// earlier SIGHUP is still waiting for, keep a secret from being withdrawn.
 class Reloader final : private os::Poller::Handler {
  public:
   // Called as events of the node, and only for a file that is good.
@@ -44,7 +45,7 @@ class Reloader final : private os::Poller::Handler {
            os::Poller& poller, os::Fd hangups, Host& host);
 
   // Whether destroying this object would have to wait.
-  bool is_busy() { return thread_.is_busy(); }
+  bool is_busy() { return secrets_thread_.is_busy() || peers_thread_.is_busy(); }
 
  private:
   void on_ready(bool readable, bool writable) override;
@@ -53,10 +54,11 @@ class Reloader final : private os::Poller::Handler {
 
   const NodeOptions& options_;
   const status::Member self_;
-  std::vector<status::Member> peers_;  // The thread's own.
+  std::vector<status::Member> peers_;  // Only peers_thread_ uses it.
   Host& host_;
   os::PolledFd hangups_;
-  JobThread thread_;
+  JobThread secrets_thread_;
+  JobThread peers_thread_;
 };
 
 }  // namespace plasmid

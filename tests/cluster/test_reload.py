@@ -1,6 +1,7 @@
 """The secret file and --peers: what they may hold, and changing them while a cluster works."""
 
 import contextlib
+import fcntl
 import secrets
 import signal
 import threading
@@ -112,6 +113,28 @@ def test_a_bad_file_is_logged_and_changes_nothing(start_cluster):
 
     assert here.nodes() == cluster.names
     assert there.get(here.put(b"as before", copies=2)) == b"as before"
+
+
+def test_a_secret_is_withdrawn_while_an_earlier_reload_hangs_on_the_peers(start_cluster):
+    cluster = start_cluster(2, timeout=TIMEOUT)
+    node, (owner, left_behind) = cluster.nodes[0], map(cluster.connect, range(2))
+
+    def logged(name: str) -> int:
+        return sum(event["event"] == name for event in events(node.log))
+
+    with (cluster.directory / "peers").open() as peers:
+        # A lease blocks the node's open(), as an outage of DNS would block its look-ups.
+        fcntl.fcntl(peers, fcntl.F_SETSIG, signal.SIGURG)  # The default, SIGIO, would end the test.
+        fcntl.fcntl(peers, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        node.process.send_signal(signal.SIGHUP)
+        wait_until(lambda: fcntl.fcntl(peers, fcntl.F_GETLEASE) != fcntl.F_WRLCK, "the node hangs")
+        write_lines(cluster.directory / "secret", [GOOD])
+        node.process.send_signal(signal.SIGHUP)
+        wait_until(lambda: logged("secrets_reloaded") == 2, "the new secret is in force")
+        assert logged("peers_reloaded") == 0
+    with pytest.raises(plasmid.Error, match="different secret"):
+        left_behind.get(owner.put(b"confidential"))
+    wait_until(lambda: logged("peers_reloaded") == 2, "the peers have been read too")
 
 
 def test_peers_that_came_through_a_pipe_are_kept(scratch):

@@ -85,6 +85,23 @@ TEST(Handshake, EncryptionCannotBeStruckFromAHello) {
   EXPECT_EQ(called.failure(), Cause::kWrongSecret);
 }
 
+TEST(Handshake, EveryByteOfAHelloCounts) {
+  const Buffer hello = Meeting{}.hello;
+  for (std::size_t at = 0; at < hello.size(); ++at) {
+    Buffer altered = hello;
+    altered[at] ^= std::byte{1};
+    Handshake called = acceptor();
+    tell(called, altered);
+    EXPECT_NE(called.failure(), Cause::kNone) << "byte " << at;
+  }
+}
+
+TEST(Handshake, AnAnswerCannotBeSplicedOntoAConnectionForAnotherPurpose) {
+  Handshake for_probes = Handshake::dial(kOurs, node(1), node(2), {1}, Purpose::kProbes);
+  tell(for_probes, Meeting{}.answer);
+  EXPECT_EQ(for_probes.failure(), Cause::kWrongSecret);
+}
+
 TEST(Handshake, TheFirstKeyIsOfferedAndAllAreAccepted) {
   const Keyring both{{key_from_secret("new"), key_from_secret("ours")}};
   const Meeting with_old{dialer(), acceptor({2}, both)};
