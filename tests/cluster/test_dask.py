@@ -17,7 +17,7 @@ import pytest
 import plasmid
 import plasmid.dask
 from dask_testbed import LOOPBACK, DaskTestbed
-from support import MIB, PATIENCE_SECONDS, frozen, wait_until, wait_until_empty, wait_until_midway
+from support import MIB, PATIENCE_SECONDS, frozen, wait_until, wait_until_empty
 
 SIZE = 8 * MIB
 
@@ -112,7 +112,7 @@ def test_programs_give_plain_answers_after_a_loss_midway(start_dask, fault):
     kept = [bed.on("w1", block, seed) for seed in range(3)]
     bed.ask_for("w1", *kept)
     futures = start_programs(bed.client)
-    wait_until_midway(bed.stores[1])
+    wait_until(lambda: bed.used_bytes("primary")[1] > 4 * SIZE, "the programs are under way")
     if fault in ("worker", "machine"):
         bed.workers[1].kill()
     if fault == "machine":
@@ -210,6 +210,15 @@ def test_a_retiring_worker_hands_over_the_only_copy(start_dask):
     assert bed.used_bytes()[1] > SIZE and np.array_equal(data.result(), block(1))
 
 
+def test_a_result_is_served_after_the_node_of_its_first_copy_has_died(start_dask):
+    bed = start_dask(0, 1, 2, timeout=5)
+    data = bed.client.scatter(block(1), workers="w0")  # It cannot be computed again.
+    bed.on("w1", total, data)
+    bed.nodes[0].kill()
+    assert bed.client.submit(total, data, workers="w2").result() == total(block(1))
+    assert bed.holders(data) >= {"w0", "w1"}
+
+
 def test_the_memory_manager_drops_replicas_from_the_stores(start_dask):
     bed = start_dask(0, 1, 2)
     data = bed.client.scatter(block(1), broadcast=True)
@@ -282,12 +291,14 @@ def test_tasks_that_queue_for_an_input_in_a_dead_store_still_run(start_dask, has
 
 
 def test_the_result_of_a_cancelled_task_is_freed(start_dask):
-    bed = start_dask(0)
-    gate = distributed.Event()
-    future = bed.client.submit(lambda: gate.wait() and block(1))
+    bed = start_dask(0, 1)
+    data, gate = bed.on("w1", block, 1), distributed.Event()
+    # The result is a view of its input, and so pins that in the store for as long as it lives.
+    future = bed.client.submit(lambda array: gate.wait() and array[1:], data, workers="w0")
     wait_until(lambda: bed.count("executing"), "it runs")
-    del future
+    del future, data
     wait_until(lambda: bed.count("cancelled"), "it is cancelled")
+    assert bed.used_bytes("pinned")[0] >= SIZE
     gate.set()
     wait_until(lambda: not bed.count("cancelled"), "it has ended")
     wait_until_empty(*bed.stores)
@@ -304,6 +315,8 @@ def test_the_result_of_a_cancelled_transfer_is_freed(start_dask):
         wait_until(lambda: bed.count("cancelled"), "it is cancelled")
     wait_until(lambda: not bed.count("cancelled"), "it has arrived")
     wait_until(lambda: not bytes_in_use(bed.stores[1]), "only cache is left")
+    del data
+    wait_until_empty(*bed.stores)
 
 
 class Index:

@@ -36,7 +36,9 @@ TEST_F(Lease, NewCopiesAreReportedTogetherAndSoon) {
 
 TEST_F(Lease, ASilentOwnerIsAskedAgainLongBeforeItsCopiesAreOrphans) {
   next_report();
-  pass((kOrphanTime / tick_length(kTimeout) / 2) - 1);
+  pass(kTicksPerTimeout);
+  sent_to(1).clear();  // The report and the first pings are lost.
+  pass((kOrphanTime / tick_length(kTimeout) / 2) - kTicksPerTimeout - 1);
   EXPECT_THAT(take<wire::OwnerPing>(sent_to(1)), testing::Not(IsEmpty()));
 }
 

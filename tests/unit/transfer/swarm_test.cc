@@ -63,6 +63,17 @@ TEST_F(Reader, ThatStarvesAmongNeighboursSeldomAsksTheSourceAgain) {
   EXPECT_THAT(polls, testing::AllOf(testing::Ge(4), testing::Le(4 * kAWhile / kAskAfter)));
 }
 
+// The source keeps no record of those that it has turned away, so they must find out by asking.
+TEST_F(Reader, ThatWasTurnedAwayLearnsInTimeThatTheSourcesCopyHasGone) {
+  ASSERT_EQ(answer(1, Holds::kWhole, nodes(2, 3)), 1);
+  for (Ticks tick = 0; tick < kTicksPerTimeout - 1; ++tick, pass(1)) {
+    answer(1, Holds::kNothing);
+    answer_as_owner({});
+    for (int other = 2; other <= 3; ++other) answer(other, Holds::kPart);
+  }
+  EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
+}
+
 TEST_F(Reader, GivesUpWhenTheOwnerNamesOnlyRelaysThatItHasAlready) {
   answer(1, Holds::kPart, nodes(2, 3));
   for (Ticks tick = 0; tick < kTicksPerTimeout && replies().empty(); ++tick) {
@@ -99,6 +110,7 @@ TEST_F(Reader, AsksEachSilentHolderOnlyOnce) {
 TEST_F(Reader, LetsMostHoldersGoOnceOneHasAnswered) {
   search_among_many();
   answer(101, Holds::kWhole);
+  ASSERT_EQ(answer(101, Holds::kWhole), 1) << "the reader has subscribed";
   for (int other = 2; other <= 100; ++other) sent_to(other).clear();
   pass(kAskAfter);
   std::size_t pinged = 0;

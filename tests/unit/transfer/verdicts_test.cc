@@ -272,5 +272,16 @@ TEST_F(Verdicts, AnOwnerThatFailsJustAfterTheHolderGetsNoTimeoutOfItsOwn) {
   EXPECT_EQ(error_, ErrorCode::kOwnerDied);
 }
 
+class OwnerFailsAtTick : public Verdicts, public testing::WithParamInterface<Ticks> {};
+
+TEST_P(OwnerFailsAtTick, AndTheSilentHolderStillCostsOneTimeout) {
+  const Ticks waited = wait_for_error(GetParam(), {node(2)});
+  EXPECT_GT(waited, kTicksPerTimeout / 2);
+  EXPECT_LT(waited, kTicksPerTimeout);
+  EXPECT_THAT(error_, testing::AnyOf(ErrorCode::kOwnerDied, ErrorCode::kObjectLost));
+}
+
+INSTANTIATE_TEST_SUITE_P(Verdicts, OwnerFailsAtTick, testing::Range(Ticks{0}, kTicksPerTimeout));
+
 }  // namespace
 }  // namespace plasmid
