@@ -45,9 +45,7 @@ void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message
   } else if (const auto drain = message.as<wire::Drain>(); drain && drain->draining == 0) {
     primaries_.on_drain_ended(node);
   } else if (const auto put = message.as<wire::Put>()) {
-    Call& call = begin(Kind::kSeal, node, {worker, put->tag});
-    call.must_be_refused = primaries_.was_draining(node, kNever);
-    add_item(call, put->ref.id, node);
+    on_put(begin(Kind::kSeal, node, {worker, put->tag}), put->ref);
   } else if (const auto verify = message.as<wire::Verify>()) {
     verified_[{worker, verify->tag}] = run_.now();
   } else if (const auto get = message.as<wire::Get>()) {
@@ -102,6 +100,11 @@ void Calls::add_item(Call& call, const ObjectId& id, NodeId reader) {
   call.items.push_back({object, reader});
   if (call.kind == Kind::kSeal) catalog_.presence(object, call.node);
   if (call.kind == Kind::kGet || call.is_sending()) catalog_.presence(object, reader);
+}
+
+void Calls::on_put(Call& call, const Ref& ref) {
+  call.must_be_refused = primaries_.was_draining(call.node, kNever);
+  add_item(call, ref.id, call.node);
 }
 
 void Calls::on_get(Call& call, std::span<const Ref> refs) {
