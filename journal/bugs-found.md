@@ -425,3 +425,9 @@ a message: sending a marked file showed that file in every such count. The test 
 
 ## Dask programs gave other answers, and `put` stored pointers
 Found by a review. [The Dask entry](dask.md) has the first. `put` took the buffer of a `dtype=object` array, which holds only addresses, because it never asked for the buffer's format.
+
+## A gather that shared a swarm waited behind every later gather
+Found by the fault test: a `get_many` of 1 MB with one freed object took 2.3 s to fail, with a timeout of 2 s (3d). We first blamed the freeze just
+before it, but a trace of slow fetches showed a healthy holder, and a swarm that was seldom given a grant. A swarm went to the back of its peer's queue
+after each grant. That is fair among large reads, but a shared swarm queues with small reads, which keep their places, so it got one piece for each pass through
+them. Only large reads take turns now. In four runs of the short fault test each way, the p99 of such gathers (up to 16 objects, no fault under way) fell from 1.37 s to 0.84 s.

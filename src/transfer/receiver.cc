@@ -168,10 +168,9 @@ Step Receiver::grant_next(Queue& queue, Window& window) {
       continue;
     }
     if (!window.is_under_ceiling(range->place.length)) return {Step::Kind::kAtCeiling};
-    // Swarms that read from one peer share it. Pushes keep their order.
-    if (want.is_in_swarm() && want.lane_ != Lane::kPushes) {
-      queue.wants.push_back(take_front(queue.wants));
-    }
+    // Large reads from one peer take turns. The other lanes keep their order: a swarm that went to
+    // the back there would get one piece for each pass through all the gathers that came after it.
+    if (want.lane_ == Lane::kLargeReads) queue.wants.push_back(take_front(queue.wants));
     grant(queue, want, *range, window);
     return {Step::Kind::kMoved, range->place.length};
   }

@@ -241,6 +241,19 @@ TEST_F(SharedSwarm, TakesFromANeighbourTheObjectsThatItHas) {
   EXPECT_THAT(take<wire::Got>(replies()), SizeIs(1));
 }
 
+TEST_F(SharedSwarm, IsNotPassedByGathersThatBeganLater) {
+  for (std::uint64_t number = 13; number <= 40; ++number) {
+    refs_.push_back(ref_of(number, 100 * kKiB));
+  }
+  const wire::SwarmKey swarm = start();
+  hear(1, encoded(wire::Availability{swarm, Holds::kWhole, 1}));
+  Items<wire::Get> later;
+  for (std::uint64_t number = 100; number < 300; ++number) later.push_back(ref_of(number, kKiB));
+  hear_worker(encoded(wire::Get{2}, later));
+  deliver(1);
+  EXPECT_EQ(take<wire::Got>(replies()).at(0).tag, 1);
+}
+
 TEST_F(SharedSwarm, IsLeftByAnObjectThatTheHolderLacksAndByNoOther) {
   constexpr std::uint64_t kMissing = 5;
   const wire::SwarmKey swarm = start();
