@@ -431,3 +431,7 @@ Found by the fault test: a `get_many` of 1 MB with one freed object took 2.3 s t
 before it, but a trace of slow fetches showed a healthy holder, and a swarm that was seldom given a grant. A swarm went to the back of its peer's queue
 after each grant. That is fair among large reads, but a shared swarm queues with small reads, which keep their places, so it got one piece for each pass through
 them. Only large reads take turns now. In four runs of the short fault test each way, the p99 of such gathers (up to 16 objects, no fault under way) fell from 1.37 s to 0.84 s.
+
+## An old proof undid a refused connection
+Found by reading. A pong that a node had sent on the probe link before it died could arrive after a connection to that node had been refused. The detector
+then forgot the refusal, and calls waited for another. Only a proof that is no older than the refused dial undoes the refusal now.

@@ -123,8 +123,10 @@ Failure Detector::blame(const Record& record) const {
 void Detector::on_proof(const Party& party, Time asked) {
   const Ticks due = context_.tick_at(asked) + kProbeAfter;
   Node& node = node_at(party.node);
-  node.trouble = Cause::kSilent;
-  node.refused = Time::min();
+  if (asked >= node.refused) {  // An older proof may be from the process that has since died.
+    node.trouble = Cause::kSilent;
+    node.refused = Time::min();
+  }
   node.record.due = std::max(node.record.due, due);
   if (Record* owner = party.owner ? find(party) : nullptr) owner->due = std::max(owner->due, due);
 }

@@ -171,6 +171,19 @@ TEST_F(Detection, ARefusalFailsOnlyTheCallsThatBeganBeforeItsDial) {
   EXPECT_TRUE(after_the_refusal.failure);
 }
 
+TEST_F(Detection, OnlyALaterProofUndoesARefusal) {
+  const Time before = now_;
+  pass(1);
+  core_.on_dial(peer(1));
+  reset(1, Cause::kRefused);
+  hear_on(probe_link_to(peer(1)), encoded(wire::NodePong{before.time_since_epoch().count(), 1}));
+  EXPECT_EQ(detector_.wait(call_, {peer(1)}, before).cause, Cause::kRefused);
+
+  pass(1);
+  hear(1, encoded(wire::NodePong{now_.time_since_epoch().count(), 1}));
+  EXPECT_FALSE(detector_.wait(call_, {peer(1)}, before));
+}
+
 TEST_F(Detection, NoOtherFailureOfALinkIsEvidence) {
   for (const Cause cause : {Cause::kReset, Cause::kUnreachable, Cause::kSilent}) {
     core_.on_dial(peer(1));
