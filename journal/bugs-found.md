@@ -435,3 +435,7 @@ them. Only large reads take turns now. In four runs of the short fault test each
 ## An old proof undid a refused connection
 Found by reading. A pong that a node had sent on the probe link before it died could arrive after a connection to that node had been refused. The detector
 then forgot the refusal, and calls waited for another. Only a proof that is no older than the refused dial undoes the refusal now.
+
+## A scatter whose only copy was unreadable blamed a bystander
+Found by the fault test on 20 machines: `NodeUnreachable` about a healthy node, where 6a promises `ObjectLost`. The owner took the cause from the last
+placement that failed, and a placement blames whichever node it asked last. The owner now remembers which holders have reported their copies unreadable, and names that disk.

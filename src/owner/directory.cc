@@ -129,6 +129,7 @@ void Directory::on_report(const wire::In<wire::Report>& report) {
     } else if (Location& location = record->find_or_add(reporter); !location.has_copy()) {
       location.set(location.role() == Role::kUnsure ? Role::kSpare : Role::kCached);
     }
+    if (held) record->find(reporter)->set_unreadable(change == wire::Change::kUnreadable);
     if (change == wire::Change::kDamaged) record->damaged = true;
     repairs_.on_reported(number, reporter, change == wire::Change::kHeld);
     repairs_.look_at(number, *record);

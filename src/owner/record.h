@@ -35,6 +35,9 @@ class Location {
   // never costs the home its primary: whatever stands in meanwhile is demoted when it is back.
   bool is_home() const { return (packed_ & kHome) != 0; }
   void set_home(bool home) { packed_ = home ? packed_ | kHome : packed_ & ~kHome; }
+  // Its holder's last report was that its disk does not give the copy back.
+  bool is_unreadable() const { return (packed_ & kUnreadable) != 0; }
+  void set_unreadable(bool is) { packed_ = is ? packed_ | kUnreadable : packed_ & ~kUnreadable; }
   // Its holder wants to be replaced.
   void step_down() {
     set(Role::kSpare);
@@ -48,7 +51,8 @@ class Location {
  private:
   static constexpr std::uint32_t kRoleMask = 0b0111;
   static constexpr std::uint32_t kHome = 0b1000;
-  static constexpr std::uint32_t kFlagBits = 4;
+  static constexpr std::uint32_t kUnreadable = 0b10000;
+  static constexpr std::uint32_t kFlagBits = 5;
 
   std::uint32_t packed_;
 };

@@ -151,10 +151,18 @@ std::vector<HolderIndex> Repairs::destinations() const {
   return holders;
 }
 
+// A placement that finds no copy blames whichever node it asked last. If the home has given way and
+// a live holder cannot read its copy, that disk is the reason.
 Failure Repairs::why_stuck(std::uint64_t number) const {
   const auto stuck = stuck_.find(number);
-  if (stuck != stuck_.end()) return stuck->second;
+  if (stuck != stuck_.end() && stuck->second.code != ErrorCode::kObjectLost) return stuck->second;
   const Record& record = records_.at(number);
+  const Location* unreadable =
+      best_of(record, [](const Location& at) { return at.has_copy() && at.is_unreadable(); });
+  if (unreadable != nullptr && std::ranges::none_of(record.locations, &Location::is_home)) {
+    return {ErrorCode::kObjectLost, Cause::kDiskFailed, holders_.address(unreadable->holder())};
+  }
+  if (stuck != stuck_.end()) return stuck->second;
   const ErrorCode code = record.damaged ? ErrorCode::kObjectCorrupt : ErrorCode::kObjectLost;
   if (record.locations.empty()) return {code, Cause::kNoCopy, self_.node};
   const HolderIndex home = record.locations.front().holder();

@@ -324,6 +324,24 @@ TEST_F(Repair, ACallWhoseOnlyCopyIsLostIsToldThatItsNodeIsUnreachable) {
   EXPECT_EQ(failure.cause, Cause::kSilent);
 }
 
+TEST_F(Repair, ACallWhoseOnlyCopyIsUnreadableIsToldOfThatDiskAndNotOfABystander) {
+  Ref scattered{.home = node(7)};
+  directory_.issue(scattered);
+  hear(encoded(wire::Replicate{from(0), 9, 2}, {scattered.id.number}));
+  hear(encoded(wire::Report{from(7), 1}, {{scattered.id.number, Change::kUnreadable}}));
+  for (auto places = take<wire::Place>(outbox_); !places.empty();
+       places = take<wire::Place>(outbox_)) {
+    for (const wire::Place& place : places) {
+      answer(place, place.to == node(7)
+                        ? Failure{ErrorCode::kObjectLost, Cause::kDiskFailed, node(7)}
+                        : Failure{ErrorCode::kObjectLost, Cause::kNoCopy, node(30)});
+    }
+  }
+  const Failure failure = take<wire::Replicated>(outbox_).at(0).items.at(0);
+  EXPECT_EQ(failure.code, ErrorCode::kObjectLost);
+  EXPECT_EQ(failure.node, node(7));
+}
+
 TEST_F(Repair, AnOwnerThatWasFrozenAsksWhetherItsHoldersGaveUpOnIt) {
   directory_.on_time(now_ += 10 * kTimeout);
   answer(placement_on(1));
