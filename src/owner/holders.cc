@@ -8,6 +8,7 @@ namespace {
 
 // Long, since finding out that a node is full costs a whole --full-timeout.
 constexpr Ticks kBeatsShunned = 60;
+constexpr Ticks kBeatsInTimeout = kTicksPerTimeout / kAskAfter;
 constexpr std::size_t kScoutedForDead = 8;
 
 // Neighbours by address usually share a rack. Steps of the golden section lead far from a node and
@@ -149,7 +150,9 @@ void Holders::beat(bool anything_to_guard) {
     Holder& holder = holders_[index];
     holder.probed = false;
     holder.guarded = holder.guarded && anything_to_guard;
-    if (holder.probing) ++holder.probe_age;
+    // A running node answers within a timeout. So this owner's own node has been frozen, perhaps
+    // for so long that the holder has dropped its copies as orphans.
+    if (holder.probing && ++holder.probe_age == kBeatsInTimeout) doubt(index);
     if (holder.probing || holder.wanted || holder.guarded || holder.down) check(index);
     if (holder.shunned_for > 0 && --holder.shunned_for > 0) idle_ = false;
   }

@@ -103,7 +103,7 @@ class Holders {
     bool probing = false;  // The node has yet to answer.
     bool probed = false;   // In this beat.
     News news = News::kNone;
-    Ticks probe_age = 0;  // In beats, as is this. It only guides the choice of new holders.
+    Ticks probe_age = 0;  // In beats, as is this. It never takes a holder for dead.
     Ticks shunned_for = 0;
   };
 
