@@ -12,7 +12,7 @@ using std::chrono::milliseconds;
 constexpr int kLatencySamples = 10;  // About as many as an average remembers.
 // Shorter hiccups are common on a busy machine, and over before another peer could help.
 constexpr Duration kShortestStall = milliseconds(150);
-constexpr int kRoundTripsToStall = 4;
+constexpr int kRoundTripsToStall = 3;
 
 }  // namespace
 
