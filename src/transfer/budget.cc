@@ -29,7 +29,7 @@ std::uint64_t largest_window(const Budget& budget) { return budget.half() / 4; }
 }  // namespace
 
 std::uint64_t Window::size() const {
-  return size_with(budget_.last_lone_read_ > context_.now - kShortFor ? kShortSlack : kSlack);
+  return size_with(budget_.last_lone_read_ > context_.now - kShortFor ? kShortSlack : milliseconds(KNOB("SLACK", 3)));
 }
 
 // The least latency is that of the nearest peer ever heard from, so far ones have their own term.

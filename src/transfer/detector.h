@@ -38,11 +38,12 @@ class Detector {
   class Watch {
    public:
     Watch(Detector& detector, const Party& party);
-    Watch(const Watch&) = delete;
+    Watch(const Watch& other);
     Watch& operator=(const Watch&) = delete;
     ~Watch();
 
-    PeerId node() const;
+    const Party& party() const;
+    PeerId node() const { return party().node; }
 
    private:
     friend class Detector;
@@ -83,6 +84,7 @@ class Detector {
   // For how many ticks a proof has been overdue.
   Ticks overdue(const Watch& watch) const { return overdue(watch.record_); }
   Ticks overdue(PeerId node) const;
+  bool owes_proof(const Watch& watch) const;
   // A probe has gone unanswered for about a tick. That is a reason to look elsewhere, and no more.
   bool is_suspect(PeerId node) const;
   // The last pong on its usual link was slow to come.
@@ -164,8 +166,10 @@ inline Detector::Watch::Watch(Detector& detector, const Party& party)
   ++record_.watches;
 }
 
+inline Detector::Watch::Watch(const Watch& other) : record_(other.record_) { ++record_.watches; }
+
 inline Detector::Watch::~Watch() { --record_.watches; }
 
-inline PeerId Detector::Watch::node() const { return record_.party.node; }
+inline const Party& Detector::Watch::party() const { return record_.party; }
 
 }  // namespace plasmid

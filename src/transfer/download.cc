@@ -48,13 +48,18 @@ void Download::share(std::span<Download* const> downloads, PeerId holder) {
 
 void Download::take_from(PeerId holder) {
   if (std::exchange(has_started_, true)) is_referable_ = false;
-  if (swarm() != nullptr && swarm()->is_shared() && swarm()->holder() != holder) leave_swarm();
   if (swarm() != nullptr) return tools_.swarms.turn_to(*swarm(), holder);
   if (!copy_->layout().is_small()) {
     return tools_.swarms.start(std::array<Swarm::Member*, 1>{this}, holder, lane());
   }
   aim_at(holder, tools_.peers.links());
   tools_.receiver.queue(*this);
+}
+
+void Download::insist_on(PeerId holder) {
+  if (swarm() == nullptr || swarm()->holder() == holder) return;
+  if (std::exchange(has_insisted_, true)) go_alone();
+  take_from(holder);
 }
 
 void Download::let_holder_go() { cancel(); }
@@ -88,7 +93,7 @@ bool Download::land(Want& from, const Landed& piece) {
   if (piece.block != layout.root() && !copy_->has(layout.root())) return false;
   if (piece.checksum != layout.expected(tools_.store.bytes(*copy_), copy_->checksum, piece.block)) {
     ++tools_.context.errors.bad_blocks;
-    ++from.mismatches;
+    from.note_mismatch(piece.granted_at, tools_.context.now);
     is_referable_ = false;
     tools_.peers.send(from.peer(), wire::Audit{id(), piece.block});
     // The fault may be in this node's own list of checksums.

@@ -51,6 +51,9 @@ class Download final : public ListHook<Download>, private Want, public Swarm::Me
   static void share(std::span<Download* const> downloads, PeerId holder);
   // Starts, or turns to another holder. Blocks that have landed are kept.
   void take_from(PeerId holder);
+  // For a download that gets nothing from a shared swarm whose holder is another. It offers the
+  // swarm its own holder once more, and the next time goes on by itself.
+  void insist_on(PeerId holder);
   // Asks no more of the holder. A swarm's other members are still asked.
   void let_holder_go();
   // Leaves a shared swarm, for one of its own.
@@ -82,6 +85,7 @@ class Download final : public ListHook<Download>, private Want, public Swarm::Me
   std::uint32_t missing_blocks_;
   bool is_referable_;
   bool has_started_ = false;
+  bool has_insisted_ = false;
   ErrorCode failure_ = ErrorCode::kCancelled;
   std::optional<Setback> setback_;
 };

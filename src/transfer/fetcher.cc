@@ -203,6 +203,7 @@ void Fetcher::poll(PeerId holder, List<Fetch, Calm>& fetches) {
     fetches.push_back(take_front(fetches));
     const Swarm* swarm = fetch.download ? fetch.download->swarm() : nullptr;
     if (swarm != nullptr && swarm->is_fed()) continue;
+    if (swarm != nullptr) fetch.download->insist_on(holder);
     searches_.questions.ask({holder}, fetch.poll);
     searches_.detector.probe_now(party_for(fetch, holder));
   }

@@ -93,7 +93,14 @@ class Want : public ListHook<Want> {
 
   // A fault on the wire is worth another try. The same fault this often is not.
   bool is_faulty() const { return mismatches >= 8; }
-  std::uint8_t mismatches = 0;  // Blocks in a row that have failed their check.
+  // Pieces that were already on their way at the last mismatch count as the same fault. A holder
+  // that gave this node up while it was frozen may have reused the pages of them all.
+  void note_mismatch(Time granted_at, Time now) {
+    if (mismatches > 0 && granted_at < last_mismatch_) return;
+    ++mismatches;
+    last_mismatch_ = now;
+  }
+  std::uint8_t mismatches = 0;  // In a row.
 
  protected:
   ~Want() { cancel(); }
@@ -114,6 +121,7 @@ class Want : public ListHook<Want> {
   Lane lane_;
   PeerId peer_ = kSelf;
   std::uint32_t granted_count_ = 0;
+  Time last_mismatch_;
   Links* links_ = nullptr;
   List<Granted> granted_;
 };

@@ -9,6 +9,7 @@ using std::chrono::milliseconds;
 
 // A whole swarm may be searching, and one of its first few holders will nearly always do.
 constexpr std::uint32_t kFirstHolders = 8;
+constexpr std::size_t kMostAskedAtOnce = 16;
 // For a party that may hold up a verdict while it answers, but has no time to be away.
 constexpr Ticks kShortPatience = 2;
 // For reports that are already on their way to reach the owner.
@@ -29,14 +30,44 @@ Search::Search(Tools& tools, const Ref& ref)
 }
 
 void Search::ask(const Party& party) {
-  const PeerId peer = party.node;
-  const auto [entry, is_new] =
-      candidates_.try_emplace(peer, tools_.detector, party, lookup_.object, listed_);
-  if (is_new) {
-    find_or_make(tools_.candidates, peer).push_back(entry->second);
-    tools_.detector.probe_now(party);
+  if (const auto known = candidates_.find(party.node); known != candidates_.end()) {
+    return tools_.questions.ask({party.node}, known->second.question);
   }
-  tools_.questions.ask({peer}, entry->second.question);
+  if (candidates_.size() < kMostAskedAtOnce) return add_candidate(party, listed_);
+  const auto index = static_cast<std::size_t>(party.node);
+  is_reserve_.resize(std::max(is_reserve_.size(), index + 1));
+  if (is_reserve_[index]) return;
+  is_reserve_[index] = true;
+  reserves_.push_back({{tools_.detector, party}, listed_});
+  tools_.detector.probe_now(party);
+}
+
+void Search::add_candidate(const Party& party, Time unlisted_at) {
+  const auto [entry, is_new] =
+      candidates_.try_emplace(party.node, tools_.detector, party, lookup_.object, unlisted_at);
+  if (!is_new) return;
+  find_or_make(tools_.candidates, party.node).push_back(entry->second);
+  tools_.detector.probe_now(party);
+  tools_.questions.ask({party.node}, entry->second.question);
+}
+
+void Search::call_up_reserves(Time since) {
+  const Detector& detector = tools_.detector;
+  const auto may_answer = [&](const auto& entry) {
+    return !is_denied(entry.second, since) && detector.overdue(entry.second.watch) == 0;
+  };
+  if (reserves_.empty() || std::ranges::any_of(candidates_, may_answer)) return;
+  std::vector<Reserve> left;
+  std::size_t called = 0;
+  for (const Reserve& reserve : reserves_) {
+    if (called == kFirstHolders || detector.owes_proof(reserve.watch)) {
+      left.push_back(reserve);
+    } else {
+      add_candidate(reserve.watch.party(), reserve.unlisted_at);
+      ++called;
+    }
+  }
+  reserves_.swap(left);
 }
 
 void Search::on_claim(PeerId peer) {
@@ -103,13 +134,16 @@ Ticks Search::deadline(Time since, const Prospects& swarm) const {
   } else if (listed_ < final_list_due(since, swarm)) {
     await(owner_watch_, std::max({since, started_, swarm.last_block}), kShortPatience);
   }
-  for (const auto& [peer, candidate] : candidates_) {
-    if (is_denied(candidate, since)) continue;
-    // Repairs name new holders for as long as an object is lost, and each may be dead too.
+  // Repairs name new holders for as long as an object is lost, and each may be dead too.
+  const auto await_holder = [&](const Detector::Watch& holder, Time unlisted_at) {
     const Time began = std::max(since, started_);
-    candidate.unlisted_at >= began ? await(candidate.watch, began, kShortPatience)
-                                   : await(candidate.watch, since, Detector::kPatience);
+    unlisted_at >= began ? await(holder, began, kShortPatience)
+                         : await(holder, since, Detector::kPatience);
+  };
+  for (const auto& [peer, candidate] : candidates_) {
+    if (!is_denied(candidate, since)) await_holder(candidate.watch, candidate.unlisted_at);
   }
+  for (const Reserve& reserve : reserves_) await_holder(reserve.watch, reserve.unlisted_at);
   for (const Detector::Watch* feeder : swarm.feeders) {
     await(*feeder, std::max(since, swarm.last_block), kShortPatience);
   }
@@ -157,7 +191,9 @@ Time Search::pursue(Time since, const Prospects& swarm) {
     const bool is_stale = candidate.has_claimed ? is_due : !is_denied(candidate, since);
     if (is_stale) tools_.questions.ask({peer}, candidate.question);
   }
-  return std::min(is_due ? kNever : due, context.now + context.length_of(kAskAfter));
+  call_up_reserves(since);
+  return std::min(is_due ? kNever : due,
+                  context.now + context.length_of(reserves_.empty() ? kAskAfter : 1));
 }
 
 WaitReason Search::wait_reason() const {

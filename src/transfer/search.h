@@ -6,6 +6,7 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "transfer/detector.h"
 #include "transfer/questions.h"
@@ -73,6 +74,15 @@ class Search {
   WaitReason wait_reason() const;
 
  private:
+  // A holder beyond the first few. Its node is probed, but it is asked about the object only once it
+  // has answered and the others have not helped. A whole cluster may hold each of many objects.
+  struct Reserve {
+    Detector::Watch watch;
+    Time unlisted_at;
+  };
+
+  void add_candidate(const Party& party, Time unlisted_at);
+  void call_up_reserves(Time since);
   bool is_denied(const Candidate& candidate, Time since) const {
     return candidate.denied_at >= since;
   }
@@ -91,6 +101,8 @@ class Search {
   Time last_denial_ = Time::min();
   Failure loss_;  // What the waiters are told, unless a candidate is silent.
   std::map<PeerId, Candidate> candidates_;
+  std::vector<Reserve> reserves_;
+  std::vector<bool> is_reserve_;  // By PeerId.
 };
 
 template <class Healthy>

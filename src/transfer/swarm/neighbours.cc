@@ -45,6 +45,22 @@ void Swarm::ask_holder() {
   ask_again(*source, is_lonely);
 }
 
+// While blocks are landing, many relays have some object that this node lacks.
+void Swarm::consider(PeerId peer) {
+  if (const Source* source = find_source(peer)) return promote_if_needed(*source);
+  if (!has_healthy_holder() && (has_room() || !is_fed())) subscribe(peer);
+}
+
+bool Swarm::has_healthy_holder() {
+  const Source* source = find_source(holder_);
+  return source != nullptr && source->is_whole() && !tools_.detector.is_suspect(holder_) &&
+         !tools_.receiver.is_stalled(holder_);
+}
+
+void Swarm::promote_if_needed(const Source& source) {
+  if (is_shared() && source.is_whole() && !has_healthy_holder()) holder_ = source.peer();
+}
+
 void Swarm::subscribe(PeerId peer, bool wants_neighbours) {
   if (peer == kSelf || find_source(peer) != nullptr || contains(barred_, peer)) return;
   Source& source = sources_.emplace_back(*this, peer);
@@ -76,10 +92,17 @@ void Swarm::forget_source(Source& source) {
   wake_sources();
 }
 
+// A neighbour is tried once more, or a reset of many links would leave the rings in pieces.
 void Swarm::on_reset(Tools& tools, PeerId peer) {
-  List<Source>* sources = find_stable(tools.sources, peer);
-  if (sources == nullptr) return;
-  for_each_member(*sources, [](Source& source) { source.swarm.forget_source(source); });
+  List<Source> sources;
+  if (List<Source>* at_peer = find_stable(tools.sources, peer)) sources.swap(*at_peer);
+  while (!sources.empty()) {
+    Source& source = take_front(sources);
+    Swarm& swarm = source.swarm;
+    const bool was_neighbour = source.feeds() && peer != swarm.holder_;
+    swarm.forget_source(source);
+    if (was_neighbour && !swarm.is_over()) swarm.subscribe(peer, false);
+  }
 }
 
 // Everyone goes to the holder first, so it has no place on the rings.

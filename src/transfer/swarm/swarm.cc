@@ -289,6 +289,7 @@ void Swarm::on_availability(PeerId peer, const wire::In<wire::Availability>& ava
     return on_refused(*source, nullptr, holds, asked);
   }
   note_holds(*source, holds);
+  promote_if_needed(*source);
   if (is_part && peer == holder_) on_refused(*source, nullptr, holds, asked);
   if (is_over()) return;
   source->state = availability.has_slot != 0 ? Source::State::kServing : Source::State::kTurnedAway;
@@ -407,8 +408,10 @@ void Swarms::start(Members members, PeerId holder, Lane lane) {
 }
 
 void Swarms::turn_to(Swarm& swarm, PeerId holder) {
+  const bool is_running = swarms_.at(swarm.key()).counted_at.has_value();
+  if (is_running && swarm.is_shared() && swarm.holder() != holder) return swarm.consider(holder);
   swarm.set_holder(holder);
-  if (swarms_.at(swarm.key()).counted_at) return swarm.ask_holder();
+  if (is_running) return swarm.ask_holder();
   swarm.unlink();
   find_or_make(lines_, holder).waiting.push_back(swarm);
   run_waiting(holder);

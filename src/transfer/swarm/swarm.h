@@ -80,6 +80,8 @@ class Swarm : public ListHook<Swarm> {
   void set_holder(PeerId holder) { holder_ = holder; }
   // Subscribes at the holder, unless it is a source already.
   void ask_holder();
+  // For a shared swarm: the peer has one of its objects, and becomes its holder if it has them all.
+  void consider(PeerId peer);
 
   // A block has landed within the last tick.
   bool is_fed() const { return last_block_ > tools_.context.now - tools_.context.length_of(1); }
@@ -155,6 +157,8 @@ class Swarm : public ListHook<Swarm> {
   Source* find_source(PeerId peer);
   void subscribe(PeerId peer, bool wants_neighbours = true);
   void ask_again(Source& source, bool wants_neighbours = true);
+  bool has_healthy_holder();
+  void promote_if_needed(const Source& source);
   void remove_source(Source& source);
   void forget_source(Source& source);
   bool has_room() const;

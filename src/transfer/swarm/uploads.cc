@@ -7,6 +7,8 @@ namespace plasmid {
 namespace {
 
 constexpr int kStrangers = 3;
+// Each may keep a table alive. A peer that is turned away asks again when it starves.
+constexpr std::size_t kMostSlotsForPeer = 1024;
 
 // What a seeder shows in one round trip, to all its subscribers together: enough to fill a fast
 // link, and little enough that the first to come does not get it all.
@@ -35,7 +37,10 @@ Uploads::Slot* Uploads::Table::slot_of(PeerId peer) {
 bool Uploads::on_subscribe(PeerId peer, const wire::Subscribe& request, const Bitmap* landed) {
   const wire::SwarmKey key = request.swarm;
   wire::Holds holds = landed != nullptr ? wire::Holds::kPart : sender_.holds(request.first);
-  if (holds != wire::Holds::kPart && holds != wire::Holds::kWhole) {
+  const auto* slots = find_in(slots_by_peer_, peer);
+  const bool is_greedy =
+      slots != nullptr && slots->size() >= kMostSlotsForPeer && !slots->contains(key);
+  if (is_greedy || (holds != wire::Holds::kPart && holds != wire::Holds::kWhole)) {
     tell(peer, key, holds, false);
     return false;
   }
