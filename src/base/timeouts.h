@@ -1,4 +1,4 @@
-// Every deadline that follows from --timeout, in one place.
+// The unit of time that follows from --timeout, and the periods that several parts share.
 //
 // Silence is counted in ticks that this process has lived through, not read off the clock. A node
 // that was itself frozen or starved therefore wakes to one tick, not to a cluster of dead peers.

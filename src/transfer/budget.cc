@@ -12,7 +12,9 @@ constexpr std::uint64_t kFewestPieces = 12;
 constexpr std::uint64_t kSmallestWindow = 512 * kKiB;
 
 // Beyond the round trip, a window covers the time for which either end may be busy elsewhere.
-constexpr Duration kSlack = milliseconds(3);
+constexpr Duration kSlack = milliseconds(8);
+// A peer that takes longer than this to answer is busy.
+constexpr Duration kPrompt = milliseconds(3);
 // Slack is also the queue that a lone read finds, in the switch and in the sockets at both ends.
 constexpr Duration kShortSlack = std::chrono::microseconds(500);
 constexpr Duration kShortFor = milliseconds(500);
@@ -29,7 +31,7 @@ std::uint64_t largest_window(const Budget& budget) { return budget.half() / 4; }
 }  // namespace
 
 std::uint64_t Window::size() const {
-  return size_with(budget_.last_lone_read_ > context_.now - kShortFor ? kShortSlack : milliseconds(KNOB("SLACK", 3)));
+  return size_with(budget_.last_lone_read_ > context_.now - kShortFor ? kShortSlack : kSlack);
 }
 
 // The least latency is that of the nearest peer ever heard from, so far ones have their own term.
@@ -57,7 +59,7 @@ bool Window::is_under_ceiling(std::uint64_t length) const {
 
 // Three packets and the wakings that they cause take a node as long as this much payload does. It
 // matters only when peers are slow to answer: asking hundreds at once then adds to their load.
-std::uint64_t Window::cost_of_exchange() const { return usual_latency_ > kSlack ? 64 * kKiB : 0; }
+std::uint64_t Window::cost_of_exchange() const { return usual_latency_ > kPrompt ? 64 * kKiB : 0; }
 
 // Several peers cover for each other while one is busy elsewhere.
 std::uint64_t Window::pieces_of(std::uint64_t length, std::size_t peers) const {

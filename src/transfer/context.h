@@ -6,7 +6,6 @@
 #include <cstdint>
 #include <vector>
 
-#include "base/knob.h"
 #include "base/random.h"
 #include "base/time.h"
 #include "base/timeouts.h"

@@ -253,7 +253,7 @@ Search* Fetcher::recover(Fetch& fetch) {
   for (const PeerId peer : {holder, searches_.peers.id_of(fetch.ref.home), fetch.pusher}) {
     ask(fetch, peer);
   }
-  search.on_claim(holder);
+  search.on_claim(holder);  // It stays the holder until it denies that, or another is healthy.
   if (holder == kSelf) fetch.holder.reset();
   if (leases_.is_reporting_damage(fetch.ref.id)) {
     search.note_damage(denial_of(wire::Holds::kDamaged, searches_.context.settings.self));

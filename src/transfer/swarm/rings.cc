@@ -6,16 +6,16 @@
 
 namespace plasmid {
 
-// Without a label, a ring goes through the addresses in several passes, and takes every third or
-// every seventh on each. So the rings give a node different neighbours, all of them near.
+// Without a label, a ring goes through the addresses in several passes, and takes every fourth or
+// every sixth on each. So the rings give a node different neighbours, all of them near.
 Rings::Place Rings::place_of(PeerId peer, std::size_t ring) const {
-  constexpr std::array<std::uint32_t, 3> kPasses{3, 7, 1};
-  constexpr std::uint32_t kOneTravellerIn = 4;
+  constexpr std::array<std::uint32_t, 3> kPasses{1, 4, 6};
+  constexpr std::uint32_t kOneTravellerIn = 3;
   const Address& address = peers_->address(peer);
   const std::uint64_t hash = checksum_of(bytes_of(hash_value(address) + ring));
-  if (ring == 2 && (hash >> 32U) % KNOB("FAR", kOneTravellerIn) == 0) return {~0U, hash};
+  if (ring == 2 && (hash >> 32U) % kOneTravellerIn == 0) return {~0U, hash};
   const auto rack = static_cast<std::uint32_t>(peers_->rack(peer));
-  if (rack != 0 || KNOB("HASH", 0)) return {rack << 8U, hash};
+  if (rack != 0) return {rack << 8U, hash};
   std::uint64_t host = 0;
   for (const std::uint8_t byte : std::span(address.ip).last(6)) host = (host << 8U) | byte;
   return {static_cast<std::uint32_t>((host + address.port) % kPasses[ring]),
