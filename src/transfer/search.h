@@ -74,8 +74,8 @@ class Search {
   WaitReason wait_reason() const;
 
  private:
-  // A holder beyond the first few. Its node is probed, but it is asked about the object only once it
-  // has answered and the others have not helped. A whole cluster may hold each of many objects.
+  // A holder beyond the first few. Its node is probed, but it is asked about the object only once
+  // it has answered and the others have not helped. A whole cluster may hold each of many objects.
   struct Reserve {
     Detector::Watch watch;
     Time unlisted_at;

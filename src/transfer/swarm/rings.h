@@ -5,9 +5,9 @@
 // carries the same load in both directions. Swarms among the same nodes also share their
 // connections and their packets, whichever nodes their sources are.
 //
-// The rings are sorted by rack, or else by address, which keeps most traffic off the racks' uplinks.
-// On the third ring, one node in three has a random place among the others that do, so that any two
-// nodes are only a few hops apart.
+// The rings are sorted by rack, or else by address, which keeps most traffic off the racks'
+// uplinks. On the third ring, one node in three has a random place among the others that do, so
+// that any two nodes are only a few hops apart.
 #pragma once
 
 #include <array>

@@ -99,24 +99,31 @@ TEST_F(Reader, WaitsOutAShortCutOfARelayThatHasBecomeTheOnlyHolder) {
   EXPECT_TRUE(replies().empty());
 }
 
-TEST_F(Reader, AsksEachSilentHolderOnlyOnce) {
+TEST_F(Reader, ProbesEachSilentHolderButAsksOnlyAFewAndThoseOnce) {
   search_among_many();
   pass(kAWhile + kAskAfter);
   for (int other = 2; other <= 101; ++other) {
-    EXPECT_THAT(take<wire::Query>(sent_to(other)), SizeIs(1));
+    EXPECT_THAT(take<wire::NodePing>(sent_to(other)), testing::Not(IsEmpty()));
+    EXPECT_THAT(take<wire::Query>(sent_to(other)), SizeIs(other <= 16 ? 1 : 0));
   }
+}
+
+TEST_F(Reader, FindsTheOneHolderOfAHundredThatAnswers) {
+  search_among_many();
+  for (Ticks tick = 0; tick < kAskAfter; ++tick, pass(1)) answer_as_holder(101, Holds::kWhole);
+  EXPECT_THAT(take<wire::Subscribe>(sent_to(101)), SizeIs(1));
 }
 
 TEST_F(Reader, LetsMostHoldersGoOnceOneHasAnswered) {
   search_among_many();
-  answer(101, Holds::kWhole);
-  ASSERT_EQ(answer(101, Holds::kWhole), 1) << "the reader has subscribed";
-  for (int other = 2; other <= 100; ++other) sent_to(other).clear();
+  answer(2, Holds::kWhole);
+  ASSERT_EQ(answer(2, Holds::kWhole), 1) << "the reader has subscribed";
+  for (int other = 3; other <= 101; ++other) sent_to(other).clear();
   pass(kAskAfter);
   std::size_t pinged = 0;
-  for (int other = 2; other <= 100; ++other) pinged += take<wire::NodePing>(sent_to(other)).size();
+  for (int other = 3; other <= 101; ++other) pinged += take<wire::NodePing>(sent_to(other)).size();
   EXPECT_LE(pinged, Uploads::kSlotsAtRelay);
-  EXPECT_THAT(take<wire::Unsubscribe>(sent_to(101)), IsEmpty());
+  EXPECT_THAT(take<wire::Unsubscribe>(sent_to(2)), IsEmpty());
 }
 
 // A get of a large object from nodes 1 to 3, which all have it whole.
@@ -167,6 +174,28 @@ TEST_F(Downloader, GivesTheGrantsOfAStalledSourceToTheOthers) {
   deliver_all_but_from_3();
   EXPECT_TRUE(store_.find(ref_.id)->is_whole());
   EXPECT_EQ(transfer_.receiver().place_of(peer(3), 0), std::nullopt) << "a late piece has no place";
+}
+
+TEST_F(Downloader, TriesANeighbourAgainAfterAReset) {
+  reset(2);
+  EXPECT_THAT(take<wire::Subscribe>(sent_to(2)), SizeIs(1));
+  reset(2);
+  EXPECT_THAT(take<wire::Subscribe>(sent_to(2)), IsEmpty());
+}
+
+TEST_F(Reader, TakesABurstOfBadPiecesForOneFault) {
+  hear(1, encoded(
+              wire::Availability{take<wire::Subscribe>(sent_to(1)).at(0).swarm, Holds::kWhole, 1}));
+  const auto grants = take<wire::Grant>(sent_to(1));
+  ASSERT_GT(grants.size(), 9);
+  pass_time(milliseconds(1));
+  for (const wire::Grant& grant : grants) {
+    const bool is_root = grant.block == Layout(ref_.size).root();
+    transfer_.receiver().land(peer(1), {grant.length}, is_root ? ref_.checksum : 1);
+  }
+  core_.flush();
+  EXPECT_THAT(take<wire::Unsubscribe>(sent_to(1)), IsEmpty());
+  EXPECT_THAT(take<wire::Grant>(sent_to(1)), testing::Not(IsEmpty()));
 }
 
 TEST_F(Reader, LeavesWithAStalledSourceWhatNoOtherHas) {
@@ -268,6 +297,19 @@ TEST_F(SharedSwarm, IsLeftByAnObjectThatTheHolderLacksAndByNoOther) {
   EXPECT_THAT(deliver(2), SizeIs(1));
   const auto got = take<wire::Got>(replies()).at(0);
   for (const wire::Outcome& outcome : got.items) EXPECT_FALSE(outcome.failure);
+}
+
+TEST_F(SharedSwarm, MovesAsAWholeToASecondHolder) {
+  for (Ref& ref : refs_) ref.home = node(2);
+  hear_worker(encoded(wire::Get{1}, refs_));
+  const wire::SwarmKey swarm = take<wire::Subscribe>(sent_to(2)).at(0).swarm;
+  reset(2);
+  answer_as_owner({node(3)});
+  answer_as_holder(3, Holds::kWhole);
+  EXPECT_THAT(take<wire::Grant>(sent_to(3)), IsEmpty());
+  ASSERT_EQ(take<wire::Subscribe>(sent_to(3)).at(0).swarm, swarm);
+  hear(3, encoded(wire::Availability{swarm, Holds::kWhole, 1}));
+  EXPECT_THAT(deliver(3), SizeIs(refs_.size()));
 }
 
 TEST_F(SharedSwarm, BreaksUpIfTheHolderLacksItsFirstObject) {
