@@ -91,6 +91,11 @@ bool Detector::is_suspect(PeerId node) const {
   return late > 1 || (late == 1 && is_late(find_node(node)->record.pinged[kUsualLink]));
 }
 
+bool Detector::is_unreachable(PeerId node) const {
+  const Node* known = find_node(node);
+  return known != nullptr && known->trouble != Cause::kSilent && known->trouble != Cause::kReset;
+}
+
 bool Detector::is_backed_up(PeerId node) const {
   const Node* known = find_node(node);
   return known != nullptr && known->late_answer > context_.now - context_.settings.timeout;

@@ -87,6 +87,8 @@ class Detector {
   bool owes_proof(const Watch& watch) const;
   // A probe has gone unanswered for about a tick. That is a reason to look elsewhere, and no more.
   bool is_suspect(PeerId node) const;
+  // The last dial to it failed outright, and it has given no proof since.
+  bool is_unreachable(PeerId node) const;
   // The last pong on its usual link was slow to come.
   bool is_backed_up(PeerId node) const;
   // Whether a ping is open on that link.

@@ -153,7 +153,7 @@ void Fetcher::audit(const ObjectId& id, std::uint32_t block) {
 
 bool Fetcher::is_healthy(PeerId peer) const {
   return peer != kSelf && !searches_.detector.is_suspect(peer) &&
-         !downloads_.receiver.is_stalled(peer);
+         !searches_.detector.is_unreachable(peer) && !downloads_.receiver.is_stalled(peer);
 }
 
 // A swarm of many objects would bury the holder and the owner if each object were asked about. So
@@ -398,7 +398,8 @@ bool Fetcher::settle_on_holder(Fetch& fetch) {
   if (!claimant) return false;
   if (fetch.holder) {
     const bool is_coming = fetch.download && fetch.download->is_in_flight() &&
-                           !downloads_.receiver.is_stalled(fetch.holder->node());
+                           !downloads_.receiver.is_stalled(fetch.holder->node()) &&
+                           !searches_.detector.is_unreachable(fetch.holder->node());
     if (is_coming || !is_healthy(*claimant)) return false;
   }
   rely_on(fetch, *claimant);

@@ -59,6 +59,14 @@ TEST_F(Recovery, ABrokenLinkStartsASearchAtOnce) {
   EXPECT_EQ(offer_second_holder(), 1);
 }
 
+TEST_F(Recovery, ALaterFetchFromAHomeThatRefusedDoesNotWaitForAStall) {
+  hear_worker(encoded(wire::Cancel{1}));
+  core_.on_reset(peer(2), Cause::kRefused);
+  pass(kAWhile);
+  hear_worker(encoded(wire::Get{2}, {ref_on_2(2, kKiB)}));
+  EXPECT_EQ(offer_second_holder(), 1);
+}
+
 TEST_F(Recovery, ADenialFromBeforeACallBeganIsNoAnswerToIt) {
   sent_to(2).clear();
   land(2, {});
