@@ -439,3 +439,8 @@ then forgot the refusal, and calls waited for another. Only a proof that is no o
 ## A scatter whose only copy was unreadable blamed a bystander
 Found by the fault test on 20 machines: `NodeUnreachable` about a healthy node, where 6a promises `ObjectLost`. The owner took the cause from the last
 placement that failed, and a placement blames whichever node it asked last. The owner now remembers which holders have reported their copies unreadable, and names that disk.
+
+## A paused worker was told that it had died
+Found by the fault test. A worker that was stopped for over a timeout during its own `put_many(copies=2)` or `free` woke to `OwnerDied` about itself, and the
+objects that it was putting were freed. Its node timed the request like one to any other owner. But a worker can hear of its own silence only once that is over, so only its end
+fails such a request now. The simulator had demanded an answer during the pause. It now demands one afterwards, and rejects that error.

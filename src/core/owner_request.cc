@@ -11,8 +11,12 @@ OwnerRequest::OwnerRequest(Worker& worker, wire::Tag tag, const wire::Route& rou
       number_(worker.tools().next_owner_request++),
       owner_requests_(worker.tools().owner_requests) {}
 
+// A worker that asks itself could hear of its own silence only once that was over. So only its end
+// as an owner fails such a request.
 void OwnerRequest::start() {
-  const Failure failure = transfer_.detector().wait(*this, {owner_node_, route_.owner}, asked_at_);
+  const bool asks_itself = owner_node_ == kSelf && route_.owner == worker_.id();
+  const Time since = asks_itself ? kNever : asked_at_;
+  const Failure failure = transfer_.detector().wait(*this, {owner_node_, route_.owner}, since);
   if (failure) return on_party_failed(failure);
   owner_requests_.emplace(number_, this);
   find_or_make(worker_.tools().requests_by_node, owner_node_).push_back(*this);

@@ -67,7 +67,7 @@ class Detector {
   Detector(const Context& context, Peers& peers) : context_(context), peers_(peers) {}
 
   // `since` is when the call began. If the party has already failed that call, this gives the
-  // failure instead of waiting.
+  // failure instead of waiting. With kNever, only word that the owner has ended fails the call.
   [[nodiscard]] Failure wait(Wait& wait, const Party& party, Time since);
   // Probes the party now, instead of when its last proof has aged. REQUIRES: it is being probed.
   void probe_now(const Party& party);

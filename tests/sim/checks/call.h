@@ -27,9 +27,20 @@ struct Call {
   };
 
   bool is_sending() const { return kind == Kind::kSeal || kind == Kind::kPush; }
+  // The caller is the owner that must answer it.
+  bool asks_itself() const {
+    const bool asks_owner =
+        kind == Kind::kFree || kind == Kind::kLocate || kind == Kind::kReplicate;
+    return asks_owner && items.front().object.ref.id.owner == worker;
+  }
+  // While this is broken, the caller's own pause is what keeps the call from returning.
+  Path own_path() const {
+    return {node, node, asks_itself() ? std::optional(worker) : std::nullopt};
+  }
 
   Kind kind;
   NodeId node;
+  OwnerId worker;
   Time start;
   std::uint64_t order;  // Among all calls.
   std::string name;

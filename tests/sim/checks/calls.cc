@@ -91,7 +91,7 @@ Call& Calls::begin(Kind kind, NodeId node, const Key& key) {
       fmt::format("{} tag={} of {} on n{}", kNames.at(static_cast<std::size_t>(kind)), key.second,
                   short_name(key.first), node);
   if (!std::exchange(is_watching_, true)) run_.after({}, [this] { watch_deadlines(); });
-  return pending_.emplace(key, Call{kind, node, run_.now(), begun_++, std::move(name)})
+  return pending_.emplace(key, Call{kind, node, key.first, run_.now(), begun_++, std::move(name)})
       .first->second;
 }
 
@@ -150,6 +150,10 @@ void Calls::on_outcomes(const Call& call, std::span<const wire::Outcome> outcome
   for (std::size_t i = 0; i < call.items.size(); ++i) {
     const Call::Item& item = call.items[i];
     const Failure& failure = outcomes[call.kind == Kind::kFree ? 0 : i].failure;
+    if (call.asks_itself() && failure.code == ErrorCode::kOwnerDied &&
+        item.object.owner.ended == kNever) {
+      run_.violate("2b no false error", "{} was told that it had died", call.name);
+    }
     if (call.kind == Kind::kReplicate) {
       primaries_.judge_replication(call, item.object, failure);
       spread_.judge(item.object);
@@ -209,7 +213,7 @@ void Calls::watch_deadlines() {
 
 const Call* Calls::unanswered() const {
   for (const auto& [key, call] : pending_) {
-    if (outages_.broken_since({call.node, call.node}) != kNever) continue;
+    if (outages_.broken_since(call.own_path()) != kNever) continue;
     if (call.kind == Kind::kPush && crowding_[call.items.front().reader] == kNever) continue;
     return &call;
   }

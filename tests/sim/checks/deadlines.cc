@@ -28,7 +28,7 @@ void Deadlines::check(Call& call) {
   if ((call.is_stream || is_repeat) && is_asked_anew) return;
   // Time runs only while the node does, and while its messages are not stuck behind payload.
   if (outages_.last_backlog(call.node) >= long_ago) return;
-  if (outages_.longest_break({call.node, call.node}, long_ago) > Duration{}) return;
+  if (outages_.longest_break(call.own_path(), long_ago) > Duration{}) return;
   for (Call::Item& item : call.items) {
     item.is_due =
         item.is_due || (is_repeat ? owner_lost_since(item) : decided_since(call, item)) < long_ago;

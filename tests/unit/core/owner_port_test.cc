@@ -109,6 +109,21 @@ TEST_F(OwnersNode, TellsOfAHoldersRestartBeforeItSaysThatTheHolderLives) {
   EXPECT_THAT(probed(), SizeIs(1));
 }
 
+TEST_F(OwnersNode, DoesNotTellAPausedOwnerThatItHasDied) {
+  hear_worker(encoded(wire::Replicate{{worker_, node(0)}, 1, 2}, {7}));
+  const wire::Tag asked = take<wire::Replicate>(replies()).at(0).tag;
+  pass(3 * kTicksPerTimeout);
+  ASSERT_THAT(take<wire::Done>(replies()), IsEmpty());
+  hear_worker(encoded(wire::Replicated{{worker_, node(0)}, asked}, {Failure{}}));
+  EXPECT_FALSE(take<wire::Done>(replies()).at(0).items.at(0).failure);
+}
+
+TEST_F(OwnersNode, TellsAnotherWorkerThatAPausedOwnerHasDied) {
+  hear_worker(encoded(wire::Locate{{core_.add_worker(), node(0)}, 1, 7}));
+  pass(kTicksPerTimeout);
+  EXPECT_EQ(take<wire::Done>(replies()).at(0).items.at(0).failure.code, ErrorCode::kOwnerDied);
+}
+
 using AskingAgain = CoreFixture;
 
 TEST_F(AskingAgain, RepeatsEveryOpenQuestionToAnOwner) {
