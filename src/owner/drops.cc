@@ -9,6 +9,7 @@ namespace plasmid {
 namespace {
 
 constexpr int kMostResends = 30;
+constexpr std::size_t kMostBatchesForSilent = 1024;
 
 }  // namespace
 
@@ -26,6 +27,11 @@ void Drops::send(const Map<Address, Numbers>& by_holder, std::optional<wire::Fre
     const auto [entry, is_new] = holders_.try_emplace(address);
     Holder& holder = entry->second;
     if (is_new) resend_at(address, holder, now + resend_after_);
+    // A batch with no numbers stands for all that are forgotten. See wire::Drop.
+    if (holder.resends > 0 && holder.batches.size() >= kMostBatchesForSilent) {
+      holder.batches = {{next_id_++, {free, {}}}};
+      ++batches;
+    }
     for_each_part(numbers, wire::kMostItems, [&](auto part) {
       const std::uint64_t id = next_id_++;
       post(address, id, holder.batches[id] = {free, {part.begin(), part.end()}});
@@ -63,7 +69,7 @@ bool Drops::collect_unacknowledged(const Address& holder, Numbers& numbers) {
   if (behind == nullptr) return true;
   const std::size_t limit = numbers.size() + wire::kMostItems;
   for (const auto& [id, batch] : behind->batches) {
-    if (numbers.size() + batch.numbers.size() > limit) {
+    if (batch.numbers.empty() || numbers.size() + batch.numbers.size() > limit) {
       resend(holder, *behind);
       return false;
     }

@@ -3,6 +3,10 @@
 namespace plasmid {
 
 void Replications::add(const wire::In<wire::Replicate>& request) {
+  const auto is_the_same = [&](const Waiting& call) {
+    return call.answer.tag == request.tag && call.answer.route.node == request.route.node;
+  };
+  if (std::ranges::any_of(calls_, is_the_same)) return;  // A node repeats its call after a reset.
   calls_.push_back({{request.route, request.tag}, {request.items.begin(), request.items.end()}});
 }
 

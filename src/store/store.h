@@ -143,6 +143,14 @@ class Store {
     }
   }
 
+  template <class Visit>
+  void for_each_copy_of(OwnerId owner, Visit visit) {
+    if (const Holdings* holdings = find_in(owners_, owner)) {
+      holdings->copies.for_each(
+          [&](std::uint64_t /*number*/, const Pool<Copy>::Pointer& copy) { visit(*copy); });
+    }
+  }
+
   // Takes a copy out of the table at once, and out of memory when its last pin has gone.
   void drop(Copy& copy, ErrorCode why);
   // Drops an owner's oldest copies first, which keeps the holes few. True if any are left.

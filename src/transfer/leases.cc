@@ -155,6 +155,17 @@ void Leases::on_owner_gone(PeerId peer, OwnerId owner) {
   end(*lease);
 }
 
+// No renewal covers a copy until the owner has recorded that copy again.
+void Leases::report_all(OwnerId owner) {
+  Lease* lease = find_stable(leases_, owner);
+  if (lease == nullptr) return;
+  store_.for_each_copy_of(owner, [&](Copy& copy) {
+    if (!copy.is_visible()) return;
+    copy.set_recorded(false);
+    add_change(*lease, {copy.id.number, wire::Change::kHeld});
+  });
+}
+
 // With no round open, news of an owner's end or of a restart may still have been lost.
 void Leases::ask_again(PeerId node) {
   List<Lease, AtNode>* leases = find_stable(by_node_, node);

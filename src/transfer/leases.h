@@ -62,6 +62,8 @@ class Leases {
   // REQUIRES: the objects that it lists have been dropped.
   void on_confirm(const wire::Confirm& confirm);
   void on_owner_gone(PeerId peer, OwnerId owner);
+  // For an owner that has forgotten which of its frees this node has missed.
+  void report_all(OwnerId owner);
   // What was sent to that node's owners may have been lost.
   void ask_again(PeerId node);
   // Nodes that had copies from a holder that has died are the readers' only hope.

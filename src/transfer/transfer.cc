@@ -129,6 +129,7 @@ bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
       },
       [&](const wire::In<wire::Drop>& drop) {
         drop_freed(drop.route.owner, drop.items);
+        if (drop.items.empty()) leases_.report_all(drop.route.owner);
         peers_.send(peer, wire::Dropped{{drop.route.owner}, drop.batch});
       },
       [&](const wire::In<wire::Found>& found) { fetcher_.on_found(found); },

@@ -45,7 +45,8 @@ struct Confirm {
   std::uint64_t renews;  // Zero: more were freed than fit here, so this is only a sign of life.
 };
 
-// Items: freed objects. Sent until answered by Dropped.
+// Items: freed objects. Sent until answered by Dropped. With no items: "You have missed more frees
+// than I can remember, so report all your copies again."
 struct Drop {
   static constexpr std::uint32_t kKind = 34;
   using Item = std::uint64_t;

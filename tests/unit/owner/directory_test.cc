@@ -151,6 +151,20 @@ TEST_F(Owner, RenewsALeaseOnlyTogetherWithWhatTheHolderHasMissed) {
   EXPECT_EQ(report(1).renews, 1);
 }
 
+TEST_F(Owner, RemembersOnlySoManyDropsForASilentHolderAndThenAsksForAllItsCopies) {
+  const auto free_one = [this] { directory_.abandon(std::array{issue(2)}, now_); };
+  free_one();
+  directory_.on_time(now_ += kTimeout);
+  for (int i = 0; i < 3000; ++i) free_one();
+  outbox_.clear();
+  EXPECT_EQ(report(2).renews, 0);
+  const auto drops = take<wire::Drop>(outbox_);
+  EXPECT_LE(drops.size(), 1024);
+  EXPECT_THAT(drops.at(0).items, IsEmpty());
+  for (const auto& drop : drops) acknowledge(drop);
+  EXPECT_EQ(report(2).renews, 1);
+}
+
 TEST_F(Owner, RenewsNoLeaseWhileMoreIsMissedThanOneMessageHolds) {
   std::vector<std::uint64_t> numbers(wire::kMostItems + 1);
   for (std::uint64_t& number : numbers) number = issue(2);

@@ -124,6 +124,16 @@ TEST_F(Lease, AnAnswerDropsWhatItSaysWasFreed) {
   EXPECT_FALSE(is_held());
 }
 
+TEST_F(Lease, AnOwnerThatHasForgottenItsDropsIsToldOfEveryCopyAgain) {
+  confirm(next_report());
+  ASSERT_TRUE(hear(1, encoded(wire::Drop{{kOwner}, 1}, {})));
+  EXPECT_FALSE(store_.find(ref_.id)->is_recorded());
+  const auto report = next_report();
+  ASSERT_THAT(report.items, SizeIs(1));
+  confirm(report, {1});
+  EXPECT_FALSE(is_held());
+}
+
 TEST_F(Lease, ASilentOwnerFailsReadersInTimeAndCostsNoCopy) {
   get(ref_of(2, kKiB));
   pass(kTicksPerTimeout / 2);
