@@ -7,10 +7,10 @@
 #include <csignal>
 #include <cstdlib>
 
-extern "C" ssize_t recvmsg(int socket, msghdr* message, int flags) {
+extern "C" ssize_t recv(int socket, void* buffer, size_t length, int flags) {
   int domain = 0;
   socklen_t size = sizeof domain;
   getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &domain, &size);
   if (domain == AF_UNIX && unlink(getenv("FREEZE_WHEN_EXISTS")) == 0) raise(SIGSTOP);
-  return reinterpret_cast<decltype(&recvmsg)>(dlsym(RTLD_NEXT, "recvmsg"))(socket, message, flags);
+  return reinterpret_cast<decltype(&recv)>(dlsym(RTLD_NEXT, "recv"))(socket, buffer, length, flags);
 }

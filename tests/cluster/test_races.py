@@ -289,14 +289,8 @@ def test_a_get_sent_during_its_nodes_freeze_is_not_judged_by_the_time_before(
     reader, node = cluster.connect(0), cluster.nodes[0]
     ref = cluster.connect(1).put(b"cached under a fresh lease")
     held = reader.get(ref)
-
-    def make_the_node_read() -> None:
-        # A read that was under way when the trigger was made can take the first request.
-        while trigger.exists():
-            reader.stats()
-
     trigger.touch()
-    background(make_the_node_read)
+    background(reader.stats)
     os.waitid(os.P_PID, node.pid, os.WSTOPPED | os.WNOWAIT)
     with frozen(cluster.nodes[1]):
         time.sleep(TIMEOUT)
