@@ -13,6 +13,9 @@ constexpr std::uint64_t kSmallestWindow = 512 * kKiB;
 
 // Beyond the round trip, a window covers the time for which either end may be busy elsewhere.
 constexpr Duration kSlack = milliseconds(8);
+// A sender's window is a queue that its readers' grants wait behind. It is the shorter of the two,
+// or those readers would run out of grants, and their windows would decide their shares.
+constexpr Duration kSendingSlack = milliseconds(3);
 // A peer that takes longer than this to answer is busy.
 constexpr Duration kPrompt = milliseconds(3);
 // Slack is also the queue that a lone read finds, in the switch and in the sockets at both ends.
@@ -31,7 +34,8 @@ std::uint64_t largest_window(const Budget& budget) { return budget.half() / 4; }
 }  // namespace
 
 std::uint64_t Window::size() const {
-  return size_with(budget_.last_lone_read_ > context_.now - kShortFor ? kShortSlack : kSlack);
+  if (budget_.last_lone_read_ > context_.now - kShortFor) return size_with(kShortSlack);
+  return size_with(direction_ == Direction::kSending ? kSendingSlack : kSlack);
 }
 
 // The least latency is that of the nearest peer ever heard from, so far ones have their own term.
