@@ -444,3 +444,7 @@ placement that failed, and a placement blames whichever node it asked last. The 
 Found by the fault test. A worker that was stopped for over a timeout during its own `put_many(copies=2)` or `free` woke to `OwnerDied` about itself, and the
 objects that it was putting were freed. Its node timed the request like one to any other owner. But a worker can hear of its own silence only once that is over, so only its end
 fails such a request now. The simulator had demanded an answer during the pause. It now demands one afterwards, and rejects that error.
+
+## A lost object in a shared swarm was missed only when its turn came
+Found by reading. A waiting fetch asks its holder every few ticks whether the object is still there, unless its swarm is receiving blocks. That exception was
+written for a swarm of one object. In a shared swarm the blocks may all belong to other objects, so the error could be as late as the list was long. The exception no longer covers shared swarms.

@@ -202,8 +202,9 @@ void Fetcher::poll(PeerId holder, List<Fetch, Calm>& fetches) {
     fetch.polled = now;
     fetches.push_back(take_front(fetches));
     const Swarm* swarm = fetch.download ? fetch.download->swarm() : nullptr;
-    if (swarm != nullptr && swarm->is_fed()) continue;
-    if (swarm != nullptr) fetch.download->insist_on(holder);
+    // The blocks that reach a shared swarm say nothing of its other objects.
+    if (swarm != nullptr && swarm->is_fed() && !swarm->is_shared()) continue;
+    if (swarm != nullptr && !swarm->is_fed()) fetch.download->insist_on(holder);
     searches_.questions.ask({holder}, fetch.poll);
     searches_.detector.probe_now(party_for(fetch, holder));
   }

@@ -299,6 +299,16 @@ TEST_F(SharedSwarm, IsLeftByAnObjectThatTheHolderLacksAndByNoOther) {
   for (const wire::Outcome& outcome : got.items) EXPECT_FALSE(outcome.failure);
 }
 
+TEST_F(SharedSwarm, AsksWhetherTheRestIsStillThereWhileItsFirstObjectsArrive) {
+  hear(1, encoded(wire::Availability{start(), Holds::kWhole, 1}));
+  for (Ticks half = 0; half < 2 * (kAskAfter + 1); ++half) {
+    land(1, wire::Piece{100 * kKiB, 0});
+    answer_pings(1);
+    pass_time(tick_length(kTimeout) / 2);
+  }
+  EXPECT_THAT(take<wire::Query>(sent_to(1)), SizeIs(1));
+}
+
 TEST_F(SharedSwarm, MovesAsAWholeToASecondHolder) {
   for (Ref& ref : refs_) ref.home = node(2);
   hear_worker(encoded(wire::Get{1}, refs_));
