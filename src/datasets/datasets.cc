@@ -85,7 +85,7 @@ bool Datasets::on_status(const Address& from, const wire::In<Status>& status) {
 
 void Datasets::on_poll(const Address& from, const wire::DatasetPoll& poll) {
   if (answer_if_freed(from, poll.key)) return;
-  const bool has_room = !poll.key.is_path() && poll.room > 0 && has_room_for_primary(poll.room);
+  const bool has_room = !poll.key.is_path() && has_room_for_primary(poll.room);
   if (Dataset* dataset = find_dataset(poll.key)) return dataset->send_status(from, has_room);
   site_.send(from, Status{.key = poll.key,
                           .is_draining = site_.is_draining(),
