@@ -448,3 +448,11 @@ fails such a request now. The simulator had demanded an answer during the pause.
 ## A lost object in a shared swarm was missed only when its turn came
 Found by reading. A waiting fetch asks its holder every few ticks whether the object is still there, unless its swarm is receiving blocks. That exception was
 written for a swarm of one object. In a shared swarm the blocks may all belong to other objects, so the error could be as late as the list was long. The exception no longer covers shared swarms.
+
+## A dataset's put raised `StoreFull` on empty nodes
+Found by the fault test, and reproduced in 12 of 120 tries by killing a dataset's keeper during a put. The next keeper did not yet know the dataset's size, and nodes answered a poll without a size
+with "no room". An unknown size no longer counts as too large (0 of 180). A keeper may now order a copy from a node that proves to be full.
+
+## The simulator blamed a free for the loss of an orphan
+Found at seed 21268, where the check was wrong. A free had been asked for, but never reached the owner, which was cut off for longer than `--orphan-time`. The holders dropped their copies as orphans,
+and a later get rightly raised `ObjectLost`. The check took every copy that vanished after a free was asked for as taken by that free. It now leaves out orphans.

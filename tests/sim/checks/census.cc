@@ -39,14 +39,16 @@ void Census::on_vanished(Presence& presence) {
   const Object& object = presence.object;
   presence.stays.back().end = run_.now();
   const bool may_be_evicted = !presence.is_primary && !run_.scenario.is_roomy();
-  if (object.is_free_asked && !may_be_evicted) presence.freed_since = presence.recorded;
-  presence.recorded = kNever;
-  if (object.is_free_asked || object.owner.ended != kNever || presence.was_damaged) return;
   // An owner that is back may take a timeout to be heard from.
   const Duration slack = run_.scenario.timeout;
   const Duration silence =
       outages_.longest_break(object.path_to_owner(presence.node), run_.now() - slack);
   const bool is_orphan = silence >= run_.scenario.orphan_time - slack;
+  // A free that is still on its way to a cut-off owner is not what took an orphan.
+  const bool is_taken_by_free = object.is_free_asked && !may_be_evicted && !is_orphan;
+  if (is_taken_by_free) presence.freed_since = presence.recorded;
+  presence.recorded = kNever;
+  if (object.is_free_asked || object.owner.ended != kNever || presence.was_damaged) return;
   presence.was_let_go = presence.was_let_go || is_orphan;
   if (is_orphan || may_be_evicted) return;
   run_.violate(presence.is_primary ? "2a primary kept" : "2c copy kept",
