@@ -8,6 +8,9 @@ namespace {
 constexpr std::size_t kUsualLink = 0;
 constexpr std::size_t kProbeLink = 1;
 
+// For a party that may hold up a verdict while it answers, but has no time to be away.
+constexpr Ticks kShortPatience = 2;
+
 // By this time a cut of half a timeout is over.
 constexpr Ticks kRepeatIfBackedUp = (kTicksPerTimeout / 2) + 1;
 
@@ -48,7 +51,7 @@ Detector::Record& Detector::start_probing(const Party& party) {
 Failure Detector::wait(Wait& wait, const Party& party, Time since) {
   wait.unlink();
   Record& record = start_probing(party);
-  if (expiry(record, since, kPatience) <= context_.ticks) return blame(record);
+  if (expiry(record, since) <= context_.ticks) return blame(record);
   wait.since_ = since;
   record.waits.push_back(wait);
   return {};
@@ -60,13 +63,15 @@ void Detector::probe_now(const Party& party) {
   probe_if_due(record);
 }
 
-Ticks Detector::expiry(const Watch& watch, Time since, Ticks patience) const {
-  return expiry(watch.record_, since, patience);
+// A call has as much time as its promise allows, even if a search has had the party probed early.
+Ticks Detector::expiry(const Record& record, Time since) const {
+  if (is_gone(record, since)) return 0;
+  return std::max(record.due, context_.tick_at(since) + kProbeAfter) + kPatience;
 }
 
-Ticks Detector::expiry(const Record& record, Time since, Ticks patience) const {
-  if (record.has_ended || record.node.refused >= since) return 0;
-  return std::max(record.due + patience, context_.tick_at(since) + kPatience);
+Ticks Detector::short_expiry(const Watch& watch, Time since) const {
+  if (is_gone(watch.record_, since)) return 0;
+  return std::max(watch.record_.due + kShortPatience, context_.tick_at(since) + kPatience);
 }
 
 bool Detector::has_refused(PeerId node, Time since) const {
@@ -210,7 +215,7 @@ void Detector::ping(Record& record, PeerId link) {
 void Detector::fail_expired_waits(Record& record) {
   List<Wait> expired;
   for_each_member(record.waits, [&](Wait& wait) {
-    if (expiry(record, wait.since_, kPatience) > context_.ticks) return;
+    if (expiry(record, wait.since_) > context_.ticks) return;
     wait.unlink();
     expired.push_back(wait);
   });

@@ -74,7 +74,9 @@ class Detector {
 
   // The tick at which the party fails a call that began at `since`, unless a proof comes first. A
   // call must itself wait through a silence, since it may have begun just after a heal.
-  Ticks expiry(const Watch& watch, Time since, Ticks patience = kPatience) const;
+  Ticks expiry(const Watch& watch, Time since) const;
+  // The same for a party that is awaited only until it has been suspect for a tick.
+  Ticks short_expiry(const Watch& watch, Time since) const;
   // Whether silence alone has failed such a call.
   bool has_timed_out(PeerId node, Time since) const {
     return overdue(node) >= kPatience && context_.tick_at(since) + kPatience <= context_.ticks;
@@ -141,7 +143,10 @@ class Detector {
   Record* find(const Party& party);
   Record& start_probing(const Party& party);
   Ticks overdue(const Record& record) const;
-  Ticks expiry(const Record& record, Time since, Ticks patience) const;
+  static bool is_gone(const Record& record, Time since) {
+    return record.has_ended || record.node.refused >= since;
+  }
+  Ticks expiry(const Record& record, Time since) const;
   Failure blame(const Record& record) const;
   bool is_late(Time pinged) const;
   void probe_if_due(Record& record);
@@ -171,6 +176,10 @@ inline Detector::Watch::Watch(Detector& detector, const Party& party)
 inline Detector::Watch::Watch(const Watch& other) : record_(other.record_) { ++record_.watches; }
 
 inline Detector::Watch::~Watch() { --record_.watches; }
+
+inline Ticks Detector::expiry(const Watch& watch, Time since) const {
+  return expiry(watch.record_, since);
+}
 
 inline const Party& Detector::Watch::party() const { return record_.party; }
 

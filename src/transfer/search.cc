@@ -10,8 +10,6 @@ using std::chrono::milliseconds;
 // A whole swarm may be searching, and one of its first few holders will nearly always do.
 constexpr std::uint32_t kFirstHolders = 8;
 constexpr std::size_t kMostAskedAtOnce = 16;
-// For a party that may hold up a verdict while it answers, but has no time to be away.
-constexpr Ticks kShortPatience = 2;
 // For reports that are already on their way to reach the owner.
 constexpr Duration kReportGrace = milliseconds(250);
 // For a swarm's last blocks to cross a few hops.
@@ -126,26 +124,28 @@ Time Search::final_list_due(Time since, const Prospects& swarm) const {
 Ticks Search::deadline(Time since, const Prospects& swarm) const {
   const Detector& detector = tools_.detector;
   Ticks deadline = 0;
-  const auto await = [&](const Detector::Watch& party, Time from, Ticks patience) {
-    deadline = std::max(deadline, detector.expiry(party, from, patience));
+  const auto await = [&](const Detector::Watch& party) {
+    deadline = std::max(deadline, detector.expiry(party, since));
+  };
+  const auto await_briefly = [&](const Detector::Watch& party, Time from) {
+    deadline = std::max(deadline, detector.short_expiry(party, from));
   };
   if (listed_ < since) {
-    await(owner_watch_, since, Detector::kPatience);
+    await(owner_watch_);
   } else if (listed_ < final_list_due(since, swarm)) {
-    await(owner_watch_, std::max({since, started_, swarm.last_block}), kShortPatience);
+    await_briefly(owner_watch_, std::max({since, started_, swarm.last_block}));
   }
   // Repairs name new holders for as long as an object is lost, and each may be dead too.
   const auto await_holder = [&](const Detector::Watch& holder, Time unlisted_at) {
     const Time began = std::max(since, started_);
-    unlisted_at >= began ? await(holder, began, kShortPatience)
-                         : await(holder, since, Detector::kPatience);
+    unlisted_at >= began ? await_briefly(holder, began) : await(holder);
   };
   for (const auto& [peer, candidate] : candidates_) {
     if (!is_denied(candidate, since)) await_holder(candidate.watch, candidate.unlisted_at);
   }
   for (const Reserve& reserve : reserves_) await_holder(reserve.watch, reserve.unlisted_at);
   for (const Detector::Watch* feeder : swarm.feeders) {
-    await(*feeder, std::max(since, swarm.last_block), kShortPatience);
+    await_briefly(*feeder, std::max(since, swarm.last_block));
   }
   return deadline;
 }

@@ -95,7 +95,7 @@ TEST_F(OwnersNode, CallsAHolderAliveOnlyOnAPongToALaterPing) {
 
 TEST_F(OwnersNode, CallsASilentHolderDeadAfterTheDetectorsPatience) {
   hear_worker(encoded(wire::Probe{{worker_, node(1)}}));
-  pass(Detector::kPatience - 1);
+  pass(Detector::kProbeAfter + Detector::kPatience - 1);
   EXPECT_THAT(probed(), IsEmpty());
   pass(1);
   EXPECT_EQ(probed().at(0).is_alive, 0);

@@ -119,7 +119,12 @@ TEST_F(Detection, ACallThatBeginsDuringASilenceWaitsThroughOneOfItsOwn) {
   Call later;
   begin(later, {peer(1)});
   EXPECT_EQ(ticks_until_failure(call_), kProbeAfter);
-  EXPECT_EQ(kProbeAfter + ticks_until_failure(later), kPatience);
+  EXPECT_EQ(ticks_until_failure(later), kPatience);
+}
+
+TEST_F(Detection, AnEarlyProbeTakesNoTimeFromANewCall) {
+  transfer_.detector().probe_now({peer(1)});
+  EXPECT_EQ(ticks_until_failure(call_), kProbeAfter + kPatience);
 }
 
 TEST_F(Detection, NobodyIsProbedOnceNothingWaits) {
