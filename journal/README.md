@@ -72,7 +72,7 @@ An entry describes the code as it was when the entry was written. The [documents
 | [baseline](baseline.md) | Speed is measured against commit 8195d46. Every run since is listed |
 | [runs/2027-01-05](runs/2027-01-05.md) | Timings of racks, faults, gathers and encryption on an idle machine. `swarm` and `crumbs` are slower than at c6586bb |
 | [against-ray](against-ray.md) | Ray runs the same worker code on the same links, with each doubt settled in its favour |
-| [real-machines](real-machines.md) | Any launcher starts the benchmark across machines. It has run on 160, and never on 600. On 30 the broadcast has become slower |
+| [real-machines](real-machines.md) | Any launcher starts the benchmark across machines. It has run on 256, and never on 600. One of the two full runs there lost 30% of the source's link to relays with no subscribers |
 
 ## Testing
 | Entry | What was decided or found |

@@ -1,8 +1,9 @@
 # The main job on real machines
 
-**`larkspur` has never run on 600 machines**, which could not be had for long enough. The most is 160, where it took
-[1.20 times the wire limit](#160-machines-at-aca120a). All that we say about more real machines is extrapolated. On 30, the broadcast
-[became slower](#three-commits-side-by-side), for a cause that has since been [removed](crowding.md).
+2027-01-05. **`larkspur` has never run on 600 machines.** The most is 256 separate virtual machines, where its two full runs took
+[1.37 and 1.13 times the wire limit](#256-machines-at-ebf0812). The slower run met [a flaw in the swarm](#dead-ends-at-the-source) that
+ebf0812 still has. On 30 machines the job takes [1.15 at a fifth of the load, and 1.08 at the full load](#30-machines-after-the-redesign).
+All that we say about more machines or faster links is [extrapolated](#what-broke-and-what-is-not-known). The sections are in the order of the runs.
 
 ## Choices
 The benchmark forked its workers and spoke to them through pipes, so it could not leave one machine.
@@ -132,11 +133,81 @@ with `--scale 0.003`. At 8c81aa7 that took 6.9 s on the clock, and all 4.72 GB w
 on an overloaded machine, starting up used nearly all of the 120 s that we had allowed, and the run
 was cut off unfinished. The same load in the one-machine form then passed twice, in 4.8 and 5.7 s.
 
+## 30 machines, after the redesign
+Failure handling and the swarm were redesigned after c6586bb. The machines and the command are as above, with `--scale 0.2` and a wire
+limit of 26.30 s. Each commit's runs were interleaved with those of c6586bb on one set of machines. Every byte was right.
+
+| Machines | Commit | Over limit | The median task's wait, s | Sent by the source, MB |
+|---|---|---|---|---|
+| First set | c6586bb | 1.28, 1.22, 1.30 | 30.5, 30.1, 28.4 | 771, 744, 755 |
+| | 210dc49 | **1.15, 1.14, 1.18** | 28.6, 27.9, 28.6 | 736, 708, 733 |
+| Second set | c6586bb | 1.18, 1.20, 1.21 | 28.5, 29.1, 29.5 | 725, 734, 733 |
+| | ebf0812 | **1.15, 1.15, 1.14** | 28.1, 27.9, 28.2 | 714, 718, 706 |
+
+The goal of 1.15 is met with no margin. The sets differ, so these runs do not rank 210dc49 against ebf0812.
+While only the index moves, the median task sends 192 to 196 Mbit/s, where it sent 163 to 183 at c6586bb. The last three tasks still send at the
+cap, receive only 158 to 178 Mbit/s, and end up to 2.4 s after the median. We have not tested the guess that their requests queue behind their uploads.
+
+`--fault cut-relay` adds a run in which one relay is cut off a third of the way into the index. The cut cost nothing that one pair of runs can show:
+
+| Commit | Load | Wire limit, s | Clean, s | Relay cut off, s |
+|---|---|---|---|---|
+| 210dc49 | 3 GB, 4,000 arguments a task | 130.77 | 140.74 (**1.08**) | 140.00 (1.07) |
+| ebf0812 | `--scale 0.2` | about 26 | 30.89 (1.18) | 29.88 (1.14) |
+
+## The fault test on 20 machines, after the redesign
+The links were not capped. Each cell is one round of 60 s, run as [the document](../docs/fault-test.md) describes.
+
+| Commit | Ample, seed 1 | `--scarce`, seed 2 | `--bad-disks`, seed 3 | Longest call |
+|---|---|---|---|---|
+| 210dc49 | 159 faults, no violation | 186, none | 182, **one violation** | `3.4 T` |
+| ebf0812 | 159 faults, no violation | 187, none | 181, none | `2.9 T` |
+
+No error with a deadline came later than `0.9 T`. In the violation, a scatter's only copy became unreadable while the node chosen for the second copy
+was frozen. The call raised `NodeUnreachable` about that node, where 6a promises `ObjectLost`, because the owner had not recorded that a disk failed.
+13cbb31 fixes that, with a unit test. The case is a race, so the clean round at ebf0812 adds little evidence.
+
+## 256 machines, at ebf0812
+The same kind of machines, links of 200 Mbit/s and the default `--timeout`. There are 42 producers, 212 tasks and one more node that only relays.
+Each task gets the 3 GB index and 4,000 arguments. The wire limit is 131.56 s. **One run each**, cold, in this order:
+
+| Run | Seconds | Over limit | p50 wait | p99 wait | Last gather done, s | Sent by the source, GB |
+|---|---|---|---|---|---|---|
+| Clean | 180.12 | **1.37** | 180.08 | 180.11 | 60.4 | 4.50 |
+| The relay cut off at 40 s | 148.55 | **1.13** | 141.17 | 147.06 | 67.2 | 3.51 |
+
+All 668 GB were right in each run, and no call failed. The only warnings on the clock were about the relay that was cut off, or came from it.
+The clean run is worse than the 1.20 on 160 machines, and because of it this pair cannot say what the cut costs.
+
+### Dead ends at the source
+The source shows each block to one of its eight subscribers, and relies on that node to pass it on. In the clean run, by the interfaces' counters from
+65 to 115 s, two tasks sent nothing at all. They received 175 and 168 Mbit/s while every other task received 142 or 143, and their surplus of 59 Mbit/s
+is what the swarm lacked of the source's 200. We conclude that both held a slot at the source and had no subscribers of their own, so that the source had to
+send their blocks again at the end. The other 210 tasks finished within 0.1 s of each other. Processors were about 23% busy.
+
+Why nobody subscribed to the two is a guess from the code. The first nodes to ask get the source's slots, and are also introduced to many others in the
+opening burst. Their own slots fill, their true neighbours on the rings are turned away and never ask again, and the early subscribers later leave.
+
+We tried a throwaway rule: a node that relays feed, but that has no subscribers, stops asking the source for more blocks. These runs have
+`--scale 0.1 --arguments 0` on the same machines, and were not interleaved:
+
+| Build | Over limit | Runs with a task that sent nothing |
+|---|---|---|
+| ebf0812 | 1.23, 1.17, 1.16, 1.17 | 0 of 4 |
+| with the rule | 1.17, 1.21, 1.19, 1.21 | 0 of 4 |
+
+The flaw did not recur, so **the rule is unproven and was not kept**. Dead ends appeared in one of the six runs of ebf0812 on 256 machines, and in none on 30.
+The next step is to reproduce them in the simulator, with hundreds of readers that start together.
+
 ## What broke, and what is not known
-Nothing in the store broke. In the first runs, a host with an error of its own printed only that, though
+No run of the job gave a wrong byte or a false error. One lost 30% of the source's link to [dead ends](#dead-ends-at-the-source). In the first runs,
+a host with an error of its own printed only that, though
 it may be a consequence of another's; it now prints rank 0's verdict too.
+
+**Extrapolated, not measured:** on 600 machines we expect about 1.15 times the wire limit when the source has no dead ends, and about 15% more
+for each one, perhaps more often than on 256. That rests on two full runs at 200 Mbit/s, a fiftieth of the lab's rate.
 
 Never run: 3 GB to 500 real nodes; 2 million arguments of the real sizes; and the default `--timeout`
 while 600 machines all dial each other for the first time.
 
-The fault test on separate machines is in [its own journal](fault-test.md#on-20-machines-again-at-aca120a).
+Earlier runs of the fault test on separate machines are in [its own journal](fault-test.md#on-20-machines-again-at-aca120a).
