@@ -8,6 +8,9 @@ An entry describes the code as it was when the entry was written. The [documents
 |---|---|
 | [first-design](first-design.md) | Before anything ran: plain structs on the wire, epoll, and one connection for each pair of nodes |
 | [rings](rings.md) | A broadcast is a swarm in which every node has six neighbours. That beat a random graph and striped trees |
+| [racks-rings](racks-rings.md) | The rings follow racks, or else addresses, and a third of the nodes have one far link |
+| [shared-swarms](shared-swarms.md) | Objects that are read together share one swarm, whatever their sizes |
+| [window-slack](window-slack.md) | A reader's window covers 8 ms of its link, and a sender's 3 ms |
 | [prompt-neighbours](prompt-neighbours.md) | A node asks most of the neighbours that answer soonest. Giving more to nodes that lag made things worse |
 | [swarm-cost](swarm-cost.md) | A swarm's cost is packets and wakings, so announcements ride on other frames and (until [removals](removals.md)) a node on a slow link batched its events |
 | [crowding](crowding.md) | No longer stands: see [removals](removals.md). A node batches its events only while it is short of processor time, and then it and its peers keep more in flight |

@@ -1,0 +1,44 @@
+# Objects that are read together share one swarm
+
+2027-01-05. It stands. Built in 56ad80a.
+
+## The problem
+The time of a broadcast depended on how its bytes were cut up. When 23 nodes read the same 480 MB from one holder, one large object took little
+more than the wire limit, and objects of 30 KB took 15 times as long. A small object had no swarm, so the holder sent nearly every copy itself.
+
+## The options
+| Option | Result |
+|---|---|
+| Referrals, as before: a swamped holder sends a reader to the node that it last served | Readers of one list ask for the same object at the same moment, before anyone has it to pass on. The "before" column below |
+| A swarm for every object | Not built. Subscribing costs several messages for each neighbour, which is more than a 10 KB object costs |
+| A tree of referrals for each object | Not built. The holder would still answer one request for each object and reader: 1.1 million for 23 readers of 10 KB objects |
+| One swarm for a gather, whose blocks are the blocks of all its objects | Built. The "after" column |
+
+`plasmid bench gather`, as the wait over the wire limit:
+
+| Readers | Object size | Before (c6586bb) | After |
+|---|---|---|---|
+| 23 at 2 Gbit/s | 10 KB | 10.5 | 1.21 |
+| | 30 KB | 15.0 | 1.08 |
+| | 200 KB | 9.4 | 1.05 |
+| | 300 KB | 1.71 | 1.05 |
+| | 1 MB | 1.33 | 1.04 |
+| 199 at 200 Mbit/s | 30 KB | 11.1 | 1.19 |
+| | 300 KB | 3.59 | 1.20 |
+| | 2 MB | 1.34 | 1.19 |
+
+These were not interleaved. [The runs](runs/2027-01-05.md) have later ones that were.
+
+## The decision
+The objects that one call reads from one holder and owner share a swarm, if they add up to 1 MiB. The swarm's key is a digest of their sorted ids, so
+readers of the same list meet without any agreement, in whatever order they name it. An object of 16 MiB or more keeps a swarm of its own, so that readers of different lists still share it.
+One class, `Download`, replaced the separate ones for small and large objects.
+
+Readers whose lists only overlap get different keys, and do not help each other. Referrals remain for them, so we did not get to delete that path.
+
+## Wrong guesses
+- **That a member could simply leave the swarm when its holder changed.** A pause of 0.6 s at the holder then dissolved the swarm, and one node served everybody:
+  24 readers of 200 objects of 100 KB took 12.7 to 18.6 s instead of 1 s. No test of ours saw it, since the bytes were right; an independent check did. The swarm now moves to the new holder
+  as a whole, and those cases take 0.98 to 1.32 s.
+- **That a shared swarm should take turns, as a large object does.** It queues among small reads, which do not, so it starved. See [bugs found](bugs-found.md).
+  Under the fault test's mixed load, gathers of about 1 MB are still slower than at c6586bb: a p99 of 1.13 s against 0.79 s.
