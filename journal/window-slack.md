@@ -7,15 +7,15 @@ When 24 nodes at 2 Gbit/s all read from each other, the wait varied from 1.04 to
 either end may be busy elsewhere. Every holder here serves many readers, so we suspected that 3 ms of slack let a reader's link run idle.
 
 ## The options
-`plasmid bench gather --pattern all-to-all`, as the wait over the wire limit. The settings were switches in 2266576, which 2b5c346 removed.
+`plasmid bench gather --pattern all-to-all`, as the wait over the wire limit. The slack was a switch in 2266576, which 2b5c346 removed.
 
 | Setting | 30 KB | 300 KB | 20 MB |
 |---|---|---|---|
 | 3 ms | 1.32 | 1.13 | 1.26 |
 | 8 ms | 1.19, 1.19 | 1.14, 1.09 | 1.09, 1.20 |
-| 3 ms, with the round-robin quantum switch at 24 | 1.20 | 1.24 | 1.43 |
-| 8 ms, with that switch at 40 | 1.63 | 1.10 | 1.32 |
-| 20 ms, with that switch at 80 | 1.37 | 1.11 | 1.14 |
+| 3 ms, and turns of 1/24 of the window instead of 1/8 | 1.20 | 1.24 | 1.43 |
+| 8 ms, and turns of 1/40 | 1.63 | 1.10 | 1.32 |
+| 20 ms, and turns of 1/80 | 1.37 | 1.11 | 1.14 |
 
 ## The decision
 A reader's slack is 8 ms. A sender's stays at 3 ms. The goal of 1.15 at every size is not met reliably.
