@@ -57,6 +57,8 @@ A reviewer attacked the page before the code existed, and found twelve sequences
 | A holder that answers still has its copy | The reviewer's first finding, which we did not act on until seed 175320 lost a copy that way | An owner doubts its holders after its own node was frozen |
 | Eight bad blocks in a row prove a bad holder | The fault test: a false `ObjectCorrupt`, from stale pages that a thawed reader drained out of a dead connection | Pieces that were granted before the holder was asked to check its copy do not bar it |
 | A search may ask every holder | 450 MB of searches, when a whole cluster held each of many objects | 16 candidates, and the others in reserve |
+| A call may fail 15 ticks after any probe | Seeds 79999 and 119266: a search probed a slow owner early, which brought `OwnerDied` forward by two ticks | A call has 18 ticks from its start |
+| Every proof should give 18 ticks too | Four new late errors in 72,000 seeds: an owner that fell silent after the holders put off the verdict | Only the call's start does |
 | A stall is worth waiting for even after a refusal | Each get from a dead home took 150 ms | A refusal starts the search at once |
 
 [Known to break](../docs/guarantees.md#known-to-break) lists the seeds that still fail.
