@@ -92,7 +92,7 @@ So the level probably falls too soon on a machine that is nearly full, which cos
 **Arguments on a crowded machine** wait in the longer queues. In a third of `swarm` the median gather ended at 3.3 s for 2.4, which the index still hides.
 
 ## What is left of `swarm`
-On the EPYC, eight jobs now meet their goal, and `swarm` is [no faster than it was](../docs/performance.md#since-then): 1.51 and 1.46, after a first run of 2.04.
+On the EPYC, eight jobs now meet their goal, and `swarm` is no faster than it was: 1.51 and 1.46, after a first run of 2.04.
 
 Timing each tenth of the index on 1,000 nodes showed two phases. For the first 3.7 s the cores are full of some 130,000 new connections for the
 arguments, and the index gets 30% of the way. After that it moves at 90% of the link's rate, and no node can make up what was lost. By our count a quarter of those connections

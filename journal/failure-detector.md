@@ -15,7 +15,7 @@ has the object, and can it still arrive? Scenarios that the simulator had never 
 | One of two holders is cut off (`gather --faults cut-holder`) | 3.89 s later | 0.48 s later, when a stall was four round trips |
 | The only holder is killed (`gather --faults kill-holder`) | `ObjectLost` after 8.42 s | after 0.61 s |
 
-The new figures are from single sittings while the code settled. [The runs](runs/2027-01-05.md) have the later, interleaved ones.
+The new figures are from single sittings while the code settled. [The runs](runs/2027-01-05.md) have later ones.
 
 The false errors had one cause: a probe waited in the same queues as the work, so a busy party looked like a dead one. The slow recoveries had another:
 a fetch looked elsewhere only when it was about to give up, so recovery was tied to `--timeout`.
@@ -64,5 +64,7 @@ A reviewer attacked the page before the code existed, and found twelve sequences
 [Known to break](../docs/guarantees.md#known-to-break) lists the seeds that still fail.
 
 ## What it did not achieve
-The code did not shrink to 20,000 lines. With datasets and TLS added in the same period it is about 27,400, from 24,900. A new reader needed seven files, not four,
+On one machine, `swarm` became 14% slower and `crumbs` 24%. We have not separated this redesign's share from that of the [removals](removals.md).
+
+The code did not shrink to 20,000 lines. With datasets and TLS added in the same period it is about 27,700, from 24,900. A new reader needed seven files, not four,
 to follow a silent holder from the missed probe to the error.

@@ -27,7 +27,7 @@ more than the wire limit, and objects of 30 KB took 15 times as long. A small ob
 | | 300 KB | 3.59 | 1.20 |
 | | 2 MB | 1.34 | 1.19 |
 
-These were not interleaved. [The runs](runs/2027-01-05.md) have later ones that were.
+These were not interleaved. [The runs](runs/2027-01-05.md) have a later series, in which 10 KB took 1.42 on a disturbed machine.
 
 ## The decision
 The objects that one call reads from one holder and owner share a swarm, if they add up to 1 MiB. The swarm's key is a digest of their sorted ids, so
