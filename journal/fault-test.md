@@ -432,3 +432,10 @@ Besides [the list](../docs/fault-test.md#what-is-not-checked) that there was:
 - Anything that takes a crowd: there are eight nodes, and no object is over 8 MB.
 
 A second reader went through that check's own changes to the rules (1501a91, d9ed031). Each only narrows an excuse.
+
+## The check of the new failure detector
+2027-01-05. Someone who had not written the code recorded and judged 6,494 faults at 7309ff2, ee54be6 and d6b3120, with `plasmid bench faults` and with workloads of their own for lists,
+datasets and partial partitions. About 1,000 of those faults were in encrypted clusters. The one violation was [a false `StoreFull`](bugs-found.md#a-datasets-put-raised-storefull-on-empty-nodes), which is fixed.
+The longest call took `4.5 T`. Three gets took `1.5 T` to `1.6 T` although their home, owner and reader were sound, and were not traced.
+
+At d6b3120, `simulate --seeds 200000` fails only at [seed 34261](../docs/guarantees.md#known-to-break).

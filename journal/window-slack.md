@@ -30,3 +30,6 @@ We ran only the simulator's backlog scenario to compare the two. The spread betw
 |---|---|---|---|---|---|
 | 8 ms | 6,605 | 0.08 | 0.62 | 1.21 | 5 |
 | 3 ms | 6,367 | 0.08 | 0.50 | 0.86 | 0 |
+
+On 30 separate machines at 200 Mbit/s, `larkspur --scale 0.2` took 1.17, 1.17 and 1.24 times the wire limit with the final setting (d6b3120), in turn with
+1.32 and 1.26 for c6586bb. With 8 ms on both sides it took 1.14 to 1.15, but on another set of machines, where c6586bb also did better (1.18 to 1.21).
