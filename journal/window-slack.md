@@ -18,7 +18,8 @@ either end may be busy elsewhere. Every holder here serves many readers, so we s
 | 20 ms, and turns of 1/80 | 1.37 | 1.11 | 1.14 |
 
 ## The decision
-A reader's slack is 8 ms. A sender's stays at 3 ms. The goal of 1.15 at every size is not met reliably.
+A reader's slack is 8 ms. A sender's stays at 3 ms. That keeps promise 5b, but gives back most of the gain in the table: three runs at d6b3120 took
+1.31 to 1.42 at 30 KB, 1.14 to 1.34 at 300 KB and 1.20 to 1.31 at 20 MB. So the sender's window is probably what limits this pattern, and the goal of 1.15 is missed.
 
 ## Wrong guesses
 We first gave senders 8 ms too, and the table was measured so. Seed 102500 then broke promise 5b: one destination of a push got three quarters of the others' share.

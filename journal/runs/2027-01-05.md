@@ -55,3 +55,24 @@ against 1.11 before, and the all-to-all command took 121 s, against 16 s. No old
 
 Time ran out before a third round, and before any run of `--against mpi`, `job wide --encrypt` or `--fault cut-rack`.
 On a busy machine, a later `overload --cases waiting` ran to its end: 5,008 reads a second as the control, and 8,856 with the hazard.
+
+## d6b3120 alone
+
+A third series, on another fresh machine. The three comparisons with Open MPI 4.1.4 are one run each, of the broadcast alone.
+
+| Command | Plasmid | MPI, default | MPI, pipeline |
+|---|---|---|---|
+| `job rack --against mpi` | 1.08 | 3.11 | 2.20 |
+| The same with `--scale 0.5 --racks 3` | 1.38 | 5.64 | 2.26 |
+| The same with `--scale 0.5 --slow-links 0.05` | 1.10 | 8.30 | 4.04 |
+
+The pipeline took 1.40 in an earlier flat run, so 2.20 may understate it. In racks, its uplinks carried the least possible, and Plasmid's 2.85 times that.
+
+| Command | Runs |
+|---|---|
+| `job rack`, three runs | Median and worst 1.11 |
+| `job wide --nodes 120 --scale 0.25 --racks 6 --fault cut-rack` | 0.03 s later than the clean run |
+| `gather --pattern all-to-all`, 30 KB | 1.42, 1.34, 1.31 |
+| The same, 300 KB | 1.15, 1.34, 1.14 |
+| The same, 20 MB | 1.20, 1.31, 1.26 |
+| `overload --cases waiting` | 16,126 reads a second, and 15,149 beside a waiting gather |
