@@ -439,3 +439,4 @@ datasets and partial partitions. About 1,000 of those faults were in encrypted c
 The longest call took `4.5 T`. Three gets took `1.5 T` to `1.6 T` although their home, owner and reader were sound, and were not traced.
 
 At d6b3120, `simulate --seeds 200000` fails only at [seed 34261](../docs/guarantees.md#known-to-break).
+A second independent check of that commit found no new violation in 2,879 faults. On an overloaded machine its slowest `ObjectLost` took 1.99 s of the 2 s allowed, and its longest call `4.6 T`. Neither was traced.

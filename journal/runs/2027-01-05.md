@@ -76,3 +76,13 @@ The pipeline took 1.40 in an earlier flat run, so 2.20 may understate it. In rac
 | The same, 300 KB | 1.15, 1.34, 1.14 |
 | The same, 20 MB | 1.20, 1.31, 1.26 |
 | `overload --cases waiting` | 16,126 reads a second, and 15,149 beside a waiting gather |
+
+## The baseline, 8195d46, against d6b3120
+
+The commits took turns on a machine whose host was noisy, which may flatter the gain. `wide` took longer here than in the first series.
+
+| Command | 8195d46 | d6b3120 |
+|---|---|---|
+| `job rack` | 1.17, 1.52, 1.30 | 1.09, 1.14, 1.10 |
+| `job wide` | 1.36, 1.50, 1.56 | 1.24, 1.28, 1.32 |
+| `job wide --nodes 200 --slow-links 0.01` | 1.18, 1.19, 1.15 | 1.12, 1.10, 1.10 |
