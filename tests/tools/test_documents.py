@@ -117,3 +117,12 @@ def test_every_promise_names_a_check():
 def test_every_page_is_in_its_index(index, directory):
     linked = set(re.findall(r"([\w-]+\.md)[#)]", (ROOT / index).read_text()))
     assert {page.name for page in (ROOT / directory).glob("*.md")} - linked <= {"README.md"}
+
+
+def test_the_changelog_has_this_version_and_a_patch_release_keeps_its_protocol():
+    changelog = (ROOT / "CHANGELOG.md").read_text()
+    releases = re.findall(r"^## (\d+\.\d+)\.(\d+)\nProtocol (\d+)\.", changelog, re.M)
+    minor, patch, protocol = releases[0]
+    assert f"project(plasmid VERSION {minor}.{patch} " in (ROOT / "CMakeLists.txt").read_text()
+    assert f"kProtocolVersion = {protocol};" in (ROOT / "src/wire/codec.h").read_text()
+    assert {spoken for series, _, spoken in releases if series == minor} == {protocol}
