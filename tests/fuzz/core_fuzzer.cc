@@ -7,24 +7,23 @@
 // once the workers have gone, every node must come to rest holding nothing.
 #include <memory>
 
+#include "cluster_scene.h"
 #include "fake_node.h"
 
 namespace plasmid::fuzz {
 namespace {
 
 constexpr std::size_t kNodes = 3;
-constexpr Duration kTimeout = std::chrono::seconds(2);
 constexpr std::size_t kEverything = std::numeric_limits<std::size_t>::max();
 constexpr std::size_t kLargeStore = 1536 * kKiB;
 constexpr std::size_t kSmallStore = 384 * kKiB;
 
-// The limit on an input's own rounds keeps it cheap. The other is far beyond every deadline.
 constexpr int kMostRounds = 100;
-constexpr int kMostRoundsToRest = 5000;
+constexpr int kMostRoundsToRest = 5000;  // Far beyond every deadline.
 
-class Scene {
+class Scene : ClusterScene {
  public:
-  explicit Scene(Input& input) : input_(input), forge_(input, kNodes, refs_) {
+  explicit Scene(Input& input) : ClusterScene(input, kNodes, kMostRounds) {
     for (std::size_t index = 0; index < kNodes; ++index) start_node(index);
   }
 
@@ -71,25 +70,18 @@ class Scene {
   }
 
  private:
-  // Incarnations are small, so that the owners and rounds that count on from them can be guessed.
   void start_node(std::size_t index) {
     static const std::uint64_t for_buffers = SpillBuffers::bytes_for(kLargeStore);
     static std::vector stores(kNodes, Buffer(kLargeStore + for_buffers));
     const bool spills = input_.one_in(2);
-    const Settings settings{.self = address_of(index),
-                            .incarnation = 1 + (20 * lives_++),
-                            .inflight_bytes = Budget::kSmallest,
-                            .timeout = kTimeout,
-                            .full_timeout = kTimeout / 4,
-                            .orphan_time = kTimeout,
-                            .roster = {address_of(0), address_of(1), address_of(2), address_of(3)},
-                            .spill_bytes = spills ? kLargeStore : 0,
-                            .spill_buffer_bytes = spills ? for_buffers : 0,
-                            .drops_in_step = 2,
-                            .swamped_bytes = 0,
-                            .shared_swarm_bytes = input_.one_in(4) ? kMiB : 0,
-                            .abandoned_push_bytes = 1,
-                            .long_push_queue = 0};
+    Settings settings = settings_for_new_life(index);
+    settings.spill_bytes = spills ? kLargeStore : 0;
+    settings.spill_buffer_bytes = spills ? for_buffers : 0;
+    settings.drops_in_step = 2;
+    settings.swamped_bytes = 0;
+    settings.shared_swarm_bytes = input_.one_in(4) ? kMiB : 0;
+    settings.abandoned_push_bytes = 1;
+    settings.long_push_queue = 0;
     const std::size_t store_bytes = input_.one_in(4) ? kSmallStore : kLargeStore;
     const auto memory = std::span(stores[index]).last(store_bytes + settings.spill_buffer_bytes);
     nodes_[index] = std::make_unique<FakeNode>(settings, memory, refs_, now_);
@@ -123,12 +115,7 @@ class Scene {
 
   // No byte may move before both ends know of a reset.
   void spread_resets() {
-    for (auto& node : nodes_) {
-      for (const auto& [address, is_for_probes] : node->take_hung_up_on()) {
-        FakeNode* peer = node_at(address);
-        if (peer != nullptr) peer->on_hung_up_by({node->address(), is_for_probes}, Cause::kReset);
-      }
-    }
+    for (auto& node : nodes_) node->spread_resets([&](const Address& at) { return node_at(at); });
   }
 
   // Everyone hears all that waits for them. False if there was nothing.
@@ -212,7 +199,7 @@ class Scene {
   }
 
   void run() {
-    for (std::size_t left = 1 + input_.below(8); left > 0 && rounds_++ < kMostRounds; --left) {
+    for (std::size_t left = 1 + input_.below(8); left > 0 && take_round(); --left) {
       if (!exchange()) return;
     }
   }
@@ -228,7 +215,7 @@ class Scene {
 
   void wait() {
     const bool in_silence = input_.one_in(2);
-    for (std::size_t left = 1 + input_.below(20); left > 0 && rounds_++ < kMostRounds; --left) {
+    for (std::size_t left = 1 + input_.below(20); left > 0 && take_round(); --left) {
       set_time(now_ + tick_length(kTimeout));
       for (auto& node : nodes_) node->flush();
       if (!in_silence) exchange();
@@ -318,29 +305,14 @@ class Scene {
   void restart(std::size_t index) {
     spread_resets();
     start_node(index);
-    for (auto& node : nodes_) {
-      if (node == nodes_[index]) continue;
-      for (const bool is_for_probes : {false, true}) {
-        node->on_hung_up_by({address_of(index), is_for_probes}, Cause::kReset);
-      }
-    }
+    for (auto& node : nodes_) node->on_restart_of(address_of(index));
   }
 
-  Input& input_;
-  std::vector<Ref> refs_;
-  Forge forge_;
-  Time now_{std::chrono::hours(1)};
-  std::uint64_t lives_ = 0;
-  int rounds_ = 0;
   std::array<std::unique_ptr<FakeNode>, kNodes> nodes_;
 };
 
 }  // namespace
 
-void run(Input& input) {
-  Scene scene(input);
-  while (!input.is_used_up()) scene.take_step();
-  scene.wind_down();
-}
+void run(Input& input) { play<Scene>(input); }
 
 }  // namespace plasmid::fuzz

@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 
+#include "cluster_scene.h"
 #include "datasets/datasets.h"
 #include "fake_node.h"
 
@@ -17,9 +18,8 @@ namespace {
 using datasets::Key;
 
 constexpr std::size_t kNodes = 4;
-constexpr Duration kTimeout = std::chrono::seconds(2);
 constexpr std::size_t kStoreBytes = 384 * kKiB;
-constexpr int kMostRounds = 60;  // Of an input's own, which keeps it cheap.
+constexpr int kMostRounds = 60;
 constexpr int kMostBeatsToRest = 400;
 
 // These are the keys that Forge makes most often.
@@ -119,9 +119,9 @@ struct Machine {
   wire::Tag next_tag = 1;
 };
 
-class Scene {
+class Scene : ClusterScene {
  public:
-  explicit Scene(Input& input) : input_(input), forge_(input, kNodes, refs_) {
+  explicit Scene(Input& input) : ClusterScene(input, kNodes, kMostRounds) {
     for (std::size_t index = 0; index < kNodes; ++index) start(index);
   }
 
@@ -156,13 +156,8 @@ class Scene {
  private:
   void start(std::size_t index) {
     static std::vector stores(kNodes, Buffer(kStoreBytes));
-    const Settings settings{.self = address_of(index),
-                            .incarnation = 1 + (20 * lives_++),
-                            .inflight_bytes = Budget::kSmallest,
-                            .timeout = kTimeout,
-                            .full_timeout = kTimeout / 4,
-                            .orphan_time = 100 * kTimeout,
-                            .roster = {address_of(0), address_of(1), address_of(2), address_of(3)}};
+    Settings settings = settings_for_new_life(index);
+    settings.orphan_time = 100 * kTimeout;
     machines_[index] = nullptr;
     machines_[index] = std::make_unique<Machine>(settings, stores[index], refs_, now_);
   }
@@ -185,25 +180,21 @@ class Scene {
     }
   }
 
-  Machine* machine_at(const Address& address) {
-    return address.port <= kNodes ? machines_[address.port - 1].get() : nullptr;
+  FakeNode* node_at(const Address& address) {
+    return address.port <= kNodes ? &machines_[address.port - 1]->node : nullptr;
   }
 
   void spread_resets() {
     for (auto& machine : machines_) {
-      for (const auto& [address, is_for_probes] : machine->node.take_hung_up_on()) {
-        Machine* peer = machine_at(address);
-        const Remote other_end{machine->node.address(), is_for_probes};
-        if (peer != nullptr) peer->node.on_hung_up_by(other_end, Cause::kReset);
-      }
+      machine->node.spread_resets([&](const Address& at) { return node_at(at); });
     }
   }
 
   bool send(Machine& from, const Remote& to, std::size_t most) {
     spread_resets();
-    Machine* peer = machine_at(to.address);
+    FakeNode* peer = node_at(to.address);
     if (peer == nullptr) from.node.send_to_nobody(to);
-    return peer != nullptr && from.node.send_to(peer->node, to.is_for_probes, most);
+    return peer != nullptr && from.node.send_to(*peer, to.is_for_probes, most);
   }
 
   bool exchange() {
@@ -300,8 +291,7 @@ class Scene {
   void drain(Machine& machine) { machine.say(wire::Drain{machine.next_tag++, input_.below(2)}); }
 
   void run(Machine& /*machine*/) {
-    for (std::size_t left = 1 + input_.below(12); left > 0 && rounds_++ < kMostRounds; --left)
-      exchange();
+    for (std::size_t left = 1 + input_.below(12); left > 0 && take_round(); --left) exchange();
   }
 
   void trickle(Machine& machine) {
@@ -311,7 +301,7 @@ class Scene {
 
   void wait(Machine& /*machine*/) {
     const bool in_silence = input_.one_in(2);
-    for (std::size_t left = 1 + input_.below(24); left > 0 && rounds_++ < kMostRounds; --left) {
+    for (std::size_t left = 1 + input_.below(24); left > 0 && take_round(); --left) {
       pass_a_beat();
       if (!in_silence) exchange();
     }
@@ -328,12 +318,7 @@ class Scene {
     const Address address = machine.node.address();
     spread_resets();
     start(address.port - 1);
-    for (auto& other : machines_) {
-      if (other->node.address() == address) continue;
-      for (const bool is_for_probes : {false, true}) {
-        other->node.on_hung_up_by({address, is_for_probes}, Cause::kReset);
-      }
-    }
+    for (auto& other : machines_) other->node.on_restart_of(address);
   }
 
   void kill_worker(Machine& machine) {
@@ -359,12 +344,6 @@ class Scene {
     machine.node.hear_worker(0);
   }
 
-  Input& input_;
-  std::vector<Ref> refs_;
-  Forge forge_;
-  Time now_{std::chrono::hours(1)};
-  std::uint64_t lives_ = 0;
-  int rounds_ = 0;
   bool has_forged_ = false;
   std::vector<Key> puts_;
   std::array<std::unique_ptr<Machine>, kNodes> machines_;
@@ -372,10 +351,6 @@ class Scene {
 
 }  // namespace
 
-void run(Input& input) {
-  Scene scene(input);
-  while (!input.is_used_up()) scene.take_step();
-  scene.wind_down();
-}
+void run(Input& input) { play<Scene>(input); }
 
 }  // namespace plasmid::fuzz

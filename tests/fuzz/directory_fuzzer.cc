@@ -201,10 +201,6 @@ class Owner {
 
 }  // namespace
 
-void run(Input& input) {
-  Owner owner(input);
-  while (!input.is_used_up()) owner.take_step();
-  owner.wind_down();
-}
+void run(Input& input) { play<Owner>(input); }
 
 }  // namespace plasmid::fuzz

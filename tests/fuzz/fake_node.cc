@@ -103,6 +103,13 @@ void FakeNode::hang_up(const Remote& peer, Cause cause) {
   on_hung_up_by(peer, cause);
 }
 
+void FakeNode::on_restart_of(const Address& peer) {
+  if (peer == address()) return;
+  for (const bool is_for_probes : {false, true}) {
+    on_hung_up_by({peer, is_for_probes}, Cause::kReset);
+  }
+}
+
 void FakeNode::on_hung_up_by(const Remote& peer, Cause cause) {
   channels_.erase(id_of(peer));
   core_.on_reset(id_of(peer), cause);

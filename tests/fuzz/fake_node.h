@@ -50,9 +50,15 @@ class FakeNode final : private Links, private WorkerLinks {
 
   std::vector<Remote> linked_peers();
   void hang_up(const Remote& peer, Cause cause);
-  void on_hung_up_by(const Remote& peer, Cause cause);
-  // The peers that have yet to learn that this node has hung up on them.
-  std::vector<Remote> take_hung_up_on() { return std::exchange(hung_up_on_, {}); }
+  // Tells the peers on which this node has hung up. `node_at` gives null for one that is made up.
+  void spread_resets(const auto& node_at) {
+    for (const auto& [peer_address, is_for_probes] : std::exchange(hung_up_on_, {})) {
+      FakeNode* peer = node_at(peer_address);
+      if (peer != nullptr) peer->on_hung_up_by({address(), is_for_probes}, Cause::kReset);
+    }
+  }
+  // Resets both links to `peer`, unless that is this node.
+  void on_restart_of(const Address& peer);
 
   // Only if something has happened or is due, as in a real node.
   void flush();
@@ -72,6 +78,7 @@ class FakeNode final : private Links, private WorkerLinks {
   void disconnect(PeerId peer) override;
   Buffer& outbox(OwnerId worker) override;
 
+  void on_hung_up_by(const Remote& peer, Cause cause);
   PeerId id_of(const Remote& peer);
   Remote remote_at(PeerId link) const;
   Channel& channel(PeerId peer);

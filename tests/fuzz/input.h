@@ -45,6 +45,14 @@ class Input {
 // Each fuzzer defines this. It stops the process if it finds anything wrong.
 void run(Input& input);
 
+// The `run` of a fuzzer that takes steps until its input is used up, and then checks the result.
+template <class Scene>
+void play(Input& input) {
+  Scene scene(input);
+  while (!input.is_used_up()) scene.take_step();
+  scene.wind_down();
+}
+
 // Copies as much of `from` as fits, takes that off it, and says how much it was.
 inline std::size_t pour(Bytes& from, MutableBytes to) {
   const std::size_t count = std::min(from.size(), to.size());
