@@ -3,6 +3,7 @@
 # make example  aligns real reads with bowtie2 under Dask, on a local cluster
 # make test     lint, unit tests, tests on real local clusters, and a little of all that soak does
 # make soak     the long runs: simulator, fuzzers, real faults, sanitizers, pip install
+# make docs     builds the documentation site into site/
 # make wheel    leaves in dist/ a manylinux wheel with the package and the command
 # make lint     checks formatting, static analysis and the shape of the code
 # make format   rewrites the sources in the project's style
@@ -18,8 +19,8 @@ CXX_SOURCES = $(shell find $(wildcard include src python tests bench examples cm
                            -name '*.h' -o -name '*.cc')
 
 .NOTPARALLEL:
-.PHONY: all help demo example wheel lint format clean needs-build needs-wheel needs-test \
-        build-tests build-fuzzers test test-native test-cluster test-fuzz test-sanitized \
+.PHONY: all help demo example docs wheel lint format clean needs-build needs-docs needs-wheel \
+        needs-test build-tests build-fuzzers test test-native test-cluster test-fuzz test-sanitized \
         soak soak-sim soak-fuzz soak-faults soak-sanitized soak-install
 
 all: needs-build $(BUILD)/configured
@@ -37,6 +38,14 @@ demo: all
 example: needs-test all
 	$(BIN)/python examples/align.py
 
+# Any warning, such as for a broken link, fails the build.
+docs: needs-docs all
+	@rm -rf site
+	doxygen docs/Doxyfile
+	$(BIN)/sphinx-build --quiet --fail-on-warning --fresh-env --conf-dir docs \
+	    --doctree-dir build/doctrees --jobs $(JOBS) . site
+	@echo "Open site/index.html in a browser."
+
 # auditwheel refuses a wheel that needs more than glibc 2.28, and otherwise tags it as manylinux.
 wheel: needs-wheel
 	@rm -f build/wheel/*.whl
@@ -46,7 +55,7 @@ wheel: needs-wheel
 	PATH="$(CURDIR)/$(BIN):$$PATH" auditwheel repair --only-plat --plat manylinux_2_28_$$(uname -m) \
 	    --wheel-dir $(DIST) build/wheel/*.whl
 
-test: lint test-native test-cluster test-fuzz test-sanitized
+test: lint docs test-native test-cluster test-fuzz test-sanitized
 
 soak: soak-sim soak-fuzz soak-faults soak-sanitized soak-install
 
@@ -97,10 +106,13 @@ format: needs-test
 	$(BIN)/ruff format --quiet
 
 clean:
-	rm -rf build dist .venv python/plasmid/*.so
+	rm -rf build dist site .venv python/plasmid/*.so
 
 needs-build:
 	@tools/install.sh build
+
+needs-docs:
+	@tools/install.sh docs
 
 needs-wheel:
 	@tools/install.sh wheel

@@ -3,7 +3,7 @@
 ## The problem
 The node had been written in one go, and its failure handling depends on timing that tests on real processes reach
 rarely: a cut that ends one tick before a deadline, a dial that crosses a reset. The first 990 seeds had 47 failures, and
-the first hour gave some twenty bugs, which [bugs-found.md](bugs-found.md) lists. [docs/simulator.md](../docs/simulator.md)
+the first hour gave some twenty bugs, which [bugs-found.md](bugs-found.md) lists. [docs/testing.md](../docs/testing.md)
 says how to use it.
 
 ## Choices

@@ -3,6 +3,7 @@
 #
 #   tools/install.sh build    what `make` and `make demo` need
 #   tools/install.sh wheel    that, and what `make wheel` needs
+#   tools/install.sh docs     that, and what `make docs` needs
 #   tools/install.sh test     that, and what `make test` needs
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -81,7 +82,8 @@ PYTHON
 
 case "${1:-}" in
   build | wheel) install_system_packages "${build_packages[@]}" ;;
+  docs) install_system_packages "${build_packages[@]}" doxygen ;;
   test) install_system_packages "${build_packages[@]}" "${test_packages[@]}" ;;
-  *) echo "usage: $0 build|wheel|test" >&2 && exit 2 ;;
+  *) echo "usage: $0 build|wheel|docs|test" >&2 && exit 2 ;;
 esac
 install_python_packages "$1"

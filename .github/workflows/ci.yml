@@ -19,7 +19,7 @@ jobs:
     strategy:
       fail-fast: false
       matrix:
-        target: [test, wheel]
+        target: [test, docs, wheel]
     runs-on: ubuntu-latest
     timeout-minutes: 120
     container:
@@ -35,3 +35,8 @@ jobs:
         with:
           name: wheel
           path: dist/*.whl
+      - if: matrix.target == 'docs'
+        uses: actions/upload-artifact@v4
+        with:
+          name: site
+          path: site/

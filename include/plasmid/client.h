@@ -158,7 +158,9 @@ class Draft {
   // that no longer has anything to do with the object.
   std::span<std::byte> buffer() const;
 
+  // Makes the object immutable, and returns its ref once it is saved.
   [[nodiscard]] Result<Ref> seal(const Wait& wait = {});
+  // Gives the room back, unless the object is sealed.
   void discard();
 
  private:
@@ -214,6 +216,7 @@ class Push {
 class Client {
  public:
   struct State;
+  // Connects to the node on this machine, by the path of its --socket.
   [[nodiscard]] static Result<Client> connect(const std::string& socket_path,
                                               const Wait& wait = {});
   Client(Client&&) noexcept;
@@ -223,16 +226,19 @@ class Client {
   // Ends the owner, and fails calls that other threads are waiting in. Idempotent.
   void close();
 
-  // This node's name, and the names in its --peers as it last read them.
+  // This node's name, as "HOST:PORT".
   const std::string& node() const;
+  // The names in this node's --peers, as it last read them.
   std::vector<std::string> nodes() const;
 
-  // Between "HOST:PORT" and the address that it stands for. Names are resolved once.
+  // The address that "HOST:PORT" stands for. Each name is resolved once.
   [[nodiscard]] Result<Address> address_of(std::string_view name) const;
+  // The reverse of address_of().
   std::string name_of(const Address& address) const;
 
-  // These return once the objects are saved.
+  // Copies the buffer into the store, and returns its ref once it is saved.
   [[nodiscard]] Result<Ref> put(Bytes buffer, const PutOptions& options = {});
+  // Puts each buffer, far faster than a call for each.
   [[nodiscard]] std::vector<Result<Ref>> put_many(std::span<const Bytes> buffers,
                                                   const PutOptions& options = {});
   // One object, of all the parts one after another.
@@ -242,12 +248,15 @@ class Client {
   [[nodiscard]] std::vector<Result<Ref>> scatter(std::span<const Bytes> buffers,
                                                  std::span<const Address> nodes,
                                                  const PutOptions& options = {});
+  // Reserves room for an object that the caller writes in place, with no copy.
   [[nodiscard]] Result<Draft> create(std::uint64_t size, const PutOptions& options = {});
 
+  // Fetches the object to this node unless it is here, and pins it for as long as the View lives.
   [[nodiscard]] Result<View> get(const Ref& ref, const GetOptions& options = {});
+  // Gets all the objects at once, so they must fit in the store together.
   [[nodiscard]] std::vector<Result<View>> get_many(std::span<const Ref> refs,
                                                    const GetOptions& options = {});
-  // The same without blocking, so that one thread can have many under way.
+  // get_many() without blocking, so that one thread can have many under way.
   [[nodiscard]] Result<PendingGet> start_get(std::span<const Ref> refs);
   // For more than fits in the store at once. Each ref comes once for each time that it is named.
   [[nodiscard]] Result<Stream> stream(std::span<const Ref> refs);
@@ -256,6 +265,7 @@ class Client {
   // if it is not here. Either object can be freed, or lose its owner, without harm to the other.
   [[nodiscard]] Result<Ref> adopt(const Ref& ref, const Wait& wait = {});
 
+  // Starts to copy the objects to `node`.
   // Returns as soon as this node is sure to get the request, which then outlives the worker.
   // Objects become visible at `node` in the order in which this node was asked to push them. They
   // need not be on this node. It waits first if this client has some 200,000 pushes unfinished.
@@ -268,6 +278,7 @@ class Client {
   // progress.
   [[nodiscard]] Result<std::uint64_t> arrived_bytes(const Ref& ref, const Wait& wait = {});
 
+  // Ends the objects, whoever owns them. Views that were already handed out stay valid.
   // Freeing twice, or after the owner has ended, is not an error. A silent owner is.
   [[nodiscard]] Result<> free(std::span<const Ref> refs, const Wait& wait = {});
 
@@ -281,11 +292,12 @@ class Client {
   // name works on any node until it is freed, for as long as one copy exists.
   [[nodiscard]] Result<std::string> put_dataset(const std::string& path,
                                                 const DatasetOptions& options = {});
-  // Freeing twice is not an error.
+  // Removes a dataset that was put from every node. Freeing twice is not an error.
   [[nodiscard]] Result<> free_dataset(std::string_view name, const Wait& wait = {});
   // The datasets of all the nodes in --peers that answer.
   [[nodiscard]] Result<std::vector<DatasetInfo>> datasets(const Wait& wait = {});
 
+  // This node's counters, by name.
   [[nodiscard]] Result<std::map<std::string, std::uint64_t>> stats(const Wait& wait = {});
   // What `plasmid top` shows, in JSON: of all the nodes in --peers, or of the one that is named.
   [[nodiscard]] Result<std::string> overview(std::string_view node = {}, const Wait& wait = {});
@@ -297,6 +309,7 @@ class Client {
   // Gives kInvalidArgument if owned_here() finds anything, unless forced. Otherwise, even if the
   // call fails, the node takes no new primaries and no puts until it restarts or resume().
   [[nodiscard]] Result<> drain(const DrainOptions& options = {});
+  // Puts a drained node back in service.
   [[nodiscard]] Result<> resume(const Wait& wait = {});
 
  private:

@@ -32,13 +32,13 @@ class Key(NamedTuple):
 class Connector:
     """Keeps ProxyStore's objects in Plasmid. Each process that gets a proxy uses its own node.
 
-    socket: this process's node. The default is that of plasmid.connect.
-    default_socket: the node of a process that has no $PLASMID_SOCKET. It travels with proxies.
-    copies: on how many nodes each object is kept.
-    detached: objects last until they are evicted or their node stops. If false, they also end when
-        this connector is closed or its process ends.
-    directory: for `Store.future` alone, one that all the processes see. A ref holds its object's
-        checksum, so a key that is made first needs a file in which to find the ref later.
+    - `socket`: this process's node. The default is that of plasmid.connect.
+    - `default_socket`: the node of a process that has no $PLASMID_SOCKET. It travels with proxies.
+    - `copies`: on how many nodes each object is kept.
+    - `detached`: objects last until they are evicted or their node stops. If false, they also end
+      when this connector is closed or its process ends.
+    - `directory`: for `Store.future` alone, one that all the processes see. A ref holds its
+      object's checksum, so a key that is made first needs a file in which to find the ref later.
     """
 
     def __init__(

@@ -21,7 +21,7 @@ TREE = {"genome.fa": b">chr1\nGATTACA\n", "notes/large": bytes(range(256)) * 999
 
 
 def recipe(language: str) -> str:
-    text = (ROOT / "docs/workflows.md").read_text()
+    text = (ROOT / "docs/datasets.md").read_text()
     return re.search(rf"^```{language}\n(.*?)^```", text, re.M | re.S)[1]
 
 

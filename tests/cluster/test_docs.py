@@ -2,34 +2,56 @@
 
 import os
 import re
+import shutil
 import sys
 
 import pytest
 
 from support import ROOT, run
 
+DOCUMENTS = [str(path.relative_to(ROOT)) for path in [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md")]]
+# The README's examples are run one by one. The benchmarks' is a fragment, and would need root.
+NOT_ONE_PROGRAM = {"README.md", "docs/benchmarks.md"}
+SHELL_OUTPUT = {
+    "README.md": "/examples/hello.py\n",
+    "docs/datasets.md": "GATTACA\n",
+    "docs/guide.md": "GATTACA\n1\n",
+}
+
+
+def blocks_of(document: str, language: str) -> list[str]:
+    return re.findall(rf"^```{language}\n(.*?)^```", (ROOT / document).read_text(), re.M | re.S)
+
+
+def having(language: str) -> set[str]:
+    return {document for document in DOCUMENTS if blocks_of(document, language)}
+
 
 def script_of(document: str, directory, language: str = "python"):
-    blocks = re.findall(rf"^```{language}\n(.*?)^```", (ROOT / document).read_text(), re.M | re.S)
-    assert blocks
     script = directory / "snippets"
-    script.write_text("\n".join(blocks))
+    script.write_text("\n".join(blocks_of(document, language)))
     return script
 
 
-@pytest.mark.parametrize(
-    "document",
-    ["README.md", "docs/datasets.md", "docs/guide.md", "docs/python.md", "docs/runtimes.md"],
-)
-def test_the_examples_run(document, tmp_path):
+@pytest.mark.parametrize("document", sorted(having("python") - NOT_ONE_PROGRAM))
+def test_the_examples_run_in_order(document, tmp_path):
     done = run(sys.executable, script_of(document, tmp_path))
     assert done.returncode == 0, done.stderr
 
 
-def test_the_shell_examples_run(command, scratch, monkeypatch):
+def test_each_example_of_the_readme_runs_by_itself():
+    runs = [run(sys.executable, "-c", block) for block in blocks_of("README.md", "python")]
+    assert [done.returncode for done in runs] == [0, 0], [done.stderr for done in runs]
+    assert [done.stdout for done in runs] == ["4000000 b'ACGT'\n", "8000000.0\n"]
+
+
+@pytest.mark.parametrize("document", sorted(having("sh")))
+def test_the_shell_examples_run(document, command, scratch, monkeypatch):
     monkeypatch.setenv("PATH", os.path.dirname(sys.executable), prepend=os.pathsep)
-    done = run("sh", "-e", script_of("docs/guide.md", scratch, "sh"), cwd=scratch)
-    assert done.returncode == 0 and "GATTACA\n1\n" in done.stdout, done.stderr
+    shutil.copytree(ROOT / "examples", scratch / "examples")
+    done = run("sh", "-e", script_of(document, scratch, "sh"), cwd=scratch)
+    assert done.returncode == 0, done.stderr
+    assert SHELL_OUTPUT.get(document, "") in done.stdout
 
 
 def test_a_type_checker_accepts_the_examples_and_finds_a_mistake(tmp_path):

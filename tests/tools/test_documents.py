@@ -1,6 +1,7 @@
 """What the documents name exists: links, paths, commands, options and tests."""
 
 import functools
+import importlib
 import re
 import subprocess
 import sys
@@ -126,3 +127,23 @@ def test_the_changelog_has_this_version_and_a_patch_release_keeps_its_protocol()
     assert f"project(plasmid VERSION {minor}.{patch} " in (ROOT / "CMakeLists.txt").read_text()
     assert f"kProtocolVersion = {protocol};" in (ROOT / "src/wire/codec.h").read_text()
     assert {spoken for series, _, spoken in releases if series == minor} == {protocol}
+
+
+def test_the_table_of_log_events_has_those_that_a_node_logs():
+    table = (ROOT / "docs/operations.md").read_text().partition("| `event` |")[2]
+    listed = re.findall(r"`(\w+)`", " ".join(re.findall(r"^\| (`.*?) \|", table, re.M)))
+    code = "".join(path.read_text() for path in (ROOT / "src").rglob("*.cc"))
+    assert set(listed) == set(re.findall(r'log::\w+\(\s*"(\w+)"', code))
+
+
+def test_the_cpp_reference_has_every_public_class():
+    headers = "".join(path.read_text() for path in (ROOT / "include/plasmid").glob("*.h"))
+    listed = re.findall(r"plasmid::(\w+)", (ROOT / "docs/reference/cpp.rst").read_text())
+    assert set(re.findall(r"^(?:class|struct) (\w+)", headers, re.M)) - set(listed) == set()
+
+
+def test_the_python_reference_names_all_that_is_public():
+    named = set(re.findall(r"\w+", (ROOT / "docs/reference/python.rst").read_text()))
+    for module in ("", ".aio", ".dask", ".datasets", ".proxystore", ".values"):
+        public = importlib.import_module(f"plasmid{module}").__all__
+        assert set(public) - named <= {"__version__"}
