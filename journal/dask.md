@@ -1,6 +1,6 @@
 # A Dask result enters the store only when plain Dask would serialize it
 
-2027-01-05. This stands, and replaces the first design, which stored every large result at once.
+2027-01-04, revisited on 2027-01-05. **Stands.** The first design stored every large result at once.
 
 ## The problem
 We told users that their programs do not change, and some silently gave other answers. The first worker serialized each large result as its task
@@ -19,16 +19,16 @@ Our tests had compared a few friendly programs with a local run. None had compar
 ## The options
 Figures are from `plasmid bench dask` at 10 Gbit/s, with the two sides interleaved, on 32 cores whose load average was 15 to 60.
 
-**When to serialize.** At once (c6586bb) gave the table above. Patching its cases would have needed a list of every type that pickling changes.
+**When to serialize.** Serializing at once (c6586bb) gave the table above. Patching its cases would have needed a list of every type that pickling changes.
 Serializing on the first request from another worker removes them all, and moves the put onto the first reader's clock.
 
-**With what.** Our own pickler differs from Dask's serializers in both directions: Dask keeps a broadcast array small and drops a hard mask. The snapshot now
+**Which serializer.** Our own pickler differs from Dask's serializers in both directions: Dask keeps a broadcast array small and drops a hard mask. The *snapshot*, which is the result's serialized copy in the store, now
 holds exactly the frames that Dask would have sent, so a replica is the same on either kind of worker, custom serializers included.
 
 **Who holds a replica.** The first design kept refs and loaded values on demand, so that the store could spill them. That needed a sweeper, a loader and a way to tell
 the scheduler that a dead node had lost results. Now Dask holds an ordinary value over a copy-on-write mapping. The mapping pins its pages and outlives the node, so nothing can be lost.
 
-**Where to spill.** Leaving it on Dask's disk is the plain side of this table. The store is given the same frames, and holds them through an untouched mapping.
+**Where to spill.** A worker can spill to Dask's disk, or first to the store, which gets the same frames and holds them through an untouched mapping.
 
 | 2 GiB on four workers limited to 768 MiB, median of 5 (worst) | Dask's disk | The store first |
 |---|---|---|
@@ -38,7 +38,7 @@ the scheduler that a dead node had lost results. Now Dask holds an ordinary valu
 **How to count shared pages.** The worker counts resident size as plain Dask does, because it may run under Dask's own nanny. In a throwaway script, a rechunk of 1.5 GB
 under 768 MiB peaked at 731 to 877 MiB on plain workers and 739 to 872 on ours, in 12 runs each. Dask kills at 730, so that program survives only when the nanny's samples miss its peaks.
 
-| That rechunk | Plain workers | Ours, killed by resident size | Ours, killed by private memory |
+| The rechunk of 1.5 GB | Plain workers | Ours, killed by resident size | Ours, killed by private memory |
 |---|---|---|---|
 | Runs that ended in `KilledWorker` | 0 of 18 | 2 of 10 | 0 of 8 |
 | Workers restarted in 8 runs | 15, and 13 | 16 | 0 |
@@ -68,7 +68,7 @@ What it costs:
 - Replicas and spilled results are pinned, so the node can neither spill nor compact them. A worker therefore waits only 3 s for room, and then lets Dask move the result.
 - Each worker's limit counts a shared result in full.
 
-## What stands from the first design
+Four things stand from the first design:
 - **Each worker owns its snapshots.** A reader fetches and then `adopt`s, since Dask freely drops the first replica or retires its worker.
 - **A holder offers two refs**: the one that all copies came from, and its own. Readers try the first, so a broadcast is one swarm and a node keeps one copy.
 - **One extra request**, `plasmid_offer`. Whatever is not offered or cannot be fetched is then asked for in Dask's own way. That one rule covers a full store,
@@ -77,6 +77,6 @@ What it costs:
   the sake of results that many workers read.
 
 ## Wrong guesses
-- That untouched mappings, which the memory monitor cannot see, would cause kills. Touching them on arrival raised the median peak of the review's program from 677 to 719 MiB.
-- That a failed fetch could be passed around as an exception. Its traceback kept the frame, and so the snapshots in it, until the next garbage collection.
-- That the stores empty once a dead machine's results are dropped. A cached copy rightly stays until a new node at that address proves that its owner has ended.
+- **That untouched mappings, which the memory monitor cannot see, would cause kills.** Touching them on arrival raised the median peak of the review's program from 677 to 719 MiB.
+- **That a failed fetch could be passed around as an exception.** Its traceback kept the frame, and so the snapshots in it, until the next garbage collection.
+- **That the stores empty once a dead machine's results are dropped.** A cached copy rightly stays until a new node at that address proves that its owner has ended.

@@ -1,55 +1,101 @@
-# Copies, repair and drain
+# The owner makes extra copies, repairs them and drains nodes, all as one job
 
-**Stands in part:** since 2027-01-05 the owner's node probes holders, with [one failure detector](failure-detector.md), and one refused connection means dead.
+2027-01-04, revisited three times. **Stands.** Since 2027-01-05 the owner's node probes holders with [the failure detector](failure-detector.md), and one refused connection means dead.
 
-**The problem.** Machines get rebooted and tasks are short, so objects need more than one primary, an owner that is not
-a task, and a way to empty a node. None of that may cost the main job anything: it has two million objects of one copy.
-[docs/durability.md](../docs/durability.md) says how it works. This says why, and what went wrong on the way.
+## The problem
+Machines get rebooted and tasks are short. So objects need more than one primary, an owner that is not a task, and a way to empty a node. None of that may slow the main job, whose two million objects have one copy each.
+[The document](../docs/durability.md) says how it works.
 
-## Choices
-Only the first option of each was built. The others lost on paper, so they have no figures.
+## The options
+Each choice was made by reasoning, and only the winner was built.
 
-- **One job for everything.** The first copies, repair, promotion and drain all mean "this object has too few confirmed
-  primaries". A separate path for `put(copies=k)` could have made its copies side by side; this makes them one after
-  another. In return the repair code runs on every such put, and not only on a bad day.
-- **Bytes move by pushes.** An owner asks its node to push with a `Keep` mode, and so gets windows, admission, checksums
-  and new offers after a reset. That needs a ref, so a record now has the size and checksum: 48 bytes where it had 40.
-- **Probes by the owner, to the next nodes by address.** Random placement would spread load better, but every node would
-  soon probe every other. With neighbours, a node that puts with `copies=2` probes one.
-- **An incarnation in each confirmation.** The other way to notice a restart is to offer everything again after each
-  reset, at a cost in objects for an event that is usually harmless.
-- **Doubt, and never forget.** A dead or restarted holder stays in the record, uncounted, and still gets the frees.
-  Removing it races with a scatter that is under way: the copy lands after the owner has forgotten it, and is never freed.
-- **A drain has no state.** The node lists its primaries to their owners each time it is polled, so no lost message matters.
-- **A scope follows the thread or task.** A scope over the whole connection would catch objects from helper threads, but
-  two tasks on one connection would free each other's results. A leak is the smaller harm. Detached objects are exempt.
+| Chosen | Rejected | Why |
+|---|---|---|
+| First copies, repair, promotion and drain are one job: "too few confirmed primaries" | A separate path for `put(copies=k)`, which could make its copies side by side | The repair code runs on every such put, and not only on a bad day |
+| Bytes move by pushes | A new kind of transfer | Windows, admission, checksums and retries come free. A record needs the size and checksum: 48 bytes instead of 40 |
+| Copies go to the next nodes by address | Random placement, which spreads load better | Every node would soon probe every other. This way, a node that puts with `copies=2` probes one |
+| Each confirmation names the holder's incarnation | Offering everything again after each reset | That costs work for each object, for an event that is usually harmless |
+| A dead or restarted holder stays in the record, uncounted, and still gets the frees | Forgetting it | A scatter under way could land after the owner had forgotten, and never be freed |
+| A drain has no state: the node lists its primaries to their owners at each poll | A protocol with steps | No lost message matters |
+| A scope follows the thread or task, and leaves out detached objects | A scope over the whole connection, which would catch helper threads' objects | Two tasks on one connection would free each other's results. A leak is the smaller harm |
 
-## What failed
-- **Replicas filled the next node to the brim.** In the first run of the rolling drain, readers there got `StoreFull` with
-  62 of 64 MiB in primaries, and one drain stalled for its whole minute behind a full node. A node now declines a copy
-  that would leave under a quarter of its store, and the owner insists only after several have. The same tests then passed.
-- **One refused connection meant death.** The simulator broke a handshake, which looks like a refusal, and the owner gave
-  up on a live holder. It now takes two in a row.
-- **Silent nodes were tried one by one,** at 0.8 timeouts each. On 1,000 simulated nodes a put was still waiting after 264 s.
-  The owner now probes eight more candidates for each node that it takes for dead.
-- **One target that could not reach the source ended the attempt.** Under a partial cut that was a false error. Up to eight
-  are now tried.
-- **An owner with no objects left probed the dead for ever.** The fuzzer requires nodes to come to rest; reading the code for
-  its failure showed this, though that input turned out to be a forged ref (see [bugs found](bugs-found.md)).
-- **The simulator misses one planted bug:** a replica that is not reported, which leaks only if a free overtakes it. It
-  seemed to catch it, but that seed had found a real bug, with slow links. 5,000 seeds pass with it planted, so a unit
-  test holds that rule.
+## The decision
+We built the first column. Objects with one copy need no new message, and `Report` and `Stored` grew by 8 bytes a batch. An owner of a million objects went from 99 to 115 bytes each.
+Wall times varied more between runs than between versions, so we counted instructions with callgrind, for a scatter, gather and free of 100,000 objects of 1 KB:
 
-## Cost
-Scatter, gather and free of 100,000 objects of 1 KB with one copy, in instructions under callgrind, start-up included:
-
-| | Before | After |
+| Instructions, with start-up | Before | After |
 |---|---|---|
 | three nodes together | 2,219 million | 2,253 million |
 | the Python worker | 822 million | 848 million |
 
-The owner's resident memory at a million objects went from 99 to 115 bytes each. No message was added; `Report` and
-`Stored` grew by 8 bytes a batch. Wall times on the busy machine varied more from run to run than between the two.
+In three runs on a busy machine, a `put` of 1 KB took 39 to 50 µs, a detached one 38 to 55, and one with two copies 166 to 218. `put_many` with two copies took 10 to 13 µs an object.
 
-On that machine, three runs of 1 KB objects: a `put` took 39 to 50 µs, a detached one 38 to 55, and one with two copies
-166 to 218. `put_many` with two copies took 10 to 13 µs an object.
+## Revisited: a home is demoted only on its own word
+**The first design could lose data.** With full stores, the [fault test](fault-test.md) had five gets fail although the object's home was sound. In the clearest record, the owner was frozen for two timeouts. Three seconds after the thaw, the object was in the spill file of another node,
+where the test flipped a bit, and the home had no copy.
+
+1. An owner that thaws doubts the holders of its replicated objects. Doubt is kept for each node, so it also fell on objects with one copy.
+2. A repair would ask the home to confirm first, but it avoided nodes that had lately been full.
+3. So another node got the primary. The home was demoted, and being full, it evicted its copy.
+
+Each step kept one primary, so the simulator saw nothing. Reading the code showed a second hole: a cached copy was promoted unchecked, so one flipped bit in any cache, and then a drain of the home, lost the object. We wrote a failing test for each first.
+
+| Option | Verdict |
+|---|---|
+| Do not doubt objects with one copy | Cures this path only. A home that is cut off for a timeout is still demoted |
+| Never promote for silence alone | A dead machine is silent too, and its objects' cached copies would be evicted |
+| Never demote what was only silent | Every pause leaves a primary too many, until the object is freed |
+| **The home is demoted only on its own word** | One bit in each location. What stood in is demoted when the home confirms again |
+
+That is the rule of the whole system: only proof destroys data. It also keeps the ref's hint true, and the data where the user put it. A cached copy is now hashed again, 4 MiB at a time, before it counts as a primary.
+
+A reader whose own disk failed also got `ObjectLost` with another holder up, because its unreadable copy was in the way. That copy cannot be dropped, since the disk may recover, nor overwritten, since a hung read may still write there.
+So a new copy takes its place in the table, and the old one comes back if the fetch fails.
+
+## Revisited on 2027-01-05: copies go to another rack
+The next nodes by address usually share a rack, so `copies=2` did not survive a switch. Each node knows its own `--rack`, but `--peers` has no labels, and no node talks to all the others.
+Only the last option was built (f7f17cd). The others' figures are counted, for 15 racks of 40.
+
+| Option | Round trips to leave a rack | Why not |
+|---|---|---|
+| Labels in `--peers` | 0 | Operators would keep each label in two places |
+| Every node asks every other at its start | 0 | 360,000 connections, and idle nodes would no longer be silent |
+| The next by address declines if it shares the rack | 20 on average, and up to 40 | The first node of each rack would take the copies of 40 |
+| Try the nodes 1, 2, 4, ... addresses away | 1, with 7 probes | The first node of a rack would take the copies of six, and half of the nodes none |
+| **Step 38% of the way round, and probe the candidate** | 1, once for each owner and home | |
+
+A fixed stride is a permutation, so each node is the first choice of one other. The golden section keeps the second and third steps far from the first, and works as well when addresses have nothing to do with racks.
+
+This applies only if the owner's node has a label. A node names its rack in a separate message, so unlabelled clusters place copies and send bytes as before. The search looks at 64 candidates at most, or `copies=3` in two racks would connect every owner to every node.
+It gives up on racks after four refusals, or a full rack would use up a put's eight tries. A dataset's keeper already polls every member, so it learns the racks from those answers, and ranks the first node of each rack first.
+
+Each extra copy now crosses two uplinks. Copies that had to share a rack are separated again only if the holder that they stood in for returns with its copy.
+
+## Revisited on 2027-01-05: repairs are found in steps
+When a holder failed or returned, its owner went through all records at once, under the client's lock or in the node's loop. With 2 million records that took up to 0.8 s, nearly all of it in making a task for each repair.
+This is the longest single event of a `Directory` with 2 million records of two copies, over three interleaved runs on a busy machine:
+
+| | All at once (f7f17cd) | Tasks in steps |
+|---|---|---|
+| The home of 1 in 599 objects fails | 40 to 41 ms | 29 to 33 ms |
+| That home returns | 37 to 38 ms | 0.4 to 0.5 ms |
+| The home of all objects fails | 712 to 739 ms | 38 to 40 ms |
+| That home returns | 680 to 802 ms | 3 to 4 ms |
+
+Roles still change in one pass, and only if some holder has failed or restarted. Doing that in steps was not built: the news must reach a record before any later message does, so each record would need a version, and it has five spare bits.
+The search for repairs then visits 16,000 records a millisecond while their queue is short, which also bounds the tasks in memory.
+
+The pass costs 15 to 20 ms for each million records, which **misses the goal** of 25 ms at 2 million. Stuck repairs are still retried all at once, every timeout.
+
+## Wrong guesses
+- **That the next node would have room.** In the first rolling drain, replicas filled 62 of its 64 MiB, its readers got `StoreFull`, and one drain stalled for its whole minute. A node now declines a copy that would leave under a quarter of its store, and the owner insists only after several have.
+- **That a refusal was easy to recognize.** The simulator broke a handshake, which looked like one, and the owner gave up on a live holder. Until the failure detector, it took two in a row.
+- **That silent nodes could be tried one by one,** at 0.8 timeouts each. On 1,000 simulated nodes a put was still waiting after 264 s. The owner now probes eight more candidates for each that it takes for dead.
+- **That one target which cannot reach the source proves failure.** Under a partial cut that was a false error, so up to eight are tried.
+- **That an owner would become idle.** With no objects left, it probed the dead for ever. We saw that while reading for a fuzzer's failure, whose input turned out to be a forged ref.
+- **That the simulator had caught a planted bug,** an unreported replica. That seed had found a real bug with slow links. 5,000 seeds passed with the plant, so a unit test held the rule until [the simulator learned to](simulator.md).
+- **That all five failed gets came from promotion.** In one, the reader's own copy was damaged twice during one `verify`.
+- **That any refusal but silence is the home's own word.** Its question can also time out behind other offers, which demoted a sound home in 3 seeds of 100,000. Only a drain, a failed disk or a quota now counts.
+- **That the fetch around a failed disk was done.** Within 5,000 seeds, a report during that fetch said "gone", and the copy that came back was never freed. Later the home, which then has only a part, and its readers all waited for each other:
+  1 round of 13 with `--bad-disks` hung, and none of 32 since. The first cure for that gave a false `ObjectLost`, which a review caught.
+- **That choosing racks well was enough.** A stand-in for a silent home may be in the home's rack. In one of 10,000 seeds the other holder was drained just as the home returned, which left two primaries side by side. A returning home now displaces a primary in its rack.

@@ -1,21 +1,35 @@
 # TLS follows the existing handshake, and a secret changes in three reloads
 
-2027-01-05. This stands. The figures are from commit 76335fc and the commits just after it, on one machine of 32 cores that others
-were using too. So the CPU times are good to about 10%, and the wall times are upper bounds.
+2027-01-05, built in 76335fc. **Stands.** Its goal for speed is missed.
 
 ## The problem
-Human genomes may not travel in the clear, and a node could not learn of a new machine or a new secret without a restart, which empties it.
+Human genomes may not travel in the clear, and [the security review](runs/security-review.md) had noted that traffic was neither encrypted nor signed after the handshake. A node also could not learn of a new machine or a new secret without a restart, which empties it.
 
-## Where TLS begins
+## The options
+The figures are from 76335fc and the commits just after it, on a shared machine of 32 cores. CPU times are good to about 10%, and wall times are upper bounds.
+
+### Where TLS begins
 | Option | For | Against |
 |---|---|---|
 | TLS from the first byte, with the names and the version in the key's identity (not built) | One round trip fewer | Each stranger reaches OpenSSL's parser and takes 14 KB or more. A node with another version or the other setting of `--encrypt` sees only garbage |
-| **TLS after the Hello, Answer and Proof** | Strangers, refusals and several secrets work as they do without encryption. The key covers all that the Proof covers | A second round trip |
+| **TLS after our own handshake** (Hello, Answer and Proof) | Strangers, refusals and several secrets work as they do without encryption. The key covers all that the Proof covers | A second round trip |
 
-The TLS handshake runs in the `Greeter`, and not in the link, so a link never has a state in which it cannot send. A survey's visit
-uses the same `Connection`. A TLS handshake costs 0.35 ms of CPU for both ends together, of which X25519 is about half, and leaves 14 KB at each end.
+### Cheaper records
+One thread sent 1 GB to itself over loopback. These are the median CPU seconds for both ends, over five interleaved runs. AES-GCM alone takes 0.46. Each variant was one line, so none was committed.
 
-## What it costs
+| As built | Buffers never released | 64 KiB read buffer | Both, with 128 KiB | No `TCP_CORK` |
+|---|---|---|---|---|
+| 0.86 | 0.87 | 0.87 | 0.92 | 0.87 |
+
+We could not try kernel TLS. Our kernel has no `tls` module (`TCP_ULP` gives `ENOENT`), and we did not add code that we could not test.
+
+## The decision
+The TLS handshake runs in the `Greeter`, so a link never has a state in which it cannot send. Surveys use the same `Connection`. A handshake costs 0.35 ms of CPU for both ends, of which X25519 is about half, and leaves 14 KB at each end.
+
+The smallest buffers stay: a connection holds 17 KiB for a direction only in the middle of a record. `TCP_CORK` stays for real links, where each record would otherwise end in a short packet.
+
+Every line of the secret file is a key, so a short line, a binary file or a PEM header spoils the whole file, rather than being skipped or accepted. A reload runs on its own thread, since DNS may hang. It does not read a pipe again, because the Slurm recipe gives `--peers` as one.
+
 | `plasmid bench` | Plain | `--encrypt` |
 |---|---|---|
 | `job --profile rack --nodes 12 --mode cold`, times the wire limit, on the quietest occasion | 1.04, 1.05, 1.07 | 1.28, 1.32, 1.38 |
@@ -24,33 +38,14 @@ uses the same `Connection`. A TLS handshake costs 0.35 ms of CPU for both ends t
 | `incast --inflight 16MiB`, 300 senders pushing: growth of private memory | 3.6 MiB | 9.3 MiB |
 | The same, with the socket queues | 7.1 MiB | 14.0 MiB |
 
-The goal for `rack` was 1.25, and no run of the code as it is has met it. Twelve encrypting nodes need about 23 cores at the wire limit, and the
-machine never had that many free for long. With all cores taken by others, the same runs took up to 5.1 times the limit, and plain ones 1.8.
+**No run has met the goal of 1.25 times the [wire limit](README.md#terms) on `rack`.** Twelve encrypting nodes need about 23 cores at that speed, and the machine never had so many free for long. With all cores taken by others, the same runs took up to 5.1 times the limit, and plain ones 1.8.
 
-Those runs predate the rule that starts more threads at 2.7 GB/s. One encrypting thread never reaches that rate, so `rack` then took 1.64 to 1.80,
-and 1.31 to 1.38 with `--threads 3`. An encrypted byte now counts four times. Since then `rack` has run only on a saturated machine (1.45 at best).
+The table predates the rule that [starts more threads at 2.7 GB/s](io-threads.md). One encrypting thread never reaches that rate, so `rack` then took 1.64 to 1.80, or 1.31 to 1.38 with `--threads 3`. An encrypted byte now counts four times.
+After that, `rack` took 1.45 at best on a saturated machine, and 1.62 to 1.67 in [the later runs](runs/2027-01-05.md).
 
-## Making records cheaper
-One thread sent 1 GB to itself over loopback. These are the median CPU seconds for both ends, of five interleaved runs; AES-GCM alone takes 0.46.
-
-| As built | Buffers never released | 64 KiB read buffer | Both, with 128 KiB | No `TCP_CORK` |
-|---|---|---|---|---|
-| 0.86 | 0.87 | 0.87 | 0.92 | 0.87 |
-
-So the smallest buffers stay: a connection holds 17 KiB for a direction only while it is in the middle of a record. The cork stays for
-real links, where each record would otherwise end in a short packet. Each variant was one line, so none was committed.
-
-**Kernel TLS could not be tried.** This kernel has no `tls` module (`TCP_ULP` gives `ENOENT`), and code that cannot be tested was not added.
-
-## Changing the secret
-Every line of the file is a key, so a short line, a binary file or a PEM header spoils the whole file rather than being skipped or
-accepted. A reload reads on a thread of its own, since DNS may hang, and it will not read a pipe again: the Slurm recipe gives `--peers` as one.
-
-Withdrawing a secret closes all of a node's connections at once. No call failed when 12 nodes did so in the middle of `rack` (at half scale
-and 2 Gbit/s), but the broadcast then took 15 to 25 s instead of 7 s. The swarm recovers badly from losing all its links, and that is not yet traced.
+Withdrawing a secret closes all of a node's connections at once. No call failed when 12 nodes did so in the middle of `rack` (at half scale and 2 Gbit/s), but the broadcast took 15 to 25 s instead of 7 s. A swarm recovers badly from losing all its links, and we have not traced why.
 
 ## Wrong guesses
-- That one system call and one `malloc` for each record would matter. They do not, beside the cipher and the copies.
-- That both handshakes could share one time limit. On a saturated machine, two of three encrypted runs of `wide` failed with `NodeUnreachable`.
-  TLS now has a limit of its own, after which one run passed. That is too few to call it proved.
-- That OpenSSL changes its keys by itself. It does not, and AES-GCM's limit for one key is five minutes of a 10 Gbit/s link.
+- **That a system call and a `malloc` for each record would matter.** They do not, beside the cipher and the copies.
+- **That both handshakes could share one time limit.** On a saturated machine, two of three encrypted runs of `wide` failed with `NodeUnreachable`. TLS now has its own limit, after which one run passed. That is too few to call it proved.
+- **That OpenSSL changes its keys by itself.** It does not, and AES-GCM's limit for one key is five minutes of a 10 Gbit/s link.

@@ -1,11 +1,21 @@
-# One failure detector, with a second connection for probes
+# One failure detector decides who is alive, with a second connection for probes
 
-2027-01-05. It stands. [How failures are handled](../docs/failures.md) describes the design. That page was written first (59a3110), and the code
-followed (56ad80a).
+2027-01-05. **Stands.** [The design](../docs/failures.md) was written first (59a3110), and the code followed (56ad80a). It replaced five rounds of fixes, which began on 2027-01-04.
 
 ## The problem
-Failure handling had grown by one rule for each failing seed, into nine clocks. Each clock mixed three questions: does that party live, who else
-has the object, and can it still arrive? Scenarios that the simulator had never drawn showed the cost, at c6586bb:
+Two promises pull against each other. A pause or a cut of under half the timeout `T` must cause no error (2b), and a real failure must be reported within `T` (3a). Time is counted in *ticks*, twenty to a timeout.
+
+We had met them by adding a rule for each failing seed. [Each round](runs/failure-handling.md) helped, and left something behind:
+
+| Round | The rule that it added | What was left |
+|---|---|---|
+| Date each answer by its question | An old answer, delivered by a thaw, proves only an old time | 10 and 8 late errors in two sets of 100,000 seeds |
+| One deadline for each waiter | Only a sign of a whole copy extends it | 0 and 2 late errors, and false `OwnerDied` |
+| Swamped nodes | A crowd asks a slow node for less | 3 of 300 seeds of 1,000 nodes failed |
+| Blame an owner only on evidence | One packet proves a node and its owner | 2 of 4 runs of 500 starved nodes gave `OwnerDied` |
+| The fault test's last violations | A holder says why it has no copy | Nine clocks in all |
+
+Each clock mixed three questions: is that party alive, who else has the object, and can it still arrive? Scenarios that the simulator had never drawn showed the cost:
 
 | Scenario (`plasmid bench`) | c6586bb | With this design |
 |---|---|---|
@@ -15,43 +25,73 @@ has the object, and can it still arrive? Scenarios that the simulator had never 
 | One of two holders is cut off (`gather --faults cut-holder`) | 3.89 s later | 0.48 s later, when a stall was four round trips |
 | The only holder is killed (`gather --faults kill-holder`) | `ObjectLost` after 8.42 s | after 0.61 s |
 
-The new figures are from single sittings while the code settled. [The runs](runs/2027-01-05.md) have later ones.
+The new figures are single runs from while the code settled. [The runs](runs/2027-01-05.md) have later ones.
 
-The false errors had one cause: a probe waited in the same queues as the work, so a busy party looked like a dead one. The slow recoveries had another:
-a fetch looked elsewhere only when it was about to give up, so recovery was tied to `--timeout`.
+The false errors had one cause: a probe waited in the same queues as the work, so a busy party looked dead. The slow recoveries had another: a fetch looked elsewhere only when it was about to give up, so recovery took as long as `--timeout`.
 
 ## The options
-**How a probe gets past payload.** Only the last was built.
+In each table only the last option is in the design, and the others were rejected by reasoning unless the table says otherwise.
 
-| Option | Why not, or why |
+| How a probe gets past payload | Verdict |
 |---|---|
-| Count arriving bytes as life, as before | Bytes go on arriving over a one-way cut and out of a dead peer's socket. Most of the old patches were exceptions to this rule |
-| Strict priority on one connection | A piece cannot be split, and the kernel's and the switch's queues are ahead of the ping anyway |
+| Count arriving bytes as life | The old design. Bytes go on arriving over a one-way cut, and out of a dead peer's socket. Most of the old patches were exceptions to this rule |
+| Strict priority on one connection | A block cannot be split, and the kernel's and the switch's queues are ahead of the ping anyway |
 | UDP | It needs its own authentication, encryption and firewall rule, and does not pass through a TCP relay |
-| A second TCP connection, opened on demand | It reuses the handshake and TLS. It costs one more socket for each peer that is slow to answer |
+| **A second TCP connection, opened on demand** | It reuses the handshake and TLS, and costs one more socket for each peer that is slow to answer |
 
-**How a worker proves that it lives.** Forwarding each peer's ping puts a crowd in the owner's queue. So the node sends one local ping at a time,
-and its answer serves every peer that had asked before it was sent.
+| How a worker proves that it is alive | Verdict |
+|---|---|
+| Forward each peer's ping to it | A crowd ends up in the owner's queue |
+| **Its node sends one local ping at a time** | The answer serves every peer that had asked before that ping was sent |
 
-**When a call fails.** One fixed timeout from the call's start fails slow transfers. A timeout that any progress renews never ends while repairs name
-new holders. We took the latest expiry among the parties that could still deliver, computed in `Search::deadline` from the detector's records. The search has no clock of its own about anyone's life.
+| When a call fails | Verdict |
+|---|---|
+| A fixed time after its start | Slow transfers fail |
+| A timeout that any progress renews | It never ends while repairs name new holders |
+| **When the last party that could still deliver runs out** | `Search::deadline` computes that from the detector's records, and has no clock of its own |
+
+| A connection that does not open (TCP repeats its SYN only after a second) | Verdict |
+|---|---|
+| Give up after 4 ticks, wait for one, and dial again | Built. The simulator showed errors after cuts shorter than `T/2` |
+| Give up at every tick | Built, and it passed the simulator. But a tick is 100 ms with `--timeout 2s`, and a round trip on a full link of 100 Mbit/s takes 40 to 80 ms. A longer path would never connect |
+| **Keep the first socket, and open a fresh one beside it at each tick** | It costs one more descriptor for each peer that does not answer |
 
 ## The decision
-Detection, recovery and verdicts are three modules. Recovery is eager, because it cannot fail a call and costs only questions: runs with no fault
-move 0.5 to 1.3% more than the payload, headers included. Verdicts are patient.
+```mermaid
+flowchart LR
+    D["Detection<br/>Does this party answer?"] -- suspect --> R["Recovery<br/>Who else has the object?"]
+    D -- "when each party runs out" --> V["Verdict<br/>Can it still arrive?"]
+    R -- candidates --> V
+    V --> E[ObjectLost]
+```
 
-It costs a second connection, and one excuse is gone: a node that is starved of CPU counts as paused, and may itself fail peers that it has not yet managed to dial.
-A refused connection is believed at once, so a firewall that answers with resets fails reads that a silent one would only delay.
+These are three modules. Recovery is eager, because it cannot fail a call and costs only questions: runs with no fault move 0.5 to 1.3% more than the payload, headers included. Verdicts are patient.
+
+Three older rules remain:
+- **An answer proves life as of when its question was sent.**
+- **Silence is counted in ticks that the node has lived through,** or a node that was frozen for a minute would wake to find every peer overdue. Leases use the clock, since they must run out during a freeze.
+- **Idle connections have TCP keepalives,** every 48 s. That is some 12 probes a second for a node with 600 links, and wakes no process. Without them, a node never learns that the other end broke during a cut,
+  and keeps its upload slots and a dead owner's copies. Finding that out by messages would be a dearer heartbeat.
+
+What it costs:
+- A node that is starved of CPU counts as paused, and may itself fail peers that it has not yet managed to dial.
+- A refused connection is believed at once, so a firewall that answers with resets fails reads that a silent one would only delay.
+- On one machine, `swarm` became 14% slower and `crumbs` 24%. We have not separated this redesign's share from that of the [removals](removals.md).
+- The code did not shrink to the goal of 20,000 lines. With datasets and TLS added in the same period, it went from 24,900 to about 27,700. A new reader needed seven files, not four, to follow a silent holder from the missed probe to the error.
+
+[Known to break](../docs/guarantees.md#known-to-break) lists the seeds that still fail.
 
 ## Wrong guesses
-A reviewer attacked the page before the code existed, and found twelve sequences. The simulator and the fault tests found the rest. Each changed a rule.
+The largest was that the old design needed only one more rule. [Its own wrong guesses](runs/failure-handling.md) are with its runs.
+
+A reviewer attacked the new design before the code existed, and found twelve bad sequences. The simulator and the fault tests found the rest. Each changed a rule.
 
 | We believed | What showed otherwise | The rule now |
 |---|---|---|
 | 14 ticks of patience outlast any outage of `T/2` | Seed 172634: the reconnection after the outage needed one more | 15 ticks |
 | Every late ping should be repeated on the probe link | Three of the first 30,000 seeds, partly because a crowd's dials and pings swamped a slow source | The probe link is used only if something may be ahead of the ping |
 | A ping need not be repeated until a cut must be over | Seed 87930 | It is repeated every 3 ticks, unless the link is backed up |
-| A holder's no stays true | Seed 50526, a hang | A denial counts only for calls that began before it was asked for |
+| A holder's denial stays true | Seed 50526, a hang | A denial counts only for calls that began before it was asked for |
 | A backed-up holder should not be polled | Seed 8218 | It is polled once in a timeout |
 | A poll and a probe can have their own schedules | Seed 181879 | A poll counts as a probe |
 | A holder that answers still has its copy | The reviewer's first finding, which we did not act on until seed 175320 lost a copy that way | An owner doubts its holders after its own node was frozen |
@@ -60,11 +100,3 @@ A reviewer attacked the page before the code existed, and found twelve sequences
 | A call may fail 15 ticks after any probe | Seeds 79999 and 119266: a search probed a slow owner early, which brought `OwnerDied` forward by two ticks | A call has 18 ticks from its start |
 | Every proof should give 18 ticks too | Four new late errors in 72,000 seeds: an owner that fell silent after the holders put off the verdict | Only the call's start does |
 | A stall is worth waiting for even after a refusal | Each get from a dead home took 150 ms | A refusal starts the search at once |
-
-[Known to break](../docs/guarantees.md#known-to-break) lists the seeds that still fail.
-
-## What it did not achieve
-On one machine, `swarm` became 14% slower and `crumbs` 24%. We have not separated this redesign's share from that of the [removals](removals.md).
-
-The code did not shrink to 20,000 lines. With datasets and TLS added in the same period it is about 27,700, from 24,900. A new reader needed seven files, not four,
-to follow a silent holder from the missed probe to the error.

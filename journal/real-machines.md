@@ -1,13 +1,14 @@
-# The main job on real machines
+# The main job also runs on separate machines, started by any launcher
 
-2027-01-05. **`larkspur` has never run on 600 machines.** The most is 256 separate virtual machines, where its two full runs took
-[1.37 and 1.13 times the wire limit](#256-machines-at-ebf0812). The slower run met [a flaw in the swarm](#dead-ends-at-the-source) that
-ebf0812 still has. On 30 machines the job takes [1.15 at a fifth of the load, and 1.08 at the full load](#30-machines-after-the-redesign).
-All that we say about more machines or faster links is [extrapolated](#what-broke-and-what-is-not-known). The sections are in the order of the runs.
+2027-01-04, revisited on 2027-01-05. **Stands.**
 
-## Choices
-The benchmark forked its workers and spoke to them through pipes, so it could not leave one machine.
-These were decided by reasoning; none was raced.
+**The job has never run on 600 machines.** The most is 256 virtual machines, where two full runs took 1.37 and 1.13 times the [wire limit](README.md#terms). The slower one met [a flaw in the swarm](#dead-ends-at-the-source) that ebf0812 still has.
+
+## The problem
+Every figure came from one machine, where hundreds of nodes share 32 cores and have no real network between them. The benchmark could not leave that machine, because it forked its workers and spoke to them through pipes.
+
+## The options
+These were chosen by reasoning.
 
 | Question | Chosen | Rejected |
 |---|---|---|
@@ -17,88 +18,34 @@ These were decided by reasoning; none was raced.
 | The start | Rank 0 names a moment, and each host converts it by the fastest of five round trips | "Go" on receipt, which hides a late message; wall clocks, which need not agree |
 | A silent host | TCP keepalive, and a deadline for each step | Heartbeats, which need a thread in a process that forks |
 
-## 30 machines, at 8c81aa7
-This is before the swarm's tuning (4839297). Virtual machines with 2 cores, 8 GiB
-and 4 GiB of `/dev/shm`; BBR; packets of up to 60,000 bytes; links capped at 200 Mbit/s each way. Their
-traffic goes through tunnels that use the same two cores, and their processors may differ twofold.
-Default `--timeout`, cold, **one run each**. On every host:
+## The decision
+Every host runs the same command:
 
     plasmid bench job --profile larkspur --rate 200Mbit --runs 1 --mode cold \
         --hosts hosts --secret-file secret --rank $RANK --node-log node.log --json result.json
 
-| Load | Seconds | Wire limit | Over limit | p50 wait | p99 wait | CPU s/GB |
-|---|---|---|---|---|---|---|
-| `--scale 0.1` | 15.26 | 13.22 | 1.15 | 14.15 | 15.22 | 17.9 |
-| 3 GB to 25 tasks, 100,000 arguments | 153.63 | 131.16 | **1.17** | 145.61 | 153.61 | 10.3 |
+Our machines were virtual, with 2 cores and links capped at 200 Mbit/s. No run gave a wrong byte or a false error. [The runs](runs/real-machines.md) have every figure, and the fault test on 20 machines. At the full load of 3 GB and 4,000 arguments for each task, in single runs:
 
-In the full run all 78.7 GB were right, and no node logged a warning.
-- Scatters ended at 60 s and gathers at 66 s. The index set the time: the first task had it at 142 s.
-- The source's link was full almost to the end, and carried 3.55 GB with headers and arguments. The
-  median task received 172 to 184 Mbit/s.
-- Of 808 CPU seconds, the nodes spent 70 and the workers 5: 0.95 for each GB. The rest is the machines'
-  other work, which includes the tunnels and our sampling of counters; we did not split it further.
-- The links are not quite even. Bare TCP round a ring for 10 s gave a median of 197 Mbit/s, but three
-  of the 30 got 109 to 127.
-
-**A machine destroyed on the clock** (a producer, `--scale 0.2`): the other 29 had all ended with
-status 1 about 13 s later. The report was the other producers' `NodeUnreachable`, with its address.
-
-## 30 machines again, at a93452e
-The same command on the same kind of machines, now with the broadcast on rings. Cold, **one run each**, in this order.
-The delay was added to all that each machine sends, which took the shortest round trips from 1.1 to 5.2 ms.
-
-| Load | Seconds | Wire limit | Over limit | p50 wait | p99 wait | CPU s/GB | The nodes' and workers' part |
-|---|---|---|---|---|---|---|---|
-| `--scale 0.02` | 3.73 | 2.71 | 1.38 | 3.59 | 3.73 | 17.1 | 2.0 |
-| `--scale 0.2`, 2 ms added each way | 35.21 | 26.30 | **1.34** | 30.42 | 34.84 | 16.2 | 1.4 |
-| `--scale 0.2` | 34.62 | 26.30 | **1.32** | 30.00 | 34.15 | 16.5 | 1.4 |
-
-Every byte was right, and no node logged a warning. The delay cost under 2% with the same defaults, which one pair of runs
-cannot tell from noise.
-
-**This is worse than the 1.15 and 1.17 above.** The scales and the machines differ, and the old commit was not run beside it,
-so this did not show a regression; [the next section](#three-commits-side-by-side) does. The median task waited 1.14 and 1.16 times the limit; a few stragglers set the time.
-Their links were not to blame, by the interfaces' counters, read every 3 s:
-
-| Run | Task | Had the index at | Mbit/s received in mid-run | Once most others were done |
+| Machines | Commit | Seconds | Wire limit, s | Time / wire limit |
 |---|---|---|---|---|
-| no delay | the median | 30.0 s | 169 to 180 | |
-| no delay | rank 13 | 34.6 s | 137 to 147 | 180 |
-| 2 ms | the median | 30.4 s | 164 to 172 | |
-| 2 ms | rank 12 | 35.2 s | 128 to 132 | 190 to 199 |
+| 30 | 8c81aa7 | 153.63 | 131.16 | 1.17 |
+| 160 | aca120a | 157.48 | 131.45 | 1.20 |
+| 30 | 210dc49 | 140.74 | 130.77 | 1.08 |
+| 256 | ebf0812 | 180.12 | 131.56 | **1.37** |
+| 256, with a relay cut off at 40 s | ebf0812 | 148.55 | 131.56 | 1.13 |
 
-The last four tasks of one run and of the other have no rank in common. So a node can be fed a fifth less than the others for a
-whole broadcast, though its link has room. Our guess is that it depends on its neighbours in the rings.
+### The regression that only real machines showed
+While the job got faster on one machine, it got slower on 30. These are three interleaved runs at a fifth of the load:
 
-## Three commits side by side
-The same command with `--scale 0.2`, on one set of 30 machines, three rounds in turn. The wire limit is 26.30 s. Every byte was right.
+| Commit | Time / wire limit |
+|---|---|
+| 8c81aa7, a random graph | **1.19, 1.16, 1.14** |
+| a844a6d, [rings](rings.md) | 1.27, 1.27, 1.27 |
+| aca120a, with shares by latency | 1.31, 1.41, 1.30 |
 
-| Commit | Over limit | The median task's wait, s | Last gather done, s | CPU s/GB | The nodes' and workers' part |
-|---|---|---|---|---|---|
-| 8c81aa7, a random graph | **1.19, 1.16, 1.14** | 28.4, 28.1, 27.7 | 11.2, 11.2, 11.4 | 20.7 | 2.8 |
-| a844a6d, rings | 1.27, 1.27, 1.27 | 29.3, 29.6, 29.3 | 12.8, 12.9, 12.9 | 15.1 | 1.5 |
-| aca120a, with [shares by latency](prompt-neighbours.md) | **1.31, 1.41, 1.30** | 29.9, 29.5, 29.7 | 10.9, 11.0, 10.9 | 15.1 | 1.6 |
-| aca120a, 2 ms added each way, once | 1.37 | 30.4 | 11.0 | 16.1 | 1.7 |
+A throwaway build of aca120a then changed one thing at a time, on a new set of 30 machines:
 
-**The regression is real.** Each commit's best run is worse than the worst of the one before. Much else changed between them,
-so this alone does not say which change is to blame. Shares by latency were meant to cure these stragglers, and did not. The run with delay lies
-within the spread of those without.
-
-The stragglers differ from run to run. These are the interfaces' counters in Mbit/s from 14 to 25 s, when only the index moves, as ranges over the three runs:
-
-| Commit | The median task received, and sent | The last three received, and sent | Correlation of a task's wait with what it sent |
-|---|---|---|---|
-| 8c81aa7 | 186 to 195, 190 to 194 | 166 to 178, 110 to 144 | -0.72 to -0.87 |
-| a844a6d | 179 to 183, 169 to 173 | 148 to 155, 180 to 189 | +0.60 to +0.73 |
-| aca120a | 176 to 180, 162 to 166 | 129 to 145, 178 to 189 | +0.75 to +0.84 |
-
-So **the nodes that now finish last are those that send most**, where they used to send least. They receive at the full 200 Mbit/s once the
-others are done. We guessed that their own requests queue behind what they send.
-
-## The cause is the sleep
-A throwaway build of aca120a switched one thing at a time. The command is the same, on a new set of 30 machines, and every byte was right.
-
-| Change | Over limit | The median task's wait, s |
+| Change | Time / wire limit | The median task's wait, s |
 |---|---|---|
 | none | 1.36 | 29.5 |
 | **no sleep between rounds** (`Transfer::time_to_spare` gives zero) | **1.16, 1.16** | 27.9, 28.5 |
@@ -107,107 +54,33 @@ A throwaway build of aca120a switched one thing at a time. The command is the sa
 | the sender's window halved | 1.50, 1.49 | 35.9, 35.4 |
 | 18 pieces in the receiver's window | 1.27 | 30.3 |
 
-[The sleep](swarm-cost.md#fewer-wakings) was tuned with a thousand nodes on one machine, where it saves the cores that they are short of. A node
-with a machine of its own has nothing to gain, and loses up to 20 ms at each end of every round trip. It is zero on fast links, so this concerns
-slow ones only. A node now [sleeps only while it has had to wait for a processor](crowding.md), which has not been run on these machines.
+The cause was [the sleep between rounds](swarm-cost.md), which we had tuned with a thousand nodes on one machine, and have since removed. After the redesign, a fifth of the load took 1.15, 1.15 and 1.14 at ebf0812, which meets the goal of 1.15 with no margin.
 Whether shares by latency still help without the sleep needs more than one run.
 
-## 160 machines, at aca120a
-The same kind of machines and the same command, with the default `--timeout`. **One run each.** There are 133 tasks and 26 producers.
-
-| Load | Seconds | Wire limit | Over limit | p50 wait | p99 wait | CPU s/GB | The nodes' and workers' part |
-|---|---|---|---|---|---|---|---|
-| 3 GB to each task, 532,000 arguments, cold | 157.48 | 131.45 | **1.20** | 151.42 | 156.69 | 19.0 | 1.7 |
-| `--scale 0.3`, warm | 15.27 | 10.99 | 1.39 | 14.59 | 14.99 | 91.3 | 8.8 |
-
-All 419 GB and 126 GB were right. Nothing broke, and no node logged a warning. The full load was not run warm.
-- In the cold run scatters ended at 64.0 s and gathers at 64.6 s. The index set the time: the first task had it at 141 s.
-- The source's link carried 3.50 GB. Once the arguments were done, the median task received 175 Mbit/s.
-- The last three tasks again sent more than the median (184 against 176 Mbit/s), but ended only 4% after it.
-- No node had more than 4.1 MB of private memory at the end.
-- In the warm run the median producer was done at 10.9 s and the last at 14.5 s, and every task waited for that one.
-
-## 600 hosts on one machine
-To try the benchmark's own coordination at full width, we ran 600 copies of the command on loopback
-with `--scale 0.003`. At 8c81aa7 that took 6.9 s on the clock, and all 4.72 GB were right. At 8d9f4e4,
-on an overloaded machine, starting up used nearly all of the 120 s that we had allowed, and the run
-was cut off unfinished. The same load in the one-machine form then passed twice, in 4.8 and 5.7 s.
-
-## 30 machines, after the redesign
-Failure handling and the swarm were redesigned after c6586bb. The machines and the command are as above, with `--scale 0.2` and a wire
-limit of 26.30 s. Each commit's runs were interleaved with those of c6586bb on one set of machines. Every byte was right.
-
-| Machines | Commit | Over limit | The median task's wait, s | Sent by the source, MB |
-|---|---|---|---|---|
-| First set | c6586bb | 1.28, 1.22, 1.30 | 30.5, 30.1, 28.4 | 771, 744, 755 |
-| | 210dc49 | **1.15, 1.14, 1.18** | 28.6, 27.9, 28.6 | 736, 708, 733 |
-| Second set | c6586bb | 1.18, 1.20, 1.21 | 28.5, 29.1, 29.5 | 725, 734, 733 |
-| | ebf0812 | **1.15, 1.15, 1.14** | 28.1, 27.9, 28.2 | 714, 718, 706 |
-
-The goal of 1.15 is met with no margin. The sets differ, so these runs do not rank 210dc49 against ebf0812.
-While only the index moves, the median task sends 192 to 196 Mbit/s, where it sent 163 to 183 at c6586bb. The last three tasks still send at the
-cap, receive only 158 to 178 Mbit/s, and end up to 2.4 s after the median. We have not tested the guess that their requests queue behind their uploads.
-
-`--fault cut-relay` adds a run in which one relay is cut off a third of the way into the index. The cut cost nothing that one pair of runs can show:
-
-| Commit | Load | Wire limit, s | Clean, s | Relay cut off, s |
-|---|---|---|---|---|
-| 210dc49 | 3 GB, 4,000 arguments a task | 130.77 | 140.74 (**1.08**) | 140.00 (1.07) |
-| ebf0812 | `--scale 0.2` | about 26 | 30.89 (1.18) | 29.88 (1.14) |
-
-## The fault test on 20 machines, after the redesign
-The links were not capped. Each cell is one round of 60 s, run as [the document](../docs/fault-test.md) describes.
-
-| Commit | Ample, seed 1 | `--scarce`, seed 2 | `--bad-disks`, seed 3 | Longest call |
-|---|---|---|---|---|
-| 210dc49 | 159 faults, no violation | 186, none | 182, **one violation** | `3.4 T` |
-| ebf0812 | 159 faults, no violation | 187, none | 181, none | `2.9 T` |
-
-No error with a deadline came later than `0.9 T`. In the violation, a scatter's only copy became unreadable while the node chosen for the second copy
-was frozen. The call raised `NodeUnreachable` about that node, where 6a promises `ObjectLost`, because the owner had not recorded that a disk failed.
-13cbb31 fixes that, with a unit test. The case is a race, so the clean round at ebf0812 adds little evidence.
-
-## 256 machines, at ebf0812
-The same kind of machines, links of 200 Mbit/s and the default `--timeout`. There are 42 producers, 212 tasks and one more node that only relays.
-Each task gets the 3 GB index and 4,000 arguments. The wire limit is 131.56 s. **One run each**, cold, in this order:
-
-| Run | Seconds | Over limit | p50 wait | p99 wait | Last gather done, s | Sent by the source, GB |
-|---|---|---|---|---|---|---|
-| Clean | 180.12 | **1.37** | 180.08 | 180.11 | 60.4 | 4.50 |
-| The relay cut off at 40 s | 148.55 | **1.13** | 141.17 | 147.06 | 67.2 | 3.51 |
-
-All 668 GB were right in each run, and no call failed. The only warnings on the clock were about the relay that was cut off, or came from it.
-The clean run is worse than the 1.20 on 160 machines, and because of it this pair cannot say what the cut costs.
-
 ### Dead ends at the source
-The source shows each block to one of its eight subscribers, and relies on that node to pass it on. In the clean run, by the interfaces' counters from
-65 to 115 s, two tasks sent nothing at all. They received 175 and 168 Mbit/s while every other task received 142 or 143, and their surplus of 59 Mbit/s
-is what the swarm lacked of the source's 200. We conclude that both held a slot at the source and had no subscribers of their own, so that the source had to
-send their blocks again at the end. The other 210 tasks finished within 0.1 s of each other. Processors were about 23% busy.
+The source shows each block to one of its eight subscribers, and relies on that node to pass it on. In the slow run on 256 machines, the interfaces' counters from 65 to 115 s show two tasks that sent nothing at all.
+They received 175 and 168 Mbit/s while every other task received 142 or 143, and their surplus of 59 Mbit/s is what the swarm lacked of the source's 200.
 
-Why nobody subscribed to the two is a guess from the code. The first nodes to ask get the source's slots, and are also introduced to many others in the
-opening burst. Their own slots fill, their true neighbours on the rings are turned away and never ask again, and the early subscribers later leave.
+We conclude that both had an upload slot at the source and no subscribers of their own, so the source had to send their blocks again at the end. That wasted 30% of its link. The other 210 tasks finished within 0.1 s of each other, and processors were about 23% busy.
 
-We tried a throwaway rule: a node that relays feed, but that has no subscribers, stops asking the source for more blocks. These runs have
-`--scale 0.1 --arguments 0` on the same machines, and were not interleaved:
+Why nobody subscribed to the two is a guess from the code. The first nodes to ask get the source's slots, and are also introduced to many others in the opening burst. Their own slots fill, their true neighbours on the rings are turned away and never ask again,
+and the early subscribers later leave.
 
-| Build | Over limit | Runs with a task that sent nothing |
+We tried a throwaway rule: a node that relays feed, but that has no subscribers, stops asking the source for blocks. These runs have `--scale 0.1 --arguments 0` on the same machines, and were not interleaved:
+
+| Build | Time / wire limit | Runs with a task that sent nothing |
 |---|---|---|
 | ebf0812 | 1.23, 1.17, 1.16, 1.17 | 0 of 4 |
 | with the rule | 1.17, 1.21, 1.19, 1.21 | 0 of 4 |
 
-The flaw did not recur, so **the rule is unproven and was not kept**. Dead ends appeared in one of the six runs of ebf0812 on 256 machines, and in none on 30.
-The next step is to reproduce them in the simulator, with hundreds of readers that start together.
+The flaw did not recur, so **the rule is unproven and was not kept**. Dead ends appeared in one of the six runs of ebf0812 on 256 machines, and in none on 30. The next step is to reproduce them in the simulator, with hundreds of readers that start together.
 
-## What broke, and what is not known
-No run of the job gave a wrong byte or a false error. One lost 30% of the source's link to [dead ends](#dead-ends-at-the-source). In the first runs,
-a host with an error of its own printed only that, though
-it may be a consequence of another's; it now prints rank 0's verdict too.
+### What is not known
+**Extrapolated, not measured:** on 600 machines we expect about 1.15 times the wire limit when the source has no dead ends, and about 15% more for each one, perhaps more often than on 256. That rests on two full runs at 200 Mbit/s, a fiftieth of the lab's rate.
 
-**Extrapolated, not measured:** on 600 machines we expect about 1.15 times the wire limit when the source has no dead ends, and about 15% more
-for each one, perhaps more often than on 256. That rests on two full runs at 200 Mbit/s, a fiftieth of the lab's rate.
+We have never run 3 GB to 500 real nodes, 2 million arguments of the real sizes, or the default `--timeout` while 600 machines all dial each other for the first time.
 
-Never run: 3 GB to 500 real nodes; 2 million arguments of the real sizes; and the default `--timeout`
-while 600 machines all dial each other for the first time.
-
-Earlier runs of the fault test on separate machines are in [its own journal](fault-test.md#on-20-machines-again-at-aca120a).
+## Wrong guesses
+- **That a straggler's place on the rings starves it.** Giving prompt neighbours a larger share was meant to cure that, and did not.
+- **That the regression came of stragglers' requests queueing behind their own uploads.** That guess may still explain why the last three tasks send at the cap and end up to 2.4 s after the median, but we have not tested it.
+- **That a host need print only its own error.** That may be a consequence of another host's, so each now prints rank 0's verdict too.

@@ -1,20 +1,20 @@
 # Objects that are read together share one swarm
 
-2027-01-05. It stands. Built in 56ad80a.
+2027-01-05, built in 56ad80a. **Stands.** The referrals of 2027-01-04 remain beside it.
 
 ## The problem
-The time of a broadcast depended on how its bytes were cut up. When 23 nodes read the same 480 MB from one holder, one large object took little
-more than the wire limit, and objects of 30 KB took 15 times as long. A small object had no swarm, so the holder sent nearly every copy itself.
+The time of a broadcast depended on how its bytes were cut up. When 23 nodes read the same 480 MB from one holder, one large object took little more than the
+[wire limit](README.md#terms), and objects of 30 KB took 15 times as long. A small object had no swarm, so the holder sent nearly every copy itself.
 
 ## The options
 | Option | Result |
 |---|---|
-| Referrals, as before: a swamped holder sends a reader to the node that it last served | Readers of one list ask for the same object at the same moment, before anyone has it to pass on. The "before" column below |
-| A swarm for every object | Not built. Subscribing costs several messages for each neighbour, which is more than a 10 KB object costs |
+| Referrals: a swamped holder sends a reader to the last node that it served | Built first: the "before" column. Readers of one list ask for each object at the same moment, before anyone has it to pass on |
+| A swarm for every object | Not built. Subscribing takes several messages for each neighbour, which is more than a 10 KB object costs |
 | A tree of referrals for each object | Not built. The holder would still answer one request for each object and reader: 1.1 million for 23 readers of 10 KB objects |
-| One swarm for a gather, whose blocks are the blocks of all its objects | Built. The "after" column |
+| **One swarm for a gather, over the blocks of all its objects** | Built: the "after" column |
 
-`plasmid bench gather`, as the wait over the wire limit:
+The figures are the time over the wire limit for `plasmid bench gather`. The runs were not interleaved. In [a later series](runs/2027-01-05.md), 10 KB took 1.42 on a disturbed machine.
 
 | Readers | Object size | Before (c6586bb) | After |
 |---|---|---|---|
@@ -27,18 +27,16 @@ more than the wire limit, and objects of 30 KB took 15 times as long. A small ob
 | | 300 KB | 3.59 | 1.20 |
 | | 2 MB | 1.34 | 1.19 |
 
-These were not interleaved. [The runs](runs/2027-01-05.md) have a later series, in which 10 KB took 1.42 on a disturbed machine.
-
 ## The decision
-The objects that one call reads from one holder and owner share a swarm, if they add up to 1 MiB. The swarm's key is a digest of their sorted ids, so
-readers of the same list meet without any agreement, in whatever order they name it. An object of 16 MiB or more keeps a swarm of its own, so that readers of different lists still share it.
-One class, `Download`, replaced the separate ones for small and large objects.
+The objects that one call reads from one holder and owner share a swarm, if they add up to 1 MiB. The swarm's key is a digest of their sorted ids, so readers of the same list meet
+without any agreement. An object of 16 MiB or more keeps its own swarm, so that readers of different lists still share it. One class, `Download`, replaced the separate ones for small and large objects.
 
-Readers whose lists only overlap get different keys, and do not help each other. Referrals remain for them, so we did not get to delete that path.
+Readers whose lists only overlap get different keys, so referrals remain for them. The holder serves every 32nd reader itself. On popular objects that took the holder's share of the bytes from 100% to 5%,
+and no reader sent over 1.4%. The price of referrals is connections: at 10 Gbit/s on 14 cores, the run took 4.2 s instead of 1.8 s. On 32 cores it took 1.5 s, where the holder's link alone would need 1.6 s.
+
+Under the fault test's mixed load, gathers of about 1 MB are slower than at c6586bb: a p99 of 1.13 s against 0.79 s.
 
 ## Wrong guesses
-- **That a member could simply leave the swarm when its holder changed.** A pause of 0.6 s at the holder then dissolved the swarm, and one node served everybody:
-  24 readers of 200 objects of 100 KB took 12.7 to 18.6 s instead of 1 s. No test of ours saw it, since the bytes were right; an independent check did. The swarm now moves to the new holder
-  as a whole, and those cases take 0.98 to 1.32 s.
-- **That a shared swarm should take turns, as a large object does.** It queues among small reads, which do not, so it starved. See [bugs found](bugs-found.md).
-  Under the fault test's mixed load, gathers of about 1 MB are still slower than at c6586bb: a p99 of 1.13 s against 0.79 s.
+- **That an object could simply leave the swarm when its holder changed.** A pause of 0.6 s at the holder then dissolved the swarm, and one node served everybody: 24 readers of 200 objects of 100 KB took
+  12.7 to 18.6 s instead of 1 s. Our tests missed it, since the bytes were right, and an independent check found it. The swarm now moves to the new holder as a whole, and those cases take 0.98 to 1.32 s.
+- **That a shared swarm should take turns, as a large object does.** It queues among small reads, which keep their places, so [it starved](runs/bugs-found.md#a-gather-that-shared-a-swarm-waited-behind-every-later-gather).

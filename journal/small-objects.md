@@ -1,62 +1,56 @@
-# Small objects: tables, packets and waits
+# Millions of small objects get segmented tables and fewer, fuller exchanges
 
-Commands are in [the document](../docs/small-objects.md). "Small `crumbs`" is `plasmid bench job --profile crumbs --nodes 400
---scale 0.667` on 14 cores of a busy machine, where the same code took from 6.9 to 8.6 s. Figures are single runs.
+2027-01-04, revisited twice. **Stands.** The goal of 6 s for `crumbs` was never met.
 
-## Tables
-With 8 million objects on three nodes, one call paused for 617 ms while the owner's hash table doubled, and an object took
-275 bytes. Worse, the owner's end stopped the nodes for **12 s**: they freed its copies in hash order, which makes a hole
-of nearly every one.
+## The problem
+`crumbs` scatters and gathers 2 million objects among 600 nodes on one machine, and took 8 s. One driver scattered 205,000 objects a second, against a goal of 500,000.
 
-`NumberMap` keeps a small table for each run of 26,000 numbers, and an ended owner's copies go in order, 8,192 at a step.
-The longest call fell to 28 ms, and a bystander's wait at the owner's end to 27 ms. An orphan's copies still go at once.
-A later run with 16 million, on a busier machine, had one call of 141 ms. Its cause is not known.
+Large tables also stalled. With 8 million objects on three nodes, one call paused for 617 ms while the owner's hash table doubled, and an object took 275 bytes. The owner's exit then
+stopped the nodes for **12 s**, because they freed its copies in hash order, which leaves a hole for nearly every one.
 
-Copies, fetches and grants come from a `Pool`. Its first version found a slab by masking an address, and took 240 bytes an
-object in the nodes, against 162 before: glibc leaves a gap beside every aligned block. It keeps a pointer now. Preloading
-mimalloc (7.75 s on small `crumbs`) or giving glibc huge pages (7.74 s), against 8.44 s, was within the noise.
+## The options
+[The runs](runs/small-objects.md) have the profiles and every variant.
 
-## Popular objects
-A swamped holder refers a reader to the last node that acknowledged the object, and serves every 32nd itself. Its share fell
-from 100% to 5%, and no reader sent over 1.4%. The price is connections: on 14 cores at 10 Gbit/s the run took 4.2 s instead
-of 1.8 s. On 32 it took 1.5 s, where the holder's link alone would need 1.6 s.
+### Tables
+`NumberMap` keeps a small table for each run of 26,000 object numbers, and a dead owner's copies go in order, 8,192 at a step. The longest call fell to 28 ms, and a bystander's wait at the owner's exit to 27 ms.
+An orphan's copies still went all at once. With 16 million objects, one call took 141 ms on a busy machine, for no cause that we found, and the longest took 13 ms on an idle one.
 
-## A small get beside the main job
-It queued behind its node's gather, behind that peer's other grants, and for the sender's window. Express grants pass all
-three, and took the 99th percentile from 38 ms to 15 ms (`--nodes 12 --scale 0.5`; other changes came between the two runs).
-Much of the rest is the link's queue, which the windows keep 3 ms long on purpose.
+### `crumbs`
+The cost is packets. A run at two thirds of the size sent 2.3 million with data, and as many bare TCP acknowledgements. Three in four belonged to gathers, at about 1.4 objects an exchange.
+Tasks gather whatever refs have arrived, so the slower the scatters are, the more and thinner the gathers become: twenty for each task. A reader's window held 80 objects, so it asked 50 peers at once, while a producer's held the objects for 15.
 
-| Slack in a window, full size | p50 | p99 | Small job, over alone | `rack`, over its limit |
-|---|---|---|---|---|
-| 3 ms, kept | 4.6 ms | 11.4 ms | 3.0 | 1.10 |
-| 0.5 ms | 2.1 ms | 6.5 ms | 2.7 | 1.19 |
-
-The shorter one costs every job 8% and still misses 5 ms. [Later](short-waits.md) most of the wait turned out to be elsewhere.
-
-## `crumbs` is packets, and stays at 8 s
-Small `crumbs` sent 2.3 million packets with data, and as many bare TCP acknowledgements. Three in four belonged to gathers,
-at about 1.4 objects an exchange. Tasks gather whatever refs have come, so cheaper gathers seem only to become more of them.
-
-| Tried | With | Without |
+| Option | Result | Kept |
 |---|---|---|
-| Acks of small reads wait for the next message (56d4263, removed in ad34daa) | 8.25, 8.82 s | 7.84, 8.58 s |
-| the same, `swarm --nodes 440` warm | 1.59, 1.47 | 1.41, 1.51 |
-| Senders' windows of 8 MB; then receivers' too | 7.08; 6.71 s | 7.15 s |
-| Resting for up to 100 ms, full size | 9.64 s | 7.90, 8.59 s |
+| Acknowledgements wait for the next message (56d4263, removed in ad34daa) | 8.25 and 8.82 s, against 7.84 and 8.58 | no |
+| Larger windows, longer sleeps, prefetching, another allocator | Within the noise, or worse | no |
+| **An exchange with a slow peer takes 64 KiB of the reader's window** | From 7.43 to 7.00 s, and from 5.9 to 4.8 million frames | yes |
+| **Scatters go in batches of 1 MiB**, not 4 | 6.61 s, in one run | yes |
+| A busy node's heap moves to huge pages | 1 to 2% less CPU time, and no gain on the clock | [removed](removals.md) in c407403 |
+| No acknowledgement for small objects | Not built. They are a fifth of the frames, but pins and budget must come back, so a timer would still send over half. We estimate a gain of 2% | |
+| A cheaper handshake | Not built. Opening connections is under a tenth of the time | |
 
-The waiting Acks did ride on other messages, 400,000 of them, and the number of packets did not fall. That was the wrong
-guess: that a third fewer packets in an exchange would be a third fewer in the job.
+### One driver's scatter
+The worker and its node took turns. Asking for the next batch's room while writing this one gave 245,000 objects a second. Asking for all batches at once gave 4% more, and can deadlock.
+[Send threads](io-threads.md) helped, and were removed.
 
-## One driver's scatter
-The worker and its node took turns. Asking for the next batch's room while writing this one gave 245,000 objects a second
-for 205,000. Batches of 1 MiB gave 241,000 and of 512 KiB 264,000; they stay at 4 MiB, since smaller ones did not help small
-`crumbs`. Asking for all batches at once gave 4% more than asking for one, and can deadlock.
+## The decision
+Tables grow and shrink in small steps, and a reader asks fewer peers at once while their answers take over 3 ms. Without that condition, a reader of prompt peers would ask only twelve at a time until it had measured its rate,
+which a short gather never does.
 
-The driver's node is the limit. On the busy machine 57% of its time was `sendmsg`, over half of that delivery on loopback
-and waking the 100 receivers, twice each a call. It would take pushes without an offer's round trip, or several threads.
+These are three interleaved runs on an idle 32-core EPYC. Other changes lie between the two commits.
 
-## Incast: receivers that rested
-`plasmid bench incast --inflight 16MiB --cases pull-out` took 5.4 s, and later 8 to 9 s, where the other cases took 2. Each
-of 300 receivers waited long for its turn, took that for a slow link and rested, so the sender's 2 MiB window stood idle
-for its Acks. With rests off it took 1.6 and 1.8 s on the busy machine, for 2.2 and 2.5 s. A sender of over 250 MB/s now says
-so in its pieces, and its receivers do not rest: 2.2 and 2.5 s, in turn with 4.0 and 3.2 s without that.
+| | Before (a844a6d) | After (on top of 3592786) | Goal |
+|---|---|---|---|
+| `plasmid bench job --profile crumbs --mode cold --runs 1 --seed 1`, s | 8.93, 7.86, 8.35 | 7.50, 7.13, 7.82 | 6 |
+| its CPU s | 272, 233, 252 | 236, 226, 246 | |
+| `plasmid bench objects --cases scatter`, thousands a second | 292, 313, 310 | 321, 316, 312 | 500 |
+
+**Both goals are missed,** and neither of the best single runs recurred. The scatter's gain is within the noise. What remains is a long list of cache misses of under 1% each, and we know of no step that could be removed.
+`crumbs` has since become [24% slower](runs/2027-01-05.md), with the removals and the new failure detector.
+
+## Wrong guesses
+- **That a third fewer packets in an exchange would be a third fewer in the job.** 400,000 acknowledgements did ride on other messages, and the packets did not fall. Cheaper gathers seem only to become more gathers.
+- **That handshakes were the cost.** They were 7 of 157 CPU seconds.
+- **That a profile full of cache misses would yield to better use of the cache.** Three such changes gained nothing that we could measure.
+- **That whole runs can show a gain of 1%.** Three runs of one binary took 4.30, 4.70 and 4.98 s. Giving different builds to the nodes of *one* run does show it: two halves with the same build differed by 0.2%.
+- **That a pool saves memory by finding its slab from an address.** glibc leaves a gap beside every aligned block, so an object took 240 bytes in the nodes, against 162 before. The pool now keeps a pointer.

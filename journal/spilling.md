@@ -1,41 +1,41 @@
-# Spilling, and storage apart from ids
+# Primaries spill to one nameless sparse file, and peers are served from it without using the store
 
-Each choice here was made on paper, and only the winner was built.
+2027-01-04. **Stands.**
 
-**One nameless sparse file**, not a file for each batch. A file for each batch lives until its last object goes, and named
-files need cleaning up after `kill -9`. One file has ranges from the store's own allocator, and holes are punched as objects go.
+## The problem
+A primary copy may never be evicted, so a store that fills with primaries must refuse puts or use the disk. Ray's users report spill files that fill their disks, and objects that were spilled while cache could have been evicted.
+A full node must also go on serving its peers.
 
-**Peers are served through 16 slots past the end of the store**, not by `sendfile` from the spill file. That would save a copy,
-but the node's thread would wait for the disk, and nothing would check the bytes before they left. The slots are in the store's
-own mapping, so links and frames did not change at all.
+## The options
+Each choice was made by reasoning, and only the winner was built.
 
-**A write is waited for, and the page cache dropped.** Otherwise a failing disk reports its error after the memory has been
-reused, and what was spilled still counts against a cgroup.
+| Chosen | Rejected | Why |
+|---|---|---|
+| One nameless sparse file, with ranges from the store's allocator and holes punched as objects go | A file for each batch | Such a file lives until its last object goes, and named files need cleaning up after `kill -9` |
+| Peers are served through 16 buffers past the end of the store | `sendfile` from the spill file | It would save a copy, but the node's thread would wait for the disk, and nothing would check the bytes. The buffers are in the store's mapping, so links and frames did not change |
+| Each write is waited for, and its page cache dropped | Buffered writes | A failing disk would report its error after the memory had been reused, and the page cache still counts against a cgroup |
+| A spilled primary keeps its memory, as cache | Freeing it at once | Spilling only has to make bytes evictable, and an object that was read back is never written again |
+| An adopted copy points at the copy that has the storage, which outlives its own id if it must | A separate record of storage for every object | That is plainer, but a second allocation for each of millions, for the few that are adopted |
 
-**A spilled primary keeps its memory, as cache.** Spilling then only has to make bytes evictable, and an object that has been
-read back is never written again. The price is that it takes both memory and disk. With the disk full and the store full of
-unspilled primaries, nothing could be read back, so puts leave room for the largest spilled object.
+## The decision
+We built the first column. These are single runs of 640 MiB through a store of 128 MiB, from Python, onto ext4 on a virtual disk, at a load average near 100:
 
-**An adopted copy points at the copy that has the storage**, which outlives its own id if it must. A separate record of storage
-for every object would be plainer, but a second allocation for each of millions, for the sake of the few that are adopted.
-
-## Figures
-640 MiB through a store of 128 MiB, onto ext4 on a virtual disk, from Python, with a load average near 100. One run each.
-
-| Objects | `put_many` | `stream` on the node | `stream` on a peer | `stats()` meanwhile, 99th percentile |
+| Objects | `put_many` | `stream` on the node | `stream` on a peer | p99 of `stats()` meanwhile |
 |---|---|---|---|---|
 | 4 KiB | 301 MiB/s | 345 MiB/s | 186 MiB/s | 10 ms |
 | 4 MiB | 525 MiB/s | 583 MiB/s | 522 MiB/s | 6 ms |
 
-Adoption, spilling and eras together took a node's private memory from 120 to 151 bytes an object.
+A spilled object can take both memory and disk. Adoption, spilling and [admission's](admission.md) timestamps together took a node's private memory from 120 to 151 bytes an object.
 
-They also cost instructions. Under callgrind, for each of 40,000 objects of 1 KB, on a node that puts, frees and scatters, on
-the one scattered to, and on one that gathers:
+They also cost instructions, which we counted with callgrind because timing showed only the machine's noise. The figures are for each of 40,000 objects of 1 KB. The last row includes other changes that were merged meanwhile.
 
-| | Source | Home | Reader |
+| Instructions an object | The node that puts, frees and scatters | The destination | A node that gathers |
 |---|---|---|---|
 | Before | 9,121 | 7,977 | 6,903 |
 | With all of this | 9,646 | 8,260 | 7,045 |
 | With `Layout` inline for small objects, and the allocator reusing its tree nodes | 8,027 | 7,950 | 6,668 |
 
-The last row also has other changes that were merged meanwhile. Timing the same thing showed nothing but the machine's noise.
+## Wrong guesses
+None of the five choices was reversed, but two needed more care than we gave them at first.
+- With the disk full, and the store full of unspilled primaries, nothing could be read back. Puts now leave room for the largest spilled object.
+- A copy in both memory and the file can be damaged in either. That gave [several bugs](runs/bugs-found.md#spilling-and-damaged-copies).

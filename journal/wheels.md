@@ -1,6 +1,6 @@
 # The wheel is linked statically for glibc 2.28, with Zig as its compiler
 
-2027-01-05. This stands, and replaces the first design, which is among the options below.
+2027-01-04, revisited on 2027-01-05. **Stands.** The first design is the first option below.
 
 ## The problem
 Clusters often run Rocky Linux 8 or 9, with glibc 2.28 or 2.34, and their nodes have no compiler. The first wheel needed Debian 12's
@@ -8,7 +8,7 @@ libstdc++ (`GLIBCXX_3.4.30`), which neither has. It had no manylinux tag, and it
 We also want to build with nothing but Debian's packages and PyPI, which rules out the manylinux container images.
 
 ## The options
-| Option | Floor | What it costs |
+| Option | Oldest system that it runs on | What it costs |
 |---|---|---|
 | Pack the ordinary build, with its shared libraries in `libexec/plasmid` (c6586bb) | Debian 12 | Nothing to compile: its test took 4 s |
 | Let `auditwheel` graft the shared libraries in | Debian 12 | Not built. It puts a Python script in the place of the native command |
@@ -19,7 +19,7 @@ An archive, unlike a shared library, has no symbol versions until it is linked. 
 OpenSSL link against Zig's model of glibc 2.28 as they are.
 
 ## The decision
-Zig. `auditwheel` then has nothing to graft, and only checks and tags the wheel. The search paths for carried libraries are gone.
+Zig builds the wheel. `auditwheel` then has nothing to graft, and only checks and tags the wheel. The search paths for carried libraries are gone.
 
 The wheel no longer holds the very binaries that `make test` tests, so `tests/cluster/test_wheel.py` checks where the two could
 differ. They are equally fast within the noise of a busy machine. Three interleaved rounds, each the median of three runs:
@@ -32,7 +32,7 @@ differ. They are equally fast within the noise of a busy machine. Three interlea
 | `job --profile crumbs --nodes 24`, seconds | 0.46, 0.20, 0.42 | 0.40, 0.40, 0.33 |
 
 Once, the cluster tests other than those of the benchmarks were run on the wheel's node and module: 801 passed and 13 were skipped.
-The wheel also ran a small encrypted cluster as `nobody`, in a minimal Debian 12 without a compiler. The floor is checked from the symbols
+The wheel also ran a small encrypted cluster as `nobody`, in a minimal Debian 12 without a compiler. The oldest glibc is checked from the symbols
 that the binaries need. The wheel has not been run on a machine with glibc 2.28.
 
 ## Wrong guesses

@@ -8,7 +8,7 @@ A figure without a unit is the time over the [wire limit](../../docs/benchmarks.
 
 ## c6586bb against ebf0812
 
-The commits took turns, both under the harness of ebf0812 (`--build DIR`). Time ran out before the third run of ebf0812 on all but `rack`.
+The commits took turns, both under the harness of ebf0812 (`--build DIR`). Only `rack` had a third run of ebf0812.
 
 | Command | c6586bb | ebf0812 | CPU s/GB, c6586bb | CPU s/GB, ebf0812 |
 |---|---|---|---|---|
@@ -53,7 +53,7 @@ against 1.11 before, and the all-to-all command took 121 s, against 16 s. No old
 | | `lost-holder` | 240,000 `ObjectLost` in 0.66 s † | No other error |
 | | `waiting` | No result: the command was stopped after 90 s, 14 s into this case's hazard † | |
 
-Time ran out before a third round, and before any run of `--against mpi`, `job wide --encrypt` or `--fault cut-rack`.
+There was no third round, and no run of `--against mpi`, `job wide --encrypt` or `--fault cut-rack`.
 On a busy machine, a later `overload --cases waiting` ran to its end: 5,008 reads a second as the control, and 8,856 with the hazard.
 
 ## d6b3120 alone

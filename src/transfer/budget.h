@@ -77,7 +77,7 @@ class Window {
   bool is_under_ceiling(std::uint64_t length) const;
 
   // What it takes of the window, beyond its bytes, to turn to another peer for small objects. See
-  // journal/small-objects-again.md.
+  // journal/small-objects.md.
   std::uint64_t cost_of_exchange() const;
 
   // How many pieces of this length it holds, if they come from so many peers.

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
-JOURNAL = sorted(ROOT.glob("journal/*.md"))
+JOURNAL = sorted(ROOT.glob("journal/**/*.md"))
 # The journal is history, so it may name what has since been removed.
 CURRENT = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), ROOT / "examples/README.md"])
 OPTIONS_OF_OTHER_PROGRAMS = {"--mem", "--memory-limit", "--overlap", "--shm-size", "--temp-dir"}

@@ -1,4 +1,6 @@
-# A review by someone who had not written the code
+# Findings: a review of the code by a new reader
+
+2027-01-04 and the night after. This describes the code before [the removals](../removals.md) and [the failure detector](../failure-detector.md), which dealt with much of what is listed as left.
 
 After the work on speed and on failures, one reader went through `include`, `src`, the bindings and the Python package, and followed one
 byte from `put` to a remote `get`, and one failure from silence to the reader's error. The fault test, and a few of the benchmarks'
@@ -6,7 +8,7 @@ modules, were not read. The rule was to change no behaviour. The check was the s
 answers, errors and bytes, and its counts were the same before and after each change to the logic. Nothing was timed.
 
 ## What was sound
-The byte's way is short, and the files are where one would look. No two places shared six identical lines. A search for names
+The byte's path is short, and the files are where one would look. No two places shared six identical lines. A search for names
 that are declared and never used found only two accessors, which tests use. Where the code does not use a library that is at hand (`Pool`,
 `NumberMap`, `Bitmap`, the notice to systemd), a comment says why.
 
@@ -21,7 +23,7 @@ habit did. `src/os` no longer includes the store. The benchmarks are sorted into
 
 **Files with several jobs.** `worker.h` gave up `request.h`, `worker_tools.h` and `views.h`. The client's `get.cc` gave up `view.cc` and `stream.cc`.
 
-**Names.** A name went if it had to be explained before it could be read, or if it meant two things. Earlier entries of this journal use the old ones.
+**Names.** A name went if it had to be explained before it could be read, or if it meant two things. Commits from before the review use the old ones.
 
 | Was | Is | Was | Is |
 |---|---|---|---|
@@ -35,17 +37,17 @@ habit did. `src/os` no longer includes the store. The benchmarks are sorted into
 | the node's Stream | `StreamRequest` | a sender's Stream | `OfferQueue` |
 | Dask's Shelf | `Connection` | patience.h | `timeouts.h` |
 
-Seats, scouts, claims, allotments, the greeter and the metronome stay: each is the ordinary meaning of its word, and no plainer name was
-as short. The [architecture](../docs/architecture.md) has the glossary.
+Seats (now upload slots), scouts, claims, allotments, the greeter and the metronome stayed then: each was the ordinary meaning of its word, and no plainer name was
+as short. The [architecture](../../docs/architecture.md) has the glossary.
 
 **Rules that were in several places.** Cutting a list into messages (five), punching a hole in a file (three), where a block's checksum
 lies, ranking owners by their bytes, drawing a nonce, the error for a silent node, and the shell that removes a directory (two each).
 The two shells differed, and the more careful one was kept.
 
-## The second pass: the tangles
+## The second pass: redesigning the tangled classes
 The first pass guessed that the worst tangles could not be redesigned without changing what the simulator counts. That was wrong. Before
 the first four changes below (906410b) and after them (e6a55ac), `simulate --seeds 10000` printed the same: 42,666,516 events, 2,209,998
-answers and 184,581 errors, with only seed 4246 failing, [as it was known to](simulator.md). Nothing was timed in this pass either.
+answers and 184,581 errors, with only seed 4246 failing, [as it was known to](simulator.md#at-1600abb). Nothing was timed in this pass either.
 
 **`Fetch` was four things**, told apart by null pointers and flags (d78db5c). It now has only what all fetches share: waiters, sources, and
 the search. `Scout`, `SmallDownload` and `LargeDownload` each own the rest, and the detour of a referral belongs to the small one alone.
@@ -77,9 +79,9 @@ the pages on the protocol and the fault test.
   index safely, each would have to become a counted handle, and one that was missed would send a message to the wrong node. A cap instead would leave a node unable to
   meet a new peer until it restarted. An entry takes about 250 bytes, and a restarted node reuses its own, so only forged refs make the table large.
 
-## What is left, worst first
+## What was left, worst first
 1. **Silence is counted four ways**: by `Silence` for peers and owners, by `Search`, by an owner's `Holders` in beats, and by a waiting `Call`.
-   An owner's silence has since been [given a class and a rule of its own](blaming-an-owner.md), but a peer's still has several allowances. A `Cause` is also sorted
+   An owner's silence has since been [given a class and a rule of its own](failure-handling.md), but a peer's still has several allowances. A `Cause` is also sorted
    into passing and lasting three times, each a little differently (`Failure::is_silence`, `Peers::is_suspect`, `holders.cc`).
 2. **When a search calls an object lost** is decided by `Fetch::verdict_of_search` and five questions to `Search`. The rule should be in one place.
 3. **`Transfer` is a bag of public members, and holds the store.** `src/core` reaches through it, and sets the fields of a `Copy` itself.

@@ -1,4 +1,6 @@
-# The baseline
+# Runs against the baseline
+
+These belong to [the record on the benchmark](../benchmark-harness.md), newest first. [Later runs](2027-01-05.md) have their own page.
 
 Speed is measured against **8195d46**, the first commit on which all five profiles of the main job
 complete. The earlier c2ba8de failed `crumbs` with a false `ObjectLost`.
@@ -9,8 +11,8 @@ complete. The earlier c2ba8de failed `crumbs` with a false `ObjectLost`.
     done
 
 The machine was a virtual one with 32 AMD EPYC cores and 128 GB, and ran nothing else. The loop ran
-three times for each commit, in turn, the baseline first. Every run completed and every byte was
-checked. [Benchmarks](../docs/benchmarks.md#the-number) explains the columns. Under "Every run",
+three times for each commit, interleaved, the baseline first. Every run completed and every byte was
+checked. [Benchmarks](../../docs/benchmarks.md#the-number) explains the columns. Under "Every run",
 a cell has the three runs in the order in which they ran, with the median in bold.
 
 ## aca120a against the baseline
@@ -20,16 +22,16 @@ the baseline's fastest. On `rack` warm its fastest is a little slower than the b
 
 **Three cases are worse than on a1656d4**: `swarm` cold (1.44 for 1.35), `--jobs 8` (1.30 for 1.21)
 and `--stagger` (1.48 for a single 1.39). Only for `--jobs 8` do the two sets of runs overlap.
-The two commits did not run in turn, and the baseline too was slower this time, by 9% on `swarm` cold
+The two commits were not interleaved, and the baseline too was slower this time, by 9% on `swarm` cold
 and 5% on `wide` cold. So the machine may explain it. But on
-[real machines](real-machines.md#three-commits-side-by-side) the broadcast did get slower.
+[real machines](real-machines.md#three-commits-interleaved) the broadcast did get slower.
 
-Summed over the cores, the machine waited for the host's CPUs for 14, 29 and 32 s in the baseline's
-loops, and for 3, 6 and 13 s in those of aca120a, beside 1,700 to 2,600 s of work.
+CPU steal time, summed over the cores, was 14, 29 and 32 s in the baseline's
+loops, and 3, 6 and 13 s in those of aca120a, beside 1,700 to 2,600 s of work.
 
 ### Medians
 
-| Profile | Wire limit, s | 8195d46, s | aca120a, s | 8195d46, over limit | aca120a, over limit |
+| Profile | Wire limit, s | 8195d46, s | aca120a, s | 8195d46, time / wire limit | aca120a, time / wire limit |
 |---|---|---|---|---|---|
 | `rack` cold | 2.62 | 3.18 | 2.98 | 1.21 | 1.14 |
 | `rack` warm | 0.95 | 1.04 | 1.06 | 1.09 | 1.11 |
@@ -43,7 +45,7 @@ loops, and for 3, 6 and 13 s in those of aca120a, beside 1,700 to 2,600 s of wor
 
 #### 8195d46, the baseline
 
-| Profile | Seconds | Over limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
+| Profile | Seconds | Time / wire limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
 |---|---|---|---|---|---|---|
 | `rack` cold | 3.19, 3.13, **3.18** | 1.22, 1.20, **1.21** | 1.06, **1.06**, 1.06 | 2.90, **2.93**, 2.94 | **3.17**, 3.11, 3.18 | 58.03, 58.05, **58.04** |
 | `rack` warm | **1.04**, 1.04, 1.04 | **1.09**, 1.09, 1.09 | **2.91**, 2.89, 2.92 | **1.04**, 1.04, 1.04 | **1.04**, 1.04, 1.04 | 57.78, 57.48, **57.65** |
@@ -55,7 +57,7 @@ loops, and for 3, 6 and 13 s in those of aca120a, beside 1,700 to 2,600 s of wor
 
 #### aca120a
 
-| Profile | Seconds | Over limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
+| Profile | Seconds | Time / wire limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
 |---|---|---|---|---|---|---|
 | `rack` cold | 2.91, **2.98**, 2.98 | 1.11, **1.14**, 1.14 | 1.05, **1.06**, 1.07 | 2.84, 2.87, **2.87** | 2.90, 2.98, **2.98** | **57.97**, 57.96, 57.99 |
 | `rack` warm | 1.04, 1.08, **1.06** | 1.09, 1.13, **1.11** | 2.91, **3.12**, 3.12 | 1.04, 1.08, **1.06** | 1.04, 1.08, **1.06** | 57.21, **57.28**, 57.38 |
@@ -69,7 +71,7 @@ loops, and for 3, 6 and 13 s in those of aca120a, beside 1,700 to 2,600 s of wor
 
     sudo .venv/bin/plasmid bench job --profile PROFILE --runs 1 --seed 1 OPTION
 
-| Profile | Seconds | Over limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
+| Profile | Seconds | Time / wire limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
 |---|---|---|---|---|---|---|
 | `wide --jobs 8` cold | 12.26, 11.08, **11.20** | 1.42, 1.28, **1.30** | 4.46, **4.43**, 4.10 | 10.73, 9.90, **9.99** | 11.87, 10.51, **10.56** | 92.76, **92.56**, 91.65 |
 | `wide --stagger` cold | 25.45, 25.40, **25.43** | 1.51, 1.47, **1.48** | 4.73, 5.06, **4.85** | **8.37**, 8.36, 8.40 | 12.16, **11.97**, 11.89 | 76.04, **76.03**, 76.00 |
@@ -146,17 +148,17 @@ A mistake in how we kept the output lost three earlier runs of `--jobs 8` altoge
 Most of the gain is cold. On `wide` cold, `swarm` cold and `swarm` warm, the slowest run of
 a1656d4 beats the baseline's fastest. On `rack`, `wide` warm and `crumbs` the two cannot be told
 apart, and the medians of the last two are slightly worse than the baseline's. `crumbs` took 7.11 s
-on c212537 (below) and takes 8.02 s here. Those two did not run in turn, so we do not know whether
+on c212537 (below) and takes 8.02 s here. Those two were not interleaved, so we do not know whether
 that is a loss or the machine.
 
-The host was quiet, but for the baseline's first loop. Summed over the cores, the machine waited for
-the host's CPUs for 44, 5 and 5 s in the baseline's loops, and for 5, 5 and 3 s in those of a1656d4,
+The host was quiet, but for the baseline's first loop. CPU steal time, summed over the cores,
+was 44, 5 and 5 s in the baseline's loops, and 5, 5 and 3 s in those of a1656d4,
 beside 2,000 to 2,600 s of work. The baseline is faster here than it was beside c212537, so that
 comparison probably overstates its gain.
 
 ### Medians
 
-| Profile | Wire limit, s | 8195d46, s | a1656d4, s | 8195d46, over limit | a1656d4, over limit |
+| Profile | Wire limit, s | 8195d46, s | a1656d4, s | 8195d46, time / wire limit | a1656d4, time / wire limit |
 |---|---|---|---|---|---|
 | `rack` cold | 2.62 | 3.10 | 3.05 | 1.18 | 1.17 |
 | `rack` warm | 0.95 | 1.04 | 1.04 | 1.09 | 1.09 |
@@ -170,7 +172,7 @@ comparison probably overstates its gain.
 
 #### 8195d46, the baseline
 
-| Profile | Seconds | Over limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
+| Profile | Seconds | Time / wire limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
 |---|---|---|---|---|---|---|
 | `rack` cold | 3.14, **3.10**, 3.01 | 1.20, **1.18**, 1.15 | 1.09, **1.05**, 1.04 | 3.01, **2.92**, 2.89 | 3.13, **3.09**, 3.00 | **58.03**, 58.03, 58.05 |
 | `rack` warm | 1.05, **1.04**, 1.03 | 1.10, **1.09**, 1.08 | 2.98, 2.75, **2.85** | 1.05, **1.04**, 1.03 | 1.05, **1.04**, 1.03 | 57.77, 57.31, **57.40** |
@@ -182,7 +184,7 @@ comparison probably overstates its gain.
 
 #### a1656d4
 
-| Profile | Seconds | Over limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
+| Profile | Seconds | Time / wire limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
 |---|---|---|---|---|---|---|
 | `rack` cold | 3.03, **3.05**, 3.13 | 1.16, **1.17**, 1.19 | **1.10**, 1.03, 1.11 | **2.93**, 2.84, 2.98 | 3.03, **3.05**, 3.12 | 57.99, 58.00, **57.99** |
 | `rack` warm | **1.04**, 1.04, 1.08 | **1.09**, 1.09, 1.13 | **2.97**, 2.86, 3.34 | **1.04**, 1.04, 1.08 | **1.04**, 1.04, 1.08 | **57.35**, 57.29, 57.49 |
@@ -197,7 +199,7 @@ comparison probably overstates its gain.
     sudo .venv/bin/plasmid bench job --profile wide --mode cold --runs 1 --seed 1 OPTION
     sudo .venv/bin/plasmid bench waits --cases gather
 
-| Profile | Seconds | Over limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
+| Profile | Seconds | Time / wire limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
 |---|---|---|---|---|---|---|
 | `wide --jobs 8` | 11.48, **10.43**, 10.09 | 1.33, **1.21**, 1.17 | 4.58, **3.99**, 3.82 | 10.30, **10.01**, 9.66 | 10.70, **10.08**, 9.87 | 91.83, **91.84**, 91.96 |
 | `wide --slow-links 0.01` | 10.01 | 1.16 | 3.48 | 9.70 | 9.79 | 75.90 |
@@ -212,15 +214,15 @@ has not improved, and may be worse. One run of the gather of 4,000 objects from 
 On `wide`, `swarm` and `crumbs`, the slowest run of c212537 beats the baseline's fastest. On `demo`
 and `rack` the two cannot be told apart. `swarm` is still far from the wire limit.
 
-The host had other tenants, and they did not weigh on both commits alike. Summed over the cores,
-the machine waited for the host's CPUs for 369, 226 and 122 s in the baseline's three loops, and for
+The host had other tenants, and they did not weigh on both commits alike. CPU steal time, summed over the cores,
+was 369, 226 and 122 s in the baseline's three loops, and
 193, 120 and 5 s in those of c212537, beside 1,900 to 2,800 s of work. So the medians probably
 overstate the gain. The fairest pair is the baseline's third loop and c212537's second: cold, `wide`
 took 12.84 against 10.95 s, `swarm` 9.91 against 8.12 s, and `crumbs` 8.82 against 6.95 s.
 
 ### Medians
 
-| Profile | Wire limit, s | 8195d46, s | c212537, s | 8195d46, over limit | c212537, over limit |
+| Profile | Wire limit, s | 8195d46, s | c212537, s | 8195d46, time / wire limit | c212537, time / wire limit |
 |---|---|---|---|---|---|
 | `demo` cold | - | 0.22 | 0.22 | - | - |
 | `demo` warm | - | 0.20 | 0.20 | - | - |
@@ -236,7 +238,7 @@ took 12.84 against 10.95 s, `swarm` 9.91 against 8.12 s, and `crumbs` 8.82 again
 
 #### 8195d46, the baseline
 
-| Profile | Seconds | Over limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
+| Profile | Seconds | Time / wire limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
 |---|---|---|---|---|---|---|
 | `demo` cold | **0.22**, 0.23, 0.20 | - | **1.13**, 1.17, 1.01 | **0.22**, 0.23, 0.20 | **0.22**, 0.23, 0.20 | 2.95, 3.15, **3.13** |
 | `demo` warm | **0.20**, 0.20, 0.19 | - | 2.00, **1.87**, 1.66 | **0.20**, 0.20, 0.18 | **0.20**, 0.20, 0.19 | 2.92, 3.04, **2.96** |
@@ -250,7 +252,7 @@ took 12.84 against 10.95 s, `swarm` 9.91 against 8.12 s, and `crumbs` 8.82 again
 
 #### c212537
 
-| Profile | Seconds | Over limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
+| Profile | Seconds | Time / wire limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
 |---|---|---|---|---|---|---|
 | `demo` cold | **0.22**, 0.22, 0.23 | - | 1.04, **0.94**, 0.91 | **0.22**, 0.22, 0.23 | **0.22**, 0.22, 0.23 | 3.15, 3.13, **3.14** |
 | `demo` warm | **0.20**, 0.21, 0.20 | - | 1.76, 2.08, **1.87** | **0.20**, 0.21, 0.20 | **0.20**, 0.21, 0.20 | **3.01**, 3.03, 2.96 |
@@ -264,7 +266,7 @@ took 12.84 against 10.95 s, `swarm` 9.91 against 8.12 s, and `crumbs` 8.82 again
 
 ## Single runs of 32651b4
 
-Each of these ran once, on a machine of the same kind that hardly waited for its host (under 9 s in
+Each of these ran once, on a machine of the same kind with hardly any CPU steal time (under 9 s in
 all for any command). Every command ended with status 0, so every byte was right.
 
 ### Variations of the main job
@@ -272,7 +274,7 @@ all for any command). Every command ended with status 0, so every byte was right
     sudo .venv/bin/plasmid bench job --profile wide --mode cold --runs 1 --seed 1 OPTION
     sudo .venv/bin/plasmid bench job --profile crumbs --gather once --runs 1 --seed 1
 
-| Run | Seconds | Wire limit | Over limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
+| Run | Seconds | Wire limit | Time / wire limit | CPU s/GB | p50 wait | p99 wait | Peak GB |
 |---|---|---|---|---|---|---|---|
 | `wide --slow-links 0.01` | 11.15 | 8.62 | 1.29 | 4.97 | 10.21 | 10.93 | 76.21 |
 | `wide --stagger` | 25.39 | 8.62 | 1.33 | 6.19 | 8.34 | 10.69 | 75.87 |
@@ -291,7 +293,7 @@ bytes. Eight jobs are the weak case, and the indexes are what is late: the last 
 
 48 MB go to 500 nodes at 100 Mbit/s. Traffic is in multiples of the object's size.
 
-| Fault | Struck at, s | Seconds | Over limit | Source sent | Most received | Workers |
+| Fault | Struck at, s | Seconds | Time / wire limit | Source sent | Most received | Workers |
 |---|---|---|---|---|---|---|
 | none | - | 5.59 | 1.46 | 1.19 | 1.03 | 500 ok |
 | `kill-relays` | 1.98 | 5.09 | 1.33 | 1.14 | 1.03 | 475 ok |
@@ -318,7 +320,7 @@ One node and 300 others, with four objects of 5 MB each, on loopback. Memory is 
 | `push-out` | 16 | 1.84 | 2.40 | 2.88 | 5.23 |
 | `pull-out` | 16 | 5.41 | 1.81 | 2.92 | 4.69 |
 
-All are under the budget. We have not looked into why `pull-out` at 16 MiB was so slow.
+All are under the budget. `pull-out` at 16 MiB was slow because [the receivers slept](../swarm-cost.md#wrong-guesses).
 
 ### Queue
 

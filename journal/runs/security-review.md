@@ -1,7 +1,9 @@
-# The security review
+# Findings: the security review
+
+2027-01-04. Its findings are as of that day. [Encryption](../encryption.md) came later, and [the security policy](../../SECURITY.md) describes the present.
 
 Someone who had not written the code read it as an attacker would, at a844a6d, against the
-[threat model](../docs/guarantees.md#threat-model). Findings were shown on a cluster on loopback before they were fixed, except
+[threat model](../../docs/guarantees.md#threat-model). Findings were shown on a cluster on loopback before they were fixed, except
 where the table says "by reading". Times are from single runs on a loaded machine.
 
 ## Found and fixed
@@ -12,7 +14,7 @@ where the table says "by reading". Times are from single runs on a loaded machin
 | Another user | Read a secret file of mode 644, or guess a short secret from one Hello | A warning in the log |
 | Another user | Have a file's mode changed, by putting a link in the socket's place between `bind` and `chmod`. It takes a shared directory without the sticky bit | `lchown` and `lchmod` |
 | Another user | Have `plasmid run` delete a group-writable directory, private parts and all, by moving it to `/tmp/plasmid-inputs-x` | Only private directories are swept |
-| Honest workers | Fill a node by pushing and leaving: 100 connections left 772 MiB | Below. The fourteenth now waits, at 101 MiB |
+| Honest workers | Fill a node by pushing and leaving: 100 connections left 772 MiB | [New connections wait](../push-scheduler.md#pushes-that-outlast-their-connection). The fourteenth now does, at 101 MiB |
 | An honest worker | Stall its node for over 25 s by cancelling 100,000 queued pushes, each with a pass over the queue | One pass for each round: 0.65 s in all, and another worker waits 59 ms at most |
 | An honest worker | Make its node deaf with a get that names 4,096 dead nodes. Dialing them took longer than a tick, so they were due again before the node had looked at its sockets | A round has one tick and one allowance of dials. Another worker waits 39 ms at most (0.8 s with the first alone), where it got `NodeUnreachable` |
 | A worker | End its node with two messages. A placement that was rejected for its backlog was cancelled in a queue that did not exist | It is looked up |
@@ -21,19 +23,6 @@ where the table says "by reading". Times are from single runs on a loaded machin
 | An HTTP client | Keep `plasmid top` from its answer, by taking all 1,024 places in the wait for a slow survey | HTTP gets half of them |
 | A peer, or what answers `top --http` | Send escape sequences to the operator's terminal. Workers' names were already cleaned | `top` prints only what is printable |
 | A bundle's maker | Have a tree 1,500 levels deep made, which by reading Python 3.11 cannot remove again | At most 200 levels, at `put` too |
-
-## Pushes that outlast their connection
-`push` returns without an answer from the node, and from then on the push is promised. So the node cannot simply reject pushes
-once there are too many, nor drop old ones. Three ways were weighed, and only the last was built.
-
-- *Count what ended connections left in every worker's `Throttle`.* One stalled destination would then hold up pushes to all
-  others, against promise 5b.
-- *Have the node confirm every push.* Each would cost a round trip, for a state that is rare.
-- *Tell only new connections.* The `Welcome` says whether 128 MiB are abandoned. Such a worker sees each push taken before it returns.
-  The node rejects one only while that lasts, and only if its destination has a long queue, where it would have waited anyway.
-
-Older connections are never rejected for this. So the bound is 128 MiB, plus what the connections that were open at that moment may hold,
-plus a short queue and one call for each destination. The simulator does not reach it; the core fuzzer is given limits that it can.
 
 ## Wrong guesses
 - A node without a secret first admitted root's nodes as well as its own user's. A user's node then took its handshake with root's for a
@@ -49,13 +38,13 @@ plus a short queue and one call for each destination. The simulator does not rea
 - **Files.** Names in bundles, which have no links and no modes; the spill file, which has no name; the directories of local clusters.
 - **HTTP.** Limits on size, time and connections. The page sets everything as text.
 
-## Left
-- **A worker can end its node** by truncating the store (shown: SIGBUS). A file in `/dev/shm` [cannot be sealed](files.md). A memfd can, but is
+## Left at the time
+- **A worker can end its node** by truncating the store (shown: SIGBUS). A file in `/dev/shm` [cannot be sealed](../datasets.md). A memfd can, but is
   outside the limit of `/dev/shm`.
 - **A worker can stall its node.** Passing it a socket with `SO_LINGER` held it in `close` for the 5 s that were asked for; the kernel closes
   surplus descriptors on the node's thread too. A get of 100,000 forged refs, numbered 26,000 apart and downwards, held it for over 8 s.
   Hash tables are not salted, and each broken link costs a pass over all fetches and leases.
-- **The table of peers never shrinks** ([why](maintainers-review.md#two-things-that-were-left-on-purpose)), and there is no limit on workers but descriptors.
+- **The table of peers never shrinks** ([why](code-review.md#two-things-that-were-left-on-purpose)), and there is no limit on workers but descriptors.
 - **A ref is not a permission.** Owners and objects are numbered in order, so one ref gives away the rest. By reading, the first ref that a node sees of
   an owner decides where it looks for that owner, so a forged one can cost that owner's copies there.
 - **A weak secret only gets a warning**, since a refusal would stop clusters that run today. `--http` has no password.

@@ -1,10 +1,9 @@
-# Planted bugs
+# Runs: bugs planted for the simulator
 
-A check that cannot fail shows nothing, so realistic bugs were put into the system one at a time to see which check of the
-simulator catches each. They are in `tests/sim/planted_bugs.toml`, and `tools/plant_bugs.py` repeats the experiment. Seeds
-run from zero upward; the seed that first fails changes with any change to the code. These are from the first run, before
-replicas and spilling.
+These belong to [the record on the simulator](../simulator.md#planted-bugs-show-that-the-checks-can-fail). The bugs are in `tests/sim/planted_bugs.toml`, and `make test` checks that each still fits the code.
+The names are those of the time. Seeds run from zero upward, and the first that fails changes with any change to the code.
 
+## The first run, before replicas and spilling
 | Bug | Caught by | First at seed |
 |---|---|---|
 | skipped checksum | 1a right bytes | 7 |
@@ -25,17 +24,15 @@ replicas and spilling.
 | silence destroys copies | 2a primary kept | 34 |
 | question not repeated after reset | 3a deadline | 18 |
 | free lost with a reset | 4c back to zero | 18 |
-| seat kept after reset | 4c back to zero | 16 |
+| upload slot kept after reset | 4c back to zero | 16 |
 | deadline restarted by search | 3a deadline | 1 |
 | impatient with owners | 2b no false error | 433 |
 
-All 21 were caught at the first try, so no check had to be added. The hardest need a rare coincidence: a pin released early
-matters only if the memory is reused before the receiver reads it. A stalled peer that holds the window was caught as a
-missed deadline, and not by the check on shares that was meant for it.
+All 21 were caught at the first try. The hardest need a rare coincidence: a pin that is released early matters only if the memory is reused before the receiver reads it. A stalled peer that holds the window was caught as a missed deadline,
+and not by the check on shares that was meant for it.
 
 ## Silence, spilling and replicas
-Sixteen of the later bugs were run against 2,900 seeds, since seed 2999 fails with nothing planted. That failure also stops
-`tools/plant_bugs.py` itself. The others were not run again.
+Sixteen later bugs ran against only 2,900 seeds, because seed 2999 failed with nothing planted, which stopped the tool. The others were not run again.
 
 | Bug | Caught by | First at seed |
 |---|---|---|
@@ -56,28 +53,15 @@ Sixteen of the later bugs were run against 2,900 seeds, since seed 2999 fails wi
 | replica is not reported | **nothing** | |
 | second holder gets what is left | **nothing** | |
 
-## All sixty
-The three that nothing caught were real bugs, and the simulator was at fault in two ways.
-- **No check timed a repair.** Now the owner is asked for `locations` 1.5 timeouts after each fault, and must no longer name a lost
-  holder. Repairs are also awaited while the lasting faults persist, and not only after the heal.
-- **Random faults hardly ever meet.** A second holder must pause within a few ticks of the first's failure; a free must overtake an
-  offer while the home is cut off from the owner. One seed in twelve now begins with such a script, an *ambush*.
+The three that nothing caught were real bugs, so the simulator was changed. Its workers also began to send `Throttle`, which found [two bugs](bugs-found.md) in the system.
 
-The simulator had also missed the [promotion that lost data](promotion.md). It judged an error by the holders that the owner had
-recorded, so an owner that gave a copy away excused itself. With an ambush, and the rule that a sound home always counts, 86 of 10,000
-seeds failed that way before the fix, and none of 10,000 after it. Its workers now send `Throttle` too, which gave [two bugs](bugs-found.md).
+## All sixty, at e68acd1
+With up to 10,000 seeds, the tool **missed two**, and four more only crashed on a null pointer or an assertion.
+- *Stuck repair is never retried* was missed because of the new check itself. It saw drained nodes, concluded that no repair was possible, and stopped waiting before the drains had ended. We fixed the check.
+- *Scout's end taken for an arrival* seemed, by reading, to be no bug any more. Another mistake on the same line took its place.
+- Three of the four crashes were rewritten to get as far as the checks. We think that the fourth, the pushed file, trips the store's own assertion.
 
-The tool used to stop if any seed failed with nothing planted, and took one failure for a catch, which might have been some other, rare
-bug. It now leaves such seeds out, and asks for three. `make test` checks that each plant still fits the code.
-
-`tools/plant_bugs.py` at e68acd1, with up to 10,000 seeds, **missed two**, and four more only crashed on a null pointer or an assertion.
-- *Stuck repair is never retried* was missed because of the new check itself: it saw drained nodes, concluded that no repair was
-  possible, and stopped waiting before the drains had ended. That was mended.
-- *Scout's end taken for an arrival* seems to be no bug any more, since a fetch now takes over from a scout without ending it. That is
-  from reading. Another mistake on the same line took its place.
-- Three of the four were rewritten to get as far as the checks. The fourth, the pushed file, trips the store's own assertion, we think.
-
-Those five were run again by themselves, and the table has their new results.
+Those five ran again by themselves, and the table has their new results.
 
 | Bug | Caught by | First three seeds |
 |---|---|---|
@@ -99,7 +83,7 @@ Those five were run again by themselves, and the table has their new results.
 | silence destroys copies | 2a primary kept, 2c copy kept | 5, 6, 20 |
 | question not repeated after reset | 3a deadline | 18, 38, 42 |
 | free lost with a reset | 4c back to zero | 6, 12, 18 |
-| seat kept after reset | 4c back to zero | 16, 17, 25 |
+| upload slot kept after reset | 4c back to zero | 16, 17, 25 |
 | deadline restarted by search | 3a deadline | 20, 181, 379 |
 | impatient with owners | 2b no false error | 30, 119, 553 |
 | spare is demoted before its stand in confirms | 2a stand-in | 5, 10, 14 |
@@ -142,5 +126,7 @@ Those five were run again by themselves, and the table has their new results.
 | damaged cache is promoted | 6c sound promotion | 8, 20, 26 |
 | failed disk fails its reader at once | 2b no false error | 1453, 3299, 7401 |
 
-At 1600abb the whole tool ran again, with 61 plants. It counts 60 as caught. "Failed disk fails its reader at once" failed only two seeds of the
-three that it asks for, 1453 and 3299. With [an ambush for it](last-violations.md#where-the-checks-were-wrong), it fails three of the first 1,100.
+## Later runs
+At 1600abb the tool counted 60 of 61 as caught. *Failed disk fails its reader at once* failed only two seeds of the three that it asks for, 1453 and 3299. With an ambush for it, it fails three of the first 1,100: seeds 723, 861 and 1027.
+
+The simulator had also accepted `ObjectLost` for any object whose copies a free had taken. Without that allowance, and with a new ambush, *holder forgets a free* fails seeds 473, 750 and 821.
