@@ -70,10 +70,14 @@ class Mermaid(Directive):
 
     def run(self) -> list[nodes.Node]:
         text = "\n".join(self.content)
-        svg = mermaidx.render(text, theme="neutral", config={"sequence": {"mirrorActors": False}})
+        options = {"theme": "neutral", "config": {"sequence": {"mirrorActors": False}}}
+        try:
+            svg = mermaidx.render(text, **options).svg()
+        except RuntimeError as error:
+            raise self.error(str(error)) from error
         # Its styles select it by id, and a page may have several.
         name = "diagram-" + hashlib.sha256(text.encode()).hexdigest()[:8]
-        html = f'<div class="diagram">{svg.svg().replace("my-svg", name)}</div>'
+        html = f'<div class="diagram">{svg.replace("my-svg", name)}</div>'
         return [nodes.raw("", html, format="html")]
 
 
