@@ -19,6 +19,9 @@ inline constexpr Ticks kAskAfter = 4;       // A question that may have been los
 inline constexpr Ticks kConnectWithin = 8;  // For a handshake, and for TCP's acknowledgements.
 inline constexpr Ticks kGiveUpAfter = 16;   // No lease lasts longer, nor a wait for one's own node.
 
+// A connection that breaks this soon may have been closed in favour of one that the peer dialed.
+inline constexpr std::chrono::milliseconds kShortLived{100};
+
 inline Duration tick_length(Duration timeout) {
   return timeout / static_cast<Duration::rep>(kTicksPerTimeout);
 }

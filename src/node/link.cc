@@ -1,5 +1,6 @@
 #include "node/link.h"
 
+#include "os/process.h"
 #include "os/tcp.h"
 
 namespace plasmid {
@@ -24,6 +25,7 @@ thread_local std::array<std::byte, 64 * kKiB> scratch;
 }  // namespace
 
 void Link::attach(os::PolledFd socket, Connection opened) {
+  attached_at_ = os::now();
   socket_.fd = std::move(socket);
   socket_.fd.hand_to(*this);
   connection_ = std::move(opened);

@@ -36,6 +36,7 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   wire::FrameWriter& writer() { return channel_.writer(); }
 
   void attach(os::PolledFd socket, Connection opened);
+  Time attached_at() const { return attached_at_; }
   bool is_attached() const { return static_cast<bool>(socket_.fd); }
   // Of the secret that the peer has proved. REQUIRES: is_attached()
   const wire::Key& key() const { return connection_->handshake().key(); }
@@ -62,6 +63,7 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   Channel channel_;
   IoThreads::Socket socket_;
   std::optional<Connection> connection_;
+  Time attached_at_;
   bool unanswered_dial_ = false;
   bool is_widened_ = false;
   bool active_ = true;

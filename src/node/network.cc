@@ -1,6 +1,7 @@
 #include "node/network.h"
 
 #include "node/log.h"
+#include "os/process.h"
 #include "os/tcp.h"
 
 namespace plasmid {
@@ -83,6 +84,15 @@ void Network::on_greeted(Greeter::Greeted greeted) {
   }
   greeter_.hang_up(greeted.peer);
   link_to_flush(peer).attach(std::move(greeted.socket), std::move(greeted.connection));
+}
+
+// If both ends dialed again at once, each new connection could replace the other's for ever. So the
+// higher address backs off, and the lower has a tick in which to dial alone.
+void Network::on_broken(Link& link) {
+  const PeerId peer = link.peer();
+  const bool was_short_lived = os::now() - link.attached_at() < kShortLived;
+  if (was_short_lived && peers().address(peer) < settings_.self) resting_.insert(peer);
+  reset(peer, Cause::kReset);
 }
 
 void Network::on_dial_failed(const Greeter::Endpoint& peer, Cause cause) {

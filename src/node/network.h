@@ -37,7 +37,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
  private:
   void on_greeted(Greeter::Greeted greeted) override;
   void on_dial_failed(const Greeter::Endpoint& peer, Cause cause) override;
-  void on_broken(Link& link) override { reset(link.peer(), Cause::kReset); }
+  void on_broken(Link& link) override;
   void on_writable(Link& link) override { enlist(to_flush_, link); }
 
   Peers& peers() { return core_.transfer().peers(); }
@@ -63,7 +63,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   Metronome rests_;
   StableMap<PeerId, Link> links_;
   List<Link> to_flush_;
-  Set<PeerId> resting_;        // A dial was refused, and the next waits for a tick.
+  Set<PeerId> resting_;        // The next dial to these waits for a tick.
   Map<PeerId, Cause> warned_;  // The last cause that was logged since each was connected.
   std::size_t dials_in_round_ = 0;
   bool any_reset_ = false;

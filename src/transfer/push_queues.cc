@@ -7,7 +7,7 @@ namespace {
 
 // A destination reserves room for what is offered, so no more is offered than keeps a link busy.
 constexpr std::uint64_t kMostOfferedBytes = 32 * kMiB;
-// Ends a push whose destination always answers and never stays connected for long enough.
+// Ends a push whose destination always answers and never stays connected for a whole piece.
 constexpr std::uint32_t kMostRestarts = 100;
 
 }  // namespace
@@ -141,6 +141,10 @@ void PushQueues::note_if_empty(Queue& queue) {
   queue.watch.reset();
   queue.window = kFirstWindow;
   queue.restarts = 0;
+}
+
+void PushQueues::on_progress(PeerId peer) {
+  if (Queue* queue = find_stable(queues_, peer)) queue->restarts = 0;
 }
 
 void PushQueues::on_reset(PeerId peer) {

@@ -58,6 +58,8 @@ class PushQueues {
   bool on_stored(PeerId peer, const wire::Stored& stored);
   bool on_refused(PeerId peer, const wire::Refused& refused);
   void on_full(PeerId peer, const wire::Full& full);
+  // The peer has acknowledged a piece.
+  void on_progress(PeerId peer);
   void on_reset(PeerId peer);
 
   // Fails what waits for silent destinations, and returns them: their links must be reset.
@@ -95,7 +97,7 @@ class PushQueues {
     std::uint64_t offered_bytes = 0;
     std::uint64_t next_number = 0;
     std::size_t window = kFirstWindow;
-    std::uint32_t restarts = 0;  // Since anything was settled.
+    std::uint32_t restarts = 0;  // Since anything was settled or acknowledged.
     bool has_cancelled = false;  // They are erased at the next flush, all in one pass.
 
     std::optional<Detector::Watch> watch;

@@ -65,7 +65,10 @@ bool Transfer::on_block_message(PeerId peer, const wire::Message& message) {
         uploads_.on_grant(peer, grant);
         return sender_.on_grant(peer, grant);
       },
-      [&](const wire::Ack& ack) { return sender_.on_ack(peer, ack); },
+      [&](const wire::Ack& ack) {
+        pushes_.on_progress(peer);
+        return sender_.on_ack(peer, ack);
+      },
       [&](const wire::Audit& request) { audit(request); },
       [&](const wire::Referral& referral) { fetcher_.on_referral(peer, referral); },
       [&](const wire::In<wire::Query>& query) { answer(peer, query); },

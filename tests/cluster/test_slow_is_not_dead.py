@@ -4,7 +4,9 @@ import time
 
 import pytest
 
+import plasmid
 from faults import LONG_TRANSFER, NODE_FAULTS, SLOW_BYTES_A_SECOND, TIMEOUT
+from relay import ANSWER_BYTES, Wire, split_name
 from support import (
     KIB,
     MIB,
@@ -87,3 +89,36 @@ def test_connections_that_keep_breaking_give_no_error(start_testbed, background)
         testbed.relays.break_connections()
         time.sleep(TIMEOUT / 4)
     assert work.result() == buffers
+
+
+def _break_each_connection(wire: Wire, after_bytes: int) -> None:
+    def deliver(chunk: bytes, offset: int) -> bytes:
+        if offset > after_bytes:
+            raise ConnectionResetError
+        return chunk
+
+    wire.tamper = deliver
+
+
+@pytest.mark.parametrize("sender", range(2))
+def test_a_scatter_that_makes_progress_outlasts_any_number_of_breaks(start_testbed, sender):
+    testbed = start_testbed(2)
+    source, target = testbed.connect(sender), testbed.connect(1 - sender)
+    wire = testbed.wires[sender][1 - sender]
+    _break_each_connection(wire, after_bytes=400 * KIB)
+    buffer = random_bytes(48 * MIB)
+    assert target.get_many(source.scatter([buffer], [target.node])) == [buffer]
+    assert len(wire.streams) > 100
+
+
+def test_the_higher_address_dials_once_a_tick_while_connections_break_at_once(start_testbed):
+    testbed = start_testbed(2)
+    lower, higher = sorted(range(2), key=lambda index: split_name(testbed.nodes[index].name))
+    ref = testbed.connect(lower).put(b"x")
+    wire = testbed.wires[lower][higher]
+    _break_each_connection(wire, after_bytes=ANSWER_BYTES - 1)
+    start = time.monotonic()
+    with pytest.raises(plasmid.OwnerDied):
+        testbed.connect(higher).get(ref)
+    ticks = (time.monotonic() - start) / TIMEOUT * 20
+    assert len(wire.streams) <= 4 * ticks  # There are two links, and each dial may be hedged.

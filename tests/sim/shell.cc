@@ -115,8 +115,16 @@ void Shell::on_greeted(std::unique_ptr<Line> line) {
     reset(peer, Cause::kReset);
   }
   line->stage = Line::Stage::kAttached;
+  line->attached_at = world_.run.now();
   enlist(ready_, *line);
   link_to_flush(peer).line = std::move(line);
+}
+
+void Shell::on_broken(Link& link) {
+  const PeerId peer = link.peer;
+  const bool was_short_lived = world_.run.now() - link.line->attached_at < kShortLived;
+  if (was_short_lived && link.line->socket->far_host() < self_) resting_.insert(peer);
+  reset(peer, Cause::kReset);
 }
 
 void Shell::on_dial_failed(PeerId peer, Cause cause) {
@@ -145,7 +153,7 @@ void Shell::dispatch() {
     if (line.stage != Line::Stage::kAttached) {
       greet(line);
     } else if (Link& link = link_to_flush(peer_of(line)); !read(link)) {
-      reset(link.peer, Cause::kReset);
+      on_broken(link);
     }
   }
 }
@@ -219,7 +227,7 @@ bool Shell::flush() {
     if (!link.line) {
       dial(link.peer);
     } else if (!write(link)) {
-      reset(link.peer, Cause::kReset);
+      on_broken(link);
     }
   }
   metronome_.run_if(!dials_.empty() || !strangers_.empty() || !resting_.empty(), world_.run.now());

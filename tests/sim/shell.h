@@ -50,6 +50,7 @@ class Shell final : public Links {
     Stage stage;
     Ticks age = 0;
     bool is_unanswered_dial = false;
+    Time attached_at;
   };
 
   struct Link : ListHook<Link> {
@@ -70,6 +71,7 @@ class Shell final : public Links {
   void dial(PeerId peer);
   void greet(Line& line);
   void on_greeted(std::unique_ptr<Line> line);
+  void on_broken(Link& link);
   void on_dial_failed(PeerId peer, Cause cause);
   void tick();
   bool read(Link& link);
