@@ -206,7 +206,7 @@ void Fetcher::poll(PeerId holder, List<Fetch, Calm>& fetches) {
     if (swarm != nullptr && swarm->is_fed() && !swarm->is_shared()) continue;
     if (swarm != nullptr && !swarm->is_fed()) fetch.download->insist_on(holder);
     searches_.questions.ask({holder}, fetch.poll);
-    searches_.detector.probe_now(party_for(fetch, holder));
+    searches_.detector.probe_now(fetch.holder->party());
   }
 }
 
