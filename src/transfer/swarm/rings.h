@@ -23,6 +23,8 @@ namespace plasmid {
 
 class Rings {
  public:
+  static constexpr std::size_t kMostNeighbours = 6;
+
   explicit Rings(const Peers& peers) : peers_(&peers) {}
 
   void add(PeerId peer);

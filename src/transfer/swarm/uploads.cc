@@ -78,12 +78,28 @@ bool Uploads::take_slot(Table& table, PeerId peer, std::size_t slots, wire::Hold
     if (slot.last_used > idle_before || detector_.overdue(slot.peer) > kConnectWithin) continue;
     if (sender_.is_serving(slot.peer)) slot.last_used = context_.now;
   }
-  Slot& stalest = *std::ranges::min_element(table.slots, {}, &Slot::last_used);
-  if (stalest.last_used > idle_before) return false;
-  tell(stalest.peer, table.swarm.swarm, holds, false);
-  slots_by_peer_[stalest.peer].erase(table.swarm.swarm);
-  stalest = {peer, context_.now};
+  Slot* slot = &*std::ranges::min_element(table.slots, {}, &Slot::last_used);
+  if (slot->last_used > idle_before) {
+    slot = holds == wire::Holds::kPart ? slot_to_yield(table, peer) : nullptr;
+  }
+  if (slot == nullptr) return false;
+  tell(slot->peer, table.swarm.swarm, holds, false);
+  slots_by_peer_[slot->peer].erase(table.swarm.swarm);
+  *slot = {peer, context_.now};
   return true;
+}
+
+// A relay never turns away its neighbour on the rings. The first nodes in a swarm are introduced to
+// many who will leave for nearer ones, and would otherwise be left with no subscribers at all.
+Uploads::Slot* Uploads::slot_to_yield(Table& table, PeerId newcomer) const {
+  Rings rings(peers_);
+  rings.add(newcomer);
+  for (const Slot& slot : table.slots) rings.add(slot.peer);
+  const std::vector<PeerId> nearest = rings.around(kSelf);
+  const auto is_near = [&](PeerId peer) { return std::ranges::count(nearest, peer) > 0; };
+  if (!is_near(newcomer)) return nullptr;
+  static_assert(kSlotsAtRelay > Rings::kMostNeighbours);
+  return &*std::ranges::find_if_not(table.slots, is_near, &Slot::peer);
 }
 
 // One who asks again has found its neighbours wanting, so it gets the next ones, and a few others.

@@ -77,6 +77,7 @@ class Uploads {
   };
 
   bool take_slot(Table& table, PeerId peer, std::size_t slots, wire::Holds holds);
+  Slot* slot_to_yield(Table& table, PeerId newcomer) const;
   std::vector<wire::Introduction> introductions(const Table& table, PeerId peer);
   void show_more(Table& table, PeerId peer);
   void tell(PeerId peer, wire::SwarmKey key, wire::Holds holds, bool has_slot,

@@ -50,6 +50,22 @@ TEST_F(Reader, AsksASlowSourceOnTheOwnersNodeEachQuestionOnlyOnce) {
   EXPECT_THAT(take<wire::Subscribe>(sent_to(1)), IsEmpty());
 }
 
+// The first readers of a broadcast are introduced to many, and their true neighbours come last.
+TEST_F(Reader, GivesItsNeighboursOnTheRingsASlotHoweverLateTheyCome) {
+  Rings rings(transfer_.peers());
+  for (int other = 100; other > 1; --other) {
+    rings.add(peer(other));
+    hear(other, encoded(subscription_to(ref_)));
+  }
+  std::vector<PeerId> served;
+  for (int other = 2; other <= 100; ++other) {
+    if (take<wire::Availability>(sent_to(other)).back().has_slot != 0)
+      served.push_back(peer(other));
+  }
+  EXPECT_THAT(served, SizeIs(Uploads::kSlotsAtRelay));
+  EXPECT_THAT(served, testing::IsSupersetOf(rings.around(kSelf)));
+}
+
 TEST_F(Reader, ThatStarvesAmongNeighboursSeldomAsksTheSourceAgain) {
   std::size_t polls = 0;
   std::size_t subscriptions = 0;
