@@ -52,10 +52,11 @@ TEST_F(Reader, AsksASlowSourceOnTheOwnersNodeEachQuestionOnlyOnce) {
 
 // The first readers of a broadcast are introduced to many, and their true neighbours come last.
 TEST_F(Reader, GivesItsNeighboursOnTheRingsASlotHoweverLateTheyCome) {
+  const wire::Subscribe subscription = take<wire::Subscribe>(sent_to(1)).at(0);
   Rings rings(transfer_.peers());
   for (int other = 100; other > 1; --other) {
     rings.add(peer(other));
-    hear(other, encoded(subscription_to(ref_)));
+    hear(other, encoded(subscription));
   }
   std::vector<PeerId> served;
   for (int other = 2; other <= 100; ++other) {
