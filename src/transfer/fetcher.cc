@@ -293,6 +293,8 @@ void Fetcher::on_reset(PeerId peer) {
     review_by(fetch, searches_.context.now);
     if (!fetch.holder || fetch.holder->node() != peer) return;
     lose_holder(fetch);
+    // A holder may deliver through any number of breaks, be it this object or those ahead of it.
+    if (downloads_.receiver.has_brought_sound_piece(peer)) fetch.trouble->setbacks = 0;
     if (++fetch.trouble->setbacks % kMostSetbacks != 0) return;
     on_denial(fetch, peer,
               {Download::Setback::Kind::kUseless,

@@ -107,6 +107,11 @@ void Receiver::note_latency(Queue& queue, Duration latency) {
   longest = std::max(latency, longest - longest / kLatencySamples);
 }
 
+bool Receiver::has_brought_sound_piece(PeerId peer) const {
+  const Inlet* inlet = find_stable(inlets_, peer);
+  return inlet != nullptr && inlet->has_brought_sound_piece;
+}
+
 bool Receiver::is_stalled(PeerId peer) const {
   const Inlet* inlet = find_stable(inlets_, peer);
   return inlet != nullptr && inlet->is_stalled;

@@ -147,6 +147,10 @@ class Receiver {
   // All such peers, if it is time to look again.
   std::vector<PeerId> find_stalled();
 
+  // Whether the present connection to the peer has brought a piece that matched its checksum.
+  bool has_brought_sound_piece(PeerId peer) const;
+  void note_sound_piece(PeerId peer) { inlets_.at(peer)->has_brought_sound_piece = true; }
+
   // REQUIRES: the peer's wants have been cancelled.
   void on_reset(PeerId peer) { inlets_.erase(peer); }
 
@@ -184,6 +188,7 @@ class Receiver {
     Time last_progress;
     Duration longest_latency{};  // It fades with each piece.
     bool has_delivered = false;  // Since the last grant.
+    bool has_brought_sound_piece = false;
     bool is_stalled = false;
   };
 

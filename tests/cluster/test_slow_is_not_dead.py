@@ -111,6 +111,17 @@ def test_a_scatter_that_makes_progress_outlasts_any_number_of_breaks(start_testb
     assert len(wire.streams) > 100
 
 
+@pytest.mark.parametrize("size", [48 * MIB, 24 * KIB])
+def test_a_get_that_makes_progress_outlasts_any_number_of_breaks(start_testbed, size):
+    testbed = start_testbed(2)
+    buffers = [random_bytes(size) for _ in range(48 * MIB // size)]
+    refs = testbed.connect(0).put_many(buffers)
+    wire = testbed.wires[0][1]
+    _break_each_connection(wire, after_bytes=400 * KIB)
+    assert testbed.connect(1).get_many(refs) == buffers
+    assert len(wire.streams) > 100
+
+
 def test_the_higher_address_dials_once_a_tick_while_connections_break_at_once(start_testbed):
     testbed = start_testbed(2)
     lower, higher = sorted(range(2), key=lambda index: split_name(testbed.nodes[index].name))
