@@ -54,3 +54,5 @@ One try of 200,000 refs still holds the node for some tens of milliseconds, ever
 ## Wrong guesses
 - **That the queue would move quickly enough for small reads.** One waited 381 ms.
 - **That a try four times a second was enough for a push.** No room was kept for it, so a large push could wait for as long as readers kept the store full.
+
+[The runs of `plasmid bench memory`](runs/memory.md) show admission, spilling and repair together.
