@@ -5,6 +5,7 @@
 # make soak     the long runs: simulator, fuzzers, real faults, sanitizers, pip install
 # make docs     builds the documentation site into site/
 # make wheel    leaves in dist/ a manylinux wheel with the package and the command
+# make measure  measures all that docs/performance.md shows: root, 32 cores, 128 GB, an hour
 # make lint     checks formatting, static analysis and the shape of the code
 # make format   rewrites the sources in the project's style
 # make clean    removes all that was built, and .venv
@@ -19,8 +20,9 @@ CXX_SOURCES = $(shell find $(wildcard include src python tests bench examples cm
                            -name '*.h' -o -name '*.cc')
 
 .NOTPARALLEL:
-.PHONY: all help demo example docs wheel lint format clean needs-build needs-docs needs-wheel \
-        needs-test build-tests build-fuzzers test test-native test-cluster test-fuzz test-sanitized \
+.PHONY: all help demo example docs wheel measure lint format clean \
+        needs-build needs-docs needs-wheel needs-test \
+        build-tests build-fuzzers test test-native test-cluster test-fuzz test-sanitized \
         soak soak-sim soak-fuzz soak-faults soak-sanitized soak-install
 
 all: needs-build $(BUILD)/configured
@@ -54,6 +56,9 @@ wheel: needs-wheel
 	    --config-settings cmake.toolchain-file="$(CURDIR)"/cmake/wheel/Manylinux.cmake
 	PATH="$(CURDIR)/$(BIN):$$PATH" auditwheel repair --only-plat --plat manylinux_2_28_$$(uname -m) \
 	    --wheel-dir $(DIST) build/wheel/*.whl
+
+measure: needs-test all
+	$(BIN)/python bench/measure.py --commit $$(git describe --always --dirty --exclude '*')
 
 test: lint docs test-native test-cluster test-fuzz test-sanitized
 

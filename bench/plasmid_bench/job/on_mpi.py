@@ -100,6 +100,9 @@ def _be_one_rank(size: int) -> None:
     from mpi4py import MPI  # Importing it initializes MPI.
 
     world = MPI.COMM_WORLD
+    # mpirun takes each host for a machine of its own, and would bind every rank to the first core.
+    if world.size <= len(cores := sorted(os.sched_getaffinity(0))):
+        os.sched_setaffinity(0, [cores[world.rank]])
     noise = Noise(np.random.SeedSequence(world.bcast(secrets.randbits(128))))
     words = np.ones(-(-size // WORD), np.uint64)  # A count of bytes would overflow MPI's int.
     if world.rank == 0:
