@@ -255,7 +255,8 @@ class Pool {
   struct Deleter {
     void operator()(T* object) const {
       object->~T();
-      deallocate(object);
+      auto& place = *static_cast<Place*>(static_cast<void*>(object));
+      place.slab->pool.give_back(place);
     }
   };
   using Pointer = std::unique_ptr<T, Deleter>;
@@ -267,14 +268,7 @@ class Pool {
 
   template <class... Arguments>
   Pointer make(Arguments&&... arguments) {
-    return Pointer(::new (allocate()) T(std::forward<Arguments>(arguments)...));
-  }
-
-  // The memory for one object, without the object.
-  void* allocate() { return take().bytes.data(); }
-  static void deallocate(void* memory) {
-    auto& place = *static_cast<Place*>(memory);
-    place.slab->pool.give_back(place);
+    return Pointer(::new (take().bytes.data()) T(std::forward<Arguments>(arguments)...));
   }
 
  private:
@@ -320,16 +314,6 @@ class Pool {
   }
 
   List<Slab> with_room_;
-};
-
-// A base for a pooled type T that is owned through a pointer to another of its bases. Such an
-// object is made with `new (pool) T`, and a plain `delete` gives its memory back to that pool.
-template <class T>
-struct Pooled {
-  static void* operator new(std::size_t /*size*/, Pool<T>& pool) { return pool.allocate(); }
-  static void operator delete(void* memory) { Pool<T>::deallocate(memory); }
-  // For a constructor that throws.
-  static void operator delete(void* memory, Pool<T>& /*pool*/) { Pool<T>::deallocate(memory); }
 };
 
 }  // namespace plasmid

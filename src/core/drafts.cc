@@ -40,17 +40,16 @@ std::uint64_t Drafts::wanted() const {
 }
 
 Allocated Drafts::try_allocate() {
-  Store& store = store_;
-  if (wanted() > store.obtainable()) return short_of_bytes(wanted() - store.obtainable());
+  if (wanted() > store_.obtainable()) return short_of_bytes(wanted() - store_.obtainable());
   std::vector<Reservation> spaces;
   std::vector<wire::Outcome> offsets;
   spaces.reserve(sizes_.size());
   offsets.reserve(sizes_.size());
   for (const std::uint64_t size : sizes_) {
-    std::optional<Reservation> space = store.reserve(size, alignment_);
+    std::optional<Reservation> space = store_.reserve(size, alignment_);
     if (!space)
       return short_of_holes(needed_ + alignment_ - kGranule, Layout(size).footprint(alignment_));
-    if (staged_) store.mark_staged(*space);
+    if (staged_) store_.mark_staged(*space);
     offsets.push_back({space->extent().offset});
     spaces.push_back(std::move(*space));
   }

@@ -20,14 +20,14 @@ Gather::Gather(Worker& worker, wire::Tag tag, const wire::In<wire::Get>& get)
 WorkerTools& Gather::tools() { return worker_.tools(); }
 
 void Gather::start() {
-  const Store& store = store_;
   const bool has_room = std::ranges::all_of(reads_, [&](const Read& read) {
-    const Copy* copy = store.find(read.ref.id);
-    return copy != nullptr && copy->storage().has_room() && !store.is_moving(*copy);
+    const Copy* copy = store_.find(read.ref.id);
+    return copy != nullptr && copy->storage().has_room() && !store_.is_moving(*copy);
   });
   if (has_room) {
     try_allocate();  // It waits for nobody.
-  } else if (const auto needed = bytes_without_room(store.capacity()); needed > store.capacity()) {
+  } else if (const auto needed = bytes_without_room(store_.capacity());
+             needed > store_.capacity()) {
     reject(no_room(worker_.tools(), needed));
   } else {
     admission_.submit_for_worker(*this, needed);
@@ -85,12 +85,11 @@ Allocated Gather::try_allocate() {
 }
 
 Allocated Gather::take_room() {
-  Store& store = store_;
-  const std::uint64_t needed = bytes_without_room(store.obtainable());
+  const std::uint64_t needed = bytes_without_room(store_.obtainable());
   is_lone_ = needed <= kLargestLoneRead;
-  if (needed > store.obtainable()) return short_of_bytes(needed - store.obtainable());
+  if (needed > store_.obtainable()) return short_of_bytes(needed - store_.obtainable());
   for (Read& read : reads_) {
-    if (read.failure || read.take_room(store)) continue;
+    if (read.failure || read.take_room(store_)) continue;
     return short_of_holes(needed, Layout(read.ref.size).footprint());
   }
   return {};

@@ -87,12 +87,11 @@ bool StreamRequest::give_up() {
 
 // A quarter of the store is left to those who need room now, which may include this very worker.
 void StreamRequest::read_ahead() {
-  const Store& store = store_;
-  const std::uint64_t window = std::min(store.capacity() / 8, kMostAhead);
+  const std::uint64_t window = std::min(store_.capacity() / 8, kMostAhead);
   while (begun_ < refs_.size() && reads_.size() < kMostObjectsAhead) {
     const std::uint64_t bytes = next_footprint();
     const std::uint64_t to_be_had = admission_.to_be_had();
-    if (bytes_ + bytes > window || bytes + store.capacity() / 4 > to_be_had || !begin_next())
+    if (bytes_ + bytes > window || bytes + store_.capacity() / 4 > to_be_had || !begin_next())
       return;
   }
 }

@@ -16,7 +16,6 @@ class Throttle final : public Request, public Deferred {
 
  private:
   PeerId to_;
-  Time began_ = context_.now;
 };
 
 }  // namespace plasmid

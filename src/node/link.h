@@ -12,8 +12,6 @@
 
 namespace plasmid {
 
-// Moves bytes between one peer's socket and its Channel. Messages can be queued before there is a
-// socket. Reading and writing release the CoreLock, and any thread may destroy the link meanwhile.
 class Link final : public ListHook<Link>, private os::Poller::Handler {
  public:
   class Host {

@@ -24,12 +24,6 @@ std::byte* reserve_aligned(Extent extent) {
   return aligned;
 }
 
-void make_private(MutableBytes pages) {
-  check(mmap(pages.data(), pages.size(), PROT_READ | PROT_WRITE, kAnonymous | MAP_FIXED, -1, 0) !=
-            MAP_FAILED,
-        "a mapping can be replaced");
-}
-
 }  // namespace
 
 std::uint64_t page_size() { return sysconf(_SC_PAGESIZE); }
@@ -73,6 +67,10 @@ void Mapping::write(std::uint64_t offset, Bytes bytes) const {
   copy_bytes(bytes, bytes_.subspan(offset));
 }
 
-void Mapping::detach() const { make_private(bytes_); }
+void Mapping::detach() const {
+  check(mmap(bytes_.data(), bytes_.size(), PROT_READ | PROT_WRITE, kAnonymous | MAP_FIXED, -1, 0) !=
+            MAP_FAILED,
+        "a mapping can be replaced");
+}
 
 }  // namespace plasmid::os

@@ -106,12 +106,6 @@ bool take_signal(int watched) {
   return read(watched, &signal, sizeof signal) > 0;
 }
 
-std::uint64_t descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return limit.rlim_cur;
-}
-
 std::size_t usable_cores() {
   cpu_set_t allowed;
   const bool fits = sched_getaffinity(0, sizeof allowed, &allowed) == 0;

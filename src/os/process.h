@@ -56,7 +56,6 @@ void use_one_heap();
 void trim_heap();
 
 void raise_descriptor_limit();
-std::uint64_t descriptor_limit();
 
 // What memory cgroups, of either version, leave to this process.
 struct MemoryLimit {

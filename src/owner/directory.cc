@@ -281,7 +281,7 @@ void Directory::beat() {
 void Directory::schedule(Time now) {
   if (holders_.has_news() || repairs_.has_work() || repairs_.can_sweep() || !replications_.idle())
     due_ = now;
-  beats_.run_if(!holders_.idle() || repairs_.needs_beats() || !replications_.idle(), now);
+  beats_.run_if(!holders_.idle() || !repairs_.idle() || !replications_.idle(), now);
 }
 
 }  // namespace plasmid

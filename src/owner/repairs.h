@@ -46,7 +46,9 @@ class Repairs {
 
   void flush();
   bool has_work() const { return !queue_.empty() && placing_ + choosing_.size() < kMostPlacing; }
-  bool needs_beats() const { return !idle(); }
+  bool idle() const {
+    return tasks_.empty() && stuck_.empty() && choosing_.empty() && !sweep_from_;
+  }
 
   // The holders that have yet to answer a placement.
   std::vector<HolderIndex> destinations() const;
@@ -85,9 +87,6 @@ class Repairs {
     std::uint64_t bytes = 0;
   };
 
-  bool idle() const {
-    return tasks_.empty() && stuck_.empty() && choosing_.empty() && !sweep_from_;
-  }
   bool needs_work(const Record& record) const;
   void advance(std::uint64_t number, Task& task, Record& record);
   bool place_in_new_rack(std::uint64_t number, const Task& task, Record& record);

@@ -14,8 +14,6 @@
 
 namespace plasmid::wire {
 
-// Takes frames apart. It holds no payload: it says where the stream's next bytes belong, and is
-// told how many were put there.
 class FrameReader {
  public:
   class Sink {

@@ -13,8 +13,6 @@
 
 namespace plasmid::wire {
 
-// What waits to be sent to one peer. Frames are made one at a time and kept short, so a new
-// message overtakes all payload but the frame that is being written.
 class FrameWriter {
  public:
   // What is left of the current frame: `head`, then those parts of the store.
