@@ -13,7 +13,7 @@
 
 #include "os/process.h"
 #include "os/unix_socket.h"
-#include "wire/inbox.h"
+#include "wire/codec.h"
 
 namespace plasmid {
 namespace {

@@ -21,7 +21,7 @@
 #include "os/process.h"
 #include "os/unix_socket.h"
 #include "owner/directory.h"
-#include "wire/inbox.h"
+#include "wire/codec.h"
 #include "wire/worker_messages.h"
 
 namespace plasmid {

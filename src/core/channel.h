@@ -6,8 +6,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "core/core.h"
-#include "wire/frame_reader.h"
-#include "wire/frame_writer.h"
+#include "wire/frame.h"
 
 namespace plasmid {
 

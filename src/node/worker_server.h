@@ -11,7 +11,7 @@
 #include "os/process.h"
 #include "os/store_file.h"
 #include "os/unix_socket.h"
-#include "wire/inbox.h"
+#include "wire/codec.h"
 
 namespace plasmid {
 

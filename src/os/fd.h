@@ -5,7 +5,9 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <string>
 #include <string_view>
+#include <system_error>
 #include <utility>
 
 #include "base/bytes.h"
@@ -42,7 +44,10 @@ class Fd {
 };
 
 // "cannot <attempt>: <what errno says>"
-tl::unexpected<Error> last_error(std::string_view attempt);
+inline tl::unexpected<Error> last_error(std::string_view attempt) {
+  const std::string reason = std::generic_category().message(errno);
+  return fail(ErrorCode::kSystem, "cannot " + std::string(attempt) + ": " + reason);
+}
 
 inline bool would_block() { return errno == EAGAIN || errno == EINTR; }
 inline bool is_out_of_descriptors() { return errno == EMFILE || errno == ENFILE; }

@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "input.h"
-#include "wire/frame_reader.h"
+#include "wire/frame.h"
 
 namespace plasmid::fuzz {
 namespace {

@@ -2,7 +2,7 @@
 // hand over exactly the stream's messages, hold no more than has arrived, and whatever decodes must
 // encode to the same again.
 #include "forge.h"
-#include "wire/inbox.h"
+#include "wire/codec.h"
 
 namespace plasmid::fuzz {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "sim/catalog.h"
 #include "sim/memory.h"
-#include "wire/frame_writer.h"
+#include "wire/frame.h"
 #include "wire/peer_messages.h"
 
 namespace plasmid::sim {

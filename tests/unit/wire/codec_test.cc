@@ -1,5 +1,6 @@
+#include "wire/codec.h"
+
 #include "unit/support.h"
-#include "wire/inbox.h"
 #include "wire/worker_messages.h"
 
 namespace plasmid::wire {

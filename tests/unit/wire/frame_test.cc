@@ -1,9 +1,9 @@
+#include "wire/frame.h"
+
 #include <deque>
 
 #include "base/random.h"
 #include "unit/support.h"
-#include "wire/frame_reader.h"
-#include "wire/frame_writer.h"
 #include "wire/peer_messages.h"
 
 namespace plasmid::wire {
