@@ -47,8 +47,7 @@ target_include_directories(plasmid_base PUBLIC
   $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
   $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 
-file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cc)
-add_executable(plasmid ${cli_sources})
+add_executable(plasmid src/cli/main.cc)
 target_include_directories(plasmid SYSTEM PRIVATE ${TOML_HEADERS})
 target_link_libraries(plasmid PRIVATE plasmid::node CLI11::CLI11)
 

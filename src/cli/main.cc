@@ -1,17 +1,227 @@
 // The `plasmid` command. A node is native code; the tools around it are the Python package's.
 #include <fmt/core.h>
+#include <toml++/toml.h>
+#include <unistd.h>
 
+#include <CLI/CLI.hpp>
 #include <algorithm>
 #include <array>
+#include <cerrno>
+#include <chrono>
+#include <cstdint>
 #include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <filesystem>
+#include <iterator>
 #include <span>
 #include <string>
 #include <string_view>
+#include <system_error>
+#include <vector>
 
-#include "cli/commands.h"
+#include "base/units.h"
+#include "node/node.h"
 
 namespace plasmid::cli {
 namespace {
+
+// The command's name, then its options.
+using Arguments = std::span<char* const>;
+
+// Exit statuses.
+constexpr int kFailure = 1;
+constexpr int kUsageError = 2;
+
+// --config
+
+[[noreturn]] void refuse(const toml::source_region& where, std::string_view why) {
+  throw CLI::ConfigError(fmt::format("line {} of --config: {}", where.begin.line, why));
+}
+
+// The whole text first, since the parser would seek, and the file may be a pipe.
+toml::table parse_toml(std::istream& input) {
+  try {
+    return toml::parse(std::string(std::istreambuf_iterator<char>(input), {}));
+  } catch (const toml::parse_error& error) {
+    refuse(error.source(), error.description());
+  }
+}
+
+std::string as_argument(std::string_view key, const toml::node& value, bool is_flag) {
+  if (is_flag) {
+    if (const auto* flag = value.as_boolean()) return flag->get() ? "true" : "false";
+    refuse(value.source(), fmt::format("{} takes true or false", key));
+  }
+  if (const auto* text = value.as_string()) return text->get();
+  if (const auto* number = value.as_integer()) return std::to_string(number->get());
+  if (const auto* number = value.as_floating_point()) return fmt::format("{:f}", number->get());
+  refuse(value.source(), fmt::format("{} takes a string or a number", key));
+}
+
+// Reads --config with a real TOML parser. CLI11's own takes an INI dialect, in which a mistake such
+// as a missing quote becomes part of a value. Keys are the options' names, with - or _.
+class TomlOptions final : public CLI::ConfigTOML {
+ public:
+  explicit TomlOptions(const CLI::App& app) : app_(app) {}
+
+  std::vector<CLI::ConfigItem> from_config(std::istream& input) const override;
+
+ private:
+  const CLI::App& app_;
+};
+
+std::vector<CLI::ConfigItem> TomlOptions::from_config(std::istream& input) const {
+  std::vector<CLI::ConfigItem> options;
+  for (const auto& [key, value] : parse_toml(input)) {
+    std::string name(key.str());
+    std::ranges::replace(name, '_', '-');
+    const CLI::Option* option = app_.get_option_no_throw("--" + name);
+    if (option == nullptr || !option->get_configurable()) {
+      refuse(value.source(), fmt::format("{} is not an option", key.str()));
+    }
+    const bool is_flag = option->get_expected_max() == 0;
+    options.push_back({.name = name, .inputs = {as_argument(key.str(), value, is_flag)}});
+  }
+  return options;
+}
+
+// plasmid node
+
+template <class T>
+CLI::Option* add_parsed(CLI::App& app, const std::string& name, T& value,
+                        Result<T> (*parse)(std::string_view), const std::string& help) {
+  auto assign = [name, &value, parse](const std::string& text) {
+    const Result<T> parsed = parse(text);
+    if (!parsed) throw CLI::ValidationError(name, parsed.error().message);
+    value = *parsed;
+  };
+  return app.add_option_function<std::string>(name, assign, help);
+}
+
+void add_size(CLI::App& app, const std::string& name, std::uint64_t& value,
+              const std::string& help) {
+  add_parsed(app, name, value, parse_size, help)
+      ->type_name("SIZE")
+      ->default_str(format_size(value));
+}
+
+void add_duration(CLI::App& app, const std::string& name, Duration& value,
+                  const std::string& help) {
+  add_parsed(app, name, value, parse_duration, help)
+      ->type_name("TIME")
+      ->default_str(fmt::format("{:g}s", std::chrono::duration<double>(value).count()));
+}
+
+void add_options(CLI::App& app, NodeOptions& options) {
+  app.add_option("--listen", options.listen, "Where other nodes connect")
+      ->type_name("HOST:PORT")
+      ->required();
+  app.add_option("--socket", options.socket, "The Unix socket where workers connect")
+      ->type_name("PATH")
+      ->required();
+  add_size(app, "--store", options.store_bytes, "Shared memory for objects, under /dev/shm");
+  add_size(app, "--inflight", options.inflight_bytes, "The most bytes in transfer at once");
+  app.add_option("--spill-dir", options.spill_dir, "Where primary copies go when the store is full")
+      ->type_name("DIR");
+  add_parsed(app, "--spill-limit", options.spill_bytes, parse_size,
+             "The most to keep in --spill-dir (default: 90% of what is free)")
+      ->type_name("SIZE");
+  add_parsed(app, "--quota", options.quota_bytes, parse_size,
+             "The most that one owner may keep on this node (default: no limit)")
+      ->type_name("SIZE");
+  add_duration(app, "--timeout", options.timeout,
+               "How soon after a failure a waiting reader gets its error");
+  add_duration(app, "--full-timeout", options.full_timeout,
+               "How long a call waits for room before StoreFull");
+  add_duration(app, "--orphan-time", options.orphan_time,
+               "How long the objects of a silent owner are kept");
+  app.add_option("--rack", options.rack,
+                 "Its rack's name, so that copies go to different racks; give it to all nodes")
+      ->type_name("NAME");
+  app.add_option("--secret-file", options.secret_file,
+                 "The cluster's secrets, one on each line; required beyond loopback")
+      ->type_name("FILE");
+  app.add_flag("--encrypt", options.encrypt, "TLS between nodes; give it to all of them or none");
+  app.add_option("--peers", options.peers_file, "The cluster's nodes, one HOST:PORT on each line")
+      ->type_name("FILE");
+  app.add_option("--http", options.http, "Where to serve metrics, health, status and a web page")
+      ->type_name("HOST:PORT")
+      ->take_last();
+  app.add_option("--advertise", options.advertise,
+                 "Where others reach this node (default: --listen)")
+      ->type_name("HOST:PORT");
+  app.add_option("--group", options.group, "A Unix group whose members may connect too")
+      ->type_name("NAME");
+  app.add_option("--threads", options.threads,
+                 "Threads that move bytes (default: 1, and on fast links half the cores, up to 6)")
+      ->type_name("N")
+      ->check(CLI::Range(1, 64).description(""));
+  app.add_option("--exit-with", options.exit_with, "Stop when this process ends")->type_name("PID");
+  app.set_config("--config", "", "Options in TOML, such as store = \"64GiB\"; flags override it")
+      ->type_name("FILE");
+  app.config_formatter(std::make_shared<TomlOptions>(app));
+}
+
+void parse(CLI::App& app, Arguments arguments) {
+  app.allow_extras();  // CLI11's own complaint lists them backwards.
+  try {
+    app.parse(static_cast<int>(arguments.size()), arguments.data());
+  } catch (const CLI::FileError& error) {
+    throw CLI::ValidationError("--config", error.what());
+  }
+  if (const auto extras = app.remaining(); !extras.empty()) {
+    throw CLI::ValidationError(fmt::format("{} is not an option", extras.front()));
+  }
+}
+
+int node_command(Arguments arguments) {
+  NodeOptions options;
+  CLI::App app("Runs a node in the foreground, until SIGTERM or SIGINT.", "plasmid node");
+  app.get_formatter()->column_width(32);
+  app.footer(
+      "SIGHUP reads --secret-file and --peers again.\n"
+      "A SIZE is bytes, or has a unit: 500MB, 64GiB. A TIME is like 250ms, 10s, 5m or 1h.");
+  add_options(app, options);
+  try {
+    parse(app, arguments);
+  } catch (const CLI::Success& help) {
+    return app.exit(help);
+  } catch (const CLI::ParseError& error) {
+    fmt::print(stderr, "plasmid node: {}\n`plasmid node --help` lists the options.\n",
+               error.what());
+    return kUsageError;
+  }
+  if (const Result<> served = run_node(options); !served) {
+    fmt::print(stderr, "plasmid node: {}\n", served.error().message);
+    return kFailure;
+  }
+  return 0;
+}
+
+// The other commands
+
+// Becomes `python -m plasmid ARGUMENTS`. Returns only if it cannot.
+int python_command(Arguments arguments) {
+  std::error_code ignored;
+  const std::filesystem::path self = std::filesystem::read_symlink("/proc/self/exe", ignored);
+  // The nodes that the tools start are this very program, unless the caller names another.
+  ::setenv("PLASMID_BINARY", self.c_str(), /*replace=*/0);
+
+  // In a virtual environment, the Python that has the package is installed beside this program.
+  const std::filesystem::path beside = self.parent_path() / "python3";
+  const std::string python = std::filesystem::exists(beside, ignored) ? beside : "python3";
+
+  // -P: a directory named `plasmid` where the user happens to stand is not the package.
+  std::vector<const char*> command{python.c_str(), "-P", "-m", "plasmid"};
+  command.insert(command.end(), arguments.begin(), arguments.end());
+  command.push_back(nullptr);
+  ::execvp(python.c_str(), const_cast<char* const*>(command.data()));
+
+  fmt::print(stderr, "plasmid {}: cannot run {}: {}. This command needs the Python package.\n",
+             arguments.front(), python, std::strerror(errno));
+  return kFailure;
+}
 
 struct Command {
   std::string_view name;
