@@ -10,7 +10,7 @@ foreach(entry "/;index.html;text/html" "/page.css;page.css;text/css"
 endforeach()
 
 file(CONFIGURE OUTPUT generated/page.cc @ONLY CONTENT [[
-#include "node/status/page.h"
+#include "node/status/http_server.h"
 
 namespace plasmid::status {
 

@@ -16,7 +16,6 @@
 #include "owner/holders.h"
 #include "owner/record.h"
 #include "owner/repairs.h"
-#include "owner/replications.h"
 #include "wire/owner_messages.h"
 
 namespace plasmid {

@@ -9,13 +9,13 @@
 
 #include <cstdint>
 #include <deque>
+#include <list>
 #include <map>
 #include <optional>
 #include <tuple>
 #include <vector>
 
 #include "owner/holders.h"
-#include "owner/racks.h"
 #include "owner/record.h"
 
 namespace plasmid {
@@ -125,6 +125,40 @@ class Repairs {
   // Both are empty but during flush().
   std::map<std::tuple<HolderIndex, wire::Keep>, Batch> batches_;
   std::map<HolderIndex, std::vector<std::uint64_t>> demotions_;
+};
+
+// The Replicate requests that are waiting for their objects to have all their copies. Repairs makes
+// the copies, and this class answers each request once all its objects are saved or given up on.
+class Replications {
+ public:
+  Replications(const Records& records, const Holders& holders, const Repairs& repairs,
+               Buffer& outbox)
+      : records_(records), holders_(holders), repairs_(repairs), outbox_(outbox) {}
+
+  void add(const wire::In<wire::Replicate>& request);
+  void beat();
+  // Answers those whose objects are each saved or given up on.
+  void flush();
+  bool idle() const { return calls_.empty(); }
+
+ private:
+  struct Waiting {
+    wire::Replicated answer;
+    std::vector<std::uint64_t> numbers;
+    std::vector<Failure> outcomes{};   // Of so many at the front.
+    std::optional<Failure> no_room{};  // If one of those has waited for it in vain.
+    Ticks beats = 0;
+  };
+
+  bool collect_outcomes(Waiting& call) const;
+  void forget_stale_successes(Waiting& call) const;
+  std::optional<Failure> outcome_of(std::uint64_t number, const Waiting& call) const;
+
+  const Records& records_;
+  const Holders& holders_;
+  const Repairs& repairs_;
+  Buffer& outbox_;
+  std::list<Waiting> calls_;
 };
 
 }  // namespace plasmid

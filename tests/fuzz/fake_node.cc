@@ -1,6 +1,6 @@
 #include "fake_node.h"
 
-#include "node/status/snapshot.h"
+#include "node/status/report.h"
 
 namespace plasmid::fuzz {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "node/status/snapshot.h"
+#include "node/status/report.h"
 #include "sim/describe.h"
 
 namespace plasmid::sim {

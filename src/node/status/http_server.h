@@ -32,4 +32,13 @@ class HttpServer {
   std::unique_ptr<Implementation> implementation_;
 };
 
+// A file of page/. cmake/Page.cmake builds them into the program, and defines find_page_file().
+struct PageFile {
+  std::string_view path;
+  std::string_view type;
+  std::string_view text;
+};
+
+const PageFile* find_page_file(std::string_view path);
+
 }  // namespace plasmid::status

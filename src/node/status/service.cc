@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "node/status/page.h"
+#include "node/status/http_server.h"
 
 namespace plasmid::status {
 namespace {

@@ -1,11 +1,10 @@
 // Where a Directory puts copies when its nodes have racks, and what finding out costs.
-#include "owner/racks.h"
-
 #include <functional>
 #include <map>
 #include <set>
 
 #include "owner/directory.h"
+#include "owner/holders.h"
 #include "unit/support.h"
 #include "wire/worker_messages.h"
 
