@@ -13,12 +13,81 @@
 #include <utility>
 #include <vector>
 
-#include "core/layer.h"
-#include "core/resident.h"
+#include "base/time.h"
 #include "core/worker.h"
+#include "owner/directory.h"
 #include "transfer/transfer.h"
+#include "wire/route.h"
 
 namespace plasmid {
+
+// What the Core knows of the datasets that are built on it. It passes on their messages, and they
+// reach objects as a worker does.
+class Layer {
+ public:
+  // The layer's own worker, and the buffer in which the messages for that worker collect.
+  struct Seat {
+    OwnerId worker;
+    Buffer& inbox;
+  };
+
+  struct Usage {
+    std::uint64_t count = 0;
+    std::uint64_t primaries = 0;  // A drain waits for these.
+    std::uint64_t bytes = 0;
+    std::uint64_t evictable_bytes = 0;
+    std::uint64_t read_bytes = 0;  // From master copies, by this node's workers.
+  };
+
+  // These two are false for a breach of the protocol.
+  virtual bool on_peer_message(const Address& from, const wire::Message& message) = 0;
+  virtual bool on_worker_message(OwnerId worker, const wire::Message& message) = 0;
+  virtual void on_cancel(OwnerId worker, wire::Tag tag) = 0;
+  virtual void on_worker_removed(OwnerId worker) = 0;
+  virtual void on_reset(const Address& peer, Cause cause) = 0;
+
+  // True if it may have given the Core more to do.
+  virtual bool flush() = 0;
+  virtual Time deadline() const = 0;
+  virtual Usage usage() const = 0;
+
+ protected:
+  ~Layer() = default;
+};
+
+// The owner of detached objects, which lasts as long as its node does. It runs the same Directory
+// as any worker. To the rest of the node it is one more worker, whose socket is a pair of buffers.
+class Resident final : public WorkerLinks {
+ public:
+  Resident(const wire::Route& self, Duration timeout, WorkerLinks& others)
+      : others_(others), directory_(self, timeout, said_) {}
+
+  Buffer& outbox(OwnerId worker) override {
+    if (worker == guest_) return for_guest_;
+    return worker == directory_.id() ? heard_ : others_.outbox(worker);
+  }
+  // For one more worker in the node's process. Returns the buffer that has the messages for it.
+  Buffer& add_guest(OwnerId worker) {
+    guest_ = worker;
+    return for_guest_;
+  }
+  bool hosts(OwnerId worker) const { return worker == directory_.id() || worker == guest_; }
+
+  // Passes messages both ways between the directory and `self`, its place among the workers.
+  void flush(Worker& self, Time now);
+  bool is_flushed() const { return heard_.empty(); }
+
+  Directory& directory() { return directory_; }
+  Time deadline() const { return directory_.deadline(); }
+
+ private:
+  WorkerLinks& others_;
+  Buffer heard_;
+  Buffer said_;
+  Directory directory_;
+  std::optional<OwnerId> guest_;
+  Buffer for_guest_;
+};
 
 class Core {
  public:

@@ -91,4 +91,10 @@ std::optional<std::vector<Pin>> Drafts::seal(std::span<const Ref> refs) {
   return copies;
 }
 
+Request::Pending Drafts::pending() const {
+  if (AllocationRequest::is_linked())
+    return {staged_ ? "scatter" : "put", {WaitReason::Kind::kRoom}, sizes_.size()};
+  return {.draft_bytes = needed_};
+}
+
 }  // namespace plasmid

@@ -1,6 +1,6 @@
 #include "core/owner_port.h"
 
-#include "core/worker_tools.h"
+#include "core/worker.h"
 
 namespace plasmid {
 namespace {

@@ -84,4 +84,8 @@ void CensusRequest::on_answer(const wire::In<wire::Census>& census) {
   mark_answered();
 }
 
+Request::Pending OwnerRequest::pending() const {
+  return {"request", {WaitReason::Kind::kOwner, owner_node_}};
+}
+
 }  // namespace plasmid

@@ -49,7 +49,7 @@ class Request {
   virtual void start() = 0;
   virtual void cancel() {}
 
-  // For operators. See wait_reasons.cc.
+  // What the request waits for, for operators. No decision depends on it.
   struct Pending {
     std::string_view call{};
     WaitReason reason{};
@@ -64,6 +64,8 @@ class Request {
   void reject(const Error& error);
 
  protected:
+  static constexpr std::size_t kMostExamined = 64;  // Objects, in one call to pending().
+
   template <class Reply>
   void reply(std::span<const typename Reply::Item> items) {
     wire::append(outbox(), Reply{tag_}, items);

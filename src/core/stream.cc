@@ -137,4 +137,14 @@ void StreamRequest::answer() {
   wire::append(outbox(), wire::Streamed{tag_}, items);
 }
 
+Request::Pending StreamRequest::pending() const {
+  WaitReason worst{ListHook<AllocationRequest>::is_linked() ? WaitReason::Kind::kRoom
+                                                            : WaitReason::Kind::kNone};
+  std::size_t examined = 0;
+  for (auto next = reads_.begin(); next != reads_.end() && examined++ < kMostExamined; ++next) {
+    worst.consider(next->first->wait_reason());
+  }
+  return {"stream", is_asked_ ? worst : WaitReason{}, refs_.size() - begun_ + reads_.size()};
+}
+
 }  // namespace plasmid

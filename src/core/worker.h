@@ -6,14 +6,73 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <span>
 #include <vector>
 
+#include "base/containers.h"
+#include "core/owner_port.h"
+#include "core/owner_request.h"
 #include "core/request.h"
-#include "core/views.h"
-#include "core/worker_tools.h"
+#include "owner/directory.h"
+#include "store/store.h"
 #include "wire/worker_messages.h"
 
 namespace plasmid {
+
+// The sockets to workers, real or simulated.
+class WorkerLinks {
+ public:
+  // Where to append messages.
+  virtual Buffer& outbox(OwnerId worker) = 0;
+
+ protected:
+  ~WorkerLinks() = default;
+};
+
+// The parts of the Core that all Workers and their requests share.
+struct WorkerTools {
+  Context& context;
+  Store& store;
+  const SpillFile& spill_file;
+  const Spiller& spiller;
+  Restorer& restorer;
+  Admission& admission;
+  Transfer& transfer;
+  WorkerLinks& links;
+  Directory& resident;
+  const StableMap<OwnerId, Worker>& workers;
+  Map<std::uint64_t, OwnerRequest*> owner_requests{};
+  std::uint64_t next_owner_request = 0;
+  StableMap<PeerId, List<OwnerRequest>> requests_by_node{};
+  StableMap<PeerId, List<HolderProbe>> holder_probes{};
+  List<Deferred> deferred{};
+  List<Deferred> throttles{};  // Flushed at every round, until they leave.
+  List<Ticking> ticking{};
+};
+
+// The copies that one worker is reading in place. A worker names a view by its offset in the store.
+// A copy stays pinned until the worker has released that offset as many times as it was given it.
+class Views {
+ public:
+  // Returns the offset for the worker.
+  std::uint64_t add(Pin copy);
+  void expect(std::size_t more) { make_room_in(by_offset_, more); }
+  // False if the worker has no view at one of these.
+  bool release(std::span<const std::uint64_t> offsets);
+
+  // Null if the worker has no view there.
+  const Pin* find(std::uint64_t offset);
+  std::uint64_t bytes() const { return bytes_; }
+
+ private:
+  struct Viewed {
+    Pin copy;
+    std::uint64_t views = 0;
+  };
+
+  Map<std::uint64_t, Viewed> by_offset_;
+  std::uint64_t bytes_ = 0;
+};
 
 class Worker {
  public:

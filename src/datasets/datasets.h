@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "core/layer.h"
+#include "core/core.h"
 #include "datasets/dataset.h"
 #include "datasets/keeper.h"
 

@@ -1,10 +1,21 @@
-#include "core/throttle.h"
+#include "core/push_request.h"
 
 #include <algorithm>
-
-#include "core/store_full.h"
+#include <ranges>
 
 namespace plasmid {
+
+// The destination that is named is a silent one, if there is one among the last objects.
+Request::Pending PushRequest::pending() const {
+  PeerId to = order_->items.back().to;
+  for (const auto& item : order_->items | std::views::reverse | std::views::take(kMostExamined)) {
+    if (transfer_.detector().is_suspect(item.to)) to = item.to;
+  }
+  const bool is_scatter = order_->keep == wire::Keep::kScattered;
+  return {is_scatter ? "scatter" : "push",
+          {WaitReason::Kind::kDestination, to},
+          order_->items.size() - order_->settled};
+}
 
 void Throttle::start() { worker_.tools().throttles.push_back(*this); }
 
