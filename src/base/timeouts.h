@@ -37,9 +37,9 @@ inline Duration unacknowledged_limit(Duration timeout) {
 
 // Says when the next tick is due. It runs only while there is something to watch, so that an idle
 // process is never woken.
-class Metronome {
+class Ticker {
  public:
-  explicit Metronome(Duration timeout, Ticks every = 1) : period_(ticks_length(timeout, every)) {}
+  explicit Ticker(Duration timeout, Ticks every = 1) : period_(ticks_length(timeout, every)) {}
 
   void run_if(bool needed, Time now) {
     if (!needed) {

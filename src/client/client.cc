@@ -320,7 +320,7 @@ Result<> Client::drain(const DrainOptions& options) {
   if (!options.force) {
     if (auto started = start_unless_objects_would_die(session, deadline); !started) return started;
   }
-  std::uint64_t fewest = std::numeric_limits<std::uint64_t>::max();
+  std::uint64_t before = std::numeric_limits<std::uint64_t>::max();
   for (Time last_gain = os::now();;) {
     Result<wire::Undrained> remaining = set_draining(session, true, deadline);
     if (!remaining) return fail(remaining.error());
@@ -328,7 +328,7 @@ Result<> Client::drain(const DrainOptions& options) {
     if (!counters) return fail(counters.error());
     remaining->objects += counters->at("dataset_primaries");
     if (remaining->objects == 0) return {};
-    if (std::exchange(fewest, remaining->objects) > remaining->objects) last_gain = os::now();
+    if (std::exchange(before, remaining->objects) > remaining->objects) last_gain = os::now();
     if (os::now() - last_gain > options.patience) {
       return fail(ErrorCode::kTimeout,
                   fmt::format("{} primaries have not left {}: their owner is silent, or too "

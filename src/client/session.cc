@@ -373,16 +373,16 @@ void Call::wait_for_reader(std::unique_lock<std::mutex>& lock, Deadline& deadlin
 
 // A waiting caller watches its node as a node watches its peers.
 Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline) {
-  Metronome metronome(session_.timeout());
-  metronome.run_if(true, os::now());
+  Ticker ticker(session_.timeout());
+  ticker.run_if(true, os::now());
   std::uint64_t reads = session_.reads_;
   for (Ticks silence = 0; !result_;) {
     if (deadline.has_given_up_on_node(session_.reads_)) return fail(session_.silence_error());
-    const Time wake_at = std::min(metronome.deadline(), deadline.wake_at());
+    const Time wake_at = std::min(ticker.deadline(), deadline.wake_at());
     session_.can_read() ? session_.read_for(*this, lock, deadline, wake_at)
                         : wait_for_reader(lock, deadline, wake_at);
     if (result_) break;
-    if (metronome.take_tick(os::now())) {
+    if (ticker.take_tick(os::now())) {
       silence = std::exchange(reads, session_.reads_) == session_.reads_ ? silence + 1 : 0;
       if (silence == kAskAfter) {
         wire::append(session_.outbox(), wire::Ping{});

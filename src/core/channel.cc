@@ -4,13 +4,13 @@
 
 namespace plasmid {
 
-Channel::Read::Read(Channel& channel, MutableBytes scratch) {
+Channel::SocketRead::SocketRead(Channel& channel, MutableBytes scratch) {
   channel.read_ = this;
   channel.reader_.next_places(places_, scratch);
 }
 
 // A piece that was begun by an earlier read has only its rest among the places.
-void Channel::Read::mark_filled(std::size_t count) {
+void Channel::SocketRead::mark_filled(std::size_t count) {
   count_ = count;
   auto landing = landings_.begin();
   for (const Bytes place : places_) {
@@ -22,7 +22,7 @@ void Channel::Read::mark_filled(std::size_t count) {
   }
 }
 
-bool Channel::report(Read& read) {
+bool Channel::report(SocketRead& read) {
   if (reader_.awaits_payload()) core_.transfer().receiver().on_payload(peer_);
   read_ = &read;
   return reader_.mark_filled(read.count_);
@@ -38,12 +38,15 @@ MutableBytes Channel::place_of(std::size_t index) {
   return place;
 }
 
-// Pieces that were revoked since the Read was made have a landing still, which is passed over.
+// Pieces that were revoked since the SocketRead was made have a landing still, which is passed
+// over.
 void Channel::on_landed(const wire::Piece& piece) {
   const Bytes place = piece.is_missing() ? Bytes() : granted_place(0);
   if (place.empty()) return core_.transfer().receiver().land(peer_, piece, checksum_of({}));
-  const auto next = [&]() -> const Read::Landing& { return read_->landings_.at(read_->landed_++); };
-  const Read::Landing* landing = &next();
+  const auto next = [&]() -> const SocketRead::Landing& {
+    return read_->landings_.at(read_->landed_++);
+  };
+  const SocketRead::Landing* landing = &next();
   while (landing->place.data() != place.data()) landing = &next();
   core_.transfer().receiver().land(peer_, piece, landing->checksum);
 }

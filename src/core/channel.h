@@ -1,6 +1,6 @@
 // Joins the byte stream of one link to the Core. A socket, or the simulator, asks for a
-// Channel::Read, puts the stream's next bytes where that says, and reports it. So payload goes
-// straight to its final place in the store.
+// Channel::SocketRead, puts the stream's next bytes where that says, and reports it. So payload
+// goes straight to its final place in the store.
 #pragma once
 
 #include <boost/container/static_vector.hpp>
@@ -14,10 +14,10 @@ class Channel final : private wire::FrameReader::Sink {
  public:
   // One read from the link. Filling it needs nothing from the Core, which may decide other things
   // meanwhile. Its places stay valid until Links::finish_reading() or a disconnection.
-  class Read {
+  class SocketRead {
    public:
     // Unwanted payload drains into `scratch`.
-    Read(Channel& channel, MutableBytes scratch);
+    SocketRead(Channel& channel, MutableBytes scratch);
 
     // To be filled in order.
     std::span<const MutableBytes> places() const { return {places_.data(), places_.size()}; }
@@ -43,8 +43,9 @@ class Channel final : private wire::FrameReader::Sink {
 
   wire::FrameWriter& writer() { return writer_; }
 
-  // False if the link must be reset. REQUIRES: it is the latest Read, and something was filled.
-  [[nodiscard]] bool report(Read& read);
+  // False if the link must be reset. REQUIRES: it is the latest SocketRead, and something was
+  // filled.
+  [[nodiscard]] bool report(SocketRead& read);
 
  private:
   bool on_message(const wire::Message& message) override {
@@ -64,7 +65,7 @@ class Channel final : private wire::FrameReader::Sink {
   MutableBytes memory_;
   wire::FrameReader reader_;
   wire::FrameWriter writer_;
-  Read* read_ = nullptr;  // During calls to the reader.
+  SocketRead* read_ = nullptr;  // During calls to the reader.
 };
 
 }  // namespace plasmid

@@ -38,7 +38,7 @@ Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLi
       restorer_(store_, spill_file_),
       admission_(store_, spiller_, settings.full_timeout, context_.now),
       transfer_(context_, {memory, store_, spill_file_, restorer_, admission_}, links),
-      metronome_(settings.timeout),
+      ticker_(settings.timeout),
       resident_({OwnerId{settings.incarnation}, settings.self}, settings.timeout, worker_links),
       tools_{context_,  store_,    spill_file_,
              spiller_,  restorer_, admission_,
@@ -171,7 +171,7 @@ void Core::remove_worker(OwnerId id) {
 
 void Core::flush() {
   const Time now = context_.now;
-  if (metronome_.take_tick(now)) tick();
+  if (ticker_.take_tick(now)) tick();
   do {
     deliver_to_self();
     while (!tools_.deferred.empty()) take_front(tools_.deferred).flush();
@@ -180,7 +180,7 @@ void Core::flush() {
     for_each_member(tools_.throttles, [](Deferred& throttle) { throttle.flush(); });
   } while (flush_transfers() || !answered_.empty() || !resident_.is_flushed() ||
            !tools_.deferred.empty() || (layer_ && layer_->flush()));
-  metronome_.run_if(needs_ticks(), now);
+  ticker_.run_if(needs_ticks(), now);
 }
 
 bool Core::needs_ticks() const {
@@ -204,7 +204,8 @@ bool Core::flush_transfers() {
   const std::uint64_t releases = store_.releases();
   if (const auto shortfall = admission_.take_shortfall()) transfer_.give_way(shortfall->lacking);
   restorer_.flush();
-  return transfer_.flush() || admitted || store_.releases() != releases || store_.has_unspilled();
+  return transfer_.flush() || admitted || store_.releases() != releases ||
+         store_.has_freed_spill_ranges();
 }
 
 // All that can breach the protocol here is a worker's word as an owner, which harms only itself.

@@ -99,7 +99,7 @@ class Core {
   // Acts on all the events since the last call.
   void flush();
   Time deadline() const {
-    return std::min({transfer_.deadline(), admission_.deadline(), metronome_.deadline(),
+    return std::min({transfer_.deadline(), admission_.deadline(), ticker_.deadline(),
                      resident_.deadline(), layer_ ? layer_->deadline() : kNever});
   }
 
@@ -161,7 +161,7 @@ class Core {
   Restorer restorer_;
   Admission admission_;
   Transfer transfer_;
-  Metronome metronome_;
+  Ticker ticker_;
   Resident resident_;
   WorkerTools tools_;
   Map<PeerId, std::uint64_t> incarnations_;  // Of the peers that have held something for an owner.

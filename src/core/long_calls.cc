@@ -51,7 +51,7 @@ void Scatter::refuse(Drafts& drafts) {
 }
 
 Verify::Verify(Worker& worker, wire::Tag tag, std::span<const Ref> refs) : Request(worker, tag) {
-  if (object_to_nodes_of(refs)) return;  // The Get that follows is rejected.
+  if (error_if_too_many_nodes(refs)) return;  // The Get that follows is rejected.
   for (const Ref& ref : refs) watchlist_.add_object(ref);
 }
 

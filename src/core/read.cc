@@ -27,10 +27,10 @@ bool Read::wait_for_owner() {
          wait_for_owner(reader_->tools().transfer.peers().id_of(ref.owner_node));
 }
 
-void Read::look_out(Reader& reader) {
+void Read::monitor(Reader& reader) {
   if (failure || Fetcher::Waiter::is_linked()) return;
   reader_ = &reader;
-  is_looking_out_ = true;
+  is_monitoring_ = true;
   if (!wait_for_owner()) return;
   WorkerTools& tools = reader.tools();
   const Copy* here = tools.store.find(ref.id);
@@ -39,15 +39,15 @@ void Read::look_out(Reader& reader) {
   }
 }
 
-void Read::stop_looking_out() {
-  if (std::exchange(is_looking_out_, false)) stop_waiting();
+void Read::stop_monitoring() {
+  if (std::exchange(is_monitoring_, false)) stop_waiting();
 }
 
 void Read::begin(Reader& reader) {
   reader_ = &reader;
   WorkerTools& tools = reader.tools();
   const Address& self = tools.context.settings.self;
-  stop_looking_out();
+  stop_monitoring();
   if (!copy->matches(ref)) {
     settle({ErrorCode::kInvalidArgument, Cause::kWrongRef, self});
   } else if (!copy->is_in_memory()) {
@@ -65,7 +65,7 @@ void Read::on_restored(Restored result) {
   const bool has_ended = copy->is_dropped() && copy->dropped != ErrorCode::kObjectCorrupt;
   if (result == Restored::kIntact || has_ended) return on_fetched({});
   disk_failed_ = result == Restored::kUnreadable;
-  disk_failed_ ? leases.report_unreadable(*copy) : leases.condemn(*copy);
+  disk_failed_ ? leases.report_unreadable(*copy) : leases.drop_as_corrupt(*copy);
   begin_again();
 }
 
@@ -82,7 +82,7 @@ Allocated Read::try_allocate() {
     return {};
   }
   copy = {};
-  look_out(*reader_);
+  monitor(*reader_);
   return short_of_room(store, ref);
 }
 
@@ -97,7 +97,7 @@ void Read::on_fetched(const Failure& result) {
     return settle({result.code, Cause::kDiskFailed, context.settings.self});
   }
   if (result) return settle(result);
-  if (is_looking_out_) return look_out(*reader_);
+  if (is_monitoring_) return monitor(*reader_);
   whole_at_ = context.now;
   show();
 }
@@ -123,7 +123,7 @@ WaitReason Read::wait_reason() const {
 }
 
 void Read::settle(const Failure& result) {
-  is_looking_out_ = false;
+  is_monitoring_ = false;
   stop_waiting();
   Leases::Waiter::unlink();
   Detector::Wait::unlink();
@@ -164,13 +164,13 @@ void Gather::start() {
   } else {
     admission_.submit_for_worker(*this, needed);
     waits_for_room_ = AllocationRequest::is_linked();
-    look_out();
+    monitor();
   }
 }
 
-void Gather::look_out() {
+void Gather::monitor() {
   if (!waits_for_room_) return;
-  for (Read& read : reads_) read.look_out(*this);
+  for (Read& read : reads_) read.monitor(*this);
 }
 
 void Gather::on_settled(Read& /*read*/) {
@@ -204,7 +204,7 @@ Allocated Gather::try_allocate() {
   }
   if (Allocated taken = take_room(); !taken) {
     for (Read& read : reads_) read.copy = {};
-    look_out();
+    monitor();
     return taken;
   }
   waits_for_room_ = false;

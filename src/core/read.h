@@ -47,7 +47,7 @@ class Read final : private Fetcher::Waiter,
   bool take_room(Store& store);
 
   // While its call waits for room: it fails now if it would fail then. May be repeated.
-  void look_out(Reader& reader);
+  void monitor(Reader& reader);
   // REQUIRES: it needs no room.
   void begin(Reader& reader);
   // Instead of beginning.
@@ -67,13 +67,13 @@ class Read final : private Fetcher::Waiter,
   bool wait_for_owner(PeerId node);
   bool wait_for_owner();
   void show();
-  void stop_looking_out();
+  void stop_monitoring();
   void begin_again();
   void settle(const Failure& result);
 
   Reader* reader_ = nullptr;
   Time whole_at_;  // Its lease must have been fresh then, however long a renewal takes.
-  bool is_looking_out_ = false;
+  bool is_monitoring_ = false;
   bool disk_failed_ = false;  // So only another node can help.
 };
 
@@ -85,7 +85,7 @@ class Gather final : public Request, public AllocationRequest, private Reader {
   Gather(Worker& worker, wire::Tag tag, const wire::In<wire::Get>& get);
 
   std::optional<Error> objection() const override {
-    return object_to_nodes_of(reads_ | std::views::transform(&Read::ref));
+    return error_if_too_many_nodes(reads_ | std::views::transform(&Read::ref));
   }
   void start() override;
   Pending pending() const override;
@@ -100,7 +100,7 @@ class Gather final : public Request, public AllocationRequest, private Reader {
 
   std::uint64_t bytes_without_room(std::uint64_t exact_above) const;
   Allocated take_room();
-  void look_out();
+  void monitor();
   void count_settled();
 
   std::vector<Read> reads_;

@@ -18,7 +18,7 @@ struct WorkerTools;
 
 // An error if the refs name more than wire::kMostNodes.
 template <std::ranges::sized_range Refs>
-std::optional<Error> object_to_nodes_of(const Refs& refs) {
+std::optional<Error> error_if_too_many_nodes(const Refs& refs) {
   if (2 * refs.size() <= wire::kMostNodes) return std::nullopt;
   Set<Address> nodes;
   const Ref* last = nullptr;

@@ -9,7 +9,7 @@ namespace {
 // The worker can have as much again in its hands.
 constexpr std::uint64_t kMostAhead = 256 * kMiB;
 constexpr std::size_t kMostObjectsAhead = 8192;
-constexpr std::size_t kMostLookedOutFor = 256;
+constexpr std::size_t kMostMonitored = 256;
 
 }  // namespace
 
@@ -51,7 +51,7 @@ void StreamRequest::flush() {
     if (!try_allocate()) fail_next(Cause::kNoRoom);
   } else {
     admission_.submit(*this, Admission::Rank::kWorker);
-    if (ListHook<AllocationRequest>::is_linked()) look_out();
+    if (ListHook<AllocationRequest>::is_linked()) monitor();
   }
 }
 
@@ -65,17 +65,17 @@ Read& StreamRequest::read_at(std::size_t offset) {
 }
 
 // While the worker waits, so that the failures ahead are not found one after another.
-void StreamRequest::look_out() {
+void StreamRequest::monitor() {
   if (!is_asked_) return;
-  const std::size_t count = std::min(refs_.size() - begun_, kMostLookedOutFor);
-  for (std::size_t offset = 0; offset < count; ++offset) read_at(offset).look_out(*this);
+  const std::size_t count = std::min(refs_.size() - begun_, kMostMonitored);
+  for (std::size_t offset = 0; offset < count; ++offset) read_at(offset).monitor(*this);
 }
 
-void StreamRequest::tick() { look_out(); }
+void StreamRequest::tick() { monitor(); }
 
 Allocated StreamRequest::try_allocate() {
   const Allocated taken = begin_next();
-  taken ? read_ahead() : look_out();
+  taken ? read_ahead() : monitor();
   return taken;
 }
 
@@ -90,8 +90,9 @@ void StreamRequest::read_ahead() {
   const std::uint64_t window = std::min(store_.capacity() / 8, kMostAhead);
   while (begun_ < refs_.size() && reads_.size() < kMostObjectsAhead) {
     const std::uint64_t bytes = next_footprint();
-    const std::uint64_t to_be_had = admission_.to_be_had();
-    if (bytes_ + bytes > window || bytes + store_.capacity() / 4 > to_be_had || !begin_next())
+    const std::uint64_t obtainable_by_spilling = admission_.obtainable_by_spilling();
+    if (bytes_ + bytes > window || bytes + store_.capacity() / 4 > obtainable_by_spilling ||
+        !begin_next())
       return;
   }
 }

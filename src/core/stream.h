@@ -21,7 +21,7 @@ class StreamRequest final : public Request,
  public:
   StreamRequest(Worker& worker, wire::Tag tag, std::span<const Ref> refs);
 
-  std::optional<Error> objection() const override { return object_to_nodes_of(refs_); }
+  std::optional<Error> objection() const override { return error_if_too_many_nodes(refs_); }
   void start() override;
   Pending pending() const override;
   Allocated try_allocate() override;
@@ -41,7 +41,7 @@ class StreamRequest final : public Request,
   std::uint64_t next_footprint() const { return Layout(refs_[begun_].size).footprint(); }
   Allocated begin_next();
   Read& read_at(std::size_t offset);
-  void look_out();
+  void monitor();
   void fail_next(Cause cause);
   Read& track_next();
   void read_ahead();

@@ -205,7 +205,7 @@ bool Worker::on_put(const wire::In<wire::Put>& put) {
 
 bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
   Transfer& transfer = tools_.transfer;
-  if (object_to_nodes_of(seal.items)) return false;
+  if (error_if_too_many_nodes(seal.items)) return false;
   auto* drafts = find_request<Drafts>(seal.tag);
   std::optional<std::vector<Pin>> copies = drafts ? drafts->seal(seal.items) : std::nullopt;
   if (!copies) return false;

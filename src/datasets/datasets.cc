@@ -285,8 +285,8 @@ Layer::Usage Datasets::usage() const {
 }
 
 bool Datasets::has_room_for_primary(std::uint64_t room) const {
-  const std::uint64_t available =
-      site_.core().admission().to_be_had() + images_.returning_bytes() + usage().evictable_bytes;
+  const std::uint64_t available = site_.core().admission().obtainable_by_spilling() +
+                                  images_.returning_bytes() + usage().evictable_bytes;
   return room <= available && site_.core().store().is_within_quota(images_.owner(), room);
 }
 

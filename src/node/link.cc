@@ -45,7 +45,7 @@ void Link::on_ready(bool readable, bool writable) {
 void Link::read() {
   const int socket = socket_.fd.get();
   for (std::uint64_t total = 0; total < kMostReadAtOnce || connection_->hides_input();) {
-    Channel::Read read(channel_, scratch);
+    Channel::SocketRead read(channel_, scratch);
     os::Received got{};
     bool would_block = false;
     const auto receive = [&] {

@@ -26,7 +26,7 @@ Network::Network(const Settings& settings, wire::Keyring keyring, os::Poller& po
       listener_(
           poller, std::move(listening), [this](os::Fd fd) { greeter_.accept(std::move(fd)); },
           [this] { return make_room(); }),
-      metronome_(settings.timeout),
+      ticker_(settings.timeout),
       rests_(std::min<Duration>(settings.timeout, std::chrono::seconds(10))) {}
 
 Greeter::Endpoint Network::endpoint_of(PeerId link) {
@@ -161,13 +161,13 @@ void Network::end_rests() {
 Time Network::deadline() const {
   return has_more_to_dial()
              ? Time()
-             : std::min({metronome_.deadline(), rests_.deadline(), listener_.deadline()});
+             : std::min({ticker_.deadline(), rests_.deadline(), listener_.deadline()});
 }
 
 void Network::begin_round(Time now) {
   dials_in_round_ = 0;
   listener_.on_time(now);
-  if (metronome_.take_tick(now)) greeter_.tick();
+  if (ticker_.take_tick(now)) greeter_.tick();
   if (rests_.take_tick(now)) end_rests();
 }
 
@@ -187,7 +187,7 @@ bool Network::flush(Time now) {
     }
   }
   to_flush_.swap(put_off);
-  metronome_.run_if(!greeter_.idle(), now);
+  ticker_.run_if(!greeter_.idle(), now);
   rests_.run_if(!resting_.empty(), now);
   return std::exchange(any_reset_, false);
 }

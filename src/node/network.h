@@ -58,9 +58,9 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   wire::Keyring keyring_;
   Greeter greeter_;
   Listener listener_;
-  Metronome metronome_;
+  Ticker ticker_;
   // Ticks at least twice a second, or a long --timeout would hide a restarted node for long.
-  Metronome rests_;
+  Ticker rests_;
   StableMap<PeerId, Link> links_;
   List<Link> to_flush_;
   Set<PeerId> resting_;        // The next dial to these waits for a tick.

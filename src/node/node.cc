@@ -60,7 +60,7 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
         datasets_(core_, dataset_files_) {}
 
   void run() { threads_.run(); }
-  bool is_using_disk() { return (disk_ && disk_->is_busy()) || reloader_.is_busy(); }
+  bool has_blocking_job() { return (disk_ && disk_->is_busy()) || reloader_.is_busy(); }
   void remove_files() { dataset_files_.close(); }
 
  private:
@@ -153,7 +153,7 @@ Result<> run_node(const NodeOptions& options) {
   os::notify_supervisor("STOPPING=1");
   node.remove_files();
   log::info("stopped", "the node has stopped");
-  if (!node.is_using_disk()) return {};
+  if (!node.has_blocking_job()) return {};
   // The disk may hang, and nothing in the spill file outlives the node anyway.
   socket_file.reset();
   std::_Exit(0);

@@ -80,7 +80,7 @@ class Directory {
   Holders holders_;
   Repairs repairs_;
   Replications replications_;
-  Metronome beats_;
+  Ticker beats_;
   Ticks beat_count_ = 0;
   Time due_ = kNever;  // Work is put off to on_time(), so that many messages share it.
 };

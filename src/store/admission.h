@@ -181,10 +181,12 @@ class Admission {
   bool is_clear_for(Rank rank) const;
 
   // The bytes that eviction and spilling together could provide.
-  std::uint64_t to_be_had() const { return store_.obtainable() + spiller_.spillable(); }
+  std::uint64_t obtainable_by_spilling() const {
+    return store_.obtainable() + spiller_.spillable();
+  }
   // What must be obtainable before new primaries take `bytes`, so that they leave room to read.
   std::uint64_t with_headroom(std::uint64_t bytes) const {
-    return std::max(bytes, std::min(bytes + spiller_.headroom(), to_be_had()));
+    return std::max(bytes, std::min(bytes + spiller_.headroom(), obtainable_by_spilling()));
   }
 
   // Whether a new primary of this size may take its room at once, with no request.

@@ -90,7 +90,7 @@ class Spiller {
   bool is_failing() const { return failed_; }
 
   // Gives back the ranges of objects that have gone.
-  void flush() { file_.release(store_.take_unspilled()); }
+  void flush() { file_.release(store_.take_freed_spill_ranges()); }
 
  private:
   struct Entry {

@@ -176,12 +176,12 @@ void Store::fall_back_on_disk(Copy& copy) {
   Pin new_host;
   for (const Pin& old : pin_sharers(*host)) {
     remove_from_table(*old, ErrorCode::kObjectCorrupt);
-    const Pin heir = enter_heir(*old, new_host);
-    old->is_visible() ? heir->mark_visible() : heir->mark_whole();
+    const Pin replacement = add_replacement(*old, new_host);
+    old->is_visible() ? replacement->mark_visible() : replacement->mark_whole();
     if (new_host) continue;
-    heir->own.spilled_at = std::exchange(host->own.spilled_at, Storage::kNotSpilled);
-    heir->unloaded = true;
-    new_host = heir;
+    replacement->own.spilled_at = std::exchange(host->own.spilled_at, Storage::kNotSpilled);
+    replacement->unloaded = true;
+    new_host = replacement;
   }
 }
 
@@ -190,10 +190,10 @@ Pin Store::fetch_anew(const Pin& unreadable) {
   if (!reservation) return {};
   ++unreadable->host().adopters;
   remove_from_table(*unreadable, ErrorCode::kObjectCorrupt);
-  Pin heir = enter_heir(*unreadable, {});
-  give_room(*heir, std::move(*reservation));
-  fallbacks_.emplace(&*heir, &unreadable->host());
-  return heir;
+  Pin replacement = add_replacement(*unreadable, {});
+  give_room(*replacement, std::move(*reservation));
+  fallbacks_.emplace(&*replacement, &unreadable->host());
+  return replacement;
 }
 
 void Store::let_go_of_fallback(Copy& copy) {
@@ -203,18 +203,18 @@ void Store::let_go_of_fallback(Copy& copy) {
   fallbacks_.erase(found);
   --fallback->adopters;
   if (copy.is_visible() || copy.dropped == ErrorCode::kObjectFreed) return;
-  enter_heir(copy, fallback)->mark_visible();
+  add_replacement(copy, fallback)->mark_visible();
 }
 
 // Adds a copy that takes the place of `old` in the owner's records. Without a `source` it has no
 // storage yet.
-Pin Store::enter_heir(const Copy& old, const Pin& source) {
+Pin Store::add_replacement(const Copy& old, const Pin& source) {
   const Ref ref{.id = old.id, .size = old.size, .checksum = old.checksum};
-  Pin heir = source ? adopt(ref, source) : Pin(*this, add_to_table(ref));
-  heir->mark_live_at(old.live_at());
-  heir->set_recorded(old.is_recorded());
-  if (old.primary) make_primary(heir);
-  return heir;
+  Pin replacement = source ? adopt(ref, source) : Pin(*this, add_to_table(ref));
+  replacement->mark_live_at(old.live_at());
+  replacement->set_recorded(old.is_recorded());
+  if (old.primary) make_primary(replacement);
+  return replacement;
 }
 
 // Pins all copies that share the storage of `host`. This scans the table, because it is needed only
@@ -283,7 +283,8 @@ void Store::destroy(Copy& copy) {
   if (mover_.is_moving(copy)) mover_.abandon();
   if (copy.adopted_from != nullptr) --copy.adopted_from->adopters;
   if (copy.own.has_room()) release(copy.own.extent, copy.own.held_since);
-  if (copy.own.is_spilled()) unspilled_.push_back({copy.own.spilled_at, copy.layout().footprint()});
+  if (copy.own.is_spilled())
+    freed_spill_ranges_.push_back({copy.own.spilled_at, copy.layout().footprint()});
 }
 
 void Store::release(const Reservation& reservation) {

@@ -186,8 +186,8 @@ class Store {
   // Since the last call: the copies evicted, for their owners to be told, and the ranges of the
   // spill file that have lost their objects.
   std::vector<ObjectId> take_evicted() { return std::exchange(evicted_, {}); }
-  std::vector<Extent> take_unspilled() { return std::exchange(unspilled_, {}); }
-  bool has_unspilled() const { return !unspilled_.empty(); }
+  std::vector<Extent> take_freed_spill_ranges() { return std::exchange(freed_spill_ranges_, {}); }
+  bool has_freed_spill_ranges() const { return !freed_spill_ranges_.empty(); }
 
   std::uint64_t capacity() const { return allocator_.capacity(); }
   std::uint64_t used() const { return allocator_.used() - mover_.extra_bytes_held(); }
@@ -238,7 +238,7 @@ class Store {
 
   void evict_coldest();
   Copy& add_to_table(const Ref& ref);
-  Pin enter_heir(const Copy& old, const Pin& lender);
+  Pin add_replacement(const Copy& old, const Pin& source);
   void let_go_of_fallback(Copy& copy);
   std::vector<Pin> pin_sharers(Copy& host);
   void remove_from_table(Copy& copy, ErrorCode why);
@@ -269,7 +269,7 @@ class Store {
   Map<const Copy*, Copy*> fallbacks_;
   Tombstones tombstones_;
   std::vector<ObjectId> evicted_;
-  std::vector<Extent> unspilled_;
+  std::vector<Extent> freed_spill_ranges_;
   std::uint64_t objects_ = 0;
   std::uint64_t primary_bytes_ = 0;
   std::uint64_t cache_bytes_ = 0;

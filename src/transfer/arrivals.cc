@@ -127,7 +127,7 @@ Failure Arrivals::decline(const Arrival& arrival) const {
     return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
   }
   const bool crowded = arrival.offer.keep == wire::Keep::kIfRoomy &&
-                       admission_.to_be_had() <
+                       admission_.obtainable_by_spilling() <
                            Store::add_footprint(store_.capacity() / kShareLeftToReaders, ref.size);
   return crowded ? failure_here(ErrorCode::kStoreFull, Cause::kCrowded) : Failure{};
 }
@@ -223,7 +223,7 @@ bool Arrivals::check_cached(Arrival& arrival, std::uint64_t& allowance) {
     const std::uint32_t block = arrival.checked++;
     allowance -= std::min(allowance, layout.extent(block).length);
     if (layout.find_damage(store_.bytes(copy), copy.checksum, block, block + 1))
-      leases_.condemn(copy);
+      leases_.drop_as_corrupt(copy);
   }
   return true;
 }

@@ -34,7 +34,7 @@ void Leases::publish(const Pin& copy, const Address& owner_node) {
   if (!copy->is_recorded()) add_change(lease, {copy->id.number, wire::Change::kHeld});
 }
 
-void Leases::condemn(Copy& copy) {
+void Leases::drop_as_corrupt(Copy& copy) {
   if (copy.is_dropped()) return;
   note_gone(copy.id, wire::Change::kDamaged);
   store_.drop(copy, ErrorCode::kObjectCorrupt);

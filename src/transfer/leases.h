@@ -44,7 +44,7 @@ class Leases {
   // Lets workers read a whole copy. Its owner is told, unless it put a primary here itself.
   void publish(const Pin& copy, const Address& owner_node);
   // Drops a copy that this node has seen to fail its checksum, and tells the owner.
-  void condemn(Copy& copy);
+  void drop_as_corrupt(Copy& copy);
   // Until the owner has heard of that, or the copy has been replaced.
   bool is_reporting_damage(const ObjectId& id) const;
   // Tells the owner that the disk would not give a copy back, so that it makes another.

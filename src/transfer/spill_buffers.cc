@@ -98,7 +98,7 @@ void SpillBuffers::on_read(bool succeeded) {
   for (Item& item : batch->items) {
     if (!item.included) continue;
     const bool damaged = succeeded && !is_intact(item);
-    if (damaged) leases_.condemn(*item.copy);
+    if (damaged) leases_.drop_as_corrupt(*item.copy);
     if (!succeeded && batch->items.size() == 1) leases_.report_unreadable(*item.copy);
     if (damaged || !succeeded) item.offset.reset();
     item.copy = {};

@@ -9,24 +9,24 @@ Time time_of(std::int64_t sent) { return Time(Duration(sent)); }
 
 }  // namespace
 
-Transfer::Transfer(Context& context, const Storage& storage, Links& links)
+Transfer::Transfer(Context& context, const Memory& memory, Links& links)
     : context_(context),
-      store_(storage.store),
-      restorer_(storage.restorer),
+      store_(memory.store),
+      restorer_(memory.restorer),
       peers_(context, links),
       detector_(context, peers_),
       questions_(context, peers_),
       budget_(context.settings.inflight_bytes),
       leases_(context, peers_, detector_, store_),
-      spill_buffers_(storage.memory, context.settings.spill_buffer_bytes, store_,
-                     storage.spill_file, leases_),
+      spill_buffers_(memory.bytes, context.settings.spill_buffer_bytes, store_, memory.spill_file,
+                     leases_),
       receiver_(context, peers_, detector_, budget_),
       sender_(context, peers_, detector_, budget_, store_, leases_, spill_buffers_),
       uploads_(context, peers_, detector_, store_, sender_),
       swarms_(context, peers_, detector_, receiver_, uploads_),
       fetcher_(context, peers_, detector_, questions_, store_, leases_, receiver_, swarms_),
       pushes_(context, peers_, detector_, store_),
-      arrivals_(context, peers_, detector_, store_, storage.admission, fetcher_, leases_) {}
+      arrivals_(context, peers_, detector_, store_, memory.admission, fetcher_, leases_) {}
 
 bool Transfer::on_message(PeerId link, const wire::Message& message) {
   if (on_probe_message(link, message)) return true;
@@ -184,7 +184,7 @@ void Transfer::audit(const wire::Audit& request) {
   const auto block = static_cast<std::uint32_t>(request.block);
   if (!copy->is_whole()) return fetcher_.audit(request.object, block);
   if (!copy->layout().audit(store_.bytes(*copy), copy->checksum, block)) return;
-  copy->storage().is_spilled() ? store_.fall_back_on_disk(*copy) : leases_.condemn(*copy);
+  copy->storage().is_spilled() ? store_.fall_back_on_disk(*copy) : leases_.drop_as_corrupt(*copy);
 }
 
 std::vector<PeerId> Transfer::tick() {

@@ -14,8 +14,8 @@ namespace plasmid {
 
 class Transfer {
  public:
-  struct Storage {
-    MutableBytes memory;
+  struct Memory {
+    MutableBytes bytes;
     Store& store;
     SpillFile& spill_file;
     Restorer& restorer;
@@ -32,7 +32,7 @@ class Transfer {
     std::uint64_t served_swarms;
   };
 
-  Transfer(Context& context, const Storage& storage, Links& links);
+  Transfer(Context& context, const Memory& memory, Links& links);
 
   // The parts that workers' requests use.
   Peers& peers() { return peers_; }

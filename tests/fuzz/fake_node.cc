@@ -133,7 +133,7 @@ void FakeNode::hear_forged(const Remote& peer, const wire::Message& message) {
 std::size_t FakeNode::receive(const Remote& peer, Bytes bytes) {
   static Buffer scratch(16 * kKiB);
   Channel& link = channel(id_of(peer));
-  Channel::Read read(link, scratch);
+  Channel::SocketRead read(link, scratch);
   const std::size_t count = pour(bytes, read.places().front());
   read.mark_filled(count);
   stirred_ = true;

@@ -29,7 +29,7 @@ Shell::Shell(World& world, NodeId self, Memory memory, Core& core, std::function
       memory_(std::move(memory)),
       core_(core),
       wake_(std::move(wake)),
-      metronome_(world.run.scenario.timeout),
+      ticker_(world.run.scenario.timeout),
       scratch_(world.run.dice.spread(kKiB, 64 * kKiB)),
       has_threads_(world.run.dice.one_in(2)) {
   world.fabric.hosts[self].accept = [this](std::shared_ptr<Socket> socket) {
@@ -161,7 +161,7 @@ void Shell::dispatch() {
 bool Shell::read(Link& link) {
   Socket& socket = *link.line->socket;
   while (link.read || socket.is_readable()) {
-    if (!link.read) link.read = std::make_unique<Channel::Read>(link.channel, scratch_);
+    if (!link.read) link.read = std::make_unique<Channel::SocketRead>(link.channel, scratch_);
     if (has_threads_ && world_.run.dice.one_in(4)) {
       enlist(overtaken_, *link.line);
       wake_();
@@ -178,7 +178,7 @@ bool Shell::read(Link& link) {
 
 void Shell::fill(Link& link) {
   if (link.filled > 0 || !link.line->socket->is_readable()) return;
-  const Channel::Read fresh(link.channel, scratch_);
+  const Channel::SocketRead fresh(link.channel, scratch_);
   const auto start = [](MutableBytes place) { return place.data(); };
   if (!std::ranges::equal(fresh.places(), link.read->places(), {}, start, start)) {
     world_.run.violate("one writer", "n{} reads into a place that it has revoked", self_);
@@ -221,7 +221,7 @@ bool Shell::write(Link& link) {
 }
 
 bool Shell::flush() {
-  if (metronome_.take_tick(world_.run.now())) tick();
+  if (ticker_.take_tick(world_.run.now())) tick();
   while (!to_flush_.empty()) {
     Link& link = take_front(to_flush_);
     if (!link.line) {
@@ -230,7 +230,7 @@ bool Shell::flush() {
       on_broken(link);
     }
   }
-  metronome_.run_if(!dials_.empty() || !strangers_.empty() || !resting_.empty(), world_.run.now());
+  ticker_.run_if(!dials_.empty() || !strangers_.empty() || !resting_.empty(), world_.run.now());
   return std::exchange(any_reset_, false);
 }
 

@@ -31,7 +31,7 @@ class Shell final : public Links {
   void dispatch();
   // Dials and writes. True if a link failed, which gives the Core more to do.
   bool flush();
-  Time deadline() const { return metronome_.deadline(); }
+  Time deadline() const { return ticker_.deadline(); }
 
   std::vector<std::shared_ptr<Socket>> sockets() const;
 
@@ -59,7 +59,7 @@ class Shell final : public Links {
     PeerId peer;
     Channel channel;
     std::unique_ptr<Line> line;
-    std::unique_ptr<Channel::Read> read;  // Begun, and not yet reported.
+    std::unique_ptr<Channel::SocketRead> read;  // Begun, and not yet reported.
     std::size_t filled = 0;
     Time payload_written;
     Time messages_waiting_since;
@@ -84,7 +84,7 @@ class Shell final : public Links {
   Memory memory_;
   Core& core_;
   std::function<void()> wake_;
-  Metronome metronome_;
+  Ticker ticker_;
   Buffer scratch_;
   bool has_threads_;
   List<Line> ready_;

@@ -5,20 +5,20 @@
 namespace plasmid {
 namespace {
 
-TEST(Metronome, IsSilentUnlessNeeded) {
-  Metronome metronome(kTimeout);
-  metronome.run_if(true, Time{});
-  metronome.run_if(false, Time{});
-  EXPECT_EQ(metronome.deadline(), kNever);
+TEST(Ticker, IsSilentUnlessNeeded) {
+  Ticker ticker(kTimeout);
+  ticker.run_if(true, Time{});
+  ticker.run_if(false, Time{});
+  EXPECT_EQ(ticker.deadline(), kNever);
 }
 
-TEST(Metronome, WakesFromALongFreezeToOneTick) {
-  Metronome metronome(kTimeout);
-  metronome.run_if(true, Time{});
+TEST(Ticker, WakesFromALongFreezeToOneTick) {
+  Ticker ticker(kTimeout);
+  ticker.run_if(true, Time{});
   const Time thawed{100 * kTimeout};
-  EXPECT_TRUE(metronome.take_tick(thawed));
-  EXPECT_FALSE(metronome.take_tick(thawed));
-  EXPECT_EQ(metronome.deadline(), thawed + tick_length(kTimeout));
+  EXPECT_TRUE(ticker.take_tick(thawed));
+  EXPECT_FALSE(ticker.take_tick(thawed));
+  EXPECT_EQ(ticker.deadline(), thawed + tick_length(kTimeout));
 }
 
 }  // namespace

@@ -94,7 +94,7 @@ TEST_F(Lease, AGetWhoseCopyGoesBadBeforeTheRenewalWaitsForRoomToFetchAnother) {
   confirm(next_report());
   pass(kTicksPerTimeout);
   ASSERT_TRUE(hear_worker(encoded(wire::Get{1}, {large})));
-  transfer_.leases().condemn(*view);
+  transfer_.leases().drop_as_corrupt(*view);
   confirm(next_report());
   EXPECT_THAT(take<wire::Got>(replies()), IsEmpty());
   view = {};

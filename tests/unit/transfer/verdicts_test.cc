@@ -75,7 +75,7 @@ TEST_F(Verdicts, AHolderThatDeniesItLateLeavesTheOwnerTimeToSayWhy) {
 
 TEST_F(Verdicts, AHolderSaysThatItsCopyWasDamagedUntilTheOwnerKnows) {
   const Ref held = ref_of(2, kKiB);
-  transfer_.leases().condemn(*add_copy(held, true));
+  transfer_.leases().drop_as_corrupt(*add_copy(held, true));
   EXPECT_EQ(holds(held), Holds::kDamaged);
   pass_with_owner(kBriefly, {});
   EXPECT_EQ(holds(held), Holds::kNothing);
