@@ -35,14 +35,14 @@ Fetcher::Fetch& Fetcher::join(const Ref& ref, Waiter& waiter, Time since, bool t
   waiter.since_ = since;
   waiter.takes_bytes_ = takes_bytes;
   fetch->waiters.push_back(waiter);
-  if (fetch->search() != nullptr) review_by(*fetch, searches_.context.now);
+  if (fetch->search() != nullptr) review_by(*fetch, context_.now);
   return *fetch;
 }
 
 void Fetcher::fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane lane,
                     Waiter& waiter, Time since) {
   Fetch& fetch = join(ref, waiter, since, true);
-  const PeerId peer = searches_.peers.id_of(holder);
+  const PeerId peer = peers_.id_of(holder);
   if (lane == Lane::kPushes) fetch.pusher = peer;
   if (fetch.search() != nullptr) {
     ask(fetch, peer);
@@ -59,7 +59,7 @@ void Fetcher::fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane
 void Fetcher::monitor(const Ref& ref, Waiter& waiter, Time since) {
   Fetch& fetch = join(ref, waiter, since, false);
   if (fetch.holder || fetch.search() != nullptr) return;
-  set_holder(fetch, searches_.peers.id_of(ref.home));
+  set_holder(fetch, peers_.id_of(ref.home));
   start(fetch);
 }
 
@@ -69,18 +69,17 @@ void Fetcher::start(Fetch& fetch) {
   if (fetch.download && fetch.holder->node() != kSelf) {
     fetch.download->take_from(fetch.holder->node());
   }
-  calm_down(fetch);
+  keep_polling(fetch);
 }
 
 // Readers that want the same objects make the same groups, and so meet in the same swarms.
 void Fetcher::start_together() {
   using Source = std::pair<PeerId, OwnerId>;
-  const Settings& settings = searches_.context.settings;
   const auto source_of = [](const Fetch& fetch) {
     return Source{fetch.holder->node(), fetch.ref.id.owner};
   };
   const auto may_share = [&](const Fetch& fetch) {
-    return fetch.download && !fetch.trouble && fetch.holder->node() != kSelf &&
+    return fetch.download && !fetch.recovery && fetch.holder->node() != kSelf &&
            fetch.ref.size < Swarm::kLeastForOwnSwarm;
   };
   Map<Source, std::uint64_t> bytes;
@@ -89,14 +88,15 @@ void Fetcher::start_together() {
       if (may_share(fetch)) bytes[source_of(fetch)] += fetch.ref.size;
     }
   }
-  boost::unordered::erase_if(
-      bytes, [&](const auto& entry) { return entry.second < settings.shared_swarm_bytes; });
+  boost::unordered::erase_if(bytes, [&](const auto& entry) {
+    return entry.second < context_.settings.shared_swarm_bytes;
+  });
   std::map<Source, std::vector<Download*>> groups;
   while (!starting_.empty()) {
     Fetch& fetch = take_front(starting_);
     if (!bytes.empty() && may_share(fetch) && bytes.contains(source_of(fetch))) {
       groups[source_of(fetch)].push_back(&*fetch.download);
-      calm_down(fetch);
+      keep_polling(fetch);
     } else {
       start(fetch);
     }
@@ -152,14 +152,14 @@ void Fetcher::audit(const ObjectId& id, std::uint32_t block) {
 // While the holder is healthy
 
 bool Fetcher::is_healthy(PeerId peer) const {
-  return peer != kSelf && !searches_.detector.is_suspect(peer) &&
-         !searches_.detector.is_unreachable(peer) && !downloads_.receiver.is_stalled(peer);
+  return peer != kSelf && !detector_.is_suspect(peer) && !detector_.is_unreachable(peer) &&
+         !receiver_.is_stalled(peer);
 }
 
 // A swarm of many objects would bury the holder and the owner if each object were asked about. So
 // its fetches wait for as long as any of its blocks keep landing.
 bool Fetcher::is_fed_by_others(const Fetch& fetch) {
-  const Swarm* swarm = fetch.download ? fetch.download->swarm() : nullptr;
+  const Swarm* swarm = fetch.swarm();
   return swarm != nullptr && swarm->is_shared() && swarm->is_fed();
 }
 
@@ -168,102 +168,102 @@ bool Fetcher::is_fed_by_others(const Fetch& fetch) {
 // A push is different, since it goes on while its owner is frozen.
 Party Fetcher::party_for(const Fetch& fetch, PeerId holder) const {
   const bool is_pusher = holder != kSelf && holder == fetch.pusher;
-  if (is_pusher || searches_.peers.address(holder) != fetch.ref.owner_node) return {holder};
+  if (is_pusher || peers_.address(holder) != fetch.ref.owner_node) return {holder};
   return {holder, fetch.ref.id.owner};
 }
 
 void Fetcher::set_holder(Fetch& fetch, PeerId holder) {
-  fetch.holder.emplace(searches_.detector, party_for(fetch, holder));
+  fetch.holder.emplace(detector_, party_for(fetch, holder));
 }
 
 void Fetcher::rely_on(Fetch& fetch, PeerId holder) {
   set_holder(fetch, holder);
-  fetch.ListHook<Calm>::unlink();
+  fetch.ListHook<Polled>::unlink();
   fetch.poll.unlink();
   start(fetch);
 }
 
-void Fetcher::calm_down(Fetch& fetch) {
-  if (fetch.search() != nullptr || fetch.ListHook<Calm>::is_linked()) return;
+void Fetcher::keep_polling(Fetch& fetch) {
+  if (fetch.search() != nullptr || fetch.ListHook<Polled>::is_linked()) return;
   const PeerId holder = fetch.holder->node();
-  fetch.polled = searches_.context.ticks;
-  find_or_make(calm_, holder).push_back(fetch);
+  fetch.polled_at = context_.ticks;
+  find_or_make(polled_, holder).push_back(fetch);
   if (!is_healthy(holder)) recover(fetch);
 }
 
 // A fetch that waits for its turn, or for room, would not otherwise notice that its holder has lost
 // the object.
-void Fetcher::poll(PeerId holder, List<Fetch, Calm>& fetches) {
-  const Ticks every = searches_.detector.is_backed_up(holder) ? kTicksPerTimeout : kAskAfter;
-  const Ticks now = searches_.context.ticks;
+void Fetcher::poll(PeerId holder, List<Fetch, Polled>& fetches) {
+  const Ticks every = detector_.is_backed_up(holder) ? kTicksPerTimeout : kAskAfter;
+  const Ticks now = context_.ticks;
   for (std::size_t count = 0; count < wire::kMostItems && !fetches.empty(); ++count) {
     Fetch& fetch = fetches.front();
-    if (fetch.polled + every > now) return;
-    fetch.polled = now;
+    if (fetch.polled_at + every > now) return;
+    fetch.polled_at = now;
     fetches.push_back(take_front(fetches));
-    const Swarm* swarm = fetch.download ? fetch.download->swarm() : nullptr;
+    const Swarm* swarm = fetch.swarm();
     // The blocks that reach a shared swarm say nothing of its other objects.
     if (swarm != nullptr && swarm->is_fed() && !swarm->is_shared()) continue;
     if (swarm != nullptr && !swarm->is_fed()) fetch.download->insist_on(holder);
-    searches_.questions.ask({holder}, fetch.poll);
-    searches_.detector.probe_now(fetch.holder->party());
+    questions_.ask({holder}, fetch.poll);
+    detector_.probe_now(fetch.holder->party());
   }
 }
 
 void Fetcher::tick() {
-  for (auto& [holder, fetches] : calm_) poll(holder, *fetches);
-  boost::unordered::erase_if(calm_, [](const auto& entry) { return entry.second->empty(); });
+  for (auto& [holder, fetches] : polled_) poll(holder, *fetches);
+  boost::unordered::erase_if(polled_, [](const auto& entry) { return entry.second->empty(); });
 }
 
 // A large object is not relayed by one node, but by a swarm of all who read it.
 void Fetcher::on_referral(PeerId peer, const wire::Referral& referral) {
   Fetch* fetch = find(referral.object);
   if (!is_downloading(referral.object) || !fetch->download->take_referral()) return;
-  if (fetch->trouble || fetch->holder->node() != peer) return;
+  if (fetch->recovery || fetch->holder->node() != peer) return;
   fetch->download->go_alone();
-  const PeerId relay = searches_.peers.id_of(referral.relay);
+  const PeerId relay = peers_.id_of(referral.relay);
   if (!Layout(fetch->ref.size).is_small() || !is_healthy(relay)) {
     return fetch->download->take_from(peer);
   }
-  trouble_of(*fetch).referrer.emplace(searches_.detector, Party{peer});
+  recovery_of(*fetch).referrer.emplace(detector_, Party{peer});
   rely_on(*fetch, relay);
 }
 
 // Recovery
 
-Fetcher::Trouble& Fetcher::trouble_of(Fetch& fetch) {
-  if (!fetch.trouble) fetch.trouble = std::make_unique<Trouble>(fetch);
-  return *fetch.trouble;
+Fetcher::Recovery& Fetcher::recovery_of(Fetch& fetch) {
+  if (!fetch.recovery) fetch.recovery = std::make_unique<Recovery>(fetch);
+  return *fetch.recovery;
 }
 
 // Gives the fetch's search, or null if it has only turned back from a relay.
 Search* Fetcher::recover(Fetch& fetch) {
-  Trouble& trouble = trouble_of(fetch);
-  if (trouble.referrer) {
-    const PeerId referrer = trouble.referrer->node();
-    trouble.referrer.reset();
+  Recovery& recovery = recovery_of(fetch);
+  if (recovery.referrer) {
+    const PeerId referrer = recovery.referrer->node();
+    recovery.referrer.reset();
     rely_on(fetch, referrer);
     return nullptr;
   }
-  review_by(fetch, searches_.context.now);
-  if (trouble.search) return &*trouble.search;
-  Search& search = trouble.search.emplace(searches_, fetch.ref);
-  fetch.ListHook<Calm>::unlink();
+  review_by(fetch, context_.now);
+  if (recovery.search) return &*recovery.search;
+  Search& search = recovery.search.emplace(searches_, fetch.ref);
+  fetch.ListHook<Polled>::unlink();
   fetch.poll.unlink();
   const PeerId holder = fetch.holder->node();
-  for (const PeerId peer : {holder, searches_.peers.id_of(fetch.ref.home), fetch.pusher}) {
+  for (const PeerId peer : {holder, peers_.id_of(fetch.ref.home), fetch.pusher}) {
     ask(fetch, peer);
   }
   search.on_claim(holder);  // It stays the holder until it denies that, or another is healthy.
   if (holder == kSelf) fetch.holder.reset();
   if (leases_.is_reporting_damage(fetch.ref.id)) {
-    search.note_damage(denial_of(wire::Holds::kDamaged, searches_.context.settings.self));
+    search.note_damage(denial_of(wire::Holds::kDamaged, context_.settings.self));
   }
   return &search;
 }
 
 void Fetcher::ask(Fetch& fetch, PeerId peer) {
-  if (peer == kSelf || std::ranges::count(fetch.trouble->barred, peer) > 0) return;
+  if (peer == kSelf || std::ranges::count(fetch.recovery->barred, peer) > 0) return;
   fetch.search()->ask(party_for(fetch, peer));
 }
 
@@ -273,7 +273,7 @@ void Fetcher::lose_holder(Fetch& fetch) {
 }
 
 void Fetcher::on_slow(PeerId peer) {
-  List<Fetch, Calm>* fetches = find_stable(calm_, peer);
+  List<Fetch, Polled>* fetches = find_stable(polled_, peer);
   if (fetches == nullptr) return;
   for_each_member(*fetches, [this](Fetch& fetch) {
     if (!is_fed_by_others(fetch)) recover(fetch);
@@ -282,7 +282,7 @@ void Fetcher::on_slow(PeerId peer) {
 
 // The peer may have restarted, so it is no holder until it says again that it has a copy.
 void Fetcher::on_reset(PeerId peer) {
-  if (List<Fetch, Calm>* fetches = find_stable(calm_, peer)) {
+  if (List<Fetch, Polled>* fetches = find_stable(polled_, peer)) {
     for_each_member(*fetches, [this](Fetch& fetch) { recover(fetch); });
   }
   List<Search::Candidate>* candidates = find_stable(searches_.candidates, peer);
@@ -290,15 +290,15 @@ void Fetcher::on_reset(PeerId peer) {
   for_each_member(*candidates, [&](Search::Candidate& candidate) {
     Fetch& fetch = *find(candidate.question.object);
     fetch.search()->on_reset(peer);
-    review_by(fetch, searches_.context.now);
+    review_by(fetch, context_.now);
     if (!fetch.holder || fetch.holder->node() != peer) return;
     lose_holder(fetch);
     // A holder may deliver through any number of breaks, be it this object or those ahead of it.
-    if (downloads_.receiver.has_brought_sound_piece(peer)) fetch.trouble->setbacks = 0;
-    if (++fetch.trouble->setbacks % kMostSetbacks != 0) return;
+    if (receiver_.has_brought_sound_piece(peer)) fetch.recovery->setbacks = 0;
+    if (++fetch.recovery->setbacks % kMostSetbacks != 0) return;
     on_denial(fetch, peer,
-              {Download::Setback::Kind::kUseless,
-               searches_.detector.blame(ErrorCode::kObjectLost, peer), searches_.context.now});
+              {Download::Setback::Kind::kUseless, detector_.blame(ErrorCode::kObjectLost, peer),
+               context_.now});
   });
 }
 
@@ -311,32 +311,32 @@ void Fetcher::on_denial(Fetch& fetch, PeerId peer, const Download::Setback& setb
   search->on_denial(peer, setback.why, setback.asked);
   if (setback.why.code == ErrorCode::kObjectCorrupt) search->note_damage(setback.why);
   if (was_holder) lose_holder(fetch);
-  const bool is_hopeless = was_holder && ++fetch.trouble->setbacks % kMostSetbacks == 0;
+  const bool is_hopeless = was_holder && ++fetch.recovery->setbacks % kMostSetbacks == 0;
   if (is_hopeless || setback.kind == Download::Setback::Kind::kUseless) {
-    fetch.trouble->barred.push_back(peer);
+    fetch.recovery->barred.push_back(peer);
     search->remove(peer);
   }
 }
 
 void Fetcher::on_answers(PeerId peer, const wire::In<wire::Answers>& answers) {
-  const auto batch = searches_.questions.take_answered({peer}, answers.tag, answers.items.size());
+  const auto batch = questions_.take_answered({peer}, answers.tag, answers.items.size());
   if (!batch) return;
-  searches_.detector.on_proof({peer}, batch->asked);
+  detector_.on_proof({peer}, batch->asked);
   for (std::size_t i = 0; i < answers.items.size(); ++i) {
     Fetch* fetch = find(batch->objects[i]);
     if (fetch == nullptr || (fetch->download && fetch->download->is_complete())) continue;
     if (answers.items[i] != wire::Holds::kWhole) {
-      const Failure why = denial_of(answers.items[i], searches_.peers.address(peer));
+      const Failure why = denial_of(answers.items[i], peers_.address(peer));
       on_denial(*fetch, peer, {Download::Setback::Kind::kDenied, why, batch->asked});
     } else if (Search* search = fetch->search()) {
       search->on_claim(peer);
-      review_by(*fetch, searches_.context.now);
+      review_by(*fetch, context_.now);
     }
   }
 }
 
 void Fetcher::on_found(const wire::In<wire::Found>& found) {
-  const PeerId holder = searches_.peers.id_of(found.holder);
+  const PeerId holder = peers_.id_of(found.holder);
   for (const std::uint64_t number : found.items) {
     Fetch* fetch = find({found.route.owner, number});
     if (fetch != nullptr && fetch->search() != nullptr) ask(*fetch, holder);
@@ -345,9 +345,9 @@ void Fetcher::on_found(const wire::In<wire::Found>& found) {
 
 void Fetcher::on_listed(PeerId peer, const wire::In<wire::Listed>& listed) {
   const Party owner{peer, listed.route.owner};
-  const auto batch = searches_.questions.take_answered(owner, listed.tag, listed.items.size());
+  const auto batch = questions_.take_answered(owner, listed.tag, listed.items.size());
   if (!batch) return;
-  searches_.detector.on_proof(owner, batch->asked);
+  detector_.on_proof(owner, batch->asked);
   for (std::size_t i = 0; i < listed.items.size(); ++i) {
     Fetch* fetch = find(batch->objects[i]);
     if (fetch == nullptr) continue;
@@ -356,35 +356,34 @@ void Fetcher::on_listed(PeerId peer, const wire::In<wire::Listed>& listed) {
       end(*fetch, {ErrorCode::kObjectFreed});
     } else if (Search* search = fetch->search()) {
       search->on_listed(fate, is_complete != 0, batch->asked);
-      review_by(*fetch, searches_.context.now);
+      review_by(*fetch, context_.now);
     }
   }
 }
 
 void Fetcher::review_by(Fetch& fetch, Time time) {
-  Trouble& trouble = *fetch.trouble;
-  if (trouble.is_linked() && trouble.review_at <= time) return;
-  trouble.unlink();
-  trouble.review_at = time;
-  reviews_.insert(trouble);
+  Recovery& recovery = *fetch.recovery;
+  if (recovery.is_linked() && recovery.review_at <= time) return;
+  recovery.unlink();
+  recovery.review_at = time;
+  reviews_.insert(recovery);
 }
 
 void Fetcher::review(Fetch& fetch) {
-  Trouble& trouble = *fetch.trouble;
-  const Context& context = searches_.context;
+  Recovery& recovery = *fetch.recovery;
   if (!settle_on_holder(fetch)) {
-    trouble.healthy_since = kNever;
+    recovery.healthy_since = kNever;
     return judge(fetch);
   }
   // The search lingers for a tick. A holder may find its copy unreadable as soon as it is asked for
   // it, and the other candidates must not then get a new timeout.
-  trouble.search->stop_asking_owner();
-  trouble.healthy_since = std::min(trouble.healthy_since, context.now);
-  const Time over = trouble.healthy_since + context.length_of(1);
-  if (over > context.now) return review_by(fetch, over);
-  trouble.healthy_since = kNever;
-  trouble.search.reset();
-  calm_down(fetch);
+  recovery.search->stop_asking_owner();
+  recovery.healthy_since = std::min(recovery.healthy_since, context_.now);
+  const Time over = recovery.healthy_since + context_.length_of(1);
+  if (over > context_.now) return review_by(fetch, over);
+  recovery.healthy_since = kNever;
+  recovery.search.reset();
+  keep_polling(fetch);
 }
 
 // True if the fetch now has a healthy holder. A piece that is on its way is given up only if its
@@ -392,7 +391,7 @@ void Fetcher::review(Fetch& fetch) {
 bool Fetcher::settle_on_holder(Fetch& fetch) {
   if (fetch.holder && is_healthy(fetch.holder->node())) return true;
   Search& search = *fetch.search();
-  if (const Swarm* swarm = fetch.download ? fetch.download->swarm() : nullptr) {
+  if (const Swarm* swarm = fetch.swarm()) {
     for (const PeerId peer : swarm->whole_sources()) {
       if (!search.has_candidate(peer)) ask(fetch, peer);
     }
@@ -401,8 +400,8 @@ bool Fetcher::settle_on_holder(Fetch& fetch) {
   if (!claimant) return false;
   if (fetch.holder) {
     const bool is_coming = fetch.download && fetch.download->is_in_flight() &&
-                           !downloads_.receiver.is_stalled(fetch.holder->node()) &&
-                           !searches_.detector.is_unreachable(fetch.holder->node());
+                           !receiver_.is_stalled(fetch.holder->node()) &&
+                           !detector_.is_unreachable(fetch.holder->node());
     if (is_coming || !is_healthy(*claimant)) return false;
   }
   rely_on(fetch, *claimant);
@@ -413,18 +412,17 @@ bool Fetcher::settle_on_holder(Fetch& fetch) {
 
 // The fetch goes on for the waiters whose deadline has not come. They began later.
 void Fetcher::judge(Fetch& fetch) {
-  const Context& context = searches_.context;
   Search& search = *fetch.search();
   Search::Prospects prospects;
-  if (const Swarm* swarm = fetch.download ? fetch.download->swarm() : nullptr) {
+  if (const Swarm* swarm = fetch.swarm()) {
     prospects = {swarm->last_block(), swarm->feeders()};
   }
   List<Waiter> expired;
   Time next = kNever;
   for_each_member(fetch.waiters, [&](Waiter& waiter) {
     const Ticks deadline = search.deadline(waiter.since_, prospects);
-    if (deadline > context.ticks) {
-      next = std::min({next, context.time_of(deadline), search.pursue(waiter.since_, prospects)});
+    if (deadline > context_.ticks) {
+      next = std::min({next, context_.time_of(deadline), search.pursue(waiter.since_, prospects)});
     } else {
       waiter.unlink();
       expired.push_back(waiter);
@@ -448,23 +446,23 @@ void Fetcher::flush() {
   while (!downloads_.changed.empty()) on_download_changed(take_front(downloads_.changed));
   while (!deserted_.empty()) on_deserted(take_front(deserted_));
   start_together();
-  while (deadline() <= searches_.context.now) {
-    Trouble& trouble = *reviews_.begin();
-    trouble.unlink();
-    review(trouble.fetch);
+  while (deadline() <= context_.now) {
+    Recovery& recovery = *reviews_.begin();
+    recovery.unlink();
+    review(recovery.fetch);
   }
   shrink_if_sparse(fetches_);
 }
 
 bool Fetcher::is_flushed() const {
   return downloads_.changed.empty() && deserted_.empty() && starting_.empty() &&
-         deadline() > searches_.context.now;
+         deadline() > context_.now;
 }
 
 WaitReason Fetcher::wait_reason(const Waiter& waiter) const {
   using enum WaitReason::Kind;
   const Fetch& fetch = *waiter.fetch_;
-  const Swarm* swarm = fetch.download ? fetch.download->swarm() : nullptr;
+  const Swarm* swarm = fetch.swarm();
   if (swarm != nullptr && swarm->is_fed()) return swarm->wait_reason();
   if (const Search* search = fetch.search()) return search->wait_reason();
   if (swarm != nullptr) return swarm->wait_reason();

@@ -44,9 +44,14 @@ class Fetcher {
 
   Fetcher(Context& context, Peers& peers, Detector& detector, Questions& questions, Store& store,
           const Leases& leases, Receiver& receiver, Swarms& swarms)
-      : searches_{context, peers, detector, questions},
-        downloads_{context, peers, store, receiver, swarms},
-        leases_(leases) {}
+      : context_(context),
+        peers_(peers),
+        detector_(detector),
+        questions_(questions),
+        leases_(leases),
+        receiver_(receiver),
+        searches_{context, peers, detector, questions},
+        downloads_{context, peers, store, receiver, swarms} {}
 
   // Starts to fill `copy` from `holder`, or joins the fetch that is filling it. `since` is when the
   // waiter's call began, which may have been to wait for something else.
@@ -83,16 +88,16 @@ class Fetcher {
 
  private:
   struct Starting;
-  struct Calm;
+  struct Polled;
   struct Deserted;
 
   using ReviewHook =
       boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
   // All that a fetch needs only once something has gone wrong.
-  struct Trouble : ReviewHook {
-    explicit Trouble(Fetch& of) : fetch(of) {}
-    bool operator<(const Trouble& other) const { return review_at < other.review_at; }
+  struct Recovery : ReviewHook {
+    explicit Recovery(Fetch& of) : fetch(of) {}
+    bool operator<(const Recovery& other) const { return review_at < other.review_at; }
 
     Fetch& fetch;
     std::optional<Search> search;
@@ -104,20 +109,21 @@ class Fetcher {
     std::optional<Detector::Watch> referrer;
   };
 
-  struct Fetch : ListHook<Starting>, ListHook<Calm>, ListHook<Deserted> {
+  struct Fetch : ListHook<Starting>, ListHook<Polled>, ListHook<Deserted> {
     Fetch(Fetcher& of, const Ref& sought) : fetcher(of), ref(sought), poll(sought.id) {}
 
-    Search* search() const { return trouble && trouble->search ? &*trouble->search : nullptr; }
+    Search* search() const { return recovery && recovery->search ? &*recovery->search : nullptr; }
+    const Swarm* swarm() const { return download ? download->swarm() : nullptr; }
 
     Fetcher& fetcher;
     Ref ref;
     PeerId pusher = kSelf;  // It is asked in any search, since the owner may not know of its copy.
     List<Waiter> waiters;
     std::optional<Detector::Watch> holder;
-    Ticks polled = 0;
+    Ticks polled_at = 0;
     Question poll;
     std::optional<Download> download;  // While any waiter takes the bytes.
-    std::unique_ptr<Trouble> trouble;
+    std::unique_ptr<Recovery> recovery;
   };
 
   Fetch* find(const ObjectId& id) const;
@@ -132,10 +138,10 @@ class Fetcher {
   Party party_for(const Fetch& fetch, PeerId holder) const;
   void set_holder(Fetch& fetch, PeerId holder);
   void rely_on(Fetch& fetch, PeerId holder);
-  void calm_down(Fetch& fetch);
-  void poll(PeerId holder, List<Fetch, Calm>& fetches);
+  void keep_polling(Fetch& fetch);
+  void poll(PeerId holder, List<Fetch, Polled>& fetches);
 
-  static Trouble& trouble_of(Fetch& fetch);
+  static Recovery& recovery_of(Fetch& fetch);
   Search* recover(Fetch& fetch);
   void ask(Fetch& fetch, PeerId peer);
   void lose_holder(Fetch& fetch);
@@ -145,14 +151,19 @@ class Fetcher {
   bool settle_on_holder(Fetch& fetch);
   void judge(Fetch& fetch);
 
+  const Context& context_;
+  Peers& peers_;
+  Detector& detector_;
+  Questions& questions_;
+  const Leases& leases_;
+  const Receiver& receiver_;
   Search::Tools searches_;
   Download::Tools downloads_;
-  const Leases& leases_;
   List<Fetch, Starting> starting_;
   List<Fetch, Deserted> deserted_;  // A waiter has left each of these.
   // The fetches that are not searching, by holder, in the order in which they were last polled.
-  StableMap<PeerId, List<Fetch, Calm>> calm_;
-  boost::intrusive::multiset<Trouble, boost::intrusive::constant_time_size<false>> reviews_;
+  StableMap<PeerId, List<Fetch, Polled>> polled_;
+  boost::intrusive::multiset<Recovery, boost::intrusive::constant_time_size<false>> reviews_;
   Pool<Fetch> pool_;
   Map<ObjectId, Pool<Fetch>::Pointer> fetches_;
 };
