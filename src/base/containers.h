@@ -143,8 +143,7 @@ class Bitmap {
 template <class Value>
 class NumberMap {
  public:
-  // A run with every number present all but fills a Map of 30,720 places, or of 3,840 if the values
-  // are too large for so many to stay in cache.
+  // A full run nearly fills a Map of 30,720 slots. Large values get 3,840 slots, to stay in cache.
   static constexpr std::uint64_t kRunLength = sizeof(Value) > 16 ? 3'250 : 26'000;
 
   std::size_t size() const { return size_; }
@@ -166,7 +165,7 @@ class NumberMap {
 
   Value& operator[](std::uint64_t number) {
     auto& run = runs_[number / kRunLength];
-    // It is likely to fill as the last one has, and is spared growing step by step.
+    // If the previous run is full, this one will probably fill too, so it is sized once.
     if (run.empty() && is_full((number / kRunLength) - 1)) run.reserve(kRunLength);
     const auto [entry, is_new] = run.try_emplace(number);
     size_ += is_new ? 1 : 0;

@@ -13,7 +13,7 @@ namespace plasmid {
 using Ticks = std::uint64_t;
 
 inline constexpr Ticks kTicksPerTimeout = 20;
-inline constexpr Ticks kBriefly = 2;        // For waits that are only a courtesy.
+inline constexpr Ticks kBriefly = 2;        // A wait whose end fails nothing.
 inline constexpr Ticks kReportWithin = 3;   // The longest that a location report is held back.
 inline constexpr Ticks kAskAfter = 4;       // A question that may have been lost is put again.
 inline constexpr Ticks kConnectWithin = 8;  // For a handshake, and for TCP's acknowledgements.
@@ -49,7 +49,7 @@ class Ticker {
     }
   }
 
-  // Keeps the beat when slightly late; ticks missed altogether are not made up for.
+  // Keeps the period when slightly late; ticks missed altogether are not made up for.
   bool take_tick(Time now) {
     if (now < next_) return false;
     next_ = now - next_ < period_ ? next_ + period_ : now + period_;

@@ -145,7 +145,7 @@ Result<PendingGet> Client::start_get(std::span<const Ref> refs) {
   return PendingGet(std::move(gather));
 }
 
-// The view keeps the bytes in place until the node has given them their second id.
+// `source` pins the bytes until the node has given them their second id.
 Result<Ref> Client::adopt(const Ref& ref, const Wait& wait) {
   Session& session = *state_->session;
   Deadline deadline(wait);

@@ -184,6 +184,7 @@ void Session::hang_up_if_unused() {
   shutdown(socket_.fd(), SHUT_RDWR);
 }
 
+// One round on the socket: reads what has come, runs the directory's timers, and sends.
 void Session::exchange() {
   if (!connected_ || hung_up_) return;
   connected_ = read();
@@ -229,6 +230,7 @@ void Session::read_for(const Call& call, std::unique_lock<std::mutex>& lock, Dea
   hung_up_ ? reader_left_.notify_one() : watch();
 }
 
+// The session's own thread.
 void Session::serve() {
   std::unique_lock lock(mutex_);
   while (connected_ && !hung_up_) {

@@ -1,9 +1,9 @@
 // One connection to the node, shared by a Client and by the views, drafts and pushes that it made.
 //
-// Callers write their requests themselves. Whoever reads hands replies to their calls and serves
-// the owner's directory. That is the first caller to wait, so that its reply needs no second
-// waking, and at all other times the session's own thread, so that a busy program never makes its
-// objects unreadable.
+// Callers write their requests themselves. One thread at a time reads the socket, hands replies to
+// their calls and serves the owner's directory. If a caller is waiting, it is that caller, which
+// saves a wakeup. Otherwise it is the session's own thread, so that a busy program's objects stay
+// readable.
 #pragma once
 
 #include <condition_variable>

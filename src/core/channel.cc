@@ -9,7 +9,8 @@ Channel::SocketRead::SocketRead(Channel& channel, MutableBytes scratch) {
   channel.reader_.next_places(places_, scratch);
 }
 
-// A piece that was begun by an earlier read has only its rest among the places.
+// If an earlier read began a piece, its place here is only the tail. So pieces are matched to
+// places by their last byte.
 void Channel::SocketRead::mark_filled(std::size_t count) {
   count_ = count;
   auto landing = landings_.begin();
@@ -38,8 +39,7 @@ MutableBytes Channel::place_of(std::size_t index) {
   return place;
 }
 
-// Pieces that were revoked since the SocketRead was made have a landing still, which is passed
-// over.
+// Skips the landings of grants that were revoked while the socket was being read.
 void Channel::on_landed(const wire::Piece& piece) {
   const Bytes place = piece.is_missing() ? Bytes() : granted_place(0);
   if (place.empty()) return core_.transfer().receiver().land(peer_, piece, checksum_of({}));

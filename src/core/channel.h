@@ -43,8 +43,8 @@ class Channel final : private wire::FrameReader::Sink {
 
   wire::FrameWriter& writer() { return writer_; }
 
-  // False if the link must be reset. REQUIRES: it is the latest SocketRead, and something was
-  // filled.
+  // False if the link must be reset.
+  // REQUIRES: `read` is the latest, and has at least one byte.
   [[nodiscard]] bool report(SocketRead& read);
 
  private:

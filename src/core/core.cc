@@ -27,7 +27,8 @@ void Resident::flush(Worker& self, Time now) {
   deliver(said_, [&](const wire::Message& message) { return self.on_message(message); });
 }
 
-// Owners and requests count on from the incarnation, so nothing from an earlier life matches them.
+// Owner ids and request tags count up from the incarnation, so none matches one from before a
+// restart.
 Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLinks& worker_links,
            Disk* disk)
     : context_(settings),
@@ -68,7 +69,7 @@ bool Core::on_peer_message(PeerId link, const wire::Message& message) {
   return true;
 }
 
-// False unless it answers a worker.
+// False unless the message is an owner's answer to an OwnerRequest.
 bool Core::on_owner_answer(const wire::Message& message) {
   return wire::Kinds<wire::Freed, wire::Located, wire::Replicated, wire::Census>::dispatch(
       message, [&](const auto& answer) {
@@ -77,8 +78,8 @@ bool Core::on_owner_answer(const wire::Message& message) {
       });
 }
 
-// Whatever says that a peer has a copy also says in which life, so no owner counts on a copy from
-// an earlier one for longer than it takes to hear from the peer.
+// Each message that says a peer has a copy carries that peer's incarnation. So owners learn of a
+// restart, which lost the peer's copies, before they count on anything else from that peer.
 void Core::note_incarnation(PeerId peer, const wire::Message& message) {
   wire::Kinds<wire::Stored, wire::Report, wire::NodePong>::dispatch(message, [&](const auto& said) {
     std::uint64_t& known = incarnations_.try_emplace(peer, said.incarnation).first->second;
@@ -176,7 +177,7 @@ void Core::flush() {
     deliver_to_self();
     while (!tools_.deferred.empty()) take_front(tools_.deferred).flush();
     resident_.flush(*workers_.at(resident()), now);
-    answered_.clear();  // Only this takes them off their workers' backlogs.
+    answered_.clear();  // Destroying a request releases its share of the backlog.
     for_each_member(tools_.throttles, [](Deferred& throttle) { throttle.flush(); });
   } while (flush_transfers() || !answered_.empty() || !resident_.is_flushed() ||
            !tools_.deferred.empty() || (layer_ && layer_->flush()));
@@ -196,7 +197,7 @@ void Core::tick() {
   for (Ticking& request : tools_.ticking) request.tick();
 }
 
-// True if that has made more work.
+// True if another pass of flush() is needed.
 bool Core::flush_transfers() {
   transfer_.flush_arrivals();
   spiller_.flush();
@@ -208,7 +209,8 @@ bool Core::flush_transfers() {
          store_.has_freed_spill_ranges();
 }
 
-// All that can breach the protocol here is a worker's word as an owner, which harms only itself.
+// A breach of the protocol is ignored: it can come only from a local owner, and harms only that
+// owner.
 void Core::deliver_to_self() {
   const Buffer sent = transfer_.peers().take_sent_to_self();
   Bytes unread = sent;

@@ -21,8 +21,8 @@
 
 namespace plasmid {
 
-// What the Core knows of the datasets that are built on it. It passes on their messages, and they
-// reach objects as a worker does.
+// What the Core knows of src/datasets, which is built on it. The Core forwards dataset messages to
+// the layer, and the layer reaches objects as a worker does.
 class Layer {
  public:
   // The layer's own worker, and the buffer in which the messages for that worker collect.
@@ -66,14 +66,14 @@ class Resident final : public WorkerLinks {
     if (worker == guest_) return for_guest_;
     return worker == directory_.id() ? heard_ : others_.outbox(worker);
   }
-  // For one more worker in the node's process. Returns the buffer that has the messages for it.
+  // Hosts the Layer's worker too. Returns the buffer in which that worker's messages collect.
   Buffer& add_guest(OwnerId worker) {
     guest_ = worker;
     return for_guest_;
   }
   bool hosts(OwnerId worker) const { return worker == directory_.id() || worker == guest_; }
 
-  // Passes messages both ways between the directory and `self`, its place among the workers.
+  // Passes messages both ways between the directory and `self`, the Worker that stands for it.
   void flush(Worker& self, Time now);
   bool is_flushed() const { return heard_.empty(); }
 
@@ -167,6 +167,7 @@ class Core {
   Map<PeerId, std::uint64_t> incarnations_;  // Of the peers that have held something for an owner.
   std::uint64_t next_owner_;
   StableMap<OwnerId, Worker> workers_;
+  // Requests that have replied. flush() destroys them, when none of their methods is running.
   std::vector<std::unique_ptr<Request>> answered_;
   Layer* layer_ = nullptr;
 };

@@ -22,7 +22,7 @@ void Drafts::start() {
   auto* scatter = worker_.find_request<Scatter>(scatter_);
   if (scatter != nullptr && !scatter->add(*this)) return;
   if (needed_ > store_.capacity()) return reject_as_full(needed_);
-  // The seal is where each object is held to the quota. This spares writing one that cannot be.
+  // The seal enforces the quota. This early check saves writing objects of which none could fit.
   const std::uint64_t least = sizes_.empty() ? 0 : std::ranges::min(sizes_);
   if (!staged_ && !store_.is_within_quota(worker_.id(), least)) {
     return reject(over_quota(worker_.tools(), worker_.id(), least));
@@ -31,8 +31,8 @@ void Drafts::start() {
   admission_.submit_for_worker(*this, needed_);
 }
 
-// What is staged leaves as much again to everything else. If it could fill the store, two nodes
-// that scatter to each other would have nowhere to put what they are sent.
+// Staged drafts must leave as much memory obtainable as staging takes. If staging could fill the
+// store, two nodes that scatter to each other would have no room to receive.
 std::uint64_t Drafts::wanted() const {
   if (!staged_) return admission_.with_headroom(needed_);
   const std::uint64_t staged = store_.staged_bytes();

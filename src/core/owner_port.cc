@@ -83,7 +83,7 @@ void OwnerPort::on_ping(PeerId link, std::int64_t sent) {
   ping_owner();
 }
 
-// One ping to the owner serves a whole crowd.
+// At most one ping is open, and it answers all the peers that asked before it was sent.
 void OwnerPort::ping_owner() {
   if (!asked_.empty() || next_.empty()) return;
   std::swap(asked_, next_);
@@ -103,7 +103,7 @@ bool OwnerPort::is_concerned_with(PeerId peer) const {
   return holders_.contains(peer) || id_ == tools_.resident.id();
 }
 
-// It is only a hint, so an owner that is not reading can do without.
+// LinkLost is only a hint, so it is not queued for an owner that has stopped reading.
 void OwnerPort::on_link_lost(PeerId peer) {
   if (!is_concerned_with(peer) || inbox().size() >= kMostUnread) return;
   wire::append(inbox(), wire::LinkLost{{id_, tools_.transfer.peers().address(peer)}});

@@ -40,7 +40,8 @@ class OwnerPort {
   bool to_owner(PeerId peer, const wire::Message& message);
   void on_ping(PeerId link, std::int64_t sent);
 
-  // Notes a node that may have a copy, so that each is told of the other's end.
+  // Notes a node that may have a copy. That node is told when the owner ends, and the owner is told
+  // when that node restarts or loses its link.
   void add_holder(PeerId peer) { holders_.insert(peer); }
   void on_link_lost(PeerId peer);
   void on_restarted(PeerId peer);
@@ -66,8 +67,8 @@ class OwnerPort {
   OwnerId id_;
   Set<PeerId> holders_{kSelf};
   bool has_roster_ = false;
-  Askers asked_;  // The owner's open ping is later than their questions.
-  Askers next_;   // These need another.
+  Askers asked_;  // They asked before the owner was last pinged, so its pong answers them.
+  Askers next_;   // They asked since, and need another ping.
   std::map<PeerId, HolderProbe> probes_;
 };
 

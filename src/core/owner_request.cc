@@ -11,8 +11,8 @@ OwnerRequest::OwnerRequest(Worker& worker, wire::Tag tag, const wire::Route& rou
       number_(worker.tools().next_owner_request++),
       owner_requests_(worker.tools().owner_requests) {}
 
-// A worker that asks itself could hear of its own silence only once that was over. So only its end
-// as an owner fails such a request.
+// A worker that asks itself cannot time out: it could read the error only after it had resumed. So
+// such a request fails only if the owner ends.
 void OwnerRequest::start() {
   const bool asks_itself = owner_node_ == kSelf && route_.owner == worker_.id();
   const Time since = asks_itself ? kNever : asked_at_;

@@ -102,7 +102,8 @@ void Read::on_fetched(const Failure& result) {
   show();
 }
 
-// Whatever a forged ref says, the node that is asked must be the one whose silence is counted.
+// Settles the read if the copy's lease is fresh, and otherwise waits for a renewal. That wait
+// watches the node that the lease names, since the ref's `owner_node` could be forged.
 void Read::show() {
   WorkerTools& tools = reader_->tools();
   Leases& leases = tools.transfer.leases();
@@ -139,7 +140,7 @@ void Read::settle(const Failure& result) {
 
 // Gather
 
-// The gather counts as unsettled itself until every read has begun.
+// `unsettled_` has one extra count until every read has begun, so that the reply cannot go early.
 Gather::Gather(Worker& worker, wire::Tag tag, const wire::In<wire::Get>& get)
     : Request(worker, tag), reads_(get.items.size()), unsettled_(reads_.size() + 1) {
   const auto* verify = get.verify != 0 ? worker.find_request<Verify>(get.verify) : nullptr;
@@ -157,7 +158,7 @@ void Gather::start() {
     return copy != nullptr && copy->storage().has_room() && !store_.is_moving(*copy);
   });
   if (has_room) {
-    try_allocate();  // It waits for nobody.
+    try_allocate();  // It takes no room, so it need not queue.
   } else if (const auto needed = bytes_without_room(store_.capacity());
              needed > store_.capacity()) {
     reject(no_room(worker_.tools(), needed));
@@ -176,11 +177,12 @@ void Gather::monitor() {
 void Gather::on_settled(Read& /*read*/) {
   count_settled();
   if (!waits_for_room_ || unsettled_ > 1) return;
-  AllocationRequest::unlink();  // Each has failed.
+  AllocationRequest::unlink();  // Every read has failed, so no room is needed.
   count_settled();
 }
 
-// Looking for refs that are named twice is worth its cost only if it could change the answer.
+// The bytes that the call still needs. A ref that is named twice counts twice, unless the sum is
+// over `exact_above`: removing duplicates is costly, and matters only then.
 std::uint64_t Gather::bytes_without_room(std::uint64_t exact_above) const {
   const auto total = [&](auto counts) {
     std::uint64_t bytes = 0;

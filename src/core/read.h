@@ -1,11 +1,12 @@
-// One object that a worker wants, from the request until the object is readable under a fresh
-// lease, or has failed. The Read then *settles*, and tells its Reader.
+// A worker's get. A Gather is the whole call, and has a Read for each object. A Read lasts from the
+// request until the object is readable under a fresh lease, or has failed. The Read then *settles*,
+// and tells its Reader.
 //
 // A Read has one base for each thing that it can wait for: room, another node, the spill file and a
 // fresh lease. Whichever it waits for, it also waits for its owner, and fails if that owner does.
 //
-// While it or its call waits for room, a Read *looks out*: it joins the object's fetch without
-// taking any bytes. So it fails as early as it would with room.
+// While a Read or its call waits for room, the Read *monitors* the object: it joins the fetch
+// without taking any bytes. So a lost object fails as early as it would with room.
 #pragma once
 
 #include <vector>
@@ -22,7 +23,7 @@ class Reader {
  public:
   virtual WorkerTools& tools() = 0;
   virtual Lane lane_for_small() const { return Lane::kSmallReads; }
-  // It must not destroy any Read.
+  // This call must not destroy any Read.
   virtual void on_settled(Read& read) = 0;
 
  protected:
@@ -36,9 +37,9 @@ class Read final : private Fetcher::Waiter,
                    private AllocationRequest {
  public:
   Ref ref;
-  Pin copy;  // Empty once it has failed.
+  Pin copy;  // Empty after a failure.
   Failure failure;
-  Time since;  // When its call began.
+  Time since;  // When the worker's call began.
 
   // REQUIRES of both: `copy` is what the store has of this object, if anything.
   bool needs_room() const {
@@ -46,11 +47,12 @@ class Read final : private Fetcher::Waiter,
   }
   bool take_room(Store& store);
 
-  // While its call waits for room: it fails now if it would fail then. May be repeated.
+  // Starts to monitor the object, while the call waits for room. May be repeated.
   void monitor(Reader& reader);
-  // REQUIRES: it needs no room.
+  // Starts the fetch or the restore that the copy needs, if any.
+  // REQUIRES: !needs_room()
   void begin(Reader& reader);
-  // Instead of beginning.
+  // Settles a Read that has not begun.
   void fail(Reader& reader, const Failure& why) {
     reader_ = &reader;
     settle(why);
@@ -72,14 +74,13 @@ class Read final : private Fetcher::Waiter,
   void settle(const Failure& result);
 
   Reader* reader_ = nullptr;
-  Time whole_at_;  // Its lease must have been fresh then, however long a renewal takes.
+  Time whole_at_;  // When the copy became whole. The lease must cover that moment, not the reply.
   bool is_monitoring_ = false;
-  bool disk_failed_ = false;  // So only another node can help.
+  bool disk_failed_ = false;  // The spilled copy is unreadable, so the object is fetched again.
 };
 
-// A worker's get, for any number of objects. It is given room for all its objects at once, or waits
-// with none. From then on it pins them all. It answers when each object is either readable or has
-// failed.
+// A Gather is given room for all its objects at once, or waits with none. From then on it pins them
+// all. It answers when each object is either readable or has failed.
 class Gather final : public Request, public AllocationRequest, private Reader {
  public:
   Gather(Worker& worker, wire::Tag tag, const wire::In<wire::Get>& get);
@@ -105,9 +106,9 @@ class Gather final : public Request, public AllocationRequest, private Reader {
 
   std::vector<Read> reads_;
   std::size_t unsettled_;
-  bool is_lone_ = false;
+  bool is_lone_ = false;  // The call needs so few bytes that it goes in Lane::kLoneReads.
   bool waits_for_room_ = false;
-  mutable std::size_t known_settled_ = 0;  // So many at the front. For pending().
+  mutable std::size_t known_settled_ = 0;  // Leading reads that pending() can skip.
 };
 
 }  // namespace plasmid

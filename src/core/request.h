@@ -16,7 +16,7 @@ namespace plasmid {
 class Worker;
 struct WorkerTools;
 
-// An error if the refs name more than wire::kMostNodes.
+// The limit is wire::kMostNodes, among homes and owners' nodes together.
 template <std::ranges::sized_range Refs>
 std::optional<Error> error_if_too_many_nodes(const Refs& refs) {
   if (2 * refs.size() <= wire::kMostNodes) return std::nullopt;
@@ -53,7 +53,7 @@ class Request {
   struct Pending {
     std::string_view call{};
     WaitReason reason{};
-    std::uint64_t objects = 0;  // That it still waits for.
+    std::uint64_t objects = 0;  // How many it still waits for.
     std::uint64_t draft_bytes = 0;
   };
   virtual Pending pending() const { return {}; }
@@ -96,7 +96,7 @@ class Deferred : public ListHook<Deferred> {
   ~Deferred() = default;
 };
 
-// A request that looks at each tick for what has fallen silent.
+// A request that is called at every tick, to check for silent peers.
 class Ticking : public ListHook<Ticking> {
  public:
   virtual void tick() = 0;

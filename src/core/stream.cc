@@ -6,7 +6,7 @@
 namespace plasmid {
 namespace {
 
-// The worker can have as much again in its hands.
+// The worker may hold views of as many bytes again.
 constexpr std::uint64_t kMostAhead = 256 * kMiB;
 constexpr std::size_t kMostObjectsAhead = 8192;
 constexpr std::size_t kMostMonitored = 256;
@@ -64,7 +64,7 @@ Read& StreamRequest::read_at(std::size_t offset) {
   return *upcoming_[offset];
 }
 
-// While the worker waits, so that the failures ahead are not found one after another.
+// Monitors the next objects while the worker waits, so that their timeouts run together.
 void StreamRequest::monitor() {
   if (!is_asked_) return;
   const std::size_t count = std::min(refs_.size() - begun_, kMostMonitored);

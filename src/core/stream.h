@@ -56,12 +56,15 @@ class StreamRequest final : public Request,
   Watchlist watchlist_{transfer_, context_.now};
   std::size_t begun_ = 0;
   std::deque<std::unique_ptr<Read>>
-      upcoming_;                     // From there on. Several, once it has waited for room.
+      // The reads from `begun_` on. There are several only while they are being monitored.
+      upcoming_;
   Map<const Read*, Tracked> reads_;  // Begun and not handed over.
-  std::uint64_t bytes_ = 0;          // Of those.
+  std::uint64_t bytes_ = 0;          // The footprints of `reads_`.
   std::vector<Read*> settled_;
-  // The count of releases when it last gave up on room. Until the next, it need not wait again.
+  // Store::releases() when a wait for room last timed out. Until that count grows, later objects
+  // fail at once instead of each waiting for --full-timeout.
   std::optional<std::uint64_t> full_at_;
+  // The worker is waiting for a reply.
   bool is_asked_ = true;
 };
 

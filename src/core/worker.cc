@@ -91,7 +91,8 @@ bool Worker::start(wire::Tag tag, Arguments&&... arguments) {
     request.reject(*objection);
     return true;
   }
-  // A stream keeps its refs and little else, where others keep three times as much.
+  // backlog_of() assumes three bytes of state for each byte of the request. A stream keeps only its
+  // refs.
   const std::uint64_t items = handling_.body.size() / (std::is_same_v<Kind, StreamRequest> ? 3 : 1);
   request.charge(backlog, wire::backlog_of(items));
   request.start();

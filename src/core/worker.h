@@ -80,8 +80,8 @@ class Worker {
          std::vector<std::unique_ptr<Request>>& answered)
       : tools_(tools), id_(id), process_(process), answered_(answered) {}
 
-  // Takes both families of requests, and what it says as an owner. False for a breach of the
-  // protocol.
+  // Takes the worker's requests, and the messages that it sends as an owner. False for a breach of
+  // the protocol.
   bool on_message(const wire::Message& message);
 
   // Null once the owner has ended.
@@ -106,7 +106,7 @@ class Worker {
   void on_answered(wire::Tag tag);
   // Roughly, the memory of its unanswered requests of one kind.
   std::uint64_t backlog(std::uint32_t kind) { return backlogs_[kind]; }
-  // See wire::Welcome. A worker that was not told this counts on all its pushes being taken.
+  // See wire::Welcome. If false, the worker assumes that no push is rejected, so none may be.
   bool must_confirm_pushes() const { return must_confirm_pushes_; }
   bool may_push_to(PeerId to) const {
     return !must_confirm_pushes_ || !tools_.transfer.pushes().is_clogged(to);
@@ -134,7 +134,7 @@ class Worker {
   std::vector<std::unique_ptr<Request>>& answered_;
   std::optional<OwnerPort> owner_{std::in_place, tools_, id_};
   const bool must_confirm_pushes_ = tools_.transfer.pushes().has_too_many_abandoned();
-  wire::Message handling_{};  // Only during on_message(), for start() to charge.
+  wire::Message handling_{};  // The current message, whose size start() adds to the backlog.
   std::map<std::uint32_t, std::uint64_t> backlogs_;
   StableMap<wire::Tag, Request> requests_;
   Views views_;

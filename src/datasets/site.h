@@ -16,7 +16,7 @@ using Status = wire::DatasetStatus;
 using Advice = wire::DatasetAdvice;
 
 // Time is counted in beats that this process has lived through, so a node that was itself frozen
-// blames nobody. A beat is a twentieth of --timeout, and at most half a second.
+// blames nobody. A beat here is one tick, and at most half a second. An owner's beat is longer.
 using Beats = std::uint64_t;
 
 inline constexpr Beats kAskEvery = 2;      // For as long as an answer is awaited.
@@ -41,7 +41,7 @@ class Site {
   Beats beats() const { return beats_; }
   void beat() { ++beats_; }
   Duration beat_length() const {
-    return std::min<Duration>(settings().timeout / 20, std::chrono::milliseconds(500));
+    return std::min<Duration>(tick_length(settings().timeout), std::chrono::milliseconds(500));
   }
   // How long a silence must last to be called a failure. The rest of --timeout is for noticing it.
   Beats patience() const { return settings().timeout * 7 / 10 / beat_length(); }

@@ -66,7 +66,7 @@ Cause Connection::shake_hands_in_tls(int socket) {
   return progress == Tls::Progress::kFailed ? Cause::kUnreachable : Cause::kNone;
 }
 
-// A new socket has room for this much.
+// A new socket has room for the whole Proof, so one send is enough.
 bool Connection::finish_handshake(int socket, bool more_follows) {
   if (handshake_.outbox().empty()) return true;
   const Buffer proof = std::exchange(handshake_.outbox(), {});

@@ -30,8 +30,8 @@ class Connection {
 
   // The rest REQUIRE is_open(). One thread may receive while another sends.
 
-  // A dialer has its last word still to say, so that it can share a packet with the first frame.
-  // This must come before any send(). False if the connection has broken.
+  // Sends a dialer's Proof, which was held back to share a packet with the first frame. This must
+  // come before any send(). False if the connection has broken.
   bool finish_handshake(int socket, bool more_follows);
 
   // See os::receive_into() and os::send_from().

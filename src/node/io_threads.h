@@ -112,7 +112,7 @@ class IoThreads {
 
   struct Carrying;
 
-  // A socket that any thread may be given to poll. It starts with the first.
+  // A socket that any thread may be given to poll. At first it is the first thread's.
   struct Socket : ListHook<Socket>, ListHook<Carrying> {
     os::PolledFd fd;
     std::uint64_t bytes = 0;  // Since the last review.

@@ -9,8 +9,9 @@ namespace {
 // After this much the node turns to other links, and sends the grants that keep this one busy.
 constexpr std::uint64_t kMostReadAtOnce = kMiB;
 constexpr std::uint64_t kBulkRead = 32 * kKiB;
-// A link that has this much to read at once is given a socket that holds all that was granted. Else
-// the rest is sent only as this thread makes room, and on one machine at this thread's expense.
+// A link that reads this much at once gets a receive buffer that holds all that was granted. With a
+// smaller one the rest is sent only as this thread reads, and over loopback this thread pays for
+// the sending.
 constexpr std::uint64_t kFastRead = 256 * kKiB;
 constexpr int kUsualLargestWindow = 8 * kMiB;
 // Other threads may queue pieces as fast as one sends them, and it has links of its own to read.
@@ -30,7 +31,7 @@ void Link::attach(os::PolledFd socket, Connection opened) {
   socket_.fd.hand_to(*this);
   connection_ = std::move(opened);
   unanswered_dial_ = connection_->handshake().is_dialer();
-  if (!unanswered_dial_) read();  // The dialer's first frame came with its last word.
+  if (!unanswered_dial_) read();  // The dialer's first frame may have come with its Proof.
 }
 
 void Link::on_ready(bool readable, bool writable) {

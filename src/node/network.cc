@@ -7,8 +7,8 @@
 namespace plasmid {
 namespace {
 
-// Before the node looks at its sockets again. When all call all, most of the rest will have called
-// by then; and a node that is short of processor time would seem dead while it dialed them.
+// In one round of the loop. A node that is short of CPU would seem dead while it dialed a whole
+// cluster. In an all-to-all exchange, most peers will also have dialed this node by the next round.
 constexpr std::size_t kMostDialsAtOnce = 32;
 
 }  // namespace
@@ -68,9 +68,9 @@ void Network::reset(PeerId peer, Cause cause) {
 }
 
 // A node dials only when it has no connection, so a second one means that the first is dead at the
-// far end. The exception is two nodes that dialed each other at once: the lower address's wins.
-// It wins only once, since a peer that dials yet again has lost that one too. And by
-// the time that the loser gets here, its dialer may have left it and answered on the winner.
+// far end. The exception is two nodes that dialed each other at once: the lower address's wins. It
+// wins only once, since a peer that dials yet again has lost that connection too. A new connection
+// that its dialer has already closed is such a loser, and replaces nothing.
 void Network::on_greeted(Greeter::Greeted greeted) {
   const Address& address = greeted.peer.first;
   if (address == wire::kVisitor) return on_visitor_(greeted.socket.get(), greeted.connection);

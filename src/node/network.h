@@ -59,7 +59,8 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   Greeter greeter_;
   Listener listener_;
   Ticker ticker_;
-  // Ticks at least twice a second, or a long --timeout would hide a restarted node for long.
+  // Ends the rests of `resting_`. It ticks at least twice a second, so that a restarted node is
+  // soon found even with a long --timeout.
   Ticker rests_;
   StableMap<PeerId, Link> links_;
   List<Link> to_flush_;

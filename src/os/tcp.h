@@ -36,8 +36,8 @@ std::optional<Address> outward_address(std::uint16_t port);
 Fd bind_tcp(const Address& address, Duration unacknowledged_limit);
 Fd dial_tcp(const Address& address, Duration unacknowledged_limit);
 
-// After this long an idle connection is probed. Otherwise an end that broke during a cut would
-// never be heard of, and the other would keep its seats and leases.
+// After this long an idle connection is probed. Otherwise, if one end closed during a partition,
+// the other would never learn of it, and would keep its upload slots and leases.
 inline Duration idle_limit(Duration unacknowledged_limit) { return 12 * unacknowledged_limit; }
 
 std::uint16_t bound_port(int socket);
@@ -49,7 +49,7 @@ std::string remote_host_name(int socket);
 bool has_hung_up(int socket);
 bool is_readable(int socket);
 bool is_writable(int socket);
-// Only a limit: it takes no memory.
+// Raises the limit of the receive buffer, which by itself takes no memory.
 void widen_receive_buffer(int socket, int bytes);
 
 // While one exists, the socket sends only full packets.
@@ -71,8 +71,8 @@ struct Received {
 
 Received receive_into(int socket, std::span<const MutableBytes> places);
 
-// Sends `head`, then those parts of `file`, which is mapped at `memory`, or as much of them as one
-// system call takes. No payload is copied in user space.
+// Sends `head`, then those parts of the store, or as much of them as one system call takes. No
+// payload is copied in user space.
 ssize_t send_from(int socket, Bytes head, std::span<const Extent> payload, const StoreFile& store);
 
 // Asks the kernel whose socket is at the other end of a TCP connection within this machine.

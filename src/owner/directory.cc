@@ -153,8 +153,8 @@ void Directory::on_locate(const wire::Locate& locate) {
                holders);
 }
 
-// A search is also told of holders that this owner takes for dead, since it may reach them. That it
-// has to ask is a reason to check on the primaries.
+// A search is also told of holders that this owner takes for dead, since the reader may reach them.
+// A Lookup means that a reader is in trouble, so the primaries are probed too.
 void Directory::on_lookup(const wire::In<wire::Lookup>& lookup) {
   std::map<HolderIndex, std::vector<std::uint64_t>> found;
   std::vector<wire::Listing> listings;
@@ -181,7 +181,8 @@ void Directory::on_lookup(const wire::In<wire::Lookup>& lookup) {
   wire::append(outbox_, wire::Listed{lookup.route, lookup.tag}, listings);
 }
 
-// The objects have just been saved at their homes, which is later than what is believed of those.
+// The objects have just been saved at their homes. That is newer than any belief that a home is
+// dead or has no copy, so such a home is asked again.
 void Directory::on_replicate(const wire::In<wire::Replicate>& request) {
   const auto copies = static_cast<std::uint8_t>(std::min(request.copies, wire::kMostCopies));
   holders_.check_the_dead();
@@ -244,7 +245,7 @@ void Directory::free(std::span<const std::uint64_t> numbers, std::optional<wire:
   drops_.send(by_holder, answer, now);
 }
 
-// Before anything that the holders said later.
+// A holder's death or restart must reach the records before any later message does.
 void Directory::apply_news() {
   if (holders_.has_news()) repairs_.apply_news();
 }

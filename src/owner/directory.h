@@ -34,7 +34,7 @@ class Directory {
   std::uint64_t reserve(std::uint64_t count) {
     return std::exchange(next_number_, next_number_ + count);
   }
-  // It is recorded at its home before it gets there, so that no copy is ever unknown.
+  // An object is recorded at its home before it gets there, so that no copy is ever unknown.
   void record(const Ref& ref);
 
   // Frees objects with no answer: their refs were never handed out, or nobody else holds them.

@@ -2,8 +2,8 @@
 //
 // The owner's node does the probing, and its Detector gives the verdict. The owner only chooses
 // when to ask: at every beat for a holder that keeps an object with several copies, is being given
-// one, or is taken for dead. Otherwise it takes a reason: a broken link, or a reader that cannot
-// find a copy.
+// one, or is taken for dead. Any other holder is probed only for a reason: a broken link, or a
+// reader that cannot find a copy.
 #pragma once
 
 #include <algorithm>
@@ -25,7 +25,7 @@ inline constexpr Ticks kBeatsToGiveUp = kGiveUpAfter / kAskAfter;
 
 class Holders {
  public:
-  // What has befallen a holder since the records were last gone through.
+  // What has happened to a holder since the last Repairs::apply_news().
   enum class News : std::uint8_t { kNone, kDown, kRestarted };
 
   Holders(const wire::Route& self, Buffer& outbox);
@@ -51,8 +51,8 @@ class Holders {
   // Has it probed now, or at the next beat if it has been probed in this one.
   void check(HolderIndex index);
   void check_the_dead();
-  // Checks those that would be chosen after one that fails: the more are dead, the more of them. So
-  // those that are silent together cost one timeout, and a rack of them a few.
+  // Probes the nodes that are next in line after a failing one, eight for each that is known dead.
+  // So nodes that fall silent together cost one timeout, and a whole rack a few.
   void scout_beyond(HolderIndex failing);
   // Probes it at every beat, until beat() is told that there is nothing to guard.
   void guard(HolderIndex index);
@@ -86,7 +86,8 @@ class Holders {
   News news_of(HolderIndex index) const { return holders_[index].news; }
   void clear_news();
 
-  // For an owner with nothing left to lose. The dead become last choices, and are not probed.
+  // For an owner that has no objects left. Dead holders become last choices, and are no longer
+  // probed.
   void stop_watching();
   void beat(bool anything_to_guard);
   bool idle() const { return idle_; }
@@ -100,11 +101,12 @@ class Holders {
     bool relied_on = false;
     bool guarded = false;
     bool down = false;
-    bool wanted = false;   // It is to be probed.
+    bool wanted = false;   // To be probed at the next beat.
     bool probing = false;  // The node has yet to answer.
     bool probed = false;   // In this beat.
     News news = News::kNone;
-    Ticks probe_age = 0;  // In beats, as is this. It never takes a holder for dead.
+    Ticks probe_age = 0;  // Beats since the open probe. Only the Detector declares a holder dead.
+    // In beats.
     Ticks shunned_for = 0;
   };
 

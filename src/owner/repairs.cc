@@ -14,9 +14,10 @@ namespace {
 // A placement is answered as a whole, so this is how much can be copied and not yet count.
 constexpr std::uint64_t kLargestPlacement = 32 * kMiB;
 constexpr std::size_t kSweptInStep = 16'384;
-// How many are asked before their answer is taken to be everyone's.
+// After this many nodes have refused, the rest are assumed to refuse too.
 constexpr std::size_t kFewNodes = 8;
-// After so many from live nodes, any rack will do. A rack that is used may be the one with room.
+// After this many refusals from live nodes, any rack will do: the only room may be in a rack that
+// already has a copy.
 constexpr std::ptrdiff_t kRefusalsToShareARack = kFewNodes / 2;
 
 // After a restart, a scatter that was under way may still put its primary there.
@@ -251,7 +252,8 @@ void Repairs::copy_elsewhere(std::uint64_t number, Task& task, Record& record, H
   give_up(number, task.last_refusal ? task.last_refusal : too_few);
 }
 
-// The surest of the suitable ones that are on live nodes, or null.
+// Of the suitable locations on live nodes, the one with the most certain Role. Null if there is
+// none.
 template <class Suitable>
 const Location* Repairs::best_of(const Record& record, Suitable suitable) const {
   const Location* best = nullptr;
@@ -269,7 +271,7 @@ bool Repairs::may_promote(const Location& location, const Task& task) const {
                              : location.role() == Role::kUnsure;
 }
 
-// Recorded before it is asked for, since it may come about even if no answer does.
+// The new location is recorded first, since the copy may be made even if its answer is lost.
 void Repairs::place(std::uint64_t number, Record& record, HolderIndex from, HolderIndex to,
                     wire::Keep keep) {
   Location& location = record.find_or_add(to);
@@ -425,11 +427,12 @@ std::optional<Failure> Replications::outcome_of(std::uint64_t number, const Wait
   // A node that is taken for dead may be back, and gets the time to say so.
   const bool hopeful = holders_.any_down() && call.beats < kBeatsToGiveUp;
   if (hopeful) return std::nullopt;
-  // Each that is given up on is soon tried again, so each in turn could cost a wait for room.
+  // Once one object has found no room, the others fail with it. Otherwise each could cost a
+  // --full-timeout of its own.
   if (repairs_.is_working_on(number)) return call.no_room;
   Failure failure = repairs_.why_stuck(number);
-  // The caller has the bytes and is alive. To it, these mean that a node has failed, unless a disk
-  // has.
+  // The caller has the bytes and is alive, so ObjectLost or OwnerDied would mislead it. The real
+  // cause is an unreachable node, unless a disk has failed.
   const bool is_lost =
       failure.code == ErrorCode::kObjectLost && failure.cause != Cause::kDiskFailed;
   if (is_lost || failure.code == ErrorCode::kOwnerDied) failure.code = ErrorCode::kNodeUnreachable;

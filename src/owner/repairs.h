@@ -65,7 +65,7 @@ class Repairs {
     wire::Tag placement = 0;  // Zero while it is in the queue, or waits for a probe.
     std::vector<HolderIndex> refused_by{};
     Failure last_refusal{};
-    bool insists = false;  // It has given up on finding a node with room to spare.
+    bool insists = false;  // No node had room to spare, so any node with room will do.
 
     bool was_refused_by(HolderIndex holder) const {
       return std::ranges::count(refused_by, holder) > 0;
@@ -145,8 +145,8 @@ class Replications {
   struct Waiting {
     wire::Replicated answer;
     std::vector<std::uint64_t> numbers;
-    std::vector<Failure> outcomes{};   // Of so many at the front.
-    std::optional<Failure> no_room{};  // If one of those has waited for it in vain.
+    std::vector<Failure> outcomes{};   // Of the first of `numbers`.
+    std::optional<Failure> no_room{};  // Set once an object has waited for room in vain.
     Ticks beats = 0;
   };
 

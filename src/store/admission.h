@@ -80,7 +80,7 @@ class Gate {
 struct Shortfall {
   std::uint64_t lacking = 0;  // Zero if the bytes are free, but no hole takes one of its objects.
   std::uint64_t total = 0;
-  std::uint64_t footprint = 0;  // Of that object.
+  std::uint64_t footprint = 0;  // Of the object that found no hole.
 
   bool is_behind_a_move() const { return lacking == 0 && footprint == 0; }
 };
@@ -135,8 +135,8 @@ class AllocationRequest : public ListHook<AllocationRequest> {
   // How many objects try_allocate() looks at.
   virtual std::size_t objects() const { return 1; }
 
-  // Called when none of the memory that the request waits for has been released for a whole --full-
-  // timeout. Returns true to leave the line.
+  // Called when none of the memory that the request waits for has been released for a whole
+  // --full-timeout. Returns true to leave the line.
   virtual bool give_up() = 0;
 
  protected:
@@ -213,7 +213,7 @@ class Admission {
     Time last_progress{};  // The head fails when this is a whole --full-timeout ago.
     Time overdue_at = kNever;
     bool is_overdue = false;
-    bool is_making_room = false;  // Room is being made for it.
+    bool is_making_room = false;  // Spilling or compaction is under way for it.
     // What the head's last attempt found. Spilling and compaction go by this while the head backs
     // off.
     Backoff backoff{};

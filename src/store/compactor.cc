@@ -11,7 +11,7 @@
 namespace plasmid {
 namespace {
 
-constexpr std::uint64_t kEffortToLook = kKiB;  // At one region, hole or copy.
+constexpr std::uint64_t kEffortToLook = kKiB;  // To look at one region, hole or copy.
 constexpr std::uint64_t kEffortToSlide = 2 * kKiB;
 // After a survey that found nothing, the compactor pauses this long for each of its steps, so that
 // fruitless surveys take little of the node's time.
@@ -108,7 +108,8 @@ bool Compactor::finish_move(Time now) {
   return move_on();
 }
 
-// Without this, the first request in line would use up every step in vain, and leave others none.
+// Remembers a fruitless survey. Otherwise the first request in line would repeat it at every step,
+// and leave no step for the others.
 bool Compactor::is_known_to_be_stuck(std::uint64_t least, Time now) const {
   return now < dead_end_.until && least >= dead_end_.least && store_.used() == dead_end_.used &&
          store_.idle_bytes() == dead_end_.idle;

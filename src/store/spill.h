@@ -63,7 +63,7 @@ class SpillFile {
   const Time& now_;
   Allocator ranges_;
   std::deque<Done> jobs_;
-  Time busy_since_;  // With the oldest job.
+  Time busy_since_;  // When the oldest job started.
   std::uint64_t failures_ = 0;
 };
 
@@ -107,9 +107,9 @@ class Spiller {
   SpillFile& file_;
   const Time& now_;
   std::deque<Entry> entries_;  // While there are any, a job is writing the first few.
-  std::uint64_t queued_ = 0;   // Their memory.
+  std::uint64_t queued_ = 0;   // The memory that `entries_` hold.
   std::uint64_t largest_ = 0;
-  bool failed_ = false;  // The last write.
+  bool failed_ = false;  // Whether the last write failed.
   Time rested_at_ = Time::min();
 };
 

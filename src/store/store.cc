@@ -122,7 +122,7 @@ bool Store::drop_up_to(std::size_t count, OwnerId owner, ErrorCode why) {
   while (count > 0 && holds_any_of(owner)) {
     for (const std::uint64_t number : owners_.at(owner).copies.lowest(count)) {
       --count;
-      // The end of one copy can be the end of the one that it was adopted from.
+      // Dropping an adopted copy may already have removed the copy that it was adopted from.
       if (Copy* copy = find({owner, number})) drop(*copy, why);
     }
   }

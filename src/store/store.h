@@ -218,7 +218,8 @@ class Store {
 
   Epoch begin_epoch() { return ++epoch_; }
   News take_news() { return std::exchange(news_, {}); }
-  // Records that a block of this copy was transferred, if that brings the end of its pin nearer.
+  // Tells Admission that a block of this copy was transferred. Serving a copy that is visible and
+  // in memory does not count, since that can go on for ever without releasing anything.
   void note_progress(const Copy& copy) {
     if (copy.is_visible() && (copy.is_in_memory() || !copy.storage().has_room())) return;
     news_.progressed = std::min(news_.progressed, copy.storage().held_since);

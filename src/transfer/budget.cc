@@ -13,12 +13,13 @@ constexpr std::uint64_t kSmallestWindow = 512 * kKiB;
 
 // Beyond the round trip, a window covers the time for which either end may be busy elsewhere.
 constexpr Duration kSlack = milliseconds(8);
-// A sender's window is a queue that its readers' grants wait behind. It is the shorter of the two,
-// or those readers would run out of grants, and their windows would decide their shares.
+// A sender's window is shorter than a receiver's. Otherwise readers would run out of grants, and
+// their windows would decide their shares of the sender's link, instead of its round robin.
 constexpr Duration kSendingSlack = milliseconds(3);
 // A peer that takes longer than this to answer is busy.
 constexpr Duration kPrompt = milliseconds(3);
-// Slack is also the queue that a lone read finds, in the switch and in the sockets at both ends.
+// Slack is queueing, in the switch and in the sockets, and a lone read waits behind it. So for
+// kShortFor after a lone read, windows have only this much.
 constexpr Duration kShortSlack = std::chrono::microseconds(500);
 constexpr Duration kShortFor = milliseconds(500);
 // A peer that seems farther than this is more likely busy.
@@ -38,7 +39,8 @@ std::uint64_t Window::size() const {
   return size_with(direction_ == Direction::kSending ? kSendingSlack : kSlack);
 }
 
-// The least latency is that of the nearest peer ever heard from, so far ones have their own term.
+// The rate times the round trip and the slack. `least_latency_` is that of the nearest peer ever
+// heard from, so distant peers need a term of their own.
 std::uint64_t Window::size_with(Duration slack) const {
   const double for_near =
       kSmallestWindow + (bytes_per_second_ * seconds(slack + 2 * least_latency_));
@@ -47,8 +49,8 @@ std::uint64_t Window::size_with(Duration slack) const {
   return std::min(usual, largest_window(budget_));
 }
 
-// A sender stays close to its size whatever the pieces. With much more in flight, a destination of
-// small objects could not grant enough to keep up its share.
+// A window may exceed its size in order to hold kFewestPieces, but a sender's by only a quarter.
+// With more in flight, a destination of small objects could not grant enough to keep its share.
 bool Window::has_room() const {
   if (bytes_ < size()) return true;
   if (direction_ == Direction::kSending && bytes_ >= size() * 5 / 4) return false;
@@ -61,18 +63,18 @@ bool Window::is_under_ceiling(std::uint64_t length) const {
   return used == 0 || used + cost_of(length) <= budget_.half();
 }
 
-// Three packets and the wakings that they cause take a node as long as this much payload does. It
+// A grant, a piece and an ack, with their wakeups, cost as much CPU as 64 KiB of payload. That
 // matters only when peers are slow to answer: asking hundreds at once then adds to their load.
 std::uint64_t Window::cost_of_exchange() const { return usual_latency_ > kPrompt ? 64 * kKiB : 0; }
 
-// Several peers cover for each other while one is busy elsewhere.
+// Several sources need little slack, since the others keep the link full while one is busy.
 std::uint64_t Window::pieces_of(std::uint64_t length, std::size_t peers) const {
   return std::max(kFewestPieces, (peers > 1 ? size_with(kShortSlack) : size()) / cost_of(length));
 }
 
-// The usual latency is that of the smallest pieces. A sender's large ones may fill its whole window
-// and have only a share of the link, and their peer must not lose its turns for that. But a link
-// that has been idle seems slow, so the rate can add only so much.
+// `usual_latency_` follows the smallest pieces. A sender's large pieces take longer, since they
+// share the link, so a sender also allows for the time to drain its window. That allowance is
+// capped, because an idle link measures as slow.
 Duration Window::patience() const {
   Duration patience = std::max(4 * usual_latency_, kLeastPatience);
   if (direction_ == Direction::kSending && bytes_per_second_ >= 1) {

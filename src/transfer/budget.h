@@ -42,7 +42,8 @@ class Budget {
 
 class Charge;
 
-// How long a piece takes to or from one peer when it queues behind no other.
+// The latency of a piece to or from one peer when it queues behind no other: the path's base round
+// trip.
 class Distance {
  public:
   void note(Duration latency, bool was_alone) {
@@ -71,16 +72,17 @@ class Window {
 
   // Follows the rate and the delay that were measured.
   std::uint64_t size() const;
-  // More are likely to follow, so for a while all of the node's windows keep their queues short.
+  // More lone reads are likely to follow, so for a while all of the node's windows keep their
+  // queues short.
   void note_lone_read() { budget_.last_lone_read_ = context_.now; }
   bool has_room() const;
   bool is_under_ceiling(std::uint64_t length) const;
 
-  // What it takes of the window, beyond its bytes, to turn to another peer for small objects. See
-  // journal/small-objects.md.
+  // The surcharge, in bytes of the window, for the first grant of small objects to a peer that owes
+  // none. See journal/small-objects.md.
   std::uint64_t cost_of_exchange() const;
 
-  // How many pieces of this length it holds, if they come from so many peers.
+  // How many pieces of `length` the window holds, when they come from `peers` sources.
   std::uint64_t pieces_of(std::uint64_t length, std::size_t peers) const;
 
   void expire();
@@ -92,6 +94,7 @@ class Window {
   std::uint64_t size_with(Duration slack) const;
   void leave(Charge& charge);
   void measure(std::uint64_t bytes, Duration latency, Duration distance);
+  // How long a Charge may be out before it is overdue.
   Duration patience() const;
 
   const Context& context_;
@@ -105,8 +108,8 @@ class Window {
   double bytes_per_second_ = 0;
   Time sample_start_;
   std::uint64_t sample_bytes_ = 0;
-  double sample_byte_seconds_ = 0;  // Of distance.
-  double bytes_under_way_ = 0;      // What the peers' distances hold at the measured rate.
+  double sample_byte_seconds_ = 0;  // The sum of bytes times their peer's Distance.
+  double bytes_under_way_ = 0;      // The bandwidth-delay product of all peers.
   Duration least_latency_ = std::chrono::seconds(1);
   Duration usual_latency_ = std::chrono::milliseconds(25);
 };
@@ -140,8 +143,8 @@ class Charge : public ListHook<Charge> {
 struct Step {
   enum class Kind : std::uint8_t {
     kMoved,
-    kIdle,       // It leaves the ring until it joins again.
-    kAtCeiling,  // It keeps its turn, so that small pieces cannot starve a large one.
+    kIdle,       // The peer leaves the ring until it joins again.
+    kAtCeiling,  // The peer keeps its turn, so that small pieces cannot starve a large one.
   };
 
   Kind kind;
@@ -154,8 +157,9 @@ struct Turn : ListHook<Turn> {
   std::int64_t dealt = 0;   // All its credit so far, to tell how far it is behind the others.
 };
 
-// A peer with an overdue piece gets no more, unless it is still delivering and about to run dry. On
-// a slow link large pieces are always overdue, and it would lose its share between rounds.
+// A peer with an overdue piece gets no more, unless it is still delivering and has few in flight.
+// Without that exception a slow link, where large pieces are always overdue, would idle between
+// rounds.
 inline bool must_wait(const Charge& oldest, std::size_t in_flight, bool has_delivered_since_last) {
   constexpr std::size_t kEnoughToKeepBusy = 4;
   return oldest.is_overdue() && (!has_delivered_since_last || in_flight >= kEnoughToKeepBusy);

@@ -26,10 +26,11 @@ struct Settings {
   std::vector<Address> roster{};         // Where this node's owners may place copies.
   std::uint64_t quota_bytes = 0;         // Of one owner's primaries. Zero: no limit.
   std::uint64_t spill_bytes = 0;         // The limit of the spill file, if there is a Disk.
-  std::uint64_t spill_buffer_bytes = 0;  // So much at the end of the memory is for SpillBuffers.
-  std::size_t drops_in_step = 8192;  // Of an owner that has ended. Others are served in between.
-  std::uint64_t swamped_bytes = 4 << 20;       // Of small objects asked for again, in about a tick.
-  std::uint64_t shared_swarm_bytes = 1 << 20;  // The least for which objects share a swarm.
+  std::uint64_t spill_buffer_bytes = 0;  // For SpillBuffers, at the end of the memory.
+  std::size_t drops_in_step = 8192;      // Copies of an ended owner, dropped in one round.
+  // Repeated reads in about a tick, beyond which Referrals start.
+  std::uint64_t swamped_bytes = 4 << 20;
+  std::uint64_t shared_swarm_bytes = 1 << 20;      // The smallest list that gets a swarm.
   std::uint64_t abandoned_push_bytes = 128 << 20;  // These two: see PushQueues::is_clogged().
   std::size_t long_push_queue = 1024;
   std::uint64_t throttle_bytes = wire::kMostBacklog / 2;  // Of one worker's queued pushes.
@@ -50,7 +51,7 @@ struct Context {
 
   void tick() { ticked_at[++ticks % ticked_at.size()] = now; }
 
-  // The last tick at or before `then`. Long ago, one tick is as good as another.
+  // The last tick at or before `then`, or the oldest that is remembered.
   Ticks tick_at(Time then) const {
     Ticks tick = ticks;
     while (ticks - tick < ticked_at.size() && ticked_at[tick % ticked_at.size()] > then) --tick;
@@ -64,7 +65,7 @@ struct Context {
   }
 
   const Settings settings;
-  std::vector<Address> roster = settings.roster;  // As it is now.
+  std::vector<Address> roster = settings.roster;  // Replaced when --peers is read again.
   Time now;
   std::array<Time, 32> ticked_at{};  // The latest ticks.
   Ticks ticks = ticked_at.size();    // Counts only those that the node has lived through.

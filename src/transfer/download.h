@@ -26,7 +26,7 @@ class Download final : public ListHook<Download>, private Want, public Swarm::Me
     List<Download> changed{};  // These are complete, or have had a setback.
   };
 
-  // Why the holder will not do, or not as it was being used.
+  // Why the download cannot go on as it was. The Fetcher decides what follows.
   struct Setback {
     enum class Kind : std::uint8_t {
       kReleased,  // From a shared swarm. Nothing is known against the holder.
@@ -51,14 +51,14 @@ class Download final : public ListHook<Download>, private Want, public Swarm::Me
   static void share(std::span<Download* const> downloads, PeerId holder);
   // Starts, or turns to another holder. Blocks that have landed are kept.
   void take_from(PeerId holder);
-  // For a download that gets nothing from a shared swarm whose holder is another. It offers the
-  // swarm its own holder once more, and the next time goes on by itself.
+  // For a download that is starving in a shared swarm with a different holder. The first call
+  // proposes `holder` to that swarm, and the second leaves the swarm.
   void insist_on(PeerId holder);
   // Asks no more of the holder. A swarm's other members are still asked.
   void let_holder_go();
   // Leaves a shared swarm, for one of its own.
   void go_alone();
-  // The holder may refer it elsewhere only once, and only before any trouble.
+  // Whether a Referral may be followed: only once, and not after a bad block or a change of holder.
   bool take_referral() { return std::exchange(is_referable_, false); }
 
   // A piece is on its way from the holder, and would be thrown away by take_from().

@@ -5,7 +5,7 @@
 namespace plasmid {
 namespace {
 
-// Bars a holder that always answers and never delivers.
+// After this many denials and resets, the holder is barred: it answers, but never delivers.
 constexpr std::uint32_t kMostSetbacks = 100;
 
 }  // namespace
@@ -24,7 +24,7 @@ Fetcher::Fetch* Fetcher::find(const ObjectId& id) const {
 }
 
 Fetcher::Fetch& Fetcher::join(const Ref& ref, Waiter& waiter, Time since, bool takes_bytes) {
-  // A download that has completed in this round tells its waiters first.
+  // A fetch that completed in this round ends first, so that the new waiter does not join it.
   if (!downloads_.changed.empty()) {
     Fetch* done = find(ref.id);
     if (done != nullptr && done->download && done->download->is_complete()) end(*done, {});
@@ -156,16 +156,17 @@ bool Fetcher::is_healthy(PeerId peer) const {
          !receiver_.is_stalled(peer);
 }
 
-// A swarm of many objects would bury the holder and the owner if each object were asked about. So
-// its fetches wait for as long as any of its blocks keep landing.
+// A search for each object of a shared swarm would flood the holder and the owner. So none starts
+// while the swarm's blocks keep landing.
 bool Fetcher::is_fed_by_others(const Fetch& fetch) {
   const Swarm* swarm = fetch.swarm();
   return swarm != nullptr && swarm->is_shared() && swarm->is_fed();
 }
 
-// Whom to probe for a holder. Only the owner can name other holders, so nothing is gained by
-// suspecting its own node. Probing just the owner halves what a crowd asks of a broadcast's source.
-// A push is different, since it goes on while its owner is frozen.
+// The party to probe for a holder. On the owner's node it is the owner, whose pong proves both
+// alive, which halves the pings at a broadcast's source. Suspecting that node sooner would not
+// help, since only the owner can name other holders. A pusher is probed as a node, because a push
+// goes on while its owner is frozen.
 Party Fetcher::party_for(const Fetch& fetch, PeerId holder) const {
   const bool is_pusher = holder != kSelf && holder == fetch.pusher;
   if (is_pusher || peers_.address(holder) != fetch.ref.owner_node) return {holder};
@@ -183,6 +184,7 @@ void Fetcher::rely_on(Fetch& fetch, PeerId holder) {
   start(fetch);
 }
 
+// The normal state of a fetch: it has a holder and no search.
 void Fetcher::keep_polling(Fetch& fetch) {
   if (fetch.search() != nullptr || fetch.ListHook<Polled>::is_linked()) return;
   const PeerId holder = fetch.holder->node();
@@ -215,7 +217,8 @@ void Fetcher::tick() {
   boost::unordered::erase_if(polled_, [](const auto& entry) { return entry.second->empty(); });
 }
 
-// A large object is not relayed by one node, but by a swarm of all who read it.
+// A small object is fetched from the relay. A large one leaves its shared swarm for one of its own,
+// where it meets the object's other readers.
 void Fetcher::on_referral(PeerId peer, const wire::Referral& referral) {
   Fetch* fetch = find(referral.object);
   if (!is_downloading(referral.object) || !fetch->download->take_referral()) return;
@@ -236,7 +239,8 @@ Fetcher::Recovery& Fetcher::recovery_of(Fetch& fetch) {
   return *fetch.recovery;
 }
 
-// Gives the fetch's search, or null if it has only turned back from a relay.
+// Starts a search if there is none, and returns it. A fetch that was referred to a relay goes back
+// to the referring holder instead, and the result is null.
 Search* Fetcher::recover(Fetch& fetch) {
   Recovery& recovery = recovery_of(fetch);
   if (recovery.referrer) {
@@ -369,6 +373,8 @@ void Fetcher::review_by(Fetch& fetch, Time time) {
   reviews_.insert(recovery);
 }
 
+// One step of a search: turns to a healthy holder if there is one, and otherwise checks the
+// waiters' deadlines.
 void Fetcher::review(Fetch& fetch) {
   Recovery& recovery = *fetch.recovery;
   if (!settle_on_holder(fetch)) {
@@ -387,7 +393,8 @@ void Fetcher::review(Fetch& fetch) {
 }
 
 // True if the fetch now has a healthy holder. A piece that is on its way is given up only if its
-// sender has stalled. That takes longer each time, so the fetch cannot go back and forth for ever.
+// sender has stalled. Each stall takes longer to declare than the last, so the fetch cannot
+// alternate between holders for ever.
 bool Fetcher::settle_on_holder(Fetch& fetch) {
   if (fetch.holder && is_healthy(fetch.holder->node())) return true;
   Search& search = *fetch.search();
@@ -410,7 +417,7 @@ bool Fetcher::settle_on_holder(Fetch& fetch) {
 
 // Verdicts
 
-// The fetch goes on for the waiters whose deadline has not come. They began later.
+// Fails the waiters whose deadlines have come. The fetch goes on for those whose calls began later.
 void Fetcher::judge(Fetch& fetch) {
   Search& search = *fetch.search();
   Search::Prospects prospects;

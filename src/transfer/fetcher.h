@@ -61,7 +61,8 @@ class Fetcher {
   // For a reader that is still waiting for room. It takes no bytes, but hears of a failure as early
   // as it would with room. REQUIRES: the store has no whole copy.
   void monitor(const Ref& ref, Waiter& waiter, Time since);
-  // Ends one call's fetch()es. Those from one holder may then share a swarm.
+  // Starts the fetches that were asked for since the last call. Those from one holder may share a
+  // swarm.
   void start_together();
 
   bool is_downloading(const ObjectId& id) const;
@@ -83,7 +84,7 @@ class Fetcher {
   Time deadline() const { return reviews_.empty() ? kNever : reviews_.begin()->review_at; }
 
   std::size_t fetches() const { return fetches_.size(); }
-  // REQUIRES: it is waiting.
+  // REQUIRES: `waiter` is waiting.
   WaitReason wait_reason(const Waiter& waiter) const;
 
  private:
@@ -102,8 +103,8 @@ class Fetcher {
     Fetch& fetch;
     std::optional<Search> search;
     Time review_at = kNever;
-    Time healthy_since = kNever;  // Of the holder that the search has found.
-    std::vector<PeerId> barred;   // They keep sending bad bytes, or none.
+    Time healthy_since = kNever;  // When the search found a healthy holder.
+    std::vector<PeerId> barred;   // Holders that keep sending bad bytes, or none.
     std::uint32_t setbacks = 0;
     // The holder that referred the fetch to a relay, and to which it turns back at any trouble.
     std::optional<Detector::Watch> referrer;
@@ -117,7 +118,9 @@ class Fetcher {
 
     Fetcher& fetcher;
     Ref ref;
-    PeerId pusher = kSelf;  // It is asked in any search, since the owner may not know of its copy.
+    // The node that is pushing the object. Every search asks it, since the owner may not know of
+    // its copy.
+    PeerId pusher = kSelf;
     List<Waiter> waiters;
     std::optional<Detector::Watch> holder;
     Ticks polled_at = 0;

@@ -87,7 +87,8 @@ bool Leases::was_fresh(const Copy& copy, Time at) const {
 
 std::uint32_t Leases::age_for_peer(const Copy& copy, bool is_for_swarm) {
   const Time since = vouched(copy);
-  // A swarm passes on what its seeder says, and would otherwise ask the owner from every node.
+  // A seeder renews after one tick. The swarm passes its lease's age on, and if that were old,
+  // every member would have to ask the owner.
   const Ticks old_at = copy.primary && is_for_swarm ? 1 : kGiveUpAfter;
   if (copy.is_visible() && since <= context_.now - context_.length_of(old_at)) {
     if (Lease* lease = find_stable(leases_, copy.id.owner)) start_round(*lease);
@@ -185,6 +186,8 @@ void Leases::check_by(Lease& lease, Time time) {
   checks_.emplace(lease.check_at = time, lease.owner);
 }
 
+// Ends a lease that is unused, or whose owner has ended or been silent for --orphan-time. Otherwise
+// renews it.
 void Leases::check(Lease& lease) {
   const Duration orphan_time =
       std::max(context_.settings.orphan_time, context_.length_of(Detector::kPatience));
@@ -199,7 +202,8 @@ void Leases::check(Lease& lease) {
 
 void Leases::end(Lease& lease) {
   const OwnerId owner = lease.owner;
-  // An orphan's go at once: its owner could come back and save more between two steps.
+  // A silent owner's copies go in one step, since that owner could come back and save more between
+  // two.
   const std::size_t step = lease.has_ended ? context_.settings.drops_in_step : SIZE_MAX;
   if (store_.drop_up_to(step, owner, ErrorCode::kOwnerDied)) {
     return check_by(lease, context_.now + milliseconds(1));

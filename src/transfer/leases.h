@@ -45,7 +45,7 @@ class Leases {
   void publish(const Pin& copy, const Address& owner_node);
   // Drops a copy that this node has seen to fail its checksum, and tells the owner.
   void drop_as_corrupt(Copy& copy);
-  // Until the owner has heard of that, or the copy has been replaced.
+  // True from drop_as_corrupt() until the owner has confirmed it, or the copy has been replaced.
   bool is_reporting_damage(const ObjectId& id) const;
   // Tells the owner that the disk would not give a copy back, so that it makes another.
   void report_unreadable(Copy& copy);
@@ -56,7 +56,8 @@ class Leases {
   bool was_fresh(const Copy& copy, Time at) const;
   // REQUIRES: a copy of that owner's is visible.
   void await_renewal(Waiter& waiter, OwnerId owner);
-  // For a Piece. Renews an ageing lease, so that the next reader need not.
+  // The value of Piece::lease_age_ms. It also renews an old lease, so that the next reader need
+  // not.
   std::uint32_t age_for_peer(const Copy& copy, bool is_for_swarm);
 
   // REQUIRES: the objects that it lists have been dropped.
@@ -66,7 +67,8 @@ class Leases {
   void report_all(OwnerId owner);
   // What was sent to that node's owners may have been lost.
   void ask_again(PeerId node);
-  // Nodes that had copies from a holder that has died are the readers' only hope.
+  // Sends the reports that are being held back. If a holder has died, the copies that it gave this
+  // node may be the only ones left.
   void report_now() { unreported_since_ = context_.now - context_.length_of(kReportWithin); }
 
   void flush();
@@ -76,6 +78,7 @@ class Leases {
   struct AtNode;
   struct Unreported;
 
+  // One Report, until its Confirm.
   struct Round {
     std::uint64_t number;
     Time sent;
@@ -89,12 +92,12 @@ class Leases {
     PeerId node;
     Time renewed = Time::min();  // When the last confirmed round was sent.
     std::vector<wire::Reported> changes;
-    std::size_t distinct_changes = 0;  // When they were last counted.
+    std::size_t distinct_changes = 0;  // The size of `changes` after its last deduplication.
     std::optional<Round> round;
     std::optional<Detector::Watch> watch;  // From a report until an answer.
     Set<std::uint64_t> damaged;            // Among the changes that the owner has not confirmed.
     Time check_at = kNever;
-    bool has_ended = false;  // It lasts while its copies are being dropped.
+    bool has_ended = false;  // The owner has ended, and its copies are being dropped in steps.
     List<Waiter> waiters;
   };
 
@@ -121,7 +124,8 @@ class Leases {
   Time unreported_since_;
   OwnerId last_changed_{};
   Time last_switch_ = Time::min();
-  std::uint64_t owner_switches_ = 0;  // In close succession.
+  // How often successive changes were of different owners, lately.
+  std::uint64_t owner_switches_ = 0;
   std::set<std::pair<Time, OwnerId>> checks_;
 };
 

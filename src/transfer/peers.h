@@ -84,7 +84,8 @@ class Peers {
   void send(PeerId link, const M& message, std::span<const typename M::Item> items) {
     wire::append(outbox(link), message, items);
   }
-  // For news that is not worth a packet of its own: during an Exchange, it waits for the next.
+  // For a message that is not worth a packet of its own. During an Exchange it is held back, and
+  // goes with the next message or piece.
   template <wire::HasItems M>
   void send_soon(PeerId id, const M& message, std::span<const typename M::Item> items) {
     wire::append(is_exchanging(id) ? at(id).held : outbox(id), message, items);
@@ -98,7 +99,7 @@ class Peers {
   bool is_exchanging(PeerId id) const { return at(id).exchanges > 0; }
   void on_reset(PeerId id) { at(id).held.clear(); }
 
-  // A node is its own peer too, so that nothing else has a case for it.
+  // A node is its own peer too, so that no sender needs a special case for local owners.
   Buffer take_sent_to_self() { return std::exchange(to_self_, {}); }
   bool has_sent_to_self() const { return !to_self_.empty(); }
 
@@ -107,7 +108,7 @@ class Peers {
     Address address;
     wire::Rack rack{};
     std::uint32_t exchanges = 0;
-    Buffer held{};  // It goes ahead of whatever is sent next.
+    Buffer held{};  // From send_soon(). It goes ahead of whatever is sent next.
   };
 
   Peer& at(PeerId id) { return peers_[static_cast<std::size_t>(id)]; }

@@ -9,7 +9,7 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr int kLatencySamples = 10;  // About as many as an average remembers.
+constexpr int kLatencySamples = 10;  // Of the moving averages.
 // Shorter hiccups are common on a busy machine, and over before another peer could help.
 constexpr Duration kShortestStall = milliseconds(150);
 constexpr int kRoundTripsToStall = 3;
@@ -76,7 +76,7 @@ void Receiver::land(PeerId peer, const wire::Piece& piece, std::uint64_t checksu
     ++inlet.to_acknowledge;
     enlist(to_acknowledge_, inlet);
   }
-  // The sender took the age after it had the grant, so this errs on the old side.
+  // The sender measured the lease's age after `granted_at`, so this errs on the safe side.
   if (piece.lease_age_ms != wire::Piece::kAncient) {
     landed.vouched = landed.granted_at - milliseconds(piece.lease_age_ms);
   }
@@ -137,7 +137,8 @@ void Receiver::flush() {
     peers_.send(inlet.peer, wire::Ack{std::exchange(inlet.to_acknowledge, 0)});
   }
   for (Window& window : windows_) window.expire();
-  // When the ceiling is what binds, the lane that met it is first next time, and then last.
+  // A lane that the ceiling stops goes first next time, so that the others cannot starve it. If it
+  // did grant something, it goes last.
   for (std::size_t i = 0; i < kLanes; ++i) {
     const std::size_t lane = (first_lane_ + i) % kLanes;
     Window& window = windows_[lane];
@@ -161,7 +162,7 @@ Step Receiver::grant_next(Queue& queue, Window& window) {
                                                                      granted, inlet.has_delivered));
   while (!queue.wants.empty()) {
     Want& want = queue.wants.front();
-    // A lone read would not wait behind what is overdue, unless that is another of its kind.
+    // A lone read overtakes overdue pieces at the sender, so only another lone read holds it back.
     if (stalled && (want.lane_ != Lane::kLoneReads || queue.owed_bytes > 0)) break;
     if (queue.owed_bytes >= want.share()) {
       queue.at_share.push_back(take_front(queue.wants));

@@ -14,8 +14,8 @@
 
 namespace plasmid {
 
-// Each has a window of its own, so that none waits in the queue of another. A lone read is
-// one of a get that is small as a whole. Its grant is express.
+// A class of traffic. Each lane has a window of its own, so that none waits behind another. A lone
+// read belongs to a get of at most kLargestLoneRead in all, and its grant is express.
 enum class Lane : std::uint8_t { kLoneReads, kSmallReads, kLargeReads, kPushes };
 inline constexpr std::uint64_t kLargestLoneRead = 64 * kKiB;
 
@@ -40,6 +40,7 @@ struct Landed {
 
 class Want;
 
+// A grant that has been sent, and has no answer yet.
 struct Granted : ListHook<Granted> {
   Granted(Want& for_want, Lane in, const Range& range, Window& window, std::uint64_t surcharge)
       : want(&for_want),
@@ -57,7 +58,8 @@ struct Granted : ListHook<Granted> {
   Charge charge;
 };
 
-// Something to be asked of one peer. Destroying it revokes its grants.
+// A source of grants to one peer: the Download of a small object, or one source of a Swarm.
+// Destroying a want revokes its grants.
 class Want : public ListHook<Want> {
  public:
   explicit Want(Lane lane) : lane_(lane) {}
@@ -82,19 +84,19 @@ class Want : public ListHook<Want> {
     });
   }
 
-  // What it would ask for now. With nothing, it is not asked again until it is queued again.
+  // The block to grant next. A want that has none leaves the queue, until Receiver::queue().
   virtual std::optional<Range> choose() = 0;
   virtual void on_granted(const Range& /*range*/) {}
   // This call may destroy the want.
   virtual void on_piece(const Landed& piece) = 0;
-  // It asks for nothing while its peer owes so many bytes in its lane, to it or to other wants.
+  // The want is passed over while its peer owes this many bytes in its lane, to all wants together.
   virtual std::uint64_t share() const { return std::numeric_limits<std::uint64_t>::max(); }
   virtual bool is_in_swarm() const { return false; }
 
-  // A fault on the wire is worth another try. The same fault this often is not.
+  // One bad checksum may be the wire's fault. This many in a row are the peer's.
   bool is_faulty() const { return mismatches >= 8; }
-  // Pieces that were already on their way at the last mismatch count as the same fault. A holder
-  // that gave this node up while it was frozen may have reused the pages of them all.
+  // Pieces that were already on their way at the last mismatch count as the same fault. If this
+  // node was frozen, the holder may have reset the link and reused the pages of all those pieces.
   void note_mismatch(Time granted_at, Time now) {
     if (mismatches > 0 && granted_at < last_mismatch_) return;
     ++mismatches;
@@ -135,7 +137,8 @@ class Receiver {
   Duration latency_of(const Want& want) const;
   const Window& window(Lane lane) const { return windows_[static_cast<std::size_t>(lane)]; }
 
-  // Puts the grants that these pieces answer first, in their order. False if there are none such.
+  // Moves the grants that these pieces answer to the front, in the pieces' order. False if a piece
+  // answers no grant, or has the wrong length.
   bool match(PeerId peer, std::span<const wire::Piece> pieces);
   // These three REQUIRE that a piece was matched. `checksum` is of the bytes at place_of().
   std::optional<Extent> place_of(PeerId peer, std::size_t index) const;
@@ -144,7 +147,7 @@ class Receiver {
 
   // A peer has stalled if it owes pieces, and has sent no byte for several of its round trips.
   bool is_stalled(PeerId peer) const;
-  // All such peers, if it is time to look again.
+  // All stalled peers, or none if the last look was too recent.
   std::vector<PeerId> find_stalled();
 
   // Whether the present connection to the peer has brought a piece that matched its checksum.
@@ -169,11 +172,12 @@ class Receiver {
   struct Queue : Turn {
     Inlet* inlet = nullptr;
     List<Want> wants;
-    List<Want> at_share;  // Until a piece lands.
+    List<Want> at_share;  // Wants that have reached their share(), until a piece lands.
     std::uint64_t owed_bytes = 0;
     Duration latency{};
   };
 
+  // All that is wanted from one peer.
   struct Inlet : ListHook<Inlet>, ListHook<Owing> {
     explicit Inlet(PeerId id) : peer(id) {
       for (Queue& queue : queues) queue.inlet = this;
@@ -186,7 +190,7 @@ class Receiver {
     std::optional<InFlight> in_flight;  // While anything is granted, even if it is revoked.
     std::uint64_t to_acknowledge = 0;
     Time last_progress;
-    Duration longest_latency{};  // It fades with each piece.
+    Duration longest_latency{};  // A maximum that decays with each piece.
     bool has_delivered = false;  // Since the last grant.
     bool has_brought_sound_piece = false;
     bool is_stalled = false;

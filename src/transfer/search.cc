@@ -7,7 +7,8 @@ namespace {
 
 using std::chrono::milliseconds;
 
-// A whole swarm may be searching, and one of its first few holders will nearly always do.
+// The first Lookup asks for only this many holders. A whole swarm may be searching, and one of
+// these will nearly always do.
 constexpr std::uint32_t kFirstHolders = 8;
 constexpr std::size_t kMostAskedAtOnce = 16;
 // For reports that are already on their way to reach the owner.
@@ -107,9 +108,10 @@ void Search::on_listed(wire::Fate fate, bool is_complete, Time asked) {
 
 Duration Search::grace() const { return std::min(kReportGrace, tools_.context.length_of(1)); }
 
-// The owner's list is final if it was asked for after this. By then the owner knows why holders
-// have said no, and of every copy that was made before the call began. A holder's death makes the
-// nodes that it served report at once, so there is no need to wait for reports that are held back.
+// A list of holders is final if the owner was asked for it after the time returned. By then the
+// owner knows of every copy that was made before the call began, and why holders have denied
+// theirs. Reports are normally held back for a few ticks. After a holder's death they are sent at
+// once, so that wait is skipped.
 Time Search::final_list_due(Time since, const Prospects& swarm) const {
   const Context& context = tools_.context;
   const bool has_died = std::ranges::any_of(candidates_, [&](const auto& entry) {
@@ -135,7 +137,8 @@ Ticks Search::deadline(Time since, const Prospects& swarm) const {
   } else if (listed_ < final_list_due(since, swarm)) {
     await_briefly(owner_watch_, std::max({since, started_, swarm.last_block}));
   }
-  // Repairs name new holders for as long as an object is lost, and each may be dead too.
+  // A holder that the owner first named after the call began gets only a short wait. Otherwise
+  // repairs could extend the deadline without end, by naming one dead node after another.
   const auto await_holder = [&](const Detector::Watch& holder, Time unlisted_at) {
     const Time began = std::max(since, started_);
     unlisted_at >= began ? await_briefly(holder, began) : await(holder);
@@ -150,8 +153,9 @@ Ticks Search::deadline(Time since, const Prospects& swarm) const {
   return deadline;
 }
 
-// An object is called lost only on its owner's word. A list is too old for that if the owner has
-// been silent ever since the call began, and so never told of the reports that were held back.
+// ObjectLost needs a recent list of holders from the owner. Without one the error is OwnerDied. A
+// list is too old if the owner fell silent right after giving it, since reports of new copies may
+// still have been on their way to the owner.
 Failure Search::verdict(Time since) const {
   const Ticks silence = tools_.detector.overdue(owner_watch_) + Detector::kProbeAfter;
   const bool is_stale = listed_ < since + grace() && silence >= Detector::kPatience;
@@ -167,7 +171,8 @@ Failure Search::verdict(Time since) const {
 }
 
 Time Search::next_lookup(Time since, const Prospects& swarm) const {
-  // A copy on the owner's own node is as near as the owner's list, so its answer comes first.
+  // If a candidate is on the owner's node, its answer takes no longer than the owner's would, and
+  // may make the lookup needless.
   const auto beside_owner = candidates_.find(owner_.node);
   const bool may_be_beside_owner = beside_owner != candidates_.end() &&
                                    !beside_owner->second.has_claimed &&

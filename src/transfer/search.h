@@ -23,7 +23,7 @@ struct Question : ListHook<Question> {
   bool is_open() const { return is_linked(); }
 
   ObjectId object;
-  std::uint32_t most_holders = 0;  // That an owner is to name.
+  std::uint32_t most_holders = 0;  // How many the owner should name.
 };
 
 // Batches the questions that fetches put about their objects: to a peer, whether it holds one, and
@@ -81,8 +81,8 @@ class Search {
 
     Detector::Watch watch;
     Question question;
-    Time unlisted_at;              // The owner did not know of its copy then.
-    Time denied_at = Time::min();  // It had no copy then, and has not claimed one since.
+    Time unlisted_at;              // When the owner last gave a complete list without this node.
+    Time denied_at = Time::min();  // When it had no copy. A later claim clears this.
     bool has_claimed = false;
   };
 
@@ -120,13 +120,13 @@ class Search {
   template <class Healthy>
   std::optional<PeerId> claimant(Healthy healthy) const;
 
-  // These take the time at which one waiter's call began. The first gives the tick at which that
-  // call fails, unless more is heard, and the second gives its error.
+  // `since` is when one waiter's call began. deadline() is the tick at which that call fails unless
+  // more is heard, and verdict() is its error.
   Ticks deadline(Time since, const Prospects& swarm) const;
   Failure verdict(Time since) const;
-  // Asks what that call needs to have asked by now, and says when to come back.
+  // Sends the questions that are due for that call, and returns when to call again.
   Time pursue(Time since, const Prospects& swarm);
-  // For as long as the fetch has a healthy holder again.
+  // The fetch has a healthy holder again. A later pursue() resumes asking.
   void stop_asking_owner() { lookup_.unlink(); }
 
   WaitReason wait_reason() const;

@@ -3,10 +3,11 @@
 namespace plasmid {
 namespace {
 
-// To a peer that began a moment after another, or stalled: about what a window holds.
+// The most that a peer which started late, or stalled, may catch up by: about one window.
 constexpr std::int64_t kMostOwed = 2 * kMiB;
 
-// One in so many is served all the same and takes over, so that no relay is swamped in turn.
+// One reader in this many is served here and becomes the new relay, so that no relay is swamped in
+// turn.
 constexpr std::uint32_t kReadersForRelay = 32;
 constexpr std::size_t kMostDemands = 65536;
 constexpr std::uint64_t kLeastCost = 4 * kKiB;  // A packet is worth this much copying.
@@ -55,7 +56,8 @@ bool Sender::on_grant(PeerId peer, const wire::Grant& grant) {
 
 bool Sender::send_express(Outlet& outlet, const wire::Grant& grant) {
   express_.note_lone_read();
-  // It leaves room for any block, so that express pieces cannot starve one.
+  // Express pieces leave room under the ceiling for one block, so that they cannot starve the
+  // others.
   const bool fits = express_.is_under_ceiling(grant.length + (Budget::kSmallest / 2));
   if (!fits || !express_.has_room()) return false;
   Copy* copy = store_.find(grant.object);

@@ -26,7 +26,8 @@ class Referrals {
   Referrals(const Context& context, const Detector& detector)
       : context_(context), detector_(detector) {}
 
-  // The node to refer this reader to, or nothing if the reader should be served here.
+  // The node to refer this reader to, or nothing if the reader should be served here. For a large
+  // object it is kSelf, which stands for that object's own swarm.
   std::optional<PeerId> relay_for(PeerId reader, const Copy& copy);
   void on_delivered(PeerId reader, const Copy& copy);
 
@@ -64,9 +65,9 @@ class Sender {
   bool on_ack(PeerId peer, const wire::Ack& ack);
   void on_reset(PeerId peer) { outlets_.erase(peer); }
 
-  // What this node has of the object, which is never just a part.
+  // What to tell a peer about the object. A copy that is still arriving counts as nothing.
   wire::Holds holds(const ObjectId& id) const;
-  // A piece is granted to it, or on its way.
+  // Whether the peer has a grant waiting here, or a piece on its way.
   bool is_serving(PeerId peer) const;
 
   void tick() { referrals_.tick(); }
@@ -87,6 +88,7 @@ class Sender {
     SpillBuffers::Hold buffer;  // If it is sent from the spill file.
   };
 
+  // All that is owed to one peer.
   struct Outlet : Turn {
     Outlet(Sender& sender, PeerId id)
         : peer(id),

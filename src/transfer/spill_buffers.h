@@ -53,7 +53,8 @@ class SpillBuffers {
     std::function<void()> wake_;
     std::shared_ptr<Batch> batch_;
     std::size_t next_ = 0;
-    std::size_t one_at_a_time_ = 0;  // After a batch has failed, to find out whose fault that was.
+    // Blocks to read singly, to find the bad one of a failed batch.
+    std::size_t one_at_a_time_ = 0;
     std::vector<std::weak_ptr<Batch>> begun_;
   };
 

@@ -179,7 +179,7 @@ void Transfer::drop_freed(OwnerId owner, std::span<const std::uint64_t> numbers)
 
 void Transfer::audit(const wire::Audit& request) {
   const Pin copy = store_.pin(request.object);
-  // One that is on disk is checked each time that it is read.
+  // A copy on disk needs no audit, since each read from the disk is checked.
   if (!copy || !copy->has(request.block) || !copy->is_in_memory()) return;
   const auto block = static_cast<std::uint32_t>(request.block);
   if (!copy->is_whole()) return fetcher_.audit(request.object, block);

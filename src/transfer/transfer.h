@@ -54,7 +54,7 @@ class Transfer {
   bool is_in_use(PeerId link) const;
 
   void drop_freed(OwnerId owner, std::span<const std::uint64_t> numbers);
-  // Hashes a block again, and drops the copy if that fails. Nobody else's word destroys a copy.
+  // Hashes a block that a reader found damaged, and drops the copy only if it fails here too.
   void audit(const wire::Audit& request);
 
   // Returns the links that it has disconnected, for on_reset().

@@ -87,7 +87,7 @@ struct Referral {
   std::array<std::uint8_t, 6> unused{};
 };
 
-// "This many more pieces have left my socket."
+// "I have read this many more pieces, so their pages may be reused."
 struct Ack {
   static constexpr std::uint32_t kKind = 4;
   std::uint64_t pieces;
@@ -159,7 +159,7 @@ enum class Keep : std::uint32_t {
 struct Offer {
   static constexpr std::uint32_t kKind = 11;
   Ref ref;
-  std::uint32_t held;  // Zero: fetch it as a reader would, since I have no copy.
+  std::uint32_t held;  // Zero: the sender has no copy, so it is fetched from its home.
   Keep keep;
 };
 
