@@ -94,18 +94,14 @@ std::vector<Pinned> gather_verified(const std::shared_ptr<Session>& session,
   }
 }
 
-std::vector<Pinned> gather_as_asked(const std::shared_ptr<Session>& session,
-                                    std::span<const Ref> refs, bool verified, Deadline& deadline) {
-  return verified ? gather_verified(session, refs, deadline) : gather(session, refs, deadline);
-}
-
 }  // namespace
 
 std::vector<Result<View>> Client::get_many(std::span<const Ref> refs, const GetOptions& options) {
   Deadline deadline(options.wait);
   std::vector<Result<View>> views;
   views.reserve(refs.size());
-  for (Pinned& pinned : gather_as_asked(state_->session, refs, options.verify, deadline)) {
+  for (Pinned& pinned : options.verify ? gather_verified(state_->session, refs, deadline)
+                                       : gather(state_->session, refs, deadline)) {
     views.push_back(std::move(pinned).map(to_view));
   }
   return views;

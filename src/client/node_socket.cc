@@ -12,6 +12,7 @@
 #include <sstream>
 
 #include "os/process.h"
+#include "os/tcp.h"
 #include "os/unix_socket.h"
 #include "wire/codec.h"
 
@@ -68,11 +69,6 @@ bool control(const os::Fd& epoll, int operation, const os::Fd& fd, std::uint32_t
   return epoll_ctl(epoll.get(), operation, fd.get(), &event) == 0;
 }
 
-bool shows(const os::Fd& fd, short events) {
-  pollfd polled{fd.get(), events};
-  return poll(&polled, 1, 0) > 0;
-}
-
 }  // namespace
 
 std::vector<std::string> peers_in(std::span<const char> names) {
@@ -124,7 +120,7 @@ Result<SessionSocket> SessionSocket::open(os::Fd socket) {
   return os::last_error("open a connection to the node");
 }
 
-bool SessionSocket::is_readable() const { return shows(fd_, POLLIN); }
+bool SessionSocket::is_readable() const { return os::is_readable(fd_.get()); }
 
 void SessionSocket::sleep_as_thread() const {
   epoll_event ignored{};

@@ -36,17 +36,6 @@ constexpr std::size_t kMostHelpers = 15;
 // A gap shorter than a granule can only be the padding of the object before it.
 constexpr std::array<std::byte, kGranule - 1> kPadding{};
 
-template <class Visit>
-std::vector<std::uint64_t> hash_blocks(Bytes object, Visit after_each) {
-  const Layout layout(object.size());
-  std::vector<std::uint64_t> sums(layout.data_blocks());
-  for (std::uint32_t block = 0; block < sums.size(); ++block) {
-    sums[block] = checksum_of(layout.extent(block).of(object));
-    after_each(layout.extent(block));
-  }
-  return sums;
-}
-
 // Reads parts as if they were one buffer.
 class Joined {
  public:
@@ -195,8 +184,12 @@ std::uint64_t ObjectWriter::add(std::uint64_t offset, Bytes object) {
   if (object.size() >= kLeastForThreads) {
     return add_in_parallel(offset, object.size(), std::span(&object, 1));
   }
-  const auto sums =
-      hash_blocks(object, [&](Extent block) { write(offset + block.offset, block.of(object)); });
+  std::vector<std::uint64_t> sums(layout.data_blocks());
+  for (std::uint32_t index = 0; index < sums.size(); ++index) {
+    const Extent block = layout.extent(index);
+    sums[index] = checksum_of(block.of(object));
+    write(offset + block.offset, block.of(object));
+  }
   return add_list(offset + layout.extent(layout.root()).offset, sums);
 }
 

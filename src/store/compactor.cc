@@ -39,7 +39,8 @@ std::vector<Copy*> Mover::movable_from(std::uint64_t offset) {
 
 void Mover::begin_slide(Copy& copy, Extent hole) {
   allocator_.take(hole, hole);
-  note_moved(copy, hole.offset);
+  copy.own.extent.offset = hole.offset;
+  (copy.is_idle() ? idle_ : cache_).index(copy);
   move_ = {&copy, hole.length};
   ++moves_begun_;
 }
@@ -57,11 +58,6 @@ std::uint64_t Mover::slide_on(std::uint64_t bytes) {
 void Mover::end_move() {
   const Move move = std::exchange(move_, {});
   allocator_.release({move.copy->own.extent.end(), move.distance});
-}
-
-void Mover::note_moved(Copy& copy, std::uint64_t offset) {
-  copy.own.extent.offset = offset;
-  (copy.is_idle() ? idle_ : cache_).index(copy);
 }
 
 Compactor::Compactor(Store& store) : store_(store), mover_(store.mover()) {}

@@ -61,7 +61,6 @@ class Mover {
   };
 
   void end_move();
-  void note_moved(Copy& copy, std::uint64_t offset);
 
   MutableBytes memory_;
   Allocator& allocator_;

@@ -58,8 +58,8 @@ std::optional<SpillBuffers::Block> SpillBuffers::Reader::find(
   return std::nullopt;
 }
 
-void SpillBuffers::Reader::leave_first() {
-  if (++next_ == batch_->items.size()) batch_.reset();
+void SpillBuffers::Reader::advance() {
+  if (batch_ && ++next_ == batch_->items.size()) batch_.reset();
 }
 
 std::shared_ptr<SpillBuffers::Batch> SpillBuffers::begin(const std::deque<wire::Grant>& grants,

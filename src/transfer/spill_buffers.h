@@ -41,13 +41,10 @@ class SpillBuffers {
     std::optional<Block> find(const std::deque<wire::Grant>& grants);
 
     // The first grant has been answered, by whatever means.
-    void advance() {
-      if (batch_) leave_first();
-    }
+    void advance();
 
    private:
     friend class SpillBuffers;
-    void leave_first();
 
     SpillBuffers& spill_buffers_;
     std::function<void()> wake_;
