@@ -36,14 +36,14 @@ class Scatter final : public Request, public Ticking {
   void tick() override;
   Time since() const { return watchlist_.since(); }
 
-  // For drafts that may have to wait for room. False if it has refused them.
+  // Adds drafts that may have to wait for room. False if a failed destination has refused them.
   bool add(Drafts& drafts);
 
  private:
   void refuse(Drafts& drafts);
 
   Watchlist watchlist_{transfer_, context_.now};
-  std::vector<PeerId> failed_;  // And not named yet.
+  std::vector<PeerId> failed_;  // Failed destinations that the worker has yet to be told of.
   List<Drafts> drafts_;
 };
 

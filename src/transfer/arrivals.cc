@@ -9,7 +9,7 @@ namespace {
 constexpr std::size_t kOffersFromAll = 8192;
 constexpr std::size_t kFewestOffers = 16;
 constexpr std::uint64_t kShareLeftToReaders = 4;
-// For one sender, before the node turns to other things.
+// Bytes of one sender's cached copies that are checked in one flush.
 constexpr std::uint64_t kMostHashedAtOnce = 4 * kMiB;
 
 }  // namespace
@@ -35,7 +35,8 @@ Allocated Arrivals::OfferQueue::try_allocate() {
   return {};
 }
 
-// A push just waits. The sender withdraws what has a caller to answer to.
+// The offers stay in line. On Full, the sender withdraws those of scatters and placements, and a
+// plain push goes on waiting.
 bool Arrivals::OfferQueue::give_up() {
   arrivals.peers_.send(peer, wire::Full{settled_on_link + started});
   return false;
@@ -114,7 +115,7 @@ void Arrivals::start_more(OfferQueue& queue) {
   }
 }
 
-// For a primary that its owner would rather place elsewhere than wait for.
+// Why to refuse a primary at once, so that its owner places it elsewhere instead of waiting.
 Failure Arrivals::decline(const Arrival& arrival) const {
   if (!arrival.is_primary()) return {};
   if (context_.draining) return failure_here(ErrorCode::kNodeUnreachable, Cause::kDraining);
@@ -280,7 +281,8 @@ Failure Arrivals::make_visible(Arrival& arrival) {
       !store_.is_within_quota(ref.id.owner, arrival.copy->layout().footprint())) {
     return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
   }
-  // What is a primary when it is published is not reported.
+  // publish() does not report a primary. The owner has recorded a scattered object already, but
+  // must be told of a placed one.
   if (arrival.offer.keep == wire::Keep::kScattered) store_.make_primary(arrival.copy);
   leases_.publish(arrival.copy, ref.owner_node);
   if (arrival.is_primary()) store_.make_primary(arrival.copy);

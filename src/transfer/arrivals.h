@@ -57,8 +57,8 @@ class Arrivals {
     bool gave_way = false;
   };
 
-  // One sender's offers. It claims room for those that it has, and then goes to the back of the
-  // line.
+  // One sender's offers. The queue takes room for the offers that it has, and then goes to the back
+  // of Admission's line.
   struct OfferQueue final : AllocationRequest, ListHook<OfferQueue> {
     OfferQueue(Arrivals& of, PeerId id) : arrivals(of), peer(id) {}
     Allocated try_allocate() override;
@@ -68,13 +68,13 @@ class Arrivals {
     Arrivals& arrivals;
     PeerId peer;
     std::deque<Arrival> offers;
-    std::size_t started = 0;  // So many at the front.
+    std::size_t started = 0;  // How many offers, from the front, have room or have failed.
     std::uint64_t settled_on_link = 0;
 
     // Nothing is shown after a refusal until the sender has noted it. Were it lost in a reset, that
     // object would be offered again, and might then arrive out of order.
     std::uint64_t unnoted_refusals = 0;
-    std::optional<Detector::Watch> watch;  // Meanwhile.
+    std::optional<Detector::Watch> watch;  // On the sender, while a refusal is unnoted.
   };
 
   // Keeps a large fetch going after a reset, for the same offer to join when it is made again.
@@ -110,7 +110,7 @@ class Arrivals {
   StableMap<PeerId, OfferQueue> queues_;
   std::size_t busy_queues_ = 0;
   List<OfferQueue> changed_;
-  List<OfferQueue> checking_;  // To go on with at the next flush.
+  List<OfferQueue> checking_;  // Their hashing goes on at the next flush.
   std::deque<Interrupted> interrupted_;
 };
 

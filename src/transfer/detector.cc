@@ -8,10 +8,11 @@ namespace {
 constexpr std::size_t kUsualLink = 0;
 constexpr std::size_t kProbeLink = 1;
 
-// For a party that may hold up a verdict while it answers, but has no time to be away.
+// See short_expiry().
 constexpr Ticks kShortPatience = 2;
 
-// By this time a cut of half a timeout is over.
+// A ping on a backed-up link is repeated only after this long, when a partition of half a timeout
+// is over.
 constexpr Ticks kRepeatIfBackedUp = (kTicksPerTimeout / 2) + 1;
 
 std::size_t index_of(PeerId link) { return is_probe_link(link) ? kProbeLink : kUsualLink; }
@@ -144,7 +145,7 @@ void Detector::on_proof(const Party& party, Time asked) {
 }
 
 void Detector::on_pong(PeerId link, std::optional<OwnerId> owner, Time asked) {
-  if (asked > context_.now) return;  // It answers an earlier life, whose clock was another.
+  if (asked > context_.now) return;  // The ping was sent before this node restarted.
   const Party party{peer_at(link), owner};
   on_proof(party, asked);
   if (!is_probe_link(link)) {
@@ -167,7 +168,8 @@ void Detector::on_dial(PeerId link) {
   if (!is_probe_link(link)) node_at(link).dialed = context_.now;
 }
 
-// A lost ping is replaced at once: after a cut, there is no time left to wait for the next.
+// A ping that was lost with its link is sent again at once: after a partition, the next regular one
+// could come too late.
 void Detector::on_reset(PeerId link, Cause cause) {
   Node& node = node_at(peer_at(link));
   const bool is_refusal = !is_probe_link(link) && cause == Cause::kRefused;
@@ -185,8 +187,9 @@ void Detector::on_reset(PeerId link, Cause cause) {
 }
 
 // An open ping is repeated, because only sending reveals a connection that the far end has dropped.
-// A crowd must do that seldom, or its pings could come faster than they can be answered. The probe
-// link is for a ping that has something ahead of it, which is true of few peers at a time.
+// Repeats are slow, or a crowd's pings could come faster than one node can answer them. A ping goes
+// on the probe link too only if traffic may be queued ahead of it, which is true of few peers at a
+// time.
 void Detector::probe_if_due(Record& record) {
   const PeerId node = record.party.node;
   if (node == kSelf && !record.party.owner) record.due = context_.ticks + kProbeAfter;
@@ -211,7 +214,7 @@ void Detector::ping(Record& record, PeerId link) {
   peers_.send(link, wire::NodePing{sent});
 }
 
-// The waits are set aside first, since one that is told may end or start others.
+// The expired waits are collected first, since a callback may end or start other waits.
 void Detector::fail_expired_waits(Record& record) {
   List<Wait> expired;
   for_each_member(record.waits, [&](Wait& wait) {

@@ -29,8 +29,8 @@ class Detector {
  public:
   // A party is probed this long after its last proof.
   static constexpr Ticks kProbeAfter = 3;
-  // It has failed when a proof is this overdue. That outlasts an outage of half a timeout and the
-  // reconnection after it, and leaves time for the error to reach the caller.
+  // A party has failed when its proof is this overdue. That outlasts an outage of half a timeout
+  // and the reconnection after it, and leaves time for the error to reach the caller.
   static constexpr Ticks kPatience = 15;
 
   // While one exists, its party is probed. Silence is counted only for that long, so idle nodes say
@@ -50,7 +50,8 @@ class Detector {
     Record& record_;
   };
 
-  // A call that cannot go on without a party. It too keeps that party probed.
+  // A call that cannot go on without a party, and is told if that party fails. Like a Watch, it
+  // keeps the party probed.
   class Wait : public ListHook<Wait> {
    public:
     // The wait is over by then. The failure's code is kOwnerDied or kNodeUnreachable.
@@ -69,15 +70,19 @@ class Detector {
   // `since` is when the call began. If the party has already failed that call, this gives the
   // failure instead of waiting. With kNever, only word that the owner has ended fails the call.
   [[nodiscard]] Failure wait(Wait& wait, const Party& party, Time since);
-  // Probes the party now, instead of when its last proof has aged. REQUIRES: it is being probed.
+  // Probes the party now, instead of when its last proof has aged.
+  // REQUIRES: a Watch or a Wait exists for the party.
   void probe_now(const Party& party);
 
-  // The tick at which the party fails a call that began at `since`, unless a proof comes first. A
-  // call must itself wait through a silence, since it may have begun just after a heal.
+  // The tick at which the party fails a call that began at `since`, unless a proof comes first.
+  // Silence from before `since` does not count, because a partition may have healed just before the
+  // call.
   Ticks expiry(const Watch& watch, Time since) const;
-  // The same for a party that is awaited only until it has been suspect for a tick.
+  // An earlier expiry, for a party that is worth waiting for only while it answers: about two ticks
+  // after its proof is due, but never less than kPatience after `since`.
   Ticks short_expiry(const Watch& watch, Time since) const;
-  // Whether silence alone has failed such a call.
+  // Whether a call that began at `since` has sat through kPatience of the node's silence. A refused
+  // connection does not count.
   bool has_timed_out(PeerId node, Time since) const {
     return overdue(node) >= kPatience && context_.tick_at(since) + kPatience <= context_.ticks;
   }
@@ -89,9 +94,9 @@ class Detector {
   bool owes_proof(const Watch& watch) const;
   // A probe has gone unanswered for about a tick. That is a reason to look elsewhere, and no more.
   bool is_suspect(PeerId node) const;
-  // The last dial to it failed outright, and it has given no proof since.
+  // The last dial to the node failed outright, and the node has given no proof since.
   bool is_unreachable(PeerId node) const;
-  // The last pong on its usual link was slow to come.
+  // The last pong on the node's usual link was slow, so that link has a long queue.
   bool is_backed_up(PeerId node) const;
   // Whether a ping is open on that link.
   bool is_probing(PeerId link) const;
@@ -131,7 +136,10 @@ class Detector {
 
     Record record;
     StableMap<OwnerId, Record> owners;
-    Time heard = Time::min();  // On the usual link. That is no proof, only a sign of a queue.
+    // The last message on the usual link. It is no proof of life, but shows that a late pong may be
+    // queued.
+    Time heard = Time::min();
+    // When the last pong came, if it was slow. See is_backed_up().
     Time late_answer = Time::min();
     Time dialed = Time::min();
     Time refused = Time::min();      // When a dial began that was refused, if no proof is later.

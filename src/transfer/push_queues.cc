@@ -80,7 +80,8 @@ bool PushQueues::on_refused(PeerId peer, const wire::Refused& refused) {
   return true;
 }
 
-// It gave up on this node during a pause or a cut, which is no reason for the push to fail.
+// The destination gave up on this node during a pause or a partition. That is no reason for the
+// push to fail.
 bool PushQueues::takes_us_for_dead(const Entry& entry, const Failure& why) const {
   if (entry.is_void() || why.node != context_.settings.self || !why.is_silence()) return false;
   const Pin& staged = entry.item().staged;
@@ -158,7 +159,8 @@ void PushQueues::on_reset(PeerId peer) {
   note_if_empty(*queue);
 }
 
-// A refusal does not hasten this, since a push to a node that restarts in time still succeeds.
+// A refused connection does not fail a push early, since a push to a node that restarts in time
+// still succeeds.
 std::vector<PeerId> PushQueues::tick() {
   std::vector<PeerId> silent;
   for (Queue& queue : active_) {
@@ -168,7 +170,7 @@ std::vector<PeerId> PushQueues::tick() {
   return silent;
 }
 
-// Fails the pushes whose calls began at such a time. True if there were any.
+// Fails the pushes whose start time satisfies `is_due`. True if there were any.
 template <class Predicate>
 bool PushQueues::fail_if(Queue& queue, Predicate is_due) {
   const Failure failure = detector_.blame(ErrorCode::kNodeUnreachable, queue.peer);

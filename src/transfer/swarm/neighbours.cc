@@ -45,7 +45,8 @@ void Swarm::ask_holder() {
   ask_again(*source, is_lonely);
 }
 
-// While blocks are landing, many relays have some object that this node lacks.
+// Many relays hold some of the swarm's objects, so the peer is subscribed to only if the swarm
+// needs a new holder, and has room or is starving.
 void Swarm::consider(PeerId peer) {
   if (const Source* source = find_source(peer)) return promote_if_needed(*source);
   if (!has_healthy_holder() && (has_room() || !is_fed())) subscribe(peer);
@@ -68,7 +69,7 @@ void Swarm::subscribe(PeerId peer, bool wants_neighbours) {
   ask_again(source, wants_neighbours);
 }
 
-// One question at a time, or a whole swarm's would bury a source whose link is slow.
+// At most one Subscribe is open for each source, or a whole swarm's would flood a slow link.
 void Swarm::ask_again(Source& source, bool wants_neighbours) {
   if (source.asked_at != kNever) return;
   source.asked_at = tools_.context.now;
@@ -172,7 +173,8 @@ void Swarm::drop_displaced() {
 }
 
 // When the holder is slow the whole swarm starves, and answering it makes the holder slower still.
-// So only a node that is short of neighbours is in a hurry.
+// So a starving node recruits once in a timeout. Only one that is short of neighbours starts
+// sooner, with exponential backoff.
 void Swarm::tick() {
   for (auto next = sources_.begin(); next != sources_.end();) {
     Source& source = *next++;
@@ -188,8 +190,9 @@ void Swarm::tick() {
   if (std::exchange(has_gap_, false) || (starved >= kBriefly && is_its_turn)) recruit();
 }
 
-// Those that everyone goes to first know the whole swarm, and may have a slot by now. Failing
-// those, any neighbour.
+// Asks for more neighbours. The holder, and the sources that turned this node away, are asked
+// first: they know the most members, and may have a slot by now. Otherwise a random neighbour is
+// asked.
 void Swarm::recruit() {
   std::vector<Source*> neighbours;
   const bool is_desperate = starved_for() >= kRecruitEvery * kPatientRounds;

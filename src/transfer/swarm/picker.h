@@ -24,8 +24,7 @@ class Picker {
   void count_copy(std::uint32_t block);
   void forget_copies(const Bitmap& blocks);
 
-  // These REQUIRE a bitmap of as many blocks.
-  // Looks from `likely` on first.
+  // These REQUIRE a bitmap of as many blocks. The search starts at `likely`.
   bool wants_any(const Bitmap& offered, std::uint32_t likely) const;
   std::optional<std::uint32_t> first_from(std::uint32_t block, const Bitmap& offered) const;
   std::optional<std::uint32_t> pick(const Bitmap& offered, Random& random) const;
@@ -33,7 +32,7 @@ class Picker {
  private:
   Bitmap wanted_;
   std::vector<std::uint16_t> copies_;  // Among the neighbours that are not whole.
-  // By number of copies, the blocks that have no more. Commoner ones are all alike.
+  // Element n has the blocks with at most n copies. Commoner blocks are not ranked.
   std::array<Bitmap, 5> with_at_most_;
 };
 

@@ -109,7 +109,7 @@ std::optional<Range> Swarm::choose(Source& source) {
   Range range = member->range_of(block);
   range.swarm = key();
   range.unit = *unit;
-  // A list that nobody else is reading may still have objects that many are.
+  // Even if no other node reads this list, single objects in it may be popular.
   range.is_referable = range.is_referable && is_shared() && sources_.size() == 1;
   return range;
 }
@@ -145,8 +145,8 @@ void Swarm::ask_for_more(Source& source) {
 }
 
 // Each source has a share of the window, or it would all collect at the slowest. Those that answer
-// sooner have shorter queues, so they are asked for more. A seeder is not held to that, since the
-// whole swarm waits for what it sends.
+// sooner have shorter queues, so they are asked for more. A seeder always gets a full share, since
+// the whole swarm waits for what it sends.
 std::uint64_t Swarm::share_of(const Source& source) const {
   const std::uint64_t piece = std::max<std::uint64_t>(subscription_.unit_bytes, kRunBytes);
   const auto feeders = std::max<std::size_t>(std::ranges::count_if(sources_, &Source::feeds), 1);
@@ -159,8 +159,8 @@ std::uint64_t Swarm::share_of(const Source& source) const {
   return static_cast<std::uint64_t>(pieces) * piece;
 }
 
-// The weights average one. They go by the cube, since a share is only a few whole pieces, and less
-// would seldom change it.
+// A source's weight is the inverse cube of its latency, scaled so that the weights average one. A
+// share is only a few whole pieces, so a lower power would seldom change it.
 double Swarm::weight_of(const Source& source) const {
   const std::chrono::duration<double> own = tools_.receiver.latency_of(source);
   double sum = 0;
@@ -185,7 +185,7 @@ void Swarm::wake_sources() {
 // Landing
 
 void Swarm::on_piece(Source& source, const Landed& piece) {
-  Member& member = *part_of(piece.unit).member;  // One that leaves revokes its grants.
+  Member& member = *part_of(piece.unit).member;  // Not null: leaving revokes its grants.
   if (piece.missing || !member.land(source, piece)) {
     want_again(piece.unit);
     if (piece.missing == wire::Holds::kReferred || !(piece.missing || source.is_faulty())) return;
@@ -320,7 +320,7 @@ void Swarm::note_holds(Source& source, wire::Holds holds) {
 
 void Swarm::on_have(PeerId peer, const wire::In<wire::Have>& have) {
   Source* source = find_source(peer);
-  // One that comes before the answer was meant for an earlier subscription.
+  // A Have that comes before the Availability belongs to an earlier subscription.
   if (source == nullptr || source->state == Source::State::kAsked) return;
   const auto known = source->has.words();
   if (have.first_word > known.size() || have.items.size() > known.size() - have.first_word) return;

@@ -24,9 +24,9 @@ class Swarm : public ListHook<Swarm> {
   struct Source;
 
  public:
-  // An object this large keeps a swarm busy by itself, whatever else its readers want with it.
+  // An object this large always has a swarm of its own, whichever list it is read in.
   static constexpr std::uint64_t kLeastForOwnSwarm = 16 * kMiB;
-  // Choosing a block costs time in proportion to this.
+  // The most blocks in a shared swarm. Choosing a block costs time in proportion to their number.
   static constexpr std::uint64_t kMostSharedBlocks = 32768;
 
   // One of the objects that the swarm fills.
@@ -38,7 +38,7 @@ class Swarm : public ListHook<Swarm> {
     virtual bool land(Want& from, const Landed& piece) = 0;
     // The holder cannot give the object, or any peer says that it was freed.
     virtual void on_refused(const Want& by, wire::Holds holds, Time asked) = 0;
-    // It has had to leave a shared swarm, and must go on by itself.
+    // The member has been removed from a shared swarm, and must be fetched by itself.
     virtual void on_released() = 0;
 
     Swarm* swarm() const { return swarm_; }
@@ -117,12 +117,13 @@ class Swarm : public ListHook<Swarm> {
     bool feeds() const { return state == State::kServing && !is_displaced; }
 
     Swarm& swarm;
-    std::optional<Detector::Watch> watch;  // Not on the holder, until it gives a slot.
+    std::optional<Detector::Watch> watch;  // The holder is watched only once it gives a slot.
     State state = State::kAsked;
     wire::Holds holds = wire::Holds::kNothing;
-    Time asked_at = kNever;  // Of a subscription that it has not answered.
+    Time asked_at = kNever;  // When the unanswered Subscribe was sent, if there is one.
     bool asked_for_more = false;
-    bool is_displaced = false;  // By nearer neighbours. It goes once its pieces have landed.
+    // Nearer neighbours have replaced it. It is removed once its pieces have landed.
+    bool is_displaced = false;
     Bitmap has;
     // Small objects are taken in runs, so that they travel and are announced together.
     std::uint32_t run_end = 0;
@@ -164,6 +165,7 @@ class Swarm : public ListHook<Swarm> {
   bool has_room() const;
   bool is_on_rings(const Source& source) const;
   Rings rings() const;
+  // Ticks since a block last landed.
   Ticks starved_for() const { return tools_.context.ticks - last_block_tick_; }
   void on_introduced(std::span<const wire::Introduction> others);
   void drop_displaced();
@@ -174,7 +176,7 @@ class Swarm : public ListHook<Swarm> {
   PeerId holder_;
 
   std::vector<Member*> members_;
-  std::vector<std::uint32_t> first_units_;  // Of each member's data.
+  std::vector<std::uint32_t> first_units_;  // The first data unit of each member.
   std::vector<std::uint32_t> rooted_;       // The members that have a root, in order.
   wire::Subscribe subscription_;
   Bitmap landed_;
@@ -186,10 +188,12 @@ class Swarm : public ListHook<Swarm> {
   Ticks last_block_tick_;
 
   std::list<Source> sources_;
+  // Former sources. An introduction to one is ignored, unless the swarm is starving.
   std::vector<PeerId> passed_over_;
-  std::vector<PeerId> barred_;  // They keep sending bad bytes.
+  std::vector<PeerId> barred_;  // Peers that keep sending bad bytes.
   Ticks phase_;                 // So that a starving swarm does not ask all at once.
   bool are_rings_reviewed_ = true;
+  // A neighbour has gone or fallen silent, so recruit() is due.
   bool has_gap_ = false;
 };
 
@@ -218,7 +222,7 @@ class Swarms {
 
   struct Entry {
     std::unique_ptr<Swarm> swarm;
-    std::optional<PeerId> counted_at{};  // The holder in whose line it runs.
+    std::optional<PeerId> counted_at{};  // The holder whose limit it counts against, once it runs.
   };
 
   void run_waiting(PeerId holder);

@@ -7,7 +7,8 @@ namespace plasmid {
 namespace {
 
 constexpr int kStrangers = 3;
-// Each may keep a table alive. A peer that is turned away asks again when it starves.
+// Bounds the tables that one peer can keep alive. A peer that is turned away asks again when it
+// starves.
 constexpr std::size_t kMostSlotsForPeer = 1024;
 
 // What a seeder shows in one round trip, to all its subscribers together: enough to fill a fast
@@ -66,8 +67,9 @@ bool Uploads::on_subscribe(PeerId peer, const wire::Subscribe& request, const Bi
   return has_slot;
 }
 
-// A slot that is not being used goes to the newcomer, so that frozen nodes cannot hold them all.
-// One that waits for this node is in use, or a slow link would come to be sending to everyone.
+// A slot that is not being used goes to the newcomer, so that frozen nodes cannot hold them all. A
+// slot whose peer is waiting for this node's pieces counts as used. Otherwise a node with a slow
+// link would end up sending to everyone.
 bool Uploads::take_slot(Table& table, PeerId peer, std::size_t slots, wire::Holds holds) {
   if (table.slots.size() < slots) {
     table.slots.push_back({peer, context_.now});
@@ -102,7 +104,8 @@ Uploads::Slot* Uploads::slot_to_yield(Table& table, PeerId newcomer) const {
   return &*std::ranges::find_if_not(table.slots, is_near, &Slot::peer);
 }
 
-// One who asks again has found its neighbours wanting, so it gets the next ones, and a few others.
+// A peer that asks again is short of neighbours, so it also gets the second nearest, and a few at
+// random.
 std::vector<wire::Introduction> Uploads::introductions(const Table& table, PeerId peer) {
   const bool again = table.askers.contains(peer);
   std::vector<PeerId> others = table.askers.around(peer, again ? 2 : 1);
