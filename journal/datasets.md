@@ -25,6 +25,19 @@ so the first job would wait out a heartbeat, and idle copies would cost traffic 
 
 Instead, a keeper that knows of no copy polls all members. That is 600 small messages for a dataset that is not in use anywhere. It needs no replicated state, so one keeper is enough, and the next in the ranking takes over from nothing.
 
+### Whose word fails a call
+At first a node believed its keeper. That is wrong when two nodes cannot talk but both reach the rest, and no fault test made such a cut. With a holder cut off from four of nine nodes, 12 of 40 opens on a node
+that reached it raised `ObjectLost`. With the putting node cut off in the same way, 14 of 40 puts with two copies raised `StoreFull`, after up to 6 timeouts.
+
+| Option | What it costs | |
+|---|---|---|
+| No keepers: every reader polls all members | 600 readers send 360,000 polls, and may form several swarms | Not built |
+| Only a reader whose keeper found no copy polls for itself | A put still waits 0.7 timeouts for each chosen node that cannot reach it, and fails if its keeper cannot reach enough nodes | Not built |
+| **A keeper's good news is used, and only a node's own poll can fail its call** | Each reader of a lost dataset polls all members. A put with several copies may cost a second poll, when the usual keeper takes over | Built |
+
+So a put or a drain is its own keeper from the start, and chooses only nodes that it can reach. A reader becomes its own keeper when it hears of no copy, or when the named holder is silent for six beats (0.3 timeouts).
+All 80 calls above now succeed, each within 0.2 timeouts. Paths are left as they were, since a wrong "nobody has it" costs only a second read of the master copy.
+
 ### How to notice a changed file
 Git distrusts a file whose time is as new as its index. That compares two clocks, and a file server does not share ours. The loader instead waits for one tick of the filesystem's clock after its `stat`: 20 ms, or 2 s if times have no fraction.
 Every later change then shows in a second `stat`. Files that last changed over five minutes ago need no wait.
@@ -85,5 +98,7 @@ That cost a few per cent with cores to spare, and 30% for six nodes on 14 cores.
 - **That a broken link to a keeper means that it failed.** Two nodes that dial each other at once break one of their links, and a poll makes that likely. Four new nodes then had two keepers, and read the master copy twice, in 23 runs of 40.
   Now only a refused connection or silence passes a node over: 0 of 40.
 - **That any change in a fetch's count of bytes is progress.** A failed fetch forgets its blocks, so its reader waited a second time, and heard `ObjectLost` after 1.5 timeouts in 9 runs of 24. Now only growth counts: 0 of 24.
+- **That only a keeper's bad news needed checking.** A keeper that kept naming a holder also kept extending the deadline of a reader that could not reach that holder. Checking only after the fetch had failed gave `ObjectLost`
+  after up to 1.35 timeouts. The reader now polls a holder while its fetch stands still, and only its own contact extends the deadline: about 0.7 timeouts.
 - **That each worker could have a second socket for bundles' descriptors.** Admitting a worker then took two more descriptors, and a test of nodes that are short of them failed. Each `Open` then brought its own socket.
 - **That `send_file` could have a default body.** The resident owner's wrapper went without one, and every real open failed. The simulator passed, because its workers did not yet look at the answer.

@@ -123,6 +123,10 @@ fails such a request now. The simulator had demanded an answer during the pause.
 Found by the fault test, and reproduced in 12 of 120 tries by killing a dataset's keeper during a put. The next keeper did not yet know the dataset's size, and nodes answered a poll without a size
 with "no room". An unknown size no longer counts as too large (0 of 180). A keeper may now order a copy from a node that proves to be full.
 
+### Datasets failed when one pair of nodes could not talk
+Found by the independent check of the promises. With one holder cut off from four of nine nodes, 12 of 40 opens on a node that reached the holder raised `ObjectLost`, and 14 of 40 puts with two copies raised `StoreFull`.
+Repairs and drains could stall, and a reader that was itself cut off from the only holder heard so late. Each node took its keeper's view of who answers for its own. [It now asks for itself](../datasets.md#whose-word-fails-a-call).
+
 ## Late errors
 The error was right, but came after the timeout.
 

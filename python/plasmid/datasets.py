@@ -43,7 +43,10 @@ def put(
 
 
 def free(store: Store, name: str, timeout: float | None = None) -> None:
-    """Removes every copy of a dataset that was put. Whoever has it open keeps its files."""
+    """Removes every copy of a dataset that was put. Whoever has it open keeps its files.
+
+    Raises NodeUnreachable if this node is cut off from all the others. It goes on telling them.
+    """
     _native.free_dataset(store, name, timeout)
 
 

@@ -30,20 +30,34 @@ void Dataset::on_progress(Use& loader, bool has_finished) {
   image_->on_loaded();
 }
 
+// A path has no bad news, since its master copy can always be read again.
+bool Dataset::is_bad_news(const Advice& advice) const {
+  if (key_.is_path()) return false;
+  if (is_whole()) return is_primary_ && advice.stuck != ErrorCode{};
+  return advice.step >= Step::kNoneAnswered;
+}
+
 bool Dataset::on_advice(const Address& from, const wire::In<Advice>& advice) {
   if (from != keeper_) return true;
+  if (from != site_.self() && is_bad_news(advice)) {
+    turn_to(site_.self());
+    return true;
+  }
   unanswered_since_.reset();
   count_ = static_cast<const Advice&>(advice);
   search_.step = advice.step;
   if (advice.step != Step::kFetch) {
     search_.source.reset();
+    search_.holder.reset();
     search_.has_found_none = search_.has_found_none || advice.step >= Step::kNoneAnswered;
     return true;
   }
-  search_.last_seen = site_.beats();
+  if (std::exchange(search_.holder, advice.image.home) != advice.image.home) {
+    search_.holder_named = site_.beats();
+  }
   search_.has_found_none = false;
-  const bool has_failed = std::ranges::count(search_.failed, advice.image.id) > 0;
-  if (advice.items.empty() || has_failed || advice.image.id.owner == images_.owner()) return true;
+  if (advice.items.empty() || has_failed(advice.image) || advice.image.id.owner == images_.owner())
+    return true;
   const Source source{advice.image,
                       {{advice.items.begin(), advice.items.end()}, advice.unpacked_bytes}};
   if (!source.shape.is_sound() || source.shape.image_size() != source.image.size) return false;
@@ -51,9 +65,11 @@ bool Dataset::on_advice(const Address& from, const wire::In<Advice>& advice) {
   return true;
 }
 
-void Dataset::on_keep(bool as_primary) {
+// The keeper that gave the order knows a source, and is waiting to hear of the new primary.
+void Dataset::on_keep(const Address& from, bool as_primary) {
   if (as_primary && !is_wanted()) search_.last_seen = site_.beats();
   is_primary_ = as_primary;
+  if (as_primary && from != keeper_) turn_to(from);
 }
 
 void Dataset::advance() {
@@ -164,9 +180,9 @@ void Dataset::start_fetch_or_load() {
 
 // Silence fails a waiter only if that waiter has sat through it.
 void Dataset::fail_if_lost() {
-  if (!search_.has_found_none || is_in(Stage::kFetching) || is_in(Stage::kInstalling)) return;
+  if (!search_.has_found_none || is_in(Stage::kInstalling)) return;
   const auto has_waited_out = [&](Beats since) {
-    return search_.step == Step::kNoneExists ||
+    return (search_.step == Step::kNoneExists && !is_in(Stage::kFetching)) ||
            site_.beats() - std::max(since, search_.last_seen) >= site_.patience();
   };
   const Error lost = search_.has_met_damage
@@ -235,7 +251,18 @@ void Dataset::send_copy(const Address& to, wire::Tag tag) const {
              contents.label);
 }
 
+bool Dataset::awaits_primaries() const {
+  if (key_.is_path() || !is_whole()) return false;
+  return std::ranges::any_of(waiters_, &Use::is_put) || (is_primary_ && site_.is_draining());
+}
+
 void Dataset::report(bool even_if_unchanged) {
+  if (awaits_primaries() && keeper_ != site_.self()) {
+    // The former keeper must not go on counting a primary that has begun to drain.
+    if (const auto former = std::exchange(keeper_, site_.self())) send_status(*former, false);
+    unanswered_since_.reset();
+    even_if_unchanged = true;
+  }
   const Status latest = status();
   if (std::exchange(reported_, latest) == latest && !even_if_unchanged) return;
   if (latest.asks == Asks::kNothing) {
@@ -267,8 +294,11 @@ std::vector<Address> Dataset::next_keepers() const {
   return next;
 }
 
-void Dataset::on_heard(const Address& node) {
+void Dataset::on_heard(const Address& node, const Status& status) {
   if (unanswered_since_) answering_.insert(node);
+  if (status.stage == Status::Stage::kWhole && !has_failed(status.image)) {
+    search_.last_seen = site_.beats();
+  }
 }
 
 void Dataset::ask_again(const Address& peer) {
@@ -292,11 +322,20 @@ void Dataset::watch_keeper() {
   }
 }
 
+// The keeper gets time to name another holder first, so that a holder's death does not make every
+// reader take a census.
+void Dataset::watch_holder() {
+  const Beats silence = site_.beats() - std::max(search_.last_seen, search_.holder_named);
+  if (silence >= kAskEvery) site_.send(*search_.holder, wire::DatasetPoll{key_});
+  if (silence >= kAskEvery + kAnswerWithin && keeper_ != site_.self()) turn_to(site_.self());
+}
+
 // A holder that is at rest goes back to the head of the ranking, in case that has recovered.
 void Dataset::on_beat() {
   if (unanswered_since_) watch_keeper();
+  if (search_.holder && !key_.is_path()) watch_holder();
   if (reported_.asks == Asks::kNothing) return;
-  const bool is_at_rest = is_whole() && waiters_.empty() && !(is_primary_ && site_.is_draining());
+  const bool is_at_rest = is_whole() && !awaits_primaries();
   const Beats at_rest = is_primary_ ? kPrimaryReportsEvery : kCacheReportsEvery;
   if (site_.beats() - reported_at_ < (is_at_rest ? at_rest : kAskEvery)) return;
   if (is_at_rest && !unanswered_since_) keeper_.reset();

@@ -3,6 +3,10 @@
 // The node tells the dataset's keeper how things stand, whenever they change and again every few
 // beats, and follows the advice that comes back. The keeper is the first node in the key's ranking
 // that answers. This node is in the ranking too, so there always is one.
+//
+// The keeper and this node may reach different members, so only this node's own census can fail a
+// call here. For a dataset that was put, the node becomes its own keeper when the keeper has bad
+// news or names a holder that is silent, and while a put or a drain here waits for primaries.
 #pragma once
 
 #include <memory>
@@ -37,8 +41,8 @@ class Dataset {
   void on_progress(Use& loader, bool has_finished);
   // False if the advice is malformed.
   bool on_advice(const Address& from, const wire::In<Advice>& advice);
-  void on_keep(bool as_primary);
-  void on_heard(const Address& node);
+  void on_keep(const Address& from, bool as_primary);
+  void on_heard(const Address& node, const Status& status);
   void on_refused(const Address& peer);
   void ask_again(const Address& peer);
   void on_beat();
@@ -64,11 +68,13 @@ class Dataset {
   struct Search {
     Advice::Step step = Advice::Step::kWait;
     std::optional<Source> source;
+    std::optional<Address> holder;  // The one that the keeper has named.
+    Beats holder_named = 0;
     std::array<ObjectId, 4> failed{};
     std::size_t failures = 0;
     bool has_met_damage = false;
     bool has_found_none = false;  // Since it last had a source.
-    Beats last_seen = 0;          // When a copy was last known to exist.
+    Beats last_seen = 0;          // When this node last had bytes, or word from a holder.
     Beats last_progress = 0;      // Of the fetch or the load.
     std::uint64_t arrived_bytes = 0;
     bool is_loading = false;
@@ -77,8 +83,11 @@ class Dataset {
   bool is_in_use() const { return image_.use_count() > 1 || !waiters_.empty(); }
   bool is_wanted() const { return is_primary_ || !waiters_.empty(); }
   bool is_in(Image::Stage stage) const { return image_ && image_->stage() == stage; }
+  bool has_failed(const Ref& ref) const { return std::ranges::count(search_.failed, ref.id) > 0; }
   Use* find_loader();
   bool has_load_stalled() const;
+  bool is_bad_news(const Advice& advice) const;
+  bool awaits_primaries() const;
 
   void serve_waiters();
   void obtain();
@@ -94,6 +103,7 @@ class Dataset {
   void turn_to(const Address& keeper);
   std::vector<Address> next_keepers() const;
   void watch_keeper();
+  void watch_holder();
 
   Site& site_;
   Images& images_;

@@ -77,7 +77,7 @@ bool Datasets::on_status(const Address& from, const wire::In<Status>& status) {
     return true;
   }
   if (answer_if_freed(from, key)) return true;
-  if (Dataset* dataset = find_dataset(key)) dataset->on_heard(from);
+  if (Dataset* dataset = find_dataset(key)) dataset->on_heard(from, status);
   if (status.asks == Status::Asks::kNothing && !keepers_.contains(key)) return true;
   changed_.insert(key);
   return keepers_.try_emplace(key, site_, key).first->second.on_status(from, status);
@@ -96,7 +96,7 @@ void Datasets::on_poll(const Address& from, const wire::DatasetPoll& poll) {
 void Datasets::on_keep(const Address& from, const wire::KeepDataset& keep) {
   if (keep.key.is_path() || answer_if_freed(from, keep.key)) return;
   if (keep.as_primary == 0 || !site_.is_draining())
-    dataset_for(keep.key).on_keep(keep.as_primary != 0);
+    dataset_for(keep.key).on_keep(from, keep.as_primary != 0);
 }
 
 // A broken link says nothing about the node: two nodes that dial each other at once break one. So

@@ -5,7 +5,7 @@ import os
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, wait
 from pathlib import Path
 
@@ -76,7 +76,13 @@ class RelayedTestbed(Testbed):
             wire.bytes_a_second = None
 
     def cut(self, index: int, fault: str) -> Callable[[], None]:
-        wires = self.wires[index] + [row[index] for row in self.wires]
+        return self.separate(index, range(len(self.nodes)))
+
+    def separate(self, index: int, others: Iterable[int]) -> Callable[[], None]:
+        """Cuts only the links between one node and the others that are named."""
+        wires = [
+            w for other in others for w in (self.wires[index][other], self.wires[other][index])
+        ]
         for wire in wires:
             wire.open.clear()
 

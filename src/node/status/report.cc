@@ -167,7 +167,11 @@ constexpr std::array kMetrics{
     Metric{"late_peers", "Nodes that this one waits for, and that are silent or backed up."},
     Metric{"failed_reads", "Objects that a worker asked for and got an error for.", kCounter},
     Metric{"refusals_for_room", "Calls of workers that were refused room.", kCounter},
-    Metric{"bad_blocks", "Blocks that failed their checksum on arrival.", kCounter},
+    Metric{
+        "bad_blocks",
+        "Blocks that failed their checksum on arrival. Besides damage, a reader's long pause can "
+        "cause a few, since the sender reuses memory that is still queued for it.",
+        kCounter},
 };
 
 std::string heading(std::string_view name, std::string_view help, std::string_view type = "gauge") {
