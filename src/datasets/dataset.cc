@@ -187,7 +187,7 @@ void Dataset::fail_if_lost() {
   };
   const Error lost = search_.has_met_damage
                          ? Error{ErrorCode::kObjectCorrupt, "every copy that was found is damaged"}
-                         : Error{ErrorCode::kObjectLost, "no node that answers has a copy"};
+                         : Error{ErrorCode::kObjectLost, "no node in --peers answers with a copy"};
   for_each_member(waiters_, [&](Use& use) {
     if (has_waited_out(use.since)) reject(use, lost);
   });

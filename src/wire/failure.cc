@@ -92,8 +92,8 @@ Error not_sent(const Failure& failure) {
 Error never_fits(std::uint64_t needed, std::string_view node, std::uint64_t capacity) {
   return {
       ErrorCode::kStoreFull,
-      fmt::format("{} can never fit at once in the store of {}, which has {}; ask for less at a "
-                  "time (stream does), or start the node with a larger --store",
+      fmt::format("{} can never fit at once in the store of {}, which has {}; start the node "
+                  "with a larger --store, or use smaller objects, or fewer at once (see stream)",
                   format_size(needed), node, format_size(capacity))};
 }
 
