@@ -126,6 +126,11 @@ with "no room". An unknown size no longer counts as too large (0 of 180). A keep
 ### Datasets failed when one pair of nodes could not talk
 Found by the independent check of the promises. With one holder cut off from four of nine nodes, 12 of 40 opens on a node that reached the holder raised `ObjectLost`, and 14 of 40 puts with two copies raised `StoreFull`.
 Repairs and drains could stall, and a reader that was itself cut off from the only holder heard so late. Each node took its keeper's view of who answers for its own. [It now asks for itself](../datasets.md#whose-word-fails-a-call).
+### A probe link never opened across a long queue
+`test_the_job_across_hosts_outlives_a_relay_that_is_cut_off` once raised `OwnerDied` in its run without a fault. On its links of 5 Mbit/s the queues make a round trip
+last up to 1.35 s, and `--timeout` is 5 s. A dial had 8 ticks, or 2 s, for the two round trips of TCP's handshake and Plasmid's, so the probe link was abandoned with its Answer on the way.
+Each step of a dial now has its own 8 ticks. On a busy machine the same broadcast failed 7 times in about 70 runs before the fix, and once in about 215 after it.
+What remains is [known to break](../../docs/guarantees.md#known-to-break): the three round trips of a first probe can still outlast `0.75 T`.
 
 ## Late errors
 The error was right, but came after the timeout.

@@ -16,7 +16,7 @@ inline constexpr Ticks kTicksPerTimeout = 20;
 inline constexpr Ticks kBriefly = 2;        // A wait whose end fails nothing.
 inline constexpr Ticks kReportWithin = 3;   // The longest that a location report is held back.
 inline constexpr Ticks kAskAfter = 4;       // A question that may have been lost is put again.
-inline constexpr Ticks kConnectWithin = 8;  // For a handshake, and for TCP's acknowledgements.
+inline constexpr Ticks kConnectWithin = 8;  // For each step of a dial, and TCP's acknowledgements.
 inline constexpr Ticks kGiveUpAfter = 16;   // No lease lasts longer, nor a wait for one's own node.
 
 // A connection that breaks this soon may have been closed in favour of one that the peer dialed.

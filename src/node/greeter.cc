@@ -60,14 +60,17 @@ void Greeter::accept(os::Fd socket) {
 
 void Greeter::advance(Greeting& greeting, bool readable) {
   Connection& connection = greeting.connection;
+  const bool had_spoken = connection.has_spoken();
   const bool had_proved = connection.handshake().succeeded();
   const Cause failure = connection.shake_hands(greeting.socket.get(), readable);
   if (failure != Cause::kNone) return end(greeting, failure);
   greeting.socket.watch(true, connection.awaits_writable());
   if (connection.has_spoken()) greeting.hedge.socket = {};
-  // A peer that has proved the secret is alive, so TLS gets a time limit of its own. Otherwise busy
-  // nodes would throw away half-made connections, and spend yet more time on making them again.
-  if (greeting.dialed && !had_proved && connection.handshake().succeeded()) greeting.age = 0;
+  // Connecting, the Answer and TLS each get a time limit of their own. Otherwise busy nodes, or
+  // nodes on a congested link, would throw away half-made connections and never finish one.
+  const bool has_advanced =
+      had_spoken != connection.has_spoken() || had_proved != connection.handshake().succeeded();
+  if (greeting.dialed && has_advanced) greeting.age = 0;
   if (!connection.is_open()) return;
   // The secret may have been withdrawn since the Hello.
   if (!keyring_.accepts(connection.handshake().key())) return end(greeting, Cause::kReset);

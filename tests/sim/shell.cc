@@ -140,6 +140,7 @@ void Shell::tick() {
   strangers_.remove_if([](const auto& stranger) { return stranger->age > kTicksPerTimeout; });
   std::vector<PeerId> late;
   for (auto& [peer, line] : dials_) {
+    if (line->socket->is_established() && !std::exchange(line->has_connected, true)) line->age = 0;
     if (++line->age >= kConnectWithin) late.push_back(peer);
     if (line->age > 1) line->socket->hedge();
   }

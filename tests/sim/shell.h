@@ -49,6 +49,7 @@ class Shell final : public Links {
     std::shared_ptr<Socket> socket;
     Stage stage;
     Ticks age = 0;
+    bool has_connected = false;
     bool is_unanswered_dial = false;
     Time attached_at;
   };

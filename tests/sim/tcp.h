@@ -47,6 +47,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
 
   bool has_failed() const { return state_ == State::kBroken || (far_closed_ && unread_.empty()); }
 
+  bool is_established() const { return established_; }
   // Nothing was listening at the far end.
   bool was_refused() const { return was_refused_; }
   // Stands for what the dialer's Hello says.
