@@ -6,6 +6,7 @@
 # make docs     builds the documentation site into site/
 # make wheel    leaves in dist/ a manylinux wheel with the package and the command
 # make measure  measures all that docs/performance.md shows: root, 32 cores, 128 GB, an hour
+# make figures  rewrites the tables and plots of the documents from what was measured
 # make lint     checks formatting, static analysis and the shape of the code
 # make format   rewrites the sources in the project's style
 # make clean    removes all that was built, and .venv
@@ -20,7 +21,7 @@ CXX_SOURCES = $(shell find $(wildcard include src python tests bench examples cm
                            -name '*.h' -o -name '*.cc')
 
 .NOTPARALLEL:
-.PHONY: all help demo example docs wheel measure lint format clean \
+.PHONY: all help demo example docs wheel measure figures lint format clean \
         needs-build needs-docs needs-wheel needs-test \
         build-tests build-fuzzers test test-native test-cluster test-fuzz test-sanitized \
         soak soak-sim soak-fuzz soak-faults soak-sanitized soak-install
@@ -59,6 +60,9 @@ wheel: needs-wheel
 
 measure: needs-test all
 	$(BIN)/python bench/measure.py --commit $$(git describe --always --dirty --exclude '*')
+
+figures: needs-test
+	$(BIN)/python bench/performance.py
 
 test: lint docs test-native test-cluster test-fuzz test-sanitized
 

@@ -156,13 +156,13 @@ def describe_machine() -> str:
     return f"{os.cpu_count()} cores ({model[1] if model else 'unnamed'}) and {memory:.0f} GiB"
 
 
-def main() -> int:
+def main(arguments: list[str]) -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--commit", required=True, help="the one that is checked out")
     parser.add_argument("--rounds", type=int, default=3, help="each runs every case; default: 3")
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES), metavar="CASE")
     parser.add_argument("--output", type=Path, default=RESULTS / "one-machine.txt")
-    options = parser.parse_args()
+    options = parser.parse_args(arguments)
 
     failed = []
     with options.output.open("w", buffering=1) as results:
@@ -182,4 +182,4 @@ def main() -> int:
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(main(sys.argv[1:]))

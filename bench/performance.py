@@ -1,207 +1,264 @@
-"""Makes the plots and tables of docs/performance.md from the results in bench/results.
+"""Writes the results in bench/results into the documents. `make figures` runs it.
 
-    .venv/bin/python bench/performance.py
-    .venv/bin/python bench/performance.py --record current --commit HASH demo.json rack.json ...
-
-The second form first replaces one set of results with what `plasmid bench --json` wrote.
+It draws docs/plots, and replaces what stands between `<!-- NAME -->` and `<!-- end -->`.
 """
 
-import argparse
-import itertools
-import json
 import re
-import statistics
-from collections.abc import Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import matplotlib.style
 import numpy as np
-from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
 ROOT = Path(__file__).resolve().parent.parent
-RESULTS, DOCUMENT, PLOTS = ROOT / "bench/results", ROOT / "docs/performance.md", ROOT / "docs/plots"
+DOCUMENTS = [ROOT / "README.md", ROOT / "docs/performance.md"]
+MARKED = re.compile(r"(<!-- ([\w-]+) -->).*?(<!-- end -->)", re.DOTALL)
+NOISE = 1.15  # Medians that differ by less than this factor are a draw.
 
-RATIO, CPU = "over_wire_limit", "cpu_seconds_per_gb"
-MODES = ("cold", "warm")
-OURS, OTHERS = "#1f6fb4", {"ray": "#d9730d", "baseline": "#999999"}
+OURS, THEIRS = "#1f6fb4", "#9a9a9a"
 STYLE = {
     "axes.spines.top": False,
     "axes.spines.right": False,
+    "axes.titlesize": "medium",
     "figure.constrained_layout.use": True,
-    "figure.figsize": (8, 3),
     "legend.frameon": False,
     "svg.fonttype": "none",
     "svg.hashsalt": "plasmid",  # The same results make the same file.
 }
 
+JOBS = {
+    "rack": "`rack`: 18 nodes at 10 Gbit/s, a 3 GB index and 60,000 arguments",
+    "wide": "`wide`: 600 nodes at 100 Mbit/s, a 96 MB index and 64,000 arguments",
+    "swarm": "`swarm`: 1,000 nodes at 100 Mbit/s, a 48 MB index and 53,000 arguments",
+    "crumbs": "`crumbs`: 600 nodes on loopback, 2 million arguments and no index",
+    "rack-warm": "`rack`, with the index already there",
+    "racks": "`wide` in 15 racks, whose uplinks are oversubscribed 4:1",
+    "racks-hidden": "The same, if neither addresses nor `--rack` tell the racks apart",
+    "slow-links": "`wide` on 200 nodes, for the others when two have a quarter of the rate",
+    "fast-links": "`rack` on 8 nodes at 40 Gbit/s",
+    "rack-encrypted": "`rack` with `--encrypt`",
+    "wide-encrypted": "`wide` with `--encrypt`",
+}
+LINKS = {"10g": "3 GB at 10 Gbit/s", "1g": "300 MB at 1 Gbit/s"}
+BROADCASTERS = {  # The case, without its link, and the figure.
+    "Plasmid": ("mpi", "s"),
+    "Dask on Plasmid": ("dask", "s+"),
+    "Open MPI, tuned pipeline": ("mpi", "tuned"),
+    "Open MPI, default": ("mpi", "default"),
+    "Dask, with replicate()": ("replicate", "s"),
+    "Dask, default": ("dask", "s"),
+    "Ray, default": ("ray", "ray"),
+}
+GATHERS = {"shared": "all read one list from one node", "all-to-all": "each reads from all others"}
+CALLS = {
+    "put": "`put`",
+    "local": "`get` on the same node",
+    "remote": "`get` on another node",
+    "hot_put": "`put`, back to back",
+    "hot_local": "`get` on the same node, back to back",
+    "hot_remote": "`get` on another node, back to back",
+    "put_many": "Putting 4,000",
+    "get_many": "Getting those 4,000 on another node",
+    "release": "Letting go of those 4,000 values",
+    "large": "One `put` of 1 GB",
+}
+DASK_PROGRAMS = {
+    "chain": "A chain of `a + 1`",
+    "in_place": "A chain of `a += 1`",
+    "bag": "Queries of a bag",
+    "reduce": "Reductions of a persisted array",
+    "stencil": "A stencil",
+    "transpose": "`x + x.T`",
+    "rechunk": "A rechunk from rows to columns",
+    "tiny": "A tree of 4,096 tiny tasks",
+}
+
+Runs = np.ndarray  # One figure's value in each run.
+
 
 class Results:
-    """One file of bench/results: a commit, and rows under named columns."""
+    """A file of bench/results: `fact: text` lines, and a `case figure=value ...` line for a run."""
 
     def __init__(self, name: str) -> None:
-        stored = json.loads((RESULTS / f"{name}.json").read_text())
-        self.commit = stored["commit"]
-        self.rows = [dict(zip(stored["columns"], row, strict=True)) for row in stored["rows"]]
+        self.facts: dict[str, str] = {}
+        self._runs: dict[str, list[dict[str, str]]] = defaultdict(list)
+        for line in (ROOT / f"bench/results/{name}.txt").read_text().splitlines():
+            first, rest = line.split(" ", 1)
+            if first.endswith(":"):
+                self.facts[first[:-1]] = rest
+            else:
+                self._runs[first].append(dict(word.split("=") for word in rest.split()))
 
-    def column(self, name: str, **where: object) -> list:
-        """Its values in the rows that match, leaving out those that do not apply."""
-        rows = (row for row in self.rows if where.items() <= row.items())
-        return [row[name] for row in rows if row[name] is not None]
-
-    def cases(self) -> list[dict]:
-        """Each profile and mode, once."""
-        pairs = itertools.product(dict.fromkeys(self.column("profile")), MODES)
-        cases = [{"profile": profile, "mode": mode} for profile, mode in pairs]
-        return [case for case in cases if self.column("seconds", **case)]
-
-
-def rows_of(output: dict) -> Iterator[dict]:
-    """A row for each run of `bench job`, or for each sample of a clean `bench broadcast`."""
-    options = output["options"]
-    if output["scenario"] == "broadcast":
-        limit = options["size"] * 8 / options["rate"]
-        for sample in output["cases"][0]["timeline"]:
-            seconds = sample.pop("seconds")
-            shares = {k.removesuffix("_bytes"): v / options["size"] for k, v in sample.items()}
-            yield {"seconds": seconds, "link_could_carry": seconds / limit} | shares
-        return
-    case = {"profile": options["profile"], "nodes": output["profile"]["nodes"]}
-    for system, modes in (("plasmid", output), ("ray", output.get("ray", {}))):
-        for mode in MODES:
-            for run in modes.get(mode, {"runs": []})["runs"]:
-                figures = {key: run[key] for key in ("seconds", RATIO, CPU)}
-                yield case | {"system": system, "mode": mode} | figures
+    def __getitem__(self, case: str) -> dict[str, Runs]:
+        if not (runs := self._runs[case]):
+            raise SystemExit(f"The results have no run of {case}. `make measure` replaces them.")
+        return {figure: np.array([float(run[figure]) for run in runs]) for figure in runs[0]}
 
 
-def record(name: str, commit: str, outputs: Iterable[Path]) -> None:
-    rows = [row for output in outputs for row in rows_of(json.loads(output.read_text()))]
-    lines = ",\n  ".join(
-        json.dumps([round(v, 3) if isinstance(v, float) else v for v in row.values()])
-        for row in rows
-    )
-    head = f'"commit": {json.dumps(commit)},\n "columns": {json.dumps(list(rows[0]))}'
-    (RESULTS / f"{name}.json").write_text(f'{{{head},\n "rows": [\n  {lines}\n]}}\n')
+def rounded(value: float) -> str:
+    """To three significant digits. Below 1, to two decimals, and below 0.1 to three."""
+    digits = 3 - len(str(int(abs(value)))) if abs(value) >= 0.1 else 3
+    return f"{round(value, digits):,.{max(digits, 0)}f}"
 
 
-def bars(axes: Axes, cases: list[dict], series: list[tuple[str, str, list[list[float]]]]) -> None:
-    """A bar for the median of each series' runs of each case, and a dot for every run."""
-    for offset, (label, color, runs) in zip((-0.2, 0.2), series, strict=True):
-        places = np.arange(len(cases)) + offset
-        axes.barh(places, list(map(statistics.median, runs)), 0.38, color=color, label=label)
-        for place, values in zip(places, runs, strict=True):
-            axes.plot(values, [place] * len(values), "k.", markersize=3)
-            axes.text(max(values), place, f"  {statistics.median(values):.2f}", va="center", size=8)
-    axes.set_yticks(range(len(cases)), ["{profile}, {mode}".format(**case) for case in cases])
-    axes.axvline(1, color="black", linewidth=0.6, linestyle=":")
-    axes.set_xlabel("wait over the wire limit (bar: median; dots: runs)")
-    axes.margins(x=0.08)
-    axes.invert_yaxis()
-    axes.figure.legend(loc="outside right upper")
+def cell(runs: Runs, unit: str = "", worst: Callable[[Runs], float] = np.max) -> str:
+    """The median, and the worst in brackets."""
+    return f"{rounded(np.median(runs))} ({rounded(worst(runs))}) {unit}".rstrip()
 
 
-def plot_baseline(figure: Figure) -> None:
-    baseline, current = Results("baseline"), Results("current")
-    cases = [case for case in current.cases() if current.column(RATIO, **case)]
-    series = [
-        (f"{name}, {results.commit}", color, [results.column(RATIO, **case) for case in cases])
-        for name, color, results in [
-            ("baseline", OTHERS["baseline"], baseline),
-            ("now", OURS, current),
-        ]
-    ]
-    bars(figure.subplots(), cases, series)
-
-
-def plot_ray(figure: Figure) -> None:
-    results = Results("ray")
-    cases = results.cases()
-    series = [
-        (label, color, [results.column(RATIO, system=label.lower(), **case) for case in cases])
-        for label, color in [("Ray", OTHERS["ray"]), ("Plasmid", OURS)]
-    ]
-    figure.set_figheight(1.8)
-    bars(figure.subplots(), cases, series)
-
-
-def plot_nodes(figure: Figure) -> None:
-    results = Results("nodes")
-    for mode, axes in zip(MODES, figure.subplots(1, 2, sharex=True, sharey=True), strict=True):
-        for label, color, shift in [("Ray", OTHERS["ray"], (18, 0)), ("Plasmid", OURS, (0, -12))]:
-            where = {"system": label.lower(), "mode": mode}
-            counts = sorted(set(results.column("nodes", **where)))
-            ratios = [statistics.median(results.column(RATIO, nodes=n, **where)) for n in counts]
-            axes.loglog(counts, ratios, "o-", color=color, label=label, markersize=4)
-            for point in zip(counts, ratios, strict=True):
-                place = {"xytext": shift, "textcoords": "offset points", "ha": "center"}
-                axes.annotate(f"{point[1]:.2f}", point, color=color, size=8, **place)
-        counts, ratios = sorted(set(results.column("nodes"))), [1, 2, 5, 10, 20]
-        axes.set_xticks(counts, map(str, counts))
-        axes.set_yticks(ratios, map(str, ratios))
-        axes.minorticks_off()
-        axes.margins(0.08, 0.12)
-        axes.set(title=mode, xlabel="nodes")
-    figure.axes[0].set_ylabel("wait over the wire limit")
-    figure.axes[0].legend()
-
-
-def plot_broadcast(figure: Figure) -> None:
-    results, axes = Results("broadcast"), figure.subplots()
-    seconds, could, sent, least, median, most = (
-        [0, *results.column(name)] for name in results.rows[0]
-    )
-    axes.plot(seconds, could, "k:", linewidth=0.8, label="what one link could carry")
-    axes.plot(seconds, sent, color=OTHERS["ray"], label="sent by the source")
-    axes.plot(seconds, median, color=OURS, label="received by the median node")
-    axes.fill_between(seconds, least, most, color=OURS, alpha=0.2, label="by the least to the most")
-    axes.set(xlabel="seconds", ylabel="multiples of the object's size", xlim=0, ylim=0)
-    axes.grid(axis="y", linewidth=0.3)
-    axes.legend()
-
-
-def table(cases: list[dict], sides: list[tuple[str, Results, dict]]) -> str:
-    """Two sides of each case. A cell has the median of the runs, and the worst in brackets."""
-    headings = {"seconds": "Seconds", RATIO: "Over limit", CPU: "CPU s/GB"}
-    columns = list(itertools.product(headings, sides))
-    lines = [["", *(f"{headings[key]}, {name}" for key, (name, _, _) in columns)]]
-    lines.append(["---"] * len(lines[0]))
-    for case in cases:
-        cells = (results.column(key, **case, **where) for key, (_, results, where) in columns)
-        cells = (f"{statistics.median(v):.2f} ({max(v):.2f})" if v else "-" for v in cells)
-        lines.append(["`{profile}` {mode}".format(**case), *cells])
+def table(headings: list[str], rows: Iterable[list[str]]) -> str:
+    lines = [headings, ["---"] + ["--:"] * (len(headings) - 1), *rows]
     return "\n\n" + "".join(f"| {' | '.join(line)} |\n" for line in lines) + "\n"
 
 
-def passages() -> dict[str, str]:
-    """What goes between the document's marks of each name."""
-    baseline, current, ray = map(Results, ("baseline", "current", "ray"))
-    commits = [(results.commit, results, {}) for results in (baseline, current)]
-    systems = [(name, ray, {"system": name.lower()}) for name in ("Ray", "Plasmid")]
-    return {
-        "profiles": table(current.cases(), commits),
-        "versus": table(ray.cases(), systems),
-    } | {path.stem: Results(path.stem).commit for path in RESULTS.glob("*.json")}
+def jobs(results: Results, cases: dict[str, str], *, with_cpu: bool) -> str:
+    headings = ["Main job", "Seconds", "Wire limit", "Over the limit"] + ["CPU s/GB"] * with_cpu
+    rows = []
+    for case, title in cases.items():
+        runs = results[case]
+        row = [title, cell(runs["s"]), "", "", cell(runs["cpu"]) if "cpu" in runs else ""]
+        if "limit" in runs:
+            row[2:4] = rounded(np.median(runs["limit"])), cell(runs["s"] / runs["limit"])
+        rows.append(row[: len(headings)])
+    return table(headings, rows)
+
+
+def broadcasts(results: Results) -> str:
+    rows = [
+        [name, *(cell(results[f"{case}-{link}"][figure]) for link in LINKS)]
+        for name, (case, figure) in BROADCASTERS.items()
+    ]
+    return table(["Seconds", *LINKS.values()], rows)
+
+
+def comparison(headings: list[str], rows: Iterable[tuple[str, Runs, Runs]]) -> str:
+    """Each row has its title, the peer's runs and Plasmid's. A clear winner is bold."""
+    lines = []
+    for title, *sides in rows:
+        theirs, ours = medians = np.median(sides, axis=1)
+        cells = [cell(runs) for runs in sides]
+        if medians.max() > NOISE * medians.min():
+            cells[medians.argmin()] = f"**{cells[medians.argmin()]}**"
+        lines.append([title, *cells, rounded(theirs / ours)])
+    return table([*headings, "Plasmid's speedup"], lines)
+
+
+def other_work(results: Results) -> str:
+    ray, small, fast = (results[case] for case in ("ray-job", "mpi-small", "fast-links"))
+    rows = [
+        ("The whole `rack` job, on Ray", ray["ray"], ray["s"]),
+        ("Only 3 MB to 15 nodes at 10 Gbit/s, on default Open MPI", small["default"], small["s"]),
+        ("The bytes of `rack` on 8 nodes at 40 Gbit/s, as bare TCP", fast["tcp"], fast["s"]),
+    ]
+    return comparison(["Seconds", "Peer", "Plasmid"], rows)
+
+
+def calls(results: Results) -> str:
+    runs = results["calls"]
+    rows = [(title, runs[key] * 1e6, runs[f"{key}+"] * 1e6) for key, title in CALLS.items()]
+    return comparison(["Microseconds", "Ray", "Plasmid"], rows)
+
+
+def dask_programs(results: Results) -> str:
+    runs, replicate = results["dask-programs"], results["replicate-10g"]
+    rows = [(title, runs[key], runs[f"{key}+"]) for key, title in DASK_PROGRAMS.items()]
+    rows.append(("`replicate()` of 3 GB to 15 nodes", replicate["s"], replicate["s+"]))
+    return comparison(["Seconds", "Plain Dask", "On Plasmid"], rows)
+
+
+def faults(results: Results) -> str:
+    titles = {
+        "freeze-relay": "A relay freezes while `rack` broadcasts its index",
+        "cut-rack": "One rack in six is cut off, in `wide` on 120 nodes at a quarter of the load",
+        "cut-holder": "One of two holders is cut off while the tasks of `rack` gather",
+    }
+    rows = [
+        [title, cell(results[case]["s"]), cell(results[case]["faulty"])]
+        for case, title in titles.items()
+    ]
+    return table(["Seconds until the survivors finish", "Without the fault", "With it"], rows)
+
+
+def small_objects(results: Results) -> str:
+    scatter, waits, incast = (results[case] for case in ("scatter", "bystander", "incast"))
+    made, freed = (cell(scatter[key], "a second", np.min) for key in ("made", "freed"))
+    rows = [
+        ["One worker scatters 2 million objects of 1 to 4 KB to 100 nodes", made],
+        ["That worker frees them all", freed],
+        ["A remote `get` of 1 KB while `rack` fills the links, p50", cell(waits["p50"], "ms")],
+        ["The same, p99", cell(waits["p99"], "ms")],
+        [
+            "Peak memory in flight while 300 nodes push 6 GB to one, of the 64 MiB allowed",
+            cell(incast["peak"] / 2**20, "MiB"),
+        ],
+    ]
+    return table(["Case", "Result"], rows)
+
+
+def passages(results: Results) -> dict[str, str]:
+    """What goes between the marks of each name."""
+    datasets = results["datasets"]
+    return results.facts | {
+        "runs": f"{len(datasets['s'])} runs",
+        "headline": jobs(results, {k: JOBS[k] for k in ("rack", "wide", "swarm")}, with_cpu=False),
+        "jobs": jobs(results, JOBS, with_cpu=True),
+        "broadcasts": broadcasts(results),
+        "other-work": other_work(results),
+        "calls": calls(results),
+        "dask": dask_programs(results),
+        "faults": faults(results),
+        "error": cell(results["kill-holder"]["error"], "s"),
+        "small-objects": small_objects(results),
+        "dataset-cold": cell(datasets["s"], "s"),
+        "dataset-limit": f"{rounded(np.median(datasets['limit']))} s",
+        "dataset-warm": cell(datasets["warm"], "s"),
+    }
+
+
+def plot_peers(results: Results) -> Figure:
+    figure = Figure((8.4, 3.1))
+    panels = figure.subplots(1, len(LINKS), sharex=True, sharey=True)
+    for axes, (link, title) in zip(panels, LINKS.items(), strict=True):
+        for name, (case, key) in BROADCASTERS.items():
+            runs = results[f"{case}-{link}"][key]
+            axes.barh(name, np.median(runs), 0.7, color=OURS if "Plasmid" in name else THEIRS)
+            axes.plot(runs, [name] * len(runs), "k.", markersize=2.5)
+            axes.text(runs.max(), name, f"  {rounded(np.median(runs))}", va="center", size=9)
+        limit = np.median(results[f"mpi-{link}"]["limit"])
+        wire = axes.axvline(limit, color="black", linewidth=0.8, linestyle="--")
+        axes.set(title=title, xlabel="seconds until all have it (less is better)")
+        axes.margins(x=0.14)
+    axes.invert_yaxis()
+    axes.legend([wire], [f"the links alone need {limit:g} s"], loc="upper right", fontsize=9)
+    figure.suptitle("One object from one node to 15 others", weight="bold", size="medium")
+    return figure
+
+
+def plot_sizes(results: Results) -> Figure:
+    figure = Figure((6, 2.6))
+    axes = figure.subplots()
+    for (case, label), color in zip(GATHERS.items(), (OURS, "#d9730d"), strict=True):
+        sizes = [re.sub(r"\d+", r"\g<0> ", size) for size in results[case]]
+        runs = np.array(list(results[case].values()))
+        axes.plot(sizes, np.median(runs, axis=1), color=color, label=label)
+        axes.plot(sizes, runs, ".", color=color, markersize=4)
+    axes.axhline(1, color="black", linewidth=0.8, linestyle="--")
+    axes.set(xlabel="size of each object", ylabel="time over the wire limit")
+    axes.legend()
+    return figure
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(usage=__doc__)
-    parser.add_argument("--record", choices=sorted(path.stem for path in RESULTS.glob("*.json")))
-    parser.add_argument("--commit", help="the one that was measured")
-    parser.add_argument("outputs", type=Path, nargs="*")
-    options = parser.parse_args()
-    if all(given := [options.record, options.commit, options.outputs]):
-        record(*given)
-    elif any(given):
-        parser.error("give all of --record, --commit and the benchmark's outputs, or none")
-
+    results = Results("one-machine")
     matplotlib.style.use(STYLE)
-    for plot in (plot_baseline, plot_ray, plot_nodes, plot_broadcast):
-        plot(figure := Figure())
-        name = plot.__name__.removeprefix("plot_")
-        figure.savefig(PLOTS / f"{name}.svg", metadata={"Date": None, "Creator": None})
-    made = passages()
-    marked = re.compile(r"(<!-- (\w+) -->).*?(<!-- end -->)", re.DOTALL)
-    DOCUMENT.write_text(marked.sub(lambda m: m[1] + made[m[2]] + m[3], DOCUMENT.read_text()))
+    for name, plot in {"peers": plot_peers, "sizes": plot_sizes}.items():
+        path = ROOT / f"docs/plots/{name}.svg"
+        plot(results).savefig(path, metadata={"Date": None, "Creator": None})
+    made = passages(results)
+    for document in DOCUMENTS:
+        document.write_text(MARKED.sub(lambda m: m[1] + made[m[2]] + m[3], document.read_text()))
 
 
 if __name__ == "__main__":

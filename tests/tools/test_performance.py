@@ -1,43 +1,71 @@
-"""docs/performance.md shows the recorded results, and one command puts new ones into it."""
+"""The documents show the results in bench/results, which bench/measure.py can make again."""
 
-import json
+import re
 import shutil
 import subprocess
 import sys
 from pathlib import Path
+from xml.etree import ElementTree
 
 import pytest
 
+import measure
+
 ROOT = Path(__file__).resolve().parents[2]
+DOCUMENTS = ("README.md", "docs/performance.md")
+RESULTS = "bench/results/one-machine.txt"
 
 
 @pytest.fixture
-def regenerate(tmp_path):
-    """Runs the script in a copy of the tree, and returns the document."""
+def tree(tmp_path) -> Path:
+    """A copy of all that `make figures` reads and writes."""
     for directory in ("bench", "docs"):
         shutil.copytree(ROOT / directory, tmp_path / directory)
-
-    def run(*arguments: object) -> str:
-        subprocess.run([sys.executable, tmp_path / "bench/performance.py", *arguments], check=True)
-        return (tmp_path / "docs/performance.md").read_text()
-
-    return run
+    shutil.copy(ROOT / "README.md", tmp_path)
+    return tmp_path
 
 
-def test_the_document_has_the_recorded_results(regenerate):
-    assert regenerate() == (ROOT / "docs/performance.md").read_text()
+def make_figures(tree: Path) -> None:
+    subprocess.run([sys.executable, tree / "bench/performance.py"], check=True)
 
 
-def test_a_recorded_run_replaces_the_figures_and_their_commit(regenerate, tmp_path):
-    output = tmp_path / "demo.json"
-    job = f"-m plasmid bench job --nodes 7 --scale 0.02 --runs 1 --mode cold --json {output}"
-    subprocess.run([sys.executable, *job.split()], check=True)
-    figures = json.loads(output.read_text())
-    figures["options"]["profile"] = "rack"  # Which has a bar in the plot, but would need root.
-    figures["cold"]["runs"][0] |= {"seconds": 12.34, "over_wire_limit": 4.71}
-    output.write_text(json.dumps(figures))
+def labels_of(plot: Path) -> list[str]:
+    """Its words and numbers, which unlike its coordinates do not vary with Matplotlib's version."""
+    return [text.strip() for text in ElementTree.parse(plot).getroot().itertext() if text.strip()]
 
-    document = regenerate("--record", "current", "--commit", "abc1234", output)
-    assert "Seconds, abc1234" in document
-    assert "| 12.34 (12.34) |" in document
-    assert "4.71" in (tmp_path / "docs/plots/baseline.svg").read_text()
+
+def test_the_documents_and_plots_show_the_recorded_results(tree):
+    make_figures(tree)
+    for document in DOCUMENTS:
+        assert (tree / document).read_text() == (ROOT / document).read_text()
+    for plot in tree.glob("docs/plots/*"):
+        assert labels_of(plot) == labels_of(ROOT / plot.relative_to(tree))
+
+
+def test_new_results_replace_the_figures_and_their_commit(tree):
+    lines = (tree / RESULTS).read_text().splitlines()
+    lines = [line for line in lines if line.split()[0] not in ("commit:", "rack", "ray-10g")]
+    lines += ["commit: abc1234", "ray-10g ray=77.7"]
+    lines += [f"rack s={seconds} limit=2 cpu=1" for seconds in (19, 5, 7)]
+    (tree / RESULTS).write_text("\n".join(lines))
+
+    make_figures(tree)
+    for document in DOCUMENTS:
+        assert "abc1234" in (tree / document).read_text()
+        assert "| 7.00 (19.0) | 2.00 | 3.50 (9.50) |" in (tree / document).read_text()
+    assert "77.7" in labels_of(tree / "docs/plots/peers.svg")
+
+
+def test_the_results_have_as_many_runs_of_every_case():
+    names = [line.split()[0] for line in (ROOT / RESULTS).read_text().splitlines()]
+    assert names == ["commit:", "machine:", *list(measure.CASES) * names.count("rack")]
+
+
+def test_measuring_records_each_run_and_reports_a_case_that_fails(tmp_path, monkeypatch):
+    cases = {"good": measure.job("demo --nodes 7 --scale 0.02"), "bad": measure.job("unknown")}
+    monkeypatch.setattr(measure, "CASES", cases)
+    output = tmp_path / "results.txt"
+
+    assert measure.main(["--commit=abc1234", "--rounds=2", f"--output={output}"]) == 1
+    run = r"good s=[\d.]+ cpu=[\d.]+\n"
+    assert re.fullmatch(rf"commit: abc1234\nmachine: .*\n{run}{run}", output.read_text())
