@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <utility>
 
 #include "base/time.h"
 
@@ -34,6 +35,20 @@ inline Duration ticks_length(Duration timeout, Ticks ticks) {
 inline Duration unacknowledged_limit(Duration timeout) {
   return ticks_length(timeout, kConnectWithin);
 }
+
+// Ends a transfer with a peer that always answers and never delivers. At most one try counts in
+// each tick, so a burst of broken connections fails nothing.
+class FruitlessTries {
+ public:
+  // True if it is time to give up, which takes five timeouts at least.
+  bool count(Ticks now) { return std::exchange(last_, now) != now && ++tries_ % kMost == 0; }
+
+ private:
+  static constexpr std::uint32_t kMost = 100;
+
+  Ticks last_ = 0;
+  std::uint32_t tries_ = 0;
+};
 
 // Says when the next tick is due. It runs only while there is something to watch, so that an idle
 // process is never woken.

@@ -5,8 +5,8 @@
 namespace plasmid {
 namespace {
 
-// After this many denials and resets, the holder is barred: it answers, but never delivers.
-constexpr std::uint32_t kMostSetbacks = 100;
+// Bars a holder that keeps claiming a copy and then denying it.
+constexpr std::uint32_t kMostDenials = 100;
 
 }  // namespace
 
@@ -298,8 +298,8 @@ void Fetcher::on_reset(PeerId peer) {
     if (!fetch.holder || fetch.holder->node() != peer) return;
     lose_holder(fetch);
     // A holder may deliver through any number of breaks, be it this object or those ahead of it.
-    if (receiver_.has_brought_sound_piece(peer)) fetch.recovery->setbacks = 0;
-    if (++fetch.recovery->setbacks % kMostSetbacks != 0) return;
+    if (receiver_.has_brought_sound_piece(peer)) fetch.recovery->resets = {};
+    if (!fetch.recovery->resets.count(context_.ticks)) return;
     on_denial(fetch, peer,
               {Download::Setback::Kind::kUseless, detector_.blame(ErrorCode::kObjectLost, peer),
                context_.now});
@@ -315,7 +315,7 @@ void Fetcher::on_denial(Fetch& fetch, PeerId peer, const Download::Setback& setb
   search->on_denial(peer, setback.why, setback.asked);
   if (setback.why.code == ErrorCode::kObjectCorrupt) search->note_damage(setback.why);
   if (was_holder) lose_holder(fetch);
-  const bool is_hopeless = was_holder && ++fetch.recovery->setbacks % kMostSetbacks == 0;
+  const bool is_hopeless = was_holder && ++fetch.recovery->denials % kMostDenials == 0;
   if (is_hopeless || setback.kind == Download::Setback::Kind::kUseless) {
     fetch.recovery->barred.push_back(peer);
     search->remove(peer);

@@ -105,7 +105,8 @@ class Fetcher {
     Time review_at = kNever;
     Time healthy_since = kNever;  // When the search found a healthy holder.
     std::vector<PeerId> barred;   // Holders that keep sending bad bytes, or none.
-    std::uint32_t setbacks = 0;
+    std::uint32_t denials = 0;
+    FruitlessTries resets;
     // The holder that referred the fetch to a relay, and to which it turns back at any trouble.
     std::optional<Detector::Watch> referrer;
   };

@@ -7,8 +7,6 @@ namespace {
 
 // A destination reserves room for what is offered, so no more is offered than keeps a link busy.
 constexpr std::uint64_t kMostOfferedBytes = 32 * kMiB;
-// Ends a push whose destination always answers and never stays connected for a whole piece.
-constexpr std::uint32_t kMostRestarts = 100;
 
 }  // namespace
 
@@ -93,7 +91,7 @@ void PushQueues::start_over(Queue& queue) {
   queue.waiting.insert(queue.waiting.begin(), queue.offered.begin(), queue.offered.end());
   queued_ += queue.offered.size();
   for (Entry& entry : queue.offered) entry.is_closed = true;
-  if (++queue.restarts == kMostRestarts) fail_if(queue, [](Time /*since*/) { return true; });
+  if (queue.restarts.count(context_.ticks)) fail_if(queue, [](Time /*since*/) { return true; });
   enlist(changed_, queue);
   erase_void(queue);
 }
@@ -119,7 +117,7 @@ void PushQueues::on_full(PeerId peer, const wire::Full& full) {
 void PushQueues::settle_offered(Queue& queue, const Failure& failure) {
   Entry& entry = queue.offered.front();
   queue.offered_bytes -= entry.item().ref.size;
-  if (!entry.is_closed) queue.restarts = 0;
+  if (!entry.is_closed) queue.restarts = {};
   settle(entry, failure);
   queue.offered.pop_front();
   --queued_;
@@ -141,11 +139,11 @@ void PushQueues::note_if_empty(Queue& queue) {
   queue.ListHook<Active>::unlink();
   queue.watch.reset();
   queue.window = kFirstWindow;
-  queue.restarts = 0;
+  queue.restarts = {};
 }
 
 void PushQueues::on_progress(PeerId peer) {
-  if (Queue* queue = find_stable(queues_, peer)) queue->restarts = 0;
+  if (Queue* queue = find_stable(queues_, peer)) queue->restarts = {};
 }
 
 void PushQueues::on_reset(PeerId peer) {

@@ -97,7 +97,7 @@ class PushQueues {
     std::uint64_t offered_bytes = 0;
     std::uint64_t next_number = 0;
     std::size_t window = kFirstWindow;
-    std::uint32_t restarts = 0;  // Since anything was settled or acknowledged.
+    FruitlessTries restarts;     // Since anything was settled or acknowledged.
     bool has_cancelled = false;  // They are erased at the next flush, all in one pass.
 
     std::optional<Detector::Watch> watch;

@@ -45,22 +45,31 @@ TEST_F(Breaches, APutMustBeSmallNewItsWorkersOwnAndAsLongAsItsRefSays) {
 
 TEST_F(Breaches, APeerThatKeepsResettingFailsAPushInTheEnd) {
   ASSERT_TRUE(hear_worker(encoded(wire::Push{1, node(1)}, {ref_of(1, kKiB)})));
-  for (int resets = 0; resets < 10'000 && replies().empty(); ++resets) reset(1);
+  for (int burst = 0; burst < 1000; ++burst) reset(1);
+  Ticks ticks = 0;
+  for (; ticks < 10 * kTicksPerTimeout && replies().empty(); ++ticks) {
+    reset(1);
+    pass(1);
+    answer_pings(1);
+  }
+  EXPECT_GE(ticks, 4 * kTicksPerTimeout);  // So neither the burst nor a silence failed it.
   EXPECT_EQ(take<wire::Done>(replies()).at(0).items.at(0).failure.code,
             ErrorCode::kNodeUnreachable);
 }
 
 TEST_F(Breaches, ADestinationThatTookThisNodeForDeadIsOfferedAllAgainButNotForEver) {
   ASSERT_TRUE(hear_worker(encoded(wire::Push{1, node(1)}, {ref_of(1, kKiB), ref_of(2, kKiB)})));
-  int rounds = 0;
-  for (; rounds < 10'000 && replies().empty(); ++rounds) {
+  Ticks rounds = 0;
+  for (; rounds < 10 * kTicksPerTimeout && replies().empty(); ++rounds) {
     const auto offers = take<wire::Offer>(sent_to(1));
     ASSERT_THAT(offers, SizeIs(2));
     ASSERT_EQ(offers[0].ref.id.number, 1);
     ASSERT_TRUE(hear(1, encoded(wire::Refused{{ErrorCode::kObjectLost, Cause::kSilent, node(0)}})));
     ASSERT_TRUE(hear(1, encoded(wire::Refused{{ErrorCode::kCancelled, Cause::kNone, node(1)}})));
+    pass(1);
+    answer_pings(1);
   }
-  EXPECT_GT(rounds, 1);
+  EXPECT_GE(rounds, 4 * kTicksPerTimeout);
   EXPECT_EQ(take<wire::Done>(replies()).at(0).items.at(0).failure.code,
             ErrorCode::kNodeUnreachable);
 }
