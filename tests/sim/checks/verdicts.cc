@@ -39,8 +39,11 @@ void Verdicts::judge_success(const Call& call, const Call::Item& item) {
   const bool can_drop = object.is_free_asked || object.owner.ended != kNever ||
                         (call.kind == Call::Kind::kPush && !run_.scenario.is_roomy());
   if (!call.is_sending() || can_drop) return;
-  const auto& stays = object.presences.at(item.reader).stays;
-  if (!stays.empty() && stays.back().end >= call.start) return;
+  const Presence& there = object.presences.at(item.reader);
+  if (!there.stays.empty() && there.stays.back().end >= call.start) return;
+  // A copy that went bad while it waited for its turn may be shown and dropped in one step.
+  const bool was_just_dropped = there.whole_until >= call.start && there.whole_until != kNever;
+  if (there.may_look_wrong && was_just_dropped) return;
   run_.violate("2a saved", "{} succeeded, and n{} never had {}", call.name, item.reader,
                short_name(object.ref.id));
 }
