@@ -68,7 +68,7 @@ bool Verdicts::has_cause(const Call& call, const Call::Item& item, const Failure
       return call.is_sending() && was_unreachable({call.node, item.reader}, call.scatter_start);
     case ErrorCode::kStoreFull:
       if (Layout(object.ref.size).footprint() > run_.scenario.store_bytes) return true;
-      return (call.kind == Call::Kind::kSeal || call.is_stream) &&
+      return (call.kind == Call::Kind::kSeal || call.is_stream || waited_to_refetch(call, item)) &&
              crowding_[item.reader] >= call.start;
     default:
       return false;
@@ -89,6 +89,13 @@ bool Verdicts::is_lost(const Call& call, const Call::Item& item) const {
     return (is_staged || is_recorded) && !holder.was_damaged &&
            !was_unreachable({item.reader, holder.node}, call.start);
   });
+}
+
+// A get is admitted as a whole. If a copy then proves damaged, that object alone needs room again.
+bool Verdicts::waited_to_refetch(const Call& call, const Call::Item& item) const {
+  const Presence& here = item.object.presences.at(item.reader);
+  return call.kind == Call::Kind::kGet && here.was_damaged && here.whole_until >= call.start &&
+         here.whole_until <= run_.now() - run_.scenario.full_timeout;
 }
 
 bool Verdicts::was_unreachable(const Path& path, Time since) const {

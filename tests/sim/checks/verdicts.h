@@ -20,6 +20,7 @@ class Verdicts {
   void judge_success(const Call& call, const Call::Item& item);
   bool has_cause(const Call& call, const Call::Item& item, const Failure& failure) const;
   bool is_lost(const Call& call, const Call::Item& item) const;
+  bool waited_to_refetch(const Call& call, const Call::Item& item) const;
   bool was_unreachable(const Path& path, Time since) const;
   bool was_long_gone(const Call& call, const Object& object) const;
 
