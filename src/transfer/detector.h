@@ -28,10 +28,10 @@ class Detector {
 
  public:
   // A party is probed this long after its last proof.
-  static constexpr Ticks kProbeAfter = 3;
+  static constexpr Ticks kProbeAfter = 2;
   // A party has failed when its proof is this overdue. That outlasts an outage of half a timeout
   // and the reconnection after it, and leaves time for the error to reach the caller.
-  static constexpr Ticks kPatience = 15;
+  static constexpr Ticks kPatience = 16;
 
   // While one exists, its party is probed. Silence is counted only for that long, so idle nodes say
   // nothing to each other.

@@ -196,7 +196,7 @@ void Fetcher::keep_polling(Fetch& fetch) {
 // A fetch that waits for its turn, or for room, would not otherwise notice that its holder has lost
 // the object.
 void Fetcher::poll(PeerId holder, List<Fetch, Polled>& fetches) {
-  const Ticks every = detector_.is_backed_up(holder) ? kTicksPerTimeout : kAskAfter;
+  const Ticks every = detector_.is_backed_up(holder) ? kTicksPerTimeout : kPollEvery;
   const Ticks now = context_.ticks;
   for (std::size_t count = 0; count < wire::kMostItems && !fetches.empty(); ++count) {
     Fetch& fetch = fetches.front();

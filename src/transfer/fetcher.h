@@ -21,6 +21,9 @@ class Fetcher {
   struct Fetch;
 
  public:
+  // A holder's denial must start the search as early as its silence would.
+  static constexpr Ticks kPollEvery = Detector::kProbeAfter + 1;
+
   // Something that waits for a fetch. A fetch that has no waiter left is given up.
   class Waiter : public ListHook<Waiter> {
    public:

@@ -46,7 +46,10 @@ TEST_F(Reader, AsksASlowSourceOnTheOwnersNodeEachQuestionOnlyOnce) {
   EXPECT_THAT(take<wire::Lookup>(sent_to(1)), IsEmpty());
   EXPECT_THAT(take<wire::Query>(sent_to(1)), SizeIs(testing::Le(1)));
   EXPECT_EQ(answer(1, Holds::kWhole, nodes(2, 3)), 1);
-  pass(kAWhile / 2);
+  for (Ticks tick = 0; tick < kAWhile / 2; ++tick) {
+    pass(1);
+    for (const int neighbour : {2, 3}) answer_pings(neighbour);  // Or it would ask for others.
+  }
   EXPECT_THAT(take<wire::Subscribe>(sent_to(1)), IsEmpty());
 }
 
@@ -77,7 +80,8 @@ TEST_F(Reader, ThatStarvesAmongNeighboursSeldomAsksTheSourceAgain) {
     pass(1);
   }
   EXPECT_THAT(subscriptions, testing::AllOf(testing::Ge(2), testing::Le(3)));
-  EXPECT_THAT(polls, testing::AllOf(testing::Ge(4), testing::Le(4 * kAWhile / kAskAfter)));
+  EXPECT_THAT(polls,
+              testing::AllOf(testing::Ge(4), testing::Le(4 * kAWhile / Fetcher::kPollEvery)));
 }
 
 // The source keeps no record of those that it has turned away, so they must find out by asking.
