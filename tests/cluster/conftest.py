@@ -39,14 +39,15 @@ def checked_cluster(nodes: int, **options):
 
 
 @pytest.fixture(autouse=True)
-def no_sanitizer_reports(tmp_path_factory, monkeypatch):
+def no_sanitizer_reports(monkeypatch):
     """Fails the test for a report from any process, even one that it then killed or restarted."""
-    reports = tmp_path_factory.mktemp("sanitizer")
-    for variable in ("ASAN_OPTIONS", "TSAN_OPTIONS", "UBSAN_OPTIONS"):
-        monkeypatch.setenv(variable, f"log_path={reports}/report")
-    yield
-    if said := "".join(report.read_text() for report in reports.iterdir()):
-        pytest.fail(said, pytrace=False)
+    with tempfile.TemporaryDirectory(prefix="plasmid-reports-", dir="/tmp") as reports:
+        os.chmod(reports, 0o777)  # Some tests run nodes as other users.
+        for variable in ("ASAN_OPTIONS", "TSAN_OPTIONS", "UBSAN_OPTIONS"):
+            monkeypatch.setenv(variable, f"log_path={reports}/report")
+        yield
+        if said := "".join(report.read_text() for report in Path(reports).iterdir()):
+            pytest.fail(said, pytrace=False)
 
 
 @pytest.fixture
