@@ -58,12 +58,17 @@ class Meter:
 
     def share_moved(self) -> float:
         """The bytes that nodes have received, headers included, over those that they need."""
-        return float((self._received() - self._before) / self._needed)
+        return float((self._received() - self._before).sum() / self._needed)
 
     def figures(self) -> dict[str, object]:
         """The traffic so far. Percentages are of the least that the workload needs."""
-        figures = {"moved_percent": 100 * self.share_moved() if self._network else None}
-        if self._network and self._network.racks:
+        if not self._network:
+            return {"moved_percent": None}
+        figures = {
+            "moved_percent": 100 * self.share_moved(),
+            "node_received_bytes": (self._received() - self._before).tolist(),
+        }
+        if self._network.racks:
             sent, received = (np.array(self._network.uplink_traffic()) - self._uplinks_before).T
             figures |= {
                 "uplink_sent_bytes": sent.tolist(),
@@ -73,5 +78,5 @@ class Meter:
             }
         return figures
 
-    def _received(self) -> int:
-        return sum(link.received for link in self._network.traffic()[: self._nodes])
+    def _received(self) -> np.ndarray:
+        return np.array([link.received for link in self._network.traffic()[: self._nodes]])

@@ -70,14 +70,23 @@ def test_an_uplink_carries_and_cuts_only_what_leaves_its_rack():
 
 @needs_root
 @pytest.mark.parametrize(
-    ("fault", "place"), [("freeze-relay", ""), ("cut-relay", ""), ("cut-rack", "--racks 3")]
+    ("fault", "place", "victims"),
+    [("freeze-relay", "", {3}), ("cut-relay", "", {3}), ("cut-rack", "--racks 3", {1, 4})],
 )
-def test_a_fault_keeps_the_index_from_its_victims_alone(fault, place):
+def test_a_fault_keeps_the_index_from_its_victims_alone(fault, place, victims):
     results = bench(f"{SLOW_BROADCAST} --fault {fault} {place} --oversubscription 1")
     clean, faulty = results["cold"]["median"], results[fault]["cold"]["median"]
     assert faulty["checked_bytes"] == clean["checked_bytes"] > 0
     assert faulty["later_seconds"] == faulty["seconds"] - clean["seconds"]
-    assert faulty["moved_percent"] < 97
+
+    def tasks_short_of(share: float, variant: dict) -> set[int]:
+        received = variant["cold"]["runs"][0]["node_received_bytes"]
+        return {node for node in range(1, 6) if received[node] < share * 2_000_000}
+
+    # The fault strikes a third of the way in, and a frozen node's kernel accepts a window more.
+    assert tasks_short_of(3 / 4, results[fault]) == victims
+    # Nobody waits for the victims, so even in a clean run they may be behind at the end.
+    assert tasks_short_of(1 / 3, results) == set()
 
 
 @needs_root
