@@ -41,9 +41,10 @@ void Verdicts::judge_success(const Call& call, const Call::Item& item) {
   if (!call.is_sending() || can_drop) return;
   const Presence& there = object.presences.at(item.reader);
   if (!there.stays.empty() && there.stays.back().end >= call.start) return;
-  // A copy that went bad while it waited for its turn may be shown and dropped in one step.
+  // A pushed copy that went bad while it waited for its turn may be shown and dropped in one step,
+  // if the next offer would make it a primary and so has it hashed. A scattered one is not hashed.
   const bool was_just_dropped = there.whole_until >= call.start && there.whole_until != kNever;
-  if (there.may_look_wrong && was_just_dropped) return;
+  if (call.kind == Call::Kind::kPush && there.may_look_wrong && was_just_dropped) return;
   run_.violate("2a saved", "{} succeeded, and n{} never had {}", call.name, item.reader,
                short_name(object.ref.id));
 }
@@ -68,7 +69,8 @@ bool Verdicts::has_cause(const Call& call, const Call::Item& item, const Failure
       return call.is_sending() && was_unreachable({call.node, item.reader}, call.scatter_start);
     case ErrorCode::kStoreFull:
       if (Layout(object.ref.size).footprint() > run_.scenario.store_bytes) return true;
-      return (call.kind == Call::Kind::kSeal || call.is_stream || waited_to_refetch(call, item)) &&
+      if (waited_to_refetch(call, item)) return true;
+      return (call.kind == Call::Kind::kSeal || call.is_stream) &&
              crowding_[item.reader] >= call.start;
     default:
       return false;
@@ -94,8 +96,9 @@ bool Verdicts::is_lost(const Call& call, const Call::Item& item) const {
 // A get is admitted as a whole. If a copy then proves damaged, that object alone needs room again.
 bool Verdicts::waited_to_refetch(const Call& call, const Call::Item& item) const {
   const Presence& here = item.object.presences.at(item.reader);
+  const Time crowded_until = std::min(crowding_[item.reader], run_.now());
   return call.kind == Call::Kind::kGet && here.was_damaged && here.whole_until >= call.start &&
-         here.whole_until <= run_.now() - run_.scenario.full_timeout;
+         here.whole_until <= crowded_until - run_.scenario.full_timeout;
 }
 
 bool Verdicts::was_unreachable(const Path& path, Time since) const {

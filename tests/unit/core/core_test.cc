@@ -52,7 +52,7 @@ TEST_F(Breaches, APeerThatKeepsResettingFailsAPushInTheEnd) {
     pass(1);
     answer_pings(1);
   }
-  EXPECT_GE(ticks, 4 * kTicksPerTimeout);  // So neither the burst nor a silence failed it.
+  EXPECT_EQ(ticks / kTicksPerTimeout, 5);  // So neither the burst nor a silence failed it.
   EXPECT_EQ(take<wire::Done>(replies()).at(0).items.at(0).failure.code,
             ErrorCode::kNodeUnreachable);
 }
@@ -69,7 +69,7 @@ TEST_F(Breaches, ADestinationThatTookThisNodeForDeadIsOfferedAllAgainButNotForEv
     pass(1);
     answer_pings(1);
   }
-  EXPECT_GE(rounds, 4 * kTicksPerTimeout);
+  EXPECT_EQ(rounds / kTicksPerTimeout, 5);
   EXPECT_EQ(take<wire::Done>(replies()).at(0).items.at(0).failure.code,
             ErrorCode::kNodeUnreachable);
 }

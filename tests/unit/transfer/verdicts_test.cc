@@ -112,6 +112,19 @@ TEST_F(Verdicts, AnOwnerThatHasLongBeenSilentIsBlamedRatherThanItsOldList) {
   EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
 }
 
+TEST_F(Verdicts, AHolderWhoseConnectionsAllBreakIsBarredAfterFiveTimeouts) {
+  Ticks ticks = 0;
+  for (; replies().empty() && ticks < 10 * kTicksPerTimeout; ++ticks) {
+    for (int burst = 0; burst < 3; ++burst) {
+      reset(2);
+      answer_as_holder(2, Holds::kWhole);
+    }
+    pass_with_owner(1, {node(2)});
+  }
+  EXPECT_EQ(ticks / kTicksPerTimeout, 5);
+  EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
+}
+
 TEST_F(Verdicts, AHolderThatComesBackWithACopyThatItCannotReadDelaysNoVerdict) {
   constexpr Ticks kBackAt = 15;
   pass_with_owner(kBackAt, {node(2)});
