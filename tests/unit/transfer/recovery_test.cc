@@ -93,6 +93,23 @@ TEST_F(Recovery, ALaterCallDoesNotPutOffTheErrorOfAnEarlierOne) {
   EXPECT_EQ(answers[0].tag, 1);
 }
 
+using Arrival = CoreFixture;
+
+TEST_F(Arrival, ThatIsFoundDamagedBeforeItsTurnIsFetchedAgain) {
+  const Ref second = ref_of(2, kKiB);
+  const Pin landed = store_.pin_or_add(second);
+  landed->mark_whole();
+  for (const Ref& ref : {ref_of(1, kKiB), second}) {
+    ASSERT_TRUE(hear(1, encoded(wire::Offer{ref, 1, wire::Keep::kCache})));
+  }
+  transfer_.leases().drop_as_corrupt(*landed);
+  land(1, {kKiB, 0});
+  const auto stored = take<wire::Stored>(sent_to(1));
+  ASSERT_THAT(stored, SizeIs(1));
+  EXPECT_EQ(stored[0].offers, 1);
+  EXPECT_EQ(take<wire::Grant>(sent_to(1)).back().object, second.id);
+}
+
 // The link to the home of thousands of awaited objects has just broken.
 class ManyQuestions : public CoreFixture {
  protected:
