@@ -24,7 +24,7 @@ Each change to the checker comes with a made-up record that it must still catch,
 
 The cost is that a busy machine weakens the test, since stalls are taken off every wait. At first, hosts were stalled for 8 to 38% of their time, and under 2% of failed objects needed a stall to explain them. On 20 separate machines that was 0.3%, and none.
 
-These are the main checks. [The runs](runs/fault-test.md) have all of them, with every violation. The timeout `T` is 2 s.
+These are the main checks. [The runs](runs/fault-test.md) have all of them, with every violation. [The promise check for version 1.0](runs/promise-check.md) added racks, datasets and resets. The timeout `T` is 2 s.
 
 | Code | Faults | Violations | What came of it |
 |---|---|---|---|
