@@ -73,11 +73,37 @@ Three older rules remain:
 - **Idle connections have TCP keepalives,** every 48 s. That is some 12 probes a second for a node with 600 links, and wakes no process. Without them, a node never learns that the other end broke during a cut,
   and keeps its upload slots and a dead owner's copies. Finding that out by messages would be a dearer heartbeat.
 
-What it costs:
+### Probe after two ticks, and wait sixteen
+A probe first went out 3 ticks after the last proof, and had 15. That left 5 ticks to reconnect after a cut of nearly `T/2`, which takes three round trips. Each change to the swarm then made one or two of 230,000 seeds give a false error,
+always with a slow source and such a cut, and each time at other seeds (73999; 119266 and 152999; 119266 and 171999). One seed cannot rank rules, so we wrote a throwaway scenario of only that case:
+31 readers, a source slowed to between 100 KiB/s and 2 MiB/s, and a one-way cut of `0.4 T` to `0.5 T`.
+
+| Rule | False errors in 2,300 seeds | In 6,900 more |
+|---|---|---|
+| Probe after 3 ticks, and wait 15 | 7 | 43 |
+| **Probe after 2, and wait 16** (e5dea2e) | **1** | **3** |
+| Probe after 3, and wait 16, which makes `ObjectLost` late | 1 | |
+| Open a second socket at a dial's first tick, not its second | 3 | 28 |
+| Both the second rule and the fourth | | 2 |
+| Use the probe link for every late ping | 3 | |
+| Send at most 128 KiB while acknowledgements take over a tick | 3 | |
+| Give a dial 16 ticks instead of 8 | 40 | |
+
+The error still comes at tick 18. The cost is half as many pings again, and a poll every 3 ticks instead of 4. The case is rarer, but not gone: an owner that froze before the cut looks the same until its pong fails to come.
+
+**Very slow links still give false errors among healthy nodes.** At 5 Mbit/s with `T` of 5 s, our smallest window fills 1.2 s of queues, and the first probe over a new probe link needs three such round trips.
+Giving each step of a dial its own limit (6c19ab8) took the failures from 7 in about 70 broadcasts to 3 in 870. At 20 Mbit/s there were none in 1,200. The rule that is wrong is probably the fixed floor of [the window](windows.md), which we have not changed.
+
+### Only fruitless connections count against a transfer
+A transfer used to end at its hundredth broken connection, so that a peer which answers and never delivers could not hang it. But the count ignored progress: a get of 48 MiB, over connections that each carried 400 KiB, raised `ObjectLost`.
+One break could also cost 25 connections, because both ends dialed again at once and replaced each other's. That is the likely cause of a scatter that failed once in the tests, which we could not reproduce.
+Now a sound piece clears the count, at most one break counts in each tick, and the higher address waits for a tick after a connection that lasted under 100 ms (01d0565, a966f7e, a5911d3).
+
+### Costs
 - A node that is starved of CPU counts as paused, and may itself fail peers that it has not yet managed to dial.
 - A refused connection is believed at once, so a firewall that answers with resets fails reads that a silent one would only delay.
 - On one machine, `swarm` became 14% slower and `crumbs` 24%. We have not separated this redesign's share from that of the [removals](removals.md).
-- The code did not shrink to the goal of 20,000 lines. With datasets and TLS added in the same period, it went from 24,900 to about 27,700. A new reader needed seven files, not four, to follow a silent holder from the missed probe to the error.
+- The code did not shrink to the goal of 20,000 lines. With datasets and TLS added in the same period, it went from 24,900 to about 27,600, in 195 files. A new reader needs five modules, not four, to follow a silent holder from the missed probe to the error.
 
 [Known to break](../docs/guarantees.md#known-to-break) lists the seeds that still fail.
 
@@ -88,9 +114,9 @@ A reviewer attacked the new design before the code existed, and found twelve bad
 
 | We believed | What showed otherwise | The rule now |
 |---|---|---|
-| 14 ticks of patience outlast any outage of `T/2` | Seed 172634: the reconnection after the outage needed one more | 15 ticks |
+| 14 ticks of patience outlast any outage of `T/2` | Seed 172634: the reconnection after the outage needed one more | 15 ticks, and later 16 |
 | Every late ping should be repeated on the probe link | Three of the first 30,000 seeds, partly because a crowd's dials and pings swamped a slow source | The probe link is used only if something may be ahead of the ping |
-| A ping need not be repeated until a cut must be over | Seed 87930 | It is repeated every 3 ticks, unless the link is backed up |
+| A ping need not be repeated until a cut must be over | Seed 87930 | It is repeated every 2 ticks, unless the link is backed up |
 | A holder's denial stays true | Seed 50526, a hang | A denial counts only for calls that began before it was asked for |
 | A backed-up holder should not be polled | Seed 8218 | It is polled once in a timeout |
 | A poll and a probe can have their own schedules | Seed 181879 | A poll counts as a probe |
@@ -100,3 +126,4 @@ A reviewer attacked the new design before the code existed, and found twelve bad
 | A call may fail 15 ticks after any probe | Seeds 79999 and 119266: a search probed a slow owner early, which brought `OwnerDied` forward by two ticks | A call has 18 ticks from its start |
 | Every proof should give 18 ticks too | Four new late errors in 72,000 seeds: an owner that fell silent after the holders put off the verdict | Only the call's start does |
 | A stall is worth waiting for even after a refusal | Each get from a dead home took 150 ms | A refusal starts the search at once |
+| Taking a link for backed up after one slow tick, not two, would spare a crowded source | It cut introductions by a third at seed 73999, but two other seeds failed. So did sparing the source without spacing out its pings | Neither was kept |

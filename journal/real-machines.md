@@ -63,7 +63,7 @@ They received 175 and 168 Mbit/s while every other task received 142 or 143, and
 
 We conclude that both had an upload slot at the source and no subscribers of their own, so the source had to send their blocks again at the end. That wasted 30% of its link. The other 210 tasks finished within 0.1 s of each other, and processors were about 23% busy.
 
-Why nobody subscribed to the two is a guess from the code. The first nodes to ask get the source's slots, and are also introduced to many others in the opening burst. Their own slots fill, their true neighbours on the rings are turned away and never ask again,
+The first nodes to ask get the source's slots, and are also introduced to many others in the opening burst. Their own slots fill, their true neighbours on the rings are turned away and never ask again,
 and the early subscribers later leave.
 
 We tried a throwaway rule: a node that relays feed, but that has no subscribers, stops asking the source for blocks. These runs have `--scale 0.1 --arguments 0` on the same machines, and were not interleaved:
@@ -73,7 +73,17 @@ We tried a throwaway rule: a node that relays feed, but that has no subscribers,
 | ebf0812 | 1.23, 1.17, 1.16, 1.17 | 0 of 4 |
 | with the rule | 1.17, 1.21, 1.19, 1.21 | 0 of 4 |
 
-The flaw did not recur, so **the rule is unproven and was not kept**. Dead ends appeared in one of the six runs of ebf0812 on 256 machines, and in none on 30. The next step is to reproduce them in the simulator, with hundreds of readers that start together.
+The flaw did not recur, so **the rule is unproven and was not kept**. Dead ends appeared in one of the six runs of ebf0812 on 256 machines, and in none on 30.
+
+The simulator then reproduced them, in a throwaway scenario: 255 readers ask for 24 MiB within 1 ms, on links of 200 Mbit/s. The table gives what the least busy reader had sent after 90% of the wire limit, as a share of the object. The median reader had sent 0.75.
+
+| Rule | Seeds | The least busy reader | Time / wire limit |
+|---|---|---|---|
+| First come, first served | 8 | **0.00** to 0.59, and under 0.5 in six seeds | 1.21 to 1.23 |
+| **A neighbour on the rings takes a stranger's slot** (c9fa075) | 13 | **0.52** to 0.59 | 1.19 to 1.21 |
+| That, and a relay subscribes to its neighbour even if it has 16 sources | 13 | 0.50 to 0.59 | 1.19 to 1.21 |
+
+So the wrong rule was that slots go to the first comers, and the throwaway rule had only treated the symptom. On 30 machines the fix changes nothing, as expected: 1.15, 1.17 and 1.16 at e5dea2e, interleaved with 1.15, 1.14 and 1.17 at add3ed6.
 
 ### What is not known
 **Extrapolated, not measured:** on 600 machines we expect about 1.15 times the wire limit when the source has no dead ends, and about 15% more for each one, perhaps more often than on 256. That rests on two full runs at 200 Mbit/s, a fiftieth of the lab's rate.

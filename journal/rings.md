@@ -120,12 +120,12 @@ flowchart LR
 - Each node has six neighbours, on three rings, and asks for the rarest block first. Jobs on the same nodes get the same graph, and a peer's share of the window counts all that it owes, for any object.
 - With `--rack`, the rings are sorted by label, and by hash within a rack. Without, they follow the addresses in steps of one, four and six, as drawn.
 - One node in three is a traveller, which lies between the two best rows. [The runs](runs/2027-01-05.md) have its figures.
+- A relay never turns away its neighbour on the rings, which takes a stranger's slot if need be. Without that rule, [the first readers could end up relaying to nobody](real-machines.md#dead-ends-at-the-source).
 - A neighbour's share of the window goes by the inverse cube of its latency.
 
 Sorting costs about 0.02 of the limit on a flat network, where hashed rings have shorter paths. If addresses do not follow the racks, sorting neither helps nor hurts: 3.15 against 3.21.
 
 ### What is left
-- **A node can take blocks from the source and pass them to nobody.** That cost one run on 256 machines [30% of the source's link](real-machines.md#dead-ends-at-the-source).
 - `swarm` is bound by its one machine's cores: some 165 CPU seconds in 6 s. No block lands in the first half second, while the scatters open their connections.
 
 ## Wrong guesses

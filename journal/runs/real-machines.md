@@ -139,3 +139,13 @@ All 668 GB were right in each run, and no call failed. The only warnings on the 
 The clean run is worse than the 1.20 on 160 machines, and because of it this pair cannot say what the cut costs. It met [dead ends at the source](../real-machines.md#dead-ends-at-the-source).
 
 Earlier runs of the fault test on separate machines are with [its other runs](fault-test.md).
+
+## The fault test on 20 machines, at e5dea2e
+Each row is one round of 60 s with `--timeout 2s`, on links that were not capped. No round had a violation.
+
+| Options | Seed | Faults | Calls | Latest error with a deadline, s | Longest call, s |
+|---|---|---|---|---|---|
+| | 1 | 159 | 148,990 | 1.81 | 5.05 |
+| `--scarce` | 2 | 186 | 138,464 | 1.80 | 5.11 |
+| `--bad-disks` | 3 | 182 | 136,991 | 1.80 | 5.28 |
+| `--encrypt` | 4 | 183 | 150,989 | 1.81 | 4.76 |
