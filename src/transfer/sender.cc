@@ -82,6 +82,7 @@ Sender::Sent& Sender::send(Outlet& outlet, Copy& copy, wire::Piece piece, std::u
                            Window& window) {
   if (!outlet.in_flight) outlet.in_flight.emplace(peers_, detector_, outlet.peer);
   Sent& sent = outlet.unacknowledged.emplace_back(Pin(store_, copy), window, piece.length);
+  outlet.allowance.on_sent(piece.length);
   store_.note_progress(copy);
   copy.mark_sent();
   peers_.send_piece(outlet.peer, piece, offset);
@@ -96,6 +97,9 @@ bool Sender::on_ack(PeerId peer, const wire::Ack& ack) {
     outlet->unacknowledged.front().charge.note_delivery(outlet->distance);
     detector_.on_proof({peer}, outlet->unacknowledged.front().charge.since());
     referrals_.on_delivered(peer, *outlet->unacknowledged.front().copy);
+    const Sent& sent = outlet->unacknowledged.front();
+    outlet->allowance.on_acknowledged(sent.length,
+                                      context_.now - sent.charge.since() > context_.length_of(1));
     outlet->unacknowledged.pop_front();
     outlet->has_delivered = true;
   }
@@ -143,7 +147,7 @@ Step Sender::send_next(Outlet& outlet) {
   const auto& sent = outlet.unacknowledged;
   const bool stalled =
       !sent.empty() && must_wait(sent.front().charge, sent.size(), outlet.has_delivered);
-  if (stalled || outlet.grants.empty()) return {Step::Kind::kIdle};
+  if (stalled || outlet.grants.empty() || outlet.allowance.is_used_up()) return {Step::Kind::kIdle};
 
   const wire::Grant grant = outlet.grants.front();
   Copy* copy = store_.find(grant.object);

@@ -47,11 +47,32 @@ class Referrals {
   std::uint64_t pressure_ = 0;     // The bytes asked for again. It halves at each tick.
 };
 
+// The payload that one connection may have unacknowledged. Probes share the network's queues with
+// that payload, so this starts small, doubles in each round trip as TCP's slow start does, and
+// halves whenever a piece takes over a tick. Only a very slow link stays near the least.
+class Allowance {
+ public:
+  bool is_used_up() const { return used_ >= size_; }
+  void on_sent(std::uint64_t bytes) { used_ += bytes; }
+  void on_acknowledged(std::uint64_t bytes, bool was_late) {
+    used_ -= bytes;
+    size_ = was_late ? std::max(size_ / 2, kLeast) : std::min(size_ + bytes, kMost);
+  }
+
+ private:
+  static constexpr std::uint64_t kLeast = 48 * kKiB;  // A little less than a block.
+  static constexpr std::uint64_t kMost = kGiB;
+
+  std::uint64_t size_ = kLeast;
+  std::uint64_t used_ = 0;
+};
+
 class Sender {
  public:
   Sender(const Context& context, Peers& peers, Detector& detector, Budget& budget, Store& store,
          Leases& leases, SpillBuffers& spill_buffers)
-      : peers_(peers),
+      : context_(context),
+        peers_(peers),
         detector_(detector),
         store_(store),
         leases_(leases),
@@ -80,10 +101,11 @@ class Sender {
   // The kernel sends from the store's own pages, and on one machine the peer reads from them. So
   // they stay pinned until the peer itself acknowledges; TCP's word is not enough.
   struct Sent {
-    Sent(Pin pin, Window& window, std::uint64_t length)
-        : copy(std::move(pin)), charge(window, length) {}
+    Sent(Pin pin, Window& window, std::uint64_t bytes)
+        : copy(std::move(pin)), length(bytes), charge(window, bytes) {}
 
     Pin copy;
+    std::uint64_t length;
     Charge charge;
     SpillBuffers::Hold buffer;  // If it is sent from the spill file.
   };
@@ -103,6 +125,7 @@ class Sender {
     std::deque<wire::Grant> grants;
     SpillBuffers::Reader spilled;
     std::deque<Sent> unacknowledged;
+    Allowance allowance;
     Distance distance;
     std::optional<InFlight> in_flight;  // While anything is unacknowledged.
     bool has_delivered = false;         // Since the last piece was sent.
@@ -115,6 +138,7 @@ class Sender {
   wire::Holds why_missing(const Copy* copy, const wire::Grant& grant) const;
   static std::optional<SpillBuffers::Block> locate(Outlet& outlet, const Copy* copy);
 
+  const Context& context_;
   Peers& peers_;
   Detector& detector_;
   Store& store_;
