@@ -45,6 +45,14 @@ void Referrals::tick() {
   pressure_ = idle() ? 0 : pressure_ / 2;
 }
 
+void QueueLimit::on_acknowledged(const Flight& flight, Duration latency, Duration tick) {
+  constexpr Duration kShortest = std::chrono::microseconds(100);  // Keeps the ratio finite.
+  used_ -= flight.piece_bytes;
+  const double round_trips = std::chrono::duration<double>(tick) / std::max(latency, kShortest);
+  const double in_a_tick = static_cast<double>(flight.all_bytes) * round_trips;
+  limit_ = std::max(kLeast, static_cast<std::uint64_t>(in_a_tick));
+}
+
 bool Sender::on_grant(PeerId peer, const wire::Grant& grant) {
   Outlet& outlet = find_or_make(outlets_, peer, *this, peer);
   if (outlet.grants.size() == wire::kMostGrants) return false;
@@ -81,8 +89,8 @@ bool Sender::refer(PeerId reader, const wire::Grant& grant, const Copy& copy) {
 Sender::Sent& Sender::send(Outlet& outlet, Copy& copy, wire::Piece piece, std::uint64_t offset,
                            Window& window) {
   if (!outlet.in_flight) outlet.in_flight.emplace(peers_, detector_, outlet.peer);
-  Sent& sent = outlet.unacknowledged.emplace_back(Pin(store_, copy), window, piece.length);
-  outlet.allowance.on_sent(piece.length);
+  Sent& sent = outlet.unacknowledged.emplace_back(Pin(store_, copy), window,
+                                                  outlet.queue_limit.on_sent(piece.length));
   store_.note_progress(copy);
   copy.mark_sent();
   peers_.send_piece(outlet.peer, piece, offset);
@@ -94,12 +102,12 @@ bool Sender::on_ack(PeerId peer, const wire::Ack& ack) {
   Outlet* outlet = find_stable(outlets_, peer);
   if (outlet == nullptr || ack.pieces > outlet->unacknowledged.size()) return false;
   for (std::uint64_t i = 0; i < ack.pieces; ++i) {
-    outlet->unacknowledged.front().charge.note_delivery(outlet->distance);
-    detector_.on_proof({peer}, outlet->unacknowledged.front().charge.since());
-    referrals_.on_delivered(peer, *outlet->unacknowledged.front().copy);
-    const Sent& sent = outlet->unacknowledged.front();
-    outlet->allowance.on_acknowledged(sent.length,
-                                      context_.now - sent.charge.since() > context_.length_of(1));
+    Sent& sent = outlet->unacknowledged.front();
+    sent.charge.note_delivery(outlet->distance);
+    outlet->queue_limit.on_acknowledged(sent.flight, context_.now - sent.charge.since(),
+                                        context_.length_of(1));
+    detector_.on_proof({peer}, sent.charge.since());
+    referrals_.on_delivered(peer, *sent.copy);
     outlet->unacknowledged.pop_front();
     outlet->has_delivered = true;
   }
@@ -147,7 +155,9 @@ Step Sender::send_next(Outlet& outlet) {
   const auto& sent = outlet.unacknowledged;
   const bool stalled =
       !sent.empty() && must_wait(sent.front().charge, sent.size(), outlet.has_delivered);
-  if (stalled || outlet.grants.empty() || outlet.allowance.is_used_up()) return {Step::Kind::kIdle};
+  if (stalled || outlet.grants.empty() || outlet.queue_limit.is_reached()) {
+    return {Step::Kind::kIdle};
+  }
 
   const wire::Grant grant = outlet.grants.front();
   Copy* copy = store_.find(grant.object);

@@ -47,23 +47,25 @@ class Referrals {
   std::uint64_t pressure_ = 0;     // The bytes asked for again. It halves at each tick.
 };
 
-// The payload that one connection may have unacknowledged. Probes share the network's queues with
-// that payload, so this starts small, doubles in each round trip as TCP's slow start does, and
-// halves whenever a piece takes over a tick. Only a very slow link stays near the least.
-class Allowance {
+// Holds a connection's unacknowledged payload to what the connection delivers in a tick. Probes
+// share the network's queues with that payload, and a window that suits any usual link would take
+// seconds to cross a very slow one. Until its rate is known, a connection carries one block.
+class QueueLimit {
  public:
-  bool is_used_up() const { return used_ >= size_; }
-  void on_sent(std::uint64_t bytes) { used_ += bytes; }
-  void on_acknowledged(std::uint64_t bytes, bool was_late) {
-    used_ -= bytes;
-    size_ = was_late ? std::max(size_ / 2, kLeast) : std::min(size_ + bytes, kMost);
-  }
+  // A piece, and all that was unacknowledged once it had been sent.
+  struct Flight {
+    std::uint64_t piece_bytes;
+    std::uint64_t all_bytes;
+  };
+
+  bool is_reached() const { return used_ >= limit_; }
+  Flight on_sent(std::uint64_t bytes) { return {bytes, used_ += bytes}; }
+  void on_acknowledged(const Flight& flight, Duration latency, Duration tick);
 
  private:
   static constexpr std::uint64_t kLeast = 48 * kKiB;  // A little less than a block.
-  static constexpr std::uint64_t kMost = kGiB;
 
-  std::uint64_t size_ = kLeast;
+  std::uint64_t limit_ = kLeast;
   std::uint64_t used_ = 0;
 };
 
@@ -101,11 +103,11 @@ class Sender {
   // The kernel sends from the store's own pages, and on one machine the peer reads from them. So
   // they stay pinned until the peer itself acknowledges; TCP's word is not enough.
   struct Sent {
-    Sent(Pin pin, Window& window, std::uint64_t bytes)
-        : copy(std::move(pin)), length(bytes), charge(window, bytes) {}
+    Sent(Pin pin, Window& window, QueueLimit::Flight sent)
+        : copy(std::move(pin)), flight(sent), charge(window, sent.piece_bytes) {}
 
     Pin copy;
-    std::uint64_t length;
+    QueueLimit::Flight flight;
     Charge charge;
     SpillBuffers::Hold buffer;  // If it is sent from the spill file.
   };
@@ -125,7 +127,7 @@ class Sender {
     std::deque<wire::Grant> grants;
     SpillBuffers::Reader spilled;
     std::deque<Sent> unacknowledged;
-    Allowance allowance;
+    QueueLimit queue_limit;
     Distance distance;
     std::optional<InFlight> in_flight;  // While anything is unacknowledged.
     bool has_delivered = false;         // Since the last piece was sent.
