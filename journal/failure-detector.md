@@ -91,8 +91,20 @@ always with a slow source and such a cut, and each time at other seeds (73999; 1
 
 The error still comes at tick 18. The cost is half as many pings again, and a poll every 3 ticks instead of 4. The case is rarer, but not gone: an owner that froze before the cut looks the same until its pong fails to come.
 
-**Very slow links still give false errors among healthy nodes.** At 5 Mbit/s with `T` of 5 s, our smallest window fills 1.2 s of queues, and the first probe over a new probe link needs three such round trips.
-Giving each step of a dial its own limit (6c19ab8) took the failures from 7 in about 70 broadcasts to 3 in 870. At 20 Mbit/s there were none in 1,200. The rule that is wrong is probably the fixed floor of [the window](windows.md), which we have not changed.
+### A connection holds at most a tick of payload
+Very slow links gave false errors among healthy nodes. At 5 Mbit/s with `T` of 5 s, our smallest [window](windows.md) of 512 KiB filled 1.2 s of queues, and the first probe over a new probe link needs three such round trips.
+Giving each step of a dial its own limit (6c19ab8) took the failures from 7 in about 70 broadcasts to 3 in 870. The wrong rule was that a window's floor suits every link. To rank the cures, we made the failure common:
+
+    sudo plasmid bench job --nodes 7 --scale 0.02 --rate 5Mbit --arguments 2 --runs 1 --mode cold --timeout 3500ms
+
+| Rule for each connection | Broadcasts that failed | Mean seconds of the others |
+|---|---|---|
+| None (e5dea2e) | 26 of 80 | 5.85 |
+| Send nothing while the oldest piece is two ticks old | 16 of 80, since the first burst had already filled the queues | 5.78 |
+| Slow start from one block, halving at each late piece (5971916) | 0 of 96, but seed 3508 broke 5b: smaller objects ramped up more slowly | 5.87 |
+| **One block, and from the first acknowledgement what the connection delivers in a tick** (5cb5bb8) | **0 of 96** | 5.72 |
+
+A new connection now waits one round trip before its second block. A path whose round trip is longer than a tick carries only a block at a time, so it needs a longer `--timeout`.
 
 ### Only fruitless connections count against a transfer
 A transfer used to end at its hundredth broken connection, so that a peer which answers and never delivers could not hang it. But the count ignored progress: a get of 48 MiB, over connections that each carried 400 KiB, raised `ObjectLost`.

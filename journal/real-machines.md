@@ -2,7 +2,7 @@
 
 2027-01-04, revisited on 2027-01-05. **Stands.**
 
-**The job has never run on 600 machines.** The most is 256 virtual machines, where two full runs took 1.37 and 1.13 times the [wire limit](README.md#terms). The slower one met [a flaw in the swarm](#dead-ends-at-the-source) that ebf0812 still has.
+**The job has never run on 600 machines.** The most is 256 virtual machines, where one run took 1.37 times the [wire limit](README.md#terms) and showed [a flaw in the swarm](#dead-ends-at-the-source). With that fixed, three full runs on 254 machines took 1.12, 1.11 and 1.12.
 
 ## The problem
 Every figure came from one machine, where hundreds of nodes share 32 cores and have no real network between them. The benchmark could not leave that machine, because it forked its workers and spoke to them through pipes.
@@ -33,6 +33,7 @@ Our machines were virtual, with 2 cores and links capped at 200 Mbit/s. No run g
 | 30 | 210dc49 | 140.74 | 130.77 | 1.08 |
 | 256 | ebf0812 | 180.12 | 131.56 | **1.37** |
 | 256, with a relay cut off at 40 s | ebf0812 | 148.55 | 131.56 | 1.13 |
+| 254, three runs | e5dea2e | 147.39, 145.51, 146.89 | 131.43 | **1.12, 1.11, 1.12** |
 
 ### The regression that only real machines showed
 While the job got faster on one machine, it got slower on 30. These are three interleaved runs at a fifth of the load:
@@ -83,10 +84,11 @@ The simulator then reproduced them, in a throwaway scenario: 255 readers ask for
 | **A neighbour on the rings takes a stranger's slot** (c9fa075) | 13 | **0.52** to 0.59 | 1.19 to 1.21 |
 | That, and a relay subscribes to its neighbour even if it has 16 sources | 13 | 0.50 to 0.59 | 1.19 to 1.21 |
 
-So the wrong rule was that slots go to the first comers, and the throwaway rule had only treated the symptom. On 30 machines the fix changes nothing, as expected: 1.15, 1.17 and 1.16 at e5dea2e, interleaved with 1.15, 1.14 and 1.17 at add3ed6.
+So the wrong rule was that slots go to the first comers, and the throwaway rule had only treated the symptom. In the three runs on 254 machines, all 665 GB were right, and no task sent less than 2.5 GB. Three clean runs alone would prove little about a flaw that struck one run in six, so the simulator is the stronger evidence.
+On 30 machines the fix changes nothing, as expected: 1.15, 1.17 and 1.16 at e5dea2e, interleaved with 1.15, 1.14 and 1.17 at add3ed6.
 
 ### What is not known
-**Extrapolated, not measured:** on 600 machines we expect about 1.15 times the wire limit when the source has no dead ends, and about 15% more for each one, perhaps more often than on 256. That rests on two full runs at 200 Mbit/s, a fiftieth of the lab's rate.
+**Extrapolated, not measured:** on 600 machines we expect about 1.15 times the wire limit. That rests on three full runs on 254 machines at 200 Mbit/s, a fiftieth of the lab's rate.
 
 We have never run 3 GB to 500 real nodes, 2 million arguments of the real sizes, or the default `--timeout` while 600 machines all dial each other for the first time.
 

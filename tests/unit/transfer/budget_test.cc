@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "transfer/sender.h"
 #include "unit/support.h"
 
 namespace plasmid {
@@ -170,6 +171,23 @@ TEST_F(Windows, AtTheCeilingSmallPiecesDoNotStarveALargeOne) {
   take_turns();
   EXPECT_EQ(large.moved, 4 * kBlock);
   EXPECT_EQ(small.moved, 0);
+}
+
+// How many blocks a connection may send at once, after one that took so long to be acknowledged.
+std::size_t blocks_after(Duration latency) {
+  QueueLimit limit;
+  const QueueLimit::Flight first = limit.on_sent(kBlock);
+  EXPECT_TRUE(limit.is_reached());
+  limit.on_acknowledged(first, latency, std::chrono::milliseconds(500));
+  std::size_t blocks = 0;
+  for (; !limit.is_reached(); ++blocks) limit.on_sent(kBlock);
+  return blocks;
+}
+
+TEST(QueueLimits, AConnectionCarriesWhatItDeliversInATickAndOneBlockAtLeast) {
+  EXPECT_EQ(blocks_after(std::chrono::milliseconds(1)), 500);
+  EXPECT_EQ(blocks_after(std::chrono::milliseconds(125)), 4);
+  EXPECT_EQ(blocks_after(std::chrono::seconds(2)), 1);
 }
 
 }  // namespace
