@@ -45,12 +45,12 @@ void Referrals::tick() {
   pressure_ = idle() ? 0 : pressure_ / 2;
 }
 
-void QueueLimit::on_acknowledged(const Flight& flight, Duration latency, Duration tick) {
+void QueueLimit::on_acknowledged(const Flight& flight, Duration latency, Duration interval) {
   constexpr Duration kShortest = std::chrono::microseconds(100);  // Keeps the ratio finite.
   used_ -= flight.piece_bytes;
-  const double round_trips = std::chrono::duration<double>(tick) / std::max(latency, kShortest);
-  const double in_a_tick = static_cast<double>(flight.all_bytes) * round_trips;
-  limit_ = std::max(kLeast, static_cast<std::uint64_t>(in_a_tick));
+  const double round_trips = std::chrono::duration<double>(interval) / std::max(latency, kShortest);
+  const double deliverable = static_cast<double>(flight.all_bytes) * round_trips;
+  limit_ = std::max(kLeast, static_cast<std::uint64_t>(deliverable));
 }
 
 bool Sender::on_grant(PeerId peer, const wire::Grant& grant) {
@@ -89,8 +89,7 @@ bool Sender::refer(PeerId reader, const wire::Grant& grant, const Copy& copy) {
 Sender::Sent& Sender::send(Outlet& outlet, Copy& copy, wire::Piece piece, std::uint64_t offset,
                            Window& window) {
   if (!outlet.in_flight) outlet.in_flight.emplace(peers_, detector_, outlet.peer);
-  Sent& sent = outlet.unacknowledged.emplace_back(Pin(store_, copy), window,
-                                                  outlet.queue_limit.on_sent(piece.length));
+  Sent& sent = outlet.unacknowledged.emplace_back(Pin(store_, copy), window, piece.length);
   store_.note_progress(copy);
   copy.mark_sent();
   peers_.send_piece(outlet.peer, piece, offset);
@@ -104,8 +103,10 @@ bool Sender::on_ack(PeerId peer, const wire::Ack& ack) {
   for (std::uint64_t i = 0; i < ack.pieces; ++i) {
     Sent& sent = outlet->unacknowledged.front();
     sent.charge.note_delivery(outlet->distance);
-    outlet->queue_limit.on_acknowledged(sent.flight, context_.now - sent.charge.since(),
-                                        context_.length_of(1));
+    if (sent.flight) {
+      outlet->queue_limit.on_acknowledged(*sent.flight, context_.now - sent.charge.since(),
+                                          context_.length_of(Detector::kProbeAfter));
+    }
     detector_.on_proof({peer}, sent.charge.since());
     referrals_.on_delivered(peer, *sent.copy);
     outlet->unacknowledged.pop_front();
@@ -179,7 +180,9 @@ Step Sender::send_next(Outlet& outlet) {
   outlet.pop_grant();
   const wire::Piece piece{grant.length,
                           leases_.age_for_peer(*copy, grant.swarm != wire::SwarmKey{})};
-  send(outlet, *copy, piece, *bytes->offset, window_).buffer = std::move(bytes->hold);
+  Sent& block = send(outlet, *copy, piece, *bytes->offset, window_);
+  block.buffer = std::move(bytes->hold);
+  block.flight = outlet.queue_limit.on_sent(piece.length);
   return {Step::Kind::kMoved, grant.length};
 }
 

@@ -47,7 +47,7 @@ class Referrals {
   std::uint64_t pressure_ = 0;     // The bytes asked for again. It halves at each tick.
 };
 
-// Holds a connection's unacknowledged payload to what the connection delivers in a tick. Probes
+// Holds a connection's unacknowledged payload to what it delivers between two probes. Probes
 // share the network's queues with that payload, and a window that suits any usual link would take
 // seconds to cross a very slow one. Until its rate is known, a connection carries one block.
 class QueueLimit {
@@ -60,7 +60,7 @@ class QueueLimit {
 
   bool is_reached() const { return used_ >= limit_; }
   Flight on_sent(std::uint64_t bytes) { return {bytes, used_ += bytes}; }
-  void on_acknowledged(const Flight& flight, Duration latency, Duration tick);
+  void on_acknowledged(const Flight& flight, Duration latency, Duration interval);
 
  private:
   static constexpr std::uint64_t kLeast = 48 * kKiB;  // A little less than a block.
@@ -103,11 +103,12 @@ class Sender {
   // The kernel sends from the store's own pages, and on one machine the peer reads from them. So
   // they stay pinned until the peer itself acknowledges; TCP's word is not enough.
   struct Sent {
-    Sent(Pin pin, Window& window, QueueLimit::Flight sent)
-        : copy(std::move(pin)), flight(sent), charge(window, sent.piece_bytes) {}
+    Sent(Pin pin, Window& window, std::uint64_t length)
+        : copy(std::move(pin)), charge(window, length) {}
 
     Pin copy;
-    QueueLimit::Flight flight;
+    // Express pieces have none. The limit does not hold them, so they must not use it up.
+    std::optional<QueueLimit::Flight> flight;
     Charge charge;
     SpillBuffers::Hold buffer;  // If it is sent from the spill file.
   };

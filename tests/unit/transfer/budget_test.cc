@@ -184,7 +184,7 @@ std::size_t blocks_after(Duration latency) {
   return blocks;
 }
 
-TEST(QueueLimits, AConnectionCarriesWhatItDeliversInATickAndOneBlockAtLeast) {
+TEST(QueueLimits, AConnectionCarriesWhatItDeliversInAnIntervalAndOneBlockAtLeast) {
   EXPECT_EQ(blocks_after(std::chrono::milliseconds(1)), 500);
   EXPECT_EQ(blocks_after(std::chrono::milliseconds(125)), 4);
   EXPECT_EQ(blocks_after(std::chrono::seconds(2)), 1);
