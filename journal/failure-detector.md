@@ -91,7 +91,7 @@ always with a slow source and such a cut, and each time at other seeds (73999; 1
 
 The error still comes at tick 18. The cost is half as many pings again, and a poll every 3 ticks instead of 4. The case is rarer, but not gone: an owner that froze before the cut looks the same until its pong fails to come.
 
-### A connection holds at most a tick of payload
+### A connection holds at most two ticks of payload
 Very slow links gave false errors among healthy nodes. At 5 Mbit/s with `T` of 5 s, our smallest [window](windows.md) of 512 KiB filled 1.2 s of queues, and the first probe over a new probe link needs three such round trips.
 Giving each step of a dial its own limit (6c19ab8) took the failures from 7 in about 70 broadcasts to 3 in 870. The wrong rule was that a window's floor suits every link. To rank the cures, we made the failure common:
 
@@ -101,10 +101,12 @@ Giving each step of a dial its own limit (6c19ab8) took the failures from 7 in a
 |---|---|---|
 | None (e5dea2e) | 26 of 80 | 5.85 |
 | Send nothing while the oldest piece is two ticks old | 16 of 80, since the first burst had already filled the queues | 5.78 |
-| Slow start from one block, halving at each late piece (5971916) | 0 of 96, but seed 3508 broke 5b: smaller objects ramped up more slowly | 5.87 |
-| **One block, and from the first acknowledgement what the connection delivers in a tick** (5cb5bb8) | **0 of 96** | 5.72 |
+| Slow start from one block, halving at each late piece (d6a5102) | 0 of 96, but seed 3508 broke 5b: smaller objects ramped up more slowly | 5.87 |
+| One block, and from the first acknowledgement what the connection delivers in a tick (330185f) | 0 of 96, but seeds 146565 and 163256 broke 5b, and lone reads could starve a bulk get | 5.72 |
+| **The same for two ticks, not counting express pieces** (41f640a) | **1 of 96** | 5.94 |
 
-A new connection now waits one round trip before its second block. A path whose round trip is longer than a tick carries only a block at a time, so it needs a longer `--timeout`.
+A new connection now waits one round trip before its second block. A path whose round trip is longer than two ticks carries only a block at a time, so it needs a longer `--timeout`.
+On 30 machines, 330185f took 1.17, 1.14 and 1.20 times the wire limit, interleaved with 1.18, 1.17 and 1.13 at e5dea2e.
 
 ### Only fruitless connections count against a transfer
 A transfer used to end at its hundredth broken connection, so that a peer which answers and never delivers could not hang it. But the count ignored progress: a get of 48 MiB, over connections that each carried 400 KiB, raised `ObjectLost`.

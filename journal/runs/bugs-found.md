@@ -130,7 +130,7 @@ Repairs and drains could stall, and a reader that was itself cut off from the on
 `test_the_job_across_hosts_outlives_a_relay_that_is_cut_off` once raised `OwnerDied` in its run without a fault. On its links of 5 Mbit/s the queues make a round trip
 last up to 1.35 s, and `--timeout` is 5 s. A dial had 8 ticks, or 2 s, for the two round trips of TCP's handshake and Plasmid's, so the probe link was abandoned with its Answer on the way.
 Each step of a dial now has its own 8 ticks. On a busy machine the same broadcast failed 7 times in about 70 runs before the fix, and once in about 215 after it.
-The rest went when [a connection's payload was held to a tick](../failure-detector.md#a-connection-holds-at-most-a-tick-of-payload).
+The rest went when [a connection's payload was held to two ticks](../failure-detector.md#a-connection-holds-at-most-two-ticks-of-payload).
 
 ### The hundredth broken connection failed a transfer that was making progress
 A scatter raised `NodeUnreachable` once in `test_connections_that_keep_breaking_give_no_error`, and a new test showed `ObjectLost` for a get. [Only fruitless connections count now](../failure-detector.md#only-fruitless-connections-count-against-a-transfer).
