@@ -3,6 +3,98 @@
 [Performance](../../docs/performance.md) shows one commit. This page has the runs that prepared those figures, and the figures of earlier commits that the documents once showed.
 Unless it says otherwise, each series ran on a fresh virtual machine with 32 AMD EPYC cores.
 
+## The published runs, at e5dea2e
+[`bench/results`](../../bench/results) has them. The machine's memory was touched once beforehand, since a new virtual machine's first runs had been slow. Each round ran as two commands, with
+the cases up to `mpi-10g` in the first. CPU steal time, summed over the cores, was 19 and 46 s in the first round, 50 and 67 s in the second, and 240 and 56 s in the third. The third round has most of the worst runs.
+
+## c6586bb against e5dea2e
+**`rack` is unchanged. `wide` has become about 7% slower, and its nodes use 38% more CPU time.** We have not found which change did that. The commits took turns, each under its own harness.
+
+    sudo .venv/bin/plasmid bench job --profile rack --mode cold --runs 1    # and then wide
+
+| Figure, in the order of the runs | c6586bb | e5dea2e |
+|---|---|---|
+| `rack`, seconds | 2.88, 2.86, 2.82 | 2.84, 2.85, 2.89 |
+| `rack`, time / wire limit | 1.10, 1.09, 1.07 | 1.09, 1.09, 1.10 |
+| `rack`, nodes' CPU s | 46.6, 47.3, 47.4 | 45.2, 45.2, 46.2 |
+| `wide`, seconds | 9.99, 10.04, 10.22 | 10.36, 10.64, 16.55 |
+| `wide`, time / wire limit | 1.16, 1.16, 1.19 | 1.20, 1.24, 1.92 |
+| `wide`, nodes' CPU s | 164, 166, 168 | 229, 230, 282 |
+| CPU steal time during both, summed over the cores, s | 0, 3, 45 | 41, 17, 188 |
+
+The outlier (1.92) coincided with four times the steal time of any other run.
+
+## Two rehearsals
+Each case ran once, on a machine whose memory had not been touched before. The first six cases at 2cedfad met 260 s of steal time. A line is in the form of `bench/results`.
+
+At add3ed6, with MPI's ranks unbound:
+
+    rack s=2.863 limit=2.62 cpu=1.048
+    rack-warm s=1.089 limit=0.9543 cpu=3.172
+    wide s=10.95 limit=8.618 cpu=5.517
+    wide-warm s=3.306 limit=2.436 cpu=29.67
+    swarm s=7.823 limit=4.396 cpu=4.956
+    crumbs s=9.97 cpu=24.61
+    racks s=11.24 limit=8.618 cpu=5.333
+    racks-hidden s=28.13 limit=8.618 cpu=8.418
+    slow-links s=9.489 limit=8.574 cpu=4.799
+    fast-links s=1.301 limit=0.6491 tcp=0.7535
+    rack-encrypted s=6.69 limit=2.62 cpu=3.743
+    wide-encrypted s=17.24 limit=8.618 cpu=10.33
+    shared 10KB=1.162 30KB=1.098 300KB=1.038 20MB=1.026
+    all-to-all 10KB=1.522 30KB=1.287 300KB=1.266 20MB=1.259
+    freeze-relay s=2.548 limit=2.4 faulty=2.638
+    cut-rack s=2.382 limit=2.118 faulty=2.398
+    cut-holder s=0.2061 faulty=0.6855
+    kill-holder s=0.2176 error=0.6134
+    datasets s=9.933 limit=7.68 warm=0.06276
+    incast peak=1.362e+07 budget=6.711e+07
+    scatter made=3.116e+05 freed=2.421e+06
+    bystander p50=1.269 p99=4.049
+    ray-10g s=2.598 limit=2.4 ray=26.54
+    dask-10g s=33.33 s+=2.671
+    replicate-10g s=19.68 s+=7.668
+    mpi-small s=0.015 limit=0.0024 default=0.01021 tuned=0.01137
+    ray-job s=2.875 limit=2.62 ray=35.57
+    dask-programs chain=0.8183 chain+=0.7979 in_place=0.4789 in_place+=0.55 bag=0.3048 bag+=0.3199 reduce=0.5434 reduce+=0.5286 stencil=0.6709 stencil+=0.6586 transpose=0.2859 transpose+=0.3076 rechunk=1.004 rechunk+=0.7714 tiny=3.835 tiny+=3.714
+    calls put=0.0004242 put+=4.278e-05 local=0.0002122 local+=4.27e-05 remote=0.003214 remote+=0.0001892 hot_put=0.0006705 hot_put+=1.614e-05 hot_local=0.0001449 hot_local+=1.626e-05 hot_remote=0.003297 hot_remote+=8.486e-05 put_many=2.815 put_many+=0.005658 get_many=2.99 get_many+=0.02021 release=9.401e-05 release+=0.001514 large=0.05782 large+=0.03684
+
+At 2cedfad:
+
+    rack s=3.021 limit=2.62 cpu=1.02
+    rack-warm s=1.124 limit=0.9543 cpu=3.195
+    wide s=12.34 limit=8.618 cpu=4.91
+    swarm s=11.04 limit=4.396 cpu=5.381
+    crumbs s=9.657 cpu=23.89
+    racks s=11.07 limit=8.618 cpu=5.131
+    racks-hidden s=27.69 limit=8.618 cpu=7.126
+    slow-links s=9.221 limit=8.574 cpu=4.14
+    fast-links s=1.075 limit=0.6491 tcp=0.7747
+    rack-encrypted s=8.583 limit=2.62 cpu=4.732
+    wide-encrypted s=16.33 limit=8.618 cpu=10.02
+    shared 10KB=1.175 30KB=1.083 300KB=1.047 20MB=1.035
+    all-to-all 10KB=1.613 30KB=1.312 300KB=1.19 20MB=1.229
+    freeze-relay s=2.519 limit=2.4 faulty=2.693
+    cut-rack s=2.359 limit=2.118 faulty=2.368
+    cut-holder s=0.1784 faulty=0.6826
+    kill-holder s=0.2056 error=0.6157
+    datasets s=9.887 limit=7.68 warm=0.06067
+    incast peak=1.311e+07 budget=6.711e+07
+    scatter made=3.138e+05 freed=3.095e+06
+    bystander p50=1.306 p99=4.458
+    mpi-10g s=2.534 limit=2.4 default=7.078 tuned=4.468
+    ray-10g s=2.488 limit=2.4 ray=28.6
+    dask-10g s=32.34 s+=2.686
+    replicate-10g s=17.1 s+=7.761
+    mpi-1g s=2.512 limit=2.4 default=6.833 tuned=2.428
+    ray-1g s=2.476 limit=2.4 ray=53.11
+    dask-1g s=31.46 s+=2.521
+    replicate-1g s=19.41 s+=7.465
+    mpi-small s=0.01314 limit=0.0024 default=0.008996 tuned=0.009141
+    ray-job s=2.881 limit=2.62 ray=31.74
+    dask-programs chain=0.749 chain+=0.683 in_place=0.4883 in_place+=0.4864 bag=0.2605 bag+=0.255 reduce=0.4803 reduce+=0.4491 stencil=0.5639 stencil+=0.574 transpose=0.2833 transpose+=0.254 rechunk=0.8261 rechunk+=0.7976 tiny=3.529 tiny+=3.468
+    calls put=0.0003952 put+=4.492e-05 local=0.0002138 local+=5.826e-05 remote=0.002886 remote+=0.0001786 hot_put=0.0005934 hot_put+=9.608e-06 hot_local=0.0001461 hot_local+=1.471e-05 hot_remote=0.003051 hot_remote+=6.594e-05 put_many=2.528 put_many+=0.004582 get_many=2.668 get_many+=0.01277 release=8.76e-05 release+=0.0005393 large=0.05157 large+=0.03564
+
 ## Tuning Open MPI
 **At 10 Gbit/s no setting brought Open MPI 4.1.4 near the wire limit. At 1 Gbit/s its pipeline is all but perfect.** We suspect the test network: a rank has one thread, which here also does the kernel's
 work for the bridge and the receiver. So the documents show both rates, each with its best segment, and a rank now has a core of its own. Figures are the time over the wire limit for one broadcast to 15 ranks.
