@@ -15,7 +15,7 @@ from matplotlib.figure import Figure
 ROOT = Path(__file__).resolve().parent.parent
 DOCUMENTS = [ROOT / "README.md", ROOT / "docs/performance.md"]
 MARKED = re.compile(r"(<!-- ([\w-]+) -->).*?(<!-- end -->)", re.DOTALL)
-NOISE = 1.15  # Medians that differ by less than this factor are a draw.
+NOISE = 1.1  # A winner's worst run beats the other's best by this factor.
 
 OURS, THEIRS = "#1f6fb4", "#9a9a9a"
 STYLE = {
@@ -41,6 +41,11 @@ JOBS = {
     "rack-encrypted": "`rack` with `--encrypt`",
     "wide-encrypted": "`wide` with `--encrypt`",
 }
+SEPARATE_JOBS = {
+    "254-machines": "254 separate machines at 200 Mbit/s, a 3 GB index and 844,000 arguments",
+    "30-machines": "30 separate machines at 200 Mbit/s, a 600 MB index and 20,000 arguments",
+}
+HEADLINES = ("rack", "wide", "swarm", "254-machines")
 LINKS = {"10g": "3 GB at 10 Gbit/s", "1g": "300 MB at 1 Gbit/s"}
 BROADCASTERS = {  # The case, without its link, and the figure.
     "Plasmid": ("mpi", "s"),
@@ -79,17 +84,23 @@ Runs = np.ndarray  # One figure's value in each run.
 
 
 class Results:
-    """A file of bench/results: `fact: text` lines, and a `case figure=value ...` line for a run."""
+    """All of bench/results: `fact: text` lines, and a `case figure=value ...` line for each run."""
 
-    def __init__(self, name: str) -> None:
+    def __init__(self) -> None:
         self.facts: dict[str, str] = {}
         self._runs: dict[str, list[dict[str, str]]] = defaultdict(list)
-        for line in (ROOT / f"bench/results/{name}.txt").read_text().splitlines():
-            first, rest = line.split(" ", 1)
-            if first.endswith(":"):
-                self.facts[first[:-1]] = rest
-            else:
-                self._runs[first].append(dict(word.split("=") for word in rest.split()))
+        for path in sorted(ROOT.glob("bench/results/*.txt")):
+            for line in path.read_text().splitlines():
+                first, rest = line.split(" ", 1)
+                if not first.endswith(":"):
+                    self._runs[first].append(dict(word.split("=") for word in rest.split()))
+                elif (known := self.facts.setdefault(first[:-1], rest)) != rest:
+                    raise SystemExit(
+                        f"{path.name} is not of {known}: measure it again, or delete it."
+                    )
+
+    def __contains__(self, case: str) -> bool:
+        return bool(self._runs[case])
 
     def __getitem__(self, case: str) -> dict[str, Runs]:
         if not (runs := self._runs[case]):
@@ -113,11 +124,13 @@ def table(headings: list[str], rows: Iterable[list[str]]) -> str:
     return "\n\n" + "".join(f"| {' | '.join(line)} |\n" for line in lines) + "\n"
 
 
-def jobs(results: Results, cases: dict[str, str], *, with_cpu: bool) -> str:
+def jobs(results: Results, cases: Iterable[str], *, with_cpu: bool = False) -> str:
     headings = ["Main job", "Seconds", "Wire limit", "Over the limit"] + ["CPU s/GB"] * with_cpu
     rows = []
-    for case, title in cases.items():
-        runs = results[case]
+    for case in cases:
+        if case in SEPARATE_JOBS and case not in results:  # Not everyone has a cluster.
+            continue
+        title, runs = (JOBS | SEPARATE_JOBS)[case], results[case]
         row = [title, cell(runs["s"]), "", "", cell(runs["cpu"]) if "cpu" in runs else ""]
         if "limit" in runs:
             row[2:4] = rounded(np.median(runs["limit"])), cell(runs["s"] / runs["limit"])
@@ -139,8 +152,9 @@ def comparison(headings: list[str], rows: Iterable[tuple[str, Runs, Runs]]) -> s
     for title, *sides in rows:
         theirs, ours = medians = np.median(sides, axis=1)
         cells = [cell(runs) for runs in sides]
-        if medians.max() > NOISE * medians.min():
-            cells[medians.argmin()] = f"**{cells[medians.argmin()]}**"
+        winner = medians.argmin()
+        if NOISE * sides[winner].max() < sides[1 - winner].min():
+            cells[winner] = f"**{cells[winner]}**"
         lines.append([title, *cells, rounded(theirs / ours)])
     return table([*headings, "Plasmid's speedup"], lines)
 
@@ -202,8 +216,9 @@ def passages(results: Results) -> dict[str, str]:
     datasets = results["datasets"]
     return results.facts | {
         "runs": f"{len(datasets['s'])} runs",
-        "headline": jobs(results, {k: JOBS[k] for k in ("rack", "wide", "swarm")}, with_cpu=False),
+        "headline": jobs(results, HEADLINES),
         "jobs": jobs(results, JOBS, with_cpu=True),
+        "separate-jobs": jobs(results, SEPARATE_JOBS),
         "broadcasts": broadcasts(results),
         "other-work": other_work(results),
         "calls": calls(results),
@@ -251,7 +266,7 @@ def plot_sizes(results: Results) -> Figure:
 
 
 def main() -> None:
-    results = Results("one-machine")
+    results = Results()
     matplotlib.style.use(STYLE)
     for name, plot in {"peers": plot_peers, "sizes": plot_sizes}.items():
         path = ROOT / f"docs/plots/{name}.svg"

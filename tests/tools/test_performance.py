@@ -29,6 +29,10 @@ def make_figures(tree: Path) -> None:
     subprocess.run([sys.executable, tree / "bench/performance.py"], check=True)
 
 
+def set_commit(results: Path, commit: str) -> None:
+    results.write_text(re.sub(r"commit: .*", f"commit: {commit}", results.read_text()))
+
+
 def labels_of(plot: Path) -> list[str]:
     """Its words and numbers, which unlike its coordinates do not vary with Matplotlib's version."""
     return [text.strip() for text in ElementTree.parse(plot).getroot().itertext() if text.strip()]
@@ -43,9 +47,11 @@ def test_the_documents_and_plots_show_the_recorded_results(tree):
 
 
 def test_new_results_replace_the_figures_and_their_commit(tree):
+    for results in tree.glob("bench/results/*"):
+        set_commit(results, "abc1234")
     lines = (tree / RESULTS).read_text().splitlines()
-    lines = [line for line in lines if line.split()[0] not in ("commit:", "rack", "ray-10g")]
-    lines += ["commit: abc1234", "ray-10g ray=77.7"]
+    lines = [line for line in lines if line.split()[0] not in ("rack", "ray-10g")]
+    lines += ["ray-10g ray=77.7"]
     lines += [f"rack s={seconds} limit=2 cpu=1" for seconds in (19, 5, 7)]
     (tree / RESULTS).write_text("\n".join(lines))
 
@@ -54,6 +60,17 @@ def test_new_results_replace_the_figures_and_their_commit(tree):
         assert "abc1234" in (tree / document).read_text()
         assert "| 7.00 (19.0) | 2.00 | 3.50 (9.50) |" in (tree / document).read_text()
     assert "77.7" in labels_of(tree / "docs/plots/peers.svg")
+
+
+def test_results_of_two_commits_are_refused(tree, capfd):
+    set_commit(tree / RESULTS, "abc1234")
+    with pytest.raises(subprocess.CalledProcessError):
+        make_figures(tree)
+    assert "separate-machines.txt is not of abc1234" in capfd.readouterr().err
+
+    (tree / "bench/results/separate-machines.txt").unlink()
+    make_figures(tree)
+    assert "254 separate" not in (tree / "README.md").read_text()
 
 
 def test_the_results_have_as_many_runs_of_every_case():
