@@ -42,8 +42,8 @@ JOBS = {
     "wide-encrypted": "`wide` with `--encrypt`",
 }
 SEPARATE_JOBS = {
-    "254-machines": "254 separate machines at 200 Mbit/s, a 3 GB index and 844,000 arguments",
-    "30-machines": "30 separate machines at 200 Mbit/s, a 600 MB index and 20,000 arguments",
+    "254-machines": "254 separate VMs at 200 Mbit/s, a 3 GB index and 844,000 arguments",
+    "30-machines": "30 separate VMs at 200 Mbit/s, a 600 MB index and 20,000 arguments",
 }
 HEADLINES = ("rack", "wide", "swarm", "254-machines")
 LINKS = {"10g": "3 GB at 10 Gbit/s", "1g": "300 MB at 1 Gbit/s"}
@@ -240,7 +240,8 @@ def plot_peers(results: Results) -> Figure:
             runs = results[f"{case}-{link}"][key]
             axes.barh(name, np.median(runs), 0.7, color=OURS if "Plasmid" in name else THEIRS)
             axes.plot(runs, [name] * len(runs), "k.", markersize=2.5)
-            axes.text(runs.max(), name, f"  {rounded(np.median(runs))}", va="center", size=9)
+            beside = {"xytext": (6, 0), "textcoords": "offset points", "va": "center"}
+            axes.annotate(rounded(np.median(runs)), (runs.max(), name), size=9, **beside)
         limit = np.median(results[f"mpi-{link}"]["limit"])
         wire = axes.axvline(limit, color="black", linewidth=0.8, linestyle="--")
         axes.set(title=title, xlabel="seconds until all have it (less is better)")
