@@ -18,7 +18,7 @@ A healthy cluster under load still gave 144,000 false errors. [One failure detec
 
 **Two interfaces were built twice,** after reviews tried them as users would. [Dask](dask.md) programs had silently given other answers, and tools could not use our paths until [datasets](datasets.md) made them real files.
 
-**What is still open:** the job has never run on 600 real machines, and the goals for [two million small objects](small-objects.md), [all-to-all reads](windows.md#the-decision) and [encryption](encryption.md) are missed.
+**What is still open:** [a few rare cases break a promise](../docs/guarantees.md#known-to-break), the job has never run on 600 real machines, and the goals for [two million small objects](small-objects.md), [all-to-all reads](windows.md#the-decision) and [encryption](encryption.md) are missed.
 
 ## The records
 | Subject | Decisions |

@@ -106,7 +106,8 @@ Giving each step of a dial its own limit (6c19ab8) took the failures from 7 in a
 | **The same for two ticks, not counting express pieces** (41f640a) | **1 of 96** | 5.94 |
 
 A new connection now waits one round trip before its second block. A path whose round trip is longer than two ticks carries only a block at a time, so it needs a longer `--timeout`.
-On 30 machines, 330185f took 1.17, 1.14 and 1.20 times the wire limit, interleaved with 1.18, 1.17 and 1.13 at e5dea2e.
+Of 230,000 seeds, 80190 now misses 5b's tolerance by a hair, which is not traced.
+In [three interleaved runs](runs/performance.md#e5dea2e-against-41f640a) on one noisy machine, no cost showed. On 30 machines, 330185f took 1.17, 1.14 and 1.20 times the wire limit, interleaved with 1.18, 1.17 and 1.13 at e5dea2e.
 
 ### Only fruitless connections count against a transfer
 A transfer used to end at its hundredth broken connection, so that a peer which answers and never delivers could not hang it. But the count ignored progress: a get of 48 MiB, over connections that each carried 400 KiB, raised `ObjectLost`.

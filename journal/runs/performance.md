@@ -24,6 +24,16 @@ the cases up to `mpi-10g` in the first. CPU steal time, summed over the cores, w
 
 The outlier (1.92) coincided with four times the steal time of any other run.
 
+## e5dea2e against 41f640a
+41f640a adds [the limit on a connection's payload](../failure-detector.md#a-connection-holds-at-most-two-ticks-of-payload). These are interleaved runs of `plasmid bench job --runs 1 --seed 1`, as the time over the wire limit.
+The host was busy: the cores waited for 213, 3 and 54 s in all in the runs of e5dea2e, and for 51, 83 and 228 s in those of 41f640a. A cost of a few percent would not show.
+
+| | e5dea2e | 41f640a |
+|---|---|---|
+| `rack` cold | 1.29, 1.12, 1.11 | 1.48, 1.09, 1.11 |
+| `rack` warm | 1.87, 1.12, 1.13 | 1.15, 1.18, 1.13 |
+| `wide` cold | 1.47, 1.22, 1.29 | 1.28, 1.25, 1.86 |
+
 ## Two rehearsals
 Each case ran once, on a machine whose memory had not been touched before. The first six cases at 2cedfad met 260 s of steal time. A line is in the form of `bench/results`.
 

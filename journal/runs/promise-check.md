@@ -75,3 +75,8 @@ The same check at add3ed6 found the following. The fault test passed there, with
 - Gets among sound nodes had taken `1.5 T`. In the fault test, whose links are often full, the gather above did so again. In the second driver the slowest of 1.3 million took 0.83 s.
 - A master copy was again read twice, once in 323 reads that came within `T` of a heal. The call began 0.14 s after a cut of 0.3 s, when TCP was probably still backing off. 10b asks for answers within `T/10`.
 - `bad_blocks` rose by 1 or 2 without damage, each time as a frozen reader thawed. The sender had reused memory that was still queued for that reader. The checksums caught it, and the metric's help now says so.
+
+## Repeated after the sender's last changes
+At 330185f, two more runs made 2,769 faults and 3.8 million calls. The only violations were 3 of 6,824 pushes that took 1.34 to 1.51 s (5b), two of them behind a further copy.
+The slowest error took 1.81 s of 2 s. The hosts were stalled for 28% of the time, which the fault test excuses, so its timings prove less. `bad_blocks` reached 3 and 7 as frozen nodes thawed.
+Reading the change also showed that lone reads could starve a bulk get, which 41f640a fixed. Broadcasts at 5 Mbit/s with `--timeout 5s` failed in 0 of 600 runs at 330185f, and 0 of 441 at 41f640a.
