@@ -80,3 +80,6 @@ The same check at add3ed6 found the following. The fault test passed there, with
 At 330185f, two more runs made 2,769 faults and 3.8 million calls. The only violations were 3 of 6,824 pushes that took 1.34 to 1.51 s (5b), two of them behind a further copy.
 The slowest error took 1.81 s of 2 s. The hosts were stalled for 28% of the time, which the fault test excuses, so its timings prove less. `bad_blocks` reached 3 and 7 as frozen nodes thawed.
 Reading the change also showed that lone reads could starve a bulk get, which 41f640a fixed. Broadcasts at 5 Mbit/s with `--timeout 5s` failed in 0 of 600 runs at 330185f, and 0 of 441 at 41f640a.
+
+At 41f640a, one more run (seeds 73000 to 73011) made 1,375 faults and 2.0 million calls, with no violation. The slowest error took 1.81 s. One run is too few to say that the rare violations above are gone.
+Another 300 of the slow broadcasts all succeeded.
