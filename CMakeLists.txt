@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(plasmid VERSION 1.0.0 LANGUAGES CXX)
+project(plasmid VERSION 1.1.0 LANGUAGES CXX)
 
 option(PLASMID_PYTHON "Build the Python module (needs nanobind)" OFF)
 option(PLASMID_TESTS "Build the C++ tests (needs GoogleTest)" OFF)
