@@ -26,7 +26,7 @@ thread_local std::array<std::byte, 64 * kKiB> scratch;
 }  // namespace
 
 void Link::attach(os::PolledFd socket, Connection opened) {
-  attached_at_ = os::now();
+  used_at_ = attached_at_ = os::now();
   socket_.fd = std::move(socket);
   socket_.fd.hand_to(*this);
   connection_ = std::move(opened);
@@ -55,7 +55,7 @@ void Link::read() {
       if (got.count > 0) read.mark_filled(got.count);
     };
     if (!reading_.run(threads_.core_lock(), receive) || would_block) return;
-    active_ = true;
+    used_at_ = os::now();
     unanswered_dial_ = false;
     if (got.count <= 0 || !channel_.report(read)) return host_.on_broken(*this);
     threads_.note_moved(socket_, got.count * connection_->weight_of_a_byte());
@@ -69,7 +69,7 @@ void Link::read() {
 }
 
 void Link::write() {
-  active_ = true;
+  used_at_ = os::now();
   // The thread that is writing goes on to what has been queued since.
   if (writing_.is_under_way()) return socket_.fd.watch(true, false);
   const int socket = socket_.fd.get();

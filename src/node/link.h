@@ -42,8 +42,8 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   // This node dialed, and has yet to see the peer use the connection. True only once.
   bool take_unanswered_dial() { return std::exchange(unanswered_dial_, false); }
 
-  // Has it read or written since the last call?
-  bool take_activity() { return std::exchange(active_, false); }
+  // When it last read or wrote.
+  Time used_at() const { return used_at_; }
 
   // Sends as much as the socket takes. The link also counts as broken if the peer has stopped
   // reading.
@@ -62,9 +62,9 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   IoThreads::Socket socket_;
   std::optional<Connection> connection_;
   Time attached_at_;
+  Time used_at_;
   bool unanswered_dial_ = false;
   bool is_widened_ = false;
-  bool active_ = true;
   bool awaits_writable_ = false;
   // Last, so that they end before anything that they use.
   UnlockedIo reading_;

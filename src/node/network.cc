@@ -27,7 +27,8 @@ Network::Network(const Settings& settings, wire::Keyring keyring, os::Poller& po
           poller, std::move(listening), [this](os::Fd fd) { greeter_.accept(std::move(fd)); },
           [this] { return make_room(); }),
       ticker_(settings.timeout),
-      rests_(std::min<Duration>(settings.timeout, std::chrono::seconds(10))) {}
+      rests_(std::min<Duration>(settings.timeout, std::chrono::seconds(10))),
+      sweeps_(settings.timeout, kTicksPerTimeout / 2) {}
 
 Greeter::Endpoint Network::endpoint_of(PeerId link) {
   return {peers().address(link),
@@ -55,6 +56,7 @@ void Network::send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) {
 void Network::disconnect(PeerId peer) {
   greeter_.hang_up(endpoint_of(peer));
   links_.erase(peer);
+  probe_links_.erase(peer);
 }
 
 void Network::finish_reading(PeerId peer) {
@@ -83,6 +85,7 @@ void Network::on_greeted(Greeter::Greeted greeted) {
     reset(peer, Cause::kReset);
   }
   greeter_.hang_up(greeted.peer);
+  if (is_probe_link(peer)) probe_links_.insert(peer);
   link_to_flush(peer).attach(std::move(greeted.socket), std::move(greeted.connection));
 }
 
@@ -138,18 +141,27 @@ void Network::set_keys(std::vector<wire::Key> keys) {
   for (const PeerId peer : withdrawn) reset(peer, Cause::kReset);
 }
 
-// A link is spared once for having been used since it was last looked at.
+bool Network::is_idle(const Link& link) {
+  return link.is_attached() && !link.is_linked() && !core_.transfer().is_in_use(link.peer());
+}
+
 bool Network::make_room() {
   if (greeter_.shed_stranger()) return true;
-  for (int pass = 0; pass < 2; ++pass) {
-    for (auto& [peer, link] : links_) {
-      if (!link->is_attached() || link->is_linked() || core_.transfer().is_in_use(peer)) continue;
-      if (link->take_activity()) continue;
-      reset(peer, Cause::kReset);
-      return true;
-    }
+  const Link* oldest = nullptr;
+  for (const auto& [peer, link] : links_) {
+    if (is_idle(*link) && (oldest == nullptr || link->used_at() < oldest->used_at()))
+      oldest = link.get();
   }
-  return false;
+  if (oldest != nullptr) reset(oldest->peer(), Cause::kReset);
+  return oldest != nullptr;
+}
+
+// One pause of one node would otherwise double its connections for good.
+void Network::close_idle_probe_links(Time now) {
+  for (const PeerId id : std::vector(probe_links_.begin(), probe_links_.end())) {
+    const Link& link = *links_.at(id);
+    if (is_idle(link) && link.used_at() + settings_.timeout <= now) reset(id, Cause::kReset);
+  }
 }
 
 void Network::end_rests() {
@@ -159,9 +171,9 @@ void Network::end_rests() {
 }
 
 Time Network::deadline() const {
-  return has_more_to_dial()
-             ? Time()
-             : std::min({ticker_.deadline(), rests_.deadline(), listener_.deadline()});
+  return has_more_to_dial() ? Time()
+                            : std::min({ticker_.deadline(), rests_.deadline(), sweeps_.deadline(),
+                                        listener_.deadline()});
 }
 
 void Network::begin_round(Time now) {
@@ -169,6 +181,7 @@ void Network::begin_round(Time now) {
   listener_.on_time(now);
   if (ticker_.take_tick(now)) greeter_.tick();
   if (rests_.take_tick(now)) end_rests();
+  if (sweeps_.take_tick(now)) close_idle_probe_links(now);
 }
 
 bool Network::flush(Time now) {
@@ -189,6 +202,7 @@ bool Network::flush(Time now) {
   to_flush_.swap(put_off);
   ticker_.run_if(!greeter_.idle(), now);
   rests_.run_if(!resting_.empty(), now);
+  sweeps_.run_if(!probe_links_.empty(), now);
   return std::exchange(any_reset_, false);
 }
 

@@ -49,6 +49,8 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   void dial(PeerId peer);
   void reset(PeerId peer, Cause cause);
   void end_rests();
+  bool is_idle(const Link& link);
+  void close_idle_probe_links(Time now);
 
   const Settings& settings_;
   const os::StoreFile& store_;
@@ -62,8 +64,10 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   // Ends the rests of `resting_`. It ticks at least twice a second, so that a restarted node is
   // soon found even with a long --timeout.
   Ticker rests_;
+  Ticker sweeps_;  // Of `probe_links_`.
   StableMap<PeerId, Link> links_;
   List<Link> to_flush_;
+  Set<PeerId> probe_links_;    // Those that are connected.
   Set<PeerId> resting_;        // The next dial to these waits for a tick.
   Map<PeerId, Cause> warned_;  // The last cause that was logged since each was connected.
   std::size_t dials_in_round_ = 0;

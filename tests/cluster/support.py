@@ -126,6 +126,19 @@ def descriptors(pid: int) -> list[Path]:
     return list(Path(f"/proc/{pid}/fd").iterdir())
 
 
+def wait_until_one_link_a_pair(cluster: plasmid.LocalCluster, at_first: list[int]) -> None:
+    """`at_first` has each node's count of descriptors from before it had any link.
+
+    A node that was slow for a moment has probe links too, until they have been idle for --timeout.
+    """
+
+    def most_added() -> int:
+        counts = zip(cluster.nodes, at_first, strict=True)
+        return max(len(descriptors(node.pid)) - before for node, before in counts)
+
+    wait_until(lambda: most_added() < len(cluster.nodes), "each node has only a link to each peer")
+
+
 def link_of(descriptor: Path) -> str:
     """Empty if it has been closed meanwhile."""
     with contextlib.suppress(FileNotFoundError):

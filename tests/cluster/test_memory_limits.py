@@ -10,6 +10,7 @@ from support import (
     KIB,
     MIB,
     PROGRAM,
+    descriptors,
     measures_memory,
     pattern,
     process_status,
@@ -17,6 +18,7 @@ from support import (
     run,
     wait_until,
     wait_until_empty,
+    wait_until_one_link_a_pair,
     with_own_shm,
 )
 
@@ -111,17 +113,16 @@ def test_twenty_jobs_leave_nothing_behind(start_cluster):
     cluster = start_cluster(4)
     watchers = [cluster.connect(index) for index in range(4)]
 
-    def holdings() -> tuple[int, int]:
+    def private_memory() -> int:
         wait_until_empty(*watchers)
         wait_until(lambda: all(w.stats()["workers"] == 1 for w in watchers), "the workers are gone")
-        pids = [node.pid for node in cluster.nodes]
-        descriptors = sum(len(os.listdir(f"/proc/{pid}/fd")) for pid in pids)
-        return descriptors, max(process_status(pid, "RssAnon") for pid in pids) * KIB
+        return max(process_status(node.pid, "RssAnon") for node in cluster.nodes) * KIB
 
+    private_memory()
+    at_first = [len(descriptors(node.pid)) for node in cluster.nodes]
     for job in range(20):
         run_job(cluster, cancelled=job % 3 == 2)
         if job == 2:  # Buffers and tables have grown for both kinds of job.
-            descriptors, private = holdings()
-    descriptors_after, private_after = holdings()
-    assert descriptors_after == descriptors
-    assert private_after < private + 3 * MIB
+            private = private_memory()
+    assert private_memory() < private + 3 * MIB
+    wait_until_one_link_a_pair(cluster, at_first)

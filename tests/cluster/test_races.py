@@ -22,6 +22,7 @@ from support import (
     wait_until,
     wait_until_empty,
     wait_until_midway,
+    wait_until_one_link_a_pair,
     wait_until_queued,
 )
 
@@ -154,8 +155,7 @@ def test_all_to_all_rounds_take_one_connection_a_pair(start_cluster, background)
         refs = [ref for store in stores for ref in store.put_many(buffers)]
         for gather in [background(store.get_many, refs) for store in stores]:
             assert gather.result(PATIENCE_SECONDS) == buffers * 5
-    for node, before in zip(cluster.nodes, open_files, strict=True):
-        assert len(descriptors(node.pid)) <= before + 4
+    wait_until_one_link_a_pair(cluster, open_files)
 
 
 def test_inputs_that_came_early_stay_until_the_last_has_come(cluster, here, there, background):
