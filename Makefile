@@ -2,7 +2,7 @@
 # make demo     runs a small main job on a local cluster
 # make example  aligns real reads with bowtie2 under Dask, on a local cluster
 # make test     lint, unit tests, tests on real local clusters, and a little of all that soak does
-# make soak     the long runs: simulator, fuzzers, real faults, sanitizers, pip install
+# make soak     the long runs: simulator, fuzzers, real faults, promises, sanitizers, pip install
 # make docs     builds the documentation site into site/
 # make wheel    leaves in dist/ a manylinux wheel with the package and the command
 # make measure  measures all that docs/performance.md shows: root, 32 cores, 128 GB, an hour
@@ -24,7 +24,7 @@ CXX_SOURCES = $(shell find $(wildcard include src python tests bench examples cm
 .PHONY: all help demo example docs wheel measure figures lint format clean \
         needs-build needs-docs needs-wheel needs-test \
         build-tests build-fuzzers test test-native test-cluster test-fuzz test-sanitized \
-        soak soak-sim soak-fuzz soak-faults soak-sanitized soak-install
+        soak soak-sim soak-fuzz soak-faults soak-promises soak-sanitized soak-install
 
 all: needs-build $(BUILD)/configured
 	@cmake --build $(BUILD) --parallel $(JOBS) --target plasmid _native
@@ -66,7 +66,7 @@ figures: needs-test
 
 test: lint docs test-native test-cluster test-fuzz test-sanitized
 
-soak: soak-sim soak-fuzz soak-faults soak-sanitized soak-install
+soak: soak-sim soak-fuzz soak-faults soak-promises soak-sanitized soak-install
 
 test-native: build-tests
 	ctest --test-dir $(BUILD) --output-on-failure --parallel $(JOBS)
@@ -93,6 +93,11 @@ soak-faults: all
 	$(BIN)/plasmid bench faults --rounds 36 --parallel $(ROUNDS_AT_ONCE)
 	$(BIN)/plasmid bench faults --rounds 18 --parallel $(ROUNDS_AT_ONCE) --scarce
 	$(BIN)/plasmid bench faults --rounds 12 --parallel $(ROUNDS_AT_ONCE) --bad-disks
+
+# Each run prints its seed. SEED=N repeats a schedule of faults. A run keeps two cores busy.
+soak-promises: SEED ?= $$(date +%s)
+soak-promises: needs-test all
+	$(BIN)/python tests/promises/check.py --seed $(SEED) --parallel $$((($(JOBS) + 1) / 2))
 
 soak-sanitized: build-tests
 	tools/sanitize.sh whole $(JOBS)

@@ -1,0 +1,396 @@
+"""A run's record: the calls, the objects, and who was dead or silent when.
+
+A fault has four times. Only the outer two (`MAYBE`) can excuse an error, and only the inner two
+(`SURELY`) can demand one. A span is a pair of times.
+"""
+
+import functools
+import itertools
+import json
+from collections import defaultdict
+from dataclasses import dataclass, field
+from pathlib import Path
+from types import SimpleNamespace
+
+FOREVER = float("inf")
+MAYBE, SURELY = (0, 3), (1, 2)
+MAKES = ("put", "put_many", "create", "scatter")
+READS = ("get", "get_many", "stream", "adopt")
+
+
+def merged(spans) -> list:
+    result = []
+    for start, end in sorted(spans):
+        if result and start <= result[-1][1]:
+            result[-1] = (result[-1][0], max(end, result[-1][1]))
+        elif end >= start:
+            result.append((start, end))
+    return result
+
+
+def touching(spans, start, end) -> list:
+    return [span for span in spans if span[0] <= end and span[1] >= start]
+
+
+def covered(spans, start, end) -> float:
+    return sum(min(end, b) - max(start, a) for a, b in touching(spans, start, end))
+
+
+class Record(SimpleNamespace):
+    """A call or an event. A field that it lacks is None."""
+
+    def __getattr__(self, name):
+        return None
+
+
+@dataclass
+class Thing:
+    """An object, or a dataset that was put."""
+
+    id: str
+    put: Record
+    size: int
+    crc: int
+    home: int | None
+    copies: int = 1
+    worker: str | None = None  # Its owner, or None if that is the node.
+    origins: tuple = ()  # Its own id, and those of the objects whose pages it shares.
+    free_began: float = FOREVER
+    free_returned: float = FOREVER
+    frees: list = field(default_factory=list)
+    touched: list = field(
+        default_factory=list
+    )  # (host, call): that call may have left a copy there.
+    held: list = field(
+        default_factory=list
+    )  # (host, since, known): a recorded copy, seen between those times.
+
+
+class History:
+    @classmethod
+    def load(cls, record: Path):
+        def lines(path):
+            return [
+                json.loads(line) for line in path.read_text().splitlines() if line.endswith("}")
+            ]
+
+        calls, events = {}, lines(record / "events.jsonl")
+        for path in record.glob("calls-*.jsonl"):
+            for line in lines(path):
+                if "stall" in line:
+                    events.append(
+                        {
+                            "kind": "stall",
+                            **line,
+                            "t": [line["stall"][0]] * 2 + [line["stall"][1]] * 2,
+                        }
+                    )
+                else:
+                    calls.setdefault(line["id"], {}).update(line)
+        return cls(json.loads((record / "run.json").read_text()), events, calls.values())
+
+    def __init__(self, settings, events, calls):
+        self.settings, self.T, self.hosts = settings, settings["timeout"], range(settings["hosts"])
+        self.events = defaultdict(list)
+        for event in sorted(events, key=lambda event: event["t"]):
+            self.events[event["kind"]].append(Record(**event))
+        self.calls = sorted((Record(**call) for call in calls), key=lambda call: call.start)
+        self.zero = min(event["t"][0] for event in events)
+        self.last = max(event["t"][3] for event in events)
+        # A worker whose script failed exits with 99.
+        self.finished = bool(self.events["finished"]) and all(
+            worker.status != 99 for worker in self.events["worker"]
+        )
+        self.workers = {event.who: event for event in self.events["worker"]}
+        self.lives = [
+            [life for life in self.events["node"] if life.host == host] for host in self.hosts
+        ]
+        self.flips = defaultdict(list)
+        for flip in self.events["flip"]:
+            self.flips[flip.obj].append(flip)
+        for name in ("spans", "cut", "down", "silence", "trouble", "stalls", "busy"):
+            setattr(self, name, functools.cache(getattr(self, name)))
+        full = [
+            s.t[0]
+            for s in self.events["sample"]
+            if s.stats["store_used_bytes"] > 0.8 * settings["store"]
+        ]
+        self.roomy_until = (
+            0 if settings["spill"] else min(full, default=FOREVER) - 1
+        )  # Nothing is evicted before this.
+        self.things = {}
+        self._find_things()
+
+    # Who was silent.
+
+    def spans(self, kind, edges, host=None, who=None) -> list:
+        chosen = [e for e in self.events[kind] if host in (None, e.host) and who in (None, e.who)]
+        return merged((e.t[edges[0]], e.t[edges[1]]) for e in chosen)
+
+    def cut(self, a, b, edges) -> list:
+        return merged(
+            (e.t[edges[0]], e.t[edges[1]]) for e in self.events["cut"] if [a, b] in e.pairs
+        )
+
+    def down(self, host, edges) -> list:
+        """When the host had no node."""
+        lives, (end, begin) = self.lives[host], ((2, 1) if edges == MAYBE else (3, 0))
+        return list(
+            zip(
+                [life.t[end] for life in lives],
+                [life.t[begin] for life in lives[1:]] + [FOREVER],
+                strict=False,
+            )
+        )
+
+    def frozen(self, who, edges=MAYBE) -> list:
+        return self.spans("freeze_worker", edges, who=who) if who else []
+
+    def silence(self, a, b, who=None) -> list:
+        """When node `b`, or the worker `who` on it, may not have answered node `a`."""
+        freezes = (
+            self.spans("freeze_node", MAYBE, a)
+            + self.spans("freeze_node", MAYBE, b)
+            + self.frozen(who)
+        )
+        return merged(freezes + self.cut(a, b, MAYBE) + self.cut(b, a, MAYBE) + self.down(b, MAYBE))
+
+    def trouble(self, a=None, b=None, who=None) -> list:
+        """Silence, or noise on the wire, between two nodes or anywhere."""
+        if a is None:
+            return merged(
+                span for a in self.hosts for b in self.hosts for span in self.trouble(a, b)
+            )
+        noise = [
+            s
+            for kind in ("resets", "choke", "loss", "damage")
+            for h in {a, b}
+            for s in self.spans(kind, MAYBE, h)
+        ]
+        return merged(
+            self.silence(a, b, who) + self.down(a, MAYBE) + noise + self.spans("reload", MAYBE)
+        )
+
+    def seems_dead(self, call, b, who=None, a=None) -> bool:
+        """Was it dead, or silent for half of the last timeout, at some moment of the call?"""
+        silence = self.silence(call.host if a is None else a, b, who)
+        ends = [min(end, call.end) for _, end in touching(silence, call.start, call.end)]
+        return bool(touching(self.down(b, MAYBE), call.start, call.end)) or any(
+            covered(silence, end - self.T, end) >= self.T / 2 for end in ends
+        )
+
+    def path(self, a, b, who=None, gone=FOREVER) -> list:
+        """The stages that a question from `a` and its answer must pass, as the spans in which each
+        surely could not.
+        """
+        node = merged(
+            self.spans("freeze_node", SURELY, b)
+            + self.down(b, SURELY)
+            + [(gone, FOREVER)] * (gone < FOREVER)
+        )
+        return [
+            self.cut(a, b, SURELY),
+            node,
+            self.frozen(who, SURELY),
+            node,
+            self.cut(b, a, SURELY),
+        ]
+
+    def failure(self, call, path, own_node=False) -> float:
+        """The call's first moment after which no answer could come over the path for a timeout.
+
+        The caller's node cannot notice a silence while it is frozen itself, so that time does not
+        count.
+        """
+        pauses = [] if own_node else self.spans("freeze_node", MAYBE, call.host)
+        for onset in sorted(
+            {max(start, call.start) for stage in path for start, end in stage if end > call.start}
+        ):
+            answer = self.first_answer(onset, path)
+            if answer - covered(pauses, onset, answer) >= onset + self.T:
+                return onset
+        return FOREVER
+
+    @staticmethod
+    def first_answer(when, path) -> float:
+        for stage in path:
+            when = next((end for start, end in stage if start <= when < end), when)
+        return when
+
+    def life_at(self, host, when) -> Record:
+        """The node that ran there then, or else the last that had."""
+        earlier = [life for life in self.lives[host] if life.t[0] <= when]
+        return earlier[-1] if earlier else Record(t=[0, 0, FOREVER, FOREVER])
+
+    def own_life(self, call) -> Record:
+        """The node that the call's connection was made to."""
+        worker = None if call.visit else self.workers.get(call.who)
+        return self.life_at(call.host, worker.t[1] if worker else call.start)
+
+    def stops(self, host, start, end) -> list:
+        return [life for life in self.lives[host] if life.t[3] >= start and life.t[2] <= end]
+
+    def draining(self, host, start, end) -> bool:
+        return bool(touching(self.spans("drain", MAYBE, host), start, end))
+
+    def closing(self, call) -> bool:
+        worker = self.workers.get(call.who)
+        return bool(worker) and worker.t[2] <= call.end
+
+    def paused(self, call) -> float:
+        """For how long the caller, or its node, was frozen during the call."""
+        return covered(
+            merged(self.frozen(call.who) + self.spans("freeze_node", MAYBE, call.host)),
+            call.start,
+            call.end,
+        )
+
+    # The machine.
+
+    def stalls(self, host) -> list:
+        events = [
+            e
+            for e in self.events["stall"]
+            if e.host == host and not touching(self.frozen(e.who), e.t[0], e.t[3])
+        ]
+        return merged((e.t[0], e.t[3]) for e in events)
+
+    def stalled(self, start, end) -> float:
+        return max(covered(self.stalls(host), start, end) for host in self.hosts)
+
+    def stalled_share(self) -> float:
+        return (
+            sum(covered(self.stalls(host), 0, FOREVER) for host in self.hosts)
+            / len(self.hosts)
+            / (self.last - self.zero)
+        )
+
+    def busy(self, host, direction) -> list:
+        """When the host sent (0) or received (1) at over half of its link's rate."""
+        samples, half = self.events["links"], self.settings["mbit"] * 1e6 / 8 / 2
+        return merged(
+            (a.t[0], b.t[0])
+            for a, b in itertools.pairwise(samples)
+            if b.bytes[host][direction] - a.bytes[host][direction] > half * (b.t[0] - a.t[0])
+        )
+
+    def idle(self, sender, receivers, start, end) -> float:
+        busy = merged(
+            self.busy(sender, 0) + [span for host in receivers for span in self.busy(host, 1)]
+        )
+        return end - start - covered(busy, start, end)
+
+    # Objects.
+
+    def owner_end(self, thing, edge) -> float:
+        """When the owner may have ended (edge 2), or had (edge 3)."""
+        worker = self.workers.get(thing.worker)
+        return min(self.own_life(thing.put).t[edge], worker.t[edge] if worker else FOREVER)
+
+    def owner_path(self, thing, reader) -> list:
+        return self.path(reader, thing.put.host, thing.worker, self.owner_end(thing, 3))
+
+    def damaged(self, thing, host, start=0, end=FOREVER) -> bool:
+        flips = [flip for origin in (*thing.origins, None) for flip in self.flips.get(origin, [])]
+        return any(
+            host in (None, f.host)
+            and f.t[0] <= end
+            and f.t[1] >= (start if f.obj else max(start, thing.put.start))
+            for f in flips
+        )
+
+    def _find_things(self):
+        for call in self.calls:
+            if call.op in MAKES:
+                for uid, (size, crc, home) in zip(call.objs, call.made, strict=False):
+                    worker = None if call.detached else call.who
+                    self.things[uid] = Thing(
+                        uid, call, size, crc, home, call.copies or 1, worker, (uid,)
+                    )
+            elif call.op == "adopt":
+                first = self.things[call.objs[0]]
+                self.things[call.new] = Thing(
+                    call.new,
+                    call,
+                    first.size,
+                    first.crc,
+                    call.host,
+                    1,
+                    call.who,
+                    (call.new, *first.origins),
+                )
+            elif call.op == "dataset_put":
+                self.things[call.objs[0]] = Thing(
+                    call.objs[0], call, 0, call.crc, None, call.copies
+                )
+        for call in self.calls:
+            succeeded = call.end and not call.error
+            for place, thing in enumerate(map(self.things.get, call.objs)):
+                if thing is None:
+                    continue
+                if call.op in ("free", "dataset_free"):
+                    thing.free_began = min(thing.free_began, call.start)
+                    if succeeded:
+                        thing.frees.append(call)
+                        thing.free_returned = min(thing.free_returned, call.end)
+                elif call.op in READS or call.op == "push":
+                    thing.touched.append((call.host if call.to is None else call.to, call))
+                    if call.end and call.op != "push" and isinstance(call.out[place], int):
+                        known = (
+                            call.end + self.T / 2
+                        )  # By then its node has reported the copy, if it could.
+                        if not touching(
+                            self.trouble(call.host, thing.put.host, thing.worker),
+                            call.start - self.T,
+                            known,
+                        ):
+                            thing.held.append((call.host, call.start, known))
+                elif call.op == "locations" and succeeded:
+                    thing.held += [(host, thing.put.start, call.end) for host in call.holders]
+                elif call.op == "contains" and call.named and succeeded and call.out[place]:
+                    thing.held.append((call.host, call.start - self.T, call.end))
+            for label, (primaries, _) in (call.listed or {}).items():
+                if label in self.things:
+                    self.things[label].held += [(host, call.start, call.end) for host in primaries]
+
+    def context(self, call) -> list:
+        """Lines that show a call and the faults around it."""
+        if call is None:
+            return []
+        end = call.end or self.last
+        facts = {
+            k: v
+            for k, v in vars(call).items()
+            if k
+            not in ("objs", "out", "made", "times", "start", "end", "checked", "listed", "polls")
+        }
+        lines = [
+            f"    {call.start - self.zero:.3f} to {end - self.zero:.3f}, {len(call.objs)} "
+            f"objects: {facts}"
+        ]
+        around = []
+        for kind in (
+            "freeze_node",
+            "freeze_worker",
+            "cut",
+            "drain",
+            "resets",
+            "choke",
+            "loss",
+            "damage",
+            "node",
+            "worker",
+        ):
+            for e in self.events[kind]:
+                times = e.t[2:] if e.how else e.t
+                if times[0] <= end and times[-1] >= call.start - 2 * self.T:
+                    what = " ".join(f"{a}>{b}" for a, b in e.pairs) if e.pairs else e.who or e.host
+                    what = f"{what[:70]}..." if len(str(what)) > 70 else what
+                    around.append(
+                        (
+                            times[0],
+                            f"      {times[0] - self.zero:.3f} to {times[-1] - self.zero:.3f} "
+                            f"{e.how or ''} {kind} {what}",
+                        )
+                    )
+        return lines + [line for _, line in sorted(around)][-14:]

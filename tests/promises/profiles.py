@@ -1,0 +1,164 @@
+"""The kinds of run: the cluster, the traffic (methods of traffic.py) and the faults (methods of
+faults.py).
+"""
+
+MIB = 1 << 20
+
+DEFAULTS = {
+    "hosts": 6,
+    "workers": 2,  # On each host.
+    "racks": 0,  # Host i is in rack i % racks. Without racks, the nodes have no labels.
+    "mbit": 300,
+    "timeout": 2.0,
+    "store": 256 * MIB,
+    "inflight": 4 * MIB,
+    "spill": False,
+    "encrypt": False,
+    "pace": 1.0,  # Multiplies the pauses between calls.
+    "fault_gap": 0.45,  # The mean time between the starts of two faults, in timeouts.
+    "most_copies": 3,  # Of an object.
+    "flips": 0,  # Bits flipped each second, in the whole cluster.
+}
+
+OBJECTS = [
+    "produce",
+    "produce_large",
+    "read",
+    "read",
+    "read",
+    "read_async",
+    "push",
+    "hold",
+    "keep",
+    "audit",
+    "tidy",
+]
+DATASETS = ["put_datasets", "open_datasets", "open_datasets", "open_path", "list_datasets"]
+
+CRASHES = {"kill_node": 3, "freeze_node": 3, "kill_worker": 2, "freeze_worker": 3, "drain": 2}
+CUTS = {"cut_host": 3, "cut_pair": 4, "cut_some": 2, "split": 1}
+NOISE = {"resets": 2, "loss": 1, "damage": 1}
+ALL = {
+    **CRASHES,
+    **CUTS,
+    **NOISE,
+    "flap": 1,
+    "cut_rack": 1,
+    "kill_rack": 0.3,
+    "drain_rack": 0.5,
+    "reload": 0.5,
+}
+
+PROFILES = {
+    "calm": {"traffic": OBJECTS + DATASETS, "faults": {}, "racks": 3},
+    "crashes": {"traffic": OBJECTS, "faults": CRASHES},
+    "partitions": {
+        "traffic": OBJECTS,
+        "faults": {**CUTS, "cut_rack": 2, "kill_rack": 0.3},
+        "racks": 3,
+    },
+    "flapping": {"traffic": OBJECTS, "faults": {"flap": 4, "blink": 4, "relay_of_faults": 3}},
+    "resets": {"traffic": OBJECTS + DATASETS, "faults": {**NOISE, "resets": 5}, "fault_gap": 0.7},
+    "choked": {"traffic": OBJECTS + DATASETS, "faults": {"choke": 1}, "fault_gap": 1.5},
+    "scarce": {
+        "traffic": [*OBJECTS, "hoard", "hoard"],
+        "faults": {**CRASHES, "cut_host": 2, "cut_pair": 2, "resets": 1},
+        "store": 24 * MIB,
+        "spill": True,
+        "flips": 20,
+        "fault_gap": 1.0,
+    },
+    "churn": {
+        "traffic": OBJECTS + DATASETS + ["hoard"],
+        "faults": {
+            "drain": 4,
+            "drain_rack": 1,
+            "kill_node": 1,
+            "freeze_node": 2,
+            "kill_worker": 1,
+            "resets": 3,
+            "blink": 2,
+            "reload": 1,
+        },
+        "store": 48 * MIB,
+        "spill": True,
+        "racks": 3,
+    },
+    "datasets": {
+        "traffic": DATASETS,
+        "faults": {**ALL, "kill_node": 5, "drain": 4, "drain_rack": 2},
+        "racks": 3,
+        "pace": 0.5,
+    },
+    "mixed": {"traffic": OBJECTS + DATASETS, "faults": ALL, "racks": 3, "flips": 4},
+    "secure": {
+        "traffic": OBJECTS + DATASETS,
+        "faults": {**ALL, "reload": 3, "damage": 3},
+        "encrypt": True,
+    },
+    "busy": {"traffic": OBJECTS, "faults": {**CRASHES, **CUTS}, "mbit": 60, "inflight": MIB},
+    "bulk": {
+        "traffic": ["bulk", "push", "keep", "audit", "tidy"],
+        "faults": {**CRASHES, **CUTS},
+        "fault_gap": 0.8,
+    },
+    "swarm": {
+        "traffic": ["broadcast", "follow", "follow", "follow", "tidy"],
+        "faults": ALL,
+        "hosts": 12,
+        "workers": 1,
+        "racks": 3,
+        "mbit": 100,
+        "broadcast_bytes": 4_000_000,
+        "flips": 4,
+    },
+    "slow": {
+        "traffic": ["broadcast", "follow", "tidy"],
+        "broadcast_bytes": 2_000_000,
+        "faults": {"blink": 6, "freeze_worker": 1, "kill_node": 1},
+        "hosts": 20,
+        "workers": 1,
+        "mbit": 5,
+        "timeout": 3.5,
+        "store": 64 * MIB,
+        "inflight": 64 * MIB,
+    },
+    "starve": {
+        "traffic": ["starve"],
+        "faults": {},
+        "hosts": 2,
+        "workers": 1,
+        "mbit": 4,
+        "inflight": 64 * MIB,
+        "lone_bytes": 60_000,
+    },
+    "shares": {
+        "traffic": ["backlog"],
+        "faults": {"freeze_node": 1, "cut_host": 1},
+        "workers": 1,
+        "mbit": 100,
+        "inflight": 64 * MIB,
+        "fault_gap": 3.0,
+        "spare_first_host": True,
+    },
+}
+
+# Faults come in storms, with a calm after each in which repairs must finish. Both are in timeouts.
+STORM, CALM = 10, 5
+FULL_TIMEOUT = 6
+
+
+def settings(profile: str, seconds: float, seed: int) -> dict:
+    return {**DEFAULTS, **PROFILES[profile], "profile": profile, "seconds": seconds, "seed": seed}
+
+
+def address(host: int) -> str:
+    return f"10.99.0.{host + 1}"
+
+
+def node_name(host: int) -> str:
+    return f"{address(host)}:7000"
+
+
+def host_of(name: str) -> int:
+    return int(name.split(":")[0].split(".")[3]) - 1

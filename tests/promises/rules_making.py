@@ -1,0 +1,95 @@
+"""The rules for puts and scatters."""
+
+from history import touching
+from verdict import Verdict
+
+
+class MakingRules(Verdict):
+    def make(self, call):
+        h, homes = self.h, {}
+        for uid, error in zip(call.objs, call.out, strict=False):
+            thing = self.things[uid]
+            homes.setdefault(thing.home, set()).add(error)
+            if error == "NodeUnreachable":
+                cause = (
+                    self.own_node_failed(call)
+                    or h.seems_dead(call, thing.home)
+                    or not self.enough_nodes(call, thing.home)
+                )
+                cause = cause or any(
+                    h.draining(host, call.start, call.end) for host in (call.host, thing.home)
+                )
+                self.caused(
+                    "unreachable_cause",
+                    cause,
+                    lambda thing=thing: (
+                        f"NodeUnreachable for {self.describe(thing)}, whose nodes answered"
+                    ),
+                    call,
+                )
+            elif error == "ObjectCorrupt":
+                self.expect(
+                    "corrupt_cause",
+                    self.may_be_corrupt(call, thing),
+                    f"ObjectCorrupt for {uid}, which nothing had damaged",
+                    call,
+                )
+            elif error:
+                self.usual_error(call, error)
+        for home, errors in homes.items():
+            self.refuses_primaries(call, {call.host, home}, None in errors)
+        if call.op == "scatter" and (call.copies or 1) == 1 and call.error == "NodeUnreachable":
+            self.scatter_in_time(call, homes)
+        elif (call.copies or 1) > 1 and call.end - call.start > self.T and call.end < h.roomy_until:
+            self.copies_in_time(call, homes)
+
+    def copies_in_time(self, call, homes):
+        """Promise 6a: each silent node can cost one timeout, and the loss of a home one more."""
+        h, sources = self.h, {call.host, *homes}
+        silent = sum(
+            max(len(touching(h.trouble(a, b), call.start, call.end)) for a in sources)
+            for b in h.hosts
+        )
+        idle = h.idle(call.host, h.hosts, call.start, call.end) - h.paused(call)
+        text = (
+            f"with {silent} spells of trouble, making copies left the links idle for "
+            f"{idle / self.T:.2f} T"
+        )
+        self.expect(
+            "copies_in_time",
+            idle <= (silent + 1) * self.T,
+            text,
+            call,
+            stall=idle - silent * self.T,
+        )
+
+    def scatter_in_time(self, call, homes):
+        h = self.h
+        failed = [
+            home for home, errors in homes.items() if errors != {None} and h.seems_dead(call, home)
+        ]
+        sound = [
+            home for home in homes if home not in failed
+        ]  # One that is draining may say so after the transfer.
+        if not failed or self.own_node_failed(call):
+            return
+        failure = max(self.failure_of_node(call, home) for home in failed)
+        # A destination that was silent for a while must be waited for.
+        returns = [
+            end
+            for home in sound
+            for _, end in touching(h.trouble(call.host, home), call.start, call.end)
+        ]
+        failure = max([failure] + [min(end, call.end) - self.T / 2 for end in returns])
+        ample = (
+            call.end < h.roomy_until
+            and h.idle(call.host, sound, call.start, call.end) >= self.T / 2
+        )
+        self.in_time(
+            "scatter_in_time",
+            call,
+            call.end,
+            failure,
+            f"nodes {failed}",
+            note=bool(sound) and not ample,
+        )
