@@ -5,10 +5,12 @@ Snakemake finds the plugin by this package's name. The query is a path, or a nam
 """
 
 import functools
+import hashlib
 import os
-import secrets
 from pathlib import Path
+from typing import Any
 
+from snakemake_interface_common.exceptions import WorkflowError
 from snakemake_interface_storage_plugins.common import Operation
 from snakemake_interface_storage_plugins.io import IOCacheStorageInterface
 from snakemake_interface_storage_plugins.storage_object import StorageObjectRead
@@ -21,27 +23,32 @@ from snakemake_interface_storage_plugins.storage_provider import (
 
 import plasmid
 from plasmid import datasets
+from snakemake_storage_plugin_plasmid.jobs import RunningJobs
+from snakemake_storage_plugin_plasmid.links import Links, remove_if_abandoned
 
 # A dataset that was put never changes, so it is older than any output.
 TIME_OF_A_PUT = 1.0
-# Snakemake retrieves an input only if its local copy is older. A link always is, so every job
-# checks the master copy, and none uses a link that a killed run has left.
-TIME_OF_A_LINK = 0.0
 
-# By the link that leads to each. A link may be replaced while a job still reads its old target.
-_in_use: dict[Path, dict[Path, plasmid.Dataset]] = {}
+_links = Links()
+_jobs = RunningJobs()
 
 
 class StorageProvider(StorageProviderBase):
     """Uses the node at $PLASMID_SOCKET. A workflow with only paths needs none to be planned."""
 
+    def __post_init__(self) -> None:
+        self._sizes_by_name: dict[str, int] = {}
+
     @functools.cached_property
     def store(self) -> plasmid.Store:
         return plasmid.connect()
 
-    @functools.cached_property
-    def sizes_by_name(self) -> dict[str, int]:
-        return {each["name"]: each["size"] for each in datasets.ls(self.store) if each["name"]}
+    def size_of(self, name: str) -> int | None:
+        """None if there is no such dataset. A rule may have put it since the last listing."""
+        if name not in self._sizes_by_name:
+            listed = datasets.ls(self.store)
+            self._sizes_by_name = {each["name"]: each["size"] for each in listed if each["name"]}
+        return self._sizes_by_name.get(name)
 
     @classmethod
     def example_queries(cls) -> list[ExampleQuery]:
@@ -70,22 +77,42 @@ class StorageObject(StorageObjectRead):
 
     provider: StorageProvider
 
+    def __post_init__(self) -> None:
+        self._check_local_path()  # A rule's functions may look there before exists() is called.
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        if name == "_iofile" and value.rule is not None:  # The only way to the workflow.
+            _jobs.workflow = value.rule.workflow
+        super().__setattr__(name, value)
+
+    @property
+    def retrieve(self) -> bool:
+        """False while this process submits a job that will make a link of its own.
+
+        The job would otherwise first wait for a file at this process's local path.
+        """
+        return self._retrieve and not _jobs.is_retrieved_by_its_job(self)
+
+    @retrieve.setter
+    def retrieve(self, value: bool) -> None:
+        self._retrieve = value
+
     def local_suffix(self) -> str:
-        return self.query if self._is_name() else os.path.abspath(self.query).lstrip("/")
+        """Two levels, so that no input's local path leads through another's link.
+
+        Files of one directory stay side by side, since tools look for an index beside its file.
+        """
+        if self._is_name():
+            return f"names/{self.query}"
+        path = Path(self.query).absolute()
+        path = path.resolve() if path.name == ".." else path
+        return f"{hashlib.sha256(os.fsencode(path.parent)).hexdigest()[:32]}/{path.name}"
 
     def exists(self) -> bool:
-        """Also leaves a stand-in at the local path, which retrieving replaces.
-
-        A cluster job first waits for the main process's local path to exist, even though it then
-        retrieves the input to a path of its own.
-        """
-        is_name = self._is_name()
-        exists = (
-            self.query in self.provider.sizes_by_name if is_name else os.path.exists(self.query)
-        )
-        if exists and not self.local_path().exists():
-            self._link_to(os.devnull if is_name else os.path.abspath(self.query))
-        return exists
+        self._check_local_path()
+        if self._is_name():
+            return self.provider.size_of(self.query) is not None
+        return os.path.exists(self.query)
 
     def mtime(self) -> float:
         """That of the newest file or directory in the master copy."""
@@ -100,19 +127,20 @@ class StorageObject(StorageObjectRead):
 
     def size(self) -> int:
         if self._is_name():
-            return self.provider.sizes_by_name[self.query]
+            if (size := self.provider.size_of(self.query)) is None:
+                raise plasmid.ObjectLost(f"no node answers with a copy of {self.query}")
+            return size
         return 0 if os.path.isdir(self.query) else os.path.getsize(self.query)
 
     def local_footprint(self) -> int:
         return 0
 
     def retrieve_object(self) -> None:
-        dataset = datasets.open(self.provider.store, self.query)
-        _in_use.setdefault(self.local_path(), {})[dataset.path] = dataset
-        self._link_to(dataset.path)
+        self._release_idle_links()
+        _links.make(self.local_path(), datasets.open(self.provider.store, self.query))
 
     def cleanup(self) -> None:
-        _in_use.pop(self.local_path(), None)
+        _links.release(self.local_path())
 
     async def inventory(self, cache: IOCacheStorageInterface) -> None:
         pass
@@ -123,9 +151,19 @@ class StorageObject(StorageObjectRead):
     def _is_name(self) -> bool:
         return datasets.is_name(self.query)
 
-    def _link_to(self, target: str | Path) -> None:
-        unready = self.local_path().with_name(f".{secrets.token_hex(8)}")
-        unready.parent.mkdir(parents=True, exist_ok=True)
-        unready.symlink_to(target)
-        os.utime(unready, (TIME_OF_A_LINK, TIME_OF_A_LINK), follow_symlinks=False)
-        unready.replace(self.local_path())
+    def _check_local_path(self) -> None:
+        """Snakemake uses whatever it finds there, so that must be a live link or nothing."""
+        local = self.local_path()
+        if local.is_symlink():
+            remove_if_abandoned(local)
+        elif local.exists() and not local.is_symlink():  # Another process may have just made one.
+            raise WorkflowError(
+                f"{local} has taken the place of the link to {self.query}: move it or remove it"
+            )
+
+    def _release_idle_links(self) -> None:
+        """Snakemake calls cleanup() only at the workflow's end, but retrieves for every job."""
+        in_use = _jobs.local_paths()
+        if self.local_path() in in_use:  # Otherwise a function is reading, and may need several.
+            for link in _links.paths() - in_use:
+                _links.release(link)

@@ -1,0 +1,133 @@
+"""What the Snakemake plugin's links lead to, and what they keep in the store."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from plasmid import datasets
+from support import MIB, PROGRAM, contents_of, run, wait_until, write_tree
+
+SNAKEMAKE = [Path(sys.executable).with_name("snakemake"), "--cores=1"]
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(1, store="32MiB", timeout="10m", full_timeout=20)
+
+
+@pytest.fixture
+def work(cluster, scratch, monkeypatch):
+    monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[0].socket)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(scratch / "cache"))
+    (directory := scratch / "work").mkdir()
+    return directory
+
+
+def snakemake(work: Path, *options: str) -> None:
+    done = run(*SNAKEMAKE, *options, cwd=work)
+    assert done.returncode == 0, done.stderr
+
+
+def test_a_directory_and_files_in_it_are_inputs_of_one_workflow(work, scratch):
+    tree = {"genome.fa": b"GATTACA\n", "genome.fa.fai": b"index\n", "other": b""}
+    reference = write_tree(scratch / "hg38", tree)
+    (work / "Snakefile").write_text(f"""
+rule whole:
+    input: storage.plasmid("{reference}"), "parts"
+    output: "listing"
+    shell: "ls {{input[0]}}/ >{{output}}"
+
+rule parts:
+    input: storage.plasmid("{reference}/genome.fa"), storage.plasmid("{reference}/genome.fa.fai")
+    output: "parts"
+    run: shell("cat {{input[0]}} {{input[0]}}.fai >{{output}}")
+""")
+    snakemake(work)
+    assert contents_of(reference) == tree
+    assert (work / "parts").read_text() == "GATTACA\nindex\n"
+    assert (work / "listing").read_text().split() == sorted(tree)
+
+
+def test_nothing_stands_in_for_an_input_that_has_not_been_retrieved(work, here, scratch):
+    reference = write_tree(scratch / "ref", {"calls": b"chr1"})
+    name = datasets.put(here, reference / "calls")
+    (work / "Snakefile").write_text(f"""
+rule count:
+    input: storage.plasmid("{name}"), storage.plasmid("{reference}")
+    output: "size"
+    shell: "wc -c <{{input[0]}} >{{output}}"
+""")
+    snakemake(work, "--dry-run")
+    assert all(path.is_dir() and not path.is_symlink() for path in work.glob("*/storage/**/*"))
+
+
+def test_a_link_is_kept_while_its_run_lives_and_distrusted_once_that_is_killed(work, scratch):
+    regions = write_tree(scratch, {"regions.bed": b"old"}) / "regions.bed"
+    (work / "Snakefile").write_text(f"""
+rule second:
+    input: storage.plasmid("{regions}"), "first"
+    output: "second"
+    shell: "echo {{input[0]}} >link; test -e resumed || sleep 1000; cat {{input[0]}} >{{output}}"
+
+rule first:
+    input: storage.plasmid("{regions}")
+    output: "first"
+    shell: "cat {{input}} >{{output}}"
+""")
+    options = ["--nolock", "--rerun-incomplete"]
+    with subprocess.Popen([*SNAKEMAKE, *options], cwd=work, start_new_session=True) as killed:
+        try:
+            (said := work / "link").touch()
+            link = work / wait_until(said.read_text, "the second rule runs").strip()
+            snakemake(work, "--dry-run", *options)
+            assert link.read_text() == "old"
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(killed.pid, signal.SIGKILL)
+    regions.write_text("new")
+    (work / "resumed").touch()
+    snakemake(work, *options)
+    assert [(work / name).read_text() for name in ("first", "second")] == ["new", "new"]
+
+
+def test_only_the_inputs_of_running_jobs_are_kept_in_the_store(work, scratch):
+    """Each input is needed again after all have been read, so Snakemake removes no link."""
+    data = write_tree(scratch / "data", {sample: bytes(12 * MIB) for sample in "abc"})
+    (work / "Snakefile").write_text(f"""
+rule early:
+    input: storage.plasmid("{data}/{{sample}}")
+    output: "{{sample}}.early"
+    shell: "wc -c <{{input}} >{{output}}"
+
+rule late:
+    input: storage.plasmid("{data}/{{sample}}"), "a.early", "b.early", "c.early"
+    output: "{{sample}}.late"
+    shell: "wc -c <{{input[0]}} >{{output}}"
+""")
+    snakemake(work, "a.late", "b.late", "c.late")
+    assert {int(path.read_text()) for path in work.glob("*.late")} == {12 * MIB}
+
+
+def test_a_name_that_a_checkpoint_put_is_found(work, here, scratch):
+    earlier = datasets.put(here, write_tree(scratch, {"earlier": b"chr1\n"}) / "earlier")
+    (work / "Snakefile").write_text(f"""
+def later(wildcards):
+    return storage.plasmid(open(checkpoints.save.get().output[0]).read().strip())
+
+rule use:
+    input: later
+    output: "copy"
+    shell: "cat {{input}} >{{output}}"
+
+checkpoint save:
+    input: storage.plasmid("{earlier}")
+    output: "name"
+    shell: "cat {{input}} {{input}} | {PROGRAM} put - >{{output}}"
+""")
+    snakemake(work)
+    assert (work / "copy").read_text() == "chr1\nchr1\n"
