@@ -31,7 +31,15 @@ _NO_BENCHMARKS = (
 )
 
 
+def _occupy_standard_descriptors() -> None:
+    """Or a file that the command writes could take the number of a closed one, and its messages."""
+    while (descriptor := os.open(os.devnull, os.O_PATH)) <= 2:
+        pass
+    os.close(descriptor)
+
+
 def main(argv: list[str]) -> int:
+    _occupy_standard_descriptors()
     try:
         if not argv or argv[0] not in COMMANDS:
             os.execv(machine.native_binary(), ["plasmid", *argv])

@@ -5,8 +5,12 @@ import os
 import subprocess
 from collections.abc import Iterator
 
-# Removes the directory $0 when its input has a line, or ends.
-_SCRIPT = 'trap "" HUP INT TERM; read -r _; chmod -R u+w "$0" 2>/dev/null; exec rm -rf -- "$0"'
+# Removes the directory $0 when its input has a line, or ends. If something else has removed it,
+# another user may have taken its name.
+_SCRIPT = (
+    'trap "" HUP INT TERM; read -r _; [ -O "$0" ] && [ ! -L "$0" ] || exit; '
+    'chmod -R u+w "$0" 2>/dev/null; exec rm -rf -- "$0"'
+)
 
 
 @contextlib.contextmanager

@@ -22,6 +22,7 @@
 
 #include "base/units.h"
 #include "node/node.h"
+#include "os/fd.h"
 
 namespace plasmid::cli {
 namespace {
@@ -32,6 +33,12 @@ using Arguments = std::span<char* const>;
 // Exit statuses.
 constexpr int kFailure = 1;
 constexpr int kUsageError = 2;
+
+// Unlike fmt::print, this does not throw if standard error is closed.
+template <class... Values>
+void complain(fmt::format_string<Values...> format, Values&&... values) {
+  std::fputs(fmt::format(format, std::forward<Values>(values)...).c_str(), stderr);
+}
 
 // --config
 
@@ -188,12 +195,11 @@ int node_command(Arguments arguments) {
   } catch (const CLI::Success& help) {
     return app.exit(help);
   } catch (const CLI::ParseError& error) {
-    fmt::print(stderr, "plasmid node: {}\n`plasmid node --help` lists the options.\n",
-               error.what());
+    complain("plasmid node: {}\n`plasmid node --help` lists the options.\n", error.what());
     return kUsageError;
   }
   if (const Result<> served = run_node(options); !served) {
-    fmt::print(stderr, "plasmid node: {}\n", served.error().message);
+    complain("plasmid node: {}\n", served.error().message);
     return kFailure;
   }
   return 0;
@@ -218,8 +224,8 @@ int python_command(Arguments arguments) {
   command.push_back(nullptr);
   ::execvp(python.c_str(), const_cast<char* const*>(command.data()));
 
-  fmt::print(stderr, "plasmid {}: cannot run {}: {}. This command needs the Python package.\n",
-             arguments.front(), python, std::strerror(errno));
+  complain("plasmid {}: cannot run {}: {}. This command needs the Python package.\n",
+           arguments.front(), python, std::strerror(errno));
   return kFailure;
 }
 
@@ -246,22 +252,22 @@ constexpr std::array kCommands{
     Command{"bench", "Run a benchmark", python_command},
 };
 
-void print_usage(std::FILE* out) {
-  fmt::print(out,
-             "Plasmid, a distributed shared-memory object store.\n\n"
-             "Usage: plasmid COMMAND [OPTIONS]\n"
-             "       plasmid --version\n\n"
-             "Commands:\n");
+std::string usage() {
+  std::string text =
+      "Plasmid, a distributed shared-memory object store.\n\n"
+      "Usage: plasmid COMMAND [OPTIONS]\n"
+      "       plasmid --version\n\n"
+      "Commands:\n";
   for (const Command& command : kCommands) {
-    fmt::print(out, "  {:<8}{}\n", command.name, command.summary);
+    text += fmt::format("  {:<8}{}\n", command.name, command.summary);
   }
-  fmt::print(out,
-             "\n`plasmid COMMAND --help` describes each. To try them, start with `plasmid up`.\n");
+  return text +
+         "\n`plasmid COMMAND --help` describes each. To try them, start with `plasmid up`.\n";
 }
 
 int run(Arguments arguments) {
   if (arguments.empty()) {
-    print_usage(stderr);
+    complain("{}", usage());
     return kUsageError;
   }
   const std::string_view name = arguments.front();
@@ -270,7 +276,7 @@ int run(Arguments arguments) {
     return run(std::array{arguments[1], option.data()});
   }
   if (name == "--help" || name == "-h" || name == "help") {
-    print_usage(stdout);
+    fmt::print("{}", usage());
     return 0;
   }
   if (name == "--version") {
@@ -279,7 +285,7 @@ int run(Arguments arguments) {
   }
   const auto* command = std::ranges::find(kCommands, name, &Command::name);
   if (command == kCommands.end()) {
-    fmt::print(stderr, "plasmid: '{}' is not a command; `plasmid --help` lists them\n", name);
+    complain("plasmid: '{}' is not a command; `plasmid --help` lists them\n", name);
     return kUsageError;
   }
   return command->run(arguments);
@@ -288,4 +294,7 @@ int run(Arguments arguments) {
 }  // namespace
 }  // namespace plasmid::cli
 
-int main(int argc, char** argv) { return plasmid::cli::run(std::span(argv, argc).subspan(1)); }
+int main(int argc, char** argv) {
+  plasmid::os::occupy_standard_descriptors();
+  return plasmid::cli::run(std::span(argv, argc).subspan(1));
+}

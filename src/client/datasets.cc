@@ -92,10 +92,8 @@ class Opener {
       const Result<wire::Message> reply = call.wait(deadline_);
       if (!reply) return fail(about(source_, reply.error()));
       if (const auto opened = reply->as<wire::DatasetOpened>()) {
-        dataset->root = std::string(opened->items.begin(), opened->items.end());
-        dataset->lock = os::keep_directory(dataset->root.parent_path());
-        if (!dataset->lock) return os::last_error("open " + dataset->root.string());
-        return dataset;
+        const std::string root(opened->items.begin(), opened->items.end());
+        return keep(root, *dataset).map([&] { return std::move(dataset); });
       }
       const auto order = reply->as<wire::LoadDataset>();
       if (!order || tree == nullptr)
@@ -106,17 +104,34 @@ class Opener {
     }
   }
 
-  Result<bool> load(const SourceTree& tree, const std::string& directory, Call& call) {
+  // A path from the node is checked before it is used. The node may be another user's, and its
+  // directory may have been replaced by a third user's.
+  Result<os::DatasetHome> home_of(const std::filesystem::path& directory) const {
+    return os::DatasetHome::open(directory.parent_path(), session_->node_user());
+  }
+
+  Result<> keep(const std::filesystem::path& root, Dataset::State& dataset) const {
+    const Result<os::DatasetHome> home = home_of(root.parent_path());
+    if (!home) return fail(about(source_, home.error()));
+    dataset.root = root;
+    dataset.lock = home->keep(root.parent_path().filename());
+    return dataset.lock ? Result<>() : os::last_error("open " + root.string());
+  }
+
+  Result<bool> load(const SourceTree& tree, const std::filesystem::path& directory, Call& call) {
+    const Result<os::DatasetHome> home = home_of(directory);
+    if (!home) return fail(about(source_, home.error()));
     Time next_report;
     std::uint64_t unreported = 0;
-    Result<bool> is_sound = tree.copy_to(directory, [&](std::uint64_t bytes) -> Result<> {
-      unreported += bytes;
-      if (os::now() < next_report) return {};
-      call.send(wire::DatasetProgress{0, std::exchange(unreported, 0), 0});
-      Result<> usable = session_->check_usable().and_then([this] { return check_deadline(); });
-      if (usable) next_report = os::now() + kBetweenReports;
-      return usable;
-    });
+    Result<bool> is_sound =
+        tree.copy_to(*home, directory.filename(), [&](std::uint64_t bytes) -> Result<> {
+          unreported += bytes;
+          if (os::now() < next_report) return {};
+          call.send(wire::DatasetProgress{0, std::exchange(unreported, 0), 0});
+          Result<> usable = session_->check_usable().and_then([this] { return check_deadline(); });
+          if (usable) next_report = os::now() + kBetweenReports;
+          return usable;
+        });
     if (is_sound && *is_sound) call.send(wire::DatasetProgress{0, unreported, 1});
     return is_sound;
   }

@@ -79,10 +79,12 @@ std::vector<std::string> peers_in(std::span<const char> names) {
 }
 
 Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) {
+  os::occupy_standard_descriptors();
   Greeting greeting{os::connect_unix(socket_path)};
   if (!greeting.socket) return unreachable(socket_path, why_refused(socket_path));
   if (auto trusted = check_node_user(greeting.socket.get(), socket_path); !trusted)
     return fail(trusted.error());
+  greeting.user = os::credentials_of(greeting.socket.get()).uid;
   const Time give_up = os::now() + kLongestGreeting;
   wire::Inbox inbox(wire::kLargestWorkerMessage);
   while (greeting.node.empty() || inbox.has_part_of_message()) {

@@ -18,6 +18,7 @@ struct Greeting {
   wire::Welcome welcome{};
   std::string node;
   std::vector<std::string> peers;
+  uid_t user = 0;  // The node's.
 };
 
 // From the items of a Welcome or of Members.

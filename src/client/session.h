@@ -39,6 +39,7 @@ class Session {
   const std::string& node() const { return greeting_.node; }
   std::vector<std::string> peers() const;
   const Address& address() const { return greeting_.welcome.self.node; }
+  uid_t node_user() const { return greeting_.user; }
   OwnerId resident() const { return greeting_.welcome.resident; }
   Duration timeout() const { return Duration(greeting_.welcome.timeout_ns); }
   std::uint64_t capacity() const { return greeting_.welcome.capacity; }

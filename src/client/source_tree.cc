@@ -185,9 +185,10 @@ Result<SourceTree> SourceTree::scan(const std::string& path, const Step& step) {
 }
 
 // A file that cannot be read may have been removed, which is only a change.
-Result<bool> SourceTree::copy_to(const fs::path& directory, const Step& step) const {
+Result<bool> SourceTree::copy_to(const os::DatasetHome& home, const fs::path& directory,
+                                 const Step& step) const {
   const Result<> copied =
-      wait_until_changes_show(step).and_then([&] { return copy_files(directory, step); });
+      wait_until_changes_show(step).and_then([&] { return copy_files(home, directory, step); });
   const Result<SourceTree> again = scan(path_, step);
   if (!again) return fail(again.error());
   if (again->key_ != key_) return false;
@@ -206,14 +207,15 @@ Result<> SourceTree::wait_until_changes_show(const Step& step) const {
 
 // If the node has taken its files away, it has given up this load, and will say what to do instead.
 // The small files follow the manifest in the order of their entries.
-Result<> SourceTree::copy_files(const fs::path& directory, const Step& step) const {
+Result<> SourceTree::copy_files(const os::DatasetHome& home, const fs::path& directory,
+                                const Step& step) const {
   const auto open_part = [&](std::uint32_t part) {
-    return os::Fd(open((directory / std::to_string(part)).c_str(), O_WRONLY | O_CLOEXEC));
+    return home.open_to_fill(directory / std::to_string(part));
   };
   const auto cannot_write = [&]() -> Result<> {
-    if (errno != ENOENT) return os::last_error("write to " + directory.string());
-    if (access(directory.parent_path().c_str(), F_OK) == 0) return {};
-    return fail(ErrorCode::kSystem, "the node has ended, or this process has another /dev/shm");
+    if (errno != ENOENT) return os::last_error("write to " + (home.path() / directory).string());
+    if (home.is_in_place()) return {};
+    return fail(ErrorCode::kSystem, "the node has ended, or something has cleaned /dev/shm");
   };
   const os::Fd pack = open_part(0);
   if (!pack || !os::write_all(pack.get(), manifest_.encode())) return cannot_write();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "os/dataset_home.h"
 #include "wire/manifest.h"
 
 namespace plasmid {
@@ -23,15 +24,17 @@ class SourceTree {
   const wire::Manifest& manifest() const { return manifest_; }
   void set_label(std::string label) { manifest_.label = std::move(label); }
 
-  // Writes the image's parts into the files of `directory`. False if the files have changed since
-  // the scan, so that the parts may be a mixture.
-  Result<bool> copy_to(const std::filesystem::path& directory, const Step& step) const;
+  // Writes the image's parts into the files of `directory` in `home`. False if the files have
+  // changed since the scan, so that the parts may be a mixture.
+  Result<bool> copy_to(const os::DatasetHome& home, const std::filesystem::path& directory,
+                       const Step& step) const;
 
  private:
   class Scanner;
 
   Result<> wait_until_changes_show(const Step& step) const;
-  Result<> copy_files(const std::filesystem::path& directory, const Step& step) const;
+  Result<> copy_files(const os::DatasetHome& home, const std::filesystem::path& directory,
+                      const Step& step) const;
 
   std::filesystem::path path_;
   wire::Manifest manifest_;

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include "base/check.h"
 #include "os/fd.h"
 #include "os/process.h"
 
@@ -17,13 +16,19 @@ constexpr mode_t kReadable = 0444;
 constexpr mode_t kExecutable = 0555;
 
 tl::unexpected<Error> cannot_make(const fs::path& path) {
-  if (errno != ENOSPC) return os::last_error("make " + path.string());
+  if (errno != ENOSPC) return os::last_error("make " + path.filename().string() + " in /dev/shm");
   return fail(ErrorCode::kStoreFull,
               "something else has filled /dev/shm, so there is no room there");
 }
 
 bool make_directory(const fs::path& path) {
   return mkdir(path.c_str(), 0700) == 0 && chmod(path.c_str(), 0755) == 0;
+}
+
+// A loader may be another user of the group.
+bool open_to_loaders(const os::Fd& part, std::optional<gid_t> group) {
+  return (!group || fchown(part.get(), -1, *group) == 0) &&
+         fchmod(part.get(), group ? 0660 : 0600) == 0;
 }
 
 bool finish(const fs::path& path, const wire::Manifest::Entry& entry) {
@@ -59,17 +64,21 @@ void DatasetFiles::create(Extent room, const wire::Shape& shape, Done<std::strin
   run([=, this] { return create_parts(room, shape); }, std::move(done));
 }
 
-// A loader may be another user of the group, so all who can enter the home can write the parts.
+Result<> DatasetFiles::make_home() {
+  if (home_ && home_->is_in_place()) return {};
+  return os::DatasetHome::create(group_).map([this](os::DatasetHome made) {
+    home_ = std::make_shared<const os::DatasetHome>(std::move(made));
+  });
+}
+
 Result<std::string> DatasetFiles::create_parts(Extent room, const wire::Shape& shape) {
-  Placed& image = by_offset_[room.offset] = {.shape = shape, .pages = {}, .parts = {}, .tree = {}};
   if (os::page_size() != kPage) return fail(ErrorCode::kSystem, "datasets need pages of 4 KiB");
   os::sweep_datasets();
-  if (!home_) {
-    Result<os::DatasetHome> made = os::DatasetHome::create(group_);
-    if (!made) return fail(made.error());
-    home_.emplace(std::move(*made));
-  }
-  image.tree = home_->path() / std::to_string(++made_);
+  if (auto made = make_home(); !made) return fail(made.error());
+  Placed& image = by_offset_[room.offset];
+  image.shape = shape;
+  image.home = home_;
+  image.tree = home_->own_path() / std::to_string(++made_);
   image.parts = image.tree.string() + ".parts";
   if (!make_directory(image.parts)) return cannot_make(image.parts);
 
@@ -79,7 +88,7 @@ Result<std::string> DatasetFiles::create_parts(Extent room, const wire::Shape& s
     const Extent pages{offset, round_up(size, kPage)};
     os::punch_hole(store_.file.get(), pages);
     const os::Fd file(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-    if (!file || fchmod(file.get(), 0666) != 0 ||
+    if (!file || !open_to_loaders(file, group_) ||
         ftruncate(file.get(), static_cast<off_t>(size)) != 0 ||
         !os::map_over(pages.of(store_.bytes()), file.get(), 0, Access::kWrite)) {
       return cannot_make(path);
@@ -90,7 +99,7 @@ Result<std::string> DatasetFiles::create_parts(Extent room, const wire::Shape& s
     image.pages.push_back(pages);
     offset = pages.end();
   }
-  return image.parts.string();
+  return image.name_of(image.parts).string();
 }
 
 void DatasetFiles::install(Extent room, bool add_checksums, Done<datasets::Contents> done) {
@@ -134,8 +143,8 @@ Result<datasets::Contents> DatasetFiles::install_tree(Extent room) {
   }
   chmod(image.tree.c_str(), kExecutable);
   os::remove_unless_kept(image.parts);  // The pack lives on in its mapping.
-  return datasets::Contents{image.tree / paths.front(), manifest->label, manifest->user,
-                            manifest->file_bytes()};
+  return datasets::Contents{image.name_of(image.tree) / paths.front(), manifest->label,
+                            manifest->user, manifest->file_bytes()};
 }
 
 // The kernel refuses to run a program that anyone has mapped for writing.
@@ -163,9 +172,11 @@ void DatasetFiles::remove(Extent room, Done<void> done) {
 
 // The room stays taken for as long as a command keeps the files, or /dev/shm has no pages for it.
 Result<> DatasetFiles::remove_files(Extent room) {
+  if (!by_offset_.contains(room.offset)) return {};  // Its creation failed at the outset.
   const Placed& image = by_offset_.at(room.offset);
-  check(os::map_over(room.of(store_.bytes()), store_.file.get(), room.offset, Access::kWrite),
-        "a part of the store can be mapped again");
+  if (!os::map_over(room.of(store_.bytes()), store_.file.get(), room.offset, Access::kWrite)) {
+    return os::last_error("map a dataset's room again");
+  }
   store_.lent->remove(room);
   if (!os::remove_unless_kept(image.parts) || !os::remove_unless_kept(image.tree) ||
       !store_.commit(room)) {
@@ -177,6 +188,7 @@ Result<> DatasetFiles::remove_files(Extent room) {
 
 void DatasetFiles::close() {
   thread_ = nullptr;
+  by_offset_.clear();
   home_.reset();
   os::sweep_datasets();
 }

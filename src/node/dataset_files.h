@@ -30,13 +30,21 @@ class DatasetFiles final : public datasets::FileHost {
  private:
   struct Placed {
     wire::Shape shape;
-    std::vector<Extent> pages;    // Of each part, in the store.
+    std::vector<Extent> pages;  // Of each part, in the store.
+    // The next two lead through its descriptor.
+    std::shared_ptr<const os::DatasetHome> home;
     std::filesystem::path parts;  // Has the parts until they are installed.
     std::filesystem::path tree;   // Has the dataset's root.
+
+    // The name by which workers find `parts` or `tree`.
+    std::filesystem::path name_of(const std::filesystem::path& own) const {
+      return home->path() / own.filename();
+    }
   };
 
   template <class T, class Work>
   void run(Work work, Done<T> done);
+  Result<> make_home();
   Result<std::string> create_parts(Extent room, const wire::Shape& shape);
   Result<datasets::Contents> install_tree(Extent room);
   Result<> install_file(const Placed& image, const wire::Manifest::Entry& entry,
@@ -46,7 +54,7 @@ class DatasetFiles final : public datasets::FileHost {
   const os::StoreFile& store_;
   std::optional<gid_t> group_;
   // These three are the thread's own.
-  std::optional<os::DatasetHome> home_;
+  std::shared_ptr<const os::DatasetHome> home_;
   std::map<std::uint64_t, Placed> by_offset_;
   std::uint64_t made_ = 0;
   std::unique_ptr<JobThread> thread_;

@@ -15,9 +15,28 @@ namespace fs = std::filesystem;
 constexpr const char* kParent = "/dev/shm";
 constexpr std::string_view kPrefix = "plasmid-datasets-";
 
-Fd lock_directory(const fs::path& path, int how) {
-  Fd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+Fd open_directory(const fs::path& path, int parent = AT_FDCWD) {
+  return Fd(openat(parent, path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+}
+
+Fd lock_directory(const fs::path& path, int how, int parent = AT_FDCWD) {
+  Fd directory = open_directory(path, parent);
   return directory && flock(directory.get(), how | LOCK_NB) == 0 ? std::move(directory) : Fd();
+}
+
+bool is_named_as_home(const fs::path& path) {
+  return path.parent_path() == kParent && path.filename().string().starts_with(kPrefix);
+}
+
+// Another user could have moved one of the owner's directories here, if that user can write to it.
+bool is_changed_only_by(uid_t user, const Fd& directory) {
+  struct stat status{};
+  return fstat(directory.get(), &status) == 0 && status.st_uid == user &&
+         (status.st_mode & (S_IWGRP | S_IWOTH)) == 0;
+}
+
+fs::path path_through(const Fd& directory) {
+  return fs::path("/proc/self/fd") / std::to_string(directory.get());
 }
 
 std::vector<fs::directory_entry> entries_of(const fs::path& directory) {
@@ -48,7 +67,8 @@ Result<DatasetHome> DatasetHome::create(std::optional<gid_t> group) {
   fs::path path = fs::path(kParent) / kPrefix;
   path += unready.substr(unready.size() - kRandomLetters);
   Fd lock = lock_directory(unready, LOCK_EX);
-  if (lock && (!group || (fchown(lock.get(), -1, *group) == 0 && fchmod(lock.get(), 0750) == 0)) &&
+  if (lock && is_changed_only_by(geteuid(), lock) &&
+      (!group || (fchown(lock.get(), -1, *group) == 0 && fchmod(lock.get(), 0750) == 0)) &&
       renameat2(AT_FDCWD, unready.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE) == 0) {
     return DatasetHome(std::move(path), std::move(lock));
   }
@@ -57,9 +77,46 @@ Result<DatasetHome> DatasetHome::create(std::optional<gid_t> group) {
   return error;
 }
 
-Fd keep_directory(const fs::path& path) {
-  Fd lock = lock_directory(path, LOCK_SH);
-  return lock && access(path.c_str(), F_OK) == 0 ? std::move(lock) : Fd();
+Result<DatasetHome> DatasetHome::open(const fs::path& path, uid_t user) {
+  const auto refuse = [&] {
+    return fail(ErrorCode::kSystem, path.string() + " is not the node's own directory of datasets");
+  };
+  if (!is_named_as_home(path)) return refuse();
+  Fd directory = open_directory(path);
+  if (!directory && errno == ENOENT) {
+    return fail(ErrorCode::kSystem,
+                path.string() +
+                    " is missing: the node has ended, something has cleaned /dev/shm, "
+                    "or this process has another /dev/shm");
+  }
+  if (!directory) return last_error("open " + path.string());
+  if (!is_changed_only_by(user, directory)) return refuse();
+  return DatasetHome(path, std::move(directory));
+}
+
+fs::path DatasetHome::own_path() const { return path_through(directory_); }
+
+bool DatasetHome::is_in_place() const {
+  struct stat named{};
+  struct stat held{};
+  return lstat(path_.c_str(), &named) == 0 && fstat(directory_.get(), &held) == 0 &&
+         named.st_dev == held.st_dev && named.st_ino == held.st_ino;
+}
+
+Fd DatasetHome::keep(const fs::path& name) const {
+  Fd lock = lock_directory(name, LOCK_SH, directory_.get());
+  return lock && faccessat(directory_.get(), name.c_str(), F_OK, 0) == 0 ? std::move(lock) : Fd();
+}
+
+Fd DatasetHome::open_to_fill(const fs::path& name) const {
+  constexpr int kFlags = O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY | O_CLOEXEC;
+  Fd file(openat(directory_.get(), name.c_str(), kFlags));
+  struct stat opened{};
+  struct stat home{};
+  if (!file || fstat(file.get(), &opened) != 0 || fstat(directory_.get(), &home) != 0) return {};
+  if (S_ISREG(opened.st_mode) && opened.st_uid == home.st_uid) return file;
+  errno = EPERM;
+  return {};
 }
 
 bool remove_unless_kept(const fs::path& path) {
@@ -69,20 +126,16 @@ bool remove_unless_kept(const fs::path& path) {
 }
 
 void sweep_datasets() {
-  for (const fs::directory_entry& entry : entries_of(kParent)) {
-    if (entry.path().filename().string().starts_with(kPrefix)) sweep_datasets(entry.path());
-  }
+  for (const fs::directory_entry& entry : entries_of(kParent)) sweep_datasets(entry.path());
 }
 
-// Another user could have moved one of our directories here, if that user can write to it.
 void sweep_datasets(const fs::path& home) {
+  if (!is_named_as_home(home)) return;
   const Fd ended = lock_directory(home, LOCK_SH);
-  struct stat status{};
-  if (!ended || fstat(ended.get(), &status) != 0 || status.st_uid != geteuid() ||
-      (status.st_mode & (S_IWGRP | S_IWOTH)) != 0) {
-    return;
+  if (!ended || !is_changed_only_by(geteuid(), ended)) return;
+  for (const fs::directory_entry& entry : entries_of(path_through(ended))) {
+    remove_unless_kept(entry.path());
   }
-  for (const fs::directory_entry& entry : entries_of(home)) remove_unless_kept(entry.path());
   rmdir(home.c_str());
 }
 

@@ -1,6 +1,9 @@
 // The directory in /dev/shm where one life of a node keeps its datasets, each in a directory of its
 // own. Named files outlive a killed process, so locks say which of them are still needed: a node
 // locks its home, and each user of a dataset locks that dataset's directory.
+//
+// A cleaner of /dev/shm may remove a home at any time, and any user can then take its name. So a
+// home is opened and checked once, and all that is done in it goes through that descriptor.
 #pragma once
 
 #include <sys/types.h>
@@ -17,25 +20,37 @@ class DatasetHome {
   // Only this user can enter it, and `group` if there is one.
   static Result<DatasetHome> create(std::optional<gid_t> group);
 
+  // For a worker, of the path that its node has named. It fails unless that is a home which only
+  // the node's `user` can change.
+  static Result<DatasetHome> open(const std::filesystem::path& path, uid_t user);
+
+  // The name by which other processes find it.
   const std::filesystem::path& path() const { return path_; }
+  // A path for this process alone, which leads to this very directory for as long as it is open.
+  std::filesystem::path own_path() const;
+  // False once path() leads to something else, or to nothing.
+  bool is_in_place() const;
+
+  // Nothing removes the dataset's directory while the descriptor is open. Empty, with errno, if it
+  // has gone.
+  Fd keep(const std::filesystem::path& name) const;
+  // Opens a file for writing, unless it is a link or not the node's own. Empty, with errno, if not.
+  Fd open_to_fill(const std::filesystem::path& name) const;
 
  private:
-  DatasetHome(std::filesystem::path path, Fd lock)
-      : path_(std::move(path)), lock_(std::move(lock)) {}
+  DatasetHome(std::filesystem::path path, Fd directory)
+      : path_(std::move(path)), directory_(std::move(directory)) {}
 
   std::filesystem::path path_;
-  Fd lock_;
+  Fd directory_;
 };
-
-// Nothing removes the directory while the descriptor is open. Empty, with errno, if it has gone.
-Fd keep_directory(const std::filesystem::path& path);
 
 // Removes a tree, read-only directories too. False if someone keeps it.
 bool remove_unless_kept(const std::filesystem::path& path);
 
 // Removes all that nobody keeps from the homes of this user's nodes that have ended.
 void sweep_datasets();
-// The same for one home.
+// The same for one home. It does nothing with any other path.
 void sweep_datasets(const std::filesystem::path& home);
 
 }  // namespace plasmid::os

@@ -15,11 +15,22 @@
 
 namespace plasmid::os {
 
-// A file descriptor that closes itself.
+// Fills those of descriptors 0 to 2 that are closed with placeholders, which can be neither read
+// nor written, and which no program inherits. Otherwise a message for standard error would be
+// written into whichever file was opened next, such as the store.
+void occupy_standard_descriptors();
+
+// A file descriptor that closes itself. It is never one of the three standard ones, even in a
+// program that closes those after occupy_standard_descriptors().
 class Fd {
  public:
   Fd() = default;
-  explicit Fd(int fd) : fd_(fd) {}
+  explicit Fd(int fd) : fd_(fd) {
+    if (fd < 0 || fd > STDERR_FILENO) return;
+    const int moved = fcntl(fd, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
+    close();
+    fd_ = moved;
+  }
   Fd(Fd&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
   Fd& operator=(Fd&& other) noexcept {
     std::swap(fd_, other.fd_);
@@ -49,7 +60,10 @@ inline tl::unexpected<Error> last_error(std::string_view attempt) {
   return fail(ErrorCode::kSystem, "cannot " + std::string(attempt) + ": " + reason);
 }
 
-inline bool would_block() { return errno == EAGAIN || errno == EINTR; }
+// The call may be repeated later. A kernel that is short of memory has not broken the connection.
+inline bool would_block() {
+  return errno == EAGAIN || errno == EINTR || errno == ENOBUFS || errno == ENOMEM;
+}
 inline bool is_out_of_descriptors() { return errno == EMFILE || errno == ENFILE; }
 
 // Gives the range its blocks or pages, so that no write to it can fail for want of them. On failure

@@ -4,8 +4,9 @@ import argparse
 import contextlib
 import fcntl
 import os
-import shutil
+import re
 import signal
+import stat
 import sys
 import time
 import tomllib
@@ -18,6 +19,11 @@ from plasmid.errors import ClusterError
 from plasmid.processes import Process, stop
 
 DEFAULT_STORE_BYTES = 1024 * machine.MIB
+
+# The first file that `up` makes and the last that `down` removes, so it marks a directory as ours.
+RECORD = "processes"
+_RECORD_TEXT = re.compile(rb"(\d+ [-0-9a-f]+/\d+\n)*")
+_OTHER_FILES = re.compile(r"secret|peers|node-\d+\.(log|sock~?)")
 
 
 def up(argv: list[str]) -> int:
@@ -67,13 +73,15 @@ def _start(directory: Path, count: int, options: list[str]) -> list[launch.Node]
     if running := _running(directory):
         raise ClusterError(f"a cluster of {_count(len(running))} is up: `plasmid down` stops it")
     _remove(directory)
-    directory.mkdir(mode=0o700)
+    directory.mkdir(mode=0o700, exist_ok=True)
+    directory.chmod(0o700)
+    (directory / RECORD).touch()
     with contextlib.ExitStack() as claims, contextlib.ExitStack() as undo:
         undo.callback(_remove, directory)
         nodes = launch.plan(directory, launch.claim_names(count, claims), options)
         undo.callback(launch.stop, nodes)
         # Line by line, so that `down` finds the nodes even if this command is killed midway.
-        with (directory / "processes").open("w", buffering=1) as record:
+        with (directory / RECORD).open("w", buffering=1) as record:
             for node in nodes:
                 node.start(detach=True)
                 print(*Process.of(node.pid), file=record)
@@ -84,29 +92,61 @@ def _start(directory: Path, count: int, options: list[str]) -> list[launch.Node]
 
 
 def _running(directory: Path) -> list[Process]:
-    record = directory / "processes"
+    record = directory / RECORD
     lines = record.read_text().splitlines() if record.exists() else []
     recorded = (Process(int(pid), birth) for pid, birth in map(str.split, lines))
     return [process for process in recorded if not process.has_ended()]
 
 
 def _remove(directory: Path) -> None:
+    """Files that a user has put there stay, and the record with them."""
     stop(_running(directory))
     sweep_datasets()
-    if directory.exists():
-        shutil.rmtree(directory)
+    if not directory.exists():
+        return
+    for file in directory.iterdir():
+        if _OTHER_FILES.fullmatch(file.name):
+            file.unlink()
+    if set(os.listdir(directory)) <= {RECORD}:
+        (directory / RECORD).unlink(missing_ok=True)
+        directory.rmdir()
+
+
+def _check_made_by_up(directory: Path) -> None:
+    try:
+        found = os.lstat(directory)
+    except FileNotFoundError:
+        return
+    if stat.S_ISDIR(found.st_mode) and found.st_uid == os.geteuid() and not found.st_mode & 0o022:
+        record = directory / RECORD
+        is_marked = record.is_file() and _RECORD_TEXT.fullmatch(record.read_bytes())
+        if is_marked or not os.listdir(directory):
+            return
+    raise ClusterError(
+        f"{directory} was not made by `plasmid up`: move it, or set another PLASMID_STATE_DIR"
+    )
 
 
 @contextlib.contextmanager
 def _locked() -> Iterator[Path]:
     """Gives the cluster's directory, to one `up` or `down` at a time."""
-    os.makedirs(layout.state_directory(), mode=0o700, exist_ok=True)
-    lock = os.open(layout.state_directory(), os.O_RDONLY)
+    _make_private(Path(layout.state_directory()))
+    directory = Path(layout.cluster_directory())
+    lock = os.open(directory.parent, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
     try:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        yield Path(layout.cluster_directory())
+        _check_made_by_up(directory)
+        yield directory
     finally:
         os.close(lock)
+
+
+def _make_private(directory: Path) -> None:
+    """With the same mode for missing parents, whatever the umask."""
+    if not directory.parent.exists():
+        _make_private(directory.parent)
+    with contextlib.suppress(FileExistsError):
+        directory.mkdir(mode=0o700)
 
 
 def _sets_store(config: str | None) -> bool:
