@@ -112,7 +112,27 @@ void Image::publish(std::uint64_t checksum) {
   enter(Stage::kWhole);
 }
 
+std::uint64_t Image::ask_for_check() {
+  const bool is_checking = checks_asked_ > checks_passed_;
+  checks_asked_ = checks_passed_ + (is_checking ? 2 : 1);
+  if (!is_checking) begin_check();
+  return checks_asked_;
+}
+
+void Image::begin_check() {
+  images_.files_.check(room_->own.extent, ref_.checksum, [this](const Result<>& checked) {
+    if (is_retired_) return;
+    if (!checked) {
+      has_failed_check_ = true;
+    } else if (++checks_passed_ < checks_asked_) {
+      begin_check();
+    }
+    images_.on_change_(key_);
+  });
+}
+
 bool Image::is_damaged() const {
+  if (has_failed_check_) return true;
   return own_ &&
          (own_->is_dropped() || (fetched_ && fetched_->dropped == ErrorCode::kObjectCorrupt));
 }

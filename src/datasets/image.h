@@ -36,6 +36,8 @@ class FileHost {
   virtual void create(Extent room, const wire::Shape& shape, Done<std::string> done) = 0;
   // Turns the parts into the tree that their manifest describes.
   virtual void install(Extent room, bool add_checksums, Done<Contents> done) = 0;
+  // Hashes an installed image again, and fails if it does not match its ref's `checksum`.
+  virtual void check(Extent room, std::uint64_t checksum, Done<void> done) = 0;
   // Removes the files, and gives the room the store's own pages again. After a failure it can be
   // tried again.
   virtual void remove(Extent room, Done<void> done) = 0;
@@ -80,6 +82,9 @@ class Image final : private AllocationRequest {
   Failure take_fetch_failure() { return std::exchange(fetch_failure_, {}); }
 
   void on_loaded() { install(true); }
+  // Has the whole image hashed, by a job that begins after this call. Gives that job's number.
+  std::uint64_t ask_for_check();
+  bool has_passed(std::uint64_t check) const { return checks_passed_ >= check; }
   bool is_damaged() const;
   // Only for the store's accounts: an image is pinned for as long as it lasts.
   void set_primary(bool is_primary);
@@ -94,6 +99,7 @@ class Image final : private AllocationRequest {
   void on_got(const Failure& failure);
   void install(bool is_loaded);
   void publish(std::uint64_t checksum);
+  void begin_check();
   void retire();
 
   Images& images_;
@@ -109,6 +115,10 @@ class Image final : private AllocationRequest {
   Pin room_;  // A copy that is in no table. The two below are adopted from it.
   Pin fetched_;
   Pin own_;
+  // One check runs at a time, and all who ask meanwhile share the next.
+  std::uint64_t checks_asked_ = 0;
+  std::uint64_t checks_passed_ = 0;
+  bool has_failed_check_ = false;
   bool is_retired_ = false;
   bool is_being_removed_ = false;
   std::optional<Beats> removal_failed_at_;

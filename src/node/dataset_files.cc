@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <atomic>
+
 #include "os/fd.h"
 #include "os/process.h"
 
@@ -41,14 +43,28 @@ bool finish(const fs::path& path, const wire::Manifest::Entry& entry) {
   return chmod(path.c_str(), mode) == 0 && utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0;
 }
 
+std::uint64_t helpers_to_hash(std::uint64_t size) {
+  constexpr std::uint64_t kMostHelpers = 3;
+  return std::min(size / (64 * kMiB), kMostHelpers);
+}
+
 // As add_checksums(), on several threads.
 std::uint64_t hash_image(MutableBytes stored, std::uint64_t size) {
-  constexpr std::uint64_t kMostHelpers = 3;
   const Layout layout(size);
-  os::for_each_in_parallel(
-      layout.root(), std::min(size / (64 * kMiB), kMostHelpers),
-      [&](std::size_t block) { layout.add_sum(stored, static_cast<std::uint32_t>(block)); });
+  os::for_each_in_parallel(layout.root(), helpers_to_hash(size), [&](std::size_t block) {
+    layout.add_sum(stored, static_cast<std::uint32_t>(block));
+  });
   return checksum_of(layout.extent(layout.root()).of(stored));
+}
+
+bool is_intact(Bytes stored, std::uint64_t size, std::uint64_t checksum) {
+  const Layout layout(size);
+  if (!layout.is_intact(stored, checksum, layout.root())) return false;
+  std::atomic<bool> is_sound = true;
+  os::for_each_in_parallel(layout.root(), helpers_to_hash(size), [&](std::size_t block) {
+    if (!layout.is_intact(stored, checksum, static_cast<std::uint32_t>(block))) is_sound = false;
+  });
+  return is_sound;
 }
 
 }  // namespace
@@ -164,6 +180,15 @@ Result<> DatasetFiles::install_file(const Placed& image, const wire::Manifest::E
   const os::Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (file && os::map_over(part, file.get(), 0, Access::kRead)) return {};
   return cannot_make(path);
+}
+
+void DatasetFiles::check(Extent room, std::uint64_t checksum, Done<void> done) {
+  const auto work = [=, this]() -> Result<> {
+    const std::uint64_t size = by_offset_.at(room.offset).shape.image_size();
+    if (is_intact(room.of(store_.bytes()), size, checksum)) return {};
+    return fail(ErrorCode::kObjectCorrupt, "this node's copy has been changed");
+  };
+  run(work, std::move(done));
 }
 
 void DatasetFiles::remove(Extent room, Done<void> done) {

@@ -22,6 +22,7 @@ class DatasetFiles final : public datasets::FileHost {
 
   void create(Extent room, const wire::Shape& shape, Done<std::string> done) override;
   void install(Extent room, bool add_checksums, Done<datasets::Contents> done) override;
+  void check(Extent room, std::uint64_t checksum, Done<void> done) override;
   void remove(Extent room, Done<void> done) override;
 
   // For a node that has stopped: removes all the files that no command is using.

@@ -63,6 +63,10 @@ class FakeFileHost final : public datasets::FileHost {
     });
   }
 
+  void check(Extent /*room*/, std::uint64_t /*checksum*/, Done<void> done) override {
+    add(std::move(done), [] { return Result<>(); });
+  }
+
   void remove(Extent room, Done<void> done) override {
     add(std::move(done), [=, this] {
       spoil(room);
