@@ -4,6 +4,7 @@ import contextlib
 import os
 import subprocess
 from collections.abc import Iterator
+from pathlib import Path
 
 # Removes the directory $0 when its input has a line, or ends. If something else has removed it,
 # another user may have taken its name.
@@ -20,7 +21,7 @@ def janitor(directory: str | os.PathLike) -> Iterator[None]:
     In a session of its own, it is spared when this process's whole group is killed.
     """
     shell = subprocess.Popen(
-        ["/bin/sh", "-c", _SCRIPT, directory],
+        ["/bin/sh", "-c", _SCRIPT, Path(directory).absolute()],
         stdin=subprocess.PIPE,
         stdout=subprocess.DEVNULL,
         stderr=subprocess.DEVNULL,

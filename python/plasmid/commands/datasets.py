@@ -4,22 +4,25 @@ import argparse
 import json
 import os
 import secrets
-import shutil
 import stat
 import sys
-import tempfile
 from contextlib import AbstractContextManager
 from pathlib import Path
-from typing import BinaryIO
 
 import plasmid
 from plasmid import datasets
 from plasmid._native import format_size, sweep_datasets
 from plasmid.commands.common import node_parser, progress
+from plasmid.commands.files import (
+    CHUNK_BYTES,
+    chunks_of,
+    open_output,
+    staged,
+    standard_stream,
+    write_all,
+)
 from plasmid.commands.top_screen import dataset_table, printable
 from plasmid.janitor import janitor
-
-CHUNK_BYTES = 4 << 20
 
 
 def put(argv: list[str]) -> int:
@@ -35,15 +38,15 @@ def put(argv: list[str]) -> int:
 
     if args.path != "-":
         os.stat(args.path)  # A mistyped path is named even if no node is running.
-    with plasmid.connect(args.socket) as store:
+    with standard_stream(sys.stdout) as output, plasmid.connect(args.socket) as store:
         if args.path == "-":
-            name = _put_stream(store, sys.stdin.buffer, args.copies, args.label or "standard input")
+            name = _put_input(store, args.copies, args.label or "standard input")
         else:
             with _progress("Reading", store, "dataset_read_bytes"):
                 name = datasets.put(store, args.path, copies=args.copies, label=args.label)
         try:
-            print(name, flush=True)
-        except OSError:
+            write_all(output, f"{name}\n".encode())
+        except BaseException:
             datasets.free(store, name)  # Nobody else knows the name.
             raise
     return 0
@@ -54,14 +57,15 @@ def _progress(label: str, store: plasmid.Store, counter: str) -> AbstractContext
     return progress(label, None, lambda: store.stats()[counter] - before)
 
 
-def _put_stream(store: plasmid.Store, stream: BinaryIO, copies: int, label: str) -> str:
+def _put_input(store: plasmid.Store, copies: int, label: str) -> str:
     """A stream has no size until it ends, so it waits on disk. /tmp is often in memory."""
     spool = Path(os.environ.get("TMPDIR") or "/var/tmp", f"plasmid-put-{secrets.token_hex(8)}")
-    with janitor(spool):
+    with standard_stream(sys.stdin) as stream, janitor(spool):
         spool.mkdir(0o700)
         with (spool / "stdin").open("wb") as file:
-            while chunk := stream.read(CHUNK_BYTES):
-                _check_room(store, file.tell() + len(chunk))
+            for chunk in chunks_of(stream):
+                if (size := file.tell() + len(chunk)) // CHUNK_BYTES > file.tell() // CHUNK_BYTES:
+                    _check_room(store, size)
                 file.write(chunk)
         return datasets.put(store, file.name, copies=copies, label=label)
 
@@ -102,7 +106,7 @@ def get(argv: list[str]) -> int:
             dataset = datasets.open(store, args.name)
         with dataset:
             if dataset.path.is_file():
-                _copy_file(dataset.path, args.output)
+                _get_file(dataset.path, args.output)
             elif args.output == "-":
                 parser.error("this is a directory: name a new directory for it with --output")
             else:
@@ -120,38 +124,47 @@ def _parse_ref(text: str) -> plasmid.Ref:
 def _get_object(store: plasmid.Store, ref: plasmid.Ref, path: str) -> None:
     with progress("Fetching", ref.size, lambda: store.arrived_bytes(ref)):
         view = store.get(ref, verify=store.contains(ref))
-    # Opened only now, so that a failed fetch leaves an existing file as it was.
     with view, _open_output(path) as file:
-        file.write(view)
+        write_all(file, view)
 
 
-def _open_output(path: str | Path) -> BinaryIO:
-    return open(sys.stdout.fileno(), "wb", closefd=False) if path == "-" else open(path, "wb")
+def _open_output(path: str) -> AbstractContextManager[int]:
+    return standard_stream(sys.stdout) if path == "-" else open_output(path)
 
 
-def _copy_file(source: Path, path: str | Path) -> None:
-    """A new file gets the original's time and executable bit, and is writable."""
+def _get_file(source: Path, path: str) -> None:
     is_new = path != "-" and not os.path.lexists(path)
-    with source.open("rb") as original, _open_output(path) as copy:
-        shutil.copyfileobj(original, copy, CHUNK_BYTES)
+    with _open_output(path) as copy:
+        _copy_file(source, copy, is_new)
+
+
+def _copy_file(source: Path, copy: int, is_new: bool) -> None:
+    """A new file gets the original's time and executable bit, and is writable."""
+    with source.open("rb") as original:
+        status = os.fstat(original.fileno())
+        for chunk in chunks_of(original.fileno()):
+            write_all(copy, chunk)
     if is_new:
-        status, mode = source.stat(), os.stat(path).st_mode
+        mode = os.fstat(copy).st_mode
         if status.st_mode & stat.S_IXUSR:
-            os.chmod(path, mode | (mode & 0o444) >> 2)
-        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+            os.fchmod(copy, mode | (mode & 0o444) >> 2)
+        os.utime(copy, ns=(status.st_atime_ns, status.st_mtime_ns))
 
 
 def _copy_tree(source: Path, path: Path) -> None:
     """The directory appears whole, or not at all."""
+
+    def fail(error: OSError) -> None:
+        raise error
+
     if os.path.lexists(path):
         raise plasmid.InvalidArgument(f"{path} exists: a directory needs a new place")
-    with tempfile.TemporaryDirectory(prefix=".plasmid-", dir=path.parent) as partial:
-        root = Path(partial, "tree")
-        for directory, _, files in os.walk(source):
+    with staged(path) as root:
+        for directory, _, files in os.walk(source, onerror=fail):
             (copy := root / Path(directory).relative_to(source)).mkdir()
             for name in files:
-                _copy_file(Path(directory, name), copy / name)
-        root.rename(path)
+                with (copy / name).open("xb") as file:
+                    _copy_file(Path(directory, name), file.fileno(), is_new=True)
 
 
 def free(argv: list[str]) -> int:

@@ -2,15 +2,17 @@
 
 import argparse
 import contextlib
+import itertools
 import os
 import re
 import signal
 import sys
 
 import plasmid
-from plasmid import datasets
+from plasmid import _native, datasets
 from plasmid.commands.common import describe, node_parser
-from plasmid.commands.supervise import exit_as, supervise
+from plasmid.commands.files import open_output, standard_stream, write_all
+from plasmid.commands.supervise import exit_as, run_undoably, supervise
 
 OUR_FAILURE = 125  # As in env and timeout, so that it is not taken for the command's.
 NAME = re.compile(r"\w[\w.-]*", re.ASCII)
@@ -19,21 +21,24 @@ PLACEHOLDER = re.compile(r"(?<!\$)\{([^{}]+)\}")  # ${NAME} is left to a shell.
 
 def run(argv: list[str]) -> int:
     args = _parse(argv)
-    signals = signal.pthread_sigmask(signal.SIG_BLOCK, [])
     try:
         with plasmid.connect(args.socket) as store, contextlib.ExitStack() as inputs:
             paths = dict(args.output)
             for name, source in args.input:
                 paths[name] = os.fspath(inputs.enter_context(datasets.open(store, source)))
             command = [_fill_in(word, paths) for word in args.command]
-            status = supervise(command, _environment(paths))
+            status = supervise(command, _environment(paths), waits_for_all=bool(args.output))
         if status == 0 and args.output:
-            signal.pthread_sigmask(signal.SIG_SETMASK, signals)
-            _save_outputs(args)
+            status = run_undoably(lambda: _save_outputs(args))
     except (plasmid.Error, OSError) as error:
-        print(f"plasmid run: {describe(error)}", file=sys.stderr)
-        return OUR_FAILURE
+        return _complain(describe(error))
     exit_as(status)
+
+
+def _complain(text: str) -> int:
+    with contextlib.suppress(OSError):  # The terminal may have hung up.
+        print(f"plasmid run: {text}", file=sys.stderr, flush=True)
+    return OUR_FAILURE
 
 
 def _parse(argv: list[str]) -> argparse.Namespace:
@@ -100,17 +105,35 @@ def _environment(paths: dict[str, str]) -> dict[bytes, bytes]:
     return environment | {name.encode(): os.fsencode(path) for name, path in paths.items()}
 
 
-def _save_outputs(args: argparse.Namespace) -> None:
+def _save_outputs(args: argparse.Namespace) -> int:
     """Saves all or none. It connects anew, since the node may have restarted during the command."""
-    with plasmid.connect(args.socket) as store, contextlib.ExitStack() as undo:
-        lines = ""
-        for name, path in args.output:
-            saved = datasets.put(store, path, copies=args.copies)
-            undo.callback(datasets.free, store, saved)
-            lines += f"{name}={saved}\n"
-        if args.names:
-            with open(args.names, "w") as file:
-                file.write(lines)
-        else:
-            print(lines, end="", file=sys.stderr, flush=True)
-        undo.pop_all()
+    saved: list[str] = []
+    try:
+        with plasmid.connect(args.socket) as store:
+            try:
+                # No line of Python runs between a put's return and its entry in `saved`, so no
+                # signal's exception can come between them.
+                puts = [(store, path, args.copies, b"") for _, path in args.output]
+                saved.extend(itertools.starmap(_native.put_dataset, puts))
+                _write_names(args, saved)
+            except BaseException:
+                signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+                _free_all(store, saved)
+                raise
+    except (plasmid.Error, OSError) as error:
+        return _complain(describe(error))
+    return 0
+
+
+def _write_names(args: argparse.Namespace, saved: list[str]) -> None:
+    lines = "".join(f"{name}={word}\n" for (name, _), word in zip(args.output, saved, strict=True))
+    with open_output(args.names) if args.names else standard_stream(sys.stderr) as file:
+        write_all(file, lines.encode())
+
+
+def _free_all(store: plasmid.Store, names: list[str]) -> None:
+    for name in names:
+        try:
+            datasets.free(store, name)
+        except plasmid.Error as error:
+            _complain(f"{name} may still be saved: {error}")

@@ -2,15 +2,18 @@
 
 A process that is killed can tell nobody. So a guard stands between the two. The kernel tells it of
 our death, and it ends all that the command has started, which would otherwise hold memory that the
-node has counted as free.
+node has counted as free. The guard has a session of its own, so it is spared when our whole group
+is killed. The command stays in our group.
 """
 
 import contextlib
 import ctypes
 import os
 import resource
+import select
 import signal
 import sys
+import traceback
 from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn
@@ -18,39 +21,81 @@ from typing import NoReturn
 PR_SET_PDEATHSIG, PR_SET_CHILD_SUBREAPER = 1, 36
 ORPHANED = signal.SIGRTMAX
 CANNOT_RUN, NOT_FOUND = 126, 127  # As in a shell.
-# A terminal stops our whole group, and we must stop with it.
-WATCHED = signal.valid_signals() - {signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU}
+# A terminal stops our whole group with these, and we must stop with it.
+WATCHED = signal.valid_signals() - {signal.SIGTTIN, signal.SIGTTOU}
+# These end no process unless it has asked for that.
+HARMLESS = {signal.SIGCHLD, signal.SIGCONT, signal.SIGTSTP, signal.SIGURG, signal.SIGWINCH}
+QUIET_SECONDS = 5  # A longer wait for the command's descendants is explained.
 
 
-def supervise(command: list[str], environment: dict[bytes, bytes]) -> int:
-    """Returns the exit status, or minus the signal that ended it. Signals stay blocked."""
+def supervise(command: list[str], environment: dict[bytes, bytes], *, waits_for_all: bool) -> int:
+    """Returns the exit status, or minus the signal that ended it. Signals stay blocked.
+
+    With `waits_for_all`, a command has succeeded only once all that it started has ended too.
+    """
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, WATCHED)
     runner = os.getpid()
-    is_session_leader = os.getsid(0) == runner
+    (hears_pid, tells_pid), (gate, opens_gate) = os.pipe(), os.pipe()
 
     def execute() -> int:
-        for number in (signal.SIGPIPE, signal.SIGXFSZ):  # Python ignores them.
-            signal.signal(number, signal.SIG_DFL)
-        if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
-            signal.signal(signal.SIGINT, signal.SIG_DFL)
-        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
-        try:
-            os.execvpe(command[0], command, environment)
-        except OSError as error:
-            print(f"plasmid run: cannot run {command[0]}: {error.strerror}", file=sys.stderr)
-            return NOT_FOUND if isinstance(error, FileNotFoundError) else CANNOT_RUN
+        os.close(tells_pid)
+        return _execute(command, environment, mask) if os.read(gate, 1) else CANNOT_RUN
 
     def guard() -> int:
+        os.close(opens_gate)
         _prctl(PR_SET_CHILD_SUBREAPER, 1)
         child = _fork(execute, signal.SIGKILL)
-        return _wait(child, lambda info: info.si_pid == runner, parent=runner)
+        os.setsid()
+        os.write(tells_pid, b"%d" % child)
+        return _guard(child, runner, waits_for_all)
 
-    # What a terminal sends reaches the command by itself, but for a hang-up of the leader.
-    def is_ours_alone(info: signal.struct_siginfo) -> bool:
-        return info.si_code <= 0 or (info.si_signo == signal.SIGHUP and is_session_leader)
+    with contextlib.ExitStack() as descriptors:
+        for descriptor in (hears_pid, gate, opens_gate):
+            descriptors.callback(os.close, descriptor)
+        guard_pid = _fork(guard, ORPHANED)
+        os.close(tells_pid)
+        if not (pid := os.read(hears_pid, 32)):
+            return _wait_for(guard_pid)
+        descriptors.callback(os.close, pidfd := os.pidfd_open(int(pid)))
+        os.write(opens_gate, b"\n")
+        return _relay_signals(guard_pid, int(pid), pidfd, waits_for_all)
 
-    return _wait(_fork(guard, ORPHANED), is_ours_alone)
+
+def run_undoably(body: Callable[[], int]) -> int:
+    """Runs `body` in a process where any fatal signal to this one, even SIGKILL, is an exception.
+
+    That is a KeyboardInterrupt, which is raised only once, so that `body` can undo its work in
+    peace. Returns as supervise() does, and must follow it, since that blocks the signals.
+    """
+    fatal = _fatal_signals() | {ORPHANED}
+    caught = []
+
+    def interrupt(number: int, _frame: object) -> None:
+        caught.append(number)
+        if len(caught) == 1:
+            raise KeyboardInterrupt
+
+    def undoable() -> int:
+        os.setpgid(0, 0)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTTOU])  # It may write to the terminal.
+        for number in fatal:
+            signal.signal(number, interrupt)
+        try:
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, fatal)
+            status = body()
+            caught.append(0)  # From here on, no signal raises.
+        except KeyboardInterrupt:
+            return -caught[0]
+        return status
+
+    if early := signal.sigtimedwait(fatal, 0):
+        return -early.si_signo
+    child = _fork(undoable, ORPHANED)
+    while _is_running(child):
+        if (number := signal.sigwait(fatal | {signal.SIGCHLD})) != signal.SIGCHLD:
+            os.kill(child, number)
+    return _wait_for(child)
 
 
 def exit_as(status: int) -> NoReturn:
@@ -64,6 +109,25 @@ def exit_as(status: int) -> NoReturn:
     os._exit(status if status >= 0 else 128 - status)
 
 
+def _fatal_signals() -> set[int]:
+    catchable = WATCHED - HARMLESS - {signal.SIGKILL, signal.SIGSTOP}
+    faults = {signal.SIGSEGV, signal.SIGBUS, signal.SIGFPE, signal.SIGILL}  # They would only recur.
+    return {each for each in catchable - faults if signal.getsignal(each) != signal.SIG_IGN}
+
+
+def _execute(command: list[str], environment: dict[bytes, bytes], mask: set) -> int:
+    for number in (signal.SIGPIPE, signal.SIGXFSZ):  # Python ignores them.
+        signal.signal(number, signal.SIG_DFL)
+    if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
+        signal.signal(signal.SIGINT, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+    try:
+        os.execvpe(command[0], command, environment)
+    except OSError as error:
+        print(f"plasmid run: cannot run {command[0]}: {error.strerror}", file=sys.stderr)
+        return NOT_FOUND if isinstance(error, FileNotFoundError) else CANNOT_RUN
+
+
 def _fork(body: Callable[[], int], when_orphaned: int) -> int:
     parent = os.getpid()
     if child := os.fork():
@@ -72,26 +136,86 @@ def _fork(body: Callable[[], int], when_orphaned: int) -> int:
         _prctl(PR_SET_PDEATHSIG, when_orphaned)
         if os.getppid() == parent:
             exit_as(body())
+    except Exception:
+        traceback.print_exc()
     finally:
         os._exit(CANNOT_RUN)
 
 
-def _wait(
-    child: int, passes_on: Callable[[signal.struct_siginfo], bool], parent: int | None = None
-) -> int:
-    while True:
+def _wait_for(child: int) -> int:
+    return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+
+
+def _is_running(child: int) -> bool:
+    return os.waitid(os.P_PID, child, os.WEXITED | os.WNOHANG | os.WNOWAIT) is None
+
+
+def _relay_signals(guard: int, command: int, pidfd: int, waits_for_all: bool) -> int:
+    """Until the guard ends. A signal that finds only the command's descendants ends them."""
+    has_ended = select.poll()
+    has_ended.register(pidfd, select.POLLIN)
+    while _is_running(guard):
         info = signal.sigwaitinfo(WATCHED)
+        if info.si_signo == signal.SIGCHLD:
+            continue
+        if not has_ended.poll(0):
+            with contextlib.suppress(ProcessLookupError, PermissionError):
+                _pass_on(info, command, pidfd)
+        elif waits_for_all and info.si_signo in _fatal_signals():
+            os.kill(guard, ORPHANED)
+            status = _wait_for(guard)
+            return -info.si_signo if status in (0, -signal.SIGKILL) else status
+        if info.si_signo == signal.SIGTSTP:
+            signal.raise_signal(signal.SIGTSTP)
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTSTP])
+            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTSTP])
+    return _wait_for(guard)
+
+
+def _pass_on(info: signal.struct_siginfo, command: int, pidfd: int) -> None:
+    """A terminal signals our whole group, but for a hang-up, which only a session's leader gets."""
+    is_from_terminal = info.si_code > 0
+    is_leaders_hang_up = info.si_signo == signal.SIGHUP and os.getsid(0) == os.getpid()
+    group = os.getpgid(command)
+    if group == command and (is_from_terminal or info.si_signo == signal.SIGCONT):
+        os.killpg(group, info.si_signo)
+    elif not is_from_terminal or is_leaders_hang_up or group != os.getpgrp():
+        signal.pidfd_send_signal(pidfd, info.si_signo)
+
+
+def _guard(command: int, runner: int, waits_for_all: bool) -> int:
+    """The command's orphans become this process's children, so it sees them all end."""
+    awaited = [signal.SIGCHLD, ORPHANED]
+    status, is_explained = None, False
+    while True:
+        if status is None or is_explained:
+            info = signal.sigwaitinfo(awaited)
+        elif (info := signal.sigtimedwait(awaited, QUIET_SECONDS)) is None:
+            is_explained = True
+            _explain_wait()
+            continue
         # That signal comes as soon as one thread has died, while the parent is still the same.
-        if parent is not None and (info.si_signo == ORPHANED or os.getppid() != parent):
+        if info.si_signo == ORPHANED or os.getppid() != runner:
             _kill_descendants()
             return -signal.SIGKILL
-        if info.si_signo != signal.SIGCHLD:
-            if passes_on(info):
-                os.kill(child, info.si_signo)
-            continue
-        while (ended := os.waitpid(-1, os.WNOHANG))[0] != 0:
-            if ended[0] == child:
-                return os.waitstatus_to_exitcode(ended[1])
+        try:
+            while (ended := os.waitpid(-1, os.WNOHANG))[0] != 0:
+                if ended[0] == command:
+                    status = os.waitstatus_to_exitcode(ended[1])
+                    if status != 0 or not waits_for_all:
+                        return status
+        except ChildProcessError:
+            return 0
+
+
+def _explain_wait() -> None:
+    running = ", ".join(map(str, _children()))
+    with contextlib.suppress(OSError):
+        print(
+            "plasmid run: the command has ended, but its outputs are saved only once all that it "
+            f"started has ended too. Still running: pid {running}",
+            file=sys.stderr,
+        )
 
 
 def _kill_descendants() -> None:

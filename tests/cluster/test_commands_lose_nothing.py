@@ -1,0 +1,184 @@
+"""A command saves all that it was given or fails, and harms no file that it could not replace."""
+
+import contextlib
+import os
+import pty
+import select
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from plasmid import datasets
+from support import (
+    MIB,
+    PATIENCE_SECONDS,
+    PROGRAM,
+    contents_of,
+    is_running,
+    random_bytes,
+    run,
+    wait_until,
+    wait_until_queued,
+    write_tree,
+)
+
+
+@pytest.fixture
+def cluster(start_cluster, scratch, monkeypatch):
+    cluster = start_cluster(1, store="32MiB", timeout="10m", full_timeout="10m")
+    monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[0].socket)
+    monkeypatch.chdir(scratch)
+    return cluster
+
+
+@pytest.fixture
+def start(cluster):
+    """Starts `plasmid ARGUMENTS` as a group of its own, with no signal ignored."""
+    with contextlib.ExitStack() as processes:
+
+        def start(*arguments: str, **streams) -> subprocess.Popen:
+            streams = {"stdout": subprocess.PIPE, **streams}
+            command = ["env", "--default-signal", PROGRAM, *arguments]
+            process = subprocess.Popen(command, text=True, process_group=0, **streams)
+            processes.enter_context(process)
+            processes.callback(process.kill)
+            return process
+
+        yield start
+
+
+def bytes_of(store, name: str) -> bytes:
+    with datasets.open(store, name.strip()) as dataset:
+        return dataset.path.read_bytes()
+
+
+def test_a_pause_in_a_non_blocking_input_is_not_its_end(start, here):
+    reading, writing = os.pipe()
+    os.set_blocking(reading, False)
+    with open(reading, "rb") as theirs, open(writing, "wb", 0) as ours:
+        ours.write(b"chr1\n")
+        put = start("put", "-", stdin=theirs)
+        wait_until(lambda: not select.select([theirs], [], [], 0)[0], "it has read the first line")
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            put.wait(0.5)
+        ours.write(b"chr2\n")
+    assert bytes_of(here, put.communicate()[0]) == b"chr1\nchr2\n"
+
+
+def test_a_get_waits_for_a_non_blocking_output(start, here):
+    ref = here.put(data := random_bytes(MIB))
+    reading, writing = os.pipe()
+    os.set_blocking(writing, False)
+    with open(reading, "rb") as ours:
+        with open(writing, "wb") as theirs:
+            get = start("get", str(ref), stdout=theirs)
+            wait_until(lambda: not select.select([], [theirs], [], 0)[1], "the pipe is full")
+        assert ours.read() == data and get.wait() == 0
+
+
+def test_a_put_that_cannot_print_its_name_fails_and_saves_nothing(here):
+    assert run("sh", "-c", f"{PROGRAM} put {__file__} >&-").returncode == 1
+    assert datasets.ls(here) == []
+
+
+def test_a_spool_in_a_relative_directory_is_removed(here, scratch):
+    (scratch / "tmp").mkdir()
+    done = run(PROGRAM, "put", "-", input="chr1", env=os.environ | {"TMPDIR": "tmp"})
+    assert bytes_of(here, done.stdout) == b"chr1"
+    assert contents_of(scratch) == {"tmp": None}
+
+
+@pytest.mark.parametrize("kind", ["object", "dataset"])
+def test_a_get_replaces_a_file_only_with_all_the_bytes(here, scratch, kind):
+    data = random_bytes(MIB)
+    before = {"source": data, "kept": b"precious"}
+    write_tree(scratch, before)
+    name = here.put(data) if kind == "object" else datasets.put(here, "source")
+    for output in ("kept", "new"):
+        assert run("prlimit", "--fsize=9999", PROGRAM, "get", name, "-o", output).returncode == 1
+    assert contents_of(scratch) == before
+
+    Path("kept").chmod(0o640)
+    Path("link").symlink_to("kept")
+    assert run(PROGRAM, "get", name, "-o", "link").returncode == 0
+    assert Path("kept").read_bytes() == data and Path("kept").stat().st_mode & 0o777 == 0o640
+    with open("kept", "w+b") as file:
+        subprocess.run([PROGRAM, "get", str(name), "-o", "/dev/stdout"], stdout=file, check=True)
+        assert file.read() == data
+
+
+@pytest.fixture
+def late_writer(start):
+    """A run whose command has ended, and has left a process that writes once its input ends."""
+    script = "exec 3<&0; touch $OUT; (cat <&3 >$OUT) & echo $$ $!"
+    runner = start(
+        "run", "-o", "OUT=out", "--names=names", "sh", "-c", script, stdin=subprocess.PIPE
+    )
+    command, writer = map(int, runner.stdout.readline().split())
+    wait_until(lambda: not is_running(command), "the command has ended")
+    return runner, writer
+
+
+def test_an_output_is_saved_only_once_the_commands_descendants_have_ended(late_writer, here):
+    runner, _ = late_writer
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        runner.wait(0.5)
+    runner.communicate("late")
+    assert runner.returncode == 0
+    assert bytes_of(here, Path("names").read_text().removeprefix("OUT=")) == b"late"
+
+
+@pytest.mark.parametrize("kill", [os.kill, os.killpg])
+def test_a_signal_ends_the_wait_for_descendants_and_saves_nothing(late_writer, here, kill):
+    runner, writer = late_writer
+    kill(runner.pid, signal.SIGTERM)
+    assert runner.wait() == -signal.SIGTERM
+    assert not is_running(writer) and datasets.ls(here) == []
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGUSR1, signal.SIGKILL])
+def test_a_signal_between_two_outputs_leaves_neither(start, here, number):
+    here.put(bytes(20 * MIB))
+    script = "echo GATTACA >a; truncate -s 20M b"
+    runner = start("run", "-o", "A=a", "-o", "B=b", "sh", "-c", script)
+    wait_until_queued(here)
+    assert len(datasets.ls(here)) == 1
+    os.killpg(runner.pid, number)
+    assert runner.wait() == -number
+    wait_until(lambda: datasets.ls(here) == [], "the first output has been freed")
+
+
+def test_kill_9_of_the_group_ends_processes_in_other_groups(start):
+    runner = start("run", "timeout", "300", "sh", "-c", "echo $$; exec sleep 300")
+    tool = int(runner.stdout.readline())
+    os.killpg(runner.pid, signal.SIGKILL)
+    wait_until(lambda: not is_running(tool), "the tool has gone")
+
+
+def test_ctrl_c_reaches_a_command_in_a_group_of_its_own(cluster):
+    script = """if True:
+        import os, signal
+        os.setpgid(0, 0)
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+        print("ready", flush=True)
+        signal.sigwait([signal.SIGINT])
+        exit(7)
+    """
+    ours, theirs = pty.openpty()
+    command = ["env", "--default-signal", "setsid", "--ctty", PROGRAM, "run"]
+    with (
+        open(ours, "r+b", 0) as terminal,
+        subprocess.Popen(
+            [*command, sys.executable, "-c", script], stdin=theirs, stdout=theirs
+        ) as runner,
+    ):
+        try:
+            os.close(theirs)
+            terminal.readline()
+            terminal.write(b"\x03")
+            assert runner.wait(PATIENCE_SECONDS) == 7
+        finally:
+            runner.kill()
