@@ -7,6 +7,8 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <thread>
 
 #include "base/units.h"
@@ -33,6 +35,23 @@ Duration since_epoch(const statx_timestamp& time) {
   constexpr std::int64_t kFurthest = std::chrono::floor<seconds>(Duration::max()).count() - 1;
   return seconds(std::clamp<std::int64_t>(time.tv_sec, -kFurthest, kFurthest)) +
          Duration(time.tv_nsec);
+}
+
+bool look_at(int directory, const char* path, int flags, struct statx& status) {
+  return statx(directory, path, flags | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &status) == 0;
+}
+
+std::array<std::uint64_t, 6> version_of(const struct statx& status) {
+  return {status.stx_dev_major,
+          status.stx_dev_minor,
+          status.stx_ino,
+          status.stx_size,
+          static_cast<std::uint64_t>(since_epoch(status.stx_mtime).count()),
+          static_cast<std::uint64_t>(since_epoch(status.stx_ctime).count())};
+}
+
+os::Fd open_to_read(const fs::path& path) {
+  return os::Fd(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
 }
 
 tl::unexpected<Error> refuse(const fs::path& path, std::string_view why) {
@@ -65,9 +84,8 @@ ssize_t copy_some(int from, int to, std::size_t most) {
   return count <= 0 || os::write_all(to, Bytes(bytes).first(count)) ? count : -1;
 }
 
-Result<> copy_file(const fs::path& from, std::uint64_t size, int to, const SourceTree::Step& step) {
-  const os::Fd file(open(from.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  if (!file) return unreadable(from);
+Result<> copy_file(const fs::path& from, const os::Fd& file, std::uint64_t size, int to,
+                   const SourceTree::Step& step) {
   while (size > 0) {
     const ssize_t count = copy_some(file.get(), to, std::min(size, kCopiedAtOnce));
     if (count < 0 && errno != EINTR) return unreadable(from);
@@ -110,12 +128,37 @@ class SourceTree::Scanner {
     }
   }
 
-  // The device's number is left out of the key, since it differs between machines.
+  void note_route(const struct statx& status) {
+    const std::array sums{tree_.route_, checksum_of(bytes_of(version_of(status)))};
+    tree_.route_ = checksum_of(bytes_of(sums));
+  }
+
+  // A link may lead through others, outside the tree.
+  void note_links_on(const fs::path& path) {
+    fs::path prefix;
+    for (const fs::path& name : path) {
+      prefix /= name;
+      struct statx status{};
+      if (!looked_at_.insert(prefix).second) continue;
+      if (!look_at(AT_FDCWD, prefix.c_str(), AT_SYMLINK_NOFOLLOW, status)) return;
+      if (!S_ISLNK(status.stx_mode) || !links_.insert(version_of(status)).second) continue;
+      note_route(status);
+      std::error_code error;
+      note_links_on(prefix.parent_path() / fs::read_symlink(prefix, error));
+    }
+  }
+
+  bool follow(const fs::path& path, struct statx& status) {
+    if (!look_at(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, status)) return false;
+    if (!S_ISLNK(status.stx_mode)) return true;
+    note_links_on(path);
+    return look_at(AT_FDCWD, path.c_str(), 0, status);
+  }
+
   Result<> add(const fs::path& path, std::uint32_t parent) {
     if (auto stepped = step_(0); !stepped) return stepped;
     struct statx status{};
-    if (statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &status) != 0 ||
-        faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0) {
+    if (!follow(path, status) || faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0) {
       return unreadable(path);
     }
     const bool is_directory = S_ISDIR(status.stx_mode);
@@ -127,14 +170,29 @@ class SourceTree::Scanner {
         is_directory ? 0 : status.stx_size, since_epoch(status.stx_mtime).count()});
     digest(bytes_of(parent));
     digest(std::as_bytes(std::span(entry.name)));
-    if (is_directory) {
-      digest({});
-      return add_children(path, {status.stx_dev_major, status.stx_dev_minor, status.stx_ino});
+    Version& version = tree_.versions_.emplace_back(Version{.status = version_of(status)});
+    if (!is_directory) return add_file(path, status, version);
+    digest({});
+    note_route(status);
+    return add_children(path, {status.stx_dev_major, status.stx_dev_minor, status.stx_ino});
+  }
+
+  // The filesystem's name stands for the device's number, which differs between machines.
+  Result<> add_file(const fs::path& path, const struct statx& status, Version& version) {
+    const auto [known, is_new] =
+        filesystems_.try_emplace({status.stx_dev_major, status.stx_dev_minor});
+    if (is_new) known->second = Filesystem::of(path, status);
+    version.kind = known->second.kind;
+    digest(std::as_bytes(std::span(version.status).subspan(2)));
+    digest(std::as_bytes(std::span(known->second.name)));
+    if (version.kind == Filesystem::Kind::kMemory) {
+      const os::Fd file = open_to_read(path);
+      if (!file) return unreadable(path);
+      const Result<std::uint64_t> sum = checksum_of_file(file.get(), status.stx_size, step_);
+      if (!sum) return fail(sum.error());
+      digest(bytes_of(*sum));
     }
     const Duration changed = since_epoch(status.stx_ctime);
-    digest(bytes_of(std::array<std::uint64_t, 4>{status.stx_ino, entry.size,
-                                                 static_cast<std::uint64_t>(entry.modified_ns),
-                                                 static_cast<std::uint64_t>(changed.count())}));
     if (changed > std::chrono::system_clock::now().time_since_epoch() - kMostSkew) {
       const bool is_coarse = status.stx_ctime.tv_nsec == 0;
       longest_tick_ = std::max(longest_tick_, is_coarse ? kCoarseTick : kFineTick);
@@ -171,6 +229,9 @@ class SourceTree::Scanner {
   SourceTree& tree_;
   const Step& step_;
   std::vector<Identity> above_;
+  std::set<fs::path> looked_at_;
+  std::set<decltype(Version::status)> links_;
+  std::map<std::pair<std::uint32_t, std::uint32_t>, Filesystem> filesystems_;  // By device.
   Duration longest_tick_{};
 };
 
@@ -187,12 +248,12 @@ Result<SourceTree> SourceTree::scan(const std::string& path, const Step& step) {
 // A file that cannot be read may have been removed, which is only a change.
 Result<bool> SourceTree::copy_to(const os::DatasetHome& home, const fs::path& directory,
                                  const Step& step) const {
-  const Result<> copied =
+  Result<bool> copied =
       wait_until_changes_show(step).and_then([&] { return copy_files(home, directory, step); });
   const Result<SourceTree> again = scan(path_, step);
   if (!again) return fail(again.error());
-  if (again->key_ != key_) return false;
-  return copied.map([] { return true; });
+  if (again->key_ != key_ || again->route_ != route_) return false;
+  return copied;
 }
 
 // A second change in the same tick as the last would leave the key as it is. So nothing is read
@@ -207,30 +268,37 @@ Result<> SourceTree::wait_until_changes_show(const Step& step) const {
 
 // If the node has taken its files away, it has given up this load, and will say what to do instead.
 // The small files follow the manifest in the order of their entries.
-Result<> SourceTree::copy_files(const os::DatasetHome& home, const fs::path& directory,
-                                const Step& step) const {
+Result<bool> SourceTree::copy_files(const os::DatasetHome& home, const fs::path& directory,
+                                    const Step& step) const {
   const auto open_part = [&](std::uint32_t part) {
     return home.open_to_fill(directory / std::to_string(part));
   };
-  const auto cannot_write = [&]() -> Result<> {
+  const auto cannot_write = [&]() -> Result<bool> {
     if (errno != ENOENT) return os::last_error("write to " + (home.path() / directory).string());
-    if (home.is_in_place()) return {};
+    if (home.is_in_place()) return true;
     return fail(ErrorCode::kSystem, "the node has ended, or something has cleaned /dev/shm");
   };
   const os::Fd pack = open_part(0);
   if (!pack || !os::write_all(pack.get(), manifest_.encode())) return cannot_write();
   const wire::Manifest::Plan plan = manifest_.plan();
   const std::vector<std::string> paths = manifest_.paths();
+  WriteBarrier barrier;
   for (std::size_t i = 0; i < paths.size(); ++i) {
     if (manifest_.entries[i].is_directory) continue;
     const std::uint32_t part = plan.places[i].part;
     const os::Fd own = part == 0 ? os::Fd() : open_part(part);
     if (part != 0 && !own) return cannot_write();
-    Result<> copied = copy_file(path_.parent_path() / paths[i], manifest_.entries[i].size,
-                                part == 0 ? pack.get() : own.get(), step);
-    if (!copied) return copied;
+    const fs::path from = path_.parent_path() / paths[i];
+    const os::Fd file = open_to_read(from);
+    struct statx status{};
+    if (!file || !look_at(file.get(), "", AT_EMPTY_PATH, status)) return unreadable(from);
+    if (version_of(status) != versions_[i].status) return false;
+    const int to = part == 0 ? pack.get() : own.get();
+    Result<> copied = barrier.pass(file.get(), status, versions_[i].kind, step);
+    if (copied) copied = copy_file(from, file, status.stx_size, to, step);
+    if (!copied) return fail(copied.error());
   }
-  return {};
+  return true;
 }
 
 }  // namespace plasmid

@@ -1,11 +1,12 @@
 // The master copy of a dataset: a file or a directory that this process can read.
 #pragma once
 
+#include <array>
 #include <filesystem>
-#include <functional>
 #include <vector>
 
 #include "base/time.h"
+#include "client/source_file.h"
 #include "os/dataset_home.h"
 #include "wire/manifest.h"
 
@@ -13,8 +14,7 @@ namespace plasmid {
 
 class SourceTree {
  public:
-  // Is called often, with the bytes copied since the last call. An error ends the work.
-  using Step = std::function<Result<>(std::uint64_t)>;
+  using Step = SourceStep;
 
   // Follows links, and fails unless this process can read every file.
   static Result<SourceTree> scan(const std::string& path, const Step& step);
@@ -32,13 +32,23 @@ class SourceTree {
  private:
   class Scanner;
 
+  // A file as the scan saw it.
+  struct Version {
+    std::array<std::uint64_t, 6> status{};  // Its device, inode, size and times.
+    Filesystem::Kind kind{};
+  };
+
   Result<> wait_until_changes_show(const Step& step) const;
-  Result<> copy_files(const os::DatasetHome& home, const std::filesystem::path& directory,
-                      const Step& step) const;
+  Result<bool> copy_files(const os::DatasetHome& home, const std::filesystem::path& directory,
+                          const Step& step) const;
 
   std::filesystem::path path_;
   wire::Manifest manifest_;
+  std::vector<Version> versions_;  // For each entry.
   wire::DatasetKey key_;
+  // A digest of the directories and links that led to the files. Unlike the key, it shows a change
+  // that has been undone, during which a scan may have met files of two versions.
+  std::uint64_t route_ = 0;
   Time settled_at_;
 };
 

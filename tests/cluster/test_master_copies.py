@@ -1,0 +1,108 @@
+"""Promise 10a where `stat` alone would mislead: a path gives its own files, of one moment."""
+
+import contextlib
+import ctypes
+import fcntl
+import mmap
+import os
+import platform
+import struct
+import tempfile
+from collections.abc import Iterator
+from concurrent.futures import wait
+from pathlib import Path
+
+import pytest
+
+from support import (
+    IS_SANITIZED,
+    MIB,
+    PROGRAM,
+    build_preload,
+    read_dataset,
+    run,
+    wait_until,
+    write_tree,
+)
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(2, store="16MiB", timeout="10m")
+
+
+@pytest.fixture(params=["/var/tmp", "/dev/shm"])
+def master(request):
+    """A directory on a disk, and one in memory."""
+    with tempfile.TemporaryDirectory(dir=request.param) as directory:
+        yield Path(directory)
+
+
+@pytest.fixture
+def unlucky_runner(cluster, scratch):
+    if IS_SANITIZED:
+        pytest.skip("a sanitizer must be the first library")
+    preload = f"LD_PRELOAD={build_preload('unlucky_loader.cc', scratch)}"
+    return ["env", preload, PROGRAM, "run", "--socket", cluster.nodes[0].socket]
+
+
+def test_files_at_one_path_of_two_private_filesystems_are_told_apart(unlucky_runner, scratch):
+    (private := scratch / "private").mkdir()
+    script = f'mount -t tmpfs x {private} && echo $0 >{private}/sample && exec "$@"'
+    if run("unshare", "-rm", "sh", "-c", script, "probe", "true").returncode != 0:
+        pytest.skip("cannot make a mount namespace")
+    for patient in ("ann", "bob"):
+        task = [*unlucky_runner, "-i", f"X={private}/sample", "cat", "{X}"]
+        done = run("unshare", "-rm", "sh", "-c", script, patient, *task)
+        assert done.stdout == f"{patient}\n", done.stderr
+
+
+def test_a_link_that_flips_and_flips_back_mixes_no_versions(unlucky_runner, scratch):
+    for link, release in (("current", "1"), ("other", "2")):
+        write_tree(scratch / release, dict.fromkeys(["a", "flipped"], release.encode()))
+        (scratch / link).symlink_to(release)
+    done = run(*unlucky_runner, "-i", "X=current", "cat", "{X}/a", "{X}/flipped", cwd=scratch)
+    assert done.stdout == "11", done.stderr
+
+
+@pytest.mark.parametrize("flushes", [False, True])
+def test_writes_through_a_mapping_are_seen(here, there, master, flushes):
+    write_tree(master, {"index": bytes(MIB)})
+    with (master / "index").open("r+b") as file, mmap.mmap(file.fileno(), MIB) as memory:
+        for store, version in ((here, b"A"), (there, b"B"), (here, b"C")):
+            memory[:] = version * MIB
+            if flushes:
+                memory.flush()
+            assert read_dataset(store, master) == {"index": version * MIB}
+
+
+@contextlib.contextmanager
+def stalling(memory: mmap.mmap, start: int) -> Iterator[None]:
+    """Whoever touches the memory from `start` on waits until the block ends, and then has zeros."""
+    userfaultfd = {"x86_64": 323, "aarch64": 282}.get(platform.machine())
+    faults = ctypes.CDLL(None).syscall(userfaultfd, os.O_CLOEXEC) if userfaultfd else -1
+    if faults < 0:
+        pytest.skip("cannot stall the kernel's page faults")
+    try:
+        address = ctypes.addressof(ctypes.c_char.from_buffer(memory)) + start
+        fcntl.ioctl(faults, 0xC018AA3F, struct.pack("3Q", 0xAA, 0, 0))  # UFFDIO_API
+        fcntl.ioctl(faults, 0xC020AA00, struct.pack("4Q", address, len(memory) - start, 1, 0))
+        yield
+    finally:
+        os.close(faults)
+
+
+def test_a_write_that_is_under_way_is_waited_for(here, there, master, background):
+    write_tree(master, {"matrix": b"O" * 8 * MIB})
+    new = mmap.mmap(-1, 8 * MIB, mmap.MAP_PRIVATE)
+    new[: 4 * MIB] = b"N" * 4 * MIB
+    with (master / "matrix").open("r+b", 0) as file, (master / "matrix").open("rb", 0) as watched:
+        with stalling(new, 4 * MIB):
+            written = background(file.write, new)
+            if run("stat", "-fc%T", master).stdout != "xfs\n":  # There, a read would wait too.
+                wait_until(lambda: os.pread(watched.fileno(), 1, 0) == b"N", "the write has begun")
+            opened = background(read_dataset, here, master)
+            wait([opened], timeout=0.5)
+        assert written.result() == 8 * MIB
+    assert opened.result()["matrix"] in (new[:], b"O" * 8 * MIB)
+    assert read_dataset(there, master) == {"matrix": new[:]}
