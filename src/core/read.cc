@@ -107,7 +107,11 @@ void Read::on_fetched(const Failure& result) {
 void Read::show() {
   WorkerTools& tools = reader_->tools();
   Leases& leases = tools.transfer.leases();
-  if (copy->dropped == ErrorCode::kObjectCorrupt) return begin_again();
+  // A copy may have been dropped as an orphan just as its owner came back. If the owner has really
+  // ended, the detector says so.
+  if (copy->dropped == ErrorCode::kObjectCorrupt || copy->dropped == ErrorCode::kOwnerDied) {
+    return begin_again();
+  }
   if (copy->is_dropped()) return settle(why_dropped(*copy, ref, tools.context.settings.self));
   leases.publish(copy, ref.owner_node);
   if (leases.was_fresh(*copy, whole_at_)) return settle({});

@@ -154,10 +154,12 @@ void Directory::on_locate(const wire::Locate& locate) {
 }
 
 // A search is also told of holders that this owner takes for dead, since the reader may reach them.
-// A Lookup means that a reader is in trouble, so the primaries are probed too.
+// A Lookup means that a reader is in trouble, so the primaries are probed too, and so is any node
+// that may have restarted and lost its cache.
 void Directory::on_lookup(const wire::In<wire::Lookup>& lookup) {
   std::map<HolderIndex, std::vector<std::uint64_t>> found;
   std::vector<wire::Listing> listings;
+  holders_.check_the_disconnected();
   for (const auto& [number, most_holders] : lookup.items) {
     const Record* record = records_.find(number);
     if (record == nullptr) {
@@ -165,15 +167,17 @@ void Directory::on_lookup(const wire::In<wire::Lookup>& lookup) {
       continue;
     }
     const std::size_t count = record->locations.size();
-    const std::size_t named = std::min(count, most_holders);
-    const std::size_t first = named < count ? random_.below(count) : 0;
-    for (std::size_t i = 0; i < named; ++i) {
-      const Location& location = record->locations[(first + i) % count];
+    const std::size_t first = most_holders < count ? random_.below(count) : 0;
+    std::size_t passed = 0;
+    for (std::size_t named = 0; passed < count && named < most_holders; ++passed) {
+      const Location& location = record->locations[(first + passed) % count];
+      if (location.role() == Role::kAbsent) continue;
       if (location.may_be_primary()) holders_.check(location.holder());
       found[location.holder()].push_back(number);
+      ++named;
     }
     listings.push_back(
-        {record->damaged ? wire::Fate::kDamaged : wire::Fate::kLive, named == count});
+        {record->damaged ? wire::Fate::kDamaged : wire::Fate::kLive, passed == count});
   }
   for (const auto& [holder, numbers] : found) {
     wire::append(outbox_, wire::Found{lookup.route, holders_.address(holder)}, numbers);

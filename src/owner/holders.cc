@@ -56,7 +56,13 @@ void Holders::on_probed(HolderIndex index, bool is_alive) {
 
 void Holders::on_link_lost(const Address& address) {
   const HolderIndex* index = find_in(indexes_, address);
-  if (index != nullptr && holders_[*index].relied_on) check(*index);
+  if (index == nullptr) return;
+  if (holders_[*index].relied_on) return check(*index);
+  disconnected_.insert(*index);
+}
+
+void Holders::check_the_disconnected() {
+  for (const HolderIndex index : std::exchange(disconnected_, {})) check(index);
 }
 
 void Holders::on_restarted(const Address& address) {

@@ -51,6 +51,8 @@ class Holders {
   // Has it probed now, or at the next beat if it has been probed in this one.
   void check(HolderIndex index);
   void check_the_dead();
+  // Those whose links have been lost since the last call, and that were not probed for it.
+  void check_the_disconnected();
   // Probes the nodes that are next in line after a failing one, eight for each that is known dead.
   // So nodes that fall silent together cost one timeout, and a whole rack a few.
   void scout_beyond(HolderIndex failing);
@@ -125,6 +127,7 @@ class Holders {
   Buffer& outbox_;
   std::vector<Holder> holders_;
   Map<Address, HolderIndex> indexes_;
+  Set<HolderIndex> disconnected_;
   std::vector<HolderIndex> roster_;  // By address.
   std::size_t stride_ = 1;           // Through the roster, from one node in line to the next.
   std::size_t down_count_ = 0;

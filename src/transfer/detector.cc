@@ -84,8 +84,6 @@ Ticks Detector::overdue(const Record& record) const {
   return record.is_linked() ? context_.ticks - std::min(record.due, context_.ticks) : 0;
 }
 
-bool Detector::owes_proof(const Watch& watch) const { return watch.record_.due <= context_.ticks; }
-
 Ticks Detector::overdue(PeerId node) const {
   const Node* known = find_node(node);
   return known == nullptr ? 0 : overdue(known->record);

@@ -91,7 +91,6 @@ class Detector {
   // For how many ticks a proof has been overdue.
   Ticks overdue(const Watch& watch) const { return overdue(watch.record_); }
   Ticks overdue(PeerId node) const;
-  bool owes_proof(const Watch& watch) const;
   // A probe has gone unanswered for about a tick. That is a reason to look elsewhere, and no more.
   bool is_suspect(PeerId node) const;
   // The last dial to the node failed outright, and the node has given no proof since.

@@ -84,7 +84,7 @@ class Fetcher {
   void tick();
   void flush();
   bool is_flushed() const;
-  Time deadline() const { return reviews_.empty() ? kNever : reviews_.begin()->review_at; }
+  Time deadline() const;
 
   std::size_t fetches() const { return fetches_.size(); }
   // REQUIRES: `waiter` is waiting.
@@ -133,6 +133,14 @@ class Fetcher {
     std::unique_ptr<Recovery> recovery;
   };
 
+  // The fetches that rely on one holder and have no search.
+  struct Holder : ListHook<Holder> {
+    List<Fetch, Polled> polled;    // In the order in which they were last polled.
+    List<Fetch, Polled> troubled;  // These wait for their turn to start a search.
+    // Set if the link has broken since those were troubled.
+    std::optional<bool> broke_after;
+  };
+
   Fetch* find(const ObjectId& id) const;
   Fetch& join(const Ref& ref, Waiter& waiter, Time since, bool takes_bytes);
   void start(Fetch& fetch);
@@ -148,12 +156,17 @@ class Fetcher {
   void keep_polling(Fetch& fetch);
   void poll(PeerId holder, List<Fetch, Polled>& fetches);
 
+  // In recovery.cc.
   static Recovery& recovery_of(Fetch& fetch);
   Search* recover(Fetch& fetch);
+  void recover_some();
+  bool take_step();
   void ask(Fetch& fetch, PeerId peer);
+  void forget_claim(Fetch& fetch, PeerId peer, bool has_delivered);
   void lose_holder(Fetch& fetch);
   void on_denial(Fetch& fetch, PeerId peer, const Download::Setback& setback);
   void review_by(Fetch& fetch, Time time);
+  void review_some();
   void review(Fetch& fetch);
   bool settle_on_holder(Fetch& fetch);
   void judge(Fetch& fetch);
@@ -168,8 +181,10 @@ class Fetcher {
   Download::Tools downloads_;
   List<Fetch, Starting> starting_;
   List<Fetch, Deserted> deserted_;  // A waiter has left each of these.
-  // The fetches that are not searching, by holder, in the order in which they were last polled.
-  StableMap<PeerId, List<Fetch, Polled>> polled_;
+  StableMap<PeerId, Holder> holders_;
+  List<Holder> troubled_;
+  Time round_;  // When the latest step of recovery was taken, and how many were taken then.
+  std::size_t steps_ = 0;
   boost::intrusive::multiset<Recovery, boost::intrusive::constant_time_size<false>> reviews_;
   Pool<Fetch> pool_;
   Map<ObjectId, Pool<Fetch>::Pointer> fetches_;

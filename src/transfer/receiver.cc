@@ -112,6 +112,15 @@ bool Receiver::has_brought_sound_piece(PeerId peer) const {
   return inlet != nullptr && inlet->has_brought_sound_piece;
 }
 
+void Receiver::on_reset(PeerId peer) {
+  const Inlet* inlet = find_stable(inlets_, peer);
+  if (inlet == nullptr) return;
+  for (const auto& grant : inlet->granted) {
+    if (grant->want != nullptr) grant->want->cancel();
+  }
+  inlets_.erase(peer);
+}
+
 bool Receiver::is_stalled(PeerId peer) const {
   const Inlet* inlet = find_stable(inlets_, peer);
   return inlet != nullptr && inlet->is_stalled;

@@ -154,8 +154,8 @@ class Receiver {
   bool has_brought_sound_piece(PeerId peer) const;
   void note_sound_piece(PeerId peer) { inlets_.at(peer)->has_brought_sound_piece = true; }
 
-  // REQUIRES: the peer's wants have been cancelled.
-  void on_reset(PeerId peer) { inlets_.erase(peer); }
+  // Cancels the peer's wants.
+  void on_reset(PeerId peer);
 
   // Acknowledges what has landed, and grants what fits.
   void flush();

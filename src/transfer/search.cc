@@ -28,13 +28,24 @@ Search::Search(Tools& tools, const Ref& ref)
   lookup_.most_holders = kFirstHolders;
 }
 
+// An object moves by being copied and then dropped, so a later denial by another candidate may mean
+// that the object has come to this one.
+bool Search::may_have_gained(const Candidate& candidate) const {
+  return candidate.denied_at < last_denial_ && candidate.watch.node() != last_denier_;
+}
+
 void Search::ask(const Party& party) {
   if (const auto known = candidates_.find(party.node); known != candidates_.end()) {
-    return tools_.questions.ask({party.node}, known->second.question);
+    Candidate& candidate = known->second;
+    const Time lately = tools_.context.now - tools_.context.length_of(kAskAfter);
+    if (candidate.denied_at > lately && !may_have_gained(candidate)) return;
+    return put_question(candidate);
   }
   if (candidates_.size() < kMostAskedAtOnce) return add_candidate(party, listed_);
   const auto index = static_cast<std::size_t>(party.node);
   is_reserve_.resize(std::max(is_reserve_.size(), index + 1));
+  is_named_.resize(is_reserve_.size());
+  is_named_[index] = true;
   if (is_reserve_[index]) return;
   is_reserve_[index] = true;
   reserves_.push_back({{tools_.detector, party}, listed_});
@@ -45,25 +56,27 @@ void Search::add_candidate(const Party& party, Time unlisted_at) {
   const auto [entry, is_new] =
       candidates_.try_emplace(party.node, tools_.detector, party, lookup_.object, unlisted_at);
   if (!is_new) return;
-  find_or_make(tools_.candidates, party.node).push_back(entry->second);
   tools_.detector.probe_now(party);
-  tools_.questions.ask({party.node}, entry->second.question);
+  put_question(entry->second);
 }
 
+// The number of candidates doubles each time, so hundreds of former holders cost a few round trips.
+// A new list is worth waiting for each time, since the owner may have found most of them out.
 void Search::call_up_reserves(Time since) {
   const Detector& detector = tools_.detector;
   const auto may_answer = [&](const auto& entry) {
     return !is_denied(entry.second, since) && detector.overdue(entry.second.watch) == 0;
   };
   if (reserves_.empty() || std::ranges::any_of(candidates_, may_answer)) return;
+  if (answered_ < last_denial_ && detector.overdue(owner_watch_) == 0) return;
   std::vector<Reserve> left;
-  std::size_t called = 0;
+  std::size_t wanted = std::max<std::size_t>(candidates_.size(), kFirstHolders);
   for (const Reserve& reserve : reserves_) {
-    if (called == kFirstHolders || detector.owes_proof(reserve.watch)) {
+    if (wanted == 0 || detector.overdue(reserve.watch) > 0) {
       left.push_back(reserve);
     } else {
       add_candidate(reserve.watch.party(), reserve.unlisted_at);
-      ++called;
+      --wanted;
     }
   }
   reserves_.swap(left);
@@ -72,7 +85,8 @@ void Search::call_up_reserves(Time since) {
 void Search::on_claim(PeerId peer) {
   const auto found = candidates_.find(peer);
   if (found == candidates_.end()) return;
-  found->second.has_claimed = true;
+  note_answer(found->second);
+  enlist(find_or_make(tools_.claimants, peer), found->second);
   found->second.denied_at = Time::min();
 }
 
@@ -80,18 +94,21 @@ void Search::on_denial(PeerId peer, const Failure& why, Time asked) {
   const auto found = candidates_.find(peer);
   if (found == candidates_.end()) return;
   Candidate& candidate = found->second;
+  note_answer(candidate);
   if (candidate.denied_at == Time::min()) {
     last_denial_ = tools_.context.now;
+    last_denier_ = peer;
     if (loss_.code != ErrorCode::kObjectCorrupt) loss_ = why;
   }
-  candidate.has_claimed = false;
+  candidate.unlink();
   candidate.denied_at = std::max(candidate.denied_at, asked);
 }
 
 void Search::on_reset(PeerId peer) {
   const auto found = candidates_.find(peer);
-  if (found == candidates_.end() || !std::exchange(found->second.has_claimed, false)) return;
-  tools_.questions.ask({peer}, found->second.question);
+  if (found == candidates_.end()) return;
+  found->second.unlink();
+  put_question(found->second);
 }
 
 // Corruption is the most telling cause, whatever happens after it.
@@ -104,6 +121,36 @@ void Search::on_listed(wire::Fate fate, bool is_complete, Time asked) {
   answered_ = asked;
   if (is_complete || lookup_.most_holders == wire::kMostItems) listed_ = asked;
   lookup_.most_holders = wire::kMostItems;
+  if (is_complete) dismiss_unnamed_reserves();
+  is_named_.assign(is_named_.size(), false);
+}
+
+void Search::dismiss_unnamed_reserves() {
+  std::vector<Reserve> named;
+  for (const Reserve& reserve : reserves_) {
+    const auto index = static_cast<std::size_t>(reserve.watch.node());
+    is_reserve_[index] = is_named_[index];
+    if (is_named_[index]) named.push_back(reserve);
+  }
+  reserves_.swap(named);
+}
+
+bool Search::is_crowded() const { return candidates_.size() > kMostAskedAtOnce; }
+
+void Search::put_question(Candidate& candidate) {
+  if (!std::exchange(candidate.owes_answer, true)) ++owed_answers_;
+  tools_.questions.ask({candidate.watch.node()}, candidate.question);
+}
+
+void Search::note_answer(Candidate& candidate) {
+  if (std::exchange(candidate.owes_answer, false)) --owed_answers_;
+}
+
+void Search::remove(PeerId peer) {
+  const auto found = candidates_.find(peer);
+  if (found == candidates_.end()) return;
+  note_answer(found->second);
+  candidates_.erase(found);
 }
 
 Duration Search::grace() const { return std::min(kReportGrace, tools_.context.length_of(1)); }
@@ -144,7 +191,11 @@ Ticks Search::deadline(Time since, const Prospects& swarm) const {
     unlisted_at >= began ? await_briefly(holder, began) : await(holder);
   };
   for (const auto& [peer, candidate] : candidates_) {
-    if (!is_denied(candidate, since)) await_holder(candidate.watch, candidate.unlisted_at);
+    if (!is_denied(candidate, since)) {
+      await_holder(candidate.watch, candidate.unlisted_at);
+    } else if (candidate.question.is_open() && may_have_gained(candidate)) {
+      await_briefly(candidate.watch, std::max(since, started_));
+    }
   }
   for (const Reserve& reserve : reserves_) await_holder(reserve.watch, reserve.unlisted_at);
   for (const Detector::Watch* feeder : swarm.feeders) {
@@ -175,7 +226,7 @@ Time Search::next_lookup(Time since, const Prospects& swarm) const {
   // may make the lookup needless.
   const auto beside_owner = candidates_.find(owner_.node);
   const bool may_be_beside_owner = beside_owner != candidates_.end() &&
-                                   !beside_owner->second.has_claimed &&
+                                   !beside_owner->second.has_claimed() &&
                                    beside_owner->second.denied_at == Time::min();
   if (lookup_.is_open() || may_be_beside_owner) return kNever;
   if (answered_ < std::max(since, last_denial_)) return tools_.context.now;
@@ -193,12 +244,12 @@ Time Search::pursue(Time since, const Prospects& swarm) {
   if (is_due) tools_.questions.ask(owner_, lookup_);
   for (auto& [peer, candidate] : candidates_) {
     // A denial from before the call began is no answer to it.
-    const bool is_stale = candidate.has_claimed ? is_due : !is_denied(candidate, since);
-    if (is_stale) tools_.questions.ask({peer}, candidate.question);
+    const bool is_stale = candidate.has_claimed() ? is_due : !is_denied(candidate, since);
+    if (is_stale) put_question(candidate);
   }
   call_up_reserves(since);
-  return std::min(is_due ? kNever : due,
-                  context.now + context.length_of(reserves_.empty() ? kAskAfter : 1));
+  const Ticks pause = reserves_.empty() && !is_crowded() ? kAskAfter : 1;
+  return std::min(is_due ? kNever : due, context.now + context.length_of(pause));
 }
 
 WaitReason Search::wait_reason() const {

@@ -74,16 +74,18 @@ class Questions {
 
 class Search {
  public:
-  // A node that may have a whole copy.
+  // A node that may have a whole copy. The hook lists the claims that one node has made.
   struct Candidate : ListHook<Candidate> {
     Candidate(Detector& detector, const Party& party, const ObjectId& object, Time unlisted)
         : watch(detector, party), question(object), unlisted_at(unlisted) {}
+
+    bool has_claimed() const { return is_linked(); }
 
     Detector::Watch watch;
     Question question;
     Time unlisted_at;              // When the owner last gave a complete list without this node.
     Time denied_at = Time::min();  // When it had no copy. A later claim clears this.
-    bool has_claimed = false;
+    bool owes_answer = false;
   };
 
   struct Tools {
@@ -91,7 +93,7 @@ class Search {
     Peers& peers;
     Detector& detector;
     Questions& questions;
-    StableMap<PeerId, List<Candidate>> candidates{};  // Of all searches.
+    StableMap<PeerId, List<Candidate>> claimants{};  // Of all searches.
   };
 
   // What the object's swarm, if it has one, may yet deliver without a whole copy.
@@ -111,10 +113,14 @@ class Search {
   void on_denial(PeerId peer, const Failure& why, Time asked);
   // What the peer has claimed may have been true only of an earlier life.
   void on_reset(PeerId peer);
-  void remove(PeerId peer) { candidates_.erase(peer); }
+  void remove(PeerId peer);
   // The owner has answered, and each holder that it named has been passed to ask().
   void on_listed(wire::Fate fate, bool is_complete, Time asked);
   void note_damage(const Failure& why);
+
+  // Many candidates have been asked, and some have yet to answer. A step of the search takes time
+  // in proportion to their number, so it is not worth taking one for each denial.
+  bool awaits_a_crowd() const { return is_crowded() && owed_answers_ > 0; }
 
   // A candidate that says it has a copy. One that is `healthy` comes first.
   template <class Healthy>
@@ -132,15 +138,21 @@ class Search {
   WaitReason wait_reason() const;
 
  private:
-  // A holder beyond the first few. Its node is probed, but it is asked about the object only once
-  // it has answered and the others have not helped. A whole cluster may hold each of many objects.
+  // A holder beyond the first few. Its node is probed, but it is asked about the object only if
+  // it is not overdue and the others have not helped. A whole cluster may hold each of many
+  // objects.
   struct Reserve {
     Detector::Watch watch;
     Time unlisted_at;
   };
 
   void add_candidate(const Party& party, Time unlisted_at);
+  void put_question(Candidate& candidate);
+  void note_answer(Candidate& candidate);
+  bool is_crowded() const;
   void call_up_reserves(Time since);
+  void dismiss_unnamed_reserves();
+  bool may_have_gained(const Candidate& candidate) const;
   bool is_denied(const Candidate& candidate, Time since) const {
     return candidate.denied_at >= since;
   }
@@ -157,17 +169,20 @@ class Search {
   Time answered_ = Time::min();
   Time listed_ = Time::min();
   Time last_denial_ = Time::min();
+  PeerId last_denier_ = kSelf;
+  std::uint32_t owed_answers_ = 0;
   Failure loss_;  // What the waiters are told, unless a candidate is silent.
   std::map<PeerId, Candidate> candidates_;
   std::vector<Reserve> reserves_;
   std::vector<bool> is_reserve_;  // By PeerId.
+  std::vector<bool> is_named_;    // The reserves that have been named since the last list ended.
 };
 
 template <class Healthy>
 std::optional<PeerId> Search::claimant(Healthy healthy) const {
   std::optional<PeerId> any;
   for (const auto& [peer, candidate] : candidates_) {
-    if (!candidate.has_claimed) continue;
+    if (!candidate.has_claimed()) continue;
     if (healthy(peer)) return peer;
     any = peer;
   }

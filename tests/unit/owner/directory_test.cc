@@ -67,6 +67,16 @@ TEST_F(Owner, FollowsReportsAndCountsARepeatedOneOnce) {
   EXPECT_THAT(locate(1).items, UnorderedElementsAre(node(1), node(3)));
 }
 
+TEST_F(Owner, FindsOutAtALookupThatACacheHasRestartedAndNamesItNoMore) {
+  report(2, {{1, Change::kHeld}});
+  hear(encoded(wire::LinkLost{{kOwner, node(2)}}));
+  EXPECT_THAT(take<wire::Probe>(outbox_), IsEmpty());
+  EXPECT_THAT(locate(1).items, UnorderedElementsAre(node(1), node(2)));
+  EXPECT_THAT(take<wire::Probe>(outbox_), SizeIs(2));
+  hear(encoded(wire::Restarted{{kOwner, node(2)}}));
+  EXPECT_THAT(locate(1).items, ElementsAre(node(1)));
+}
+
 TEST_F(Owner, CountsWhatIsLiveInACensusAndListsOnlySome) {
   for (std::size_t i = 0; i < 2 * wire::kMostInCensus; ++i) {
     Ref ref{.size = 10, .home = node(1)};

@@ -93,6 +93,18 @@ TEST_F(Recovery, ALaterCallDoesNotPutOffTheErrorOfAnEarlierOne) {
   EXPECT_EQ(answers[0].tag, 1);
 }
 
+using Orphans = CoreFixture;
+
+TEST_F(Orphans, AReadWhoseCopyIsDroppedAsAnOrphanFetchesItAgain) {
+  const Ref ref = ref_of(1, kKiB);
+  add_copy(ref);
+  pass(kOrphanTime / tick_length(kTimeout) - 1);
+  hear_worker(encoded(wire::Get{1}, {ref}));
+  pass(kAWhile);
+  ASSERT_THAT(replies(), IsEmpty());
+  EXPECT_THAT(take<wire::Grant>(sent_to(1)), SizeIs(1));
+}
+
 using Arrival = CoreFixture;
 
 TEST_F(Arrival, ThatIsFoundDamagedBeforeItsTurnIsFetchedAgain) {
