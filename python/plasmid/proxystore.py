@@ -4,15 +4,18 @@ store = proxystore.store.Store("lab", plasmid.proxystore.Connector())
 """
 
 import contextlib
+import errno
 import os
 import threading
 import uuid
+import weakref
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple, Self
 
 import plasmid
 from plasmid import Ref
+from plasmid.store import has_ended
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
@@ -20,10 +23,11 @@ if TYPE_CHECKING:
 __all__ = ["Connector", "Key"]
 
 DEFAULT_DIRECTORY = "~/.cache/plasmid/proxystore"
+_LINK = "ref"  # In the directory of a key that has been set: a link whose text is the ref.
 
 
 class Key(NamedTuple):
-    """A ref as text; or, from new_key(), the name of the file that will hold one."""
+    """A ref as text; or, from new_key(), the name of the directory that will hold one."""
 
     ref: str = ""
     file: str = ""
@@ -38,7 +42,7 @@ class Connector:
     - `detached`: objects last until they are evicted or their node stops. If false, they also end
       when this connector is closed or its process ends.
     - `directory`: for `Store.future` alone, one that all the processes see. A ref holds its
-      object's checksum, so a key that is made first needs a file in which to find the ref later.
+      object's checksum, so a key that is made first needs a place in which to find the ref later.
     """
 
     def __init__(
@@ -51,12 +55,13 @@ class Connector:
         directory: str | os.PathLike[str] = DEFAULT_DIRECTORY,
     ) -> None:
         self._socket = socket or os.environ.get("PLASMID_SOCKET") or default_socket
-        self._default_socket = default_socket or (socket and os.path.abspath(socket))
+        self._default_socket = default_socket or (self._socket and os.path.abspath(self._socket))
         self._options: dict[str, Any] = {"copies": copies, "detached": detached}
         self._directory = Path(directory).expanduser().absolute()
         self._lock = threading.Lock()
         self._store = plasmid.connect(self._socket)
-        self._process: int | None = os.getpid()  # The one for which `_store` works.
+        self._has_ended = False  # Whether `_store` is known to be of no more use.
+        _connectors.add(self)
 
     def __repr__(self) -> str:
         return f"<plasmid.proxystore.Connector on {self._store.node}>"
@@ -112,8 +117,14 @@ class Connector:
             return [next(got) if ref else None for ref in refs]
 
     def exists(self, key: Key) -> bool:
-        """Asks the object's owner, and fetches nothing."""
+        """Asks the object's owner, and fetches nothing.
+
+        A key from new_key() exists from set() to evict(), even if its object is lost: its future
+        is done, and the result is an error.
+        """
         ref = self._ref(key)
+        if key.file:
+            return ref is not None
         with self._connected() as store:
             try:
                 return ref is not None and bool(store.locations(ref))
@@ -122,54 +133,105 @@ class Connector:
 
     def evict(self, key: Key) -> None:
         """Frees the object, or does nothing. Other nodes' copies go within their --timeout."""
-        if ref := self._ref(key):
-            with self._connected() as store:
-                store.free(ref)
-        if key.file:
-            self._file(key).unlink(missing_ok=True)
+        if not key.file:
+            return self._free(self._ref(key))
+        # Once the directory has moved, the key can be neither set nor read.
+        evicted = self._place(key).with_suffix(".evicted")
+        with contextlib.suppress(FileNotFoundError):
+            self._place(key).rename(evicted)
+        while True:
+            if ref := _ref_in(evicted):
+                self._free(ref)
+                (evicted / _LINK).unlink(missing_ok=True)
+            try:
+                return evicted.rmdir()
+            except FileNotFoundError:
+                return None
+            except OSError as error:  # A set() that was under way may have got in.
+                if error.errno != errno.ENOTEMPTY or not _ref_in(evicted):
+                    raise
 
     def new_key(self, obj: "Buffer | None" = None) -> Key:
         """A key for an object that any process can set() later."""
         key = Key(file=uuid.uuid4().hex)
         self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._file(key).touch()
+        self._place(key).mkdir()
         return key
 
     def set(self, key: Key, obj: "Buffer") -> None:
         """Saves the object of a key from new_key(), once."""
-        if not key.file or not self._file(key).exists() or self._ref(key):
-            raise plasmid.InvalidArgument(
-                f"{key} is not waiting to be set: it is set or evicted already, or this process "
-                f"does not see the same {self._directory} as the one that called new_key()"
-            )
-        unseen = self._file(key).with_suffix(".new")
-        unseen.write_text(self.put(obj).ref)
-        unseen.replace(self._file(key))
+        if key.file and self._place(key).exists() and not self._ref(key):
+            ref = Ref.parse(self.put(obj).ref)
+            try:
+                # One step that fails if the key is set or evicted, on a network filesystem too.
+                (self._place(key) / _LINK).symlink_to(str(ref))
+                return
+            except OSError as error:
+                if self._ref(key) == ref:  # The server's first reply was lost.
+                    return
+                self._free(ref)
+                if error.errno not in (errno.EEXIST, errno.ENOENT, errno.ESTALE):
+                    raise
+        raise plasmid.InvalidArgument(
+            f"{key} is not waiting to be set: it is set or evicted already, or this process "
+            f"does not see the same {self._directory} as the one that called new_key()"
+        )
 
-    def _file(self, key: Key) -> Path:
+    def _place(self, key: Key) -> Path:
         return self._directory / uuid.UUID(key.file).hex
 
     def _ref(self, key: Key) -> Ref | None:
-        try:
-            text = self._file(key).read_text() if key.file else key.ref
-        except FileNotFoundError:
-            return None
-        return Ref.parse(text) if text else None
+        if key.file:
+            return _ref_in(self._place(key))
+        return Ref.parse(key.ref) if key.ref else None
+
+    def _free(self, ref: Ref | None) -> None:
+        if ref:
+            with self._connected() as store:
+                store.free(ref)
 
     @contextlib.contextmanager
     def _connected(self) -> Iterator[plasmid.Store]:
         """Connects anew in a forked child, and for the call after one that lost its node."""
         with self._lock:
-            if self._process != os.getpid():
-                self._store, self._process = plasmid.connect(self._socket), os.getpid()
+            if self._has_ended:
+                self._store, self._has_ended = plasmid.connect(self._socket), False
             store = self._store
         try:
             yield store
         except plasmid.NodeUnreachable:
-            if self._options["detached"]:  # Otherwise the connection's objects would end with it.
+            # It may be about another node, or a drain, and other threads' calls are under way.
+            if has_ended(store):
                 store.close()
-                self._process = None
+                with self._lock:
+                    self._has_ended |= store is self._store
             raise
+
+
+_connectors: weakref.WeakSet[Connector] = weakref.WeakSet()
+
+
+def _forget_parents_connections() -> None:
+    for connector in _connectors:
+        connector._lock = threading.Lock()  # A thread that the child lacks may have held it.
+        connector._has_ended = True
+
+
+os.register_at_fork(after_in_child=_forget_parents_connections)
+
+
+def _ref_in(directory: Path) -> Ref | None:
+    """Opening the directory makes an NFS client ask the server, and not trust an earlier miss."""
+    try:
+        descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            return Ref.parse(os.readlink(_LINK, dir_fd=descriptor))
+        finally:
+            os.close(descriptor)
+    except OSError as error:
+        if error.errno in (errno.ENOENT, errno.ESTALE):
+            return None
+        raise
 
 
 def _none_if_freed(got: memoryview | plasmid.Error) -> memoryview | None:

@@ -18,6 +18,7 @@ from dask.typing import Key
 
 import plasmid
 from plasmid import Ref, _native
+from plasmid.store import has_ended
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
@@ -77,7 +78,11 @@ class Connection:
         self._store.close()
 
     def is_usable(self) -> bool:
-        return time.monotonic() >= self._backoff_until and len(self._mappings) < _MOST_MAPPINGS
+        return time.monotonic() >= self._backoff_until and self.spare_mappings() > 0
+
+    def spare_mappings(self) -> int:
+        """Each result that is fetched or spilled takes one."""
+        return max(0, _MOST_MAPPINGS - len(self._mappings))
 
     def has_room(self, size: int, share: float = 15 / 16) -> bool:
         """Whether what cannot be evicted would still be within `share` of the store.
@@ -122,6 +127,8 @@ class Connection:
             first = {key: ref or offers[key].origin for key, ref in here.items()}
             views = self._get_each(list(first.values()))
             for (key, tried), view in zip(first.items(), views, strict=True):
+                if not self.spare_mappings():  # Other fetches have taken them meanwhile.
+                    break
                 origin, own = offers[key]
                 if view is None and tried != own:  # The origin's owner has dropped it, or has died.
                     origin = tried = own
@@ -183,7 +190,7 @@ class Connection:
                 else:
                     self._store.stats(_PATIENCE_SECONDS)
                 continue
-            if self._has_ended():
+            if has_ended(self._store):
                 refs.clear()
                 self._reconnect()
         self._store.close()
@@ -195,13 +202,6 @@ class Connection:
             while True:
                 taken.append(self._unfreed.get_nowait())
         return taken
-
-    def _has_ended(self) -> bool:
-        try:
-            self._store.stats(timeout=0)
-        except plasmid.Error as error:
-            return not isinstance(error, plasmid.Timeout)
-        return False
 
     def _reconnect(self) -> None:
         if not self._closed.is_set():

@@ -8,11 +8,9 @@ copy of anything, and whatever it fails to deliver is then asked for in Dask's o
 
 import asyncio
 import contextlib
-import inspect
 import os
-import types
 from collections import defaultdict
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, TypeVar
 
@@ -25,13 +23,13 @@ from distributed import worker_state_machine as events
 from distributed.comm.utils import from_frames, to_frames
 from distributed.metrics import time
 from distributed.protocol import to_serialize
-from distributed.sizeof import safe_sizeof
 from distributed.spill import SpillBuffer
 from distributed.utils import ensure_memoryview
 from distributed.worker import WORKER_ANY_RUNNING
 
 from plasmid import Ref, values
 from plasmid.dask.connection import Connection, Offer, Snapshot, logger
+from plasmid.dask.sizes import size_of_attributes
 from plasmid.dask.spilling import spill_to_store
 
 DEFAULT_THRESHOLD = "512KiB"
@@ -47,14 +45,35 @@ class _Replica(NamedTuple):
     snapshot: Snapshot
 
 
+def _values_of(fetched: dict[Key, _Replica], keys: set[Key]) -> dict[Key, object]:
+    return {key: replica.value for key, replica in fetched.items() if key in keys}
+
+
 class _Snapshots(distributed.WorkerPlugin):
     """The snapshots of a worker's results. Each lasts until Dask drops its result or spills it."""
 
     def __init__(self) -> None:
-        self.by_key: dict[Key, Snapshot | None] = {}  # None while it is being made.
+        self.by_key: dict[Key, Snapshot] = {}
+        self._watched: dict[object, set[Key]] = {}
 
     def transition(self, key: Key, start: str, finish: str, **kwargs: Any) -> None:
         self.by_key.pop(key, None)
+        if finish == "released":
+            self.drop(key)
+
+    def drop(self, key: Key) -> None:
+        self.by_key.pop(key, None)
+        for keys in self._watched.values():
+            keys.discard(key)
+
+    @contextlib.contextmanager
+    def watch(self, keys: Collection[Key]) -> Iterator[set[Key]]:
+        """The keys that have not been dropped since. One that has may now name another value."""
+        self._watched[token := object()] = unchanged = set(keys)
+        try:
+            yield unchanged
+        finally:
+            del self._watched[token]
 
 
 class Worker(distributed.Worker):
@@ -76,11 +95,10 @@ class Worker(distributed.Worker):
         except BaseException:
             self._connection.close()
             raise
-        self.plugins["plasmid-snapshots"] = plugin = _Snapshots()
-        self._snapshots = snapshots = plugin.by_key
+        self.plugins["plasmid-snapshots"] = self._snapshots = snapshots = _Snapshots()
         self.handlers["plasmid_offer"] = self._offer
         if isinstance(self.data, SpillBuffer):
-            self.data.fast_to_slow_callbacks.append(lambda key, _: snapshots.pop(key, None))
+            self.data.fast_to_slow_callbacks.append(lambda key, _: snapshots.drop(key))
             spill_to_store(self.data, self._connection, self._threshold)
 
     async def close(self, *args: Any, **kwargs: Any) -> str | None:
@@ -107,43 +125,36 @@ class Worker(distributed.Worker):
 
     def _size(self, value: object, estimate: int) -> int:
         """Dask takes an instance of a class that it does not know for a few bytes."""
-        if estimate >= self._threshold or not type(value).__dictoffset__:
-            return estimate
-        # A proxy's `__dict__` is a property, and reading it would fetch the proxy's target.
-        if type(inspect.getattr_static(value, "__dict__", None)) is not types.GetSetDescriptorType:
-            return estimate
-        size = safe_sizeof(object.__getattribute__(value, "__dict__"), default_size=0)
+        size = estimate if estimate >= self._threshold else size_of_attributes(value)
         return size if size >= self._threshold else estimate
 
     # Results that other workers ask for.
 
     async def _offer(self, keys: Collection[Key]) -> dict[Key, list[bytes]]:
-        snapshots = {key: await self._snapshot(key) for key in keys}
+        for key in keys:
+            await self._snapshot(key)
+        # Looked up only now, since a key may have got another value while later ones were made.
+        snapshots = {key: self._live_snapshot(key) for key in keys if self._connection.is_usable()}
         return {key: list(map(bytes, one.offer)) for key, one in snapshots.items() if one}
 
-    async def _snapshot(self, key: Key) -> Snapshot | None:
-        if not self._connection.is_usable():
-            return None
-        if found := self._live_snapshot(key):
-            return found
+    async def _snapshot(self, key: Key) -> None:
+        if self._live_snapshot(key) or not self._connection.is_usable():
+            return
         # One at a time: serializing may copy a result, and may first read it back from disk.
         async with self._serializing:
-            if found := self._live_snapshot(key):
-                return found
-            self._snapshots[key] = None
-            try:
-                made = await self._make_snapshot(key)
-            except Exception as error:  # Dask's own transfer then meets it, and reports it.
-                logger.debug("%r cannot go through the store: %r", key, error)
-                made = None
-            is_still_held = key in self._snapshots
-            self._snapshots.pop(key, None)
-            if made and is_still_held:
-                self._snapshots[key] = made
-            return self._snapshots.get(key)
+            if self._live_snapshot(key):
+                return
+            with self._snapshots.watch([key]) as unchanged:
+                try:
+                    made = await self._make_snapshot(key)
+                except Exception as error:  # Dask's own transfer then meets it, and reports it.
+                    logger.debug("%r cannot go through the store: %r", key, error)
+                    return
+            if made and unchanged:
+                self._snapshots.by_key[key] = made
 
     def _live_snapshot(self, key: Key) -> Snapshot | None:
-        snapshot = self._snapshots.get(key)
+        snapshot = self._snapshots.by_key.get(key)
         return snapshot if snapshot and self._connection.owns(snapshot) else None
 
     async def _make_snapshot(self, key: Key) -> Snapshot | None:
@@ -167,26 +178,28 @@ class Worker(distributed.Worker):
             return await super().gather_dep(
                 worker, to_gather, total_nbytes, stimulus_id=stimulus_id
             )
-        start = time()
-        try:
-            fetched = await self._fetch(worker, large)
-        except OSError:
-            return events.GatherDepNetworkFailureEvent(
-                worker=worker, total_nbytes=total_nbytes, stimulus_id=stimulus_id
+        with self._snapshots.watch(large) as unchanged:
+            start = time()
+            try:
+                fetched = await self._fetch(worker, large)
+            except OSError:
+                return events.GatherDepNetworkFailureEvent(
+                    worker=worker, total_nbytes=total_nbytes, stimulus_id=stimulus_id
+                )
+            if data := _values_of(fetched, unchanged):
+                cause = self._get_cause(data)
+                self._update_metrics_received_data(start, time(), data, cause, worker)
+            event: events.StateMachineEvent = events.GatherDepSuccessEvent(
+                worker=worker, total_nbytes=total_nbytes, data={}, stimulus_id=stimulus_id
             )
-        data = {key: replica.value for key, replica in fetched.items()}
-        if data:
-            self._update_metrics_received_data(start, time(), data, self._get_cause(data), worker)
-        event: events.StateMachineEvent = events.GatherDepSuccessEvent(
-            worker=worker, total_nbytes=total_nbytes, data={}, stimulus_id=stimulus_id
-        )
-        if rest := [key for key in to_gather if key not in fetched]:
-            event = await super().gather_dep(worker, rest, total_nbytes, stimulus_id=stimulus_id)
+            if rest := [key for key in to_gather if key not in data]:
+                event = await super().gather_dep(
+                    worker, rest, total_nbytes, stimulus_id=stimulus_id
+                )
         if isinstance(event, events.GatherDepSuccessEvent) and (task := asyncio.current_task()):
-            event.data |= data
-            arriving = self._not_yet_held(fetched)
+            event.data |= _values_of(fetched, unchanged)
             # Dask takes in the event from an earlier callback of the same task.
-            task.add_done_callback(lambda _: self._keep_snapshots(arriving))
+            task.add_done_callback(lambda _: self._keep_snapshots(fetched))
         return event
 
     async def gather(self, who_has: dict[Key, list[str]]) -> dict[Key, object]:
@@ -197,20 +210,20 @@ class Worker(distributed.Worker):
                 wanted[workers[0]].append(key)
 
         async def take(worker: str) -> None:
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError), self._snapshots.watch(wanted[worker]) as unchanged:
                 fetched = await self._fetch(worker, wanted[worker])
-                arriving = self._not_yet_held(fetched)
-                self.update_data({key: replica.value for key, replica in fetched.items()})
-                self._keep_snapshots(arriving)
+                self.update_data(_values_of(fetched, unchanged))
+                self._keep_snapshots(fetched)
 
         await asyncio.gather(*map(take, wanted))
         return await super().gather(who_has)
 
-    def _not_yet_held(self, fetched: dict[Key, _Replica]) -> dict[Key, Snapshot]:
-        return {key: replica.snapshot for key, replica in fetched.items() if key not in self.data}
-
-    def _keep_snapshots(self, arrived: dict[Key, Snapshot]) -> None:
-        self._snapshots.update({key: one for key, one in arrived.items() if key in self.data})
+    def _keep_snapshots(self, fetched: dict[Key, _Replica]) -> None:
+        """Of those values that Dask has taken, and has not spilled at once."""
+        held = self.data.fast if isinstance(self.data, SpillBuffer) else self.data
+        for key, replica in fetched.items():
+            if key in held and held[key] is replica.value:
+                self._snapshots.by_key[key] = replica.snapshot
 
     async def _fetch(self, worker: str, keys: list[Key]) -> dict[Key, _Replica]:
         """Those that can be had through the store. Raises OSError if the worker is unreachable."""
@@ -220,7 +233,7 @@ class Worker(distributed.Worker):
             return {}
         replicas = {}
         try:
-            offers = await self._ask_for_offers(worker, keys)
+            offers = await self._ask_for_offers(worker, keys[: self._connection.spare_mappings()])
             fetched = await self._in_thread(self._connection.fetch, offers) if offers else {}
             for key, (snapshot, mapping) in fetched.items():
                 [value] = await from_frames(values.sections_of(mapping))

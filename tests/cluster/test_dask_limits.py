@@ -1,0 +1,135 @@
+"""Dask's workers with keys that are used again, and with results that are awkward to handle."""
+
+import contextlib
+import threading
+
+import distributed
+import numpy as np
+import pandas as pd
+import pytest
+import wrapt
+
+import plasmid.dask
+from dask_programs import on
+from dask_testbed import LOOPBACK
+from support import MIB, PATIENCE_SECONDS, wait_until
+
+
+@pytest.fixture
+def client(start_cluster, tmp_path, monkeypatch):
+    """Of four workers in this process, named 0 to 3."""
+    monkeypatch.setenv("PLASMID_SOCKET", str(start_cluster(1, timeout="10m").nodes[0].socket))
+    with (
+        distributed.LocalCluster(
+            n_workers=4,
+            threads_per_worker=1,
+            worker_class=plasmid.dask.Worker,
+            scheduler_kwargs={"dashboard": False},
+            memory_limit=0,
+            local_directory=tmp_path,
+            **LOOPBACK,
+        ) as workers,
+        distributed.Client(workers) as client,
+    ):
+        client.amm.stop()
+        yield client
+
+
+@contextlib.contextmanager
+def held_up(connection, call: str):
+    """The call's first use does its work, and then waits for the block to end."""
+    reached, released = threading.Event(), threading.Event()
+    real = getattr(connection, call)
+
+    def slow(*arguments):
+        result = real(*arguments)
+        if not reached.is_set():
+            reached.set()
+            released.wait(PATIENCE_SECONDS)
+        return result
+
+    setattr(connection, call, slow)
+    try:
+        yield reached
+    finally:
+        released.set()
+
+
+def model(client: distributed.Client, version: int, worker: int) -> distributed.Future:
+    """Each version has another shape."""
+    return client.scatter({"model": np.ones(version * MIB, np.uint8)}, workers=[worker])["model"]
+
+
+def version_on(client: distributed.Client, worker: int, future) -> distributed.Future:
+    return client.submit(lambda got: len(got) // MIB, future, workers=[worker], pure=False)
+
+
+def state_on(worker: distributed.Worker) -> str | None:
+    return getattr(worker.state.tasks.get("model"), "state", None)
+
+
+def test_a_key_that_is_used_again_is_not_served_from_its_former_snapshot(client):
+    workers = client.cluster.workers
+    with held_up(workers[0]._connection, "put") as reached:
+        futures = [old := model(client, 1, 0), version_on(client, 1, old)]
+        assert reached.wait(PATIENCE_SECONDS)
+        del futures, old
+        wait_until(lambda: "model" not in workers[0].data, "the old value is dropped")
+        wait_until(lambda: "model" not in client.cluster.scheduler.tasks, "it is forgotten")
+        new = model(client, 2, 2)
+        assert version_on(client, 0, new).result() == 2
+    wait_until(lambda: not workers[0]._serializing.locked(), "the old snapshot is made")
+    client.retire_workers([workers[1].address, workers[2].address], close_workers=False)
+    assert version_on(client, 3, new).result() == 2
+
+
+def test_a_fetch_that_outlasts_its_key_does_not_give_the_former_value(client):
+    workers = client.cluster.workers
+    with held_up(workers[1]._connection, "fetch") as reached:
+        futures = [old := model(client, 1, 0), version_on(client, 1, old)]
+        assert reached.wait(PATIENCE_SECONDS)
+        del futures, old
+        wait_until(lambda: "model" not in workers[0].data, "the old value is dropped")
+        wait_until(lambda: state_on(workers[1]) == "cancelled", "the fetch is not wanted")
+        seen = version_on(client, 1, model(client, 2, 0))
+        wait_until(lambda: state_on(workers[1]) == "flight", "it is wanted again")
+    assert seen.result() == 2
+
+
+def test_a_task_may_return_a_proxy_that_is_written_in_c(client):
+    proxy = client.submit(lambda: wrapt.ObjectProxy(np.ones(3)))
+    distributed.wait(proxy, PATIENCE_SECONDS)
+    assert proxy.status == "finished"
+
+
+class Counted:
+    measured = 0
+
+    def __sizeof__(self) -> int:
+        Counted.measured += 1
+        return 1
+
+
+class Graph:
+    """With 2**16 paths to its one leaf."""
+
+    def __init__(self) -> None:
+        self.start = Counted()
+        for _ in range(16):
+            self.start = {"A": self.start, "G": self.start}
+        self.table = pd.DataFrame({"graph": [self.start]})
+
+
+def test_measuring_a_result_does_not_follow_every_path_in_it(client):
+    distributed.wait(on(client, [0], Graph))
+    assert Counted.measured <= 1
+
+
+def test_a_replicate_of_many_keys_stays_within_the_limit_of_mappings(client, monkeypatch):
+    monkeypatch.setattr("plasmid.dask.connection._MOST_MAPPINGS", 5)
+    arrays = [np.full(MIB, number, np.uint8) for number in range(12)]
+    futures = client.scatter(arrays, workers=[0])
+    client.replicate(futures)
+    for worker in client.cluster.workers.values():
+        assert [worker.data[future.key][0] for future in futures] == list(range(12))
+        assert len(worker._connection._mappings) <= 5
