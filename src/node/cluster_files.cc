@@ -21,6 +21,8 @@ constexpr std::size_t kShortestSecret = 16;
 // A stranger's Hello is checked against each of them.
 constexpr std::size_t kMostSecrets = 16;
 constexpr std::string_view kHowToMakeOne = "head -c 32 /dev/urandom | base64 makes a good one";
+constexpr Duration kShortestRetry = std::chrono::seconds(1);
+constexpr Duration kLongestRetry = std::chrono::seconds(16);
 
 tl::unexpected<Error> bad_file(std::string_view option, std::string_view path,
                                std::string_view why) {
@@ -69,7 +71,7 @@ status::Member look_up(const std::string& name, std::span<const status::Member> 
   const auto known = std::ranges::find(earlier, name, &status::Member::name);
   status::Member member = known != earlier.end() ? *known : status::Member{name};
   log::warn("peer_unknown",
-            member.address ? "its last address is kept" : "no copies will be placed on it",
+            member.address ? "its last address is kept" : "it is left out until it is found",
             {{"peer", name}, {"error", address.error().message}});
   return member;
 }
@@ -157,20 +159,42 @@ Reloader::Reloader(const NodeOptions& options, status::Member self,
       self_(std::move(self)),
       peers_(std::move(peers)),
       host_(host),
+      backoff_(kShortestRetry),
       hangups_(poller, std::move(hangups), *this),
       secrets_thread_(poller),
-      peers_thread_(poller) {}
+      peers_thread_(poller) {
+  plan_look_up(peers_);
+}
 
 void Reloader::on_ready(bool /*readable*/, bool /*writable*/) {
   if (!os::take_signal(hangups_.get())) return;
   if (options_.secret_file.empty() && options_.peers_file.empty()) {
     return log::warn("reload_failed", "the node has neither --secret-file nor --peers to read");
   }
-  secrets_thread_.submit([this] {
+  reload();
+}
+
+void Reloader::on_time(Time now) {
+  if (now >= reload_at_) reload();
+  if (now < look_up_at_) return;
+  look_up_at_ = peers_thread_.submit([this] { look_up_unknown(); }) ? kNever : now + backoff_;
+}
+
+void Reloader::reload() {
+  reload_at_ = kNever;
+  submit_reload(secrets_thread_, [this] {
     if (!options_.secret_file.empty()) reload_secrets();
     if (options_.peers_file.empty()) return;
-    secrets_thread_.hand_back([this] { peers_thread_.submit([this] { reload_peers(); }); });
+    secrets_thread_.hand_back([this] { submit_reload(peers_thread_, [this] { reload_peers(); }); });
   });
+}
+
+void Reloader::submit_reload(JobThread& thread, JobThread::Job job) {
+  const Result<> taken = thread.submit(std::move(job));
+  if (taken) return;
+  log::warn("reload_failed", "the node tries again every second",
+            {{"error", taken.error().message}});
+  reload_at_ = os::now() + kShortestRetry;
 }
 
 // Both log only once the change is in force, so that an operator can wait for the line.
@@ -189,6 +213,10 @@ void Reloader::reload_peers() {
   const std::string& path = options_.peers_file;
   auto peers = check_can_reread(path, "--peers").and_then([&] { return read_peers(path, peers_); });
   if (!peers) return log_bad_file(peers.error());
+  // More likely a file that is being rewritten than a cluster of nobody.
+  if (peers->empty() && !peers_.empty()) {
+    return log_bad_file(bad_file("--peers", path, "it names no node").value());
+  }
   if (const Result<> reachable = check_reachable(self_, *peers); !reachable) {
     return log_bad_file(reachable.error());
   }
@@ -196,6 +224,35 @@ void Reloader::reload_peers() {
   peers_thread_.hand_back([this, read = peers_] {
     host_.on_peers(read);
     log::info("peers_reloaded", "the list is in use", {{"peers", std::to_string(read.size())}});
+    backoff_ = kShortestRetry;
+    plan_look_up(read);
+  });
+}
+
+void Reloader::plan_look_up(std::span<const status::Member> peers) {
+  look_up_at_ = addresses_of(peers).size() < peers.size() ? os::now() + backoff_ : kNever;
+  backoff_ = std::min(2 * backoff_, kLongestRetry);
+}
+
+void Reloader::look_up_unknown() {
+  std::size_t found = 0;
+  for (status::Member& peer : peers_) {
+    if (peer.address) continue;
+    const Result<Address> address = os::resolve(peer.name);
+    if (!address) continue;
+    const status::Member known{peer.name, *address};
+    if (const Result<> reachable = check_reachable(self_, {&known, 1}); !reachable) {
+      log::warn("peer_unknown", "it is left out", {{"error", reachable.error().message}});
+      continue;
+    }
+    peer = known;
+    ++found;
+  }
+  peers_thread_.hand_back([this, found, peers = peers_] {
+    plan_look_up(peers);
+    if (found == 0) return;
+    host_.on_peers(peers);
+    log::info("peers_found", "they are now in use", {{"peers", std::to_string(found)}});
   });
 }
 

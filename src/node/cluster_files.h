@@ -28,6 +28,8 @@ std::vector<Address> addresses_of(std::span<const status::Member> peers);
 // Reads the files at each SIGHUP, first the secrets and then the peers. Each has a thread of its
 // own, since a file system or DNS may hang. So neither a mistake in --peers, nor look-ups that an
 // earlier SIGHUP is still waiting for, keep a secret from being withdrawn.
+//
+// Hosts that were not found are looked up again until they are, with no SIGHUP.
 class Reloader final : private os::Poller::Handler {
  public:
   // Called as events of the node, and only for a file that is good.
@@ -44,18 +46,28 @@ class Reloader final : private os::Poller::Handler {
   Reloader(const NodeOptions& options, status::Member self, std::vector<status::Member> peers,
            os::Poller& poller, os::Fd hangups, Host& host);
 
+  void on_time(Time now);
+  Time deadline() const { return std::min(reload_at_, look_up_at_); }
+
   // Whether destroying this object would have to wait.
   bool is_busy() { return secrets_thread_.is_busy() || peers_thread_.is_busy(); }
 
  private:
   void on_ready(bool readable, bool writable) override;
+  void reload();
+  void submit_reload(JobThread& thread, JobThread::Job job);
   void reload_secrets();
   void reload_peers();
+  void plan_look_up(std::span<const status::Member> peers);
+  void look_up_unknown();
 
   const NodeOptions& options_;
   const status::Member self_;
   std::vector<status::Member> peers_;  // Only peers_thread_ uses it.
   Host& host_;
+  Time reload_at_ = kNever;  // Of a reload that could not get its thread.
+  Time look_up_at_ = kNever;
+  Duration backoff_;
   os::PolledFd hangups_;
   JobThread secrets_thread_;
   JobThread peers_thread_;

@@ -71,9 +71,10 @@ bool is_intact(Bytes stored, std::uint64_t size, std::uint64_t checksum) {
 
 template <class T, class Work>
 void DatasetFiles::run(Work work, Done<T> done) {
-  thread_->submit([&thread = *thread_, work = std::move(work), done = std::move(done)] {
+  const Result<> taken = thread_->submit([&thread = *thread_, work = std::move(work), done] {
     thread.hand_back([done, result = work()] { done(result); });
   });
+  if (!taken) thread_->hand_back([done, taken] { done(fail(taken.error())); });
 }
 
 void DatasetFiles::create(Extent room, const wire::Shape& shape, Done<std::string> done) {
@@ -192,6 +193,8 @@ void DatasetFiles::check(Extent room, std::uint64_t checksum, Done<void> done) {
 }
 
 void DatasetFiles::remove(Extent room, Done<void> done) {
+  if (!thread_->has_started())
+    return thread_->hand_back([done] { done({}); });  // Nothing was made.
   run([=, this] { return remove_files(room); }, std::move(done));
 }
 

@@ -100,6 +100,8 @@ void IoThreads::move(Socket& socket, std::size_t thread) {
   socket.ListHook<Socket>::unlink();
   thread_at(thread).sockets.push_back(socket);
   socket.fd.move_to(thread_at(thread).poller);
+  // A helper that is asleep would not hear of it.
+  if (thread != 0 && socket.fd.is_refused()) move(socket, 0);
 }
 
 // If the system has no descriptors or threads to give, the node goes on with those that it has.

@@ -13,15 +13,31 @@ namespace plasmid {
 JobThread::JobThread(os::Poller& poller)
     : wake_(poller, os::Fd(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)), *this) {}
 
-// The thread starts with its first job: most nodes never have one.
-void JobThread::submit(Job job) {
+void JobThread::start() {
+  const std::lock_guard lock(mutex_);
+  if (!thread_.joinable())
+    thread_ = std::jthread([this](const std::stop_token& stop) { work(stop); });
+}
+
+bool JobThread::has_started() {
+  const std::lock_guard lock(mutex_);
+  return thread_.joinable();
+}
+
+Result<> JobThread::submit(Job job) {
+  try {
+    start();
+  } catch (const std::system_error& error) {
+    return fail(
+        ErrorCode::kSystem,
+        fmt::format("the node cannot start a thread: {}; see its limit on tasks (ulimit -u)",
+                    error.code().message()));
+  }
   std::unique_lock lock(mutex_);
   jobs_.push_back(std::move(job));
   lock.unlock();
   has_jobs_.notify_one();
-  if (!thread_.joinable()) {
-    thread_ = std::jthread([this](const std::stop_token& stop) { work(stop); });
-  }
+  return {};
 }
 
 void JobThread::work(const std::stop_token& stop) {
@@ -62,6 +78,7 @@ void JobThread::on_ready(bool /*readable*/, bool /*writable*/) {
 DiskThread::DiskThread(os::Poller& poller, os::Fd file, MutableBytes memory, Core& core)
     : file_(std::move(file), memory), core_(core), thread_(poller) {
   std::signal(SIGXFSZ, SIG_IGN);  // A limit on the size of files is just a full disk.
+  thread_.start();  // Now, so that no put fails for want of a thread when the store is full.
 }
 
 void DiskThread::write(Spans spans) {

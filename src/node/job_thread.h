@@ -21,7 +21,13 @@ class JobThread final : private os::Poller::Handler {
 
   explicit JobThread(os::Poller& poller);
 
-  void submit(Job job);
+  // Throws std::system_error if the system has no thread to give. Otherwise the first job starts
+  // it, since most nodes never have one.
+  void start();
+  bool has_started();
+
+  // Fails, and drops the job, only if the thread has not started and cannot.
+  Result<> submit(Job job);
   // A job calls this to report its result. `ending` is then run by the node, as one of its events.
   void hand_back(Job ending);
   // Whether destroying this object would have to wait for a job.
@@ -43,7 +49,7 @@ class JobThread final : private os::Poller::Handler {
 // The real Disk: a thread that does the spill file's jobs.
 class DiskThread final : public Disk {
  public:
-  // `core` is not used before the first event.
+  // `core` is not used before the first event. Throws as JobThread::start() does.
   DiskThread(os::Poller& poller, os::Fd file, MutableBytes memory, Core& core);
 
   void write(Spans spans) override;

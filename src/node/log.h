@@ -5,6 +5,9 @@
 // `event` is a literal, which programs may match on; `message` is for people. Empty fields are left
 // out. No event is written more than ten times a minute, so a stranger cannot fill a disk with
 // them.
+//
+// A thread does the writing, since standard error may block: a pipe that nobody reads, a stopped
+// terminal, a file on a hung server. That thread exists only while there are lines to write.
 #pragma once
 
 #include <initializer_list>
@@ -22,5 +25,8 @@ using Fields = std::initializer_list<Field>;
 
 void info(std::string_view event, std::string_view message, Fields fields = {});
 void warn(std::string_view event, std::string_view message, Fields fields = {});
+
+// Waits briefly for all lines to be written. False if the log is blocked.
+bool flush();
 
 }  // namespace plasmid::log

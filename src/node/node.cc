@@ -1,7 +1,7 @@
 #include "node/node.h"
 
 #include <cstdlib>
-#include <optional>
+#include <system_error>
 
 #include "core/core.h"
 #include "datasets/datasets.h"
@@ -81,7 +81,8 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
 
   Time deadline() override {
     if (has_more_to_do_) return {};
-    return std::min({core_.deadline(), network_.deadline(), workers_.deadline(), trim_at_});
+    return std::min({core_.deadline(), network_.deadline(), workers_.deadline(),
+                     reloader_.deadline(), trim_at_});
   }
 
   void serve(os::Poller& poller) override {
@@ -89,6 +90,7 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
     core_.set_time(now);
     poller.dispatch();
     network_.begin_round(now);
+    reloader_.on_time(now);
     flush();
     trim_heap_if_idle(now);
   }
@@ -126,18 +128,15 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
   datasets::Datasets datasets_;
 };
 
-}  // namespace
-
-Result<> run_node(const NodeOptions& options) {
-  os::use_one_heap();
+Result<> serve(const NodeOptions& options) {
   Signals signals{os::watch_hangups()};  // One that comes during the start is kept for later.
   Result<Resources> resources = acquire_resources(options);
   if (!resources) return fail(resources.error());
 
   // Until here a signal may simply kill the process: there was no file to leave behind.
   signals.stops = os::watch_stop_signals();
-  std::optional<os::SocketFile> socket_file(std::in_place, options.socket);
-  Result<os::Fd> for_workers = socket_file->listen(options.group);
+  os::SocketFile socket_file(options.socket);
+  Result<os::Fd> for_workers = socket_file.listen(options.group);
   if (!for_workers) return fail(for_workers.error());
 
   Node node(options, *resources, std::move(signals), std::move(*for_workers));
@@ -148,15 +147,30 @@ Result<> run_node(const NodeOptions& options) {
              {"http", resources->http_name},
              {"encrypt", options.encrypt ? "yes" : "no"},
              {"version", PLASMID_VERSION}});
+  log::flush();
   os::notify_supervisor("READY=1");
   node.run();
   os::notify_supervisor("STOPPING=1");
   node.remove_files();
+  socket_file.remove();  // While it still listens, so that no successor has taken the path.
   log::info("stopped", "the node has stopped");
-  if (!node.has_blocking_job()) return {};
-  // The disk may hang, and nothing in the spill file outlives the node anyway.
-  socket_file.reset();
-  std::_Exit(0);
+  // The disk or the log may hang, and nothing in the spill file outlives the node anyway.
+  if (!log::flush() || node.has_blocking_job()) std::_Exit(0);
+  return {};
+}
+
+}  // namespace
+
+Result<> run_node(const NodeOptions& options) {
+  os::use_one_heap();
+  Result<> served;
+  try {
+    served = serve(options);
+  } catch (const std::system_error& error) {  // From a thread that --http or --spill-dir needs.
+    served = fail(ErrorCode::kSystem, "cannot start a thread: " + error.code().message());
+  }
+  log::flush();
+  return served;
 }
 
 }  // namespace plasmid

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
+#include <map>
 #include <vector>
 
 #include "base/time.h"
@@ -10,6 +12,9 @@ namespace plasmid::os {
 
 // Level-triggered epoll. A handler may be called when there is nothing to do, and may close any
 // descriptor, its own included. While one thread waits, another may change what is polled.
+//
+// A kernel that is short of memory or of watches may refuse a descriptor. That one is then looked
+// at every few milliseconds, until epoll takes it.
 class Poller {
  public:
   class Handler {
@@ -46,7 +51,13 @@ class Poller {
     std::uint64_t bulk_at = 0;  // `bulk_bytes_` after its latest call, if that read in bulk.
   };
 
+  void set_events(int fd, int operation, std::uint32_t events);
+  void forget(int fd);
+  void poll_refused();
+
   Fd epoll_;
+  std::map<int, std::uint32_t> refused_;   // The events that each is to be watched for.
+  std::atomic<bool> has_refused_ = false;  // For wait(), which runs beside the other calls.
   std::vector<Entry> entries_;  // By descriptor, so that handing one over costs no system call.
   std::vector<Ready> ready_;
   std::uint64_t bulk_bytes_ = 0;  // Ever read.
@@ -67,6 +78,7 @@ class PolledFd {
   void hand_to(Poller::Handler& handler) { poller_->entries_[get()] = {&handler}; }
   void watch(bool reading, bool writing);
   void move_to(Poller& poller);
+  bool is_refused() const { return poller_->refused_.contains(get()); }
   // Records that the handler has just read `bytes` of payload. See Poller::dispatch().
   void note_bulk(std::uint64_t bytes) {
     poller_->entries_[get()].bulk_at = poller_->bulk_bytes_ += bytes;

@@ -33,6 +33,12 @@ bool at_path(Call call, const Fd& socket, const std::string& path) {
   return call(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
 }
 
+std::optional<std::pair<dev_t, ino_t>> identity_of(const std::string& path) {
+  struct stat status{};
+  if (lstat(path.c_str(), &status) != 0) return std::nullopt;
+  return std::pair(status.st_dev, status.st_ino);
+}
+
 struct FdMessage {
   explicit FdMessage(Bytes bytes) : vector{const_cast<std::byte*>(bytes.data()), bytes.size()} {}
 
@@ -82,8 +88,9 @@ Result<> SocketFile::check_path(const std::string& path, const std::string& grou
   return {};
 }
 
-SocketFile::~SocketFile() {
-  if (created_) unlink(path_.c_str());
+void SocketFile::remove() {
+  if (created_ && identity_of(path_) == created_) unlink(path_.c_str());
+  created_.reset();
 }
 
 Result<Fd> SocketFile::listen(const std::string& group) {
@@ -94,11 +101,13 @@ Result<Fd> SocketFile::listen(const std::string& group) {
   Fd fd = open_unix();
   if (!fd || !at_path(bind, fd, unready)) return last_error("create the socket " + path_);
   const gid_t group_id = find_group(group).value_or(getegid());
+  created_ = identity_of(unready);
   // Neither follows a link, which anyone who can write to the directory could put there meanwhile.
-  created_ = lchown(unready.c_str(), geteuid(), group_id) == 0 &&
-             lchmod(unready.c_str(), group.empty() ? 0600 : 0660) == 0 &&
-             ::listen(fd.get(), SOMAXCONN) == 0 && rename(unready.c_str(), path_.c_str()) == 0;
-  if (created_) return fd;
+  const bool listens = lchown(unready.c_str(), geteuid(), group_id) == 0 &&
+                       lchmod(unready.c_str(), group.empty() ? 0600 : 0660) == 0 &&
+                       ::listen(fd.get(), SOMAXCONN) == 0 &&
+                       rename(unready.c_str(), path_.c_str()) == 0;
+  if (listens) return fd;
   auto error = last_error("listen on " + path_);
   unlink(unready.c_str());
   return error;

@@ -24,15 +24,17 @@ class SocketFile {
   explicit SocketFile(std::string path) : path_(std::move(path)) {}
   SocketFile(const SocketFile&) = delete;
   SocketFile& operator=(const SocketFile&) = delete;
-  ~SocketFile();
+  ~SocketFile() { remove(); }
 
   // Open to this user, and to `group` unless that is empty. The file appears only when the socket
   // takes connections.
   Result<Fd> listen(const std::string& group);
+  // Leaves the path alone if it has become another socket's.
+  void remove();
 
  private:
   std::string path_;
-  bool created_ = false;
+  std::optional<std::pair<dev_t, ino_t>> created_;
 };
 
 // Whether every user can write to some directory on the way to it.

@@ -129,3 +129,11 @@ def test_a_link_in_the_sockets_place_gets_no_files_mode_changed(scratch):
     ) as node:
         node.stderr.readline()
     assert stat.S_IMODE(target.stat().st_mode) == 0o400
+
+
+def test_surveys_that_come_together_share_one_snapshot(start_node):
+    _, log = start_node("ours")
+    # A report has the node's uptime, so no two snapshots are alike.
+    wait_until(
+        lambda: len({visit_without_a_secret(log) for _ in range(10)}) < 3, "reports are shared"
+    )

@@ -17,6 +17,7 @@ from support import (
     PATIENCE_SECONDS,
     plain_and_encrypted,
     random_bytes,
+    restart_under,
     run,
     run_small_job,
     wait_until,
@@ -232,3 +233,26 @@ def test_the_secret_and_the_nodes_change_under_the_main_job_and_no_call_fails(
         let_a_job_end()
     working.result(PATIENCE_SECONDS)
     assert 5 in jobs and stores[-1].get_many(list(kept)) == list(kept.values())
+
+
+def test_a_list_of_peers_that_has_become_empty_changes_nothing(cluster, here):
+    write_lines(cluster.directory / "peers", ["# Being rewritten."])
+    assert "names no node" in reload(cluster.nodes[0])[1]["error"]
+    assert here.nodes() == cluster.names
+
+
+def test_a_peer_that_was_unknown_at_the_start_is_found_without_a_reload(start_cluster, scratch):
+    if run("unshare", "-rm", "true").returncode != 0:
+        pytest.skip("cannot make a mount namespace")
+    cluster = start_cluster(2)
+    node, (hosts, switch) = cluster.nodes[0], (scratch / "hosts", scratch / "switch")
+    hosts.touch()
+    switch.write_text("hosts: files\n")
+    write_lines(cluster.directory / "peers", [node.name, f"other:{cluster.names[1].split(':')[1]}"])
+    script = 'mount --bind "$1" /etc/hosts && mount --bind "$2" /etc/nsswitch.conf && shift 2'
+    restart_under(node, "unshare", "-rm", "sh", "-c", f'{script} && exec "$@"', "sh", hosts, switch)
+    name = plasmid.datasets.put(cluster.connect(1), switch)
+    hosts.write_text(f"{machine.HOST} other\n")
+    wait_until(lambda: "event=peers_found" in node.log.read_text(), "the name is looked up again")
+    with plasmid.datasets.open(cluster.connect(0), name) as dataset:
+        assert dataset.path.read_text() == switch.read_text()

@@ -24,6 +24,7 @@ struct Overview {
   std::map<std::string, Counters> counters;
   // By node. One that is down stays in the rack that it last reported.
   std::map<std::string, std::string> racks;
+  std::string failure;  // Why no survey could be made. The rest is then empty.
 };
 
 // `previous` may be null.

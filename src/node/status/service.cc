@@ -23,6 +23,7 @@ constexpr std::string_view kNoSuchNode = "that node is not among the names in --
 
 Result<std::string_view> part_of(const Overview* overview, std::string_view node) {
   if (overview == nullptr) return fail(ErrorCode::kTimeout, std::string(kBusy));
+  if (!overview->failure.empty()) return fail(ErrorCode::kSystem, overview->failure);
   if (node.empty()) return overview->cluster;
   // The survey may have been made with another list of peers.
   const auto part = overview->nodes.find(node);
@@ -44,7 +45,7 @@ Service::Service(Member self, std::string rack, wire::Keyring keyring, std::vect
       keyring_(std::move(keyring)),
       core_(core),
       reports_(kReportsGoodFor, [this] { surveyor_.hand_back([this] { make_reports(); }); }),
-      overview_(kOverviewGoodFor, [this] { surveyor_.submit([this] { make_overview(); }); }),
+      overview_(kOverviewGoodFor, [this] { order_overview(); }),
       surveyor_(poller) {
   set_peers(std::move(peers));
   if (!http) return;
@@ -70,6 +71,14 @@ void Service::make_reports() {
                                                  core_.context().draining}));
 }
 
+void Service::order_overview() {
+  const Result<> taken = surveyor_.submit([this] { make_overview(); });
+  if (taken) return;
+  const auto failed = std::make_shared<Overview>();
+  failed->failure = taken.error().message;
+  surveyor_.hand_back([this, failed] { overview_.put(failed); });
+}
+
 void Service::make_overview() {
   std::unique_lock lock(mutex_);
   const std::vector<Member> members = members_;
@@ -81,7 +90,11 @@ void Service::make_overview() {
 }
 
 void Service::on_visitor(int socket, Connection& connection) {
-  answer_visitor(socket, connection, as_json(take_snapshot(core_), identity(), os::now()));
+  if (const Time now = os::now(); now >= for_visitors_until_) {
+    for_visitors_ = as_json(take_snapshot(core_), identity(), now);
+    for_visitors_until_ = os::now() + kReportsGoodFor;
+  }
+  answer_visitor(socket, connection, for_visitors_);
 }
 
 // Asked before the wait for a survey, during which the name is kept. It may be of any length.

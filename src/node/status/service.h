@@ -88,6 +88,7 @@ class Service {
   Identity identity() const { return {self_.name, rack_, keyring_.keys.front(), started_}; }
   bool can_show(std::string_view node) const;
   void make_reports();
+  void order_overview();
   void make_overview();
   void route(std::string_view path, const HttpServer::Respond& respond);
   void route_to_overview(std::string_view node, const HttpServer::Respond& respond);
@@ -102,6 +103,9 @@ class Service {
   std::stop_source stop_;
   Latest<Reports> reports_;
   Latest<Overview> overview_;
+  // The last that a visitor was sent. Any number of nodes may be surveying at once.
+  std::string for_visitors_;
+  Time for_visitors_until_ = Time::min();
   Latest<Overview>::Pointer previous_;  // The survey thread's own.
   JobThread surveyor_;
   std::unique_ptr<HttpServer> http_;

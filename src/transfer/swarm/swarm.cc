@@ -79,6 +79,11 @@ Swarm::Swarm(Tools& tools, Members members, PeerId holder, Lane lane)
   unannounced_.clear();
 }
 
+void Swarm::draw_key() {
+  subscription_.swarm = wire::SwarmKey{1 + tools_.context.random.below(UINT64_MAX)};
+  tools_.changed.push_back(key());
+}
+
 Swarm::~Swarm() {
   for (const Source& source : sources_) tools_.peers.send(source.peer(), wire::Unsubscribe{key()});
   tools_.uploads.on_swarm_over(key());
@@ -400,6 +405,13 @@ WaitReason Swarm::wait_reason() const {
 
 void Swarms::start(Members members, PeerId holder, Lane lane) {
   auto swarm = std::make_unique<Swarm>(tools_, members, holder, lane);
+  // The key is a digest, which forged refs can make collide. A swarm under another key only misses
+  // the other readers of its objects.
+  const auto is_taken = [this](wire::SwarmKey key) {
+    const Swarm* other = find(key);
+    return other != nullptr && !other->is_over();
+  };
+  while (is_taken(swarm->key())) swarm->draw_key();
   const wire::SwarmKey key = swarm->key();
   erase(key);  // An earlier one may have ended in this round.
   find_or_make(lines_, holder).waiting.push_back(*swarm);

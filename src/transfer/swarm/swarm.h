@@ -71,6 +71,8 @@ class Swarm : public ListHook<Swarm> {
   ~Swarm();
 
   wire::SwarmKey key() const { return subscription_.swarm; }
+  // Takes a random key in place of its digest. REQUIRES: it has no source yet.
+  void draw_key();
   bool is_shared() const { return members_.size() > 1; }
   bool is_over() const { return unfinished_ == 0; }
   const Bitmap& landed() const { return landed_; }
