@@ -18,6 +18,7 @@
 #include "os/tcp.h"
 #include "plasmid/scope.h"
 #include "wire/backlog.h"
+#include "wire/dataset_messages.h"
 
 namespace plasmid {
 namespace {
@@ -320,13 +321,15 @@ Result<> Client::drain(const DrainOptions& options) {
   if (!options.force) {
     if (auto started = start_unless_objects_would_die(session, deadline); !started) return started;
   }
+  Call datasets(session);
   std::uint64_t before = std::numeric_limits<std::uint64_t>::max();
   for (Time last_gain = os::now();;) {
     Result<wire::Undrained> remaining = set_draining(session, true, deadline);
     if (!remaining) return fail(remaining.error());
-    const auto counters = stats(options.wait);
-    if (!counters) return fail(counters.error());
-    remaining->objects += counters->at("dataset_primaries");
+    datasets.send(wire::DrainDatasets{0, remaining->objects == 0 ? 1U : 0U});
+    const Result<wire::Undrained> unconfirmed = datasets.wait_for<wire::Undrained>(deadline);
+    if (!unconfirmed) return fail(unconfirmed.error());
+    remaining->objects += unconfirmed->objects;
     if (remaining->objects == 0) return {};
     if (std::exchange(before, remaining->objects) > remaining->objects) last_gain = os::now();
     if (os::now() - last_gain > options.patience) {

@@ -87,21 +87,45 @@ class Opener {
     if (tree != nullptr && !shape.is_sound()) {
       return fail(ErrorCode::kStoreFull, source_ + " is larger than any store");
     }
+    const bool is_put = tree != nullptr && !key.is_path();
     call.send(wire::OpenDataset{0, key, shape.unpacked_bytes}, shape.parts);
     while (true) {
       const Result<wire::Message> reply = call.wait(deadline_);
-      if (!reply) return fail(about(source_, reply.error()));
+      if (!reply) {
+        return fail(about(source_, is_put ? withdraw(call, key, reply.error()) : reply.error()));
+      }
       if (const auto opened = reply->as<wire::DatasetOpened>()) {
+        if (is_put) return dataset;  // Nothing may fail any more, and its files are not needed.
         const std::string root(opened->items.begin(), opened->items.end());
-        return keep(root, *dataset).map([&] { return std::move(dataset); });
+        if (auto kept = keep(root, *dataset); !kept) return fail(blame_node_if_gone(kept.error()));
+        return dataset;
       }
       const auto order = reply->as<wire::LoadDataset>();
       if (!order || tree == nullptr)
         return fail(ErrorCode::kSystem, "the node's reply does not fit");
       const Result<bool> is_sound = load(*tree, {order->items.begin(), order->items.end()}, call);
-      if (!is_sound) return fail(is_sound.error());
+      if (!is_sound) return fail(blame_node_if_gone(is_sound.error()));
       if (!*is_sound) return nullptr;
     }
+  }
+
+  // The node's success may be on its way. A node that has died cannot take that back.
+  Error withdraw(Call& call, const wire::DatasetKey& key, Error error) const {
+    call.send(wire::WithdrawPut{});
+    if (key.copies > 1 && !session_->check_usable()) {
+      error.message += fmt::format("; if `plasmid ls` shows {}, free it", key.to_string());
+    }
+    return error;
+  }
+
+  // A node's files go when it ends, which this process may notice before its socket closes.
+  Error blame_node_if_gone(Error error) {
+    if (error.code != ErrorCode::kSystem) return error;
+    Call call(*session_);
+    call.send(wire::AskStats{});
+    const Result<wire::Message> reply = call.wait(deadline_);
+    const bool is_gone = !reply && reply.error().code == ErrorCode::kNodeUnreachable;
+    return is_gone ? about(source_, reply.error()) : error;
   }
 
   // A path from the node is checked before it is used. The node may be another user's, and its

@@ -14,13 +14,35 @@ using Step = Advice::Step;
 constexpr Beats kPrimaryReportsEvery = 10;
 constexpr Beats kCacheReportsEvery = 40;
 constexpr std::size_t kKeepersTried = 16;
+constexpr std::size_t kFailuresBeforeOwnCensus = 4;
+// The first lap may have begun before the call, or have failed for a pause that is over.
+constexpr std::size_t kMostLaps = 2;
 
 }  // namespace
 
+// A reader has the name, so the put is over, and a copy that is still provisional was not needed.
 void Dataset::add_waiter(Use& use) {
   use.since = site_.beats();
   waiters_.push_back(use);
-  is_primary_ = is_primary_ || use.is_put();
+  if (is_provisional()) {
+    order_.reset();
+    is_primary_ = false;
+  }
+  if (use.is_put()) {
+    is_primary_ = true;
+    need_ = need_of(use.shape);
+    put_ = std::max(put_, Put::kLoading);
+  }
+  account();
+}
+
+void Dataset::touch() {
+  last_use_ = site_.now();
+  account();
+}
+
+void Dataset::on_loader_back(Beats pause) {
+  search_.longest_pause = std::max(search_.longest_pause, pause);
 }
 
 void Dataset::on_progress(Use& loader, bool has_finished) {
@@ -32,9 +54,9 @@ void Dataset::on_progress(Use& loader, bool has_finished) {
 
 // A path has no bad news, since its master copy can always be read again.
 bool Dataset::is_bad_news(const Advice& advice) const {
-  if (key_.is_path()) return false;
+  if (key_.is_path() || is_provisional()) return false;
   if (is_whole()) return is_primary_ && advice.stuck != ErrorCode{};
-  return advice.step >= Step::kNoneAnswered;
+  return advice.step >= Step::kAllFailed;
 }
 
 bool Dataset::on_advice(const Address& from, const wire::In<Advice>& advice) {
@@ -56,8 +78,10 @@ bool Dataset::on_advice(const Address& from, const wire::In<Advice>& advice) {
     search_.holder_named = site_.beats();
   }
   search_.has_found_none = false;
-  if (advice.items.empty() || has_failed(advice.image) || advice.image.id.owner == images_.owner())
+  if (advice.items.empty() || search_.failed.is_barred(advice.image) ||
+      advice.image.id.owner == images_.owner()) {
     return true;
+  }
   const Source source{advice.image,
                       {{advice.items.begin(), advice.items.end()}, advice.unpacked_bytes}};
   if (!source.shape.is_sound() || source.shape.image_size() != source.image.size) return false;
@@ -65,35 +89,41 @@ bool Dataset::on_advice(const Address& from, const wire::In<Advice>& advice) {
   return true;
 }
 
-// The keeper that gave the order knows a source, and is waiting to hear of the new primary.
-void Dataset::on_keep(const Address& from, bool as_primary) {
-  if (as_primary && !is_wanted()) search_.last_seen = site_.beats();
-  is_primary_ = as_primary;
-  if (as_primary && from != keeper_) turn_to(from);
-}
-
 void Dataset::advance() {
-  if (is_in(Stage::kFailed)) drop(Error(image_->error()));
-  if (is_whole() && image_->is_damaged()) {
-    image_.reset();
-    is_primary_ = false;
-    search_.has_met_damage = true;
-  }
+  drop_if_unfit();
   if (is_whole()) {
     serve_waiters();
   } else if (is_wanted()) {
     obtain();
   }
+  review_custody();
   if (!is_whole() && !is_wanted()) {
     image_.reset();
     search_ = {};
   }
+  account();
   report(false);
+}
+
+void Dataset::drop_if_unfit() {
+  if (is_in(Stage::kFailed)) {
+    const Error error = image_->error();
+    resign(error.code == ErrorCode::kStoreFull);
+    drop(error);
+  }
+  if (is_whole() && image_->is_damaged()) {
+    image_->withdraw();
+    image_.reset();
+    order_.reset();
+    is_primary_ = is_putting();
+    search_.has_met_damage = true;
+  }
 }
 
 void Dataset::serve_waiters() {
   search_ = {};
   image_->set_primary(is_primary_);
+  if (is_putting()) put_ = Put::kCopying;
   for_each_member(waiters_, [&](Use& use) {
     if (use.is_put() && key_.copies > 1 && count_.primaries < key_.copies) {
       if (count_.stuck == ErrorCode{}) return;
@@ -102,6 +132,7 @@ void Dataset::serve_waiters() {
                           fmt::format("cannot make {} copies: too few of the nodes in --peers {}",
                                       key_.copies, are_full ? "have room" : "are in service")});
     }
+    if (use.is_put()) put_ = Put::kNone;
     use.unlink();
     use.image = image_;
     touch();
@@ -115,7 +146,9 @@ void Dataset::obtain() {
   if (!search_.is_loading && !is_in(Stage::kFetching) && !is_in(Stage::kInstalling)) {
     start_fetch_or_load();
   }
-  if (!key_.is_path()) fail_if_lost();
+  if (key_.is_path()) return;
+  if (search_.step == Step::kAllFailed) end_lap();
+  fail_if_lost();
 }
 
 Use* Dataset::find_loader() {
@@ -124,8 +157,11 @@ Use* Dataset::find_loader() {
   return found == waiters_.end() ? nullptr : &*found;
 }
 
+// A pause that one loader has come back from is the filesystem's, so the next loader will meet it
+// too.
 bool Dataset::has_load_stalled() const {
-  return search_.is_loading && site_.beats() - search_.last_progress >= site_.patience();
+  const Beats patience = std::max(site_.patience(), 2 * search_.longest_pause);
+  return search_.is_loading && site_.beats() - search_.last_progress >= patience;
 }
 
 // A loader that has stalled may go on at any time, so its files are never used for anything else.
@@ -135,6 +171,7 @@ void Dataset::watch_load() {
   if (loader != waiters_.end()) {
     if (!has_load_stalled() || (!search_.source && find_loader() == nullptr)) return;
     loader->is_loading = false;
+    loader->stalled_since = search_.last_progress;
     loader->unlink();
   }
   search_.is_loading = false;
@@ -142,15 +179,11 @@ void Dataset::watch_load() {
 }
 
 // A fetch has its own verdicts. It is given up sooner only if it stands still and there is a better
-// way. After several failures this node is its own keeper, and so hears only of sources that it can
-// reach.
+// way.
 void Dataset::watch_fetch() {
   if (const Failure failure = image_->take_fetch_failure()) {
-    search_.failed[search_.failures++ % search_.failed.size()] = image_->ref().id;
     search_.has_met_damage = search_.has_met_damage || failure.code == ErrorCode::kObjectCorrupt;
-    search_.source.reset();
-    search_.step = Step::kWait;
-    if (search_.failures == search_.failed.size()) turn_to(site_.self());
+    note_failure(image_->ref());
   }
   if (!is_in(Stage::kFetching)) return;
   // A fetch that fails forgets its blocks, which is no progress.
@@ -163,6 +196,17 @@ void Dataset::watch_fetch() {
   if (has_better_way && site_.beats() - search_.last_progress >= kAskEvery) image_->stop_fetching();
 }
 
+// After several failures this node is its own keeper, and so hears only of sources that it can
+// reach.
+void Dataset::note_failure(const Ref& source) {
+  search_.failed.add(source);
+  search_.last_failure = site_.beats();
+  search_.source.reset();
+  search_.step = Step::kWait;
+  if (search_.failed.count() == kFailuresBeforeOwnCensus && !is_provisional())
+    turn_to(site_.self());
+}
+
 // A path's shape is known from the start, so its files are made while another node reads it.
 void Dataset::start_fetch_or_load() {
   Use* loader = find_loader();
@@ -170,12 +214,41 @@ void Dataset::start_fetch_or_load() {
   const wire::Shape& shape = search_.source ? search_.source->shape : loader->shape;
   if (!image_ || image_->shape() != shape) image_ = images_.make(key_, shape);
   search_.last_progress = site_.beats();
-  if (search_.source) {
-    if (image_->can_fetch(search_.source->image)) image_->fetch(search_.source->image);
-  } else if (image_->is_writable() && (search_.step == Step::kLoad || loader->is_put())) {
+  const bool is_to_load = !search_.source && (search_.step == Step::kLoad || loader->is_put());
+  if (search_.source && image_->can_fetch(search_.source->image)) {
+    image_->fetch(search_.source->image);
+  } else if (is_to_load && image_->is_writable()) {
     loader->is_loading = search_.is_loading = true;
     site_.reply(loader->worker, wire::LoadDataset{loader->tag}, image_->parts_directory());
+  } else if (is_in(Stage::kEmpty) && (search_.source || is_to_load)) {
+    return watch_blockage();
   }
+  search_.blocked_since.reset();
+}
+
+// Peers may still be reading what an earlier fetch left in this room, or under the source's id.
+void Dataset::watch_blockage() {
+  if (!search_.blocked_since) search_.blocked_since = site_.beats();
+  if (site_.beats() - *search_.blocked_since < site_.patience()) return;
+  search_.blocked_since.reset();
+  if (!image_->is_writable()) {
+    image_.reset();
+  } else {
+    note_failure(Ref(search_.source->image));
+  }
+}
+
+// Holders that answer keep a call from timing out, so it is the laps that end it.
+void Dataset::end_lap() {
+  if (site_.beats() - search_.last_failure < kAskEvery) return;
+  search_.failed = {};
+  search_.step = Step::kWait;
+  for_each_member(waiters_, [&](Use& use) {
+    if (++use.laps >= kMostLaps && site_.beats() - use.since >= site_.patience() / 2) {
+      reject(use, lost_error());
+    }
+  });
+  if (++search_.laps >= kMostLaps) resign(false);
 }
 
 // Silence fails a waiter only if that waiter has sat through it.
@@ -185,13 +258,16 @@ void Dataset::fail_if_lost() {
     return (search_.step == Step::kNoneExists && !is_in(Stage::kFetching)) ||
            site_.beats() - std::max(since, search_.last_seen) >= site_.patience();
   };
-  const Error lost = search_.has_met_damage
-                         ? Error{ErrorCode::kObjectCorrupt, "every copy that was found is damaged"}
-                         : Error{ErrorCode::kObjectLost, "no node in --peers answers with a copy"};
   for_each_member(waiters_, [&](Use& use) {
-    if (has_waited_out(use.since)) reject(use, lost);
+    if (has_waited_out(use.since)) reject(use, lost_error());
   });
-  if (has_waited_out(0)) is_primary_ = false;
+  if (has_waited_out(0)) resign(false);
+}
+
+Error Dataset::lost_error() const {
+  return search_.has_met_damage
+             ? Error{ErrorCode::kObjectCorrupt, "every copy that was found is damaged"}
+             : Error{ErrorCode::kObjectLost, "no node in --peers answers with a copy"};
 }
 
 // A loader is not listening. It asks again when it has finished.
@@ -205,7 +281,11 @@ void Dataset::drop(const Error& why) {
   if (is_whole()) image_->set_primary(false);
   image_.reset();
   is_primary_ = false;
+  order_.reset();
+  handover_.reset();
+  inquiries_.clear();
   search_ = {};
+  account();
 }
 
 Asks Dataset::what_to_ask() const {
@@ -219,10 +299,11 @@ Asks Dataset::what_to_ask() const {
 
 Status Dataset::status() const {
   Status status{.key = key_,
-                .failed = search_.failed,
+                .failed = search_.failed.marks(),
                 .asks = what_to_ask(),
-                .is_primary = is_primary_,
+                .role = role(),
                 .is_draining = site_.is_draining() && !key_.is_path(),
+                .is_leaving = is_leaving(),
                 .rack = site_.settings().rack};
   if (is_whole() || is_in(Stage::kFetching)) status.image = image_->ref();
   if (is_whole()) {
@@ -230,14 +311,16 @@ Status Dataset::status() const {
     status.unpacked_bytes = image_->shape().unpacked_bytes;
   } else if (is_in(Stage::kInstalling) || (search_.is_loading && !has_load_stalled())) {
     status.stage = Status::Stage::kLoading;
+  } else if (is_in(Stage::kWaitingForRoom)) {
+    status.stage = Status::Stage::kWaitingForRoom;
   }
   return status;
 }
 
 // Only the keeper is asked anything. Others that poll are only told.
-void Dataset::send_status(const Address& to, bool has_room) {
+void Dataset::send_status(const Address& to, bool is_full) {
   Status said = status();
-  said.has_room = has_room || room_bytes() > 0;
+  said.is_full = is_full;
   if (to != keeper_) said.asks = Asks::kNothing;
   site_.send(to, said, is_whole() ? image_->shape().parts : std::vector<std::uint64_t>());
 }
@@ -253,7 +336,10 @@ void Dataset::send_copy(const Address& to, wire::Tag tag) const {
 
 bool Dataset::awaits_primaries() const {
   if (key_.is_path() || !is_whole()) return false;
-  return std::ranges::any_of(waiters_, &Use::is_put) || (is_primary_ && site_.is_draining());
+  if (is_putting()) return true;
+  // A cached copy's keeper usually knows of enough primaries, which saves a census.
+  return site_.is_draining() && is_leaving() &&
+         (is_primary_ || handover_->waited() >= kAskEvery + kAnswerWithin);
 }
 
 void Dataset::report(bool even_if_unchanged) {
@@ -270,8 +356,9 @@ void Dataset::report(bool even_if_unchanged) {
     if (!keeper_) return;
   } else if (!unanswered_since_) {
     unanswered_since_ = site_.beats();
+    answering_.clear();
   }
-  if (!keeper_) keeper_ = ranked(key_, site_.members()).front();
+  if (!keeper_) keeper_ = first_ranked(key_, site_.members());
   reported_at_ = site_.beats();
   send_status(*keeper_, false);
 }
@@ -295,27 +382,32 @@ std::vector<Address> Dataset::next_keepers() const {
 }
 
 void Dataset::on_heard(const Address& node, const Status& status) {
-  if (unanswered_since_) answering_.insert(node);
-  if (status.stage == Status::Stage::kWhole && !has_failed(status.image)) {
-    search_.last_seen = site_.beats();
-  }
+  if (!answering_.empty()) answering_.insert(node);
+  if (status.stage == Status::Stage::kWhole) search_.last_seen = site_.beats();
 }
 
-void Dataset::ask_again(const Address& peer) {
-  if (peer == keeper_ && reported_.asks != Asks::kNothing) report(true);
+bool Dataset::on_broken(const BrokenLinks& links) {
+  const auto link = keeper_ ? links.find(*keeper_) : links.end();
+  if (link == links.end()) return false;
+  const bool is_refused = link->second;
+  if (!is_refused && reported_.asks != Asks::kNothing) report(true);
+  if (is_refused && unanswered_since_ && !is_provisional()) turn_to(next_keepers().front());
+  return true;
 }
 
-void Dataset::on_refused(const Address& peer) {
-  if (unanswered_since_ && peer == keeper_) turn_to(next_keepers().front());
-}
-
-// The keeper's successors are all tried at once, so that several silent ones cost one wait.
+// The keeper's successors are all tried at once, so that several silent ones cost one wait. A
+// provisional copy has no keeper but the put's node, and ends when that node falls silent.
 void Dataset::watch_keeper() {
-  const Beats silence = site_.beats() - *unanswered_since_;
-  if (silence == kAskEvery) {
+  const Beats now = site_.beats();
+  if (is_provisional()) {
+    if (now - std::max(*unanswered_since_, search_.last_seen) < site_.patience()) return;
+    drop({});  // It is not a refusal: a put's node that was only paused gives its order again.
+  } else if (answering_.empty()) {
+    if (now - *unanswered_since_ < kAskEvery) return;
     answering_ = {site_.self()};
+    polled_keepers_at_ = now;
     for (const Address& node : next_keepers()) site_.send(node, wire::DatasetPoll{key_});
-  } else if (silence >= kAnswerWithin) {
+  } else if (now - polled_keepers_at_ >= kAnswerWithin - kAskEvery) {
     std::vector<Address> next = next_keepers();
     std::erase_if(next, [&](const Address& node) { return !answering_.contains(node); });
     turn_to(next.front());
@@ -327,19 +419,35 @@ void Dataset::watch_keeper() {
 void Dataset::watch_holder() {
   const Beats silence = site_.beats() - std::max(search_.last_seen, search_.holder_named);
   if (silence >= kAskEvery) site_.send(*search_.holder, wire::DatasetPoll{key_});
-  if (silence >= kAskEvery + kAnswerWithin && keeper_ != site_.self()) turn_to(site_.self());
+  if (silence >= kAskEvery + kAnswerWithin && keeper_ != site_.self() && !is_provisional()) {
+    turn_to(site_.self());
+  }
+}
+
+bool Dataset::is_at_rest() const {
+  return is_whole() && !is_putting() && !is_provisional() && !is_leaving();
+}
+
+Beats Dataset::next_report() const {
+  if (reported_.asks == Asks::kNothing) return kNoBeat;
+  if (!is_at_rest()) return reported_at_ + kAskEvery;
+  return reported_at_ + (is_primary_ ? kPrimaryReportsEvery : kCacheReportsEvery);
 }
 
 // A holder that is at rest goes back to the head of the ranking, in case that has recovered.
 void Dataset::on_beat() {
   if (unanswered_since_) watch_keeper();
   if (search_.holder && !key_.is_path()) watch_holder();
-  if (reported_.asks == Asks::kNothing) return;
-  const bool is_at_rest = is_whole() && !awaits_primaries();
-  const Beats at_rest = is_primary_ ? kPrimaryReportsEvery : kCacheReportsEvery;
-  if (site_.beats() - reported_at_ < (is_at_rest ? at_rest : kAskEvery)) return;
-  if (is_at_rest && !unanswered_since_) keeper_.reset();
+  if (site_.beats() < next_report()) return;
+  if (is_at_rest() && !unanswered_since_) keeper_.reset();
   report(true);
+}
+
+Beats Dataset::next_beat() const {
+  const Beats soon = site_.beats() + 1;
+  if (!is_whole() || is_provisional() || (unanswered_since_ && !answering_.empty())) return soon;
+  const Beats keeper_overdue = unanswered_since_ ? *unanswered_since_ + kAskEvery : kNoBeat;
+  return std::max(std::min(next_report(), keeper_overdue), soon);
 }
 
 }  // namespace plasmid::datasets

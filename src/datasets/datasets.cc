@@ -4,17 +4,13 @@
 
 #include <ranges>
 
-#include "core/store_full.h"
+#include "wire/repair_messages.h"
 
 namespace plasmid::datasets {
 namespace {
 
-constexpr Beats kBetweenForgets = 10;
-
-const Error& freed_error() {
-  static const Error error{ErrorCode::kObjectFreed, "it was freed"};
-  return error;
-}
+constexpr std::size_t kKeysInSlice = 256;
+constexpr Duration kBetweenSlices = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -26,7 +22,7 @@ Datasets::Datasets(Core& core, FileHost& files)
 
 Dataset& Datasets::dataset_for(const Key& key) {
   changed_.insert(key);
-  return datasets_.try_emplace(key, site_, images_, key).first->second;
+  return datasets_.try_emplace(key, site_, images_, ledger_, key).first->second;
 }
 
 Dataset* Datasets::find_dataset(const Key& key) {
@@ -36,23 +32,37 @@ Dataset* Datasets::find_dataset(const Key& key) {
 // What other nodes say.
 
 bool Datasets::on_peer_message(const Address& from, const wire::Message& message) {
+  if (bool* is_refused = find_in(broken_, from)) *is_refused = false;  // It is back.
   return wire::DatasetPeerKinds::dispatch(
       message, wire::Cases{
                    [&](const wire::In<Status>& status) { return on_status(from, status); },
                    [&](const wire::DatasetPoll& poll) { on_poll(from, poll); },
+                   [&](const wire::AskIfFreed& request) { answer_if_freed(from, request.key); },
                    [&](const wire::In<Advice>& advice) {
                      Dataset* dataset = find_dataset(advice.key);
                      return dataset == nullptr || dataset->on_advice(from, advice);
                    },
                    [&](const wire::KeepDataset& keep) { on_keep(from, keep); },
+                   [&](const wire::DeclineDataset& decline) {
+                     const auto keeper = keepers_.find(decline.key);
+                     if (keeper == keepers_.end()) return;
+                     keeper->second.on_decline(from, decline.is_full != 0);
+                     changed_.insert(decline.key);
+                   },
+                   [&](const wire::In<wire::ReleaseDataset>& hint) {
+                     if (Dataset* dataset = find_dataset(hint.key)) dataset->on_release(hint.items);
+                   },
+                   [&](const wire::AskToVouch& request) { on_ask_to_vouch(from, request); },
+                   [&](const wire::Vouch& answer) {
+                     if (Dataset* dataset = find_dataset(answer.key))
+                       dataset->on_vouch(from, answer);
+                   },
                    [&](const wire::ForgetDataset& request) {
                      forget(request.key);
                      answer_if_freed(from, request.key);
                    },
                    [&](const wire::ListDatasets& request) { send_copies(from, request.tag); },
-                   [&](const wire::In<wire::DatasetCopy>& copy) {
-                     if (Round* round = find_round(copy.tag)) wire::append(round->copies, copy);
-                   },
+                   [&](const wire::In<wire::DatasetCopy>& copy) { on_copy(copy); },
                    [&](const wire::In<wire::DatasetList>& end) {
                      if (Round* round = find_round(end.tag)) round->awaited.erase(from);
                    },
@@ -77,7 +87,13 @@ bool Datasets::on_status(const Address& from, const wire::In<Status>& status) {
     return true;
   }
   if (answer_if_freed(from, key)) return true;
-  if (Dataset* dataset = find_dataset(key)) dataset->on_heard(from, status);
+  Dataset* dataset = find_dataset(key);
+  if (dataset != nullptr) dataset->on_heard(from, status);
+  if (status.role == Role::kProvisional && status.asks != Status::Asks::kNothing &&
+      (dataset == nullptr || !dataset->is_putting())) {
+    site_.send(from, wire::ReleaseDataset{key});  // The put is over, or was an earlier life's.
+    return true;
+  }
   if (status.asks == Status::Asks::kNothing && !keepers_.contains(key)) return true;
   changed_.insert(key);
   return keepers_.try_emplace(key, site_, key).first->second.on_status(from, status);
@@ -85,18 +101,46 @@ bool Datasets::on_status(const Address& from, const wire::In<Status>& status) {
 
 void Datasets::on_poll(const Address& from, const wire::DatasetPoll& poll) {
   if (answer_if_freed(from, poll.key)) return;
-  const bool has_room = !poll.key.is_path() && has_room_for_primary(poll.room);
-  if (Dataset* dataset = find_dataset(poll.key)) return dataset->send_status(from, has_room);
+  const bool is_full = !poll.key.is_path() && !has_place_for_primary(poll.key, poll.need);
+  if (const auto found = datasets_.find(poll.key); found != datasets_.end()) {
+    return found->second.send_status(from, is_full);
+  }
   site_.send(from, Status{.key = poll.key,
                           .is_draining = site_.is_draining(),
-                          .has_room = has_room,
+                          .is_full = is_full,
                           .rack = site_.settings().rack});
 }
 
 void Datasets::on_keep(const Address& from, const wire::KeepDataset& keep) {
   if (keep.key.is_path() || answer_if_freed(from, keep.key)) return;
-  if (keep.as_primary == 0 || !site_.is_draining())
-    dataset_for(keep.key).on_keep(from, keep.as_primary != 0);
+  if (site_.is_draining() || !has_place_for_primary(keep.key, keep.need)) {
+    return site_.send(from, wire::DeclineDataset{keep.key, site_.is_draining() ? 0U : 1U});
+  }
+  dataset_for(keep.key).on_keep(from, keep);
+}
+
+void Datasets::on_ask_to_vouch(const Address& from, const wire::AskToVouch& request) {
+  if (answer_if_freed(from, request.key)) return;
+  Dataset* dataset = find_dataset(request.key);
+  if (dataset != nullptr) return dataset->on_ask_to_vouch(from, request.question);
+  site_.send(from, wire::Vouch{request.key, request.question, 0});
+}
+
+void Datasets::tell_of_broken(const BrokenLinks& links, const Key& key) {
+  if (const auto keeper = keepers_.find(key); keeper != keepers_.end())
+    keeper->second.on_broken(links);
+  if (Dataset* dataset = find_dataset(key)) dataset->on_broken(links);
+  changed_.insert(key);
+}
+
+void Datasets::tell_the_rest_of_broken_links() {
+  const BrokenLinks links = std::exchange(broken_, {});
+  for (auto& [key, keeper] : keepers_) {
+    if (!awaited_.contains(key) && keeper.on_broken(links)) schedule_.add(key, site_.beats());
+  }
+  for (auto& [key, dataset] : datasets_) {
+    if (!awaited_.contains(key) && dataset.on_broken(links)) schedule_.add(key, site_.beats());
+  }
 }
 
 // A broken link says nothing about the node: two nodes that dial each other at once break one. So
@@ -104,13 +148,9 @@ void Datasets::on_keep(const Address& from, const wire::KeepDataset& keep) {
 void Datasets::on_reset(const Address& peer, Cause cause) {
   const bool is_refused = cause == Cause::kRefused;
   if (!is_refused && !asked_again_.insert(peer).second) return;
-  for (auto& [key, keeper] : keepers_) {
-    is_refused ? keeper.on_refused(peer) : keeper.ask_again(peer);
-    changed_.insert(key);
-  }
-  for (Dataset& dataset : std::views::values(datasets_)) {
-    is_refused ? dataset.on_refused(peer) : dataset.ask_again(peer);
-  }
+  broken_[peer] = is_refused;
+  const BrokenLinks link{{peer, is_refused}};
+  for (const Key& key : awaited_) tell_of_broken(link, key);
   for (Round& round : std::views::values(rounds_)) {
     if (is_refused) round.awaited.erase(peer);
     if (!round.awaited.contains(peer)) continue;
@@ -127,6 +167,8 @@ bool Datasets::on_worker_message(OwnerId worker, const wire::Message& message) {
       wire::Cases{
           [&](const wire::In<wire::OpenDataset>& open) { return on_open(worker, open); },
           [&](const wire::DatasetProgress& progress) { return on_progress(worker, progress); },
+          [&](const wire::WithdrawPut& put) { on_withdraw({worker, put.tag}); },
+          [&](const wire::DrainDatasets& request) { on_drain(worker, request); },
           [&](const wire::FreeDataset& free) {
             Round* round = free.key.is_path() ? nullptr : start_round({worker, free.tag});
             if (round == nullptr) return false;
@@ -164,6 +206,9 @@ bool Datasets::on_progress(OwnerId worker, const wire::DatasetProgress& progress
   if (found == uses_.end()) return false;
   read_bytes_ += progress.read_bytes;
   Use& use = found->second;
+  if (const auto since = std::exchange(use.stalled_since, std::nullopt)) {
+    if (Dataset* dataset = find_dataset(use.key)) dataset->on_loader_back(site_.beats() - *since);
+  }
   if (use.is_loading) {
     dataset_for(use.key).on_progress(use, progress.has_finished != 0);
   } else if (progress.has_finished != 0 && !use.is_linked() && !use.image) {
@@ -183,133 +228,103 @@ std::optional<Error> Datasets::objection_to_put(const Use& use) const {
   if (site_.is_draining()) {
     return not_sent({ErrorCode::kNodeUnreachable, Cause::kDraining, site_.self()});
   }
-  const Core& core = site_.core();
-  if (core.store().is_within_quota(images_.owner(), use.shape.image_size())) return {};
-  return over_quota(core.tools(), images_.owner(), use.shape.image_size());
+  const Need need = need_of(use.shape);
+  if (is_within_quota(need)) return {};
+  return Error{ErrorCode::kStoreFull,
+               fmt::format("no room for {} on {}: datasets keep {} there, of a --quota of {}; free "
+                           "some of them",
+                           format_size(need.quota), site_.self().to_string(),
+                           format_size(ledger_.totals().quota_bytes),
+                           format_size(site_.settings().quota_bytes))};
+}
+
+void Datasets::on_withdraw(const RequestId& id) {
+  const auto use = uses_.find(id);
+  if (use == uses_.end() || !use->second.is_put()) return;
+  if (use->second.image) free_everywhere(use->second.key);
+  end_use(use);
+}
+
+void Datasets::on_drain(OwnerId worker, const wire::DrainDatasets& request) {
+  if (!site_.is_draining()) {
+    return site_.reject(worker, request.tag,
+                        {ErrorCode::kCancelled,
+                         fmt::format("the drain of {} was cancelled", site_.self().to_string())});
+  }
+  const Drains::Verdict verdict =
+      drains_.poll({worker, request.tag}, request.is_all_else_gone != 0);
+  if (verdict.has_begun_a_pass) schedule_all_datasets();
+  site_.reply(worker, wire::Undrained{request.tag, verdict.unconfirmed, 0});
 }
 
 void Datasets::on_cancel(OwnerId worker, wire::Tag tag) {
   if (const auto use = uses_.find({worker, tag}); use != uses_.end()) end_use(use);
   rounds_.erase({worker, tag});
+  drains_.end({worker, tag});
 }
 
 void Datasets::on_worker_removed(OwnerId worker) {
   auto use = uses_.lower_bound({worker, 0});
   while (use != uses_.end() && use->first.first == worker) end_use(use++);
   std::erase_if(rounds_, [&](const auto& round) { return round.first.first == worker; });
+  drains_.end_all_of(worker);
+}
+
+void Datasets::end_use(std::map<RequestId, Use>::iterator use) {
+  const Key key = use->second.key;
+  uses_.erase(use);
+  if (Dataset* dataset = find_dataset(key)) dataset->touch();
 }
 
 // Nobody has the name of a put that did not succeed, so nobody else could free it.
-void Datasets::end_use(std::map<RequestId, Use>::iterator use) {
-  const Key key = use->second.key;
-  const bool is_failed_put = use->second.is_put() && !use->second.image;
-  uses_.erase(use);
-  Dataset* dataset = find_dataset(key);
-  if (dataset == nullptr) return;
-  dataset->touch();
-  if (is_failed_put) dataset->is_whole() ? free_everywhere(key) : dataset->drop(freed_error());
-}
-
-// Frees and listings.
-
-Datasets::Round* Datasets::start_round(const RequestId& id) {
-  const auto [entry, is_new] = rounds_.try_emplace(id);
-  if (!is_new) return nullptr;
-  const std::vector<Address> all = site_.members();
-  entry->second = {
-      .number = next_round_++, .began = site_.beats(), .awaited = {all.begin(), all.end()}};
-  return &entry->second;
-}
-
-Datasets::Round* Datasets::find_round(wire::Tag number) {
-  const auto all = std::views::values(rounds_);
-  const auto found = std::ranges::find(all, number, &Round::number);
-  return found == all.end() ? nullptr : &*found;
-}
-
-void Datasets::free_everywhere(const Key& key) {
-  forget(key);
-  for (const Address& node : site_.members()) {
-    tombstones_.at(key).untold.insert(node);
-    site_.send(node, wire::ForgetDataset{key});
-  }
-}
-
-void Datasets::forget(const Key& key) {
-  if (key.is_path()) return;
-  tombstones_.try_emplace(key, Tombstone{site_.now() + site_.settings().orphan_time, {}});
-  if (Dataset* dataset = find_dataset(key)) dataset->drop(freed_error());
-  if (auto keeper = keepers_.extract(key)) keeper.mapped().tell_freed();
-}
-
-void Datasets::send_copies(const Address& to, wire::Tag number) {
-  for (const Dataset& dataset : std::views::values(datasets_)) {
-    if (dataset.is_whole()) dataset.send_copy(to, number);
-  }
-  site_.send(to, wire::DatasetList{number});
-}
-
-// A free that only this node knows of would be lost with it, so that is not called a success.
-void Datasets::finish_rounds() {
-  std::erase_if(rounds_, [&](const auto& entry) {
-    const auto& [worker, tag] = entry.first;
-    const Round& round = entry.second;
-    const bool is_alone = round.freed && round.answers <= 1 && !round.awaited.empty();
-    const Beats limit = is_alone ? site_.patience() : kAnswerWithin;
-    if (!round.awaited.empty() && site_.beats() - round.began < limit) return false;
-    if (!round.freed) {
-      site_.reply(worker, wire::DatasetList{tag}, round.copies);
-    } else if (is_alone) {
-      site_.reject(worker, tag,
-                   {ErrorCode::kNodeUnreachable,
-                    fmt::format("no other node answers {}, which will go on telling them",
-                                site_.self().to_string())});
-    } else {
-      site_.reply(worker, wire::Done{tag});
-    }
-    return true;
-  });
+void Datasets::end_put_if_failed(const Key& key, Dataset& dataset) {
+  if (!dataset.has_put_failed()) return;
+  dataset.end_put() ? free_everywhere(key) : dataset.drop(freed_error());
 }
 
 // Memory.
 
 Layer::Usage Datasets::usage() const {
-  Usage usage{.read_bytes = read_bytes_};
-  for (const Dataset& dataset : std::views::values(datasets_)) {
-    usage.count += dataset.is_whole() ? 1 : 0;
-    usage.primaries += dataset.is_primary() ? 1 : 0;
-    usage.bytes += dataset.room_bytes();
-    usage.evictable_bytes += dataset.is_evictable() ? dataset.room_bytes() : 0;
-  }
-  return usage;
+  const Ledger::Amounts& totals = ledger_.totals();
+  return {.count = totals.whole,
+          .primaries = totals.primaries,
+          .bytes = totals.bytes,
+          .evictable_bytes = totals.evictable_bytes,
+          .read_bytes = read_bytes_};
 }
 
-bool Datasets::has_room_for_primary(std::uint64_t room) const {
+// A primary counts from the moment that it is accepted, so that several cannot pass at once.
+bool Datasets::is_within_quota(const Need& need) const {
+  const std::uint64_t quota = site_.settings().quota_bytes;
+  return quota == 0 || need.quota <= quota - std::min(quota, ledger_.totals().quota_bytes);
+}
+
+bool Datasets::has_place_for_primary(const Key& key, const Need& need) const {
+  const auto found = datasets_.find(key);
+  const Dataset* dataset = found == datasets_.end() ? nullptr : &found->second;
+  if (dataset != nullptr && dataset->is_primary()) return true;
+  if (!is_within_quota(need)) return false;
+  if (dataset != nullptr && dataset->room_bytes() > 0) return true;
+  const Ledger::Amounts& totals = ledger_.totals();
   const std::uint64_t available = site_.core().admission().obtainable_by_spilling() +
-                                  images_.returning_bytes() + usage().evictable_bytes;
-  return room <= available && site_.core().store().is_within_quota(images_.owner(), room);
+                                  images_.returning_bytes() + totals.evictable_bytes;
+  return need.room <= available - std::min(available, totals.promised_bytes);
 }
 
 bool Datasets::reclaim(std::uint64_t bytes, std::uint64_t least) {
-  const std::uint64_t available = images_.returning_bytes() + usage().evictable_bytes;
+  const std::uint64_t available = images_.returning_bytes() + ledger_.totals().evictable_bytes;
   if (available == 0 || available < least) return false;
   bytes_to_reclaim_ = std::max(bytes_to_reclaim_, bytes);
   return true;
 }
 
-// The least recently used go first.
+// Admission asks again when a slice has come back.
 void Datasets::evict() {
   const std::uint64_t wanted = std::exchange(bytes_to_reclaim_, 0);
-  std::uint64_t returning = images_.returning_bytes();
-  if (returning >= wanted) return;
-  std::multimap<Time, Key> by_age;
-  for (const auto& [key, dataset] : datasets_) {
-    if (dataset.is_evictable()) by_age.emplace(dataset.last_use(), key);
-  }
-  for (auto oldest = by_age.begin(); oldest != by_age.end() && returning < wanted; ++oldest) {
-    Dataset& dataset = dataset_for(oldest->second);
-    returning += dataset.room_bytes();
-    dataset.drop({});
+  for (std::size_t left = kKeysInSlice; left > 0 && images_.returning_bytes() < wanted; --left) {
+    const std::optional<Key> oldest = ledger_.least_recently_used();
+    if (!oldest) break;
+    dataset_for(*oldest).drop({});
   }
 }
 
@@ -319,49 +334,93 @@ bool Datasets::flush() {
   const bool is_beat_due = site_.now() >= next_beat_;
   if (is_beat_due) beat();
   if (std::exchange(was_draining_, site_.is_draining()) != was_draining_) {
-    for (const Key& key : std::views::keys(datasets_)) changed_.insert(key);
+    if (!was_draining_) drains_.end_all();
+    schedule_all_datasets();
   }
+  if (site_.now() >= next_slice_) visit_slice();
   if (bytes_to_reclaim_ > 0) evict();
   const bool has_changes = !changed_.empty();
   for (const Key& key : std::exchange(changed_, {})) advance(key);
   finish_rounds();
   const bool has_spoken = images_.flush();
-  const bool is_busy =
-      has_changes || !asked_again_.empty() || !rounds_.empty() || !tombstones_.empty();
+  const bool is_busy = !awaited_.empty() || !schedule_.is_empty() || !broken_.empty() ||
+                       !rounds_.empty() || !tombstones_.empty() || images_.is_removing();
   if (is_busy && next_beat_ == kNever) next_beat_ = site_.now() + site_.beat_length();
   return is_beat_due || has_changes || has_spoken || !changed_.empty();
 }
 
+Time Datasets::deadline() const {
+  const Time slice = schedule_.has_due(site_.beats()) ? next_slice_ : kNever;
+  return std::min({next_beat_, slice, images_.deadline()});
+}
+
 void Datasets::advance(const Key& key) {
+  bool is_awaited = false;
+  Beats next = kNoBeat;
   if (const auto found = datasets_.find(key); found != datasets_.end()) {
-    found->second.advance();
-    if (found->second.is_gone()) datasets_.erase(found);
+    Dataset& dataset = found->second;
+    end_put_if_failed(key, dataset);
+    dataset.advance();
+    if (dataset.has_put_failed()) changed_.insert(key);
+    if (dataset.is_gone()) {
+      datasets_.erase(found);
+    } else {
+      is_awaited = dataset.is_awaited();
+      next = dataset.next_beat();
+    }
   }
   if (const auto found = keepers_.find(key); found != keepers_.end()) {
-    found->second.advance();
-    if (found->second.is_idle()) keepers_.erase(found);
+    Keeper& keeper = found->second;
+    keeper.advance();
+    if (keeper.is_idle()) {
+      keepers_.erase(found);
+    } else {
+      is_awaited = is_awaited || keeper.is_awaited();
+      next = std::min(next, keeper.next_beat());
+    }
+  }
+  if (is_awaited) {
+    awaited_.insert(key);
+  } else {
+    awaited_.erase(key);
+    schedule_.add(key, next);
   }
 }
 
-// The beats stop when nothing has changed since the last, and nothing is waited for.
+// The beats stop when nothing is waited for.
 void Datasets::beat() {
   site_.beat();
   asked_again_.clear();
-  next_beat_ = images_.is_removing() ? site_.now() + site_.beat_length() : kNever;
-  for (auto& [key, dataset] : datasets_) {
-    if (!dataset.needs_beats()) continue;
-    dataset.on_beat();
-    changed_.insert(key);
+  next_beat_ = kNever;
+  if (!broken_.empty()) tell_the_rest_of_broken_links();
+  for (const Key& key : awaited_) visit(key);
+  while (!tombstone_ends_.empty() && tombstone_ends_.front().first <= site_.now()) {
+    tombstones_.erase(tombstone_ends_.front().second);
+    tombstone_ends_.pop_front();
   }
-  for (auto& [key, keeper] : keepers_) {
-    keeper.on_beat();
-    changed_.insert(key);
+}
+
+void Datasets::schedule_all_datasets() {
+  for (const Key& key : std::views::keys(datasets_)) {
+    if (!key.is_path()) schedule_.add(key, site_.beats());
   }
-  if (site_.beats() % kBetweenForgets != 0) return;
-  std::erase_if(tombstones_, [&](const auto& entry) { return entry.second.until <= site_.now(); });
-  for (const auto& [key, tombstone] : tombstones_) {
-    for (const Address& node : tombstone.untold) site_.send(node, wire::ForgetDataset{key});
+}
+
+void Datasets::visit_slice() {
+  for (std::size_t left = kKeysInSlice; schedule_.has_due(site_.beats()); --left) {
+    if (left == 0) {
+      next_slice_ = site_.now() + kBetweenSlices;
+      return;
+    }
+    visit(schedule_.take());
   }
+}
+
+void Datasets::visit(const Key& key) {
+  changed_.insert(key);
+  if (const auto found = datasets_.find(key); found != datasets_.end()) found->second.on_beat();
+  if (const auto found = keepers_.find(key); found != keepers_.end()) found->second.on_beat();
+  repeat_free(key);
 }
 
 }  // namespace plasmid::datasets

@@ -1,13 +1,18 @@
 // The node's part in datasets: files and directories that have no owner. docs/datasets.md has the
 // design. This class hands each message to the Dataset or the Keeper of its key, and does what
 // concerns all keys: eviction, frees and listings.
+//
+// A node may have tens of thousands of keys. Those that a call waits for are looked at in every
+// beat. The others are looked at when they are due, a slice in each round of the event loop.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
 #include "core/core.h"
 #include "datasets/dataset.h"
+#include "datasets/drains.h"
 #include "datasets/keeper.h"
 
 namespace plasmid::datasets {
@@ -22,16 +27,14 @@ class Datasets final : public Layer, private Reclaimer {
   void on_worker_removed(OwnerId worker) override;
   void on_reset(const Address& peer, Cause cause) override;
   bool flush() override;
-  Time deadline() const override { return std::min(next_beat_, images_.deadline()); }
+  Time deadline() const override;
   Usage usage() const override;
 
  private:
-  using RequestId = std::pair<OwnerId, wire::Tag>;
-
   // Every member remembers a free for --orphan-time, and tells whoever speaks of that key.
   struct Tombstone {
-    Time until;
     std::set<Address> untold;  // Only on the node that was asked to free it.
+    Beats told = 0;
   };
 
   // A worker's free or listing, which every member is asked about.
@@ -39,6 +42,7 @@ class Datasets final : public Layer, private Reclaimer {
     std::optional<Key> freed;
     wire::Tag number = 0;
     Beats began = 0;
+    Beats last_news = began;
     std::set<Address> awaited;
     std::size_t answers = 0;
     Buffer copies;
@@ -46,7 +50,8 @@ class Datasets final : public Layer, private Reclaimer {
 
   bool reclaim(std::uint64_t bytes, std::uint64_t least) override;
   void evict();
-  bool has_room_for_primary(std::uint64_t room) const;
+  bool is_within_quota(const Need& need) const;
+  bool has_place_for_primary(const Key& key, const Need& need) const;
 
   Dataset& dataset_for(const Key& key);
   Dataset* find_dataset(const Key& key);
@@ -54,34 +59,54 @@ class Datasets final : public Layer, private Reclaimer {
   bool on_status(const Address& from, const wire::In<Status>& status);
   void on_poll(const Address& from, const wire::DatasetPoll& poll);
   void on_keep(const Address& from, const wire::KeepDataset& keep);
+  void on_ask_to_vouch(const Address& from, const wire::AskToVouch& request);
+  void tell_of_broken(const BrokenLinks& links, const Key& key);
+  void tell_the_rest_of_broken_links();
 
   bool on_open(OwnerId worker, const wire::In<wire::OpenDataset>& open);
   bool on_progress(OwnerId worker, const wire::DatasetProgress& progress);
   void wait_for_dataset(Use& use);
   std::optional<Error> objection_to_put(const Use& use) const;
+  void on_withdraw(const RequestId& id);
+  void on_drain(OwnerId worker, const wire::DrainDatasets& request);
   void end_use(std::map<RequestId, Use>::iterator use);
 
+  // These are in frees_and_listings.cc.
+  static Error freed_error();
   Round* start_round(const RequestId& id);
   void free_everywhere(const Key& key);
   void forget(const Key& key);
+  void repeat_free(const Key& key);
   void send_copies(const Address& to, wire::Tag number);
+  void on_copy(const wire::In<wire::DatasetCopy>& copy);
   Round* find_round(wire::Tag number);
   void finish_rounds();
 
   void beat();
+  void visit(const Key& key);
+  void visit_slice();
+  void schedule_all_datasets();
   void advance(const Key& key);
+  void end_put_if_failed(const Key& key, Dataset& dataset);
 
   Site site_;
   std::set<Key> changed_;
+  std::set<Key> awaited_;  // By a call.
+  Schedule schedule_;
+  Ledger ledger_;
   Images images_;
   std::map<Key, Dataset> datasets_;
   std::map<RequestId, Use> uses_;
   std::map<Key, Keeper> keepers_;
   std::map<Key, Tombstone> tombstones_;
+  std::deque<std::pair<Time, Key>> tombstone_ends_;
   std::map<RequestId, Round> rounds_;
+  Drains drains_{site_, datasets_};
   std::set<Address> asked_again_;  // In this beat.
+  BrokenLinks broken_;             // The same. Only the awaited keys have been told.
   wire::Tag next_round_ = 1;
   Time next_beat_ = kNever;
+  Time next_slice_ = Time::min();
   std::uint64_t bytes_to_reclaim_ = 0;
   std::uint64_t read_bytes_ = 0;
   bool was_draining_ = false;

@@ -144,13 +144,18 @@ void Image::set_primary(bool is_primary) {
 
 // An adopted copy that is not a primary leaves the store when the last peer has finished reading
 // it.
-void Image::retire() {
-  is_retired_ = true;
-  AllocationRequest::unlink();
-  if (stage_ == Stage::kFetching) stop_fetching();
+void Image::withdraw() {
   if (own_) images_.directory_.abandon(std::span(&ref_.id.number, 1), images_.site_.now());
   if (fetched_ && !fetched_->is_dropped()) images_.store().make_cache(fetched_->id);
   own_ = fetched_ = {};
+}
+
+void Image::retire() {
+  is_retired_ = is_returning_ = true;
+  images_.returning_bytes_ += room_bytes();
+  AllocationRequest::unlink();
+  if (stage_ == Stage::kFetching) stop_fetching();
+  withdraw();
 }
 
 Images::Images(Site& site, Layer::Seat seat, FileHost& files,
@@ -176,8 +181,10 @@ bool Images::flush() {
   for (Bytes rest = said; const auto message = wire::take_message(rest);) {
     check(site_.core().on_worker_message(owner(), *message), "a node understands its own worker");
   }
-  retired_.remove_if([](const auto& image) { return !image->room_; });
-  for (const auto& image : retired_) remove_if_unread(*image);
+  if (std::exchange(retried_at_, site_.beats()) != site_.beats()) {
+    retired_.splice(retired_.end(), unremoved_);
+  }
+  for (auto next = retired_.begin(); next != retired_.end();) remove_if_unread(next++);
   return !said.empty() || !heard.empty();
 }
 
@@ -202,27 +209,21 @@ void Images::on_reply(wire::Tag tag, const Failure& failure) {
   image.on_got(failure);
 }
 
-void Images::remove_if_unread(Image& image) {
-  if (image.is_being_removed_ || image.room_->adopters > 0 ||
-      image.removal_failed_at_ == site_.beats()) {
+void Images::remove_if_unread(Retired::iterator entry) {
+  const Pin& room = (*entry)->room_;
+  if (!room) {
+    retired_.erase(entry);
     return;
   }
-  image.is_being_removed_ = true;
-  files_.remove(image.room_->own.extent, [this, &image](const Result<>& removed) {
-    image.is_being_removed_ = false;
-    if (removed) {
-      mappings_ -= mappings_of(image.shape_);
-      image.room_ = {};
-    } else {
-      image.removal_failed_at_ = site_.beats();
-    }
+  if (room->adopters > 0) return;
+  being_removed_.splice(being_removed_.end(), retired_, entry);
+  files_.remove(room->own.extent, [this, entry](const Result<>& removed) {
+    Image& image = **entry;
+    if (std::exchange(image.is_returning_, false)) returning_bytes_ -= image.room_bytes();
+    if (!removed) return unremoved_.splice(unremoved_.end(), being_removed_, entry);
+    mappings_ -= mappings_of(image.shape_);
+    being_removed_.erase(entry);
   });
-}
-
-std::uint64_t Images::returning_bytes() const {
-  std::uint64_t bytes = 0;
-  for (const auto& image : retired_) bytes += image->removal_failed_at_ ? 0 : image->room_bytes();
-  return bytes;
 }
 
 }  // namespace plasmid::datasets

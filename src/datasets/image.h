@@ -36,7 +36,8 @@ class FileHost {
   virtual void create(Extent room, const wire::Shape& shape, Done<std::string> done) = 0;
   // Turns the parts into the tree that their manifest describes.
   virtual void install(Extent room, bool add_checksums, Done<Contents> done) = 0;
-  // Hashes an installed image again, and fails if it does not match its ref's `checksum`.
+  // Hashes an installed image again, and fails only if it does not match its ref's `checksum`. The
+  // copy is then dropped, even if it is the last.
   virtual void check(Extent room, std::uint64_t checksum, Done<void> done) = 0;
   // Removes the files, and gives the room the store's own pages again. After a failure it can be
   // tried again.
@@ -86,6 +87,8 @@ class Image final : private AllocationRequest {
   std::uint64_t ask_for_check();
   bool has_passed(std::uint64_t check) const { return checks_passed_ >= check; }
   bool is_damaged() const;
+  // Takes the image's ids out of service. The files stay for the workers that are using them.
+  void withdraw();
   // Only for the store's accounts: an image is pinned for as long as it lasts.
   void set_primary(bool is_primary);
 
@@ -120,8 +123,7 @@ class Image final : private AllocationRequest {
   std::uint64_t checks_passed_ = 0;
   bool has_failed_check_ = false;
   bool is_retired_ = false;
-  bool is_being_removed_ = false;
-  std::optional<Beats> removal_failed_at_;
+  bool is_returning_ = false;  // Its room counts among Images::returning_bytes().
 };
 
 // Makes images, removes them once nobody needs them, and is the worker that owns their objects.
@@ -136,17 +138,19 @@ class Images {
   OwnerId owner() const { return directory_.id(); }
   bool flush();
   Time deadline() const { return directory_.deadline(); }
-  bool is_removing() const { return !retired_.empty(); }
+  bool is_removing() const { return !retired_.empty() || !unremoved_.empty(); }
   // The room that will soon be the store's again.
-  std::uint64_t returning_bytes() const;
+  std::uint64_t returning_bytes() const { return returning_bytes_; }
 
  private:
   friend class Image;
 
+  using Retired = std::list<std::unique_ptr<Image>>;
+
   Store& store() const { return site_.core().store(); }
   void on_message(const wire::Message& message);
   void on_reply(wire::Tag tag, const Failure& failure);
-  void remove_if_unread(Image& image);
+  void remove_if_unread(Retired::iterator entry);
 
   Site& site_;
   FileHost& files_;
@@ -157,7 +161,11 @@ class Images {
   wire::Tag next_tag_ = 1;
   Map<wire::Tag, Image*> fetches_;
   std::size_t mappings_ = 0;
-  std::list<std::unique_ptr<Image>> retired_;
+  std::uint64_t returning_bytes_ = 0;
+  Retired retired_;        // Since the last flush, or still read by a peer.
+  Retired being_removed_;  // By the FileHost.
+  Retired unremoved_;      // After a failure. They are tried again in the next beat.
+  Beats retried_at_ = 0;
 };
 
 }  // namespace plasmid::datasets

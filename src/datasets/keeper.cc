@@ -2,15 +2,17 @@
 
 #include <ranges>
 
+#include "datasets/failed_sources.h"
+
 namespace plasmid::datasets {
 namespace {
 
 using Asks = Status::Asks;
+using Stage = Status::Stage;
 using Step = Advice::Step;
 
 constexpr Beats kCensusLasts = 3;
 constexpr Beats kBetweenCalmPolls = 12;  // A primary reports by itself more often than this.
-constexpr Beats kBetweenRepairTries = 10;
 constexpr std::size_t kSourcesPolled = 3;
 constexpr std::size_t kSuccessorsPolled = 3;
 
@@ -18,14 +20,26 @@ bool wants_source(const Status& status) { return status.asks >= Asks::kSource; }
 
 }  // namespace
 
+// The keys take turns, so that thousands of keepers do not all poll in one beat.
+Keeper::Keeper(Site& site, const Key& key)
+    : site_(site),
+      key_(key),
+      poll_successors_at_(
+          key.is_path() ? kNoBeat : site.beats() + 1 + (hash_value(key) % kBetweenCalmPolls)) {}
+
 bool Keeper::on_status(const Address& from, const wire::In<Status>& status) {
   wire::Shape shape{{status.items.begin(), status.items.end()}, status.unpacked_bytes};
-  const bool is_whole = status.stage == Status::Stage::kWhole;
+  const bool is_whole = status.stage == Stage::kWhole;
   if (is_whole && (!shape.is_sound() || shape.image_size() != status.image.size)) return false;
-  if (is_whole) room_ = shape.room();
-  members_[from] = {static_cast<const Status&>(status), std::move(shape), site_.beats(), {}};
-  // The status may have crossed an order, and is then no sign that the node has failed to obey.
-  if (is_lately_ordered(from)) members_[from].status.is_primary = 1;
+  if (is_whole) need_ = need_of(shape);
+  Member& member = members_[from];
+  if (member.status.stage != Stage::kWaitingForRoom) member.waiting_since = site_.beats();
+  member.status = static_cast<const Status&>(status);
+  member.shape = std::move(shape);
+  member.heard = site_.beats();
+  member.polled.reset();
+  member.told.reset();
+  member.is_told_to_stay = false;
 
   if (!is_whole) {
     std::erase(sources_, from);
@@ -37,51 +51,105 @@ bool Keeper::on_status(const Address& from, const wire::In<Status>& status) {
   return true;
 }
 
+bool Keeper::on_broken(const BrokenLinks& links) {
+  std::set<Address> broken;
+  const auto note_if_broken = [&](const Address& node) {
+    if (links.contains(node)) broken.insert(node);
+  };
+  std::ranges::for_each(std::views::keys(members_), note_if_broken);
+  if (census_) std::ranges::for_each(census_->awaited, note_if_broken);
+  for (const Address& peer : broken) links.at(peer) ? on_refused(peer) : ask_again(peer);
+  return !broken.empty();
+}
+
 void Keeper::on_refused(const Address& peer) {
-  members_.erase(peer);
+  // The refusal is the first sign of trouble with this node, however long the shortage has lasted.
+  if (members_.erase(peer) > 0 && short_since_ && orders_.contains(peer)) {
+    short_since_ = site_.beats();
+  }
   std::erase(sources_, peer);
   if (loader_ == peer) loader_.reset();
-  if (census_) census_->awaited.erase(peer);
+  if (census_ && census_->awaited.erase(peer) > 0) census_->was_refused = true;
 }
 
 void Keeper::ask_again(const Address& peer) {
-  if (is_lately_ordered(peer)) site_.send(peer, wire::KeepDataset{key_, 1});
-  if (members_.contains(peer) || (census_ && census_->awaited.contains(peer))) poll(peer);
+  if (is_lately_ordered(peer)) send_order(peer, is_putting());
+  poll(peer);
 }
 
-bool Keeper::is_lately_ordered(const Address& node) const {
-  const auto order = ordered_.find(node);
-  return order != ordered_.end() && site_.beats() - order->second < kAnswerWithin;
+bool Keeper::is_asked() const {
+  return std::ranges::any_of(std::views::values(members_), [](const Member& member) {
+    return member.status.asks != Asks::kNothing;
+  });
+}
+
+bool Keeper::is_awaited() const {
+  return std::ranges::any_of(std::views::values(members_), [](const Member& member) {
+    const Status& status = member.status;
+    return wants_source(status) && status.role != Role::kPrimary;
+  });
 }
 
 void Keeper::on_beat() {
-  const Beats now = site_.beats();
   if (census_ && census_->is_over) census_.reset();
-  if (census_) std::ranges::for_each(census_->awaited, [&](const Address& node) { poll(node); });
+  if (census_ && census_->began < site_.beats()) {
+    for (const Address& node : census_->awaited) poll(node);
+  }
+  forget_silent_members();
+  const bool are_successors_due = site_.beats() >= poll_successors_at_;
+  if (are_successors_due) poll_successors_at_ = site_.beats() + kBetweenCalmPolls;
+  if (!is_asked()) return;
+  if (are_successors_due) poll_successors();
+  poll_members();
+}
+
+// A primary is first given the time to answer a poll, since this keeper may be behind with its
+// work.
+void Keeper::forget_silent_members() {
+  const Beats now = site_.beats();
   std::erase_if(sources_, [&](const Address& node) { return !is_fresh(members_.at(node)); });
   if (loader_ && !is_fresh(members_.at(*loader_))) loader_.reset();
+  const bool is_polling = is_asked();
   std::erase_if(members_, [&](const auto& entry) {
-    const Member& member = entry.second;
-    return now - member.heard > (member.status.is_primary != 0 ? site_.patience() : kAnswerWithin);
+    const auto& [node, member] = entry;
+    const bool is_primary = member.status.role != Role::kCache;
+    if (now - member.heard <= (is_primary ? site_.patience() : kAnswerWithin)) return false;
+    if (is_primary && is_polling && now - member.polled.value_or(now) < kAskEvery) return false;
+    if (short_since_ && orders_.contains(node))
+      short_since_ = std::max(*short_since_, member.heard);
+    return true;
   });
+}
 
+void Keeper::poll_members() {
+  const Beats now = site_.beats();
   const auto all = std::views::values(members_);
-  if (std::ranges::all_of(all, [](const Member& m) { return m.status.asks == Asks::kNothing; })) {
-    return;
-  }
-  if (!key_.is_path() && now % kBetweenCalmPolls == 0) poll_successors();
   const bool is_sought = std::ranges::any_of(all, wants_source, &Member::status);
   const auto first_sources = sources_ | std::views::take(is_sought ? kSourcesPolled : 0);
-  for (const auto& [node, member] : members_) {
-    const bool is_primary = member.status.is_primary != 0;
-    const bool is_awaited = member.status.stage == Status::Stage::kLoading ||
+  for (auto& [node, member] : members_) {
+    const bool is_primary = is_to_be_primary(node, member);
+    const bool is_awaited = member.status.stage == Stage::kLoading ||
                             (is_primary && is_changing_primaries_) ||
                             std::ranges::count(first_sources, node) > 0;
     const Beats silence = now - member.heard;
-    if ((is_awaited && silence >= kAskEvery) || (is_primary && silence >= kBetweenCalmPolls)) {
+    const bool is_overdue = member.status.role != Role::kCache && silence >= kBetweenCalmPolls;
+    if ((is_awaited && silence >= kAskEvery) || is_overdue) {
+      member.polled = member.polled.value_or(now);
       poll(node);
     }
   }
+}
+
+Beats Keeper::next_beat() const {
+  const Beats soon = site_.beats() + 1;
+  if (census_ || loader_ || is_changing_primaries_) return soon;
+  Beats next = retry_at_ >= soon ? std::min(retry_at_, poll_successors_at_) : poll_successors_at_;
+  for (const Member& member : std::views::values(members_)) {
+    if (wants_source(member.status) || member.status.stage == Stage::kLoading) return soon;
+    const bool is_primary = member.status.role != Role::kCache;
+    next = std::min(next, member.heard + (is_primary ? kBetweenCalmPolls : kAnswerWithin + 1));
+  }
+  return std::max(next, soon);
 }
 
 void Keeper::tell_freed() const {
@@ -97,16 +165,16 @@ void Keeper::poll_successors() {
   const std::vector<Address> all = ranked(key_, site_.members());
   const std::size_t self = std::ranges::find(all, site_.self()) - all.begin();
   for (std::size_t step = 1; step <= kSuccessorsPolled && step < all.size(); ++step) {
-    site_.send(all[(self + step) % all.size()], wire::DatasetPoll{key_});
+    site_.send(all[(self + step) % all.size()], wire::AskIfFreed{key_});
   }
 }
 
-void Keeper::poll(const Address& node) { site_.send(node, wire::DatasetPoll{key_, room_}); }
+void Keeper::poll(const Address& node) { site_.send(node, wire::DatasetPoll{key_, need_}); }
 
 // Starts one if there is none.
 bool Keeper::has_census() {
   if (!census_) {
-    const std::vector<Address> all = site_.members();
+    const std::vector<Address>& all = site_.members();
     census_ = {.began = site_.beats(), .awaited = {all.begin(), all.end()}};
     for (const Address& node : all) poll(node);
   }
@@ -114,6 +182,7 @@ bool Keeper::has_census() {
 }
 
 void Keeper::advance() {
+  std::erase_if(sources_, [&](const Address& node) { return !is_fresh(members_.at(node)); });
   if (census_ && (census_->awaited.empty() || site_.beats() - census_->began >= kCensusLasts)) {
     census_->is_over = true;
   }
@@ -138,7 +207,7 @@ Advice Keeper::advise(const Address& asker, const Member& member) {
   if (!wants_source(member.status)) return advice;
   for (const Address& node : sources_) {
     const Status& source = members_.at(node).status;
-    if (std::ranges::count(member.status.failed, source.image.id) > 0) continue;
+    if (FailedSources(member.status.failed).is_barred(source.image)) continue;
     advice.step = Step::kFetch;
     advice.image = source.image;
     advice.unpacked_bytes = source.unpacked_bytes;
@@ -148,9 +217,10 @@ Advice Keeper::advise(const Address& asker, const Member& member) {
   if (member.status.asks == Asks::kSourceOrLoad) {
     loader_ = asker;
     advice.step = Step::kLoad;
+  } else if (!sources_.empty()) {
+    advice.step = Step::kAllFailed;
   } else {
-    advice.step =
-        has_census() && census_->awaited.empty() ? Step::kNoneExists : Step::kNoneAnswered;
+    advice.step = has_census() && census_->is_complete() ? Step::kNoneExists : Step::kNoneAnswered;
   }
   return advice;
 }
@@ -161,91 +231,6 @@ bool Keeper::is_being_loaded_by_other_than(const Address& asker) const {
            return node != asker && member.status.stage == Status::Stage::kLoading &&
                   is_fresh(member);
          });
-}
-
-void Keeper::count_primaries() {
-  std::size_t all = 0;
-  std::size_t counted = 0;
-  bool is_asked = false;
-  primaries_ = 0;
-  for (const Member& member : std::views::values(members_)) {
-    all += member.status.is_primary != 0 ? 1 : 0;
-    counted += member.counts() ? 1 : 0;
-    primaries_ += member.counts() && member.is_whole() ? 1 : 0;
-    is_asked = is_asked || member.status.asks == Asks::kCount;
-  }
-  is_changing_primaries_ = primaries_ != key_.copies || all != key_.copies;
-  if (counted < key_.copies) {
-    if (is_asked) add_primaries(key_.copies - counted);
-  } else if (primaries_ >= key_.copies) {
-    ordered_.clear();
-    short_since_.reset();
-    stuck_ = {};
-    if (all > key_.copies) demote_surplus();
-  }
-}
-
-// Cached copies are promoted first, since that moves nothing.
-void Keeper::add_primaries(std::size_t count) {
-  const Beats now = site_.beats();
-  if (!short_since_) {
-    short_since_ = now;
-    if (census_ && census_->is_over) census_.reset();  // It is from before the shortage.
-  }
-  if (now < retry_at_ || !has_census()) return;
-  std::vector<Address> able;
-  std::vector<Address> able_to_fetch;
-  std::set<wire::Rack> used;
-  bool are_some_full = false;
-  for (const auto& [node, member] : members_) {
-    if (member.counts()) used.insert(member.status.rack);
-    if (member.status.is_primary != 0 || member.status.is_draining != 0) continue;
-    const bool can = member.status.has_room != 0 && !ordered_.contains(node);
-    if (can) (member.is_whole() ? able : able_to_fetch).push_back(node);
-    are_some_full = are_some_full || !can;
-  }
-  able = ranked(key_, std::move(able));
-  std::ranges::copy(ranked(key_, std::move(able_to_fetch)), std::back_inserter(able));
-  put_new_racks_first(able, std::move(used));
-  for (const Address& node : able | std::views::take(count)) {
-    ordered_[node] = site_.beats();
-    members_.at(node).status.is_primary = 1;
-    site_.send(node, wire::KeepDataset{key_, 1});
-  }
-  if (able.size() >= count || (!census_->awaited.empty() && now - *short_since_ < site_.patience()))
-    return;
-  stuck_ = are_some_full ? ErrorCode::kStoreFull : ErrorCode::kNodeUnreachable;
-  retry_at_ = now + kBetweenRepairTries;
-  ordered_.clear();
-}
-
-// The first node of each rack that is not `used` moves to the front. Knowing of fewer nodes never
-// moves a node further back, which demote_surplus() relies on.
-void Keeper::put_new_racks_first(std::vector<Address>& nodes, std::set<wire::Rack> used) const {
-  auto front = nodes.begin();
-  for (auto node = nodes.begin(); node != nodes.end(); ++node) {
-    if (used.insert(members_.at(*node).status.rack).second) std::rotate(front++, node, node + 1);
-  }
-}
-
-// A primary is demoted only in favour of enough that rank before it, so two keepers with different
-// views cannot demote all of them between them.
-void Keeper::demote_surplus() {
-  std::vector<Address> sound;
-  std::vector<Address> surplus;
-  for (const auto& [node, member] : members_) {
-    if (member.status.is_primary == 0 || !is_fresh(member)) continue;
-    if (member.status.is_draining != 0) surplus.push_back(node);
-    if (member.counts() && member.is_whole()) sound.push_back(node);
-  }
-  if (sound.size() < key_.copies) return;
-  sound = ranked(key_, std::move(sound));
-  put_new_racks_first(sound, {});
-  surplus.insert(surplus.end(), sound.begin() + key_.copies, sound.end());
-  for (const Address& node : surplus) {
-    members_.at(node).status.is_primary = 0;
-    site_.send(node, wire::KeepDataset{key_, 0});
-  }
 }
 
 }  // namespace plasmid::datasets

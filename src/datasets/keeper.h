@@ -4,7 +4,8 @@
 //
 // A keeper has no state that it cannot rebuild. When it knows too little, it takes a *census*: it
 // polls every member. So any node can be a keeper at any moment, and two at once cost no more than
-// a second read of the master copy or a surplus primary.
+// a second read of the master copy or a surplus primary. What a keeper knows may be out of date, so
+// it cannot take a primary away: it only suggests a Handover to the holder.
 #pragma once
 
 #include <map>
@@ -12,19 +13,23 @@
 #include <set>
 #include <vector>
 
+#include "datasets/schedule.h"
 #include "datasets/site.h"
 
 namespace plasmid::datasets {
 
 class Keeper {
  public:
-  Keeper(Site& site, const Key& key) : site_(site), key_(key) {}
+  Keeper(Site& site, const Key& key);
 
   // False if the status is malformed.
   bool on_status(const Address& from, const wire::In<Status>& status);
-  void on_refused(const Address& peer);
-  void ask_again(const Address& peer);
+  void on_decline(const Address& from, bool is_full);
+  // True if any of them matters to this keeper.
+  bool on_broken(const BrokenLinks& links);
+  // It may be called in any beat, and must be by next_beat().
   void on_beat();
+  Beats next_beat() const;
   // Acts on all that it has heard since the last call.
   void advance();
 
@@ -32,37 +37,69 @@ class Keeper {
   void tell_freed() const;
 
   bool is_idle() const { return members_.empty(); }
+  // Whether a worker's call waits for this keeper, on any node.
+  bool is_awaited() const;
 
  private:
   struct Member {
     Status status;
     wire::Shape shape;
     Beats heard = 0;
-    std::optional<Advice> told;  // Since it last asked.
+    std::optional<Beats> polled;     // First, since it was heard.
+    std::optional<Advice> told;      // Since it last asked.
+    bool is_told_to_stay = false;    // The same.
+    Beats waiting_since = 0;         // For room.
+    std::vector<Address> witnesses;  // In the latest ReleaseDataset.
+    Beats released = 0;
 
     bool is_whole() const { return status.stage == Status::Stage::kWhole; }
-    bool counts() const { return status.is_primary != 0 && status.is_draining == 0; }
+  };
+
+  // A KeepDataset. The node may miss it, and is then told again.
+  struct Order {
+    Beats given = 0;
+    std::size_t times = 0;
+    ErrorCode declined{};
+    bool is_passed_over = false;  // It has waited too long for room, though it may yet get some.
   };
 
   struct Census {
     Beats began = 0;
     std::set<Address> awaited;  // Once it is over, these are the members that were silent.
+    bool was_refused = false;   // By a member, which may be dead or briefly behind a firewall.
     bool is_over = false;       // It then serves until the next beat.
+
+    bool is_complete() const { return awaited.empty() && !was_refused; }
   };
 
   bool is_fresh(const Member& member) const { return site_.beats() - member.heard < kAnswerWithin; }
-  bool is_lately_ordered(const Address& node) const;
+  bool is_asked() const;
   bool has_census();
   void poll(const Address& node);
+  void poll_members();
   void poll_successors();
+  void forget_silent_members();
+  void on_refused(const Address& peer);
+  void ask_again(const Address& peer);
 
   Advice advise(const Address& asker, const Member& member);
   bool is_being_loaded_by_other_than(const Address& asker) const;
 
+  // These are in primaries.cc.
+  bool is_putting() const;
+  bool is_lately_ordered(const Address& node) const;
+  bool is_to_be_primary(const Address& node, const Member& member) const;
+  bool counts(const Address& node, const Member& member) const;
+  bool has_waited_for_room(const Member& member) const;
+  void send_order(const Address& node, bool is_provisional);
   void count_primaries();
-  void add_primaries(std::size_t count);
+  void make_final();
+  bool has_census_for_repair();
+  std::vector<Address> find_candidates() const;
+  void add_primaries(std::size_t count, std::size_t waiting_for_room);
+  void give_up_for_now();
   void put_new_racks_first(std::vector<Address>& nodes, std::set<wire::Rack> used) const;
-  void demote_surplus();
+  void release_surplus(std::vector<Address> sound);
 
   Site& site_;
   Key key_;
@@ -72,15 +109,16 @@ class Keeper {
   std::vector<Address> sources_;
   std::optional<Address> loader_;
   std::optional<Census> census_;
-  std::uint64_t room_ = 0;
+  Need need_;
+  Beats poll_successors_at_;
 
   std::uint32_t primaries_ = 0;
   bool is_changing_primaries_ = false;
-  // When each was told to become a primary. One that has failed is not asked again.
-  std::map<Address, Beats> ordered_;
+  std::map<Address, Order> orders_;
   std::optional<Beats> short_since_;
   ErrorCode stuck_{};
   Beats retry_at_ = 0;
+  bool has_booked_census_ = false;  // For retry_at_.
 };
 
 }  // namespace plasmid::datasets

@@ -14,6 +14,21 @@ namespace plasmid::datasets {
 using Key = wire::DatasetKey;
 using Status = wire::DatasetStatus;
 using Advice = wire::DatasetAdvice;
+using Need = wire::DatasetNeed;
+using Role = Status::Role;
+using RequestId = std::pair<OwnerId, wire::Tag>;
+
+// The peers whose links have broken, and for each whether it has refused a dial.
+using BrokenLinks = Map<Address, bool>;
+
+// Puts a node's events in order. No life of a node repeats one of an earlier life.
+using Serial = std::uint64_t;
+
+// What the drains that are under way ask of every Handover.
+struct DrainMarks {
+  Serial hash_after = 0;  // The witnesses' hashes must be later than this.
+  Serial ask_after = 0;   // So must the questions. Zero if no drain is waiting.
+};
 
 // Time is counted in beats that this process has lived through, so a node that was itself frozen
 // blames nobody. A beat here is one tick, and at most half a second. An owner's beat is longer.
@@ -28,9 +43,13 @@ struct Source {
   wire::Shape shape;
 };
 
+inline Need need_of(const wire::Shape& shape) {
+  return {shape.room(), Layout(shape.image_size()).footprint()};
+}
+
 class Site {
  public:
-  explicit Site(Core& core) : core_(core) {}
+  explicit Site(Core& core) : core_(core), serial_(settings().incarnation >> 1) {}
 
   Core& core() const { return core_; }
   const Settings& settings() const { return core_.context().settings; }
@@ -46,12 +65,24 @@ class Site {
   // How long a silence must last to be called a failure. The rest of --timeout is for noticing it.
   Beats patience() const { return settings().timeout * 7 / 10 / beat_length(); }
 
-  std::vector<Address> members() const {
-    std::vector<Address> all = core_.context().roster;
-    all.push_back(self());
-    std::ranges::sort(all);
-    all.erase(std::unique(all.begin(), all.end()), all.end());
-    return all;
+  Serial next_serial() { return ++serial_; }
+  DrainMarks& drain_marks() { return drain_marks_; }
+
+  const std::vector<Address>& members() const {
+    if (!members_.empty() && roster_ == core_.context().roster) return members_;
+    members_ = roster_ = core_.context().roster;
+    members_.push_back(self());
+    std::ranges::sort(members_);
+    members_.erase(std::unique(members_.begin(), members_.end()), members_.end());
+    return members_;
+  }
+  bool is_member(const Address& node) const { return std::ranges::binary_search(members(), node); }
+
+  // The beat in which a census may begin that no call is waiting for. A drain can need thousands,
+  // and each has a message to and from every member.
+  Beats book_census() {
+    booked_polls_ = std::max(booked_polls_, beats_ * kPollsInBeat);
+    return std::exchange(booked_polls_, booked_polls_ + members().size()) / kPollsInBeat;
   }
 
   template <class M, class... Items>
@@ -70,23 +101,38 @@ class Site {
   }
 
  private:
+  static constexpr std::uint64_t kPollsInBeat = 8192;
+
   Core& core_;
   Beats beats_ = 0;
+  Serial serial_;
+  DrainMarks drain_marks_;
+  std::uint64_t booked_polls_ = 0;       // As if kPollsInBeat had been sent in every earlier beat.
+  mutable std::vector<Address> roster_;  // From which members_ was made.
+  mutable std::vector<Address> members_;
 };
 
 // Rendezvous hashing: each key puts the nodes in an order of its own, the same on every node.
-inline std::vector<Address> ranked(const Key& key, std::vector<Address> nodes) {
+inline std::pair<std::uint64_t, Address> rank_of(const Key& key, const Address& node) {
   struct Pair {
     Key key;
     Address node;
   };
-  std::vector<std::pair<std::uint64_t, Address>> scored;
-  scored.reserve(nodes.size());
-  for (const Address& node : nodes)
-    scored.emplace_back(checksum_of(bytes_of(Pair{key, node})), node);
-  std::ranges::sort(scored);
-  std::ranges::copy(std::views::values(scored), nodes.begin());
+  return {checksum_of(bytes_of(Pair{key, node})), node};
+}
+
+inline std::vector<Address> ranked(const Key& key, std::vector<Address> nodes) {
+  std::vector<std::pair<std::uint64_t, Address>> ranks;
+  ranks.reserve(nodes.size());
+  for (const Address& node : nodes) ranks.push_back(rank_of(key, node));
+  std::ranges::sort(ranks);
+  std::ranges::copy(std::views::values(ranks), nodes.begin());
   return nodes;
+}
+
+inline Address first_ranked(const Key& key, const std::vector<Address>& nodes) {
+  const auto rank = [&](const Address& node) { return rank_of(key, node); };
+  return std::ranges::min(std::views::transform(nodes, rank)).second;
 }
 
 }  // namespace plasmid::datasets

@@ -21,6 +21,7 @@ struct DatasetStatus {
 
   enum class Stage : std::uint8_t {
     kAbsent,
+    kWaitingForRoom,
     kLoading,  // It will soon be whole without any other node's help.
     kWhole,
     kFreed,
@@ -32,26 +33,46 @@ struct DatasetStatus {
     kSourceOrLoad,  // The same, from a node that could read the master copy.
   };
 
+  // What the copy is, or will be once it is whole.
+  enum class Role : std::uint8_t {
+    kCache,
+    kProvisional,  // A primary for an unfinished put. It lasts only while the put's node answers.
+    kPutting,      // The primary on the node of an unfinished put.
+    kPrimary,
+  };
+
   DatasetKey key;
   Ref image{};  // If it is whole, the node's own object. Otherwise the one that is being fetched.
   std::uint64_t unpacked_bytes = 0;
-  std::array<ObjectId, 4> failed{};  // The latest images that the node could not fetch.
+  std::array<std::uint32_t, 16> failed{};  // Hashes of the ids of images that it could not fetch.
   Stage stage = Stage::kAbsent;
   Asks asks = Asks::kNothing;
-  std::uint8_t is_primary = 0;  // Or will be, once it is whole.
+  Role role = Role::kCache;
   std::uint8_t is_draining = 0;
-  std::uint8_t has_room = 0;  // For one more primary, of the size that the DatasetPoll gave.
-  std::uint8_t unused = 0;
+  std::uint8_t is_full = 0;     // It has no place for the primary that a DatasetPoll described.
+  std::uint8_t is_leaving = 0;  // It wants a ReleaseDataset, to know whom to ask to vouch.
   Rack rack{};
 
   bool operator==(const DatasetStatus&) const = default;
+};
+
+// What a primary takes of a node.
+struct DatasetNeed {
+  std::uint64_t room = 0;
+  std::uint64_t quota = 0;
 };
 
 // Answered by DatasetStatus.
 struct DatasetPoll {
   static constexpr std::uint32_t kKind = 221;
   DatasetKey key;
-  std::uint64_t room = 0;
+  DatasetNeed need{};
+};
+
+// Answered by a DatasetStatus of kFreed, or not at all.
+struct AskIfFreed {
+  static constexpr std::uint32_t kKind = 233;
+  DatasetKey key;
 };
 
 // A keeper's answer, which it sends again when it changes. Items: the parts of the Shape, for a
@@ -64,6 +85,7 @@ struct DatasetAdvice {
     kWait,
     kFetch,
     kLoad,
+    kAllFailed,     // Some have a copy, but the node has failed to fetch each.
     kNoneAnswered,  // Nobody who answered has a copy, but some members were silent.
     kNoneExists,
   };
@@ -71,7 +93,7 @@ struct DatasetAdvice {
   DatasetKey key;
   Ref image{};
   std::uint64_t unpacked_bytes = 0;
-  std::uint32_t primaries = 0;  // That are whole, on nodes that are not draining.
+  std::uint32_t primaries = 0;  // That are whole and final, on nodes that are not draining.
   Step step = Step::kWait;
   ErrorCode stuck{};  // If there are too few and no member can take another, why not.
   std::array<std::uint8_t, 2> unused{};
@@ -79,11 +101,47 @@ struct DatasetAdvice {
   bool operator==(const DatasetAdvice&) const = default;
 };
 
-// From a keeper: "become a primary", or "your copy is only cache from now on".
+// From a keeper: "become a primary". Answered by DatasetStatus, or by DeclineDataset.
 struct KeepDataset {
   static constexpr std::uint32_t kKind = 223;
   DatasetKey key;
-  std::uint64_t as_primary;
+  DatasetNeed need{};
+  std::uint64_t is_provisional = 0;
+};
+
+// "I cannot become a primary", at once or after trying.
+struct DeclineDataset {
+  static constexpr std::uint32_t kKind = 234;
+  DatasetKey key;
+  std::uint64_t is_full = 0;
+};
+
+// From a keeper: "your copy seems not to be needed". It is only a hint. Items: the nodes that the
+// keeper takes for primaries.
+struct ReleaseDataset {
+  static constexpr std::uint32_t kKind = 235;
+  using Item = Address;
+  DatasetKey key;
+};
+
+struct HandoverQuestion {
+  std::uint64_t handover = 0;  // A witness hashes its copy once for each.
+  std::uint64_t number = 0;
+  std::int64_t asked_ns = 0;  // By the asker's clock.
+};
+
+// "Have you a sound primary, which you are not about to give up?" Answered by Vouch.
+struct AskToVouch {
+  static constexpr std::uint32_t kKind = 236;
+  DatasetKey key;
+  HandoverQuestion question;
+};
+
+struct Vouch {
+  static constexpr std::uint32_t kKind = 237;
+  DatasetKey key;
+  HandoverQuestion question;
+  std::uint64_t is_given;
 };
 
 // Answered by a DatasetStatus of kFreed.
@@ -120,8 +178,9 @@ struct DatasetList {
   Tag tag;
 };
 
-using DatasetPeerKinds = Kinds<DatasetStatus, DatasetPoll, DatasetAdvice, KeepDataset,
-                               ForgetDataset, ListDatasets, DatasetCopy, DatasetList>;
+using DatasetPeerKinds =
+    Kinds<DatasetStatus, DatasetPoll, DatasetAdvice, KeepDataset, ForgetDataset, ListDatasets,
+          DatasetCopy, DatasetList, AskIfFreed, DeclineDataset, ReleaseDataset, AskToVouch, Vouch>;
 
 // Between a worker and its node.
 
@@ -164,7 +223,22 @@ struct FreeDataset {
   DatasetKey key;
 };
 
-using DatasetRequestKinds = Kinds<OpenDataset, DatasetProgress, FreeDataset, ListDatasets>;
+// The put of this tag has raised, so its dataset must go even if the node has called it a success.
+struct WithdrawPut {
+  static constexpr std::uint32_t kKind = 238;
+  Tag tag;
+};
+
+// A drain asks this again and again, under one tag. Answered by Undrained, which counts the copies
+// that are yet to be confirmed elsewhere. Zero is final only if `is_all_else_gone`.
+struct DrainDatasets {
+  static constexpr std::uint32_t kKind = 239;
+  Tag tag;
+  std::uint64_t is_all_else_gone;
+};
+
+using DatasetRequestKinds =
+    Kinds<OpenDataset, DatasetProgress, FreeDataset, ListDatasets, WithdrawPut, DrainDatasets>;
 using DatasetReplyKinds = Kinds<LoadDataset, DatasetOpened, DatasetList>;
 
 }  // namespace plasmid::wire

@@ -287,12 +287,18 @@ class Scene : ClusterScene {
     const auto open =
         machine.opens.extract(std::next(machine.opens.begin(), input_.below(machine.opens.size())));
     if (!has_forged_) check_bytes(machine, open.mapped());
+    if (input_.one_in(4)) machine.say(wire::WithdrawPut{open.key()});
     machine.say(wire::Cancel{open.key()});
   }
 
   void free(Machine& machine) { machine.say(wire::FreeDataset{machine.next_tag++, any_put()}); }
   void list(Machine& machine) { machine.say(wire::ListDatasets{machine.next_tag++}); }
-  void drain(Machine& machine) { machine.say(wire::Drain{machine.next_tag++, input_.below(2)}); }
+
+  void drain(Machine& machine) {
+    constexpr wire::Tag kDrainsTag = 1 << 20;
+    if (input_.one_in(2)) machine.say(wire::Drain{machine.next_tag++, input_.below(2)});
+    machine.say(wire::DrainDatasets{kDrainsTag, input_.below(2)});
+  }
 
   void run(Machine& /*machine*/) {
     for (std::size_t left = 1 + input_.below(12); left > 0 && take_round(); --left) exchange();

@@ -9,12 +9,13 @@ namespace {
 class Keepers : public CoreFixture {
  protected:
   static constexpr Key kKey{.copies = 2};
-  static constexpr Status kHasRoom{.key = kKey, .has_room = 1};
+  static constexpr Status kHasRoom{.key = kKey};
+  static constexpr Status kDraining{.key = kKey, .is_draining = 1};
   static constexpr Status kPrimary{.key = kKey,
                                    .image = {.size = kPage},
                                    .stage = Status::Stage::kWhole,
                                    .asks = Status::Asks::kCount,
-                                   .is_primary = 1};
+                                   .role = Role::kPrimary};
 
   Keepers() { core_.set_roster({node(1), node(2)}); }
 
@@ -32,10 +33,10 @@ class Keepers : public CoreFixture {
     }
   }
 
-  // Node 1 has the only primary, and node 2 alone has room for another.
+  // Node 1 has the only primary, and node 2 alone can take another.
   void order_a_primary() {
     hear_status(1, kPrimary);
-    hear_status(0, {.key = kKey});
+    hear_status(0, kDraining);
     hear_status(2, kHasRoom);
     hear_status(1, kPrimary);
     ASSERT_EQ(take<wire::KeepDataset>(sent_to(2)).size(), 1);
@@ -56,10 +57,11 @@ TEST_F(Keepers, AStatusThatCrossesAnOrderIsNoRefusal) {
 
 TEST_F(Keepers, APutHearsWhenTheOnlyCandidateHasFailed) {
   order_a_primary();
+  keeper_.on_decline(node(2), true);
   pass_beats(kAnswerWithin);
   for (int round = 0; round < 2; ++round) {
     hear_status(2, kHasRoom);
-    hear_status(0, {.key = kKey});
+    hear_status(0, kDraining);
     hear_status(1, kPrimary);
   }
   EXPECT_EQ(last_said_stuck(), ErrorCode::kStoreFull);

@@ -117,9 +117,9 @@ const Table kOfWorkers{
 
 const Table kOfDatasets{
     {220, {168, 8}},  // DatasetStatus
-    {221, {24, 0}},   // DatasetPoll
+    {221, {32, 0}},   // DatasetPoll
     {222, {104, 8}},  // DatasetAdvice
-    {223, {24, 0}},   // KeepDataset
+    {223, {40, 0}},   // KeepDataset
     {224, {16, 0}},   // ForgetDataset
     {225, {8, 0}},    // ListDatasets
     {226, {64, 1}},   // DatasetCopy
@@ -129,6 +129,13 @@ const Table kOfDatasets{
     {230, {24, 0}},   // DatasetProgress
     {231, {8, 1}},    // DatasetOpened
     {232, {24, 0}},   // FreeDataset
+    {233, {16, 0}},   // AskIfFreed
+    {234, {24, 0}},   // DeclineDataset
+    {235, {16, 18}},  // ReleaseDataset
+    {236, {40, 0}},   // AskToVouch
+    {237, {48, 0}},   // Vouch
+    {238, {8, 0}},    // WithdrawPut
+    {239, {16, 0}},   // DrainDatasets
 };
 
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {

@@ -1,0 +1,101 @@
+// The part of Datasets that asks every member at once.
+#include <fmt/core.h>
+
+#include <ranges>
+
+#include "datasets/datasets.h"
+
+namespace plasmid::datasets {
+namespace {
+
+constexpr Beats kBetweenForgets = 10;
+
+}  // namespace
+
+Error Datasets::freed_error() { return {ErrorCode::kObjectFreed, "it was freed"}; }
+
+Datasets::Round* Datasets::start_round(const RequestId& id) {
+  const auto [entry, is_new] = rounds_.try_emplace(id);
+  if (!is_new) return nullptr;
+  const std::vector<Address>& all = site_.members();
+  entry->second = {
+      .number = next_round_++, .began = site_.beats(), .awaited = {all.begin(), all.end()}};
+  return &entry->second;
+}
+
+Datasets::Round* Datasets::find_round(wire::Tag number) {
+  const auto all = std::views::values(rounds_);
+  const auto found = std::ranges::find(all, number, &Round::number);
+  return found == all.end() ? nullptr : &*found;
+}
+
+void Datasets::free_everywhere(const Key& key) {
+  forget(key);
+  Tombstone& tombstone = tombstones_.at(key);
+  tombstone.told = site_.beats();
+  for (const Address& node : site_.members()) {
+    tombstone.untold.insert(node);
+    site_.send(node, wire::ForgetDataset{key});
+  }
+  schedule_.add(key, site_.beats() + kBetweenForgets);
+}
+
+void Datasets::forget(const Key& key) {
+  if (key.is_path()) return;
+  if (tombstones_.try_emplace(key).second) {
+    tombstone_ends_.emplace_back(site_.now() + site_.settings().orphan_time, key);
+  }
+  changed_.insert(key);
+  if (Dataset* dataset = find_dataset(key)) dataset->drop(freed_error());
+  if (auto keeper = keepers_.extract(key)) keeper.mapped().tell_freed();
+}
+
+void Datasets::repeat_free(const Key& key) {
+  const auto found = tombstones_.find(key);
+  if (found == tombstones_.end() || found->second.untold.empty()) return;
+  Tombstone& tombstone = found->second;
+  if (site_.beats() - tombstone.told >= kBetweenForgets) {
+    tombstone.told = site_.beats();
+    for (const Address& node : tombstone.untold) site_.send(node, wire::ForgetDataset{key});
+  }
+  schedule_.add(key, tombstone.told + kBetweenForgets);
+}
+
+void Datasets::send_copies(const Address& to, wire::Tag number) {
+  for (const Dataset& dataset : std::views::values(datasets_)) {
+    if (dataset.is_whole()) dataset.send_copy(to, number);
+  }
+  site_.send(to, wire::DatasetList{number});
+}
+
+// A long list takes a while to arrive, which is not silence.
+void Datasets::on_copy(const wire::In<wire::DatasetCopy>& copy) {
+  Round* round = find_round(copy.tag);
+  if (round == nullptr || round->freed) return;
+  wire::append(round->copies, copy);
+  if (site_.beats() - round->began < site_.patience()) round->last_news = site_.beats();
+}
+
+// A free that only this node knows of would be lost with it, so that is not called a success.
+void Datasets::finish_rounds() {
+  std::erase_if(rounds_, [&](const auto& entry) {
+    const auto& [worker, tag] = entry.first;
+    const Round& round = entry.second;
+    const bool is_alone = round.freed && round.answers <= 1 && !round.awaited.empty();
+    const Beats limit = is_alone ? site_.patience() : kAnswerWithin;
+    if (!round.awaited.empty() && site_.beats() - round.last_news < limit) return false;
+    if (!round.freed) {
+      site_.reply(worker, wire::DatasetList{tag}, round.copies);
+    } else if (is_alone) {
+      site_.reject(worker, tag,
+                   {ErrorCode::kNodeUnreachable,
+                    fmt::format("no other node answers {}, which will go on telling them",
+                                site_.self().to_string())});
+    } else {
+      site_.reply(worker, wire::Done{tag});
+    }
+    return true;
+  });
+}
+
+}  // namespace plasmid::datasets

@@ -1,0 +1,203 @@
+// The half of the Keeper that has primaries made, and suggests which of them can go.
+#include <ranges>
+
+#include "datasets/keeper.h"
+
+namespace plasmid::datasets {
+namespace {
+
+constexpr Beats kBetweenRepairTries = 10;
+constexpr std::size_t kMostOrdersForNode = 8;
+
+}  // namespace
+
+// A put's node is the keeper of its dataset until the put is over.
+bool Keeper::is_putting() const {
+  const auto self = members_.find(site_.self());
+  return self != members_.end() && self->second.status.role == Role::kPutting;
+}
+
+bool Keeper::is_lately_ordered(const Address& node) const {
+  const auto order = orders_.find(node);
+  return order != orders_.end() && order->second.declined == ErrorCode{} &&
+         site_.beats() - order->second.given < kAnswerWithin;
+}
+
+// A status may have crossed an order, and is then no sign that the node has missed the order.
+bool Keeper::is_to_be_primary(const Address& node, const Member& member) const {
+  if (member.status.role == Role::kCache) return is_lately_ordered(node);
+  return member.status.role != Role::kProvisional || is_putting();
+}
+
+// A drain must not leave a dataset to a node on which readers do not look for it.
+bool Keeper::counts(const Address& node, const Member& member) const {
+  return is_to_be_primary(node, member) && member.status.is_draining == 0 &&
+         (!site_.is_draining() || site_.is_member(node));
+}
+
+bool Keeper::has_waited_for_room(const Member& member) const {
+  const Settings& settings = site_.settings();
+  const Beats longest =
+      std::min(settings.full_timeout / 8, settings.timeout / 2) / site_.beat_length();
+  return member.status.stage == Status::Stage::kWaitingForRoom &&
+         site_.beats() - member.waiting_since >= std::max(longest, kAskEvery);
+}
+
+void Keeper::send_order(const Address& node, bool is_provisional) {
+  site_.send(node, wire::KeepDataset{key_, need_, is_provisional ? 1U : 0U});
+}
+
+void Keeper::on_decline(const Address& from, bool is_full) {
+  const auto order = orders_.find(from);
+  if (order == orders_.end()) return;
+  order->second.declined = is_full ? ErrorCode::kStoreFull : ErrorCode::kNodeUnreachable;
+  if (!has_booked_census_) retry_at_ = 0;
+}
+
+// Only a node's own word makes it one of `primaries_`, which a put waits for.
+void Keeper::count_primaries() {
+  std::size_t counted = 0;
+  std::size_t waiting_for_room = 0;
+  std::size_t whole = 0;
+  std::vector<Address> sound;
+  bool is_count_asked = false;
+  bool has_surplus = false;
+  for (const auto& [node, member] : members_) {
+    const Status& status = member.status;
+    is_count_asked = is_count_asked || status.asks == Status::Asks::kCount;
+    if (!counts(node, member)) {
+      has_surplus = has_surplus || status.is_leaving != 0 || is_to_be_primary(node, member);
+    } else if (has_waited_for_room(member)) {
+      ++waiting_for_room;
+      orders_[node].is_passed_over = true;
+    } else {
+      ++counted;
+      if (!member.is_whole() || status.role == Role::kCache) continue;
+      ++whole;
+      if (status.role != Role::kProvisional) sound.push_back(node);
+    }
+  }
+  primaries_ = static_cast<std::uint32_t>(sound.size());
+  is_changing_primaries_ =
+      has_surplus || primaries_ != key_.copies || counted + waiting_for_room != key_.copies;
+  if (counted < key_.copies) {
+    if (is_count_asked) add_primaries(key_.copies - counted, waiting_for_room);
+    // Nothing is about to happen while it waits for its next try.
+    if (retry_at_ > site_.beats() + 1 && counted == whole) is_changing_primaries_ = false;
+  } else if (primaries_ >= key_.copies) {
+    orders_.clear();
+    short_since_.reset();
+    stuck_ = {};
+    if (is_changing_primaries_) release_surplus(std::move(sound));
+  } else if (whole >= key_.copies) {
+    make_final();
+  }
+}
+
+// Until now, the death of the put's node would have left nothing behind.
+void Keeper::make_final() {
+  for (auto& [node, member] : members_) {
+    if (member.status.role != Role::kProvisional || !member.is_whole()) continue;
+    if (!std::exchange(member.is_told_to_stay, true)) send_order(node, false);
+  }
+}
+
+bool Keeper::has_census_for_repair() {
+  if (!short_since_) {
+    short_since_ = site_.beats();
+    if (census_ && census_->is_over) census_.reset();  // It is from before the shortage.
+  }
+  if (site_.beats() < retry_at_) return false;
+  if (!census_ && !is_putting() && !std::exchange(has_booked_census_, false)) {
+    retry_at_ = site_.book_census();
+    has_booked_census_ = site_.beats() < retry_at_;
+    if (has_booked_census_) return false;
+  }
+  return has_census();
+}
+
+// Cached copies come first, since promoting one moves nothing. Nodes that have missed an order come
+// last.
+std::vector<Address> Keeper::find_candidates() const {
+  std::vector<Address> able;
+  std::set<wire::Rack> used;
+  const auto times_ordered = [&](const Address& node) -> std::size_t {
+    const auto order = orders_.find(node);
+    if (order == orders_.end()) return 0;
+    return order->second.declined == ErrorCode{} ? order->second.times : kMostOrdersForNode;
+  };
+  for (const auto& [node, member] : members_) {
+    const Status& status = member.status;
+    if (counts(node, member) && !has_waited_for_room(member)) used.insert(status.rack);
+    if (!is_to_be_primary(node, member) && status.is_draining == 0 && status.is_full == 0 &&
+        site_.is_member(node) && times_ordered(node) < kMostOrdersForNode) {
+      able.push_back(node);
+    }
+  }
+  able = ranked(key_, std::move(able));
+  std::ranges::stable_sort(able, {}, [&](const Address& node) {
+    return std::pair(times_ordered(node), !members_.at(node).is_whole());
+  });
+  put_new_racks_first(able, std::move(used));
+  return able;
+}
+
+// As many more nodes are tried as have been passed over for want of room. So a cluster in which
+// none has any costs little more than one --full-timeout.
+void Keeper::add_primaries(std::size_t count, std::size_t waiting_for_room) {
+  if (!has_census_for_repair()) return;
+  const std::vector<Address> able = find_candidates();
+  const auto passed_over = static_cast<std::size_t>(
+      std::ranges::count_if(std::views::values(orders_), &Order::is_passed_over));
+  for (const Address& node : able | std::views::take(std::max(count, passed_over))) {
+    Order& order = orders_[node];
+    order.given = site_.beats();
+    ++order.times;
+    send_order(node, is_putting());
+  }
+  if (able.size() >= count) return;
+  if (able.size() + waiting_for_room >= count) {
+    retry_at_ = site_.beats() + kAnswerWithin;
+  } else if (census_->is_complete() || site_.beats() - *short_since_ >= site_.patience()) {
+    give_up_for_now();
+  }
+}
+
+void Keeper::give_up_for_now() {
+  const auto is_full = [](const Member& member) {
+    return member.status.is_full != 0 && member.status.is_draining == 0;
+  };
+  const auto was_full = [](const Order& order) { return order.declined == ErrorCode::kStoreFull; };
+  const bool are_some_full = std::ranges::any_of(std::views::values(members_), is_full) ||
+                             std::ranges::any_of(std::views::values(orders_), was_full);
+  stuck_ = are_some_full ? ErrorCode::kStoreFull : ErrorCode::kNodeUnreachable;
+  retry_at_ = site_.beats() + kBetweenRepairTries;
+  orders_.clear();
+}
+
+// The first node of each rack that is not `used` moves to the front.
+void Keeper::put_new_racks_first(std::vector<Address>& nodes, std::set<wire::Rack> used) const {
+  auto front = nodes.begin();
+  for (auto node = nodes.begin(); node != nodes.end(); ++node) {
+    if (used.insert(members_.at(*node).status.rack).second) std::rotate(front++, node, node + 1);
+  }
+}
+
+// Keepers that know of the same primaries choose the same ones to stay.
+void Keeper::release_surplus(std::vector<Address> sound) {
+  std::erase_if(sound, [&](const Address& node) { return !is_fresh(members_.at(node)); });
+  if (sound.size() < key_.copies) return;
+  sound = ranked(key_, std::move(sound));
+  put_new_racks_first(sound, {});
+  sound.resize(key_.copies);
+  for (auto& [node, member] : members_) {
+    const bool is_concerned = member.status.role != Role::kCache || member.status.is_leaving != 0;
+    if (!is_concerned || !is_fresh(member) || std::ranges::count(sound, node) > 0) continue;
+    if (member.witnesses == sound && site_.beats() - member.released < kAskEvery) continue;
+    member.witnesses = sound;
+    member.released = site_.beats();
+    site_.send(node, wire::ReleaseDataset{key_}, sound);
+  }
+}
+
+}  // namespace plasmid::datasets

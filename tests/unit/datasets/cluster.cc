@@ -1,0 +1,299 @@
+#include "unit/datasets/cluster.h"
+
+#include "wire/repair_messages.h"
+
+namespace plasmid::datasets {
+namespace {
+
+constexpr int kOnlooker = 9999;
+
+int number_of(const Address& address) { return address.port - node(0).port; }
+
+}  // namespace
+
+void FakeFiles::create(Extent room, const wire::Shape& shape, Done<std::string> done) {
+  sizes_[room.offset] = shape.image_size();
+  jobs_.emplace_back([=, this] {
+    std::ranges::fill(room.of(memory_), std::byte{});
+    done(std::to_string(room.offset));
+  });
+}
+
+void FakeFiles::install(Extent room, bool with_checksums, Done<Contents> done) {
+  jobs_.emplace_back([=, this] {
+    const std::uint64_t size = sizes_.at(room.offset);
+    done(Contents{.checksum = with_checksums ? add_checksums(room.of(memory_), size) : 0});
+  });
+}
+
+void FakeFiles::check(Extent room, std::uint64_t checksum, Done<void> done) {
+  jobs_.emplace_back([=, this] {
+    const Layout layout(sizes_.at(room.offset));
+    const auto damage = layout.find_damage(room.of(memory_), checksum, 0, layout.data_blocks());
+    done(damage ? fail(ErrorCode::kObjectCorrupt, "damaged") : Result<>());
+  });
+}
+
+void FakeFiles::remove(Extent room, Done<void> done) {
+  jobs_.emplace_back([=, this] {
+    sizes_.erase(room.offset);
+    done({});
+  });
+}
+
+bool FakeFiles::finish_jobs() {
+  const auto jobs = std::exchange(jobs_, {});
+  for (const auto& job : jobs) job();
+  return !jobs.empty();
+}
+
+void FakeFiles::damage() {
+  for (const auto& [offset, size] : sizes_) memory_[offset] = std::byte{1};
+}
+
+TestNode::TestNode(Cluster& cluster, const Settings& settings, std::uint64_t store_bytes)
+    : cluster_(cluster), memory_(store_bytes), core_(settings, memory_, *this, *this) {
+  core_.set_time(cluster.now());
+}
+
+wire::Tag TestNode::load(const Key& key, std::uint64_t size) {
+  say(wire::OpenDataset{next_tag_, key}, Items<wire::OpenDataset>{size});
+  return next_tag_++;
+}
+
+wire::Tag TestNode::open(const Key& key) {
+  say(wire::OpenDataset{next_tag_, key});
+  return next_tag_++;
+}
+
+std::optional<ErrorCode> TestNode::outcome(wire::Tag tag) const {
+  return outcomes_.contains(tag) ? std::optional(outcomes_.at(tag)) : std::nullopt;
+}
+
+bool TestNode::poll_drain(bool is_all_else_gone) {
+  if (drain_tag_ == 0) drain_tag_ = next_tag_++;
+  replies_.clear();
+  say(wire::DrainDatasets{drain_tag_, is_all_else_gone ? 1U : 0U});
+  const auto answers = take<wire::Undrained>(replies_);
+  const bool is_done = is_all_else_gone && !answers.empty() && answers.back().objects == 0;
+  if (is_done) drain_tag_ = 0;
+  return is_done;
+}
+
+Status TestNode::status(const Key& key) {
+  layer_.on_peer_message(node(kOnlooker), first_in(encoded(wire::DatasetPoll{key})));
+  return take<Status>(unsorted_.at(link_to(kOnlooker, false))).back();
+}
+
+bool TestNode::has_primary(const Key& key) {
+  const Status said = status(key);
+  return said.stage == Status::Stage::kWhole && said.role == Role::kPrimary;
+}
+
+PeerId TestNode::link_to(int number, bool is_for_probes) {
+  const PeerId peer = core_.transfer().peers().id_of(node(number));
+  return is_for_probes ? probe_link_to(peer) : peer;
+}
+
+int TestNode::number_at(PeerId link) const {
+  return number_of(const_cast<Core&>(core_).transfer().peers().address(link));
+}
+
+Channel& TestNode::channel(PeerId link) {
+  return channels_.try_emplace(link, core_, link, memory_).first->second;
+}
+
+void TestNode::send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) {
+  sort_messages(peer);
+  channel(peer).writer().add_piece(piece, offset);
+}
+
+void TestNode::disconnect(PeerId link) {
+  unsorted_[link].clear();
+  channels_.erase(link);
+  hung_up_.push_back(link);
+}
+
+void TestNode::on_reset(PeerId link, Cause cause) {
+  unsorted_[link].clear();
+  channels_.erase(link);
+  core_.on_reset(link, cause);
+}
+
+void TestNode::sort_messages(PeerId link) {
+  const Buffer all = std::exchange(unsorted_[link], {});
+  for (Bytes rest = all; !rest.empty();) {
+    const Bytes start = rest;
+    const wire::Message message = wire::take_message(rest).value();
+    const Bytes bytes = start.first(start.size() - rest.size());
+    if (cluster_.should_hold && wire::DatasetPeerKinds::include(message)) {
+      Letter letter{number_at(kSelf), number_at(link), {bytes.begin(), bytes.end()}};
+      if (cluster_.should_hold(letter)) {
+        cluster_.held.push_back(std::move(letter));
+        continue;
+      }
+    }
+    if (number_at(link) < cluster_.size()) extend(channel(link).writer().messages(), bytes);
+  }
+}
+
+bool TestNode::send(PeerId link) {
+  TestNode* to = cluster_.find(number_at(link));
+  if (to != nullptr && to->is_paused) return false;
+  bool any = false;
+  while (channels_.contains(link)) {
+    wire::FrameWriter& writer = channel(link).writer();
+    const auto unsent = writer.unsent();
+    if (unsent.empty()) break;
+    if (to == nullptr) {
+      on_reset(link, Cause::kRefused);
+      return true;
+    }
+    const Bytes next =
+        unsent.head.empty() ? unsent.payload.front().of(Bytes(memory_)) : unsent.head;
+    Buffer bytes(next.begin(), next.end());
+    if (unsent.head.empty() && to->has_bad_network_card) bytes.front() ^= std::byte{1};
+    writer.mark_sent(bytes.size());
+    to->receive(to->link_to(number_at(kSelf), is_probe_link(link)), bytes);
+    any = true;
+  }
+  return any;
+}
+
+void TestNode::receive(PeerId link, Bytes bytes) {
+  static Buffer scratch(16 * kKiB);
+  core_.set_time(cluster_.now());
+  while (!bytes.empty()) {
+    Channel::SocketRead read(channel(link), scratch);
+    const std::size_t count = std::min(bytes.size(), read.places().front().size());
+    std::copy_n(bytes.data(), count, read.places().front().data());
+    bytes = bytes.subspan(count);
+    read.mark_filled(count);
+    ASSERT_TRUE(channel(link).report(read));
+  }
+}
+
+bool TestNode::read_replies() {
+  const Buffer all = std::exchange(replies_, {});
+  for (Bytes rest = all; const auto message = wire::take_message(rest);) {
+    if (const auto order = message->as<wire::LoadDataset>()) loaders_.push_back(order->tag);
+    if (const auto opened = message->as<wire::DatasetOpened>()) outcomes_[opened->tag] = {};
+    if (const auto rejected = message->as<wire::Rejected>()) {
+      outcomes_[rejected->tag] = static_cast<ErrorCode>(rejected->code);
+    }
+  }
+  if (are_loaders_slow || loaders_.empty()) return false;
+  for (const wire::Tag tag : take_loaders()) say(wire::DatasetProgress{tag, 0, 1});
+  return true;
+}
+
+bool TestNode::run(Time now) {
+  core_.set_time(now);
+  core_.flush();
+  bool any = files_.finish_jobs();
+  any = read_replies() || any;
+  for (const PeerId link : std::exchange(hung_up_, {})) {
+    TestNode* peer = cluster_.find(number_at(link));
+    if (peer == nullptr) continue;
+    unsorted_[link].clear();
+    channels_.erase(link);
+    peer->on_reset(peer->link_to(number_at(kSelf), is_probe_link(link)), Cause::kReset);
+    any = true;
+  }
+  for (const PeerId link : std::views::keys(unsorted_)) sort_messages(link);
+  const auto all = std::views::keys(channels_);
+  for (const PeerId link : std::vector(all.begin(), all.end())) any = send(link) || any;
+  return any;
+}
+
+Cluster::Cluster(int nodes, const Options& options) : options_(options), nodes_(nodes) {
+  for (int number = 0; number < nodes; ++number) restart(number);
+}
+
+void Cluster::kill(int number) {
+  if (!std::exchange(nodes_.at(number), nullptr)) return;
+  for (const auto& other : nodes_) {
+    if (!other) continue;
+    for (const bool is_for_probes : {false, true}) {
+      other->on_reset(other->link_to(number, is_for_probes), Cause::kReset);
+    }
+  }
+}
+
+void Cluster::restart(int number) {
+  kill(number);
+  Settings settings{.self = node(number),
+                    .incarnation = ++lives_ << 40U,
+                    .inflight_bytes = 8 * kMiB,
+                    .timeout = kTimeout,
+                    .full_timeout = kFullTimeout,
+                    .orphan_time = 1000 * kTimeout,
+                    .quota_bytes = options_.quota_bytes};
+  for (int member = 0; member < size() + options_.silent_members; ++member) {
+    settings.roster.push_back(node(member));
+  }
+  nodes_[number] = std::make_unique<TestNode>(*this, settings, options_.store_bytes);
+}
+
+// A node that is refused dials again at once, so a cluster with a dead node need never fall silent.
+void Cluster::settle() {
+  constexpr int kMostRounds = 50;
+  bool any = true;
+  for (int round = 0; any && round < kMostRounds; ++round) {
+    any = false;
+    for (const auto& each : nodes_) any = (each && !each->is_paused && each->run(now_)) || any;
+  }
+}
+
+bool Cluster::pass_until(Duration limit, const std::function<bool()>& is_met) {
+  for (const Time end = now_ + limit;; now_ += kBeat / 4) {
+    settle();
+    if (is_met()) return true;
+    if (now_ >= end) return false;
+  }
+}
+
+void Cluster::pass(Duration time) {
+  pass_until(time, [] { return false; });
+}
+
+std::optional<ErrorCode> Cluster::finish(int number, wire::Tag tag, Duration limit) {
+  TestNode& caller = (*this)[number];
+  pass_until(limit, [&] { return caller.outcome(tag).has_value(); });
+  caller.say(wire::Cancel{tag});
+  settle();
+  return caller.outcome(tag);
+}
+
+std::optional<ErrorCode> Cluster::put(int number, const Key& key, std::uint64_t size) {
+  return finish(number, (*this)[number].load(key, size));
+}
+
+std::optional<ErrorCode> Cluster::read(int number, const Key& key) {
+  return finish(number, (*this)[number].open(key));
+}
+
+bool Cluster::drain(int number, Duration limit) {
+  (*this)[number].set_draining(true);
+  return pass_until(limit, [&] { return (*this)[number].poll_drain(); });
+}
+
+int Cluster::primaries(const Key& key) {
+  return static_cast<int>(std::ranges::count_if(
+      nodes_, [&](const auto& each) { return each && each->has_primary(key); }));
+}
+
+void Cluster::deliver(const Letter& letter) {
+  TestNode* to = find(letter.to);
+  if (to == nullptr) return;
+  to->core_.set_time(now_);
+  EXPECT_TRUE(to->core_.on_peer_message(to->link_to(letter.from, false), first_in(letter.bytes)));
+}
+
+void Cluster::release() {
+  should_hold = nullptr;
+  for (const Letter& letter : std::exchange(held, {})) deliver(letter);
+  settle();
+}
+
+}  // namespace plasmid::datasets

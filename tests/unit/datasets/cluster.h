@@ -1,0 +1,180 @@
+// Several real nodes with datasets, on a simulated clock. A test can hold back any message about
+// datasets and deliver it later in any order, and can pause, kill and restart nodes.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "core/channel.h"
+#include "datasets/datasets.h"
+#include "unit/support.h"
+
+namespace plasmid::datasets {
+
+// Its jobs end when the node next runs. The name of a directory is the offset of its room.
+class FakeFiles final : public FileHost {
+ public:
+  explicit FakeFiles(MutableBytes memory) : memory_(memory) {}
+
+  void create(Extent room, const wire::Shape& shape, Done<std::string> done) override;
+  void install(Extent room, bool with_checksums, Done<Contents> done) override;
+  void check(Extent room, std::uint64_t checksum, Done<void> done) override;
+  void remove(Extent room, Done<void> done) override;
+
+  bool finish_jobs();
+  // Changes a byte of every image.
+  void damage();
+
+ private:
+  MutableBytes memory_;
+  std::map<std::uint64_t, std::uint64_t> sizes_;
+  std::vector<std::function<void()>> jobs_;
+};
+
+struct Letter {
+  int from = 0;
+  int to = 0;
+  Buffer bytes;
+
+  template <class M>
+  bool is() const {
+    return first_in(bytes).kind == M::kKind;
+  }
+};
+
+class Cluster;
+
+class TestNode final : private Links, private WorkerLinks {
+ public:
+  TestNode(Cluster& cluster, const Settings& settings, std::uint64_t store_bytes);
+
+  // These give the request's tag. A path's key makes an open, and any other a put.
+  wire::Tag load(const Key& key, std::uint64_t size);
+  wire::Tag open(const Key& key);
+  // Empty while the request waits, and ErrorCode{} for a success.
+  std::optional<ErrorCode> outcome(wire::Tag tag) const;
+  // The requests that have been told to load. They finish at once unless `are_loaders_slow`.
+  std::vector<wire::Tag> take_loaders() { return std::exchange(loaders_, {}); }
+
+  template <class... Message>
+  void say(const Message&... message) {
+    EXPECT_TRUE(core_.on_worker_message(worker_, first_in(encoded(message...))));
+  }
+
+  void set_draining(bool is_draining) { say(wire::Drain{next_tag_++, is_draining ? 1U : 0U}); }
+  // As a drain's call does. True once it has succeeded.
+  bool poll_drain(bool is_all_else_gone = true);
+  // Keeps the rest of the store from datasets, as views would.
+  void fill() {
+    filling_ = core_.store().pin_or_add(ref_of(1, core_.store().obtainable() * 9 / 10));
+  }
+
+  Status status(const Key& key);
+  bool has_primary(const Key& key);
+  Layer::Usage usage() const { return layer_.usage(); }
+  FakeFiles& files() { return files_; }
+  Core& core() { return core_; }
+
+  bool is_paused = false;
+  bool are_loaders_slow = false;
+  bool has_bad_network_card = false;  // It damages all the payload that it receives.
+
+ private:
+  friend class Cluster;
+
+  Buffer& outbox(PeerId link) override { return unsorted_[link]; }
+  Buffer& outbox(OwnerId /*worker*/) override { return replies_; }
+  void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) override;
+  void disconnect(PeerId link) override;
+
+  bool run(Time now);
+  bool read_replies();
+  void sort_messages(PeerId link);
+  bool send(PeerId link);
+  void receive(PeerId link, Bytes bytes);
+  void on_reset(PeerId link, Cause cause);
+  Channel& channel(PeerId link);
+  PeerId link_to(int number, bool is_for_probes);
+  int number_at(PeerId link) const;
+
+  Cluster& cluster_;
+  Buffer memory_;
+  Buffer replies_;
+  std::map<PeerId, Buffer> unsorted_;
+  std::map<PeerId, Channel> channels_;
+  std::vector<PeerId> hung_up_;
+  Core core_;
+  FakeFiles files_{memory_};
+  Datasets layer_{core_, files_};
+  OwnerId worker_ = core_.add_worker();
+  Pin filling_;
+  wire::Tag next_tag_ = 1;
+  wire::Tag drain_tag_ = 0;
+  std::map<wire::Tag, ErrorCode> outcomes_;
+  std::vector<wire::Tag> loaders_;
+};
+
+class Cluster {
+ public:
+  static constexpr Duration kBeat = kTimeout / 20;
+  static constexpr Duration kFullTimeout = 6 * kTimeout;
+
+  struct Options {
+    std::uint64_t store_bytes = kMiB;
+    std::uint64_t quota_bytes = 0;
+    int silent_members = 0;  // In --peers, beyond the real nodes.
+  };
+
+  explicit Cluster(int nodes) : Cluster(nodes, {}) {}
+  Cluster(int nodes, const Options& options);
+
+  TestNode& operator[](int number) { return *nodes_.at(number); }
+  int size() const { return static_cast<int>(nodes_.size()); }
+  Time now() const { return now_; }
+
+  // Until nothing more happens without time passing.
+  void settle();
+  void pass(Duration time);
+  // False if it is not met within `limit`.
+  bool pass_until(Duration limit, const std::function<bool()>& is_met);
+
+  // These two wait for the outcome, and close the dataset again.
+  std::optional<ErrorCode> put(int number, const Key& key, std::uint64_t size = 8 * kKiB);
+  std::optional<ErrorCode> read(int number, const Key& key);
+  std::optional<ErrorCode> finish(int number, wire::Tag tag, Duration limit = 4 * kTimeout);
+  // Starts or goes on with a drain. True if it succeeds within `limit`.
+  bool drain(int number, Duration limit = 4 * kTimeout);
+  int primaries(const Key& key);
+
+  void kill(int number);
+  void restart(int number);
+
+  // From now on, the messages about datasets for which this is true go to `held`.
+  std::function<bool(const Letter&)> should_hold;
+  std::vector<Letter> held;
+  void deliver(const Letter& letter);
+  // Stops holding, and delivers what was held.
+  void release();
+
+ private:
+  friend class TestNode;
+
+  TestNode* find(int number) { return number < size() ? nodes_[number].get() : nullptr; }
+
+  Options options_;
+  Time now_{std::chrono::hours(1)};
+  std::uint64_t lives_ = 0;
+  std::vector<std::unique_ptr<TestNode>> nodes_;
+};
+
+// The same on every run. `number` decides the ranking of the nodes.
+inline Key key_of(std::uint8_t copies, std::uint32_t number = 0) {
+  Key key{copies};
+  std::memcpy(key.digest.data(), &number, sizeof number);
+  return key;
+}
+
+inline constexpr std::optional<ErrorCode> kSuccess = ErrorCode{};
+
+}  // namespace plasmid::datasets

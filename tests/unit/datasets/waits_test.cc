@@ -1,0 +1,130 @@
+// Every wait for a dataset ends, and no round of a node's loop grows with its datasets.
+#include "unit/datasets/cluster.h"
+
+namespace plasmid::datasets {
+namespace {
+
+const Key kName = key_of(1);
+const Key kPath = key_of(0);
+constexpr std::uint64_t kSize = 8 * kKiB;
+
+TEST(DatasetWaits, AHolderThatFailedIsTriedAgainThoughOpensOverlap) {
+  Cluster cluster(2, {.silent_members = 1});
+  ASSERT_EQ(cluster.put(0, kName), kSuccess);
+  cluster[1].has_bad_network_card = true;
+  for (int opens = 0; opens < 8; ++opens) {
+    cluster[1].open(kName);
+    cluster.pass(kTimeout / 4);
+  }
+  cluster[1].has_bad_network_card = false;
+  EXPECT_EQ(cluster.read(1, kName), kSuccess);
+}
+
+TEST(DatasetWaits, AnOpenEndsHoweverManyHoldersFail) {
+  for (const int holders : {1, 5, 20}) {
+    Cluster cluster(holders + 1);
+    ASSERT_EQ(cluster.put(1, kName), kSuccess);
+    for (int number = 1; number <= holders; ++number) {
+      ASSERT_EQ(cluster.read(number, kName), kSuccess);
+      ASSERT_EQ(cluster.put(number, kPath), kSuccess);
+    }
+    cluster[0].has_bad_network_card = true;
+    EXPECT_EQ(cluster.finish(0, cluster[0].open(kName), 10 * kTimeout), ErrorCode::kObjectCorrupt);
+    EXPECT_EQ(cluster.finish(0, cluster[0].load(kPath, kSize), 10 * kTimeout), kSuccess);
+  }
+}
+
+TEST(DatasetWaits, APutEndsIfNoOtherNodeCanFetchIt) {
+  Cluster cluster(2);
+  cluster[1].has_bad_network_card = true;
+  EXPECT_EQ(cluster.put(0, key_of(2)), ErrorCode::kNodeUnreachable);
+}
+
+TEST(DatasetWaits, ADamagedCopyThatIsInUseHoldsUpNoOpen) {
+  Cluster cluster(3);
+  ASSERT_EQ(cluster.put(0, kName), kSuccess);
+  cluster[1].open(kName);
+  cluster.settle();
+  cluster[1].files().damage();
+  cluster[0].is_paused = true;
+  ASSERT_NE(cluster.read(2, kName), kSuccess);
+  cluster[0].is_paused = false;
+  ASSERT_EQ(cluster[1].usage().count, 0);
+  EXPECT_EQ(cluster.finish(1, cluster[1].open(kName), kTimeout / 2), kSuccess);
+}
+
+TEST(DatasetWaits, LoadersThatAllMeetTheSamePauseDoNotUnseatEachOtherForEver) {
+  constexpr Duration kPause = 5 * kTimeout;
+  Cluster cluster(1);
+  TestNode& only = cluster[0];
+  only.are_loaders_slow = true;
+  const std::array tags{only.load(kPath, kSize), only.load(kPath, kSize), only.load(kPath, kSize)};
+  std::map<wire::Tag, Time> ends;
+  EXPECT_TRUE(cluster.pass_until(3 * kPause, [&] {
+    for (const wire::Tag tag : only.take_loaders()) ends[tag] = cluster.now() + kPause;
+    std::erase_if(ends, [&](const auto& load) {
+      if (load.second <= cluster.now()) only.say(wire::DatasetProgress{load.first, 0, 1});
+      return load.second <= cluster.now();
+    });
+    return std::ranges::all_of(tags, [&](wire::Tag tag) { return only.outcome(tag) == kSuccess; });
+  }));
+}
+
+TEST(DatasetWaits, OneRefusedDialIsNoProofThatADatasetIsLost) {
+  Cluster cluster(2);
+  ASSERT_EQ(cluster.put(0, kName), kSuccess);
+  cluster.should_hold = [](const Letter&) { return true; };
+  const wire::Tag open = cluster[1].open(kName);
+  cluster.pass_until(kTimeout / 3, [&] {
+    cluster[1].core().on_reset(cluster[1].core().transfer().peers().id_of(node(0)),
+                               Cause::kRefused);
+    return false;
+  });
+  cluster.should_hold = nullptr;
+  EXPECT_EQ(cluster.finish(1, open), kSuccess);
+}
+
+// The work of a round shows in the messages that it sends.
+class ManyDatasets : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kCount = 3000;
+
+  void put_all(Cluster& cluster) {
+    for (std::uint32_t number = 0; number < kCount; ++number) cluster[0].load(key_of(1, number), 1);
+    cluster.settle();
+    ASSERT_EQ(cluster[0].usage().primaries, kCount);
+    cluster.should_hold = [this, &cluster](const Letter& letter) {
+      if (letter.from == 0 && letter.to >= cluster.size()) ++unanswered_[cluster.now()];
+      return false;
+    };
+  }
+
+  std::size_t most_at_once() const { return std::ranges::max(std::views::values(unanswered_)); }
+
+  std::map<Time, std::size_t> unanswered_;
+};
+
+TEST_F(ManyDatasets, AreLookedAfterInSlices) {
+  Cluster cluster(1, {.store_bytes = 16 * kMiB, .silent_members = 1});
+  put_all(cluster);
+  cluster.pass(kTimeout);
+  EXPECT_LT(most_at_once(), kCount / 4);
+}
+
+TEST_F(ManyDatasets, DoNotAllTakeACensusAtOnceInADrain) {
+  constexpr int kMembers = 600;
+  Cluster cluster(1, {.store_bytes = 16 * kMiB, .silent_members = kMembers});
+  put_all(cluster);
+  cluster.drain(0, kTimeout / 4);
+  EXPECT_LT(most_at_once(), kCount * kMembers / 50);
+}
+
+TEST_F(ManyDatasets, AreAllDrained) {
+  Cluster cluster(3, {.store_bytes = 16 * kMiB});
+  put_all(cluster);
+  ASSERT_TRUE(cluster.drain(0, 10 * kTimeout));
+  EXPECT_GE(cluster[1].usage().primaries + cluster[2].usage().primaries, kCount);
+}
+
+}  // namespace
+}  // namespace plasmid::datasets
