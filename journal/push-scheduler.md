@@ -43,7 +43,7 @@ depend on how much is queued. Single runs of `plasmid bench queue` at 32651b4 ga
 | Shares, for objects of 4 KB, 64 KB, 1 MB and 32 MB | 102.09, 99.36, 99.30 and 99.25% of the mean |
 | Three destinations | 3.03 s alone, and 3.04 s beside a frozen fourth |
 
-The cost of strict order is that a push which waits for room holds up the later ones to the same destination, including an owner's repairs.
+The cost of strict order is that a push which waits for room holds up the later ones to the same destination. Scatters and repairs [no longer share that queue](bugs/pushes-one-queue-held-up-repairs-and-scatters.md).
 
 ## Revisited: equal turns did not give equal bytes
 The benchmark had shown shares no more than 1.1% apart, but about one simulated backlog in 400 broke the promise. With objects of 168 KB for one destination and

@@ -27,6 +27,7 @@ class Drafts final : public Request, public AllocationRequest, public ListHook<D
   void refuse(const Failure& failure);
   // When the worker's call began. In a scatter, that is earlier than this request.
   Time since() const;
+  wire::Tag scatter() const { return scatter_; }
 
   // Turns the drafts into copies that are whole, but not visible yet. Gives nothing if the refs do
   // not describe these drafts.

@@ -14,10 +14,10 @@ namespace plasmid {
 class PushRequest final : public Request {
  public:
   PushRequest(Worker& worker, wire::Tag tag, std::vector<PushOrder::Item> items, wire::Keep keep,
-              Time since)
+              Time since, wire::Tag scatter = 0)
       : Request(worker, tag),
         order_(std::make_shared<PushOrder>(
-            PushOrder{std::move(items), [this] { answer(); }, keep, since})) {}
+            PushOrder{std::move(items), [this] { answer(); }, keep, since, scatter})) {}
 
   ~PushRequest() override {
     order_->on_done = [] {};

@@ -211,6 +211,7 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
   std::optional<std::vector<Pin>> copies = drafts ? drafts->seal(seal.items) : std::nullopt;
   if (!copies) return false;
   const Time since = drafts->since();
+  const wire::Tag scatter = drafts->scatter();
   requests_.erase(seal.tag);
 
   const Address& self = tools_.context.settings.self;
@@ -229,7 +230,7 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
     items.push_back({ref, transfer.peers().id_of(ref.home), std::move(copy)});
     owner_->add_holder(items.back().to);
   }
-  return start<PushRequest>(seal.tag, std::move(items), wire::Keep::kScattered, since);
+  return start<PushRequest>(seal.tag, std::move(items), wire::Keep::kScattered, since, scatter);
 }
 
 bool Worker::refuse_if_draining(wire::Tag tag, std::size_t objects) {

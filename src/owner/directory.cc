@@ -266,7 +266,7 @@ void Directory::on_time(Time now) {
   repairs_.flush();
   replications_.flush();
   schedule(now);
-  due_ = repairs_.can_sweep() ? now + kBetweenSweepSteps : kNever;
+  due_ = repairs_.can_sweep() || repairs_.has_work() ? now + kBetweenSweepSteps : kNever;
 }
 
 void Directory::beat() {

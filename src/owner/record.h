@@ -64,8 +64,9 @@ struct Record {
   boost::container::small_vector<Location, 2> locations;
   std::uint64_t checksum = 0;
   std::uint64_t size : 48 = 0;
-  std::uint8_t copies = 1;   // The primaries that it should have.
-  bool damaged : 1 = false;  // A copy has failed its checksum, which explains a later loss.
+  std::uint8_t copies = 1;     // The primaries that it should have.
+  bool damaged : 1 = false;    // A copy has failed its checksum, which explains a later loss.
+  bool is_parked : 1 = false;  // It waits for its turn in Placements, which takes no Task.
 
   Location* find(HolderIndex holder) {
     const auto found = std::ranges::find(locations, holder, &Location::holder);

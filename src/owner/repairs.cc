@@ -5,15 +5,11 @@
 #include <ranges>
 #include <utility>
 
-#include "base/units.h"
-#include "wire/worker_messages.h"
-
 namespace plasmid {
 namespace {
 
-// A placement is answered as a whole, so this is how much can be copied and not yet count.
-constexpr std::uint64_t kLargestPlacement = 32 * kMiB;
 constexpr std::size_t kSweptInStep = 16'384;
+constexpr std::size_t kAdvancedInStep = 2 * kSweptInStep;
 // After this many nodes have refused, the rest are assumed to refuse too.
 constexpr std::size_t kFewNodes = 8;
 // After this many refusals from live nodes, any rack will do: the only room may be in a rack that
@@ -51,9 +47,9 @@ bool Repairs::needs_work(const Record& record) const {
   });
 }
 
-void Repairs::look_at(std::uint64_t number, const Record& record) {
+void Repairs::look_at(std::uint64_t number, const Record& record, bool is_swept) {
   if (!needs_work(record) || stuck_.contains(number)) return;
-  if (tasks_.try_emplace(number).second) queue_.push_back(number);
+  if (tasks_.try_emplace(number, Task{.is_swept = is_swept}).second) queue_.push_back(number);
 }
 
 void Repairs::on_reported(std::uint64_t number, HolderIndex holder, bool held) {
@@ -61,7 +57,7 @@ void Repairs::on_reported(std::uint64_t number, HolderIndex holder, bool held) {
   stuck_.erase(number);
   Task* task = find_in(tasks_, number);
   if (task == nullptr || task->placement == 0) return;
-  const Placement& placement = placements_.at(task->placement);
+  const Placement& placement = *placements_.find(task->placement);
   const bool expected = held && placement.keep != wire::Keep::kPromoted;
   if (placement.to == holder && !expected) requeue(number, *task);
 }
@@ -99,40 +95,37 @@ void Repairs::apply_news() {
 
 void Repairs::sweep_some() {
   if (!sweep_from_) return;
-  sweep_from_ =
-      records_.for_some(*sweep_from_, kSweptInStep, std::bind_front(&Repairs::look_at, this));
+  sweep_from_ = records_.for_some(
+      *sweep_from_, kSweptInStep,
+      [this](std::uint64_t number, const Record& record) { look_at(number, record, true); });
   if (!sweep_from_ && std::exchange(sweeps_again_, false)) sweep_from_ = 0;
 }
 
 bool Repairs::is_working_on(std::uint64_t number) const {
   if (tasks_.contains(number)) return true;
-  return sweep_from_ && !stuck_.contains(number) && needs_work(records_.at(number));
+  const Record& record = records_.at(number);
+  return (sweep_from_ || record.is_parked) && !stuck_.contains(number) && needs_work(record);
 }
 
+// A placement whose source is down would only wait out the same silence again.
 void Repairs::cancel_placements_with_news() {
-  std::erase_if(placements_, [this](const auto& entry) {
-    const auto& [tag, placement] = entry;
-    if (holders_.news_of(placement.to) == Holders::News::kNone) return false;
-    wire::append(outbox_, wire::Cancel{tag});
+  const auto has_news = [this](const Placement& placement) {
+    return holders_.news_of(placement.to) != Holders::News::kNone ||
+           holders_.is_down(placement.from);
+  };
+  for (const auto& [tag, placement] : placements_.cancel_if(has_news)) {
     if (holders_.is_down(placement.to)) holders_.scout_beyond(placement.to);
-    placing_ -= placement.numbers.size();
     for (const std::uint64_t number : placement.numbers) {
       Task* task = find_in(tasks_, number);
       if (task != nullptr && task->placement == tag) requeue(number, *task);
     }
-    return true;
-  });
+  }
 }
 
 void Repairs::cancel_placements_of_freed() {
   const auto is_live = [this](std::uint64_t number) { return tasks_.contains(number); };
-  std::erase_if(placements_, [&](const auto& entry) {
-    const auto& [tag, placement] = entry;
-    if (std::ranges::any_of(placement.numbers, is_live)) return false;
-    wire::append(outbox_, wire::Cancel{tag});
-    placing_ -= placement.numbers.size();
-    return true;
-  });
+  placements_.cancel_if(
+      [&](const Placement& placement) { return std::ranges::none_of(placement.numbers, is_live); });
 }
 
 void Repairs::retry_stuck() {
@@ -146,10 +139,7 @@ void Repairs::choose_again() {
 
 std::vector<HolderIndex> Repairs::destinations() const {
   if (tasks_.empty()) return {};  // What was being placed has been freed.
-  std::vector<HolderIndex> holders;
-  holders.reserve(placements_.size());
-  for (const auto& [tag, placement] : placements_) holders.push_back(placement.to);
-  return holders;
+  return placements_.destinations();
 }
 
 // A placement that finds no copy blames whichever node it asked last. If the home has given way and
@@ -172,11 +162,16 @@ Failure Repairs::why_stuck(std::uint64_t number) const {
 
 void Repairs::flush() {
   if (!has_work()) return;
-  for (; has_work(); queue_.pop_front()) {
-    const std::uint64_t number = queue_.front();
-    if (Task* task = find_in(tasks_, number)) advance(number, *task, records_.at(number));
+  for (std::size_t step = 0; step < kAdvancedInStep && has_work(); ++step) {
+    if (const auto parked = placements_.unpark()) {
+      resume(*parked);
+    } else if (!queue_.empty()) {
+      const std::uint64_t number = queue_.front();
+      queue_.pop_front();
+      if (Task* task = find_in(tasks_, number)) advance(number, *task, records_.at(number));
+    }
   }
-  for (auto& [to, batch] : std::exchange(batches_, {})) send(batch);
+  placements_.send();
   for (const auto& [holder, numbers] : std::exchange(demotions_, {})) {
     wire::append_in_parts(outbox_, wire::Demote{holders_.route_to(holder)}, numbers);
   }
@@ -274,27 +269,39 @@ bool Repairs::may_promote(const Location& location, const Task& task) const {
 // The new location is recorded first, since the copy may be made even if its answer is lost.
 void Repairs::place(std::uint64_t number, Record& record, HolderIndex from, HolderIndex to,
                     wire::Keep keep) {
+  const Flow flow{from, to, keep, wire::size_class(keep, record.size)};
+  if (!placements_.has_room(flow)) return park(number, record, flow);
   Location& location = record.find_or_add(to);
   location.set(location.has_copy() ? Role::kSpare : Role::kUnsure);
   holders_.rely_on(to);
-
-  Batch& batch = batches_[{to, keep}];
-  if (batch.refs.empty()) placements_.emplace(batch.tag = next_tag_++, Placement{to, keep});
-  placements_.at(batch.tag).numbers.push_back(number);
-  tasks_.at(number).placement = batch.tag;
-  ++placing_;
-  batch.refs.push_back(
+  tasks_.at(number).placement = placements_.add(
+      flow,
       {{self_.owner, number}, record.size, record.checksum, self_.node, holders_.address(from)});
-  if (keep != wire::Keep::kPromoted) batch.bytes += record.size;
-  if (batch.refs.size() == wire::kMostItems || batch.bytes >= kLargestPlacement) send(batch);
 }
 
-void Repairs::send(Batch& batch) {
-  if (batch.refs.empty()) return;
-  const Placement& placement = placements_.at(batch.tag);
-  wire::append(outbox_, wire::Place{batch.tag, placement.keep, holders_.address(placement.to)},
-               batch.refs);
-  batch = {};
+// Millions may be parked, so a task that has learned nothing is made again when its turn comes.
+void Repairs::park(std::uint64_t number, Record& record, const Flow& flow) {
+  Task& task = tasks_.at(number);
+  const Placements::Parked parked{number, task.is_swept};
+  if (task.has_history()) {
+    task.is_parked = true;
+  } else {
+    tasks_.erase(number);
+    if (record.is_parked) return;
+    record.is_parked = true;
+  }
+  placements_.park(flow, parked);
+}
+
+void Repairs::resume(const Placements::Parked& parked) {
+  const std::uint64_t number = parked.number;
+  Record* record = records_.find(number);
+  if (record == nullptr) return;
+  record->is_parked = false;
+  if (stuck_.contains(number)) return;
+  const auto [entry, is_new] = tasks_.try_emplace(number, Task{.is_swept = parked.is_swept});
+  Task& task = entry->second;
+  if (is_new || std::exchange(task.is_parked, false)) advance(number, task, *record);
 }
 
 void Repairs::demote_spares(std::uint64_t number, Record& record) {
@@ -307,11 +314,10 @@ void Repairs::demote_spares(std::uint64_t number, Record& record) {
 }
 
 bool Repairs::on_placed(const wire::In<wire::Placed>& placed) {
-  const auto found = placements_.find(placed.tag);
-  if (found == placements_.end()) return true;  // It was cancelled.
-  if (placed.items.size() != found->second.numbers.size()) return false;
-  const Placement placement = std::move(placements_.extract(found).mapped());
-  placing_ -= placement.numbers.size();
+  const Placement* found = placements_.find(placed.tag);
+  if (found == nullptr) return true;  // It was cancelled.
+  if (placed.items.size() != found->numbers.size()) return false;
+  const Placement placement = placements_.take(placed.tag);
   for (std::size_t i = 0; i < placed.items.size(); ++i) {
     const Task* task = find_in(tasks_, placement.numbers[i]);
     if (task == nullptr || task->placement != placed.tag) continue;

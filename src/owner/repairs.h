@@ -12,10 +12,10 @@
 #include <list>
 #include <map>
 #include <optional>
-#include <tuple>
 #include <vector>
 
 #include "owner/holders.h"
+#include "owner/placements.h"
 #include "owner/record.h"
 
 namespace plasmid {
@@ -23,10 +23,15 @@ namespace plasmid {
 class Repairs {
  public:
   Repairs(const wire::Route& self, Records& records, Holders& holders, Buffer& outbox)
-      : self_(self), records_(records), holders_(holders), racks_(holders), outbox_(outbox) {}
+      : self_(self),
+        records_(records),
+        holders_(holders),
+        racks_(holders),
+        outbox_(outbox),
+        placements_(holders, outbox) {}
 
   // After any change to a record.
-  void look_at(std::uint64_t number, const Record& record);
+  void look_at(std::uint64_t number, const Record& record, bool is_swept = false);
   // The holder has reported on its copy. That may be newer than the answer that is on its way.
   void on_reported(std::uint64_t number, HolderIndex holder, bool held);
   void on_freed(std::uint64_t number);
@@ -37,7 +42,7 @@ class Repairs {
   // rare, and an index by holder would cost every object memory.
   void apply_news();
   // A sweep goes in steps, since a task costs twenty times as much as a change of role.
-  bool can_sweep() const { return sweep_from_ && queue_.size() < kMostPlacing; }
+  bool can_sweep() const { return sweep_from_ && queue_.size() < Placements::kMost; }
   void sweep_some();
   void retry_stuck();
   // For the objects that wait to hear of some holder's rack.
@@ -45,9 +50,12 @@ class Repairs {
   void cancel_placements_of_freed();
 
   void flush();
-  bool has_work() const { return !queue_.empty() && placing_ + choosing_.size() < kMostPlacing; }
+  bool has_work() const {
+    return (!queue_.empty() || placements_.may_unpark()) && choosing_.size() < Placements::kMost;
+  }
   bool idle() const {
-    return tasks_.empty() && stuck_.empty() && choosing_.empty() && !sweep_from_;
+    return tasks_.empty() && stuck_.empty() && choosing_.empty() && !sweep_from_ &&
+           !placements_.has_parked();
   }
 
   // The holders that have yet to answer a placement.
@@ -58,33 +66,20 @@ class Repairs {
   Failure why_stuck(std::uint64_t number) const;
 
  private:
-  // Bounds the memory for a repair of any size, and what a new put has to wait behind.
-  static constexpr std::size_t kMostPlacing = 4 * wire::kMostItems;
-
   struct Task {
-    wire::Tag placement = 0;  // Zero while it is in the queue, or waits for a probe.
+    wire::Tag placement = 0;  // Zero while it is in the queue, is parked, or waits for a probe.
     std::vector<HolderIndex> refused_by{};
     Failure last_refusal{};
     bool insists = false;  // No node had room to spare, so any node with room will do.
+    bool is_swept = false;
+    bool is_parked = false;
 
+    bool has_history() const { return insists || !refused_by.empty(); }
     bool was_refused_by(HolderIndex holder) const {
       return std::ranges::count(refused_by, holder) > 0;
     }
     bool may_ask(const Record& record, HolderIndex holder) const;
     wire::Keep keep() const { return insists ? wire::Keep::kReplica : wire::Keep::kIfRoomy; }
-  };
-
-  struct Placement {
-    HolderIndex to;
-    wire::Keep keep;
-    std::vector<std::uint64_t> numbers{};
-  };
-
-  // A placement that has not been sent yet.
-  struct Batch {
-    wire::Tag tag = 0;
-    std::vector<Ref> refs;
-    std::uint64_t bytes = 0;
   };
 
   bool needs_work(const Record& record) const;
@@ -97,7 +92,8 @@ class Repairs {
   bool may_promote(const Location& location, const Task& task) const;
   void place(std::uint64_t number, Record& record, HolderIndex from, HolderIndex to,
              wire::Keep keep);
-  void send(Batch& batch);
+  void park(std::uint64_t number, Record& record, const Flow& flow);
+  void resume(const Placements::Parked& parked);
   void demote_spares(std::uint64_t number, Record& record);
   void settle(std::uint64_t number, const Placement& placement, const Failure& failure);
   void relieve_stand_ins(Record& record, const Location& back) const;
@@ -118,12 +114,8 @@ class Repairs {
   std::optional<std::uint64_t> sweep_from_;  // The records from this number on are yet to be swept.
   bool sweeps_again_ = false;                // There has been news since this sweep began.
 
-  std::map<wire::Tag, Placement> placements_;
-  std::size_t placing_ = 0;                   // The objects in them.
-  wire::Tag next_tag_ = wire::Tag{1} << 63U;  // Clear of the tags of the worker's own calls.
-
-  // Both are empty but during flush().
-  std::map<std::tuple<HolderIndex, wire::Keep>, Batch> batches_;
+  Placements placements_;
+  // Empty but during flush().
   std::map<HolderIndex, std::vector<std::uint64_t>> demotions_;
 };
 

@@ -5,7 +5,7 @@
 namespace plasmid {
 namespace {
 
-// Shared among the senders, so that the memory for offers does not grow with their number.
+// Shared among the queues, so that the memory for offers does not grow with their number.
 constexpr std::size_t kOffersFromAll = 8192;
 constexpr std::size_t kFewestOffers = 16;
 constexpr std::uint64_t kShareLeftToReaders = 4;
@@ -35,18 +35,41 @@ Allocated Arrivals::OfferQueue::try_allocate() {
   return {};
 }
 
-// The offers stay in line. On Full, the sender withdraws those of scatters and placements, and a
-// plain push goes on waiting.
+// The offers stay in line. A push goes on waiting, and of other offers the sender withdraws those
+// that will not fit.
 bool Arrivals::OfferQueue::give_up() {
-  arrivals.peers_.send(peer, wire::Full{settled_on_link + started});
+  if (id == wire::QueueId::kPushes) return false;
+  arrivals.peers_.send(peer,
+                       wire::Full{offers[started].offer.number, id, arrivals.store_.obtainable()});
   return false;
 }
 
+Arrivals::OfferQueue* Arrivals::find_queue(PeerId peer, wire::QueueId id) const {
+  FromPeer* sender = find_stable(senders_, peer);
+  if (sender == nullptr) return nullptr;
+  const auto found = sender->queues.find(id);
+  return found == sender->queues.end() ? nullptr : &found->second;
+}
+
+void Arrivals::erase_if_empty(const OfferQueue& queue) {
+  if (!queue.offers.empty() || queue.watch) return;
+  const PeerId peer = queue.peer;
+  auto& queues = senders_.at(peer)->queues;
+  queues_ -= queues.erase(wire::QueueId{queue.id});
+  if (queues.empty()) senders_.erase(peer);
+}
+
 bool Arrivals::on_offer(PeerId peer, const wire::Offer& offer) {
-  OfferQueue& queue = find_or_make(queues_, peer, *this, peer);
-  if (queue.offers.size() == wire::kMostOffers) return false;
-  if (queue.offers.empty()) ++busy_queues_;
-  Arrival& arrival = queue.offers.emplace_back(queue, offer);
+  FromPeer& sender = find_or_make(senders_, peer);
+  if (sender.offers == wire::kMostOffers) return false;
+  ++sender.offers;
+  const auto [entry, is_new] = sender.queues.try_emplace(offer.queue, *this, peer, offer.queue);
+  if (is_new) ++queues_;
+  OfferQueue& queue = entry->second;
+  // No more than a timeout of a call's age can matter.
+  const auto most = std::chrono::ceil<std::chrono::milliseconds>(context_.settings.timeout);
+  const std::chrono::milliseconds age(std::min<std::uint64_t>(offer.age_ms, most.count()));
+  Arrival& arrival = queue.offers.emplace_back(queue, offer, context_.now - age);
   if (Layout(offer.ref.size).footprint() > store_.capacity()) {
     arrival.outcome = failure_here(ErrorCode::kStoreFull, Cause::kNeverFits);
   }
@@ -55,34 +78,38 @@ bool Arrivals::on_offer(PeerId peer, const wire::Offer& offer) {
 }
 
 void Arrivals::on_withdraw(PeerId peer, const wire::Withdraw& withdraw) {
-  OfferQueue* queue = find_stable(queues_, peer);
-  if (queue == nullptr) return;
-  const std::uint64_t index = withdraw.offer - queue->settled_on_link;
+  OfferQueue* queue = find_queue(peer, withdraw.queue);
+  if (queue == nullptr || queue->offers.empty()) return;
+  const std::uint64_t index = withdraw.offer - queue->offers.front().offer.number;
   if (index >= queue->offers.size()) return;
   if (index == queue->started) queue->ListHook<AllocationRequest>::unlink();
   queue->offers[index].on_fetched(failure_here(ErrorCode::kCancelled, Cause::kNone));
 }
 
 void Arrivals::on_noted(PeerId peer) {
-  OfferQueue* queue = find_stable(queues_, peer);
+  OfferQueue* queue = find_queue(peer, wire::QueueId::kPushes);
   if (queue == nullptr || !queue->watch || --queue->unnoted_refusals > 0) return;
   queue->watch.reset();
   queue->note_change();
 }
 
 void Arrivals::on_reset(PeerId peer) {
-  const OfferQueue* queue = find_stable(queues_, peer);
-  if (queue == nullptr) return;
-  for (const Arrival& arrival : queue->offers) {
-    if (!arrival.copy || arrival.copy->landed() == nullptr || arrival.copy->is_dropped()) continue;
-    Interrupted& interrupted = interrupted_.emplace_back();
-    interrupted.copy = arrival.copy;
-    interrupted.since = context_.ticks;
-    fetcher_.fetch(arrival.offer.ref, arrival.copy, holder_for(arrival), Lane::kPushes, interrupted,
-                   context_.now);
+  const FromPeer* sender = find_stable(senders_, peer);
+  if (sender == nullptr) return;
+  for (const auto& [id, queue] : sender->queues) {
+    for (const Arrival& arrival : queue.offers) interrupt(arrival);
   }
-  if (!queue->offers.empty()) --busy_queues_;
-  queues_.erase(peer);
+  queues_ -= sender->queues.size();
+  senders_.erase(peer);
+}
+
+void Arrivals::interrupt(const Arrival& arrival) {
+  if (!arrival.copy || arrival.copy->landed() == nullptr || arrival.copy->is_dropped()) return;
+  Interrupted& interrupted = interrupted_.emplace_back();
+  interrupted.copy = arrival.copy;
+  interrupted.since = context_.ticks;
+  fetcher_.fetch(arrival.offer.ref, arrival.copy, holder_for(arrival), Lane::kPushes, interrupted,
+                 context_.now);
 }
 
 void Arrivals::tick() {
@@ -99,6 +126,7 @@ void Arrivals::flush() {
     const bool is_checking = !settle_front(queue);
     queue.ListHook<OfferQueue>::unlink();
     if (is_checking) checking_.push_back(queue);
+    erase_if_empty(queue);
   }
 }
 
@@ -163,11 +191,11 @@ void Arrivals::start_fetch(Arrival& arrival) {
   const Ref& ref = arrival.offer.ref;
   if (arrival.offer.keep != wire::Keep::kScattered) {
     const Party owner{peers_.id_of(ref.owner_node), ref.id.owner};
-    if (const Failure failure = detector_.wait(arrival, owner, context_.now)) {
+    if (const Failure failure = detector_.wait(arrival, owner, arrival.since)) {
       return arrival.on_fetched(failure);
     }
   }
-  fetcher_.fetch(ref, arrival.copy, holder_for(arrival), Lane::kPushes, arrival, context_.now);
+  fetcher_.fetch(ref, arrival.copy, holder_for(arrival), Lane::kPushes, arrival, arrival.since);
 }
 
 // What has landed is thrown away only once, so that a push ends however busy the readers are.
@@ -184,14 +212,16 @@ std::size_t Arrivals::first_to_give_way(const OfferQueue& queue) {
 void Arrivals::give_way(std::uint64_t bytes) {
   std::uint64_t held = 0;
   std::vector<OfferQueue*> yielding;
-  for (auto& [peer, queue] : queues_) {
-    if (bytes > 0 && held >= bytes) break;
-    const std::uint64_t before = held;
-    for (std::size_t i = first_to_give_way(*queue); i < queue->started; ++i) {
-      const Pin& copy = queue->offers[i].copy;
-      if (copy && !copy->is_visible()) held += copy->own.extent.length;
+  for (auto& [peer, sender] : senders_) {
+    for (auto& [id, queue] : sender->queues) {
+      if (bytes > 0 && held >= bytes) break;
+      const std::uint64_t before = held;
+      for (std::size_t i = first_to_give_way(queue); i < queue.started; ++i) {
+        const Pin& copy = queue.offers[i].copy;
+        if (copy && !copy->is_visible()) held += copy->own.extent.length;
+      }
+      if (held > before) yielding.push_back(&queue);
     }
-    if (held > before) yielding.push_back(queue.get());
   }
   if (held < bytes) return;
   for (OfferQueue* queue : yielding) start_again_from(*queue, first_to_give_way(*queue));
@@ -229,12 +259,15 @@ bool Arrivals::check_cached(Arrival& arrival, std::uint64_t& allowance) {
   return true;
 }
 
+std::uint32_t Arrivals::window() const {
+  return static_cast<std::uint32_t>(std::max(kOffersFromAll / queues_, kFewestOffers));
+}
+
 // False if it stopped only so as not to hash too much at once.
 bool Arrivals::settle_front(OfferQueue& queue) {
   std::uint64_t allowance = kMostHashedAtOnce;
-  const std::size_t share = kOffersFromAll / std::max<std::size_t>(busy_queues_, 1);
-  wire::Stored stored{0, static_cast<std::uint32_t>(std::max(share, kFewestOffers)),
-                      context_.settings.incarnation};
+  std::size_t& unsettled = senders_.at(queue.peer)->offers;
+  wire::Stored stored{0, window(), context_.settings.incarnation, queue.id};
   const auto send_stored = [&] {
     if (stored.offers > 0) peers_.send(queue.peer, stored);
     stored.offers = 0;
@@ -254,16 +287,16 @@ bool Arrivals::settle_front(OfferQueue& queue) {
       ++stored.offers;
     }
     queue.offers.pop_front();
-    ++queue.settled_on_link;
-    if (queue.offers.empty()) --busy_queues_;
+    --unsettled;
   }
   send_stored();
   return allowance > 0;
 }
 
 void Arrivals::refuse(OfferQueue& queue, const Failure& failure) {
-  peers_.send(queue.peer, wire::Refused{failure});
+  peers_.send(queue.peer, wire::Refused{failure, queue.id, window()});
   if (failure.code == ErrorCode::kCancelled) return;  // The sender knows.
+  if (queue.id != wire::QueueId::kPushes) return;
   if (queue.unnoted_refusals++ == 0) queue.watch.emplace(detector_, Party{queue.peer});
 }
 

@@ -1,9 +1,10 @@
 // The receiving side of pushes. An offer waits for room, is fetched like any other object, and
-// becomes visible when all that its sender offered before it has.
+// becomes visible when all that came before it in its queue has. No queue waits for another.
 #pragma once
 
 #include <cstdint>
 #include <deque>
+#include <map>
 
 #include "store/admission.h"
 #include "transfer/fetcher.h"
@@ -42,7 +43,8 @@ class Arrivals {
   struct OfferQueue;
 
   struct Arrival final : Fetcher::Waiter, Detector::Wait {
-    Arrival(OfferQueue& in, const wire::Offer& offered) : queue(in), offer(offered) {}
+    Arrival(OfferQueue& in, const wire::Offer& offered, Time began)
+        : queue(in), offer(offered), since(began) {}
     void on_fetched(const Failure& failure) override;
     void on_party_failed(const Failure& failure) override { on_fetched(failure); }
     void stop();
@@ -51,30 +53,37 @@ class Arrivals {
 
     OfferQueue& queue;
     wire::Offer offer;
+    Time since;  // When its call began.
     Pin copy;
     std::optional<Failure> outcome;
     std::uint32_t checked = 0;  // Blocks of a cached copy that have been hashed again.
     bool gave_way = false;
   };
 
-  // One sender's offers. The queue takes room for the offers that it has, and then goes to the back
-  // of Admission's line.
+  // The offers from one of a sender's queues. It takes room for the offers that it has, and then
+  // goes to the back of Admission's line. It exists while it has an offer or an unnoted refusal.
   struct OfferQueue final : AllocationRequest, ListHook<OfferQueue> {
-    OfferQueue(Arrivals& of, PeerId id) : arrivals(of), peer(id) {}
+    OfferQueue(Arrivals& of, PeerId from, wire::QueueId number)
+        : arrivals(of), peer(from), id(number) {}
     Allocated try_allocate() override;
     bool give_up() override;
     void note_change() { enlist(arrivals.changed_, *this); }
 
     Arrivals& arrivals;
     PeerId peer;
+    wire::QueueId id;
     std::deque<Arrival> offers;
     std::size_t started = 0;  // How many offers, from the front, have room or have failed.
-    std::uint64_t settled_on_link = 0;
 
-    // Nothing is shown after a refusal until the sender has noted it. Were it lost in a reset, that
+    // No push is shown after a refusal until the sender has noted it. Were it lost in a reset, that
     // object would be offered again, and might then arrive out of order.
     std::uint64_t unnoted_refusals = 0;
     std::optional<Detector::Watch> watch;  // On the sender, while a refusal is unnoted.
+  };
+
+  struct FromPeer {
+    std::map<wire::QueueId, OfferQueue> queues;
+    std::size_t offers = 0;
   };
 
   // Keeps a large fetch going after a reset, for the same offer to join when it is made again.
@@ -85,6 +94,10 @@ class Arrivals {
     Ticks since = 0;
   };
 
+  OfferQueue* find_queue(PeerId peer, wire::QueueId id) const;
+  void erase_if_empty(const OfferQueue& queue);
+  void interrupt(const Arrival& arrival);
+  std::uint32_t window() const;
   Failure decline(const Arrival& arrival) const;
   Allocated try_start(Arrival& arrival);
   const Address& holder_for(const Arrival& arrival) const;
@@ -107,8 +120,8 @@ class Arrivals {
   Admission& admission_;
   Fetcher& fetcher_;
   Leases& leases_;
-  StableMap<PeerId, OfferQueue> queues_;
-  std::size_t busy_queues_ = 0;
+  StableMap<PeerId, FromPeer> senders_;
+  std::size_t queues_ = 0;  // Of all senders.
   List<OfferQueue> changed_;
   List<OfferQueue> checking_;  // Their hashing goes on at the next flush.
   std::deque<Interrupted> interrupted_;

@@ -1,6 +1,9 @@
 #include "transfer/push_queues.h"
 
 #include <algorithm>
+#include <set>
+
+#include "wire/repair_messages.h"
 
 namespace plasmid {
 namespace {
@@ -10,35 +13,84 @@ constexpr std::uint64_t kMostOfferedBytes = 32 * kMiB;
 
 }  // namespace
 
-void PushQueues::start(const std::shared_ptr<PushOrder>& order) {
-  queued_ += order->items.size();
-  for (std::size_t index = 0; index < order->items.size(); ++index) {
-    const PeerId to = order->items[index].to;
-    Queue& queue = find_or_make(queues_, to, to);
-    queue.waiting.push_back({order, index});
-    enlist(changed_, queue);
-    if (queue.watch) continue;
-    queue.watch.emplace(detector_, Party{to});
-    active_.push_back(queue);
+PushQueues::Key PushQueues::key_of(const PushOrder& order, const Ref& ref) {
+  if (order.keep == wire::Keep::kCache) return {};
+  if (order.keep == wire::Keep::kScattered) return {order.keep, ref.id.owner, order.scatter};
+  return {order.keep, ref.id.owner, 0, ref.home, wire::size_class(order.keep, ref.size)};
+}
+
+PushQueues::Queue& PushQueues::queue_for(PeerId peer, const Key& key) {
+  Destination& to = find_or_make(destinations_, peer, detector_, peer);
+  Queue*& queue = to.by_key[key];
+  if (queue == nullptr) {
+    const auto id = key == Key{} ? wire::QueueId::kPushes : wire::QueueId{++last_queue_id_};
+    queue = &to.queues.try_emplace(id, to, key, id).first->second;
   }
+  return *queue;
+}
+
+PushQueues::Queue* PushQueues::find_queue(PeerId peer, wire::QueueId id) const {
+  Destination* to = find_stable(destinations_, peer);
+  if (to == nullptr) return nullptr;
+  const auto found = to->queues.find(id);
+  return found == to->queues.end() ? nullptr : &found->second;
+}
+
+// The queue of each object that is being scattered to the peer.
+Map<ObjectId, PushQueues::Queue*> PushQueues::scatters_to(PeerId peer) const {
+  Map<ObjectId, Queue*> queues;
+  Destination* to = find_stable(destinations_, peer);
+  if (to == nullptr) return queues;
+  for (auto& [id, queue] : to->queues) {
+    if (queue.key.keep != wire::Keep::kScattered) continue;
+    for (const auto* entries : {&queue.offered, &queue.waiting}) {
+      for (const Entry& entry : *entries) {
+        if (!entry.is_void()) queues.emplace(entry.item().ref.id, &queue);
+      }
+    }
+  }
+  return queues;
+}
+
+// An owner may ask a home to confirm an object that is still being scattered there. That question
+// goes behind the object, or the owner would conclude that the home has no copy.
+void PushQueues::start(const std::shared_ptr<PushOrder>& order) {
+  const bool confirms = order->keep == wire::Keep::kPromoted;
+  auto scatters = confirms ? scatters_to(order->items.front().to) : Map<ObjectId, Queue*>();
+  std::set<std::pair<PeerId, wire::QueueId>> queues;
+  const Queue* last = nullptr;
+  for (std::size_t index = 0; index < order->items.size(); ++index) {
+    const PushOrder::Item& item = order->items[index];
+    Queue** scatter = find_in(scatters, item.ref.id);
+    Queue& queue = scatter != nullptr ? **scatter : queue_for(item.to, key_of(*order, item.ref));
+    queue.waiting.push_back({order, index});
+    if (std::exchange(last, &queue) == &queue) continue;
+    enlist(changed_, queue);
+    queues.emplace(item.to, queue.id);
+  }
+  order->queues.assign(queues.begin(), queues.end());
+  queued_ += order->items.size();
+  // A scatter needs no party but its sender.
+  if (order->keep != wire::Keep::kScattered) started_.push_back(order);
 }
 
 void PushQueues::cancel(PushOrder& order) {
   if (order.settled == order.items.size() || std::exchange(order.cancelled, true)) return;
-  Set<PeerId> destinations;
-  for (PushOrder::Item& item : order.items) {
-    item.staged = {};
-    destinations.insert(item.to);
-  }
-  for (const PeerId to : destinations) {
-    Queue* queue = find_stable(queues_, to);
-    if (queue == nullptr) continue;  // The order was never started.
+  for (PushOrder::Item& item : order.items) item.staged = {};
+  retract(order);
+  for (const auto& [peer, id] : order.queues) {
+    Queue* queue = find_queue(peer, id);
+    if (queue == nullptr) continue;
     for (const Entry& entry : queue->offered) {
-      if (entry.order.get() == &order) peers_.send(to, wire::Withdraw{entry.number});
+      if (entry.order.get() == &order) withdraw(*queue, entry);
     }
     queue->has_cancelled = true;
     enlist(changed_, *queue);
   }
+}
+
+void PushQueues::withdraw(const Queue& queue, const Entry& entry) {
+  peers_.send(queue.to.peer, wire::Withdraw{entry.number, queue.id});
 }
 
 void PushQueues::abandon(PushOrder& order) {
@@ -47,33 +99,44 @@ void PushQueues::abandon(PushOrder& order) {
 }
 
 bool PushQueues::is_clogged(PeerId to) const {
-  const Queue* queue = has_too_many_abandoned() ? find_stable(queues_, to) : nullptr;
+  const Queue* queue = has_too_many_abandoned() ? find_queue(to, wire::QueueId::kPushes) : nullptr;
   return queue != nullptr && queue->waiting.size() >= context_.settings.long_push_queue;
 }
 
 void PushQueues::erase_void(Queue& queue) {
   queue.has_cancelled = false;
   queued_ -= std::erase_if(queue.waiting, std::mem_fn(&Entry::is_void));
-  note_if_empty(queue);
+  enlist(changed_, queue);
+}
+
+void PushQueues::erase_if_empty(Queue& queue) {
+  if (!queue.offered.empty() || !queue.waiting.empty()) return;
+  Destination& to = queue.to;
+  to.by_key.erase(queue.key);
+  to.queues.erase(wire::QueueId{queue.id});
+  if (to.queues.empty()) destinations_.erase(PeerId{to.peer});
 }
 
 bool PushQueues::on_stored(PeerId peer, const wire::Stored& stored) {
-  Queue* queue = find_stable(queues_, peer);
+  Queue* queue = find_queue(peer, stored.queue);
   if (queue == nullptr || stored.offers > queue->offered.size()) return false;
-  queue->window = std::clamp<std::size_t>(stored.window, 1, wire::kMostOffers);
+  queue->window = std::max<std::size_t>(stored.window, 1);
   for (std::uint32_t i = 0; i < stored.offers; ++i) settle_offered(*queue, {});
   return true;
 }
 
 bool PushQueues::on_refused(PeerId peer, const wire::Refused& refused) {
-  Queue* queue = find_stable(queues_, peer);
+  Queue* queue = find_queue(peer, refused.queue);
   if (queue == nullptr || queue->offered.empty() || !refused.failure) return false;
-  // The destination shows nothing after a refusal until it has heard these, so the order holds.
+  if (refused.window != 0) queue->window = refused.window;
+  // The destination shows no push after a refusal until it has heard these, so the order holds.
   if (takes_us_for_dead(queue->offered.front(), refused.failure)) {
-    for (const Entry& entry : queue->offered) peers_.send(peer, wire::Withdraw{entry.number});
-    start_over(*queue);
+    for (const Entry& entry : queue->offered) withdraw(*queue, entry);
+    start_over(*queue, queue->to.restarts.count(context_.ticks));
   }
-  if (refused.failure.code != ErrorCode::kCancelled) peers_.send(peer, wire::Noted{});
+  if (queue->id == wire::QueueId::kPushes && refused.failure.code != ErrorCode::kCancelled) {
+    peers_.send(peer, wire::Noted{});
+  }
   settle_offered(*queue, refused.failure);
   return true;
 }
@@ -87,29 +150,38 @@ bool PushQueues::takes_us_for_dead(const Entry& entry, const Failure& why) const
 }
 
 // What is on offer will be offered again, in the same order.
-void PushQueues::start_over(Queue& queue) {
+void PushQueues::start_over(Queue& queue, bool gives_up) {
   queue.waiting.insert(queue.waiting.begin(), queue.offered.begin(), queue.offered.end());
   queued_ += queue.offered.size();
   for (Entry& entry : queue.offered) entry.is_closed = true;
-  if (queue.restarts.count(context_.ticks)) fail_if(queue, [](Time /*since*/) { return true; });
-  enlist(changed_, queue);
+  if (gives_up) fail_if(queue, [](Time /*since*/) { return true; });
   erase_void(queue);
 }
 
+// The objects that fit in the room that is left go on. The others fail now, since each could
+// otherwise cost a --full-timeout of its own.
 void PushQueues::on_full(PeerId peer, const wire::Full& full) {
-  Queue* queue = find_stable(queues_, peer);
-  if (queue == nullptr) return;
+  Queue* queue = find_queue(peer, full.queue);
+  if (queue == nullptr || queue->offered.empty() || queue->id == wire::QueueId::kPushes) return;
+  const std::uint64_t first = full.offer - queue->offered.front().number;
+  if (first >= queue->offered.size() || queue->offered[first].is_void()) return;
   const Failure failure{ErrorCode::kStoreFull, Cause::kNoRoom, peers_.address(peer)};
-  const auto must_not_wait = [](const Entry& entry) {
-    return !entry.is_void() && entry.order->keep != wire::Keep::kCache;
+  const std::uint64_t too_large = Layout(queue->offered[first].item().ref.size).footprint();
+  std::uint64_t room = full.room;
+  const auto must_fail = [&](const Entry& entry) {
+    if (entry.is_void()) return false;
+    const std::uint64_t bytes = Layout(entry.item().ref.size).footprint();
+    if (bytes >= too_large || bytes > room) return true;
+    room -= bytes;
+    return false;
   };
   for (Entry& entry : queue->offered) {
-    if (entry.number < full.offer || !must_not_wait(entry)) continue;
-    peers_.send(peer, wire::Withdraw{entry.number});
+    if (entry.number < full.offer || !must_fail(entry)) continue;
+    withdraw(*queue, entry);
     settle(entry, failure);
   }
   for (Entry& entry : queue->waiting) {
-    if (must_not_wait(entry)) settle(entry, failure);
+    if (must_fail(entry)) settle(entry, failure);
   }
   erase_void(*queue);
 }
@@ -117,53 +189,61 @@ void PushQueues::on_full(PeerId peer, const wire::Full& full) {
 void PushQueues::settle_offered(Queue& queue, const Failure& failure) {
   Entry& entry = queue.offered.front();
   queue.offered_bytes -= entry.item().ref.size;
-  if (!entry.is_closed) queue.restarts = {};
+  if (!entry.is_closed) queue.to.restarts = {};
   settle(entry, failure);
   queue.offered.pop_front();
+  --queue.to.offered;
   --queued_;
+  while (!queue.to.starved.empty()) enlist(changed_, take_front(queue.to.starved));
   enlist(changed_, queue);
-  note_if_empty(queue);
 }
 
 void PushQueues::settle(Entry& entry, const Failure& failure) {
   if (std::exchange(entry.is_closed, true)) return;
-  entry.item().failure = failure;
-  entry.item().staged = {};
+  PushOrder::Item& item = entry.item();
+  item.failure = failure;
+  // The destination may have forgotten the mismatch, or never have seen it.
+  if (failure.code == ErrorCode::kObjectLost && item.staged &&
+      item.staged->dropped == ErrorCode::kObjectCorrupt) {
+    item.failure = {ErrorCode::kObjectCorrupt, Cause::kNone, context_.settings.self};
+  }
+  item.staged = {};
   PushOrder& order = *entry.order;
   if (order.keep == wire::Keep::kCache) last_push_ended_ = context_.now;
-  if (++order.settled == order.items.size() && !order.cancelled) order.on_done();
-}
-
-void PushQueues::note_if_empty(Queue& queue) {
-  if (!queue.offered.empty() || !queue.waiting.empty()) return;
-  queue.ListHook<Active>::unlink();
-  queue.watch.reset();
-  queue.window = kFirstWindow;
-  queue.restarts = {};
+  if (++order.settled < order.items.size() || order.cancelled) return;
+  retract(order);
+  order.on_done();
 }
 
 void PushQueues::on_progress(PeerId peer) {
-  if (Queue* queue = find_stable(queues_, peer)) queue->restarts = {};
+  if (Destination* to = find_stable(destinations_, peer)) to->restarts = {};
 }
 
 void PushQueues::on_reset(PeerId peer) {
-  Queue* queue = find_stable(queues_, peer);
-  if (queue == nullptr) return;
-  start_over(*queue);
-  queued_ -= queue->offered.size();
-  queue->offered.clear();
-  queue->offered_bytes = queue->next_number = 0;
-  queue->window = kFirstWindow;
-  note_if_empty(*queue);
+  Destination* to = find_stable(destinations_, peer);
+  if (to == nullptr) return;
+  const bool gives_up = to->restarts.count(context_.ticks);
+  for (auto& [id, queue] : to->queues) {
+    start_over(queue, gives_up);
+    queued_ -= queue.offered.size();
+    queue.offered.clear();
+    queue.offered_bytes = 0;
+    queue.window = kFirstWindow;
+  }
+  to->offered = 0;
+  forecasts_.on_reset(peer);
 }
 
 // A refused connection does not fail a push early, since a push to a node that restarts in time
 // still succeeds.
 std::vector<PeerId> PushQueues::tick() {
   std::vector<PeerId> silent;
-  for (Queue& queue : active_) {
-    const auto is_due = [&](Time since) { return detector_.has_timed_out(queue.peer, since); };
-    if (is_due(Time::min()) && fail_if(queue, is_due)) silent.push_back(queue.peer);
+  for (const auto& [peer, to] : destinations_) {
+    const auto is_due = [&, id = peer](Time since) { return detector_.has_timed_out(id, since); };
+    if (!is_due(Time::min())) continue;
+    bool any = false;
+    for (auto& [id, queue] : to->queues) any = fail_if(queue, is_due) || any;
+    if (any) silent.push_back(peer);
   }
   return silent;
 }
@@ -171,7 +251,7 @@ std::vector<PeerId> PushQueues::tick() {
 // Fails the pushes whose start time satisfies `is_due`. True if there were any.
 template <class Predicate>
 bool PushQueues::fail_if(Queue& queue, Predicate is_due) {
-  const Failure failure = detector_.blame(ErrorCode::kNodeUnreachable, queue.peer);
+  const Failure failure = detector_.blame(ErrorCode::kNodeUnreachable, queue.to.peer);
   bool any = false;
   for (auto* entries : {&queue.offered, &queue.waiting}) {
     for (Entry& entry : *entries) {
@@ -184,23 +264,63 @@ bool PushQueues::fail_if(Queue& queue, Predicate is_due) {
 }
 
 void PushQueues::flush() {
-  while (!changed_.empty()) offer_more(take_front(changed_));
+  while (!changed_.empty()) {
+    Queue& queue = changed_.front();
+    if (queue.has_cancelled) erase_void(queue);
+    changed_.pop_front();
+    offer_more(queue);
+    erase_if_empty(queue);
+  }
+  for (const auto& order : std::exchange(started_, {})) {
+    const bool is_over = order->cancelled || order->settled == order->items.size();
+    if (!is_over && order->offers < order->items.size()) forecast(*order);
+  }
 }
 
+// A queue takes at most half of the offers that the others leave, so those that are stuck leave
+// some for the rest.
 void PushQueues::offer_more(Queue& queue) {
-  if (queue.has_cancelled) erase_void(queue);
+  Destination& to = queue.to;
   while (!queue.waiting.empty() && queue.offered.size() < queue.window) {
+    if (to.offered + queue.offered.size() >= wire::kMostOffers) {
+      if (queue.offered.empty()) enlist(to.starved, queue);
+      return;
+    }
     // Two are always allowed, so that the link does not rest between large objects.
     if (queue.offered.size() >= 2 && queue.offered_bytes >= kMostOfferedBytes) return;
     Entry& entry = queue.offered.emplace_back(std::move(queue.waiting.front()));
     queue.waiting.pop_front();
     entry.number = queue.next_number++;
+    ++entry.order->offers;
+    ++to.offered;
     const PushOrder::Item& item = entry.item();
     queue.offered_bytes += item.ref.size;
-    const Copy* copy = store_.find(item.ref.id);
-    const bool held = copy != nullptr && copy->is_whole();
-    peers_.send(queue.peer, wire::Offer{item.ref, held ? 1U : 0U, entry.order->keep});
+    const auto age =
+        std::chrono::floor<std::chrono::milliseconds>(context_.now - entry.order->since);
+    peers_.send(to.peer,
+                wire::Offer{item.ref, holds(item.ref) ? 1U : 0U, entry.order->keep, queue.id,
+                            entry.number, static_cast<std::uint64_t>(age.count())});
   }
+}
+
+bool PushQueues::holds(const Ref& ref) const {
+  const Copy* copy = store_.find(ref.id);
+  return copy != nullptr && copy->is_whole();
+}
+
+void PushQueues::forecast(PushOrder& order) {
+  std::set<Need> needs;
+  for (const PushOrder::Item& item : order.items) {
+    if (needs.size() >= kMostNeeds) break;
+    needs.insert({item.ref.owner_node, item.ref.id.owner});
+    if (!holds(item.ref)) needs.insert({item.ref.home});
+  }
+  order.needs.assign(needs.begin(), needs.end());
+  forecasts_.add(order.items.front().to, order.needs);
+}
+
+void PushQueues::retract(PushOrder& order) {
+  forecasts_.remove(order.items.front().to, std::exchange(order.needs, {}));
 }
 
 }  // namespace plasmid

@@ -1,4 +1,10 @@
-// The sending side of pushes: one queue for each destination, offered in order, a window at a time.
+// The sending side of pushes, scatters and placements: queues that are offered in order, a window
+// at a time.
+//
+// All pushes to one destination share a queue, since they are promised an order. Nothing else is,
+// so nothing else shares a queue with what may be stuck for a reason of its own. Each scatter has
+// one. So has each owner, for the placements that come from one source and need about the same
+// room.
 //
 // An offer moves no payload. The destination answers it with grants when it has room, and the
 // Sender shares the link among destinations. So nothing here is touched for each block, a finished
@@ -8,12 +14,15 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "store/store.h"
 #include "transfer/detector.h"
+#include "transfer/forecasts.h"
 #include "wire/backlog.h"
 #include "wire/peer_messages.h"
 
@@ -31,7 +40,11 @@ struct PushOrder {
   std::vector<Item> items;
   std::function<void()> on_done;  // Not after cancel().
   wire::Keep keep = wire::Keep::kCache;
-  Time since{};  // When its call began.
+  Time since{};           // When its call began.
+  wire::Tag scatter = 0;  // The call, if the order is one of a scatter's batches.
+  std::vector<std::pair<PeerId, wire::QueueId>> queues{};
+  std::vector<Need> needs{};  // What its destination has been told to expect.
+  std::size_t offers = 0;
   std::size_t settled = 0;
   bool cancelled = false;
   std::unique_ptr<wire::BacklogShare> abandoned{};
@@ -40,7 +53,7 @@ struct PushOrder {
 class PushQueues {
  public:
   PushQueues(const Context& context, Peers& peers, Detector& detector, const Store& store)
-      : context_(context), peers_(peers), detector_(detector), store_(store) {}
+      : context_(context), peers_(peers), detector_(detector), store_(store), forecasts_(peers) {}
 
   // REQUIRES: at least one item.
   void start(const std::shared_ptr<PushOrder>& order);
@@ -70,8 +83,8 @@ class PushQueues {
   Time last_push_ended() const { return last_push_ended_; }
 
  private:
-  struct Active;
   struct Changed;
+  struct Starved;
 
   // Until the destination says how many it can take.
   static constexpr std::size_t kFirstWindow = 64;
@@ -79,7 +92,7 @@ class PushQueues {
   struct Entry {
     std::shared_ptr<PushOrder> order;
     std::size_t index;
-    std::uint64_t number = 0;  // Of its offer, on this link.
+    std::uint64_t number = 0;  // Of its offer.
     // Settled early, or queued anew. An offer keeps its place until it is answered.
     bool is_closed = false;
 
@@ -88,39 +101,75 @@ class PushQueues {
     PushOrder::Item& item() const { return order->items[index]; }
   };
 
-  struct Queue : ListHook<Active>, ListHook<Changed> {
-    explicit Queue(PeerId id) : peer(id) {}
+  // What the entries of one queue have in common.
+  struct Key {
+    auto operator<=>(const Key&) const = default;
 
-    PeerId peer;
+    wire::Keep keep = wire::Keep::kCache;
+    OwnerId owner{};
+    wire::Tag scatter = 0;
+    Address source{};
+    int size_class = 0;
+  };
+
+  struct Destination;
+
+  struct Queue : ListHook<Changed>, ListHook<Starved> {
+    Queue(Destination& destination, const Key& common, wire::QueueId number)
+        : to(destination), key(common), id(number) {}
+
+    Destination& to;
+    Key key;
+    wire::QueueId id;
     std::deque<Entry> offered;
     std::deque<Entry> waiting;
     std::uint64_t offered_bytes = 0;
     std::uint64_t next_number = 0;
     std::size_t window = kFirstWindow;
-    FruitlessTries restarts;     // Since anything was settled or acknowledged.
     bool has_cancelled = false;  // They are erased at the next flush, all in one pass.
-
-    std::optional<Detector::Watch> watch;
   };
 
+  // It exists while it has a queue, and a queue while it has an entry.
+  struct Destination {
+    Destination(Detector& detector, PeerId id) : peer(id), watch(detector, Party{id}) {}
+
+    PeerId peer;
+    Detector::Watch watch;
+    std::map<wire::QueueId, Queue> queues;
+    std::map<Key, Queue*> by_key;
+    std::size_t offered = 0;       // In all its queues.
+    List<Queue, Starved> starved;  // These can offer nothing until another's offer is settled.
+    FruitlessTries restarts;       // Since anything was settled or acknowledged.
+  };
+
+  static Key key_of(const PushOrder& order, const Ref& ref);
+  Queue& queue_for(PeerId peer, const Key& key);
+  Queue* find_queue(PeerId peer, wire::QueueId id) const;
+  Map<ObjectId, Queue*> scatters_to(PeerId peer) const;
   void offer_more(Queue& queue);
+  bool holds(const Ref& ref) const;
+  void forecast(PushOrder& order);
+  void retract(PushOrder& order);
   bool takes_us_for_dead(const Entry& entry, const Failure& why) const;
-  void start_over(Queue& queue);
+  void withdraw(const Queue& queue, const Entry& entry);
+  void start_over(Queue& queue, bool gives_up);
   void settle_offered(Queue& queue, const Failure& failure);
   void settle(Entry& entry, const Failure& failure);
   template <class Predicate>
   bool fail_if(Queue& queue, Predicate is_due);
   void erase_void(Queue& queue);
-  void note_if_empty(Queue& queue);
+  void erase_if_empty(Queue& queue);
 
   const Context& context_;
   Peers& peers_;
   Detector& detector_;
   const Store& store_;
+  Forecasts forecasts_;
   std::uint64_t abandoned_bytes_ = 0;
-  StableMap<PeerId, Queue> queues_;
-  List<Queue, Active> active_;
+  StableMap<PeerId, Destination> destinations_;
+  std::uint64_t last_queue_id_ = 0;
   List<Queue, Changed> changed_;
+  std::vector<std::shared_ptr<PushOrder>> started_;  // Since the last flush.
   std::size_t queued_ = 0;
   Time last_push_ended_;
 };

@@ -26,6 +26,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       swarms_(context, peers_, detector_, receiver_, uploads_),
       fetcher_(context, peers_, detector_, questions_, store_, leases_, receiver_, swarms_),
       pushes_(context, peers_, detector_, store_),
+      expected_(peers_, detector_),
       arrivals_(context, peers_, detector_, store_, memory.admission, fetcher_, leases_) {}
 
 bool Transfer::on_message(PeerId link, const wire::Message& message) {
@@ -113,6 +114,7 @@ bool Transfer::on_push_message(PeerId peer, const wire::Message& message) {
         if (wire::is_placement(offer.keep)) restorer_.try_again(offer.ref.id);
         return arrivals_.on_offer(peer, offer);
       },
+      [&](const wire::Expect& expect) { expected_.on_expect(peer, expect); },
       [&](const wire::Withdraw& withdraw) { arrivals_.on_withdraw(peer, withdraw); },
       [&](const wire::Noted&) { arrivals_.on_noted(peer); },
       [&](const wire::Stored& stored) { return pushes_.on_stored(peer, stored); },
@@ -154,6 +156,7 @@ void Transfer::on_reset(PeerId link, Cause cause) {
   if (is_probe_link(link)) return detector_.on_reset(link, cause);
   peers_.on_reset(link);
   arrivals_.on_reset(link);
+  expected_.on_reset(link);
   uploads_.on_reset(link);
   swarms_.on_reset(link);
   fetcher_.on_reset(link);

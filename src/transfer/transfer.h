@@ -97,6 +97,7 @@ class Transfer {
   Swarms swarms_;
   Fetcher fetcher_;
   PushQueues pushes_;
+  Expected expected_;
   Arrivals arrivals_;
 };
 

@@ -13,7 +13,7 @@ namespace plasmid::wire {
 
 // The most that one peer may have unanswered at another. More is a breach of the protocol.
 inline constexpr std::size_t kMostGrants = 2048;
-inline constexpr std::size_t kMostOffers = 4096;
+inline constexpr std::size_t kMostOffers = 8192;
 inline constexpr std::size_t kMostQuestions = 1024;  // In one Query or Lookup.
 
 inline constexpr std::uint32_t kMostUnits = 1 << 18;  // In one swarm.
@@ -155,46 +155,70 @@ enum class Keep : std::uint32_t {
   kPromoted,   // The same, but only if you have it already.
 };
 
-// One object of a push. Offers are settled in order, by Stored or Refused.
+// One of a sender's queues to a destination. The sender numbers them, and never reuses a number.
+// Each queue's offers are settled in order, and no queue waits for another.
+enum class QueueId : std::uint64_t { kPushes };
+
+// One object of a push, a scatter or a placement. It is settled by Stored or Refused.
 struct Offer {
   static constexpr std::uint32_t kKind = 11;
   Ref ref;
   std::uint32_t held;  // Zero: the sender has no copy, so it is fetched from its home.
   Keep keep;
+  QueueId queue{};
+  std::uint64_t number = 0;  // One more than the queue's last offer.
+  std::uint64_t age_ms = 0;  // Of the call, whose timeout has been running for that long.
 };
 
-// Takes back one offer, counted from the first on this connection.
+// "Offers that I have yet to make will need this node, or this owner on it." The destination probes
+// that party meanwhile, so that its silence costs one timeout, however many offers it fails.
+struct Expect {
+  static constexpr std::uint32_t kKind = 50;
+  OwnerId owner;
+  Address node;
+  std::uint8_t is_owner;
+  std::uint8_t is_over;  // The offers have been settled.
+  std::uint32_t unused = 0;
+};
+
+// Takes back one offer.
 struct Withdraw {
   static constexpr std::uint32_t kKind = 12;
   std::uint64_t offer;
+  QueueId queue{};
 };
 
 struct Stored {
   static constexpr std::uint32_t kKind = 13;
   std::uint32_t offers;
-  std::uint32_t window;           // How many may be unsettled from now on.
+  std::uint32_t window;           // How many of the queue's may be unsettled from now on.
   std::uint64_t incarnation = 0;  // The destination's. Its copies end with that life.
+  QueueId queue{};
 };
 
 struct Refused {
   static constexpr std::uint32_t kKind = 14;
   Failure failure;
+  QueueId queue{};
+  std::uint64_t window = 0;  // As in Stored. Zero: unchanged.
 };
 
-// "I have heard of that refusal, and have taken back what I will offer again."
+// "I have heard of that refusal of a push, and have taken back what I will offer again."
 struct Noted {
   static constexpr std::uint32_t kKind = 19;
 };
 
-// "This offer has waited for room for the whole --full-timeout." A push goes on waiting, but a
-// scatter must fail. A Refused could not say so, since offers are settled in order.
+// "This offer of a primary has waited for room for the whole --full-timeout." The sender fails it,
+// and all behind it that will not fit either, offered or not.
 struct Full {
   static constexpr std::uint32_t kKind = 20;
   std::uint64_t offer;
+  QueueId queue;
+  std::uint64_t room;  // The bytes that smaller objects could have.
 };
 
 using SwarmKinds = Kinds<Subscribe, Unsubscribe, Availability, Have, More>;
-using PushKinds = Kinds<Offer, Withdraw, Stored, Refused, Noted, Full>;
+using PushKinds = Kinds<Offer, Expect, Withdraw, Stored, Refused, Noted, Full>;
 using BlockKinds = Kinds<Grant, Ack, Audit, Referral, Query, Answers>;
 
 }  // namespace plasmid::wire

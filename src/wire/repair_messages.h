@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 
 #include "plasmid/ref.h"
@@ -61,6 +62,12 @@ struct Place {
 };
 
 inline bool is_placement(Keep keep) { return keep >= Keep::kReplica && keep <= Keep::kPromoted; }
+
+// Only a kReplica waits for room, and one that does must not hold up those that fit. So they are
+// placed separately by size, in classes that are a factor of two wide.
+inline int size_class(Keep keep, std::uint64_t size) {
+  return keep == Keep::kReplica ? static_cast<int>(std::bit_width(size / 4096)) : 0;
+}
 
 struct Placed {
   static constexpr std::uint32_t kKind = 126;

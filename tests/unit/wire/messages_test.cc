@@ -36,16 +36,16 @@ const Table kOfNodesAndOwners{
     {8, {16, 8}},     // Have
     {9, {8, 0}},      // More
     {10, {24, 0}},    // Audit
-    {11, {80, 0}},    // Offer
-    {12, {8, 0}},     // Withdraw
-    {13, {16, 0}},    // Stored
-    {14, {24, 0}},    // Refused
+    {11, {104, 0}},   // Offer
+    {12, {16, 0}},    // Withdraw
+    {13, {24, 0}},    // Stored
+    {14, {40, 0}},    // Refused
     {15, {8, 0}},     // NodePing
     {16, {16, 0}},    // NodePong
     {17, {16, 0}},    // OwnerPing
     {18, {16, 0}},    // OwnerPong
     {19, {0, 0}},     // Noted
-    {20, {8, 0}},     // Full
+    {20, {24, 0}},    // Full
     {21, {40, 0}},    // Referral
     {22, {8, 16}},    // Query
     {23, {8, 1}},     // Answers
@@ -63,6 +63,7 @@ const Table kOfNodesAndOwners{
     {42, {56, 8}},    // Found
     {43, {40, 2}},    // Listed
     {44, {0, 0}},     // AskAgain
+    {50, {32, 0}},    // Expect
     {120, {32, 0}},   // Probe
     {121, {40, 0}},   // Probed
     {122, {32, 0}},   // LinkLost

@@ -1,0 +1,97 @@
+// Repairs that cannot be made hold up no others.
+#include "owner/directory.h"
+#include "unit/support.h"
+#include "wire/worker_messages.h"
+
+namespace plasmid {
+namespace {
+
+// The owner is on node 0, of nodes 0 to 9.
+class Placing : public testing::Test {
+ protected:
+  Placing() {
+    Items<wire::Roster> roster;
+    for (int number = 0; number <= 9; ++number) roster.push_back(node(number));
+    hear(encoded(wire::Roster{}, roster));
+  }
+
+  void hear(const Buffer& message) {
+    ASSERT_TRUE(directory_.on_message(first_in(message), now_));
+    do {
+      directory_.on_time(now_ += std::chrono::milliseconds(1));
+    } while (directory_.deadline() == now_ + std::chrono::milliseconds(1));
+  }
+
+  // Saves objects on `home`, and asks for a second copy of each.
+  void replicate(int home, std::size_t count) {
+    while (count > 0) {
+      Items<wire::Replicate> numbers;
+      for (; count > 0 && numbers.size() < wire::kMostItems; --count) {
+        Ref ref{.size = 1, .home = node(home)};
+        directory_.issue(ref);
+        numbers.push_back(ref.id.number);
+      }
+      hear(encoded(wire::Replicate{{kOwner, node(0)}, ++tag_, 2}, numbers));
+    }
+  }
+
+  // Answers placements until there are no more, and gives how many objects they had.
+  std::size_t place_all() {
+    std::size_t objects = 0;
+    for (auto places = take<wire::Place>(outbox_); !places.empty();
+         places = take<wire::Place>(outbox_)) {
+      for (const auto& place : places) {
+        objects += place.items.size();
+        hear(encoded(wire::Placed{place.tag}, Items<wire::Placed>(place.items.size())));
+      }
+    }
+    return objects;
+  }
+
+  void kill(int number) {
+    hear(encoded(wire::LinkLost{{kOwner, node(number)}}));
+    hear(encoded(wire::Probed{{kOwner, node(number)}, 0}));
+  }
+
+  Time now_;
+  wire::Tag tag_ = 0;
+  Buffer outbox_;
+  Directory directory_{{kOwner, node(0)}, 1000 * kTimeout, outbox_};
+};
+
+TEST_F(Placing, ARepairPassesAnyNumberThatAreStuck) {
+  replicate(1, 50'000);
+  replicate(5, 1);
+  ASSERT_EQ(place_all(), 50'001);
+  kill(1);
+  std::size_t stuck = 0;
+  for (const auto& place : take<wire::Place>(outbox_)) stuck += place.items.size();
+  EXPECT_LE(stuck, 16'384);
+
+  kill(5);
+  const auto places = take<wire::Place>(outbox_);
+  ASSERT_THAT(places, SizeIs(1));
+  EXPECT_EQ(places[0].items.at(0).home, node(6));
+}
+
+TEST_F(Placing, EveryParkedObjectHasItsTurnAndNoCallIsAnsweredBefore) {
+  replicate(1, 50'000);
+  EXPECT_THAT(take<wire::Replicated>(outbox_), IsEmpty());
+  ASSERT_EQ(place_all(), 50'000);
+  for (const auto& answer : take<wire::Replicated>(outbox_)) {
+    EXPECT_TRUE(std::ranges::none_of(answer.items, &Failure::operator bool));
+  }
+  kill(1);
+  EXPECT_EQ(place_all(), 50'000);
+}
+
+TEST_F(Placing, PlacementsFromASourceThatHasFailedAreCancelled) {
+  replicate(1, 100);
+  const wire::Tag tag = take<wire::Place>(outbox_).at(0).tag;
+  kill(1);
+  EXPECT_EQ(take<wire::Cancel>(outbox_).at(0).tag, tag);
+  EXPECT_EQ(take<wire::Place>(outbox_).at(0).keep, wire::Keep::kPromoted) << "some may have landed";
+}
+
+}  // namespace
+}  // namespace plasmid

@@ -1,0 +1,174 @@
+// What may wait for what, among the pushes, scatters and placements between two nodes.
+#include "unit/core_fixture.h"
+
+namespace plasmid {
+namespace {
+
+using wire::Keep;
+using wire::QueueId;
+
+Ref ref_at(int home, std::uint64_t number, std::uint64_t size = kKiB) {
+  Ref ref = ref_of(number, size);
+  ref.home = node(home);
+  return ref;
+}
+
+std::vector<Ref> refs_at(int home, std::uint64_t first, std::size_t count) {
+  std::vector<Ref> refs;
+  for (std::uint64_t i = 0; i < count; ++i) refs.push_back(ref_at(home, first + i));
+  return refs;
+}
+
+// Node 0 sends to node 2.
+class Offering : public CoreFixture {
+ protected:
+  void place(wire::Tag tag, const std::vector<Ref>& refs, Keep keep = Keep::kReplica) {
+    ASSERT_TRUE(hear_worker(encoded(wire::Place{tag, keep, node(2)}, refs)));
+  }
+
+  // Each object's number is `tag` times ten, plus its index.
+  std::vector<Ref> scatter(wire::Tag tag, const std::vector<std::uint64_t>& sizes) {
+    hear_worker(encoded(wire::Scatter{tag + 100}, {node(2)}));
+    hear_worker(encoded(wire::Allocate{tag, 0, 1, tag + 100}, sizes));
+    replies().clear();
+    std::vector<Ref> refs;
+    for (const std::uint64_t size : sizes) {
+      refs.push_back({{worker_, (10 * tag) + refs.size()}, size, 0, node(0), node(2)});
+    }
+    EXPECT_TRUE(hear_worker(encoded(wire::Seal{tag}, refs)));
+    return refs;
+  }
+
+  std::vector<Kept<wire::Offer>> offers() { return take<wire::Offer>(sent_to(2)); }
+  void store(QueueId queue, std::uint32_t count = 1, std::uint32_t window = 64) {
+    ASSERT_TRUE(hear(2, encoded(wire::Stored{count, window, 1, queue})));
+  }
+  std::vector<ErrorCode> outcomes() {
+    std::vector<ErrorCode> codes;
+    for (const auto& done : take<wire::Done>(replies())) {
+      for (const wire::Outcome& outcome : done.items) codes.push_back(outcome.failure.code);
+    }
+    return codes;
+  }
+};
+
+TEST_F(Offering, NothingWaitsBehindWhatMayBeStuckForAnotherReason) {
+  hear_worker(encoded(wire::Push{1, node(2)}, refs_at(3, 1000, 100)));
+  place(2, refs_at(3, 2000, 100));
+  place(3, std::vector(100, ref_at(4, 3000, kMiB)));
+  scatter(4, {kMiB});
+  offers();
+
+  place(5, {ref_at(4, 1)});
+  store(offers().at(0).queue);
+  EXPECT_EQ(take<wire::Placed>(replies()).at(0).tag, 5);
+  scatter(6, {kKiB});
+  store(offers().at(0).queue);
+  EXPECT_EQ(take<wire::Done>(replies()).at(0).tag, 6);
+}
+
+TEST_F(Offering, QueuesThatAreStuckLeaveOffersForAnother) {
+  std::size_t unsettled = 0;
+  for (int source = 3; source < 9; ++source) {
+    place(source, refs_at(source, 10'000 * source, wire::kMostItems));
+    const auto first = offers();
+    store(first.at(0).queue, 1, wire::kMostOffers);
+    unsettled += first.size() + offers().size() - 1;
+  }
+  EXPECT_LT(unsettled, wire::kMostOffers);
+  hear_worker(encoded(wire::Push{1, node(2)}, {ref_of(1, kKiB)}));
+  EXPECT_THAT(offers(), SizeIs(1));
+}
+
+TEST_F(Offering, AQuestionAboutAScatteredObjectStaysBehindIt) {
+  const std::vector<Ref> refs = scatter(1, {kKiB});
+  place(2, refs, Keep::kPromoted);
+  const auto both = offers();
+  ASSERT_THAT(both, SizeIs(2));
+  EXPECT_EQ(both[0].queue, both[1].queue);
+}
+
+TEST_F(Offering, AFullDestinationFailsOnlyWhatWillNotFit) {
+  scatter(1, {kMiB, 100 * kKiB, kMiB, 100 * kKiB, kKiB});
+  const wire::Offer first = offers().at(0);
+  hear(2, encoded(wire::Full{first.number, first.queue, 150 * kKiB}));
+  EXPECT_THAT(take<wire::Withdraw>(sent_to(2)), SizeIs(3));
+  store(first.queue, 5);
+  const ErrorCode full = ErrorCode::kStoreFull;
+  EXPECT_THAT(outcomes(), ElementsAre(full, ErrorCode{}, full, full, ErrorCode{}));
+}
+
+TEST_F(Offering, ALaterOfferCarriesItsCallsAgeAndItsPartiesAreForecast) {
+  std::vector<Ref> refs = refs_at(3, 1, 100);
+  refs.push_back(ref_at(4, 101));
+  hear_worker(encoded(wire::Push{1, node(2)}, refs));
+  const auto expected = [&](bool is_over) {
+    std::vector<Address> nodes;
+    for (const wire::Expect& expect : take<wire::Expect>(sent_to(2))) {
+      if ((expect.is_over != 0) == is_over) nodes.push_back(expect.node);
+    }
+    return nodes;
+  };
+  EXPECT_THAT(expected(false), UnorderedElementsAre(node(1), node(3), node(4)));
+  reset(2);
+  EXPECT_THAT(expected(false), SizeIs(3));
+  offers();
+
+  pass(kTicksPerTimeout / 2);
+  const Failure lost{ErrorCode::kObjectLost, Cause::kSilent, node(3)};
+  hear(2, encoded(wire::Refused{lost, QueueId::kPushes, 1000}));
+  const auto rest = offers();
+  ASSERT_THAT(rest, SizeIs(101 - 64));
+  EXPECT_EQ(std::chrono::milliseconds(rest[0].age_ms), kTimeout / 2);
+  store(QueueId::kPushes, 100);
+  EXPECT_THAT(expected(true), SizeIs(3));
+}
+
+TEST_F(Offering, AScatterWhoseStagedCopyWasDamagedIsCorruptWhateverItsDestinationSays) {
+  const Ref ref = scatter(1, {kKiB}).at(0);
+  hear(2, encoded(wire::Audit{ref.id, 0}));
+  ASSERT_EQ(store_.find(ref.id), nullptr);
+  hear(2, encoded(wire::Refused{{ErrorCode::kObjectLost, Cause::kNoCopy, node(0)},
+                                offers().at(0).queue}));
+  EXPECT_THAT(outcomes(), ElementsAre(ErrorCode::kObjectCorrupt));
+}
+
+// Node 2 sends to node 0.
+class Offered : public CoreFixture {
+ protected:
+  void offer(const Ref& ref, bool held, Keep keep, QueueId queue = {}, std::uint64_t age_ms = 0) {
+    ASSERT_TRUE(hear(2, encoded(wire::Offer{ref, held ? 1U : 0U, keep, queue, 0, age_ms})));
+  }
+  void pass_with_live_sender(Ticks ticks) {
+    for (; ticks > 0; --ticks, pass(1)) answer_pings(2);
+  }
+};
+
+TEST_F(Offered, APrimaryPassesAPushThatWaitsForRoomAndAPlacementFromASilentSource) {
+  const Pin in_the_way = add_copy(ref_of(9, 2 * kLarge), true);
+  offer(ref_of(1, 3 * kLarge), true, Keep::kCache);
+  offer(ref_at(3, 2), false, Keep::kReplica, QueueId{1});
+  offer(ref_of(3, kKiB), true, Keep::kScattered, QueueId{2});
+  pass_with_live_sender(2);
+  ASSERT_THAT(take<wire::Grant>(sent_to(2)), SizeIs(1));
+  land(2, {kKiB, 0});
+  EXPECT_EQ(take<wire::Stored>(sent_to(2)).at(0).queue, QueueId{2});
+}
+
+TEST_F(Offered, AnOfferFailsAtOnceIfItsOwnerHasBeenSilentSinceItWasForecast) {
+  hear(2, encoded(wire::Expect{kOwner, node(1), 1, 0}));
+  pass_with_live_sender(kTicksPerTimeout);
+  offer(ref_of(1, kKiB), false, Keep::kCache, {}, 1'000'000);
+  EXPECT_EQ(take<wire::Refused>(sent_to(2)).at(0).failure.code, ErrorCode::kOwnerDied);
+  offer(ref_of(2, kKiB), false, Keep::kCache);
+  EXPECT_THAT(take<wire::Refused>(sent_to(2)), IsEmpty()) << "a later call has its own timeout";
+}
+
+TEST_F(Offered, AForecastEndsWithItsSendersSilence) {
+  hear(2, encoded(wire::Expect{kOwner, node(1), 1, 0}));
+  pass(2 * kTicksPerTimeout);
+  EXPECT_TRUE(transfer_.detector().idle());
+}
+
+}  // namespace
+}  // namespace plasmid
