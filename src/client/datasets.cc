@@ -111,8 +111,10 @@ class Opener {
 
   // The node's success may be on its way. A node that has died cannot take that back.
   Error withdraw(Call& call, const wire::DatasetKey& key, Error error) const {
+    const bool is_node_lost = error.code == ErrorCode::kNodeUnreachable &&
+                              (!call.is_settled() || !session_->check_usable());
     call.send(wire::WithdrawPut{});
-    if (key.copies > 1 && !session_->check_usable()) {
+    if (key.copies > 1 && is_node_lost) {
       error.message += fmt::format("; if `plasmid ls` shows {}, free it", key.to_string());
     }
     return error;

@@ -32,29 +32,28 @@ bool Handover::on_answer(const Address& from, const wire::Vouch& answer) {
     vouches_.erase(from);
     return false;
   }
-  wire::HandoverQuestion& latest = vouches_[from];
-  if (answer.question.number > latest.number) latest = answer.question;
-  return count_vouches();
+  Serial& latest = vouches_[from];
+  latest = std::max(latest, answer.question.number);
+  return is_fresh(answer.question) && confirm(answer.question.number);
 }
 
 // An answer ages from when it was asked for, and by the clock, so that no pause or queue on the way
 // can make it seem fresh.
-bool Handover::count_vouches() {
-  const Time oldest = site_.now() - site_.settings().timeout / 2;
-  std::erase_if(vouches_, [&](const auto& entry) {
-    const wire::HandoverQuestion& question = entry.second;
-    return Time(Duration(question.asked_ns)) < oldest ||
-           question.number <= site_.drain_marks().ask_after;
-  });
-  if (vouches_.size() < key_.copies) return false;
-  const auto questions = std::views::values(vouches_);
-  confirmed_ = std::ranges::min(questions, {}, &wire::HandoverQuestion::number).number;
-  waiting_since_.reset();
-  const auto nodes = std::views::keys(vouches_);
-  if (!std::ranges::equal(nodes, confirmed_by_)) {
-    confirmed_by_.assign(nodes.begin(), nodes.end());
-    moved_ = site_.next_serial();
+bool Handover::is_fresh(const wire::HandoverQuestion& question) const {
+  return Time(Duration(question.asked_ns)) >= site_.now() - site_.settings().timeout / 2 &&
+         question.number > site_.drain_marks().ask_after;
+}
+
+// A witness that answered while another was still hashing must have answered again since.
+bool Handover::confirm(Serial question) {
+  std::vector<Address> nodes;
+  for (const auto& [node, latest] : vouches_) {
+    if (latest >= question) nodes.push_back(node);
   }
+  if (nodes.size() < key_.copies) return false;
+  confirmed_ = std::max(confirmed_, question);
+  waiting_since_.reset();
+  if (std::exchange(confirmed_by_, nodes) != nodes) moved_ = site_.next_serial();
   return true;
 }
 

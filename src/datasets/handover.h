@@ -33,7 +33,8 @@ class Handover {
   bool has_lapsed() const { return site_.beats() - suggested_at_ >= site_.patience(); }
 
  private:
-  bool count_vouches();
+  bool is_fresh(const wire::HandoverQuestion& question) const;
+  bool confirm(Serial question);
 
   Site& site_;
   Key key_;
@@ -43,9 +44,9 @@ class Handover {
   Serial asked_ = 0;
   Beats asked_at_ = 0;
   std::optional<Beats> waiting_since_;
-  std::map<Address, wire::HandoverQuestion> vouches_;
+  std::map<Address, Serial> vouches_;  // The latest question to which each has said yes.
 
-  Serial confirmed_ = 0;  // The oldest question among those of the latest confirmation.
+  Serial confirmed_ = 0;  // The latest question to which enough have said yes.
   std::vector<Address> confirmed_by_;
   Serial moved_ = 0;
 };

@@ -60,7 +60,7 @@ class Keeper {
     Beats given = 0;
     std::size_t times = 0;
     ErrorCode declined{};
-    bool is_passed_over = false;  // It has waited too long for room, though it may yet get some.
+    bool is_passed_over = false;  // It has declined, or has waited too long for room.
   };
 
   struct Census {

@@ -51,6 +51,7 @@ void Keeper::on_decline(const Address& from, bool is_full) {
   const auto order = orders_.find(from);
   if (order == orders_.end()) return;
   order->second.declined = is_full ? ErrorCode::kStoreFull : ErrorCode::kNodeUnreachable;
+  order->second.is_passed_over = true;
   if (!has_booked_census_) retry_at_ = 0;
 }
 
@@ -119,7 +120,8 @@ bool Keeper::has_census_for_repair() {
 // Cached copies come first, since promoting one moves nothing. Nodes that have missed an order come
 // last.
 std::vector<Address> Keeper::find_candidates() const {
-  std::vector<Address> able;
+  using Preference = std::pair<std::size_t, bool>;
+  std::vector<std::pair<Preference, Rank>> preferences;
   std::set<wire::Rack> used;
   const auto times_ordered = [&](const Address& node) -> std::size_t {
     const auto order = orders_.find(node);
@@ -131,19 +133,20 @@ std::vector<Address> Keeper::find_candidates() const {
     if (counts(node, member) && !has_waited_for_room(member)) used.insert(status.rack);
     if (!is_to_be_primary(node, member) && status.is_draining == 0 && status.is_full == 0 &&
         site_.is_member(node) && times_ordered(node) < kMostOrdersForNode) {
-      able.push_back(node);
+      preferences.emplace_back(Preference{times_ordered(node), !member.is_whole()},
+                               rank_of(key_, node));
     }
   }
-  able = ranked(key_, std::move(able));
-  std::ranges::stable_sort(able, {}, [&](const Address& node) {
-    return std::pair(times_ordered(node), !members_.at(node).is_whole());
-  });
+  std::ranges::sort(preferences);
+  std::vector<Address> able;
+  able.reserve(preferences.size());
+  for (const auto& [preference, rank] : preferences) able.push_back(rank.second);
   put_new_racks_first(able, std::move(used));
   return able;
 }
 
-// As many more nodes are tried as have been passed over for want of room. So a cluster in which
-// none has any costs little more than one --full-timeout.
+// As many more nodes are tried as have been passed over. So a cluster in which none has room costs
+// little more than one --full-timeout, and one in which none can fetch costs a few fetches.
 void Keeper::add_primaries(std::size_t count, std::size_t waiting_for_room) {
   if (!has_census_for_repair()) return;
   const std::vector<Address> able = find_candidates();

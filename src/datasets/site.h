@@ -113,7 +113,9 @@ class Site {
 };
 
 // Rendezvous hashing: each key puts the nodes in an order of its own, the same on every node.
-inline std::pair<std::uint64_t, Address> rank_of(const Key& key, const Address& node) {
+using Rank = std::pair<std::uint64_t, Address>;
+
+inline Rank rank_of(const Key& key, const Address& node) {
   struct Pair {
     Key key;
     Address node;
@@ -122,7 +124,7 @@ inline std::pair<std::uint64_t, Address> rank_of(const Key& key, const Address& 
 }
 
 inline std::vector<Address> ranked(const Key& key, std::vector<Address> nodes) {
-  std::vector<std::pair<std::uint64_t, Address>> ranks;
+  std::vector<Rank> ranks;
   ranks.reserve(nodes.size());
   for (const Address& node : nodes) ranks.push_back(rank_of(key, node));
   std::ranges::sort(ranks);

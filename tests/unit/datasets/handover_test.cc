@@ -159,6 +159,23 @@ TEST_F(DatasetHandovers, ADrainDoesNotLeaveADatasetToANodeOutsideItsPeers) {
   EXPECT_TRUE(cluster_[2].has_primary(kKey) || cluster_[3].has_primary(kKey));
 }
 
+TEST(DatasetWitnesses, OneThatDiesWhileAnotherIsHashingDoesNotCount) {
+  const Key key = key_of(2);
+  Cluster cluster(3);
+  cluster[0].core().set_roster({node(0), node(1)});
+  ASSERT_EQ(cluster.put(0, key), kSuccess);
+  cluster[0].core().set_roster({node(0), node(1), node(2)});
+  cluster.should_hold = [](const Letter& letter) {
+    return letter.is<wire::Vouch>() && letter.from == 2;
+  };
+  ASSERT_FALSE(cluster.drain(0, Cluster::kBeat));
+  cluster[1].is_paused = true;
+  cluster.pass(3 * Cluster::kBeat);
+  cluster.held.erase(cluster.held.begin(), cluster.held.end() - 1);
+  cluster.release();
+  EXPECT_TRUE(cluster[0].has_primary(key));
+}
+
 // An owner's Demote names an object, such as a dataset's image, and is about the store's accounts.
 TEST_F(DatasetHandovers, ADemotionOfItsImageLeavesADatasetAPrimary) {
   cluster_[0].core().store().make_cache(cluster_[0].status(kKey).image.id);

@@ -34,10 +34,12 @@ TEST(DatasetWaits, AnOpenEndsHoweverManyHoldersFail) {
   }
 }
 
-TEST(DatasetWaits, APutEndsIfNoOtherNodeCanFetchIt) {
-  Cluster cluster(2);
-  cluster[1].has_bad_network_card = true;
-  EXPECT_EQ(cluster.put(0, key_of(2)), ErrorCode::kNodeUnreachable);
+TEST(DatasetWaits, APutEndsSoonIfNoneOfManyNodesCanFetchIt) {
+  Cluster cluster(64, {.store_bytes = 64 * kKiB});
+  for (int number = 1; number < cluster.size(); ++number)
+    cluster[number].has_bad_network_card = true;
+  const wire::Tag put = cluster[0].load(key_of(2), kSize);
+  EXPECT_EQ(cluster.finish(0, put, 8 * kTimeout), ErrorCode::kNodeUnreachable);
 }
 
 TEST(DatasetWaits, ADamagedCopyThatIsInUseHoldsUpNoOpen) {
