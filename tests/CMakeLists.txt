@@ -16,3 +16,6 @@ add_subdirectory(sim)
 
 add_executable(client_stress cluster/client_stress.cc)
 target_link_libraries(client_stress PRIVATE plasmid::client)
+
+add_executable(client_waits cluster/client_waits.cc)
+target_link_libraries(client_waits PRIVATE plasmid::client)

@@ -30,7 +30,8 @@ struct Wait {
   std::function<bool()> interrupted{};
   // For event loops. If a wait on a PendingGet, a Stream or a Push has given kTimeout, this is
   // called once when the node has answered. It may be called on any thread, so it must not block or
-  // use the Client.
+  // use the Client. It replaces that of an earlier wait, except on a Push, which any number of
+  // callers may wait for.
   std::function<void()> ready{};
   // Called on the calling thread, at most once and with no lock held, before the call waits for the
   // node for more than a moment. An interpreter can release its lock here, so that a quick call
@@ -87,7 +88,8 @@ struct GetOptions {
 };
 
 // A sealed object, read in place. It stays valid for as long as the View lives, even after the
-// object is freed, the Client is closed or the node dies.
+// object is freed, the Client is closed or the node dies. So does a forked child's copy of the
+// View.
 class View {
  public:
   struct State;
@@ -98,8 +100,12 @@ class View {
 
   Bytes bytes() const;
 
+  // Another View of the same object, which shares nothing that copy_on_write() has given.
+  View clone() const;
+
   // The same bytes, writable, for as long as the View lives. Pages are shared until they are
-  // written, and nobody else sees what is written. Not for two threads at once.
+  // written, and nobody else sees what is written. A second call gives the same memory: clone() the
+  // View for more. Not for two threads at once.
   [[nodiscard]] Result<std::span<std::byte>> copy_on_write();
 
  private:

@@ -266,7 +266,9 @@ Result<std::map<std::string, std::uint64_t>> Client::stats(const Wait& wait) {
 }
 
 struct Push::State {
-  explicit State(std::shared_ptr<Session> of) : session(std::move(of)), call(*session) {}
+  explicit State(std::shared_ptr<Session> of) : session(std::move(of)), call(*session) {
+    call.allow_many_waiters();
+  }
 
   std::shared_ptr<Session> session;
   Call call;

@@ -13,7 +13,9 @@ class Deadline {
  public:
   explicit Deadline(const Wait& wait) : wait_(wait) {
     const Duration longest = std::chrono::years(100);
-    if (wait.timeout && *wait.timeout < longest) until_ = began_ + *wait.timeout;
+    if (wait.timeout && *wait.timeout < longest) {
+      until_ = began_ + std::max(*wait.timeout, Duration::zero());
+    }
   }
 
   Time began() const { return began_; }

@@ -21,6 +21,7 @@ struct View::State {
   Bytes stored;
   std::uint64_t size;
   os::Mapping own_pages;
+  Buffer own_copy;  // Instead, if the process has no mapping to spare.
   MutableBytes writable;
 };
 
@@ -168,10 +169,24 @@ View::~View() = default;
 
 Bytes View::bytes() const { return state_->stored.first(state_->size); }
 
+View View::clone() const {
+  const State& view = *state_;
+  auto twin = std::make_unique<State>(view.session, view.offset, view.stored, view.size);
+  view.session->memory().share_view(view.offset);
+  return View(std::move(twin));
+}
+
 Result<MutableBytes> View::copy_on_write() {
   State& view = *state_;
   if (view.writable.size() == view.size) return view.writable;
   if (auto usable = view.session->check_usable(); !usable) return fail(usable.error());
+  if (!os::Mapping::can_spare_one()) {
+    view.own_copy.resize(view.size + kGranule);
+    const auto address = reinterpret_cast<std::uintptr_t>(view.own_copy.data());
+    view.writable = MutableBytes(view.own_copy).subspan(-address % kGranule, view.size);
+    copy_bytes(bytes(), view.writable);
+    return view.writable;
+  }
   return view.session->memory()
       .map_copy_on_write({view.offset, view.size}, view.own_pages)
       .map([&](MutableBytes bytes) { return view.writable = bytes; });

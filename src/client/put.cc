@@ -10,7 +10,7 @@
 #include "base/layout.h"
 #include "client/client_state.h"
 #include "client/new_objects.h"
-#include "client/store_memory.h"
+#include "client/object_writer.h"
 
 namespace plasmid {
 namespace {
@@ -162,13 +162,12 @@ class BatchWriter {
       return {};
     }
     look_ahead_of(batch);
-    ObjectWriter writer(session_.memory());
     for (std::size_t i = 0; i < batch.indexes.size(); ++i) {
       if (i + 2 < batch.indexes.size()) ObjectWriter::expect(buffers_[batch.indexes[i + 2]]);
       batch.objects->refs()[i].checksum =
-          writer.add((*offsets)[i].value, buffers_[batch.indexes[i]]);
+          writer_.add((*offsets)[i].value, buffers_[batch.indexes[i]]);
     }
-    return writer.finish();
+    return writer_.finish();
   }
 
   void ask_for_room(Batch& batch) {
@@ -218,6 +217,7 @@ class BatchWriter {
   Deadline deadline_;
   std::uint64_t capacity_;
   std::uint64_t reserve_;
+  ObjectWriter writer_{session_.memory()};
 
   std::vector<std::size_t> order_;
   std::size_t next_ = 0;
@@ -241,11 +241,12 @@ std::optional<Result<Ref>> put_in_one_trip(Session& session, Bytes buffer, const
   // No payload is queued for a node that is not reading.
   if (session.is_inherited() || session.has_unsent()) return std::nullopt;
   Deadline deadline(wait);
-  Ref ref{.size = buffer.size(), .checksum = checksum_of(buffer), .home = session.address()};
+  const Buffer still(buffer.begin(), buffer.end());  // Another thread may be changing the buffer.
+  Ref ref{.size = still.size(), .checksum = checksum_of(still), .home = session.address()};
   session.issue(std::span(&ref, 1));
   Call call(session);
   call.mark_local();
-  call.send(wire::Put{0, ref}, buffer);
+  call.send(wire::Put{0, ref}, still);
   const auto outcomes = call.wait_for<wire::Done>(deadline, std::nullopt);
   if (outcomes && !outcomes->empty() && !outcomes->front().failure) return ref;
   session.abandon(std::span(&ref.id.number, 1));
@@ -317,7 +318,7 @@ struct Draft::State {
     if (session->is_inherited()) {
       mapping.forget();
     } else {
-      session->memory().end_draft(mapping, [] {});
+      session->memory().end_draft(mapping);
     }
     object.reset();
   }
@@ -326,6 +327,7 @@ struct Draft::State {
   std::uint64_t size;
   std::uint32_t copies;
   std::optional<NewObjects> object;
+  std::uint64_t offset = 0;
   os::Mapping mapping;
 };
 
@@ -346,17 +348,22 @@ Result<Ref> Draft::seal(const Wait& wait) {
   if (!draft.object) {
     return fail(ErrorCode::kInvalidArgument, "this draft has already been sealed or discarded");
   }
-  Ref& ref = draft.object->refs().front();
-  const auto hash = [&] { ref.checksum = add_checksums(draft.mapping.bytes(), draft.size); };
-  Result<Ref> saved =
+  Session& session = *draft.session;
+  Result<std::uint64_t> checksum =
       fail(ErrorCode::kNodeUnreachable,
            "the connection that made this draft has ended, or is another process's");
-  if (!draft.session->is_inherited() && draft.session->memory().end_draft(draft.mapping, hash)) {
-    Deadline deadline(wait);
-    draft.object->seal();
-    saved = std::move(draft.object->wait_until_saved(deadline).front());
-    make_copies(*draft.session, std::span(&saved, 1), draft.copies, deadline);
+  // The buffer is cut off before the hash, since another thread may still be writing to it.
+  if (!session.is_inherited() && session.memory().end_draft(draft.mapping)) {
+    checksum = session.memory().hash_draft(draft.offset, draft.size);
   }
+  Result<Ref> saved = checksum.and_then([&](std::uint64_t sum) {
+    Deadline deadline(wait);
+    draft.object->refs().front().checksum = sum;
+    draft.object->seal();
+    std::vector<Result<Ref>> made = draft.object->wait_until_saved(deadline);
+    make_copies(session, made, draft.copies, deadline);
+    return made.front();
+  });
   draft.object.reset();
   return saved;
 }
@@ -370,7 +377,8 @@ Result<Draft> Client::create(std::uint64_t size, const PutOptions& options) {
   object.ask_for_room(os::page_size());
   const auto offsets = object.wait_for_room(deadline);
   if (!offsets) return fail(offsets.error());
-  const Extent pages{offsets->front().value, Layout(size).footprint()};
+  draft->offset = offsets->front().value;
+  const Extent pages{draft->offset, Layout(size).footprint()};
   return state_->session->memory().map_draft(pages, draft->mapping).map([&] {
     return Draft(std::move(draft));
   });

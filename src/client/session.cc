@@ -4,8 +4,9 @@
 
 #include <algorithm>
 #include <functional>
+#include <iterator>
+#include <system_error>
 
-#include "base/timeouts.h"
 #include "wire/dataset_messages.h"
 
 namespace plasmid {
@@ -14,10 +15,9 @@ namespace {
 // Views end in bursts, so a release waits this long to share a message with others.
 constexpr Duration kReleaseWithin = std::chrono::milliseconds(1);
 constexpr std::size_t kMostUnsent = 16 * kMiB;
-
-bool has_pins(const wire::Message& reply) {
-  return wire::Kinds<wire::Got, wire::Streamed>::include(reply);
-}
+// Nothing tells of a forked child's end, or of another worker's once the node has gone.
+constexpr Duration kLookForChildren = std::chrono::milliseconds(50);
+constexpr Duration kLookForWorkers = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -29,23 +29,44 @@ Result<std::shared_ptr<Session>> Session::open(const std::string& socket_path, D
   if (!mapping) return fail(mapping.error());
   Result<SessionSocket> socket = SessionSocket::open(std::move(greeting->socket));
   if (!socket) return fail(socket.error());
-  return std::shared_ptr<Session>(
-      new Session(std::move(*greeting), std::move(*mapping), std::move(*socket)),
-      [](Session* session) {
-        if (!session->is_inherited()) delete session;
-      });
+  try {
+    return std::shared_ptr<Session>(
+        new Session(std::move(*greeting), std::move(*mapping), std::move(*socket)), retire);
+  } catch (const std::system_error& error) {
+    return fail(ErrorCode::kSystem,
+                fmt::format("cannot start the connection's thread: {}", error.what()));
+  }
 }
 
 Session::Session(Greeting greeting, os::Mapping mapping, SessionSocket socket)
     : greeting_(std::move(greeting)),
       memory_(std::move(greeting_.store_file), std::move(mapping), greeting_.welcome.file_size),
       socket_(std::move(socket)),
-      directory_(greeting_.welcome.self, timeout(), outbox_.buffer()),
-      thread_(os::thread_without_signals([this] { serve(); })) {}
+      directory_(greeting_.welcome.self, timeout(), outbox_.buffer()) {
+  const std::lock_guard lock(mutex_);
+  thread_ = os::thread_without_signals([this] { serve(); });
+  thread_id_ = thread_.get_id();
+}
 
-Session::~Session() {
-  close();
-  join_thread();
+// The thread outlasts the handles while forked children have views.
+void Session::retire(Session* session) {
+  if (session->is_inherited()) return;
+  const os::Uncancellable in_destructor;
+  session->close();
+  {
+    const std::lock_guard lock(session->mutex_);
+    session->is_retired_ =
+        session->memory_.has_pins() || session->thread_.get_id() == std::this_thread::get_id();
+    if (session->is_retired_) return session->thread_.detach();
+  }
+  session->join_thread();
+  delete session;
+}
+
+// A child that kept the socket would hide from the node that its parent has run another program.
+void Session::after_fork_in_child() {
+  socket_ = {};
+  memory_.after_fork_in_child();
 }
 
 Result<> Session::check_usable() {
@@ -99,12 +120,15 @@ Result<Bytes> Session::add_view(Extent extent) {
 }
 
 void Session::end_view(std::uint64_t offset) {
+  const std::uint64_t pins = memory_.remove_view(offset);
   if (is_inherited()) return;
-  memory_.remove_view(offset);
   const std::lock_guard lock(mutex_);
-  if (hung_up_) return;
-  unpinned_.push_back(offset);
-  if (unpinned_.size() == 1) release_soon();
+  if (hung_up_) {
+    has_ended_views_ = true;
+    return changed_.notify_all();
+  }
+  if (unpinned_.empty()) release_soon();
+  unpinned_.insert(unpinned_.end(), pins, offset);
 }
 
 void Session::ask_for_audit(const wire::Audit& request) {
@@ -114,19 +138,20 @@ void Session::ask_for_audit(const wire::Audit& request) {
 
 void Session::close() {
   if (is_inherited()) return;
+  const os::Uncancellable until_closed;
   memory_.stop_writing();
-  {
-    const std::lock_guard lock(mutex_);
-    if (!ended_) {
-      wire::append(outbox(), wire::Close{});
-      end({ErrorCode::kNodeUnreachable, fmt::format("this connection to {} is closed", node())});
-      send();
-      hang_up_if_unused();
-    }
-    if (!hung_up_) return;
+  std::unique_lock lock(mutex_);
+  if (!ended_) {
+    wire::append(outbox(), wire::Close{});
+    end({ErrorCode::kNodeUnreachable, fmt::format("this connection to {} is closed", node())});
+    send();
+    hang_up_if_unused();
   }
-  // The thread unmaps the store, whose memory the caller may need for a new node.
-  join_thread();
+  if (!hung_up_ || std::this_thread::get_id() == thread_id_) return;
+  // The thread lets go of the store, whose memory the caller may need for a new node.
+  changed_.wait(lock, [this] { return has_freed_pages_; });
+  lock.unlock();
+  if (!memory_.has_pins()) join_thread();
 }
 
 void Session::join_thread() {
@@ -149,6 +174,7 @@ void Session::send() {
 }
 
 bool Session::send_some() {
+  const os::Uncancellable while_locked;
   const std::size_t before = outbox_.size();
   const bool is_intact = outbox_.send(socket_.fd());
   const bool is_stuck = before > 0 && outbox_.size() == before;
@@ -171,6 +197,32 @@ void Session::release_soon() {
   if (!hung_up_) socket_.wake_thread_by(os::now() + kReleaseWithin);
 }
 
+void Session::release_returned(Time now) {
+  if (!memory_.awaits_children()) {
+    look_for_returns_at_ = kNever;
+    return;
+  }
+  if (look_for_returns_at_ == kNever || look_for_returns_at_ <= now) {
+    std::ranges::copy(memory_.take_returned(), std::back_inserter(unpinned_));
+    look_for_returns_at_ = now + kLookForChildren;
+  }
+  socket_.wake_thread_by(look_for_returns_at_);
+}
+
+void Session::drop_later(std::vector<std::function<void()>> listeners) {
+  if (listeners.empty()) return;
+  std::ranges::move(listeners, std::back_inserter(spent_listeners_));
+  release_soon();
+}
+
+void Session::drop_spent_listeners(std::unique_lock<std::mutex>& lock) {
+  if (spent_listeners_.empty()) return;
+  auto spent = std::exchange(spent_listeners_, {});
+  lock.unlock();
+  spent.clear();
+  lock.lock();
+}
+
 void Session::end(const Error& error) {
   if (ended_) return;
   ended_ = error;
@@ -179,7 +231,7 @@ void Session::end(const Error& error) {
 
 // After close(), the connection is what keeps live views pinned.
 void Session::hang_up_if_unused() {
-  if (!ended_ || hung_up_ || memory_.has_views()) return;
+  if (!ended_ || hung_up_ || memory_.has_pins()) return;
   hung_up_ = true;
   shutdown(socket_.fd(), SHUT_RDWR);
 }
@@ -187,6 +239,7 @@ void Session::hang_up_if_unused() {
 // One round on the socket: reads what has come, runs the directory's timers, and sends.
 void Session::exchange() {
   if (!connected_ || hung_up_) return;
+  const os::Uncancellable while_locked;
   connected_ = read();
   const Time now = os::now();
   if (!ended_ && directory_.deadline() <= now) directory_.on_time(now);
@@ -199,6 +252,14 @@ void Session::exchange() {
 
 void Session::read_for(const Call& call, std::unique_lock<std::mutex>& lock, Deadline& deadline,
                        Time until) {
+  // The caller's callbacks may throw, and its thread may be cancelled while it sleeps.
+  const auto leave = [&lock](Session* session) {
+    if (!lock) lock.lock();
+    session->reader_ = nullptr;
+    session->reader_sleeps_ = false;
+    session->hung_up_ ? session->changed_.notify_all() : session->watch();
+  };
+  const std::unique_ptr<Session, decltype(leave)> reading(this, leave);
   reader_ = &call;
   os::Spinner& spinner = call.is_local_ ? local_spinner_ : spinner_;
   const auto is_over = [&] {
@@ -226,8 +287,6 @@ void Session::read_for(const Call& call, std::unique_lock<std::mutex>& lock, Dea
     reader_sleeps_ = false;
   }
   if (call.result_) spinner.note_wait(os::now() - deadline.began());
-  reader_ = nullptr;
-  hung_up_ ? reader_left_.notify_one() : watch();
 }
 
 // The session's own thread.
@@ -238,7 +297,9 @@ void Session::serve() {
     socket_.sleep_as_thread();
     lock.lock();
     socket_.clear_alarm_if_past(os::now());
+    release_returned(os::now());
     exchange();
+    drop_spent_listeners(lock);
     if (connected_) hang_up_if_unused();
   }
   const bool node_is_ending = !std::exchange(hung_up_, true);
@@ -246,10 +307,34 @@ void Session::serve() {
        fmt::format("the node {} has gone, and the objects that this connection owned with it; "
                    "connect again once it is back",
                    node())});
-  reader_left_.wait(lock, [this] { return reader_ == nullptr; });
+  changed_.wait(lock, [this] { return reader_ == nullptr; });
   socket_ = {};
   lock.unlock();
-  memory_.unmap_store(node_is_ending);
+  memory_.stop_writing();
+  lock.lock();
+  drop_spent_listeners(lock);
+  free_pages_as_views_end(lock, node_is_ending);
+  if (!is_retired_) return;
+  lock.unlock();
+  delete this;
+}
+
+// A pass takes time for each view, so the pause after it is at least ten times as long.
+void Session::free_pages_as_views_end(std::unique_lock<std::mutex>& lock, bool node_is_ending) {
+  while (true) {
+    has_ended_views_ = false;
+    lock.unlock();
+    const Time began = os::now();
+    const bool has_pins = memory_.free_unpinned_pages(std::exchange(node_is_ending, false));
+    const Duration pause = std::min(10 * (os::now() - began), kLookForWorkers);
+    lock.lock();
+    has_freed_pages_ = true;
+    changed_.notify_all();
+    if (!has_pins) return;
+    changed_.wait_for(lock, pause, [this] { return !memory_.has_pins(); });
+    changed_.wait_for(lock, memory_.awaits_children() ? kLookForChildren : kLookForWorkers,
+                      [this] { return has_ended_views_; });
+  }
 }
 
 bool Session::read() {
@@ -292,117 +377,6 @@ void Session::unpin_all(const wire::Message& reply) {
   if (const auto streamed = reply.as<wire::Streamed>()) {
     std::ranges::for_each(streamed->items, unpin, &wire::IndexedOutcome::outcome);
   }
-}
-
-Call::Call(Session& session) : session_(session) {}
-
-Call::~Call() {
-  if (session_.is_inherited()) {
-    std::ignore = settled_.release();
-    return;
-  }
-  const std::lock_guard lock(session_.mutex_);
-  if (session_.calls_.erase(tag_) > 0) {
-    if (!detached_) send_cancel();
-  } else if (result_ && *result_ && !kept_pins_ && has_pins((*result_)->message())) {
-    session_.unpin_all((*result_)->message());
-    session_.release_soon();
-  }
-}
-
-bool Call::begin() {
-  if (session_.ended_) {
-    result_ = fail(*session_.ended_);
-    return false;
-  }
-  if (tag_ == 0 && !detached_ && session_.is_clogged()) {
-    result_ = fail(session_.silence_error());
-    return false;
-  }
-  if (tag_ == 0) tag_ = session_.next_tag_++;
-  result_.reset();
-  kept_pins_ = false;
-  session_.calls_.emplace(tag_, this);
-  return true;
-}
-
-void Call::settle(Result<Reply> result) {
-  result_ = std::move(result);
-  for (const auto& ready : std::exchange(listeners_, {})) ready();
-  if (settled_) settled_->notify_all();
-  if (session_.reader_ == this && session_.reader_sleeps_) session_.socket_.wake_caller();
-}
-
-void Call::cancel() {
-  if (session_.is_inherited()) return;
-  const std::lock_guard lock(session_.mutex_);
-  if (session_.calls_.erase(tag_) > 0) settle(fail(ErrorCode::kCancelled, "it was cancelled"));
-  send_cancel();
-}
-
-void Call::send_cancel() {
-  if (session_.ended_) return;
-  wire::append(session_.outbox(), wire::Cancel{tag_});
-  session_.send();
-}
-
-bool Call::is_settled() const {
-  if (session_.is_inherited()) return true;
-  const std::lock_guard lock(session_.mutex_);
-  return result_.has_value();
-}
-
-Result<wire::Message> Call::wait(Deadline& deadline) {
-  if (session_.is_inherited()) return fail(session_.check_usable().error());
-  std::unique_lock lock(session_.mutex_);
-  if (auto settled = block(lock, deadline); !settled) return fail(settled.error());
-  const Result<Reply>& result = result_.value();
-  if (!result) return fail(result.error());
-  if (const auto rejected = result->message().as<wire::Rejected>()) {
-    return fail(static_cast<ErrorCode>(rejected->code),
-                {rejected->items.begin(), rejected->items.end()});
-  }
-  return result->message();
-}
-
-void Call::wait_for_reader(std::unique_lock<std::mutex>& lock, Deadline& deadline, Time until) {
-  lock.unlock();
-  deadline.before_sleeping();
-  lock.lock();
-  if (!settled_) settled_ = std::make_unique<std::condition_variable>();
-  settled_->wait_until(lock, until, [&] { return result_.has_value(); });
-}
-
-// A waiting caller watches its node as a node watches its peers.
-Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline) {
-  Ticker ticker(session_.timeout());
-  ticker.run_if(true, os::now());
-  std::uint64_t reads = session_.reads_;
-  for (Ticks silence = 0; !result_;) {
-    if (deadline.has_given_up_on_node(session_.reads_)) return fail(session_.silence_error());
-    const Time wake_at = std::min(ticker.deadline(), deadline.wake_at());
-    session_.can_read() ? session_.read_for(*this, lock, deadline, wake_at)
-                        : wait_for_reader(lock, deadline, wake_at);
-    if (result_) break;
-    if (ticker.take_tick(os::now())) {
-      silence = std::exchange(reads, session_.reads_) == session_.reads_ ? silence + 1 : 0;
-      if (silence == kAskAfter) {
-        wire::append(session_.outbox(), wire::Ping{});
-        session_.send();
-      }
-    }
-    if (silence >= kGiveUpAfter) {
-      deadline.give_up_on_node(session_.reads_);
-      return fail(session_.silence_error());
-    }
-    lock.unlock();
-    const std::optional<ErrorCode> ended = deadline.check();
-    lock.lock();
-    if (!ended || result_) continue;
-    if (deadline.ready()) listeners_.push_back(deadline.ready());
-    return fail(gave_up(*ended, session_.node()));
-  }
-  return {};
 }
 
 }  // namespace plasmid

@@ -18,6 +18,7 @@
 #include "client/deadline.h"
 #include "client/node_socket.h"
 #include "client/store_memory.h"
+#include "os/fork.h"
 #include "os/process.h"
 #include "os/unix_socket.h"
 #include "owner/directory.h"
@@ -28,13 +29,13 @@ namespace plasmid {
 
 class Call;
 
-class Session {
+class Session final : private os::ForkObserver {
  public:
   static Result<std::shared_ptr<Session>> open(const std::string& socket_path, Deadline& deadline);
   Session(Greeting greeting, os::Mapping mapping, SessionSocket socket);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
-  ~Session();
+  ~Session() = default;
 
   const std::string& node() const { return greeting_.node; }
   std::vector<std::string> peers() const;
@@ -78,6 +79,7 @@ class Session {
   bool send_some();
   bool is_clogged();
   void release_soon();
+  void release_returned(Time now);
   void exchange();
   // The caller reads the socket instead of the session's thread, until `call` is settled or `until`
   // has come.
@@ -85,14 +87,23 @@ class Session {
                 Time until);
   bool can_read() const { return reader_ == nullptr && connected_ && !hung_up_; }
   void watch();
+  void drop_later(std::vector<std::function<void()>> listeners);
   void end(const Error& error);
   void hang_up_if_unused();
   bool on_message(const wire::Message& message);
   void unpin_all(const wire::Message& reply);
 
   void serve();
+  void free_pages_as_views_end(std::unique_lock<std::mutex>& lock, bool node_is_ending);
+  void drop_spent_listeners(std::unique_lock<std::mutex>& lock);
   bool read();
   void join_thread();
+  // Called when the last handle has gone.
+  static void retire(Session* session);
+
+  void before_fork() override { memory_.before_fork(); }
+  void after_fork_in_parent() override { memory_.after_fork_in_parent(); }
+  void after_fork_in_child() override;
 
   Greeting greeting_;
   const pid_t process_ = os::this_process();
@@ -105,15 +116,18 @@ class Session {
   Time stuck_since_ = kNever;  // While the socket takes nothing of the outbox.
   // Offsets of views that have ended, which are released in batches.
   std::vector<std::uint64_t> unpinned_;
+  Time look_for_returns_at_ = kNever;  // While pins are kept only for forked children.
   Directory directory_;
   Map<wire::Tag, Call*> calls_;
+  // Wait::ready callbacks that have run. What they have captured may use the session as it is
+  // destroyed, so the session's thread drops them, without the lock.
+  std::vector<std::function<void()>> spent_listeners_;
   wire::Tag next_tag_ = 1;
   // Counts reads from the node. Any increase shows that the node is alive.
   std::uint64_t reads_ = 0;
   // The call whose caller is reading the socket, if there is one.
   const Call* reader_ = nullptr;
   bool reader_sleeps_ = false;
-  std::condition_variable reader_left_;
   // A node that must wake each of many workers serves them at a quarter of its usual rate. So a
   // call that the node answers by itself spins longer, to outlast its turn in that queue.
   os::Spinner spinner_{std::chrono::microseconds(250)};
@@ -122,7 +136,15 @@ class Session {
   bool hung_up_ = false;
   std::optional<Error> ended_;
 
+  bool has_freed_pages_ = false;  // At least once, after the connection's end.
+  bool has_ended_views_ = false;  // Since then.
+  bool is_retired_ = false;       // The thread must delete the session when it ends.
+  // Signalled, once the session has hung up, when the reader leaves or one of those three is set.
+  std::condition_variable changed_;
+
+  os::ForkSubscription forks_{*this};
   std::once_flag joined_;
+  std::thread::id thread_id_;  // Readable while another thread joins.
   std::thread thread_;
 };
 
@@ -192,6 +214,8 @@ class Call {
   void detach() { detached_ = true; }
   // A hint: the node needs nobody else to answer this, and next to no time.
   void mark_local() { is_local_ = true; }
+  // Each Wait::ready is kept, instead of only the latest, since several callers may wait.
+  void allow_many_waiters() { has_many_waiters_ = true; }
   // The caller has taken over the pins of this reply.
   void keep_pins() { kept_pins_ = true; }
 
@@ -206,6 +230,7 @@ class Call {
   void settle(Result<Reply> result);
   Result<> block(std::unique_lock<std::mutex>& lock, Deadline& deadline);
   void wait_for_reader(std::unique_lock<std::mutex>& lock, Deadline& deadline, Time until);
+  void listen(std::function<void()> ready);
   void send_cancel();
 
   Session& session_;
@@ -213,6 +238,7 @@ class Call {
   bool detached_ = false;
   bool is_local_ = false;
   bool kept_pins_ = false;
+  bool has_many_waiters_ = false;
   std::optional<Result<Reply>> result_;
   // The Wait::ready callbacks to run when the call is settled.
   std::vector<std::function<void()>> listeners_;

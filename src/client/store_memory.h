@@ -3,15 +3,14 @@
 // can change a sealed object.
 #pragma once
 
-#include <sys/uio.h>
-
+#include <atomic>
 #include <cstdint>
 #include <mutex>
 #include <shared_mutex>
-#include <span>
 #include <vector>
 
 #include "base/containers.h"
+#include "client/view_table.h"
 #include "os/fd.h"
 #include "os/mapping.h"
 
@@ -23,43 +22,55 @@ class StoreMemory {
   StoreMemory(os::Fd file, os::Mapping mapping, std::uint64_t size)
       : file_(std::move(file)), mapping_(std::move(mapping)), size_(size) {}
 
-  // Writes with pwritev(). `parts` is overwritten.
-  Result<> write(std::uint64_t offset, std::span<iovec> parts);
+  Result<> write(std::uint64_t offset, Bytes bytes);
+
+  // A mapping for the library's own writes, each of which must be made inside while_writable().
+  Result<os::Mapping> map_for_writing(Extent pages);
+  // Runs `work`, unless writing has stopped. It cannot stop meanwhile.
+  template <class Work>
+  Result<> while_writable(Work work) {
+    const std::shared_lock lock(writing_);
+    if (!writable_) return not_writable();
+    work();
+    return {};
+  }
 
   // The mapping stays the caller's, at the same address, until it has been given to end_draft().
-  Result<> map_draft(Extent extent, os::Mapping& draft);
-  // If the draft is still mapped to the store, runs `before_detaching`, detaches the draft and
-  // returns true.
-  template <class LastLook>
-  bool end_draft(const os::Mapping& draft, LastLook before_detaching) {
-    const std::shared_lock lock(writing_);
-    if (!forget_draft(draft)) return false;
-    before_detaching();
-    draft.detach();
-    return true;
-  }
+  Result<> map_draft(Extent pages, os::Mapping& draft);
+  // If the draft is still mapped to the store, detaches it and returns true.
+  bool end_draft(os::Mapping& draft);
+  // For a draft that has ended: adds the object's list of checksums, and returns the ref's.
+  Result<std::uint64_t> hash_draft(std::uint64_t offset, std::uint64_t size);
 
   // When this returns nothing in this process can write to the store, so its drafts may be reused.
   void stop_writing();
 
-  // Each view must be removed again. REQUIRES: not after unmap_store().
+  // These four are as in ViewTable. REQUIRES of the first: not after free_unpinned_pages().
   Bytes add_view(Extent extent);
+  void share_view(std::uint64_t offset);
   void expect_views(std::size_t count);
-  void remove_view(std::uint64_t offset);
-  bool has_views();
+  std::uint64_t remove_view(std::uint64_t offset);
+
+  bool has_pins();
+  bool awaits_children();
+  std::vector<std::uint64_t> take_returned();
+
   // Maps a view's extent again, into `pages`, and returns its place there.
   Result<MutableBytes> map_copy_on_write(Extent extent, os::Mapping& pages);
 
-  // Unmaps the store for good, except for the pages of live views. See os/store_file.h.
-  void unmap_store(bool node_is_ending);
+  // For a connection that has ended. If its node has too, frees the pages that nobody reads: see
+  // os/store_file.h. With no pins left, it lets go of the store for good and returns false.
+  bool free_unpinned_pages(bool node_is_ending);
+
+  // As os::ForkObserver. A child keeps no descriptor, and the mapping only while it has views.
+  void before_fork();
+  void after_fork_in_parent();
+  void after_fork_in_child();
 
  private:
-  struct Viewed {
-    std::uint64_t length = 0;
-    std::uint64_t views = 0;
-  };
-
-  bool forget_draft(const os::Mapping& draft);
+  static tl::unexpected<Error> not_writable();
+  Result<> write_through_mapping(std::uint64_t offset, Bytes bytes);
+  void unmap_if_child_is_done();
 
   os::Fd file_;
   os::Mapping mapping_;
@@ -67,41 +78,14 @@ class StoreMemory {
 
   // Writers share this lock for as long as they copy or hash. Only stop_writing() takes it alone.
   std::shared_mutex writing_;
-  bool writable_ = true;
+  std::atomic<bool> writable_ = true;
   std::mutex listing_drafts_;
-  Set<const os::Mapping*> drafts_;
+  Set<os::Mapping*> drafts_;
 
   std::mutex viewing_;
-  bool viewable_ = true;
-  Map<std::uint64_t, Viewed> views_;
-};
-
-// Copies objects into their drafts and works out their checksums. Neighbouring objects share a
-// system call, and each block is hashed just before it is copied, so it is read from memory once.
-class ObjectWriter {
- public:
-  explicit ObjectWriter(StoreMemory& memory) : memory_(memory) {}
-
-  // Prefetches an object that will be added soon, since small ones are scattered over the heap.
-  static void expect(Bytes object);
-
-  // Returns the checksum for its ref. `object` must stay as it is until finish().
-  std::uint64_t add(std::uint64_t offset, Bytes object);
-  // The same for an object in parts, which come to `size`.
-  std::uint64_t add_joined(std::uint64_t offset, std::uint64_t size, std::span<const Bytes> parts);
-  Result<> finish();
-
- private:
-  std::uint64_t add_list(std::uint64_t offset, std::span<const std::uint64_t> sums);
-  std::uint64_t add_in_parallel(std::uint64_t offset, std::uint64_t size,
-                                std::span<const Bytes> parts);
-  void write(std::uint64_t offset, Bytes bytes);
-  void flush();
-
-  StoreMemory& memory_;
-  Extent pending_;
-  std::vector<iovec> parts_;
-  Result<> result_;
+  ViewTable views_;
+  bool is_in_child_ = false;
+  os::Mapping token_;  // Of the loan that this process has, or is about to make.
 };
 
 }  // namespace plasmid

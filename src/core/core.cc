@@ -163,10 +163,14 @@ void Core::publish(const Pin& copy) {
   transfer_.leases().publish(copy, context_.settings.self);
 }
 
-void Core::remove_worker(OwnerId id) {
+void Core::end_worker(OwnerId id) {
   if (layer_) layer_->on_worker_removed(id);
   workers_.at(id)->end_owner();
   answered_.clear();
+}
+
+void Core::remove_worker(OwnerId id) {
+  end_worker(id);
   workers_.erase(id);
 }
 

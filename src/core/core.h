@@ -66,6 +66,7 @@ class Resident final : public WorkerLinks {
     if (worker == guest_) return for_guest_;
     return worker == directory_.id() ? heard_ : others_.outbox(worker);
   }
+  void recycle(Reservation room) override { others_.recycle(std::move(room)); }
   // Hosts the Layer's worker too. Returns the buffer in which that worker's messages collect.
   Buffer& add_guest(OwnerId worker) {
     guest_ = worker;
@@ -120,6 +121,9 @@ class Core {
   OwnerId resident() const { return tools_.resident.id(); }
   // `process` is only for naming it to people.
   OwnerId add_worker(int process = 0);
+  // Ends all that the worker has, except its views. It is sent nothing more.
+  // REQUIRES: the worker's process can no longer write to the store.
+  void end_worker(OwnerId id);
   // REQUIRES: the worker's process can no longer touch the store.
   void remove_worker(OwnerId id);
 

@@ -18,6 +18,12 @@ Drafts::Drafts(Worker& worker, wire::Tag tag, const wire::In<wire::Allocate>& al
   }
 }
 
+// Only a draft with pages of its own is mapped for the program.
+Drafts::~Drafts() {
+  if (alignment_ % kPage != 0) return;
+  for (Reservation& space : spaces_) worker_.tools().links.recycle(std::move(space));
+}
+
 void Drafts::start() {
   auto* scatter = worker_.find_request<Scatter>(scatter_);
   if (scatter != nullptr && !scatter->add(*this)) return;
@@ -75,6 +81,7 @@ bool Drafts::give_up() {
 
 std::optional<std::vector<Pin>> Drafts::seal(std::span<const Ref> refs) {
   if (refs.empty() || refs.size() != spaces_.size()) return std::nullopt;
+  std::vector<Reservation> spaces = std::exchange(spaces_, {});
   std::vector<Pin> copies;
   copies.reserve(refs.size());
   for (const Ref& ref : refs) {
@@ -84,7 +91,7 @@ std::optional<std::vector<Pin>> Drafts::seal(std::span<const Ref> refs) {
         ref.size != sizes_[index] || store_.find(ref.id) != nullptr) {
       return std::nullopt;
     }
-    const Pin& copy = copies.emplace_back(store_.add(ref, std::move(spaces_[index])));
+    const Pin& copy = copies.emplace_back(store_.add(ref, std::move(spaces[index])));
     copy->mark_whole();
     copy->mark_live_at(context_.now);
   }

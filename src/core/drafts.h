@@ -17,6 +17,7 @@ class Drafts final : public Request, public AllocationRequest, public ListHook<D
   static bool is_page_size(std::uint64_t size) { return size % kGranule == 0 && size <= kMiB; }
 
   Drafts(Worker& worker, wire::Tag tag, const wire::In<wire::Allocate>& allocate);
+  ~Drafts() override;
 
   void start() override;
   Pending pending() const override;

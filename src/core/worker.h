@@ -24,6 +24,9 @@ class WorkerLinks {
  public:
   // Where to append messages.
   virtual Buffer& outbox(OwnerId worker) = 0;
+  // Takes room that a worker's program had mapped for writing, and did not seal. It may be kept
+  // until no write can land there any more.
+  virtual void recycle(Reservation /*room*/) {}
 
  protected:
   ~WorkerLinks() = default;
@@ -63,6 +66,10 @@ class Views {
   // Null if the worker has no view there.
   const Pin* find(std::uint64_t offset);
   std::uint64_t bytes() const { return bytes_; }
+  template <class Visit>
+  void for_each_extent(Visit visit) const {
+    for (const auto& [offset, viewed] : by_offset_) visit(viewed.copy->storage().extent);
+  }
 
  private:
   struct Viewed {

@@ -61,7 +61,10 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
 
   void run() { threads_.run(); }
   bool has_blocking_job() { return (disk_ && disk_->is_busy()) || reloader_.is_busy(); }
-  void remove_files() { dataset_files_.close(); }
+  void stop() {
+    dataset_files_.close();
+    workers_.stop();
+  }
 
  private:
   void on_ready(bool /*readable*/, bool /*writable*/) override { threads_.stop(); }
@@ -151,7 +154,7 @@ Result<> serve(const NodeOptions& options) {
   os::notify_supervisor("READY=1");
   node.run();
   os::notify_supervisor("STOPPING=1");
-  node.remove_files();
+  node.stop();
   socket_file.remove();  // While it still listens, so that no successor has taken the path.
   log::info("stopped", "the node has stopped");
   // The disk or the log may hang, and nothing in the spill file outlives the node anyway.

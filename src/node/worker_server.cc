@@ -10,6 +10,8 @@ namespace {
 // Backpressure: with this many bytes of replies unread, a worker's requests are no longer read.
 constexpr std::size_t kMostUnread = 64 * kMiB;
 constexpr int kMostReadsAtOnce = 16;
+constexpr Duration kQuickestLook = std::chrono::milliseconds(1);
+constexpr Duration kSlowestLook = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -52,13 +54,14 @@ void WorkerServer::accept(os::Fd socket) {
     return log::warn("worker_refused", "it is another user's; --group admits other users",
                      {{"uid", std::to_string(worker.uid)}});
   }
-  os::Fd file = open_making_room([&] { return store_.open_for_worker(); });
+  os::Fd file = open_making_room([&] { return store_.open_for_worker(accepted_); });
   if (!file) return log::warn("worker_refused", explain(Cause::kNoDescriptors));
 
   const OwnerId id = core_.add_worker(worker.pid);
   Connection& connection = find_or_make(connections_, id, *this, id);
   connection.socket = {poller_, std::move(socket), connection};
   connection.store_file = std::move(file);
+  connection.number = accepted_++;
   if (!welcome(connection)) return close(connection);
   os::Fd process = open_making_room([&] { return os::watch_process(worker.pid); });
   if (!process && errno == ESRCH) return close_after_reading(connection);
@@ -141,10 +144,35 @@ void WorkerServer::close_after_reading(Connection& connection) {
 
 void WorkerServer::close(Connection& connection) {
   const OwnerId id = connection.id;
-  core_.remove_worker(id);
-  os::unlock_all(connection.store_file.get(), store_.size);
+  core_.end_worker(id);
+  const Views& views = core_.workers().at(id)->views();
+  os::KeptPages kept(store_.size);
+  views.for_each_extent([&](Extent extent) { kept.add(extent); });
+  os::unlock_except(connection.store_file.get(), kept);
+  const std::uint64_t number = connection.number;
   connections_.erase(id);
   any_closed_ = true;
+  if (views.bytes() == 0 || !store_.is_open_for_worker(number)) return core_.remove_worker(id);
+  ended_.push_back({id, number});
+  last_ended_at_ = look_at_ended_at_ = os::now();
+}
+
+// Nothing tells of the end of a mapping, so this polls. Most end a moment after their connection.
+void WorkerServer::remove_unmapped_workers(Time now) {
+  std::erase_if(ended_, [this](const Ended& ended) {
+    if (store_.is_open_for_worker(ended.number)) return false;
+    core_.remove_worker(ended.id);
+    any_closed_ = true;
+    return true;
+  });
+  const Duration pause = std::clamp(now - last_ended_at_, kQuickestLook, kSlowestLook);
+  look_at_ended_at_ = ended_.empty() ? kNever : now + pause;
+}
+
+// A child of a worker that has ended keeps the file, and has no thread that would free its pages.
+void WorkerServer::stop() {
+  recycler_.stop();
+  if (!ended_.empty()) os::free_pages_except(store_.file.get(), os::KeptPages(store_.size));
 }
 
 // Tells the spinner the time since the last call. Calls that were read together count as one.
@@ -159,6 +187,7 @@ bool WorkerServer::linger() {
 
 bool WorkerServer::flush(Time now) {
   listener_.on_time(now);
+  if (now >= look_at_ended_at_) remove_unmapped_workers(now);
   while (!to_flush_.empty()) {
     Connection& connection = take_front(to_flush_);
     if (connection.outbox.send(connection.socket.get())) {
@@ -167,7 +196,8 @@ bool WorkerServer::flush(Time now) {
       close_after_reading(connection);
     }
   }
-  return std::exchange(any_closed_, false);
+  const bool has_recycled = recycler_.on_time(now);
+  return std::exchange(any_closed_, false) || has_recycled;
 }
 
 }  // namespace plasmid

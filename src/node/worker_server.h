@@ -4,8 +4,10 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "core/core.h"
+#include "node/draft_recycler.h"
 #include "node/listener.h"
 #include "node/status/service.h"
 #include "os/process.h"
@@ -27,13 +29,19 @@ class WorkerServer final : public WorkerLinks {
                Core& core, status::Service& status, std::function<bool()> make_room);
 
   Buffer& outbox(OwnerId worker) override;
+  void recycle(Reservation room) override { recycler_.add(std::move(room)); }
 
   // Tells the workers that are connected too.
   void set_names(std::string names);
 
-  // Writes. True if a worker has gone, which gives the Core more to do.
+  // Writes. True if a worker has gone or room has come free, which gives the Core more to do.
   bool flush(Time now);
-  Time deadline() const { return listener_.deadline(); }
+  Time deadline() const {
+    return std::min({listener_.deadline(), recycler_.deadline(), look_at_ended_at_});
+  }
+
+  // For when the node serves no more, before the Core is destroyed.
+  void stop();
 
   // In a run of calls, polls for a moment after the last. True if it has found something.
   bool linger();
@@ -42,6 +50,12 @@ class WorkerServer final : public WorkerLinks {
   static constexpr Duration kLongestLinger = std::chrono::microseconds(250);
 
   struct Connection;
+
+  // A worker that has ended with views, which a child that it forked may still be reading.
+  struct Ended {
+    OwnerId id;
+    std::uint64_t number;
+  };
 
   // A worker's children can keep its socket open, so its end is watched for separately.
   struct ExitWatch final : os::Poller::Handler {
@@ -62,7 +76,8 @@ class WorkerServer final : public WorkerLinks {
     WorkerServer& server;
     OwnerId id;
     os::PolledFd socket;
-    os::Fd store_file;  // Shares its locks with the worker's.
+    os::Fd store_file;         // Shares its locks with the worker's.
+    std::uint64_t number = 0;  // That it was opened with.
     ExitWatch exit_watch{*this};
     wire::Inbox inbox{wire::kLargestWorkerMessage};
     os::SendQueue outbox;
@@ -75,6 +90,7 @@ class WorkerServer final : public WorkerLinks {
   void send_overview(OwnerId worker, wire::Tag tag, std::string_view node);
   void close_after_reading(Connection& connection);
   void close(Connection& connection);
+  void remove_unmapped_workers(Time now);
 
   Options options_;
   os::Poller& poller_;
@@ -85,6 +101,11 @@ class WorkerServer final : public WorkerLinks {
   Listener listener_;
   StableMap<OwnerId, Connection> connections_;
   List<Connection> to_flush_;
+  std::uint64_t accepted_ = 0;
+  std::vector<Ended> ended_;
+  Time last_ended_at_;
+  Time look_at_ended_at_ = kNever;
+  DraftRecycler recycler_{store_};
   bool any_closed_ = false;
   os::Spinner spinner_{kLongestLinger};
   Time last_call_;

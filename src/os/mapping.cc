@@ -4,24 +4,42 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
+#include <fstream>
 
-#include "base/check.h"
+#include "os/process.h"
 
 namespace plasmid::os {
 namespace {
 
 constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 
+std::atomic<std::uint64_t> mappings = 0;
+
 // Addresses that line up with the file's huge pages, which can otherwise not be mapped as such.
 std::byte* reserve_aligned(Extent extent) {
-  const std::uint64_t padded = extent.length + kHugePage;
-  void* start = mmap(nullptr, padded, PROT_NONE, kAnonymous, -1, 0);
+  const std::uint64_t padding = extent.length < kHugePage ? 0 : kHugePage;
+  void* start = mmap(nullptr, extent.length + padding, PROT_NONE, kAnonymous, -1, 0);
   if (start == MAP_FAILED) return nullptr;
+  if (padding == 0) return static_cast<std::byte*>(start);
   const std::uint64_t lead = (extent.offset - reinterpret_cast<std::uintptr_t>(start)) % kHugePage;
   std::byte* aligned = static_cast<std::byte*>(start) + lead;
   if (lead > 0) munmap(start, lead);
   munmap(aligned + extent.length, kHugePage - lead);
   return aligned;
+}
+
+bool map_scratch(MutableBytes pages, int flags, int file = -1) {
+  return mmap(pages.data(), pages.size(), PROT_READ | PROT_WRITE, flags | MAP_FIXED, file, 0) !=
+         MAP_FAILED;
+}
+
+// Only the pages that are touched count as memory, even under strict overcommit.
+bool map_scratch_file(MutableBytes pages) {
+  if (pages.size() > file_size_limit()) return false;
+  const Fd file(memfd_create("plasmid-scratch", MFD_CLOEXEC));
+  return file && ftruncate(file.get(), std::ssize(pages)) == 0 &&
+         map_scratch(pages, MAP_SHARED, file.get());
 }
 
 }  // namespace
@@ -56,8 +74,23 @@ bool collapse(MutableBytes huge_pages) {
   return madvise(huge_pages.data(), huge_pages.size(), kCollapse) == 0;
 }
 
+bool Mapping::can_spare_one() {
+  static const std::uint64_t most = [] {
+    std::uint64_t limit = 0;
+    return std::ifstream("/proc/sys/vm/max_map_count") >> limit ? limit : 65530;
+  }();
+  return mappings < most / 2;
+}
+
+Mapping::Mapping(MutableBytes bytes) : bytes_(bytes), is_counted_(true) { ++mappings; }
+
 Mapping::~Mapping() {
   if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
+  uncount();
+}
+
+void Mapping::uncount() {
+  if (std::exchange(is_counted_, false)) --mappings;
 }
 
 // Shared memory that is mapped for reading needs no further fault to be written.
@@ -67,10 +100,23 @@ void Mapping::write(std::uint64_t offset, Bytes bytes) const {
   copy_bytes(bytes, bytes_.subspan(offset));
 }
 
-void Mapping::detach() const {
-  check(mmap(bytes_.data(), bytes_.size(), PROT_READ | PROT_WRITE, kAnonymous | MAP_FIXED, -1, 0) !=
-            MAP_FAILED,
-        "a mapping can be replaced");
+void Mapping::drop_resident(Extent part) const {
+  const std::uint64_t lead = part.offset % page_size();
+  madvise(bytes_.data() + part.offset - lead, lead + part.length, MADV_DONTNEED);
+}
+
+// Private memory merges with its neighbours into one mapping, but all of it counts against
+// `ulimit -d` and strict overcommit. So it is the first choice only for a small mapping. If there
+// is no memory of any kind, the addresses at least lose their way to the file.
+void Mapping::detach() {
+  const Uncancellable until_detached;
+  if (bytes_.size() < kHugePage && map_scratch(bytes_, kAnonymous)) return uncount();
+  if (map_scratch_file(bytes_) || map_scratch(bytes_, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE)) {
+    return;
+  }
+  if (mprotect(bytes_.data(), bytes_.size(), PROT_NONE) != 0) {
+    std::ignore = mmap(bytes_.data(), bytes_.size(), PROT_NONE, kAnonymous | MAP_FIXED, -1, 0);
+  }
 }
 
 }  // namespace plasmid::os

@@ -20,10 +20,14 @@ class Mapping {
   // REQUIRES: the extent starts on a page, and is not empty.
   static Result<Mapping> map(int file, Extent extent, Access access);
 
+  // A process may have only so many mappings (vm.max_map_count), and at that limit even malloc()
+  // fails. False once this class has half of them.
+  static bool can_spare_one();
+
   Mapping() = default;
-  Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
+  Mapping(Mapping&& other) noexcept { swap(other); }
   Mapping& operator=(Mapping other) noexcept {
-    std::swap(bytes_, other.bytes_);
+    swap(other);
     return *this;
   }
   ~Mapping();
@@ -33,17 +37,28 @@ class Mapping {
   // Copies `bytes` in. Pages are mapped in bulk first, which spares a fault for each.
   void write(std::uint64_t offset, Bytes bytes) const;
 
+  // Takes the pages out of this process's resident memory. They stay readable and keep their bytes.
+  // REQUIRES: the mapping is not copy-on-write.
+  void drop_resident(Extent part) const;
+
   // For a forked child, which may have something else of its own at these addresses.
   void forget() { bytes_ = {}; }
 
-  // Puts private, zeroed memory at the same addresses, so that pointers that were kept stay safe to
+  // Puts zeroed scratch memory at the same addresses, so that pointers that were kept stay safe to
   // use and no longer reach the file.
-  void detach() const;
+  void detach();
 
  private:
-  explicit Mapping(MutableBytes bytes) : bytes_(bytes) {}
+  explicit Mapping(MutableBytes bytes);
+
+  void swap(Mapping& other) noexcept {
+    std::swap(bytes_, other.bytes_);
+    std::swap(is_counted_, other.is_counted_);
+  }
+  void uncount();
 
   MutableBytes bytes_;
+  bool is_counted_ = false;
 };
 
 // Puts `file`, from `offset` on, in the place of mapped `pages`. False, with errno, if it cannot.

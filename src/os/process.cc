@@ -128,6 +128,7 @@ std::thread thread_without_signals(std::function<void()> work) {
 
 void for_each_in_parallel(std::size_t count, std::size_t helpers,
                           const std::function<void(std::size_t)>& act) {
+  const Uncancellable until_all_are_joined;
   std::atomic<std::size_t> next = 0;
   const auto work = [&] {
     for (std::size_t index = next++; index < count; index = next++) act(index);
@@ -151,6 +152,11 @@ void raise_descriptor_limit() {
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+std::uint64_t file_size_limit() {
+  rlimit limit{};
+  return getrlimit(RLIMIT_FSIZE, &limit) == 0 ? limit.rlim_cur : RLIM_INFINITY;
 }
 
 std::optional<MemoryLimit> tightest_memory_limit(const fs::path& root) {

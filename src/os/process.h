@@ -2,6 +2,7 @@
 // randomness.
 #pragma once
 
+#include <pthread.h>
 #include <sched.h>
 #include <sodium.h>
 #include <sys/types.h>
@@ -56,6 +57,20 @@ void use_one_heap();
 void trim_heap();
 
 void raise_descriptor_limit();
+// What `ulimit -f` has set, in bytes.
+std::uint64_t file_size_limit();
+
+// Keeps pthread_cancel() from ending this thread, for code that must not be left half done.
+class Uncancellable {
+ public:
+  Uncancellable() { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &before_); }
+  Uncancellable(const Uncancellable&) = delete;
+  Uncancellable& operator=(const Uncancellable&) = delete;
+  ~Uncancellable() { pthread_setcancelstate(before_, nullptr); }
+
+ private:
+  int before_ = PTHREAD_CANCEL_ENABLE;
+};
 
 // What memory cgroups, of either version, leave to this process.
 struct MemoryLimit {

@@ -100,21 +100,25 @@ std::optional<Extent> find_lock(int file, Extent extent) {
 }
 
 Extent node_mark(std::uint64_t size) { return {size, 1}; }
-
-// In whole huge pages, which also keeps the number of locks small.
-std::vector<Extent> gaps_between(std::span<const Extent> kept, std::uint64_t size) {
-  std::vector<Extent> gaps;
-  std::uint64_t from = 0;
-  for (const Extent& extent : kept) {
-    const std::uint64_t to = extent.offset / kHugePage * kHugePage;
-    if (from < to) gaps.push_back({from, to - from});
-    from = std::max(from, round_up(extent.end(), kHugePage));
-  }
-  if (from < size) gaps.push_back({from, size - from});
-  return gaps;
-}
+Extent worker_mark(std::uint64_t size, std::uint64_t number) { return {size + 1 + number, 1}; }
 
 }  // namespace
+
+void KeptPages::add(Extent extent) {
+  for (std::uint64_t page = extent.offset / kHugePage; page * kHugePage < extent.end(); ++page) {
+    kept_[page] = true;
+  }
+}
+
+std::vector<Extent> KeptPages::gaps() const {
+  std::vector<Extent> gaps;
+  for (std::uint64_t at = 0; at < size_; at += kHugePage) {
+    if (kept_[at / kHugePage]) continue;
+    if (gaps.empty() || gaps.back().end() != at) gaps.push_back({at, 0});
+    gaps.back().length += std::min(kHugePage, size_ - at);
+  }
+  return gaps;
+}
 
 void LentRanges::add(Extent range) {
   const std::lock_guard lock(mutex_);
@@ -159,21 +163,38 @@ bool StoreFile::populate(Extent part) const {
                         [this](Extent slice) { return populate_slice(bytes(), slice); });
 }
 
-Fd StoreFile::open_for_worker() const {
-  Fd again(open(fmt::format("/proc/self/fd/{}", file.get()).c_str(), O_RDWR | O_CLOEXEC));
-  return again && set_lock(again.get(), F_RDLCK, {0, size}) ? std::move(again) : Fd();
+// A huge page that is only partly in the hole must be split. While a device holds it, the kernel
+// cannot do that, and merely zeroes the part.
+bool StoreFile::replace_pages(Extent pages) const {
+  punch_hole(file.get(), pages);
+  const off_t data = lseek(file.get(), static_cast<off_t>(pages.offset), SEEK_DATA);
+  const bool are_gone = data < 0 || static_cast<std::uint64_t>(data) >= pages.end();
+  return commit(pages) && are_gone;
 }
 
-void unlock_all(int file, std::uint64_t size) { set_lock(file, F_UNLCK, {0, size}); }
+Fd StoreFile::open_for_worker(std::uint64_t number) const {
+  Fd again(open(fmt::format("/proc/self/fd/{}", file.get()).c_str(), O_RDWR | O_CLOEXEC));
+  const bool is_locked = again && set_lock(again.get(), F_RDLCK, {0, size}) &&
+                         set_lock(again.get(), F_RDLCK, worker_mark(size, number));
+  return is_locked ? std::move(again) : Fd();
+}
+
+bool StoreFile::is_open_for_worker(std::uint64_t number) const {
+  return find_lock(file.get(), worker_mark(size, number)).has_value();
+}
+
+void unlock_except(int file, const KeptPages& kept) {
+  for (const Extent& gap : kept.gaps()) set_lock(file, F_UNLCK, gap);
+}
 
 bool is_node_alive(int file, std::uint64_t size) {
   return find_lock(file, node_mark(size)).has_value();
 }
 
 // Each worker unlocks before it looks, so the last one to come here sees every lock narrowed.
-void free_pages_except(int file, std::uint64_t size, std::span<const Extent> kept) {
-  std::vector<Extent> gaps = gaps_between(kept, size);
-  for (const Extent& gap : gaps) set_lock(file, F_UNLCK, gap);
+void free_pages_except(int file, const KeptPages& kept) {
+  unlock_except(file, kept);
+  std::vector<Extent> gaps = kept.gaps();
   while (!gaps.empty()) {
     const Extent gap = gaps.back();
     gaps.pop_back();

@@ -6,13 +6,16 @@
 // being read. The node locks one byte past the end, and each worker locks all the rest. When the
 // node's lock has gone, each worker narrows its own lock to its live views, and frees the pages
 // that nobody has locked.
+//
+// Each worker's descriptor also locks a byte of its own beyond the node's. That lock lasts for as
+// long as any process maps the store through that descriptor, as a child of the worker may.
 #pragma once
 
 #include <cstdint>
 #include <map>
 #include <memory>
 #include <mutex>
-#include <span>
+#include <vector>
 
 #include "os/fd.h"
 #include "os/mapping.h"
@@ -31,17 +34,37 @@ class LentRanges {
   std::map<std::uint64_t, std::uint64_t> starts_by_end_;
 };
 
+// The parts of a store that someone still reads. They are kept in whole huge pages, which also
+// keeps the number of locks small.
+class KeptPages {
+ public:
+  explicit KeptPages(std::uint64_t size)
+      : size_(size), kept_(round_up(size, kHugePage) / kHugePage) {}
+
+  void add(Extent extent);
+  std::vector<Extent> gaps() const;
+
+ private:
+  std::uint64_t size_;
+  std::vector<bool> kept_;
+};
+
 struct StoreFile {
   // Every page is committed here, so that no later write can meet a full /dev/shm.
   static Result<StoreFile> create(std::uint64_t size);
 
   // The same file with locks of its own, for a worker. Empty, with errno, if it cannot be opened.
-  Fd open_for_worker() const;
+  // No two workers have the same `number`.
+  Fd open_for_worker(std::uint64_t number) const;
+  // Whether any process still has that descriptor, or a mapping that was made with it.
+  bool is_open_for_worker(std::uint64_t number) const;
 
   // Both are safe on any thread. False if there are no pages to be had.
   bool commit(Extent part) const;
   // The same for whatever is mapped there, on kernels since 5.14.
   bool populate(Extent part) const;
+  // Puts new pages in the place of these. If false, `pages` must not be used until this succeeds.
+  bool replace_pages(Extent pages) const;
 
   Fd file;
   std::uint64_t size = 0;
@@ -51,13 +74,13 @@ struct StoreFile {
   MutableBytes bytes() const { return mapping.bytes().first(size); }
 };
 
-// For a worker that has gone. Children that it forked would otherwise keep its lock for it.
-void unlock_all(int file, std::uint64_t size);
+// Narrows a worker's lock to what it still reads.
+void unlock_except(int file, const KeptPages& kept);
 
 bool is_node_alive(int file, std::uint64_t size);
 
-// Frees the pages that neither `kept` nor any other worker needs. REQUIRES: `kept` is sorted, and
-// the node is not alive.
-void free_pages_except(int file, std::uint64_t size, std::span<const Extent> kept);
+// Frees the pages that neither `kept` nor any other worker needs. REQUIRES: the node serves no
+// more.
+void free_pages_except(int file, const KeptPages& kept);
 
 }  // namespace plasmid::os

@@ -1,0 +1,140 @@
+// One request of a session: its cancellation, and a caller's wait for the reply.
+#include <algorithm>
+#include <functional>
+
+#include "base/timeouts.h"
+#include "client/session.h"
+
+namespace plasmid {
+namespace {
+
+bool has_pins(const wire::Message& reply) {
+  return wire::Kinds<wire::Got, wire::Streamed>::include(reply);
+}
+
+}  // namespace
+
+Call::Call(Session& session) : session_(session) {}
+
+Call::~Call() {
+  if (session_.is_inherited()) {
+    std::ignore = settled_.release();
+    return;
+  }
+  const std::lock_guard lock(session_.mutex_);
+  if (session_.calls_.erase(tag_) > 0) {
+    if (!detached_) send_cancel();
+  } else if (result_ && *result_ && !kept_pins_ && has_pins((*result_)->message())) {
+    session_.unpin_all((*result_)->message());
+    session_.release_soon();
+  }
+}
+
+bool Call::begin() {
+  if (session_.ended_) {
+    result_ = fail(*session_.ended_);
+    return false;
+  }
+  if (tag_ == 0 && !detached_ && session_.is_clogged()) {
+    result_ = fail(session_.silence_error());
+    return false;
+  }
+  if (tag_ == 0) tag_ = session_.next_tag_++;
+  result_.reset();
+  kept_pins_ = false;
+  session_.calls_.emplace(tag_, this);
+  return true;
+}
+
+void Call::settle(Result<Reply> result) {
+  const os::Uncancellable while_locked;
+  result_ = std::move(result);
+  for (const auto& ready : listeners_) {
+    try {
+      ready();
+    } catch (...) {  // NOLINT(bugprone-empty-catch): this thread serves others than its caller.
+    }
+  }
+  session_.drop_later(std::exchange(listeners_, {}));
+  if (settled_) settled_->notify_all();
+  if (session_.reader_ == this && session_.reader_sleeps_) session_.socket_.wake_caller();
+}
+
+void Call::listen(std::function<void()> ready) {
+  if (!has_many_waiters_) session_.drop_later(std::exchange(listeners_, {}));
+  listeners_.push_back(std::move(ready));
+}
+
+void Call::cancel() {
+  if (session_.is_inherited()) return;
+  const std::lock_guard lock(session_.mutex_);
+  if (session_.calls_.erase(tag_) > 0) settle(fail(ErrorCode::kCancelled, "it was cancelled"));
+  send_cancel();
+}
+
+void Call::send_cancel() {
+  if (session_.ended_) return;
+  wire::append(session_.outbox(), wire::Cancel{tag_});
+  session_.send();
+}
+
+bool Call::is_settled() const {
+  if (session_.is_inherited()) return true;
+  const std::lock_guard lock(session_.mutex_);
+  return result_.has_value();
+}
+
+Result<wire::Message> Call::wait(Deadline& deadline) {
+  if (session_.is_inherited()) return fail(session_.check_usable().error());
+  std::unique_lock lock(session_.mutex_);
+  if (auto settled = block(lock, deadline); !settled) return fail(settled.error());
+  const Result<Reply>& result = result_.value();
+  if (!result) return fail(result.error());
+  if (const auto rejected = result->message().as<wire::Rejected>()) {
+    return fail(static_cast<ErrorCode>(rejected->code),
+                {rejected->items.begin(), rejected->items.end()});
+  }
+  return result->message();
+}
+
+void Call::wait_for_reader(std::unique_lock<std::mutex>& lock, Deadline& deadline, Time until) {
+  lock.unlock();
+  deadline.before_sleeping();
+  lock.lock();
+  if (!settled_) settled_ = std::make_unique<std::condition_variable>();
+  settled_->wait_until(lock, until, [&] { return result_.has_value(); });
+}
+
+// A waiting caller watches its node as a node watches its peers.
+Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline) {
+  Ticker ticker(session_.timeout());
+  ticker.run_if(true, os::now());
+  std::uint64_t reads = session_.reads_;
+  for (Ticks silence = 0; !result_;) {
+    if (deadline.has_given_up_on_node(session_.reads_)) return fail(session_.silence_error());
+    const Time wake_at = std::min(ticker.deadline(), deadline.wake_at());
+    session_.can_read() ? session_.read_for(*this, lock, deadline, wake_at)
+                        : wait_for_reader(lock, deadline, wake_at);
+    if (result_) break;
+    if (ticker.take_tick(os::now())) {
+      silence = std::exchange(reads, session_.reads_) == session_.reads_ ? silence + 1 : 0;
+      if (silence == kAskAfter) {
+        wire::append(session_.outbox(), wire::Ping{});
+        session_.send();
+      }
+    }
+    if (silence >= kGiveUpAfter) {
+      deadline.give_up_on_node(session_.reads_);
+      return fail(session_.silence_error());
+    }
+    lock.unlock();
+    const std::optional<ErrorCode> ended = deadline.check();
+    lock.lock();
+    if (!ended || result_) continue;
+    if (deadline.ready()) listen(deadline.ready());
+    return fail(gave_up(*ended, session_.node()));
+  }
+  return {};
+}
+
+}  // namespace plasmid

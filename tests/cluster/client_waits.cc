@@ -1,0 +1,116 @@
+// Uses a Wait's callbacks in awkward ways while a get is held up, and then checks that the Client
+// still works. See test_process_limits.py.
+//
+//     client_waits SOCKET HOLDERS_SOCKET HOLDERS_PID CASE
+#include <pthread.h>
+
+#include <atomic>
+#include <csignal>
+#include <fstream>
+#include <future>
+#include <map>
+#include <thread>
+
+#include "base/check.h"
+#include "plasmid/client.h"
+
+namespace plasmid {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Scene {
+  std::string socket;
+  pid_t holder;
+  Client& client;
+  Ref far;
+
+  void freeze() const {
+    kill(holder, SIGSTOP);
+    for (std::string word; word != "T"; std::this_thread::sleep_for(1ms)) {
+      std::ifstream("/proc/" + std::to_string(holder) + "/stat") >> word >> word >> word;
+    }
+  }
+  void thaw() const { kill(holder, SIGCONT); }
+};
+
+// The callback has the last reference to the request.
+template <class Request>
+void give_up(const Scene& scene, std::shared_ptr<Request> request, PendingGet& get) {
+  const std::weak_ptr<Request> watched = request;
+  check(!get.wait({.timeout = 0s, .ready = [request] {}}), "the get waits");
+  request.reset();
+  scene.thaw();
+  while (!watched.expired()) std::this_thread::sleep_for(1ms);
+}
+
+void captures(const Scene& scene) {
+  auto request = std::make_shared<PendingGet>(scene.client.start_get({&scene.far, 1}).value());
+  PendingGet& get = *request;
+  give_up(scene, std::move(request), get);
+}
+
+void captures_all(const Scene& scene) {
+  Client own = Client::connect(scene.socket).value();
+  PendingGet started = own.start_get({&scene.far, 1}).value();
+  auto all = std::make_shared<std::pair<Client, PendingGet>>(std::move(own), std::move(started));
+  PendingGet& get = all->second;
+  give_up(scene, std::move(all), get);
+}
+
+void throws(const Scene& scene) {
+  const auto fail = [] { throw std::runtime_error("a callback failed"); };
+  try {
+    std::ignore = scene.client.get(scene.far, {{.before_waiting = fail}});
+  } catch (const std::runtime_error&) {
+    PendingGet get = scene.client.start_get({&scene.far, 1}).value();
+    check(!get.wait({.timeout = 0s, .ready = fail}), "the get waits");
+    scene.thaw();
+    check(get.wait().has_value(), "the get ends");
+  }
+}
+
+void cancelled(const Scene& scene) {
+  std::promise<void> waits;
+  std::thread thread([&] {
+    std::ignore = scene.client.get(scene.far, {{.before_waiting = [&] { waits.set_value(); }}});
+  });
+  waits.get_future().wait();
+  pthread_cancel(thread.native_handle());
+  thread.join();
+}
+
+void ready_once(const Scene& scene) {
+  std::atomic<int> calls = 0;
+  PendingGet get = scene.client.start_get({&scene.far, 1}).value();
+  for (int i = 0; i < 3; ++i) {
+    check(!get.wait({.timeout = 0s, .ready = [&] { ++calls; }}), "the get waits");
+  }
+  scene.thaw();
+  check(get.wait().has_value() && calls == 1, "ready is called once");
+}
+
+void least_timeout(const Scene& scene) {
+  const auto got = scene.client.get(scene.far, {{.timeout = std::chrono::nanoseconds::min()}});
+  check(!got && got.error().code == ErrorCode::kTimeout, "the timeout has passed");
+}
+
+void run(std::span<char*> words) {
+  const std::map<std::string, void (*)(const Scene&)> cases{
+      {"captures", captures},   {"captures_all", captures_all}, {"throws", throws},
+      {"cancelled", cancelled}, {"ready_once", ready_once},     {"least_timeout", least_timeout}};
+  Client client = Client::connect(words[1]).value();
+  Client other = Client::connect(words[2]).value();
+  const std::vector<std::byte> bytes(1000);
+  const Ref mine = client.put(bytes).value();
+  const Scene scene{words[1], std::stoi(words[3]), client, other.put(bytes).value()};
+  scene.freeze();
+  cases.at(words[4])(scene);
+  scene.thaw();
+  check(other.get(mine) && client.get(scene.far), "the client still works");
+}
+
+}  // namespace
+}  // namespace plasmid
+
+int main(int count, char** words) { plasmid::run({words, static_cast<std::size_t>(count)}); }

@@ -1,0 +1,146 @@
+"""What a forked child has inherited stays right, and costs no more than it must."""
+
+import os
+import signal
+
+import pytest
+
+from support import MIB, store_file, wait_until, wait_until_empty
+
+# The child says what its view holds at each line that it reads, and drops the view at "drop".
+SCRIPT = """
+    store = plasmid.connect(sys.argv[1])
+    view = store.get(plasmid.Ref.parse(sys.argv[2]))
+    hear, say = os.pipe()
+    if os.fork() == 0:
+        {child}
+        os.closerange(3, 1000)
+        while line := sys.stdin.readline():
+            if line == "drop\\n":
+                view = b""
+            print(bytes(sorted(set(view))))
+        os._exit(0)
+    os.close(say)
+    os.read(hear, 1)
+    {parent}
+    print("ready")
+    __import__("signal").pause()
+"""
+PARENTS = {
+    "releases": "del view; store.stats()",
+    "closes": "del view; store.close(); del store",
+    "is_killed": "print('ready'); os.kill(os.getpid(), 9)",
+    "runs_a_program": "os.execvp('sh', ['sh', '-c', 'echo ready; exec sleep 600'])",
+}
+
+
+def ask(worker, line: str = "") -> str:
+    print(line, file=worker.stdin, flush=True)
+    return worker.stdout.readline().strip()
+
+
+def start_family(start_worker, node, ref, parent: str, child: str = "pass"):
+    worker = start_worker(SCRIPT.format(parent=PARENTS[parent], child=child), node.socket, ref)
+    assert worker.stdout.readline() == "ready\n", worker.stderr.read()
+    if parent == "is_killed":
+        worker.wait()
+    return worker
+
+
+def allocated(file: int) -> int:
+    return os.fstat(file).st_blocks * 512
+
+
+@pytest.mark.parametrize(
+    "child", ["pass", "os.fork() and os._exit(0)"], ids=["child", "grandchild"]
+)
+@pytest.mark.parametrize("parent", PARENTS)
+def test_a_childs_view_keeps_its_bytes_until_the_child_drops_it(
+    start_cluster, start_worker, parent, child
+):
+    cluster = start_cluster(1, store="16MiB")
+    here = cluster.connect(0)
+    ref = here.put(b"A" * MIB)
+    worker = start_family(start_worker, cluster.nodes[0], ref, parent, child)
+    here.free(ref)
+    for _ in range(10):
+        here.free(here.put_many([b"B" * MIB] * 13))
+    assert ask(worker) == "b'A'"
+    ask(worker, "drop")
+    wait_until_empty(here)
+
+
+def test_a_child_pins_only_what_it_inherited_and_only_while_it_lives(cluster, here, start_worker):
+    script = """
+        store = plasmid.connect(sys.argv[1])
+        early, late = map(plasmid.Ref.parse, sys.argv[2:])
+        view = store.get(early)
+        if (child := os.fork()) == 0:
+            __import__("signal").pause()
+        store.get(late)
+        del view
+        print(child)
+        input()
+    """
+    refs = here.put_many([bytes(MIB), bytes(8 * MIB)])
+    worker = start_worker(script, cluster.nodes[0].socket, *refs)
+    child = int(worker.stdout.readline())
+    try:
+        here.free(refs)
+        wait_until(lambda: here.stats()["store_used_bytes"] < 2 * MIB, "the later view has gone")
+        assert here.stats()["store_used_bytes"] >= MIB
+    finally:
+        os.kill(child, signal.SIGKILL)
+    wait_until_empty(here)
+
+
+@pytest.mark.parametrize(
+    ("parent", "stop"),
+    [("releases", signal.SIGKILL), ("closes", signal.SIGKILL), ("is_killed", signal.SIGTERM)],
+)
+def test_a_child_keeps_only_its_views_of_a_stopped_node(start_cluster, start_worker, parent, stop):
+    cluster = start_cluster(1)
+    node, here = cluster.nodes[0], cluster.connect(0)
+    worker = start_family(start_worker, node, here.put(b"A" * MIB), parent)
+    here.close()
+    with store_file(node.pid).open("rb") as file:
+        if parent == "is_killed":
+            with cluster.connect(0) as asker:
+                wait_until(lambda: asker.owned_here() == [], "the node has answered")
+        node.process.send_signal(stop)
+        node.process.wait()
+        wait_until(lambda: allocated(file.fileno()) <= 4 * MIB, "the other pages are freed")
+        assert ask(worker) == "b'A'"
+
+
+def test_a_child_without_views_has_nothing_of_the_store(cluster, start_worker):
+    script = """
+        from pathlib import Path
+        before = len(os.listdir("/proc/self/fd"))
+        store = plasmid.connect(sys.argv[1])
+        if os.fork() == 0:
+            print("/dev/shm/#" in Path("/proc/self/maps").read_text())
+            print(len(os.listdir("/proc/self/fd")) - before)
+    """
+    assert start_worker(script, cluster.nodes[0].socket).communicate() == ("False\n0\n", "")
+
+
+def test_a_dead_nodes_pages_are_freed_as_their_views_end(start_cluster, start_worker):
+    cluster = start_cluster(1)
+    node, here = cluster.nodes[0], cluster.connect(0)
+    kept, *refs, others = here.put_many([b"A" * 10 * MIB] * 5)
+    view, views = here.get(kept), here.get_many(refs)
+    script = """
+        view = plasmid.connect(sys.argv[1]).get(plasmid.Ref.parse(sys.argv[2]))
+        print(); input()
+    """
+    other = start_worker(script, node.socket, others)
+    other.stdout.readline()
+    with store_file(node.pid).open("rb") as file:
+        node.kill()
+        wait_until(lambda: allocated(file.fileno()) <= 54 * MIB, "what nobody reads is freed")
+        views.clear()
+        wait_until(lambda: allocated(file.fileno()) <= 28 * MIB, "the ended views' pages are too")
+        other.kill()
+        wait_until(lambda: allocated(file.fileno()) <= 14 * MIB, "and a dead worker's")
+    assert view == b"A" * 10 * MIB
