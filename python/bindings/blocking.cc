@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "bindings/errors.h"
+#include "bindings/interpreter.h"
 
 namespace plasmid::python {
 namespace {
@@ -22,13 +23,7 @@ constexpr std::chrono::milliseconds kCleanupTime{500};
 }  // namespace
 
 void Unlocked::lock() {
-  try {
-    PyEval_RestoreThread(thread_);
-  } catch (...) {
-    // The interpreter is exiting, and ends a daemon thread here by unwinding its stack. The
-    // destructors above would touch Python objects without the GIL, so the thread stays put.
-    for (;;) ::pause();
-  }
+  or_park([this] { PyEval_RestoreThread(thread_); });
 }
 
 bool Unlocked::signal_raised() {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "bindings/errors.h"
+#include "bindings/interpreter.h"
 #include "plasmid/client.h"
 
 namespace plasmid::python {
@@ -17,11 +18,11 @@ namespace plasmid::python {
 class Buffer {
  public:
   explicit Buffer(nb::handle object) {
-    if (PyObject_GetBuffer(object.ptr(), &buffer_, PyBUF_RECORDS_RO) != 0) {
+    if (!acquire(object, PyBUF_RECORDS_RO)) {
       // NumPy has no format for some types, such as times, but still gives their bytes.
       PyErr_Clear();
       if (has_object_dtype(object)) raise({ErrorCode::kInvalidArgument, kHoldsObjects});
-      if (PyObject_GetBuffer(object.ptr(), &buffer_, PyBUF_STRIDES) != 0) throw nb::python_error();
+      if (!acquire(object, PyBUF_STRIDES)) throw nb::python_error();
     }
     if (const char* why = why_unusable()) {
       PyBuffer_Release(&buffer_);
@@ -30,7 +31,9 @@ class Buffer {
   }
   Buffer(const Buffer&) = delete;
   Buffer& operator=(const Buffer&) = delete;
-  ~Buffer() { PyBuffer_Release(&buffer_); }
+  ~Buffer() {
+    or_park([this] { PyBuffer_Release(&buffer_); });
+  }
 
   Bytes bytes() const {
     return {static_cast<const std::byte*>(buffer_.buf), static_cast<std::size_t>(buffer_.len)};
@@ -40,6 +43,10 @@ class Buffer {
   static constexpr const char* kHoldsObjects =
       "the buffer holds Python objects (dtype=object), whose addresses mean nothing to another "
       "process: use put_value() or plasmid.values.dumps()";
+
+  bool acquire(nb::handle object, int flags) {
+    return or_park([&] { return PyObject_GetBuffer(object.ptr(), &buffer_, flags); }) == 0;
+  }
 
   static bool has_object_dtype(nb::handle object) {
     const nb::object dtype = nb::getattr(object, "dtype", nb::none());
@@ -68,7 +75,7 @@ class Buffer {
 // The same for each item of an iterable.
 class Buffers {
  public:
-  explicit Buffers(nb::handle iterable) : items_(iterable) {
+  explicit Buffers(nb::handle iterable) : items_(to_tuple(iterable)) {
     bytes_.reserve(items_.size());
     for (const nb::handle item : items_) {
       if (PyBytes_CheckExact(item.ptr())) {  // It cannot change, so `items_` is hold enough.
@@ -78,6 +85,13 @@ class Buffers {
         bytes_.push_back(held_.emplace_back(item).bytes());
       }
     }
+  }
+
+  Buffers(const Buffers&) = delete;
+  Buffers& operator=(const Buffers&) = delete;
+  // The items of a generator end here, and their finalizers may be Python code.
+  ~Buffers() {
+    or_park([this] { Py_DECREF(items_.release().ptr()); });
   }
 
   const std::vector<Bytes>& bytes() const { return bytes_; }

@@ -11,6 +11,7 @@
 #include "bindings/bindings.h"
 #include "bindings/blocking.h"
 #include "bindings/errors.h"
+#include "bindings/interpreter.h"
 #include "os/dataset_home.h"
 
 namespace plasmid::python {
@@ -22,9 +23,11 @@ using namespace nb::literals;
 struct PythonDataset {
   std::optional<Dataset> dataset;
 
-  std::filesystem::path path() const {
+  nb::object path() const {
     if (!dataset) raise({ErrorCode::kInvalidArgument, "the dataset is closed"});
-    return dataset->path();
+    const std::string path = dataset->path();
+    return result_of(
+        [&] { return PyUnicode_DecodeFSDefaultAndSize(path.data(), std::ssize(path)); });
   }
 };
 
@@ -78,11 +81,16 @@ void bind_datasets(nb::module_& module) {
   nb::class_<PythonDataset>(module, "Dataset",
                             "A dataset's files on this node, from plasmid.datasets.open.\n\n"
                             "They last until this is closed or collected, even if the node dies.")
-      .def_prop_ro("path", &PythonDataset::path, "The read-only file or directory.")
+      .def_prop_ro(
+          "path",
+          [](const PythonDataset& self) {
+            return call_python(import_from("pathlib", "Path"), self.path());
+          },
+          "The read-only file or directory.")
       .def(
           "close", [](PythonDataset& self) { self.dataset.reset(); }, nb::call_guard<Unlocked>(),
           "Lets the node evict the files.")
-      .def("__fspath__", [](const PythonDataset& self) { return nb::str(nb::cast(self.path())); })
+      .def("__fspath__", &PythonDataset::path)
       .def("__enter__", [](nb::object self) { return self; })
       .def("__exit__", [](nb::handle self, const nb::args&) { self.attr("close")(); })
       .attr("__module__") = "plasmid";

@@ -2,6 +2,8 @@
 
 #include <string>
 
+#include "bindings/interpreter.h"
+
 namespace plasmid::python {
 
 nb::object to_exception(const Error& error) {
@@ -11,7 +13,7 @@ nb::object to_exception(const Error& error) {
   const nb::object message = nb::steal(
       PyUnicode_DecodeUTF8(error.message.data(), std::ssize(error.message), "backslashreplace"));
   if (!message.is_valid()) throw nb::python_error();
-  return nb::module_::import_("plasmid.errors").attr(name.c_str())(message);
+  return call_python(import_from("plasmid.errors", name.c_str()), message);
 }
 
 void raise(const Error& error, nb::handle results) {

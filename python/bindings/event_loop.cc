@@ -14,6 +14,7 @@
 #include "bindings/bindings.h"
 #include "bindings/blocking.h"
 #include "bindings/errors.h"
+#include "bindings/interpreter.h"
 #include "os/fd.h"
 
 namespace plasmid::python {
@@ -54,10 +55,12 @@ class Bell {
 };
 
 struct Ticket {
-  Ticket(Bell to_ring, std::uint64_t own) : bell(std::move(to_ring)), number(own) {}
+  Ticket(Bell to_ring, std::uint64_t own, nb::object of_task)
+      : bell(std::move(to_ring)), number(own), scope(std::move(of_task)) {}
 
   Bell bell;
   std::uint64_t number;
+  nb::object scope;
   std::atomic<bool> cancelled = false;
 };
 
@@ -65,7 +68,7 @@ thread_local const Ticket* current_ticket = nullptr;
 
 nb::object run(const Ticket& ticket, const nb::callable& call) {
   const Ticket* outer = std::exchange(current_ticket, &ticket);
-  PyObject* result = PyObject_CallNoArgs(call.ptr());
+  PyObject* result = or_park([&] { return PyObject_CallNoArgs(call.ptr()); });
   current_ticket = outer;
   if (result == nullptr) throw nb::python_error();
   return nb::steal(result);
@@ -85,6 +88,10 @@ void attach_ticket(Wait& wait) {
   wait.ready = [bell = ticket->bell, number = ticket->number] { bell.ring(number); };
 }
 
+nb::object scope_of_ticket() {
+  return current_ticket != nullptr ? current_ticket->scope : nb::none();
+}
+
 void bind_event_loop(nb::module_& module) {
   nb::class_<Bell>(module, "Bell", "A descriptor that is readable while tickets have rung.")
       .def(nb::init<>())
@@ -92,7 +99,8 @@ void bind_event_loop(nb::module_& module) {
       .def("take", &Bell::take, "The numbers of the tickets that have rung since the last time.");
 
   nb::class_<Ticket>(module, "Ticket", "Ties the store's calls to an event loop.")
-      .def(nb::init<Bell, std::uint64_t>(), "bell"_a, "number"_a)
+      .def(nb::init<Bell, std::uint64_t, nb::object>(), "bell"_a, "number"_a,
+           "scope"_a = nb::none())
       .def("run", &run, "call"_a,
            "Returns call(). A wait in it that raises Timeout rings the bell when it would not.")
       .def(

@@ -25,9 +25,20 @@ nb::object memoryview_of(nb::handle exporter) {
 class PythonDraft {
  public:
   PythonDraft(Draft draft, Client& client, bool detached)
-      : draft_(std::move(draft)), client_(&client), detached_(detached) {}
+      : size_(draft.buffer().size()),
+        draft_(std::move(draft)),
+        client_(&client),
+        detached_(detached) {}
 
-  Bytes bytes() const { return draft_.buffer(); }
+  Bytes begin_export() {
+    ++exports_;
+    return draft_ ? draft_->buffer() : Bytes();
+  }
+
+  void end_export() {
+    --exports_;
+    drop_if_unused();
+  }
 
   void require_open() const {
     if (!open_) raise({ErrorCode::kInvalidArgument, "the draft is already sealed or discarded"});
@@ -44,14 +55,17 @@ class PythonDraft {
     require_open();
     to_wait(timeout);  // A bad timeout must not cost the draft.
     open_ = false;
-    Result<Ref> sealed = blocking(timeout, [&](const Wait& wait) { return draft_.seal(wait); });
+    ++exports_;  // So that no other thread drops the Draft meanwhile.
+    Result<Ref> sealed = blocking(timeout, [&](const Wait& wait) { return draft_->seal(wait); });
+    end_export();
     free_if_interrupted(*client_, {&sealed, 1});
     if (!detached_) add_to_scope(*client_, {&sealed, 1});
     return ref_.emplace(unwrap(std::move(sealed)));
   }
 
   void discard() {
-    if (std::exchange(open_, false)) draft_.discard();
+    if (std::exchange(open_, false)) draft_->discard();
+    drop_if_unused();
   }
 
   void exit(const nb::args& exception) {
@@ -61,30 +75,40 @@ class PythonDraft {
 
   std::string repr() const {
     const char* state = open_ ? "open" : ref_ ? "sealed" : "discarded";
-    return fmt::format("<plasmid.Draft of {} bytes, {}>", bytes().size(), state);
+    return fmt::format("<plasmid.Draft of {} bytes, {}>", size_, state);
   }
 
  private:
-  Draft draft_;
+  // Programs keep drafts for their refs, and each one's scratch memory would take a mapping.
+  void drop_if_unused() {
+    if (!open_ && exports_ == 0) draft_.reset();
+  }
+
+  std::size_t size_;
+  std::optional<Draft> draft_;
+  std::size_t exports_ = 0;
   Client* client_;
   bool detached_;
   std::optional<Ref> ref_;
   bool open_ = true;
 };
 
-// A view's copy-on-write pages, which last as long as its Pin.
+// Copy-on-write pages, with a View of their own.
 struct OwnPages {
-  Bytes bytes() const { return pages; }
+  Bytes begin_export() const { return pages; }
+  void end_export() {}
 
-  nb::object pin;
+  View view;
   Bytes pages;
 };
 
 nb::object copy_on_write(nb::handle view) {
   const nb::object pin = view.attr("obj");
-  View* pinned = PlainType<View>::find_in(pin);
+  const View* pinned = PlainType<View>::find_in(pin);
   if (pinned == nullptr) throw nb::type_error("expected a view that a get gave");
-  return memoryview_of(nb::cast(OwnPages{pin, unwrap(pinned->copy_on_write())}));
+  View own = pinned->clone();
+  const Bytes pages = unwrap(own.copy_on_write());
+  return memoryview_of(nb::cast(OwnPages{std::move(own), pages}));
 }
 
 // The buffer protocol. A memoryview holds on to its exporter, and so to the memory.
@@ -104,12 +128,19 @@ int export_writable(PyObject* self, Py_buffer* buffer, int flags) {
     PyErr_SetString(PyExc_BufferError, "only a store makes views and drafts");
     return -1;
   }
-  return export_bytes(self, nb::inst_ptr<Exporter>(self)->bytes(), false, buffer, flags);
+  return export_bytes(self, nb::inst_ptr<Exporter>(self)->begin_export(), false, buffer, flags);
+}
+
+template <class Exporter>
+void release_writable(PyObject* self, Py_buffer* /*buffer*/) {
+  nb::inst_ptr<Exporter>(self)->end_export();
 }
 
 template <class Exporter>
 const PyType_Slot kWritableSlots[] = {
-    {Py_bf_getbuffer, reinterpret_cast<void*>(export_writable<Exporter>)}, {0, nullptr}};
+    {Py_bf_getbuffer, reinterpret_cast<void*>(export_writable<Exporter>)},
+    {Py_bf_releasebuffer, reinterpret_cast<void*>(release_writable<Exporter>)},
+    {0, nullptr}};
 
 }  // namespace
 

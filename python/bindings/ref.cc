@@ -11,6 +11,7 @@
 #include "bindings/bindings.h"
 #include "bindings/buffers.h"
 #include "bindings/errors.h"
+#include "bindings/interpreter.h"
 
 namespace plasmid::python {
 namespace {
@@ -78,9 +79,10 @@ const Ref& to_ref(nb::handle object) {
 }
 
 std::vector<Ref> to_refs(nb::handle iterable) {
+  const nb::tuple items = to_tuple(iterable);
   std::vector<Ref> refs;
-  refs.reserve(nb::len_hint(iterable));
-  for (const nb::handle item : iterable) refs.push_back(to_ref(item));
+  refs.reserve(items.size());
+  for (const nb::handle item : items) refs.push_back(to_ref(item));
   return refs;
 }
 

@@ -1,85 +1,124 @@
-// plasmid.Scope. The open scopes form a chain in a context variable, so threads and asyncio tasks
-// that share a store do not free each other's objects.
+// plasmid.Scope. A scope belongs to the asyncio task that entered it, or else to the thread, so
+// that those who share a store do not free each other's objects. If a generator entered it, it
+// covers only what is put while that generator runs, whoever resumes it.
 #include "plasmid/scope.h"
 
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/vector.h>
 
+#include <algorithm>
+#include <ranges>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "base/containers.h"
 #include "bindings/bindings.h"
 #include "bindings/blocking.h"
+#include "bindings/caller.h"
 #include "bindings/errors.h"
+#include "bindings/interpreter.h"
 
 namespace plasmid::python {
 namespace {
 
 using namespace nb::literals;
 
-PyObject* innermost_variable() {
+class Scope;
+
+// The open scopes of each task, context and generator's frame, in the order of entering. The GIL
+// guards it. It is never destroyed, since daemon threads may still use it at exit.
+Map<PyObject*, std::vector<Scope*>>& open_scopes() {
+  static auto* const scopes = new Map<PyObject*, std::vector<Scope*>>;
+  return *scopes;
+}
+
+// The last scope that the thread entered outside of any task: a weak reference to its context, and
+// its number. The tasks that are started inside that scope inherit this.
+PyObject* thread_variable() {
   static PyObject* const variable = PyContextVar_New("plasmid_scope", Py_None);
   return variable;
 }
 
-nb::object innermost() {
-  PyObject* scope = nullptr;
-  if (PyContextVar_Get(innermost_variable(), nullptr, &scope) != 0) throw nb::python_error();
-  return nb::steal(scope);
-}
-
-void set_innermost(nb::handle scope) {
-  if (!nb::steal(PyContextVar_Set(innermost_variable(), scope.ptr())).is_valid()) {
-    throw nb::python_error();
-  }
+nb::object weak_reference_to(nb::handle object) {
+  return result_of([&] { return PyWeakref_NewRef(object.ptr(), nullptr); });
 }
 
 class Scope {
  public:
   explicit Scope(Client& client) : client_(&client), objects_(client) {}
-  Scope(Scope&&) = default;
+  Scope(const Scope&) = delete;
+  Scope& operator=(const Scope&) = delete;
   // One that was never left frees nothing: the collector must not wait for the node.
-  ~Scope() { objects_.release(); }
+  ~Scope() {
+    if (open_) close();
+    objects_.release();
+  }
 
-  // The first that is open on `client`, from `scope` outward. A task can outlast its scope.
-  static Scope* find(nb::handle scope, const Client& client) {
-    while (!scope.is_none()) {
-      auto& found = nb::cast<Scope&>(scope);
-      if (found.open_ && found.client_ == &client) return &found;
-      scope = found.outer_;
+  // The scope that gets what the caller puts through `client`. It is held, since Python code that
+  // runs meanwhile may let go of it.
+  static nb::object innermost(const Client& client) {
+    if (open_scopes().empty()) return nb::none();
+    const nb::object task = current_task();
+    const CollectorPause pause;  // No finalizer may close a scope while the table is being read.
+    Scope* found = nullptr;
+    for (const nb::object& generator : running_generators()) {
+      if (found == nullptr) found = last_of(generator, client);
     }
-    return nullptr;
+    if (found == nullptr) found = last_of(task.is_none() ? current_context() : task, client);
+    if (found == nullptr && !task.is_none()) found = around_event_loop(client);
+    if (found != nullptr) return nb::find(found);
+    nb::object lent = scope_of_ticket();
+    const bool fits = !lent.is_none() && nb::cast<Scope&>(lent).is_open_on(client);
+    return fits ? lent : nb::none();
   }
 
   void add(const Ref& ref) { std::ignore = objects_.add(ref); }
 
   nb::object enter(nb::object self) {
-    if (outer_.is_valid()) raise({ErrorCode::kInvalidArgument, "a scope can be entered only once"});
-    outer_ = innermost();
-    set_innermost(self);
+    if (number_ != 0) raise({ErrorCode::kInvalidArgument, "a scope can be entered only once"});
+    static std::uint64_t entered = 0;
+    number_ = ++entered;
+    thread_ = PyThread_get_thread_ident();
+    nb::object owner = current_task();
+    if (owner.is_none()) owner = note_in_context();
+    owner_ = owner.ptr();
+    weak_owner_ = weak_reference_to(owner);
+    if (const auto generators = running_generators(); !generators.empty()) {
+      generator_ = generators.front();
+    }
+    const nb::object outer = innermost(*client_);
     open_ = true;
+    set_outer(outer.is_none() ? nullptr : &nb::cast<Scope&>(outer));
+    for (PyObject* holder : holders()) open_scopes()[holder].push_back(this);
     return self;
   }
 
+  // An inner scope that has the object passes it outward, and so to this one.
   nb::object keep(nb::object refs) {
-    for (const Ref& ref : one_or_many_refs(refs)) objects_.keep(ref);
+    const std::vector<Ref> kept = one_or_many_refs(refs);
+    for (std::vector<Scope*> scopes{this}; !scopes.empty();) {
+      Scope& scope = *scopes.back();
+      scopes.pop_back();
+      scopes.insert(scopes.end(), scope.inner_.begin(), scope.inner_.end());
+      for (const Ref& ref : kept) scope.objects_.keep(ref);
+    }
     return refs;
   }
 
   // Closes the scope, and returns the objects that the caller must now free.
-  std::vector<Ref> leave(nb::handle self) {
-    if (!std::exchange(open_, false)) return {};
-    if (innermost().is(self)) set_innermost(outer_);
+  std::vector<Ref> leave() {
+    if (!open_) return {};
     plasmid::Scope::Contents had = objects_.release();
-    if (Scope* outer = find(outer_, *client_)) {
-      for (const Ref& ref : had.kept) outer->add(ref);
+    if (outer_ != nullptr) {
+      for (const Ref& ref : had.kept) outer_->add(ref);
     }
+    close();
     return std::move(had.ending);
   }
 
-  void exit(nb::handle self) {
-    const std::vector<Ref> ending = leave(self);
+  void exit() {
+    const std::vector<Ref> ending = leave();
     // The owner is this connection, so only its end fails this, and the objects end with it.
     std::ignore = blocking({}, [&](const Wait& wait) { return client_->free(ending, wait); });
     raise_if_interrupted();
@@ -91,21 +130,97 @@ class Scope {
   }
 
  private:
+  bool is_open_on(const Client& client) const { return open_ && client_ == &client; }
+
+  // A scope that was never left may outlive its owner, whose address is then reused.
+  bool is_active_for(nb::handle holder) const {
+    if (holder.is(generator_)) return true;
+    return call_python(weak_owner_).is(holder) &&
+           !(generator_.is_valid() && is_suspended(generator_));
+  }
+
+  template <class Accept = bool (*)(const Scope&)>
+  static Scope* last_of(
+      nb::handle holder, const Client& client, Accept accept = [](const Scope&) { return true; }) {
+    const std::vector<Scope*>* scopes = find_in(open_scopes(), holder.ptr());
+    if (scopes == nullptr) return nullptr;
+    for (Scope* scope : std::views::reverse(*scopes)) {
+      if (scope->is_open_on(client) && accept(*scope) && scope->is_active_for(holder)) return scope;
+    }
+    return nullptr;
+  }
+
+  // A thread that runs an event loop inside its scope puts what the loop's new tasks put.
+  static Scope* around_event_loop(const Client& client) {
+    PyObject* value = nullptr;
+    if (PyContextVar_Get(thread_variable(), nullptr, &value) != 0) throw nb::python_error();
+    const nb::object noted = nb::steal(value);
+    if (noted.is_none()) return nullptr;
+    const auto last = nb::cast<std::uint64_t>(noted[1]);
+    return last_of(call_python(nb::object(noted[0])), client, [&](const Scope& scope) {
+      return scope.number_ <= last && scope.thread_ == PyThread_get_thread_ident();
+    });
+  }
+
+  // Returns the context. A thread has none until a variable is set.
+  nb::object note_in_context() const {
+    const auto set = [](nb::handle value) {
+      result_of([&] { return PyContextVar_Set(thread_variable(), value.ptr()); });
+    };
+    if (current_context().is_none()) set(nb::none());
+    set(nb::make_tuple(weak_reference_to(current_context()), number_));
+    return current_context();
+  }
+
+  std::vector<PyObject*> holders() const {
+    return generator_.is_valid() ? std::vector{owner_, generator_.ptr()} : std::vector{owner_};
+  }
+
+  void set_outer(Scope* outer) {
+    if (outer_ != nullptr) outer_->inner_.erase(this);
+    outer_ = outer;
+    if (outer_ != nullptr) outer_->inner_.insert(this);
+  }
+
+  void close() {
+    open_ = false;
+    for (Scope* inner : std::exchange(inner_, {})) inner->set_outer(outer_);
+    set_outer(nullptr);
+    for (PyObject* holder : holders()) {
+      std::vector<Scope*>& scopes = open_scopes().at(holder);
+      scopes.erase(std::find(scopes.rbegin(), scopes.rend(), this).base() - 1);
+      if (scopes.empty()) open_scopes().erase(holder);
+    }
+    generator_.reset();
+  }
+
   Client* client_;
-  nb::object outer_;
+  std::uint64_t number_ = 0;  // Counts up with each scope that is entered.
   bool open_ = false;
+  unsigned long thread_ = 0;
+  // The task or context. A strong reference would keep a task that was abandoned alive.
+  PyObject* owner_ = nullptr;
+  nb::object weak_owner_;
+  nb::object generator_;  // Its frame.
+  // Only open scopes are linked.
+  Scope* outer_ = nullptr;
+  Set<Scope*> inner_;
   plasmid::Scope objects_;
 };
 
 }  // namespace
 
-nb::object to_scope(Client& client) { return nb::cast(Scope(client)); }
+nb::object to_scope(Client& client) {
+  return nb::cast(new Scope(client), nb::rv_policy::take_ownership);
+}
+
+nb::object innermost_scope(const Client& client) { return Scope::innermost(client); }
 
 void add_to_scope(const Client& client, std::span<const Result<Ref>> made) {
-  Scope* scope = Scope::find(innermost(), client);
-  if (scope == nullptr) return;
-  for (const Result<Ref>& ref : made) {
-    if (ref) scope->add(*ref);
+  const nb::object scope = Scope::innermost(client);
+  if (scope.is_none()) return;
+  for (auto& found = nb::cast<Scope&>(scope); const Result<Ref>& ref : made) {
+    if (ref) found.add(*ref);
   }
 }
 
@@ -115,8 +230,8 @@ void bind_scope(nb::module_& module) {
       .def("keep", &Scope::keep, "refs"_a,
            "Spares one object or many, and returns them. They pass to the enclosing scope, if any.")
       .def("__enter__", [](const nb::object& self) { return nb::cast<Scope&>(self).enter(self); })
-      .def("__exit__", [](nb::handle self, const nb::args&) { nb::cast<Scope&>(self).exit(self); })
-      .def("_leave", [](nb::handle self) { return nb::cast<Scope&>(self).leave(self); })
+      .def("__exit__", [](Scope& self, const nb::args&) { self.exit(); })
+      .def("_leave", &Scope::leave)
       .def("__repr__", &Scope::repr)
       .attr("__module__") = "plasmid";
 }

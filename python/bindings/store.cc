@@ -20,6 +20,7 @@
 #include "bindings/blocking.h"
 #include "bindings/buffers.h"
 #include "bindings/errors.h"
+#include "bindings/interpreter.h"
 
 namespace plasmid::python {
 namespace {
@@ -202,7 +203,7 @@ class Store {
 
   nb::object overview(const std::string& node, Timeout timeout) {
     const auto ask = [&](const Wait& wait) { return client_->overview(node, wait); };
-    return nb::module_::import_("json").attr("loads")(unwrap(blocking(timeout, ask)));
+    return call_python(import_from("json", "loads"), nb::cast(unwrap(blocking(timeout, ask))));
   }
 
   nb::list owned_here(Timeout timeout) {
@@ -236,7 +237,7 @@ class Store {
     if (nb::isinstance<nb::str>(iterable)) {
       throw nb::type_error("expected a list of node names, one for each buffer, not a single name");
     }
-    const nb::tuple names(iterable);  // Keeps the text that `known` points into.
+    const nb::tuple names = to_tuple(iterable);  // Keeps the text that `known` points into.
     boost::unordered_flat_map<std::string_view, Address> known;
     std::vector<Address> addresses;
     addresses.reserve(names.size());
@@ -297,6 +298,7 @@ void bind_writing(nb::class_<Store>& store) {
            nb::keep_alive<0, 1>(), "Returns a Draft of `size` bytes, to be written in place.")
       .def("scope", &Store::scope, nb::keep_alive<0, 1>(),
            "`with store.scope():` frees what this thread or task puts inside it, unless detached.")
+      .def("_innermost_scope", [](const Store& self) { return innermost_scope(self.client()); })
       .def("adopt", &Store::adopt, "ref"_a, timeout_argument(),
            "Returns a new ref, owned by this worker, to the same bytes on this node.\n\n"
            "Nothing is copied, though the object is fetched if it is not here. The new object\n"

@@ -136,7 +136,7 @@ class Bell:
 class Ticket:
     """Ties the store's calls to an event loop."""
 
-    def __init__(self, bell: Bell, number: int) -> None: ...
+    def __init__(self, bell: Bell, number: int, scope: Scope | None = None) -> None: ...
     def run(self, call: Callable[[], _T]) -> _T:
         """Returns call(). A wait in it that raises Timeout rings the bell when it would not."""
 
@@ -264,6 +264,7 @@ class Store:
         If some fail, the error's `results` has a view or an error for each ref.
         """
 
+    def _innermost_scope(self) -> Scope | None: ...
     def _start_get(self, refs: Iterable[Ref]) -> PendingGet: ...
     def stream(self, refs: Iterable[Ref], timeout: float | None = None) -> Stream:
         """Yields (ref, view) for each object as it arrives, in bounded memory.

@@ -6,17 +6,16 @@ the node has answered. Writes copy and hash, so they take turns on a few threads
 
 import asyncio
 import contextlib
-import contextvars
 import itertools
 import os
-from collections.abc import AsyncIterator, Callable, Iterable
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sized
 from functools import partial
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
 import plasmid
 from plasmid import Draft, Push, Ref, Scope, Store, _native, datasets, values
 from plasmid._native import Dataset
+from plasmid.background import Job, Pool, Waiter, Watch
 from plasmid.errors import Error, InvalidArgument, Timeout
 
 if TYPE_CHECKING:
@@ -25,9 +24,6 @@ if TYPE_CHECKING:
 __all__ = ["AsyncPush", "AsyncStore", "AsyncStream", "connect"]
 
 T = TypeVar("T")
-
-_THREADS = 8
-_WATCH_SECONDS = 0.1
 
 
 async def connect(
@@ -48,59 +44,83 @@ async def _limit(timeout: float | None, store: Store) -> AsyncIterator[None]:
         raise Timeout(f"the timeout passed while waiting on {store.node}") from None
 
 
+class _Listener:
+    """The tasks of one event loop that wait for the node's answers."""
+
+    def __init__(self) -> None:
+        self.loop = asyncio.get_running_loop()
+        self.bell = _native.Bell()
+        self._waiters: dict[int, Waiter] = {}
+
+    @contextlib.contextmanager
+    def expect(self, number: int) -> Iterator[Waiter]:
+        """Gives a future that is set when the ticket with this number rings."""
+        if not self._waiters:
+            self.loop.add_reader(self.bell, self._wake)
+        self._waiters[number] = self.loop.create_future()
+        try:
+            yield self._waiters[number]
+        finally:
+            del self._waiters[number]
+            if not self._waiters:
+                self.loop.remove_reader(self.bell)
+
+    def _wake(self) -> None:
+        for waiter in map(self._waiters.get, self.bell.take()):
+            if waiter and not waiter.done():
+                waiter.set_result(None)
+
+
 class _Waiting:
-    """The tasks that wait for the node's answers."""
+    """The two ways to wait for a call: for the node's answer, or for a thread."""
 
     def __init__(self, store: Store) -> None:
-        self.bell = _native.Bell()
+        # Apart, so that a quick call need not wait while large objects are copied.
+        self.writers, self.askers = Pool("plasmid-write"), Pool("plasmid-ask")
         self._store = store
+        self._process = os.getpid()
+        self._watch = Watch(store, [self.writers, self.askers])
         self._numbers = itertools.count()
-        self._woken: dict[int, asyncio.Future[Error | None]] = {}
-        self._watching: asyncio.Task[None] | None = None
-        self._watcher = ThreadPoolExecutor(1, "plasmid-watch")
+        self._listener: _Listener | None = None
 
     async def until(self, attempt: Callable[[], T], timeout: float | None) -> T:
         """Returns attempt() once it no longer raises Timeout."""
-        number = next(self._numbers)
-        ticket = _native.Ticket(self.bell, number)
+        listener, number = self._listen(), next(self._numbers)
+        ticket = _native.Ticket(listener.bell, number)
         async with _limit(timeout, self._store):
             while True:
                 with contextlib.suppress(Timeout):
                     return ticket.run(attempt)
-                if error := await self._rung(number):
-                    raise type(error)(*error.args)
+                with listener.expect(number) as waiter:
+                    if error := await self._watch.wait(waiter):
+                        raise error
 
-    async def _rung(self, number: int) -> Error | None:
-        loop = asyncio.get_running_loop()
-        if not self._woken:
-            loop.add_reader(self.bell, self._wake)
-        if not self._watching or self._watching.done():
-            self._watching = loop.create_task(self._watch_node())
-        self._woken[number] = loop.create_future()
-        try:
-            return await self._woken[number]
-        finally:
-            del self._woken[number]
-            if not self._woken:
-                loop.remove_reader(self.bell)
-                self._watching.cancel()
-                self._watching = None
+    def start(
+        self, pool: Pool, call: Callable[[], Any], undo: Callable[[Any], None] | None = None
+    ) -> Job:
+        if os.getpid() != self._process:
+            self._store.stats()  # Raises. A forked child has neither the connection nor threads.
+        scope = self._store._innermost_scope()
+        ticket = _native.Ticket(self._listen().bell, next(self._numbers), scope)
+        job = Job(call, ticket, undo, self.askers)
+        pool.submit(job.run)
+        return job
 
-    def _wake(self) -> None:
-        for woken in map(self._woken.get, self.bell.take()):
-            if woken and not woken.done():
-                woken.set_result(None)
+    async def finish(self, job: Job, inputs: object = None) -> Any:
+        """Returns what the job gives. An error has `results` for the `inputs`, if it has many."""
+        while not job.has_ended:
+            error = await self._watch.wait(job.waiter)
+            if error and not job.has_ended and not job.watches_node:
+                if isinstance(inputs, Sized):
+                    error.results = [type(error)(*error.args)] * len(inputs)
+                raise error
+            job.waiter = asyncio.get_running_loop().create_future()
+        return job.take()
 
-    # Only a blocked call notices that its node is silent, so one is made for all who wait.
-    async def _watch_node(self) -> None:
-        try:
-            while True:
-                await asyncio.sleep(_WATCH_SECONDS)
-                await asyncio.wrap_future(self._watcher.submit(self._store.stats))
-        except Error as error:
-            for woken in self._woken.values():
-                if not woken.done():
-                    woken.set_result(error)
+    def _listen(self) -> _Listener:
+        if not self._listener or self._listener.loop is not asyncio.get_running_loop():
+            self._listener = _Listener()
+        return self._listener
 
 
 class AsyncStore:
@@ -113,9 +133,6 @@ class AsyncStore:
     def __init__(self, store: Store) -> None:
         self.store = store
         self._waiting = _Waiting(store)
-        # Apart, since writes may be waiting for the room that a free would make.
-        self._writers = ThreadPoolExecutor(_THREADS, "plasmid-write")
-        self._askers = ThreadPoolExecutor(_THREADS, "plasmid-ask")
 
     def __repr__(self) -> str:
         return repr(self.store).replace("plasmid.Store", "plasmid.aio.AsyncStore", 1)
@@ -136,7 +153,10 @@ class AsyncStore:
         return self.store.nodes()
 
     def close(self) -> None:
-        """Ends this owner and its objects, and fails the calls that wait. It does not wait."""
+        """Ends this owner and its objects, and fails the calls that wait.
+
+        It waits only to free what unfinished calls have made with `detached=True`.
+        """
         self.store.close()
 
     async def get(
@@ -193,7 +213,7 @@ class AsyncStore:
         self, buffers: Iterable["Buffer"], timeout: float | None = None, **options: Any
     ) -> list[Ref]:
         """Puts each buffer, and returns their refs."""
-        return await self._write(partial(self.store.put_many, buffers, **options), timeout)
+        return await self._write(partial(self.store.put_many, buffers, **options), timeout, buffers)
 
     async def put_joined(
         self, parts: Iterable["Buffer"], timeout: float | None = None, **options: Any
@@ -213,7 +233,9 @@ class AsyncStore:
         **options: Any,
     ) -> list[Ref]:
         """Places buffers[i] on nodes[i], and returns their refs once all are saved there."""
-        return await self._write(partial(self.store.scatter, buffers, nodes, **options), timeout)
+        return await self._write(
+            partial(self.store.scatter, buffers, nodes, **options), timeout, buffers
+        )
 
     @contextlib.asynccontextmanager
     async def create(
@@ -223,7 +245,7 @@ class AsyncStore:
         draft = await self._write(partial(self.store.create, size, **options), timeout)
         try:
             yield draft
-            await self._call(self._askers, draft.seal, None, self._undo)
+            await self._make(self._waiting.askers, draft.seal, None, options)
         finally:
             draft.discard()
 
@@ -236,9 +258,9 @@ class AsyncStore:
         finally:
             # The objects are freed even if this task is cancelled meanwhile. Only the end of the
             # connection fails that, and they end with it.
-            freeing = asyncio.wrap_future(self._askers.submit(self.store.free, scope._leave()))
             with contextlib.suppress(Error):
-                await asyncio.shield(freeing)
+                free = partial(self.store.free, scope._leave())
+                await self._waiting.finish(self._waiting.start(self._waiting.askers, free))
 
     async def open(self, source: str | os.PathLike, timeout: float | None = None) -> Dataset:
         """As plasmid.datasets.open: brings a dataset to this node, until the result is closed."""
@@ -288,42 +310,42 @@ class AsyncStore:
 
     async def run(self, call: Callable[[], T], timeout: float | None = None) -> T:
         """Makes any other blocking call on a thread, cancellably, such as datasets.ls."""
-        return await self._call(self._askers, call, timeout, None)
+        async with _limit(timeout, self.store):
+            job = self._waiting.start(self._waiting.askers, call)
+            try:
+                return await self._waiting.finish(job)
+            finally:
+                job.give_up()
 
-    async def _write(self, call: Callable[[], T], timeout: float | None) -> T:
-        return await self._call(self._writers, call, timeout, self._undo)
+    async def _write(self, call: partial[T], timeout: float | None, inputs: object = None) -> T:
+        return await self._make(self._waiting.writers, call, timeout, call.keywords, inputs)
 
-    async def _call(
+    async def _make(
         self,
-        threads: ThreadPoolExecutor,
+        pool: Pool,
         call: Callable[[], T],
         timeout: float | None,
-        undo: Callable[[Future[T]], None] | None,
+        options: dict[str, Any],
+        inputs: object = None,
     ) -> T:
-        ticket = _native.Ticket(self._waiting.bell, 0)
         async with _limit(timeout, self.store):
-            running = threads.submit(contextvars.copy_context().run, ticket.run, call)
+            job = self._waiting.start(pool, call, self._undo)
+            if options.get("detached"):
+                job.undo_before_close(self.store)
             try:
-                return await asyncio.wrap_future(running)
-            except asyncio.CancelledError:
-                ticket.cancel()
-                if undo:
-                    running.add_done_callback(undo)
-                raise
+                return await self._waiting.finish(job, inputs)
+            finally:
+                job.give_up()
 
-    def _undo(self, write: Future[Any]) -> None:
+    def _undo(self, made: Any) -> None:
         """Gets rid of what a cancelled write made all the same, since nobody will see it."""
-        if write.cancelled():
-            return
-        error = write.exception()
-        made = getattr(error, "results", None) if error else write.result()
         if isinstance(made, Draft):
             made.discard()
         elif isinstance(made, Dataset):
             made.close()
-        elif made:
+        else:
             refs = [made] if isinstance(made, Ref) else [r for r in made if isinstance(r, Ref)]
-            self._askers.submit(self.store.free, refs)
+            self.store.free(refs)
 
 
 class AsyncStream:

@@ -23,7 +23,7 @@ def open(store: Store, source: str | os.PathLike, timeout: float | None = None) 
     `source` is a name from put(), or else the path of a file or a directory that this process can
     read. Every file is checked for changes, and is read only if no node has the dataset.
     """
-    return _native.open_dataset(store, source, timeout)
+    return _native.open_dataset(store, os.fspath(source), timeout)
 
 
 def put(
@@ -39,7 +39,7 @@ def put(
     The dataset lasts until it is freed, or its last copy is lost. Links are followed. `label` is
     for listings, which otherwise show the path.
     """
-    return _native.put_dataset(store, path, copies, os.fsencode(label), timeout)
+    return _native.put_dataset(store, os.fspath(path), copies, os.fsencode(label), timeout)
 
 
 def free(store: Store, name: str, timeout: float | None = None) -> None:

@@ -1,6 +1,6 @@
 """The calls of a Store that are written in Python. The rest are in python/bindings/store.cc."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from plasmid import _native, values
@@ -11,6 +11,21 @@ from plasmid.errors import Error, Timeout
 class Store(_native.Store):
     __doc__ = _native.Store.__doc__
     __module__ = "plasmid"
+
+    def __init__(self, socket_path: str, timeout: float | None = None) -> None:
+        self._before_close: set[Callable[[], None]] = set()
+        super().__init__(socket_path, timeout)
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Ends this owner and its objects. Views stay valid."""
+        try:
+            for call in self._before_close.copy():
+                call()
+        finally:
+            super().close()
 
     def put_value(
         self,

@@ -8,10 +8,12 @@ WARNING: loading a value unpickles it, which runs whatever code its maker chose.
 refs that come from someone you trust. The checksum guards against damage, not against malice.
 """
 
+import contextvars
 import pickle
 import struct
 import sys
 import types
+from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
 from plasmid import _native
@@ -26,9 +28,21 @@ _MAGIC = b"\x89value1\n"
 _HEADER = struct.Struct("<8sQ")
 _ALIGNMENT = 64
 
+_is_loading_writable = contextvars.ContextVar("plasmid_writable", default=False)
+
 
 class _Pickler(pickle.Pickler):
     """Keeps out of the pickle the arrays that NumPy would put in, so they are read in place."""
+
+    def __init__(self, write: Callable[[Any], None]) -> None:
+        self.buffers: list[pickle.PickleBuffer] = []
+        self._stood_in_for: dict[pickle.PickleBuffer, pickle.PickleBuffer] = {}
+        buffers, stood_in_for = self.buffers, self._stood_in_for  # `self` would make a cycle.
+        super().__init__(
+            types.SimpleNamespace(write=write),
+            5,
+            buffer_callback=lambda buffer: buffers.append(stood_in_for.get(buffer, buffer)),
+        )
 
     def reducer_override(self, array: Any) -> Any:
         numpy = sys.modules.get("numpy")
@@ -41,12 +55,32 @@ class _Pickler(pickle.Pickler):
         if 0 in array.strides and not array.flags.forc:  # A copy would expand a broadcast.
             once = tuple(slice(None if stride else 1) for stride in array.strides)
             if array[once].shape != array.shape:
-                return numpy.broadcast_to, (array[once], array.shape)
+                return _broadcast, (array[once], array.shape)
         if array.dtype.hasobject:
             return NotImplemented
         if array.dtype.kind in "mM":  # Times have no buffer.
             return numpy.ndarray.view, (array.view(numpy.int64), array.dtype)
-        return NotImplemented if array.flags.forc else array.copy().__reduce_ex__(5)
+        if not array.flags.forc:
+            return array.copy().__reduce_ex__(5)
+        if array.flags.writeable:
+            return NotImplemented
+        rebuild, arguments, *rest = array.__reduce_ex__(5)
+        return rebuild, tuple(map(self._as_if_writable, arguments)), *rest
+
+    def _as_if_writable(self, argument: Any) -> Any:
+        """Pickle would mark a read-only buffer as such for good, even if loaded as writable."""
+        if not isinstance(argument, pickle.PickleBuffer):
+            return argument
+        stand_in = pickle.PickleBuffer(bytearray())
+        self._stood_in_for[stand_in] = argument
+        return stand_in
+
+
+def _broadcast(once: Any, shape: tuple[int, ...]) -> Any:
+    import numpy
+
+    array = numpy.broadcast_to(once, shape)
+    return array.copy() if _is_loading_writable.get() else array
 
 
 def _masked(data: Any, mask: Any, fill_value: Any, is_hard: bool) -> Any:
@@ -59,10 +93,9 @@ def _masked(data: Any, mask: Any, fill_value: Any, is_hard: bool) -> Any:
 def to_parts(value: object) -> list["Buffer"]:
     """The buffers that, one after another, are the value's object. Its own are not copied."""
     stream: list[Any] = []
-    buffers: list[pickle.PickleBuffer] = []
-    file = types.SimpleNamespace(write=stream.append)  # It is handed large bytes as they are.
-    _Pickler(file, 5, buffer_callback=buffers.append).dump(value)
-    return join_sections([stream, *([buffer.raw()] for buffer in buffers)])
+    pickler = _Pickler(stream.append)  # It is handed large bytes as they are.
+    pickler.dump(value)
+    return join_sections([stream, *([buffer.raw()] for buffer in pickler.buffers)])
 
 
 def join_sections(sections: list[list[Any]]) -> list["Buffer"]:
@@ -96,7 +129,11 @@ def loads(view: "Buffer", *, writable: bool = False) -> Any:
         whole = isinstance(data.obj, _native.Pin) and len(data) == len(memoryview(data.obj))
         data = _native.copy_on_write(data) if whole else memoryview(bytearray(data))
     stream, *buffers = sections_of(data)
-    return pickle.loads(stream, buffers=buffers)
+    token = _is_loading_writable.set(writable)
+    try:
+        return pickle.loads(stream, buffers=buffers)
+    finally:
+        _is_loading_writable.reset(token)
 
 
 def sections_of(data: memoryview) -> list[memoryview]:

@@ -1,0 +1,14 @@
+# A scope freed the objects of other tasks and of a generator's consumer, and overlapping scopes ended in a segfault
+
+Status: fixed.
+Reproducer: `client_scope_frees_another_tasks_objects`, `client_overlapping_scopes_pile_up_and_segfault`
+
+**How it showed.** A task that was started inside another task's scope lost its objects when that scope ended. So did the consumer of a generator that yielded inside a scope. `outer.keep()` had no effect on an object of an inner scope. After some 100,000 scopes that overlapped, the process died of SIGSEGV.
+
+**Cause.** The scopes formed a chain in a context variable. A new task inherits its creator's context, and a generator shares its consumer's. Closed scopes stayed in the chain, whose destructors recursed along it.
+
+**Fix.** A table lists the open scopes of each task, thread and generator. A put goes to a scope of a generator on its stack, or else of its task or thread. A generator that `contextlib` is using to enter a `with` block does not count as one. A thread's scope still covers the tasks of an event loop that runs inside it. Only open scopes are linked, and `keep` passes inward.
+
+**Test.** `tests/cluster/test_scopes.py`.
+
+**Cost.** While any scope is open, each put walks its Python stack. A scope no longer covers what its task hands to another: `asyncio.gather`, `to_thread`, and `wait_for` up to Python 3.11. Those objects stay until they are freed or their owner ends.

@@ -1,0 +1,72 @@
+#include "bindings/caller.h"
+
+#include "bindings/interpreter.h"
+
+namespace plasmid::python {
+namespace {
+
+constexpr int kGenerator = CO_GENERATOR | CO_ASYNC_GENERATOR;
+constexpr int kAwaitable = CO_COROUTINE | CO_ITERABLE_COROUTINE | CO_ASYNC_GENERATOR;
+
+PyFrameObject* as_frame(nb::handle frame) { return reinterpret_cast<PyFrameObject*>(frame.ptr()); }
+
+nb::object top_frame() { return nb::borrow(reinterpret_cast<PyObject*>(PyEval_GetFrame())); }
+
+nb::object caller_of(nb::handle frame) {
+  return nb::steal(reinterpret_cast<PyObject*>(PyFrame_GetBack(as_frame(frame))));
+}
+
+// The frame keeps its code alive.
+const PyCodeObject& code_of(nb::handle frame) {
+  PyCodeObject* code = PyFrame_GetCode(as_frame(frame));
+  Py_DECREF(code);
+  return *code;
+}
+
+bool enters_a_block(const PyCodeObject& code) {
+  return PyUnicode_CompareWithASCIIString(code.co_name, "__enter__") == 0 ||
+         PyUnicode_CompareWithASCIIString(code.co_name, "__aenter__") == 0;
+}
+
+}  // namespace
+
+// The lookup is spared in a program that has not imported asyncio.
+nb::object current_task() {
+  const nb::handle asyncio = PyDict_GetItemString(PyImport_GetModuleDict(), "asyncio");
+  if (!asyncio.is_valid() || !nb::hasattr(asyncio, "current_task")) return nb::none();
+  const nb::object loop = call_python(nb::getattr(asyncio, "_get_running_loop"));
+  return loop.is_none() ? loop : call_python(nb::getattr(asyncio, "current_task"), loop);
+}
+
+nb::object current_context() {
+  PyObject* context = PyThreadState_Get()->context;
+  return context != nullptr ? nb::borrow(context) : nb::none();
+}
+
+std::vector<nb::object> running_generators() {
+  std::vector<nb::object> generators;
+  std::size_t certain = 0;  // The others delegate to one another, and their caller is yet to come.
+  bool is_in_task = false;
+  for (nb::object frame = top_frame(); frame.is_valid(); frame = caller_of(frame)) {
+    const PyCodeObject& code = code_of(frame);
+    if ((code.co_flags & kGenerator) != 0) {
+      generators.push_back(frame);
+    } else {
+      if (enters_a_block(code)) generators.resize(certain);
+      certain = generators.size();
+    }
+    if (is_in_task && (code.co_flags & (kAwaitable | kGenerator)) == 0) break;
+    is_in_task = is_in_task || (code.co_flags & kAwaitable) != 0;
+  }
+  return generators;
+}
+
+bool is_suspended(nb::handle frame) {
+  if (!nb::steal(PyFrame_GetGenerator(as_frame(frame))).is_valid()) return false;
+  for (nb::object caller = top_frame(); caller.is_valid(); caller = caller_of(caller)) {
+    if (caller.is(frame)) return false;
+  }
+  return true;
+}
+
+}  // namespace plasmid::python

@@ -1,0 +1,26 @@
+// Which task, thread and generators a call is made from. Scopes belong to these.
+#pragma once
+
+#include <nanobind/nanobind.h>
+
+#include <vector>
+
+namespace plasmid::python {
+
+namespace nb = nanobind;
+
+// The asyncio task that is running on this thread, or None.
+nb::object current_task();
+
+// This thread's contextvars.Context, which also tells greenlets apart. None if it has had no use.
+nb::object current_context();
+
+// The frames of the generators that the call is made from, innermost first, within the current
+// task. One that is entering a `with` block, as contextlib makes them do, is left out: the block
+// is meant to run inside it.
+std::vector<nb::object> running_generators();
+
+// Whether the generator with this frame has yet to end, and is not among the call's callers.
+bool is_suspended(nb::handle frame);
+
+}  // namespace plasmid::python

@@ -1,0 +1,236 @@
+"""The threads behind plasmid.aio: those that make blocking calls, and one that watches the node."""
+
+import asyncio
+import collections
+import contextlib
+import contextvars
+import os
+import threading
+import time
+from collections.abc import Callable
+from typing import Any
+
+from plasmid import _native
+from plasmid.errors import Error, NodeUnreachable, SystemFailure
+from plasmid.store import Store
+
+_THREADS = 8
+_MOST_THREADS = 4096
+_WATCH_SECONDS = 0.05
+
+Waiter = asyncio.Future[Error | None]
+
+
+def wake(waiter: Waiter, error: Error | None = None) -> None:
+    """From any thread."""
+    with contextlib.suppress(RuntimeError):  # Its loop is closed.
+        waiter.get_loop().call_soon_threadsafe(lambda: waiter.done() or waiter.set_result(error))
+
+
+def _start(work: Callable[[], None], name: str, *, daemon: bool) -> None:
+    try:
+        threading.Thread(target=work, name=name, daemon=daemon).start()
+    except RuntimeError as error:
+        raise SystemFailure(f"cannot start a thread: {error}") from None
+
+
+class Pool:
+    """Runs calls in order, a few at a time. It grows while calls wait, so that they block no other.
+
+    The process does not exit while a call is running, and a thread ends soon after its last call.
+    """
+
+    def __init__(self, name: str) -> None:
+        self._name = name
+        self._changed = threading.Condition()
+        self._queued: collections.deque[Callable[[], None]] = collections.deque()
+        self._running: set[object] = set()
+        self._seen: set[object] = set()
+        self._threads = 0
+        self._most = _THREADS
+
+    def submit(self, call: Callable[[], None]) -> None:
+        """Raises SystemFailure if there is no thread, and none can be started."""
+        with self._changed:
+            self._add_threads(len(self._queued) + 1)
+            self._queued.append(call)
+            self._changed.notify()
+
+    def resize(self) -> None:
+        """To be called at intervals. A call that has run for a whole one is taken to be waiting."""
+        with self._changed:
+            waiting = len(self._running & self._seen)
+            self._seen = set(self._running)
+            self._most = min(_THREADS + 2 * waiting, _MOST_THREADS)
+            self._add_threads(len(self._queued))
+
+    def _add_threads(self, queued: int) -> None:
+        while self._threads < min(len(self._running) + queued, self._most):
+            try:
+                _start(self._work, self._name, daemon=False)
+            except SystemFailure:
+                if self._threads == 0:
+                    raise
+                return
+            self._threads += 1
+
+    def _work(self) -> None:
+        while self._run_next():
+            pass
+
+    def _run_next(self) -> bool:
+        with self._changed:
+            has_work = self._changed.wait_for(lambda: self._queued, _WATCH_SECONDS)
+            if not has_work or self._threads > self._most:
+                self._threads -= 1
+                self._changed.notify()
+                return False
+            call = self._queued.popleft()
+            self._running.add(run := object())
+        call()
+        with self._changed:
+            self._running.remove(run)
+        return True
+
+
+class Watch:
+    """Only a blocked call notices that its node is silent, so one is made for all who wait."""
+
+    def __init__(self, store: Store, pools: list[Pool]) -> None:
+        self._store = store
+        self._pools = pools
+        self._lock = threading.RLock()  # A finalizer may end a wait at any moment.
+        self._waiters: set[Waiter] = set()
+        self._is_running = False
+
+    async def wait(self, waiter: Waiter) -> Error | None:
+        """Waits until `waiter` is woken. If the node's failure woke it, gives the error."""
+        with self._lock:
+            if not self._is_running:
+                _start(self._run, "plasmid-watch", daemon=True)
+                self._is_running = True
+            self._waiters.add(waiter)
+        try:
+            return await waiter
+        finally:
+            self._waiters.discard(waiter)
+
+    def _run(self) -> None:
+        while True:
+            time.sleep(_WATCH_SECONDS)
+            with self._lock:
+                self._waiters -= {w for w in self._waiters.copy() if w.get_loop().is_closed()}
+                self._is_running = bool(self._waiters)
+                if not self._is_running:
+                    return
+            try:
+                self._store.stats()
+            except Error as error:
+                for waiter in self._waiters.copy():
+                    wake(waiter, type(error)(*error.args))
+            else:
+                for pool in self._pools:
+                    pool.resize()
+
+
+class Job:
+    """One blocking call. What it makes is either taken by the task that asked, or undone."""
+
+    def __init__(
+        self,
+        call: Callable[[], Any],
+        ticket: _native.Ticket,
+        undo: Callable[[Any], None] | None,
+        cleaners: Pool,
+    ) -> None:
+        self.waiter: Waiter = asyncio.get_running_loop().create_future()
+        self.has_ended = False
+        self._call: Callable[[], Any] | None = call
+        self._context = contextvars.copy_context()
+        self._ticket = ticket
+        self._undo = undo
+        self._cleaners = cleaners
+        self._process = os.getpid()
+        self._asked_at = time.monotonic()
+        self._lock = threading.RLock()
+        self._is_prompt = False
+        self._is_claimed = False  # Taken, or given up.
+        self._made: Any = None
+        self._error: BaseException | None = None
+        self._is_clean = threading.Event()
+        self._lasting: set[Callable[[], None]] = set()
+
+    def undo_before_close(self, store: Store) -> None:
+        """For a call whose objects would outlast the connection, and so the means to free them."""
+        self._lasting = store._before_close
+        self._lasting.add(self._give_up_and_wait)
+
+    @property
+    def watches_node(self) -> bool:
+        """Whether it began at once, and so will notice in time if the node is silent."""
+        return self._is_prompt
+
+    def run(self) -> None:
+        with self._lock:
+            call, self._call = self._call, None
+        if call is None:
+            return
+        self._is_prompt = time.monotonic() < self._asked_at + _WATCH_SECONDS
+        try:
+            self._made = self._context.run(self._ticket.run, call)
+        except BaseException as error:
+            self._made, self._error = getattr(error, "results", None), error
+        with self._lock:
+            self.has_ended, is_given_up = True, self._is_claimed
+        if is_given_up:
+            self._clean_up()
+        wake(self.waiter)
+
+    def take(self) -> Any:
+        """Returns or raises what the call did. It must have ended."""
+        with self._lock:
+            if self._is_claimed:
+                raise NodeUnreachable("the connection was closed during the call")
+            self._is_claimed = True
+        try:
+            if self._error:
+                raise self._error
+            return self._made
+        finally:
+            self._forget()
+
+    def give_up(self) -> None:
+        """Stops the call and undoes it, in the background. It does nothing after take()."""
+        with self._lock:
+            if self._is_claimed:
+                return
+            self._is_claimed = True
+            had_ended, never_ran, self._call = self.has_ended, self._call is not None, None
+            self.has_ended = had_ended or never_ran
+        self._ticket.cancel()
+        if never_ran:
+            self._forget()
+            wake(self.waiter)
+        elif had_ended:
+            try:
+                self._cleaners.submit(self._clean_up)
+            except SystemFailure:
+                self._clean_up()
+
+    def _give_up_and_wait(self) -> None:
+        if os.getpid() == self._process:
+            self.give_up()
+            self._is_clean.wait()
+
+    def _clean_up(self) -> None:
+        try:
+            if self._undo and self._made:
+                with contextlib.suppress(Error):  # Its node has gone, and the objects with it.
+                    self._undo(self._made)
+        finally:
+            self._forget()
+
+    def _forget(self) -> None:
+        self._made = self._error = None
+        self._lasting.discard(self._give_up_and_wait)
+        self._is_clean.set()

@@ -1,0 +1,108 @@
+"""An AsyncStore with many calls at once, in a new loop or child, and as its program ends."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+import plasmid
+from faults import raises_in_time
+from plasmid.aio import AsyncStore
+from support import MIB, frozen, wait_until_empty, wait_until_queued
+
+
+def test_a_store_works_in_a_new_loop_though_the_last_left_a_get_waiting(cluster, here, there):
+    store, refs = AsyncStore(here), there.put_many([b"first", b"second"])
+
+    async def get_once_thawed():
+        asyncio.get_running_loop().call_later(0.01, cluster.nodes[1].thaw)
+        return await store.get(refs[1], timeout=60)
+
+    with contextlib.closing(asyncio.new_event_loop()) as loop, frozen(cluster.nodes[1]):
+        left = loop.create_task(store.get(refs[0]))
+        assert not loop.run_until_complete(asyncio.wait([left], timeout=0))[0]
+        assert asyncio.run(get_once_thawed()) == b"second"
+        assert loop.run_until_complete(left) == b"first"
+
+
+def test_calls_fail_in_a_forked_child(cluster, start_worker):
+    script = """
+        import asyncio
+        store = plasmid.aio.AsyncStore(plasmid.connect(sys.argv[1]))
+        ref = asyncio.run(store.put(b"parent's"))
+        asyncio.run(store.stats())
+        if os.fork() == 0:
+            for call in (store.put(b"child's", 20), store.stats(20), store.get(ref, 20)):
+                try:
+                    asyncio.run(call)
+                except plasmid.NodeUnreachable as error:
+                    print("fork" in str(error))
+            store.close()
+    """
+    assert start_worker(script, cluster.nodes[0].socket).communicate() == ("True\n" * 3, "")
+
+
+def test_puts_that_wait_for_room_do_not_hold_up_one_that_fits(here, there):
+    store, ref, large = AsyncStore(here), there.put(bytes(58 * MIB)), bytes(7 * MIB)
+
+    async def put_and_free():
+        await store.free(await store.put(large))
+
+    async def main():
+        with await store.get(ref):
+            others = asyncio.gather(*(put_and_free() for _ in range(30)))
+            await asyncio.to_thread(wait_until_queued, here, 8)
+            await store.put(b"a small result", timeout=30)
+        await others
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("case", ["many", "after_a_timeout"])
+def test_all_calls_hear_of_their_nodes_silence_in_time(start_testbed, case):
+    testbed = start_testbed(1)
+    store = AsyncStore(testbed.connect(0))
+    ref = store.store.put(b"AC")
+
+    async def main():
+        if case == "many":
+            calls = [call for _ in range(30) for call in (store.put_many([b""]), store.free(ref))]
+        else:
+            with pytest.raises(plasmid.Timeout):
+                await store.get(ref, timeout=0.2)
+            calls = [store.get(ref)]
+        with raises_in_time(plasmid.NodeUnreachable, testbed):
+            errors = await asyncio.gather(*calls, return_exceptions=True)
+            raise errors[0]
+        return errors
+
+    with frozen(testbed.nodes[0]):
+        errors = asyncio.run(main())
+    assert {type(error) for error in errors} == {plasmid.NodeUnreachable}
+    assert case != "many" or all(len(error.results) == 1 for error in errors[::2])
+
+
+@pytest.mark.parametrize("ending", ["put.cancel()", "put.cancel(); await asyncio.wait([put])", ""])
+@pytest.mark.parametrize("closing", ["store.close()", "store.store.__exit__()", ""])
+def test_a_detached_put_that_its_program_gives_up_leaves_nothing(
+    cluster, here, start_worker, ending, closing
+):
+    script = f"""
+        import asyncio
+
+        async def main():
+            store = await plasmid.aio.connect(sys.argv[1])
+            homes = [store.node, sys.argv[2]]
+            put = asyncio.create_task(store.scatter([bytes(1 << 20)] * 2, homes, detached=True))
+            while (await store.stats())["detached_objects"] < 2:
+                await asyncio.sleep(0.001)
+            {ending}
+            {closing}
+            put.add_done_callback(lambda put: put.cancelled() or put.exception())
+
+        asyncio.run(main())
+    """
+    with frozen(cluster.nodes[1]):
+        worker = start_worker(script, cluster.nodes[0].socket, cluster.names[1])
+        assert (*worker.communicate(), worker.returncode) == ("", "", 0)
+    wait_until_empty(here)

@@ -1,0 +1,129 @@
+"""The client neither crashes nor hangs its process: under the process's limits, or at its exit."""
+
+from pathlib import Path
+
+import pytest
+
+from support import ROOT, run
+
+MOST_MAPPINGS = int(Path("/proc/sys/vm/max_map_count").read_text())
+fills_mappings = pytest.mark.skipif(MOST_MAPPINGS > 70_000, reason="it would take too long")
+
+
+def assert_ends_well(worker) -> None:
+    assert (*worker.communicate(), worker.returncode) == ("", "", 0)
+
+
+def test_drafts_take_nothing_of_a_limit_on_private_memory(start_cluster, start_worker):
+    script = """
+        import resource
+        from pathlib import Path
+        store = plasmid.connect(sys.argv[1])
+        used = int(Path("/proc/self/status").read_text().split("VmData:")[1].split()[0]) << 10
+        resource.setrlimit(resource.RLIMIT_DATA, (used + (16 << 20),) * 2)
+        kept = []
+        for size in [40 << 20] * 2 + [1 << 20] * 30:
+            with store.create(size) as draft:
+                kept.append(draft.buffer)
+            kept[-1][-1] = 1
+            store.free(draft.ref)
+            if size > 1 << 20:
+                bytearray(8 << 20)
+    """
+    assert_ends_well(start_worker(script, start_cluster(1).nodes[0].socket))
+
+
+def test_puts_work_under_a_limit_on_the_size_of_files(start_cluster, start_worker):
+    script = """
+        import resource, signal
+        signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (1000, 1000))
+        store = plasmid.connect(sys.argv[1])
+        buffers = [os.urandom(size) for size in (20_000, 1, 300_001, (33 << 20) + 1)]
+        assert store.get_many(store.put_many(buffers), verify=True) == buffers
+        with store.create(3 << 20) as draft:
+            draft.buffer[:] = data = os.urandom(3 << 20)
+        assert store.get(draft.ref, verify=True) == data
+    """
+    assert_ends_well(start_worker(script, start_cluster(1).nodes[0].socket))
+
+
+# Other mappings take up most of the allowance, so that few objects are needed to pass it.
+CROWDED = """
+        import mmap
+        store = plasmid.connect(sys.argv[1])
+        others = [mmap.mmap(-1, 1) for _ in range(int(sys.argv[2]) - 2000)]
+"""
+
+
+@fills_mappings
+@pytest.mark.parametrize("kept", ["draft", "buffer"])
+def test_sealed_drafts_can_be_kept_in_any_number(start_cluster, start_worker, kept):
+    script = f"""{CROWDED}
+        kept = []
+        for _ in range(4000):
+            with store.create(1) as draft:
+                buffer = draft.buffer
+            kept.append({kept})
+    """
+    assert_ends_well(start_worker(script, start_cluster(1).nodes[0].socket, MOST_MAPPINGS))
+
+
+@fills_mappings
+def test_writable_values_can_be_kept_in_any_number(start_cluster, start_worker):
+    script = """
+        store = plasmid.connect(sys.argv[1])
+        ref = store.put_value(__import__("pickle").PickleBuffer(bytearray(b"AC")))
+        kept = store.get_values([ref] * (int(sys.argv[2]) + 100), writable=True)
+        kept[-1][0] = ord("G")
+        assert kept[-2:] == [b"AC", b"GC"]
+        del kept
+        store.create(1).seal()
+    """
+    assert_ends_well(start_worker(script, start_cluster(1).nodes[0].socket, MOST_MAPPINGS))
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "store.put_many(slowly(b'ACGT'))",
+        "store.get_many(slowly(ref))",
+        "store.scatter([b'A'], slowly(store.node))",
+        "plasmid.datasets.open(store, Slow())",
+    ],
+    ids=["buffers", "refs", "nodes", "path"],
+)
+def test_exit_is_clean_while_a_daemon_thread_works_out_an_argument(cluster, start_worker, call):
+    script = f"""
+        import threading, time
+        store = plasmid.connect(sys.argv[1])
+        ref, began = store.put(b"A"), threading.Event()
+
+        def slowly(item):
+            yield item
+            began.set()
+            while True:
+                time.sleep(0.001)
+
+        class Slow:
+            def __fspath__(self):
+                list(slowly(None))
+
+            def __del__(self, sleep=time.sleep):
+                sleep(0.05)
+
+        threading.Thread(target=lambda: {call}, daemon=True).start()
+        began.wait()
+        sys.modules["keeps_the_exit_slow"] = Slow()
+    """
+    assert_ends_well(start_worker(script, cluster.nodes[0].socket))
+
+
+@pytest.mark.parametrize(
+    "case", ["captures", "captures_all", "throws", "cancelled", "ready_once", "least_timeout"]
+)
+def test_no_use_of_a_cpp_wait_harms_the_client(cluster, case):
+    here, there = cluster.nodes[:2]
+    program = ROOT / "build/release/tests/client_waits"
+    ended = run(program, here.socket, there.socket, there.pid, case)
+    assert (ended.returncode, ended.stderr) == (0, "")

@@ -1,0 +1,137 @@
+"""A scope frees what its own thread, task or generator put, and nothing else."""
+
+import asyncio
+import contextlib
+import contextvars
+import threading
+
+import pytest
+
+from plasmid.aio import AsyncStore
+from support import wait_until_empty
+
+
+@pytest.mark.parametrize("is_blocking", [False, True], ids=["async", "blocking"])
+def test_a_scope_spares_a_task_that_was_started_inside_it(here, is_blocking):
+    store = AsyncStore(here)
+
+    async def load():
+        return here.put(b"index") if is_blocking else await store.put(b"index")
+
+    async def main():
+        async with store.scope():
+            return await asyncio.create_task(load()), await store.put(b"scratch")
+
+    assert list(map(here.contains, asyncio.run(main()))) == [True, False]
+
+
+def test_a_scope_spares_a_thread_that_has_its_context(here):
+    refs = []
+    with here.scope():
+        run = contextvars.copy_context().run
+        thread = threading.Thread(target=run, args=[lambda: refs.append(here.put(b"x"))])
+        thread.start()
+        thread.join()
+    assert here.contains(refs[0])
+
+
+def test_a_threads_scope_covers_the_event_loop_that_runs_inside_it(here):
+    with here.scope():
+        asyncio.run(AsyncStore(here).put(b"brief"))
+    wait_until_empty(here)
+
+
+def test_overlapping_scopes_do_not_pile_up(cluster, start_worker):
+    script = """
+        import threading
+        store = plasmid.connect(sys.argv[1])
+
+        def overlap():
+            last = store.scope().__enter__()
+            for _ in range(20_000):
+                scope = store.scope().__enter__()
+                last.__exit__(None, None, None)
+                last = scope
+            last.__exit__(None, None, None)
+
+        threading.stack_size(256 << 10)
+        threading.Thread(target=overlap).start()
+    """
+    worker = start_worker(script, cluster.nodes[0].socket)
+    assert (*worker.communicate(), worker.returncode) == ("", "", 0)
+
+
+def test_an_outer_scope_keeps_what_was_put_in_an_inner_one(here):
+    with here.scope() as outer, here.scope(), here.scope():
+        kept, ended = outer.keep(here.put(b"kept")), here.put(b"ended")
+    assert here.contains(kept) and not here.contains(ended)
+
+
+def test_a_generators_scope_covers_the_generator_and_not_its_consumer(here):
+    def batches():
+        with here.scope():
+            for _ in range(3):
+                yield here.put(b"batch")
+
+    made, results = [], []
+    for batch in batches():
+        made.append(batch)
+        results.append(here.put(b"result"))
+    assert all(map(here.contains, results)) and not any(map(here.contains, made))
+
+
+def test_a_consumers_scope_does_not_take_what_a_generator_puts_in_its_own(here):
+    def batches():
+        with here.scope():
+            while True:
+                yield here.put(b"batch")
+
+    next(generator := batches())
+    with here.scope():
+        batch = next(generator)
+    assert here.contains(batch)
+    generator.close()
+    wait_until_empty(here)
+
+
+def test_an_async_generators_scope_spares_its_consumer(here):
+    store = AsyncStore(here)
+
+    async def batches():
+        async with store.scope():
+            yield await store.put(b"batch")
+
+    async def main():
+        return [(batch, await store.put(b"result")) async for batch in batches()]
+
+    assert list(map(here.contains, *asyncio.run(main()))) == [False, True]
+
+
+def test_a_scope_that_is_entered_on_behalf_of_a_block_covers_that_block(here):
+    @contextlib.contextmanager
+    def step():
+        with here.scope():
+            yield
+
+    with step():
+        here.put(b"x")
+    with contextlib.ExitStack() as stack:
+        tuple(stack.enter_context(store.scope()) for store in [here])
+        here.put(b"x")
+    wait_until_empty(here)
+
+
+def test_tasks_of_a_loop_that_a_generator_runs_have_scopes_of_their_own(here):
+    async def in_a_scope():
+        with here.scope():
+            await asyncio.sleep(0)
+            await asyncio.sleep(0)
+
+    async def outside():
+        return here.put(b"x")
+
+    async def main():
+        return await asyncio.gather(in_a_scope(), outside())
+
+    [(_, ref)] = (asyncio.run(main()) for _ in range(1))
+    assert here.contains(ref)

@@ -1,0 +1,129 @@
+"""Writes land only where they were meant to, and what is stored is what its ref says."""
+
+import ctypes
+import mmap
+import os
+import struct
+import threading
+
+import numpy as np
+import pytest
+
+from plasmid import values
+from support import KIB, MIB, wait_until, wait_until_empty
+
+
+@pytest.mark.parametrize("size", [16 * KIB, 200 * KIB, 3 * MIB, 33 * MIB + 1])
+@pytest.mark.parametrize("call", ["put", "put_value", "seal"])
+def test_an_object_whose_buffer_was_changing_can_be_read(here, there, call, size):
+    for _ in range(2 if size > 4 * MIB else 10):
+        draft = here.create(size if call == "seal" else 0)
+        array = np.frombuffer(draft.buffer if call == "seal" else bytearray(size), np.uint8)
+        rows = np.lib.stride_tricks.as_strided(
+            array[::61], (max(1, 8 * MIB // size), size // 61), (0, 61)
+        )
+        began, done = threading.Event(), threading.Event()
+
+        def change(rows=rows, began=began, done=done) -> None:
+            while not done.is_set():
+                began.set()
+                rows[:] = np.arange(len(rows), dtype=np.uint8)[:, None] + os.urandom(1)[0]
+
+        (thread := threading.Thread(target=change)).start()
+        began.wait()
+        try:
+            ref = draft.seal() if call == "seal" else getattr(here, call)(array)
+        finally:
+            done.set()
+            thread.join()
+        assert there.get(ref) == here.get(ref)
+        here.free(ref)
+        draft.discard()
+
+
+class PinnedPages:
+    """Has the kernel hold a buffer's pages for writing, as it does for a direct read.
+
+    A buffer that is registered with io_uring is held so, and can be written to at a chosen moment.
+    """
+
+    _SETUP, _ENTER, _REGISTER, _READ_FIXED = 425, 426, 427, 4
+
+    def __init__(self, buffer: memoryview) -> None:
+        self._parameters = ctypes.create_string_buffer(120)
+        self._ring = self._call(self._SETUP, 1, ctypes.addressof(self._parameters))
+        self._address = np.frombuffer(buffer, np.uint8).ctypes.data
+        self._size = len(buffer)
+        vector = (ctypes.c_uint64 * 2)(self._address, self._size)
+        self._call(self._REGISTER, self._ring, 0, ctypes.addressof(vector), 1)
+
+    @staticmethod
+    def _call(*words: int) -> int:
+        result = ctypes.CDLL(None).syscall(*map(ctypes.c_long, words))
+        if result < 0:
+            pytest.skip("io_uring cannot hold pages here")
+        return result
+
+    def write_zeros_and_let_go(self) -> None:
+        tail = struct.unpack_from("I", self._parameters, 44)[0]
+        with (
+            open("/dev/zero", "rb") as zeros,
+            mmap.mmap(self._ring, 4096) as queue,
+            mmap.mmap(self._ring, 64, offset=0x10000000) as entries,
+        ):
+            entry = (self._READ_FIXED, zeros.fileno(), 0, self._address, self._size)
+            entries[:28] = struct.pack("B3xiQQI", *entry)
+            queue[tail : tail + 4] = struct.pack("I", 1)
+            self._call(self._ENTER, self._ring, 1, 1, 1, 0, 0)
+        os.close(self._ring)
+
+
+@pytest.mark.parametrize("ending", ["discard", "close"])
+@pytest.mark.parametrize("size", [64 * KIB, 4 * MIB])
+def test_a_device_that_writes_to_a_dropped_draft_hits_no_other_object(start_cluster, size, ending):
+    cluster = start_cluster(1, store="16MiB")
+    writer, other = cluster.connect(0), cluster.connect(0)
+    draft = writer.create(size)
+    pinned = PinnedPages(draft.buffer)
+    draft.discard() if ending == "discard" else writer.close()
+    if size > 2 * MIB:  # A smaller one shares its huge page, and must wait for the device.
+        wait_until_empty(other)
+    elif ending == "discard":
+        writer.stats()
+    else:
+        wait_until(lambda: other.stats()["workers"] == 1, "the node has seen it")
+    refs = other.put_many([b"A" * 60 * KIB] * 150)
+    pinned.write_zeros_and_let_go()
+    assert all(view == b"A" * 60 * KIB for view in other.get_many(refs))
+    other.free(refs)
+    wait_until_empty(other)
+
+
+def test_writable_values_from_one_view_are_apart(here):
+    view = here.get(ref := here.put_value(np.zeros(100_000)))
+    first, second = (values.loads(view, writable=True) for _ in range(2))
+    first[0] = 1
+    del view
+    here.free([ref, here.put(b"x" * MIB)])
+    assert first.sum() == 1 and not second.any()
+    del first, second
+    wait_until_empty(here)
+
+
+@pytest.mark.parametrize(
+    "array",
+    [
+        np.frombuffer(bytes(800)),
+        np.frombuffer(bytes(800)).reshape(10, 10).T,
+        np.frombuffer(bytes(800), "M8[s]"),
+        np.broadcast_to(np.zeros(10), (10, 10)),
+    ],
+    ids=["plain", "fortran", "times", "broadcast"],
+)
+def test_an_array_that_was_read_only_can_be_got_writable(here, array):
+    ref = here.put_value([array, array])
+    first, again = here.get_value(ref, writable=True)
+    assert first is again and np.array_equal(first, array)
+    first.flat[0] = np.ones(1, array.dtype)[0]
+    assert np.count_nonzero(first) == 1
+    assert not here.get_value(ref)[0].flags.writeable
