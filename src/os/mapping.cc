@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <atomic>
@@ -32,6 +33,11 @@ std::byte* reserve_aligned(Extent extent) {
 bool map_scratch(MutableBytes pages, int flags, int file = -1) {
   return mmap(pages.data(), pages.size(), PROT_READ | PROT_WRITE, flags | MAP_FIXED, file, 0) !=
          MAP_FAILED;
+}
+
+bool is_private_memory_limited() {
+  rlimit limit{};
+  return getrlimit(RLIMIT_DATA, &limit) != 0 || limit.rlim_cur != RLIM_INFINITY;
 }
 
 // Only the pages that are touched count as memory, even under strict overcommit.
@@ -106,11 +112,12 @@ void Mapping::drop_resident(Extent part) const {
 }
 
 // Private memory merges with its neighbours into one mapping, but all of it counts against
-// `ulimit -d` and strict overcommit. So it is the first choice only for a small mapping. If there
-// is no memory of any kind, the addresses at least lose their way to the file.
+// `ulimit -d` and strict overcommit. If there is no memory of any kind, the addresses at least lose
+// their way to the file.
 void Mapping::detach() {
   const Uncancellable until_detached;
-  if (bytes_.size() < kHugePage && map_scratch(bytes_, kAnonymous)) return uncount();
+  const bool may_be_private = bytes_.size() < kHugePage && !is_private_memory_limited();
+  if (may_be_private && map_scratch(bytes_, kAnonymous)) return uncount();
   if (map_scratch_file(bytes_) || map_scratch(bytes_, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE)) {
     return;
   }
