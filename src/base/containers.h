@@ -265,6 +265,9 @@ class Pool {
   Pool& operator=(const Pool&) = delete;
   ~Pool() { with_room_.clear_and_dispose(std::default_delete<Slab>()); }
 
+  // How many objects can be made without a new slab.
+  std::size_t spare_places() const { return spare_places_; }
+
   template <class... Arguments>
   Pointer make(Arguments&&... arguments) {
     return Pointer(::new (take().bytes.data()) T(std::forward<Arguments>(arguments)...));
@@ -291,7 +294,11 @@ class Pool {
   };
 
   Place& take() {
-    if (with_room_.empty()) with_room_.push_back(*new Slab(*this));
+    if (with_room_.empty()) {
+      with_room_.push_back(*new Slab(*this));
+      spare_places_ += with_room_.front().places.size();
+    }
+    --spare_places_;
     Slab& slab = with_room_.front();
     Place& place = slab.freed != nullptr ? *std::exchange(slab.freed, slab.freed->next_freed)
                                          : slab.places[slab.used];
@@ -307,12 +314,16 @@ class Pool {
     place.next_freed = std::exchange(slab.freed, &place);
     ASAN_POISON_MEMORY_REGION(&place.bytes, sizeof place.bytes);
     enlist(with_room_, slab);
+    ++spare_places_;
     if (--slab.used > 0) return;
     slab.freed = nullptr;
-    if (&with_room_.front() != &with_room_.back()) delete &slab;
+    if (&with_room_.front() == &with_room_.back()) return;
+    spare_places_ -= slab.places.size();
+    delete &slab;
   }
 
   List<Slab> with_room_;
+  std::size_t spare_places_ = 0;
 };
 
 }  // namespace plasmid

@@ -30,9 +30,10 @@ void Resident::flush(Worker& self, Time now) {
 // Owner ids and request tags count up from the incarnation, so none matches one from before a
 // restart.
 Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLinks& worker_links,
-           Disk* disk)
+           Disk* disk, HeapGauge* gauge)
     : context_(settings),
-      store_(memory.first(memory.size() - settings.spill_buffer_bytes), settings.quota_bytes),
+      heap_(gauge, context_.now),
+      store_(memory.first(memory.size() - settings.spill_buffer_bytes), settings.quota_bytes, &heap_),
       spill_file_(disk, settings.spill_bytes, std::max(settings.full_timeout, settings.timeout),
                   context_.now),
       spiller_(store_, spill_file_, context_.now),
@@ -41,7 +42,7 @@ Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLi
       transfer_(context_, {memory, store_, spill_file_, restorer_, admission_}, links),
       ticker_(settings.timeout),
       resident_({OwnerId{settings.incarnation}, settings.self}, settings.timeout, worker_links),
-      tools_{context_,  store_,    spill_file_,
+      tools_{context_, heap_,  store_,    spill_file_,
              spiller_,  restorer_, admission_,
              transfer_, resident_, resident_.directory(),
              workers_,  {},        (settings.incarnation >> 1) + 1},
@@ -177,6 +178,7 @@ void Core::remove_worker(OwnerId id) {
 void Core::flush() {
   const Time now = context_.now;
   if (ticker_.take_tick(now)) tick();
+  begin_round();
   do {
     deliver_to_self();
     while (!tools_.deferred.empty()) take_front(tools_.deferred).flush();
@@ -186,6 +188,15 @@ void Core::flush() {
   } while (flush_transfers() || !answered_.empty() || !resident_.is_flushed() ||
            !tools_.deferred.empty() || (layer_ && layer_->flush()));
   ticker_.run_if(needs_ticks(), now);
+}
+
+// A gather that uses up the round goes to the back of the list.
+void Core::begin_round() {
+  Pace& pace = tools_.pace;
+  pace.opened_in_round = 0;
+  while (!pace.next_round.empty() && pace.opened_in_round < context_.settings.reads_in_slice) {
+    take_front(pace.next_round).flush();
+  }
 }
 
 bool Core::needs_ticks() const {

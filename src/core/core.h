@@ -92,14 +92,15 @@ class Resident final : public WorkerLinks {
 
 class Core {
  public:
-  // Without a `disk`, nothing spills.
+  // Without a `disk`, nothing spills. Without a `gauge`, the heap has no limit.
   Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLinks& worker_links,
-       Disk* disk = nullptr);
+       Disk* disk = nullptr, HeapGauge* gauge = nullptr);
 
   void set_time(Time now) { context_.now = now; }
   // Acts on all the events since the last call.
   void flush();
   Time deadline() const {
+    if (!tools_.pace.next_round.empty()) return context_.now;
     return std::min({transfer_.deadline(), admission_.deadline(), ticker_.deadline(),
                      resident_.deadline(), layer_ ? layer_->deadline() : kNever});
   }
@@ -150,6 +151,7 @@ class Core {
  private:
   bool forward_to_owner(PeerId link, const wire::Message& message);
   void ask_owners_again(PeerId node);
+  void begin_round();
   void tick();
   bool flush_transfers();
   bool on_owner_answer(const wire::Message& message);
@@ -159,6 +161,7 @@ class Core {
   void deliver_to_self();
 
   Context context_;
+  HeapBudget heap_;
   Store store_;
   SpillFile spill_file_;
   Spiller spiller_;

@@ -6,6 +6,13 @@
 #include "core/store_full.h"
 
 namespace plasmid {
+namespace {
+
+// Its Reservation, its offset in the reply, and its ref in the seal.
+constexpr std::uint64_t kBytesForDraft = sizeof(Reservation) + sizeof(wire::Outcome) + sizeof(Ref);
+constexpr std::uint64_t kBytesInPush = 150;
+
+}  // namespace
 
 Drafts::Drafts(Worker& worker, wire::Tag tag, const wire::In<wire::Allocate>& allocate)
     : Request(worker, tag),
@@ -47,6 +54,12 @@ std::uint64_t Drafts::wanted() const {
 
 Allocated Drafts::try_allocate() {
   if (wanted() > store_.obtainable()) return short_of_bytes(wanted() - store_.obtainable());
+  // The entries are made at the seal. A staged object also takes a place in a push.
+  const std::uint64_t for_pushes = staged_ ? sizes_.size() * kBytesInPush : 0;
+  const auto use = staged_ ? HeapBudget::Use::kReading : HeapBudget::Use::kSaving;
+  if (!store_.make_entries(sizes_.size(), use, for_pushes + sizes_.size() * kBytesForDraft)) {
+    return short_of_heap();
+  }
   std::vector<Reservation> spaces;
   std::vector<wire::Outcome> offsets;
   spaces.reserve(sizes_.size());
@@ -60,6 +73,8 @@ Allocated Drafts::try_allocate() {
     spaces.push_back(std::move(*space));
   }
   spaces_ = std::move(spaces);
+  for_seal_.emplace(worker_.tools().heap.promised(),
+                    for_pushes + sizes_.size() * (Store::kCopyBytes + Store::kIndexBytes));
   wire::append(outbox(), wire::Done{tag_}, offsets);
   return {};
 }

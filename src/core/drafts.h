@@ -43,6 +43,7 @@ class Drafts final : public Request, public AllocationRequest, public ListHook<D
   bool staged_;
   std::uint64_t needed_ = 0;
   std::vector<Reservation> spaces_;
+  std::optional<wire::BacklogShare> for_seal_;
 };
 
 }  // namespace plasmid

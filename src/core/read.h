@@ -1,5 +1,5 @@
-// A worker's get. A Gather is the whole call, and has a Read for each object. A Read lasts from the
-// request until the object is readable under a fresh lease, or has failed. The Read then *settles*,
+// One object of a worker's get or stream. A Read lasts
+// until the object is readable under a fresh lease, or has failed. The Read then *settles*,
 // and tells its Reader.
 //
 // A Read has one base for each thing that it can wait for: room, another node, the spill file and a
@@ -8,8 +8,6 @@
 // While a Read or its call waits for room, the Read *monitors* the object: it joins the fetch
 // without taking any bytes. So a lost object fails as early as it would with room.
 #pragma once
-
-#include <vector>
 
 #include "core/worker.h"
 #include "transfer/transfer.h"
@@ -30,22 +28,30 @@ class Reader {
   ~Reader() = default;
 };
 
-class Read final : private Fetcher::Waiter,
-                   private Leases::Waiter,
-                   private Detector::Wait,
-                   private RestoreWaiter,
-                   private AllocationRequest {
- public:
+// What a call keeps for each of its objects.
+struct ReadTarget {
   Ref ref;
   Pin copy;  // Empty after a failure.
   Failure failure;
-  Time since;  // When the worker's call began.
 
   // REQUIRES of both: `copy` is what the store has of this object, if anything.
   bool needs_room() const {
     return !failure && (!copy || (!copy->storage().has_room() && copy->matches(ref)));
   }
   bool take_room(Store& store);
+};
+
+class Read final : public ReadTarget,
+                   private Fetcher::Waiter,
+                   private Leases::Waiter,
+                   private Detector::Wait,
+                   private RestoreWaiter,
+                   private AllocationRequest {
+ public:
+  Time since;  // When the worker's call began.
+
+  // For a Read that is admitted by itself. Takes nothing if it fails.
+  Allocated take_room_alone(Store& store);
 
   // Starts to monitor the object, while the call waits for room. May be repeated.
   void monitor(Reader& reader);
@@ -77,38 +83,6 @@ class Read final : private Fetcher::Waiter,
   Time whole_at_;  // When the copy became whole. The lease must cover that moment, not the reply.
   bool is_monitoring_ = false;
   bool disk_failed_ = false;  // The spilled copy is unreadable, so the object is fetched again.
-};
-
-// A Gather is given room for all its objects at once, or waits with none. From then on it pins them
-// all. It answers when each object is either readable or has failed.
-class Gather final : public Request, public AllocationRequest, private Reader {
- public:
-  Gather(Worker& worker, wire::Tag tag, const wire::In<wire::Get>& get);
-
-  std::optional<Error> objection() const override {
-    return error_if_too_many_nodes(reads_ | std::views::transform(&Read::ref));
-  }
-  void start() override;
-  Pending pending() const override;
-  Allocated try_allocate() override;
-  std::size_t objects() const override { return reads_.size(); }
-  bool give_up() override;
-
- private:
-  WorkerTools& tools() override;
-  Lane lane_for_small() const override { return is_lone_ ? Lane::kLoneReads : Lane::kSmallReads; }
-  void on_settled(Read& read) override;
-
-  std::uint64_t bytes_without_room(std::uint64_t exact_above) const;
-  Allocated take_room();
-  void monitor();
-  void count_settled();
-
-  std::vector<Read> reads_;
-  std::size_t unsettled_;
-  bool is_lone_ = false;  // The call needs so few bytes that it goes in Lane::kLoneReads.
-  bool waits_for_room_ = false;
-  mutable std::size_t known_settled_ = 0;  // Leading reads that pending() can skip.
 };
 
 }  // namespace plasmid

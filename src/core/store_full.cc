@@ -58,6 +58,8 @@ Error no_room(const WorkerTools& tools, std::uint64_t needed) {
   const Store& store = tools.store;
   const std::string node = tools.context.settings.self.to_string();
   if (needed > store.capacity()) return never_fits(needed, node, store.capacity());
+  const bool has_room = tools.admission.with_headroom(needed) <= store.obtainable();
+  if (has_room && tools.heap.has_refused_since(tools.context.now)) return no_heap(tools);
   return {
       ErrorCode::kStoreFull,
       fmt::format(
@@ -66,6 +68,15 @@ Error no_room(const WorkerTools& tools, std::uint64_t needed) {
           "hold {}.{} {}",
           format_size(needed), node, format_size(store.capacity()), format_size(store.idle_bytes()),
           format_size(store.pinned_bytes()), holders(tools), state_of_disk(tools))};
+}
+
+Error no_heap(const WorkerTools& tools) {
+  return {ErrorCode::kStoreFull,
+          fmt::format("{} has no memory left beside its store, in its cgroup or on its machine. Its "
+                      "records of {} objects and of unfinished calls take {}; free objects, ask for "
+                      "fewer at once, or choose a smaller --store.{}",
+                      tools.context.settings.self.to_string(), tools.store.objects(),
+                      format_size(tools.heap.used()), holders(tools))};
 }
 
 Error too_much_pending(const WorkerTools& tools, std::uint64_t backlog) {

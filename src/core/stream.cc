@@ -92,7 +92,7 @@ void StreamRequest::read_ahead() {
     const std::uint64_t bytes = next_footprint();
     const std::uint64_t obtainable_by_spilling = admission_.obtainable_by_spilling();
     if (bytes_ + bytes > window || bytes + store_.capacity() / 4 > obtainable_by_spilling ||
-        !begin_next())
+        !tools().heap.take(HeapBudget::kSearchBytes, HeapBudget::Use::kReading) || !begin_next())
       return;
   }
 }
@@ -101,13 +101,11 @@ Allocated StreamRequest::begin_next() {
   Read& read = read_at(0);
   if (read.failure) {
     on_settled(track_next());
-  } else if (read.take_room(store_)) {
-    track_next().begin(*this);
-  } else {
-    read.copy = {};
-    return short_of_room(store_, read.ref);
+    return {};
   }
-  return {};
+  const Allocated taken = read.take_room_alone(store_);
+  if (taken) track_next().begin(*this);
+  return taken;
 }
 
 void StreamRequest::fail_next(Cause cause) {

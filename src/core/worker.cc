@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "core/drafts.h"
+#include "core/gather.h"
 #include "core/long_calls.h"
 #include "core/owner_request.h"
 #include "core/push_request.h"
-#include "core/read.h"
 #include "core/store_full.h"
 #include "core/stream.h"
 
@@ -79,22 +79,33 @@ bool Worker::on_message(const wire::Message& message) {
   return OwnerPort::takes_from_owner(message) ? owner_->from_owner(message) : on_request(message);
 }
 
+// Only new work is refused. A free, a seal or a repair gives memory back, or saves what is here.
+bool Worker::take_heap_or_refuse(const wire::Message& request, wire::Tag tag, std::uint64_t bytes) {
+  using Refusable = wire::Kinds<wire::Allocate, wire::Scatter, wire::Verify, wire::Get, wire::Stream, wire::Push>;
+  if (!Refusable::include(request) || tools_.heap.take(bytes, HeapBudget::Use::kCalls)) return true;
+  ++tools_.context.errors.refusals_for_room;
+  const Error error = no_heap(tools_);
+  wire::append(outbox(), wire::Rejected{tag, static_cast<std::uint64_t>(error.code)}, error.message);
+  return false;
+}
+
 template <class Kind, class... Arguments>
 bool Worker::start(wire::Tag tag, Arguments&&... arguments) {
-  auto [entry, is_new] = requests_.try_emplace(tag);
-  if (!is_new) return false;
-  entry->second = std::make_unique<Kind>(*this, tag, std::forward<Arguments>(arguments)...);
-  Request& request = *entry->second;
+  if (requests_.contains(tag)) return false;
+  // backlog_of() assumes three bytes of state for each byte of the request. A stream keeps only its
+  // refs.
+  const std::uint64_t bytes =
+      wire::backlog_of(handling_.body.size() / (std::is_same_v<Kind, StreamRequest> ? 3 : 1));
+  if (!take_heap_or_refuse(handling_, tag, bytes)) return true;
+  auto made = std::make_unique<Kind>(*this, tag, std::forward<Arguments>(arguments)...);
+  Request& request = *requests_.emplace(tag, std::move(made)).first->second;
   std::uint64_t& backlog = backlogs_[handling_.kind];
   if (const std::optional<Error> objection =
           backlog >= wire::kMostBacklog ? too_much_pending(tools_, backlog) : request.objection()) {
     request.reject(*objection);
     return true;
   }
-  // backlog_of() assumes three bytes of state for each byte of the request. A stream keeps only its
-  // refs.
-  const std::uint64_t items = handling_.body.size() / (std::is_same_v<Kind, StreamRequest> ? 3 : 1);
-  request.charge(backlog, wire::backlog_of(items));
+  request.charge(backlog, bytes);
   request.start();
   return true;
 }

@@ -32,9 +32,17 @@ class WorkerLinks {
   ~WorkerLinks() = default;
 };
 
+// How many of the gathers' reads are under way. See Gather.
+struct Pace {
+  std::uint64_t open_reads = 0;
+  std::size_t opened_in_round = 0;
+  List<Deferred> next_round{};  // The gathers that wait only for that.
+};
+
 // The parts of the Core that all Workers and their requests share.
 struct WorkerTools {
   Context& context;
+  HeapBudget& heap;
   Store& store;
   const SpillFile& spill_file;
   const Spiller& spiller;
@@ -51,6 +59,7 @@ struct WorkerTools {
   List<Deferred> deferred{};
   List<Deferred> throttles{};  // Flushed at every round, until they leave.
   List<Ticking> ticking{};
+  Pace pace{};
 };
 
 // The copies that one worker is reading in place. A worker names a view by its offset in the store.
@@ -90,6 +99,10 @@ class Worker {
   // Takes the worker's requests, and the messages that it sends as an owner. False for a breach of
   // the protocol.
   bool on_message(const wire::Message& message);
+
+  // Takes heap for a request, of which only the kind is looked at. False if there is none, and the
+  // request has been answered with StoreFull.
+  bool take_heap_or_refuse(const wire::Message& request, wire::Tag tag, std::uint64_t bytes);
 
   // Null once the owner has ended.
   OwnerPort* owner() { return owner_ ? &*owner_ : nullptr; }

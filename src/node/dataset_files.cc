@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "os/fd.h"
+#include "os/open_files.h"
 #include "os/process.h"
 
 namespace plasmid {
@@ -14,6 +15,8 @@ namespace {
 namespace fs = std::filesystem;
 using Access = os::Mapping::Access;
 
+// A forgotten descriptor of a small file is not worth keeping all of a dataset's room.
+constexpr std::uint64_t kMostLeftOpen = 64 * kKiB;
 constexpr mode_t kReadable = 0444;
 constexpr mode_t kExecutable = 0555;
 
@@ -100,6 +103,9 @@ Result<std::string> DatasetFiles::create_parts(Extent room, const wire::Shape& s
   if (!make_directory(image.parts)) return cannot_make(image.parts);
 
   store_.lent->add(room);
+  if (const std::uint64_t unpacked = shape.unpacked_bytes; unpacked > 0) {
+    os::punch_hole(store_.file.get(), {room.end() - unpacked, unpacked});
+  }
   for (std::uint64_t offset = room.offset; const std::uint64_t size : shape.parts) {
     const fs::path path = image.parts / std::to_string(image.pages.size());
     const Extent pages{offset, round_up(size, kPage)};
@@ -139,9 +145,6 @@ Result<datasets::Contents> DatasetFiles::install_tree(Extent room) {
   const wire::Manifest::Plan plan = manifest->plan();
   if (plan.shape != image.shape) {
     return fail(ErrorCode::kObjectCorrupt, "its manifest is not sound: the sizes do not add up");
-  }
-  if (const std::uint64_t unpacked = image.shape.unpacked_bytes; unpacked > 0) {
-    os::punch_hole(store_.file.get(), {room.end() - unpacked, unpacked});
   }
   if (!make_directory(image.tree)) return cannot_make(image.tree);
   const std::vector<std::string> paths = manifest->paths();
@@ -198,7 +201,8 @@ void DatasetFiles::remove(Extent room, Done<void> done) {
   run([=, this] { return remove_files(room); }, std::move(done));
 }
 
-// The room stays taken for as long as a command keeps the files, or /dev/shm has no pages for it.
+// The room stays taken for as long as a command keeps the files, a process has them open or mapped,
+// or /dev/shm has no pages for it.
 Result<> DatasetFiles::remove_files(Extent room) {
   if (!by_offset_.contains(room.offset)) return {};  // Its creation failed at the outset.
   const Placed& image = by_offset_.at(room.offset);
@@ -206,6 +210,10 @@ Result<> DatasetFiles::remove_files(Extent room) {
     return os::last_error("map a dataset's room again");
   }
   store_.lent->remove(room);
+  if (os::has_open_files(image.tree, kMostLeftOpen) || os::has_open_files(image.parts, kMostLeftOpen)) {
+    return fail(ErrorCode::kStoreFull, "a dataset's files are still open");
+  }
+  if (image.shape.unpacked_bytes >= kMiB) os::trim_heap();  // Its room paid for the installing.
   if (!os::remove_unless_kept(image.parts) || !os::remove_unless_kept(image.tree) ||
       !store_.commit(room)) {
     return os::last_error("take back a dataset's room");

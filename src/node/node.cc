@@ -10,6 +10,7 @@
 #include "node/io_threads.h"
 #include "node/job_thread.h"
 #include "node/log.h"
+#include "node/memory_gauge.h"
 #include "node/network.h"
 #include "node/startup.h"
 #include "node/status/service.h"
@@ -56,7 +57,8 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
                   : nullptr),
         reloader_(options, self_, resources.peers, poller_, std::move(signals.hangups), *this),
         dataset_files_(poller_, resources.store, os::find_group(options.group)),
-        core_(resources.settings, resources.store.bytes(), network_, workers_, disk_.get()),
+        gauge_(resources.settings, options.store_bytes),
+        core_(resources.settings, resources.store.bytes(), network_, workers_, disk_.get(), &gauge_),
         datasets_(core_, dataset_files_) {}
 
   void run() { threads_.run(); }
@@ -127,6 +129,7 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
   std::unique_ptr<DiskThread> disk_;
   Reloader reloader_;
   DatasetFiles dataset_files_;
+  MemoryGauge gauge_;
   Core core_;  // After the links, since its requests may still say something as they are destroyed.
   datasets::Datasets datasets_;
 };

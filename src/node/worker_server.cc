@@ -112,6 +112,12 @@ bool WorkerServer::Connection::read() {
                 {{"pid", std::to_string(os::credentials_of(socket.get()).pid)}});
       return false;
     }
+    if (const auto large = inbox.outgrown_by()) {
+      const auto tag = load<wire::Tag>(large->start.body);  // Every request begins with its tag.
+      Worker& worker = *server.core_.workers().at(id);
+      worker.take_heap_or_refuse(large->start, tag, large->size) ? inbox.hold(*large)
+                                                                   : inbox.skip(*large);
+    }
     if (count < std::ssize(room)) break;
   }
   return true;

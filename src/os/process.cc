@@ -20,6 +20,7 @@
 #include <system_error>
 #include <vector>
 
+#include "base/units.h"
 #include "os/fd.h"
 
 namespace plasmid::os {
@@ -157,6 +158,12 @@ void raise_descriptor_limit() {
 std::uint64_t file_size_limit() {
   rlimit limit{};
   return getrlimit(RLIMIT_FSIZE, &limit) == 0 ? limit.rlim_cur : RLIM_INFINITY;
+std::optional<std::uint64_t> read_kibibytes(const char* path, std::string_view name) {
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with(name)) return std::strtoull(&line[name.size()], nullptr, 10) * kKiB;
+  }
+  return std::nullopt;
 }
 
 std::optional<MemoryLimit> tightest_memory_limit(const fs::path& root) {

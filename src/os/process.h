@@ -72,6 +72,9 @@ class Uncancellable {
   int before_ = PTHREAD_CANCEL_ENABLE;
 };
 
+// A line of /proc/meminfo or the like, in bytes. `name` ends with its colon.
+std::optional<std::uint64_t> read_kibibytes(const char* path, std::string_view name);
+
 // What memory cgroups, of either version, leave to this process.
 struct MemoryLimit {
   std::string path;

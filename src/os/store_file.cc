@@ -7,9 +7,7 @@
 
 #include <algorithm>
 #include <atomic>
-#include <fstream>
 #include <functional>
-#include <limits>
 #include <optional>
 #include <vector>
 
@@ -20,16 +18,6 @@ namespace plasmid::os {
 namespace {
 
 constexpr const char* kDirectory = "/dev/shm";
-
-std::uint64_t available_memory() {
-  std::ifstream meminfo("/proc/meminfo");
-  std::string name;
-  for (std::uint64_t kibibytes = 0; meminfo >> name >> kibibytes;) {
-    if (name == "MemAvailable:") return kibibytes * kKiB;
-    meminfo.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
-  }
-  return std::numeric_limits<std::uint64_t>::max();
-}
 
 tl::unexpected<Error> too_large(std::uint64_t size, std::string_view why) {
   return fail(ErrorCode::kSystem,
@@ -45,9 +33,9 @@ Result<> check_room(std::uint64_t size) {
   if (status.f_blocks != 0 && size > free) {
     return too_large(size, fmt::format("{} has {} free", kDirectory, format_size(free)));
   }
-  if (const std::uint64_t memory = available_memory(); size > memory) {
+  if (const auto memory = read_kibibytes("/proc/meminfo", "MemAvailable:"); memory && size > *memory) {
     return too_large(size, fmt::format("the machine has {} of memory available for {}",
-                                       format_size(memory), kDirectory));
+                                       format_size(*memory), kDirectory));
   }
   return {};
 }

@@ -39,6 +39,16 @@ void Admission::submit_for_worker(AllocationRequest& request, std::uint64_t byte
   if (!request.try_allocate()) queue(request, Rank::kWorker);
 }
 
+// A pin of any size cuts the store in two, so none slips past a head that needs holes joined.
+void Admission::submit_local_read(AllocationRequest& request, std::uint64_t bytes) {
+  const bool is_joining_holes = std::ranges::any_of(
+      lines_, [](const Line& line) { return line.is_closed() && line.head.shortfall.footprint > 0; });
+  if (bytes > 0) {
+    return is_joining_holes ? submit(request, Rank::kWorker) : submit_for_worker(request, bytes);
+  }
+  if (!request.try_allocate()) queue(request, Rank::kWorker);
+}
+
 void Admission::queue(AllocationRequest& request, Rank rank) {
   request.since_ = now_;
   request.leads_ = false;
@@ -223,6 +233,7 @@ bool Admission::make_room(const Shortfall& shortfall, Line& line) {
     line.turn_at = std::min(line.turn_at, now_ + Compactor::kPause);
     return true;
   }
+  if (shortfall.is_of_heap) return false;
   const Compactor::Progress progress = compactor_.step(shortfall.total, shortfall.footprint, now_);
   if (progress == Compactor::Progress::kStuck) {
     // Pins are in the way. If they stay, only spilling can clear a stretch between them.

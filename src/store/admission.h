@@ -81,8 +81,9 @@ struct Shortfall {
   std::uint64_t lacking = 0;  // Zero if the bytes are free, but no hole takes one of its objects.
   std::uint64_t total = 0;
   std::uint64_t footprint = 0;  // Of the object that found no hole.
+  bool is_of_heap = false;      // The store has room, but the node has no heap for more copies.
 
-  bool is_behind_a_move() const { return lacking == 0 && footprint == 0; }
+  bool is_behind_a_move() const { return lacking == 0 && footprint == 0 && !is_of_heap; }
 };
 
 using Allocated = tl::expected<void, Shortfall>;
@@ -94,6 +95,8 @@ inline Allocated short_of_bytes(std::uint64_t lacking) {
 inline Allocated short_of_holes(std::uint64_t total, std::uint64_t footprint) {
   return tl::unexpected(Shortfall{.total = total, .footprint = footprint});
 }
+
+inline Allocated short_of_heap() { return tl::unexpected(Shortfall{.is_of_heap = true}); }
 
 // One of the request's objects is being moved by compaction, and must not be pinned until it has
 // arrived.
@@ -177,6 +180,9 @@ class Admission {
   // The same for a worker. A request for very few `bytes` slips past a closed line, as long as all
   // the requests that have slipped past add up to very little.
   void submit_for_worker(AllocationRequest& request, std::uint64_t bytes);
+  // The same for a read of copies that are all in memory, of which `bytes` are not pinned yet. It
+  // needs no room, but its pins keep room from others.
+  void submit_local_read(AllocationRequest& request, std::uint64_t bytes);
   void queue(AllocationRequest& request, Rank rank);
   bool is_clear_for(Rank rank) const;
 
@@ -190,8 +196,9 @@ class Admission {
   }
 
   // Whether a new primary of this size may take its room at once, with no request.
-  bool can_spare(std::uint64_t size) const {
-    return idle() && with_headroom(Layout(size).footprint()) <= store_.obtainable();
+  bool can_spare(std::uint64_t size) {
+    return idle() && with_headroom(Layout(size).footprint()) <= store_.obtainable() &&
+           store_.make_entries(1, HeapBudget::Use::kSaving);
   }
 
   // Meets the queued requests that have come to fit. True if that may have made more work.

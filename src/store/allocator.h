@@ -4,13 +4,11 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
-#include <set>
-#include <utility>
 
 #include "base/bytes.h"
 #include "base/layout.h"
+#include "store/sorted_pairs.h"
 
 namespace plasmid {
 
@@ -20,6 +18,8 @@ class Allocator {
 
   // REQUIRES: both are multiples of kGranule, and neither is zero.
   std::optional<Extent> allocate(std::uint64_t length, std::uint64_t alignment = kGranule);
+  // The hole that allocate() would use.
+  std::optional<Extent> best_fit(std::uint64_t length, std::uint64_t alignment = kGranule) const;
   // REQUIRES: `hole` is one of the holes, and `part` lies within it.
   void take(Extent hole, Extent part);
   // Returns the hole that the extent has become part of.
@@ -27,20 +27,20 @@ class Allocator {
 
   // The hole that ends at `offset`. Empty if there is none.
   Extent hole_before(std::uint64_t offset) const;
-  const std::map<std::uint64_t, std::uint64_t>& holes() const { return length_by_offset_; }
+  // The first hole that starts at `offset` or later.
+  std::optional<Extent> hole_from(std::uint64_t offset) const;
 
   std::uint64_t capacity() const { return capacity_; }
   std::uint64_t used() const { return used_; }
 
  private:
   void add_hole(Extent hole);
-  void reshape_hole(Extent from, Extent to);
   void remove_hole(Extent hole);
 
   std::uint64_t capacity_;
   std::uint64_t used_ = 0;
-  std::map<std::uint64_t, std::uint64_t> length_by_offset_;
-  std::set<std::pair<std::uint64_t, std::uint64_t>> by_length_;  // (length, offset)
+  SortedPairs by_offset_;  // (offset, length)
+  SortedPairs by_length_;  // (length, offset)
 };
 
 }  // namespace plasmid

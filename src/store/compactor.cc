@@ -131,7 +131,7 @@ std::vector<Copy*> Compactor::movable_from(std::uint64_t offset) {
 void Compactor::survey_region() {
   const std::uint64_t end = mover_.region_end(survey_.next);
   const std::vector<Copy*> copies = movable_from(survey_.next);
-  const auto& holes = store_.allocator().holes();
+  const Allocator& holes = store_.allocator();
   const auto pass = [this](Extent unpinned) {
     survey_.passed_pin = survey_.passed_pin || unpinned.offset > survey_.unpinned_end;
     survey_.unpinned_end = unpinned.end();
@@ -143,8 +143,9 @@ void Compactor::survey_region() {
     }
   };
   const std::size_t runs_before = survey_.runs.size();
-  for (auto at = holes.lower_bound(survey_.next); at != holes.end() && at->first < end; ++at) {
-    const Extent hole{at->first, at->second};
+  for (auto at = holes.hole_from(survey_.next); at && at->offset < end;
+       at = holes.hole_from(at->end())) {
+    const Extent hole = *at;
     pass_copies_before(hole.offset);
     pass(hole);
     if (survey_.passed_pin || survey_.runs.size() == runs_before) {

@@ -35,6 +35,23 @@ std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alig
   return std::nullopt;
 }
 
+bool Store::make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside) {
+  has_more_to_evict_ = false;
+  if (heap_ == nullptr) return true;
+  const auto lacking = [&] { return count - std::min<std::uint64_t>(count, pool_.spare_places()); };
+  const auto take = [&] {
+    const std::uint64_t rest = (count * kIndexBytes) + beside;
+    return heap_->take((lacking() * kCopyBytes) + rest,
+                       lacking() > 0 ? use : HeapBudget::Use::kCalls);
+  };
+  if (take()) return true;
+  std::size_t evicted = 0;
+  for (; lacking() > 0 && cache_.oldest() != nullptr && !has_more_to_evict_; evict_coldest()) {
+    has_more_to_evict_ = ++evicted == kMostEvictedAtOnce;
+  }
+  return evicted > 0 && take();
+}
+
 void Store::evict_coldest() {
   const Pin coldest(*this, *cache_.oldest(), Pin::EvenIfMoving{});
   coldest->must_be_kept() ? unload(*coldest) : evict(*coldest);

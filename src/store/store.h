@@ -24,6 +24,7 @@
 #include "store/allocator.h"
 #include "store/compactor.h"
 #include "store/copy.h"
+#include "store/heap_budget.h"
 #include "store/tombstones.h"
 
 namespace plasmid {
@@ -95,9 +96,13 @@ class Store {
     Epoch progressed = kNone;
   };
 
+  // The heap that a copy takes: the Copy itself, then its place in the table and a hole beside it.
+  static constexpr std::uint64_t kCopyBytes = sizeof(Copy) + sizeof(void*);
+  static constexpr std::uint64_t kIndexBytes = 48;
+
   // A `quota` of zero is none.
-  explicit Store(MutableBytes memory, std::uint64_t quota = 0)
-      : memory_(memory), quota_(quota), allocator_(memory.size()) {}
+  explicit Store(MutableBytes memory, std::uint64_t quota = 0, HeapBudget* heap = nullptr)
+      : memory_(memory), quota_(quota), heap_(heap), allocator_(memory.size()) {}
   Store(const Store&) = delete;
   Store& operator=(const Store&) = delete;
 
@@ -108,7 +113,10 @@ class Store {
 
   // Reserves an extent for an object of `size`, evicting cache if it must.
   std::optional<Reservation> reserve(std::uint64_t size, std::uint64_t alignment = kGranule);
-  // Whether the last reserve() stopped evicting only to keep the node's pause short.
+  // Whether there is heap for `count` more copies, and `beside` bytes for what fills them. Evicts
+  // cache for its entries if it must.
+  bool make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside = 0);
+  // Whether the last reserve() or make_entries() stopped evicting only to keep the node's pause short.
   bool has_more_to_evict() const { return has_more_to_evict_; }
   // Counts the reservation in staged_bytes() until it is released, or until the copy that is made
   // of it is first unpinned.
@@ -255,6 +263,7 @@ class Store {
 
   MutableBytes memory_;
   std::uint64_t quota_;
+  HeapBudget* heap_;
   Allocator allocator_;
   Pool<Copy> pool_;
   bool has_more_to_evict_ = false;

@@ -170,6 +170,10 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   if (wanted > store_.obtainable() && store_.find(ref.id) == nullptr) {
     return short_of_bytes(wanted - store_.obtainable());
   }
+  const auto use = arrival.is_primary() ? HeapBudget::Use::kSaving : HeapBudget::Use::kReading;
+  if (store_.find(ref.id) == nullptr && !store_.make_entries(1, use, HeapBudget::kFetchBytes)) {
+    return short_of_heap();
+  }
   arrival.copy = store_.pin_or_add(ref);
   if (!arrival.copy) return short_of_holes(bytes, bytes);
   if (!arrival.copy->matches(ref)) {

@@ -11,6 +11,7 @@
 #include <optional>
 #include <span>
 #include <type_traits>
+#include <utility>
 
 #include "base/bytes.h"
 
@@ -165,11 +166,31 @@ class Inbox {
 
   bool has_part_of_message() const { return filled_ > 0; }
 
+  // The first part of a message, and the size of the whole.
+  struct Begun {
+    Message start;
+    std::size_t size;
+  };
+  // Set if the buffer is full of a message that it would have to grow for. The caller may then
+  // decide with one of the next two calls, instead of letting the buffer double.
+  std::optional<Begun> outgrown_by() const {
+    if (filled_ < std::max(buffer_.size(), kUsualSize)) return std::nullopt;
+    const auto prefix = load<Prefix>(buffer_);
+    return Begun{{prefix.kind, Bytes(buffer_).subspan(sizeof(Prefix))}, prefix.message_size()};
+  }
+  void hold(const Begun& message) { buffer_.resize(message.size); }
+  void skip(const Begun& message) {
+    to_skip_ = message.size - std::exchange(filled_, 0);
+  }
+
   // Takes `count` bytes written to room(), and hands over each message that is now whole. False
   // if `handle` refuses one, or one is too large; the Inbox is then of no further use.
   template <class Handle>
   bool receive(std::size_t count, Handle handle) {
     Bytes unread = Bytes(buffer_).first(filled_ + count);
+    const std::size_t skipped = std::min(to_skip_, unread.size());
+    to_skip_ -= skipped;
+    unread = unread.subspan(skipped);
     while (auto message = take_message(unread)) {
       if (!handle(*message)) return false;
     }
@@ -189,6 +210,7 @@ class Inbox {
   std::size_t largest_message_;
   Buffer buffer_;
   std::size_t filled_ = 0;
+  std::size_t to_skip_ = 0;
 };
 
 }  // namespace plasmid::wire

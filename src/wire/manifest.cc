@@ -16,6 +16,10 @@ namespace {
 constexpr std::string_view kNamePrefix = "dataset-";
 // A smaller file would waste too much of its last page on the wire.
 constexpr std::uint64_t kSmallestPart = 4 * kPage;
+// Beside its pages, a file or a directory takes kernel memory that cannot be reclaimed, for its
+// inode, its name and the index of its pages. Installing it takes heap too, mostly for its path.
+constexpr std::uint64_t kBytesForEntry = 1280;
+constexpr std::uint64_t kBytesForIndex = 768;  // Only if it has several pages.
 
 struct Header {
   std::uint32_t entries;
@@ -175,11 +179,17 @@ Manifest::Plan Manifest::plan() const {
     plan.places[i].part = static_cast<std::uint32_t>(plan.shape.parts.size());
     plan.shape.parts.push_back(entries[i].size);
   }
+  std::vector<std::size_t> path_lengths(entries.size());
   for (std::size_t i = 0; i < entries.size(); ++i) {
+    const Entry& entry = entries[i];
+    path_lengths[i] = (i == 0 ? 0 : path_lengths[entry.parent] + 1) + entry.name.size();
+    plan.shape.unpacked_bytes += kBytesForEntry + (entry.size > kPage ? kBytesForIndex : 0) +
+                                 (2 * (entry.name.size() + path_lengths[i]));
     if (plan.places[i].part != 0) continue;
     plan.places[i].offset = std::exchange(pack_size, pack_size + entries[i].size);
     plan.shape.unpacked_bytes += round_up(entries[i].size, kPage);
   }
+  plan.shape.unpacked_bytes = round_up(plan.shape.unpacked_bytes, kPage);
   plan.shape.parts.front() = pack_size;
   return plan;
 }

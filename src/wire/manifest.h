@@ -45,7 +45,7 @@ std::size_t hash_value(const DatasetKey& key);
 // All that a node must know about an image before the first byte arrives.
 struct Shape {
   std::vector<std::uint64_t> parts;  // Their sizes. The first is the pack.
-  std::uint64_t unpacked_bytes = 0;  // The pages that the small files take.
+  std::uint64_t unpacked_bytes = 0;  // The small files' pages, and the kernel's memory for all.
 
   bool is_sound() const;
   // These REQUIRE is_sound().

@@ -1,5 +1,6 @@
 """A node's whole memory: it refuses to start, or it runs to the end. See docs/memory.md."""
 
+import mmap
 import os
 from pathlib import Path
 
@@ -126,3 +127,75 @@ def test_twenty_jobs_leave_nothing_behind(start_cluster):
             private = private_memory()
     assert private_memory() < private + 3 * MIB
     wait_until_one_link_a_pair(cluster, at_first)
+
+
+@pytest.fixture
+def tight(cgroup, scratch):
+    """Two nodes. The first has about 12 MiB for its heap, and a saved object, which must last."""
+    options = {"store": "106MiB", "inflight": "1MiB", "full_timeout": 1}
+    with plasmid.LocalCluster(2, **options) as cluster:
+        restart_under(cluster.nodes[0], *inside(cgroup))
+        owner = cluster.connect(1)
+        [saved] = owner.scatter([b"a result"], [cluster.names[0]])
+        yield cluster
+        assert cluster.nodes[0].running and owner.get(saved) == b"a result"
+
+
+@measures_memory
+def test_small_objects_are_refused_before_their_records_fill_the_cgroup(tight):
+    store, refs = tight.connect(0), []
+    with pytest.raises(plasmid.StoreFull, match="beside its store"):
+        while len(refs) < 500_000:
+            refs += store.put_many([b"x"] * 5000)
+    assert store.get_many(refs[:1000]) == [b"x"] * 1000
+    store.free(refs)
+    wait_until(lambda: store.stats()["objects"] == 1, "the objects are gone")
+    store.put_many([b"x"] * 5000)
+
+
+@measures_memory
+def test_a_gather_whose_fetches_would_fill_the_cgroup_goes_on_in_slices(tight):
+    refs = tight.connect(1).put_many([b"x"] * 22_000)
+    assert tight.connect(0).get_many(refs) == [b"x"] * len(refs)
+
+
+@measures_memory
+def test_a_request_that_would_fill_the_cgroup_by_itself_is_refused(tight):
+    store, ref = tight.connect(0), tight.connect(1).put(b"x")
+    with pytest.raises(plasmid.StoreFull, match="beside its store"):
+        store.get_many([ref] * 400_000)
+    assert store.get(ref) == b"x"
+
+
+@measures_memory
+def test_a_datasets_room_pays_for_the_kernels_records_of_its_files(tight, scratch):
+    sample, cohort = scratch / "sample", scratch / "cohort"
+    sample.mkdir()
+    cohort.mkdir()
+    for number in range(200):
+        (sample / str(number)).touch()
+        (cohort / str(number)).symlink_to(scratch / "sample")
+    with plasmid.datasets.open(tight.connect(0), cohort) as dataset:
+        assert (Path(dataset.path) / "199" / "199").exists()
+
+
+def test_a_mapped_file_keeps_its_datasets_room_until_it_is_unmapped(start_cluster, scratch):
+    store = start_cluster(1, store="16MiB", full_timeout=1).connect()
+    (scratch / "index").write_bytes(bytes(10 * MIB))
+    with plasmid.datasets.open(store, scratch / "index") as dataset, open(dataset.path) as file:
+        index = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+    with pytest.raises(plasmid.StoreFull):
+        store.put(bytes(10 * MIB))
+    index.close()
+    wait_until_empty(store)
+    store.put(bytes(10 * MIB))
+
+
+@measures_memory
+def test_freeing_every_second_object_stays_within_the_formula(start_cluster):
+    cluster = start_cluster(1)
+    store, pid, count = cluster.connect(), cluster.nodes[0].pid, 500_000
+    store.free(store.put_many([b"x"] * count)[::2])
+    wait_until(lambda: store.stats()["objects"] == count // 2, "they are gone")
+    allowed = 4 * MIB + 170 * count
+    wait_until(lambda: process_status(pid, "RssAnon") * KIB < allowed, "the heap is trimmed")

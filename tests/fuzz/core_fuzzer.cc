@@ -78,6 +78,7 @@ class Scene : ClusterScene {
     settings.spill_bytes = spills ? kLargeStore : 0;
     settings.spill_buffer_bytes = spills ? for_buffers : 0;
     settings.drops_in_step = 2;
+    settings.reads_in_slice = 2;
     settings.swamped_bytes = 0;
     settings.shared_swarm_bytes = input_.one_in(4) ? kMiB : 0;
     settings.abandoned_push_bytes = 1;

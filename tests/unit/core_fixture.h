@@ -17,6 +17,14 @@ inline wire::Subscribe subscription_to(const Ref& ref) {
           .wants_neighbours = 1};
 }
 
+// Says what the test has set.
+struct FakeGauge final : HeapGauge {
+  Reading read() override { return reading; }
+  void trim() override {}
+
+  Reading reading{0, std::uint64_t{1} << 40};
+};
+
 // The Core of node 0. The test plays all its peers and workers.
 class CoreFixture : public testing::Test, private Links, private WorkerLinks {
  protected:
@@ -140,6 +148,7 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
   std::map<PeerId, Buffer> to_peers_;
   std::map<PeerId, std::vector<wire::Piece>> pieces_;
   std::map<OwnerId, Buffer> to_workers_;
+  FakeGauge gauge_;
   Core core_{{.self = node(0),
               .incarnation = 1000,
               .inflight_bytes = 8 * kMiB,
@@ -148,7 +157,7 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
               .orphan_time = kOrphanTime},
              memory_,
              *this,
-             *this};
+             *this, nullptr, &gauge_};
   Transfer& transfer_ = core_.transfer();
   Store& store_ = core_.store();
   OwnerId worker_ = core_.add_worker();

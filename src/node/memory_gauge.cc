@@ -1,0 +1,40 @@
+#include "node/memory_gauge.h"
+
+#include <algorithm>
+
+#include "os/process.h"
+
+namespace plasmid {
+namespace {
+
+// The heap's part of the 16 MiB that the check at the start counts for the process. A node can have
+// this much whatever else fills its cgroup.
+constexpr std::uint64_t kLeastHeap = 8 * kMiB;
+// For what grows without asking, such as connections.
+constexpr std::uint64_t kMargin = 4 * kMiB;
+
+std::uint64_t less(std::uint64_t bytes, std::uint64_t by) { return bytes - std::min(bytes, by); }
+
+}  // namespace
+
+MemoryGauge::MemoryGauge(const Settings& settings, std::uint64_t store_bytes)
+    : for_buffers_(settings.inflight_bytes + settings.spill_buffer_bytes),
+      for_page_tables_(store_bytes / 256),
+      last_{0, kLeastHeap} {}
+
+// A node that is out of descriptors cannot open the kernel's files, and goes by what it last saw.
+HeapGauge::Reading MemoryGauge::read() {
+  const auto heap = os::read_kibibytes("/proc/self/status", "RssAnon:");
+  const auto tables = os::read_kibibytes("/proc/self/status", "VmPTE:");
+  auto free = os::read_kibibytes("/proc/meminfo", "MemAvailable:");
+  if (!heap || !free) return last_;
+  if (const auto group = os::tightest_memory_limit()) free = std::min(*free, group->free());
+  // The kernel's index of the store's pages is about as large as their page tables.
+  const std::uint64_t kept =
+      for_buffers_ + less(for_page_tables_, 2 * tables.value_or(0)) + kMargin + (*heap / 64);
+  return last_ = {*heap, std::max(less(*free, kept), less(kLeastHeap, *heap))};
+}
+
+void MemoryGauge::trim() { os::trim_heap(); }
+
+}  // namespace plasmid
