@@ -84,7 +84,9 @@ struct DatasetInfo {
 
 struct GetOptions {
   Wait wait{};
-  bool verify = false;  // Check a copy that is already on this node, too.
+  // Hash the node's copy before it is given, and get another if it is damaged. Without this, only
+  // what comes from another node or from the disk is checked, as it arrives.
+  bool verify = true;
 };
 
 // A sealed object, read in place. It stays valid for as long as the View lives, even after the
@@ -263,9 +265,9 @@ class Client {
   [[nodiscard]] std::vector<Result<View>> get_many(std::span<const Ref> refs,
                                                    const GetOptions& options = {});
   // get_many() without blocking, so that one thread can have many under way.
-  [[nodiscard]] Result<PendingGet> start_get(std::span<const Ref> refs);
+  [[nodiscard]] Result<PendingGet> start_get(std::span<const Ref> refs, bool verify = true);
   // For more than fits in the store at once. Each ref comes once for each time that it is named.
-  [[nodiscard]] Result<Stream> stream(std::span<const Ref> refs);
+  [[nodiscard]] Result<Stream> stream(std::span<const Ref> refs, bool verify = true);
 
   // A new object, owned by this client, that shares the bytes of `ref` on this node. It is fetched
   // if it is not here. Either object can be freed, or lose its owner, without harm to the other.
@@ -293,7 +295,7 @@ class Client {
 
   // Brings a dataset to this node. `source` is a name from put_dataset(), or else the path of a
   // file or a directory, which one process in the cluster reads unless some node has it already.
-  [[nodiscard]] Result<Dataset> open_dataset(const std::string& source, const Wait& wait = {});
+  [[nodiscard]] Result<Dataset> open_dataset(const std::string& source, const Wait& wait = {}, bool verify = true);
   // Saves a file or a directory as a dataset that needs no master copy, and gives its name. The
   // name works on any node until it is freed, for as long as one copy exists.
   [[nodiscard]] Result<std::string> put_dataset(const std::string& path,

@@ -34,10 +34,10 @@ struct PythonDataset {
 // A name in a filesystem need not be valid UTF-8.
 std::string from_bytes(const nb::bytes& text) { return {text.c_str(), text.size()}; }
 
-PythonDataset open(nb::handle store, const std::filesystem::path& source, Timeout timeout) {
+PythonDataset open(nb::handle store, const std::filesystem::path& source, Timeout timeout, bool verify) {
   Client& client = client_of(store);
   return {unwrap(
-      blocking(timeout, [&](const Wait& wait) { return client.open_dataset(source, wait); }))};
+      blocking(timeout, [&](const Wait& wait) { return client.open_dataset(source, wait, verify); }))};
 }
 
 std::string put(nb::handle store, const std::filesystem::path& path, std::int64_t copies,
@@ -96,7 +96,7 @@ void bind_datasets(nb::module_& module) {
       .attr("__module__") = "plasmid";
 
   const auto timeout = "timeout"_a = nb::none();
-  module.def("open_dataset", &open, "store"_a, "source"_a, timeout);
+  module.def("open_dataset", &open, "store"_a, "source"_a, timeout, "verify"_a = true);
   module.def("put_dataset", &put, "store"_a, "path"_a, "copies"_a, "label"_a, timeout);
   module.def("free_dataset", &free, "store"_a, "name"_a, timeout);
   module.def("list_datasets", &list, "store"_a, timeout);

@@ -134,7 +134,7 @@ class Store {
     const auto get = [&](const Wait& wait) {
       return client_->get(ref, {.wait = wait, .verify = verify});
     };
-    return to_memoryview(unwrap(blocking(timeout, get, !verify)));
+    return to_memoryview(unwrap(blocking(timeout, get, true)));
   }
 
   nb::list get_many(nb::handle objects, Timeout timeout, bool verify) {
@@ -142,16 +142,16 @@ class Store {
     const auto get = [&](const Wait& wait) {
       return client_->get_many(refs, {.wait = wait, .verify = verify});
     };
-    auto views = blocking(timeout, get, !verify && refs.size() <= kFewObjects);
+    auto views = blocking(timeout, get, refs.size() <= kFewObjects);
     return unwrap_all(views, to_memoryview);
   }
 
-  PendingGet start_get(nb::handle objects) { return unwrap(client_->start_get(to_refs(objects))); }
+  PendingGet start_get(nb::handle objects, bool verify) { return unwrap(client_->start_get(to_refs(objects), verify)); }
 
-  nb::object stream(nb::handle objects, Timeout timeout) {
+  nb::object stream(nb::handle objects, Timeout timeout, bool verify) {
     to_wait(timeout);  // A bad timeout is reported here, not at the first step.
     const std::vector<Ref> refs = to_refs(objects);
-    return to_iterator(unwrap(blocking({}, [&](const Wait&) { return client_->stream(refs); })),
+    return to_iterator(unwrap(blocking({}, [&](const Wait&) { return client_->stream(refs, verify); })),
                        timeout);
   }
 
@@ -310,16 +310,16 @@ void bind_writing(nb::class_<Store>& store) {
 
 void bind_reading(nb::class_<Store>& store) {
   store
-      .def("get", &Store::get, "ref"_a, timeout_argument(), nb::kw_only(), "verify"_a = false,
+      .def("get", &Store::get, "ref"_a, timeout_argument(), nb::kw_only(), "verify"_a = true,
            "Returns a read-only memoryview of the object, fetching it to this node if need be.\n\n"
-           "The object stays pinned until the view is released or collected. What is fetched\n"
-           "is always checked; `verify` also checks a copy that was already here.")
+           "The object stays pinned until the view is released or collected. Its bytes are\n"
+           "checked first. With verify=False, a copy that was already here is not.")
       .def("get_many", &Store::get_many, "refs"_a, timeout_argument(), nb::kw_only(),
-           "verify"_a = false,
+           "verify"_a = true,
            "Gets all the objects at once, and returns their views in order.\n\n"
            "If some fail, the error's `results` has a view or an error for each ref.")
-      .def("_start_get", &Store::start_get, "refs"_a)
-      .def("stream", &Store::stream, "refs"_a, timeout_argument(),
+      .def("_start_get", &Store::start_get, "refs"_a, "verify"_a = true)
+      .def("stream", &Store::stream, "refs"_a, timeout_argument(), nb::kw_only(), "verify"_a = true,
            "Yields (ref, view) for each object as it arrives, in bounded memory.\n\n"
            "For gathers larger than the store: let go of each view when done with it. A step\n"
            "raises the error of an object that failed, which has its `ref`, and the iterator\n"

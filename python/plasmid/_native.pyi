@@ -249,15 +249,15 @@ class Store:
         Views that were already handed out stay valid. Freeing twice is not an error.
         """
 
-    def get(self, ref: Ref, timeout: float | None = None, *, verify: bool = False) -> memoryview:
+    def get(self, ref: Ref, timeout: float | None = None, *, verify: bool = True) -> memoryview:
         """Returns a read-only memoryview of the object, fetching it to this node if need be.
 
-        The object stays pinned until the view is released or collected. What is fetched
-        is always checked; `verify` also checks a copy that was already here.
+        The object stays pinned until the view is released or collected. Its bytes are
+        checked first. With verify=False, a copy that was already here is not.
         """
 
     def get_many(
-        self, refs: Iterable[Ref], timeout: float | None = None, *, verify: bool = False
+        self, refs: Iterable[Ref], timeout: float | None = None, *, verify: bool = True
     ) -> list[memoryview]:
         """Gets all the objects at once, and returns their views in order.
 
@@ -265,8 +265,8 @@ class Store:
         """
 
     def _innermost_scope(self) -> Scope | None: ...
-    def _start_get(self, refs: Iterable[Ref]) -> PendingGet: ...
-    def stream(self, refs: Iterable[Ref], timeout: float | None = None) -> Stream:
+    def _start_get(self, refs: Iterable[Ref], verify: bool = True) -> PendingGet: ...
+    def stream(self, refs: Iterable[Ref], timeout: float | None = None, *, verify: bool = True) -> Stream:
         """Yields (ref, view) for each object as it arrives, in bounded memory.
 
         For gathers larger than the store: let go of each view when done with it. A step
@@ -307,7 +307,7 @@ class Store:
     def resume(self, timeout: float | None = None) -> None:
         """Puts a drained node back in service."""
 
-def open_dataset(store: Store, source: str | PathLike, timeout: float | None = None) -> Dataset: ...
+def open_dataset(store: Store, source: str | PathLike, timeout: float | None = None, verify: bool = True) -> Dataset: ...
 def put_dataset(
     store: Store, path: str | PathLike, copies: int, label: bytes, timeout: float | None = None
 ) -> str: ...

@@ -160,7 +160,7 @@ class AsyncStore:
         self.store.close()
 
     async def get(
-        self, ref: Ref, timeout: float | None = None, *, verify: bool = False
+        self, ref: Ref, timeout: float | None = None, *, verify: bool = True
     ) -> memoryview:
         """Returns a read-only view of the object, fetching it to this node if need be."""
         try:
@@ -169,37 +169,33 @@ class AsyncStore:
             raise (error.results[0] if error.results else error) from None
 
     async def get_many(
-        self, refs: Iterable[Ref], timeout: float | None = None, *, verify: bool = False
+        self, refs: Iterable[Ref], timeout: float | None = None, *, verify: bool = True
     ) -> list[memoryview]:
         """Gets all the objects at once, and returns their views in order."""
         refs = list(refs)
-        pending = [self.store._start_get(refs)]
+        pending = [self.store._start_get(refs, verify)]
         try:
             async with _limit(timeout, self.store):
-                views = await self._waiting.until(lambda: pending[0].wait(0), None)
-                if verify:
-                    views.clear()  # A damaged copy can be replaced only if nothing pins it.
-                    return await self.run(partial(self.store.get_many, refs, verify=True))
-                return views
+                return await self._waiting.until(lambda: pending[0].wait(0), None)
         finally:
             pending.clear()  # Or an error's traceback would keep the request alive.
 
     async def get_value(
-        self, ref: Ref, timeout: float | None = None, *, writable: bool = False
+        self, ref: Ref, timeout: float | None = None, *, writable: bool = False, verify: bool = True
     ) -> Any:
         """Returns what put_value was given. WARNING: this unpickles, as Store.get_value does."""
-        return values.loads(await self.get(ref, timeout), writable=writable)
+        return values.loads(await self.get(ref, timeout, verify=verify), writable=writable)
 
     async def get_values(
-        self, refs: Iterable[Ref], timeout: float | None = None, *, writable: bool = False
+        self, refs: Iterable[Ref], timeout: float | None = None, *, writable: bool = False, verify: bool = True
     ) -> list[Any]:
         """Like get_value, but fetches all at once."""
-        views = await self.get_many(refs, timeout)
+        views = await self.get_many(refs, timeout, verify=verify)
         return [values.loads(view, writable=writable) for view in views]
 
-    def stream(self, refs: Iterable[Ref], timeout: float | None = None) -> "AsyncStream":
+    def stream(self, refs: Iterable[Ref], timeout: float | None = None, *, verify: bool = True) -> "AsyncStream":
         """`async for ref, view in store.stream(refs)`: as they arrive, in bounded memory."""
-        return AsyncStream(self.store.stream(refs, timeout=0), self._waiting, timeout)
+        return AsyncStream(self.store.stream(refs, timeout=0, verify=verify), self._waiting, timeout)
 
     async def push(self, refs: Ref | Iterable[Ref], node: str) -> "AsyncPush":
         """Starts to copy one object or many to `node`. The AsyncPush tells when they are there."""

@@ -17,13 +17,16 @@ from plasmid._native import Dataset, Store
 __all__ = ["free", "is_name", "ls", "open", "put"]
 
 
-def open(store: Store, source: str | os.PathLike, timeout: float | None = None) -> Dataset:
+def open(store: Store, source: str | os.PathLike, timeout: float | None = None, *, verify: bool = True) -> Dataset:
     """Brings a dataset to this node, and keeps it there until the result is closed.
 
     `source` is a name from put(), or else the path of a file or a directory that this process can
     read. Every file is checked for changes, and is read only if no node has the dataset.
+
+    A copy that is already on this node is hashed first, and replaced if it is damaged. With
+    verify=False it is not.
     """
-    return _native.open_dataset(store, os.fspath(source), timeout)
+    return _native.open_dataset(store, os.fspath(source), timeout, verify)
 
 
 def put(

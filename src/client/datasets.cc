@@ -50,8 +50,8 @@ Result<wire::DatasetKey> parse_name(std::string_view name) {
 // One call's requests for a dataset, and its loads.
 class Opener {
  public:
-  Opener(std::shared_ptr<Session> session, std::string_view source, const Wait& wait)
-      : session_(std::move(session)), source_(source), deadline_(wait) {}
+  Opener(std::shared_ptr<Session> session, std::string_view source, const Wait& wait, bool verify = true)
+      : session_(std::move(session)), source_(source), deadline_(wait), verify_(verify) {}
 
   Result<Opened> open_name(const wire::DatasetKey& key) { return open(key, nullptr); }
 
@@ -88,7 +88,7 @@ class Opener {
       return fail(ErrorCode::kStoreFull, source_ + " is larger than any store");
     }
     const bool is_put = tree != nullptr && !key.is_path();
-    call.send(wire::OpenDataset{0, key, shape.unpacked_bytes}, shape.parts);
+    call.send(wire::OpenDataset{0, key, shape.unpacked_bytes, verify_ ? 1U : 0U}, shape.parts);
     while (true) {
       const Result<wire::Message> reply = call.wait(deadline_);
       if (!reply) {
@@ -165,6 +165,7 @@ class Opener {
   std::shared_ptr<Session> session_;
   std::string source_;
   Deadline deadline_;
+  bool verify_;
 };
 
 }  // namespace
@@ -178,8 +179,8 @@ std::string Dataset::path() const { return state_->root; }
 
 bool is_dataset_name(std::string_view text) { return wire::DatasetKey::parse(text).has_value(); }
 
-Result<Dataset> Client::open_dataset(const std::string& source, const Wait& wait) {
-  Opener opener(state_->session, source, wait);
+Result<Dataset> Client::open_dataset(const std::string& source, const Wait& wait, bool verify) {
+  Opener opener(state_->session, source, wait, verify);
   if (const auto key = wire::DatasetKey::parse(source)) {
     return opener.open_name(*key).map([](Opened opened) { return Dataset(std::move(opened)); });
   }

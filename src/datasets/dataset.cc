@@ -23,6 +23,10 @@ constexpr std::size_t kMostLaps = 2;
 // A reader has the name, so the put is over, and a copy that is still provisional was not needed.
 void Dataset::add_waiter(Use& use) {
   use.since = site_.beats();
+  if (use.verify && is_whole()) {
+    use.checked = image_;
+    use.check = image_->ask_for_check();
+  }
   waiters_.push_back(use);
   if (is_provisional()) {
     order_.reset();
@@ -132,6 +136,7 @@ void Dataset::serve_waiters() {
                           fmt::format("cannot make {} copies: too few of the nodes in --peers {}",
                                       key_.copies, are_full ? "have room" : "are in service")});
     }
+    if (use.checked.lock() == image_ && !image_->has_passed(use.check)) return;
     if (use.is_put()) put_ = Put::kNone;
     use.unlink();
     use.image = image_;

@@ -36,6 +36,10 @@ struct Use : ListHook<Use> {
   Beats since = 0;
   std::size_t laps = 0;  // Of FailedSources, that have ended while it waited.
   bool is_loading = false;
+  bool verify = false;
+  // The check that it waits for. An image that is installed during the call needs none.
+  std::weak_ptr<Image> checked;
+  std::uint64_t check = 0;
   std::optional<Beats> stalled_since;  // If its load was given up, until it is next heard from.
   std::shared_ptr<Image> image;        // Once it has been answered.
 

@@ -197,6 +197,7 @@ bool Datasets::on_open(OwnerId worker, const wire::In<wire::OpenDataset>& open) 
   use.tag = open.tag;
   use.key = open.key;
   use.shape = std::move(shape);
+  use.verify = open.verify != 0;
   wait_for_dataset(use);
   return true;
 }

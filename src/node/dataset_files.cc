@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 
 #include <atomic>
+#include <cstring>
+#include <thread>
 
 #include "os/fd.h"
 #include "os/open_files.h"
@@ -17,6 +19,7 @@ using Access = os::Mapping::Access;
 
 // A forgotten descriptor of a small file is not worth keeping all of a dataset's room.
 constexpr std::uint64_t kMostLeftOpen = 64 * kKiB;
+constexpr Duration kRestAfterFailure = std::chrono::milliseconds(50);
 constexpr mode_t kReadable = 0444;
 constexpr mode_t kExecutable = 0555;
 
@@ -44,6 +47,29 @@ bool finish(const fs::path& path, const wire::Manifest::Entry& entry) {
   const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {seconds.count(), nanoseconds}}};
   const mode_t mode = entry.is_directory || entry.is_executable ? kExecutable : kReadable;
   return chmod(path.c_str(), mode) == 0 && utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0;
+}
+
+// A lack of descriptors proves nothing against a copy, which may be the last, so it is waited out.
+bool differs(const fs::path& path, Bytes bytes) {
+  os::Fd file;
+  while (!(file = os::Fd(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC)))) {
+    if (!os::is_out_of_descriptors()) return true;
+    std::this_thread::sleep_for(kRestAfterFailure);
+  }
+  std::array<std::byte, 4 * kPage> piece;
+  while (true) {
+    const ssize_t count = read(file.get(), piece.data(), piece.size());
+    if (count <= 0) return count < 0 || !bytes.empty();
+    if (count > std::ssize(bytes) || std::memcmp(piece.data(), bytes.data(), count) != 0) return true;
+    bytes = bytes.subspan(count);
+  }
+}
+
+bool rewrite(const fs::path& path, const wire::Manifest::Entry& entry, Bytes bytes) {
+  if (chmod(path.c_str(), 0644) != 0) return false;
+  const os::Fd file(open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
+  return file && os::write_all(file.get(), bytes) &&
+         ftruncate(file.get(), static_cast<off_t>(bytes.size())) == 0 && finish(path, entry);
 }
 
 std::uint64_t helpers_to_hash(std::uint64_t size) {
@@ -189,10 +215,29 @@ Result<> DatasetFiles::install_file(const Placed& image, const wire::Manifest::E
 void DatasetFiles::check(Extent room, std::uint64_t checksum, Done<void> done) {
   const auto work = [=, this]() -> Result<> {
     const std::uint64_t size = by_offset_.at(room.offset).shape.image_size();
-    if (is_intact(room.of(store_.bytes()), size, checksum)) return {};
+    if (is_intact(room.of(store_.bytes()), size, checksum)) return mend_files(room);
     return fail(ErrorCode::kObjectCorrupt, "this node's copy has been changed");
   };
   run(work, std::move(done));
+}
+
+// A large file is the image's own pages. A small one is a copy of a part of the pack, which has
+// just been found sound, so it is written anew if it differs.
+Result<> DatasetFiles::mend_files(Extent room) const {
+  const Placed& image = by_offset_.at(room.offset);
+  const Bytes pack = store_.bytes().subspan(room.offset, image.shape.parts.front());
+  const auto manifest = wire::Manifest::decode(pack);
+  if (!manifest) return fail(manifest.error());
+  const wire::Manifest::Plan plan = manifest->plan();
+  const std::vector<std::string> paths = manifest->paths();
+  for (std::size_t i = 0; i < paths.size(); ++i) {
+    const wire::Manifest::Entry& entry = manifest->entries[i];
+    if (entry.size == 0 || plan.places[i].part != 0) continue;
+    const fs::path path = image.tree / paths[i];
+    const Bytes sound = pack.subspan(plan.places[i].offset, entry.size);
+    if (differs(path, sound) && !rewrite(path, entry, sound)) return cannot_make(path);
+  }
+  return {};
 }
 
 void DatasetFiles::remove(Extent room, Done<void> done) {

@@ -50,6 +50,7 @@ class DatasetFiles final : public datasets::FileHost {
   Result<datasets::Contents> install_tree(Extent room);
   Result<> install_file(const Placed& image, const wire::Manifest::Entry& entry,
                         wire::Manifest::Place place, const std::filesystem::path& path) const;
+  Result<> mend_files(Extent room) const;
   Result<> remove_files(Extent room);
 
   const os::StoreFile& store_;

@@ -36,7 +36,7 @@ class HeapBudget {
 
   // For an object that is being fetched, and how much more if its fetch has to search.
   static constexpr std::uint64_t kFetchBytes = 1000;
-  static constexpr std::uint64_t kSearchBytes = 500;
+  static constexpr std::uint64_t kSearchBytes = 700;
 
   // Without a gauge there is no limit.
   HeapBudget(HeapGauge* gauge, const Time& now) : gauge_(gauge), now_(now) {}

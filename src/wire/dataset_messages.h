@@ -192,6 +192,7 @@ struct OpenDataset {
   Tag tag;
   DatasetKey key;
   std::uint64_t unpacked_bytes = 0;
+  std::uint64_t verify = 0;  // Not zero: a copy that is here already is hashed first.
 };
 
 // "Write the image's parts into the files 0, 1, ... of this directory." Items: its path.

@@ -34,15 +34,15 @@ def damage_that_reaches_another_node(record, damaged):
     record.get(3, 4, CRC + 1)
 
 
-@story(Promise.DAMAGE, False, True)
-def damage_that_verify_misses(record, verify):
-    record.flip(READER, 2)
-    record.get(3, 4, CRC + 1, verify=verify)
+@story(Promise.DAMAGE, 3.5, 2)
+def damage_that_a_local_read_misses(record, flipped):
+    record.flip(READER, flipped)
+    record.get(3, 4, CRC + 1)
 
 
 @story(Promise.DAMAGE, True, False)
 def damage_that_comes_out_of_the_spill_file(record, in_memory):
-    record.flip(READER, 2, in_memory=in_memory)
+    record.flip(READER, 3.5, in_memory=in_memory)
     record.get(3, 4, CRC + 1)
 
 

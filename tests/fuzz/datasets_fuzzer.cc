@@ -265,7 +265,8 @@ class Scene : ClusterScene {
 
   void open(Machine& machine, const Key& key, const wire::Shape& shape) {
     machine.opens[machine.next_tag] = {key};
-    machine.say(wire::OpenDataset{machine.next_tag++, key, shape.unpacked_bytes}, shape.parts);
+    const wire::Tag tag = machine.next_tag++;
+    machine.say(wire::OpenDataset{tag, key, shape.unpacked_bytes, tag % 2}, shape.parts);
   }
 
   Key any_put() { return puts_.empty() ? key_of(1, 0) : input_.pick(puts_); }

@@ -20,8 +20,9 @@ class ReadingRules(Verdict):
                 self.still_there(call, thing, out, end)
             else:
                 if out is not None:
+                    # Only a bit that flips after the read has checked it is beyond any store.
                     excused = out != thing.crc and h.damaged(
-                        thing, call.host, call.start if call.verify else 0, call.checked or call.end
+                        thing, call.host, call.start, call.checked or call.end
                     )
                     self.expect(
                         "right_bytes",

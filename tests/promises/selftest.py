@@ -142,14 +142,14 @@ CASES = [
         "right_bytes",
         lambda s, bad: (
             s.event("flip", 15, 15, host=1 if bad else 2, obj="x"),
-            s.call("get", 2, 20, 20.1, 8),
+            s.call("get", 2, 14.9, 15.1, 8),
         ),
     ),
     (
         "right_bytes",
         lambda s, bad: (
             s.event("flip", 15, 15, host=2, obj="x"),
-            s.call("get", 2, 20, 20.1, 8, verify=bad),
+            s.call("get", 2, 20 if bad else 14.9, 20.1, 8),
         ),
     ),
     ("views_hold", lambda s, bad: s.call("hold", 2, 20, 25, 7 + bad, crc=7)),

@@ -161,7 +161,7 @@ class Traffic:
         items = (
             parsed(self.board.pick("large", self.rng, 30)) if how == "large" else self.pick_small()
         )
-        options = {"verify": True} if self.chance(0.25) else {}
+        options = self.checked(0.25)
         if items and how in ("get", "large"):
             if self.chance(0.1):
                 self.me.get(items[:1], timeout=self.rng.choice([0.001, 0.02, 0.5]))
@@ -265,7 +265,7 @@ class Traffic:
             for host in named:
                 self.look(host, items, named=True)
             if self.chance(0.1):
-                self.me.get(items, verify=self.chance(0.5))
+                self.me.get(items, **self.checked(0.5))
         self.pause(0.08)
 
     def tidy(self, everything=False):
@@ -333,6 +333,10 @@ class Traffic:
                 self.me.free_dataset(label, name)  # Most are freed twice, from two nodes.
         self.pause(1.5)
 
+    def checked(self, chance) -> dict:
+        """Every read is checked: some by asking for it, and the rest by default."""
+        return {"verify": True} if self.chance(chance) else {}
+
     def open_datasets(self):
         lasting = self.board.all("lasting_dataset")
         entry = (
@@ -392,7 +396,7 @@ class Traffic:
         with self.board.lock:
             place, self.followed = self.followed, max(self.followed, len(self.board.kinds["large"]))
         if place < self.followed:
-            self.me.get(parsed(self.board.kinds["large"][-1]), "get_many", verify=self.chance(0.2))
+            self.me.get(parsed(self.board.kinds["large"][-1]), "get_many", **self.checked(0.2))
         self.board.all("large")
         self.stopping.wait(0.02)
 

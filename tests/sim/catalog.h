@@ -60,7 +60,7 @@ struct Presence {
   bool is_primary = false;      // Of the current stay.
   bool was_demoted = false;     // That is how it last ceased to be a primary.
   bool was_damaged = false;     // By a flipped bit in this node's memory or file, or a failed read.
-  bool may_look_wrong = false;  // The bit was in memory, where nothing checks it unasked.
+  bool may_look_wrong = false;  // The bit was in memory, where only a read's check finds it.
   std::uint32_t offers = 0;     // Of it to this node. A reset has one made again.
   bool was_read = false;        // A worker here has asked for it.
   bool is_original = false;     // One of the primaries when its copies were confirmed.

@@ -162,7 +162,7 @@ void Client::on_streamed(const wire::In<wire::Streamed>& streamed, Pending pendi
   for (const auto& [index, outcome] : streamed.items) {
     Object* object = std::exchange(pending.streamed.at(index), nullptr);
     if (object == nullptr) return run_.violate("9b once", "{} is sent one twice", short_name(id_));
-    if (!outcome.failure) on_got(*object, outcome.value, false);
+    if (!outcome.failure && !on_got(*object, outcome.value, true)) get({object});
   }
   if (!run_.dice.one_in(4)) release_views(1);
   if (std::ranges::count(pending.streamed, nullptr) == std::ssize(pending.streamed)) return;
@@ -190,6 +190,10 @@ bool Client::on_got(Object& object, std::uint64_t offset, bool verify) {
     wire::append(outbox(), wire::Audit{object.ref.id, block});
     wire::append(outbox(), wire::Release{}, std::span(&offset, 1));
     return false;
+  }
+  if (verify && !object.content.is_at(memory_->subspan(offset))) {
+    run_.violate("1c checked", "{} on n{} is given damaged bytes for {}", short_name(id_), node_,
+                 short_name(object.ref.id));
   }
   views_.push_back({&object, offset});
   return true;

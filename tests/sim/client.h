@@ -41,7 +41,7 @@ class Client final : public Process {
   void save(const std::vector<NewObject>& objects, Saving saving, OnSaved on_saved);
   // Small ones, one at a time, unless it is in such a run already.
   void put_in_a_run(std::vector<std::uint64_t> sizes, OnSaved on_saved);
-  void get(const std::vector<Object*>& objects, bool verify = false);
+  void get(const std::vector<Object*>& objects, bool verify = true);
   void stream(const std::vector<Object*>& objects);
   // Whatever it has a view of, if anything.
   void adopt(const OnSaved& on_saved);

@@ -198,9 +198,9 @@ class _Checker:
     def _check_bytes(self, call: Call, name: str, checksum: int) -> None:
         thing = self._history.objects[name]
         flips = self._history.damage_to(thing, call.end + self._timeout)
-        # The reader's own memory is checked only when it asks, and then only up to that moment.
+        # The reader's own memory is checked by each read, which cannot see a later flip.
         at_home = [flip for flip in flips if flip.host == call.host and flip.in_memory]
-        if not any(not call.verify or flip.end > call.start for flip in at_home):
+        if not any(flip.end > call.start for flip in at_home):
             promise = Promise.DAMAGE if flips and thing.tag else Promise.RIGHT_BYTES
             complaint = f"{name} has CRC {checksum}, and was put with {thing.checksum}"
             self._judge(promise, checksum == thing.checksum, call, complaint)

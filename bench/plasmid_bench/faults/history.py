@@ -33,7 +33,6 @@ class Call:
     start: float
     to: list[int]
     source: str | None  # What an adopt was of.
-    verify: bool
     by_scope: bool
     stepwise: bool  # A stream larger than the store, which meets one fault after another.
     timeout: float = math.inf  # The caller's own.
@@ -239,7 +238,7 @@ class History:
     def _read_call(self, event: dict) -> None:
         worker, number = self.workers[event["worker"]], event["number"]
         to, source = event.get("to", []), event.get("source")
-        flags = (event.get(flag, False) for flag in ("verify", "by_scope", "stepwise"))
+        flags = (event.get(flag, False) for flag in ("by_scope", "stepwise"))
         call = Call(
             worker, number, event["verb"], event["names"], event["start"], to, source, *flags
         )

@@ -207,13 +207,17 @@ class Traffic:
                 self._watched.append((until, items[0]))
         self._rest()
 
+    def _checked(self) -> dict:
+        """Every read is checked: some by asking for it, and the rest by default."""
+        return {"verify": True} if self._random.random() < 0.5 else {}
+
     def _read_results(self) -> None:
         self._rest()
         self._results.extend(self._all("results"))
         if any(self._results):
             items = self._random.choice([batch for batch in self._results if batch])
             some = self._random.sample(items, self._random.choice([1, len(items)]))
-            self._client.get(some, verify=self._random.random() < 0.5)
+            self._client.get(some, **self._checked())
 
     def _watch_copies(self) -> None:
         self._rest()
@@ -228,7 +232,7 @@ class Traffic:
             items = self._random.choice(self._at_home)
             self._client.look(items)
             if self._random.random() < 0.25:
-                self._client.get([self._random.choice(items)], verify=self._random.random() < 0.5)
+                self._client.get([self._random.choice(items)], **self._checked())
 
     def _gather(self) -> None:
         items = self._next("arguments")

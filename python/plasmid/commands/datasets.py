@@ -123,7 +123,7 @@ def _parse_ref(text: str) -> plasmid.Ref:
 
 def _get_object(store: plasmid.Store, ref: plasmid.Ref, path: str) -> None:
     with progress("Fetching", ref.size, lambda: store.arrived_bytes(ref)):
-        view = store.get(ref, verify=store.contains(ref))
+        view = store.get(ref)
     with view, _open_output(path) as file:
         write_all(file, view)
 

@@ -26,7 +26,8 @@ TEST(Manifests, OneComesBackAsItWas) {
   EXPECT_EQ(read->encode(), made.encode());
   EXPECT_THAT(read->paths(),
               testing::ElementsAre("root", "root/notes", "root/notes/small", "root/large"));
-  EXPECT_EQ(read->plan().shape, (Shape{{made.encode().size() + 5, kMiB + 1}, kPage}));
+  // One page for the small file, and two for the kernel's records of the four entries.
+  EXPECT_EQ(read->plan().shape, (Shape{{made.encode().size() + 5, kMiB + 1}, 3 * kPage}));
 }
 
 TEST(Manifests, NoForgedNameLeadsOutOfTheRoot) {

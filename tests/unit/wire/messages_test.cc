@@ -125,7 +125,7 @@ const Table kOfDatasets{
     {225, {8, 0}},    // ListDatasets
     {226, {64, 1}},   // DatasetCopy
     {227, {8, 1}},    // DatasetList
-    {228, {32, 8}},   // OpenDataset
+    {228, {40, 8}},   // OpenDataset
     {229, {8, 1}},    // LoadDataset
     {230, {24, 0}},   // DatasetProgress
     {231, {8, 1}},    // DatasetOpened

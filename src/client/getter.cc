@@ -1,0 +1,148 @@
+#include "client/getter.h"
+
+#include <numeric>
+
+#include "base/layout.h"
+#include "client/client_state.h"
+
+namespace plasmid {
+namespace {
+
+constexpr int kMostTries = 8;
+// About a millisecond of hashing, after which the caller may be interrupted.
+constexpr std::uint64_t kBytesInStep = 8 * kMiB;
+constexpr std::uint64_t kEffortForEach = 256;
+
+// The node watches homes and owners, so one ref stands for a run of refs that have the same.
+std::vector<Ref> one_of_each_run(std::span<const Ref> refs) {
+  std::vector<Ref> kept;
+  for (const Ref& ref : refs) {
+    if (kept.empty() || ref.home != kept.back().home || ref.id.owner != kept.back().id.owner) {
+      kept.push_back(ref);
+    }
+  }
+  return kept;
+}
+
+}  // namespace
+
+Pinned take_pin(const std::shared_ptr<Session>& session, const Ref& ref,
+                const wire::Outcome& outcome) {
+  if (outcome.failure) return fail(describe(outcome.failure, ref.id));
+  const auto stored = session->add_view({outcome.value, Layout(ref.size).stored_size()});
+  if (!stored) return fail_for(ref, stored.error());
+  return std::make_unique<View::State>(session, outcome.value, *stored, ref.size);
+}
+
+Getter::Getter(std::shared_ptr<Session> session, std::span<const Ref> refs, bool verify)
+    : session_(std::move(session)), refs_(refs), verify_(verify), places_(refs.size()) {
+  pinned_.resize(refs.size());
+  std::iota(places_.begin(), places_.end(), 0);
+  if (!refs.empty()) ask();
+}
+
+Getter::Getter(std::shared_ptr<Session> session, const Ref& ref, Pinned pinned)
+    : session_(std::move(session)), refs_(&ref, 1), verify_(true), places_{0}, tries_(1) {
+  pinned_.push_back(std::move(pinned));
+}
+
+void Getter::ask() {
+  if (verify_ && !watch_) watch_.emplace(*session_).send(wire::Verify{}, one_of_each_run(refs_));
+  ++tries_;
+  Call& call = get_.emplace(*session_);
+  const wire::Get get{.verify = watch_ ? watch_->tag() : 0};
+  if (refs_.size() == 1 && refs_.front().home == session_->address()) call.mark_local();
+  if (places_.size() == refs_.size()) return call.send(get, refs_);
+  std::vector<Ref> again;
+  again.reserve(places_.size());
+  for (const std::size_t place : places_) again.push_back(refs_[place]);
+  call.send(get, again);
+}
+
+Result<> Getter::receive(Deadline& deadline) {
+  const auto outcomes = get_->wait_for<wire::Got>(deadline, places_.size());
+  if (!outcomes) return fail(outcomes.error());
+  get_->keep_pins();
+  session_->memory().expect_views(places_.size());
+  for (std::size_t i = 0; i < places_.size(); ++i) {
+    pinned_[places_[i]] = take_pin(session_, refs_[places_[i]], (*outcomes)[i]);
+  }
+  get_.reset();
+  return {};
+}
+
+// Hashes up to a step of one object, and returns the effort. The node is asked to check a damaged
+// block too, and drops the copy if it agrees.
+std::uint64_t Getter::check_some(std::size_t place) {
+  Pinned& pinned = pinned_[place];
+  const Ref& ref = refs_[place];
+  const Layout layout(ref.size);
+  const std::uint64_t in_step = layout.is_small() ? 1 : (kBytesInStep / layout.block_size()) + 1;
+  const std::uint32_t first = checked_blocks_;
+  checked_blocks_ =
+      static_cast<std::uint32_t>(std::min<std::uint64_t>(first + in_step, layout.data_blocks()));
+  if (pinned) {
+    const Bytes stored = (*pinned)->stored;
+    const auto damaged = layout.find_damage(stored, ref.checksum, first, checked_blocks_);
+    if (!layout.is_small()) {
+      // The pages would count as this process's memory, although it may never read them.
+      const std::uint64_t from = layout.extent(first).offset;
+      os::forget_pages(stored.subspan(from, layout.extent(checked_blocks_ - 1).end() - from));
+    }
+    if (damaged) {
+      session_->ask_for_audit({ref.id, *damaged});
+      pinned = fail(describe({ErrorCode::kObjectCorrupt, Cause::kNone, session_->address()}, ref.id));
+      damaged_.push_back(place);
+    }
+  }
+  if (!pinned || checked_blocks_ == layout.data_blocks()) {
+    checked_blocks_ = 0;
+    ++checked_;
+  }
+  return kEffortForEach + std::min(ref.size, kBytesInStep);
+}
+
+// Hashing is not waiting, so a timeout does not end it: a get with a short one could then never
+// succeed. But an event loop gets its thread back, and is told to call again at once.
+Result<> Getter::check(Deadline& deadline) {
+  for (std::uint64_t effort = 0; checked_ < places_.size();) {
+    if (effort >= kBytesInStep) {
+      effort = 0;
+      const std::optional<ErrorCode> ended = deadline.check();
+      if (ended && deadline.ready()) deadline.ready()();
+      if (ended && (deadline.ready() || ended != ErrorCode::kTimeout)) {
+        return fail(gave_up(*ended, session_->node()));
+      }
+    }
+    if (!Layout(refs_[places_[checked_]].size).is_small()) deadline.before_sleeping();
+    effort += check_some(places_[checked_]);
+  }
+  return {};
+}
+
+Result<> Getter::wait(Deadline& deadline) {
+  while (true) {
+    if (auto received = get_ ? receive(deadline) : Result<>(); !received) return received;
+    if (!verify_) return {};
+    // A forked child has no part in its parent's views, so it must not hash one.
+    if (session_->is_inherited()) return session_->check_usable();
+    if (auto checked = check(deadline); !checked) return checked;
+    if (damaged_.empty() || tries_ == kMostTries) return {};
+    places_ = std::exchange(damaged_, {});
+    checked_ = 0;
+    ask();
+  }
+}
+
+std::vector<Pinned> Getter::take(const Result<>& waited) {
+  for (std::size_t i = checked_; !waited && i < places_.size(); ++i) {
+    Pinned& pinned = pinned_[places_[i]];
+    if (get_ || pinned) pinned = fail_for(refs_[places_[i]], waited.error());
+  }
+  for (const std::size_t place : waited ? std::vector<std::size_t>() : damaged_) {
+    pinned_[place] = fail_for(refs_[place], waited.error());
+  }
+  return std::move(pinned_);
+}
+
+}  // namespace plasmid

@@ -1,0 +1,72 @@
+// What all reads share: asking the node for pins, and checking the bytes under them.
+//
+// The worker hashes a copy itself, after it is pinned. So damage is found wherever it came from,
+// and the node's thread does none of the work. A damaged copy is reported to the node, which drops
+// it, and is then asked for again.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "client/session.h"
+
+namespace plasmid {
+
+// Holds one pin.
+struct View::State {
+  State(std::shared_ptr<Session> of, std::uint64_t at, Bytes all, std::uint64_t object_size)
+      : session(std::move(of)), offset(at), stored(all), size(object_size) {}
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+  ~State() { session->end_view(offset); }
+
+  std::shared_ptr<Session> session;
+  std::uint64_t offset;
+  Bytes stored;
+  std::uint64_t size;
+  os::Mapping own_pages;
+  Buffer own_copy;  // Instead, if the process has no mapping to spare.
+  MutableBytes writable;
+};
+
+using Pinned = Result<std::unique_ptr<View::State>>;
+
+Pinned take_pin(const std::shared_ptr<Session>& session, const Ref& ref,
+                const wire::Outcome& outcome);
+
+// One get of any number of objects, which can be waited for in several steps. Its refs must outlive
+// it.
+class Getter {
+ public:
+  // REQUIRES: check_count() allows so many refs.
+  Getter(std::shared_ptr<Session> session, std::span<const Ref> refs, bool verify);
+  // Checks an object that a stream has pinned.
+  Getter(std::shared_ptr<Session> session, const Ref& ref, Pinned pinned);
+
+  // Succeeds once each object is sound or has failed. An error concerns only this wait.
+  Result<> wait(Deadline& deadline);
+  // The results. If the last wait failed, the objects that it left unfinished get its error.
+  std::vector<Pinned> take(const Result<>& waited);
+
+ private:
+  void ask();
+  Result<> receive(Deadline& deadline);
+  Result<> check(Deadline& deadline);
+  std::uint64_t check_some(std::size_t place);
+
+  std::shared_ptr<Session> session_;
+  std::span<const Ref> refs_;
+  bool verify_;
+  std::optional<Call> watch_;  // A wire::Verify, so that asking again starts no new timeout.
+  std::optional<Call> get_;    // While it is unanswered.
+  std::vector<Pinned> pinned_;
+  std::vector<std::size_t> places_;  // In `refs_`, of the objects of this try.
+  std::size_t checked_ = 0;          // Of `places_`, and of the next one's blocks.
+  std::uint32_t checked_blocks_ = 0;
+  std::vector<std::size_t> damaged_;
+  int tries_ = 0;
+};
+
+}  // namespace plasmid
