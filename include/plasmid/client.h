@@ -295,7 +295,8 @@ class Client {
 
   // Brings a dataset to this node. `source` is a name from put_dataset(), or else the path of a
   // file or a directory, which one process in the cluster reads unless some node has it already.
-  [[nodiscard]] Result<Dataset> open_dataset(const std::string& source, const Wait& wait = {}, bool verify = true);
+  [[nodiscard]] Result<Dataset> open_dataset(const std::string& source, const Wait& wait = {},
+                                             bool verify = true);
   // Saves a file or a directory as a dataset that needs no master copy, and gives its name. The
   // name works on any node until it is freed, for as long as one copy exists.
   [[nodiscard]] Result<std::string> put_dataset(const std::string& path,

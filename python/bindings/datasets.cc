@@ -34,10 +34,11 @@ struct PythonDataset {
 // A name in a filesystem need not be valid UTF-8.
 std::string from_bytes(const nb::bytes& text) { return {text.c_str(), text.size()}; }
 
-PythonDataset open(nb::handle store, const std::filesystem::path& source, Timeout timeout, bool verify) {
+PythonDataset open(nb::handle store, const std::filesystem::path& source, Timeout timeout,
+                   bool verify) {
   Client& client = client_of(store);
-  return {unwrap(
-      blocking(timeout, [&](const Wait& wait) { return client.open_dataset(source, wait, verify); }))};
+  return {unwrap(blocking(
+      timeout, [&](const Wait& wait) { return client.open_dataset(source, wait, verify); }))};
 }
 
 std::string put(nb::handle store, const std::filesystem::path& path, std::int64_t copies,

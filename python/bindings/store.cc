@@ -146,13 +146,15 @@ class Store {
     return unwrap_all(views, to_memoryview);
   }
 
-  PendingGet start_get(nb::handle objects, bool verify) { return unwrap(client_->start_get(to_refs(objects), verify)); }
+  PendingGet start_get(nb::handle objects, bool verify) {
+    return unwrap(client_->start_get(to_refs(objects), verify));
+  }
 
   nb::object stream(nb::handle objects, Timeout timeout, bool verify) {
     to_wait(timeout);  // A bad timeout is reported here, not at the first step.
     const std::vector<Ref> refs = to_refs(objects);
-    return to_iterator(unwrap(blocking({}, [&](const Wait&) { return client_->stream(refs, verify); })),
-                       timeout);
+    return to_iterator(
+        unwrap(blocking({}, [&](const Wait&) { return client_->stream(refs, verify); })), timeout);
   }
 
   Ref adopt(nb::handle object, Timeout timeout) {

@@ -266,7 +266,9 @@ class Store:
 
     def _innermost_scope(self) -> Scope | None: ...
     def _start_get(self, refs: Iterable[Ref], verify: bool = True) -> PendingGet: ...
-    def stream(self, refs: Iterable[Ref], timeout: float | None = None, *, verify: bool = True) -> Stream:
+    def stream(
+        self, refs: Iterable[Ref], timeout: float | None = None, *, verify: bool = True
+    ) -> Stream:
         """Yields (ref, view) for each object as it arrives, in bounded memory.
 
         For gathers larger than the store: let go of each view when done with it. A step
@@ -307,7 +309,9 @@ class Store:
     def resume(self, timeout: float | None = None) -> None:
         """Puts a drained node back in service."""
 
-def open_dataset(store: Store, source: str | PathLike, timeout: float | None = None, verify: bool = True) -> Dataset: ...
+def open_dataset(
+    store: Store, source: str | PathLike, timeout: float | None = None, verify: bool = True
+) -> Dataset: ...
 def put_dataset(
     store: Store, path: str | PathLike, copies: int, label: bytes, timeout: float | None = None
 ) -> str: ...

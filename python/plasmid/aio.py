@@ -187,15 +187,24 @@ class AsyncStore:
         return values.loads(await self.get(ref, timeout, verify=verify), writable=writable)
 
     async def get_values(
-        self, refs: Iterable[Ref], timeout: float | None = None, *, writable: bool = False, verify: bool = True
+        self,
+        refs: Iterable[Ref],
+        timeout: float | None = None,
+        *,
+        writable: bool = False,
+        verify: bool = True,
     ) -> list[Any]:
         """Like get_value, but fetches all at once."""
         views = await self.get_many(refs, timeout, verify=verify)
         return [values.loads(view, writable=writable) for view in views]
 
-    def stream(self, refs: Iterable[Ref], timeout: float | None = None, *, verify: bool = True) -> "AsyncStream":
+    def stream(
+        self, refs: Iterable[Ref], timeout: float | None = None, *, verify: bool = True
+    ) -> "AsyncStream":
         """`async for ref, view in store.stream(refs)`: as they arrive, in bounded memory."""
-        return AsyncStream(self.store.stream(refs, timeout=0, verify=verify), self._waiting, timeout)
+        return AsyncStream(
+            self.store.stream(refs, timeout=0, verify=verify), self._waiting, timeout
+        )
 
     async def push(self, refs: Ref | Iterable[Ref], node: str) -> "AsyncPush":
         """Starts to copy one object or many to `node`. The AsyncPush tells when they are there."""

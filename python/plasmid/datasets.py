@@ -17,7 +17,9 @@ from plasmid._native import Dataset, Store
 __all__ = ["free", "is_name", "ls", "open", "put"]
 
 
-def open(store: Store, source: str | os.PathLike, timeout: float | None = None, *, verify: bool = True) -> Dataset:
+def open(
+    store: Store, source: str | os.PathLike, timeout: float | None = None, *, verify: bool = True
+) -> Dataset:
     """Brings a dataset to this node, and keeps it there until the result is closed.
 
     `source` is a name from put(), or else the path of a file or a directory that this process can

@@ -42,7 +42,9 @@ class Store(_native.Store):
         parts = values.to_parts(value)
         return self.put_joined(parts, copies=copies, detached=detached, timeout=timeout)
 
-    def get_value(self, ref: Ref, timeout: float | None = None, *, writable: bool = False, verify: bool = True) -> Any:
+    def get_value(
+        self, ref: Ref, timeout: float | None = None, *, writable: bool = False, verify: bool = True
+    ) -> Any:
         """Returns what put_value was given. NumPy and Arrow data stay in the store, pinned.
 
         They are read-only, unless `writable`: then pages are shared until they are written, and
@@ -53,7 +55,12 @@ class Store(_native.Store):
         return values.loads(self.get(ref, timeout, verify=verify), writable=writable)
 
     def get_values(
-        self, refs: Iterable[Ref], timeout: float | None = None, *, writable: bool = False, verify: bool = True
+        self,
+        refs: Iterable[Ref],
+        timeout: float | None = None,
+        *,
+        writable: bool = False,
+        verify: bool = True,
     ) -> list[Any]:
         """Like get_value, but fetches all at once, and fails as get_many does."""
         views = self.get_many(refs, timeout, verify=verify)

@@ -50,7 +50,8 @@ Result<wire::DatasetKey> parse_name(std::string_view name) {
 // One call's requests for a dataset, and its loads.
 class Opener {
  public:
-  Opener(std::shared_ptr<Session> session, std::string_view source, const Wait& wait, bool verify = true)
+  Opener(std::shared_ptr<Session> session, std::string_view source, const Wait& wait,
+         bool verify = true)
       : session_(std::move(session)), source_(source), deadline_(wait), verify_(verify) {}
 
   Result<Opened> open_name(const wire::DatasetKey& key) { return open(key, nullptr); }

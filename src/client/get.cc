@@ -70,7 +70,8 @@ Result<PendingGet> Client::start_get(std::span<const Ref> refs, bool verify) {
 Result<Ref> Client::adopt(const Ref& ref, const Wait& wait) {
   Session& session = *state_->session;
   Deadline deadline(wait);
-  const Pinned source = std::move(gather(state_->session, std::span(&ref, 1), deadline, true).front());
+  const Pinned source =
+      std::move(gather(state_->session, std::span(&ref, 1), deadline, true).front());
   if (!source) return fail(source.error());
   Ref mine{.size = ref.size, .checksum = ref.checksum, .home = session.address()};
   session.issue(std::span(&mine, 1));

@@ -91,7 +91,8 @@ std::uint64_t Getter::check_some(std::size_t place) {
     }
     if (damaged) {
       session_->ask_for_audit({ref.id, *damaged});
-      pinned = fail(describe({ErrorCode::kObjectCorrupt, Cause::kNone, session_->address()}, ref.id));
+      pinned =
+          fail(describe({ErrorCode::kObjectCorrupt, Cause::kNone, session_->address()}, ref.id));
       damaged_.push_back(place);
     }
   }

@@ -33,7 +33,8 @@ Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLi
            Disk* disk, HeapGauge* gauge)
     : context_(settings),
       heap_(gauge, context_.now),
-      store_(memory.first(memory.size() - settings.spill_buffer_bytes), settings.quota_bytes, &heap_),
+      store_(memory.first(memory.size() - settings.spill_buffer_bytes), settings.quota_bytes,
+             &heap_),
       spill_file_(disk, settings.spill_bytes, std::max(settings.full_timeout, settings.timeout),
                   context_.now),
       spiller_(store_, spill_file_, context_.now),
@@ -42,10 +43,19 @@ Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLi
       transfer_(context_, {memory, store_, spill_file_, restorer_, admission_}, links),
       ticker_(settings.timeout),
       resident_({OwnerId{settings.incarnation}, settings.self}, settings.timeout, worker_links),
-      tools_{context_, heap_,  store_,    spill_file_,
-             spiller_,  restorer_, admission_,
-             transfer_, resident_, resident_.directory(),
-             workers_,  {},        (settings.incarnation >> 1) + 1},
+      tools_{context_,
+             heap_,
+             store_,
+             spill_file_,
+             spiller_,
+             restorer_,
+             admission_,
+             transfer_,
+             resident_,
+             resident_.directory(),
+             workers_,
+             {},
+             (settings.incarnation >> 1) + 1},
       next_owner_(settings.incarnation) {
   add_worker();  // The resident.
 }

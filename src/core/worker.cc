@@ -81,11 +81,13 @@ bool Worker::on_message(const wire::Message& message) {
 
 // Only new work is refused. A free, a seal or a repair gives memory back, or saves what is here.
 bool Worker::take_heap_or_refuse(const wire::Message& request, wire::Tag tag, std::uint64_t bytes) {
-  using Refusable = wire::Kinds<wire::Allocate, wire::Scatter, wire::Verify, wire::Get, wire::Stream, wire::Push>;
+  using Refusable =
+      wire::Kinds<wire::Allocate, wire::Scatter, wire::Verify, wire::Get, wire::Stream, wire::Push>;
   if (!Refusable::include(request) || tools_.heap.take(bytes, HeapBudget::Use::kCalls)) return true;
   ++tools_.context.errors.refusals_for_room;
   const Error error = no_heap(tools_);
-  wire::append(outbox(), wire::Rejected{tag, static_cast<std::uint64_t>(error.code)}, error.message);
+  wire::append(outbox(), wire::Rejected{tag, static_cast<std::uint64_t>(error.code)},
+               error.message);
   return false;
 }
 

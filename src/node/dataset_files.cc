@@ -60,7 +60,8 @@ bool differs(const fs::path& path, Bytes bytes) {
   while (true) {
     const ssize_t count = read(file.get(), piece.data(), piece.size());
     if (count <= 0) return count < 0 || !bytes.empty();
-    if (count > std::ssize(bytes) || std::memcmp(piece.data(), bytes.data(), count) != 0) return true;
+    if (count > std::ssize(bytes) || std::memcmp(piece.data(), bytes.data(), count) != 0)
+      return true;
     bytes = bytes.subspan(count);
   }
 }
@@ -255,7 +256,8 @@ Result<> DatasetFiles::remove_files(Extent room) {
     return os::last_error("map a dataset's room again");
   }
   store_.lent->remove(room);
-  if (os::has_open_files(image.tree, kMostLeftOpen) || os::has_open_files(image.parts, kMostLeftOpen)) {
+  if (os::has_open_files(image.tree, kMostLeftOpen) ||
+      os::has_open_files(image.parts, kMostLeftOpen)) {
     return fail(ErrorCode::kStoreFull, "a dataset's files are still open");
   }
   if (image.shape.unpacked_bytes >= kMiB) os::trim_heap();  // Its room paid for the installing.

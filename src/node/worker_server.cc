@@ -116,7 +116,7 @@ bool WorkerServer::Connection::read() {
       const auto tag = load<wire::Tag>(large->start.body);  // Every request begins with its tag.
       Worker& worker = *server.core_.workers().at(id);
       worker.take_heap_or_refuse(large->start, tag, large->size) ? inbox.hold(*large)
-                                                                   : inbox.skip(*large);
+                                                                 : inbox.skip(*large);
     }
     if (count < std::ssize(room)) break;
   }

@@ -33,7 +33,8 @@ Result<> check_room(std::uint64_t size) {
   if (status.f_blocks != 0 && size > free) {
     return too_large(size, fmt::format("{} has {} free", kDirectory, format_size(free)));
   }
-  if (const auto memory = read_kibibytes("/proc/meminfo", "MemAvailable:"); memory && size > *memory) {
+  if (const auto memory = read_kibibytes("/proc/meminfo", "MemAvailable:");
+      memory && size > *memory) {
     return too_large(size, fmt::format("the machine has {} of memory available for {}",
                                        format_size(*memory), kDirectory));
   }

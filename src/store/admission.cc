@@ -41,8 +41,9 @@ void Admission::submit_for_worker(AllocationRequest& request, std::uint64_t byte
 
 // A pin of any size cuts the store in two, so none slips past a head that needs holes joined.
 void Admission::submit_local_read(AllocationRequest& request, std::uint64_t bytes) {
-  const bool is_joining_holes = std::ranges::any_of(
-      lines_, [](const Line& line) { return line.is_closed() && line.head.shortfall.footprint > 0; });
+  const bool is_joining_holes = std::ranges::any_of(lines_, [](const Line& line) {
+    return line.is_closed() && line.head.shortfall.footprint > 0;
+  });
   if (bytes > 0) {
     return is_joining_holes ? submit(request, Rank::kWorker) : submit_for_worker(request, bytes);
   }

@@ -116,7 +116,8 @@ class Store {
   // Whether there is heap for `count` more copies, and `beside` bytes for what fills them. Evicts
   // cache for its entries if it must.
   bool make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside = 0);
-  // Whether the last reserve() or make_entries() stopped evicting only to keep the node's pause short.
+  // Whether the last reserve() or make_entries() stopped evicting only to keep the node's pause
+  // short.
   bool has_more_to_evict() const { return has_more_to_evict_; }
   // Counts the reservation in staged_bytes() until it is released, or until the copy that is made
   // of it is first unpinned.

@@ -179,9 +179,7 @@ class Inbox {
     return Begun{{prefix.kind, Bytes(buffer_).subspan(sizeof(Prefix))}, prefix.message_size()};
   }
   void hold(const Begun& message) { buffer_.resize(message.size); }
-  void skip(const Begun& message) {
-    to_skip_ = message.size - std::exchange(filled_, 0);
-  }
+  void skip(const Begun& message) { to_skip_ = message.size - std::exchange(filled_, 0); }
 
   // Takes `count` bytes written to room(), and hands over each message that is now whole. False
   // if `handle` refuses one, or one is too large; the Inbox is then of no further use.

@@ -35,7 +35,7 @@ READS = {
 
 
 @pytest.mark.parametrize("kind", READS)
-def test_a_read_replaces_a_damaged_copy_or_says_that_it_was_the_last(cluster, here, there, kind):
+def test_a_read_replaces_a_damaged_copy(cluster, here, there, kind):
     for size in (KIB, 20 * MIB):
         ref = here.put(data := random_bytes(size))
         cache_on(there, ref)
@@ -43,13 +43,20 @@ def test_a_read_replaces_a_damaged_copy_or_says_that_it_was_the_last(cluster, he
         assert there.get(ref, verify=False) != data
         assert READS[kind](there, cluster.nodes[1].socket, ref) == data
 
+
+@pytest.mark.parametrize("kind", READS)
+def test_a_read_refuses_a_damaged_last_copy(start_cluster, kind):
+    cluster = start_cluster(1, timeout=5)
+    here = cluster.connect()
     ref = here.put(data := random_bytes(KIB))
     flip_bit(cluster.nodes[0], data, 500)
     with pytest.raises(plasmid.ObjectCorrupt):
         READS[kind](here, cluster.nodes[0].socket, ref)
 
 
-def test_a_damaged_value_is_not_unpickled(cluster, here):
+def test_a_damaged_value_is_not_unpickled(start_cluster):
+    cluster = start_cluster(1, timeout=5)
+    here = cluster.connect()
     ref = here.put_value(data := random_bytes(KIB))
     flip_bit(cluster.nodes[0], data, 500)
     assert here.get_value(ref, verify=False) != data
@@ -85,7 +92,8 @@ def test_an_open_replaces_a_damaged_copy_of_a_dataset(here, scratch, size):
         assert Path(dataset.path).read_bytes() == data
 
 
-def test_an_open_refuses_the_damaged_last_copy_of_a_dataset(here, scratch):
+def test_an_open_refuses_the_damaged_last_copy_of_a_dataset(start_cluster, scratch):
+    here = start_cluster(1, timeout=5).connect()
     (scratch / "calls").write_bytes(random_bytes(MIB))
     name = plasmid.datasets.put(here, scratch / "calls")
     with plasmid.datasets.open(here, name) as dataset:

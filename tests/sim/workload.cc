@@ -26,7 +26,8 @@ Workload::Workload(World& world, Machines& machines)
   const auto add_reading = [this](std::uint64_t weight, auto act) {
     menu_.add(weight, [this, act] { with_objects(act); });
   };
-  add_reading(16, [this](Client& client, const Objects& all) { client.get(all, !dice_.one_in(4)); });
+  add_reading(16,
+              [this](Client& client, const Objects& all) { client.get(all, !dice_.one_in(4)); });
   add_reading(8, [this](Client& client, const Objects& all) {
     const NodeId to = any_node();
     on_involved(to);

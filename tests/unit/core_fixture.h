@@ -157,7 +157,9 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
               .orphan_time = kOrphanTime},
              memory_,
              *this,
-             *this, nullptr, &gauge_};
+             *this,
+             nullptr,
+             &gauge_};
   Transfer& transfer_ = core_.transfer();
   Store& store_ = core_.store();
   OwnerId worker_ = core_.add_worker();
