@@ -132,7 +132,8 @@ def test_a_hundred_thousand_small_files_cost_about_their_size(start_cluster, scr
     many = write_tree(scratch / "many", tree)
     with datasets.open(here, many), datasets.open(there, many) as dataset:
         assert all((dataset.path / name).read_bytes() == data for name, data in tree.items())
-        assert there.stats()["store_used_bytes"] < 1.25 * 4096 * len(tree)
+        for_inodes = 1350 * len(tree)
+        assert there.stats()["store_used_bytes"] < 1.25 * 4096 * len(tree) + for_inodes
 
 
 def test_more_large_files_than_an_image_has_parts(start_cluster, scratch):

@@ -30,7 +30,7 @@ def an_adoption_that_fails_for_damage_to_another_copy(record, damaged):
 
 @story(Promise.DAMAGE, READER, HOME)
 def damage_that_reaches_another_node(record, damaged):
-    record.flip(damaged, 2)
+    record.flip(damaged, 3.5)
     record.get(3, 4, CRC + 1)
 
 

@@ -67,6 +67,7 @@ TEST_F(LargeSearches, ARefusedDialOfAHolderThatHasClaimedNothingMakesNoWork) {
 TEST_F(LargeSearches, StartOverSeveralRoundsOfTheLoop) {
   constexpr std::size_t kObjects = 40'000;
   get_from_node_2(kObjects);
+  while (transfer_.counts().fetches < kObjects) core_.flush();  // A gather begins in slices.
   reset(2);
   std::size_t asked = 0;
   const auto answer = [&] {
