@@ -161,14 +161,17 @@ void Gather::open_slices() {
 std::size_t Gather::size_of_next_slice() {
   const Settings& settings = context_.settings;
   WorkerTools& tools = worker_.tools();
-  const std::size_t most_open = settings.most_open_reads / (waits_for_room_ ? 2 : 1);
+  // Fetches can wait, so they get only a small share: calls that find no heap have to be refused.
+  constexpr std::uint64_t kBytesForRead = HeapBudget::kFetchBytes + HeapBudget::kSearchBytes;
+  const std::uint64_t most_open =
+      std::min<std::uint64_t>(settings.most_open_reads, tools.heap.limit() / 8 / kBytesForRead) /
+      (waits_for_room_ ? 2 : 1);
   std::size_t count = std::min(settings.reads_in_slice - (opened_ % settings.reads_in_slice),
                                targets_.size() - opened_);
   for (;; count = std::max(count / 4, kLeastSlice)) {
     if (slices_.empty() && count <= kLeastSlice) return count;
     if (tools.pace.open_reads + count <= most_open &&
-        tools.heap.take(count * (HeapBudget::kFetchBytes + HeapBudget::kSearchBytes),
-                        HeapBudget::Use::kReading)) {
+        tools.heap.take(count * kBytesForRead, HeapBudget::Use::kReading)) {
       return count;
     }
     if (!slices_.empty()) return 0;

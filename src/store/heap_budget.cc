@@ -1,6 +1,7 @@
 #include "store/heap_budget.h"
 
 #include <array>
+#include <limits>
 
 namespace plasmid {
 namespace {
@@ -19,6 +20,11 @@ bool HeapBudget::fits(std::uint64_t bytes, Use use) const {
   const std::uint64_t left_to_others =
       (reading_.used + reading_.spare) / 8 * kEighthsLeftBy[static_cast<std::size_t>(use)];
   return taken_ + promised_ + bytes + left_to_others <= reading_.spare;
+}
+
+std::uint64_t HeapBudget::limit() const {
+  if (read_at_ == Time::min()) return std::numeric_limits<std::uint64_t>::max();
+  return reading_.used + reading_.spare;
 }
 
 void HeapBudget::read() {

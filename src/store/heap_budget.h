@@ -48,6 +48,8 @@ class HeapBudget {
   std::uint64_t& promised() { return promised_; }
 
   bool has_refused_since(Time then) const { return refused_at_ >= then; }
+  // All that the heap could come to, at the last reading.
+  std::uint64_t limit() const;
   std::uint64_t used() const { return reading_.used; }
 
  private:
