@@ -158,6 +158,18 @@ def test_kill_9_of_the_group_ends_processes_in_other_groups(start):
     wait_until(lambda: not is_running(tool), "the tool has gone")
 
 
+def test_a_command_in_a_group_of_its_own_stops_and_continues_with_the_runner(start):
+    def is_stopped(pid: int) -> bool:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] == "T"
+
+    runner = start("run", "timeout", "300", "sh", "-c", "echo $$; exec sleep 300")
+    tool = int(runner.stdout.readline())
+    os.killpg(runner.pid, signal.SIGTSTP)
+    wait_until(lambda: is_stopped(tool) and is_stopped(runner.pid), "both have stopped")
+    os.killpg(runner.pid, signal.SIGCONT)
+    wait_until(lambda: not is_stopped(tool), "the tool goes on")
+
+
 def test_ctrl_c_reaches_a_command_in_a_group_of_its_own(cluster):
     script = """if True:
         import os, signal

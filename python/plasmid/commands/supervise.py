@@ -166,10 +166,23 @@ def _relay_signals(guard: int, command: int, pidfd: int, waits_for_all: bool) ->
             status = _wait_for(guard)
             return -info.si_signo if status in (0, -signal.SIGKILL) else status
         if info.si_signo == signal.SIGTSTP:
-            signal.raise_signal(signal.SIGTSTP)
-            signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTSTP])
-            signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTSTP])
+            _stop_until_continued(None if has_ended.poll(0) else command)
     return _wait_for(guard)
+
+
+def _stop_until_continued(command: int | None) -> None:
+    """A group of the command's own has no parent in its session, and so ignores SIGTSTP."""
+
+    def signal_its_group(number: int) -> None:
+        if command is not None:
+            with contextlib.suppress(ProcessLookupError, PermissionError):
+                os.killpg(command, number)
+
+    signal_its_group(signal.SIGSTOP)
+    signal.raise_signal(signal.SIGTSTP)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTSTP])
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTSTP])
+    signal_its_group(signal.SIGCONT)
 
 
 def _pass_on(info: signal.struct_siginfo, command: int, pidfd: int) -> None:
@@ -177,7 +190,7 @@ def _pass_on(info: signal.struct_siginfo, command: int, pidfd: int) -> None:
     is_from_terminal = info.si_code > 0
     is_leaders_hang_up = info.si_signo == signal.SIGHUP and os.getsid(0) == os.getpid()
     group = os.getpgid(command)
-    if group == command and (is_from_terminal or info.si_signo == signal.SIGCONT):
+    if group == command and is_from_terminal:
         os.killpg(group, info.si_signo)
     elif not is_from_terminal or is_leaders_hang_up or group != os.getpgrp():
         signal.pidfd_send_signal(pidfd, info.si_signo)
