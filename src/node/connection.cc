@@ -7,13 +7,23 @@
 namespace plasmid {
 
 Connection Connection::dial(const wire::Keyring& keyring, const Address& self, const Address& peer,
-                            wire::Purpose purpose) {
-  return Connection(
-      wire::Handshake::dial(keyring, self, peer, os::unpredictable<wire::Nonce>(), purpose));
+                            wire::Purpose purpose, Time began) {
+  return {wire::Handshake::dial(keyring, self, peer, os::unpredictable<wire::Nonce>(), purpose),
+          began};
 }
 
-Connection Connection::accept(const wire::Keyring& keyring, const Address& self) {
-  return Connection(wire::Handshake::accept(keyring, self, os::unpredictable<wire::Nonce>()));
+Connection Connection::accept(const wire::Keyring& keyring, const Address& self,
+                              Time listening_since) {
+  const Duration listened = os::now() - listening_since;
+  return {wire::Handshake::accept(keyring, self, os::unpredictable<wire::Nonce>(), listened), {}};
+}
+
+// While a node is down, any user of its machine can listen on its port, take a dial, and pass the
+// handshake on once the node is back. Such a connection is older than the node's listener. No two
+// clocks are compared, only two lengths of time, with a margin for the clocks' rates.
+bool Connection::is_older_than_listener() const {
+  const Duration age = os::now() - began_;
+  return age + (age / 256) > handshake_.listened();
 }
 
 Cause Connection::shake_hands(int socket, bool readable) {
@@ -22,6 +32,7 @@ Cause Connection::shake_hands(int socket, bool readable) {
     if (failure == Cause::kNone) failure = write_step(socket);
     if (failure == Cause::kNone) failure = handshake_.failure();
     if (failure != Cause::kNone || !handshake_.succeeded()) return failure;
+    if (handshake_.is_dialer() && is_older_than_listener()) return Cause::kReset;
   }
   if (handshake_.encrypts()) return shake_hands_in_tls(socket);
   is_open_ = true;

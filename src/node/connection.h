@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "node/tls.h"
+#include "os/process.h"
 #include "os/tcp.h"
 #include "wire/handshake.h"
 
@@ -16,12 +17,14 @@ namespace plasmid {
 
 class Connection {
  public:
-  // `keyring` must last until the handshake has ended.
+  // `keyring` must last until the handshake has ended. `began` is from before the connect().
   static Connection dial(const wire::Keyring& keyring, const Address& self, const Address& peer,
-                         wire::Purpose purpose = wire::Purpose::kUsual);
-  static Connection accept(const wire::Keyring& keyring, const Address& self);
+                         wire::Purpose purpose = wire::Purpose::kUsual, Time began = os::now());
+  static Connection accept(const wire::Keyring& keyring, const Address& self,
+                           Time listening_since = {});
 
-  // Goes as far as the socket allows. Returns why the handshake has failed, or kNone.
+  // Goes as far as the socket allows. Returns why the handshake has failed, or kNone. After kReset,
+  // nothing is known to be wrong with the peer, and it is to be dialed again.
   Cause shake_hands(int socket, bool readable);
   bool has_spoken() const { return has_spoken_; }
   bool awaits_writable() const { return !is_open_ && !handshake_.outbox().empty(); }
@@ -47,14 +50,16 @@ class Connection {
   bool hides_input() { return tls_ && tls_->hides_input(); }
 
  private:
-  explicit Connection(wire::Handshake begun) : handshake_(std::move(begun)) {}
+  Connection(wire::Handshake begun, Time began) : handshake_(std::move(begun)), began_(began) {}
 
+  bool is_older_than_listener() const;
   Cause read_step(int socket);
   Cause write_step(int socket);
   Cause last_failure() const;
   Cause shake_hands_in_tls(int socket);
 
   wire::Handshake handshake_;
+  Time began_;  // Of a dial.
   std::unique_ptr<Tls> tls_;
   bool has_spoken_ = false;
   bool is_open_ = false;

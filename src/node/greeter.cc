@@ -11,6 +11,8 @@ namespace {
 
 // Enough for every node of a large cluster to call at once.
 constexpr std::size_t kMostStrangers = 4096;
+// A node sends its Hello as soon as it has connected, however long the path.
+constexpr Duration kFairTimeForHello = std::chrono::milliseconds(100);
 
 // What is not a node at all, such as a scan of ports, is not worth a line.
 void log_refusal(const wire::Handshake& handshake, int socket) {
@@ -42,18 +44,18 @@ void Greeter::Hedge::on_ready(bool readable, bool writable) {
   greeting.on_ready(readable, writable);
 }
 
-void Greeter::dial(const Endpoint& peer, os::Fd connecting) {
+void Greeter::dial(const Endpoint& peer, os::Fd connecting, Time began) {
   Greeting& greeting =
       find_or_make(dials_, peer, *this, std::move(connecting),
-                   Connection::dial(keyring_, settings_.self, peer.first, peer.second));
+                   Connection::dial(keyring_, settings_.self, peer.first, peer.second, began));
   greeting.dialed = peer;
   advance(greeting, false);
 }
 
 void Greeter::accept(os::Fd socket) {
   if (strangers_.size() == kMostStrangers) strangers_.pop_front();
-  Greeting& greeting = strangers_.emplace_back(*this, std::move(socket),
-                                               Connection::accept(keyring_, settings_.self));
+  Greeting& greeting = strangers_.emplace_back(
+      *this, std::move(socket), Connection::accept(keyring_, settings_.self, listening_since_));
   greeting.place = std::prev(strangers_.end());
   advance(greeting, true);  // On a busy node the Hello is here already.
 }
@@ -104,21 +106,35 @@ void Greeter::end(Greeting& greeting, Cause failure) {
   if (dialed) host_.on_dial_failed(greeted.peer, failure);
 }
 
-bool Greeter::shed_stranger() {
-  if (strangers_.empty() || strangers_.front().age < kBriefly) return false;
-  strangers_.pop_front();
+bool Greeter::shed_stranger(Time now) {
+  const auto shed = std::ranges::find_if(strangers_, [&](const Greeting& stranger) {
+    return stranger.age >= kBriefly ||
+           (!stranger.connection.has_spoken() && stranger.began + kFairTimeForHello <= now);
+  });
+  if (shed == strangers_.end()) return false;
+  strangers_.erase(shed);
+  return true;
+}
+
+bool Greeter::shed_dial() {
+  const auto age = [](const auto& dial) { return dial.second->age; };
+  const auto oldest = std::ranges::max_element(dials_, {}, age);
+  if (oldest == dials_.end() || age(*oldest) < kBriefly) return false;
+  end(*oldest->second, Cause::kReset);
   return true;
 }
 
 // A connection that has not opened gets a fresh hedge at each tick: TCP's own retries are too far
 // apart to notice a healed network in time. The first try stays, in case the way is merely long.
-void Greeter::tick() {
+void Greeter::tick(const std::function<bool()>& may_hedge) {
   for (Greeting& stranger : strangers_) ++stranger.age;
   while (!strangers_.empty() && strangers_.front().age > kTicksPerTimeout) strangers_.pop_front();
   std::vector<Greeting*> late;
   for (auto& [peer, dial] : dials_) {
     if (++dial->age >= kConnectWithin) late.push_back(dial.get());
     if (dial->age == 1 || dial->connection.has_spoken()) continue;
+    dial->hedge.socket = {};
+    if (!may_hedge()) continue;
     dial->hedge.socket = {
         poller_, os::dial_tcp(peer.first, unacknowledged_limit(settings_.timeout)), dial->hedge};
     if (dial->hedge.socket) dial->hedge.socket.watch(true, true);

@@ -2,6 +2,7 @@
 // stranger: it gets a fixed amount of memory and time, and touches nothing else in the node.
 #pragma once
 
+#include <functional>
 #include <list>
 #include <optional>
 
@@ -35,16 +36,21 @@ class Greeter {
   // `keyring` may change between events.
   Greeter(const Settings& settings, const wire::Keyring& keyring, os::Poller& poller, Host& host);
 
-  // REQUIRES: this peer is not being dialed.
-  void dial(const Endpoint& peer, os::Fd connecting);
+  // `began` is from before the connect(). REQUIRES: this peer is not being dialed.
+  void dial(const Endpoint& peer, os::Fd connecting, Time began = os::now());
   void hang_up(const Endpoint& peer) { dials_.erase(peer); }
   bool is_dialing(const Endpoint& peer) const { return dials_.contains(peer); }
 
   void accept(os::Fd socket);
   // Closes the stranger that has had the most time, if it has had a fair amount.
-  bool shed_stranger();
+  bool shed_stranger(Time now);
+  // Ends a dial that has stalled for a while, with kReset.
+  bool shed_dial();
+  std::size_t strangers() const { return strangers_.size(); }
+  std::size_t sockets() const { return dials_.size() + strangers_.size(); }
 
-  void tick();
+  // `may_hedge` says whether there is a descriptor to spare for a second try at a dial.
+  void tick(const std::function<bool()>& may_hedge);
   bool idle() const { return dials_.empty() && strangers_.empty(); }
 
  private:
@@ -70,6 +76,7 @@ class Greeter {
     Connection connection;
     Hedge hedge{*this};
     Ticks age = 0;
+    const Time began = os::now();
     std::optional<Endpoint> dialed;
     std::list<Greeting>::iterator place;  // Among the strangers, if it is one.
   };
@@ -83,6 +90,7 @@ class Greeter {
   std::optional<os::SocketTable> sockets_;  // Only without a secret.
   os::Poller& poller_;
   Host& host_;
+  const Time listening_since_ = os::now();
   StableMap<Endpoint, Greeting> dials_;
   std::list<Greeting> strangers_;  // Oldest first.
 };

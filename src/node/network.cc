@@ -10,6 +10,8 @@ namespace {
 // In one round of the loop. A node that is short of CPU would seem dead while it dialed a whole
 // cluster. In an all-to-all exchange, most peers will also have dialed this node by the next round.
 constexpr std::size_t kMostDialsAtOnce = 32;
+// A link that has just spoken is probably about to be answered.
+constexpr Duration kQuiet = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -25,7 +27,7 @@ Network::Network(const Settings& settings, wire::Keyring keyring, os::Poller& po
       greeter_(settings, keyring_, poller, *this),
       listener_(
           poller, std::move(listening), [this](os::Fd fd) { greeter_.accept(std::move(fd)); },
-          [this] { return make_room(); }),
+          [this] { return find_descriptor(); }),
       ticker_(settings.timeout),
       rests_(std::min<Duration>(settings.timeout, std::chrono::seconds(10))),
       sweeps_(settings.timeout, kTicksPerTimeout / 2) {}
@@ -56,6 +58,7 @@ void Network::send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) {
 void Network::disconnect(PeerId peer) {
   greeter_.hang_up(endpoint_of(peer));
   links_.erase(peer);
+  connected_.erase(peer);
   probe_links_.erase(peer);
 }
 
@@ -85,6 +88,7 @@ void Network::on_greeted(Greeter::Greeted greeted) {
     reset(peer, Cause::kReset);
   }
   greeter_.hang_up(greeted.peer);
+  connected_.insert(peer);
   if (is_probe_link(peer)) probe_links_.insert(peer);
   link_to_flush(peer).attach(std::move(greeted.socket), std::move(greeted.connection));
 }
@@ -100,6 +104,8 @@ void Network::on_broken(Link& link) {
 
 void Network::on_dial_failed(const Greeter::Endpoint& peer, Cause cause) {
   const PeerId id = link_to(peer);
+  // The handshake is only to be repeated. Nothing was sent, so the Core need not hear of it.
+  if (cause == Cause::kReset) return static_cast<void>(link_to_flush(id));
   if (!is_probe_link(id)) log_failure(id, cause);
   if (cause != Cause::kSilent) resting_.insert(id);
   reset(id, cause);
@@ -115,21 +121,49 @@ void Network::log_failure(PeerId id, Cause cause) {
 }
 
 bool Network::needs_dial(PeerId peer) {
-  return !resting_.contains(peer) && !greeter_.is_dialing(endpoint_of(peer));
+  const Link* link = find_stable(links_, peer);
+  return link != nullptr && !link->is_attached() && !resting_.contains(peer) &&
+         !greeter_.is_dialing(endpoint_of(peer));
+}
+
+void Network::dial_some(Time now) {
+  const bool is_short = std::exchange(retry_dials_at_, kNever) != kNever;
+  while (!to_dial_.empty() && dials_in_round_ < kMostDialsAtOnce) {
+    const PeerId peer = to_dial_.front();
+    const bool is_needed = needs_dial(peer);
+    if (is_needed && !find_descriptor()) {
+      retry_dials_at_ = now + Listener::kRest;
+      return;
+    }
+    if (is_needed && is_short && std::exchange(is_callers_turn_, false) && listener_.accept_one())
+      continue;
+    to_dial_.pop_front();
+    in_line_since_.erase(peer);
+    if (is_needed) dial(peer);
+  }
 }
 
 void Network::dial(PeerId peer) {
-  const Address& address = peers().address(peer);
-  const auto open = [&] { return os::dial_tcp(address, unacknowledged_limit(settings_.timeout)); };
+  ++dials_in_round_;
+  is_callers_turn_ = true;
   core_.on_dial(peer);
-  os::Fd socket = open();
-  Cause failure = errno == ECONNREFUSED ? Cause::kRefused : Cause::kUnreachable;
-  if (!socket && os::is_out_of_descriptors()) {
-    failure = Cause::kNoDescriptors;
-    if (make_room()) socket = open();
+  const Time began = os::now();
+  os::Fd socket = os::dial_tcp(peers().address(peer), unacknowledged_limit(settings_.timeout));
+  if (socket) return greeter_.dial(endpoint_of(peer), std::move(socket), began);
+  const Cause failure = errno == ECONNREFUSED ? Cause::kRefused : Cause::kUnreachable;
+  on_dial_failed(endpoint_of(peer), os::is_out_of_descriptors() ? Cause::kNoDescriptors : failure);
+}
+
+// So that an error, if it comes to one, blames this node. The dials keep their places.
+void Network::report_starved_dials(Time now) {
+  if (retry_dials_at_ == kNever) return;
+  for (const PeerId peer : to_dial_) {
+    const bool is_starved =
+        in_line_since_.at(peer) + ticks_length(settings_.timeout, kAskAfter) <= now;
+    if (!is_starved || is_probe_link(peer) || !needs_dial(peer)) continue;
+    log_failure(peer, Cause::kNoDescriptors);
+    reset(peer, Cause::kNoDescriptors);
   }
-  if (!socket) return on_dial_failed(endpoint_of(peer), failure);
-  greeter_.dial(endpoint_of(peer), std::move(socket));
 }
 
 void Network::set_keys(std::vector<wire::Key> keys) {
@@ -145,15 +179,40 @@ bool Network::is_idle(const Link& link) {
   return link.is_attached() && !link.is_linked() && !core_.transfer().is_in_use(link.peer());
 }
 
-bool Network::make_room() {
-  if (greeter_.shed_stranger()) return true;
-  const Link* oldest = nullptr;
-  for (const auto& [peer, link] : links_) {
-    if (is_idle(*link) && (oldest == nullptr || link->used_at() < oldest->used_at()))
-      oldest = link.get();
+bool Network::has_descriptor() const {
+  return os::has_descriptor_to_spare(connected_.size() + greeter_.sockets());
+}
+
+bool Network::find_descriptor() {
+  while (!has_descriptor()) {
+    if (!make_room(os::now())) return false;
   }
-  if (oldest != nullptr) reset(oldest->peer(), Cause::kReset);
-  return oldest != nullptr;
+  return true;
+}
+
+// A stranger goes first, then the link that has been idle longest, then a dial that has stalled,
+// and then a busy link that has had its turn of a tick. A crowd of strangers does not cost a busy
+// link its place.
+bool Network::make_room(Time now) {
+  if (greeter_.shed_stranger(now)) return true;
+  const bool may_preempt = greeter_.strangers() <= connected_.size() / 2;
+  std::optional<std::tuple<bool, Time, PeerId>> least_needed;
+  const auto consider = [&](bool is_busy, Time since, PeerId peer) {
+    const std::tuple need(is_busy, since, peer);
+    if (!least_needed || need < *least_needed) least_needed = need;
+  };
+  for (const PeerId peer : connected_) {
+    const Link& link = *links_.at(peer);
+    if (is_idle(link) && link.used_at() + kQuiet <= now) {
+      consider(false, link.used_at(), peer);
+    } else if (may_preempt && link.attached_at() + tick_length(settings_.timeout) <= now) {
+      consider(true, link.attached_at(), peer);
+    }
+  }
+  const bool has_idle = least_needed && !std::get<bool>(*least_needed);
+  if (!has_idle && may_preempt && greeter_.shed_dial()) return true;
+  if (least_needed) reset(std::get<PeerId>(*least_needed), Cause::kReset);
+  return least_needed.has_value();
 }
 
 // One pause of one node would otherwise double its connections for good.
@@ -173,34 +232,31 @@ void Network::end_rests() {
 Time Network::deadline() const {
   return has_more_to_dial() ? Time()
                             : std::min({ticker_.deadline(), rests_.deadline(), sweeps_.deadline(),
-                                        listener_.deadline()});
+                                        retry_dials_at_, listener_.deadline()});
 }
 
 void Network::begin_round(Time now) {
   dials_in_round_ = 0;
   listener_.on_time(now);
-  if (ticker_.take_tick(now)) greeter_.tick();
+  if (ticker_.take_tick(now)) {
+    greeter_.tick([this] { return has_descriptor(); });
+    report_starved_dials(now);
+  }
   if (rests_.take_tick(now)) end_rests();
   if (sweeps_.take_tick(now)) close_idle_probe_links(now);
 }
 
 bool Network::flush(Time now) {
-  List<Link> put_off;
   while (!to_flush_.empty()) {
     Link& link = take_front(to_flush_);
-    const PeerId peer = link.peer();
-    const bool is_to_dial = !link.is_attached() && needs_dial(peer);
-    const bool must_wait = is_to_dial && ++dials_in_round_ > kMostDialsAtOnce;
-    if (must_wait) {
-      put_off.push_back(link);
-    } else if (is_to_dial) {
-      dial(peer);
-    } else if (link.is_attached()) {
+    if (link.is_attached()) {
       link.write();
+    } else if (needs_dial(link.peer()) && in_line_since_.try_emplace(link.peer(), now).second) {
+      to_dial_.push_back(link.peer());
     }
   }
-  to_flush_.swap(put_off);
-  ticker_.run_if(!greeter_.idle(), now);
+  dial_some(now);
+  ticker_.run_if(!greeter_.idle() || !to_dial_.empty(), now);
   rests_.run_if(!resting_.empty(), now);
   sweeps_.run_if(!probe_links_.empty(), now);
   return std::exchange(any_reset_, false);

@@ -1,6 +1,11 @@
 // The real Links: one TCP connection for each pair of nodes, made by whichever first has something
 // to say, and used in both directions. A probe link is a second such connection.
+//
+// With fewer descriptors than peers, the peers take turns: dials wait in line, alternately with
+// callers, and each gets the descriptor of the link that needs it least.
 #pragma once
+
+#include <deque>
 
 #include "node/greeter.h"
 #include "node/link.h"
@@ -25,14 +30,17 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   void begin_round(Time now);
   // Dials and writes. True if a link failed, which gives the Core more to do.
   bool flush(Time now);
-  bool has_more_to_dial() const { return !to_flush_.empty(); }
+  bool has_more_to_dial() const {
+    return !to_flush_.empty() || (!to_dial_.empty() && retry_dials_at_ == kNever);
+  }
   Time deadline() const;
 
   // Closes the connections that were made with any other key.
   void set_keys(std::vector<wire::Key> keys);
 
-  // Closes a connection that is not in use, to get its descriptor. False if there is none.
-  bool make_room();
+  // Closes connections until another would leave the reserve of descriptors alone. False if none
+  // can be closed yet.
+  bool find_descriptor();
 
  private:
   void on_greeted(Greeter::Greeted greeted) override;
@@ -46,10 +54,14 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   Link& link_to_flush(PeerId peer);
   void log_failure(PeerId id, Cause cause);
   bool needs_dial(PeerId peer);
+  void dial_some(Time now);
   void dial(PeerId peer);
+  void report_starved_dials(Time now);
   void reset(PeerId peer, Cause cause);
   void end_rests();
   bool is_idle(const Link& link);
+  bool has_descriptor() const;
+  bool make_room(Time now);
   void close_idle_probe_links(Time now);
 
   const Settings& settings_;
@@ -67,6 +79,11 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   Ticker sweeps_;  // Of `probe_links_`.
   StableMap<PeerId, Link> links_;
   List<Link> to_flush_;
+  std::deque<PeerId> to_dial_;
+  Map<PeerId, Time> in_line_since_;  // Of each in `to_dial_`.
+  Time retry_dials_at_ = kNever;     // Set while they wait for a descriptor.
+  bool is_callers_turn_ = false;
+  Set<PeerId> connected_;
   Set<PeerId> probe_links_;    // Those that are connected.
   Set<PeerId> resting_;        // The next dial to these waits for a tick.
   Map<PeerId, Cause> warned_;  // The last cause that was logged since each was connected.

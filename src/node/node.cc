@@ -50,7 +50,7 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
                  std::bind_front(&status::Service::on_visitor, &status_)),
         workers_({names_of(self_, resources.peers), os::find_group(options.group)}, poller_,
                  std::move(for_workers), resources.store, core_, status_,
-                 [this] { return network_.make_room(); }),
+                 [this] { network_.find_descriptor(); }),
         disk_(resources.spill_file
                   ? std::make_unique<DiskThread>(poller_, std::move(resources.spill_file),
                                                  resources.store.bytes(), core_)

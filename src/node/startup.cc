@@ -191,6 +191,14 @@ Result<> take_store(const NodeOptions& options, Resources& resources) {
   return {};
 }
 
+// The loop, its signals and a first worker must get theirs.
+Result<> check_descriptors(const NodeOptions& /*options*/, Resources& resources) {
+  std::array<os::Fd, 16> needed;
+  for (os::Fd& each : needed) each = os::Fd(dup(resources.listening.get()));
+  if (needed.back()) return {};
+  return fail(ErrorCode::kSystem, std::string(explain(Cause::kNoDescriptors)));
+}
+
 // Last, so that until the node can answer, peers are refused rather than kept waiting.
 Result<> start_listening(const NodeOptions& options, Resources& resources) {
   if (listen(resources.listening.get(), SOMAXCONN) != 0)
@@ -207,9 +215,9 @@ Result<Resources> acquire_resources(const NodeOptions& options) {
   os::sweep_datasets();  // First, since a killed node's files may take the room that this one
                          // needs.
   Resources resources;
-  for (const auto step :
-       {take_limits, take_secrets, take_peers, take_port, take_http_port, check_socket,
-        take_exit_with, take_spill_file, check_memory_limit, take_store, start_listening}) {
+  for (const auto step : {take_limits, take_secrets, take_peers, take_port, take_http_port,
+                          check_socket, take_exit_with, take_spill_file, check_descriptors,
+                          check_memory_limit, take_store, start_listening}) {
     if (auto taken = step(options, resources); !taken) return fail(taken.error());
   }
   return resources;

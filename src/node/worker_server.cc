@@ -17,7 +17,7 @@ constexpr Duration kSlowestLook = std::chrono::milliseconds(250);
 
 WorkerServer::WorkerServer(Options options, os::Poller& poller, os::Fd listening,
                            const os::StoreFile& store, Core& core, status::Service& status,
-                           std::function<bool()> make_room)
+                           std::function<void()> make_room)
     : options_(std::move(options)),
       poller_(poller),
       store_(store),
@@ -25,7 +25,11 @@ WorkerServer::WorkerServer(Options options, os::Poller& poller, os::Fd listening
       status_(status),
       make_room_(std::move(make_room)),
       listener_(
-          poller, std::move(listening), [this](os::Fd fd) { accept(std::move(fd)); }, make_room_) {}
+          poller, std::move(listening), [this](os::Fd fd) { accept(std::move(fd)); },
+          [this] {
+            make_room_();
+            return true;
+          }) {}
 
 Buffer& WorkerServer::outbox(OwnerId worker) {
   Connection& connection = *connections_.at(worker);
@@ -41,11 +45,6 @@ void WorkerServer::set_names(std::string names) {
   }
 }
 
-os::Fd WorkerServer::open_making_room(const std::function<os::Fd()>& open) {
-  os::Fd fd = open();
-  return !fd && os::is_out_of_descriptors() && make_room_() ? open() : std::move(fd);
-}
-
 // The socket file's mode keeps other users out, and this check does too if that mode is loosened.
 void WorkerServer::accept(os::Fd socket) {
   const ucred worker = os::credentials_of(socket.get());
@@ -54,7 +53,8 @@ void WorkerServer::accept(os::Fd socket) {
     return log::warn("worker_refused", "it is another user's; --group admits other users",
                      {{"uid", std::to_string(worker.uid)}});
   }
-  os::Fd file = open_making_room([&] { return store_.open_for_worker(accepted_); });
+  make_room_();
+  os::Fd file = store_.open_for_worker(accepted_);
   if (!file) return log::warn("worker_refused", explain(Cause::kNoDescriptors));
 
   const OwnerId id = core_.add_worker(worker.pid);
@@ -63,7 +63,8 @@ void WorkerServer::accept(os::Fd socket) {
   connection.store_file = std::move(file);
   connection.number = accepted_++;
   if (!welcome(connection)) return close(connection);
-  os::Fd process = open_making_room([&] { return os::watch_process(worker.pid); });
+  make_room_();
+  os::Fd process = os::watch_process(worker.pid);
   if (!process && errno == ESRCH) return close_after_reading(connection);
   connection.exit_watch.process = {poller_, std::move(process), connection.exit_watch};
 }

@@ -24,9 +24,10 @@ class WorkerServer final : public WorkerLinks {
     std::optional<gid_t> group;  // Whose members are admitted too.
   };
 
-  // `core` is not used before the first event. See Listener for `make_room`.
+  // `core` is not used before the first event. `make_room` is called before a descriptor is
+  // taken, and closes a link if they are short. If it cannot, a worker may use the reserve.
   WorkerServer(Options options, os::Poller& poller, os::Fd listening, const os::StoreFile& store,
-               Core& core, status::Service& status, std::function<bool()> make_room);
+               Core& core, status::Service& status, std::function<void()> make_room);
 
   Buffer& outbox(OwnerId worker) override;
   void recycle(Reservation room) override { recycler_.add(std::move(room)); }
@@ -84,7 +85,6 @@ class WorkerServer final : public WorkerLinks {
   };
 
   void accept(os::Fd socket);
-  os::Fd open_making_room(const std::function<os::Fd()>& open);
   bool welcome(Connection& connection);
   void note_call();
   void send_overview(OwnerId worker, wire::Tag tag, std::string_view node);
@@ -97,7 +97,7 @@ class WorkerServer final : public WorkerLinks {
   const os::StoreFile& store_;
   Core& core_;
   status::Service& status_;
-  std::function<bool()> make_room_;
+  std::function<void()> make_room_;
   Listener listener_;
   StableMap<OwnerId, Connection> connections_;
   List<Connection> to_flush_;

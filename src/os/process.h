@@ -57,6 +57,10 @@ void use_one_heap();
 void trim_heap();
 
 void raise_descriptor_limit();
+// Whether connections of one kind, which have `held` descriptors, may take another. Each kind
+// leaves half as many free as it holds, up to 128, so that no crowd keeps the node from opening a
+// file.
+bool has_descriptor_to_spare(std::size_t held);
 // What `ulimit -f` has set, in bytes.
 std::uint64_t file_size_limit();
 

@@ -268,6 +268,7 @@ std::optional<SocketTable> SocketTable::open() {
     int error;
   } end{};
   const bool works =
+      kernel &&
       ask(kernel, {.sdiag_family = AF_INET, .sdiag_protocol = IPPROTO_TCP}, NLM_F_DUMP, end) &&
       end.header.nlmsg_type == NLMSG_DONE && end.error == 0;
   return works ? std::optional(SocketTable(std::move(kernel))) : std::nullopt;

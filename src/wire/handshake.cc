@@ -3,6 +3,8 @@
 #include <sodium/crypto_generichash.h>
 #include <sodium/crypto_verify_32.h>
 
+#include <cstring>
+
 #include "wire/codec.h"
 
 namespace plasmid::wire {
@@ -38,10 +40,15 @@ Handshake Handshake::dial(const Keyring& keyring, const Address& self, const Add
   return handshake;
 }
 
-Handshake Handshake::accept(const Keyring& keyring, const Address& self, Nonce nonce) {
+Handshake Handshake::accept(const Keyring& keyring, const Address& self, Nonce nonce,
+                            Duration listened) {
   Handshake handshake(self, Step::kHello);
   handshake.keyring_ = &keyring;
-  handshake.answer_ = {kMagic, 0, nonce, {}};
+  Answer& answer = handshake.answer_;
+  answer.magic = kMagic;
+  std::copy_n(nonce.begin(), answer.nonce.size(), answer.nonce.begin());
+  answer.listened_ms = static_cast<std::uint32_t>(std::min<std::int64_t>(
+      std::chrono::floor<std::chrono::milliseconds>(listened).count(), UINT32_MAX));
   return handshake;
 }
 
@@ -49,10 +56,12 @@ Handshake Handshake::accept(const Keyring& keyring, const Address& self, Nonce n
 Signature Handshake::sign(Step step) const {
   struct Transcript {
     Hello hello;
-    Nonce answer_nonce;
+    decltype(Answer::nonce) answer_nonce;
+    std::uint32_t listened_ms;
     std::uint32_t step;
-  } transcript{hello_, step == Step::kHello ? Nonce{} : answer_.nonce,
-               static_cast<std::uint32_t>(step)};
+  } transcript{hello_, {}, 0, static_cast<std::uint32_t>(step)};
+  if (step != Step::kHello) transcript.answer_nonce = answer_.nonce;
+  if (step != Step::kHello && step != Step::kMask) transcript.listened_ms = answer_.listened_ms;
   static_assert(Plain<Transcript>);
   transcript.hello.signature = {};
   Signature signature;
@@ -60,6 +69,16 @@ Signature Handshake::sign(Step step) const {
                      reinterpret_cast<const std::uint8_t*>(&transcript), sizeof transcript,
                      key_.data(), key_.size());
   return signature;
+}
+
+std::uint32_t Handshake::mask() const {
+  std::uint32_t mask = 0;
+  std::memcpy(&mask, sign(Step::kMask).data(), sizeof mask);
+  return mask;
+}
+
+Duration Handshake::listened() const {
+  return std::chrono::milliseconds(answer_.listened_ms ^ mask());
 }
 
 bool Handshake::is_signed(Step step, const Signature& signature) const {
@@ -110,9 +129,10 @@ Cause Handshake::check_hello() {
 void Handshake::on_hello() {
   if (hello_.magic != kMagic) return end(Cause::kUnreachable);
   if (const Cause refusal = check_hello(); refusal != Cause::kNone) {
-    extend(outbox_, bytes_of(Answer{kMagic, static_cast<std::uint32_t>(refusal), {}, {}}));
+    extend(outbox_, bytes_of(Answer{kMagic, static_cast<std::uint32_t>(refusal), {}, 0, {}}));
     return end(refusal);
   }
+  answer_.listened_ms ^= mask();
   answer_.signature = sign(Step::kAnswer);
   extend(outbox_, bytes_of(answer_));
   step_ = Step::kProof;

@@ -1,7 +1,7 @@
 // Two nodes prove the shared secret to each other before anything else is parsed.
 //
 //   dialer:   Hello   who I am, whom I want, whether TLS is to follow, my nonce, all signed
-//   acceptor: Answer  my nonce, signed together with the Hello
+//   acceptor: Answer  my nonce, and how long I have listened, signed together with the Hello
 //   dialer:   Proof   a signature over both, which a replay cannot make
 //
 // All three have a fixed size, so a stranger can make a node hold no more than this object.
@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "plasmid/address.h"
 #include "wire/failure.h"
 
@@ -45,7 +46,9 @@ class Handshake {
   // `nonce` must be unpredictable. An acceptor reads `keyring` when the Hello has come.
   static Handshake dial(const Keyring& keyring, const Address& self, const Address& peer,
                         Nonce nonce, Purpose purpose = Purpose::kUsual);
-  static Handshake accept(const Keyring& keyring, const Address& self, Nonce nonce);
+  // `listened` is at most the time for which this node has had its port.
+  static Handshake accept(const Keyring& keyring, const Address& self, Nonce nonce,
+                          Duration listened = Duration::max());
 
   // Where the peer's next bytes go. Empty once the handshake has ended.
   MutableBytes room();
@@ -69,11 +72,14 @@ class Handshake {
   // The one that both sides have proved.
   const Key& key() const { return key_; }
 
+  // What the acceptor gave to accept(), rounded down. REQUIRES: succeeded()
+  Duration listened() const;
+
   // Depends on the secret and on all that was said, and is never sent. REQUIRES: succeeded()
   Key key_for_tls() const { return sign(Step::kSucceeded); }
 
  private:
-  enum class Step : std::uint8_t { kHello, kAnswer, kProof, kSucceeded, kFailed };
+  enum class Step : std::uint8_t { kHello, kAnswer, kProof, kSucceeded, kFailed, kMask };
 
   // The first two fields of each, and their sizes, stay the same in every version.
   struct Hello {
@@ -89,13 +95,15 @@ class Handshake {
   struct Answer {
     std::uint32_t magic;
     std::uint32_t refusal;  // A Cause.
-    Nonce nonce;
+    std::array<std::uint8_t, 12> nonce;
+    std::uint32_t listened_ms;  // Masked, so that a replayed Hello learns nothing from it.
     Signature signature;
   };
 
   Handshake(const Address& self, Step step) : self_(self), step_(step) {}
 
   Signature sign(Step step) const;
+  std::uint32_t mask() const;
   bool is_signed(Step step, const Signature& signature) const;
   bool find_key_of_hello();
   Cause check_hello();

@@ -67,6 +67,13 @@ class RelayedTestbed(Testbed):
         self.relays = cleanup.enter_context(contextlib.closing(Relays(cluster.names, listening)))
         self.wires = self.relays.wires
 
+    def settle(self) -> None:
+        """For a test that counts connections: a node that has just started may be dialed twice.
+
+        That happens if its Answer takes longer to arrive than the node had been listening.
+        """
+        time.sleep(TIMEOUT / 2)
+
     def slow_down(self, sender: int) -> None:
         for wire in self.wires[sender]:
             wire.bytes_a_second = SLOW_BYTES_A_SECOND

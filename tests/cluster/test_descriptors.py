@@ -1,10 +1,16 @@
 """What a node does with its descriptors, and when it has few."""
 
+import contextlib
 import os
+import resource
+import signal
+import socket
 from pathlib import Path
 
 import pytest
 
+import plasmid
+from relay import split_name
 from support import (
     MIB,
     PATIENCE_SECONDS,
@@ -18,6 +24,7 @@ from support import (
     wait_until,
     wait_until_one_link_a_pair,
 )
+from watching import events
 
 
 def test_the_probe_links_of_a_pause_are_closed_once_idle(start_cluster, background):
@@ -89,3 +96,57 @@ def test_a_command_with_closed_standard_descriptors_gives_them_to_no_file(cluste
         run(*under("<&- >&- 2>&-"), *runner, "--", "sh", "-c", script, cwd=scratch).returncode == 0
     )
     assert (scratch / "seen").read_text().count(os.devnull) == 3
+
+
+def leave_descriptors(node, store: plasmid.Store, spare: int) -> None:
+    wait_until(lambda: store.stats()["workers"] == 1, "only one worker is left")
+    limit = len(descriptors(node.pid)) + spare
+    resource.prlimit(node.pid, resource.RLIMIT_NOFILE, (limit, limit))
+
+
+@pytest.mark.parametrize("port", ["node", "http"])
+def test_strangers_leave_descriptors_for_a_reload_and_a_dataset(start_cluster, port):
+    cluster = start_cluster(1, timeout="10m", http="127.0.0.1:0")
+    [node], store = cluster.nodes, cluster.connect()
+    leave_descriptors(node, store, 40)
+    before, address = len(descriptors(node.pid)), split_name(events(node.log)[0][port])
+    with contextlib.ExitStack() as crowd:
+        for _ in range(100):
+            crowd.enter_context(socket.create_connection(address))
+        wait_until(lambda: len(descriptors(node.pid)) > before + 20, "many are accepted")
+        node.process.send_signal(signal.SIGHUP)
+        wait_until(lambda: len(events(node.log)) == 3, "both files have been tried")
+        assert [line["event"] for line in events(node.log)[1:]] == [
+            "secrets_reloaded",
+            "peers_reloaded",
+        ]
+        plasmid.datasets.open(store, __file__).close()
+
+
+def test_idle_links_leave_descriptors_for_a_dataset(start_cluster):
+    cluster = start_cluster(13, store="4MiB", timeout="10m")
+    store = cluster.connect()
+    leave_descriptors(cluster.nodes[0], store, 12)
+    for name in cluster.names[1:]:
+        store.scatter([b"GATTACA"], [name])
+    plasmid.datasets.open(store, __file__).close()
+
+
+def test_silent_peers_keep_no_descriptor_from_one_that_answers(start_cluster, background):
+    cluster = start_cluster(4, store="4MiB", timeout=20)
+    here, *others = map(cluster.connect, range(4))
+    *stuck, wanted = (other.put(b"wanted") for other in others)
+    leave_descriptors(cluster.nodes[0], here, 2)
+    with frozen(cluster.nodes[1]), frozen(cluster.nodes[2]):
+        before = len(descriptors(cluster.nodes[0].pid))
+        waiting = background(here.get_many, stuck)
+        wait_until(lambda: len(descriptors(cluster.nodes[0].pid)) == before + 2, "both are dialed")
+        # Left alone, those two dials would last for 8 s.
+        assert here.get(wanted, timeout=7) == b"wanted"
+    assert waiting.result(PATIENCE_SECONDS) == [b"wanted"] * 2
+
+
+def test_a_node_with_too_few_descriptors_to_work_does_not_start(scratch):
+    node = [PROGRAM, "node", "--listen=127.0.0.1:0", f"--socket={scratch}/sock", "--store=4MiB"]
+    failed = run("sh", "-c", 'ulimit -n 9; exec "$@"', "sh", *node)
+    assert failed.returncode == 1 and "ulimit -n" in failed.stderr

@@ -110,6 +110,7 @@ def test_a_relay_that_meddles_with_every_connection_gives_an_error(start_testbed
 
 def test_a_connection_that_is_cut_in_the_middle_of_a_record_costs_only_time(start_testbed):
     testbed = start_testbed(2, timeout=10, encrypt=True)
+    testbed.settle()
     holder, reader = testbed.connect(HOLDER), testbed.connect(READER)
     wire, end = testbed.wires[HOLDER][READER], MIB
 

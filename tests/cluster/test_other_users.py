@@ -8,14 +8,14 @@ import stat
 import struct
 import subprocess
 from hashlib import blake2b
-from socket import create_connection
+from socket import MSG_WAITALL, create_connection, create_server
 
 import pytest
 
 import plasmid
 from plasmid import machine
-from relay import split_name
-from support import ROOT, acts_as_others, build_preload, wait_until
+from relay import ANSWER_BYTES, HELLO_BYTES, split_name
+from support import PATIENCE_SECONDS, ROOT, acts_as_others, build_preload, wait_until
 from watching import events, running
 
 VICTIM, INTRUDER = 60001, 60002
@@ -137,3 +137,27 @@ def test_surveys_that_come_together_share_one_snapshot(start_node):
     wait_until(
         lambda: len({visit_without_a_secret(log) for _ in range(10)}) < 3, "reports are shared"
     )
+
+
+def test_a_dial_that_was_taken_while_a_node_was_down_cannot_be_passed_on(start_cluster, background):
+    cluster = start_cluster(2, timeout="10m")
+    node, store = cluster.nodes[1], cluster.connect(0)
+    node.kill()
+    with create_server(split_name(node.name)) as squatter:
+        sending = background(store.scatter, [b"confidential"], [node.name])
+        dialer = squatter.accept()[0]
+    node.restart()
+    with dialer, create_connection(split_name(node.name)) as acceptor:
+        acceptor.sendall(dialer.recv(HELLO_BYTES, MSG_WAITALL))
+        dialer.sendall(acceptor.recv(ANSWER_BYTES, MSG_WAITALL))
+        assert dialer.recv(1) == b"", "the dialer has sent its Proof"
+    assert cluster.connect(1).get(sending.result(PATIENCE_SECONDS)[0]) == b"confidential"
+
+
+@acts_as_others
+def test_a_survey_without_a_secret_believes_no_other_users_node(start_node, scratch):
+    name = events(start_node("theirs", user=INTRUDER)[1])[0]["node"]
+    (scratch / "peers").write_text(name)
+    with plasmid.connect(start_node("ours", f"--peers={scratch}/peers")[0]) as store:
+        shown = store.overview(name)
+    assert shown["state"] == "down" and "another user's" in shown["note"]

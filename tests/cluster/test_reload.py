@@ -163,6 +163,7 @@ def test_a_node_on_loopback_with_peers_elsewhere_says_how_to_fix_that(scratch):
 @plain_and_encrypted
 def test_a_connection_made_with_a_withdrawn_secret_is_closed_and_no_other(start_testbed):
     testbed = start_testbed(3)
+    testbed.settle()
     path = Path(testbed.nodes[0].log).with_name("secret")
     old, new = path.read_text(), secrets.token_hex(32)
     give(testbed.nodes[0], path, old, new)

@@ -114,6 +114,7 @@ def test_a_node_without_the_secret_learns_nothing_and_changes_nothing(start_clus
 @plain_and_encrypted
 def test_a_replayed_connection_learns_nothing_and_changes_nothing(start_testbed, encrypt):
     testbed = start_testbed(2)
+    testbed.settle()
     owner, reader = testbed.connect(0), testbed.connect(1)
     ref = owner.put(b"confidential")
     reader.get(ref)
@@ -136,6 +137,7 @@ def test_a_replayed_connection_learns_nothing_and_changes_nothing(start_testbed,
 @plain_and_encrypted
 def test_a_node_says_nothing_more_to_one_that_replays_an_answer(start_testbed):
     testbed = start_testbed(2)
+    testbed.settle()
     sender, destination = testbed.connect(0), testbed.connect(1)
     sender.push(sender.put(b"first"), destination.node).wait()
     recorded = bytes(testbed.wires[1][0].streams[0])

@@ -15,6 +15,7 @@
 
 #include "base/time.h"
 #include "base/units.h"
+#include "os/process.h"
 #include "os/tcp.h"
 
 namespace plasmid::status {
@@ -143,7 +144,8 @@ class HttpServer::Implementation {
 
   void admit(tcp::socket socket) {
     open_.remove_if([](const auto& exchange) { return exchange.expired(); });
-    if (open_.size() == kMostConnections) {
+    if (open_.size() == kMostConnections ||
+        (!open_.empty() && !os::has_descriptor_to_spare(open_.size()))) {
       open_.front().lock()->close();
       open_.pop_front();
     }

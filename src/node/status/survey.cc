@@ -17,17 +17,20 @@ constexpr int kLongestReport = 192 * kKiB;
 constexpr Duration kPatience = std::chrono::seconds(3);
 constexpr std::string_view kSilence = "it did not answer within 3 s";
 constexpr std::string_view kHangUp = "it hung up";
+constexpr std::string_view kOtherUser = "it is another user's; give both the same --secret-file";
 constexpr int kPollMilliseconds = 50;
 
 // The handshake, and then a report that ends with the connection.
 class Visit {
  public:
-  Visit(const wire::Keyring& keyring, const Address& node, Answer& answer)
-      : answer_(answer),
-        connection_(Connection::dial(keyring, wire::kVisitor, node)),
-        socket_(os::dial_tcp(node, 2 * kPatience)) {
-    if (!socket_)
-      end(explain(os::is_out_of_descriptors() ? Cause::kNoDescriptors : Cause::kRefused));
+  Visit(const wire::Keyring& keyring, const std::optional<os::SocketTable>& sockets,
+        const Address& node, Answer& answer)
+      : keyring_(keyring),
+        sockets_(sockets),
+        node_(node),
+        answer_(answer),
+        connection_(Connection::dial(keyring, wire::kVisitor, node)) {
+    connect();
   }
 
   bool is_over() const { return !socket_; }
@@ -42,10 +45,24 @@ class Visit {
   }
 
  private:
+  void connect() {
+    socket_ = {};
+    socket_ = os::dial_tcp(node_, 2 * kPatience);
+    if (!socket_)
+      end(explain(os::is_out_of_descriptors() ? Cause::kNoDescriptors : Cause::kRefused));
+  }
+
   void shake_hands() {
     const Cause failure = connection_.shake_hands(socket_.get(), !connection_.awaits_writable());
+    if (failure == Cause::kReset && os::now() <= began_ + kPatience) {
+      connection_ = Connection::dial(keyring_, wire::kVisitor, node_);
+      return connect();
+    }
     if (failure != Cause::kNone) return end(explain(failure));
-    if (connection_.is_open() && !connection_.finish_handshake(socket_.get(), false)) end(kHangUp);
+    if (!connection_.is_open()) return;
+    // As in Greeter::is_trusted(). The other end cannot have closed yet, since it awaits the Proof.
+    if (sockets_ && sockets_->user_at_other_end(socket_.get()) != geteuid()) return end(kOtherUser);
+    if (!connection_.finish_handshake(socket_.get(), false)) end(kHangUp);
   }
 
   void read_report() {
@@ -66,6 +83,9 @@ class Visit {
     socket_ = {};
   }
 
+  const wire::Keyring& keyring_;
+  const std::optional<os::SocketTable>& sockets_;  // Only without a secret.
+  Address node_;
   Answer& answer_;
   Time began_ = os::now();
   Connection connection_;
@@ -77,12 +97,22 @@ class Visit {
 std::vector<Answer> survey(std::span<const Member> members, const wire::Keyring& keyring,
                            const std::stop_token& stop) {
   std::vector<Answer> answers(members.size(), {.failure = "its host cannot be found"});
+  const bool has_secret = !keyring.accepts(wire::key_from_secret(""));
+  const std::optional<os::SocketTable> sockets =
+      has_secret ? std::nullopt : os::SocketTable::open();
+  if (!has_secret && !sockets && os::is_out_of_descriptors()) {
+    return {members.size(), {.failure = std::string(explain(Cause::kNoDescriptors))}};
+  }
   std::list<Visit> visits;
+  const auto has_room = [&] {
+    return visits.empty() ||
+           (visits.size() < kMostAtOnce && os::has_descriptor_to_spare(visits.size()));
+  };
   for (std::size_t next = 0;
        (next < members.size() || !visits.empty()) && !stop.stop_requested();) {
-    for (; next < members.size() && visits.size() < kMostAtOnce; ++next) {
+    for (; next < members.size() && has_room(); ++next) {
       if (members[next].address)
-        visits.emplace_back(keyring, *members[next].address, answers[next]);
+        visits.emplace_back(keyring, sockets, *members[next].address, answers[next]);
     }
     std::vector<pollfd> interests;
     interests.reserve(visits.size());

@@ -26,7 +26,7 @@ class SlowDial : public testing::Test, private Greeter::Host {
   }
 
   void pass(Ticks ticks) {
-    while (ticks-- > 0) greeter_.tick();
+    while (ticks-- > 0) greeter_.tick([] { return true; });
   }
 
   std::optional<Cause> failure_;

@@ -39,6 +39,22 @@ struct Meeting {
   Buffer afterwards = tell(called, proof);
 };
 
+TEST(Handshake, OnlyTheDialerLearnsHowLongTheAcceptorHasListened) {
+  constexpr std::uint32_t kMilliseconds = 123'456'789;
+  Handshake dialer = Handshake::dial(kOurs, node(1), node(2), {1});
+  Handshake acceptor =
+      Handshake::accept(kOurs, node(2), {2}, std::chrono::milliseconds(kMilliseconds));
+  const auto pass = [](Handshake& from, Handshake& to) {
+    copy_bytes(from.outbox(), to.room());
+    to.mark_filled(from.outbox().size());
+  };
+  pass(dialer, acceptor);
+  EXPECT_TRUE(std::ranges::search(acceptor.outbox(), bytes_of(kMilliseconds)).empty());
+  pass(acceptor, dialer);
+  ASSERT_TRUE(dialer.succeeded());
+  EXPECT_EQ(dialer.listened(), std::chrono::milliseconds(kMilliseconds));
+}
+
 TEST(Handshake, SucceedsOnBothSidesWithMessagesOfPinnedSizes) {
   const Meeting meeting;
   EXPECT_TRUE(meeting.calling.succeeded() && meeting.called.succeeded());
