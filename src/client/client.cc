@@ -60,9 +60,9 @@ Result<> hand_over(Client::State& client, Call& push, std::span<const Ref> refs,
 using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
-Result<wire::Undrained> set_draining(Session& session, bool draining, Deadline& deadline) {
+Result<wire::Undrained> send_drain(Session& session, wire::Drain::Step step, Deadline& deadline) {
   Call call(session);
-  call.send(wire::Drain{0, draining ? 1U : 0U});
+  call.send(wire::Drain{0, step});
   return call.wait_for<wire::Undrained>(deadline);
 }
 
@@ -112,12 +112,14 @@ Result<> check_nothing_would_die(Session& session, Deadline& deadline) {
 
 // Checks twice, because a worker may put an object between the first check and the start of the
 // drain.
-Result<> start_unless_objects_would_die(Session& session, Deadline& deadline) {
-  if (auto safe = check_nothing_would_die(session, deadline); !safe) return safe;
-  if (auto started = set_draining(session, true, deadline); !started) return fail(started.error());
-  Result<> safe = check_nothing_would_die(session, deadline);
-  if (!safe) std::ignore = set_draining(session, false, deadline);
-  return safe;
+Result<wire::Undrained> start_unless_objects_would_die(Session& session, Deadline& deadline) {
+  if (auto safe = check_nothing_would_die(session, deadline); !safe) return fail(safe.error());
+  Result<wire::Undrained> started = send_drain(session, wire::Drain::kStart, deadline);
+  if (!started) return started;
+  const Result<> safe = check_nothing_would_die(session, deadline);
+  if (safe) return started;
+  std::ignore = send_drain(session, wire::Drain::kStop, deadline);
+  return fail(safe.error());
 }
 
 // Each poll makes the node list all its remaining primaries, so the pause grows with their number.
@@ -320,25 +322,37 @@ Result<std::vector<Owned>> Client::owned_here(const Wait& wait) {
 Result<> Client::drain(const DrainOptions& options) {
   Session& session = *state_->session;
   Deadline deadline(options.wait);
-  if (!options.force) {
-    if (auto started = start_unless_objects_would_die(session, deadline); !started) return started;
-  }
+  const Result<wire::Undrained> started = options.force
+                                              ? send_drain(session, wire::Drain::kStart, deadline)
+                                              : start_unless_objects_would_die(session, deadline);
+  if (!started) return fail(started.error());
   Call datasets(session);
-  std::uint64_t before = std::numeric_limits<std::uint64_t>::max();
+  std::uint64_t gains = started->gains;
+  std::uint64_t datasets_before = std::numeric_limits<std::uint64_t>::max();
   for (Time last_gain = os::now();;) {
-    Result<wire::Undrained> remaining = set_draining(session, true, deadline);
+    const Result<wire::Undrained> remaining = send_drain(session, wire::Drain::kPoll, deadline);
     if (!remaining) return fail(remaining.error());
+    if (remaining->stops != started->stops) {
+      return fail(ErrorCode::kCancelled,
+                  fmt::format("the drain of {} was cancelled", session.node()));
+    }
     datasets.send(wire::DrainDatasets{0, remaining->objects == 0 ? 1U : 0U});
     const Result<wire::Undrained> unconfirmed = datasets.wait_for<wire::Undrained>(deadline);
     if (!unconfirmed) return fail(unconfirmed.error());
-    remaining->objects += unconfirmed->objects;
-    if (remaining->objects == 0) return {};
-    if (std::exchange(before, remaining->objects) > remaining->objects) last_gain = os::now();
+    if (remaining->objects + unconfirmed->objects == 0) {
+      const Result<wire::Undrained> end = send_drain(session, wire::Drain::kFinish, deadline);
+      if (!end) return fail(end.error());
+      if (end->objects == 0 && end->stops == started->stops) return {};
+    }
+    if (std::exchange(datasets_before, unconfirmed->objects) > unconfirmed->objects ||
+        std::exchange(gains, remaining->gains) != remaining->gains) {
+      last_gain = os::now();
+    }
     if (os::now() - last_gain > options.patience) {
       return fail(ErrorCode::kTimeout,
-                  fmt::format("{} primaries have not left {}: their owner is silent, or too "
-                              "few other nodes in its --peers are up and have room",
-                              remaining->objects, session.node()));
+                  fmt::format("{} objects or datasets have not left {}: their owner is silent, or "
+                              "too few other nodes in its --peers are up and have room",
+                              remaining->objects + unconfirmed->objects, session.node()));
     }
     if (auto paused = pause(session, remaining->objects, deadline); !paused) return paused;
   }
@@ -346,7 +360,8 @@ Result<> Client::drain(const DrainOptions& options) {
 
 Result<> Client::resume(const Wait& wait) {
   Deadline deadline(wait);
-  return set_draining(*state_->session, false, deadline).map([](const wire::Undrained&) {});
+  return send_drain(*state_->session, wire::Drain::kStop, deadline).map([](const wire::Undrained&) {
+  });
 }
 
 Scope::~Scope() { std::ignore = close(); }

@@ -44,34 +44,6 @@ const Pin* Views::find(std::uint64_t offset) {
   return viewed == nullptr ? nullptr : &viewed->copy;
 }
 
-namespace {
-
-struct Remaining {
-  std::uint64_t objects = 0;
-  std::uint64_t bytes = 0;
-};
-
-// Asks the owners on other nodes to save elsewhere what this node keeps for them, and returns how
-// much that is. It remembers nothing: asking again makes up for whatever was lost.
-Remaining ask_to_leave(WorkerTools& tools) {
-  Transfer& transfer = tools.transfer;
-  Remaining remaining;
-  Map<OwnerId, std::vector<std::uint64_t>> by_owner;
-  tools.store.for_each_primary([&](const Copy& copy) {
-    if (transfer.leases().node_of(copy.id.owner) == kSelf) return;
-    by_owner[copy.id.owner].push_back(copy.id.number);
-    ++remaining.objects;
-    remaining.bytes += copy.size;
-  });
-  for (const auto& [owner, numbers] : by_owner) {
-    wire::append_in_parts(transfer.peers().links().outbox(*transfer.leases().node_of(owner)),
-                          wire::Leaving{{owner}}, numbers);
-  }
-  return remaining;
-}
-
-}  // namespace
-
 bool Worker::on_message(const wire::Message& message) {
   if (!owner_ && message.kind != wire::Release::kKind) return false;
   handling_ = message;
@@ -194,9 +166,9 @@ bool Worker::start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wir
 }
 
 void Worker::on_drain(const wire::Drain& drain) {
-  tools_.context.draining = drain.draining != 0;
-  const Remaining remaining = tools_.context.draining ? ask_to_leave(tools_) : Remaining{};
-  wire::append(outbox(), wire::Undrained{drain.tag, remaining.objects, remaining.bytes});
+  wire::Undrained answer = tools_.transfer.handovers().on_drain(drain.step);
+  answer.tag = drain.tag;
+  wire::append(outbox(), answer);
 }
 
 bool Worker::on_put(const wire::In<wire::Put>& put) {

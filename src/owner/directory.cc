@@ -19,6 +19,7 @@ Directory::Directory(const wire::Route& self, Duration timeout, Buffer& outbox)
       holders_(self, outbox),
       repairs_(self, records_, holders_, outbox),
       replications_(records_, holders_, repairs_, outbox),
+      inspections_(self, records_, holders_, repairs_, outbox),
       beats_(timeout, kAskAfter) {}
 
 void Directory::issue(Ref& ref) {
@@ -75,7 +76,8 @@ bool Directory::on_notice(const wire::Message& message, Time now) {
           },
           [&](const wire::In<wire::Placed>& placed) {
             apply_news();
-            return repairs_.on_placed(placed);
+            return Inspections::has_ordered(placed) ? inspections_.on_placed(placed)
+                                                    : repairs_.on_placed(placed);
           },
       });
 }
@@ -100,6 +102,8 @@ bool Directory::on_request(const wire::Message& message, Time now) {
       [&](const wire::In<wire::Lookup>& lookup) { on_lookup(lookup); },
       [&](const wire::In<wire::Replicate>& request) { on_replicate(request); },
       [&](const wire::In<wire::Leaving>& leaving) { on_leaving(leaving); },
+      [&](const wire::In<wire::AskSaved>& request) { inspections_.add(request); },
+      [&](const wire::Advancing& advancing) { on_advancing(advancing); },
       [&](const wire::AskCensus& request) { on_census(request); },
   };
   return wire::ToOwnerKinds::dispatch(message, [&](const auto& request) {
@@ -126,8 +130,8 @@ void Directory::on_report(const wire::In<wire::Report>& report) {
       record->forget(reporter);
     } else if (change != wire::Change::kHeld) {
       record->find_or_add(reporter).step_down();
-    } else if (Location& location = record->find_or_add(reporter); !location.has_copy()) {
-      location.set(location.role() == Role::kUnsure ? Role::kSpare : Role::kCached);
+    } else {
+      record->find_or_add(reporter).note_copy();
     }
     if (held) record->find(reporter)->set_unreadable(change == wire::Change::kUnreadable);
     if (change == wire::Change::kDamaged) record->damaged = true;
@@ -212,12 +216,25 @@ void Directory::on_leaving(const wire::In<wire::Leaving>& leaving) {
   for (const std::uint64_t number : leaving.items) {
     if (Record* record = records_.find(number)) {
       record->find_or_add(holder).step_down();
+      repairs_.on_leaving(number, holder);
       repairs_.look_at(number, *record);
     } else {
       freed.push_back(number);
     }
   }
   wire::append_in_parts(outbox_, wire::Demote{leaving.route}, freed);
+}
+
+// A node that drains is shunned, for as long as it keeps asking.
+void Directory::on_advancing(const wire::Advancing& advancing) {
+  const Record* record = records_.find(advancing.number);
+  for (std::size_t i = 0; record != nullptr && i < record->locations.size(); ++i) {
+    const HolderIndex holder = record->locations[i].holder();
+    if (!record->locations[i].has_copy() || holders_.is_down(holder)) continue;
+    if (!holders_.is_shunned(holder) && !inspections_.is_asking(holder)) continue;
+    wire::append(outbox_,
+                 wire::Advanced{holders_.route_to(holder), advancing.number, advancing.bytes});
+  }
 }
 
 void Directory::on_census(const wire::AskCensus& request) {
@@ -263,6 +280,7 @@ void Directory::on_time(Time now) {
   if (beats_.take_tick(now)) beat();
   apply_news();
   if (repairs_.can_sweep()) repairs_.sweep_some();
+  inspections_.flush();
   repairs_.flush();
   replications_.flush();
   schedule(now);
@@ -284,9 +302,9 @@ void Directory::beat() {
 }
 
 void Directory::schedule(Time now) {
-  if (holders_.has_news() || repairs_.has_work() || repairs_.can_sweep() || !replications_.idle())
-    due_ = now;
-  beats_.run_if(!holders_.idle() || !repairs_.idle() || !replications_.idle(), now);
+  const bool has_calls = !replications_.idle() || !inspections_.idle();
+  if (holders_.has_news() || repairs_.has_work() || repairs_.can_sweep() || has_calls) due_ = now;
+  beats_.run_if(!holders_.idle() || !repairs_.idle() || has_calls, now);
 }
 
 }  // namespace plasmid

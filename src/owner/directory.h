@@ -1,6 +1,6 @@
 // An owner's table of its objects and of the nodes that hold them. It answers the questions that
-// nodes ask about those objects, and leaves the rest to its parts: Drops, Holders, Repairs and
-// Replications.
+// nodes ask about those objects, and leaves the rest to its parts: Drops, Holders, Repairs,
+// Replications and Inspections.
 //
 // The directory decides whether an object is live. Numbers count up and are never reused, so an
 // object that is absent has been freed for good, and nothing about it need be remembered.
@@ -14,8 +14,10 @@
 #include "base/random.h"
 #include "owner/drops.h"
 #include "owner/holders.h"
+#include "owner/inspections.h"
 #include "owner/record.h"
 #include "owner/repairs.h"
+#include "owner/replications.h"
 #include "wire/owner_messages.h"
 
 namespace plasmid {
@@ -61,6 +63,7 @@ class Directory {
   void on_lookup(const wire::In<wire::Lookup>& lookup);
   void on_replicate(const wire::In<wire::Replicate>& request);
   void on_leaving(const wire::In<wire::Leaving>& leaving);
+  void on_advancing(const wire::Advancing& advancing);
   void on_census(const wire::AskCensus& request);
   void free(std::span<const std::uint64_t> numbers, std::optional<wire::Freed> answer, Time now);
   void apply_news();
@@ -80,6 +83,7 @@ class Directory {
   Holders holders_;
   Repairs repairs_;
   Replications replications_;
+  Inspections inspections_;
   Ticker beats_;
   Ticks beat_count_ = 0;
   Time due_ = kNever;  // Work is put off to on_time(), so that many messages share it.

@@ -35,8 +35,11 @@ HolderIndex Holders::index_of(const Address& address) {
 
 void Holders::on_roster(std::span<const Address> roster, wire::Rack own_rack) {
   on_rack(kOwnNode, own_rack);
+  for (const HolderIndex index : roster_) holders_[index].listed = false;
+  has_list_ = !roster.empty();
   roster_ = {kOwnNode};
   for (const Address& address : roster) roster_.push_back(index_of(address));
+  for (const HolderIndex index : roster_) holders_[index].listed = true;
   std::ranges::sort(roster_, {}, [this](HolderIndex index) { return address(index); });
   stride_ = have_racks() ? long_stride(roster_.size()) : 1;
 }
@@ -51,6 +54,7 @@ void Holders::on_heard(HolderIndex index) {
 
 void Holders::on_probed(HolderIndex index, bool is_alive) {
   if (!std::exchange(holders_[index].probing, false)) return;
+  ++holders_[index].answers;
   is_alive ? on_heard(index) : take_for_dead(index);
 }
 
@@ -69,7 +73,7 @@ void Holders::on_restarted(const Address& address) {
   const HolderIndex* index = find_in(indexes_, address);
   if (index == nullptr) return;
   on_heard(*index);
-  holders_[*index].shunned_for = 0;
+  holders_[*index].shunned_for = holders_[*index].found_full = 0;
   add_news(holders_[*index], News::kRestarted);
 }
 
@@ -101,9 +105,22 @@ void Holders::check(HolderIndex index) {
   Holder& holder = holders_[index];
   idle_ = false;
   holder.wanted = holder.probed && !holder.probing;
-  if (holder.probed || holder.probing) return;
-  holder.probed = holder.probing = true;
+  if (!holder.probed && !holder.probing) send_probe(index);
+}
+
+void Holders::send_probe(HolderIndex index) {
+  idle_ = false;
+  holders_[index].probed = holders_[index].probing = true;
   wire::append(outbox_, wire::Probe{route_to(index)});
+}
+
+bool Holders::await(HolderIndex index, Turn turn) {
+  const Holder& holder = holders_[index];
+  if (index == kOwnNode || holder.down || static_cast<std::int32_t>(holder.answers - turn) >= 0) {
+    return true;
+  }
+  if (!holder.probing) send_probe(index);
+  return false;
 }
 
 void Holders::check_the_dead() {

@@ -11,6 +11,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -25,6 +26,8 @@ inline constexpr Ticks kBeatsToGiveUp = kGiveUpAfter / kAskAfter;
 
 class Holders {
  public:
+  static constexpr HolderIndex kOwnNode = 0;
+
   // What has happened to a holder since the last Repairs::apply_news().
   enum class News : std::uint8_t { kNone, kDown, kRestarted };
 
@@ -53,6 +56,12 @@ class Holders {
   void check_the_dead();
   // Those whose links have been lost since the last call, and that were not probed for it.
   void check_the_disconnected();
+  // For a probe that is sent after now. await() has it sent, and is true once it has been answered.
+  using Turn = std::uint32_t;
+  Turn next_turn(HolderIndex index) const {
+    return holders_[index].answers + (holders_[index].probing ? 2 : 1);
+  }
+  bool await(HolderIndex index, Turn turn);
   // Probes the nodes that are next in line after a failing one, eight for each that is known dead.
   // So nodes that fall silent together cost one timeout, and a whole rack a few.
   void scout_beyond(HolderIndex failing);
@@ -60,12 +69,21 @@ class Holders {
   void guard(HolderIndex index);
   // Makes it a last choice for a while.
   void shun(HolderIndex index);
+  // A node that was found full comes after all the others, until it has taken a copy again. So
+  // however long each refusal takes, retries work their way through the whole line.
+  void on_full(HolderIndex index) { holders_[index].found_full = ++times_found_full_; }
+  void on_stored(HolderIndex index) { holders_[index].found_full = 0; }
 
   bool is_down(HolderIndex index) const { return holders_[index].down; }
   bool is_overdue(HolderIndex index) const { return holders_[index].probe_age > 0; }
   // One beat of silence may be only a probe that was sent just before it.
   bool is_silent(HolderIndex index) const { return holders_[index].probe_age > 1; }
   bool is_shunned(HolderIndex index) const { return holders_[index].shunned_for > 0; }
+  // A node outside --peers may be gone with its job at any time. It counts only as the home that
+  // the user chose.
+  bool may_count_on(const Location& location) const {
+    return location.is_home() || !has_list_ || holders_[location.holder()].listed;
+  }
   bool any_down() const { return down_count_ > 0; }
 
   // Racks count only if the owner's own node has a label. Finding out about others takes probes.
@@ -95,11 +113,10 @@ class Holders {
   bool idle() const { return idle_; }
 
  private:
-  static constexpr HolderIndex kOwnNode = 0;
-
   struct Holder {
     Address address;
     std::optional<wire::Rack> rack{};
+    bool listed = false;
     bool relied_on = false;
     bool guarded = false;
     bool down = false;
@@ -107,14 +124,16 @@ class Holders {
     bool probing = false;  // The node has yet to answer.
     bool probed = false;   // In this beat.
     News news = News::kNone;
+    Turn answers = 0;              // To probes.
+    std::uint32_t found_full = 0;  // When, as a value of `times_found_full_`.
     Ticks probe_age = 0;  // Beats since the open probe. Only the Detector declares a holder dead.
     // In beats.
     Ticks shunned_for = 0;
   };
 
-  using Misgivings = std::pair<bool, Ticks>;
+  using Misgivings = std::tuple<bool, std::uint32_t, Ticks>;
   Misgivings misgivings_about(HolderIndex index) const {
-    return {is_silent(index), holders_[index].shunned_for};
+    return {is_silent(index), holders_[index].found_full, holders_[index].shunned_for};
   }
 
   std::size_t place_after(HolderIndex index) const;
@@ -122,6 +141,7 @@ class Holders {
     return roster_[(first + (steps * stride_)) % roster_.size()];
   }
   void add_news(Holder& holder, News news);
+  void send_probe(HolderIndex index);
 
   OwnerId self_;
   Buffer& outbox_;
@@ -131,6 +151,8 @@ class Holders {
   std::vector<HolderIndex> roster_;  // By address.
   std::size_t stride_ = 1;           // Through the roster, from one node in line to the next.
   std::size_t down_count_ = 0;
+  std::uint32_t times_found_full_ = 0;
+  bool has_list_ = false;  // The node has --peers.
   bool has_news_ = false;
   bool idle_ = true;
 };

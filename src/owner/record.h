@@ -38,6 +38,10 @@ class Location {
   // Its holder's last report was that its disk does not give the copy back.
   bool is_unreadable() const { return (packed_ & kUnreadable) != 0; }
   void set_unreadable(bool is) { packed_ = is ? packed_ | kUnreadable : packed_ & ~kUnreadable; }
+  // Its holder says that it has a copy.
+  void note_copy() {
+    if (!has_copy()) set(role() == Role::kUnsure ? Role::kSpare : Role::kCached);
+  }
   // Its holder wants to be replaced.
   void step_down() {
     set(Role::kSpare);

@@ -10,8 +10,11 @@ namespace {
 
 constexpr std::size_t kSweptInStep = 16'384;
 constexpr std::size_t kAdvancedInStep = 2 * kSweptInStep;
-// After this many nodes have refused, the rest are assumed to refuse too.
+// After this many nodes have refused for one reason, the rest are assumed to refuse too.
 constexpr std::size_t kFewNodes = 8;
+// To decline takes only a round trip, so more are asked before the owner insists, if they have not
+// refused lately.
+constexpr std::size_t kMostDeclined = 64;
 // After this many refusals from live nodes, any rack will do: the only room may be in a rack that
 // already has a copy.
 constexpr std::ptrdiff_t kRefusalsToShareARack = kFewNodes / 2;
@@ -62,6 +65,12 @@ void Repairs::on_reported(std::uint64_t number, HolderIndex holder, bool held) {
   if (placement.to == holder && !expected) requeue(number, *task);
 }
 
+void Repairs::on_leaving(std::uint64_t number, HolderIndex holder) {
+  Task* task = find_in(tasks_, number);
+  if (task == nullptr || task->placement == 0) return;
+  if (placements_.find(task->placement)->to == holder) task->is_overtaken = true;
+}
+
 // A copy that lands after this is reported by its holder, which is then told to drop it.
 void Repairs::on_freed(std::uint64_t number) {
   if (idle()) return;
@@ -71,6 +80,7 @@ void Repairs::on_freed(std::uint64_t number) {
 
 void Repairs::requeue(std::uint64_t number, Task& task) {
   task.placement = 0;
+  task.is_overtaken = false;
   queue_.push_back(number);
 }
 
@@ -190,10 +200,11 @@ void Repairs::advance(std::uint64_t number, Task& task, Record& record) {
   if (record.is_saved()) return give_up(number, task.last_refusal);  // The home is asked later.
 
   if (place_in_new_rack(number, task, record)) return;
-  const auto promotable = [&](const Location& location) { return may_promote(location, task); };
-  if (const Location* copy = best_of(record, promotable)) {
-    return place(number, record, copy->holder(), copy->holder(), wire::Keep::kPromoted);
-  }
+  const auto promotable = [&](const Location& location) {
+    return may_promote(record, location, task);
+  };
+  if (const Location* copy = best_of(record, promotable))
+    return promote(number, task, record, *copy);
   const Location* source = best_of(record, std::mem_fn(&Location::has_copy));
   if (source == nullptr) return give_up(number, why_stuck(number));
   copy_elsewhere(number, task, record, source->holder());
@@ -202,7 +213,7 @@ void Repairs::advance(std::uint64_t number, Task& task, Record& record) {
 // A primary that was in doubt takes its place again if it is the home, or if its stand-in had to
 // share a rack. Otherwise one outage of a rack would leave the copies together for good.
 bool Repairs::is_wanted_back(const Record& record, const Location& location) const {
-  if (!location.may_be_surplus()) return false;
+  if (!location.may_be_surplus() || !holders_.may_count_on(location)) return false;
   return location.is_home() || racks_.would_spread(record, location);
 }
 
@@ -217,7 +228,8 @@ bool Repairs::place_in_new_rack(std::uint64_t number, const Task& task, Record& 
 
   std::vector<HolderIndex> candidates = holders_.line_after(from, Racks::kMostCandidates);
   for (const Location& location : record.locations | std::views::take(Racks::kMostCandidates)) {
-    if (may_promote(location, task)) candidates.insert(candidates.begin(), location.holder());
+    if (may_promote(record, location, task))
+      candidates.insert(candidates.begin(), location.holder());
   }
   std::erase_if(candidates, [&](HolderIndex holder) {
     return !is_up(holder) || !task.may_ask(record, holder);
@@ -226,8 +238,8 @@ bool Repairs::place_in_new_rack(std::uint64_t number, const Task& task, Record& 
   if (awaits_probe) choosing_.push_back(number);
   if (!to) return awaits_probe;
   const Location* copy = record.find(*to);
-  const bool promotes = copy != nullptr && may_promote(*copy, task);
-  place(number, record, promotes ? *to : from, *to, promotes ? wire::Keep::kPromoted : task.keep());
+  const bool promotes = copy != nullptr && may_promote(record, *copy, task);
+  promotes ? promote(number, task, record, *copy) : place(number, record, from, *to, task.keep());
   return true;
 }
 
@@ -235,13 +247,16 @@ bool Repairs::place_in_new_rack(std::uint64_t number, const Task& task, Record& 
 void Repairs::copy_elsewhere(std::uint64_t number, Task& task, Record& record, HolderIndex from) {
   const auto acceptable = [&](HolderIndex holder) { return task.may_ask(record, holder); };
   std::optional<HolderIndex> to = holders_.choose(from, acceptable);
-  if (!task.insists && (!to || task.refused_by.size() >= kFewNodes)) {
+  const std::size_t enough = to && holders_.is_shunned(*to) ? kFewNodes : kMostDeclined;
+  if (!task.insists && (!to || task.declined >= enough)) {
     task.insists = true;
     task.refused_by.clear();
     task.last_refusal = {};  // To decline is not to be full.
     if (place_in_new_rack(number, task, record)) return;
     to = holders_.choose(from, acceptable);
   }
+  // Others cannot reach the source, but this node does, or the owner would not have chosen it.
+  if (task.unfetched > 1 && acceptable(Holders::kOwnNode)) to = Holders::kOwnNode;
   if (to) return place(number, record, from, *to, task.keep());
   const Failure too_few{ErrorCode::kNodeUnreachable, Cause::kTooFewNodes, self_.node};
   give_up(number, task.last_refusal ? task.last_refusal : too_few);
@@ -259,11 +274,32 @@ const Location* Repairs::best_of(const Record& record, Suitable suitable) const 
   return best;
 }
 
-// A shunned holder's copy will do as a source. One that is unsure has to be asked about.
-bool Repairs::may_promote(const Location& location, const Task& task) const {
+bool Repairs::has_live_primary(const Record& record) const {
+  const auto is_primary = [](const Location& at) {
+    return at.may_be_primary() && !at.is_unreadable();
+  };
+  return best_of(record, is_primary) != nullptr;
+}
+
+// A shunned holder's copy will do as a source. One that is unsure has to be asked about. A node
+// outside --peers is promoted only to keep the last copies from being evicted.
+bool Repairs::may_promote(const Record& record, const Location& location, const Task& task) const {
   if (location.role() == Role::kKept || task.was_refused_by(location.holder())) return false;
+  if (!holders_.may_count_on(location) && has_live_primary(record)) return false;
   return location.has_copy() ? !holders_.is_shunned(location.holder())
                              : location.role() == Role::kUnsure;
+}
+
+// A cached copy that becomes a primary takes room from readers just as a new one does, so its
+// holder may decline. It may not if only cached copies are left.
+void Repairs::promote(std::uint64_t number, const Task& task, Record& record,
+                      const Location& copy) {
+  const HolderIndex to = copy.holder();
+  if (copy.role() != Role::kCached || !has_live_primary(record)) {
+    return place(number, record, to, to, wire::Keep::kPromoted);
+  }
+  const Location* source = best_of(record, std::mem_fn(&Location::has_copy));
+  place(number, record, source->holder(), to, task.keep());
 }
 
 // The new location is recorded first, since the copy may be made even if its answer is lost.
@@ -326,40 +362,63 @@ bool Repairs::on_placed(const wire::In<wire::Placed>& placed) {
   return true;
 }
 
-void Repairs::settle(std::uint64_t number, const Placement& placement, const Failure& failure) {
+void Repairs::settle(std::uint64_t number, const Placement& placement, Failure failure) {
   Record& record = records_.at(number);
   Location& location = record.find_or_add(placement.to);
   Task& task = tasks_.at(number);
-  const bool was_sources_fault =
-      failure.code != ErrorCode::kNodeUnreachable && failure.code != ErrorCode::kStoreFull;
-  if (!failure) {
+  if (task.is_overtaken && !failure) {
+    failure = {ErrorCode::kNodeUnreachable, Cause::kDraining, holders_.address(placement.to)};
+  }
+  if (!failure && !holders_.may_count_on(location)) {
+    location.set(Role::kSpare);
+    task.refused_by.push_back(placement.to);
+  } else if (!failure) {
     holders_.on_heard(placement.to);  // Its probes may have been lost with a connection.
+    if (placement.keep != wire::Keep::kPromoted) holders_.on_stored(placement.to);
     location.set(Role::kKept);
     relieve_stand_ins(record, location);
     if (record.copies > 1) holders_.guard(placement.to);
   } else if (placement.keep == wire::Keep::kPromoted && failure.cause == Cause::kNoCopy) {
     location.set(Role::kAbsent);
-  } else {
-    holders_.shun(placement.to);
-    task.refused_by.push_back(placement.to);
-    task.last_refusal = failure;
-    const bool is_dead =
-        failure.code == ErrorCode::kNodeUnreachable && failure.cause != Cause::kDraining;
-    if (is_dead && !holders_.is_down(placement.to)) {
-      holders_.take_for_dead(placement.to);
-      holders_.scout_beyond(placement.to);
-    }
-    const bool blames_itself = failure.node == holders_.address(placement.to);
-    if (blames_itself && cannot_keep(failure.cause)) location.set_home(false);
-    if (!blames_itself && cannot_give(failure.cause)) return give_up(number, failure);
-    // All the others might fail alike, a full one only after --full-timeout. The retry starts with
-    // one that is not shunned.
-    const bool was_full =
-        task.insists && failure.code == ErrorCode::kStoreFull && failure.cause != Cause::kNeverFits;
-    if ((was_sources_fault || was_full) && task.refused_by.size() >= kFewNodes)
-      return give_up(number, failure);
+  } else if (!note_refusal(task, location, failure)) {
+    return give_up(number, failure);
   }
   requeue(number, task);
+}
+
+// False if it is not worth asking another node now.
+bool Repairs::note_refusal(Task& task, Location& location, const Failure& failure) {
+  const HolderIndex holder = location.holder();
+  holders_.shun(holder);
+  task.refused_by.push_back(holder);
+  task.last_refusal = failure;
+  const bool blames_itself = failure.node == holders_.address(holder);
+  if (blames_itself && cannot_keep(failure.cause)) location.set_home(false);
+  if (!blames_itself && cannot_give(failure.cause)) return false;
+
+  if (failure.code == ErrorCode::kNodeUnreachable) {
+    if (failure.cause != Cause::kDraining && !holders_.is_down(holder)) {
+      holders_.take_for_dead(holder);
+      holders_.scout_beyond(holder);
+    }
+    return true;
+  }
+  if (failure.code != ErrorCode::kStoreFull) {
+    // A partition may part the source from any number of nodes, and not from the next.
+    if (task.unfetched < kFewNodes) ++task.unfetched;
+    return failure.is_silence() || task.unfetched < kFewNodes;
+  }
+  if (task.insists || failure.cause == Cause::kNoRoom) {
+    // All the others might be full too, and each would take a --full-timeout to say so.
+    holders_.on_full(holder);
+    return failure.cause == Cause::kNeverFits || ++task.full < kFewNodes;
+  }
+  if (!location.has_copy()) {
+    if (task.declined < kMostDeclined) ++task.declined;
+  } else if (failure.cause == Cause::kCrowded) {
+    location.set(Role::kCached);  // A primary would not have declined.
+  }
+  return true;
 }
 
 // For when a holder has come back to find its place taken. One that shares a rack gives way first.
@@ -379,70 +438,6 @@ void Repairs::relieve_stand_ins(Record& record, const Location& back) const {
 void Repairs::give_up(std::uint64_t number, const Failure& failure) {
   stuck_[number] = failure;
   tasks_.erase(number);
-}
-
-// Replications
-
-void Replications::add(const wire::In<wire::Replicate>& request) {
-  const auto is_the_same = [&](const Waiting& call) {
-    return call.answer.tag == request.tag && call.answer.route.node == request.route.node;
-  };
-  if (std::ranges::any_of(calls_, is_the_same)) return;  // A node repeats its call after a reset.
-  calls_.push_back({{request.route, request.tag}, {request.items.begin(), request.items.end()}});
-}
-
-void Replications::beat() {
-  for (Waiting& call : calls_) ++call.beats;
-}
-
-void Replications::flush() {
-  calls_.remove_if([this](Waiting& call) {
-    if (!collect_outcomes(call)) return false;
-    forget_stale_successes(call);
-    if (!collect_outcomes(call)) return false;
-    wire::append(outbox_, call.answer, call.outcomes);
-    return true;
-  });
-}
-
-// True once it has them all.
-bool Replications::collect_outcomes(Waiting& call) const {
-  while (call.outcomes.size() < call.numbers.size()) {
-    const std::optional<Failure> outcome = outcome_of(call.numbers[call.outcomes.size()], call);
-    if (!outcome) return false;
-    if (outcome->cause == Cause::kNoRoom) call.no_room = outcome;
-    call.outcomes.push_back(*outcome);
-  }
-  return true;
-}
-
-// An object can lose a primary while the call waits for a later one.
-void Replications::forget_stale_successes(Waiting& call) const {
-  for (std::size_t i = 0; i < call.outcomes.size(); ++i) {
-    const Record* record = records_.find(call.numbers[i]);
-    if (!call.outcomes[i] && record != nullptr && !record->is_saved()) call.outcomes.resize(i);
-  }
-}
-
-std::optional<Failure> Replications::outcome_of(std::uint64_t number, const Waiting& call) const {
-  const Record* record = records_.find(number);
-  if (record == nullptr) {
-    return Failure{ErrorCode::kObjectFreed, Cause::kNone, call.answer.route.node};
-  }
-  if (record->is_saved()) return Failure{};
-  // A node that is taken for dead may be back, and gets the time to say so.
-  const bool hopeful = holders_.any_down() && call.beats < kBeatsToGiveUp;
-  if (hopeful) return std::nullopt;
-  // Once one object has found no room, the others fail with it. Otherwise each could cost a
-  // --full-timeout of its own.
-  if (repairs_.is_working_on(number)) return call.no_room;
-  Failure failure = repairs_.why_stuck(number);
-  // The caller has the bytes and is alive, so ObjectLost or OwnerDied would mislead it. The real
-  // cause is an unreachable node, unless a disk has failed.
-  const bool is_lost =
-      failure.code == ErrorCode::kObjectLost && failure.cause != Cause::kDiskFailed;
-  if (is_lost || failure.code == ErrorCode::kOwnerDied) failure.code = ErrorCode::kNodeUnreachable;
-  return failure;
 }
 
 }  // namespace plasmid

@@ -9,7 +9,6 @@
 
 #include <cstdint>
 #include <deque>
-#include <list>
 #include <map>
 #include <optional>
 #include <vector>
@@ -34,6 +33,8 @@ class Repairs {
   void look_at(std::uint64_t number, const Record& record, bool is_swept = false);
   // The holder has reported on its copy. That may be newer than the answer that is on its way.
   void on_reported(std::uint64_t number, HolderIndex holder, bool held);
+  // The holder is draining, so a confirmation of its that is on its way no longer holds.
+  void on_leaving(std::uint64_t number, HolderIndex holder);
   void on_freed(std::uint64_t number);
   // False if it is malformed.
   bool on_placed(const wire::In<wire::Placed>& placed);
@@ -70,9 +71,14 @@ class Repairs {
     wire::Tag placement = 0;  // Zero while it is in the queue, is parked, or waits for a probe.
     std::vector<HolderIndex> refused_by{};
     Failure last_refusal{};
-    bool insists = false;  // No node had room to spare, so any node with room will do.
     bool is_swept = false;
     bool is_parked = false;
+    bool insists = false;       // No node had room to spare, so any node with room will do.
+    bool is_overtaken = false;  // The destination of the placement has since begun to drain.
+    // Refusals by kind. Nodes that are dead or draining say nothing about the others.
+    std::uint8_t declined = 0;  // By nodes in line, before it insisted.
+    std::uint8_t full = 0;
+    std::uint8_t unfetched = 0;
 
     bool has_history() const { return insists || !refused_by.empty(); }
     bool was_refused_by(HolderIndex holder) const {
@@ -89,13 +95,16 @@ class Repairs {
   template <class Suitable>
   const Location* best_of(const Record& record, Suitable suitable) const;
   bool is_wanted_back(const Record& record, const Location& location) const;
-  bool may_promote(const Location& location, const Task& task) const;
+  bool has_live_primary(const Record& record) const;
+  bool may_promote(const Record& record, const Location& location, const Task& task) const;
+  void promote(std::uint64_t number, const Task& task, Record& record, const Location& copy);
   void place(std::uint64_t number, Record& record, HolderIndex from, HolderIndex to,
              wire::Keep keep);
   void park(std::uint64_t number, Record& record, const Flow& flow);
   void resume(const Placements::Parked& parked);
   void demote_spares(std::uint64_t number, Record& record);
-  void settle(std::uint64_t number, const Placement& placement, const Failure& failure);
+  void settle(std::uint64_t number, const Placement& placement, Failure failure);
+  bool note_refusal(Task& task, Location& location, const Failure& failure);
   void relieve_stand_ins(Record& record, const Location& back) const;
   void give_up(std::uint64_t number, const Failure& failure);
   void requeue(std::uint64_t number, Task& task);
@@ -117,40 +126,6 @@ class Repairs {
   Placements placements_;
   // Empty but during flush().
   std::map<HolderIndex, std::vector<std::uint64_t>> demotions_;
-};
-
-// The Replicate requests that are waiting for their objects to have all their copies. Repairs makes
-// the copies, and this class answers each request once all its objects are saved or given up on.
-class Replications {
- public:
-  Replications(const Records& records, const Holders& holders, const Repairs& repairs,
-               Buffer& outbox)
-      : records_(records), holders_(holders), repairs_(repairs), outbox_(outbox) {}
-
-  void add(const wire::In<wire::Replicate>& request);
-  void beat();
-  // Answers those whose objects are each saved or given up on.
-  void flush();
-  bool idle() const { return calls_.empty(); }
-
- private:
-  struct Waiting {
-    wire::Replicated answer;
-    std::vector<std::uint64_t> numbers;
-    std::vector<Failure> outcomes{};   // Of the first of `numbers`.
-    std::optional<Failure> no_room{};  // Set once an object has waited for room in vain.
-    Ticks beats = 0;
-  };
-
-  bool collect_outcomes(Waiting& call) const;
-  void forget_stale_successes(Waiting& call) const;
-  std::optional<Failure> outcome_of(std::uint64_t number, const Waiting& call) const;
-
-  const Records& records_;
-  const Holders& holders_;
-  const Repairs& repairs_;
-  Buffer& outbox_;
-  std::list<Waiting> calls_;
 };
 
 }  // namespace plasmid

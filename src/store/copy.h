@@ -46,6 +46,7 @@ class Copy : public ListHook<Copy> {
   std::uint32_t pins = 0;
   std::uint32_t adopters = 0;
   bool primary = false;   // Never evicted.
+  bool retained = false;  // No longer a primary, but not evicted until that is known to be safe.
   bool staged = false;    // Only passing through, on its way to its home.
   bool unloaded = false;  // Its bytes are on disk, and not or not yet in the room that it has.
   ErrorCode dropped{};    // Why it is out of the table. Pins and adopters alone keep its bytes.
@@ -93,7 +94,7 @@ class Copy : public ListHook<Copy> {
   bool is_visible() const { return stage_ == Stage::kVisible; }
   bool is_dropped() const { return dropped != ErrorCode{}; }
   bool is_in_memory() const { return !host().unloaded; }
-  bool must_be_kept() const { return (primary && !is_dropped()) || adopters > 0; }
+  bool must_be_kept() const { return ((primary || retained) && !is_dropped()) || adopters > 0; }
   // Once it is unpinned, its memory can be had only by spilling or moving it.
   bool is_idle() const { return must_be_kept() && !own.is_spilled(); }
   bool matches(const Ref& ref) const { return size == ref.size && checksum == ref.checksum; }

@@ -113,19 +113,32 @@ Pin Store::pin_or_add(const Ref& ref) {
 
 void Store::make_primary(const Pin& copy) {
   if (std::exchange(copy->primary, true)) return;
+  copy->retained = false;
   const std::uint64_t bytes = copy->layout().footprint();
   primary_bytes_ += bytes;
   owners_.at(copy->id.owner).primary_bytes += bytes;
 }
 
 void Store::make_cache(const ObjectId& id) {
-  Copy* found = find(id);
-  if (found == nullptr || !found->primary) return;
-  const Pin copy(*this, *found, Pin::EvenIfMoving{});
+  if (demote(id)) let_go(id);
+}
+
+bool Store::demote(const ObjectId& id) {
+  Copy* copy = find(id);
+  if (copy == nullptr || !copy->primary) return false;
   copy->primary = false;
+  copy->retained = true;
   const std::uint64_t bytes = copy->layout().footprint();
   primary_bytes_ -= bytes;
   owners_.at(copy->id.owner).primary_bytes -= bytes;
+  return true;
+}
+
+void Store::let_go(const ObjectId& id) {
+  Copy* found = find(id);
+  if (found == nullptr || !found->retained) return;
+  const Pin copy(*this, *found, Pin::EvenIfMoving{});
+  copy->retained = false;
 }
 
 void Store::drop(Copy& copy, ErrorCode why) {
@@ -230,6 +243,7 @@ Pin Store::add_replacement(const Copy& old, const Pin& source) {
   Pin replacement = source ? adopt(ref, source) : Pin(*this, add_to_table(ref));
   replacement->mark_live_at(old.live_at());
   replacement->set_recorded(old.is_recorded());
+  replacement->retained = old.retained;
   if (old.primary) make_primary(replacement);
   return replacement;
 }

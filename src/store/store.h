@@ -142,14 +142,24 @@ class Store {
   void make_primary(const Pin& copy);
   // Does nothing unless the store has a primary of this object.
   void make_cache(const ObjectId& id);
+  // The same in two steps, between which the copy is retained. The first is false if there is no
+  // primary, and the second does nothing unless the copy is retained.
+  bool demote(const ObjectId& id);
+  void let_go(const ObjectId& id);
+
+  template <class Visit>
+  void for_each_copy(Visit visit) const {
+    for (const auto& [owner, holdings] : owners_) {
+      holdings.copies.for_each(
+          [&](std::uint64_t /*number*/, const Pool<Copy>::Pointer& copy) { visit(*copy); });
+    }
+  }
 
   template <class Visit>
   void for_each_primary(Visit visit) const {
-    for (const auto& [owner, holdings] : owners_) {
-      holdings.copies.for_each([&](std::uint64_t /*number*/, const Pool<Copy>::Pointer& copy) {
-        if (copy->primary) visit(*copy);
-      });
-    }
+    for_each_copy([&](const Copy& copy) {
+      if (copy.primary) visit(copy);
+    });
   }
 
   template <class Visit>

@@ -23,6 +23,7 @@ void Arrivals::Arrival::on_fetched(const Failure& failure) {
   stop();
   outcome = failure;
   if (failure) copy = {};
+  recheck.reset();
   queue.note_change();
 }
 
@@ -116,6 +117,22 @@ void Arrivals::tick() {
   while (!interrupted_.empty() && context_.ticks - interrupted_.front().since > kAskAfter) {
     interrupted_.pop_front();
   }
+  for (auto& [peer, sender] : senders_) {
+    for (auto& [id, queue] : sender->queues) tell_of_progress(queue);
+  }
+}
+
+// A drain gives up when nothing moves, and the draining node may have no part in the transfer.
+void Arrivals::tell_of_progress(OfferQueue& queue) {
+  if (queue.offers.empty()) return;
+  const Arrival& front = queue.offers.front();
+  if (!wire::is_placement(front.offer.keep) || !front.copy) return;
+  const ObjectId& id = front.offer.ref.id;
+  const std::uint64_t hashed = front.recheck ? front.recheck->checked_blocks() : 0;
+  const std::pair progress{
+      id, front.copy->arrived_bytes() + hashed * front.copy->layout().block_size()};
+  if (std::exchange(queue.told, progress) == progress) return;
+  peers_.send(queue.peer, wire::Advancing{{id.owner}, id.number, progress.second});
 }
 
 void Arrivals::flush() {
@@ -155,7 +172,8 @@ Failure Arrivals::decline(const Arrival& arrival) const {
   if (copy != nullptr && store_.is_fetched_anew(*copy)) {
     return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
   }
-  const bool crowded = arrival.offer.keep == wire::Keep::kIfRoomy &&
+  const bool takes_room = copy == nullptr || !copy->host().must_be_kept();
+  const bool crowded = arrival.offer.keep == wire::Keep::kIfRoomy && takes_room &&
                        admission_.obtainable_by_spilling() <
                            Store::add_footprint(store_.capacity() / kShareLeftToReaders, ref.size);
   return crowded ? failure_here(ErrorCode::kStoreFull, Cause::kCrowded) : Failure{};
@@ -240,27 +258,21 @@ void Arrivals::start_again_from(OfferQueue& queue, std::size_t first) {
     arrival.stop();
     arrival.copy = {};
     arrival.outcome.reset();
-    arrival.checked = 0;
+    arrival.recheck.reset();
   }
   queue.ListHook<AllocationRequest>::unlink();
   admission_.queue(queue, Admission::Rank::kPush);
 }
 
-// A cached copy may have gone bad since it landed, and a sound primary will be given up for it. So
-// it is hashed again first, and dropped if that fails. False if there is more to hash.
+// A copy that was here already may have gone bad since it landed, and a sound primary may be given
+// up for it. So it is hashed again first, even if it is a primary. False if there is more to hash.
 bool Arrivals::check_cached(Arrival& arrival, std::uint64_t& allowance) {
-  if (!arrival.is_primary() || !arrival.copy) return true;
-  Copy& copy = *arrival.copy;
-  if (!copy.is_visible() || copy.primary || !copy.is_in_memory()) return true;
-  const Layout layout = copy.layout();
-  while (arrival.checked < layout.data_blocks() && !copy.is_dropped()) {
-    if (allowance == 0) return false;
-    const std::uint32_t block = arrival.checked++;
-    allowance -= std::min(allowance, layout.extent(block).length);
-    if (layout.find_damage(store_.bytes(copy), copy.checksum, block, block + 1))
-      leases_.drop_as_corrupt(copy);
+  if (!arrival.is_primary() || !arrival.copy || !arrival.copy->is_visible()) return true;
+  if (!arrival.recheck) {
+    arrival.recheck = std::make_unique<Recheck>(store_, leases_, spill_buffers_,
+                                                [&queue = arrival.queue] { queue.note_change(); });
   }
-  return true;
+  return arrival.recheck->advance(*arrival.copy, allowance);
 }
 
 std::uint32_t Arrivals::window() const {

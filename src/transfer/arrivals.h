@@ -5,23 +5,26 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <memory>
 
 #include "store/admission.h"
 #include "transfer/fetcher.h"
+#include "transfer/recheck.h"
 
 namespace plasmid {
 
 class Arrivals {
  public:
   Arrivals(const Context& context, Peers& peers, Detector& detector, Store& store,
-           Admission& admission, Fetcher& fetcher, Leases& leases)
+           Admission& admission, Fetcher& fetcher, Leases& leases, SpillBuffers& spill_buffers)
       : context_(context),
         peers_(peers),
         detector_(detector),
         store_(store),
         admission_(admission),
         fetcher_(fetcher),
-        leases_(leases) {}
+        leases_(leases),
+        spill_buffers_(spill_buffers) {}
 
   // False for a breach of the protocol.
   bool on_offer(PeerId peer, const wire::Offer& offer);
@@ -34,7 +37,7 @@ class Arrivals {
   void give_way(std::uint64_t bytes);
 
   void tick();
-  bool idle() const { return interrupted_.empty(); }
+  bool idle() const { return interrupted_.empty() && checking_.empty(); }
   void flush();
   bool is_flushed() const { return changed_.empty(); }
   Time deadline() const { return checking_.empty() ? kNever : context_.now; }
@@ -56,7 +59,7 @@ class Arrivals {
     Time since;  // When its call began.
     Pin copy;
     std::optional<Failure> outcome;
-    std::uint32_t checked = 0;  // Blocks of a cached copy that have been hashed again.
+    std::unique_ptr<Recheck> recheck;  // Of a copy that was here already.
     bool gave_way = false;
   };
 
@@ -74,6 +77,7 @@ class Arrivals {
     wire::QueueId id;
     std::deque<Arrival> offers;
     std::size_t started = 0;  // How many offers, from the front, have room or have failed.
+    std::pair<ObjectId, std::uint64_t> told{};  // The last Advancing.
 
     // No push is shown after a refusal until the sender has noted it. Were it lost in a reset, that
     // object would be offered again, and might then arrive out of order.
@@ -106,6 +110,7 @@ class Arrivals {
   void start_again_from(OfferQueue& queue, std::size_t first);
   void start_more(OfferQueue& queue);
   bool check_cached(Arrival& arrival, std::uint64_t& allowance);
+  void tell_of_progress(OfferQueue& queue);
   bool settle_front(OfferQueue& queue);
   void refuse(OfferQueue& queue, const Failure& failure);
   Failure make_visible(Arrival& arrival);
@@ -120,6 +125,7 @@ class Arrivals {
   Admission& admission_;
   Fetcher& fetcher_;
   Leases& leases_;
+  SpillBuffers& spill_buffers_;
   StableMap<PeerId, FromPeer> senders_;
   std::size_t queues_ = 0;  // Of all senders.
   List<OfferQueue> changed_;

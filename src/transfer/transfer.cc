@@ -18,6 +18,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       questions_(context, peers_),
       budget_(context.settings.inflight_bytes),
       leases_(context, peers_, detector_, store_),
+      handovers_(context, peers_, detector_, store_, leases_),
       spill_buffers_(memory.bytes, context.settings.spill_buffer_bytes, store_, memory.spill_file,
                      leases_),
       receiver_(context, peers_, detector_, budget_),
@@ -27,7 +28,8 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       fetcher_(context, peers_, detector_, questions_, store_, leases_, receiver_, swarms_),
       pushes_(context, peers_, detector_, store_),
       expected_(peers_, detector_),
-      arrivals_(context, peers_, detector_, store_, memory.admission, fetcher_, leases_) {}
+      arrivals_(context, peers_, detector_, store_, memory.admission, fetcher_, leases_,
+                spill_buffers_) {}
 
 bool Transfer::on_message(PeerId link, const wire::Message& message) {
   if (on_probe_message(link, message)) return true;
@@ -126,7 +128,7 @@ bool Transfer::on_push_message(PeerId peer, const wire::Message& message) {
 
 bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
   using ToHolder = wire::Kinds<wire::Confirm, wire::Drop, wire::Found, wire::Listed, wire::Demote,
-                               wire::AskAgain>;
+                               wire::Saved, wire::Advanced, wire::AskAgain>;
   const wire::Cases cases{
       [&](const wire::In<wire::Confirm>& confirm) {
         drop_freed(confirm.route.owner, confirm.items);
@@ -140,12 +142,13 @@ bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
       [&](const wire::In<wire::Found>& found) { fetcher_.on_found(found); },
       [&](const wire::In<wire::Listed>& listed) { fetcher_.on_listed(peer, listed); },
       [&](const wire::In<wire::Demote>& demote) {
-        for (const std::uint64_t number : demote.items) {
-          store_.make_cache({demote.route.owner, number});
-        }
+        handovers_.on_demote(demote.route.owner, demote.items);
       },
+      [&](const wire::In<wire::Saved>& saved) { handovers_.on_saved(peer, saved); },
+      [&](const wire::Advanced& advanced) { handovers_.on_advanced(advanced); },
       [&](const wire::AskAgain&) {
         leases_.ask_again(peer);
+        handovers_.ask_again(peer);
         questions_.ask_again(peer);
       },
   };
@@ -165,6 +168,7 @@ void Transfer::on_reset(PeerId link, Cause cause) {
   pushes_.on_reset(link);
   questions_.ask_again(link);
   leases_.ask_again(link);
+  handovers_.ask_again(link);
   if (cause == Cause::kReset) leases_.report_now();
   detector_.on_reset(link, cause);  // Last, since it may fail calls, which then tell their peers.
 }
@@ -195,6 +199,7 @@ std::vector<PeerId> Transfer::tick() {
   swarms_.tick();
   fetcher_.tick();
   arrivals_.tick();
+  handovers_.tick();
   spill_buffers_.tick();
   sender_.tick();
   std::vector<PeerId> links = pushes_.tick();
@@ -220,7 +225,7 @@ bool Transfer::needs_reset(PeerId suspect) const {
 }
 
 bool Transfer::needs_ticks() const {
-  return !detector_.idle() || !arrivals_.idle() || !sender_.idle();
+  return !detector_.idle() || !arrivals_.idle() || !sender_.idle() || !handovers_.idle();
 }
 
 void Transfer::flush_arrivals() {

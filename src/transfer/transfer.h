@@ -8,6 +8,7 @@
 #include "store/spill.h"
 #include "transfer/arrivals.h"
 #include "transfer/fetcher.h"
+#include "transfer/handovers.h"
 #include "transfer/push_queues.h"
 
 namespace plasmid {
@@ -38,6 +39,7 @@ class Transfer {
   Peers& peers() { return peers_; }
   Detector& detector() { return detector_; }
   Leases& leases() { return leases_; }
+  Handovers& handovers() { return handovers_; }
   Fetcher& fetcher() { return fetcher_; }
   PushQueues& pushes() { return pushes_; }
   const Peers& peers() const { return peers_; }
@@ -90,6 +92,7 @@ class Transfer {
   Questions questions_;
   Budget budget_;
   Leases leases_;
+  Handovers handovers_;
   SpillBuffers spill_buffers_;
   Receiver receiver_;
   Sender sender_;

@@ -147,10 +147,11 @@ struct OwnerGone {
   OwnerId owner;
 };
 
-using ToOwnerKinds = Kinds<Report, Dropped, Locate, Lookup, Free, Leaving, Replicate, AskCensus>;
+using ToOwnerKinds = Kinds<Report, Dropped, Locate, Lookup, Free, Leaving, Replicate, AskCensus,
+                           AskSaved, Advancing>;
 // From an owner's own node, and never from a peer.
 using NoticeKinds = Kinds<Ping, Probed, LinkLost, Restarted, Roster, Placed>;
-using FromOwnerKinds =
-    Kinds<Confirm, Drop, Located, Found, Listed, Freed, Demote, Replicated, Census>;
+using FromOwnerKinds = Kinds<Confirm, Drop, Located, Found, Listed, Freed, Demote, Replicated,
+                             Census, Saved, Advanced>;
 
 }  // namespace plasmid::wire

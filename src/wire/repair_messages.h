@@ -75,7 +75,8 @@ struct Placed {
   Tag tag;
 };
 
-// An owner to a holder. Items: objects that are saved elsewhere, so that its copies are cache.
+// An owner to a holder. Items: objects that seem to be saved elsewhere. The holder makes sure with
+// AskSaved before its copies become cache.
 struct Demote {
   static constexpr std::uint32_t kKind = 127;
   using Item = std::uint64_t;
@@ -87,6 +88,40 @@ struct Leaving {
   static constexpr std::uint32_t kKind = 128;
   using Item = std::uint64_t;
   Route route;
+};
+
+// A holder to an owner: "I have these, and none as a primary. Are they saved on other nodes?"
+struct AskSaved {
+  static constexpr std::uint32_t kKind = 45;
+  using Item = std::uint64_t;
+  Route route;
+  Tag tag;
+  std::uint32_t inspects;  // Not zero: have those nodes hash their copies, as well as probing them.
+  std::uint32_t is_draining;
+};
+
+// Answers AskSaved. Items: the objects that are not.
+struct Saved {
+  static constexpr std::uint32_t kKind = 46;
+  using Item = std::uint64_t;
+  Route route;
+  Tag tag;
+};
+
+// The destination of a placement to its owner, once a tick while the placement moves.
+struct Advancing {
+  static constexpr std::uint32_t kKind = 47;
+  Route route;
+  std::uint64_t number;
+  std::uint64_t bytes;  // Fetched or hashed so far.
+};
+
+// The same, passed on to the object's holders that may be draining.
+struct Advanced {
+  static constexpr std::uint32_t kKind = 48;
+  Route route;
+  std::uint64_t number;
+  std::uint64_t bytes;
 };
 
 // "Keep this many primaries of each of these from now on." Answered once there are.
@@ -122,19 +157,24 @@ struct Census {
   std::uint64_t bytes;
 };
 
-// A worker to its node: start or stop draining. Each start asks the owners once more.
+// A worker to its node. Each poll asks the owners once more, and none starts a drain. Finish
+// follows a poll that found nothing left, and lets go of the copies if that is still fresh.
 struct Drain {
   static constexpr std::uint32_t kKind = 133;
+  enum Step : std::uint64_t { kStop, kStart, kPoll, kFinish };
   Tag tag;
-  std::uint64_t draining;
+  Step step;
 };
 
-// Answers Drain: the primaries that owners on other nodes still have here.
+// Answers Drain.
 struct Undrained {
   static constexpr std::uint32_t kKind = 192;
-  Tag tag;
-  std::uint64_t objects;
-  std::uint64_t bytes;
+  Tag tag = 0;
+  // For a poll or a finish: those with owners on other nodes that are not yet known to be saved
+  // elsewhere.
+  std::uint64_t objects = 0;
+  std::uint64_t gains = 0;  // Grows whenever the drain gets anywhere.
+  std::uint64_t stops = 0;  // Grows whenever the node is put back in service.
 };
 
 // A worker to its node.

@@ -297,7 +297,9 @@ class Scene : ClusterScene {
 
   void drain(Machine& machine) {
     constexpr wire::Tag kDrainsTag = 1 << 20;
-    if (input_.one_in(2)) machine.say(wire::Drain{machine.next_tag++, input_.below(2)});
+    if (input_.one_in(2)) {
+      machine.say(wire::Drain{machine.next_tag++, wire::Drain::Step{input_.below(2)}});
+    }
     machine.say(wire::DrainDatasets{kDrainsTag, input_.below(2)});
   }
 

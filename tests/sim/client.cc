@@ -234,16 +234,23 @@ void Client::locate(const Object& object) {
 }
 
 void Client::drain(std::uint64_t ticks) {
+  wire::append(outbox(), wire::Drain{expect({}), wire::Drain::kStart});
+  poll_drain(ticks);
+}
+
+void Client::poll_drain(std::uint64_t ticks) {
   next_drain_ = kNever;
   const wire::Tag tag = expect_answer<wire::Undrained>([=, this](wire::Undrained remaining) {
+    if (remaining.objects == 0)
+      wire::append(outbox(), wire::Drain{expect({}), wire::Drain::kFinish});
     if (remaining.objects == 0 || ticks == 0) return;
     drain_ticks_ = ticks - 1;
     next_drain_ = run_.now() + run_.scenario.tick();
   });
-  wire::append(outbox(), wire::Drain{tag, 1});
+  wire::append(outbox(), wire::Drain{tag, wire::Drain::kPoll});
 }
 
-void Client::end_drain() { wire::append(outbox(), wire::Drain{expect({}), 0}); }
+void Client::end_drain() { wire::append(outbox(), wire::Drain{expect({}), wire::Drain::kStop}); }
 
 void Client::cancel_any() {
   if (replies_.empty()) return;
@@ -276,7 +283,7 @@ Time Client::step() {
     }
   }
   if (is_closed_) return kNever;
-  if (next_drain_ <= run_.now()) drain(drain_ticks_);
+  if (next_drain_ <= run_.now()) poll_drain(drain_ticks_);
   if (next_put_step_ <= run_.now()) take_put_step();
   directory_.on_time(run_.now());
   if (!to_node.empty()) node_process_.wake();

@@ -86,6 +86,7 @@ class Client final : public Process {
   void schedule_put_step();
   void on_owner_message(const wire::Message& message);
   void on_reply(const wire::Message& message);
+  void poll_drain(std::uint64_t ticks);
   Buffer& outbox();
   wire::Tag expect(Pending pending);
   template <class M, class Handle>

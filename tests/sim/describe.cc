@@ -69,7 +69,8 @@ std::string show(const wire::In<M>& message) {
   SHOW(held);
   SHOW(keep);
   SHOW(copies);
-  SHOW(draining);
+  SHOW(step);
+  SHOW(inspects);
   SHOW(offer);
   SHOW(offers);
   SHOW(failure);

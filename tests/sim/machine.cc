@@ -113,8 +113,8 @@ void Machine::read_from(Client& client) {
     const std::size_t replied = replies_[client.id()].size();
     if (!core_.on_worker_message(client.id(), *message)) {
       run_.violate("protocol", "n{} refuses {}", id_, describe(*message));
-    } else if (const auto drain = message->as<wire::Drain>(); drain && drain->draining != 0) {
-      on_drain_answer(Bytes(replies_[client.id()]).subspan(replied));
+    } else if (const auto drain = message->as<wire::Drain>(); drain && core_.context().draining) {
+      on_drain_answer(drain->step, Bytes(replies_[client.id()]).subspan(replied));
     }
   }
   if (!client.is_dead()) return;
@@ -122,9 +122,10 @@ void Machine::read_from(Client& client) {
   core_.remove_worker(client.id());
 }
 
-void Machine::on_drain_answer(Bytes reply) {
+void Machine::on_drain_answer(wire::Drain::Step step, Bytes reply) {
   const Store& store = core_.store();
   world_.primaries.take(id_, store, true);
+  if (step == wire::Drain::kStart) return world_.primaries.on_drain_started(id_);
   if (wire::take_message(reply)->as<wire::Undrained>()->objects == 0)
     world_.primaries.judge_drained(id_, store);
 }

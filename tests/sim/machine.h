@@ -29,7 +29,7 @@ class Machine final : public Process, private WorkerLinks {
   Time step() override;
   Buffer& outbox(OwnerId worker) override { return replies_[worker]; }
   void read_from(Client& client);
-  void on_drain_answer(Bytes reply);
+  void on_drain_answer(wire::Drain::Step step, Bytes reply);
   void on_owner_ended(Client& client);
   void send_replies();
 

@@ -42,8 +42,8 @@ void Calls::on_request(NodeId node, OwnerId worker, const wire::Message& message
       call.scatter_start = allocated.mapped();
     for (const Ref& ref : seal->items) add_item(call, ref.id, node_at(ref.home));
     push_order_.on_asked(call);
-  } else if (const auto drain = message.as<wire::Drain>(); drain && drain->draining == 0) {
-    primaries_.on_drain_ended(node);
+  } else if (const auto drain = message.as<wire::Drain>()) {
+    if (drain->step == wire::Drain::kStop) primaries_.on_drain_ended(node);
   } else if (const auto put = message.as<wire::Put>()) {
     on_put(begin(Kind::kSeal, node, {worker, put->tag}), put->ref);
   } else if (const auto verify = message.as<wire::Verify>()) {

@@ -123,7 +123,27 @@ bool Primaries::could_be_replicated(const Call& call, const Object& object) cons
   return sound == call.copies;
 }
 
+void Primaries::on_drain_started(NodeId node) {
+  auto& [began, kept] = drains_[node] = {run_.now(), {}};
+  for (const Presence* presence : catalog_.presences_on(node)) {
+    if (presence->primary_until == kNever) kept.push_back(presence);
+  }
+}
+
+// A holder may fail just after it has answered, so those that had a primary during the drain count.
+// A copy that was damaged on the draining node is no help, and is not asked about.
 void Primaries::judge_drained(NodeId node, const Store& store) {
+  const auto& drain = drains_.at(node);
+  const auto counts = [&](const Presence& holder) {
+    return holder.node != node && holder.primary_until >= drain.first;
+  };
+  for (const Presence* left : drain.second) {
+    const Object& object = left->object;
+    if (!object.is_live() || object.owner.node == node || !left->is_visible()) continue;
+    if (object.count_holders(counts) >= object.copies) continue;
+    run_.violate("8a saved elsewhere", "n{} is said to be drained, and {} lacks primaries", node,
+                 short_name(object.ref.id));
+  }
   store.for_each_primary([&](const Copy& copy) {
     if (catalog_.at(copy.id).owner.node == node) return;
     run_.violate("8a drained", "n{} is said to be drained, and keeps {}", node,

@@ -17,6 +17,7 @@ class Primaries {
   // After each of a node's steps, and ahead of the Census.
   void take(NodeId node, const Store& store, bool is_draining);
   // At once, since a put may follow within the same step.
+  void on_drain_started(NodeId node);
   void on_drain_ended(NodeId node) {
     drained_until_[node] = std::min(drained_until_[node], run_.now());
   }
@@ -37,6 +38,8 @@ class Primaries {
   const Outages& outages_;
   Catalog& catalog_;
   std::vector<Time> drained_until_;
+  // For each node: when its latest drain began, and the primaries that it had then.
+  Map<NodeId, std::pair<Time, std::vector<const Presence*>>> drains_;
 };
 
 }  // namespace plasmid::sim

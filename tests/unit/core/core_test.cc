@@ -176,7 +176,7 @@ TEST_F(Breaches, ARequestThatNamesTooManyNodesMakesTheNodeRememberFew) {
 using Draining = CoreFixture;
 
 TEST_F(Draining, ASmallPutIsRefused) {
-  ASSERT_TRUE(hear_worker(encoded(wire::Drain{1, 1})));
+  ASSERT_TRUE(hear_worker(encoded(wire::Drain{1, wire::Drain::kStart})));
   const Ref ref{.id = {worker_, 1}, .size = 100};
   ASSERT_TRUE(hear_worker(encoded(wire::Put{2, ref}, Items<wire::Put>(ref.size))));
   EXPECT_EQ(take<wire::Done>(replies()).at(0).items.at(0).failure.cause, Cause::kDraining);

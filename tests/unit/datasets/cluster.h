@@ -62,7 +62,9 @@ class TestNode final : private Links, private WorkerLinks {
     EXPECT_TRUE(core_.on_worker_message(worker_, first_in(encoded(message...))));
   }
 
-  void set_draining(bool is_draining) { say(wire::Drain{next_tag_++, is_draining ? 1U : 0U}); }
+  void set_draining(bool is_draining) {
+    say(wire::Drain{next_tag_++, is_draining ? wire::Drain::kStart : wire::Drain::kStop});
+  }
   // As a drain's call does. True once it has succeeded.
   bool poll_drain(bool is_all_else_gone = true);
   // Keeps the rest of the store from datasets, as views would.

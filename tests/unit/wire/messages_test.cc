@@ -25,31 +25,34 @@ std::multimap<std::uint32_t, Sizes> sizes_by_kind(Kinds<Ms...> /*kinds*/) {
 
 using Table = std::multimap<std::uint32_t, Sizes>;
 
-const Table kOfNodesAndOwners{
-    {1, {0, 0}},      // Ping
-    {2, {0, 0}},      // Pong
-    {3, {40, 0}},     // Grant
-    {4, {8, 0}},      // Ack
-    {5, {40, 0}},     // Subscribe
-    {6, {8, 0}},      // Unsubscribe
-    {7, {16, 20}},    // Availability
-    {8, {16, 8}},     // Have
-    {9, {8, 0}},      // More
-    {10, {24, 0}},    // Audit
-    {11, {104, 0}},   // Offer
-    {12, {16, 0}},    // Withdraw
-    {13, {24, 0}},    // Stored
-    {14, {40, 0}},    // Refused
-    {15, {8, 0}},     // NodePing
-    {16, {16, 0}},    // NodePong
-    {17, {16, 0}},    // OwnerPing
-    {18, {16, 0}},    // OwnerPong
-    {19, {0, 0}},     // Noted
-    {20, {24, 0}},    // Full
-    {21, {40, 0}},    // Referral
-    {22, {8, 16}},    // Query
-    {23, {8, 1}},     // Answers
-    {29, {8, 0}},     // InRack
+const Table kOfNodes{
+    {1, {0, 0}},     // Ping
+    {2, {0, 0}},     // Pong
+    {3, {40, 0}},    // Grant
+    {4, {8, 0}},     // Ack
+    {5, {40, 0}},    // Subscribe
+    {6, {8, 0}},     // Unsubscribe
+    {7, {16, 20}},   // Availability
+    {8, {16, 8}},    // Have
+    {9, {8, 0}},     // More
+    {10, {24, 0}},   // Audit
+    {11, {104, 0}},  // Offer
+    {12, {16, 0}},   // Withdraw
+    {13, {24, 0}},   // Stored
+    {14, {40, 0}},   // Refused
+    {15, {8, 0}},    // NodePing
+    {16, {16, 0}},   // NodePong
+    {17, {16, 0}},   // OwnerPing
+    {18, {16, 0}},   // OwnerPong
+    {19, {0, 0}},    // Noted
+    {20, {24, 0}},   // Full
+    {21, {40, 0}},   // Referral
+    {22, {8, 16}},   // Query
+    {23, {8, 1}},    // Answers
+    {29, {8, 0}},    // InRack
+};
+
+const Table kOfOwners{
     {32, {48, 16}},   // Report
     {33, {48, 8}},    // Confirm
     {34, {40, 8}},    // Drop
@@ -64,6 +67,10 @@ const Table kOfNodesAndOwners{
     {43, {40, 2}},    // Listed
     {44, {0, 0}},     // AskAgain
     {50, {32, 0}},    // Expect
+    {45, {48, 8}},    // AskSaved
+    {46, {40, 8}},    // Saved
+    {47, {48, 0}},    // Advancing
+    {48, {48, 0}},    // Advanced
     {120, {32, 0}},   // Probe
     {121, {40, 0}},   // Probed
     {122, {32, 0}},   // LinkLost
@@ -111,7 +118,7 @@ const Table kOfWorkers{
     {181, {8, 1}},   // Overview
     {182, {0, 1}},   // Members
     {191, {24, 0}},  // Presence
-    {192, {24, 0}},  // Undrained
+    {192, {32, 0}},  // Undrained
     {193, {8, 8}},   // Owners
     {194, {16, 0}},  // Numbers
 };
@@ -140,7 +147,8 @@ const Table kOfDatasets{
 };
 
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {
-  Table pinned = kOfNodesAndOwners;
+  Table pinned = kOfNodes;
+  pinned.insert(kOfOwners.begin(), kOfOwners.end());
   pinned.insert(kOfWorkers.begin(), kOfWorkers.end());
   pinned.insert(kOfDatasets.begin(), kOfDatasets.end());
   EXPECT_THAT(sizes_by_kind(AllKinds{}), testing::ContainerEq(pinned));

@@ -1,0 +1,15 @@
+# A drain gave up a sound copy for a damaged one
+Status: fixed.
+
+Reproducer: `store_drain_promotes_a_damaged_spilled_copy`
+
+**How it showed.** A cached copy with one flipped bit had been spilled. A drain promoted it, and every later get raised `ObjectCorrupt`.
+
+**Cause.** A copy was hashed again only if it was in memory and was not a primary yet. So a damaged primary on another node counted too.
+
+**Fix.** `Recheck` hashes every copy that a placement finds in place. It reads a spilled one through the buffers that serve peers, so it needs no room
+in the store.
+
+**Test.** `test_a_drain_does_not_count_on_a_damaged_copy`, for a cached copy and a primary, each in memory and on disk.
+
+**Cost.** Each confirmation of an existing copy reads all of it. Small spilled objects cost one read of the disk each.

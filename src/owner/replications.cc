@@ -1,0 +1,69 @@
+#include "owner/replications.h"
+
+#include <algorithm>
+
+namespace plasmid {
+
+void Replications::add(const wire::In<wire::Replicate>& request) {
+  const auto is_the_same = [&](const Waiting& call) {
+    return call.answer.tag == request.tag && call.answer.route.node == request.route.node;
+  };
+  if (std::ranges::any_of(calls_, is_the_same)) return;  // A node repeats its call after a reset.
+  calls_.push_back({{request.route, request.tag}, {request.items.begin(), request.items.end()}});
+}
+
+void Replications::beat() {
+  for (Waiting& call : calls_) ++call.beats;
+}
+
+void Replications::flush() {
+  calls_.remove_if([this](Waiting& call) {
+    if (!collect_outcomes(call)) return false;
+    forget_stale_successes(call);
+    if (!collect_outcomes(call)) return false;
+    wire::append(outbox_, call.answer, call.outcomes);
+    return true;
+  });
+}
+
+// True once it has them all.
+bool Replications::collect_outcomes(Waiting& call) const {
+  while (call.outcomes.size() < call.numbers.size()) {
+    const std::optional<Failure> outcome = outcome_of(call.numbers[call.outcomes.size()], call);
+    if (!outcome) return false;
+    if (outcome->cause == Cause::kNoRoom) call.no_room = outcome;
+    call.outcomes.push_back(*outcome);
+  }
+  return true;
+}
+
+// An object can lose a primary while the call waits for a later one.
+void Replications::forget_stale_successes(Waiting& call) const {
+  for (std::size_t i = 0; i < call.outcomes.size(); ++i) {
+    const Record* record = records_.find(call.numbers[i]);
+    if (!call.outcomes[i] && record != nullptr && !record->is_saved()) call.outcomes.resize(i);
+  }
+}
+
+std::optional<Failure> Replications::outcome_of(std::uint64_t number, const Waiting& call) const {
+  const Record* record = records_.find(number);
+  if (record == nullptr) {
+    return Failure{ErrorCode::kObjectFreed, Cause::kNone, call.answer.route.node};
+  }
+  if (record->is_saved()) return Failure{};
+  // A node that is taken for dead may be back, and gets the time to say so.
+  const bool hopeful = holders_.any_down() && call.beats < kBeatsToGiveUp;
+  if (hopeful) return std::nullopt;
+  // Once one object has found no room, the others fail with it. Otherwise each could cost a
+  // --full-timeout of its own.
+  if (repairs_.is_working_on(number)) return call.no_room;
+  Failure failure = repairs_.why_stuck(number);
+  // The caller has the bytes and is alive, so ObjectLost or OwnerDied would mislead it. The real
+  // cause is an unreachable node, unless a disk has failed.
+  const bool is_lost =
+      failure.code == ErrorCode::kObjectLost && failure.cause != Cause::kDiskFailed;
+  if (is_lost || failure.code == ErrorCode::kOwnerDied) failure.code = ErrorCode::kNodeUnreachable;
+  return failure;
+}
+
+}  // namespace plasmid

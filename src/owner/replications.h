@@ -1,0 +1,48 @@
+// The Replicate requests that are waiting for their objects to have all their copies. Repairs makes
+// the copies, and this class answers each request once all its objects are saved or given up on.
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <optional>
+#include <vector>
+
+#include "owner/holders.h"
+#include "owner/record.h"
+#include "owner/repairs.h"
+
+namespace plasmid {
+
+class Replications {
+ public:
+  Replications(const Records& records, const Holders& holders, const Repairs& repairs,
+               Buffer& outbox)
+      : records_(records), holders_(holders), repairs_(repairs), outbox_(outbox) {}
+
+  void add(const wire::In<wire::Replicate>& request);
+  void beat();
+  // Answers those whose objects are each saved or given up on.
+  void flush();
+  bool idle() const { return calls_.empty(); }
+
+ private:
+  struct Waiting {
+    wire::Replicated answer;
+    std::vector<std::uint64_t> numbers;
+    std::vector<Failure> outcomes{};   // Of the first of `numbers`.
+    std::optional<Failure> no_room{};  // Set once an object has waited for room in vain.
+    Ticks beats = 0;
+  };
+
+  bool collect_outcomes(Waiting& call) const;
+  void forget_stale_successes(Waiting& call) const;
+  std::optional<Failure> outcome_of(std::uint64_t number, const Waiting& call) const;
+
+  const Records& records_;
+  const Holders& holders_;
+  const Repairs& repairs_;
+  Buffer& outbox_;
+  std::list<Waiting> calls_;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,292 @@
+#include "transfer/handovers.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace plasmid {
+namespace {
+
+// A batch is answered as a whole, and its answer is what shows a drain's progress.
+constexpr std::uint64_t kMostInspectedAtOnce = 32 * kMiB;
+
+}  // namespace
+
+// The drain
+
+wire::Undrained Handovers::on_drain(wire::Drain::Step step) {
+  if (step == wire::Drain::kStart) start_drain();
+  if (step == wire::Drain::kStop && context_.draining) stop_drain();
+  std::uint64_t objects = 0;
+  if (step == wire::Drain::kPoll && context_.draining) objects = poll_drain();
+  if (step == wire::Drain::kFinish && context_.draining) objects = finish_drain();
+  return {.objects = objects, .gains = gains_, .stops = stops_};
+}
+
+void Handovers::start_drain() {
+  context_.draining = true;
+  demoted_.clear();
+  forget_rounds();
+  best_ = {};
+}
+
+void Handovers::stop_drain() {
+  context_.draining = false;
+  ++stops_;
+  forget_rounds();
+  best_ = {};
+  store_.for_each_copy([this](const Copy& copy) {
+    if (copy.retained) demoted_[copy.id.owner].push_back(copy.id.number);
+  });
+  let_go_of_demoted();
+}
+
+// Returns how many objects stand in the way. The rounds go on when none does, so that the answer
+// is still fresh when the datasets have left too.
+std::uint64_t Handovers::poll_drain() {
+  if (open_ == 0) {
+    judge_round();
+    // No primary can come while the node drains, so they are counted only until the first round.
+    if (best_.primaries > 0) {
+      const std::uint64_t primaries = ask_primaries_to_leave();
+      note_gain(best_.primaries, primaries);
+      if (primaries > 0) return unconfirmed_ = primaries;
+    }
+    const std::uint64_t listed = list_all_copies();
+    if (listed == 0) confirmed_ = context_.now;
+    if (unconfirmed_ == 0) unconfirmed_ = listed;
+    begin_round();
+  }
+  return is_confirmed() ? 0 : std::max<std::uint64_t>(unconfirmed_, 1);
+}
+
+void Handovers::judge_round() {
+  confirmed_ = Time::min();
+  unconfirmed_ = 0;
+  if (!round_began_ || round_inspects_) return;
+  unconfirmed_ = count_unconfirmed();
+  note_gain(best_.unconfirmed, unconfirmed_);
+  if (unconfirmed_ == 0 && is_round_fresh()) confirmed_ = *round_began_;
+}
+
+// A confirmation lasts while the next round is under way.
+bool Handovers::is_confirmed() const { return confirmed_ >= context_.now - 2 * longest_round_; }
+
+std::uint64_t Handovers::finish_drain() {
+  if (!is_confirmed()) return std::max<std::uint64_t>(unconfirmed_, 1);
+  for (const auto& [owner, inquiry] : inquiries_) release(*inquiry);
+  forget_rounds();
+  return 0;
+}
+
+// Asks the owners on other nodes to save elsewhere what this node keeps for them, and returns how
+// much that is. It remembers nothing: asking again makes up for whatever was lost.
+std::uint64_t Handovers::ask_primaries_to_leave() {
+  std::uint64_t primaries = 0;
+  Map<OwnerId, Numbers> by_owner;
+  store_.for_each_primary([&](const Copy& copy) {
+    if (leases_.node_of(copy.id.owner) == kSelf) return;
+    by_owner[copy.id.owner].push_back(copy.id.number);
+    ++primaries;
+  });
+  for (const auto& [owner, numbers] : by_owner) {
+    const PeerId node = leases_.node_of(owner).value_or(kSelf);
+    for_each_part(numbers, wire::kMostItems,
+                  [&](auto part) { peers_.send(node, wire::Leaving{{owner}}, part); });
+  }
+  return primaries;
+}
+
+// Only the owners of the first round have their primaries hashed. The node goes on reading, and
+// each round could otherwise meet a new owner.
+std::uint64_t Handovers::list_all_copies() {
+  const bool is_first = inquiries_.empty();
+  const auto is_midway = [](const Inquiry& of) { return of.inspects && of.answered > 0; };
+  for (auto& [owner, inquiry] : inquiries_) {
+    if (!is_midway(*inquiry)) inquiry->numbers.clear();
+  }
+  store_.for_each_copy([&](const Copy& copy) {
+    const OwnerId owner = copy.id.owner;
+    const PeerId node = leases_.node_of(owner).value_or(kSelf);
+    if (node == kSelf || !copy.is_visible()) return;
+    Inquiry& inquiry = find_or_make(inquiries_, owner, *this, Party{node, owner}, is_first);
+    // An owner dies with its node. A refusal is not proof enough to give up a primary, but cached
+    // copies outlive every crash by --orphan-time, and must not hold up all drains for that long.
+    const bool is_excused = inquiry.state == Inquiry::State::kEnded ||
+                            (inquiry.state == Inquiry::State::kRefused && !copy.retained);
+    if (!is_midway(inquiry) && !is_excused) inquiry.numbers.push_back(copy.id.number);
+  });
+  std::uint64_t listed = 0;
+  for (const auto& [owner, inquiry] : inquiries_) listed += inquiry->numbers.size();
+  return listed;
+}
+
+std::uint64_t Handovers::count_unconfirmed() const {
+  std::uint64_t count = 0;
+  for (const auto& [owner, inquiry] : inquiries_) {
+    if (inquiry->state == Inquiry::State::kAnswered) {
+      count += inquiry->unsaved.size();
+    } else if (inquiry->state != Inquiry::State::kEnded) {
+      count += inquiry->numbers.size();
+    }
+  }
+  return count;
+}
+
+void Handovers::note_gain(std::uint64_t& best, std::uint64_t now) {
+  if (now >= best) return;
+  best = now;
+  ++gains_;
+  best_.advanced.clear();
+}
+
+void Handovers::on_advanced(const wire::Advanced& advanced) {
+  const ObjectId id{advanced.route.owner, advanced.number};
+  if (!context_.draining || store_.find(id) == nullptr) return;
+  const auto [best, is_new] = best_.advanced.try_emplace(id, advanced.bytes);
+  if (!is_new && advanced.bytes <= best->second) return;
+  best->second = advanced.bytes;
+  ++gains_;
+}
+
+// Demotions on a node that is in service
+
+void Handovers::on_demote(OwnerId owner, std::span<const std::uint64_t> numbers) {
+  for (const std::uint64_t number : numbers) {
+    const bool was_primary = store_.demote({owner, number});
+    if (was_primary && !context_.draining) demoted_[owner].push_back(number);
+  }
+  let_go_of_demoted();
+}
+
+void Handovers::let_go_of_demoted() {
+  if (demoted_.empty() || open_ > 0 || context_.ticks < rests_until_) return;
+  forget_rounds();
+  for (auto& [owner, numbers] : std::exchange(demoted_, {})) {
+    std::erase_if(numbers, [this, of = owner](std::uint64_t number) {
+      const Copy* copy = store_.find({of, number});
+      return copy == nullptr || !copy->retained;
+    });
+    const std::optional<PeerId> node = leases_.node_of(owner);
+    if (numbers.empty() || !node) continue;
+    find_or_make(inquiries_, owner, *this, Party{*node, owner}, true).numbers = std::move(numbers);
+  }
+  begin_round();
+}
+
+// What is not confirmed stays retained. Its owner is repairing it, perhaps by promoting this copy.
+void Handovers::end_round_of_demoted() {
+  const bool is_last = !round_inspects_ && is_round_fresh();
+  for (auto& [owner, inquiry] : inquiries_) {
+    const bool is_answered = inquiry->state == Inquiry::State::kAnswered;
+    if (is_answered && !is_last) continue;
+    if (is_answered) release(*inquiry);
+    const Numbers& left = is_answered ? inquiry->unsaved : inquiry->numbers;
+    if (!left.empty()) {
+      demoted_[owner].insert(demoted_[owner].end(), left.begin(), left.end());
+      rests_until_ = context_.ticks + kAskAfter;
+    }
+    inquiry->numbers.clear();
+  }
+  begin_round();
+  if (open_ == 0) forget_rounds();
+}
+
+// Rounds
+
+void Handovers::forget_rounds() {
+  inquiries_ = decltype(inquiries_)();
+  open_ = 0;
+  round_began_.reset();
+  confirmed_ = Time::min();
+  longest_round_ = context_.length_of(1);
+}
+
+void Handovers::begin_round() {
+  round_began_ = context_.now;
+  round_inspects_ = false;
+  for (auto& [owner, inquiry] : inquiries_) {
+    inquiry->unsaved.clear();
+    if (!inquiry->inspects) inquiry->answered = 0;
+    if (inquiry->numbers.empty()) continue;
+    // A call that begins now cannot have been failed by silence, but the owner may have ended.
+    if (detector_.wait(*inquiry, inquiry->party, context_.now)) {
+      inquiry->state = Inquiry::State::kSilent;
+      continue;
+    }
+    round_inspects_ = round_inspects_ || inquiry->inspects;
+    inquiry->state = Inquiry::State::kOpen;
+    ++open_;
+    ask(*inquiry);
+  }
+}
+
+// This goes by the clock, so that answers which lay in a socket through a pause do not count. The
+// limit grows with each round that misses it, since links may simply be slow.
+bool Handovers::is_round_fresh() {
+  if (round_began_ >= context_.now - longest_round_) return true;
+  longest_round_ *= 2;
+  return false;
+}
+
+void Handovers::ask(Inquiry& inquiry) {
+  const OwnerId owner = inquiry.party.owner.value_or(OwnerId{});
+  Numbers batch;
+  std::uint64_t bytes = 0;
+  inquiry.asked = inquiry.answered;
+  while (inquiry.asked < inquiry.numbers.size() && batch.size() < wire::kMostItems &&
+         bytes < kMostInspectedAtOnce) {
+    const std::uint64_t number = inquiry.numbers[inquiry.asked++];
+    const Copy* copy = store_.find({owner, number});
+    // The question tells the owner that this node has a copy, and that the copy is no primary.
+    if (copy == nullptr || !copy->is_visible() || copy->primary) continue;
+    batch.push_back(number);
+    if (inquiry.inspects) bytes += copy->size;
+  }
+  inquiry.tag = next_tag_++;
+  peers_.send(
+      inquiry.party.node,
+      wire::AskSaved{{owner}, inquiry.tag, inquiry.inspects ? 1U : 0U, context_.draining ? 1U : 0U},
+      batch);
+}
+
+void Handovers::ask_again(PeerId node) {
+  for (auto& [owner, inquiry] : inquiries_) {
+    if (inquiry->party.node == node && inquiry->state == Inquiry::State::kOpen) ask(*inquiry);
+  }
+}
+
+void Handovers::on_saved(PeerId peer, const wire::In<wire::Saved>& saved) {
+  Inquiry* inquiry = find_stable(inquiries_, saved.route.owner);
+  if (inquiry == nullptr || inquiry->state != Inquiry::State::kOpen) return;
+  if (inquiry->party.node != peer || inquiry->tag != saved.tag) return;
+  if (saved.items.size() > inquiry->asked - inquiry->answered) return;
+  inquiry->unsaved.insert(inquiry->unsaved.end(), saved.items.begin(), saved.items.end());
+  if (!saved.items.empty()) confirmed_ = Time::min();
+  inquiry->answered = inquiry->asked;
+  if (inquiry->inspects) ++gains_;
+  if (inquiry->answered < inquiry->numbers.size()) return ask(*inquiry);
+  inquiry->inspects = false;
+  close(*inquiry, Inquiry::State::kAnswered);
+}
+
+void Handovers::Inquiry::on_party_failed(const Failure& failure) {
+  const State gone = failure.cause == Cause::kRefused ? State::kRefused : State::kSilent;
+  handovers.close(*this, failure.cause == Cause::kEnded ? State::kEnded : gone);
+}
+
+void Handovers::close(Inquiry& inquiry, Inquiry::State state) {
+  inquiry.unlink();
+  inquiry.state = state;
+  if (state == Inquiry::State::kRefused) inquiry.answered = 0;  // So that it is listed anew.
+  if (--open_ == 0 && !context_.draining) end_round_of_demoted();
+}
+
+void Handovers::release(const Inquiry& inquiry) {
+  const OwnerId owner = inquiry.party.owner.value_or(OwnerId{});
+  const Set<std::uint64_t> unsaved(inquiry.unsaved.begin(), inquiry.unsaved.end());
+  for (const std::uint64_t number : inquiry.numbers) {
+    if (!unsaved.contains(number)) store_.let_go({owner, number});
+  }
+}
+
+}  // namespace plasmid

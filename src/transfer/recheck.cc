@@ -1,0 +1,42 @@
+#include "transfer/recheck.h"
+
+#include <algorithm>
+
+namespace plasmid {
+namespace {
+
+constexpr std::uint32_t kBlocksAhead = 16;
+
+}  // namespace
+
+bool Recheck::advance(Copy& copy, std::uint64_t& allowance) {
+  return copy.is_in_memory() ? advance_in_memory(copy, allowance) : advance_on_disk(copy);
+}
+
+bool Recheck::advance_in_memory(Copy& copy, std::uint64_t& allowance) {
+  const Layout layout = copy.layout();
+  while (in_memory_ < layout.data_blocks() && !copy.is_dropped()) {
+    if (allowance == 0) return false;
+    const std::uint32_t block = in_memory_++;
+    allowance -= std::min(allowance, layout.extent(block).length);
+    if (!layout.find_damage(store_.bytes(copy), copy.checksum, block, block + 1)) continue;
+    copy.storage().is_spilled() ? store_.fall_back_on_disk(copy) : leases_.drop_as_corrupt(copy);
+  }
+  return true;
+}
+
+// The SpillBuffers check each block that they read, and deal with a copy that fails.
+bool Recheck::advance_on_disk(Copy& copy) {
+  const std::uint32_t blocks = copy.layout().all_blocks();
+  for (; on_disk_ < blocks && !copy.is_dropped() && !copy.is_unreadable(); ++on_disk_) {
+    while (wanted_.size() < std::min(blocks - on_disk_, kBlocksAhead)) {
+      wanted_.push_back({copy.id, on_disk_ + static_cast<std::uint32_t>(wanted_.size()), 0});
+    }
+    if (!reader_.find(wanted_)) return false;
+    reader_.advance();
+    wanted_.pop_front();
+  }
+  return true;
+}
+
+}  // namespace plasmid

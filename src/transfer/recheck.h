@@ -1,0 +1,40 @@
+// Hashes a whole copy again, in steps, wherever it lies. A copy may have gone bad since it landed,
+// and another may be given up on its strength. A spilled copy is read through the SpillBuffers, so
+// the check takes no room in the store.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+
+#include "store/store.h"
+#include "transfer/leases.h"
+#include "transfer/spill_buffers.h"
+
+namespace plasmid {
+
+class Recheck {
+ public:
+  // `wake` is called when the disk has answered, and advance() is worth calling again.
+  Recheck(Store& store, Leases& leases, SpillBuffers& spill_buffers, std::function<void()> wake)
+      : store_(store), leases_(leases), reader_(spill_buffers, std::move(wake)) {}
+
+  // Hashes up to `allowance` bytes in memory, and subtracts them. True once the check is over. By
+  // then a damaged copy has been dropped, and one that the disk withholds is marked as unreadable.
+  // REQUIRES: it is the same copy at each call, and stays pinned between them.
+  bool advance(Copy& copy, std::uint64_t& allowance);
+  std::uint32_t checked_blocks() const { return in_memory_ + on_disk_; }
+
+ private:
+  bool advance_in_memory(Copy& copy, std::uint64_t& allowance);
+  bool advance_on_disk(Copy& copy);
+
+  Store& store_;
+  Leases& leases_;
+  SpillBuffers::Reader reader_;
+  std::deque<wire::Grant> wanted_;  // The blocks from `on_disk_` on, for the reader.
+  std::uint32_t in_memory_ = 0;
+  std::uint32_t on_disk_ = 0;
+};
+
+}  // namespace plasmid

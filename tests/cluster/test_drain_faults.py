@@ -1,0 +1,112 @@
+"""A drain succeeds only when stopping the node loses nothing, whatever has happened meanwhile."""
+
+import contextlib
+import signal
+
+import pytest
+
+import plasmid
+from load import primary_bytes
+from plasmid import launch
+from support import MIB, cache_on, flip_bit, frozen, random_bytes, wait_until
+
+
+@pytest.mark.parametrize("spilled", [False, True])
+def test_a_drain_waits_for_what_its_destination_took_and_lost(
+    start_cluster, start_owner, background, scratch, spilled
+):
+    cluster = start_cluster(4, store="8MiB", timeout=3, spill_dir=scratch)
+    owner, leaving, *others = map(cluster.connect, range(4))
+    data = random_bytes(4 * MIB)
+    [ref] = owner.scatter([data], [leaving.node])
+    if spilled:
+        leaving.free(leaving.put(bytes(7 * MIB)))
+    slow_owner, _, _ = start_owner(cluster.nodes[0], cluster.nodes[1], 1000)
+    owner.drain(force=True)  # So that the destination is not the owner's node.
+    slow_owner.send_signal(signal.SIGSTOP)
+    drain = background(leaving.drain)
+    wait_until(lambda: primary_bytes(leaving) < MIB, "the large object has moved")
+    taker = next(index for index, store in enumerate(others, 2) if store.contains(ref))
+    with frozen(cluster.nodes[taker]):
+        slow_owner.send_signal(signal.SIGCONT)
+        drain.result()
+        cluster.nodes[1].kill()
+        assert owner.get(ref) == data
+
+
+def test_the_last_cached_copy_is_saved_before_its_node_is_called_drained(start_cluster):
+    cluster = start_cluster(4, timeout="10m")
+    owner, reader = cluster.connect(0), cluster.connect(2)
+    [ref] = owner.scatter([b"a result"], [cluster.names[1]])
+    cache_on(reader, ref)
+    reader.drain()
+    cluster.nodes[1].restart()
+    reader.drain()
+    cluster.nodes[2].kill()
+    assert owner.get(ref, timeout=20) == b"a result"
+
+
+def test_a_drain_moves_nothing_to_a_node_outside_the_list(cluster, here, there):
+    [ref] = here.scatter([b"a result"], [there.node])
+    with contextlib.ExitStack() as cleanup:
+        [name] = launch.claim_names(1, cleanup)
+        outside = launch.Node(cluster.directory, 3, name, cluster.nodes[0].command[6:])
+        cleanup.callback(launch.stop, [outside])
+        outside.start()
+        outside.wait_until_ready()
+        reader = cleanup.enter_context(plasmid.connect(outside.socket))
+        cache_on(reader, ref)
+        there.drain()
+        assert primary_bytes(reader) == 0
+    cluster.nodes[1].kill()
+    assert here.get(ref, timeout=20) == b"a result"
+
+
+@pytest.mark.parametrize("spilled", [False, True])
+@pytest.mark.parametrize("other_copy", ["cached", "primary"])
+def test_a_drain_does_not_count_on_a_damaged_copy(start_cluster, scratch, other_copy, spilled):
+    cluster = start_cluster(3, store="8MiB", spill_dir=scratch)
+    owner, leaving, other = map(cluster.connect, range(3))
+    data = random_bytes(3 * MIB)
+    [ref] = owner.scatter([data], [other.node if other_copy == "primary" else leaving.node])
+    cache_on(leaving, ref)
+    cache_on(other, ref)
+    if other_copy == "cached":
+        other.adopt(ref)  # So that it is spilled, and not evicted.
+    flip_bit(cluster.nodes[2], data, 2 * MIB)
+    if spilled:
+        other.free(other.put(bytes(7 * MIB)))
+    leaving.drain()
+    cluster.nodes[1].kill()
+    assert owner.get(ref) == data
+
+
+def test_a_drain_that_is_cancelled_ends(cluster, here, there, background):
+    here.scatter([b"to be moved"], [there.node])
+    operator = cluster.connect(1)
+    with frozen(cluster.nodes[0]):
+        drain = background(there.drain, force=True)
+        wait_until(lambda: operator.stats()["draining"], "the drain has begun")
+        operator.resume()
+        with pytest.raises(plasmid.Error, match="was cancelled"):
+            drain.result(timeout=20)
+    operator.put(b"in service")
+
+
+def test_a_drain_leaves_a_reader_room_to_read(start_cluster):
+    cluster = start_cluster(6, store="8MiB", full_timeout=1)
+    owner, reader = cluster.connect(0), cluster.connect(1)
+    refs = owner.scatter([bytes(MIB // 2)] * 24, cluster.names[2:4] * 12)
+    for ref in refs:
+        cache_on(reader, ref)
+    for index in (2, 3):
+        cluster.connect(index).drain()
+    assert primary_bytes(reader) <= 6 * MIB
+
+
+def test_a_drain_waits_for_one_large_object_that_is_moving(start_testbed):
+    testbed = start_testbed(2, timeout=4)
+    owner, leaving = map(testbed.connect, range(2))
+    owner.scatter([bytes(8 * MIB)], [leaving.node])
+    testbed.slow_down(1)
+    leaving.drain(patience=3)
