@@ -60,25 +60,26 @@ TEST_F(DatasetHandovers, AKeepersWordAloneTakesNoPrimaryAway) {
 }
 
 TEST_F(DatasetHandovers, TwoPrimariesThatAreEachToldToLeaveDoNotBothGo) {
-  hold<wire::AskToVouch, wire::Vouch>();
+  hold<Status>();
   cluster_.deliver(keep(2, 1));
   cluster_.deliver(release(2, 0, 1));
   cluster_.deliver(release(3, 1, 0));
   cluster_.settle();
+  EXPECT_GE(cluster_.primaries(kKey), 1);
   cluster_.release();
-  EXPECT_FALSE(cluster_.pass_until(2 * kTimeout, [&] { return cluster_.primaries(kKey) == 0; }));
+  cluster_.pass(2 * kTimeout);
   EXPECT_EQ(cluster_.primaries(kKey), 1);
 }
 
 TEST_F(DatasetHandovers, AnAnswerIsVoidOnceItsAskerHasVouchedForTheWitness) {
   begin_handover();
+  hold<wire::ReleaseDataset, Status>();
   cluster_.deliver(release(3, 1, 0));
   cluster_.settle();
+  ASSERT_FALSE(cluster_[1].has_primary(kKey));
   cluster_.deliver(release(2, 0, 1));
-  cluster_.settle();
-  std::erase_if(cluster_.held, [](const Letter& letter) { return !letter.is<wire::Vouch>(); });
-  cluster_.release();
-  EXPECT_GE(cluster_.primaries(kKey), 1);
+  deliver_first_held();
+  EXPECT_TRUE(cluster_[0].has_primary(kKey));
 }
 
 TEST_F(DatasetHandovers, AnAnswerThatWaitedThroughAPauseIsNotBelieved) {

@@ -146,10 +146,12 @@ TEST(DatasetDrains, PassOverATargetThatFillsAfterItHasAnswered) {
 
 TEST(DatasetDrains, OrderNoMoreOfANodeThanItHasRoomFor) {
   Cluster cluster(3);
-  for (std::uint32_t number = 0; number < 4; ++number) {
-    ASSERT_EQ(cluster.put(0, key_of(1, number), kSize), kSuccess);
+  for (std::uint32_t number = 1; cluster[0].usage().count < 4; ++number) {
+    const Key key = key_of(1, number);
+    if (first_ranked(key, {node(1), node(2)}) != node(1)) continue;
+    ASSERT_EQ(cluster.put(0, key, kSize), kSuccess);
   }
-  ASSERT_EQ(cluster.put(1, key_of(1, 4), 3 * kSize + kSize / 2), kSuccess);
+  ASSERT_EQ(cluster.put(1, key_of(1), 7 * kSize / 2), kSuccess);
   EXPECT_TRUE(cluster.drain(0, kTimeout / 4));
 }
 

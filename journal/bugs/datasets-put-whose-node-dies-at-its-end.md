@@ -1,0 +1,10 @@
+# A put whose node dies in its last round trip raises, and leaves its dataset
+
+Status: open.
+
+**How it showed.** The node of a put with several copies dies after telling the other holders that their copies are final, and before answering its caller. The caller gets `NodeUnreachable`, and the dataset stays.
+
+**Why it cannot be fixed.** A caller talks only to its own node. To the other holders, a node that died just before its answer looks exactly like one that died just after. In the second case they must keep the dataset, so they keep it in both.
+A further exchange only moves the moment. The window was once the whole time of copying, and is now one round trip. The error gives the dataset's name, so that it can be freed.
+
+**Test.** `test_a_put_whose_node_dies_in_its_last_round_trip_leaves_nothing`, which is expected to fail.
