@@ -240,9 +240,9 @@ class Client {
   std::vector<std::string> nodes() const;
 
   // The address that "HOST:PORT" stands for. Each name is resolved once.
-  [[nodiscard]] Result<Address> address_of(std::string_view name) const;
-  // The reverse of address_of().
-  std::string name_of(const Address& address) const;
+  [[nodiscard]] Result<Address> address_of(std::string_view name, const Wait& wait = {}) const;
+  // The reverse of address_of(). If the wait ends first, it gives the address in digits.
+  std::string name_of(const Address& address, const Wait& wait = {}) const;
 
   // Copies the buffer into the store, and returns its ref once it is saved.
   [[nodiscard]] Result<Ref> put(Bytes buffer, const PutOptions& options = {});

@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <chrono>
 #include <cmath>
 #include <tuple>
@@ -43,6 +44,24 @@ Wait to_wait(Timeout timeout) {
   }
   return {.timeout =
               std::chrono::ceil<std::chrono::nanoseconds>(std::chrono::duration<double>(*timeout))};
+}
+
+Timeout Countdown::left() const {
+  if (!timeout_) return std::nullopt;
+  const std::chrono::duration<double> spent = std::chrono::steady_clock::now() - began_;
+  return std::max(*timeout_ - spent.count(), 0.0);
+}
+
+std::vector<std::string> names_of(const Client& client, std::span<const Address> nodes,
+                                  const Countdown& countdown) {
+  std::vector<std::string> names;
+  names.reserve(nodes.size());
+  for (const Address& node : nodes) {
+    const auto name = [&](const Wait& wait) { return client.name_of(node, wait); };
+    names.push_back(blocking(countdown.left(), name, true));
+    raise_if_interrupted();
+  }
+  return names;
 }
 
 void free_if_interrupted(Client& client, std::span<const Result<Ref>> made) {

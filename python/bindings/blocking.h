@@ -3,8 +3,11 @@
 
 #include <nanobind/nanobind.h>
 
+#include <chrono>
 #include <optional>
 #include <span>
+#include <string>
+#include <vector>
 
 #include "bindings/event_loop.h"
 #include "plasmid/client.h"
@@ -41,6 +44,22 @@ class Unlocked {
 
 // Raises InvalidArgument for a timeout that is negative or not a number.
 Wait to_wait(Timeout timeout);
+
+// Spreads one timeout over several blocking calls.
+class Countdown {
+ public:
+  explicit Countdown(Timeout timeout) : timeout_(timeout) { to_wait(timeout); }
+
+  Timeout left() const;
+
+ private:
+  Timeout timeout_;
+  std::chrono::steady_clock::time_point began_ = std::chrono::steady_clock::now();
+};
+
+// The names of nodes, for which the client may have to look up those of all its peers.
+std::vector<std::string> names_of(const Client& client, std::span<const Address> nodes,
+                                  const Countdown& countdown);
 
 // Runs `call(wait)` without the GIL. Its result must go through unwrap() or unwrap_all(), which
 // raise the exception of an interrupted call.

@@ -3,6 +3,7 @@
 #include <nanobind/stl/optional.h>
 #include <nanobind/stl/string.h>
 #include <nanobind/stl/string_view.h>
+#include <nanobind/stl/vector.h>
 
 #include <filesystem>
 #include <optional>
@@ -60,17 +61,14 @@ void free(nb::handle store, std::string_view name, Timeout timeout) {
 
 nb::list list(nb::handle store, Timeout timeout) {
   Client& client = client_of(store);
-  const auto names_of = [&](const std::vector<Address>& nodes) {
-    nb::list names;
-    for (const Address& node : nodes) names.append(client.name_of(node));
-    return names;
-  };
+  const Countdown countdown(timeout);
   nb::list rows;
   const auto ask = [&](const Wait& wait) { return client.datasets(wait); };
   for (const DatasetInfo& info : unwrap(blocking(timeout, ask))) {
     rows.append(nb::make_tuple(info.name, nb::bytes(info.label.data(), info.label.size()),
-                               info.bytes, info.user, info.wanted_copies, names_of(info.primaries),
-                               names_of(info.cached),
+                               info.bytes, info.user, info.wanted_copies,
+                               names_of(client, info.primaries, countdown),
+                               names_of(client, info.cached, countdown),
                                std::chrono::duration<double>(info.idle).count()));
   }
   return rows;

@@ -105,13 +105,14 @@ class Store {
   nb::list scatter(nb::handle objects, nb::handle names, Timeout timeout, std::int64_t copies,
                    bool detached) {
     const Buffers buffers(objects);
-    const std::vector<Address> places = addresses_of(names);
+    const Countdown countdown(timeout);
+    const std::vector<Address> places = addresses_of(names, countdown);
     if (places.size() != buffers.bytes().size()) {
       raise({ErrorCode::kInvalidArgument,
              fmt::format("scatter takes a node for each buffer, but got {} buffers and {} nodes",
                          buffers.bytes().size(), places.size())});
     }
-    return hand_over(blocking(timeout,
+    return hand_over(blocking(countdown.left(),
                               [&](const Wait& wait) {
                                 return client_->scatter(buffers.bytes(), places,
                                                         to_put_options(wait, copies, detached));
@@ -166,7 +167,7 @@ class Store {
 
   Push push(nb::handle objects, std::string_view name) {
     const std::vector<Ref> refs = one_or_many_refs(objects);
-    const Address destination = address_of(name);
+    const Address destination = address_of(name, {});
     return unwrap(
         blocking({}, [&](const Wait& wait) { return client_->push(refs, destination, wait); }));
   }
@@ -191,12 +192,10 @@ class Store {
 
   std::vector<std::string> locations(nb::handle object, Timeout timeout) {
     const Ref& ref = to_ref(object);
+    const Countdown countdown(timeout);
     const std::vector<Address> holders =
         unwrap(blocking(timeout, [&](const Wait& wait) { return client_->locations(ref, wait); }));
-    std::vector<std::string> names;
-    names.reserve(holders.size());
-    for (const Address& holder : holders) names.push_back(client_->name_of(holder));
-    return names;
+    return names_of(*client_, holders, countdown);
   }
 
   std::map<std::string, std::uint64_t> stats(Timeout timeout) {
@@ -231,11 +230,12 @@ class Store {
 
  private:
   // A host name may need a look-up.
-  Address address_of(std::string_view name) const {
-    return unwrap(blocking({}, [&](const Wait&) { return client_->address_of(name); }));
+  Address address_of(std::string_view name, Timeout timeout) const {
+    return unwrap(
+        blocking(timeout, [&](const Wait& wait) { return client_->address_of(name, wait); }));
   }
 
-  std::vector<Address> addresses_of(nb::handle iterable) const {
+  std::vector<Address> addresses_of(nb::handle iterable, const Countdown& countdown) const {
     if (nb::isinstance<nb::str>(iterable)) {
       throw nb::type_error("expected a list of node names, one for each buffer, not a single name");
     }
@@ -247,7 +247,7 @@ class Store {
       std::string_view name;
       if (!nb::try_cast(item, name)) throw nb::type_error("a node's name is a str, 'HOST:PORT'");
       const auto [entry, is_new] = known.try_emplace(name);
-      if (is_new) entry->second = address_of(name);
+      if (is_new) entry->second = address_of(name, countdown.left());
       addresses.push_back(entry->second);
     }
     return addresses;

@@ -75,6 +75,7 @@ void Call::cancel() {
 void Call::send_cancel() {
   if (session_.ended_) return;
   wire::append(session_.outbox(), wire::Cancel{tag_});
+  session_.throttle_.remove(tag_, session_.outbox());
   session_.send();
 }
 
@@ -82,6 +83,12 @@ bool Call::is_settled() const {
   if (session_.is_inherited()) return true;
   const std::lock_guard lock(session_.mutex_);
   return result_.has_value();
+}
+
+bool Call::is_held_back() const {
+  if (session_.is_inherited()) return false;
+  const std::lock_guard lock(session_.mutex_);
+  return session_.throttle_.holds(tag_);
 }
 
 Result<wire::Message> Call::wait(Deadline& deadline) {

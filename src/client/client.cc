@@ -15,7 +15,6 @@
 #include "base/containers.h"
 #include "client/client_state.h"
 #include "client/session.h"
-#include "os/tcp.h"
 #include "plasmid/scope.h"
 #include "wire/backlog.h"
 #include "wire/dataset_messages.h"
@@ -149,10 +148,7 @@ Result<Client> Client::connect(const std::string& socket_path, const Wait& wait)
   Deadline deadline(wait);
   auto session = Session::open(socket_path, deadline);
   if (!session) return fail(session.error());
-  auto state = std::make_unique<State>(std::move(*session));
-  state->addresses.emplace(state->session->node(), state->session->address());
-  state->names.emplace(state->session->address(), state->session->node());
-  return Client(std::move(state));
+  return Client(std::make_unique<State>(std::move(*session)));
 }
 
 void Client::close() {
@@ -162,26 +158,16 @@ void Client::close() {
 const std::string& Client::node() const { return state_->session->node(); }
 std::vector<std::string> Client::nodes() const { return state_->session->peers(); }
 
-Result<Address> Client::address_of(std::string_view name) const {
-  const std::lock_guard lock(state_->names_mutex);
-  if (auto known = state_->addresses.find(name); known != state_->addresses.end()) {
-    return known->second;
-  }
-  Result<Address> address = os::resolve(name);
-  if (address) state_->addresses.emplace(name, *address);
-  return address;
+Result<Address> Client::address_of(std::string_view name, const Wait& wait) const {
+  if (state_->session->is_inherited()) return fail(state_->session->check_usable().error());
+  Deadline deadline(wait);
+  return state_->names.address_of(name, deadline);
 }
 
-std::string Client::name_of(const Address& address) const {
-  const std::lock_guard lock(state_->names_mutex);
-  if (!state_->names.contains(address) && state_->resolved_peers != nodes()) {
-    state_->resolved_peers = nodes();
-    for (const std::string& name : state_->resolved_peers) {
-      if (const Result<Address> peer = os::resolve(name)) state_->names.emplace(*peer, name);
-    }
-  }
-  const std::string* name = find_in(state_->names, address);
-  return name != nullptr ? *name : address.to_string();
+std::string Client::name_of(const Address& address, const Wait& wait) const {
+  if (state_->session->is_inherited()) return address.to_string();
+  Deadline deadline(wait);
+  return state_->names.name_of(address, nodes(), deadline);
 }
 
 Result<bool> Client::contains(const Ref& ref, const Wait& wait) {
@@ -219,6 +205,7 @@ Result<> Client::free(std::span<const Ref> refs, const Wait& wait) {
       call.mark_local();
       call.send(wire::Sync{});
     } else {
+      call.throttle();
       call.send(wire::Free{{first->id.owner, first->owner_node}}, numbers);
     }
   }

@@ -2,11 +2,10 @@
 #pragma once
 
 #include <atomic>
-#include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 
+#include "client/names.h"
 #include "client/session.h"
 #include "plasmid/client.h"
 
@@ -19,10 +18,7 @@ struct Client::State {
 
   std::atomic<std::uint64_t> unthrottled = 0;  // The backlog of the pushes since the last Throttle.
 
-  std::mutex names_mutex;
-  std::map<std::string, Address, std::less<>> addresses;
-  Map<Address, std::string> names;
-  std::vector<std::string> resolved_peers;
+  Names names{session->node(), session->address()};
 };
 
 // The error of a whole request, for one of its objects.

@@ -13,13 +13,15 @@ constexpr int kMostTries = 8;
 constexpr std::uint64_t kBytesInStep = 8 * kMiB;
 constexpr std::uint64_t kEffortForEach = 256;
 
-// The node watches homes and owners, so one ref stands for a run of refs that have the same.
-std::vector<Ref> one_of_each_run(std::span<const Ref> refs) {
+// The node watches homes and owners, so one ref stands for all that have the same.
+std::vector<Ref> one_of_each_kind(std::span<const Ref> refs) {
+  if (refs.size() == 1) return {refs.front()};
   std::vector<Ref> kept;
+  Set<Address> homes;
+  Set<OwnerId> owners;
   for (const Ref& ref : refs) {
-    if (kept.empty() || ref.home != kept.back().home || ref.id.owner != kept.back().id.owner) {
-      kept.push_back(ref);
-    }
+    const bool has_new_home = homes.insert(ref.home).second;
+    if (owners.insert(ref.id.owner).second || has_new_home) kept.push_back(ref);
   }
   return kept;
 }
@@ -47,9 +49,13 @@ Getter::Getter(std::shared_ptr<Session> session, const Ref& ref, Pinned pinned)
 }
 
 void Getter::ask() {
-  if (verify_ && !watch_) watch_.emplace(*session_).send(wire::Verify{}, one_of_each_run(refs_));
+  // A get that the throttle holds back must not start its timeout only when it is sent.
+  if ((verify_ || refs_.size() > 1) && !watch_) {
+    watch_.emplace(*session_).send(wire::Verify{}, one_of_each_kind(refs_));
+  }
   ++tries_;
   Call& call = get_.emplace(*session_);
+  call.throttle();
   const wire::Get get{.verify = watch_ ? watch_->tag() : 0};
   if (refs_.size() == 1 && refs_.front().home == session_->address()) call.mark_local();
   if (places_.size() == refs_.size()) return call.send(get, refs_);

@@ -30,11 +30,13 @@ class NewObjects {
 
   void seal();
   bool would_wait() const { return !call_.is_settled(); }
+  bool is_held_back() const { return call_.is_held_back(); }
   std::vector<Result<Ref>> wait_until_saved(Deadline& deadline);
 
  private:
   enum class Step : std::uint8_t { kNew, kDrafted, kSealed, kSettled };
 
+  bool is_staged() const;
   Result<> name_as_detached(Deadline& deadline);
   void abandon(std::span<const std::uint64_t> numbers);
 

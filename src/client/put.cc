@@ -20,6 +20,8 @@ constexpr std::size_t kMostInBatch = 4096;
 // the last, which overlap with nothing.
 constexpr std::uint64_t kLargestBatch = kMiB;
 constexpr std::uint64_t kLargestReserve = 256 * kMiB;
+// A scatter whose destination has stalled must leave other scatters most of wire::kMostBacklog.
+constexpr std::size_t kMostUnsaved = 64 * kMostInBatch;
 
 // Objects for one node go together, so that they share messages. Nodes come in the order in which
 // they are first named, so that scatters from many workers do not all start on the same one.
@@ -134,7 +136,7 @@ class BatchWriter {
 
   // False if a home was given up on meanwhile: the batch must then be made again without it.
   bool save(Batch batch) {
-    while (!sealed_.empty() && sealed_bytes_ + batch.bytes > reserve_) settle_oldest();
+    while (!sealed_.empty() && must_wait(batch)) settle_oldest();
     if (failures_ > batch.known_failures) return false;
     if (auto written = write(batch); !written) {
       stopped_ = written.error();
@@ -145,8 +147,14 @@ class BatchWriter {
     if (failures_ > batch.known_failures) return false;
     batch.objects->seal();
     sealed_bytes_ += batch.bytes;
+    sealed_objects_ += batch.indexes.size();
     sealed_.push_back(std::move(batch));
     return true;
+  }
+
+  bool must_wait(const Batch& next) const {
+    return sealed_bytes_ + next.bytes > reserve_ || sealed_objects_ >= kMostUnsaved ||
+           sealed_.back().objects->is_held_back();
   }
 
   Result<> write(Batch& batch) {
@@ -206,6 +214,7 @@ class BatchWriter {
       results_[index] = std::move(saved[i]);
     }
     sealed_bytes_ -= batch.bytes;
+    sealed_objects_ -= batch.indexes.size();
     sealed_.pop_front();
   }
 
@@ -226,6 +235,7 @@ class BatchWriter {
   std::optional<Batch> ahead_;
   std::deque<Batch> sealed_;
   std::uint64_t sealed_bytes_ = 0;
+  std::size_t sealed_objects_ = 0;
 
   std::optional<Error> stopped_;
   Map<Address, Error> failed_homes_;

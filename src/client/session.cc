@@ -226,6 +226,7 @@ void Session::drop_spent_listeners(std::unique_lock<std::mutex>& lock) {
 void Session::end(const Error& error) {
   if (ended_) return;
   ended_ = error;
+  throttle_.clear();
   for (auto& [tag, call] : std::exchange(calls_, {})) call->settle(fail(error));
 }
 
@@ -361,6 +362,7 @@ bool Session::on_message(const wire::Message& message) {
   const auto settle = [&](const auto& reply) {
     const auto call = calls_.find(reply.tag);
     if (call == calls_.end()) return unpin_all(message);
+    throttle_.remove(reply.tag, outbox());
     call->second->settle(Reply(message));
     calls_.erase(call);
   };

@@ -18,6 +18,7 @@
 #include "client/deadline.h"
 #include "client/node_socket.h"
 #include "client/store_memory.h"
+#include "client/throttle.h"
 #include "os/fork.h"
 #include "os/process.h"
 #include "os/unix_socket.h"
@@ -113,6 +114,7 @@ class Session final : private os::ForkObserver {
   mutable std::mutex mutex_;
   wire::Inbox inbox_{wire::kLargestWorkerMessage};
   os::SendQueue outbox_;
+  RequestThrottle throttle_;
   Time stuck_since_ = kNever;  // While the socket takes nothing of the outbox.
   // Offsets of views that have ended, which are released in batches.
   std::vector<std::uint64_t> unpinned_;
@@ -177,12 +179,16 @@ class Call {
     const std::lock_guard lock(session_.mutex_);
     if (!begin()) return;
     request.tag = tag_;
-    wire::append(session_.outbox(), request, items...);
+    Buffer& outbox = session_.outbox();
+    const std::size_t start = outbox.size();
+    wire::append(outbox, request, items...);
+    if (is_throttled_) session_.throttle_.add(tag_, outbox, start);
     session_.send();
   }
 
   wire::Tag tag() const { return tag_; }
   bool is_settled() const;
+  bool is_held_back() const;
 
   // The reply is valid until the call sends again or is destroyed. If the deadline passes first,
   // the request keeps running.
@@ -212,6 +218,8 @@ class Call {
   void cancel();
   // Lets the request run on after the call has been destroyed.
   void detach() { detached_ = true; }
+  // From now on, its requests wait their turn in the RequestThrottle.
+  void throttle() { is_throttled_ = true; }
   // A hint: the node needs nobody else to answer this, and next to no time.
   void mark_local() { is_local_ = true; }
   // Each Wait::ready is kept, instead of only the latest, since several callers may wait.
@@ -237,6 +245,7 @@ class Call {
   wire::Tag tag_ = 0;
   bool detached_ = false;
   bool is_local_ = false;
+  bool is_throttled_ = false;
   bool kept_pins_ = false;
   bool has_many_waiters_ = false;
   std::optional<Result<Reply>> result_;

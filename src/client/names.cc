@@ -1,0 +1,84 @@
+#include "client/names.h"
+
+#include <system_error>
+
+#include "os/process.h"
+#include "os/tcp.h"
+
+namespace plasmid {
+namespace {
+
+using Lookup = std::shared_future<Result<Address>>;
+
+bool is_numeric(std::string_view name) {
+  return name.starts_with('[') || name.find_first_not_of("0123456789.:") == name.npos;
+}
+
+bool has_failed(const Lookup& lookup) {
+  return lookup.wait_for(Duration::zero()) == std::future_status::ready && !lookup.get();
+}
+
+Lookup start_lookup(std::string_view name) {
+  const auto task = std::make_shared<std::packaged_task<Result<Address>()>>(
+      [text = std::string(name)] { return os::resolve(text); });
+  Lookup lookup = task->get_future();
+  if (is_numeric(name)) {
+    (*task)();
+    return lookup;
+  }
+  try {
+    os::thread_without_signals([task] { (*task)(); }).detach();
+    return lookup;
+  } catch (const std::system_error& error) {
+    std::promise<Result<Address>> failed;
+    failed.set_value(fail(ErrorCode::kSystem, "cannot start a thread to look up " +
+                                                  std::string(name) + ": " + error.what()));
+    return failed.get_future();
+  }
+}
+
+}  // namespace
+
+Names::Names(const std::string& own_name, const Address& own_address)
+    : addresses_{{own_name, own_address}}, names_{{own_address, own_name}} {}
+
+Result<Address> Names::address_of(std::string_view name, Deadline& deadline) {
+  std::unique_lock lock(mutex_);
+  if (const auto known = addresses_.find(name); known != addresses_.end()) return known->second;
+  Lookup& shared = lookups_[std::string(name)];
+  if (!shared.valid() || has_failed(shared)) shared = start_lookup(name);
+  const Lookup lookup = shared;
+  lock.unlock();
+
+  for (Time until; lookup.wait_until(until) != std::future_status::ready;) {
+    if (const auto ended = deadline.check()) {
+      return fail(gave_up(*ended, "the look-up of " + std::string(name)));
+    }
+    until = std::min(deadline.wake_at(), os::now() + std::chrono::hours(1));
+  }
+  lock.lock();
+  lookups_.erase(std::string(name));
+  if (!lookup.get()) return lookup.get();
+  return addresses_.emplace(name, *lookup.get()).first->second;
+}
+
+std::string Names::name_of(const Address& address, const std::vector<std::string>& peers,
+                           Deadline& deadline) {
+  std::unique_lock lock(mutex_);
+  if (!names_.contains(address) && resolved_peers_ != peers) {
+    bool is_complete = true;
+    for (const std::string& name : peers) {
+      lock.unlock();
+      const Result<Address> peer = address_of(name, deadline);
+      is_complete = peer || !deadline.check();
+      lock.lock();
+      if (peer) names_.emplace(*peer, name);
+      if (!is_complete) break;
+    }
+    if (is_complete) resolved_peers_ = peers;
+  }
+  const std::string* name = find_in(names_, address);
+  return name != nullptr ? *name : address.to_string();
+}
+
+}  // namespace plasmid

@@ -1,0 +1,63 @@
+"""Calls that are too many for the node to keep at once wait their turn, and so do look-ups."""
+
+import asyncio
+
+import pytest
+
+from plasmid.aio import AsyncStore
+from support import PATIENCE_SECONDS, build_preload, frozen, measures_memory, wait_until
+
+
+@measures_memory
+def test_gathers_beyond_the_nodes_allowance_wait_and_let_small_gets_pass(cluster, here, there):
+    store, near = AsyncStore(here), here.put(b"near")
+    refs = [there.put(b"far")] * 40_000
+
+    async def gather() -> int:
+        return len(await store.get_many(refs))
+
+    async def main():
+        with frozen(cluster.nodes[1]):
+            gathers = [asyncio.create_task(gather()) for _ in range(36)]
+            await asyncio.sleep(0)
+            assert await store.get(near, PATIENCE_SECONDS) == b"near"
+            gathers.pop(0).cancel()
+            gathers.pop(-2).cancel()
+        return await asyncio.gather(*gathers)
+
+    assert asyncio.run(main()) == [len(refs)] * 34
+
+
+def test_a_stalled_scatter_keeps_within_the_nodes_allowance(cluster, here, background):
+    count = 300_000
+    with frozen(cluster.nodes[1]):
+        scatter = background(here.scatter, [b""] * count, [cluster.names[1]] * count)
+        wait_until(lambda: here.stats()["queued_pushes"] > 250_000, "it has run ahead")
+        with pytest.raises(TimeoutError):
+            scatter.result(0.5)
+        assert here.stats()["queued_pushes"] < 280_000
+    assert len(scatter.result()) == count
+
+
+def test_a_slow_look_up_of_a_name_heeds_timeout_and_ctrl_c(
+    cluster, start_worker, scratch, monkeypatch
+):
+    monkeypatch.setenv("LD_PRELOAD", str(build_preload("slow_resolver.cc", scratch)))
+    script = """
+        import signal
+        store = plasmid.connect(sys.argv[1])
+        try:
+            store.scatter([b"AC"], ["slow.test:1"], timeout=0.05)
+        except plasmid.Timeout as error:
+            print("slow.test" in str(error))
+        ref = store.put(b"AC")
+        try:
+            signal.signal(signal.SIGALRM, signal.default_int_handler)
+            signal.setitimer(signal.ITIMER_REAL, 0.05)
+            store.push(ref, "slow.test:1")
+        except KeyboardInterrupt:
+            store.push(ref, sys.argv[2].replace("127.0.0.1", "localhost")).wait()
+            print("interrupted")
+    """
+    worker = start_worker(script, cluster.nodes[0].socket, cluster.names[1])
+    assert worker.communicate(timeout=PATIENCE_SECONDS) == ("True\ninterrupted\n", "")
