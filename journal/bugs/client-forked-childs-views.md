@@ -7,7 +7,7 @@ Reproducer: `known_forked_childs_view_changes`, `dask_proxy_resolves_to_wrong_da
 
 **Cause.** The child inherited the store's mapping and descriptors, but only the parent's connection pinned the bytes.
 
-**Fix.** Each fork is a loan of the views that exist at that moment (`ViewTable`). The parent keeps their pins until the child and its descendants have dropped all those views, run another program or ended. It learns of that from a token, which is a mapping of an empty memory file: the kernel refuses to seal the file while anyone maps it. If the parent ends first, the node keeps its views for as long as any process maps the store through the parent's descriptor, which a lock on the store's file shows. A child closes the connection's descriptors at once, and unmaps the store unless it has views.
+**Fix.** Each fork is a loan of the views that exist at that moment (`ViewTable`). The parent keeps their pins until the child and its descendants have dropped all those views, run another program or ended. It learns of that from a token, which is a mapping of an empty memory file: the kernel refuses to seal the file while anyone maps it. If the parent ends first, the node keeps its views for as long as any process maps the store through the parent's descriptor, which a lock on the store's file shows. A child closes the connection's descriptors at once, and unmaps the store unless it has views. It reserves the addresses of its parent's open drafts, which it does not inherit, so that a kept buffer cannot reach the child's own data.
 
 **Test.** `tests/cluster/test_forks.py`, in which the parent releases, closes, is killed or runs another program, and the reader is a child or a grandchild.
 
@@ -15,4 +15,4 @@ Reproducer: `known_forked_childs_view_changes`, `dask_proxy_resolves_to_wrong_da
 
 **Wrong guesses.** A pipe as the token: a daemon closes descriptors that it does not know, and goes on reading.
 
-**Limits.** A child made by a bare `clone` system call runs no fork handlers, and gets no loan. If the parent has ended, the node is then killed with SIGKILL, and no other worker is connected, nobody is left to free the store's other pages before the child ends.
+**Limits.** A child made by a bare `clone` system call runs no fork handlers, and gets no loan.

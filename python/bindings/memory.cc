@@ -9,6 +9,7 @@
 #include "bindings/bindings.h"
 #include "bindings/blocking.h"
 #include "bindings/errors.h"
+#include "os/process.h"
 
 namespace plasmid::python {
 namespace {
@@ -42,6 +43,12 @@ class PythonDraft {
 
   void require_open() const {
     if (!open_) raise({ErrorCode::kInvalidArgument, "the draft is already sealed or discarded"});
+  }
+
+  void require_mapped() const {
+    require_open();
+    if (os::this_process() == process_) return;
+    raise({ErrorCode::kInvalidArgument, "a forked child cannot use a draft that its parent made"});
   }
 
   Ref ref() const {
@@ -91,6 +98,7 @@ class PythonDraft {
   bool detached_;
   std::optional<Ref> ref_;
   bool open_ = true;
+  pid_t process_ = os::this_process();
 };
 
 // Copy-on-write pages, with a View of their own.
@@ -171,7 +179,7 @@ void bind_memory(nb::module_& module) {
       .def_prop_ro(
           "buffer",
           [](nb::handle self) {
-            nb::cast<const PythonDraft&>(self).require_open();
+            nb::cast<const PythonDraft&>(self).require_mapped();
             return memoryview_of(self);
           },
           "A writable memoryview. Kept past the seal, it no longer reaches the object.")

@@ -114,6 +114,7 @@ Result<std::uint64_t> StoreMemory::hash_draft(std::uint64_t offset, std::uint64_
 void StoreMemory::stop_writing() {
   writable_ = false;
   const std::unique_lock lock(writing_);
+  const std::lock_guard listing(listing_drafts_);
   for (os::Mapping* draft : std::exchange(drafts_, {})) draft->detach();
 }
 
@@ -183,6 +184,7 @@ bool StoreMemory::free_unpinned_pages(bool node_is_ending) {
 }
 
 void StoreMemory::before_fork() {
+  listing_drafts_.lock();
   viewing_.lock();
   if (!is_in_child_ && views_.has_views()) token_ = views_.lend();
 }
@@ -190,14 +192,17 @@ void StoreMemory::before_fork() {
 void StoreMemory::after_fork_in_parent() {
   if (!is_in_child_) token_ = {};
   viewing_.unlock();
+  listing_drafts_.unlock();
 }
 
 void StoreMemory::after_fork_in_child() {
   is_in_child_ = true;
   file_ = {};
   views_.forget_loans();
+  for (const os::Mapping* draft : std::exchange(drafts_, {})) draft->reserve_addresses();
   unmap_if_child_is_done();
   viewing_.unlock();
+  listing_drafts_.unlock();
 }
 
 void StoreMemory::unmap_if_child_is_done() {

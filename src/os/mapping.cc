@@ -106,6 +106,11 @@ void Mapping::write(std::uint64_t offset, Bytes bytes) const {
   copy_bytes(bytes, bytes_.subspan(offset));
 }
 
+void Mapping::reserve_addresses() const {
+  std::ignore =
+      mmap(bytes_.data(), bytes_.size(), PROT_NONE, kAnonymous | MAP_FIXED_NOREPLACE, -1, 0);
+}
+
 void Mapping::drop_resident(Extent part) const {
   const std::uint64_t lead = part.offset % page_size();
   madvise(bytes_.data() + part.offset - lead, lead + part.length, MADV_DONTNEED);

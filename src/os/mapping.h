@@ -41,6 +41,9 @@ class Mapping {
   // REQUIRES: the mapping is not copy-on-write.
   void drop_resident(Extent part) const;
 
+  // For a forked child that has not inherited the mapping: keeps anything else from its addresses,
+  // so that a pointer that was kept gives a signal instead of reaching other data.
+  void reserve_addresses() const;
   // For a forked child, which may have something else of its own at these addresses.
   void forget() { bytes_ = {}; }
 

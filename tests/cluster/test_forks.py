@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 
 import pytest
 
@@ -123,6 +124,37 @@ def test_a_child_without_views_has_nothing_of_the_store(cluster, start_worker):
             print(len(os.listdir("/proc/self/fd")) - before)
     """
     assert start_worker(script, cluster.nodes[0].socket).communicate() == ("False\n0\n", "")
+
+
+def test_a_child_reads_nothing_else_in_the_place_of_its_parents_draft(cluster, start_worker):
+    script = """
+        import mmap, resource
+        resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+        draft = plasmid.connect(sys.argv[1]).create(16 << 20)
+        kept = draft.buffer
+        if os.fork() == 0:
+            try:
+                draft.buffer
+            except plasmid.InvalidArgument:
+                print("refused")
+            own = [mmap.mmap(-1, 1 << 20) for _ in range(500)]
+            print(kept[8 << 20])
+        else:
+            print(os.WIFSIGNALED(os.wait()[1]))
+    """
+    assert start_worker(script, cluster.nodes[0].socket).communicate() == ("refused\nTrue\n", "")
+
+
+@pytest.mark.xfail(strict=True, reason="no thread is left that could free the other pages")
+def test_an_orphan_keeps_only_its_views_of_a_killed_node(start_cluster, start_worker):
+    cluster = start_cluster(1)
+    node = cluster.nodes[0]
+    with cluster.connect(0) as here:
+        start_family(start_worker, node, here.put(b"A" * MIB), "is_killed")
+    with store_file(node.pid).open("rb") as file:
+        node.kill()
+        time.sleep(1.5)
+        assert allocated(file.fileno()) <= 4 * MIB
 
 
 def test_a_dead_nodes_pages_are_freed_as_their_views_end(start_cluster, start_worker):
