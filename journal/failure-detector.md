@@ -116,7 +116,7 @@ Now a sound piece clears the count, at most one break counts in each tick, and t
 
 ### Costs
 - A node that is starved of CPU counts as paused, and may itself fail peers that it has not yet managed to dial.
-- A refused connection is believed at once, so a firewall that answers with resets fails reads that a silent one would only delay.
+- A refused connection was at first believed at once, which gave the 0.61 s above. That [broke 2b](bugs/transfer-brief-refusal.md), so the error now takes 18 ticks.
 - On one machine, `swarm` became 14% slower and `crumbs` 24%. We have not separated this redesign's share from that of the [removals](removals.md).
 - The code did not shrink to the goal of 20,000 lines. With datasets and TLS added in the same period, it went from 24,900 to about 27,600, in 195 files. A new reader needs five modules, not four, to follow a silent holder from the missed probe to the error.
 

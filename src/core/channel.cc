@@ -25,6 +25,7 @@ void Channel::SocketRead::mark_filled(std::size_t count) {
 
 bool Channel::report(SocketRead& read) {
   if (reader_.awaits_payload()) core_.transfer().receiver().on_payload(peer_);
+  if (!is_probe_link(peer_)) core_.transfer().detector().on_read(peer_, read.count_);
   read_ = &read;
   return reader_.mark_filled(read.count_);
 }

@@ -21,6 +21,8 @@ class HolderProbe final : public ListHook<HolderProbe>, private Detector::Wait {
   void on_pong(Time asked);
 
  private:
+  // So that a repair begins as soon as a holder has been killed.
+  bool believes_refusals() const override { return true; }
   void on_party_failed(const Failure& /*failure*/) override { answer(false); }
   void answer(bool is_alive);
 

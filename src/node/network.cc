@@ -89,7 +89,10 @@ void Network::on_greeted(Greeter::Greeted greeted) {
   }
   greeter_.hang_up(greeted.peer);
   connected_.insert(peer);
-  if (is_probe_link(peer)) probe_links_.insert(peer);
+  if (is_probe_link(peer)) {
+    probe_links_.insert(peer);
+    os::persist_through_cuts(greeted.socket.get(), unacknowledged_limit(settings_.timeout));
+  }
   link_to_flush(peer).attach(std::move(greeted.socket), std::move(greeted.connection));
 }
 

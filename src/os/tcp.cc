@@ -226,6 +226,20 @@ void widen_receive_buffer(int socket, int bytes) {
   for (const int mark : {bytes, 1}) setsockopt(socket, SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
 }
 
+void persist_through_cuts(int socket, Duration unacknowledged_limit) {
+  constexpr int kRoundTripsToConnect = 4;
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &length) != 0) return;
+  const Duration to_connect = kRoundTripsToConnect * std::chrono::microseconds(info.tcpi_rtt);
+  const auto limit = std::chrono::ceil<std::chrono::milliseconds>(
+      unacknowledged_limit + std::min(to_connect, unacknowledged_limit));
+  const int on = 1;
+  const auto milliseconds = static_cast<int>(limit.count());
+  setsockopt(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, &on, sizeof on);
+  setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &milliseconds, sizeof milliseconds);
+}
+
 Received receive_into(int socket, std::span<const MutableBytes> places) {
   Vectors vectors;
   for (const MutableBytes place : places) vectors.push_back(vector_of(place));

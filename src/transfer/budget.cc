@@ -52,6 +52,9 @@ std::uint64_t Window::size_with(Duration slack) const {
 // A window may exceed its size in order to hold kFewestPieces, but a sender's by only a quarter.
 // With more in flight, a destination of small objects could not grant enough to keep its share.
 bool Window::has_room() const {
+  if (count_ + late_count_ >= 2 * kFewestPieces && late_count_ > 0 &&
+      bytes_ + late_bytes_ >= 2 * size())
+    return false;
   if (bytes_ < size()) return true;
   if (direction_ == Direction::kSending && bytes_ >= size() * 5 / 4) return false;
   return count_ < kFewestPieces && bytes_ < largest_window(budget_);
@@ -86,17 +89,35 @@ Duration Window::patience() const {
 }
 
 Time Window::deadline() const {
-  return charges_.empty() ? kNever : charges_.front().since_ + patience();
+  const Time overdue = charges_.empty() ? kNever : charges_.front().since_ + patience();
+  return std::min(overdue, late_deadline());
 }
 
+Time Window::late_deadline() const {
+  return late_.empty() ? kNever : late_.front().since_ + context_.length_of(kConnectWithin);
+}
+
+// While overdue pieces keep landing, their peers have not stalled: the receiver's own link is
+// dropping packets, and asking yet more peers would make that worse.
 void Window::expire() {
-  while (deadline() <= context_.now) leave(charges_.front());
+  while (late_deadline() <= context_.now) leave(late_.front());
+  const bool is_congested = direction_ == Direction::kReceiving &&
+                            last_late_delivery_ > context_.now - context_.length_of(kAskAfter);
+  while (!charges_.empty() && charges_.front().since_ + patience() <= context_.now) {
+    Charge& charge = charges_.front();
+    leave(charge);
+    charge.is_overdue_ = true;
+    if (!is_congested) continue;
+    late_.push_back(charge);
+    late_bytes_ += charge.bytes_in_window_;
+    ++late_count_;
+  }
 }
 
 void Window::leave(Charge& charge) {
   charge.unlink();
-  bytes_ -= charge.bytes_in_window_;
-  --count_;
+  (charge.is_overdue_ ? late_bytes_ : bytes_) -= charge.bytes_in_window_;
+  --(charge.is_overdue_ ? late_count_ : count_);
 }
 
 void Window::measure(std::uint64_t bytes, Duration latency, Duration distance) {
@@ -133,11 +154,12 @@ Charge::Charge(Window& window, std::uint64_t length, std::uint64_t surcharge)
 void Charge::note_delivery(Distance& distance) {
   const Duration latency = window_.context_.now - since_;
   distance.note(latency, is_alone_);
+  if (is_overdue_) window_.last_late_delivery_ = window_.context_.now;
   window_.measure(bytes_in_window_, latency, distance.known());
 }
 
 Charge::~Charge() {
-  if (!is_overdue()) window_.leave(*this);
+  if (is_linked()) window_.leave(*this);
   window_.budget_.used_[static_cast<int>(window_.direction_)] -= bytes_;
 }
 

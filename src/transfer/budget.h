@@ -96,6 +96,7 @@ class Window {
   void measure(std::uint64_t bytes, Duration latency, Duration distance);
   // How long a Charge may be out before it is overdue.
   Duration patience() const;
+  Time late_deadline() const;
 
   const Context& context_;
   Budget& budget_;
@@ -104,6 +105,11 @@ class Window {
   List<Charge> charges_;  // Those not overdue, oldest first.
   std::uint64_t bytes_ = 0;
   std::uint64_t count_ = 0;
+  // Those that became overdue while the link was congested. They may add only a second window.
+  List<Charge> late_;
+  std::uint64_t late_bytes_ = 0;
+  std::uint64_t late_count_ = 0;
+  Time last_late_delivery_ = Time::min();
 
   double bytes_per_second_ = 0;
   Time sample_start_;
@@ -126,8 +132,9 @@ class Charge : public ListHook<Charge> {
   // The piece got through, which tells the window about the link.
   void note_delivery(Distance& distance);
 
-  bool is_overdue() const { return !is_linked(); }
+  bool is_overdue() const { return is_overdue_; }
   Time since() const { return since_; }
+  std::uint64_t bytes() const { return bytes_; }
 
  private:
   friend class Window;
@@ -137,6 +144,7 @@ class Charge : public ListHook<Charge> {
   std::uint64_t bytes_in_window_;
   Time since_;
   bool is_alone_;
+  bool is_overdue_ = false;
 };
 
 // What came of offering a peer the chance to move one piece.

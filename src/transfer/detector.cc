@@ -15,6 +15,9 @@ constexpr Ticks kShortPatience = 2;
 // is over.
 constexpr Ticks kRepeatIfBackedUp = (kTicksPerTimeout / 2) + 1;
 
+// With more parties than this, the pings themselves can fill a slow link.
+constexpr std::size_t kCrowd = 128;
+
 std::size_t index_of(PeerId link) { return is_probe_link(link) ? kProbeLink : kUsualLink; }
 
 }  // namespace
@@ -45,6 +48,7 @@ Detector::Record& Detector::start_probing(const Party& party) {
     record.due = context_.ticks + kProbeAfter;
     record.pinged.fill(kNever);
     watched_.push_back(record);
+    ++parties_;
   }
   return record;
 }
@@ -52,8 +56,8 @@ Detector::Record& Detector::start_probing(const Party& party) {
 Failure Detector::wait(Wait& wait, const Party& party, Time since) {
   wait.unlink();
   Record& record = start_probing(party);
-  if (expiry(record, since) <= context_.ticks) return blame(record);
   wait.since_ = since;
+  if (has_failed(record, wait)) return blame(record);
   record.waits.push_back(wait);
   return {};
 }
@@ -75,9 +79,25 @@ Ticks Detector::short_expiry(const Watch& watch, Time since) const {
   return std::max(watch.record_.due + kShortPatience, context_.tick_at(since) + kPatience);
 }
 
-bool Detector::has_refused(PeerId node, Time since) const {
+bool Detector::has_failed(const Record& record, const Wait& wait) const {
+  return expiry(record, wait.since_) <= context_.ticks ||
+         (record.node.refused >= wait.since_ && wait.believes_refusals());
+}
+
+bool Detector::has_timed_out(PeerId node, Time since) const {
   const Node* known = find_node(node);
-  return known != nullptr && known->refused >= since;
+  if (known != nullptr && is_hopeless(*known, since)) return true;
+  return overdue(node) >= kPatience && context_.tick_at(since) + kPatience <= context_.ticks;
+}
+
+bool Detector::is_hopeless(const Node& node, Time since) const {
+  return node.link.is_hopeless(context_.ticks) &&
+         since <= context_.now - context_.length_of(LinkHealth::kHopelessAfter);
+}
+
+bool Detector::has_carried(PeerId node) const {
+  const Node* known = find_node(node);
+  return known != nullptr && known->link.has_carried();
 }
 
 Ticks Detector::overdue(const Record& record) const {
@@ -103,6 +123,12 @@ bool Detector::is_unreachable(PeerId node) const {
 bool Detector::is_backed_up(PeerId node) const {
   const Node* known = find_node(node);
   return known != nullptr && known->late_answer > context_.now - context_.settings.timeout;
+}
+
+// Pongs are slow whoever sends them, so the queue is on this node's own link. More pings, or probe
+// links, would only lengthen it.
+bool Detector::is_swamped() const {
+  return parties_ > kCrowd && slow_pong_ > context_.now - context_.settings.timeout;
 }
 
 bool Detector::is_late(Time pinged) const {
@@ -148,10 +174,13 @@ void Detector::on_pong(PeerId link, std::optional<OwnerId> owner, Time asked) {
   on_proof(party, asked);
   if (!is_probe_link(link)) {
     const bool is_slow = asked < context_.now - context_.length_of(kBriefly);
-    node_at(link).late_answer = is_slow ? context_.now : Time::min();
+    slow_pong_ = node_at(link).late_answer = is_slow ? context_.now : Time::min();
   }
   Record* record = find(party);
   if (record == nullptr || !record->is_linked()) return;
+  if (is_probe_link(link) && record->pinged[kUsualLink] != kNever) {
+    record->node.link.on_overtaken(context_.ticks);
+  }
   if (Time& pinged = record->pinged[index_of(link)]; pinged <= asked) pinged = kNever;
   probe_if_due(*record);
 }
@@ -171,7 +200,10 @@ void Detector::on_dial(PeerId link) {
 void Detector::on_reset(PeerId link, Cause cause) {
   Node& node = node_at(peer_at(link));
   const bool is_refusal = !is_probe_link(link) && cause == Cause::kRefused;
-  if (!is_probe_link(link)) node.trouble = cause;
+  if (!is_probe_link(link)) {
+    node.trouble = cause;
+    node.link.on_reset(context_.ticks);
+  }
   if (is_refusal) node.refused = node.dialed;
   std::vector<Record*> records{&node.record};
   for (const auto& [id, owner] : node.owners) records.push_back(owner.get());
@@ -180,14 +212,24 @@ void Detector::on_reset(PeerId link, Cause cause) {
     const bool was_open = std::exchange(record->pinged[index_of(link)], kNever) != kNever;
     if (was_open && !is_probe_link(link)) ping(*record, link);
     probe_if_due(*record);
-    if (is_refusal) fail_expired_waits(*record);
+    if (is_refusal || node.link.is_hopeless(context_.ticks)) fail_expired_waits(*record);
   }
 }
 
+// Only if traffic may be queued ahead of the usual ping, which is true of few peers at a time. Or
+// once any pause or cut should be over, since the usual connection alone may have stalled.
+bool Detector::needs_probe_link(const Record& record) const {
+  const PeerId node = record.party.node;
+  if (node == kSelf || (is_swamped() && !peers_.is_exchanging(node))) return false;
+  const Time usual = record.pinged[kUsualLink];
+  const bool may_be_queued = peers_.is_exchanging(node) || record.node.heard > usual ||
+                             record.node.link.is_overtaken(context_.ticks);
+  if (may_be_queued) return overdue(record) > 1 || is_late(usual);
+  return overdue(record) > kTicksPerTimeout / 2 && !is_unreachable(node);
+}
+
 // An open ping is repeated, because only sending reveals a connection that the far end has dropped.
-// Repeats are slow, or a crowd's pings could come faster than one node can answer them. A ping goes
-// on the probe link too only if traffic may be queued ahead of it, which is true of few peers at a
-// time.
+// Repeats are slow, or a crowd's pings could come faster than one node can answer them.
 void Detector::probe_if_due(Record& record) {
   const PeerId node = record.party.node;
   if (node == kSelf && !record.party.owner) record.due = context_.ticks + kProbeAfter;
@@ -197,12 +239,11 @@ void Detector::probe_if_due(Record& record) {
     return pinged == kNever ? is_due : context_.tick_at(pinged) + repeat_after <= context_.ticks;
   };
   const Time usual = record.pinged[kUsualLink];
-  const bool is_queued = node != kSelf && (overdue(record) > 1 || is_late(usual)) &&
-                         (peers_.is_exchanging(node) || record.node.heard > usual);
-  if (is_due && is_queued && needs_ping(record.pinged[kProbeLink], kProbeAfter)) {
+  if (is_due && needs_probe_link(record) && needs_ping(record.pinged[kProbeLink], kProbeAfter)) {
     ping(record, probe_link_to(node));
   }
-  if (needs_ping(usual, is_backed_up(node) ? kRepeatIfBackedUp : kProbeAfter)) ping(record, node);
+  const bool is_slow = is_backed_up(node) || is_swamped();
+  if (needs_ping(usual, is_slow ? kRepeatIfBackedUp : kProbeAfter)) ping(record, node);
 }
 
 void Detector::ping(Record& record, PeerId link) {
@@ -216,27 +257,42 @@ void Detector::ping(Record& record, PeerId link) {
 void Detector::fail_expired_waits(Record& record) {
   List<Wait> expired;
   for_each_member(record.waits, [&](Wait& wait) {
-    if (expiry(record, wait.since_) > context_.ticks) return;
+    if (!has_failed(record, wait)) return;
     wait.unlink();
     expired.push_back(wait);
   });
   while (!expired.empty()) take_front(expired).on_party_failed(blame(record));
 }
 
+// A node that is watched only through its owners is never suspect, so nothing else would reset its
+// links if both had stalled.
+void Detector::look_for_stall(const Record& record, std::vector<PeerId>& links) const {
+  const PeerId node = record.party.node;
+  const LinkHealth& link = record.node.link;
+  const bool is_mute = node != kSelf && !record.node.record.is_linked() &&
+                       overdue(record) == kPatience && link.read_at() + kPatience <= context_.ticks;
+  if ((!is_mute && !link.is_stalled(context_.ticks)) || std::ranges::count(links, node) > 0) return;
+  links.push_back(node);
+  if (is_mute) links.push_back(probe_link_to(node));
+}
+
 std::vector<PeerId> Detector::tick() {
-  std::vector<PeerId> suspects;
+  std::vector<PeerId> stalled;
+  suspects_.clear();
   for_each_member(watched_, [&](Record& record) {
     const auto [node, owner] = record.party;
     if (record.watches == 0 && record.waits.empty()) {
       record.unlink();
+      --parties_;
       if (owner) node_at(node).owners.erase(*owner);
       return;
     }
-    if (!owner && is_suspect(node)) suspects.push_back(node);
+    if (!owner && is_suspect(node)) suspects_.push_back(node);
+    look_for_stall(record, stalled);
     probe_if_due(record);
     if (overdue(record) >= kPatience) fail_expired_waits(record);
   });
-  return suspects;
+  return stalled;
 }
 
 }  // namespace plasmid

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "base/containers.h"
+#include "transfer/link_health.h"
 #include "transfer/peers.h"
 
 namespace plasmid {
@@ -56,6 +57,9 @@ class Detector {
    public:
     // The wait is over by then. The failure's code is kOwnerDied or kNodeUnreachable.
     virtual void on_party_failed(const Failure& failure) = 0;
+    // Whether a refused connection ends the wait. A firewall may refuse for a moment, so that suits
+    // only a wait whose early end costs no more than needless work.
+    virtual bool believes_refusals() const { return false; }
 
    protected:
     ~Wait() = default;
@@ -81,13 +85,9 @@ class Detector {
   // An earlier expiry, for a party that is worth waiting for only while it answers: about two ticks
   // after its proof is due, but never less than kPatience after `since`.
   Ticks short_expiry(const Watch& watch, Time since) const;
-  // Whether a call that began at `since` has sat through kPatience of the node's silence. A refused
-  // connection does not count.
-  bool has_timed_out(PeerId node, Time since) const {
-    return overdue(node) >= kPatience && context_.tick_at(since) + kPatience <= context_.ticks;
-  }
-  // Whether a connection to the node was refused after `since`, so that it has lost all it had.
-  bool has_refused(PeerId node, Time since) const;
+  // Whether a call that began at `since` has sat through kPatience of the node's silence, or its
+  // link is hopeless.
+  bool has_timed_out(PeerId node, Time since) const;
   // For how many ticks a proof has been overdue.
   Ticks overdue(const Watch& watch) const { return overdue(watch.record_); }
   Ticks overdue(PeerId node) const;
@@ -97,6 +97,8 @@ class Detector {
   bool is_unreachable(PeerId node) const;
   // The last pong on the node's usual link was slow, so that link has a long queue.
   bool is_backed_up(PeerId node) const;
+  // Whether the present connection on that link has carried anything.
+  bool has_carried(PeerId node) const;
   // Whether a ping is open on that link.
   bool is_probing(PeerId link) const;
   // Says why a party does not answer.
@@ -106,12 +108,18 @@ class Detector {
   void on_proof(const Party& party, Time asked);
   void on_pong(PeerId link, std::optional<OwnerId> owner, Time asked);
   void on_message(PeerId peer) { node_at(peer).heard = context_.now; }
+  void on_read(PeerId peer, std::uint64_t bytes) {
+    node_at(peer).link.on_read(bytes, context_.ticks);
+  }
+  void on_acknowledged(PeerId peer, std::uint64_t bytes) { node_at(peer).link.on_carried(bytes); }
   void on_ended(const Party& owner);
   void on_dial(PeerId link);
   void on_reset(PeerId link, Cause cause);
 
-  // Returns the nodes that are suspect.
+  // Returns the links that have stalled, and should be reset.
   std::vector<PeerId> tick();
+  // The nodes that were suspect at the last tick.
+  const std::vector<PeerId>& suspects() const { return suspects_; }
   bool idle() const { return watched_.empty(); }
 
  private:
@@ -140,6 +148,7 @@ class Detector {
     Time heard = Time::min();
     // When the last pong came, if it was slow. See is_backed_up().
     Time late_answer = Time::min();
+    LinkHealth link;
     Time dialed = Time::min();
     Time refused = Time::min();      // When a dial began that was refused, if no proof is later.
     Cause trouble = Cause::kSilent;  // How its link last failed, if no proof is later.
@@ -150,11 +159,16 @@ class Detector {
   Record* find(const Party& party);
   Record& start_probing(const Party& party);
   Ticks overdue(const Record& record) const;
-  static bool is_gone(const Record& record, Time since) {
-    return record.has_ended || record.node.refused >= since;
+  bool is_hopeless(const Node& node, Time since) const;
+  bool is_gone(const Record& record, Time since) const {
+    return record.has_ended || is_hopeless(record.node, since);
   }
+  bool has_failed(const Record& record, const Wait& wait) const;
+  bool needs_probe_link(const Record& record) const;
+  void look_for_stall(const Record& record, std::vector<PeerId>& links) const;
   Ticks expiry(const Record& record, Time since) const;
   Failure blame(const Record& record) const;
+  bool is_swamped() const;
   bool is_late(Time pinged) const;
   void probe_if_due(Record& record);
   void ping(Record& record, PeerId link);
@@ -164,6 +178,9 @@ class Detector {
   Peers& peers_;
   std::vector<std::unique_ptr<Node>> nodes_;  // By PeerId.
   List<Record> watched_;
+  std::size_t parties_ = 0;       // In `watched_`.
+  Time slow_pong_ = Time::min();  // When the last pong from any node came, if it was slow.
+  std::vector<PeerId> suspects_;
 };
 
 // Held while pieces are on their way to or from a peer, whose failure would strand their credit.

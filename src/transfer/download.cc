@@ -101,7 +101,7 @@ bool Download::land(Want& from, const Landed& piece) {
     return false;
   }
   from.mismatches = 0;
-  tools_.receiver.note_sound_piece(from.peer());
+  tools_.receiver.note_sound_piece(from.peer(), layout.extent(piece.block).length);
   tools_.store.note_progress(*copy_);
   copy_->mark_live_at(piece.vouched);
   copy_->mark_landed(piece.block);

@@ -137,8 +137,8 @@ class Fetcher {
   struct Holder : ListHook<Holder> {
     List<Fetch, Polled> polled;    // In the order in which they were last polled.
     List<Fetch, Polled> troubled;  // These wait for their turn to start a search.
-    // Set if the link has broken since those were troubled.
-    std::optional<bool> broke_after;
+    // Set if a connection has broken since those were troubled.
+    std::optional<Receiver::Yield> broke_after;
   };
 
   Fetch* find(const ObjectId& id) const;
@@ -162,7 +162,7 @@ class Fetcher {
   void recover_some();
   bool take_step();
   void ask(Fetch& fetch, PeerId peer);
-  void forget_claim(Fetch& fetch, PeerId peer, bool has_delivered);
+  void forget_claim(Fetch& fetch, PeerId peer, const Receiver::Yield& yield);
   void lose_holder(Fetch& fetch);
   void on_denial(Fetch& fetch, PeerId peer, const Download::Setback& setback);
   void review_by(Fetch& fetch, Time time);

@@ -84,6 +84,7 @@ void Receiver::land(PeerId peer, const wire::Piece& piece, std::uint64_t checksu
 
   Queue& queue = inlet.queues[static_cast<std::size_t>(grant.lane)];
   queue.owed_bytes -= grant.place.length;
+  --queue.owed_pieces;
   note_latency(queue, context_.now - landed.granted_at);
   queue.wants.splice(queue.wants.begin(), queue.at_share);
   inlet.granted.pop_front();
@@ -107,9 +108,12 @@ void Receiver::note_latency(Queue& queue, Duration latency) {
   longest = std::max(latency, longest - longest / kLatencySamples);
 }
 
-bool Receiver::has_brought_sound_piece(PeerId peer) const {
+Receiver::Yield Receiver::yield_of(PeerId peer) const {
   const Inlet* inlet = find_stable(inlets_, peer);
-  return inlet != nullptr && inlet->has_brought_sound_piece;
+  if (inlet == nullptr) return {};
+  const auto has_wants = [](const Queue& queue) { return !queue.wants.empty(); };
+  return {inlet->sound_bytes,
+          inlet->granted.empty() && std::ranges::any_of(inlet->queues, has_wants)};
 }
 
 void Receiver::on_reset(PeerId peer) {
@@ -163,16 +167,20 @@ void Receiver::flush() {
   }
 }
 
-Step Receiver::grant_next(Queue& queue, Window& window) {
-  Inlet& inlet = *queue.inlet;
+// A lane that the peer owes nothing may always have one grant, so that no other lane can starve it.
+// A peer that has stalled gets only a lone read, which overtakes the overdue pieces at the sender.
+bool Receiver::must_hold_back(const Queue& queue, Lane lane) {
+  const Inlet& inlet = *queue.inlet;
+  if (queue.owed_pieces == 0) return inlet.is_stalled && lane != Lane::kLoneReads;
   const std::size_t granted = inlet.granted.size();
-  if (granted == wire::kMostGrants) return {Step::Kind::kIdle};
-  const bool stalled = inlet.is_stalled || (granted > 0 && must_wait(inlet.granted.front()->charge,
-                                                                     granted, inlet.has_delivered));
+  return inlet.is_stalled || granted + kLanes > wire::kMostGrants ||
+         must_wait(inlet.granted.front()->charge, granted, inlet.has_delivered);
+}
+
+Step Receiver::grant_next(Queue& queue, Window& window) {
   while (!queue.wants.empty()) {
     Want& want = queue.wants.front();
-    // A lone read overtakes overdue pieces at the sender, so only another lone read holds it back.
-    if (stalled && (want.lane_ != Lane::kLoneReads || queue.owed_bytes > 0)) break;
+    if (must_hold_back(queue, want.lane_)) break;
     if (queue.owed_bytes >= want.share()) {
       queue.at_share.push_back(take_front(queue.wants));
       continue;
@@ -198,6 +206,7 @@ void Receiver::grant(Queue& queue, Want& want, const Range& range, Window& windo
       want.lane_ == Lane::kSmallReads && !want.is_in_swarm() && queue.owed_bytes == 0;
   const std::uint64_t surcharge = opens_exchange ? window.cost_of_exchange() : 0;
   queue.owed_bytes += range.place.length;
+  ++queue.owed_pieces;
   if (!inlet.in_flight) {
     inlet.in_flight.emplace(peers_, detector_, inlet.peer);
     inlet.last_progress = context_.now;

@@ -150,9 +150,15 @@ class Receiver {
   // All stalled peers, or none if the last look was too recent.
   std::vector<PeerId> find_stalled();
 
-  // Whether the present connection to the peer has brought a piece that matched its checksum.
-  bool has_brought_sound_piece(PeerId peer) const;
-  void note_sound_piece(PeerId peer) { inlets_.at(peer)->has_brought_sound_piece = true; }
+  // What the present connection to a peer has done for this node's fetches.
+  struct Yield {
+    std::uint64_t sound_bytes = 0;  // Of pieces that matched their checksums.
+    bool is_held_back = false;      // It owes nothing, since its wants are waiting for the budget.
+  };
+  Yield yield_of(PeerId peer) const;
+  void note_sound_piece(PeerId peer, std::uint64_t length) {
+    inlets_.at(peer)->sound_bytes += Window::cost_of(length);
+  }
 
   // Cancels the peer's wants.
   void on_reset(PeerId peer);
@@ -174,6 +180,7 @@ class Receiver {
     List<Want> wants;
     List<Want> at_share;  // Wants that have reached their share(), until a piece lands.
     std::uint64_t owed_bytes = 0;
+    std::size_t owed_pieces = 0;
     Duration latency{};
   };
 
@@ -189,13 +196,14 @@ class Receiver {
     Distance distance;
     std::optional<InFlight> in_flight;  // While anything is granted, even if it is revoked.
     std::uint64_t to_acknowledge = 0;
+    std::uint64_t sound_bytes = 0;
     Time last_progress;
     Duration longest_latency{};  // A maximum that decays with each piece.
     bool has_delivered = false;  // Since the last grant.
-    bool has_brought_sound_piece = false;
     bool is_stalled = false;
   };
 
+  static bool must_hold_back(const Queue& queue, Lane lane);
   Step grant_next(Queue& queue, Window& window);
   void grant(Queue& queue, Want& want, const Range& range, Window& window);
   void note_latency(Queue& queue, Duration latency);

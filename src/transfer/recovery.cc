@@ -71,28 +71,34 @@ void Fetcher::on_slow(PeerId peer) {
 // The peer may have restarted, so it is no holder until it says again that it has a copy. Only the
 // searches that it has said so to are concerned: a dead node refuses a dial at every tick.
 void Fetcher::on_reset(PeerId peer) {
-  const bool has_delivered = receiver_.has_brought_sound_piece(peer);
+  const Receiver::Yield yield = receiver_.yield_of(peer);
   if (List<Search::Candidate>* claims = find_stable(searches_.claimants, peer)) {
     for_each_member(*claims, [&](Search::Candidate& claim) {
-      forget_claim(*find(claim.question.object), peer, has_delivered);
+      forget_claim(*find(claim.question.object), peer, yield);
     });
   }
   Holder* holder = find_stable(holders_, peer);
   if (holder == nullptr) return;
   holder->troubled.splice(holder->troubled.end(), holder->polled);
-  holder->broke_after = has_delivered;
+  holder->broke_after = yield;
   enlist(troubled_, *holder);
   recover_some();
 }
 
-void Fetcher::forget_claim(Fetch& fetch, PeerId peer, bool has_delivered) {
+void Fetcher::forget_claim(Fetch& fetch, PeerId peer, const Receiver::Yield& yield) {
   fetch.search()->on_reset(peer);
   review_by(fetch, context_.now);
   if (!fetch.holder || fetch.holder->node() != peer) return;
   lose_holder(fetch);
-  // A holder may deliver through any number of breaks, be it this object or those ahead of it.
-  if (has_delivered) fetch.recovery->resets = {};
-  if (!fetch.recovery->resets.count(context_.ticks)) return;
+  // A connection that brought as much as a block of this object could have brought that block, so
+  // the fetch was only waiting its turn. Tiny objects that pass where a block cannot prove nothing.
+  const Swarm* swarm = fetch.swarm();
+  const std::uint64_t block = Window::cost_of(Layout(fetch.ref.size).extent(0).length);
+  if (yield.sound_bytes >= block || (swarm != nullptr && swarm->is_fed())) {
+    fetch.recovery->resets = {};
+  }
+  const bool was_owed = fetch.download && !yield.is_held_back;
+  if (!was_owed || !fetch.recovery->resets.count(context_.ticks)) return;
   on_denial(fetch, peer,
             {Download::Setback::Kind::kUseless, detector_.blame(ErrorCode::kObjectLost, peer),
              context_.now});

@@ -157,14 +157,10 @@ Duration Search::grace() const { return std::min(kReportGrace, tools_.context.le
 
 // A list of holders is final if the owner was asked for it after the time returned. By then the
 // owner knows of every copy that was made before the call began, and why holders have denied
-// theirs. Reports are normally held back for a few ticks. After a holder's death they are sent at
-// once, so that wait is skipped.
+// theirs. Reports may be held back for a few ticks.
 Time Search::final_list_due(Time since, const Prospects& swarm) const {
   const Context& context = tools_.context;
-  const bool has_died = std::ranges::any_of(candidates_, [&](const auto& entry) {
-    return tools_.detector.has_refused(entry.first, since);
-  });
-  const Time reported = has_died ? since : since + context.length_of(kReportWithin + 1);
+  const Time reported = since + context.length_of(kReportWithin + 1);
   const Time drained = swarm.last_block + std::min(kSwarmGrace, context.length_of(kConnectWithin));
   return std::max({last_denial_, started_ + grace(), reported, drained});
 }

@@ -12,6 +12,10 @@ constexpr std::uint32_t kReadersForRelay = 32;
 constexpr std::size_t kMostDemands = 65536;
 constexpr std::uint64_t kLeastCost = 4 * kKiB;  // A packet is worth this much copying.
 
+// While the shared queue is full, this many of the peers that wait are pinged at a time.
+constexpr std::size_t kPingedAtOnce = 8;
+constexpr Duration kBeforeFirstPings = std::chrono::milliseconds(10);
+
 bool can_serve(const Copy* copy, const wire::Grant& grant) {
   return copy != nullptr && copy->has(grant.block) &&
          copy->extent_of(grant.block).length == grant.length;
@@ -48,6 +52,7 @@ void Referrals::tick() {
 void QueueLimit::on_acknowledged(const Flight& flight, Duration latency, Duration interval) {
   constexpr Duration kShortest = std::chrono::microseconds(100);  // Keeps the ratio finite.
   used_ -= flight.piece_bytes;
+  --pieces_;
   const double round_trips = std::chrono::duration<double>(interval) / std::max(latency, kShortest);
   const double deliverable = static_cast<double>(flight.all_bytes) * round_trips;
   limit_ = std::max(kLeast, static_cast<std::uint64_t>(deliverable));
@@ -68,6 +73,7 @@ bool Sender::send_express(Outlet& outlet, const wire::Grant& grant) {
   // others.
   const bool fits = express_.is_under_ceiling(grant.length + (Budget::kSmallest / 2));
   if (!fits || !express_.has_room()) return false;
+  if (grant.length > kLeastCost && (is_held_ || shared_queue_.is_full())) return false;
   Copy* copy = store_.find(grant.object);
   if (!can_serve(copy, grant) || !copy->is_in_memory() || store_.is_moving(*copy)) return false;
   const auto overtakes = static_cast<std::uint32_t>(outlet.grants.size());
@@ -90,6 +96,8 @@ Sender::Sent& Sender::send(Outlet& outlet, Copy& copy, wire::Piece piece, std::u
                            Window& window) {
   if (!outlet.in_flight) outlet.in_flight.emplace(peers_, detector_, outlet.peer);
   Sent& sent = outlet.unacknowledged.emplace_back(Pin(store_, copy), window, piece.length);
+  sent.place = shared_queue_.on_sent(piece.length);
+  last_sent_ = context_.now;
   store_.note_progress(copy);
   copy.mark_sent();
   peers_.send_piece(outlet.peer, piece, offset);
@@ -103,11 +111,13 @@ bool Sender::on_ack(PeerId peer, const wire::Ack& ack) {
   for (std::uint64_t i = 0; i < ack.pieces; ++i) {
     Sent& sent = outlet->unacknowledged.front();
     sent.charge.note_delivery(outlet->distance);
-    if (sent.flight) {
-      outlet->queue_limit.on_acknowledged(*sent.flight, context_.now - sent.charge.since(),
-                                          context_.length_of(Detector::kProbeAfter));
-    }
+    const Duration latency = context_.now - sent.charge.since();
+    const Duration interval = context_.length_of(Detector::kProbeAfter);
+    if (sent.flight) outlet->queue_limit.on_acknowledged(*sent.flight, latency, interval);
+    shared_queue_.on_acknowledged(sent.place, latency, interval);
     detector_.on_proof({peer}, sent.charge.since());
+    detector_.on_acknowledged(peer, sent.charge.bytes());
+    outlet->acknowledged_bytes += sent.charge.bytes();
     referrals_.on_delivered(peer, *sent.copy);
     outlet->unacknowledged.pop_front();
     outlet->has_delivered = true;
@@ -135,13 +145,46 @@ bool Sender::is_serving(PeerId peer) const {
   return outlet != nullptr && (!outlet->unacknowledged.empty() || !outlet->grants.empty());
 }
 
+bool Sender::has_kept_up_with(PeerId peer) const {
+  const Outlet* outlet = find_stable(outlets_, peer);
+  return outlet == nullptr || std::ranges::all_of(outlet->unacknowledged, [&](const Sent& sent) {
+           return sent.charge.bytes() <= outlet->acknowledged_bytes;
+         });
+}
+
 void Sender::flush() {
   window_.expire();
   express_.expire();
   for (const PeerId peer : std::exchange(behind_a_move_, {})) {
     if (Outlet* outlet = find_stable(outlets_, peer)) turns_.join(*outlet);
   }
+  is_held_ = false;
   turns_.run(window_, [this](Outlet& outlet) { return send_next(outlet); }, kMostOwed);
+  if (is_held_ && next_pings_ <= context_.now) ping_those_held();
+  const Duration pause =
+      std::min(std::max(context_.now - last_sent_, kBeforeFirstPings), context_.length_of(1));
+  next_pings_ = is_held_ ? std::min(next_pings_, context_.now + pause) : kNever;
+}
+
+// The queue may only seem full, because the peers that its pieces went to have stalled. A pong from
+// a peer that has nothing on its way shows that.
+void Sender::ping_those_held() {
+  next_pings_ = kNever;
+  std::size_t pinged = 0;
+  for (const auto& [peer, outlet] : outlets_) {
+    if (outlet->grants.empty() || outlet->in_flight || outlet->pinged != kNever) continue;
+    outlet->pinged = context_.now;
+    outlet->ping_place = shared_queue_.on_sent(0);
+    peers_.send(peer, wire::NodePing{context_.now.time_since_epoch().count()});
+    if (++pinged == kPingedAtOnce) return;
+  }
+}
+
+void Sender::on_pong(PeerId peer, Time asked) {
+  Outlet* outlet = find_stable(outlets_, peer);
+  if (outlet == nullptr || asked < outlet->pinged) return;
+  outlet->pinged = kNever;
+  shared_queue_.on_pong(outlet->ping_place);
 }
 
 // Where the bytes for the first grant are. Nothing while they are being read from disk.
@@ -154,8 +197,9 @@ std::optional<SpillBuffers::Block> Sender::locate(Outlet& outlet, const Copy* co
 
 Step Sender::send_next(Outlet& outlet) {
   const auto& sent = outlet.unacknowledged;
-  const bool stalled =
-      !sent.empty() && must_wait(sent.front().charge, sent.size(), outlet.has_delivered);
+  // Express pieces alone hold back no other, or a run of them could do so for ever.
+  const bool stalled = !outlet.queue_limit.is_unused() &&
+                       must_wait(sent.front().charge, sent.size(), outlet.has_delivered);
   if (stalled || outlet.grants.empty() || outlet.queue_limit.is_reached()) {
     return {Step::Kind::kIdle};
   }
@@ -174,7 +218,8 @@ Step Sender::send_next(Outlet& outlet) {
     peers_.send_piece(outlet.peer, {.holds = why}, 0);
     return {Step::Kind::kMoved};
   }
-  if (!window_.is_under_ceiling(grant.length)) return {Step::Kind::kAtCeiling};
+  is_held_ = shared_queue_.is_full();
+  if (is_held_ || !window_.is_under_ceiling(grant.length)) return {Step::Kind::kAtCeiling};
 
   outlet.has_delivered = false;
   outlet.pop_grant();

@@ -11,6 +11,7 @@
 #include "transfer/budget.h"
 #include "transfer/leases.h"
 #include "transfer/peers.h"
+#include "transfer/shared_queue.h"
 #include "transfer/spill_buffers.h"
 #include "wire/peer_messages.h"
 
@@ -59,7 +60,11 @@ class QueueLimit {
   };
 
   bool is_reached() const { return used_ >= limit_; }
-  Flight on_sent(std::uint64_t bytes) { return {bytes, used_ += bytes}; }
+  bool is_unused() const { return pieces_ == 0; }
+  Flight on_sent(std::uint64_t bytes) {
+    ++pieces_;
+    return {bytes, used_ += bytes};
+  }
   void on_acknowledged(const Flight& flight, Duration latency, Duration interval);
 
  private:
@@ -67,6 +72,7 @@ class QueueLimit {
 
   std::uint64_t limit_ = kLeast;
   std::uint64_t used_ = 0;
+  std::size_t pieces_ = 0;
 };
 
 class Sender {
@@ -86,17 +92,20 @@ class Sender {
   // These two return false for a breach of the protocol.
   bool on_grant(PeerId peer, const wire::Grant& grant);
   bool on_ack(PeerId peer, const wire::Ack& ack);
+  void on_pong(PeerId peer, Time asked);
   void on_reset(PeerId peer) { outlets_.erase(peer); }
 
   // What to tell a peer about the object. A copy that is still arriving counts as nothing.
   wire::Holds holds(const ObjectId& id) const;
   // Whether the peer has a grant waiting here, or a piece on its way.
   bool is_serving(PeerId peer) const;
+  // Whether the present connection has delivered as many bytes as any piece that it still owes.
+  bool has_kept_up_with(PeerId peer) const;
 
   void tick() { referrals_.tick(); }
   bool idle() const { return referrals_.idle(); }
   void flush();
-  Time deadline() const { return window_.deadline(); }
+  Time deadline() const { return std::min(window_.deadline(), next_pings_); }
   std::uint64_t sent_bytes() const { return sent_bytes_; }
 
  private:
@@ -109,6 +118,7 @@ class Sender {
     Pin copy;
     // Express pieces have none. The limit does not hold them, so they must not use it up.
     std::optional<QueueLimit::Flight> flight;
+    SharedQueue::Place place{};
     Charge charge;
     SpillBuffers::Hold buffer;  // If it is sent from the spill file.
   };
@@ -130,6 +140,9 @@ class Sender {
     std::deque<Sent> unacknowledged;
     QueueLimit queue_limit;
     Distance distance;
+    std::uint64_t acknowledged_bytes = 0;
+    Time pinged = kNever;  // See ping_those_held().
+    SharedQueue::Place ping_place{};
     std::optional<InFlight> in_flight;  // While anything is unacknowledged.
     bool has_delivered = false;         // Since the last piece was sent.
   };
@@ -138,6 +151,7 @@ class Sender {
   bool send_express(Outlet& outlet, const wire::Grant& grant);
   Sent& send(Outlet& outlet, Copy& copy, wire::Piece piece, std::uint64_t offset, Window& window);
   Step send_next(Outlet& outlet);
+  void ping_those_held();
   wire::Holds why_missing(const Copy* copy, const wire::Grant& grant) const;
   static std::optional<SpillBuffers::Block> locate(Outlet& outlet, const Copy* copy);
 
@@ -150,6 +164,10 @@ class Sender {
   Referrals referrals_;
   Window window_;
   Window express_;
+  SharedQueue shared_queue_;
+  bool is_held_ = false;  // A piece is waiting for room in `shared_queue_`.
+  Time last_sent_;
+  Time next_pings_ = kNever;
   RoundRobin<Outlet> turns_;
   StableMap<PeerId, Outlet> outlets_;
   std::vector<PeerId> behind_a_move_;  // Their next block is in a copy that compaction is moving.

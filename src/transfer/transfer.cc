@@ -49,7 +49,10 @@ bool Transfer::on_probe_message(PeerId link, const wire::Message& message) {
         peers_.send(link, wire::NodePong{ping.sent, context_.settings.incarnation});
       },
       [&](const wire::InRack& said) { peers_.set_rack(peer_at(link), said.rack); },
-      [&](const wire::NodePong& pong) { detector_.on_pong(link, {}, time_of(pong.sent)); },
+      [&](const wire::NodePong& pong) {
+        detector_.on_pong(link, {}, time_of(pong.sent));
+        sender_.on_pong(link, time_of(pong.sent));
+      },
       [&](const wire::OwnerPong& pong) { detector_.on_pong(link, pong.owner, time_of(pong.sent)); },
       [&](const wire::OwnerGone& gone) {
         const Party owner{peer_at(link), gone.owner};
@@ -68,10 +71,7 @@ bool Transfer::on_block_message(PeerId peer, const wire::Message& message) {
         uploads_.on_grant(peer, grant);
         return sender_.on_grant(peer, grant);
       },
-      [&](const wire::Ack& ack) {
-        pushes_.on_progress(peer);
-        return sender_.on_ack(peer, ack);
-      },
+      [&](const wire::Ack& ack) { return sender_.on_ack(peer, ack); },
       [&](const wire::Audit& request) { audit(request); },
       [&](const wire::Referral& referral) { fetcher_.on_referral(peer, referral); },
       [&](const wire::In<wire::Query>& query) { answer(peer, query); },
@@ -164,6 +164,7 @@ void Transfer::on_reset(PeerId link, Cause cause) {
   swarms_.on_reset(link);
   fetcher_.on_reset(link);
   receiver_.on_reset(link);
+  if (detector_.has_carried(link) && sender_.has_kept_up_with(link)) pushes_.on_progress(link);
   sender_.on_reset(link);
   pushes_.on_reset(link);
   questions_.ask_again(link);
@@ -195,18 +196,21 @@ void Transfer::audit(const wire::Audit& request) {
 }
 
 std::vector<PeerId> Transfer::tick() {
-  const std::vector<PeerId> suspects = detector_.tick();
+  std::vector<PeerId> links = detector_.tick();
+  const auto add = [&](PeerId link) {
+    if (std::ranges::count(links, link) == 0) links.push_back(link);
+  };
   swarms_.tick();
   fetcher_.tick();
   arrivals_.tick();
   handovers_.tick();
   spill_buffers_.tick();
   sender_.tick();
-  std::vector<PeerId> links = pushes_.tick();
-  for (const PeerId peer : suspects) {
+  std::ranges::for_each(pushes_.tick(), add);
+  for (const PeerId peer : detector_.suspects()) {
     fetcher_.on_slow(peer);
-    if (needs_reset(peer) && std::ranges::find(links, peer) == links.end()) links.push_back(peer);
-    if (detector_.overdue(peer) % Detector::kPatience == 0) links.push_back(probe_link_to(peer));
+    if (needs_reset(peer)) add(peer);
+    if (detector_.overdue(peer) % Detector::kPatience == 0) add(probe_link_to(peer));
   }
   for (const PeerId link : links) peers_.links().disconnect(link);
   return links;

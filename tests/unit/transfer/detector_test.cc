@@ -9,6 +9,7 @@ constexpr Ticks kPatience = Detector::kPatience;
 
 struct Call final : Detector::Wait {
   void on_party_failed(const Failure& why) override { failure = why; }
+  bool believes_refusals() const override { return true; }
 
   Failure failure;
 };
@@ -140,15 +141,32 @@ TEST_F(Detection, APingThatIsStuckBehindPayloadGoesOnTheProbeLinkToo) {
   EXPECT_THAT(probes_to(1), IsEmpty());
   for (Ticks tick = 0; tick < 10 * kTicksPerTimeout; ++tick, pass(1)) {
     sent_to(1).clear();
+    detector_.on_read(peer(1), 1);  // The payload trickles in.
     answer_pings(1);
     ASSERT_LE(overdue(), 1);
   }
   EXPECT_FALSE(call_.failure);
 }
 
-TEST_F(Detection, APeerWithNothingInItsWayGetsNoProbeLink) {
-  ticks_until_failure(call_);
+TEST_F(Detection, APeerWithNothingInItsWayGetsNoProbeLinkWhileItMayBePaused) {
+  pass(kProbeAfter + (kTicksPerTimeout / 2));
   EXPECT_THAT(probes_to(1), IsEmpty());
+}
+
+TEST_F(Detection, ANodeWhoseOwnLinkIsSlowDoesNotFloodItWithPingsToACrowd) {
+  constexpr int kLast = 500;
+  std::deque<Call> calls;
+  for (int number = 2; number <= kLast; ++number) begin(calls.emplace_back(), {peer(number)});
+  pass(kProbeAfter);
+  const Buffer first = std::exchange(sent_to(1), {});
+  pass(kBriefly + 1);
+  sent_to(1) = first;
+  answer_pings(1);
+  sent_to(kLast).clear();
+  hear(kLast, encoded(wire::Query{}, {ref_of(1, 1).id}));
+  pass(kAWhile);
+  EXPECT_THAT(take<wire::NodePing>(sent_to(kLast)), IsEmpty());
+  EXPECT_THAT(probes_to(kLast), IsEmpty());
 }
 
 TEST_F(Detection, APingIsAnsweredOnTheLinkThatItCameOn) {

@@ -1,0 +1,42 @@
+// Bounds the payload that a node has queued in the network for all its peers together, to what its
+// link delivers between two probes. Pongs wait in that queue, so a longer one would make a healthy
+// node seem dead.
+//
+// The queue is first in, first out, so an answer from any peer shows that all that was sent before
+// its question has left. The pieces of a stalled peer therefore stop counting as soon as another
+// peer answers.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/time.h"
+#include "base/units.h"
+
+namespace plasmid {
+
+class SharedQueue {
+ public:
+  // The place in the queue of a piece, or of a ping.
+  struct Place {
+    std::uint64_t position;  // All bytes sent so far.
+    std::uint64_t queued;    // Those of them that may still have been in the queue.
+  };
+
+  bool is_full() const { return sent_ - passed_ >= limit_; }
+  Place on_sent(std::uint64_t bytes) { return {sent_ += bytes, sent_ - passed_}; }
+  // `interval` is how long a wait in the queue may be.
+  void on_acknowledged(const Place& place, Duration latency, Duration interval);
+  // A ping may pass payload that its connection is holding back, so it says nothing of the rate.
+  void on_pong(const Place& place) { passed_ = std::max(passed_, place.position); }
+
+ private:
+  static constexpr std::uint64_t kLeast = 96 * kKiB;  // Two blocks, so that the link never rests.
+
+  std::uint64_t limit_ = 512 * kKiB;
+  std::uint64_t sent_ = 0;
+  std::uint64_t passed_ = 0;
+  std::uint64_t acknowledged_ = 0;
+};
+
+}  // namespace plasmid

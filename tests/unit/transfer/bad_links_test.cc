@@ -1,0 +1,146 @@
+// A peer answers probes, but its usual link brings nothing, or keeps breaking, or is refused.
+#include "unit/core_fixture.h"
+
+namespace plasmid {
+namespace {
+
+using wire::Holds;
+
+class BadLinks : public CoreFixture {
+ protected:
+  static Ref on_node_2(std::uint64_t number, std::uint64_t size) {
+    Ref ref = ref_of(number, size);
+    ref.home = node(2);
+    return ref;
+  }
+
+  // Node 1 answers on its probe link alone. Gives the number of its new usual connections, each of
+  // which begins by asking for the object again.
+  int pass_with_stalled_link(Ticks ticks) {
+    int connections = 0;
+    for (; ticks > 0 && replies().empty(); --ticks) {
+      sent_to(1).clear();
+      pass(1);
+      connections += take<wire::Query>(sent_to(1)).empty() ? 0 : 1;
+      sent_to(1).clear();
+      answer_pings(1);
+      answer_owner_pings(probe_link_to(peer(1)));
+    }
+    return connections;
+  }
+};
+
+TEST_F(BadLinks, AConnectionThatStallsIsReplacedAndFailsNoCall) {
+  for (const std::uint64_t size : {kKiB, kLarge}) {  // Only the first has a grant under way.
+    hear_worker(encoded(wire::Get{size}, {ref_of(size, size)}));
+    pass_with_stalled_link(kTicksPerTimeout - kAskAfter);
+    EXPECT_GT(pass_with_stalled_link(2 * kTicksPerTimeout), 0);
+    ASSERT_THAT(replies(), IsEmpty());
+    hear_worker(encoded(wire::Cancel{size}));
+    reset(1);
+    pass(3 * kTicksPerTimeout);
+  }
+}
+
+TEST_F(BadLinks, AGetEndsIfEveryConnectionStalls) {
+  hear_worker(encoded(wire::Get{1}, {ref_of(1, kKiB)}));
+  pass_with_stalled_link(5 * kTicksPerTimeout);
+  ASSERT_THAT(replies(), IsEmpty());
+  pass_with_stalled_link(2 * kTicksPerTimeout);
+  EXPECT_THAT(take<wire::Got>(replies()), SizeIs(1));
+}
+
+TEST_F(BadLinks, TinyObjectsThatGetThroughDoNotRenewAGetThatCannot) {
+  hear_worker(encoded(wire::Get{1}, {on_node_2(1, 50 * kKiB)}));
+  for (std::uint64_t tag = 2; tag < 6 * kTicksPerTimeout && replies().empty(); ++tag) {
+    reset(2);
+    hear_worker(encoded(wire::Get{tag}, {on_node_2(tag, 1)}));
+    land(2, {1, 0});
+    const auto answers = take<wire::Got>(replies());
+    if (answers.at(0).tag == 1) return;
+    answer_as_holder(2, Holds::kWhole);
+    answer_as_owner({node(2)});
+    pass(1);
+  }
+  EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
+}
+
+TEST_F(BadLinks, BreaksDoNotCountAgainstAReadThatWaitsForRoom) {
+  struct Reader final : Fetcher::Waiter {
+    void on_fetched(const Failure& why) override { failure = why; }
+    Failure failure;
+  } reader;
+  transfer_.fetcher().monitor(on_node_2(1, kLarge), reader, now_);
+  for (Ticks tick = 0; tick < 6 * kTicksPerTimeout; ++tick, pass(1)) {
+    reset(2);
+    answer_as_holder(2, Holds::kWhole);
+    answer_as_owner({node(2)});
+  }
+  EXPECT_FALSE(reader.failure);
+}
+
+TEST_F(BadLinks, BreaksDoNotCountAgainstAPushWhoseDestinationAsksForNothing) {
+  hear_worker(encoded(wire::Push{1, node(2)}, {ref_of(1, kKiB)}));
+  for (Ticks tick = 0; tick < 6 * kTicksPerTimeout; ++tick, pass(1)) {
+    reset(2);
+    transfer_.detector().on_read(peer(2), 1);
+    answer_pings(2);
+  }
+  EXPECT_THAT(take<wire::Done>(replies()), IsEmpty());
+}
+
+TEST_F(BadLinks, LoneReadsThatAreAlwaysOverdueDoNotStarveAGather) {
+  std::uint64_t tag = 1;
+  const auto read_alone = [&] {
+    ++tag;
+    hear_worker(encoded(wire::Get{tag}, {ref_of(tag, kKiB)}));
+  };
+  for (int thread = 0; thread < 8; ++thread) read_alone();
+  pass_time(std::chrono::milliseconds(110));
+  hear_worker(encoded(wire::Get{1}, {ref_of(1000, 50 * kKiB), ref_of(1001, 50 * kKiB)}));
+  EXPECT_EQ(take<wire::Grant>(sent_to(1)).back().object.number, 1000);
+}
+
+TEST_F(BadLinks, ExpressPiecesThatAreOverdueDoNotStarveAnotherGrant) {
+  const Ref ref = ref_of(1, kKiB);
+  add_copy(ref);
+  for (int thread = 0; thread < 8; ++thread) hear(2, encoded(wire::Grant{ref.id, 0, kKiB, 1}));
+  pass(kBriefly);
+  hear(2, encoded(wire::Grant{ref.id, 0, kKiB}));
+  EXPECT_THAT(pieces_[peer(2)], SizeIs(9));
+}
+
+class Refusals : public BadLinks, public testing::WithParamInterface<int> {
+ protected:
+  // The owner's node, or the holder's, refuses every dial.
+  Ticks refuse_for(Ticks most) {
+    Ticks ticks = 0;
+    for (; ticks < most && replies().empty(); ++ticks, pass(1)) {
+      core_.on_dial(peer(GetParam()));
+      reset(GetParam(), Cause::kRefused);
+      if (GetParam() == 2) answer_as_owner({node(2)});
+    }
+    return ticks;
+  }
+};
+
+TEST_P(Refusals, ThatLastUnderHalfATimeoutFailNoGet) {
+  hear_worker(encoded(wire::Get{1}, {on_node_2(1, kKiB)}));
+  refuse_for(kTicksPerTimeout / 2);
+  ASSERT_THAT(replies(), IsEmpty());
+  answer_as_owner({node(2)});
+  answer_as_holder(2, Holds::kWhole);
+  land(2, {kKiB, 0});
+  EXPECT_EQ(take_error(), ErrorCode{});
+}
+
+TEST_P(Refusals, ThatGoOnFailAGetWithinATimeout) {
+  hear_worker(encoded(wire::Get{1}, {on_node_2(1, kKiB)}));
+  EXPECT_LT(refuse_for(2 * kTicksPerTimeout), kTicksPerTimeout);
+  EXPECT_EQ(take_error(), GetParam() == 1 ? ErrorCode::kOwnerDied : ErrorCode::kObjectLost);
+}
+
+INSTANTIATE_TEST_SUITE_P(OfTheOwnerOrTheHolder, Refusals, testing::Values(1, 2));
+
+}  // namespace
+}  // namespace plasmid
