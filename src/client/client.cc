@@ -315,7 +315,6 @@ Result<> Client::drain(const DrainOptions& options) {
   if (!started) return fail(started.error());
   Call datasets(session);
   std::uint64_t gains = started->gains;
-  std::uint64_t datasets_before = std::numeric_limits<std::uint64_t>::max();
   for (Time last_gain = os::now();;) {
     const Result<wire::Undrained> remaining = send_drain(session, wire::Drain::kPoll, deadline);
     if (!remaining) return fail(remaining.error());
@@ -331,10 +330,8 @@ Result<> Client::drain(const DrainOptions& options) {
       if (!end) return fail(end.error());
       if (end->objects == 0 && end->stops == started->stops) return {};
     }
-    if (std::exchange(datasets_before, unconfirmed->objects) > unconfirmed->objects ||
-        std::exchange(gains, remaining->gains) != remaining->gains) {
-      last_gain = os::now();
-    }
+    const std::uint64_t all_gains = remaining->gains + unconfirmed->gains;
+    if (std::exchange(gains, all_gains) != all_gains) last_gain = os::now();
     if (os::now() - last_gain > options.patience) {
       return fail(ErrorCode::kTimeout,
                   fmt::format("{} objects or datasets have not left {}: their owner is silent, or "

@@ -311,6 +311,7 @@ Status Dataset::status() const {
                 .is_leaving = is_leaving(),
                 .rack = site_.settings().rack};
   if (is_whole() || is_in(Stage::kFetching)) status.image = image_->ref();
+  if (is_primary_ && is_in(Stage::kFetching)) status.arrived_bytes = search_.arrived_bytes;
   if (is_whole()) {
     status.stage = Status::Stage::kWhole;
     status.unpacked_bytes = image_->shape().unpacked_bytes;

@@ -255,7 +255,7 @@ void Datasets::on_drain(OwnerId worker, const wire::DrainDatasets& request) {
   const Drains::Verdict verdict =
       drains_.poll({worker, request.tag}, request.is_all_else_gone != 0);
   if (verdict.has_begun_a_pass) schedule_all_datasets();
-  site_.reply(worker, wire::Undrained{request.tag, verdict.unconfirmed, 0});
+  site_.reply(worker, wire::Undrained{request.tag, verdict.unconfirmed, site_.drain_gains()});
 }
 
 void Datasets::on_cancel(OwnerId worker, wire::Tag tag) {

@@ -1,6 +1,12 @@
 #include "datasets/drains.h"
 
 namespace plasmid::datasets {
+namespace {
+
+// A drain that is sent back to its start more often than this is not getting anywhere.
+constexpr std::size_t kMostPassesThatGain = 16;
+
+}  // namespace
 
 Drains::Verdict Drains::poll(const RequestId& id, bool is_all_else_gone) {
   const Time now = site_.now();
@@ -15,6 +21,10 @@ Drains::Verdict Drains::poll(const RequestId& id, bool is_all_else_gone) {
   }
   drain.may_be_last = drain.may_be_last && is_all_else_gone;
   const Tally found = tally(drain.pass);
+  if (found.unconfirmed < drain.fewest_unconfirmed) {
+    drain.fewest_unconfirmed = found.unconfirmed;
+    site_.note_drain_gain();
+  }
   if (found.unconfirmed > 0 || !is_all_else_gone) return {found.unconfirmed};
   if (found.has_any_moved || !drain.may_be_last) return begin_pass(drain, true);
   if (now - drain.began > drain.longest_last_pass) {
@@ -30,7 +40,9 @@ Drains::Verdict Drains::begin_pass(Drain& drain, bool may_be_last) {
   drain.pass = site_.drain_marks().ask_after = site_.next_serial();
   drain.began = site_.now();
   drain.may_be_last = may_be_last;
-  return {tally(drain.pass).unconfirmed, true};
+  const std::uint64_t unconfirmed = tally(drain.pass).unconfirmed;
+  if (++drain.passes <= kMostPassesThatGain) drain.fewest_unconfirmed = unconfirmed;
+  return {unconfirmed, true};
 }
 
 Drains::Tally Drains::tally(Serial pass) const {

@@ -31,6 +31,8 @@ class Drains {
     Time began;  // The pass.
     Duration longest_last_pass{};
     bool may_be_last = false;
+    std::size_t passes = 0;
+    std::uint64_t fewest_unconfirmed = 0;
   };
 
   struct Tally {

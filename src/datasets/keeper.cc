@@ -40,6 +40,7 @@ bool Keeper::on_status(const Address& from, const wire::In<Status>& status) {
   member.polled.reset();
   member.told.reset();
   member.is_told_to_stay = false;
+  note_arrivals(member);
 
   if (!is_whole) {
     std::erase(sources_, from);
@@ -49,6 +50,14 @@ bool Keeper::on_status(const Address& from, const wire::In<Status>& status) {
   if (loader_ == from && status.asks != Asks::kSourceOrLoad) loader_.reset();
   if (census_) census_->awaited.erase(from);
   return true;
+}
+
+// A fetch that starts again brings nothing new until it is further than before.
+void Keeper::note_arrivals(Member& member) {
+  if (member.status.arrived_bytes <= member.most_arrived) return;
+  member.most_arrived = member.status.arrived_bytes;
+  const auto self = members_.find(site_.self());
+  if (self != members_.end() && self->second.status.is_leaving != 0) site_.note_drain_gain();
 }
 
 bool Keeper::on_broken(const BrokenLinks& links) {

@@ -51,6 +51,7 @@ class Keeper {
     Beats waiting_since = 0;         // For room.
     std::vector<Address> witnesses;  // In the latest ReleaseDataset.
     Beats released = 0;
+    std::uint64_t most_arrived = 0;
 
     bool is_whole() const { return status.stage == Status::Stage::kWhole; }
   };
@@ -74,6 +75,7 @@ class Keeper {
 
   bool is_fresh(const Member& member) const { return site_.beats() - member.heard < kAnswerWithin; }
   bool is_asked() const;
+  void note_arrivals(Member& member);
   bool has_census();
   void poll(const Address& node);
   void poll_members();

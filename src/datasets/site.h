@@ -67,6 +67,9 @@ class Site {
 
   Serial next_serial() { return ++serial_; }
   DrainMarks& drain_marks() { return drain_marks_; }
+  // A drain that has got anywhere is given more time.
+  void note_drain_gain() { ++drain_gains_; }
+  std::uint64_t drain_gains() const { return drain_gains_; }
 
   const std::vector<Address>& members() const {
     if (!members_.empty() && roster_ == core_.context().roster) return members_;
@@ -107,6 +110,7 @@ class Site {
   Beats beats_ = 0;
   Serial serial_;
   DrainMarks drain_marks_;
+  std::uint64_t drain_gains_ = 0;
   std::uint64_t booked_polls_ = 0;       // As if kPollsInBeat had been sent in every earlier beat.
   mutable std::vector<Address> roster_;  // From which members_ was made.
   mutable std::vector<Address> members_;

@@ -44,6 +44,7 @@ struct DatasetStatus {
   DatasetKey key;
   Ref image{};  // If it is whole, the node's own object. Otherwise the one that is being fetched.
   std::uint64_t unpacked_bytes = 0;
+  std::uint64_t arrived_bytes = 0;         // Of a primary that is being fetched.
   std::array<std::uint32_t, 16> failed{};  // Hashes of the ids of images that it could not fetch.
   Stage stage = Stage::kAbsent;
   Asks asks = Asks::kNothing;

@@ -12,7 +12,7 @@ import time
 import pytest
 
 import plasmid
-from faults import TIMEOUT
+from faults import SLOW_BYTES_A_SECOND, TIMEOUT
 from plasmid import datasets
 from support import (
     MIB,
@@ -51,6 +51,15 @@ def test_a_drain_saves_a_cached_copy_that_is_the_last(start_cluster, directory):
     second.drain()
     cluster.nodes[0].kill(), cluster.nodes[1].kill()
     assert read_dataset(third, name) == TREE
+
+
+def test_a_drain_outlasts_its_patience_while_a_dataset_moves(start_testbed, scratch):
+    testbed = start_testbed(2)
+    (path := scratch / "index").write_bytes(random_bytes(6 * SLOW_BYTES_A_SECOND))
+    datasets.put(store := testbed.connect(0), path)
+    testbed.slow_down(0)
+    store.drain(patience=4)
+    assert testbed.connect(1).stats()["dataset_primaries"] == 1
 
 
 def test_a_put_that_times_out_just_as_it_succeeds_leaves_nothing(here, there, directory):

@@ -124,7 +124,7 @@ const Table kOfWorkers{
 };
 
 const Table kOfDatasets{
-    {220, {168, 8}},  // DatasetStatus
+    {220, {176, 8}},  // DatasetStatus
     {221, {32, 0}},   // DatasetPoll
     {222, {104, 8}},  // DatasetAdvice
     {223, {40, 0}},   // KeepDataset
