@@ -166,6 +166,7 @@ OwnerId Core::add_worker(int process) {
 Layer::Seat Core::attach(Layer& layer) {
   layer_ = &layer;
   const OwnerId id = add_worker();
+  transfer_.handovers().leave_to_datasets(id);
   return {id, resident_.add_guest(id)};
 }
 

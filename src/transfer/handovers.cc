@@ -84,7 +84,7 @@ std::uint64_t Handovers::ask_primaries_to_leave() {
   std::uint64_t primaries = 0;
   Map<OwnerId, Numbers> by_owner;
   store_.for_each_primary([&](const Copy& copy) {
-    if (leases_.node_of(copy.id.owner) == kSelf) return;
+    if (leases_.node_of(copy.id.owner) == kSelf || is_of_dataset(copy)) return;
     by_owner[copy.id.owner].push_back(copy.id.number);
     ++primaries;
   });
@@ -107,7 +107,7 @@ std::uint64_t Handovers::list_all_copies() {
   store_.for_each_copy([&](const Copy& copy) {
     const OwnerId owner = copy.id.owner;
     const PeerId node = leases_.node_of(owner).value_or(kSelf);
-    if (node == kSelf || !copy.is_visible()) return;
+    if (node == kSelf || !copy.is_visible() || is_of_dataset(copy)) return;
     Inquiry& inquiry = find_or_make(inquiries_, owner, *this, Party{node, owner}, is_first);
     // An owner dies with its node. A refusal is not proof enough to give up a primary, but cached
     // copies outlive every crash by --orphan-time, and must not hold up all drains for that long.

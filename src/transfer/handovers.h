@@ -34,6 +34,9 @@ class Handovers {
   // A drain goes on only while it is polled. The answer lacks its tag.
   wire::Undrained on_drain(wire::Drain::Step step);
 
+  // The copies that lie in this owner's rooms are datasets, which have handovers of their own.
+  void leave_to_datasets(OwnerId rooms) { dataset_rooms_ = rooms; }
+
   void on_demote(OwnerId owner, std::span<const std::uint64_t> numbers);
   void on_saved(PeerId peer, const wire::In<wire::Saved>& saved);
   void on_advanced(const wire::Advanced& advanced);
@@ -72,6 +75,7 @@ class Handovers {
     Map<ObjectId, std::uint64_t> advanced{};
   };
 
+  bool is_of_dataset(const Copy& copy) const { return copy.host().id.owner == dataset_rooms_; }
   void start_drain();
   void stop_drain();
   std::uint64_t poll_drain();
@@ -98,6 +102,7 @@ class Handovers {
   Detector& detector_;
   Store& store_;
   Leases& leases_;
+  std::optional<OwnerId> dataset_rooms_;
   wire::Tag next_tag_;  // Starts at random, so an answer to an earlier life matches nothing.
 
   Map<OwnerId, Numbers> demoted_;  // Retained, and in no round. Empty during a drain.
