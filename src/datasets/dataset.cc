@@ -23,7 +23,7 @@ constexpr std::size_t kMostLaps = 2;
 // A reader has the name, so the put is over, and a copy that is still provisional was not needed.
 void Dataset::add_waiter(Use& use) {
   use.since = site_.beats();
-  if (use.verify && is_whole()) {
+  if (is_whole() && (use.verify || image_->flaw())) {
     use.checked = image_;
     use.check = image_->ask_for_check();
   }
@@ -137,6 +137,7 @@ void Dataset::serve_waiters() {
                                       key_.copies, are_full ? "have room" : "are in service")});
     }
     if (use.checked.lock() == image_ && !image_->has_passed(use.check)) return;
+    if (const auto& flaw = image_->flaw(); flaw && !use.is_put()) return reject(use, *flaw);
     if (use.is_put()) put_ = Put::kNone;
     use.unlink();
     use.image = image_;

@@ -122,13 +122,30 @@ std::uint64_t Image::ask_for_check() {
 void Image::begin_check() {
   images_.files_.check(room_->own.extent, ref_.checksum, [this](const Result<>& checked) {
     if (is_retired_) return;
-    if (!checked) {
-      has_failed_check_ = true;
-    } else if (++checks_passed_ < checks_asked_) {
-      begin_check();
+    if (checked) {
+      return images_.files_.mend(room_->own.extent, [this](Result<std::string> root) {
+        if (!is_retired_) on_mended(std::move(root));
+      });
     }
+    has_failed_check_ = true;
     images_.on_change_(key_);
   });
+}
+
+// A path can be read again, but any copy of a put may be its last.
+void Image::on_mended(Result<std::string> root) {
+  flaw_.reset();
+  if (root) {
+    contents_.root = std::move(*root);
+  } else {
+    flaw_ = std::move(root.error());
+  }
+  if (flaw_ && key_.is_path()) {
+    has_failed_check_ = true;
+  } else if (++checks_passed_ < checks_asked_) {
+    begin_check();
+  }
+  images_.on_change_(key_);
 }
 
 bool Image::is_damaged() const {

@@ -39,6 +39,9 @@ class FileHost {
   // Hashes an installed image again, and fails only if it does not match its ref's `checksum`. The
   // copy is then dropped, even if it is the last.
   virtual void check(Extent room, std::uint64_t checksum, Done<void> done) = 0;
+  // Makes again, from an image that has just been checked, the files that something has removed or
+  // changed. Gives the path of the root, which may be new. A failure leaves the image as it was.
+  virtual void mend(Extent room, Done<std::string> done) = 0;
   // Removes the files, and gives the room the store's own pages again. After a failure it can be
   // tried again.
   virtual void remove(Extent room, Done<void> done) = 0;
@@ -86,6 +89,8 @@ class Image final : private AllocationRequest {
   // Has the whole image hashed, by a job that begins after this call. Gives that job's number.
   std::uint64_t ask_for_check();
   bool has_passed(std::uint64_t check) const { return checks_passed_ >= check; }
+  // Why the last check could not put the files in order. Other nodes can still fetch the image.
+  const std::optional<Error>& flaw() const { return flaw_; }
   bool is_damaged() const;
   // Takes the image's ids out of service. The files stay for the workers that are using them.
   void withdraw();
@@ -103,6 +108,7 @@ class Image final : private AllocationRequest {
   void install(bool is_loaded);
   void publish(std::uint64_t checksum);
   void begin_check();
+  void on_mended(Result<std::string> root);
   void retire();
 
   Images& images_;
@@ -121,6 +127,7 @@ class Image final : private AllocationRequest {
   // One check runs at a time, and all who ask meanwhile share the next.
   std::uint64_t checks_asked_ = 0;
   std::uint64_t checks_passed_ = 0;
+  std::optional<Error> flaw_;
   bool has_failed_check_ = false;
   bool is_retired_ = false;
   bool is_returning_ = false;  // Its room counts among Images::returning_bytes().

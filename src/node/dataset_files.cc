@@ -6,6 +6,7 @@
 #include <atomic>
 #include <cstring>
 #include <thread>
+#include <utility>
 
 #include "os/fd.h"
 #include "os/open_files.h"
@@ -66,11 +67,30 @@ bool differs(const fs::path& path, Bytes bytes) {
   }
 }
 
-bool rewrite(const fs::path& path, const wire::Manifest::Entry& entry, Bytes bytes) {
-  if (chmod(path.c_str(), 0644) != 0) return false;
-  const os::Fd file(open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
-  return file && os::write_all(file.get(), bytes) &&
-         ftruncate(file.get(), static_cast<off_t>(bytes.size())) == 0 && finish(path, entry);
+// Zeros if there is no such file.
+struct stat status_of(const fs::path& path) {
+  struct stat status{};
+  lstat(path.c_str(), &status);
+  return status;
+}
+
+// Directories are finished last, since making an entry changes the time of the one that it is in.
+Result<> finish_tree(const fs::path& tree, const wire::Manifest& manifest,
+                     const std::vector<std::string>& paths) {
+  for (std::size_t i = paths.size(); i-- > 0;) {
+    const fs::path path = tree / paths[i];
+    if (!finish(path, manifest.entries[i])) return cannot_make(path);
+  }
+  chmod(tree.c_str(), kExecutable);
+  return {};
+}
+
+bool can_spare_memory(std::uint64_t bytes) {
+  constexpr std::uint64_t kMargin = 16 * kMiB;
+  const auto limit = os::tightest_memory_limit();
+  const auto available = os::read_kibibytes("/proc/meminfo", "MemAvailable:");
+  return (!limit || limit->free() >= bytes + kMargin) &&
+         (!available || *available >= bytes + kMargin);
 }
 
 std::uint64_t helpers_to_hash(std::uint64_t size) {
@@ -111,22 +131,25 @@ void DatasetFiles::create(Extent room, const wire::Shape& shape, Done<std::strin
   run([=, this] { return create_parts(room, shape); }, std::move(done));
 }
 
-Result<> DatasetFiles::make_home() {
-  if (home_ && home_->is_in_place()) return {};
-  return os::DatasetHome::create(group_).map([this](os::DatasetHome made) {
-    home_ = std::make_shared<const os::DatasetHome>(std::move(made));
-  });
+Result<> DatasetFiles::give_directories(Placed& image) {
+  if (!home_ || !home_->is_in_place()) {
+    Result<os::DatasetHome> made = os::DatasetHome::create(group_);
+    if (!made) return fail(made.error());
+    home_ = std::make_shared<const os::DatasetHome>(std::move(*made));
+  }
+  image.home = home_;
+  image.tree = home_->own_path() / std::to_string(++made_);
+  image.parts = image.tree.string() + ".parts";
+  return {};
 }
 
 Result<std::string> DatasetFiles::create_parts(Extent room, const wire::Shape& shape) {
   if (os::page_size() != kPage) return fail(ErrorCode::kSystem, "datasets need pages of 4 KiB");
   os::sweep_datasets();
-  if (auto made = make_home(); !made) return fail(made.error());
-  Placed& image = by_offset_[room.offset];
-  image.shape = shape;
-  image.home = home_;
-  image.tree = home_->own_path() / std::to_string(++made_);
-  image.parts = image.tree.string() + ".parts";
+  Placed placed;
+  placed.shape = shape;
+  if (auto given = give_directories(placed); !given) return fail(given.error());
+  Placed& image = by_offset_[room.offset] = std::move(placed);
   if (!make_directory(image.parts)) return cannot_make(image.parts);
 
   store_.lent->add(room);
@@ -147,6 +170,7 @@ Result<std::string> DatasetFiles::create_parts(Extent room, const wire::Shape& s
     if (!store_.populate(pages) && !os::allocate_range(file.get(), {0, size}))
       return cannot_make(path);
     image.pages.push_back(pages);
+    image.inodes.push_back(status_of(path).st_ino);
     offset = pages.end();
   }
   return image.name_of(image.parts).string();
@@ -163,11 +187,14 @@ void DatasetFiles::install(Extent room, bool add_checksums, Done<datasets::Conte
   run(work, std::move(done));
 }
 
-// Directories are finished last, since making an entry changes the time of the one that it is in.
+Result<wire::Manifest> DatasetFiles::manifest_of(const Placed& image) const {
+  return wire::Manifest::decode(
+      image.pages.front().of(store_.bytes()).first(image.shape.parts.front()));
+}
+
 Result<datasets::Contents> DatasetFiles::install_tree(Extent room) {
   const Placed& image = by_offset_.at(room.offset);
-  const auto manifest =
-      wire::Manifest::decode(store_.bytes().subspan(room.offset, image.shape.parts.front()));
+  const auto manifest = manifest_of(image);
   if (!manifest) return fail(manifest.error());
   const wire::Manifest::Plan plan = manifest->plan();
   if (plan.shape != image.shape) {
@@ -184,11 +211,8 @@ Result<datasets::Contents> DatasetFiles::install_tree(Extent room) {
       return fail(made.error());
     }
   }
-  for (std::size_t i = paths.size(); i-- > 0;) {
-    const fs::path path = image.tree / paths[i];
-    if (!finish(path, manifest->entries[i])) return cannot_make(path);
-  }
-  chmod(image.tree.c_str(), kExecutable);
+  if (auto finished = finish_tree(image.tree, *manifest, paths); !finished)
+    return fail(finished.error());
   os::remove_unless_kept(image.parts);  // The pack lives on in its mapping.
   return datasets::Contents{image.name_of(image.tree) / paths.front(), manifest->label,
                             manifest->user, manifest->file_bytes()};
@@ -215,30 +239,103 @@ Result<> DatasetFiles::install_file(const Placed& image, const wire::Manifest::E
 
 void DatasetFiles::check(Extent room, std::uint64_t checksum, Done<void> done) {
   const auto work = [=, this]() -> Result<> {
-    const std::uint64_t size = by_offset_.at(room.offset).shape.image_size();
-    if (is_intact(room.of(store_.bytes()), size, checksum)) return mend_files(room);
+    const Placed& image = by_offset_.at(room.offset);
+    if (!has_truncated_file(image) &&
+        is_intact(room.of(store_.bytes()), image.shape.image_size(), checksum)) {
+      return {};
+    }
     return fail(ErrorCode::kObjectCorrupt, "this node's copy has been changed");
   };
   run(work, std::move(done));
 }
 
-// A large file is the image's own pages. A small one is a copy of a part of the pack, which has
-// just been found sound, so it is written anew if it differs.
-Result<> DatasetFiles::mend_files(Extent room) const {
-  const Placed& image = by_offset_.at(room.offset);
-  const Bytes pack = store_.bytes().subspan(room.offset, image.shape.parts.front());
-  const auto manifest = wire::Manifest::decode(pack);
+// Reading its pages would raise SIGBUS. The manifest itself has not been checked yet.
+bool DatasetFiles::has_truncated_file(const Placed& image) const {
+  const auto manifest = manifest_of(image);
+  if (!manifest) return false;
+  const wire::Manifest::Plan plan = manifest->plan();
+  if (plan.shape != image.shape) return false;
+  const std::vector<std::string> paths = manifest->paths();
+  for (std::size_t i = 0; i < paths.size(); ++i) {
+    const std::uint32_t part = plan.places[i].part;
+    if (part == 0) continue;
+    const struct stat status = status_of(image.tree / paths[i]);
+    if (status.st_ino == image.inodes[part] &&
+        std::cmp_less(status.st_size, image.shape.parts[part])) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void DatasetFiles::mend(Extent room, Done<std::string> done) {
+  run([=, this] { return mend_tree(by_offset_.at(room.offset)); }, std::move(done));
+}
+
+// A cleaner of /dev/shm takes only the names: the image's pages live on in this process's mappings.
+Result<std::string> DatasetFiles::mend_tree(Placed& image) {
+  const auto manifest = manifest_of(image);
   if (!manifest) return fail(manifest.error());
   const wire::Manifest::Plan plan = manifest->plan();
+  if (plan.shape != image.shape) return fail(ErrorCode::kObjectCorrupt, "its manifest has changed");
+  if (!image.home->is_in_place()) {
+    os::remove_unless_kept(image.tree);  // The home may only have been moved.
+    if (auto given = give_directories(image); !given) return fail(given.error());
+  }
+  if (!make_directory(image.tree) && errno != EEXIST) return cannot_make(image.tree);
   const std::vector<std::string> paths = manifest->paths();
   for (std::size_t i = 0; i < paths.size(); ++i) {
     const wire::Manifest::Entry& entry = manifest->entries[i];
-    if (entry.size == 0 || plan.places[i].part != 0) continue;
     const fs::path path = image.tree / paths[i];
-    const Bytes sound = pack.subspan(plan.places[i].offset, entry.size);
-    if (differs(path, sound) && !rewrite(path, entry, sound)) return cannot_make(path);
+    if (is_in_order(image, entry, plan.places[i], path)) continue;
+    image.is_finished = false;
+    chmod(path.parent_path().c_str(), 0755);
+    if (unlink(path.c_str()) != 0 && errno == EISDIR) os::remove_unless_kept(path);
+    if (entry.is_directory) {
+      if (!make_directory(path)) return cannot_make(path);
+    } else if (auto made = remake_file(image, entry, plan.places[i], path); !made) {
+      return fail(made.error());
+    }
   }
-  return {};
+  if (!image.is_finished) {
+    if (auto done = finish_tree(image.tree, *manifest, paths); !done) return fail(done.error());
+    image.is_finished = true;
+  }
+  return (image.name_of(image.tree) / paths.front()).string();
+}
+
+// A large file is the image's own pages. A small one is a copy of a part of the pack.
+bool DatasetFiles::is_in_order(const Placed& image, const wire::Manifest::Entry& entry,
+                               wire::Manifest::Place place, const fs::path& path) const {
+  const struct stat status = status_of(path);
+  if (entry.is_directory) return S_ISDIR(status.st_mode);
+  if (!S_ISREG(status.st_mode) || std::cmp_not_equal(status.st_size, entry.size)) return false;
+  if (place.part != 0) return status.st_ino == image.inodes[place.part];
+  return !differs(path, image.pages.front().of(store_.bytes()).subspan(place.offset, entry.size));
+}
+
+// A large file's bytes take their memory twice, until the new file is mapped in the old one's
+// place.
+Result<> DatasetFiles::remake_file(Placed& image, const wire::Manifest::Entry& entry,
+                                   wire::Manifest::Place place, const fs::path& path) {
+  if (place.part == 0) return install_file(image, entry, place, path);
+  if (!can_spare_memory(entry.size)) {
+    return fail(ErrorCode::kStoreFull,
+                "something has removed its files from /dev/shm, and this machine lacks the memory "
+                "to make them again; other nodes can still open it");
+  }
+  const MutableBytes pages = image.pages[place.part].of(store_.bytes());
+  os::Fd file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (file && os::write_all(file.get(), pages.first(entry.size))) {
+    file = os::Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (file && os::map_over(pages, file.get(), 0, Access::kRead)) {
+      image.inodes[place.part] = status_of(path).st_ino;
+      return {};
+    }
+  }
+  auto error = cannot_make(path);
+  unlink(path.c_str());
+  return error;
 }
 
 void DatasetFiles::remove(Extent room, Done<void> done) {

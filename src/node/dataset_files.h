@@ -23,6 +23,7 @@ class DatasetFiles final : public datasets::FileHost {
   void create(Extent room, const wire::Shape& shape, Done<std::string> done) override;
   void install(Extent room, bool add_checksums, Done<datasets::Contents> done) override;
   void check(Extent room, std::uint64_t checksum, Done<void> done) override;
+  void mend(Extent room, Done<std::string> done) override;
   void remove(Extent room, Done<void> done) override;
 
   // For a node that has stopped: removes all the files that no command is using.
@@ -32,10 +33,12 @@ class DatasetFiles final : public datasets::FileHost {
   struct Placed {
     wire::Shape shape;
     std::vector<Extent> pages;  // Of each part, in the store.
+    std::vector<ino_t> inodes;  // Of the file that is mapped there.
     // The next two lead through its descriptor.
     std::shared_ptr<const os::DatasetHome> home;
     std::filesystem::path parts;  // Has the parts until they are installed.
     std::filesystem::path tree;   // Has the dataset's root.
+    bool is_finished = true;      // False while mended entries lack their modes and times.
 
     // The name by which workers find `parts` or `tree`.
     std::filesystem::path name_of(const std::filesystem::path& own) const {
@@ -45,12 +48,18 @@ class DatasetFiles final : public datasets::FileHost {
 
   template <class T, class Work>
   void run(Work work, Done<T> done);
-  Result<> make_home();
+  Result<> give_directories(Placed& image);
   Result<std::string> create_parts(Extent room, const wire::Shape& shape);
   Result<datasets::Contents> install_tree(Extent room);
   Result<> install_file(const Placed& image, const wire::Manifest::Entry& entry,
                         wire::Manifest::Place place, const std::filesystem::path& path) const;
-  Result<> mend_files(Extent room) const;
+  Result<wire::Manifest> manifest_of(const Placed& image) const;
+  bool has_truncated_file(const Placed& image) const;
+  Result<std::string> mend_tree(Placed& image);
+  bool is_in_order(const Placed& image, const wire::Manifest::Entry& entry,
+                   wire::Manifest::Place place, const std::filesystem::path& path) const;
+  Result<> remake_file(Placed& image, const wire::Manifest::Entry& entry,
+                       wire::Manifest::Place place, const std::filesystem::path& path);
   Result<> remove_files(Extent room);
 
   const os::StoreFile& store_;

@@ -133,3 +133,19 @@ def test_a_replicate_of_many_keys_stays_within_the_limit_of_mappings(client, mon
     for worker in client.cluster.workers.values():
         assert [worker.data[future.key][0] for future in futures] == list(range(12))
         assert len(worker._connection._mappings) <= 5
+
+
+def test_a_large_put_adds_little_to_the_resident_memory(start_cluster, start_worker):
+    """Dask's nanny would kill the worker for it."""
+    script = """
+        def peak():
+            return int(open("/proc/self/status").read().split("VmHWM:")[1].split()[0]) << 10
+
+        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])
+        store, result = plasmid.connect(sys.argv[1]), b"x" * (128 << 20)
+        before = peak()
+        store.put_joined([result])
+        print(peak() - before)
+    """
+    worker = start_worker(script, start_cluster(1, store="160MiB").nodes[0].socket)
+    assert int(worker.stdout.readline()) < 48 * MIB

@@ -67,6 +67,10 @@ class FakeFileHost final : public datasets::FileHost {
     add(std::move(done), [] { return Result<>(); });
   }
 
+  void mend(Extent room, Done<std::string> done) override {
+    add(std::move(done), [=] { return std::to_string(room.offset); });
+  }
+
   void remove(Extent room, Done<void> done) override {
     add(std::move(done), [=, this] {
       spoil(room);

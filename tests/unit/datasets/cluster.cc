@@ -34,6 +34,10 @@ void FakeFiles::check(Extent room, std::uint64_t checksum, Done<void> done) {
   });
 }
 
+void FakeFiles::mend(Extent /*room*/, Done<std::string> done) {
+  jobs_.emplace_back([=] { done(std::string()); });
+}
+
 void FakeFiles::remove(Extent room, Done<void> done) {
   jobs_.emplace_back([=, this] {
     sizes_.erase(room.offset);

@@ -20,6 +20,7 @@ class FakeFiles final : public FileHost {
   void create(Extent room, const wire::Shape& shape, Done<std::string> done) override;
   void install(Extent room, bool with_checksums, Done<Contents> done) override;
   void check(Extent room, std::uint64_t checksum, Done<void> done) override;
+  void mend(Extent room, Done<std::string> done) override;
   void remove(Extent room, Done<void> done) override;
 
   bool finish_jobs();

@@ -1,0 +1,85 @@
+"""A dataset's files, after something else has removed them from /dev/shm."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from plasmid import datasets
+from support import (
+    KIB,
+    MIB,
+    PROGRAM,
+    contents_of,
+    random_bytes,
+    read_dataset,
+    restart_under,
+    run,
+    wait_until_empty,
+    with_own_shm,
+    write_tree,
+)
+
+TREE = {
+    "genome.fa": random_bytes(MIB + 1),
+    "notes": None,
+    "notes/small": b"chr1 17",
+    "notes/empty": b"",
+    "unused": None,
+}
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(2, store="8MiB", timeout="10m")
+
+
+@pytest.fixture
+def master(scratch):
+    return write_tree(scratch / "hg38", TREE)
+
+
+def clean(directory: Path, *tests: str) -> None:
+    run("chmod", "-R", "u+w", directory, check=True)
+    run("find", directory, *tests, "-delete", check=True)
+
+
+def facts_of(root: Path) -> dict[Path, tuple[int, int]]:
+    return {p.relative_to(root): (p.stat().st_mode, p.stat().st_mtime_ns) for p in root.rglob("*")}
+
+
+@pytest.mark.parametrize("is_put", [False, True], ids=["path", "put"])
+def test_files_that_a_cleaner_has_removed_are_made_again(here, there, master, is_put):
+    source = datasets.put(here, master) if is_put else master
+    with datasets.open(here, source) as dataset:
+        home, facts = dataset.path.parents[1], facts_of(dataset.path)
+    for tests in (["-name", "genome.fa"], ["-empty"], ["-type", "f"], ["-mindepth", "1"], []):
+        clean(home, *tests)
+        with datasets.open(here, source) as dataset:
+            assert contents_of(dataset.path) == TREE and facts_of(dataset.path) == facts
+    assert read_dataset(there, source) == TREE
+    assert here.stats()["dataset_read_bytes"] < 2 * MIB
+    if is_put:
+        datasets.free(here, source)
+        wait_until_empty(here, there)
+
+
+def test_a_last_copy_whose_files_cannot_be_made_again_is_kept(cluster, there, master):
+    restart_under(node := cluster.nodes[0], *with_own_shm("16m"))
+    inside = ["nsenter", "--preserve-credentials", "-U", "-m", "-t", node.pid, PROGRAM]
+    name = run(*inside, "put", "--socket", node.socket, master, check=True).stdout.strip()
+    shm = Path(f"/proc/{node.pid}/root/dev/shm")
+    clean(next(shm.glob("plasmid-datasets-*")), "-type", "f")
+    (shm / "filler").write_bytes(bytes(os.statvfs(shm).f_bavail * 4 * KIB))
+    listing = [*inside, "run", "--socket", node.socket, "-i", f"X={name}", "ls", "{X}"]
+    assert "no room" in run(*listing).stderr
+    assert read_dataset(there, name) == TREE
+    (shm / "filler").unlink()
+    assert run(*listing).stdout.split() == ["genome.fa", "notes", "unused"]
+
+
+def test_an_open_does_not_read_a_truncated_copy(here, master):
+    with datasets.open(here, master) as dataset:
+        (dataset.path / "genome.fa").chmod(0o644)
+        os.truncate(dataset.path / "genome.fa", 0)
+    assert read_dataset(here, master) == TREE
