@@ -7,11 +7,13 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/trim.hpp>
+#include <filesystem>
 #include <sstream>
 
 #include "node/log.h"
 #include "os/process.h"
 #include "os/tcp.h"
+#include "os/unix_socket.h"
 
 namespace plasmid {
 namespace {
@@ -29,11 +31,37 @@ tl::unexpected<Error> bad_file(std::string_view option, std::string_view path,
   return fail(ErrorCode::kInvalidArgument, fmt::format("in {} {}: {}", option, path, why));
 }
 
+std::filesystem::path directory_of(const std::string& path) {
+  return std::filesystem::path(path).parent_path() / ".";
+}
+
+bool belongs_to(const Users& users, const os::Fd& file) {
+  struct stat status{};
+  return users.empty() || (fstat(file.get(), &status) == 0 && users.contains(status.st_uid));
+}
+
+// A cleaner of /tmp may remove the file of a running node, and anyone can then put another there.
+Users who_may_replace(const std::string& path) {
+  if (path.empty() || !os::is_in_public_directory(path)) return {};
+  Users users{0, geteuid()};
+  for (const std::filesystem::path& each : {directory_of(path), std::filesystem::path(path)}) {
+    if (struct stat status{}; stat(each.c_str(), &status) == 0) users.insert(status.st_uid);
+  }
+  return users;
+}
+
 // Without the white space at their ends.
-Result<std::vector<std::string>> read_lines(const std::string& path, std::string_view option) {
-  const os::Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+Result<std::vector<std::string>> read_lines(const std::string& path, std::string_view option,
+                                            const Users& owners) {
   const auto cannot_read = [&] { return os::last_error(fmt::format("read {} {}", option, path)); };
+  const os::Fd directory(open(directory_of(path).c_str(), O_PATH | O_CLOEXEC));
+  if (!directory) return cannot_read();
+  const std::filesystem::path name = "." / std::filesystem::path(path).filename();
+  const os::Fd file(openat(directory.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return cannot_read();
+  if (!belongs_to(owners, directory) || !belongs_to(owners, file)) {
+    return bad_file(option, path, "it or its directory has become another user's");
+  }
   std::string text;
   std::array<char, 4 * kKiB> part{};
   while (const ssize_t count = read(file.get(), part.data(), part.size())) {
@@ -90,11 +118,11 @@ void log_bad_file(const Error& error) {
 
 }  // namespace
 
-Result<std::vector<wire::Key>> read_secrets(const std::string& path) {
+Result<std::vector<wire::Key>> read_secrets(const std::string& path, const Users& owners) {
   const auto refuse = [&](std::string_view why) {
     return bad_file("--secret-file", path, fmt::format("{}; {}", why, kHowToMakeOne));
   };
-  const auto lines = read_lines(path, "--secret-file");
+  const auto lines = read_lines(path, "--secret-file", owners);
   if (!lines) return fail(lines.error());
   std::vector<wire::Key> keys;
   for (std::size_t index = 0; index < lines->size(); ++index) {
@@ -114,8 +142,9 @@ Result<std::vector<wire::Key>> read_secrets(const std::string& path) {
 }
 
 Result<std::vector<status::Member>> read_peers(const std::string& path,
-                                               std::span<const status::Member> earlier) {
-  const auto lines = read_lines(path, "--peers");
+                                               std::span<const status::Member> earlier,
+                                               const Users& owners) {
+  const auto lines = read_lines(path, "--peers", owners);
   if (!lines) return fail(lines.error());
   std::vector<status::Member> peers;
   for (const std::string& line : *lines) {
@@ -157,6 +186,8 @@ Reloader::Reloader(const NodeOptions& options, status::Member self,
                    Host& host)
     : options_(options),
       self_(std::move(self)),
+      secrets_owners_(who_may_replace(options.secret_file)),
+      peers_owners_(who_may_replace(options.peers_file)),
       peers_(std::move(peers)),
       host_(host),
       backoff_(kShortestRetry),
@@ -200,7 +231,9 @@ void Reloader::submit_reload(JobThread& thread, JobThread::Job job) {
 // Both log only once the change is in force, so that an operator can wait for the line.
 void Reloader::reload_secrets() {
   const std::string& path = options_.secret_file;
-  auto keys = check_can_reread(path, "--secret-file").and_then([&] { return read_secrets(path); });
+  auto keys = check_can_reread(path, "--secret-file").and_then([&] {
+    return read_secrets(path, secrets_owners_);
+  });
   if (!keys) return log_bad_file(keys.error());
   secrets_thread_.hand_back([this, read = std::move(*keys)] {
     host_.on_secrets(read);
@@ -211,7 +244,9 @@ void Reloader::reload_secrets() {
 
 void Reloader::reload_peers() {
   const std::string& path = options_.peers_file;
-  auto peers = check_can_reread(path, "--peers").and_then([&] { return read_peers(path, peers_); });
+  auto peers = check_can_reread(path, "--peers").and_then([&] {
+    return read_peers(path, peers_, peers_owners_);
+  });
   if (!peers) return log_bad_file(peers.error());
   // More likely a file that is being rewritten than a cluster of nobody.
   if (peers->empty() && !peers_.empty()) {

@@ -2,6 +2,7 @@
 // start, and again at each SIGHUP.
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -12,13 +13,17 @@
 
 namespace plasmid {
 
+// Those whom a file and its directory may belong to. If it is empty, anyone.
+using Users = std::set<uid_t>;
+
 // A key for each secret in the file, in order. There is at least one.
-Result<std::vector<wire::Key>> read_secrets(const std::string& path);
+Result<std::vector<wire::Key>> read_secrets(const std::string& path, const Users& owners = {});
 
 // Blocks while it looks the hosts up. One that is not found keeps its address from `earlier`, if it
 // has one there, so that an outage of DNS does not shrink the cluster.
 Result<std::vector<status::Member>> read_peers(const std::string& path,
-                                               std::span<const status::Member> earlier = {});
+                                               std::span<const status::Member> earlier = {},
+                                               const Users& owners = {});
 
 // Fails if `self` is on loopback, where some of `peers` could not reach it.
 Result<> check_reachable(const status::Member& self, std::span<const status::Member> peers);
@@ -63,6 +68,8 @@ class Reloader final : private os::Poller::Handler {
 
   const NodeOptions& options_;
   const status::Member self_;
+  const Users secrets_owners_;
+  const Users peers_owners_;
   std::vector<status::Member> peers_;  // Only peers_thread_ uses it.
   Host& host_;
   Time reload_at_ = kNever;  // Of a reload that could not get its thread.

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import os
 import secrets
 import signal
 import threading
@@ -15,6 +16,7 @@ from faults import TIMEOUT
 from plasmid import launch, machine
 from support import (
     PATIENCE_SECONDS,
+    acts_as_others,
     plain_and_encrypted,
     random_bytes,
     restart_under,
@@ -257,3 +259,12 @@ def test_a_peer_that_was_unknown_at_the_start_is_found_without_a_reload(start_cl
     wait_until(lambda: "event=peers_found" in node.log.read_text(), "the name is looked up again")
     with plasmid.datasets.open(cluster.connect(0), name) as dataset:
         assert dataset.path.read_text() == switch.read_text()
+
+
+@acts_as_others
+@pytest.mark.parametrize("taken", ["secret", "."], ids=["the file", "its directory"])
+def test_a_secret_in_tmp_that_has_become_another_users_is_not_read(cluster, taken):
+    os.chown(cluster.directory / taken, 60002, 60002)
+    verdict = reload(cluster.nodes[0])[0]
+    os.chown(cluster.directory / taken, 0, 0)
+    assert verdict["event"] == "reload_failed" and "another user's" in verdict["error"]
