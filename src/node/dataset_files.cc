@@ -138,7 +138,8 @@ Result<> DatasetFiles::give_directories(Placed& image) {
     home_ = std::make_shared<const os::DatasetHome>(std::move(*made));
   }
   image.home = home_;
-  image.tree = home_->own_path() / std::to_string(++made_);
+  // Whoever takes the name of a removed home must not be able to guess the paths that are in use.
+  image.tree = home_->own_path() / std::to_string(os::unpredictable<std::uint64_t>());
   image.parts = image.tree.string() + ".parts";
   return {};
 }

@@ -64,10 +64,9 @@ class DatasetFiles final : public datasets::FileHost {
 
   const os::StoreFile& store_;
   std::optional<gid_t> group_;
-  // These three are the thread's own.
+  // These two are the thread's own.
   std::shared_ptr<const os::DatasetHome> home_;
   std::map<std::uint64_t, Placed> by_offset_;
-  std::uint64_t made_ = 0;
   std::unique_ptr<JobThread> thread_;
 };
 

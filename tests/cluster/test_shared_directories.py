@@ -26,8 +26,10 @@ def taken_home(here, scratch):
     with datasets.open(here, scratch / "first") as dataset:
         path = dataset.path
     shutil.rmtree(home := path.parents[1])
-    write_tree(home, {str(path.relative_to(home)): b"forged"})
-    os.chown(home, INTRUDER, INTRUDER)
+    # It gets the name last, since any node would sweep it away for as long as it is root's.
+    forged = write_tree(home.with_name(scratch.name), {str(path.relative_to(home)): b"forged"})
+    os.chown(forged, INTRUDER, INTRUDER)
+    forged.rename(home)
     yield home
     shutil.rmtree(home)
 
@@ -51,6 +53,11 @@ def test_a_worker_reads_no_dataset_from_a_directory_that_has_taken_its_name(
         datasets.open(here, scratch / "first") as first,
     ):
         assert first.path.read_bytes() == b"first"
+
+
+def test_the_path_of_a_dataset_cannot_be_guessed_from_its_nodes_directory(here, there):
+    with datasets.open(here, __file__) as first, datasets.open(there, __file__) as second:
+        assert first.path.parent.name != second.path.parent.name
 
 
 def relay_with_false_paths(listener: socket.socket, real: str, false_home: Path) -> None:
