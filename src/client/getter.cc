@@ -93,7 +93,8 @@ std::uint64_t Getter::check_some(std::size_t place) {
     if (!layout.is_small()) {
       // The pages would count as this process's memory, although it may never read them.
       const std::uint64_t from = layout.extent(first).offset;
-      os::forget_pages(stored.subspan(from, layout.extent(checked_blocks_ - 1).end() - from));
+      session_->memory().drop_resident(
+          {(*pinned)->offset + from, layout.extent(checked_blocks_ - 1).end() - from});
     }
     if (damaged) {
       session_->ask_for_audit({ref.id, *damaged});

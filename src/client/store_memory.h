@@ -51,6 +51,9 @@ class StoreMemory {
   void expect_views(std::size_t count);
   std::uint64_t remove_view(std::uint64_t offset);
 
+  // REQUIRES: `part` is of a view, which keeps the mapping.
+  void drop_resident(Extent part) const { mapping_.drop_resident(part); }
+
   bool has_pins();
   bool awaits_children();
   std::vector<std::uint64_t> take_returned();

@@ -218,6 +218,7 @@ bool Core::needs_ticks() const {
 void Core::tick() {
   context_.tick();
   for (const PeerId link : transfer_.tick()) on_reset(link, Cause::kSilent);
+  spill_file_.tick(context_.length_of(2));
   restorer_.tick();
   admission_.expire();
   for (Ticking& request : tools_.ticking) request.tick();

@@ -116,7 +116,7 @@ class Core {
   // Replaces Settings::roster. Copies on a node that has left stay where they are.
   void set_roster(std::vector<Address> roster);
 
-  // The oldest of the Disk's writes and reads is over.
+  // The oldest of the Disk's jobs is over.
   void on_disk_done(bool succeeded) { spill_file_.on_done(succeeded); }
 
   OwnerId resident() const { return tools_.resident.id(); }

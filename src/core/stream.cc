@@ -47,7 +47,7 @@ void StreamRequest::flush() {
     if (admission_.is_clear_for(Admission::Rank::kWorker)) read_ahead();
   } else if (next_footprint() > store_.capacity()) {
     fail_next(Cause::kNeverFits);
-  } else if (full_at_ == store_.releases()) {
+  } else if (is_next_hopeless()) {
     if (!try_allocate()) fail_next(Cause::kNoRoom);
   } else {
     admission_.submit(*this, Admission::Rank::kWorker);
@@ -81,8 +81,16 @@ Allocated StreamRequest::try_allocate() {
 
 bool StreamRequest::give_up() {
   full_at_ = store_.releases();
+  refused_bytes_ = next_footprint();
   fail_next(Cause::kNoRoom);
   return true;
+}
+
+// A smaller object may need only that others are spilled or moved, which takes a place in the line.
+bool StreamRequest::is_next_hopeless() const {
+  const std::uint64_t bytes = next_footprint();
+  return full_at_ == store_.releases() &&
+         (bytes >= refused_bytes_ || bytes > admission_.obtainable_by_spilling());
 }
 
 // A quarter of the store is left to those who need room now, which may include this very worker.

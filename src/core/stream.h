@@ -39,6 +39,7 @@ class StreamRequest final : public Request,
   void note_change() { enlist(worker_.tools().deferred, *this); }
 
   std::uint64_t next_footprint() const { return Layout(refs_[begun_].size).footprint(); }
+  bool is_next_hopeless() const;
   Allocated begin_next();
   Read& read_at(std::size_t offset);
   void monitor();
@@ -62,8 +63,9 @@ class StreamRequest final : public Request,
   std::uint64_t bytes_ = 0;          // The footprints of `reads_`.
   std::vector<Read*> settled_;
   // Store::releases() when a wait for room last timed out. Until that count grows, later objects
-  // fail at once instead of each waiting for --full-timeout.
+  // that cannot fit either fail at once, instead of each waiting for --full-timeout.
   std::optional<std::uint64_t> full_at_;
+  std::uint64_t refused_bytes_ = 0;
   // The worker is waiting for a reply.
   bool is_asked_ = true;
 };

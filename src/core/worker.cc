@@ -250,6 +250,11 @@ bool Worker::on_adopt(const wire::Adopt& adopt) {
     return false;
   }
   if (refuse_if_draining(adopt.tag, 1)) return true;
+  if (!(*viewed)->host().must_be_kept() && !tools_.admission.leaves_headroom()) {
+    const Failure full{ErrorCode::kStoreFull, Cause::kNoRoom, tools_.context.settings.self};
+    wire::append(outbox(), wire::Done{adopt.tag}, std::array{wire::Outcome{0, full}});
+    return true;
+  }
   const Pin copy = store.adopt(ref, *viewed);
   copy->mark_live_at(tools_.context.now);
   save_here(adopt.tag, std::span(&copy, 1));

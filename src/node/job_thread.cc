@@ -86,11 +86,16 @@ void DiskThread::write(Spans spans) {
 }
 
 void DiskThread::read(Spans spans) {
-  thread_.submit([this, spans = std::move(spans)] { finish("read from", file_.read(spans)); });
+  thread_.submit([this, spans = std::move(spans), series = file_.series()] {
+    finish("read from", file_.read(spans, series));
+  });
 }
 
 void DiskThread::erase(std::vector<Extent> ranges) {
-  thread_.submit([this, ranges = std::move(ranges)]() mutable { file_.erase(std::move(ranges)); });
+  thread_.submit([this, ranges = std::move(ranges)]() mutable {
+    file_.erase(std::move(ranges));
+    finish("erase from", true);
+  });
 }
 
 void DiskThread::finish(const char* attempt, bool succeeded) {

@@ -55,6 +55,7 @@ class DiskThread final : public Disk {
   void write(Spans spans) override;
   void read(Spans spans) override;
   void erase(std::vector<Extent> ranges) override;
+  void abandon_reads() override { file_.abandon_reads(); }
 
   bool is_busy() { return thread_.is_busy(); }
 

@@ -9,6 +9,7 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "base/units.h"
 #include "os/fd.h"
 
 namespace plasmid::os {
@@ -35,14 +36,14 @@ DiskFile::DiskFile(Fd file, MutableBytes memory) : file_(std::move(file)), memor
 
 // Spans that are neighbours in the file share a system call.
 template <class Move>
-bool DiskFile::move_all(Spans spans, Move move) {
+bool DiskFile::move_all(Spans spans, MutableBytes memory, Move move) {
   std::vector<iovec> parts;
   for (std::uint64_t done = 0; !spans.empty();) {  // So much of the first span.
     parts.clear();
     const std::uint64_t start = spans.front().in_file + done;
     for (std::uint64_t end = spans.front().in_file; const auto& [in_file, in_memory] : spans) {
       if (in_file != end || parts.size() == IOV_MAX) break;
-      const MutableBytes rest = in_memory.of(memory_).subspan(parts.empty() ? done : 0);
+      const MutableBytes rest = in_memory.of(memory).subspan(parts.empty() ? done : 0);
       parts.push_back({rest.data(), rest.size()});
       end += in_memory.length;
     }
@@ -66,21 +67,58 @@ bool DiskFile::write(Spans spans) {
   constexpr unsigned kAndWait =
       SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
   const bool written =
-      move_all(spans, pwritev) && sync_file_range(file_.get(), 0, 0, kAndWait) == 0;
+      move_all(spans, memory_, pwritev) && sync_file_range(file_.get(), 0, 0, kAndWait) == 0;
   drop_cached();
   return written;
 }
 
 // The kernel is told of them all first, so that the device has more than one to work on.
-bool DiskFile::read(Spans spans) {
+bool DiskFile::read(Spans spans, std::uint64_t series) {
   for (const auto& [in_file, in_memory] : spans) {
     if (in_memory.length == 0) continue;  // Which would mean the whole file.
     posix_fadvise(file_.get(), static_cast<off_t>(in_file), static_cast<off_t>(in_memory.length),
                   POSIX_FADV_WILLNEED);
   }
-  const bool read = move_all(spans, preadv);
+  const bool read = read_staged(spans, series);
   drop_cached();
   return read;
+}
+
+// A system call that hangs cannot be taken back, so it reads into a buffer, and never into the
+// store.
+bool DiskFile::read_staged(Spans spans, std::uint64_t series) {
+  constexpr std::uint64_t kStagingBytes = 256 * kKiB;
+  staging_.resize(kStagingBytes);
+  std::vector<FileSpan> staged;
+  std::vector<std::uint64_t> places;
+  for (std::uint64_t done = 0; !spans.empty();) {  // So much of the first span.
+    staged.clear();
+    places.clear();
+    for (std::uint64_t filled = 0; !spans.empty() && filled < kStagingBytes;) {
+      const auto& [in_file, in_memory] = spans.front();
+      const std::uint64_t length = std::min(in_memory.length - done, kStagingBytes - filled);
+      staged.push_back({in_file + done, {filled, length}});
+      places.push_back(in_memory.offset + done);
+      filled += length;
+      done += length;
+      if (done < in_memory.length) continue;
+      spans = spans.subspan(1);
+      done = 0;
+    }
+    if (!move_all(staged, staging_, preadv)) return false;
+    const std::lock_guard lock(landing_);
+    errno = ETIMEDOUT;
+    if (series != series_) return false;
+    for (std::size_t i = 0; i < staged.size(); ++i) {
+      copy_bytes(staged[i].in_memory.of(Bytes(staging_)), memory_.subspan(places[i]));
+    }
+  }
+  return true;
+}
+
+void DiskFile::abandon_reads() {
+  const std::lock_guard lock(landing_);
+  ++series_;
 }
 
 void DiskFile::drop_cached() { posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED); }

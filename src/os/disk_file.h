@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <mutex>
 #include <span>
 #include <string>
 #include <vector>
@@ -24,16 +25,25 @@ class DiskFile {
 
   // These block, and give false with errno. A write has reached the device when it returns.
   bool write(Spans spans);
-  bool read(Spans spans);
+  bool read(Spans spans, std::uint64_t series);
   void erase(std::vector<Extent> ranges);
+
+  // These two are for another thread. A read is given the series() of when it was ordered. Once
+  // that has been abandoned, the read writes nothing more to memory, however late the disk answers.
+  std::uint64_t series() const { return series_; }
+  void abandon_reads();
 
  private:
   template <class Move>
-  bool move_all(Spans spans, Move move);
+  bool move_all(Spans spans, MutableBytes memory, Move move);
+  bool read_staged(Spans spans, std::uint64_t series);
   void drop_cached();
 
   Fd file_;
   MutableBytes memory_;
+  Buffer staging_;
+  std::mutex landing_;  // Held to change the series, or to copy from `staging_`.
+  std::uint64_t series_ = 0;
 };
 
 }  // namespace plasmid::os

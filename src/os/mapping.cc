@@ -131,11 +131,4 @@ void Mapping::detach() {
   }
 }
 
-void forget_pages(Bytes bytes) {
-  const auto start = reinterpret_cast<std::uintptr_t>(bytes.data());
-  const Bytes rest = bytes.subspan(std::min(round_up(start, page_size()) - start, bytes.size()));
-  madvise(const_cast<std::byte*>(rest.data()), rest.size() / page_size() * page_size(),
-          MADV_DONTNEED);
-}
-
 }  // namespace plasmid::os

@@ -70,8 +70,4 @@ bool map_over(MutableBytes pages, int file, std::uint64_t offset, Mapping::Acces
 // Moves the memory into huge pages, whatever the system is set to give. False, with errno, if not.
 bool collapse(MutableBytes huge_pages);
 
-// Takes the whole pages within `bytes` out of this process's resident memory. They are mapped again
-// when they are next read. REQUIRES: they are a shared mapping of a file.
-void forget_pages(Bytes bytes);
-
 }  // namespace plasmid::os

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kFirstPatience = std::chrono::milliseconds(20);
 constexpr std::uint64_t kShareToSlipPast = 256;
 constexpr Duration kBetweenTurns = std::chrono::milliseconds(250);
+// A request outlasts its timeout by at most this factor while a survey for it is unfinished.
+constexpr int kMostTimeoutsForSurvey = 4;
 constexpr Duration kLongestOutranked = std::chrono::seconds(1);
 
 }  // namespace
@@ -52,6 +54,7 @@ void Admission::submit_local_read(AllocationRequest& request, std::uint64_t byte
 
 void Admission::queue(AllocationRequest& request, Rank rank) {
   request.since_ = now_;
+  request.epoch_ = store_.begin_epoch();
   request.leads_ = false;
   request.hopeless_below_ = 0;
   Line& line = lines_[static_cast<std::size_t>(rank)];
@@ -68,11 +71,18 @@ void Admission::queue(AllocationRequest& request, Rank rank) {
 bool Admission::admit_waiting() {
   const Store::News news = store_.take_news();
   changed_ = changed_ || store_.releases() != releases_seen_;
+  if (!idle()) {
+    const Epoch unpinned = spiller_.can_spill() ? news.unpinned : Store::News::kNone;
+    log_.note(std::min({news.released, unpinned, news.progressed}), now_);
+  }
   const Line* overdue = overdue_line();
   bool admitted = false;
   bool outranked = false;
   for (Line& line : lines_) {
-    if (line.requests.empty()) continue;
+    if (line.requests.empty()) {
+      line.clock.stop();
+      continue;
+    }
     const bool yields = overdue != nullptr && overdue != &line;
     const bool is_behind = yields || (outranked && overdue != &line);
     follow(line, news, is_behind);
@@ -116,45 +126,77 @@ void Admission::open(Line& line) {
   if (is_for_workers(line)) shortfall_is_due_ = true;
 }
 
-void Admission::start_with_new_head(Line& line) {
-  line.requests.front().leads_ = true;
-  line.head = {.last_progress = last_progress_,
-               .overdue_at = is_for_workers(line) ? kNever : now_ + kLongestOutranked};
+// `has_moved_up` is set if the last head was met, so that waiting behind it was of use.
+void Admission::start_with_new_head(Line& line, bool has_moved_up) {
+  AllocationRequest& request = line.requests.front();
+  const Time progress = has_moved_up ? now_ : last_progress(request, line);
+  request.leads_ = true;
+  line.head = {.overdue_at = is_for_workers(line) ? kNever : now_ + kLongestOutranked};
   close(line, kFirstPatience);
+  line.clock.start(store_, progress, obtainable_by_spilling(), now_);
   changed_ = true;
+}
+
+Time Admission::last_progress(const AllocationRequest& request, const Line& line) const {
+  const Time own = request.leads_ ? request.since_ : log_.last_before(request.epoch_);
+  return std::max({request.since_, own, line.clock.last_progress()});
+}
+
+// A primary that loses its last pin is of use only if it can be spilled, or has to be moved.
+WaitClock::Sight Admission::sight_for(const Line& line, const Store::News& news) const {
+  const bool lacks_bytes = line.head.shortfall.lacking > 0;
+  const bool can_use_idle = !lacks_bytes || spiller_.can_spill();
+  return {.released = std::min(news.released, can_use_idle ? news.unpinned : Store::News::kNone),
+          .progressed = news.progressed,
+          .available = obtainable_by_spilling(),
+          .needed = lacks_bytes ? line.requests.front().hopeless_below_ : 0,
+          .is_making_room = line.head.is_making_room};
 }
 
 // Brings the line up to date with what has become of the memory that its head waits for.
 void Admission::follow(Line& line, const Store::News& news, bool outranked) {
-  if (!line.requests.front().leads_) return start_with_new_head(line);
+  if (!line.requests.front().leads_) return start_with_new_head(line, false);
   Head& head = line.head;
+  const WaitClock::Sight sight = sight_for(line, news);
+  const WaitClock::Drain drain = line.clock.follow(sight, now_);
+  if (outranked) head.is_making_room = false;
   // An overdue line closes again now and then, since the memory may have changed hands while it was
-  // open. Closing restarts the head's timeout, so the interval is long enough for a hopeless head
-  // to fail first.
+  // open. A head that has outlasted its timeout is a push, which then gets a fresh try.
+  const bool has_stalled = now_ - line.clock.last_progress() >= full_timeout_;
   if (now_ >= head.overdue_at) {
     close(line, kFirstPatience);
+    if (head.is_overdue && has_stalled) line.clock.start(store_, now_, sight.available, now_);
     head.is_overdue = true;
     head.overdue_at = now_ + kLongestOutranked + 3 * full_timeout_;
   }
-  if (outranked) {
-    head.is_making_room = false;
-    head.last_progress = last_progress_;
+  // Nobody is held up for the sake of newer memory whose release would not be enough.
+  const bool is_newer_draining =
+      drain == WaitClock::Drain::kNewer || line.gate.waits_for(sight.released);
+  if (drain == WaitClock::Drain::kOlder ||
+      (is_newer_draining && !has_stalled && line.clock.could_fit(sight))) {
+    line.gate.on_draining(now_);
+    if (head.shortfall.footprint > 0 && !sight.is_making_room) head.survey = Head::Survey::kWanted;
   }
-  const bool draining = head.is_making_room || line.gate.waits_for(news.released);
-  if (draining || line.gate.waits_for(news.progressed)) head.last_progress = last_progress_ = now_;
-  if (draining) line.gate.on_draining(now_);
-  if (line.gate.is_due_to_close(now_)) {
-    close(line, 2 * line.gate.patience());
-  } else if (line.gate.is_due_to_open(now_)) {
-    open(line);
+  if (line.gate.is_due_to_close(now_)) return close(line, 2 * line.gate.patience());
+  open_if_due(line);
+}
+
+void Admission::open_if_due(Line& line) {
+  if (!line.gate.is_due_to_open(now_)) return;
+  Head& head = line.head;
+  if (head.survey == Head::Survey::kNone || head.shortfall.footprint == 0) return open(line);
+  if (std::exchange(head.survey, Head::Survey::kUnderWay) == Head::Survey::kWanted) {
+    compactor_.forget_surveys_before(kNever);
   }
+  line.gate.on_draining(now_);
+  changed_ = true;
 }
 
 bool Admission::admit_heads(Line& line) {
   for (bool admitted = false;; admitted = true) {
     if (line.requests.empty()) return admitted;
-    if (admitted) follow(line, {}, false);
-    const Allocated taken = attempt(line.requests.front(), line);
+    if (admitted) start_with_new_head(line, true);
+    const Allocated taken = attempt(line.requests.front(), line).taken;
     if (taken) continue;
     if (is_for_workers(line) && std::exchange(shortfall_is_due_, false)) shortfall_ = taken.error();
     return admitted;
@@ -171,7 +213,7 @@ bool Admission::admit_the_rest(Line& line, bool retry_all) {
     looked_at += request.objects();
     if (!retry_all && unpinned() < request.hopeless_below_) {
       enough = std::min(enough, request.hopeless_below_);
-    } else if (const Allocated taken = attempt(request, line); !taken) {
+    } else if (const Allocated taken = attempt(request, line).taken; !taken) {
       enough = std::min(enough, enough_for(taken.error()));
     } else {
       admitted = true;
@@ -206,17 +248,16 @@ Allocated Admission::try_head(Line& line) {
 }
 
 // Meets the request, or else sets about making room for it.
-Allocated Admission::attempt(AllocationRequest& request, Line& line) {
+Admission::Attempt Admission::attempt(AllocationRequest& request, Line& line) {
   const Allocated taken = request.leads_ ? try_head(line) : request.try_allocate();
-  const bool is_making_room = !taken && make_room(taken.error(), line);
+  const bool is_making_room = !taken && make_room(taken.error(), line, request.leads_);
   if (request.leads_) line.head.is_making_room = is_making_room;
   if (taken) {
     request.unlink();
-    last_progress_ = now_;
   } else {
     request.hopeless_below_ = store_.obtainable() + taken.error().lacking;
   }
-  return taken;
+  return {taken, is_making_room};
 }
 
 // Nothing is evicted for a request that would still not fit.
@@ -226,7 +267,7 @@ bool Admission::reclaim(std::uint64_t bytes) {
 }
 
 // True if room is being made.
-bool Admission::make_room(const Shortfall& shortfall, Line& line) {
+bool Admission::make_room(const Shortfall& shortfall, Line& line, bool leads) {
   if (shortfall.is_behind_a_move()) return true;
   if (shortfall.lacking > 0)
     return reclaim(shortfall.lacking) || spiller_.make_room(shortfall.lacking);
@@ -234,26 +275,35 @@ bool Admission::make_room(const Shortfall& shortfall, Line& line) {
     line.turn_at = std::min(line.turn_at, now_ + Compactor::kPause);
     return true;
   }
-  if (shortfall.is_of_heap) return false;
-  const Compactor::Progress progress = compactor_.step(shortfall.total, shortfall.footprint, now_);
-  if (progress == Compactor::Progress::kStuck) {
-    // Pins are in the way. If they stay, only spilling can clear a stretch between them.
-    if (reclaim(1)) return true;
-    const auto bytes = std::clamp<std::uint64_t>(spiller_.spillable(), 1, shortfall.footprint);
-    return (line.gate.is_open() || line.head.is_making_room) && spiller_.make_room(bytes);
-  }
-  line.turn_at = std::min(line.turn_at, compactor_.next_step_at());
-  return progress == Compactor::Progress::kMoved || line.head.is_making_room;
+  return !shortfall.is_of_heap && join_holes(shortfall, line, leads);
 }
 
-// Requests are in order of age, so only the head and those that fail are looked at.
+bool Admission::join_holes(const Shortfall& shortfall, Line& line, bool leads) {
+  Head& head = line.head;
+  const bool was_making_room = leads && head.is_making_room;
+  if (was_making_room && spiller_.is_writing()) return true;  // Its pins would spoil a survey.
+  const Compactor::Progress progress = compactor_.step(shortfall.total, shortfall.footprint, now_);
+  if (progress != Compactor::Progress::kStuck) {
+    line.turn_at = std::min(line.turn_at, compactor_.next_step_at());
+    return progress == Compactor::Progress::kMoved || was_making_room;
+  }
+  if (leads && head.survey == Head::Survey::kUnderWay) head.survey = Head::Survey::kNone;
+  // Pins are in the way. If they stay, only spilling can clear a stretch between them, and only one
+  // that is long enough.
+  if (reclaim(1)) return true;
+  if (compactor_.longest_stretch() < shortfall.footprint) return false;
+  const auto bytes = std::clamp<std::uint64_t>(spiller_.spillable(), 1, shortfall.footprint);
+  return (line.gate.is_open() || was_making_room) && spiller_.make_room(bytes);
+}
+
+// Requests are in order of age, and a later one has seen all the progress that an earlier one has.
+// So only the head and those that fail are looked at.
 void Admission::expire() {
   if (store_.mover().is_busy()) return;  // A request may be waiting for nothing but the move.
   for (Line& line : lines_) {
     for (auto next = line.requests.begin(); next != line.requests.end();) {
       AllocationRequest& request = *next++;
-      const Time progress = request.leads_ ? line.head.last_progress : last_progress_;
-      if (now_ - std::max(request.since_, progress) >= full_timeout_) {
+      if (now_ - last_progress(request, line) >= full_timeout_) {
         meet_or_fail(request, line);
       } else if (!request.leads_) {
         break;
@@ -265,9 +315,20 @@ void Admission::expire() {
 // A request that fits has only been waiting behind one that does not, so it is met instead.
 void Admission::meet_or_fail(AllocationRequest& request, Line& line) {
   if (request.leads_) line.head.backoff = {};
-  if (attempt(request, line) || (request.leads_ && line.head.is_making_room)) return;
-  if (request.give_up()) request.unlink();
+  const Time progress = last_progress(request, line);
+  const auto [taken, is_making_room] = attempt(request, line);
   changed_ = true;
+  if (taken || is_making_room || awaits_survey(taken.error(), progress)) return;
+  if (request.give_up()) request.unlink();
+}
+
+// A request is not refused for pins that a survey saw long ago, nor while a survey is under way.
+bool Admission::awaits_survey(const Shortfall& shortfall, Time progress) {
+  if (shortfall.footprint == 0 || now_ - progress >= kMostTimeoutsForSurvey * full_timeout_) {
+    return false;
+  }
+  compactor_.forget_surveys_before(progress + (full_timeout_ / 2));
+  return !compactor_.has_found_no_hole_for(shortfall.footprint);
 }
 
 bool Admission::idle() const {

@@ -21,6 +21,7 @@
 #include "base/time.h"
 #include "store/compactor.h"
 #include "store/copy.h"
+#include "store/progress.h"
 #include "store/spill.h"
 #include "store/store.h"
 
@@ -138,8 +139,8 @@ class AllocationRequest : public ListHook<AllocationRequest> {
   // How many objects try_allocate() looks at.
   virtual std::size_t objects() const { return 1; }
 
-  // Called when none of the memory that the request waits for has been released for a whole
-  // --full-timeout. Returns true to leave the line.
+  // Called when the request has made no progress for a whole --full-timeout: see progress.h.
+  // Returns true to leave the line.
   virtual bool give_up() = 0;
 
  protected:
@@ -148,6 +149,7 @@ class AllocationRequest : public ListHook<AllocationRequest> {
  private:
   friend class Admission;
   Time since_;
+  Epoch epoch_ = 0;     // Memory from before this was held when it began to wait.
   bool leads_ = false;  // It is at the head of its line, and the gate has closed for it.
   std::uint64_t hopeless_below_ = 0;  // It is not tried again while less memory is unpinned.
 };
@@ -195,6 +197,12 @@ class Admission {
     return std::max(bytes, std::min(bytes + spiller_.headroom(), obtainable_by_spilling()));
   }
 
+  // Whether the copies that are pinned now may become primaries, as by an adoption, and still leave
+  // room to read. Unlike a put, that waits for no spilling: it is enough that the disk has room.
+  bool leaves_headroom() const {
+    return with_headroom(0) <= store_.obtainable() + spiller_.room_on_disk();
+  }
+
   // Whether a new primary of this size may take its room at once, with no request.
   bool can_spare(std::uint64_t size) {
     return idle() && with_headroom(Layout(size).footprint()) <= store_.obtainable() &&
@@ -217,10 +225,12 @@ class Admission {
  private:
   // How the request at the head of a line is faring. It starts afresh with each head.
   struct Head {
-    Time last_progress{};  // The head fails when this is a whole --full-timeout ago.
     Time overdue_at = kNever;
     bool is_overdue = false;
     bool is_making_room = false;  // Spilling or compaction is under way for it.
+    // A head that needs holes joined gets a new survey once the pins have drained, and the gate
+    // stays closed for it.
+    enum class Survey : std::uint8_t { kNone, kWanted, kUnderWay } survey = Survey::kNone;
     // What the head's last attempt found. Spilling and compaction go by this while the head backs
     // off.
     Backoff backoff{};
@@ -232,7 +242,8 @@ class Admission {
     List<AllocationRequest> requests;
     Gate gate;
     Head head;
-    Backoff rest;  // For one pass over all the requests behind the head.
+    WaitClock clock;  // The head's. Those behind it wait their turn for as long as this is renewed.
+    Backoff rest;     // For one pass over all the requests behind the head.
     Time turn_at;  // When the line is next tried even if it is outranked, or nothing has changed.
 
     bool is_closed() const { return !gate.is_open() && !requests.empty(); }
@@ -242,16 +253,25 @@ class Admission {
   const Line* overdue_line() const;
   void close(Line& line, Duration patience);
   void open(Line& line);
-  void start_with_new_head(Line& line);
+  void start_with_new_head(Line& line, bool has_moved_up);
+  WaitClock::Sight sight_for(const Line& line, const Store::News& news) const;
+  void open_if_due(Line& line);
+  Time last_progress(const AllocationRequest& request, const Line& line) const;
+  bool awaits_survey(const Shortfall& shortfall, Time progress);
   void follow(Line& line, const Store::News& news, bool outranked);
   bool admit_heads(Line& line);
   bool admit_the_rest(Line& line, bool retry_all);
-  Allocated attempt(AllocationRequest& request, Line& line);
+  struct Attempt {
+    Allocated taken;
+    bool is_making_room;
+  };
+  Attempt attempt(AllocationRequest& request, Line& line);
   void meet_or_fail(AllocationRequest& request, Line& line);
   Allocated try_head(Line& line);
   std::uint64_t enough_for(const Shortfall& shortfall) const;
   bool reclaim(std::uint64_t bytes);
-  bool make_room(const Shortfall& shortfall, Line& line);
+  bool make_room(const Shortfall& shortfall, Line& line, bool leads);
+  bool join_holes(const Shortfall& shortfall, Line& line, bool leads);
   std::uint64_t unpinned() const { return store_.obtainable() + store_.idle_bytes(); }
 
   Store& store_;
@@ -269,8 +289,7 @@ class Admission {
   bool changed_ = false;
   bool was_overdue_ = false;  // Any line, at the last admit_waiting().
   std::uint64_t releases_seen_ = 0;
-  // When a request was last met, or a head last saw progress.
-  Time last_progress_;
+  ProgressLog log_{full_timeout_};
 };
 
 }  // namespace plasmid

@@ -16,6 +16,7 @@ constexpr std::uint64_t kEffortToSlide = 2 * kKiB;
 // After a survey that found nothing, the compactor pauses this long for each of its steps, so that
 // fruitless surveys take little of the node's time.
 constexpr Duration kPauseForVainStep = std::chrono::milliseconds(20);
+constexpr Duration kLeastRest = std::chrono::milliseconds(5);  // A turn for smaller requests.
 constexpr Duration kDeadEndLasts = std::chrono::milliseconds(200);
 
 std::uint64_t effort_in_step(const Store& store) {
@@ -86,12 +87,17 @@ Compactor::Progress Compactor::step(std::uint64_t wanted, std::uint64_t least, T
   while (!to_slide_.empty() && effort_left_ > 0) slide_region();
 
   if (to_slide_.empty() && !has_moved_) {
-    next_step_at_ += kPauseForVainStep * (std::exchange(steps_, 0) - 1);
-    dead_end_ = {least, store_.used(), store_.idle_bytes(), next_step_at_ + kDeadEndLasts};
+    DeadEnd& dead_end = dead_end_.emplace(if_fruitless_);
+    dead_end.used = store_.used();
+    dead_end.idle = store_.idle_bytes();
+    dead_end.pinned = store_.pinned_bytes();
+    dead_end.found_at = now;
+    dead_end.rests_until = now + kLeastRest + (kPauseForVainStep * (std::exchange(steps_, 0) - 1));
     return Progress::kStuck;
   }
   if (to_slide_.empty()) {
     steps_ = 0;
+    dead_end_.reset();
     ++passes_;
   }
   return moved_bytes_ > before ? Progress::kMoved : Progress::kNotYet;
@@ -107,8 +113,17 @@ bool Compactor::finish_move(Time now) {
 // Remembers a fruitless survey. Otherwise the first request in line would repeat it at every step,
 // and leave no step for the others.
 bool Compactor::is_known_to_be_stuck(std::uint64_t least, Time now) const {
-  return now < dead_end_.until && least >= dead_end_.least && store_.used() == dead_end_.used &&
-         store_.idle_bytes() == dead_end_.idle;
+  if (!has_found_no_hole_for(least)) return false;
+  if (dead_end_->pinned > 0 && store_.pinned_bytes() == 0) return false;
+  const bool is_unchanged =
+      store_.used() == dead_end_->used && store_.idle_bytes() == dead_end_->idle;
+  return now < dead_end_->rests_until + (is_unchanged ? kDeadEndLasts : Duration());
+}
+
+void Compactor::forget_surveys_before(Time then) {
+  if (!dead_end_ || dead_end_->found_at >= then) return;
+  dead_end_.reset();
+  survey_ = {};
 }
 
 // Returns true once all copies are indexed. Copies that were used since the last step are indexed
@@ -133,8 +148,13 @@ void Compactor::survey_region() {
   const std::vector<Copy*> copies = movable_from(survey_.next);
   const Allocator& holes = store_.allocator();
   const auto pass = [this](Extent unpinned) {
-    survey_.passed_pin = survey_.passed_pin || unpinned.offset > survey_.unpinned_end;
+    if (unpinned.offset > survey_.unpinned_end) {
+      survey_.passed_pin = true;
+      survey_.stretch_start = unpinned.offset;
+    }
     survey_.unpinned_end = unpinned.end();
+    survey_.longest_stretch =
+        std::max(survey_.longest_stretch, unpinned.end() - survey_.stretch_start);
   };
   auto copy = copies.begin();
   const auto pass_copies_before = [&](std::uint64_t offset) {
@@ -161,6 +181,8 @@ void Compactor::survey_region() {
 }
 
 void Compactor::plan(std::uint64_t wanted, std::uint64_t least) {
+  if_fruitless_ = {.longest_stretch = survey_.longest_stretch};
+  std::uint64_t most_free = 0;
   const std::vector<Run> runs = std::exchange(survey_, {}).runs;
   wanted_ = wanted;
   has_moved_ = false;
@@ -168,13 +190,17 @@ void Compactor::plan(std::uint64_t wanted, std::uint64_t least) {
   for (auto first = runs.begin(); first != runs.end();) {
     const auto last = std::find_if(first + 1, runs.end(), std::mem_fn(&Run::begins_stretch));
     const std::span stretch(std::exchange(first, last), last);
+    std::uint64_t free = 0;
+    for (const Run& part : stretch) free += part.free;
+    most_free = std::max(most_free, free);
     const Run run = cheapest_in(stretch, wanted);
     if (run.free > 0 && (best.free == 0 || run.cost() < best.cost())) best = run;
     const std::uint64_t from = stretch.front().extent.offset;
-    if (cheapest_in(stretch, least).free > 0) {
+    if (free >= least) {
       to_slide_.push_back({from, stretch.back().extent.end() - from});
     }
   }
+  if_fruitless_.least = std::min(least, most_free + 1);
   if (best.free > 0) to_slide_ = {best.extent};
 }
 

@@ -12,6 +12,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -89,6 +90,15 @@ class Compactor {
   // the copy has now arrived.
   bool finish_move(Time now);
 
+  // What the last survey found, if that led to nothing: whether it ruled out a hole of this size,
+  // and the most bytes between two pins.
+  bool has_found_no_hole_for(std::uint64_t least) const {
+    return dead_end_ && least >= dead_end_->least;
+  }
+  std::uint64_t longest_stretch() const { return dead_end_ ? dead_end_->longest_stretch : 0; }
+  // The next step then surveys anew, without the pause that follows a fruitless survey.
+  void forget_surveys_before(Time then);
+
   // Grows whenever a plan has been carried out, so a request that has waited for it may now fit.
   std::uint64_t passes() const { return passes_; }
   Time next_step_at() const { return next_step_at_; }
@@ -107,16 +117,21 @@ class Compactor {
   struct Survey {
     std::uint64_t next = 0;          // The offset of the next region.
     std::uint64_t unpinned_end = 0;  // Of the last hole or movable copy.
-    bool passed_pin = true;          // Since the last hole.
-    std::vector<Run> runs{};         // None reaches beyond the holes of one region.
+    std::uint64_t stretch_start = 0;
+    std::uint64_t longest_stretch = 0;
+    bool passed_pin = true;   // Since the last hole.
+    std::vector<Run> runs{};  // None reaches beyond the holes of one region.
   };
 
   // The last survey that led to nothing, and the store as it was then.
   struct DeadEnd {
-    std::uint64_t least = 0;
+    std::uint64_t least = 0;  // No hole of this size can be made.
+    std::uint64_t longest_stretch = 0;
     std::uint64_t used = 0;
     std::uint64_t idle = 0;
-    Time until = Time::min();
+    std::uint64_t pinned = 0;
+    Time found_at{};
+    Time rests_until{};  // It is believed until then, unless no pin is left.
   };
 
   bool is_known_to_be_stuck(std::uint64_t least, Time now) const;
@@ -133,7 +148,8 @@ class Compactor {
   const Store& store_;
   Mover& mover_;
   Survey survey_;
-  DeadEnd dead_end_;
+  std::optional<DeadEnd> dead_end_;
+  DeadEnd if_fruitless_;  // What the last survey comes to if its plan moves nothing.
   std::deque<Extent> to_slide_;
   std::uint64_t wanted_ = 0;
   bool has_moved_ = false;         // Since the survey.

@@ -16,8 +16,8 @@
 
 namespace plasmid {
 
-// A count that goes up each time that a line of requests closes. It tells the memory that was taken
-// before a request began to wait from the memory that was taken afterwards.
+// A count that goes up each time that a request begins to wait, or a line closes. It tells the
+// memory that was taken before a request began to wait from the memory that was taken afterwards.
 using Epoch = std::uint64_t;
 
 // Where an object's bytes are. Several ids share one after an adoption.

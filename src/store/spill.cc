@@ -5,12 +5,18 @@
 namespace plasmid {
 namespace {
 
-// The file is sparse, and only the bytes in use count toward its limit. So an object that fits no
+// The file is sparse, and only the blocks in use count toward its limit. So an object that fits no
 // hole goes at the end, and the file need never be compacted.
 constexpr std::uint64_t kLongestFile = std::uint64_t{1} << 62;
 
 // A file system frees whole blocks, so the free parts of those at either end are erased too.
+constexpr std::uint64_t kUsualBlock = 4 * kKiB;
 constexpr std::uint64_t kLargestBlock = 64 * kKiB;
+
+// One job of erasing, which should take milliseconds.
+constexpr std::size_t kMostErased = 32;
+constexpr std::uint64_t kMostBytesErased = 256 * kMiB;
+constexpr std::size_t kMostReleased = 4096;
 
 // Jobs are short, because a read may have to wait for one write, and the node's thread hashes what
 // one read brings.
@@ -18,6 +24,13 @@ constexpr std::uint64_t kBytesInJob = 8 * kMiB;
 // Small objects are spilled at least this much at a time, or a sixteenth of a small store.
 constexpr std::uint64_t kLeastBatch = 16 * kMiB;
 constexpr Duration kRestAfterFailure = std::chrono::seconds(1);
+
+// The whole blocks of `hole` that `range` touches: those that no other object keeps.
+Extent own_blocks(Extent range, Extent hole, std::uint64_t block) {
+  const std::uint64_t from = std::max(round_up(hole.offset, block), range.offset / block * block);
+  const std::uint64_t to = std::min(hole.end() / block * block, round_up(range.end(), block));
+  return {from, std::max(from, to) - from};
+}
 
 void tell(List<RestoreWaiter>& waiters, Restored result) {
   while (!waiters.empty()) take_front(waiters).on_restored(result);
@@ -33,21 +46,59 @@ SpillFile::SpillFile(Disk* disk, std::uint64_t limit, Duration patience, const T
       ranges_(kLongestFile) {}
 
 std::optional<std::uint64_t> SpillFile::allocate(std::uint64_t length) {
-  const auto range = used() + length <= limit_ ? ranges_.allocate(length) : std::nullopt;
-  return range ? std::optional(range->offset) : std::nullopt;
+  const std::optional<Extent> hole = ranges_.best_fit(length);
+  if (!hole) return std::nullopt;
+  const Extent range{hole->offset, length};
+  const std::uint64_t more = own_blocks(range, *hole, kUsualBlock).length;
+  const bool fits =
+      ranges_.used() + length <= limit_ && in_blocks_ + more <= round_up(limit_, kUsualBlock);
+  if (!fits) return std::nullopt;
+  ranges_.take(*hole, range);
+  in_blocks_ += more;
+  return range.offset;
 }
 
-void SpillFile::release(const std::vector<Extent>& ranges) {
-  if (ranges.empty()) return;
-  std::vector<Extent> erased;
-  erased.reserve(ranges.size());
+void SpillFile::release(std::vector<Extent> ranges) {
+  std::ranges::sort(ranges, {}, &Extent::offset);
   for (const Extent& range : ranges) {
+    unerased_ += range.length;
+    if (!to_erase_.empty() && to_erase_.back().end() == range.offset) {
+      to_erase_.back().length += range.length;
+    } else {
+      to_erase_.push_back(range);
+    }
+  }
+  if (!is_erasing_) erase_some();
+}
+
+// Jobs are done in order, so a range can be given out again as soon as its erasure is queued.
+void SpillFile::erase_some() {
+  is_erasing_ = !to_erase_.empty();
+  if (!is_erasing_) return;
+  std::vector<Extent> erased;
+  std::uint64_t left = kMostBytesErased;
+  for (std::size_t count = 0;
+       count < kMostReleased && erased.size() < kMostErased && left > 0 && !to_erase_.empty();
+       ++count) {
+    Extent& next = to_erase_.front();
+    const Extent range{next.offset, std::min(next.length, left)};
+    next = {range.end(), next.length - range.length};
+    if (next.length == 0) to_erase_.pop_front();
+    left -= range.length;
+    unerased_ -= range.length;
     const Extent hole = ranges_.release(range);
+    const std::uint64_t freed = own_blocks(range, hole, kUsualBlock).length;
+    in_blocks_ -= freed;
     const std::uint64_t from = std::max(hole.offset, range.offset / kLargestBlock * kLargestBlock);
     const std::uint64_t to = std::min(hole.end(), round_up(range.end(), kLargestBlock));
-    erased.push_back({from, to - from});
+    if (freed > 0) erased.push_back({from, to - from});
   }
+  expect([this](bool /*succeeded*/) { erase_some(); });
   disk_->erase(std::move(erased));
+}
+
+void SpillFile::tick(Duration lived) {
+  if (!jobs_.empty()) busy_for_ += std::min(now_ - std::exchange(counted_to_, now_), lived);
 }
 
 void SpillFile::write(Disk::Spans spans, Done done) {
@@ -61,14 +112,15 @@ void SpillFile::read(Disk::Spans spans, Done done) {
 }
 
 void SpillFile::expect(Done done) {
-  if (jobs_.empty()) busy_since_ = now_;
+  if (jobs_.empty()) counted_to_ = now_;
   jobs_.push_back(std::move(done));
 }
 
 void SpillFile::on_done(bool succeeded) {
   const Done done = std::move(jobs_.front());
   jobs_.pop_front();
-  busy_since_ = now_;
+  counted_to_ = now_;
+  busy_for_ = {};
   if (!succeeded) ++failures_;
   done(succeeded);
 }
@@ -82,7 +134,7 @@ bool Spiller::make_room(std::uint64_t bytes) {
   while (queued_ < goal && queue_next()) {
   }
   if (was_idle) write_next();
-  return !entries_.empty() && !failed_;
+  return (!entries_.empty() || file_.is_erasing()) && !failed_;  // Erasing makes room in the file.
 }
 
 // A copy that the file has no room for goes to the back, so that a smaller one is tried next time.
@@ -150,7 +202,7 @@ Restorer::Entry& Restorer::entry_for(const Pin& copy) {
 }
 
 void Restorer::flush() {
-  if (!reading_.empty()) return;
+  if (is_reading_) return;
   Disk::Spans spans;
   for (std::uint64_t bytes = 0; !queued_.empty() && bytes < kBytesInJob;) {
     Entry& entry = take_front(queued_);
@@ -164,7 +216,8 @@ void Restorer::flush() {
     --one_at_a_time_;
     break;
   }
-  if (!spans.empty()) file_.read(std::move(spans), [this](bool succeeded) { on_read(succeeded); });
+  is_reading_ = !spans.empty();
+  if (is_reading_) file_.read(std::move(spans), [this](bool succeeded) { on_read(succeeded); });
 }
 
 // The list of checksums comes with the first blocks, since they are checked against it.
@@ -188,12 +241,14 @@ std::uint64_t Restorer::ask(Entry& entry, std::uint64_t bytes, Disk::Spans& span
 }
 
 void Restorer::on_read(bool succeeded) {
+  is_reading_ = false;
   if (const std::size_t count = succeeded ? 0 : reading_.size(); count > 1) {
     one_at_a_time_ = count;
     return queued_.splice(queued_.begin(), reading_);
   }
   while (!reading_.empty()) {
     Entry& entry = take_front(reading_);
+    if (succeeded) store_.note_progress(*entry.copy);
     if (!succeeded) {
       finish(entry, Restored::kUnreadable);
     } else if (!check(entry)) {
@@ -201,7 +256,6 @@ void Restorer::on_read(bool succeeded) {
     } else if (entry.checked == entry.copy->layout().data_blocks()) {
       finish(entry, Restored::kIntact);
     } else {
-      store_.note_progress(*entry.copy);
       queued_.push_back(entry);
     }
   }
@@ -228,7 +282,9 @@ void Restorer::finish(Entry& entry, Restored result) {
 
 void Restorer::tick() {
   if (!file_.is_stuck()) return;
-  for (Entry& entry : reading_) tell(entry.waiters, Restored::kUnreadable);
+  // The room of a copy that was being read may be all that there is for fetching it again.
+  if (!reading_.empty()) file_.abandon_reads();
+  queued_.splice(queued_.begin(), reading_);
   while (!queued_.empty()) finish(take_front(queued_), Restored::kUnreadable);
 }
 

@@ -15,8 +15,7 @@
 namespace plasmid {
 
 // One file, real or simulated, that is read and written away from the node's thread. Jobs are done
-// in order. None of these calls back: each write and read is answered later by
-// Core::on_disk_done().
+// in order. None of these calls back: each job is answered later by Core::on_disk_done().
 class Disk {
  public:
   using Spans = std::vector<FileSpan>;
@@ -25,6 +24,8 @@ class Disk {
   virtual void read(Spans spans) = 0;
   // These bytes will not be read again, so their blocks can go back to the file system.
   virtual void erase(std::vector<Extent> ranges) = 0;
+  // The reads that have not ended will write nothing to memory from now on, and will fail.
+  virtual void abandon_reads() = 0;
 
  protected:
   ~Disk() = default;
@@ -39,23 +40,32 @@ class SpillFile {
   SpillFile(Disk* disk, std::uint64_t limit, Duration patience, const Time& now);
 
   std::optional<std::uint64_t> allocate(std::uint64_t length);
-  void release(const std::vector<Extent>& ranges);
+  // The ranges are used again only once they have been erased. That is done a few at a time, so
+  // that a read never waits long.
+  void release(std::vector<Extent> ranges);
+  bool is_erasing() const { return is_erasing_; }
 
   void write(Disk::Spans spans, Done done);
   void read(Disk::Spans spans, Done done);
   void on_done(bool succeeded);
+  void abandon_reads() { disk_->abandon_reads(); }
+  // Of the time since the last tick, at most `lived` counts against the disk: the node itself may
+  // have been frozen.
+  void tick(Duration lived);
 
-  // Whether one job has lasted longer than the patience. Its memory stays pinned, but its waiters
-  // should fail.
-  bool is_stuck() const { return !jobs_.empty() && now_ - busy_since_ >= patience_; }
+  // Whether one job has lasted longer than the patience. Its waiters should fail.
+  bool is_stuck() const { return !jobs_.empty() && busy_for_ >= patience_; }
   bool idle() const { return jobs_.empty(); }
 
   std::uint64_t limit() const { return limit_; }
-  std::uint64_t used() const { return ranges_.used(); }
+  std::uint64_t used() const { return ranges_.used() - unerased_; }
+  // What the limit leaves, once all that was released has been erased.
+  std::uint64_t room() const { return limit_ - std::min(limit_, in_blocks_ - unerased_); }
   std::uint64_t failures() const { return failures_; }
 
  private:
   void expect(Done done);
+  void erase_some();
 
   Disk* disk_;
   std::uint64_t limit_;
@@ -63,7 +73,12 @@ class SpillFile {
   const Time& now_;
   Allocator ranges_;
   std::deque<Done> jobs_;
-  Time busy_since_;  // When the oldest job started.
+  std::uint64_t in_blocks_ = 0;  // The bytes of the file system's blocks that `ranges_` touch.
+  std::deque<Extent> to_erase_;
+  std::uint64_t unerased_ = 0;
+  bool is_erasing_ = false;
+  Duration busy_for_{};  // With the oldest job, up to `counted_to_`.
+  Time counted_to_;
   std::uint64_t failures_ = 0;
 };
 
@@ -87,6 +102,12 @@ class Spiller {
     return file_.used() == 0 ? 0 : std::min(largest_, store_.capacity() / 4);
   }
 
+  bool can_spill() const { return file_.limit() > 0; }
+  bool is_writing() const { return !entries_.empty() && !failed_ && !file_.is_stuck(); }
+  // What the disk would still take, if that is enough for an object like those that it has.
+  std::uint64_t room_on_disk() const {
+    return failed_ || file_.is_stuck() || file_.room() < largest_ ? 0 : file_.room();
+  }
   bool is_failing() const { return failed_; }
 
   // Gives back the ranges of objects that have gone.
@@ -163,6 +184,7 @@ class Restorer {
   StableMap<const Copy*, Entry> entries_;
   List<Entry> queued_;
   List<Entry> reading_;
+  bool is_reading_ = false;  // Also while a job is unanswered whose entries have been given up.
   // After a job for several copies has failed, this many are read singly, to find the one at fault.
   std::size_t one_at_a_time_ = 0;
 };

@@ -26,8 +26,10 @@ std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alig
   const std::uint64_t bytes = Layout(size).footprint(alignment);
   has_more_to_evict_ = false;
   for (std::size_t evicted = 0; bytes <= obtainable() && !has_more_to_evict_;) {
-    if (const auto extent = allocator_.allocate(bytes, alignment))
+    if (const auto extent = allocator_.allocate(bytes, alignment)) {
+      count_pinned(epoch_, static_cast<std::int64_t>(bytes));
       return Reservation(*this, *extent, epoch_);
+    }
     if (cache_.oldest() == nullptr) break;
     evict_coldest();
     has_more_to_evict_ = ++evicted == kMostEvictedAtOnce;
@@ -261,17 +263,26 @@ std::vector<Pin> Store::pin_sharers(Copy& host) {
   return sharers;
 }
 
-void Store::on_first_pin(Copy& copy) {
+void Store::start(Tally& tally) {
+  tally.since = begin_epoch();
+  tally.bytes = 0;
+  enlist(tallies_, tally);
+}
+
+void Store::count_pinned(Epoch held_since, std::int64_t bytes) {
+  for (Tally& tally : tallies_) tally.bytes += held_since >= tally.since ? bytes : 0;
+}
+
+// Memory counts as taken anew by each use. A primary that is pinned only to be freed keeps its
+// epoch, since that release is what a request may have been waiting for.
+void Store::on_first_pin(Copy& copy, bool is_use) {
   if (copy.adopted_from != nullptr && copy.adopted_from->pins++ == 0)
-    return on_first_pin(*copy.adopted_from);
+    return on_first_pin(*copy.adopted_from, is_use);
   if (!copy.is_linked()) return;
   copy.unlink();
-  if (copy.is_idle()) {
-    idle_bytes_ -= copy.own.extent.length;
-  } else {
-    cache_bytes_ -= copy.own.extent.length;
-    copy.own.held_since = epoch_;
-  }
+  (copy.is_idle() ? idle_bytes_ : cache_bytes_) -= copy.own.extent.length;
+  if (is_use || !copy.is_idle()) copy.own.held_since = epoch_;
+  count_pinned(copy.own.held_since, static_cast<std::int64_t>(copy.own.extent.length));
 }
 
 void Store::on_last_unpin(Copy& copy) {
@@ -299,9 +310,11 @@ void Store::remove_if_useless(Copy& copy) {
 void Store::add_to_lru(Copy& copy) {
   if (!copy.own.has_room()) return on_disk_.add(copy);
   ++releases_;
+  count_pinned(copy.own.held_since, -static_cast<std::int64_t>(copy.own.extent.length));
   if (copy.is_idle()) {
     idle_.add(copy);
     idle_bytes_ += copy.own.extent.length;
+    news_.unpinned = std::min(news_.unpinned, copy.own.held_since);
   } else {
     cache_.add(copy);
     cache_bytes_ += copy.own.extent.length;
@@ -325,6 +338,7 @@ void Store::release(const Reservation& reservation) {
 
 void Store::release(Extent extent, Epoch held_since) {
   allocator_.release(extent);
+  count_pinned(held_since, -static_cast<std::int64_t>(extent.length));
   ++releases_;
   news_.released = std::min(news_.released, held_since);
 }

@@ -88,12 +88,19 @@ class Pin {
 class Store {
  public:
   // Tells Admission whether a wait is getting anywhere. Each field is the oldest epoch in which
-  // some memory was taken: memory that has since been released, and memory whose transfer has since
-  // moved a block.
+  // some memory was taken: memory that has since been released, a primary's that has since lost its
+  // last pin, and memory whose transfer has since moved a block.
   struct News {
     static constexpr Epoch kNone = std::numeric_limits<Epoch>::max();
     Epoch released = kNone;
+    Epoch unpinned = kNone;
     Epoch progressed = kNone;
+  };
+
+  // The bytes that are pinned now, and were taken in the epoch `since` or later.
+  struct Tally : ListHook<Tally> {
+    Epoch since = 0;
+    std::uint64_t bytes = 0;
   };
 
   // The heap that a copy takes: the Copy itself, then its place in the table and a hole beside it.
@@ -236,6 +243,8 @@ class Store {
   std::uint64_t releases() const { return releases_ + mover_.moves_begun(); }
 
   Epoch begin_epoch() { return ++epoch_; }
+  // Begins an epoch, and keeps the tally from then on, until it is unlinked.
+  void start(Tally& tally);
   News take_news() { return std::exchange(news_, {}); }
   // Tells Admission that a block of this copy was transferred. Serving a copy that is visible and
   // in memory does not count, since that can go on for ever without releasing anything.
@@ -264,7 +273,8 @@ class Store {
   void remove_from_table(Copy& copy, ErrorCode why);
   void evict(Copy& copy);
   void give_room(Copy& copy, Reservation reservation);
-  void on_first_pin(Copy& copy);
+  void count_pinned(Epoch held_since, std::int64_t bytes);
+  void on_first_pin(Copy& copy, bool is_use);
   void on_last_unpin(Copy& copy);
   void remove_if_useless(Copy& copy);
   void add_to_lru(Copy& copy);
@@ -299,18 +309,20 @@ class Store {
   std::uint64_t releases_ = 0;
   Epoch epoch_ = 0;
   News news_;
+  List<Tally> tallies_;
 };
 
 inline Reservation::~Reservation() {
   if (store_ != nullptr && extent_.length > 0) store_->release(*this);
 }
 
-inline Pin::Pin(Store& store, Copy& copy) : Pin(store, copy, EvenIfMoving{}) {
+inline Pin::Pin(Store& store, Copy& copy) : store_(&store), copy_(&copy) {
+  if (copy.pins++ == 0) store.on_first_pin(copy, true);
   if (store.is_moving(copy)) store.mover_.slide_on(copy.storage().extent.length);
 }
 
 inline Pin::Pin(Store& store, Copy& copy, EvenIfMoving /*tag*/) : store_(&store), copy_(&copy) {
-  if (copy.pins++ == 0) store.on_first_pin(copy);
+  if (copy.pins++ == 0) store.on_first_pin(copy, false);
 }
 
 inline Pin::~Pin() {

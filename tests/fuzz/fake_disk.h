@@ -15,25 +15,31 @@ class FakeDisk final : public Disk {
 
   bool is_busy() const { return !jobs_.empty(); }
 
-  // REQUIRES: is_busy()
-  void finish_oldest(bool succeeds) {
+  // Returns whether the job has succeeded. REQUIRES: is_busy()
+  bool finish_oldest(bool succeeds) {
+    succeeds = succeeds && !jobs_.front().is_abandoned;
     for (const FileSpan& span : succeeds ? jobs_.front().spans : Spans()) {
       const MutableBytes place = span.in_memory.of(memory_);
       Bytes from = jobs_.front().writes ? place : in_file(span);
       pour(from, jobs_.front().writes ? in_file(span) : place);
     }
     jobs_.pop_front();
+    return succeeds;
   }
 
  private:
   struct Job {
     bool writes;
     Spans spans;
+    bool is_abandoned = false;
   };
 
   void write(Spans spans) override { jobs_.push_back({true, std::move(spans)}); }
   void read(Spans spans) override { jobs_.push_back({false, std::move(spans)}); }
-  void erase(std::vector<Extent> /*ranges*/) override {}
+  void erase(std::vector<Extent> /*ranges*/) override { jobs_.push_back({true, {}}); }
+  void abandon_reads() override {
+    for (Job& job : jobs_) job.is_abandoned = !job.writes;
+  }
 
   // Each store's file is kept between inputs, as the store is.
   MutableBytes in_file(const FileSpan& span) const {

@@ -168,8 +168,7 @@ void FakeNode::send_to_nobody(const Remote& peer) {
 
 bool FakeNode::turn_disk(bool succeeds) {
   if (!disk_.is_busy()) return false;
-  disk_.finish_oldest(succeeds);
-  core_.on_disk_done(succeeds);
+  core_.on_disk_done(disk_.finish_oldest(succeeds));
   return stirred_ = true;
 }
 

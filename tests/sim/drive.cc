@@ -30,7 +30,8 @@ void Drive::write(Spans spans) {
 }
 
 void Drive::read(Spans spans) {
-  queue([this, spans = std::move(spans)](Core& core) {
+  queue([this, spans = std::move(spans), series = series_](Core& core) {
+    if (series != series_) return core.on_disk_done(false);
     const bool fails = take_one(reads_to_fail);
     for (const auto& [in_file, in_memory] : spans) {
       const MutableBytes place = in_memory.of(*memory_);
@@ -43,11 +44,12 @@ void Drive::read(Spans spans) {
 }
 
 void Drive::erase(std::vector<Extent> ranges) {
-  queue([this, ranges = std::move(ranges)](Core& /*core*/) {
+  queue([this, ranges = std::move(ranges)](Core& core) {
     for (const Extent& range : ranges) {
       const MutableBytes written = file().first(std::min<std::size_t>(file_.size(), range.end()));
       if (range.offset < written.size()) std::ranges::fill(written.subspan(range.offset), kRubbish);
     }
+    core.on_disk_done(true);
   });
 }
 

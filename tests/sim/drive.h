@@ -18,6 +18,7 @@ class Drive final : public Disk {
   void write(Spans spans) override;
   void read(Spans spans) override;
   void erase(std::vector<Extent> ranges) override;
+  void abandon_reads() override { ++series_; }
 
   // Finishes the jobs whose time has come.
   void dispatch(Core& core);
@@ -41,6 +42,7 @@ class Drive final : public Disk {
   Memory memory_;
   Buffer file_;
   std::deque<Job> jobs_;
+  std::uint64_t series_ = 0;
 };
 
 }  // namespace plasmid::sim

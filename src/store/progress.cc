@@ -1,0 +1,62 @@
+#include "store/progress.h"
+
+#include <algorithm>
+#include <iterator>
+#include <utility>
+
+namespace plasmid {
+namespace {
+
+// A new high of available memory counts only if it closes this share of the gap. Otherwise the
+// chance highs of others' traffic would each start the timeout again.
+constexpr std::uint64_t kShareOfGap = 64;
+
+}  // namespace
+
+void ProgressLog::note(Epoch taken_in, Time now) {
+  if (taken_in == Store::News::kNone) return;
+  while (!entries_.empty() && entries_.back().taken_in >= taken_in) entries_.pop_back();
+  while (!entries_.empty() && entries_.front().at + memory_ < now) entries_.pop_front();
+  entries_.push_back({taken_in, now});
+}
+
+Time ProgressLog::last_before(Epoch epoch) const {
+  const auto later = std::ranges::lower_bound(entries_, epoch, {}, &Entry::taken_in);
+  return later == entries_.begin() ? Time::min() : std::prev(later)->at;
+}
+
+void WaitClock::start(Store& store, Time last_progress, std::uint64_t available, Time now) {
+  store.start(newer_);
+  newer_seen_ = 0;
+  most_available_ = available;
+  last_progress_ = last_progress;
+  excusable_since_ = now;
+  was_making_room_ = false;
+}
+
+// The time up to a newer release is excused only back to when anybody last took memory. So a drain
+// of any length is excused, and the time for which others' calls are held up by the gate is not.
+WaitClock::Drain WaitClock::follow(const Sight& sight, Time now) {
+  const std::uint64_t gap = sight.needed - std::min(sight.needed, most_available_);
+  const bool is_new_high = gap > 0 && sight.available > most_available_ + (gap / kShareOfGap);
+  if (is_new_high) most_available_ = sight.available;
+  const bool has_older_drained = is_new_high || sight.released < newer_.since;
+  const bool has_newer_drained =
+      sight.needed > 0 && could_fit(sight) &&
+      (newer_.bytes < newer_seen_ ||
+       (sight.progressed != Store::News::kNone && sight.progressed >= newer_.since));
+  const bool has_newer_grown = newer_.bytes > std::exchange(newer_seen_, newer_.bytes);
+  const bool kept_making_room = std::exchange(was_making_room_, sight.is_making_room);
+
+  if (has_older_drained || sight.progressed < newer_.since) {
+    last_progress_ = excusable_since_ = now;
+  } else if (has_newer_drained || kept_making_room) {
+    last_progress_ += now - std::exchange(excusable_since_, now);
+  } else if (has_newer_grown || sight.is_making_room) {
+    excusable_since_ = now;
+  }
+  if (has_older_drained || sight.is_making_room) return Drain::kOlder;
+  return has_newer_drained ? Drain::kNewer : Drain::kNone;
+}
+
+}  // namespace plasmid

@@ -1,0 +1,84 @@
+"""Calls that fit get their room, whatever else goes on in the store."""
+
+import contextlib
+import threading
+import time
+
+import pytest
+
+import plasmid
+from support import KIB, MIB, PATIENCE_SECONDS, in_parallel, switch_to_hang_disk
+
+
+def test_brief_local_reads_do_not_starve_a_large_put(start_cluster):
+    cluster = start_cluster(1, store="16MiB", full_timeout=10)
+    store, done = cluster.connect(), threading.Event()
+    refs = store.put_many([bytes(64 * KIB)] * 256)
+    kept = refs[::8]
+    store.free([ref for ref in refs if ref not in kept])
+    all_read = threading.Barrier(5)
+
+    def read(mine):
+        reader = cluster.connect()
+        views = reader.get_many(mine)
+        all_read.wait()
+        while not done.is_set():
+            time.sleep(0.01)
+            views.clear()
+            views = reader.get_many(mine)
+
+    def put():
+        try:
+            all_read.wait()
+            store.put(bytes(8 * MIB))
+        finally:
+            done.set()
+
+    in_parallel(put, *(lambda first=first: read(kept[first::4]) for first in range(4)))
+
+
+def test_a_stream_makes_room_for_small_objects_after_one_that_found_none(start_cluster, scratch):
+    cluster = start_cluster(2, store="16MiB", full_timeout=2, spill_dir=scratch)
+    store, other = cluster.connect(0), cluster.connect(1)
+    with store.get(store.put(bytes(7 * MIB))):
+        store.put_many([bytes(256 * KIB)] * 35)
+        large, small = other.put(bytes(10 * MIB)), other.put(bytes(MIB))
+        stream = store.stream([large, small])
+        with pytest.raises(plasmid.StoreFull):
+            next(stream)
+        assert next(stream)[0] == small
+
+
+@pytest.mark.parametrize("call", ["adopt", "scatter"])
+def test_at_the_spill_limit_no_call_takes_the_room_to_read_back(start_cluster, scratch, call):
+    cluster = start_cluster(2, store="2MiB", full_timeout=1, spill_dir=scratch, spill_limit="1MiB")
+    store, other, data, refs = cluster.connect(0), cluster.connect(1), bytes(100_000), []
+    with contextlib.suppress(plasmid.StoreFull):
+        while True:
+            refs.append(store.put(data))
+    with contextlib.suppress(plasmid.StoreFull):
+        if call == "adopt":
+            store.adopt(other.put(data))
+        else:
+            store.scatter([data, b"x"], [store.node, other.node])
+    assert store.get(refs[0]) == data
+
+
+def test_another_holder_serves_into_the_room_that_a_hung_read_had(start_cluster, scratch, tmp_path):
+    cluster = start_cluster(2, store="16MiB", timeout=4, full_timeout=4, spill_dir=scratch)
+    switch = switch_to_hang_disk(cluster.nodes[0], tmp_path)
+    store = cluster.connect(0)
+    ref = store.put(data := b"sound" * (2 * MIB), copies=2)
+    store.create(15 * MIB).discard()
+    switch.touch()
+    try:
+        assert store.get(ref, timeout=PATIENCE_SECONDS) == data
+    finally:
+        switch.unlink()
+
+
+@pytest.mark.xfail(strict=True, raises=plasmid.StoreFull, reason="a draft takes whole pages")
+def test_a_draft_fits_where_a_put_of_its_size_does(start_cluster):
+    store = start_cluster(1, store="64KiB", full_timeout=0.2).connect()
+    store.put(bytes(63 * KIB))
+    store.create(100).discard()
