@@ -1,6 +1,6 @@
 # A drain that was cancelled went on, and succeeded over objects that would die
-Status: fixed.
 
+Status: fixed.
 Reproducer: `owner_cancelled_drain_goes_on`
 
 **How it showed.** After `resume()`, a put succeeded. Within 20 ms the node was draining again, and the unforced drain then succeeded.

@@ -1,6 +1,6 @@
 # A drain left an object's only primary on a node outside `--peers`
-Status: fixed.
 
+Status: fixed.
 Reproducer: `owner_drain_moves_data_to_a_node_outside_peers`
 
 **How it showed.** A short-lived node that was in nobody's list had read an object. A drain of the object's home promoted that cached copy, and the

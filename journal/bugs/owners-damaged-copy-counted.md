@@ -1,6 +1,6 @@
 # A drain gave up a sound copy for a damaged one
-Status: fixed.
 
+Status: fixed.
 Reproducer: `store_drain_promotes_a_damaged_spilled_copy`
 
 **How it showed.** A cached copy with one flipped bit had been spilled. A drain promoted it, and every later get raised `ObjectCorrupt`.

@@ -1,6 +1,6 @@
 # A drain turned a reader's whole cache into primaries
-Status: fixed.
 
+Status: fixed.
 Reproducer: `owner_drain_fills_a_readers_store`
 
 **How it showed.** After two drains, every get on a node that had read the objects raised `StoreFull`, while three nodes stayed empty.

@@ -1,6 +1,6 @@
 # A drain gave up on a large object that was moving at full speed
-Status: fixed.
 
+Status: fixed.
 Reproducer: `owner_drain_gives_up_while_bytes_move`
 
 **How it showed.** An object that took longer than `--patience` to copy made the drain raise `Timeout`.

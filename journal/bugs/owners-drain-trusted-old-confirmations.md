@@ -1,6 +1,6 @@
 # A drain called a node safe to stop while it had the only copies of objects
-Status: fixed.
 
+Status: fixed.
 Reproducer: `owner_drain_succeeds_though_its_destination_died`, `owner_last_cached_copy_is_never_saved`
 
 **How it showed.** The node that was receiving a drain's objects died halfway. The drain succeeded, and stopping the drained node lost 2,488 of 4,000

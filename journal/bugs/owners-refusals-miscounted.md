@@ -1,6 +1,6 @@
 # Repairs and puts gave up before they reached a node that had room
-Status: fixed.
 
+Status: fixed.
 Reproducer: `owner_repair_never_passes_full_nodes`, `owner_put_gives_up_after_one_full_node`
 
 **How it showed.** With 16 full nodes next in line, an object stayed at one of two copies for 300 timeouts. With 15 draining nodes and one full one, a

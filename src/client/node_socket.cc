@@ -112,7 +112,7 @@ Result<SessionSocket> SessionSocket::open(os::Fd socket) {
   SessionSocket opened;
   opened.fd_ = std::move(socket);
   opened.epoll_ = os::Fd(epoll_create1(EPOLL_CLOEXEC));
-  opened.timer_ = os::Fd(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
+  opened.timer_ = os::Fd(timerfd_create(Clock::kId, TFD_CLOEXEC));
   opened.wake_ = os::Fd(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   if (opened.epoll_ && opened.timer_ && opened.wake_ &&
       control(opened.epoll_, EPOLL_CTL_ADD, opened.fd_, EPOLLIN) &&

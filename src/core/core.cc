@@ -105,7 +105,9 @@ bool Core::forward_to_owner(PeerId link, const wire::Message& message) {
   const auto find_or_deny = [&](OwnerId id) {
     Worker* worker = find_stable(workers_, id);
     OwnerPort* owner = worker == nullptr ? nullptr : worker->owner();
-    if (owner == nullptr) transfer_.peers().send(link, wire::OwnerGone{id});
+    const std::uint64_t first = context_.settings.incarnation;
+    const bool ran_here = static_cast<std::uint64_t>(id) - first < next_owner_ - first;
+    if (owner == nullptr) transfer_.peers().send(link, wire::OwnerGone{id, ran_here ? 1U : 0U});
     return owner;
   };
   if (const auto ping = message.as<wire::OwnerPing>()) {

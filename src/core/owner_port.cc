@@ -11,9 +11,9 @@ constexpr std::size_t kMostUnread = 4 * kMiB;
 }  // namespace
 
 void HolderProbe::start() {
+  started_ = tools_.context.now;
   if (ListHook<HolderProbe>::is_linked()) return;
   Detector& detector = tools_.transfer.detector();
-  started_ = tools_.context.now;
   if (detector.wait(*this, {holder_}, started_)) return answer(false);
   find_or_make(tools_.holder_probes, holder_).push_back(*this);
   detector.probe_now({holder_});
@@ -126,7 +126,7 @@ void OwnerPort::end() {
     for (const auto& [link, sent] : askers->pings) holders_.insert(link);
   }
   for (const PeerId link : std::exchange(holders_, {})) {
-    tools_.transfer.peers().send(link, wire::OwnerGone{id_});
+    tools_.transfer.peers().send(link, wire::OwnerGone{id_, 1});
   }
   asked_ = next_ = {};
   probes_.clear();

@@ -96,7 +96,7 @@ void Greeter::end(Greeting& greeting, Cause failure) {
   const wire::Handshake& handshake = greeting.connection.handshake();
   if (!dialed) log_refusal(handshake, greeting.socket.get());
   Greeted greeted{greeting.dialed.value_or(Endpoint{handshake.dialer(), handshake.purpose()}),
-                  std::move(greeting.socket), std::move(greeting.connection)};
+                  std::move(greeting.socket), std::move(greeting.connection), greeting.began};
   if (dialed) {
     dials_.erase(greeted.peer);
   } else {

@@ -22,6 +22,7 @@ class Greeter {
     Endpoint peer;
     os::PolledFd socket;
     Connection connection;
+    Time began;
   };
 
   class Host {

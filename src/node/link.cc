@@ -57,6 +57,7 @@ void Link::read() {
     if (!reading_.run(threads_.core_lock(), receive) || would_block) return;
     used_at_ = os::now();
     unanswered_dial_ = false;
+    if (got.count > 0 && answered_at_ == Time::min() && !was_accepted()) answered_at_ = used_at_;
     if (got.count <= 0 || !channel_.report(read)) return host_.on_broken(*this);
     threads_.note_moved(socket_, got.count * connection_->weight_of_a_byte());
     total += got.count;

@@ -36,6 +36,9 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   void attach(os::PolledFd socket, Connection opened);
   Time attached_at() const { return attached_at_; }
   bool is_attached() const { return static_cast<bool>(socket_.fd); }
+  bool was_accepted() const { return is_attached() && !connection_->handshake().is_dialer(); }
+  // When the peer's first bytes came on a connection that this node dialed. Time::min() until then.
+  Time answered_at() const { return answered_at_; }
   // Of the secret that the peer has proved. REQUIRES: is_attached()
   const wire::Key& key() const { return connection_->handshake().key(); }
 
@@ -62,6 +65,7 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   IoThreads::Socket socket_;
   std::optional<Connection> connection_;
   Time attached_at_;
+  Time answered_at_ = Time::min();
   Time used_at_;
   bool unanswered_dial_ = false;
   bool is_widened_ = false;

@@ -56,6 +56,7 @@ void Network::send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) {
 }
 
 void Network::disconnect(PeerId peer) {
+  stale_before(peer);
   greeter_.hang_up(endpoint_of(peer));
   links_.erase(peer);
   connected_.erase(peer);
@@ -64,6 +65,20 @@ void Network::disconnect(PeerId peer) {
 
 void Network::finish_reading(PeerId peer) {
   if (Link* link = find_stable(links_, peer)) link->finish_reading();
+}
+
+bool Network::was_accepted(PeerId peer) const {
+  const Link* link = find_stable(links_, peer);
+  return link != nullptr && link->was_accepted();
+}
+
+// A dialer sends its first messages together with its Proof, and both may be held up while it goes
+// on to another connection. They must not be read after that one's. So a connection that was
+// accepted before the time returned is refused. At worst its dialer has to dial again.
+Time& Network::stale_before(PeerId peer) {
+  Time& time = stale_before_.try_emplace(peer, Time::min()).first->second;
+  if (const Link* link = find_stable(links_, peer)) time = std::max(time, link->answered_at());
+  return time;
 }
 
 void Network::reset(PeerId peer, Cause cause) {
@@ -80,6 +95,8 @@ void Network::on_greeted(Greeter::Greeted greeted) {
   const Address& address = greeted.peer.first;
   if (address == wire::kVisitor) return on_visitor_(greeted.socket.get(), greeted.connection);
   const PeerId peer = link_to(greeted.peer);
+  const bool is_accepted = !greeted.connection.handshake().is_dialer();
+  if (is_accepted && greeted.began < stale_before(peer)) return;
   if (warned_.erase(peer) > 0)
     log::info("peer_back", "connected again", {{"peer", address.to_string()}});
   if (Link* old = find_stable(links_, peer); old != nullptr && old->is_attached()) {
@@ -88,6 +105,7 @@ void Network::on_greeted(Greeter::Greeted greeted) {
     reset(peer, Cause::kReset);
   }
   greeter_.hang_up(greeted.peer);
+  if (is_accepted) stale_before(peer) = greeted.began;
   connected_.insert(peer);
   if (is_probe_link(peer)) {
     probe_links_.insert(peer);

@@ -25,6 +25,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) override;
   void disconnect(PeerId peer) override;
   void finish_reading(PeerId peer) override;
+  bool was_accepted(PeerId peer) const override;
 
   // Ticks, and allows more dials.
   void begin_round(Time now);
@@ -52,6 +53,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   Greeter::Endpoint endpoint_of(PeerId link);
   PeerId link_to(const Greeter::Endpoint& endpoint);
   Link& link_to_flush(PeerId peer);
+  Time& stale_before(PeerId peer);
   void log_failure(PeerId id, Cause cause);
   bool needs_dial(PeerId peer);
   void dial_some(Time now);
@@ -78,6 +80,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   Ticker rests_;
   Ticker sweeps_;  // Of `probe_links_`.
   StableMap<PeerId, Link> links_;
+  Map<PeerId, Time> stale_before_;
   List<Link> to_flush_;
   std::deque<PeerId> to_dial_;
   Map<PeerId, Time> in_line_since_;  // Of each in `to_dial_`.

@@ -22,7 +22,7 @@
 
 namespace plasmid::os {
 
-inline Time now() { return std::chrono::steady_clock::now(); }
+inline Time now() { return Clock::now(); }
 
 // As getpid(), without the system call.
 pid_t this_process();

@@ -65,28 +65,34 @@ bool Directory::on_message(const wire::Message& message, Time now) {
 
 bool Directory::on_notice(const wire::Message& message, Time now) {
   return wire::NoticeKinds::dispatch(
-      message,
-      wire::Cases{
-          [&](const wire::Ping&) { wire::append(outbox_, wire::Pong{}); },
-          [&](const wire::Probed& probed) { on_probed(probed, now); },
-          [&](const wire::LinkLost& lost) { holders_.on_link_lost(lost.route.node); },
-          [&](const wire::Restarted& restarted) { holders_.on_restarted(restarted.route.node); },
-          [&](const wire::In<wire::Roster>& roster) {
-            holders_.on_roster(roster.items, roster.rack);
-          },
-          [&](const wire::In<wire::Placed>& placed) {
-            apply_news();
-            return Inspections::has_ordered(placed) ? inspections_.on_placed(placed)
-                                                    : repairs_.on_placed(placed);
-          },
-      });
+      message, wire::Cases{
+                   [&](const wire::Ping&) { wire::append(outbox_, wire::Pong{}); },
+                   [&](const wire::Probed& probed) { on_probed(probed, now); },
+                   [&](const wire::LinkLost& lost) { holders_.on_link_lost(lost.route.node); },
+                   [&](const wire::Restarted& restarted) { on_restarted(restarted.route); },
+                   [&](const wire::In<wire::Roster>& roster) {
+                     holders_.on_roster(roster.items, roster.rack);
+                   },
+                   [&](const wire::In<wire::Placed>& placed) {
+                     apply_news();
+                     return Inspections::has_ordered(placed) ? inspections_.on_placed(placed)
+                                                             : repairs_.on_placed(placed);
+                   },
+               });
+}
+
+// The news may be of a second node with the same name, which then denies the first one's copies.
+// When the first is heard again, that looks like another restart, and it must say what it has.
+void Directory::on_restarted(const wire::Route& holder) {
+  holders_.on_restarted(holder.node);
+  if (!records_.empty()) wire::append(outbox_, wire::Drop{holder, 0}, {});
 }
 
 void Directory::on_probed(const wire::Probed& probed, Time now) {
   const HolderIndex holder = holders_.index_of(probed.route.node);
   holders_.on_probed(holder, probed.is_alive != 0);
   repairs_.choose_again();
-  if (probed.is_alive == 0) return;
+  if (probed.is_alive == 0) return drops_.on_silent(probed.route.node, now);
   holders_.on_rack(holder, probed.rack);
   drops_.on_heard(probed.route.node, now);
 }
@@ -118,6 +124,10 @@ bool Directory::on_request(const wire::Message& message, Time now) {
 
 void Directory::on_report(const wire::In<wire::Report>& report) {
   const HolderIndex reporter = holders_.index_of(report.route.node);
+  if (report.has_dropped_all != 0) {
+    holders_.on_emptied(reporter);
+    apply_news();
+  }
   Drops::Numbers freed;
   for (const auto& [number, change] : report.items) {
     const bool held = change != wire::Change::kGone && change != wire::Change::kDamaged;
@@ -202,6 +212,7 @@ void Directory::on_replicate(const wire::In<wire::Replicate>& request) {
       if (location.role() == Role::kAbsent) location.set(Role::kUnsure);
       if (location.role() != Role::kKept) continue;
       holders_.guard(location.holder());
+      if (location.is_home()) holders_.on_confirmed(location.holder());
       if (holders_.is_down(location.holder())) location.set(Role::kSpare);
     }
     repairs_.look_at(number, *record);

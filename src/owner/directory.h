@@ -57,6 +57,7 @@ class Directory {
  private:
   bool on_notice(const wire::Message& message, Time now);
   bool on_request(const wire::Message& message, Time now);
+  void on_restarted(const wire::Route& holder);
   void on_probed(const wire::Probed& probed, Time now);
   void on_report(const wire::In<wire::Report>& report);
   void on_locate(const wire::Locate& locate);

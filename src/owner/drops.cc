@@ -9,6 +9,8 @@ namespace plasmid {
 namespace {
 
 constexpr int kMostResends = 30;
+// By then a holder that has heard nothing has dropped the copies as orphans.
+constexpr int kMostProbes = 1000;
 constexpr std::size_t kMostBatchesForSilent = 1024;
 
 }  // namespace
@@ -61,7 +63,13 @@ void Drops::on_dropped(const wire::Dropped& message) {
 void Drops::on_heard(const Address& holder, Time now) {
   Holder* behind = find_in(holders_, holder);
   if (behind == nullptr) return;
-  if (std::exchange(behind->resends, 0) == kMostResends) resend_at(holder, *behind, now);
+  if (std::exchange(behind->resends, 0) >= kMostResends) resend_at(holder, *behind, now);
+}
+
+void Drops::on_silent(const Address& holder, Time now) {
+  Holder* behind = find_in(holders_, holder);
+  if (behind == nullptr || behind->resend_at != kNever || behind->resends > kMostProbes) return;
+  resend_at(holder, *behind, now + resend_after_);
 }
 
 bool Drops::collect_unacknowledged(const Address& holder, Numbers& numbers) {
@@ -86,8 +94,13 @@ void Drops::on_time(Time now) {
   while (!resends_.empty() && resends_.begin()->first <= now) {
     const Address address = resends_.extract(resends_.begin()).value().second;
     Holder& holder = holders_.at(address);
-    resend(address, holder);
-    if (++holder.resends < kMostResends) resend_at(address, holder, now + resend_after_);
+    holder.resend_at = kNever;
+    if (holder.resends++ < kMostResends) {
+      resend(address, holder);
+      resend_at(address, holder, now + resend_after_);
+    } else {
+      wire::append(outbox_, wire::Probe{{self_, address}});
+    }
   }
 }
 
@@ -97,6 +110,7 @@ Time Drops::deadline() const {
 }
 
 void Drops::resend_at(const Address& address, Holder& holder, Time time) {
+  resends_.erase({holder.resend_at, address});
   resends_.emplace(holder.resend_at = time, address);
 }
 

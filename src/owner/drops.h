@@ -1,5 +1,5 @@
 // Tells holders to drop freed objects, and repeats that until each has answered. A holder that
-// stays silent is left alone after a while. The drops that it has missed are kept, and are sent
+// stays silent is after a while only probed. The drops that it has missed are kept, and are sent
 // when it is next heard.
 #pragma once
 
@@ -27,6 +27,8 @@ class Drops {
   void send(const Map<Address, Numbers>& by_holder, std::optional<wire::Freed> answer, Time now);
   void on_dropped(const wire::Dropped& message);
   void on_heard(const Address& holder, Time now);
+  // A probe of that holder has failed.
+  void on_silent(const Address& holder, Time now);
 
   // Adds what `holder` has not acknowledged to `numbers`. False if that is too much for one
   // message, in which case it is sent again instead.
@@ -43,7 +45,7 @@ class Drops {
   struct Holder {
     std::map<std::uint64_t, Batch> batches;
     Time resend_at = kNever;
-    int resends = 0;  // Since it was last heard.
+    int resends = 0;  // Since it was last heard. The later ones are probes.
   };
   struct Waiting {
     wire::Freed answer;

@@ -40,9 +40,14 @@ class Holders {
   void on_roster(std::span<const Address> roster, wire::Rack own_rack);
   void on_rack(HolderIndex index, wire::Rack rack) { holders_[index].rack = rack; }
   void on_heard(HolderIndex index);
+  // It has just stored a primary. A probe that it has long left unanswered is about to fail, but
+  // for a silence that is over.
+  void on_confirmed(HolderIndex index) { holders_[index].is_probe_moot |= is_silent(index); }
   void on_probed(HolderIndex index, bool is_alive);
   void on_link_lost(const Address& address);
   void on_restarted(const Address& address);
+  // It has dropped all its copies, as it would in a restart.
+  void on_emptied(HolderIndex index) { add_news(holders_[index], News::kRestarted); }
   void take_for_dead(HolderIndex index);
 
   // For an owner that was itself silent for so long that its holders may have given up on it.
@@ -123,6 +128,7 @@ class Holders {
     bool wanted = false;   // To be probed at the next beat.
     bool probing = false;  // The node has yet to answer.
     bool probed = false;   // In this beat.
+    bool is_probe_moot = false;
     News news = News::kNone;
     Turn answers = 0;              // To probes.
     std::uint32_t found_full = 0;  // When, as a value of `times_found_full_`.
@@ -193,13 +199,14 @@ class Racks {
   // last choice, and a silent one is passed over.
   Choice choose(const Record& record, std::span<const HolderIndex> candidates);
 
+  // True if the racks of all its live primaries are known. The others are probed.
+  bool probe_primaries(const Record& record);
   // It is a primary that shares its rack with another, and may give way because it is not the home.
   bool is_crowded(const Record& record, const Location& location) const;
   // As a primary, it would let a crowded one give way.
   bool would_spread(const Record& record, const Location& location) const;
 
  private:
-  bool probe_primaries(const Record& record);
   void probe_unknown(std::span<const HolderIndex> candidates);
   bool shares_rack(const Record& record, HolderIndex holder) const;
 

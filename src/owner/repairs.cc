@@ -189,6 +189,11 @@ void Repairs::flush() {
 }
 
 void Repairs::advance(std::uint64_t number, Task& task, Record& record) {
+  // Which primary gives way depends on their racks, and a last copy is promoted wherever it is.
+  const bool has_spare = best_of(record, std::mem_fn(&Location::may_be_surplus)) != nullptr;
+  if (has_spare && record.copies > 1 && holders_.have_racks() && !racks_.probe_primaries(record)) {
+    return choosing_.push_back(number);
+  }
   const auto is_to_confirm = [&](const Location& at) {
     return is_wanted_back(record, at) && !task.was_refused_by(at.holder());
   };
@@ -373,6 +378,7 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, Failure f
     location.set(Role::kSpare);
     task.refused_by.push_back(placement.to);
   } else if (!failure) {
+    holders_.on_confirmed(placement.to);
     holders_.on_heard(placement.to);  // Its probes may have been lost with a connection.
     if (placement.keep != wire::Keep::kPromoted) holders_.on_stored(placement.to);
     location.set(Role::kKept);

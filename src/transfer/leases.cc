@@ -6,13 +6,39 @@ namespace plasmid {
 
 using std::chrono::milliseconds;
 
+namespace {
+
+// Nearly all such owners have died with their machines, and are never heard of again.
+constexpr std::size_t kMostOrphaned = 65'536;
+
+}  // namespace
+
 Leases::Lease& Leases::lease_of(OwnerId owner, const Address& node) {
   if (Lease* known = find_stable(leases_, owner)) return *known;
   const PeerId peer = peers_.id_of(node);
   Lease& lease = find_or_make(leases_, owner, owner, peer);
   find_or_make(by_node_, peer).push_back(lease);
-  check_by(lease, context_.now + context_.settings.orphan_time / 4);
+  lease.has_dropped_all = orphaned_.erase(owner) > 0;
+  check_by(lease,
+           lease.has_dropped_all ? context_.now : context_.now + context_.settings.orphan_time / 4);
   return lease;
+}
+
+void Leases::on_sought(OwnerId owner) {
+  const PeerId* node = orphaned_.empty() ? nullptr : find_in(orphaned_, owner);
+  if (node != nullptr) lease_of(owner, peers_.address(*node));
+}
+
+// An owner that is only stopped finds this report when it resumes. If the report is lost, the next
+// lease repeats it.
+void Leases::remember_orphaned(const Lease& lease) {
+  peers_.send(lease.node,
+              wire::Report{{lease.owner}, next_round_++, context_.settings.incarnation, 1}, {});
+  orphaned_.emplace(lease.owner, lease.node);
+  orphaned_in_order_.push_back(lease.owner);
+  if (orphaned_in_order_.size() <= kMostOrphaned) return;
+  orphaned_.erase(orphaned_in_order_.front());
+  orphaned_in_order_.pop_front();
 }
 
 std::optional<PeerId> Leases::node_of(OwnerId owner) const {
@@ -115,7 +141,10 @@ void Leases::start_round(Lease& lease) {
   }
   lease.round = Round{next_round_++, context_.now, {changes.begin(), changes.end()}};
   peers_.send(lease.node,
-              wire::Report{{lease.owner}, lease.round->number, context_.settings.incarnation},
+              wire::Report{{lease.owner},
+                           lease.round->number,
+                           context_.settings.incarnation,
+                           lease.has_dropped_all ? 1U : 0U},
               changes);
   lease.changes.resize(lease.changes.size() - count);
   if (lease.changes.empty()) lease.changes.shrink_to_fit();
@@ -144,6 +173,7 @@ void Leases::finish_round(Lease& lease, bool renews) {
     Copy* copy = held ? store_.find({lease.owner, number}) : nullptr;
     if (copy != nullptr && copy->is_visible()) copy->set_recorded(true);
   }
+  lease.has_dropped_all = false;
   if (renews) lease.renewed = lease.round->sent;
   lease.round.reset();
   lease.watch.reset();
@@ -193,7 +223,7 @@ void Leases::check(Lease& lease) {
       std::max(context_.settings.orphan_time, context_.length_of(Detector::kPatience));
   const Duration silence = context_.length_of(lease.watch ? detector_.overdue(*lease.watch) : 0);
   const bool is_unused = lease.waiters.empty() && !store_.holds_any_of(lease.owner) &&
-                         lease.changes.empty() && !lease.round;
+                         lease.changes.empty() && !lease.round && !lease.has_dropped_all;
   if (lease.has_ended || is_unused || silence >= orphan_time) return end(lease);
   start_round(lease);
   const Duration left = std::max(orphan_time - silence, context_.length_of(1));
@@ -202,6 +232,9 @@ void Leases::check(Lease& lease) {
 
 void Leases::end(Lease& lease) {
   const OwnerId owner = lease.owner;
+  if (!lease.has_ended && (store_.holds_any_of(owner) || lease.has_dropped_all)) {
+    remember_orphaned(lease);
+  }
   // A silent owner's copies go in one step, since that owner could come back and save more between
   // two.
   const std::size_t step = lease.has_ended ? context_.settings.drops_in_step : SIZE_MAX;

@@ -12,6 +12,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <set>
 #include <vector>
@@ -63,6 +64,9 @@ class Leases {
   // REQUIRES: the objects that it lists have been dropped.
   void on_confirm(const wire::Confirm& confirm);
   void on_owner_gone(PeerId peer, OwnerId owner);
+  // A peer wants one of that owner's objects. If this node has dropped them as orphans, the owner
+  // may be back, and is told.
+  void on_sought(OwnerId owner);
   // For an owner that has forgotten which of its frees this node has missed.
   void report_all(OwnerId owner);
   // What was sent to that node's owners may have been lost.
@@ -98,6 +102,7 @@ class Leases {
     Set<std::uint64_t> damaged;            // Among the changes that the owner has not confirmed.
     Time check_at = kNever;
     bool has_ended = false;  // The owner has ended, and its copies are being dropped in steps.
+    bool has_dropped_all = false;  // Under an earlier lease, and the owner may not know.
     List<Waiter> waiters;
   };
 
@@ -110,6 +115,7 @@ class Leases {
   void check_by(Lease& lease, Time time);
   void check(Lease& lease);
   void end(Lease& lease);
+  void remember_orphaned(const Lease& lease);
   static void wake_waiters(Lease& lease);
   Time report_time() const;
 
@@ -120,6 +126,9 @@ class Leases {
   std::uint64_t next_round_;  // Starts at random, so an answer to an earlier life matches nothing.
   StableMap<OwnerId, Lease> leases_;
   StableMap<PeerId, List<Lease, AtNode>> by_node_;
+  // The nodes of the owners whose copies were dropped as orphans, and the order of those drops.
+  Map<OwnerId, PeerId> orphaned_;
+  std::deque<OwnerId> orphaned_in_order_;
   List<Lease, Unreported> unreported_;
   Time unreported_since_;
   OwnerId last_changed_{};

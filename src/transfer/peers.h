@@ -38,6 +38,8 @@ class Links {
   // Returns once no other thread is writing this peer's payload to the store. Its next read will
   // ask the Receiver again where that belongs.
   virtual void finish_reading(PeerId /*peer*/) {}
+  // Whether the far end dialed the link's connection, so that its name rests on its own word.
+  virtual bool was_accepted(PeerId /*link*/) const { return false; }
 
  protected:
   ~Links() = default;

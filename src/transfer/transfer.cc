@@ -32,6 +32,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
                 spill_buffers_) {}
 
 bool Transfer::on_message(PeerId link, const wire::Message& message) {
+  if (const auto gone = message.as<wire::OwnerGone>()) return on_owner_gone(link, *gone);
   if (on_probe_message(link, message)) return true;
   if (is_probe_link(link)) return false;
   detector_.on_message(link);
@@ -53,21 +54,48 @@ bool Transfer::on_probe_message(PeerId link, const wire::Message& message) {
         detector_.on_pong(link, {}, time_of(pong.sent));
         sender_.on_pong(link, time_of(pong.sent));
       },
-      [&](const wire::OwnerPong& pong) { detector_.on_pong(link, pong.owner, time_of(pong.sent)); },
-      [&](const wire::OwnerGone& gone) {
-        const Party owner{peer_at(link), gone.owner};
-        leases_.on_owner_gone(owner.node, gone.owner);
-        questions_.on_ended(owner);
-        detector_.on_ended(owner);
-      },
+      [&](const wire::OwnerPong& pong) { on_owner_pong(link, pong); },
   };
-  return wire::Kinds<wire::NodePing, wire::InRack, wire::NodePong, wire::OwnerPong,
-                     wire::OwnerGone>::dispatch(message, cases);
+  return wire::Kinds<wire::NodePing, wire::InRack, wire::NodePong, wire::OwnerPong>::dispatch(
+      message, cases);
+}
+
+// A node that does not know an owner has either restarted, or is a second node with the same name.
+// Only the one that answers at that address can tell, so it is dialed and asked. False if `link`
+// must be reset to make way for that dial.
+bool Transfer::on_owner_gone(PeerId link, const wire::OwnerGone& gone) {
+  const Party owner{peer_at(link), gone.owner};
+  if (gone.ran_here != 0 || link == kSelf || !peers_.links().was_accepted(link)) {
+    disowned_.erase(owner.node);
+    leases_.on_owner_gone(owner.node, gone.owner);
+    questions_.on_ended(owner);
+    detector_.on_ended(owner);
+    return true;
+  }
+  if (is_probe_link(link)) return false;
+  const PeerId probes = probe_link_to(link);
+  if (peers_.links().was_accepted(probes)) {
+    peers_.links().disconnect(probes);
+    on_reset(probes, Cause::kReset);
+  }
+  disowned_[link] = gone.owner;
+  peers_.send(probes, wire::OwnerPing{context_.now.time_since_epoch().count(), gone.owner});
+  return true;
+}
+
+// If an owner that was disowned lives, the usual link leads to the wrong node.
+void Transfer::on_owner_pong(PeerId link, const wire::OwnerPong& pong) {
+  detector_.on_pong(link, pong.owner, time_of(pong.sent));
+  const OwnerId* disowned = find_in(disowned_, peer_at(link));
+  if (disowned == nullptr || *disowned != pong.owner) return;
+  disowned_.erase(peer_at(link));
+  if (peers_.links().was_accepted(peer_at(link))) misled_.insert(peer_at(link));
 }
 
 bool Transfer::on_block_message(PeerId peer, const wire::Message& message) {
   const wire::Cases cases{
       [&](const wire::Grant& grant) {
+        leases_.on_sought(grant.object.owner);
         uploads_.on_grant(peer, grant);
         return sender_.on_grant(peer, grant);
       },
@@ -83,7 +111,10 @@ bool Transfer::on_block_message(PeerId peer, const wire::Message& message) {
 void Transfer::answer(PeerId peer, const wire::In<wire::Query>& query) {
   std::vector<wire::Holds> answers;
   answers.reserve(query.items.size());
-  for (const ObjectId& id : query.items) answers.push_back(sender_.holds(id));
+  for (const ObjectId& id : query.items) {
+    leases_.on_sought(id.owner);
+    answers.push_back(sender_.holds(id));
+  }
   peers_.send(peer, wire::Answers{query.tag}, answers);
 }
 
@@ -91,6 +122,7 @@ bool Transfer::on_swarm_message(PeerId peer, const wire::Message& message) {
   const wire::Cases cases{
       [&](const wire::Subscribe& request) {
         if (request.data_units == 0 || request.data_units > wire::kMostUnits) return false;
+        leases_.on_sought(request.first.owner);
         Swarm* swarm = swarms_.find(request.swarm);
         const Bitmap* landed = swarm == nullptr ? nullptr : &swarm->landed();
         if (uploads_.on_subscribe(peer, request, landed) && swarm != nullptr) {
@@ -212,6 +244,7 @@ std::vector<PeerId> Transfer::tick() {
     if (needs_reset(peer)) add(peer);
     if (detector_.overdue(peer) % Detector::kPatience == 0) add(probe_link_to(peer));
   }
+  std::ranges::for_each(std::exchange(misled_, {}), add);
   for (const PeerId link : links) peers_.links().disconnect(link);
   return links;
 }

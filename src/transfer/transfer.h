@@ -75,6 +75,8 @@ class Transfer {
 
  private:
   bool on_probe_message(PeerId link, const wire::Message& message);
+  bool on_owner_gone(PeerId link, const wire::OwnerGone& gone);
+  void on_owner_pong(PeerId link, const wire::OwnerPong& pong);
   bool on_block_message(PeerId peer, const wire::Message& message);
   bool on_swarm_message(PeerId peer, const wire::Message& message);
   bool on_push_message(PeerId peer, const wire::Message& message);
@@ -85,6 +87,8 @@ class Transfer {
   Context& context_;
   Store& store_;
   Restorer& restorer_;
+  Map<PeerId, OwnerId> disowned_;  // By a peer that had dialed, while its address is being asked.
+  Set<PeerId> misled_;             // Their usual links are reset at the next tick.
 
   // In the order in which they depend on each other.
   Peers peers_;

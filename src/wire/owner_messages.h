@@ -32,7 +32,8 @@ struct Report {
   using Item = Reported;
   Route route;
   std::uint64_t round;
-  std::uint64_t incarnation = 0;  // The holder's.
+  std::uint64_t incarnation = 0;      // The holder's.
+  std::uint64_t has_dropped_all = 0;  // Not zero: it once gave this owner up as silent for good.
 };
 
 // Items: freed objects that the node may still hold. They travel with the renewal, so that no
@@ -141,10 +142,12 @@ struct Freed {
   std::uint64_t tag;
 };
 
-// From the node at the owner's address: proof that the owner has ended.
+// Proof that the owner has ended, if it comes from the node that the owner ran on, or from one that
+// has answered a dial to that node's address.
 struct OwnerGone {
   static constexpr std::uint32_t kKind = 40;
   OwnerId owner;
+  std::uint64_t ran_here = 0;  // Zero: this node has never had such an owner.
 };
 
 using ToOwnerKinds = Kinds<Report, Dropped, Locate, Lookup, Free, Leaving, Replicate, AskCensus,

@@ -74,7 +74,7 @@ class Ambushes {
     run_.advance(dice_.up_to(timeout_ / 4));
     faults_.separate(kReader, kSecond, timeout_ / 3);
     run_.advance(dice_.up_to(timeout_ / 4));
-    owner_.free(objects);
+    if (!objects.empty()) owner_.free(objects);
     run_.advance(dice_.up_to(tick_));
     silence(kOwner, dice_.up_to(2 * timeout_));
     run_.advance(timeout_);
@@ -227,6 +227,9 @@ class Ambushes {
                   saved->push_back(&object);
                 });
     await_answers();
+    // The node may have answered a step of the call that the worker has yet to read.
+    run_.advance_until([this] { return owner_.is_idle(); }, 10 * timeout_);
+    if (saved->empty()) run_.violate("ambush", "its objects were not saved");
     return *saved;
   }
 

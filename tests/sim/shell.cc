@@ -66,6 +66,11 @@ void Shell::finish_reading(PeerId peer) {
   if (Link* link = find_stable(links_, peer); link != nullptr && link->read) fill(*link);
 }
 
+bool Shell::was_accepted(PeerId peer) const {
+  const Link* link = find_stable(links_, peer);
+  return link != nullptr && link->line && link->line->was_accepted;
+}
+
 void Shell::reset(PeerId peer, Cause cause) {
   disconnect(peer);
   core_.on_reset(peer, cause);
@@ -107,6 +112,7 @@ void Shell::greet(Line& line) {
 
 void Shell::on_greeted(std::unique_ptr<Line> line) {
   const PeerId peer = peer_of(*line);
+  if (line->was_accepted && line->began < stale_before_[peer]) return;
   dials_.erase(peer);
   if (const Link* old = find_stable(links_, peer); old != nullptr && old->line) {
     const bool may_have_crossed = std::exchange(old->line->is_unanswered_dial, false);
@@ -114,6 +120,7 @@ void Shell::on_greeted(std::unique_ptr<Line> line) {
       return;
     reset(peer, Cause::kReset);
   }
+  if (line->was_accepted) stale_before_[peer] = line->began;
   line->stage = Line::Stage::kAttached;
   line->attached_at = world_.run.now();
   enlist(ready_, *line);
@@ -171,6 +178,9 @@ bool Shell::read(Link& link) {
     fill(link);
     if (link.filled == 0) return false;  // The connection broke meanwhile.
     link.line->is_unanswered_dial = false;
+    if (!std::exchange(link.line->has_brought_data, true) && !link.line->was_accepted) {
+      stale_before_[link.peer] = world_.run.now();
+    }
     world_.wiretap.on_read(link.line->end(), std::exchange(link.filled, 0));
     if (!link.channel.report(*std::exchange(link.read, nullptr))) return false;
   }

@@ -26,6 +26,7 @@ class Shell final : public Links {
   void send_piece(PeerId peer, wire::Piece piece, std::uint64_t offset) override;
   void disconnect(PeerId peer) override;
   void finish_reading(PeerId peer) override;
+  bool was_accepted(PeerId peer) const override;
 
   // Serves the sockets that are ready.
   void dispatch();
@@ -51,6 +52,9 @@ class Shell final : public Links {
     Ticks age = 0;
     bool has_connected = false;
     bool is_unanswered_dial = false;
+    bool was_accepted = stage == Stage::kAwaitsHello;
+    bool has_brought_data = false;
+    Time began = shell.world_.run.now();
     Time attached_at;
   };
 
@@ -94,6 +98,7 @@ class Shell final : public Links {
   StableMap<PeerId, Link> links_;
   StableMap<PeerId, Line> dials_;
   std::list<std::unique_ptr<Line>> strangers_;
+  Map<PeerId, Time> stale_before_;
   Set<PeerId> resting_;
   bool any_reset_ = false;
 };

@@ -146,6 +146,7 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
   Time now_{std::chrono::hours(1)};
   Buffer memory_;
   std::map<PeerId, Buffer> to_peers_;
+  Set<PeerId> accepted_;  // The links that their far ends have dialed.
   std::map<PeerId, std::vector<wire::Piece>> pieces_;
   std::map<OwnerId, Buffer> to_workers_;
   FakeGauge gauge_;
@@ -167,7 +168,11 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
  private:
   Buffer& outbox(PeerId to) override { return to_peers_[to]; }
   Buffer& outbox(OwnerId to) override { return to_workers_[to]; }
-  void disconnect(PeerId to) override { to_peers_[to].clear(); }
+  void disconnect(PeerId to) override {
+    to_peers_[to].clear();
+    accepted_.erase(to);
+  }
+  bool was_accepted(PeerId link) const override { return accepted_.contains(link); }
   void send_piece(PeerId to, wire::Piece piece, std::uint64_t /*offset*/) override {
     pieces_[to].push_back(piece);
   }

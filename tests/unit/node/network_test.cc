@@ -146,6 +146,25 @@ TEST_F(StarvedNode, CallsItARefusalOnlyWhenNothingListens) {
   EXPECT_EQ(trouble_with(rude.address), Cause::kUnreachable);
 }
 
+TEST_F(StarvedNode, ReadsNothingFromAConnectionThatALaterOneHasOvertaken) {
+  FarEnd old = call_as(node(1));
+  go_round();
+  FarEnd later = call_as(node(1));
+  go_round();
+  later.shake();
+  later.ping();
+  go_round();
+  ASSERT_TRUE(later.gets_an_answer());
+
+  old.shake();
+  old.ping();
+  go_round();
+  EXPECT_FALSE(old.gets_an_answer());
+  later.ping();
+  go_round();
+  EXPECT_TRUE(later.gets_an_answer());
+}
+
 TEST_F(StarvedNode, KeepsItsLinkWhenACrossedDialArrivesAfterTheFirstAnswer) {
   const Listening other(0x7f000002);
   ping(other.address);

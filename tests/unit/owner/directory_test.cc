@@ -155,6 +155,20 @@ TEST_F(Owner, ADeadHolderIsLeftAloneUntilItSpeaksAndThenToldAll) {
   EXPECT_THAT(take<wire::Drop>(outbox_), SizeIs(1));
 }
 
+TEST_F(Owner, AHolderThatReturnsFromALongCutIsToldOfAFreeWithoutSpeakingFirst) {
+  free({1});
+  for (int i = 0; i < 100; ++i) {
+    pass(kTimeout);
+    for (const auto& probe : take<wire::Probe>(outbox_))
+      hear(encoded(wire::Probed{probe.route, 0}));
+  }
+  outbox_.clear();
+  pass(kTimeout);
+  hear(encoded(wire::Probed{take<wire::Probe>(outbox_).at(0).route, 1}));
+  pass({});
+  EXPECT_THAT(take<wire::Drop>(outbox_).at(0).items, ElementsAre(1));
+}
+
 TEST_F(Owner, RenewsALeaseOnlyTogetherWithWhatTheHolderHasMissed) {
   free({1});
   EXPECT_THAT(report(1).items, ElementsAre(1));

@@ -160,6 +160,23 @@ TEST_F(Racked, ASilentRackCostsLessThanATimeout) {
   EXPECT_THAT(keepers_, SizeIs(2));
 }
 
+TEST_F(Racked, ALastCopyInTheHomesRackGivesWayWhenTheHoldersReturn) {
+  start(100, [](int number) { return number == 1 || number == 2 ? 2 : 1; });
+  const std::set<Address> first = put(1, 2);
+  ASSERT_FALSE(probed_.contains(node(2)));
+  directory_.on_time(now_ += ticks_length(kTimeout, kAskAfter));
+  for (const Address& holder : first) hear(encoded(wire::Probed{{kOwner, holder}, 0}));
+  hear(encoded(wire::Report{{kOwner, node(2)}, 1}, {{1, wire::Change::kHeld}}));
+  const auto promotions = take<wire::Place>(outbox_);
+  ASSERT_TRUE(
+      directory_.on_message(first_in(encoded(wire::Placed{promotions.at(0).tag}, {{}})), now_));
+  for (const Address& holder : first) {
+    ASSERT_TRUE(directory_.on_message(first_in(encoded(wire::Restarted{{kOwner, holder}})), now_));
+  }
+  beat();
+  EXPECT_THAT(racks_of(keepers_), SizeIs(2));
+}
+
 TEST_F(Racked, ARackThatReturnsGetsItsCopyBack) {
   start(3, [](int number) { return number == 2 ? 2 : 1; });
   ASSERT_THAT(put(0, 2), ElementsAre(node(0), node(2)));

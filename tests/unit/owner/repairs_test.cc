@@ -132,6 +132,17 @@ TEST_F(Repair, ACachedCopyComesFirstButMayDeclineWhileAPrimaryLives) {
   EXPECT_EQ(placement_on(3).keep, Keep::kIfRoomy);
 }
 
+TEST_F(Repair, AHolderThatHasDroppedItsCopiesAsOrphansNoLongerCounts) {
+  hear(encoded(wire::Report{from(2), 1, 0, 1}, {}));
+  answer(placement_on(2), {ErrorCode::kObjectLost, Cause::kNoCopy, node(2)});
+  EXPECT_EQ(placement_on(2).keep, Keep::kIfRoomy);
+}
+
+TEST_F(Repair, AHolderThatSeemsToHaveRestartedIsAskedForAllItsCopies) {
+  hear(encoded(wire::Restarted{from(2)}));
+  EXPECT_THAT(take<wire::Drop>(outbox_).at(0).items, IsEmpty());
+}
+
 TEST_F(Repair, ADeadHolderIsNotNamedAgainUntilItHasSaidInWhichLifeItIs) {
   kill(2);
   answer(placement_on(3));
@@ -238,6 +249,19 @@ TEST_F(Repair, ANodeThatHasJustConfirmedIsNotTakenForDeadForTheProbesThatItMisse
   answer(place);
   beat({2});
   EXPECT_THAT(take<wire::Place>(outbox_), IsEmpty());
+}
+
+TEST_F(Repair, AVerdictOnASilenceThatAConfirmationHasEndedHidesNoHolder) {
+  kill(2);
+  const wire::Place place = placement_on(3);
+  for (Ticks i = 0; i < kBeatsToGiveUp; ++i) beat({2, 3});
+  answer(place);
+  answer_probe(node(3), false);
+  hear(encoded(wire::Locate{from(0), 5, 1}));
+  EXPECT_THAT(take<wire::Located>(outbox_).at(0).items, UnorderedElementsAre(node(1), node(3)));
+  take_probes();
+  answer_probe(node(3), false);
+  placement_on(4);
 }
 
 TEST_F(Repair, ACallWhoseOnlyCopyIsLostIsToldThatItsNodeIsUnreachable) {

@@ -57,6 +57,22 @@ TEST_F(LargeSearches, EachFormerHolderIsAskedOnlyAFewTimes) {
   EXPECT_LE(questions_, 3 * kHolders);
 }
 
+TEST_F(LargeSearches, AHolderThatStopsAfterADrainCallsForANewList) {
+  get_from_node_2(1);
+  reset(2);
+  for (Ticks i = 0; i < 2 * kAskAfter; ++i, pass(1)) {
+    answer_as_owner({node(2)});
+    answer_as_holder(2, Holds::kWhole);
+  }
+  for (Ticks i = 0; replies().empty() && sent_to(3).empty(); ++i, pass(1)) {
+    ASSERT_LT(i, kTicksPerTimeout);
+    core_.on_dial(peer(2));
+    reset(2, Cause::kRefused);
+    answer_as_owner({node(3)});
+  }
+  EXPECT_THAT(replies(), IsEmpty());
+}
+
 TEST_F(LargeSearches, ARefusedDialOfAHolderThatHasClaimedNothingMakesNoWork) {
   get_from_node_2(100);
   reset(2);

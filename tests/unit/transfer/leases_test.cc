@@ -160,6 +160,38 @@ TEST_F(Lease, OnlyTheOwnersOwnNodeCanProveItsEnd) {
   EXPECT_FALSE(is_held());
 }
 
+TEST_F(Lease, ACallerThatDoesNotKnowTheOwnerIsBelievedOnlyIfItsAddressAgrees) {
+  accepted_ = {peer(1), probe_link_to(peer(1))};
+  EXPECT_FALSE(hear_on(probe_link_to(peer(1)), encoded(wire::OwnerGone{kOwner})));
+  ASSERT_TRUE(hear(1, encoded(wire::OwnerGone{kOwner})));
+  EXPECT_TRUE(is_held());
+  EXPECT_THAT(take<wire::OwnerPing>(probes_to(1)), SizeIs(1));
+  ASSERT_TRUE(hear_on(probe_link_to(peer(1)), encoded(wire::OwnerGone{kOwner})));
+  EXPECT_FALSE(is_held());
+}
+
+TEST_F(Lease, ACallerThatDisownsALivingOwnerLosesItsLink) {
+  next_report();
+  accepted_ = {peer(1)};
+  ASSERT_TRUE(hear(1, encoded(wire::OwnerGone{kOwner})));
+  answer_owner_pings(probe_link_to(peer(1)));
+  pass(1);
+  EXPECT_THAT(accepted_, IsEmpty());
+  EXPECT_TRUE(is_held());
+}
+
+TEST_F(Lease, AnOwnerWhoseCopiesWereDroppedIsToldSoWhenAReaderSearches) {
+  while (is_held()) pass(1);
+  EXPECT_EQ(next_report().has_dropped_all, 1);
+  reset(1);
+  ASSERT_TRUE(hear(2, encoded(wire::Query{1}, {ref_.id})));
+  const auto report = next_report();
+  EXPECT_EQ(report.has_dropped_all, 1);
+  confirm(report);
+  add_copy(ref_);
+  EXPECT_EQ(next_report().has_dropped_all, 0);
+}
+
 TEST_F(Lease, SilenceForTheWholeOrphanTimeDropsTheCopiesAndLeavesNothingToDo) {
   next_report();
   pass(Detector::kProbeAfter + (kOrphanTime / tick_length(kTimeout)) - 1);

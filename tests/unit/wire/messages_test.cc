@@ -53,7 +53,7 @@ const Table kOfNodes{
 };
 
 const Table kOfOwners{
-    {32, {48, 16}},   // Report
+    {32, {56, 16}},   // Report
     {33, {48, 8}},    // Confirm
     {34, {40, 8}},    // Drop
     {35, {40, 0}},    // Dropped
@@ -61,7 +61,7 @@ const Table kOfOwners{
     {37, {48, 18}},   // Located
     {38, {40, 8}},    // Free
     {39, {40, 0}},    // Freed
-    {40, {8, 0}},     // OwnerGone
+    {40, {16, 0}},    // OwnerGone
     {41, {40, 16}},   // Lookup
     {42, {56, 8}},    // Found
     {43, {40, 2}},    // Listed

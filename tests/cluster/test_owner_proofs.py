@@ -1,0 +1,77 @@
+"""What a holder and an owner believe of each other must not outlast the facts."""
+
+import contextlib
+import signal
+import time
+
+import pytest
+
+import plasmid
+from load import primary_bytes
+from plasmid import launch
+from support import IS_SANITIZED, build_preload, cache_on, frozen, restart_under, wait_until
+
+
+@pytest.mark.parametrize("copied", ["owner", "holder"])
+def test_a_second_node_with_a_copied_name_destroys_nothing(start_cluster, copied):
+    cluster = start_cluster(3, timeout=2)
+    owner, holder, reader = map(cluster.connect, range(3))
+    [ref] = owner.scatter([b"a result"], [reader.node])
+    cache_on(holder, ref)
+    reader.drain()  # So that the ref does not lead to the primary.
+    reader.resume()
+    cluster.nodes[2].restart()
+    reader = cluster.connect(2)
+    name, visited = (owner.node, holder) if copied == "owner" else (holder.node, owner)
+
+    with contextlib.ExitStack() as cleanup:
+        [address] = launch.claim_names(1, cleanup)
+        options = [*cluster.nodes[0].command[6:], "--advertise", name]
+        second = launch.Node(cluster.directory, 3, address, options)
+        cleanup.callback(launch.stop, [second])
+        second.start()
+        second.wait_until_ready()
+        worker = cleanup.enter_context(plasmid.connect(second.socket))
+        until = time.monotonic() + 1
+        while time.monotonic() < until:
+            with contextlib.suppress(plasmid.Error):
+                worker.scatter([b"one"], [visited.node], timeout=1)
+                visited.locations(ref, timeout=1)
+            time.sleep(0.01)
+
+    assert holder.contains(ref)
+    wait_until(lambda: holder.node in owner.locations(ref), "the owner knows its holder")
+    assert reader.get(ref) == b"a result"
+
+
+def test_an_owner_that_resumes_hears_that_its_primary_was_dropped(start_cluster, start_owner):
+    cluster = start_cluster(2, timeout=1, orphan_time=1)
+    home = cluster.connect(1)
+    owner, [ref], _ = start_owner(cluster.nodes[0], cluster.nodes[1], 1000)
+    owner.send_signal(signal.SIGSTOP)
+    wait_until(lambda: primary_bytes(home) == 0, "the home has given up on the owner")
+    owner.send_signal(signal.SIGCONT)
+
+    def is_forgotten() -> bool:
+        with contextlib.suppress(plasmid.OwnerDied):
+            return home.locations(ref) == []
+        return False
+
+    wait_until(is_forgotten, "the owner no longer counts on the home")
+
+
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer's library must be loaded first")
+def test_a_lease_runs_out_while_the_machine_is_suspended(start_cluster, scratch):
+    cluster = start_cluster(2, timeout=1.5)
+    switch = scratch / "suspended"
+    library = build_preload("suspended_clock.cc", scratch)
+    restart_under(cluster.nodes[1], "env", f"LD_PRELOAD={library}", f"SUSPENDED_IF_EXISTS={switch}")
+    owner, reader = map(cluster.connect, range(2))
+    ref = owner.put(b"a result")
+    cache_on(reader, ref)
+    with frozen(cluster.nodes[0]):
+        with frozen(cluster.nodes[1]):
+            time.sleep(1.6)
+            switch.touch()
+        with pytest.raises(plasmid.OwnerDied):
+            cluster.connect(1).get(ref)
