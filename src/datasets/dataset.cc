@@ -115,7 +115,7 @@ void Dataset::drop_if_unfit() {
     resign(error.code == ErrorCode::kStoreFull);
     drop(error);
   }
-  if (is_whole() && image_->is_damaged()) {
+  if (is_damaged()) {
     image_->withdraw();
     image_.reset();
     order_.reset();

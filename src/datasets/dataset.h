@@ -78,6 +78,7 @@ class Dataset {
   void send_copy(const Address& to, wire::Tag tag) const;
 
   bool is_whole() const { return image_ && image_->stage() == Image::Stage::kWhole; }
+  bool is_damaged() const { return is_whole() && image_->is_damaged(); }
   bool is_primary() const { return is_primary_; }
   bool is_gone() const { return !image_ && !is_wanted() && put_ == Put::kNone; }
   bool is_awaited() const { return !waiters_.empty(); }

@@ -103,6 +103,8 @@ void Datasets::on_poll(const Address& from, const wire::DatasetPoll& poll) {
   if (answer_if_freed(from, poll.key)) return;
   const bool is_full = !poll.key.is_path() && !has_place_for_primary(poll.key, poll.need);
   if (const auto found = datasets_.find(poll.key); found != datasets_.end()) {
+    // The store drops a copy that a peer has found damaged, and tells this layer nothing.
+    if (found->second.is_damaged()) changed_.insert(poll.key);
     return found->second.send_status(from, is_full);
   }
   site_.send(from, Status{.key = poll.key,
