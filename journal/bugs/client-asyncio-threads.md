@@ -7,7 +7,7 @@ Reproducer: `client_async_store_hangs_in_a_new_loop_or_child`, `client_async_put
 
 **Cause.** The bell and the watcher belonged to the first loop that had a waiting task. The child believed in its parent's threads. Calls queued for eight threads, kept them while they waited, and began to count silence only once they had one.
 
-**Fix.** Each loop has a bell of its own, and a child's calls fail at once. One thread watches the node for all calls, queued ones too. After each answer from the node, it lets a pool grow by two threads for each call that has run since the last answer.
+**Fix.** Each loop has a bell of its own, and a child's calls fail at once. One thread watches the node for all calls, queued ones too. After each answer from the node, it lets a pool have three threads for each call that has run for 40 ms.
 
 **Test.** `tests/cluster/test_aio_crowds.py`.
 

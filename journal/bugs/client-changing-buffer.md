@@ -11,4 +11,4 @@ Reproducer: `client_changing_buffer_gives_a_ref_that_is_lost`
 
 **Test.** `test_an_object_whose_buffer_was_changing_can_be_read`.
 
-**Cost.** Speed: a put of under 32 MiB makes one more copy, within the processor's cache. A seal maps the draft's pages a second time.
+**Cost.** Speed: a put of under 32 MiB makes one more copy, within the processor's cache. On a busy machine that was within the noise of `put_many`, for objects of 1 KB and of 100 KB. A seal maps the draft's pages a second time.

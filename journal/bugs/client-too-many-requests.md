@@ -12,5 +12,3 @@ Reproducer: `client_large_scatter_raises_store_full`, `client_many_async_gathers
 **Test.** `test_gathers_beyond_the_nodes_allowance_wait_and_let_small_gets_pass`, `test_a_stalled_scatter_keeps_within_the_nodes_allowance`, and the unit tests `Throttling.*`.
 
 **Cost.** A held request waits for earlier ones even if they concern other nodes, and takes 72 bytes a ref in the worker meanwhile. No change of protocol.
-
-**Limits.** Streams are not held back, since an earlier one ends only if the program reads it. A connection whose open streams name over 3.7 million objects still gets `StoreFull` for the next.

@@ -44,8 +44,7 @@ class Pool:
         self._name = name
         self._changed = threading.Condition()
         self._queued: collections.deque[Callable[[], None]] = collections.deque()
-        self._running: set[object] = set()
-        self._seen: set[object] = set()
+        self._running: dict[int, float] = {}  # For each busy thread, when its call began.
         self._threads = 0
         self._most = _THREADS
 
@@ -57,11 +56,11 @@ class Pool:
             self._changed.notify()
 
     def resize(self) -> None:
-        """To be called at intervals. A call that has run for a whole one is taken to be waiting."""
+        """To be called at intervals. A call that has run for most of one is taken to be waiting."""
         with self._changed:
-            waiting = len(self._running & self._seen)
-            self._seen = set(self._running)
-            self._most = min(_THREADS + 2 * waiting, _MOST_THREADS)
+            long_ago = time.monotonic() - 0.8 * _WATCH_SECONDS
+            waiting = sum(began < long_ago for began in self._running.values())
+            self._most = min(_THREADS + 3 * waiting, _MOST_THREADS)
             self._add_threads(len(self._queued))
 
     def _add_threads(self, queued: int) -> None:
@@ -86,10 +85,10 @@ class Pool:
                 self._changed.notify()
                 return False
             call = self._queued.popleft()
-            self._running.add(run := object())
+            self._running[threading.get_ident()] = time.monotonic()
         call()
         with self._changed:
-            self._running.remove(run)
+            del self._running[threading.get_ident()]
         return True
 
 

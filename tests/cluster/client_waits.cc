@@ -34,29 +34,26 @@ struct Scene {
   void thaw() const { kill(holder, SIGCONT); }
 };
 
+struct Request {
+  std::shared_ptr<int> marker;  // Destroyed last.
+  std::optional<Client> client;
+  PendingGet get;
+};
+
 // The callback has the last reference to the request.
-template <class Request>
-void give_up(const Scene& scene, std::shared_ptr<Request> request, PendingGet& get) {
-  const std::weak_ptr<Request> watched = request;
-  check(!get.wait({.timeout = 0s, .ready = [request] {}}), "the get waits");
+void give_up(const Scene& scene, std::optional<Client> own) {
+  PendingGet get = (own ? *own : scene.client).start_get({&scene.far, 1}).value();
+  auto request = std::make_shared<Request>(std::make_shared<int>(), std::move(own), std::move(get));
+  const std::weak_ptr<int> watched = request->marker;
+  check(!request->get.wait({.timeout = 0s, .ready = [request] {}}), "the get waits");
   request.reset();
   scene.thaw();
   while (!watched.expired()) std::this_thread::sleep_for(1ms);
 }
 
-void captures(const Scene& scene) {
-  auto request = std::make_shared<PendingGet>(scene.client.start_get({&scene.far, 1}).value());
-  PendingGet& get = *request;
-  give_up(scene, std::move(request), get);
-}
+void captures(const Scene& scene) { give_up(scene, std::nullopt); }
 
-void captures_all(const Scene& scene) {
-  Client own = Client::connect(scene.socket).value();
-  PendingGet started = own.start_get({&scene.far, 1}).value();
-  auto all = std::make_shared<std::pair<Client, PendingGet>>(std::move(own), std::move(started));
-  PendingGet& get = all->second;
-  give_up(scene, std::move(all), get);
-}
+void captures_all(const Scene& scene) { give_up(scene, Client::connect(scene.socket).value()); }
 
 void throws(const Scene& scene) {
   const auto fail = [] { throw std::runtime_error("a callback failed"); };

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+import plasmid
 from plasmid.aio import AsyncStore
 from support import PATIENCE_SECONDS, build_preload, frozen, measures_memory, wait_until
 
@@ -28,8 +29,18 @@ def test_gathers_beyond_the_nodes_allowance_wait_and_let_small_gets_pass(cluster
     assert asyncio.run(main()) == [len(refs)] * 34
 
 
-def test_a_stalled_scatter_keeps_within_the_nodes_allowance(cluster, here, background):
-    count = 300_000
+@measures_memory
+@pytest.mark.xfail(strict=True, raises=plasmid.StoreFull, reason="streams are not held back")
+def test_streams_beyond_the_nodes_allowance_wait(here):
+    refs = [here.put(b"near")] * 200_000
+    streams = [here.stream(refs) for _ in range(21)]
+    while streams:
+        assert next(streams.pop(0))[1] == b"near"
+
+
+def test_a_stalled_scatter_keeps_within_the_nodes_allowance(start_cluster, background):
+    cluster = start_cluster(2, store="128MiB", timeout="10m")
+    here, count = cluster.connect(0), 300_000
     with frozen(cluster.nodes[1]):
         scatter = background(here.scatter, [b""] * count, [cluster.names[1]] * count)
         wait_until(lambda: here.stats()["queued_pushes"] > 250_000, "it has run ahead")
