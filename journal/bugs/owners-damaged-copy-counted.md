@@ -10,6 +10,8 @@ Reproducer: `store_drain_promotes_a_damaged_spilled_copy`
 **Fix.** `Recheck` hashes every copy that a placement finds in place. It reads a spilled one through the buffers that serve peers, so it needs no room
 in the store.
 
+A copy that was unreadable counts again if that succeeds, and its holder is asked first at each retry.
+
 **Test.** `test_a_drain_does_not_count_on_a_damaged_copy`, for a cached copy and a primary, each in memory and on disk.
 
 **Cost.** Each confirmation of an existing copy reads all of it. Small spilled objects cost one read of the disk each.

@@ -7,8 +7,11 @@ Status: fixed.
 **Cause.** A probe that began during a cut could fail just after the cut had healed and the holder had confirmed its copy. The owner then took the
 holder for dead, and left it out.
 
-**Fix.** If a holder confirms a copy while a probe of it is long overdue, that probe's failure only starts another.
+**Fix.** When a holder stores a copy, the owner's node counts the silence of its open probes from then.
 
-**Test.** `Repair.AVerdictOnASilenceThatAConfirmationHasEndedHidesNoHolder`.
+**Test.** `OwnersNode.DoesNotCallAHolderDeadForASilenceThatEndedWithAStoredCopy`.
 
-**Cost.** A holder that dies just then is missed after up to 1.4 timeouts, which 6b allows.
+**Cost.** None.
+
+**Wrong guesses.** That the owner could do this itself, when it is asked for copies. That request can come a timeout after the home's confirmation,
+and the simulator found dead homes that were then missed too late.

@@ -1,5 +1,6 @@
 #include "core/core.h"
 
+#include <functional>
 #include <utility>
 
 #include "base/check.h"
@@ -73,6 +74,9 @@ bool Core::on_peer_message(PeerId link, const wire::Message& message) {
   }
   if (!transfer_.on_message(link, message)) return false;
   if (message.kind == wire::AskAgain::kKind) ask_owners_again(peer);
+  if (message.kind == wire::Stored::kKind) {
+    for_each_member(find_or_make(tools_.holder_probes, peer), std::mem_fn(&HolderProbe::on_stored));
+  }
   if (const auto pong = message.as<wire::NodePong>()) {
     for_each_member(find_or_make(tools_.holder_probes, peer),
                     [&](HolderProbe& probe) { probe.on_pong(Time(Duration(pong->sent))); });

@@ -23,6 +23,10 @@ void HolderProbe::on_pong(Time asked) {
   asked >= started_ ? answer(true) : tools_.transfer.detector().probe_now({holder_});
 }
 
+void HolderProbe::on_stored() {
+  if (tools_.transfer.detector().wait(*this, {holder_}, tools_.context.now)) answer(false);
+}
+
 void HolderProbe::answer(bool is_alive) {
   ListHook<HolderProbe>::unlink();
   Detector::Wait::unlink();

@@ -19,6 +19,8 @@ class HolderProbe final : public ListHook<HolderProbe>, private Detector::Wait {
   void start();
   // Only a pong will do, since that also says whether the holder has restarted.
   void on_pong(Time asked);
+  // The holder has stored a copy, so the silence that was being counted is over.
+  void on_stored();
 
  private:
   // So that a repair begins as soon as a holder has been killed.

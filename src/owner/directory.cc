@@ -212,7 +212,6 @@ void Directory::on_replicate(const wire::In<wire::Replicate>& request) {
       if (location.role() == Role::kAbsent) location.set(Role::kUnsure);
       if (location.role() != Role::kKept) continue;
       holders_.guard(location.holder());
-      if (location.is_home()) holders_.on_confirmed(location.holder());
       if (holders_.is_down(location.holder())) location.set(Role::kSpare);
     }
     repairs_.look_at(number, *record);

@@ -54,7 +54,6 @@ void Holders::on_heard(HolderIndex index) {
 
 void Holders::on_probed(HolderIndex index, bool is_alive) {
   if (!std::exchange(holders_[index].probing, false)) return;
-  if (std::exchange(holders_[index].is_probe_moot, false) && !is_alive) return send_probe(index);
   ++holders_[index].answers;
   is_alive ? on_heard(index) : take_for_dead(index);
 }
@@ -112,7 +111,6 @@ void Holders::check(HolderIndex index) {
 void Holders::send_probe(HolderIndex index) {
   idle_ = false;
   holders_[index].probed = holders_[index].probing = true;
-  holders_[index].is_probe_moot = false;
   wire::append(outbox_, wire::Probe{route_to(index)});
 }
 

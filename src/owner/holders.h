@@ -40,9 +40,6 @@ class Holders {
   void on_roster(std::span<const Address> roster, wire::Rack own_rack);
   void on_rack(HolderIndex index, wire::Rack rack) { holders_[index].rack = rack; }
   void on_heard(HolderIndex index);
-  // It has just stored a primary. A probe that it has long left unanswered is about to fail, but
-  // for a silence that is over.
-  void on_confirmed(HolderIndex index) { holders_[index].is_probe_moot |= is_silent(index); }
   void on_probed(HolderIndex index, bool is_alive);
   void on_link_lost(const Address& address);
   void on_restarted(const Address& address);
@@ -128,7 +125,6 @@ class Holders {
     bool wanted = false;   // To be probed at the next beat.
     bool probing = false;  // The node has yet to answer.
     bool probed = false;   // In this beat.
-    bool is_probe_moot = false;
     News news = News::kNone;
     Turn answers = 0;              // To probes.
     std::uint32_t found_full = 0;  // When, as a value of `times_found_full_`.

@@ -89,7 +89,10 @@ void Inspections::begin(Call& call) {
 
 bool Inspections::has_heard_all(Call& call) {
   std::erase_if(call.placements, [this](const auto& entry) {
-    if (!holders_.is_down(entry.second.to)) return false;
+    const bool is_wanted = std::ranges::any_of(entry.second.numbers, [this](std::uint64_t number) {
+      return records_.find(number) != nullptr;
+    });
+    if (is_wanted && !holders_.is_down(entry.second.to)) return false;
     wire::append(outbox_, wire::Cancel{entry.first});
     for (const std::uint64_t number : entry.second.numbers) {
       settle(number, entry.second.to, {ErrorCode::kNodeUnreachable});

@@ -286,12 +286,13 @@ bool Repairs::has_live_primary(const Record& record) const {
   return best_of(record, is_primary) != nullptr;
 }
 
-// A shunned holder's copy will do as a source. One that is unsure has to be asked about. A node
+// A shunned holder's copy will do as a source, unless it is unreadable: then only asking finds out
+// whether the disk has recovered. One that is unsure has to be asked about too. A node
 // outside --peers is promoted only to keep the last copies from being evicted.
 bool Repairs::may_promote(const Record& record, const Location& location, const Task& task) const {
   if (location.role() == Role::kKept || task.was_refused_by(location.holder())) return false;
   if (!holders_.may_count_on(location) && has_live_primary(record)) return false;
-  return location.has_copy() ? !holders_.is_shunned(location.holder())
+  return location.has_copy() ? !holders_.is_shunned(location.holder()) || location.is_unreadable()
                              : location.role() == Role::kUnsure;
 }
 
@@ -378,10 +379,10 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, Failure f
     location.set(Role::kSpare);
     task.refused_by.push_back(placement.to);
   } else if (!failure) {
-    holders_.on_confirmed(placement.to);
     holders_.on_heard(placement.to);  // Its probes may have been lost with a connection.
     if (placement.keep != wire::Keep::kPromoted) holders_.on_stored(placement.to);
     location.set(Role::kKept);
+    location.set_unreadable(false);
     relieve_stand_ins(record, location);
     if (record.copies > 1) holders_.guard(placement.to);
   } else if (placement.keep == wire::Keep::kPromoted && failure.cause == Cause::kNoCopy) {

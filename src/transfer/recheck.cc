@@ -28,13 +28,16 @@ bool Recheck::advance_in_memory(Copy& copy, std::uint64_t& allowance) {
 // The SpillBuffers check each block that they read, and deal with a copy that fails.
 bool Recheck::advance_on_disk(Copy& copy) {
   const std::uint32_t blocks = copy.layout().all_blocks();
-  for (; on_disk_ < blocks && !copy.is_dropped() && !copy.is_unreadable(); ++on_disk_) {
+  for (; on_disk_ < blocks && !has_failed_ && !copy.is_dropped(); ++on_disk_) {
     while (wanted_.size() < std::min(blocks - on_disk_, kBlocksAhead)) {
       wanted_.push_back({copy.id, on_disk_ + static_cast<std::uint32_t>(wanted_.size()), 0});
     }
-    if (!reader_.find(wanted_)) return false;
+    const std::optional<SpillBuffers::Block> block = reader_.find(wanted_);
+    if (!block) return false;
+    has_failed_ = !block->offset;
     reader_.advance();
     wanted_.pop_front();
+    if (!has_failed_ && on_disk_ + 1 == blocks) copy.set_unreadable(false);
   }
   return true;
 }

@@ -20,8 +20,8 @@ class Recheck {
       : store_(store), leases_(leases), reader_(spill_buffers, std::move(wake)) {}
 
   // Hashes up to `allowance` bytes in memory, and subtracts them. True once the check is over. By
-  // then a damaged copy has been dropped, and one that the disk withholds is marked as unreadable.
-  // REQUIRES: it is the same copy at each call, and stays pinned between them.
+  // then a damaged copy has been dropped, and one is marked as unreadable only if the disk
+  // withholds it. REQUIRES: it is the same copy at each call, and stays pinned between them.
   bool advance(Copy& copy, std::uint64_t& allowance);
   std::uint32_t checked_blocks() const { return in_memory_ + on_disk_; }
 
@@ -35,6 +35,7 @@ class Recheck {
   std::deque<wire::Grant> wanted_;  // The blocks from `on_disk_` on, for the reader.
   std::uint32_t in_memory_ = 0;
   std::uint32_t on_disk_ = 0;
+  bool has_failed_ = false;  // A read of the disk.
 };
 
 }  // namespace plasmid

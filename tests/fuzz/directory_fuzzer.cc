@@ -74,6 +74,7 @@ class Owner {
       ++unanswered_frees_;
       for (const std::uint64_t number : free->items) holders_.erase(number);
     } else if (const auto report = message.as<wire::Report>()) {
+      if (report->has_dropped_all != 0) doubt(report->route.node);
       for (const auto& [number, change] : report->items) {
         const auto object = holders_.find(number);
         if (object == holders_.end()) continue;
@@ -85,14 +86,24 @@ class Owner {
           object->second.insert(report->route.node);
       }
     } else if (const auto restarted = message.as<wire::Restarted>()) {
-      for (const auto& [number, holders] : holders_) unsure_.emplace(number, restarted->route.node);
+      doubt(restarted->route.node);
     } else if (const auto placed = message.as<wire::Placed>()) {
       const auto lacks_copy = [](const auto& item) { return item.failure.cause == Cause::kNoCopy; };
       if (std::ranges::any_of(placed->items, lacks_copy)) unsure_.merge(promotions_[placed->tag]);
     } else if (const auto leaving = message.as<wire::Leaving>()) {
-      for (const std::uint64_t number : leaving->items) {
-        if (holders_.contains(number)) holders_[number].insert(leaving->route.node);
-      }
+      note_copies(leaving->route.node, leaving->items);
+    } else if (const auto asking = message.as<wire::AskSaved>()) {
+      note_copies(asking->route.node, asking->items);
+    }
+  }
+
+  void doubt(const Address& holder) {
+    for (const auto& [number, holders] : holders_) unsure_.emplace(number, holder);
+  }
+
+  void note_copies(const Address& holder, std::span<const std::uint64_t> numbers) {
+    for (const std::uint64_t number : numbers) {
+      if (holders_.contains(number)) holders_[number].insert(holder);
     }
   }
 

@@ -101,6 +101,18 @@ TEST_F(OwnersNode, CallsASilentHolderDeadAfterTheDetectorsPatience) {
   EXPECT_EQ(probed().at(0).is_alive, 0);
 }
 
+TEST_F(OwnersNode, DoesNotCallAHolderDeadForASilenceThatEndedWithAStoredCopy) {
+  hear_worker(encoded(wire::Probe{{worker_, node(1)}}));
+  pass(Detector::kProbeAfter + Detector::kPatience - 1);
+  hear_worker(encoded(wire::Place{1, wire::Keep::kReplica, node(1)}, {ref_of(1, kKiB)}));
+  const wire::Offer offer = take<wire::Offer>(sent_to(1)).at(0);
+  ASSERT_TRUE(hear(1, encoded(wire::Stored{1, 1, 1, offer.queue})));
+  pass(Detector::kProbeAfter + Detector::kPatience - 1);
+  EXPECT_THAT(probed(), IsEmpty());
+  pass(1);
+  EXPECT_EQ(probed().at(0).is_alive, 0);
+}
+
 TEST_F(OwnersNode, TellsOfAHoldersRestartBeforeItSaysThatTheHolderLives) {
   hear(1, encoded(wire::NodePong{0, 99}));
   hear_worker(encoded(wire::Probe{{worker_, node(1)}}));

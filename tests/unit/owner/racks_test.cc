@@ -166,14 +166,19 @@ TEST_F(Racked, ALastCopyInTheHomesRackGivesWayWhenTheHoldersReturn) {
   ASSERT_FALSE(probed_.contains(node(2)));
   directory_.on_time(now_ += ticks_length(kTimeout, kAskAfter));
   for (const Address& holder : first) hear(encoded(wire::Probed{{kOwner, holder}, 0}));
+  directory_.on_time(now_ += ticks_length(kTimeout, kAskAfter));
+  outbox_.clear();
   hear(encoded(wire::Report{{kOwner, node(2)}, 1}, {{1, wire::Change::kHeld}}));
-  const auto promotions = take<wire::Place>(outbox_);
-  ASSERT_TRUE(
-      directory_.on_message(first_in(encoded(wire::Placed{promotions.at(0).tag}, {{}})), now_));
+  keepers_.insert(node(2));
+  // The confirmation and both holders' answers come together.
+  std::vector<Buffer> news{encoded(wire::Placed{take<wire::Place>(outbox_).at(0).tag}, {{}})};
   for (const Address& holder : first) {
-    ASSERT_TRUE(directory_.on_message(first_in(encoded(wire::Restarted{{kOwner, holder}})), now_));
+    news.push_back(
+        encoded(wire::Probed{{kOwner, holder}, 1, static_cast<wire::Rack>(racks_.at(holder))}));
   }
-  beat();
+  for (const Buffer& each : news) ASSERT_TRUE(directory_.on_message(first_in(each), now_));
+  directory_.on_time(now_);
+  play();
   EXPECT_THAT(racks_of(keepers_), SizeIs(2));
 }
 

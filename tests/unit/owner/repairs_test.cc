@@ -251,19 +251,6 @@ TEST_F(Repair, ANodeThatHasJustConfirmedIsNotTakenForDeadForTheProbesThatItMisse
   EXPECT_THAT(take<wire::Place>(outbox_), IsEmpty());
 }
 
-TEST_F(Repair, AVerdictOnASilenceThatAConfirmationHasEndedHidesNoHolder) {
-  kill(2);
-  const wire::Place place = placement_on(3);
-  for (Ticks i = 0; i < kBeatsToGiveUp; ++i) beat({2, 3});
-  answer(place);
-  answer_probe(node(3), false);
-  hear(encoded(wire::Locate{from(0), 5, 1}));
-  EXPECT_THAT(take<wire::Located>(outbox_).at(0).items, UnorderedElementsAre(node(1), node(3)));
-  take_probes();
-  answer_probe(node(3), false);
-  placement_on(4);
-}
-
 TEST_F(Repair, ACallWhoseOnlyCopyIsLostIsToldThatItsNodeIsUnreachable) {
   Ref scattered{.home = node(7)};
   directory_.issue(scattered);
