@@ -21,7 +21,7 @@ using SourceStep = std::function<Result<>(std::uint64_t)>;
 struct Filesystem {
   enum class Kind : std::uint8_t {
     kDisk,
-    kMemory,   // Writes through a mapping never change a file's times.
+    kMemory,   // A write through a mapping may leave the file's times as they were.
     kOverlay,  // The pages belong to another filesystem, below this one.
     kOther,
   };

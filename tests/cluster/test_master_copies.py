@@ -14,6 +14,7 @@ from pathlib import Path
 
 import pytest
 
+import plasmid
 from support import (
     IS_SANITIZED,
     MIB,
@@ -74,6 +75,30 @@ def test_writes_through_a_mapping_are_seen(here, there, master, flushes):
             if flushes:
                 memory.flush()
             assert read_dataset(store, master) == {"index": version * MIB}
+
+
+def test_a_mapping_that_came_and_went_between_two_opens_is_seen(here, master):
+    """It reads each page before it writes, which in tmpfs changes neither mtime nor ctime."""
+    write_tree(master, {"counts": bytes(MIB)})
+    for count in range(3):
+        assert read_dataset(here, master)["counts"][0] == count
+        with (master / "counts").open("r+b") as file, mmap.mmap(file.fileno(), MIB) as memory:
+            memory[0] += 1
+
+
+@pytest.mark.xfail(reason="10b gives way to 10a, which in tmpfs needs the bytes", strict=True)
+def test_a_master_copy_in_memory_is_read_only_once(here, there):
+    def bytes_read() -> int:
+        return int(Path("/proc/thread-self/io").read_text().split()[1])
+
+    if not Path("/proc/thread-self/io").exists():
+        pytest.skip("the system does not count reads")
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        master = write_tree(Path(directory), {"index": b"x" * MIB})
+        plasmid.datasets.open(here, master).close()
+        before = bytes_read()
+        plasmid.datasets.open(there, master).close()
+        assert bytes_read() - before < MIB
 
 
 @contextlib.contextmanager
