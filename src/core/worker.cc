@@ -250,7 +250,9 @@ bool Worker::on_adopt(const wire::Adopt& adopt) {
     return false;
   }
   if (refuse_if_draining(adopt.tag, 1)) return true;
-  if (!(*viewed)->host().must_be_kept() && !tools_.admission.leaves_headroom()) {
+  const bool leaves_headroom =
+      (*viewed)->host().must_be_kept() || tools_.admission.leaves_headroom();
+  if (!leaves_headroom || !store.make_entries(1, HeapBudget::Use::kSaving)) {
     const Failure full{ErrorCode::kStoreFull, Cause::kNoRoom, tools_.context.settings.self};
     wire::append(outbox(), wire::Done{adopt.tag}, std::array{wire::Outcome{0, full}});
     return true;
