@@ -165,7 +165,7 @@ Result<> Stream::State::receive(Deadline& deadline) {
 Result<> Stream::State::check_next(Deadline& deadline) {
   Arrived& next = ready.front();
   if (!checking) checking.emplace(session, next.ref, std::move(next.pinned));
-  const Result<> waited = checking->wait(deadline);
+  Result<> waited = checking->wait(deadline);
   if (!waited && waited.error().code != ErrorCode::kStoreFull) return waited;
   next.pinned = std::move(checking->take(waited).front());
   checking.reset();

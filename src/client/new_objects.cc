@@ -121,15 +121,16 @@ Result<> NewObjects::name_as_detached(Deadline& deadline) {
   });
 }
 
-bool NewObjects::is_staged() const {
-  return std::ranges::any_of(refs_, [&](const Ref& ref) { return ref.home != session_.address(); });
+std::uint64_t NewObjects::count_staged() const {
+  return std::ranges::count_if(refs_,
+                               [&](const Ref& ref) { return ref.home != session_.address(); });
 }
 
 void NewObjects::ask_for_room(std::uint64_t page_size, wire::Tag scatter) {
   std::vector<std::uint64_t> sizes;
   sizes.reserve(refs_.size());
   for (const Ref& ref : refs_) sizes.push_back(ref.size);
-  call_.send(wire::Allocate{0, page_size, is_staged() ? 1U : 0U, scatter}, sizes);
+  call_.send(wire::Allocate{0, page_size, count_staged(), scatter}, sizes);
   step_ = Step::kDrafted;
 }
 
@@ -141,7 +142,7 @@ Result<std::span<const wire::Outcome>> NewObjects::wait_for_room(Deadline& deadl
 
 void NewObjects::seal() {
   if (!detached_) session_.issue(refs_);
-  if (is_staged()) call_.throttle();  // The node answers any other seal at once.
+  if (count_staged() > 0) call_.throttle();  // The node answers any other seal at once.
   call_.send(wire::Seal{}, refs_);
   step_ = Step::kSealed;
 }

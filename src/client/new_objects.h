@@ -36,7 +36,7 @@ class NewObjects {
  private:
   enum class Step : std::uint8_t { kNew, kDrafted, kSealed, kSettled };
 
-  bool is_staged() const;
+  std::uint64_t count_staged() const;
   Result<> name_as_detached(Deadline& deadline);
   void abandon(std::span<const std::uint64_t> numbers);
 

@@ -19,7 +19,8 @@ Drafts::Drafts(Worker& worker, wire::Tag tag, const wire::In<wire::Allocate>& al
       sizes_(allocate.items.begin(), allocate.items.end()),
       alignment_(std::max(allocate.page_size, kGranule)),
       scatter_(allocate.scatter),
-      staged_(allocate.staged != 0) {
+      staged_(allocate.staged != 0),
+      some_stay_(allocate.staged < sizes_.size()) {
   for (const std::uint64_t size : sizes_) {
     needed_ = Store::add_footprint(needed_, size, alignment_);
   }
@@ -47,16 +48,16 @@ void Drafts::start() {
 // Staged drafts must leave as much memory obtainable as staging takes. If staging could fill the
 // store, two nodes that scatter to each other would have no room to receive.
 std::uint64_t Drafts::wanted() const {
-  if (!staged_) return admission_.with_headroom(needed_);
+  const std::uint64_t to_save = some_stay_ ? admission_.with_headroom(needed_) : needed_;
   const std::uint64_t staged = store_.staged_bytes();
-  return staged == 0 ? needed_ : staged + 2 * needed_;
+  return !staged_ || staged == 0 ? to_save : std::max(to_save, staged + 2 * needed_);
 }
 
 Allocated Drafts::try_allocate() {
   if (wanted() > store_.obtainable()) return short_of_bytes(wanted() - store_.obtainable());
   // The entries are made at the seal. A staged object also takes a place in a push.
   const std::uint64_t for_pushes = staged_ ? sizes_.size() * kBytesInPush : 0;
-  const auto use = staged_ ? HeapBudget::Use::kReading : HeapBudget::Use::kSaving;
+  const auto use = some_stay_ ? HeapBudget::Use::kSaving : HeapBudget::Use::kReading;
   if (!store_.make_entries(sizes_.size(), use, for_pushes + sizes_.size() * kBytesForDraft)) {
     return short_of_heap();
   }

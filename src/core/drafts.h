@@ -41,6 +41,7 @@ class Drafts final : public Request, public AllocationRequest, public ListHook<D
   std::uint64_t alignment_;
   wire::Tag scatter_;
   bool staged_;
+  bool some_stay_;  // As primaries of this node.
   std::uint64_t needed_ = 0;
   std::vector<Reservation> spaces_;
   std::optional<wire::BacklogShare> for_seal_;

@@ -330,10 +330,6 @@ Failure Arrivals::make_visible(Arrival& arrival) {
       !store_.is_within_quota(ref.id.owner, arrival.copy->layout().footprint())) {
     return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
   }
-  // What a scatter keeps on its own node was admitted as if it were only passing through.
-  if (arrival.is_primary() && arrival.copy->staged && !admission_.leaves_headroom()) {
-    return failure_here(ErrorCode::kStoreFull, Cause::kNoRoom);
-  }
   // publish() does not report a primary. The owner has recorded a scattered object already, but
   // must be told of a placed one.
   if (arrival.offer.keep == wire::Keep::kScattered) store_.make_primary(arrival.copy);

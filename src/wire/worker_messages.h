@@ -49,7 +49,7 @@ struct Allocate {
   using Item = std::uint64_t;
   Tag tag;
   std::uint64_t page_size;   // If not zero, each draft gets whole pages of this size to itself.
-  std::uint64_t staged = 0;  // Not zero: some are only passing through, to homes elsewhere.
+  std::uint64_t staged = 0;  // How many of them are only passing through, to homes elsewhere.
   Tag scatter = 0;           // That they are part of. Done may then blame one of its nodes instead.
 };
 

@@ -86,10 +86,9 @@ void Client::allocate(const std::vector<Ref>& refs, std::uint64_t copies, const 
     end_scatter();
   };
   expect({on_offsets, end_scatter});
-  wire::append(
-      outbox(),
-      wire::Allocate{tag, run_.dice.one_in(8) ? 4096U : 0U, others.empty() ? 0U : 1U, scatter},
-      sizes);
+  wire::append(outbox(),
+               wire::Allocate{tag, run_.dice.one_in(8) ? 4096U : 0U, others.size(), scatter},
+               sizes);
 }
 
 std::vector<Object*> Client::write(std::vector<Ref> refs, Outcomes offsets) {

@@ -71,7 +71,7 @@ TEST_F(Heap, AdoptionsAreRefusedOnceTheirEntriesWouldTakeMore) {
   hear_worker(encoded(wire::Get{1}, {source}));
   const std::uint64_t offset = take<wire::Got>(replies()).at(0).items.at(0).value;
   leave(20 * kMiB, 80 * kMiB);
-  for (std::uint64_t number = 1; number <= 1000; ++number) {
+  for (std::uint64_t number = 1; number <= 3000; ++number) {
     hear_worker(encoded(wire::Adopt{2, offset, {{worker_, number}, 8, 0, node(0), node(0)}}));
   }
   EXPECT_EQ(take<wire::Done>(replies()).back().items.at(0).failure.code, ErrorCode::kStoreFull);
