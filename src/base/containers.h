@@ -265,8 +265,11 @@ class Pool {
   Pool& operator=(const Pool&) = delete;
   ~Pool() { with_room_.clear_and_dispose(std::default_delete<Slab>()); }
 
-  // How many objects can be made without a new slab.
-  std::size_t spare_places() const { return spare_places_; }
+  // The size of the new slabs that so many more objects would take.
+  std::size_t growth_for(std::size_t count) const {
+    constexpr std::size_t kInSlab = std::tuple_size_v<decltype(Slab::places)>;
+    return (count - std::min(count, spare_places_) + kInSlab - 1) / kInSlab * sizeof(Slab);
+  }
 
   template <class... Arguments>
   Pointer make(Arguments&&... arguments) {

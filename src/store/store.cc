@@ -40,11 +40,10 @@ std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alig
 bool Store::make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside) {
   has_more_to_evict_ = false;
   if (heap_ == nullptr) return true;
-  const auto lacking = [&] { return count - std::min<std::uint64_t>(count, pool_.spare_places()); };
+  const auto lacking = [&] { return pool_.growth_for(count); };
   const auto take = [&] {
     const std::uint64_t rest = (count * kIndexBytes) + beside;
-    return heap_->take((lacking() * kCopyBytes) + rest,
-                       lacking() > 0 ? use : HeapBudget::Use::kCalls);
+    return heap_->take(lacking() + rest, lacking() > 0 ? use : HeapBudget::Use::kCalls);
   };
   if (take()) return true;
   std::size_t evicted = 0;
