@@ -104,6 +104,12 @@ Result<wire::Message> Call::wait(Deadline& deadline) {
   return result->message();
 }
 
+void Call::wait_unless(std::span<const Call* const> others, Deadline& deadline) {
+  if (session_.is_inherited()) return;
+  std::unique_lock lock(session_.mutex_);
+  std::ignore = block(lock, deadline, others);
+}
+
 void Call::wait_for_reader(std::unique_lock<std::mutex>& lock, Deadline& deadline, Time until) {
   lock.unlock();
   deadline.before_sleeping();
@@ -113,13 +119,17 @@ void Call::wait_for_reader(std::unique_lock<std::mutex>& lock, Deadline& deadlin
 }
 
 // A waiting caller watches its node as a node watches its peers.
-Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline) {
+Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline,
+                     std::span<const Call* const> others) {
+  constexpr Duration kLookAtOthersEvery = std::chrono::milliseconds(5);
+  const auto is_settled = [](const Call* call) { return call->result_.has_value(); };
   Ticker ticker(session_.timeout());
   ticker.run_if(true, os::now());
   std::uint64_t reads = session_.reads_;
-  for (Ticks silence = 0; !result_;) {
+  for (Ticks silence = 0; !result_ && std::ranges::none_of(others, is_settled);) {
     if (deadline.has_given_up_on_node(session_.reads_)) return fail(session_.silence_error());
-    const Time wake_at = std::min(ticker.deadline(), deadline.wake_at());
+    const Time look_at = others.empty() ? kNever : os::now() + kLookAtOthersEvery;
+    const Time wake_at = std::min({ticker.deadline(), deadline.wake_at(), look_at});
     session_.can_read() ? session_.read_for(*this, lock, deadline, wake_at)
                         : wait_for_reader(lock, deadline, wake_at);
     if (result_) break;

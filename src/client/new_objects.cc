@@ -147,6 +147,12 @@ void NewObjects::seal() {
   step_ = Step::kSealed;
 }
 
+void NewObjects::wait_for_any(std::span<NewObjects* const> sealed, Deadline& deadline) {
+  std::vector<const Call*> others;
+  for (const NewObjects* other : sealed.subspan(1)) others.push_back(&other->call_);
+  sealed.front()->call_.wait_unless(others, deadline);
+}
+
 std::vector<Result<Ref>> NewObjects::wait_until_saved(Deadline& deadline) {
   const auto outcomes = call_.wait_for<wire::Done>(deadline, refs_.size());
   if (!outcomes) return {refs_.size(), Result<Ref>(fail(outcomes.error()))};

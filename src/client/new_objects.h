@@ -31,6 +31,9 @@ class NewObjects {
   void seal();
   bool would_wait() const { return !call_.is_settled(); }
   bool is_held_back() const { return call_.is_held_back(); }
+  // Returns when one of these would not wait, or when the wait has failed. REQUIRES:
+  // !sealed.empty()
+  static void wait_for_any(std::span<NewObjects* const> sealed, Deadline& deadline);
   std::vector<Result<Ref>> wait_until_saved(Deadline& deadline);
 
  private:

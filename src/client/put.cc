@@ -2,15 +2,15 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <deque>
-#include <numeric>
-#include <tuple>
+#include <list>
+#include <ranges>
 
 #include "base/bytes.h"
 #include "base/layout.h"
 #include "client/client_state.h"
 #include "client/new_objects.h"
 #include "client/object_writer.h"
+#include "client/scatter_order.h"
 
 namespace plasmid {
 namespace {
@@ -23,26 +23,9 @@ constexpr std::uint64_t kLargestReserve = 256 * kMiB;
 // A scatter whose destination has stalled must leave other scatters most of wire::kMostBacklog.
 constexpr std::size_t kMostUnsaved = 64 * kMostInBatch;
 
-// Objects for one node go together, so that they share messages. Nodes come in the order in which
-// they are first named, so that scatters from many workers do not all start on the same one.
-std::vector<std::size_t> group_by_home(std::span<const Address> homes) {
-  Map<Address, std::size_t> first_named;
-  std::vector<std::size_t> rank;
-  rank.reserve(homes.size());
-  for (const Address& home : homes) {
-    rank.push_back(first_named.try_emplace(home, first_named.size()).first->second);
-  }
-  std::vector<std::size_t> next_place(first_named.size());
-  for (const std::size_t of_home : rank) ++next_place[of_home];
-  std::exclusive_scan(next_place.begin(), next_place.end(), next_place.begin(), std::size_t{0});
-  std::vector<std::size_t> order(homes.size());
-  for (std::size_t index = 0; index < homes.size(); ++index)
-    order[next_place[rank[index]]++] = index;
-  return order;
-}
-
 // Saves one call's buffers a batch at a time. Buffers for other nodes are staged in this node's
 // store and take no more than `reserve_` of it, so a scatter can be larger than the store.
+// While others wait, one home may stage only as much as is left, so a stalled one delays no other.
 class BatchWriter {
  public:
   BatchWriter(Session& session, std::span<const Bytes> buffers, std::span<const Address> homes,
@@ -55,21 +38,21 @@ class BatchWriter {
         deadline_(options.wait),
         capacity_(session.capacity()),
         reserve_(std::min(capacity_ / 4, kLargestReserve)),
-        order_(group_by_home(homes)),
+        backlog_(homes),
         results_(buffers.size()) {}
 
   std::vector<Result<Ref>> run() {
     if (auto possible = check_copies(session_, options_.copies); !possible)
       stopped_ = possible.error();
     watch_homes();
-    while (ahead_ || next_ < order_.size()) {
+    while (ahead_ || !backlog_.empty()) {
+      while (!ahead_ && !turn_to_a_ready_home()) settle_any();
       Batch batch = ahead_ ? *std::exchange(ahead_, std::nullopt) : next_batch();
-      const auto before = std::pair(batch.first, batch.kept_before);
-      if (batch.indexes.empty() || save(std::move(batch))) continue;
-      std::tie(next_, kept_here_) = before;
-      ahead_.reset();
+      if (batch.indexes.empty() || save(batch)) continue;
+      if (ahead_) put_back(*std::exchange(ahead_, std::nullopt));
+      put_back(batch);
     }
-    while (!sealed_.empty()) settle_oldest();
+    while (!sealed_.empty()) settle(sealed_.begin());
     make_copies(session_, results_, options_.copies, deadline_);
     return std::move(results_);
   }
@@ -77,9 +60,9 @@ class BatchWriter {
  private:
   struct Batch {
     // The writer's state when this batch was made, to rewind to if the batch must be made again.
-    std::size_t first = 0;
     std::uint64_t kept_before = 0;
     std::size_t known_failures = 0;
+    std::vector<std::size_t> places;  // In the backlog.
 
     std::vector<std::size_t> indexes;
     std::uint64_t bytes = 0;
@@ -90,22 +73,18 @@ class BatchWriter {
   // Has the node watch all destinations from the start, so that several failed ones cost one
   // timeout together, even while the store has no room.
   void watch_homes() {
-    std::vector<Address> others;
-    for (const std::size_t index : order_) {
-      const Address& home = homes_[index];
-      if (home == session_.address() || (!others.empty() && home == others.back())) continue;
-      others.push_back(home);
-    }
+    std::vector<Address> others = backlog_.homes();
+    std::erase(others, session_.address());
     if (!others.empty()) watch_.send(wire::Scatter{}, others);
   }
 
   Batch next_batch() {
-    Batch batch{next_, kept_here_, failures_};
+    Batch batch{kept_here_, failures_};
     std::vector<Ref> refs;
     refs.reserve(likely_batch_size_);
     batch.indexes.reserve(likely_batch_size_);
-    for (; next_ < order_.size() && refs.size() < kMostInBatch; ++next_) {
-      const std::size_t index = order_[next_];
+    for (; !backlog_.empty() && refs.size() < kMostInBatch; backlog_.pop_front()) {
+      const std::size_t index = backlog_.front();
       const std::uint64_t bytes = Layout(buffers_[index].size()).footprint();
       if (!refs.empty() && batch.bytes + bytes > std::min(kLargestBatch, reserve_ / 4)) break;
       if (auto worth_trying = check_hopeless(homes_[index], bytes); !worth_trying) {
@@ -114,11 +93,23 @@ class BatchWriter {
       }
       refs.push_back({.size = buffers_[index].size(), .home = homes_[index]});
       batch.indexes.push_back(index);
+      batch.places.push_back(backlog_.place());
       batch.bytes += bytes;
     }
     likely_batch_size_ = refs.size() * 9 / 8;
     batch.objects = std::make_unique<NewObjects>(session_, std::move(refs), options_.detached);
     return batch;
+  }
+
+  bool turn_to_a_ready_home() {
+    if (!backlog_.has_several_homes()) return true;
+    const std::uint64_t left = reserve_ - std::min(sealed_bytes_, reserve_);
+    return backlog_.turn_to([&](const Address& home) { return staged_[home] <= left; });
+  }
+
+  void put_back(const Batch& batch) {
+    for (const std::size_t place : batch.places | std::views::reverse) backlog_.put_back(place);
+    kept_here_ = batch.kept_before;
   }
 
   // Fails an object at once if an earlier batch has already waited for the same failure.
@@ -135,18 +126,20 @@ class BatchWriter {
   }
 
   // False if a home was given up on meanwhile: the batch must then be made again without it.
-  bool save(Batch batch) {
-    while (!sealed_.empty() && must_wait(batch)) settle_oldest();
+  bool save(Batch& batch) {
+    while (!sealed_.empty() && must_wait(batch)) settle_any();
     if (failures_ > batch.known_failures) return false;
     if (auto written = write(batch); !written) {
       stopped_ = written.error();
       for (const std::size_t index : batch.indexes) results_[index] = fail(*stopped_);
       return true;
     }
-    while (!sealed_.empty() && !sealed_.front().objects->would_wait()) settle_oldest();
+    settle_the_finished();
     if (failures_ > batch.known_failures) return false;
     batch.objects->seal();
     sealed_bytes_ += batch.bytes;
+    for (const std::size_t index : batch.indexes)
+      staged_[homes_[index]] += Layout(buffers_[index].size()).footprint();
     sealed_objects_ += batch.indexes.size();
     sealed_.push_back(std::move(batch));
     return true;
@@ -185,7 +178,7 @@ class BatchWriter {
   // Lets the node allocate for the next batch while this one is written. Asking further ahead could
   // deadlock: a later batch might take the memory that an earlier one waits for.
   void look_ahead_of(const Batch& batch) {
-    if (next_ == order_.size()) return;
+    if (backlog_.empty() || !turn_to_a_ready_home()) return;
     Batch& next = ahead_.emplace(next_batch());
     if (!next.indexes.empty() && sealed_bytes_ + batch.bytes + next.bytes <= reserve_) {
       ask_for_room(next);
@@ -197,8 +190,27 @@ class BatchWriter {
     ++failures_;
   }
 
-  void settle_oldest() {
-    Batch& batch = sealed_.front();
+  // False if there was none.
+  bool settle_the_finished() {
+    const std::size_t before = sealed_.size();
+    for (auto next = sealed_.begin(); next != sealed_.end();) {
+      const auto batch = next++;
+      if (!batch->objects->would_wait()) settle(batch);
+    }
+    return sealed_.size() < before;
+  }
+
+  // If the wait itself fails, the oldest batch fails at once for the same reason.
+  void settle_any() {
+    std::vector<NewObjects*> waiting;
+    waiting.reserve(sealed_.size());
+    for (const Batch& batch : sealed_) waiting.push_back(batch.objects.get());
+    NewObjects::wait_for_any(waiting, deadline_);
+    if (!settle_the_finished()) settle(sealed_.begin());
+  }
+
+  void settle(std::list<Batch>::iterator sealed) {
+    Batch& batch = *sealed;
     std::vector<Result<Ref>> saved = batch.objects->wait_until_saved(deadline_);
     for (std::size_t i = 0; i < saved.size(); ++i) {
       const std::size_t index = batch.indexes[i];
@@ -212,10 +224,11 @@ class BatchWriter {
         least = std::min(least, bytes);
       }
       results_[index] = std::move(saved[i]);
+      staged_[homes_[index]] -= Layout(buffers_[index].size()).footprint();
     }
     sealed_bytes_ -= batch.bytes;
     sealed_objects_ -= batch.indexes.size();
-    sealed_.pop_front();
+    sealed_.erase(sealed);
   }
 
   Session& session_;
@@ -228,13 +241,13 @@ class BatchWriter {
   std::uint64_t reserve_;
   ObjectWriter writer_{session_.memory()};
 
-  std::vector<std::size_t> order_;
-  std::size_t next_ = 0;
+  ScatterOrder backlog_;
   std::size_t likely_batch_size_ = 0;
   std::uint64_t kept_here_ = 0;
   std::optional<Batch> ahead_;
-  std::deque<Batch> sealed_;
+  std::list<Batch> sealed_;
   std::uint64_t sealed_bytes_ = 0;
+  Map<Address, std::uint64_t> staged_;  // The bytes of `sealed_`, by home.
   std::size_t sealed_objects_ = 0;
 
   std::optional<Error> stopped_;

@@ -194,6 +194,9 @@ class Call {
   // the request keeps running.
   Result<wire::Message> wait(Deadline& deadline);
 
+  // Like wait(), but also returns within a few milliseconds of one of `others` being settled.
+  void wait_unless(std::span<const Call* const> others, Deadline& deadline);
+
   // For a reply of one kind that has no items.
   template <class M>
   Result<M> wait_for(Deadline& deadline) {
@@ -236,7 +239,8 @@ class Call {
 
   bool begin();
   void settle(Result<Reply> result);
-  Result<> block(std::unique_lock<std::mutex>& lock, Deadline& deadline);
+  Result<> block(std::unique_lock<std::mutex>& lock, Deadline& deadline,
+                 std::span<const Call* const> others = {});
   void wait_for_reader(std::unique_lock<std::mutex>& lock, Deadline& deadline, Time until);
   void listen(std::function<void()> ready);
   void send_cancel();

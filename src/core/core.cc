@@ -66,7 +66,8 @@ bool Core::on_peer_message(PeerId link, const wire::Message& message) {
   if (layer_ && wire::DatasetPeerKinds::include(message)) {
     return layer_->on_peer_message(transfer_.peers().address(peer), message);
   }
-  if (message.kind == wire::OwnerPing::kKind) return forward_to_owner(link, message);
+  if (wire::Kinds<wire::OwnerPing, wire::Lookup>::include(message))
+    return forward_to_owner(link, message);
   note_incarnation(peer, message);
   if (!is_probe_link(link)) {
     if (wire::ToOwnerKinds::include(message)) return forward_to_owner(link, message);

@@ -29,12 +29,8 @@ void Gather::Slice::on_settled(Read& read) {
   ReadTarget& target = target_of(read);
   target.copy = std::move(read.copy);
   target.failure = read.failure;
-  if (--unsettled == 0 && reads.size() < gather.targets_.size()) {
-    enlist(tools().deferred, gather);
-  }
-  gather.count_settled();
-  if (!gather.waits_for_room_ || gather.unsettled_ > 1) return;
-  gather.ListHook<AllocationRequest>::unlink();  // Every read has failed, so no room is needed.
+  const bool is_over = --unsettled == 0 && reads.size() < gather.targets_.size();
+  if (is_over || gather.waits_for_room_) enlist(tools().deferred, gather);
   gather.count_settled();
 }
 
@@ -59,12 +55,15 @@ void Gather::start() {
     admission_.submit_for_worker(*this, needed);
   }
   waits_for_room_ = ListHook<AllocationRequest>::is_linked();
-  if (waits_for_room_) open_slices();
+  if (!waits_for_room_) return;
+  enlist(worker_.tools().ticking, *this);
+  open_slices();
 }
 
 std::optional<std::uint64_t> Gather::unpinned_bytes_if_all_here() const {
   std::uint64_t bytes = 0;
   for (const ReadTarget& target : targets_) {
+    if (target.failure) continue;
     const Copy* copy = store_.find(target.ref.id);
     if (copy == nullptr || !copy->storage().has_room() || store_.is_moving(*copy)) return {};
     if (copy->host().pins == 0) bytes += copy->storage().extent.length;
@@ -130,13 +129,24 @@ bool Gather::give_up() {
   return true;
 }
 
+// A call leaves the line once the objects that it needed room for have failed.
 void Gather::flush() {
+  const bool has_failures = waits_for_room_ && unsettled_ <= targets_.size();
+  if (has_failures && unpinned_bytes_if_all_here()) {
+    ListHook<AllocationRequest>::unlink();
+    if (!try_allocate()) admission_.queue(*this, Admission::Rank::kWorker);
+  }
   slices_.remove_if([](const Slice& slice) { return slice.unsettled == 0; });
   open_slices();
 }
 
-// Other calls may have given back heap since the last slice.
+// Since the last tick, a copy that is here may have been freed, and other calls may have given back
+// heap.
 void Gather::tick() {
+  if (watchlist_) watchlist_->add_suspects();
+  if (waits_for_room_) {
+    for (Slice& slice : slices_) monitor(slice);
+  }
   if (opened_ < targets_.size()) enlist(worker_.tools().deferred, *this);
 }
 
@@ -188,7 +198,7 @@ void Gather::watch_the_rest() {
     }
     last = &ref;
   }
-  worker_.tools().ticking.push_back(*this);
+  enlist(worker_.tools().ticking, *this);
 }
 
 void Gather::begin(Slice& slice) {

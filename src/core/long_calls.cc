@@ -1,5 +1,7 @@
 #include "core/long_calls.h"
 
+#include <algorithm>
+
 #include "core/worker.h"
 
 namespace plasmid {
@@ -15,6 +17,24 @@ void Watchlist::add_object(const Ref& ref) {
   if (owners_.contains(ref.id.owner)) return;
   const Party owner{transfer_.peers().id_of(ref.owner_node), ref.id.owner};
   owners_.try_emplace(ref.id.owner, transfer_.detector(), owner);
+}
+
+void Watchlist::add_suspects() {
+  for (const PeerId peer : transfer_.detector().suspects())
+    add_node(transfer_.peers().address(peer));
+}
+
+bool Watchlist::has_trouble() const {
+  const auto is_late = [this](const auto& entry) {
+    return transfer_.detector().overdue(entry.second) > 0;
+  };
+  return std::ranges::any_of(nodes_, is_late) || std::ranges::any_of(owners_, is_late);
+}
+
+bool Watchlist::is_in_trouble(const Ref& ref) const {
+  const Detector& detector = transfer_.detector();
+  return detector.is_suspect(transfer_.peers().id_of(ref.home)) ||
+         detector.overdue(owners_.at(ref.id.owner)) > 1;
 }
 
 void Watchlist::take_failed_nodes(std::vector<PeerId>& failed) {

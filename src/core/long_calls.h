@@ -16,6 +16,11 @@ class Watchlist {
   Time since() const { return since_; }
   void add_node(const Address& node);
   void add_object(const Ref& ref);
+  // A search may have found further holders. Their silence must go on being counted after it ends.
+  void add_suspects();
+  // Whether any party is slow to answer, and whether the object's home or owner is.
+  bool has_trouble() const;
+  bool is_in_trouble(const Ref& ref) const;
   // Adds the nodes that have timed out, and watches them no longer.
   void take_failed_nodes(std::vector<PeerId>& failed);
 

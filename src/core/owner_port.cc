@@ -58,12 +58,21 @@ bool OwnerPort::from_owner(const wire::Message& message) {
   if (sizeof(wire::Prefix) + message.body.size() > wire::kMostMessageBytesInFrame) return false;
   return wire::FromOwnerKinds::dispatch(message, [&](const auto& decoded) {
     if (decoded.route.owner != id_) return false;
-    peers.send(peers.id_of(decoded.route.node), decoded);
+    peers.send(link_for(peers.id_of(decoded.route.node), message), decoded);
     return true;
   });
 }
 
-bool OwnerPort::to_owner(PeerId peer, const wire::Message& message) {
+// An owner answers lookups in order, each with any number of Found and then one Listed.
+PeerId OwnerPort::link_for(PeerId peer, const wire::Message& message) {
+  if (!wire::Kinds<wire::Found, wire::Listed>::include(message) || lookups_.empty()) return peer;
+  const PeerId link = lookups_.front();
+  if (message.kind == wire::Listed::kKind) lookups_.pop_front();
+  return peer_at(link) == peer ? link : peer;
+}
+
+bool OwnerPort::to_owner(PeerId link, const wire::Message& message) {
+  const PeerId peer = peer_at(link);
   add_holder(peer);
   if (inbox().size() >= kMostUnread) {
     next_.turned_away.insert(peer);
@@ -80,6 +89,7 @@ bool OwnerPort::to_owner(PeerId peer, const wire::Message& message) {
     }
     decoded.route.node = tools_.transfer.peers().address(peer);
     wire::append(inbox(), decoded);
+    if (message.kind == wire::Lookup::kKind) lookups_.push_back(link);
     return true;
   });
 }

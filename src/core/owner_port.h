@@ -2,6 +2,7 @@
 // the owner's life, and has the owner's holders probed.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "transfer/transfer.h"
@@ -41,7 +42,7 @@ class OwnerPort {
   static bool takes_from_owner(const wire::Message& message);
   // These two return false for a breach of the protocol.
   bool from_owner(const wire::Message& message);
-  bool to_owner(PeerId peer, const wire::Message& message);
+  bool to_owner(PeerId link, const wire::Message& message);
   void on_ping(PeerId link, std::int64_t sent);
 
   // Notes a node that may have a copy. That node is told when the owner ends, and the owner is told
@@ -63,6 +64,7 @@ class OwnerPort {
   };
 
   Buffer& inbox();
+  PeerId link_for(PeerId peer, const wire::Message& message);
   bool is_concerned_with(PeerId peer) const;
   void ping_owner();
   void on_pong();
@@ -73,6 +75,7 @@ class OwnerPort {
   bool has_roster_ = false;
   Askers asked_;  // They asked before the owner was last pinged, so its pong answers them.
   Askers next_;   // They asked since, and need another ping.
+  std::deque<PeerId> lookups_;  // The links on which the unanswered lookups came.
   std::map<PeerId, HolderProbe> probes_;
 };
 

@@ -9,12 +9,21 @@ namespace {
 // The worker may hold views of as many bytes again.
 constexpr std::uint64_t kMostAhead = 256 * kMiB;
 constexpr std::size_t kMostObjectsAhead = 8192;
-constexpr std::size_t kMostMonitored = 256;
+// The next objects in line are monitored whenever the worker waits, and others in turn.
+constexpr std::size_t kNextMonitored = 256;
+constexpr std::size_t kMostMonitored = 8192;
+constexpr std::size_t kMostScannedAtOnce = 262144;
+constexpr std::uint64_t kBytesForRead = HeapBudget::kFetchBytes + HeapBudget::kSearchBytes;
+// Long enough for the holder to be polled, and to answer.
+constexpr Ticks kMonitorFor = Fetcher::kPollEvery + kBriefly;
 
 }  // namespace
 
 StreamRequest::StreamRequest(Worker& worker, wire::Tag tag, std::span<const Ref> refs)
-    : Request(worker, tag), refs_(refs.begin(), refs.end()) {}
+    : Request(worker, tag),
+      refs_(refs.begin(), refs.end()),
+      is_taken_(refs.size()),
+      unanswered_(refs.size()) {}
 
 WorkerTools& StreamRequest::tools() { return worker_.tools(); }
 
@@ -32,54 +41,104 @@ bool StreamRequest::on_next() {
 
 void StreamRequest::on_settled(Read& read) {
   note_change();
-  if (reads_.contains(&read)) settled_.push_back(&read);
+  settled_.push_back(&read);
+  const Tracked& tracked = reads_.at(&read);
+  if (!tracked.has_begun) take(tracked.index);
 }
 
 void StreamRequest::flush() {
-  while (!upcoming_.empty() && upcoming_.front()->failure) {
-    ListHook<AllocationRequest>::unlink();
-    settled_.push_back(&track_next());
-  }
+  if (!settled_.empty()) ListHook<AllocationRequest>::unlink();
   if (ListHook<AllocationRequest>::is_linked()) return;
   if (is_asked_ && !settled_.empty()) answer();
-  if (begun_ == refs_.size()) return;
-  if (!is_asked_ || !reads_.empty()) {
+  monitor_later();
+  if (next_ == refs_.size()) return;
+  if (!is_asked_ || begun_ > 0 || !settled_.empty()) {
     if (admission_.is_clear_for(Admission::Rank::kWorker)) read_ahead();
   } else if (next_footprint() > store_.capacity()) {
     fail_next(Cause::kNeverFits);
   } else if (is_next_hopeless()) {
-    if (!try_allocate()) fail_next(Cause::kNoRoom);
+    if (!try_allocate() && settled_.empty()) fail_next(Cause::kNoRoom);
   } else {
     admission_.submit(*this, Admission::Rank::kWorker);
-    if (ListHook<AllocationRequest>::is_linked()) monitor();
+    if (ListHook<AllocationRequest>::is_linked()) monitor_next();
   }
 }
 
-Read& StreamRequest::read_at(std::size_t offset) {
-  if (offset == upcoming_.size()) {
-    Read& read = *upcoming_.emplace_back(std::make_unique<Read>());
-    read.ref = refs_[begun_ + offset];
-    read.since = watchlist_.since();
-  }
-  return *upcoming_[offset];
+Read& StreamRequest::read_at(std::size_t index) {
+  Read*& known = upcoming_[index];
+  if (known != nullptr) return *known;
+  auto read = std::make_unique<Read>();
+  read->ref = refs_[index];
+  read->since = watchlist_.since();
+  known = read.get();
+  reads_.emplace(known, Tracked{std::move(read), index, context_.ticks});
+  return *known;
+}
+
+void StreamRequest::take(std::size_t index) {
+  upcoming_.erase(index);
+  is_taken_[index] = true;
+  while (next_ < refs_.size() && is_taken_[next_]) ++next_;
 }
 
 // Monitors the next objects while the worker waits, so that their timeouts run together.
-void StreamRequest::monitor() {
+void StreamRequest::monitor_next() {
   if (!is_asked_) return;
-  const std::size_t count = std::min(refs_.size() - begun_, kMostMonitored);
-  for (std::size_t offset = 0; offset < count; ++offset) read_at(offset).monitor(*this);
+  const std::size_t end = std::min(refs_.size(), next_ + kNextMonitored);
+  for (std::size_t index = next_; index < end; ++index) {
+    if (!is_taken_[index]) read_at(index).monitor(*this);
+  }
 }
 
-void StreamRequest::tick() { monitor(); }
+// Objects whose home or owner does not answer come first. The others get only half of the places.
+void StreamRequest::monitor_later() {
+  const auto scan = [this](std::size_t& index, std::size_t most, auto is_wanted) {
+    if (index >= refs_.size()) return;
+    index = std::max(index, next_);
+    const std::size_t end = std::min(refs_.size(), index + kMostScannedAtOnce);
+    for (; index < end && monitored() < most; ++index) {
+      if (is_taken_[index] || upcoming_.contains(index) || !is_wanted(refs_[index])) continue;
+      if (!tools().heap.take(kBytesForRead, HeapBudget::Use::kReading)) return;
+      read_at(index).monitor(*this);
+    }
+  };
+  scan(troubled_up_to_, kMostMonitored,
+       [this](const Ref& ref) { return watchlist_.is_in_trouble(ref); });
+  scan(others_up_to_, kMostMonitored / 2, [](const Ref& /*ref*/) { return true; });
+}
+
+void StreamRequest::stop_monitoring_the_sound() {
+  boost::unordered::erase_if(upcoming_, [this](const auto& entry) {
+    const auto [index, read] = entry;
+    const WaitReason::Kind awaited = read->wait_reason().kind;
+    const bool is_sound = index >= next_ + kNextMonitored &&
+                          reads_.at(read).made_at + kMonitorFor <= context_.ticks &&
+                          awaited != WaitReason::Kind::kHolder &&
+                          awaited != WaitReason::Kind::kOwner;
+    if (is_sound) reads_.erase(read);
+    return is_sound;
+  });
+}
+
+// Nothing beyond the window is monitored before the first tick, so a quick stream pays nothing.
+void StreamRequest::tick() {
+  watchlist_.add_suspects();
+  monitor_next();
+  if (unanswered_ - begun_ > kMostMonitored / 2) stop_monitoring_the_sound();
+  if (troubled_up_to_ >= refs_.size() && watchlist_.has_trouble()) troubled_up_to_ = 0;
+  if (others_up_to_ >= refs_.size()) others_up_to_ = 0;
+  monitor_later();
+}
 
 Allocated StreamRequest::try_allocate() {
+  if (next_ == refs_.size()) return {};
   const Allocated taken = begin_next();
-  taken ? read_ahead() : monitor();
+  taken ? read_ahead() : monitor_next();
   return taken;
 }
 
 bool StreamRequest::give_up() {
+  if (!settled_.empty()) return true;  // The object that waited may be among those that failed.
   full_at_ = store_.releases();
   refused_bytes_ = next_footprint();
   fail_next(Cause::kNoRoom);
@@ -96,7 +155,7 @@ bool StreamRequest::is_next_hopeless() const {
 // A quarter of the store is left to those who need room now, which may include this very worker.
 void StreamRequest::read_ahead() {
   const std::uint64_t window = std::min(store_.capacity() / 8, kMostAhead);
-  while (begun_ < refs_.size() && reads_.size() < kMostObjectsAhead) {
+  while (next_ < refs_.size() && begun_ < kMostObjectsAhead) {
     const std::uint64_t bytes = next_footprint();
     const std::uint64_t obtainable_by_spilling = admission_.obtainable_by_spilling();
     if (bytes_ + bytes > window || bytes + store_.capacity() / 4 > obtainable_by_spilling ||
@@ -106,41 +165,37 @@ void StreamRequest::read_ahead() {
 }
 
 Allocated StreamRequest::begin_next() {
-  Read& read = read_at(0);
-  if (read.failure) {
-    on_settled(track_next());
-    return {};
-  }
-  const Allocated taken = read.take_room_alone(store_);
-  if (taken) track_next().begin(*this);
-  return taken;
+  Read& read = read_at(next_);
+  if (const Allocated taken = read.take_room_alone(store_); !taken) return taken;
+  reads_.at(&read).has_begun = true;
+  ++begun_;
+  bytes_ += next_footprint();
+  take(next_);
+  read.begin(*this);
+  return {};
 }
 
 void StreamRequest::fail_next(Cause cause) {
-  read_at(0).fail(*this, {ErrorCode::kStoreFull, cause, context_.settings.self});
-}
-
-Read& StreamRequest::track_next() {
-  std::unique_ptr<Read> read = std::move(upcoming_.front());
-  upcoming_.pop_front();
-  Read& tracked = *read;
-  bytes_ += next_footprint();
-  reads_.emplace(&tracked, Tracked{std::move(read), begun_++});
-  return tracked;
+  read_at(next_).fail(*this, {ErrorCode::kStoreFull, cause, context_.settings.self});
 }
 
 void StreamRequest::answer() {
   std::vector<wire::IndexedOutcome> items;
   items.reserve(settled_.size());
   for (Read* read : std::exchange(settled_, {})) {
-    const std::size_t index = reads_.at(read).index;
+    const Tracked& tracked = reads_.at(read);
+    const std::size_t index = tracked.index;
     items.push_back(
         {index, {read->copy ? worker_.views().add(std::move(read->copy)) : 0, read->failure}});
-    bytes_ -= Layout(refs_[index].size).footprint();
+    if (tracked.has_begun) {
+      --begun_;
+      bytes_ -= Layout(refs_[index].size).footprint();
+    }
+    --unanswered_;
     reads_.erase(read);
   }
   is_asked_ = false;
-  if (begun_ == refs_.size() && reads_.empty()) return reply<wire::Streamed>(items);
+  if (unanswered_ == 0) return reply<wire::Streamed>(items);
   wire::append(outbox(), wire::Streamed{tag_}, items);
 }
 
@@ -148,10 +203,12 @@ Request::Pending StreamRequest::pending() const {
   WaitReason worst{ListHook<AllocationRequest>::is_linked() ? WaitReason::Kind::kRoom
                                                             : WaitReason::Kind::kNone};
   std::size_t examined = 0;
-  for (auto next = reads_.begin(); next != reads_.end() && examined++ < kMostExamined; ++next) {
+  for (auto next = reads_.begin(); next != reads_.end() && examined < kMostExamined; ++next) {
+    if (!next->second.has_begun) continue;
     worst.consider(next->first->wait_reason());
+    ++examined;
   }
-  return {"stream", is_asked_ ? worst : WaitReason{}, refs_.size() - begun_ + reads_.size()};
+  return {"stream", is_asked_ ? worst : WaitReason{}, unanswered_};
 }
 
 }  // namespace plasmid

@@ -1,9 +1,11 @@
 // A worker's stream. It reads a bounded window ahead, and hands over whatever is ready each time
 // that the worker asks. It waits in line for room only when nothing else of its own is on the way,
 // and then for a single object. So any number of streams can get through a store of any size.
+//
+// Objects beyond the window are monitored, some thousands at a time, so that a failure is handed
+// over without waiting for its object's turn.
 #pragma once
 
-#include <deque>
 #include <span>
 #include <vector>
 
@@ -38,29 +40,39 @@ class StreamRequest final : public Request,
   void on_settled(Read& read) override;
   void note_change() { enlist(worker_.tools().deferred, *this); }
 
-  std::uint64_t next_footprint() const { return Layout(refs_[begun_].size).footprint(); }
-  bool is_next_hopeless() const;
-  Allocated begin_next();
-  Read& read_at(std::size_t offset);
-  void monitor();
-  void fail_next(Cause cause);
-  Read& track_next();
-  void read_ahead();
-  void answer();
-
   struct Tracked {
     std::unique_ptr<Read> read;
     std::size_t index;
+    Ticks made_at;
+    bool has_begun = false;
   };
+
+  std::uint64_t next_footprint() const { return Layout(refs_[next_].size).footprint(); }
+  bool is_next_hopeless() const;
+  Allocated begin_next();
+  Read& read_at(std::size_t index);
+  void take(std::size_t index);
+  void fail_next(Cause cause);
+  void read_ahead();
+  void answer();
+
+  void monitor_next();
+  void monitor_later();
+  void stop_monitoring_the_sound();
+  std::size_t monitored() const { return reads_.size() - begun_; }
 
   std::vector<Ref> refs_;
   Watchlist watchlist_{transfer_, context_.now};
-  std::size_t begun_ = 0;
-  std::deque<std::unique_ptr<Read>>
-      // The reads from `begun_` on. There are several only while they are being monitored.
-      upcoming_;
-  Map<const Read*, Tracked> reads_;  // Begun and not handed over.
-  std::uint64_t bytes_ = 0;          // The footprints of `reads_`.
+  std::vector<bool> is_taken_;        // The object has begun, or has failed.
+  std::size_t next_ = 0;              // The first that is not taken.
+  std::size_t unanswered_;            // Objects that have not been handed over.
+  Map<const Read*, Tracked> reads_;   // Monitored, begun or settled, and not handed over.
+  Map<std::size_t, Read*> upcoming_;  // Those of `reads_` that are not taken, by index.
+  std::size_t begun_ = 0;             // Those of `reads_` that have begun,
+  std::uint64_t bytes_ = 0;           // and their footprints.
+  // How far monitor_later() has looked for objects in trouble, and for any others.
+  std::size_t troubled_up_to_ = SIZE_MAX;
+  std::size_t others_up_to_ = SIZE_MAX;
   std::vector<Read*> settled_;
   // Store::releases() when a wait for room last timed out. Until that count grows, later objects
   // that cannot fit either fail at once, instead of each waiting for --full-timeout.

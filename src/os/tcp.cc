@@ -238,6 +238,11 @@ void persist_through_cuts(int socket, Duration unacknowledged_limit) {
   const auto milliseconds = static_cast<int>(limit.count());
   setsockopt(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, &on, sizeof on);
   setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &milliseconds, sizeof milliseconds);
+  if (to_connect < unacknowledged_limit / 4) return;
+  // TCP adds 200 ms to the round trip before it retransmits. Linux lets that be less since 6.15.
+  constexpr int kRtoMinOption = 45;  // TCP_RTO_MIN_US
+  const int microseconds = 20'000;
+  setsockopt(socket, IPPROTO_TCP, kRtoMinOption, &microseconds, sizeof microseconds);
 }
 
 Received receive_into(int socket, std::span<const MutableBytes> places) {

@@ -95,6 +95,11 @@ bool Detector::is_hopeless(const Node& node, Time since) const {
          since <= context_.now - context_.length_of(LinkHealth::kHopelessAfter);
 }
 
+bool Detector::was_overtaken(PeerId node) const {
+  const Node* known = find_node(node);
+  return known != nullptr && known->link.was_overtaken(context_.ticks);
+}
+
 bool Detector::has_carried(PeerId node) const {
   const Node* known = find_node(node);
   return known != nullptr && known->link.has_carried();

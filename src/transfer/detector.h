@@ -97,6 +97,8 @@ class Detector {
   bool is_unreachable(PeerId node) const;
   // The last pong on the node's usual link was slow, so that link has a long queue.
   bool is_backed_up(PeerId node) const;
+  // A pong on the probe link has lately overtaken a ping on that link.
+  bool was_overtaken(PeerId node) const;
   // Whether the present connection on that link has carried anything.
   bool has_carried(PeerId node) const;
   // Whether a ping is open on that link.

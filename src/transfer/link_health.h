@@ -23,6 +23,7 @@ class LinkHealth {
 
   Ticks read_at() const { return read_at_; }
   bool has_carried() const { return carried_ > 0; }
+  bool was_overtaken(Ticks now) const { return now - overtaken_at_ <= kAskAfter; }
   // Lately pongs have come on the probe link, and nothing has come on this one since.
   bool is_overtaken(Ticks now) const {
     return overtaken_since_ && now - overtaken_at_ <= kConnectWithin;

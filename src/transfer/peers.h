@@ -14,7 +14,7 @@ namespace plasmid {
 enum class PeerId : std::uint32_t {};
 inline constexpr PeerId kSelf{0};
 
-// A peer may have a second link, which carries only the Detector's pings and their answers. That
+// A peer may have a second link, for the Detector's pings and for Questions, but no payload. That
 // probe link has an id of its own, so the network treats it like any other link.
 inline constexpr std::uint32_t kProbeLinkBit = 1U << 31U;
 inline PeerId probe_link_to(PeerId peer) {

@@ -10,67 +10,11 @@
 
 #include "base/containers.h"
 #include "transfer/detector.h"
+#include "transfer/questions.h"
 #include "transfer/wait_reason.h"
 #include "wire/owner_messages.h"
 
 namespace plasmid {
-
-// Destroying a question takes it out of its line, so the lines never outgrow the fetches.
-struct Question : ListHook<Question> {
-  explicit Question(const ObjectId& about) : object(about) {}
-
-  // It has been asked, or is waiting to be, and has no answer yet.
-  bool is_open() const { return is_linked(); }
-
-  ObjectId object;
-  std::uint32_t most_holders = 0;  // How many the owner should name.
-};
-
-// Batches the questions that fetches put about their objects: to a peer, whether it holds one, and
-// to an owner, who does. Each peer and each owner has at most one batch open. So a failure that
-// touches a million objects sends no more at once than one that touches a thousand.
-class Questions {
- public:
-  struct Batch {
-    Time asked = kNever;
-    std::uint64_t tag = 0;
-    std::vector<ObjectId> objects{};
-  };
-
-  Questions(const Context& context, Peers& peers)
-      : context_(context), peers_(peers), next_tag_(context.settings.incarnation) {}
-
-  // Puts the question to a node, or to an owner on it. One that is open keeps its place.
-  void ask(const Party& party, Question& question);
-  // The batch that has just been answered, or nothing if that answer is a stale one.
-  std::optional<Batch> take_answered(const Party& party, std::uint64_t tag, std::size_t answers);
-
-  // Repeats the open batches, which may have been lost.
-  void ask_again(PeerId node);
-  void on_ended(const Party& owner);
-  void flush();
-  bool is_flushed() const { return ready_.empty(); }
-
- private:
-  struct Line : ListHook<Line> {
-    explicit Line(const Party& to) : party(to) {}
-
-    Party party;
-    List<Question> waiting;
-    List<Question> sent;
-    Batch batch;
-  };
-
-  using Key = std::pair<PeerId, std::optional<OwnerId>>;
-
-  void send_batch(Line& line);
-
-  const Context& context_;
-  Peers& peers_;
-  std::uint64_t next_tag_;  // It starts at random, so an answer to an earlier life matches nothing.
-  std::map<Key, Line> lines_;
-  List<Line> ready_;  // These have no batch open.
-};
 
 class Search {
  public:

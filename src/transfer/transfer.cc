@@ -15,7 +15,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       restorer_(memory.restorer),
       peers_(context, links),
       detector_(context, peers_),
-      questions_(context, peers_),
+      questions_(context, peers_, detector_),
       budget_(context.settings.inflight_bytes),
       leases_(context, peers_, detector_, store_),
       handovers_(context, peers_, detector_, store_, leases_),
@@ -34,7 +34,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
 bool Transfer::on_message(PeerId link, const wire::Message& message) {
   if (const auto gone = message.as<wire::OwnerGone>()) return on_owner_gone(link, *gone);
   if (on_probe_message(link, message)) return true;
-  if (is_probe_link(link)) return false;
+  if (is_probe_link(link)) return on_question_message(link, message);
   detector_.on_message(link);
   if (wire::BlockKinds::include(message)) return on_block_message(link, message);
   if (wire::SwarmKinds::include(message)) return on_swarm_message(link, message);
@@ -50,10 +50,7 @@ bool Transfer::on_probe_message(PeerId link, const wire::Message& message) {
         peers_.send(link, wire::NodePong{ping.sent, context_.settings.incarnation});
       },
       [&](const wire::InRack& said) { peers_.set_rack(peer_at(link), said.rack); },
-      [&](const wire::NodePong& pong) {
-        detector_.on_pong(link, {}, time_of(pong.sent));
-        sender_.on_pong(link, time_of(pong.sent));
-      },
+      [&](const wire::NodePong& pong) { on_pong(link, {}, time_of(pong.sent)); },
       [&](const wire::OwnerPong& pong) { on_owner_pong(link, pong); },
   };
   return wire::Kinds<wire::NodePing, wire::InRack, wire::NodePong, wire::OwnerPong>::dispatch(
@@ -85,11 +82,30 @@ bool Transfer::on_owner_gone(PeerId link, const wire::OwnerGone& gone) {
 
 // If an owner that was disowned lives, the usual link leads to the wrong node.
 void Transfer::on_owner_pong(PeerId link, const wire::OwnerPong& pong) {
-  detector_.on_pong(link, pong.owner, time_of(pong.sent));
+  on_pong(link, pong.owner, time_of(pong.sent));
   const OwnerId* disowned = find_in(disowned_, peer_at(link));
   if (disowned == nullptr || *disowned != pong.owner) return;
   disowned_.erase(peer_at(link));
   if (peers_.links().was_accepted(peer_at(link))) misled_.insert(peer_at(link));
+}
+
+void Transfer::on_pong(PeerId link, std::optional<OwnerId> owner, Time asked) {
+  detector_.on_pong(link, owner, asked);
+  questions_.on_pong(link, owner, asked);
+  sender_.on_pong(link, asked);
+}
+
+// All that a probe link may carry besides probes.
+bool Transfer::on_question_message(PeerId link, const wire::Message& message) {
+  const PeerId peer = peer_at(link);
+  const wire::Cases cases{
+      [&](const wire::In<wire::Query>& query) { answer(link, query); },
+      [&](const wire::In<wire::Answers>& answers) { fetcher_.on_answers(peer, answers); },
+      [&](const wire::In<wire::Found>& found) { fetcher_.on_found(found); },
+      [&](const wire::In<wire::Listed>& listed) { fetcher_.on_listed(peer, listed); },
+  };
+  return wire::Kinds<wire::Query, wire::Answers, wire::Found, wire::Listed>::dispatch(message,
+                                                                                      cases);
 }
 
 bool Transfer::on_block_message(PeerId peer, const wire::Message& message) {
@@ -188,7 +204,10 @@ bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
 }
 
 void Transfer::on_reset(PeerId link, Cause cause) {
-  if (is_probe_link(link)) return detector_.on_reset(link, cause);
+  if (is_probe_link(link)) {
+    questions_.on_probe_link_reset(link);
+    return detector_.on_reset(link, cause);
+  }
   peers_.on_reset(link);
   arrivals_.on_reset(link);
   expected_.on_reset(link);

@@ -77,6 +77,8 @@ class Transfer {
   bool on_probe_message(PeerId link, const wire::Message& message);
   bool on_owner_gone(PeerId link, const wire::OwnerGone& gone);
   void on_owner_pong(PeerId link, const wire::OwnerPong& pong);
+  void on_pong(PeerId link, std::optional<OwnerId> owner, Time asked);
+  bool on_question_message(PeerId link, const wire::Message& message);
   bool on_block_message(PeerId peer, const wire::Message& message);
   bool on_swarm_message(PeerId peer, const wire::Message& message);
   bool on_push_message(PeerId peer, const wire::Message& message);

@@ -1,9 +1,10 @@
-"""Paths on which a peer answers probes, although its usual connection does not work."""
+"""A stalled connection or node holds up only the calls that need it."""
 
 import os
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
-from support import KIB
+from support import KIB, frozen, wait_until
 
 
 def test_a_connection_that_stalls_in_a_proxy_is_replaced(start_testbed):
@@ -25,3 +26,14 @@ def test_a_connection_that_stalls_in_a_proxy_is_replaced(start_testbed):
     finally:
         over.set()
     assert stalled.is_set()
+
+
+def test_a_scatter_serves_its_other_nodes_while_one_is_frozen(cluster, here):
+    piece, (_, stalled, healthy) = bytes(100_000), cluster.names
+    watcher = cluster.connect(2)
+    with ThreadPoolExecutor(1) as pool, frozen(cluster.nodes[1]):
+        # The frozen node's share alone is more than the sender may stage.
+        scatter = pool.submit(here.scatter, [piece] * 500, [stalled] * 250 + [healthy] * 250)
+        wait_until(lambda: watcher.stats()["objects"] == 250, "the healthy node has its share")
+        assert not scatter.done()
+    assert len(scatter.result()) == 500

@@ -47,11 +47,11 @@ TEST_F(Congestion, AReceiverStopsAskingMorePeersWhileLatePiecesKeepLanding) {
   }
   hear_worker(encoded(wire::Get{1}, refs));
   pass_time(std::chrono::milliseconds(110));
-  for (int number = 2; number < 7; ++number) {
+  for (int number = 2; number < 9; ++number) {
     land(number, {kBlock, 0});
     pass_in_steps(1);
   }
-  EXPECT_LE(transfer_.counts().inflight_bytes, 40 * kBlock);
+  EXPECT_LE(transfer_.counts().inflight_bytes, 36 * kBlock);
 }
 
 }  // namespace

@@ -1,0 +1,165 @@
+// An error is not put off by what else the call, or the link, has to do.
+#include <set>
+
+#include "unit/core_fixture.h"
+
+namespace plasmid {
+namespace {
+
+using wire::Holds;
+
+// The objects' owner is on node 1.
+class LateErrors : public CoreFixture {
+ protected:
+  void add(std::size_t count, std::uint64_t size, int home) {
+    for (; count > 0; --count) {
+      refs_.push_back(ref_of(refs_.size() + 1, size));
+      refs_.back().home = node(home);
+    }
+  }
+
+  // Takes what the stream has, and asks for more.
+  void take_streamed() {
+    for (auto all = take<wire::Streamed>(replies()); !all.empty();
+         all = take<wire::Streamed>(replies())) {
+      for (const auto& item : all.at(0).items) failed_.insert(item.index);
+      if (failed_.size() < refs_.size()) hear_worker(encoded(wire::Next{1}));
+    }
+  }
+
+  // Node 2 claims all its objects and delivers none. Node 3 is silent, or says `third`.
+  void stream_for_a_timeout(std::optional<Holds> third) {
+    hear_worker(encoded(wire::Stream{1}, refs_));
+    for (Ticks step = 0; step < 4 * kTicksPerTimeout; ++step) {
+      pass_time(tick_length(kTimeout) / 4);
+      transfer_.receiver().on_payload(peer(2));
+      for (int batch = 0; batch < 8; ++batch) {
+        answer_as_holder(2, Holds::kWhole);
+        if (third) answer_as_holder(3, *third);
+        answer_as_owner({});
+      }
+      take_streamed();
+    }
+  }
+
+  std::vector<Ref> refs_;
+  std::set<std::uint64_t> failed_;
+};
+
+TEST_F(LateErrors, AStreamHearsInTimeOfASilentHomeFarDownItsList) {
+  add(50'000, 4 * kKiB, 2);
+  add(1, 1, 3);
+  stream_for_a_timeout(std::nullopt);
+  EXPECT_THAT(failed_, ElementsAre(50'000));
+}
+
+TEST_F(LateErrors, AStreamHearsInTimeOfAHomeThatAnswersButHasLostTheObject) {
+  add(6000, 4 * kKiB, 2);
+  add(1, 1, 3);
+  stream_for_a_timeout(Holds::kNothing);
+  EXPECT_THAT(failed_, ElementsAre(6000));
+}
+
+TEST_F(LateErrors, AStreamHandsOverAFailureThoughEarlierObjectsCannotBegin) {
+  add(2, 900 * kKiB, 2);
+  add(1, 1, 3);
+  stream_for_a_timeout(std::nullopt);
+  EXPECT_THAT(failed_, ElementsAre(2));
+}
+
+TEST_F(LateErrors, AStreamRemembersThatASecondHolderIsSilentWhileItsCallerIsBusy) {
+  add(20'000, 4 * kKiB, 2);
+  hear_worker(encoded(wire::Stream{1}, refs_));
+  const auto pass_with_owner = [this](Ticks ticks, bool is_busy) {
+    for (; ticks > 0; --ticks, pass(1)) {
+      for (int batch = 0; batch < 64; ++batch) {
+        pass_time(std::chrono::microseconds(1));
+        answer_as_owner({node(2), node(3)});
+        if (!is_busy) take_streamed();
+      }
+    }
+  };
+  pass_with_owner(kTicksPerTimeout + kAWhile, true);
+  pass_with_owner(kAWhile, false);
+  EXPECT_EQ(failed_.size(), refs_.size());
+}
+
+// A large call is first in line, and makes progress, so that the line stays closed.
+class GatherInLine : public LateErrors {
+ protected:
+  GatherInLine() {
+    for (std::uint64_t number = 100; number < 140; ++number) {
+      views_.push_back(add_copy(ref_of(number, 180 * kKiB)));
+    }
+    hear_worker(encoded(wire::Get{1}, {ref_of(99, 7 * kMiB)}));
+  }
+
+  void pass_with_releases(Ticks ticks) {
+    for (; ticks > 0; --ticks, pass(1)) {
+      views_.pop_back();
+      answer_as_holder(1, Holds::kWhole);
+      answer_as_owner({});
+    }
+  }
+
+  std::vector<Pin> views_;
+};
+
+TEST_F(GatherInLine, LeavesItOnceAllThatItLacksHasFailed) {
+  pass_with_releases(kAWhile);
+  Ref remote = ref_of(1, kMiB);
+  remote.id.owner = OwnerId{8};
+  hear_worker(encoded(wire::Get{2}, {ref_of(100, 180 * kKiB), remote}));
+  ASSERT_THAT(replies(), IsEmpty());
+  hear(1, encoded(wire::OwnerGone{remote.id.owner}));
+  pass_with_releases(kBriefly);
+  const auto answers = take<wire::Got>(replies());
+  ASSERT_THAT(answers, SizeIs(1));
+  EXPECT_FALSE(answers[0].items.at(0).failure);
+  EXPECT_EQ(answers[0].items.at(1).failure.code, ErrorCode::kOwnerDied);
+}
+
+TEST_F(GatherInLine, HearsThatACopyWhichWasHereHasBeenFreed) {
+  pass_with_releases(kAWhile);
+  Ref remote = ref_of(1, kMiB);
+  remote.id.owner = OwnerId{8};
+  hear_worker(encoded(wire::Get{2}, {ref_of(100, 180 * kKiB), remote}));
+  hear(1, encoded(wire::Drop{{kOwner}, 1}, {100}));
+  hear(1, encoded(wire::OwnerGone{remote.id.owner}));
+  for (Ticks tick = 0; tick < kAWhile; ++tick, pass(1)) {
+    views_.pop_back();
+    answer_as_holder(1, [](const ObjectId& id) { return id.number == 100 ? Holds::kFreed : Holds::kWhole; });
+    answer_as_owner({node(1)});
+  }
+  EXPECT_EQ(take_error(), ErrorCode::kObjectFreed);
+}
+
+TEST_F(LateErrors, ALookupThatIsStuckBehindPayloadIsRepeatedOnTheProbeLink) {
+  const Peers::Exchange payload(transfer_.peers(), peer(1));
+  const PeerId link = probe_link_to(peer(1));
+  add(1, 1, 2);
+  hear_worker(encoded(wire::Get{1}, refs_));
+  for (Ticks tick = 0; tick < kTicksPerTimeout - 1; ++tick, pass(1)) {
+    answer_as_holder(2, Holds::kNothing);
+    if (tick == 0) land(2, {});
+    answer_owner_pings(link);
+    for (const auto& lookup : take<wire::Lookup>(probes_to(1))) {
+      ASSERT_TRUE(
+          hear_on(link, encoded(wire::Listed{{kOwner}, lookup.tag}, {{wire::Fate::kLive, 1}})));
+    }
+  }
+  EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
+}
+
+TEST_F(LateErrors, QuestionsAreAnsweredOnTheLinkThatTheyCameOn) {
+  const PeerId link = probe_link_to(peer(2));
+  ASSERT_TRUE(hear_on(link, encoded(wire::Query{}, {ref_of(1, 1).id})));
+  ASSERT_TRUE(hear_on(link, encoded(wire::Lookup{{core_.resident()}, 5}, {{1, 8}})));
+  ASSERT_TRUE(hear(2, encoded(wire::Lookup{{core_.resident()}, 6}, {{1, 8}})));
+  EXPECT_THAT(take<wire::Answers>(probes_to(2)), SizeIs(1));
+  EXPECT_EQ(take<wire::Listed>(probes_to(2)).at(0).tag, 5);
+  EXPECT_EQ(take<wire::Listed>(sent_to(2)).at(0).tag, 6);
+}
+
+}  // namespace
+}  // namespace plasmid
