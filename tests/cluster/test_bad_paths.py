@@ -4,7 +4,11 @@ import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-from support import KIB, frozen, wait_until
+import pytest
+
+import plasmid
+from faults import TIMEOUT, raises_in_time
+from support import KIB, cache_on, frozen, wait_until
 
 
 def test_a_connection_that_stalls_in_a_proxy_is_replaced(start_testbed):
@@ -37,3 +41,17 @@ def test_a_scatter_serves_its_other_nodes_while_one_is_frozen(cluster, here):
         wait_until(lambda: watcher.stats()["objects"] == 250, "the healthy node has its share")
         assert not scatter.done()
     assert len(scatter.result()) == 500
+
+
+@pytest.mark.xfail(reason="journal/bugs/transfer-holder-named-late.md", strict=False)
+def test_an_error_is_in_time_though_the_owner_was_away_when_holders_had_to_be_named(start_testbed):
+    testbed = start_testbed(4)
+    owner, reader = testbed.connect(0), testbed.connect(3)
+    [ref] = owner.scatter([b"ACGT"], [testbed.nodes[1].name])
+    cache_on(testbed.connect(2), ref)
+    for node in testbed.nodes[:3]:
+        node.freeze()
+    thaw = threading.Timer(0.45 * TIMEOUT, testbed.nodes[0].thaw)
+    thaw.start()
+    with raises_in_time(plasmid.ObjectLost, testbed):
+        reader.get(ref)
