@@ -241,7 +241,7 @@ class Disorder {
     if (held.empty()) return;
     const std::size_t among_latest = std::min<std::size_t>(held.size(), 4U << random_.below(6));
     const auto chosen = held.end() - 1 - static_cast<int>(random_.below(among_latest));
-    const Letter letter = *chosen;
+    const Letter letter{chosen->from, chosen->to, chosen->bytes};
     if (random_.below(8) != 0) held.erase(chosen);
     if (!cluster_[letter.to].is_paused) cluster_.deliver(letter);
   }
