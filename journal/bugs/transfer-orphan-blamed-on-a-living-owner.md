@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** The orphan time of a cached copy ran out just as a long cut healed. A read that was waiting for that copy's lease took the drop for the owner's end.
 
-**Fix.** Such a read fetches the object again. It then hears of the owner's end or silence from the failure detector, like any other.
+**Fix.** Such a read fetches the object again. It then hears of the owner's end or silence from the failure detector, like any other. A push does the same.
 
-**Test.** `Orphans.AReadWhoseCopyIsDroppedAsAnOrphanFetchesItAgain`.
+**Test.** `Orphans.AReadWhoseCopyIsDroppedAsAnOrphanFetchesItAgain` and `Orphans.APushWhoseCopyIsDroppedAsAnOrphanFetchesItAgain`.
 
 **Cost.** None.

@@ -46,7 +46,7 @@ class Copy : public ListHook<Copy> {
   std::uint32_t pins = 0;
   std::uint32_t adopters = 0;
   bool primary = false;   // Never evicted.
-  bool retained = false;  // No longer a primary, but not evicted until that is known to be safe.
+  bool retained = false;  // No primary, but not evicted until that is known to be safe.
   bool staged = false;    // Only passing through, on its way to its home.
   bool unloaded = false;  // Its bytes are on disk, and not or not yet in the room that it has.
   ErrorCode dropped{};    // Why it is out of the table. Pins and adopters alone keep its bytes.

@@ -135,6 +135,13 @@ bool Store::demote(const ObjectId& id) {
   return true;
 }
 
+void Store::retain(const ObjectId& id) {
+  Copy* found = find(id);
+  if (found == nullptr || found->primary || !found->is_visible()) return;
+  const Pin copy(*this, *found, Pin::EvenIfMoving{});
+  copy->retained = true;
+}
+
 void Store::let_go(const ObjectId& id) {
   Copy* found = find(id);
   if (found == nullptr || !found->retained) return;

@@ -153,6 +153,8 @@ class Store {
   // primary, and the second does nothing unless the copy is retained.
   bool demote(const ObjectId& id);
   void let_go(const ObjectId& id);
+  // Keeps a cached copy from eviction, until let_go().
+  void retain(const ObjectId& id);
 
   template <class Visit>
   void for_each_copy(Visit visit) const {

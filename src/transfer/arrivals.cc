@@ -291,8 +291,8 @@ bool Arrivals::settle_front(OfferQueue& queue) {
   for (; queue.started > 0 && queue.offers.front().outcome; --queue.started) {
     if (queue.watch && queue.offers.front().copy) break;
     if (!check_cached(queue.offers.front(), allowance)) break;
-    // It went bad while it waited for its turn. Those behind it may have the room for another.
-    if (queue.offers.front().is_damaged()) {
+    // It was dropped while it waited for its turn. Those behind it may have the room for another.
+    if (queue.offers.front().must_start_again()) {
       start_again_from(queue, 0);
       break;
     }

@@ -52,7 +52,11 @@ class Arrivals {
     void on_party_failed(const Failure& failure) override { on_fetched(failure); }
     void stop();
     bool is_primary() const { return offer.keep != wire::Keep::kCache; }
-    bool is_damaged() const { return copy && copy->dropped == ErrorCode::kObjectCorrupt; }
+    // An orphan may have been dropped just as its owner came back. The next fetch finds out.
+    bool must_start_again() const {
+      return copy &&
+             (copy->dropped == ErrorCode::kObjectCorrupt || copy->dropped == ErrorCode::kOwnerDied);
+    }
 
     OfferQueue& queue;
     wire::Offer offer;

@@ -262,6 +262,9 @@ void Handovers::on_saved(PeerId peer, const wire::In<wire::Saved>& saved) {
   if (saved.items.size() > inquiry->asked - inquiry->answered) return;
   inquiry->unsaved.insert(inquiry->unsaved.end(), saved.items.begin(), saved.items.end());
   if (!saved.items.empty()) confirmed_ = Time::min();
+  if (context_.draining) {  // A cached copy may be the last, and cannot be promoted here.
+    for (const std::uint64_t number : saved.items) store_.retain({saved.route.owner, number});
+  }
   inquiry->answered = inquiry->asked;
   if (inquiry->inspects) ++gains_;
   if (inquiry->answered < inquiry->numbers.size()) return ask(*inquiry);

@@ -115,6 +115,18 @@ TEST_F(Handover, ADrainAsksAboutCachedCopiesToo) {
   EXPECT_THAT(question().items, UnorderedElementsAre(1, 2));
 }
 
+TEST_F(Handover, ACachedCopyThatIsNotSavedElsewhereIsKeptUntilItIs) {
+  store_.make_cache({kOwner, 1});
+  drain(wire::Drain::kStart);
+  EXPECT_FALSE(is_drained());
+  answer(question(), {1});
+  EXPECT_TRUE(is_kept());
+  EXPECT_FALSE(is_drained());
+  answer(question());
+  EXPECT_TRUE(is_drained());
+  EXPECT_FALSE(is_kept());
+}
+
 TEST_F(Handover, ADrainDoesNotSucceedOnAnAnswerFromBeforeAPause) {
   answer(drain_until_last_round());
   pass_time(kTimeout);

@@ -105,6 +105,18 @@ TEST_F(Orphans, AReadWhoseCopyIsDroppedAsAnOrphanFetchesItAgain) {
   EXPECT_THAT(take<wire::Grant>(sent_to(1)), SizeIs(1));
 }
 
+TEST_F(Orphans, APushWhoseCopyIsDroppedAsAnOrphanFetchesItAgain) {
+  add_copy(ref_of(1, kKiB));
+  pass(kOrphanTime / tick_length(kTimeout) - 1);
+  ASSERT_TRUE(hear(2, encoded(wire::Offer{ref_of(2, kKiB), 1, wire::Keep::kCache})));
+  ASSERT_THAT(take<wire::Grant>(sent_to(2)), SizeIs(1));
+  for (Ticks i = 0; i < kAWhile; ++i, pass(1)) answer_as_holder(2, wire::Holds::kWhole);
+  ASSERT_EQ(store_.find({kOwner, 1}), nullptr);
+  land(2, {kKiB, 0});
+  EXPECT_THAT(take<wire::Refused>(sent_to(2)), IsEmpty());
+  EXPECT_THAT(take<wire::Grant>(sent_to(2)), SizeIs(1));
+}
+
 using Arrival = CoreFixture;
 
 TEST_F(Arrival, ThatIsFoundDamagedBeforeItsTurnIsFetchedAgain) {
