@@ -11,4 +11,7 @@ gather ends or its holder fails. A `Watchlist` keeps later slices on the call's 
 
 **Test.** `Heap.ALargeGatherBeginsOverManyRounds`, `Heap.AGatherFetchesOnlyWhatThereIsHeapForAndStillFailsInTime`. The simulator and the fuzzer use slices of a few objects.
 
-**Cost.** A shared list of over 8,192 objects has a swarm for each slice.
+**Cost.** A shared list of over 8,192 objects has a swarm for each slice. After a failure, the slices that had not opened take a round trip to the owner each.
+
+**Wrong guesses.** At first each late slice's searches waited out their own grace for reports, so on a node with little heap `ObjectLost` came after two timeouts.
+`Heap.TheSlicesOfAGatherShareOneTimeoutForASilentHolder` shows that.

@@ -162,7 +162,12 @@ Time Search::final_list_due(Time since, const Prospects& swarm) const {
   const Context& context = tools_.context;
   const Time reported = since + context.length_of(kReportWithin + 1);
   const Time drained = swarm.last_block + std::min(kSwarmGrace, context.length_of(kConnectWithin));
-  return std::max({last_denial_, started_ + grace(), reported, drained});
+  // A gather's later slices begin their searches when the holder has long been silent. Any copy
+  // that was made from it has been reported by then, and a grace for each slice would add up.
+  const bool is_late = std::ranges::any_of(candidates_, [&](const auto& entry) {
+    return tools_.detector.has_timed_out(entry.first, since);
+  });
+  return std::max({last_denial_, is_late ? since : started_ + grace(), reported, drained});
 }
 
 // The object can arrive for as long as any party that could deliver it has not failed.

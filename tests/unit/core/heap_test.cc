@@ -46,6 +46,19 @@ TEST_F(Heap, AGatherFetchesOnlyWhatThereIsHeapForAndStillFailsInTime) {
   for (const auto& outcome : got[0].items) ASSERT_EQ(outcome.failure.code, ErrorCode::kOwnerDied);
 }
 
+TEST_F(Heap, TheSlicesOfAGatherShareOneTimeoutForASilentHolder) {
+  leave(8 * kMiB);
+  Items<wire::Get> all = refs(10'000);
+  for (Ref& ref : all) ref.home = node(2);
+  hear_worker(encoded(wire::Get{1}, all));
+  for (Duration waited{}; waited < kTimeout && replies().empty(); waited += kTimeout / 2000) {
+    pass_time(kTimeout / 2000);
+    answer_as_owner({node(2)});
+  }
+  ASSERT_FALSE(replies().empty());
+  EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
+}
+
 TEST_F(Heap, ACallThatThereIsNoHeapForIsRefused) {
   leave(kMiB);
   hear_worker(encoded(wire::Get{1}, refs(10'000)));
