@@ -7,11 +7,11 @@ Reproducer: `known_repairs_stall_behind_a_silent_source`, `owner_waiting_push_bl
 
 **Cause.** Everything for one destination went through one ordered queue, although only pushes are promised an order. And an owner had one limit for all its placements, which those that could not be made filled.
 
-**Fix.** A link has several queues, each with its own window and its own place in the line for room. Pushes share one, each scatter has one, and an owner's placements have one for each source. Placements that may wait for room are also divided by size, in powers of two. The owner limits its placements by the same *flows*: a flow takes at most half of what the others leave, and may always have 64. It cancels a placement whose source is down. `Full` now fails only the objects that will not fit.
+**Fix.** A link has several queues, each with its own window and its own place in the line for room. Pushes share one, each scatter has one, and an owner's placements have one for each source. Placements that may wait for room are also divided by size, in powers of two. The owner limits its placements by the same *flows*: a flow takes at most half of what the others leave, and may always have 64. It cancels a placement whose source is down. At the receiver, primaries have a lane of their own, so they do not wait for the bytes of a long push. `Full` now fails only the objects that will not fit.
 
 One order is kept across queues. An owner's question about an object that is still being scattered goes behind that object, or the home would deny having it.
 
-**Test.** `Offering.NothingWaitsBehindWhatMayBeStuckForAnotherReason`, `Offering.QueuesThatAreStuckLeaveOffersForAnother`, `Offering.AFullDestinationFailsOnlyWhatWillNotFit`, `Offered.APrimaryPassesAPushThatWaitsForRoomAndAPlacementFromASilentSource`, `Placing.ARepairPassesAnyNumberThatAreStuck`, `Placing.PlacementsFromASourceThatHasFailedAreCancelled`, `test_a_push_that_waits_for_room_holds_up_no_repair_and_no_scatter`.
+**Test.** `Offering.NothingWaitsBehindWhatMayBeStuckForAnotherReason`, `Offering.QueuesThatAreStuckLeaveOffersForAnother`, `Offering.AFullDestinationFailsOnlyWhatWillNotFit`, `Offered.APrimaryPassesAPushThatWaitsForRoomAndAPlacementFromASilentSource`, `Offered.APrimaryIsGrantedWhileALongPushFromTheSameSenderIsUnderWay`, `Placing.ARepairPassesAnyNumberThatAreStuck`, `Placing.PlacementsFromASourceThatHasFailedAreCancelled`, `test_a_push_that_waits_for_room_holds_up_no_repair_and_no_scatter`.
 
 **Cost.** The messages of a push name their queue, and an offer takes 104 bytes instead of 80. A destination reserves up to 32 MiB for each queue instead of for each sender. A repair from one source has 8,192 objects under way instead of 16,384. A copy from a source that the owner takes for dead is given up, even if its destination could still reach that source.
 

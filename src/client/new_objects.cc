@@ -53,7 +53,9 @@ class Replicator {
     if (objects.empty()) return;
     Batch& batch = asked_.emplace_back(session_);
     batch.objects = std::move(objects);
-    batch.call.send(wire::Replicate{{owner_, session_.address()}, 0, copies_}, numbers);
+    const Duration age = std::min<Duration>(os::now() - deadline_.began(), std::chrono::days(1));
+    const auto age_ms = static_cast<std::uint32_t>(age / std::chrono::milliseconds(1));
+    batch.call.send(wire::Replicate{{owner_, session_.address()}, 0, copies_, age_ms}, numbers);
   }
 
   // After a failure that later batches would only wait for again, no more are asked for.

@@ -53,7 +53,14 @@ Scatter::Scatter(Worker& worker, wire::Tag tag, std::span<const Address> destina
 void Scatter::start() { worker_.tools().ticking.push_back(*this); }
 
 void Scatter::tick() {
+  const std::size_t known = failed_.size();
   watchlist_.take_failed_nodes(failed_);
+  // A detached object's owner is the resident.
+  WorkerTools& tools = worker_.tools();
+  for (const PeerId peer : std::span(failed_).subspan(known)) {
+    worker_.owner()->on_timed_out(peer);
+    tools.workers.at(tools.resident.id())->owner()->on_timed_out(peer);
+  }
   for_each_member(drafts_, [this](Drafts& drafts) {
     if (!failed_.empty() && drafts.waits_for_room()) refuse(drafts);
   });

@@ -31,9 +31,11 @@ void HolderProbe::answer(bool is_alive) {
   ListHook<HolderProbe>::unlink();
   Detector::Wait::unlink();
   const Peers& peers = tools_.transfer.peers();
+  const bool has_timed_out =
+      !is_alive && tools_.transfer.detector().has_timed_out(holder_, started_);
   const wire::Route route{owner_, peers.address(holder_)};
   wire::append(tools_.links.outbox(owner_),
-               wire::Probed{route, is_alive ? 1U : 0U, peers.rack(holder_)});
+               wire::Probed{route, is_alive ? 1U : 0U, peers.rack(holder_), has_timed_out});
 }
 
 Buffer& OwnerPort::inbox() { return tools_.links.outbox(id_); }
@@ -123,6 +125,11 @@ bool OwnerPort::is_concerned_with(PeerId peer) const {
 void OwnerPort::on_link_lost(PeerId peer) {
   if (!is_concerned_with(peer) || inbox().size() >= kMostUnread) return;
   wire::append(inbox(), wire::LinkLost{{id_, tools_.transfer.peers().address(peer)}});
+}
+
+void OwnerPort::on_timed_out(PeerId peer) {
+  const wire::Route route{id_, tools_.transfer.peers().address(peer)};
+  wire::append(inbox(), wire::Probed{.route = route, .is_alive = 0, .has_timed_out = 1});
 }
 
 void OwnerPort::on_restarted(PeerId peer) {

@@ -49,6 +49,8 @@ class OwnerPort {
   // when that node restarts or loses its link.
   void add_holder(PeerId peer) { holders_.insert(peer); }
   void on_link_lost(PeerId peer);
+  // A scatter has sat through a timeout of that node's silence, so the owner need not.
+  void on_timed_out(PeerId peer);
   void on_restarted(PeerId peer);
   void on_new_roster();
   // Tells the holders, and all who are waiting for an answer.

@@ -63,7 +63,8 @@ void LocateRequest::on_answer(const wire::In<wire::Located>& located) {
 }
 
 void ReplicateRequest::ask() {
-  transfer_.peers().send(owner_node_, wire::Replicate{{route_.owner}, number_, copies_}, objects_);
+  transfer_.peers().send(owner_node_, wire::Replicate{{route_.owner}, number_, copies_, age_ms_},
+                         objects_);
 }
 
 void ReplicateRequest::answer(std::span<const Failure> failures) {

@@ -72,6 +72,7 @@ class ReplicateRequest final : public OwnerRequest {
   ReplicateRequest(Worker& worker, wire::Tag tag, const wire::In<wire::Replicate>& request)
       : OwnerRequest(worker, tag, request.route),
         copies_(request.copies),
+        age_ms_(request.age_ms),
         objects_(request.items.begin(), request.items.end()) {}
 
   void on_answer(const wire::In<wire::Replicated>& replicated) override {
@@ -85,7 +86,8 @@ class ReplicateRequest final : public OwnerRequest {
   void ask() override;
   void answer(std::span<const Failure> failures);
 
-  std::uint64_t copies_;
+  std::uint32_t copies_;
+  std::uint32_t age_ms_;
   std::vector<std::uint64_t> objects_;
 };
 

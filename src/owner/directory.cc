@@ -91,6 +91,7 @@ void Directory::on_restarted(const wire::Route& holder) {
 void Directory::on_probed(const wire::Probed& probed, Time now) {
   const HolderIndex holder = holders_.index_of(probed.route.node);
   holders_.on_probed(holder, probed.is_alive != 0);
+  if (probed.has_timed_out != 0 && !records_.empty()) holders_.on_timed_out(holder);
   repairs_.choose_again();
   if (probed.is_alive == 0) return drops_.on_silent(probed.route.node, now);
   holders_.on_rack(holder, probed.rack);
@@ -216,7 +217,8 @@ void Directory::on_replicate(const wire::In<wire::Replicate>& request) {
     }
     repairs_.look_at(number, *record);
   }
-  replications_.add(request);
+  replications_.add(request,
+                    std::chrono::milliseconds(request.age_ms) / ticks_length(timeout_, kAskAfter));
 }
 
 void Directory::on_leaving(const wire::In<wire::Leaving>& leaving) {

@@ -80,8 +80,20 @@ void Holders::on_restarted(const Address& address) {
 void Holders::take_for_dead(HolderIndex index) {
   if (index == kOwnNode || std::exchange(holders_[index].down, true)) return;
   ++down_count_;
+  holders_[index].down_for = 0;
   idle_ = false;
   add_news(holders_[index], News::kDown);
+}
+
+void Holders::on_timed_out(HolderIndex index) {
+  take_for_dead(index);
+  holders_[index].down_for = kBeatsToGiveUp;
+}
+
+bool Holders::any_may_return() const {
+  return any_down() && std::ranges::any_of(holders_, [](const Holder& holder) {
+           return holder.down && holder.down_for < kBeatsToGiveUp;
+         });
 }
 
 void Holders::doubt_the_guarded() {
@@ -173,6 +185,7 @@ void Holders::beat(bool anything_to_guard) {
   for (HolderIndex index = 0; index < holders_.size(); ++index) {
     Holder& holder = holders_[index];
     holder.probed = false;
+    if (holder.down) ++holder.down_for;
     holder.guarded = holder.guarded && anything_to_guard;
     // A running node answers within a timeout. So this owner's own node has been frozen, perhaps
     // for so long that the holder has dropped its copies as orphans.

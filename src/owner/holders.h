@@ -46,6 +46,7 @@ class Holders {
   // It has dropped all its copies, as it would in a restart.
   void on_emptied(HolderIndex index) { add_news(holders_[index], News::kRestarted); }
   void take_for_dead(HolderIndex index);
+  void on_timed_out(HolderIndex index);
 
   // For an owner that was itself silent for so long that its holders may have given up on it.
   void doubt(HolderIndex index) { add_news(holders_[index], News::kDown); }
@@ -87,6 +88,8 @@ class Holders {
     return location.is_home() || !has_list_ || holders_[location.holder()].listed;
   }
   bool any_down() const { return down_count_ > 0; }
+  // Some node is taken for dead that has not yet been away for a timeout.
+  bool any_may_return() const;
 
   // Racks count only if the owner's own node has a label. Finding out about others takes probes.
   bool have_racks() const { return rack(kOwnNode).value_or(wire::Rack{}) != wire::Rack{}; }
@@ -131,6 +134,7 @@ class Holders {
     Ticks probe_age = 0;  // Beats since the open probe. Only the Detector declares a holder dead.
     // In beats.
     Ticks shunned_for = 0;
+    Ticks down_for = 0;
   };
 
   using Misgivings = std::tuple<bool, std::uint32_t, Ticks>;

@@ -4,12 +4,13 @@
 
 namespace plasmid {
 
-void Replications::add(const wire::In<wire::Replicate>& request) {
+void Replications::add(const wire::In<wire::Replicate>& request, Ticks age) {
   const auto is_the_same = [&](const Waiting& call) {
     return call.answer.tag == request.tag && call.answer.route.node == request.route.node;
   };
   if (std::ranges::any_of(calls_, is_the_same)) return;  // A node repeats its call after a reset.
-  calls_.push_back({{request.route, request.tag}, {request.items.begin(), request.items.end()}});
+  calls_.push_back(
+      {{request.route, request.tag}, {request.items.begin(), request.items.end()}, age});
 }
 
 void Replications::beat() {
@@ -24,6 +25,13 @@ void Replications::flush() {
     wire::append(outbox_, call.answer, call.outcomes);
     return true;
   });
+}
+
+// A node that is taken for dead may be back, and gets the time to say so. It has had that time once
+// the put or scatter has lasted a timeout, and the node has been away for one.
+bool Replications::is_hopeful(const Waiting& call) const {
+  if (call.beats >= kBeatsToGiveUp) return false;
+  return call.age + call.beats < kBeatsToGiveUp ? holders_.any_down() : holders_.any_may_return();
 }
 
 // True once it has them all.
@@ -51,9 +59,7 @@ std::optional<Failure> Replications::outcome_of(std::uint64_t number, const Wait
     return Failure{ErrorCode::kObjectFreed, Cause::kNone, call.answer.route.node};
   }
   if (record->is_saved()) return Failure{};
-  // A node that is taken for dead may be back, and gets the time to say so.
-  const bool hopeful = holders_.any_down() && call.beats < kBeatsToGiveUp;
-  if (hopeful) return std::nullopt;
+  if (is_hopeful(call)) return std::nullopt;
   // Once one object has found no room, the others fail with it. Otherwise each could cost a
   // --full-timeout of its own.
   if (repairs_.is_working_on(number)) return call.no_room;

@@ -19,7 +19,8 @@ class Replications {
                Buffer& outbox)
       : records_(records), holders_(holders), repairs_(repairs), outbox_(outbox) {}
 
-  void add(const wire::In<wire::Replicate>& request);
+  // `age` is that of the put or scatter, in beats.
+  void add(const wire::In<wire::Replicate>& request, Ticks age);
   void beat();
   // Answers those whose objects are each saved or given up on.
   void flush();
@@ -29,11 +30,13 @@ class Replications {
   struct Waiting {
     wire::Replicated answer;
     std::vector<std::uint64_t> numbers;
+    Ticks age;                         // Of the put or scatter when this request came, in beats.
     std::vector<Failure> outcomes{};   // Of the first of `numbers`.
     std::optional<Failure> no_room{};  // Set once an object has waited for room in vain.
     Ticks beats = 0;
   };
 
+  bool is_hopeful(const Waiting& call) const;
   bool collect_outcomes(Waiting& call) const;
   void forget_stale_successes(Waiting& call) const;
   std::optional<Failure> outcome_of(std::uint64_t number, const Waiting& call) const;

@@ -105,18 +105,25 @@ void Arrivals::on_reset(PeerId peer) {
 }
 
 void Arrivals::interrupt(const Arrival& arrival) {
-  if (!arrival.copy || arrival.copy->landed() == nullptr || arrival.copy->is_dropped()) return;
-  Interrupted& interrupted = interrupted_.emplace_back();
-  interrupted.copy = arrival.copy;
+  const Pin& copy = arrival.copy;
+  if (!copy || copy->is_dropped() || copy->is_visible()) return;
+  // A small object that its sender has yet to deliver has nothing to lose, nor to gain meanwhile.
+  if (!copy->is_whole() && copy->layout().is_small() && arrival.offer.held != 0) return;
+  Interrupted& interrupted = interrupted_[copy->id];
+  interrupted.stop_waiting();
+  interrupted.copy = copy;
   interrupted.since = context_.ticks;
-  fetcher_.fetch(arrival.offer.ref, arrival.copy, holder_for(arrival), Lane::kPushes, interrupted,
-                 context_.now);
+  if (copy->is_whole()) return;
+  fetcher_.fetch(arrival.offer.ref, copy, holder_for(arrival), arrival.lane(), interrupted,
+                 arrival.since);
 }
 
+// A sender that has not offered the object again within a timeout has given up.
 void Arrivals::tick() {
-  while (!interrupted_.empty() && context_.ticks - interrupted_.front().since > kAskAfter) {
-    interrupted_.pop_front();
-  }
+  std::erase_if(interrupted_, [this](const auto& entry) {
+    const Interrupted& interrupted = entry.second;
+    return context_.ticks - interrupted.since > kTicksPerTimeout || interrupted.copy->is_dropped();
+  });
   for (auto& [peer, sender] : senders_) {
     for (auto& [id, queue] : sender->queues) tell_of_progress(queue);
   }
@@ -201,6 +208,7 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   } else {
     start_fetch(arrival);
   }
+  interrupted_.erase(ref.id);
   return {};
 }
 
@@ -217,7 +225,7 @@ void Arrivals::start_fetch(Arrival& arrival) {
       return arrival.on_fetched(failure);
     }
   }
-  fetcher_.fetch(ref, arrival.copy, holder_for(arrival), Lane::kPushes, arrival, arrival.since);
+  fetcher_.fetch(ref, arrival.copy, holder_for(arrival), arrival.lane(), arrival, arrival.since);
 }
 
 // What has landed is thrown away only once, so that a push ends however busy the readers are.
@@ -245,7 +253,9 @@ void Arrivals::give_way(std::uint64_t bytes) {
       if (held > before) yielding.push_back(&queue);
     }
   }
+  for (const auto& [id, interrupted] : interrupted_) held += interrupted.copy->own.extent.length;
   if (held < bytes) return;
+  interrupted_.clear();
   for (OfferQueue* queue : yielding) start_again_from(*queue, first_to_give_way(*queue));
   fetcher_.flush();
 }

@@ -57,6 +57,7 @@ class Arrivals {
       return copy &&
              (copy->dropped == ErrorCode::kObjectCorrupt || copy->dropped == ErrorCode::kOwnerDied);
     }
+    Lane lane() const { return is_primary() ? Lane::kPrimaries : Lane::kPushes; }
 
     OfferQueue& queue;
     wire::Offer offer;
@@ -94,7 +95,7 @@ class Arrivals {
     std::size_t offers = 0;
   };
 
-  // Keeps a large fetch going after a reset, for the same offer to join when it is made again.
+  // Keeps what has landed, and its fetch, after a reset, for the same offer when it is made again.
   struct Interrupted final : Fetcher::Waiter {
     void on_fetched(const Failure& /*failure*/) override {}
 
@@ -134,7 +135,7 @@ class Arrivals {
   std::size_t queues_ = 0;  // Of all senders.
   List<OfferQueue> changed_;
   List<OfferQueue> checking_;  // Their hashing goes on at the next flush.
-  std::deque<Interrupted> interrupted_;
+  std::map<ObjectId, Interrupted> interrupted_;
 };
 
 }  // namespace plasmid

@@ -76,12 +76,13 @@ std::uint64_t Window::pieces_of(std::uint64_t length, std::size_t peers) const {
 }
 
 // `usual_latency_` follows the smallest pieces. A sender's large pieces take longer, since they
-// share the link, so a sender also allows for the time to drain its window. That allowance is
-// capped, because an idle link measures as slow.
+// share the link, so a sender also allows for the time to drain its window. A link that has been
+// idle measures as slow, so its fastest piece counts too, and the allowance is capped.
 Duration Window::patience() const {
   Duration patience = std::max(4 * usual_latency_, kLeastPatience);
-  if (direction_ == Direction::kSending && bytes_per_second_ >= 1) {
-    const std::chrono::duration<double> to_drain(static_cast<double>(size()) / bytes_per_second_);
+  const double rate = std::max(bytes_per_second_, fastest_piece_);
+  if (direction_ == Direction::kSending && rate >= 1) {
+    const std::chrono::duration<double> to_drain(static_cast<double>(size()) / rate);
     patience =
         std::clamp(std::chrono::duration_cast<Duration>(6 * to_drain), patience, 4 * patience);
   }
@@ -125,6 +126,9 @@ void Window::measure(std::uint64_t bytes, Duration latency, Duration distance) {
   // Quick to fall and slow to rise, so that it follows the healthy peers.
   usual_latency_ += (latency - usual_latency_) / (latency < usual_latency_ ? 4 : 32);
 
+  if (latency > Duration{}) {
+    fastest_piece_ = std::max(fastest_piece_, static_cast<double>(bytes) / seconds(latency));
+  }
   sample_bytes_ += bytes;
   sample_byte_seconds_ += static_cast<double>(bytes) * seconds(std::min(distance, kFarthest));
   const Duration elapsed = context_.now - sample_start_;
@@ -133,6 +137,7 @@ void Window::measure(std::uint64_t bytes, Duration latency, Duration distance) {
   bytes_per_second_ = std::max(sample, bytes_per_second_ * 0.875);
   bytes_under_way_ =
       std::max(std::exchange(sample_byte_seconds_, 0) / seconds(elapsed), bytes_under_way_ * 0.875);
+  fastest_piece_ *= 0.875;
   sample_start_ = context_.now;
   sample_bytes_ = 0;
 }

@@ -85,6 +85,8 @@ class Window {
   // How many pieces of `length` the window holds, when they come from `peers` sources.
   std::uint64_t pieces_of(std::uint64_t length, std::size_t peers) const;
 
+  // How long a Charge may be out before it is overdue.
+  Duration patience() const;
   void expire();
   Time deadline() const;
 
@@ -94,8 +96,6 @@ class Window {
   std::uint64_t size_with(Duration slack) const;
   void leave(Charge& charge);
   void measure(std::uint64_t bytes, Duration latency, Duration distance);
-  // How long a Charge may be out before it is overdue.
-  Duration patience() const;
   Time late_deadline() const;
 
   const Context& context_;
@@ -112,6 +112,7 @@ class Window {
   Time last_late_delivery_ = Time::min();
 
   double bytes_per_second_ = 0;
+  double fastest_piece_ = 0;  // Its bytes over its latency, lately. The link is at least as fast.
   Time sample_start_;
   std::uint64_t sample_bytes_ = 0;
   double sample_byte_seconds_ = 0;  // The sum of bytes times their peer's Distance.

@@ -20,7 +20,7 @@ Download::Download(Tools& tools, const Ref& ref, Pin copy, Lane lane)
       tools_(tools),
       copy_(std::move(copy)),
       missing_blocks_(Layout(ref.size).all_blocks()),
-      is_referable_(lane != Lane::kPushes) {
+      is_referable_(!is_offered(lane)) {
   copy_->begin_arrival();
 }
 

@@ -37,7 +37,7 @@ void Fetcher::fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane
                     Waiter& waiter, Time since) {
   Fetch& fetch = join(ref, waiter, since, true);
   const PeerId peer = peers_.id_of(holder);
-  if (lane == Lane::kPushes) fetch.pusher = peer;
+  if (is_offered(lane)) fetch.pusher = peer;
   if (fetch.search() != nullptr) {
     ask(fetch, peer);
   } else if (!fetch.holder) {
@@ -46,7 +46,7 @@ void Fetcher::fetch(const Ref& ref, const Pin& copy, const Address& holder, Lane
   // A download can outlast its copy's place in the store, as when the copy's owner has ended.
   if (fetch.download && &fetch.download->copy() == &*copy) return;
   fetch.download.emplace(downloads_, ref, copy, lane);
-  if (lane == Lane::kPushes) return start(fetch);  // Pushes keep their order.
+  if (is_offered(lane)) return start(fetch);  // Pushes keep their order.
   enlist(starting_, fetch);
 }
 

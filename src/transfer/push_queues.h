@@ -78,6 +78,7 @@ class PushQueues {
   // Fails what waits for silent destinations, and returns them: their links must be reset.
   std::vector<PeerId> tick();
   void flush();
+  bool is_destination(PeerId peer) const { return destinations_.contains(peer); }
   std::size_t queued() const { return queued_; }
   // When an object of a worker's push last arrived or failed. Scatters and repairs do not count.
   Time last_push_ended() const { return last_push_ended_; }

@@ -23,6 +23,7 @@ Receiver::Receiver(const Context& context, Peers& peers, Detector& detector, Bud
       windows_{Window(context, budget, Direction::kReceiving),
                Window(context, budget, Direction::kReceiving),
                Window(context, budget, Direction::kReceiving),
+               Window(context, budget, Direction::kReceiving),
                Window(context, budget, Direction::kReceiving)} {}
 
 void Receiver::queue(Want& want) {

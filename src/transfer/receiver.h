@@ -16,8 +16,11 @@ namespace plasmid {
 
 // A class of traffic. Each lane has a window of its own, so that none waits behind another. A lone
 // read belongs to a get of at most kLargestLoneRead in all, and its grant is express.
-enum class Lane : std::uint8_t { kLoneReads, kSmallReads, kLargeReads, kPushes };
+enum class Lane : std::uint8_t { kLoneReads, kSmallReads, kLargeReads, kPushes, kPrimaries };
 inline constexpr std::uint64_t kLargestLoneRead = 64 * kKiB;
+
+// Its objects come in the order in which they were offered.
+inline bool is_offered(Lane lane) { return lane == Lane::kPushes || lane == Lane::kPrimaries; }
 
 struct Range {
   ObjectId object;
@@ -170,7 +173,7 @@ class Receiver {
   std::uint64_t received_bytes() const { return received_bytes_; }
 
  private:
-  static constexpr std::size_t kLanes = 4;
+  static constexpr std::size_t kLanes = 5;
 
   struct Inlet;
   struct Owing;

@@ -58,11 +58,12 @@ void QueueLimit::on_acknowledged(const Flight& flight, Duration latency, Duratio
   limit_ = std::max(kLeast, static_cast<std::uint64_t>(deliverable));
 }
 
-bool Sender::on_grant(PeerId peer, const wire::Grant& grant) {
+bool Sender::on_grant(PeerId peer, const wire::Grant& grant, bool is_destination) {
   Outlet& outlet = find_or_make(outlets_, peer, *this, peer);
   if (outlet.grants.size() == wire::kMostGrants) return false;
   if (grant.express != 0 && send_express(outlet, grant)) return true;
   outlet.grants.push_back(grant);
+  if (is_destination) leads_.join(peer);
   turns_.join(outlet);
   return true;
 }
@@ -118,13 +119,20 @@ bool Sender::on_ack(PeerId peer, const wire::Ack& ack) {
     detector_.on_proof({peer}, sent.charge.since());
     detector_.on_acknowledged(peer, sent.charge.bytes());
     outlet->acknowledged_bytes += sent.charge.bytes();
+    leads_.on_delivered(sent.charge.bytes());
     referrals_.on_delivered(peer, *sent.copy);
     outlet->unacknowledged.pop_front();
     outlet->has_delivered = true;
   }
   if (outlet->unacknowledged.empty()) outlet->in_flight.reset();
   if (!outlet->grants.empty()) turns_.join(*outlet);
+  if (!is_serving(peer)) drained_.push_back(peer);
   return true;
+}
+
+void Sender::on_reset(PeerId peer) {
+  outlets_.erase(peer);
+  leads_.leave(peer);
 }
 
 wire::Holds Sender::holds(const ObjectId& id) const {
@@ -155,11 +163,20 @@ bool Sender::has_kept_up_with(PeerId peer) const {
 void Sender::flush() {
   window_.expire();
   express_.expire();
+  for (const PeerId peer : drained_) {
+    if (!is_serving(peer)) leads_.leave(peer);
+  }
+  drained_.clear();
   for (const PeerId peer : std::exchange(behind_a_move_, {})) {
     if (Outlet* outlet = find_stable(outlets_, peer)) turns_.join(*outlet);
   }
   is_held_ = false;
-  turns_.run(window_, [this](Outlet& outlet) { return send_next(outlet); }, kMostOwed);
+  for (bool has_released = true; has_released;) {
+    turns_.run(window_, [this](Outlet& outlet) { return send_next(outlet); }, kMostOwed);
+    const std::vector<PeerId> released = leads_.release(window_.size(), window_.patience());
+    for (const PeerId peer : released) turns_.join(*outlets_.at(peer));
+    has_released = !released.empty();
+  }
   if (is_held_ && next_pings_ <= context_.now) ping_those_held();
   const Duration pause =
       std::min(std::max(context_.now - last_sent_, kBeforeFirstPings), context_.length_of(1));
@@ -185,6 +202,13 @@ void Sender::on_pong(PeerId peer, Time asked) {
   if (outlet == nullptr || asked < outlet->pinged) return;
   outlet->pinged = kNever;
   shared_queue_.on_pong(outlet->ping_place);
+}
+
+// Any peer may stall with all that it has been sent. So it gets no second piece that would leave
+// the others less of the budget than it holds itself.
+bool Sender::has_its_share(const Outlet& outlet, std::uint64_t length) const {
+  const std::uint64_t own = outlet.queue_limit.used();
+  return own > 0 && !window_.is_under_ceiling(own + (2 * length));
 }
 
 // Where the bytes for the first grant are. Nothing while they are being read from disk.
@@ -216,7 +240,13 @@ Step Sender::send_next(Outlet& outlet) {
     const wire::Holds why = bytes->offset ? wire::Holds::kReferred : why_missing(copy, grant);
     outlet.pop_grant();
     peers_.send_piece(outlet.peer, {.holds = why}, 0);
+    if (!is_serving(outlet.peer)) leads_.leave(outlet.peer);
     return {Step::Kind::kMoved};
+  }
+  if (leads_.hold(outlet.peer)) return {Step::Kind::kIdle};
+  // It keeps its turn for as long as its next acknowledgement is due.
+  if (has_its_share(outlet, grant.length)) {
+    return {sent.front().charge.is_overdue() ? Step::Kind::kIdle : Step::Kind::kAtCeiling};
   }
   is_held_ = shared_queue_.is_full();
   if (is_held_ || !window_.is_under_ceiling(grant.length)) return {Step::Kind::kAtCeiling};
@@ -228,6 +258,7 @@ Step Sender::send_next(Outlet& outlet) {
   Sent& block = send(outlet, *copy, piece, *bytes->offset, window_);
   block.buffer = std::move(bytes->hold);
   block.flight = outlet.queue_limit.on_sent(piece.length);
+  leads_.on_sent(outlet.peer, piece.length);
   return {Step::Kind::kMoved, grant.length};
 }
 

@@ -9,6 +9,7 @@
 
 #include "store/store.h"
 #include "transfer/budget.h"
+#include "transfer/leads.h"
 #include "transfer/leases.h"
 #include "transfer/peers.h"
 #include "transfer/shared_queue.h"
@@ -60,6 +61,7 @@ class QueueLimit {
   };
 
   bool is_reached() const { return used_ >= limit_; }
+  std::uint64_t used() const { return used_; }
   bool is_unused() const { return pieces_ == 0; }
   Flight on_sent(std::uint64_t bytes) {
     ++pieces_;
@@ -86,14 +88,16 @@ class Sender {
         leases_(leases),
         spill_buffers_(spill_buffers),
         referrals_(context, detector),
+        leads_(context),
         window_(context, budget, Direction::kSending),
         express_(context, budget, Direction::kSending) {}
 
-  // These two return false for a breach of the protocol.
-  bool on_grant(PeerId peer, const wire::Grant& grant);
+  // These two return false for a breach of the protocol. `is_destination`: of a push that is
+  // queued.
+  bool on_grant(PeerId peer, const wire::Grant& grant, bool is_destination);
   bool on_ack(PeerId peer, const wire::Ack& ack);
   void on_pong(PeerId peer, Time asked);
-  void on_reset(PeerId peer) { outlets_.erase(peer); }
+  void on_reset(PeerId peer);
 
   // What to tell a peer about the object. A copy that is still arriving counts as nothing.
   wire::Holds holds(const ObjectId& id) const;
@@ -105,7 +109,7 @@ class Sender {
   void tick() { referrals_.tick(); }
   bool idle() const { return referrals_.idle(); }
   void flush();
-  Time deadline() const { return std::min(window_.deadline(), next_pings_); }
+  Time deadline() const { return std::min({window_.deadline(), next_pings_, leads_.deadline()}); }
   std::uint64_t sent_bytes() const { return sent_bytes_; }
 
  private:
@@ -150,6 +154,7 @@ class Sender {
   bool refer(PeerId reader, const wire::Grant& grant, const Copy& copy);
   bool send_express(Outlet& outlet, const wire::Grant& grant);
   Sent& send(Outlet& outlet, Copy& copy, wire::Piece piece, std::uint64_t offset, Window& window);
+  bool has_its_share(const Outlet& outlet, std::uint64_t length) const;
   Step send_next(Outlet& outlet);
   void ping_those_held();
   wire::Holds why_missing(const Copy* copy, const wire::Grant& grant) const;
@@ -162,6 +167,7 @@ class Sender {
   Leases& leases_;
   SpillBuffers& spill_buffers_;
   Referrals referrals_;
+  Leads leads_;
   Window window_;
   Window express_;
   SharedQueue shared_queue_;
@@ -171,6 +177,8 @@ class Sender {
   RoundRobin<Outlet> turns_;
   StableMap<PeerId, Outlet> outlets_;
   std::vector<PeerId> behind_a_move_;  // Their next block is in a copy that compaction is moving.
+  // They were owed nothing at an acknowledgement, but grants may have come with it.
+  std::vector<PeerId> drained_;
   std::uint64_t sent_bytes_ = 0;
 };
 

@@ -113,7 +113,7 @@ bool Transfer::on_block_message(PeerId peer, const wire::Message& message) {
       [&](const wire::Grant& grant) {
         leases_.on_sought(grant.object.owner);
         uploads_.on_grant(peer, grant);
-        return sender_.on_grant(peer, grant);
+        return sender_.on_grant(peer, grant, pushes_.is_destination(peer));
       },
       [&](const wire::Ack& ack) { return sender_.on_ack(peer, ack); },
       [&](const wire::Audit& request) { audit(request); },

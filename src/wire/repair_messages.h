@@ -14,7 +14,7 @@
 
 namespace plasmid::wire {
 
-inline constexpr std::uint64_t kMostCopies = 255;
+inline constexpr std::uint32_t kMostCopies = 255;
 inline constexpr std::size_t kMostInCensus = 1000;
 
 // An owner to its node: "Is this holder still there?" Answered by Probed.
@@ -28,7 +28,9 @@ struct Probed {
   Route route;
   std::uint32_t is_alive;  // Zero: it has failed.
   Rack rack{};
-  std::array<std::uint8_t, 2> unused{};
+  // It has failed by a whole timeout of silence. A scatter's node says so without a Probe.
+  std::uint8_t has_timed_out = 0;
+  std::uint8_t unused = 0;
 };
 
 // A node to an owner on it: its link to this holder broke, or could not be made.
@@ -130,7 +132,8 @@ struct Replicate {
   using Item = std::uint64_t;
   Route route;
   Tag tag;
-  std::uint64_t copies;
+  std::uint32_t copies;
+  std::uint32_t age_ms = 0;  // Of the put or scatter.
 };
 
 struct Replicated {

@@ -5,33 +5,51 @@ import contextlib
 import pytest
 
 import plasmid
+from faults import RelayedTestbed
 from support import MIB, frozen, wait_until, wait_until_queued
 
 
-def test_a_push_that_waits_for_room_holds_up_no_repair_and_no_scatter():
-    with plasmid.LocalCluster(3, store="16MiB", timeout=4) as cluster:
-        owner, *others = map(cluster.connect, range(3))
-        ref = owner.put(b"a result", copies=2)
-        dying = 0 if others[0].node in owner.locations(ref) else 1
-        target = others[1 - dying]
-        target.put(bytes(8 * MIB))
-        owner.push(owner.put(bytes(10 * MIB)), target.node)
-        wait_until_queued(target)
+def test_a_push_that_waits_for_room_holds_up_no_repair_and_no_scatter(start_cluster):
+    cluster = start_cluster(3, store="16MiB", timeout=4)
+    owner, *others = map(cluster.connect, range(3))
+    ref = owner.put(b"a result", copies=2)
+    dying = 0 if others[0].node in owner.locations(ref) else 1
+    target = others[1 - dying]
+    target.put(bytes(8 * MIB))
+    owner.push(owner.put(bytes(10 * MIB)), target.node)
+    wait_until_queued(target)
 
-        owner.scatter([b"x"], [target.node], timeout=20)
-        cluster.nodes[1 + dying].kill()
-        wait_until(lambda: target.contains(ref), "the object is repaired")
+    owner.scatter([b"x"], [target.node], timeout=20)
+    cluster.nodes[1 + dying].kill()
+    wait_until(lambda: target.contains(ref), "the object is repaired")
 
 
-def test_a_long_push_from_silent_nodes_does_not_cost_a_timeout_for_each_window():
+def test_a_long_push_from_silent_nodes_does_not_cost_a_timeout_for_each_window(start_cluster):
     """That would take 200 s."""
-    with (
-        plasmid.LocalCluster(5, store="16MiB", timeout=2) as cluster,
-        contextlib.ExitStack() as faults,
-    ):
-        driver, _, *makers = map(cluster.connect, range(5))
-        refs = [ref for maker in makers for ref in maker.put_many([b"a"] * 2200)]
+    cluster = start_cluster(5, store="16MiB", timeout=2)
+    driver, _, *makers = map(cluster.connect, range(5))
+    refs = [ref for maker in makers for ref in maker.put_many([b"a"] * 2200)]
+    with contextlib.ExitStack() as faults:
         for node in cluster.nodes[2:]:
             faults.enter_context(frozen(node))
         with pytest.raises(plasmid.OwnerDied):
             driver.push(refs, cluster.names[1]).wait(20)
+
+
+@pytest.mark.xfail(raises=plasmid.Timeout, strict=True, reason="the budget comes first")
+def test_stalled_destinations_that_fill_the_budget_delay_no_other(start_cluster):
+    cluster = start_cluster(4, store="16MiB", inflight="1MiB", timeout="10m")
+    with contextlib.ExitStack() as cleanup:
+        testbed = RelayedTestbed(cluster, cleanup)
+        sender, healthy, *stalling = map(testbed.connect, range(4))
+        ref = sender.put(bytes(250_000))
+        for index, store in enumerate(stalling, 2):
+            sender.push(sender.put(b"opens the connection"), store.node).wait()
+            there, back = testbed.wires[0][index], testbed.wires[index][0]
+            back.open.clear()
+            sender.push(ref, store.node)
+            wait_until(lambda at=store: at.stats()["inflight_bytes"], "the block is granted")
+            there.open.clear()
+            back.open.set()
+        wait_until(lambda: sender.stats()["inflight_bytes"] >= 500_000, "both blocks are sent")
+        sender.push(ref, healthy.node).wait(1)

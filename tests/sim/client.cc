@@ -119,8 +119,10 @@ Client::Pending Client::expect_saved(const std::vector<Object*>& objects, std::u
     }
     if (copies == 1 || saved.empty()) return;
     const wire::Tag tag = expect(expect_saved(saved, 1, on_saved));
-    wire::append(outbox(), wire::Replicate{route_to_owner(*saved[0]), tag, copies},
-                 numbers_of(saved));
+    wire::append(
+        outbox(),
+        wire::Replicate{route_to_owner(*saved[0]), tag, static_cast<std::uint32_t>(copies)},
+        numbers_of(saved));
   };
   return {on_outcomes, [=, this] { abandon(objects); }};
 }

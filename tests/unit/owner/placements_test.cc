@@ -23,7 +23,7 @@ class Placing : public testing::Test {
   }
 
   // Saves objects on `home`, and asks for a second copy of each.
-  void replicate(int home, std::size_t count) {
+  void replicate(int home, std::size_t count, std::uint32_t age_ms = 0) {
     while (count > 0) {
       Items<wire::Replicate> numbers;
       for (; count > 0 && numbers.size() < wire::kMostItems; --count) {
@@ -31,7 +31,7 @@ class Placing : public testing::Test {
         directory_.issue(ref);
         numbers.push_back(ref.id.number);
       }
-      hear(encoded(wire::Replicate{{kOwner, node(0)}, ++tag_, 2}, numbers));
+      hear(encoded(wire::Replicate{{kOwner, node(0)}, ++tag_, 2, age_ms}, numbers));
     }
   }
 
@@ -91,6 +91,29 @@ TEST_F(Placing, PlacementsFromASourceThatHasFailedAreCancelled) {
   kill(1);
   EXPECT_EQ(take<wire::Cancel>(outbox_).at(0).tag, tag);
   EXPECT_EQ(take<wire::Place>(outbox_).at(0).keep, wire::Keep::kPromoted) << "some may have landed";
+}
+
+TEST_F(Placing, ANodeThatAScatterHasSeenTimeOutCostsItsCopiesNoSecondTimeout) {
+  constexpr std::uint32_t kOld = 10'000'000;
+  replicate(5, 1, kOld);
+  place_all();
+  outbox_.clear();
+  hear(encoded(wire::Probed{.route = {kOwner, node(2)}, .is_alive = 0, .has_timed_out = 1}));
+  replicate(1, 1, kOld);
+  EXPECT_EQ(take<wire::Place>(outbox_).at(0).to, node(3));
+
+  replicate(2, 1, kOld);
+  EXPECT_EQ(take<wire::Replicated>(outbox_).at(0).items.at(0).code, ErrorCode::kNodeUnreachable);
+  replicate(2, 1);
+  EXPECT_THAT(take<wire::Replicated>(outbox_), IsEmpty()) << "a new call waits for its return";
+}
+
+TEST_F(Placing, ANodeThatHasOnlyRefusedAConnectionIsAwaitedHoweverOldTheCall) {
+  replicate(2, 1, 10'000'000);
+  kill(2);
+  hear(encoded(wire::Placed{take<wire::Place>(outbox_).back().tag},
+               {{0, {ErrorCode::kObjectLost, Cause::kNoCopy, node(3)}}}));
+  EXPECT_THAT(take<wire::Replicated>(outbox_), IsEmpty());
 }
 
 }  // namespace

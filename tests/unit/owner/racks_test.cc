@@ -25,7 +25,7 @@ class Racked : public testing::Test {
   }
 
   // Returns the nodes that keep it.
-  std::set<Address> put(int home, std::uint64_t copies) {
+  std::set<Address> put(int home, std::uint32_t copies) {
     Ref ref{.size = 1, .home = node(home)};
     directory_.issue(ref);
     keepers_ = {node(home)};

@@ -153,6 +153,17 @@ TEST_F(Windows, LargePiecesThatShareALinkWithSmallOnesAreNotOverdue) {
   EXPECT_FALSE(large.is_overdue());
 }
 
+TEST_F(Windows, ALinkThatHasBeenIdleIsNotTakenForASlowOne) {
+  context_.now += std::chrono::hours(1);
+  Distance distance;
+  Charge& delivered = charges_.emplace_back(window_, 4 * kBlock);
+  context_.now += std::chrono::milliseconds(2);
+  delivered.note_delivery(distance);
+  charges_.clear();
+  charges_.emplace_back(window_, 4 * kBlock);
+  EXPECT_LT(window_.deadline() - context_.now, std::chrono::milliseconds(100));
+}
+
 TEST_F(Windows, AnIdlePeerIsNotAskedAgainUntilItJoins) {
   const Peer& idle = join(0);
   join(kBlock);

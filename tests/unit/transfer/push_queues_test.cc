@@ -133,6 +133,14 @@ TEST_F(Offering, AScatterWhoseStagedCopyWasDamagedIsCorruptWhateverItsDestinatio
   EXPECT_THAT(outcomes(), ElementsAre(ErrorCode::kObjectCorrupt));
 }
 
+TEST_F(Offering, AScatterTellsItsOwnerOfANodeThatHasTimedOut) {
+  scatter(1, {kKiB});
+  pass(kTicksPerTimeout - 1);
+  const wire::Probed probed = take<wire::Probed>(replies()).at(0);
+  EXPECT_EQ(probed.route.node, node(2));
+  EXPECT_EQ(probed.has_timed_out, 1);
+}
+
 // Node 2 sends to node 0.
 class Offered : public CoreFixture {
  protected:
@@ -162,6 +170,37 @@ TEST_F(Offered, AnOfferFailsAtOnceIfItsOwnerHasBeenSilentSinceItWasForecast) {
   EXPECT_EQ(take<wire::Refused>(sent_to(2)).at(0).failure.code, ErrorCode::kOwnerDied);
   offer(ref_of(2, kKiB), false, Keep::kCache);
   EXPECT_THAT(take<wire::Refused>(sent_to(2)), IsEmpty()) << "a later call has its own timeout";
+}
+
+TEST_F(Offered, APrimaryIsGrantedWhileALongPushFromTheSameSenderIsUnderWay) {
+  for (std::uint64_t number = 1; number <= 30; ++number) {
+    offer(ref_of(number, 200 * kKiB), true, Keep::kCache);
+  }
+  ASSERT_LT(take<wire::Grant>(sent_to(2)).size(), 30);
+  offer(ref_of(99, kKiB), true, Keep::kScattered, QueueId{1});
+  EXPECT_EQ(take<wire::Grant>(sent_to(2)).at(0).object.number, 99);
+}
+
+TEST_F(Offered, WhatHasLandedOutlastsACutOfHalfATimeoutButNotItsSender) {
+  const Ref large = ref_of(1, kLarge);
+  offer(large, true, Keep::kCache);
+  store_.find(large.id)->mark_landed(0);
+  reset(2);
+  pass((kTicksPerTimeout / 2) + 2);
+  offer(large, true, Keep::kCache);
+  EXPECT_TRUE(store_.find(large.id)->has(0));
+  reset(2);
+  pass(kTicksPerTimeout + 1);
+  EXPECT_EQ(store_.used(), 0);
+}
+
+TEST_F(Offered, AFetchFromAThirdNodeGoesOnWhileTheSendersLinkKeepsBreaking) {
+  const Ref ref = ref_at(3, 1);
+  offer(ref, false, Keep::kReplica, QueueId{1});
+  reset(2);
+  land(3, {kKiB, 0});
+  offer(ref, false, Keep::kReplica, QueueId{1});
+  EXPECT_THAT(take<wire::Stored>(sent_to(2)), SizeIs(1));
 }
 
 TEST_F(Offered, AForecastEndsWithItsSendersSilence) {

@@ -1,0 +1,14 @@
+# One destination got twenty times the share of the others
+
+Status: fixed.
+Reproducer: `history_later_destinations_get_a_tenth_of_a_share`
+
+**How it showed.** A node with a link of 100 Mbit/s pushed equal backlogs to five others, and opened four of the connections while the first had filled the link's queue. The first destination got about 20 times the bytes of each other.
+
+**Cause.** TCP served the later connections a few small packets at a time. Their pieces became overdue, their peers missed their turns, and the round robin gave the room to the first, however far ahead it was.
+
+**Fix.** `Leads` holds back a destination that has been sent 1 MiB more than another with a backlog. That alone would let one slow node set the pace for all. So it also watches the link: if the laggards do not fill three quarters of it, and a window's worth has been wasted or nothing arrives at all, they are excused for the next 64 windows. The five destinations now receive 6.9 to 7.5 MB each.
+
+**Test.** `Shares.AConnectionThatTcpFavoursDoesNotGetAhead`, and `Shares.ADestinationThatIsSlowItselfLeavesTheRestOfTheLinkToAnother` and `Shares.ADestinationThatHasStalledHoldsAnotherBackOnlyBriefly` for the other side.
+
+**Cost.** A destination that is slow or stalled costs the others a few percent of the link. One that can take nearly its equal share may leave up to a quarter of the link idle.

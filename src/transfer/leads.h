@@ -1,0 +1,72 @@
+// Bounds how far one destination of pushes may get ahead of another.
+//
+// Round robin shares a link only among peers that can take their turns. TCP serves connections
+// unequally when the sender's own queue is long, so a peer may miss its turns for no fault of its
+// own. A destination that is too far ahead is therefore held back, which drains that queue.
+//
+// A destination may also lag because it is slow or stalled itself, and must then delay no other.
+// The difference shows while the leaders are held: either the laggards fill the link, or the link
+// idles. Once about one window has been wasted so, or nothing arrives at all, the laggards are
+// excused for a while.
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <vector>
+
+#include "base/containers.h"
+#include "base/units.h"
+#include "transfer/peers.h"
+
+namespace plasmid {
+
+class Leads {
+ public:
+  static constexpr std::uint64_t kMost = kMiB;
+
+  explicit Leads(const Context& context) : context_(context) {}
+
+  // A destination takes part while it has a grant waiting, or a piece on its way.
+  void join(PeerId peer);
+  void leave(PeerId peer);
+  // These two are for all peers, since all use the link.
+  void on_sent(PeerId peer, std::uint64_t bytes);
+  void on_delivered(std::uint64_t bytes);
+
+  // True if the peer must miss its turns until release() names it.
+  bool hold(PeerId peer);
+  // Takes the size and the patience of the sender's window.
+  std::vector<PeerId> release(std::uint64_t window, Duration patience);
+  Time deadline() const { return deadline_; }
+
+ private:
+  // The bytes that a destination has been sent, counted from those of the last when it joined.
+  using Place = std::pair<std::uint64_t, PeerId>;
+
+  std::uint64_t last() const { return places_.empty() ? 0 : places_.begin()->first; }
+  bool is_ahead(std::uint64_t sent) const { return !is_probing_ && sent > last() + kMost; }
+  void count_waste();
+  void excuse_laggards(std::uint64_t window);
+
+  const Context& context_;
+  Map<PeerId, std::uint64_t> sent_;
+  std::set<Place> places_;
+  std::set<Place> held_;
+  Set<PeerId> excused_;
+  std::uint64_t excused_for_ = 0;  // Bytes that the link has yet to deliver.
+
+  // What the link delivers when nobody is held, and the sample that is being taken of it.
+  double bytes_per_second_ = 0;
+  Time sample_start_;
+  std::uint64_t sample_bytes_ = 0;
+  bool sample_was_held_ = false;
+  std::uint32_t held_samples_ = 0;  // In a row.
+  bool is_probing_ = false;         // Nobody is held during this sample.
+
+  double wasted_ = 0;  // Bytes by which the link has fallen short, while somebody was held.
+  Time counted_at_;
+  Time quiet_since_;  // The last delivery, or when the first of those now held was.
+  Time deadline_ = kNever;
+};
+
+}  // namespace plasmid

@@ -1,0 +1,87 @@
+// The shares of a sender's link that its destinations get, when the network serves them unequally.
+#include "unit/core_fixture.h"
+
+namespace plasmid {
+namespace {
+
+using std::chrono::microseconds;
+using std::chrono::milliseconds;
+
+// Node 0 pushes without end to nodes 1 and 2, over a link that carries a piece in each step.
+class Shares : public CoreFixture {
+ protected:
+  static constexpr std::uint64_t kPiece = 30'000;
+  static constexpr microseconds kStep{2400};  // 100 Mbit/s.
+
+  Shares() {
+    for (const int to : {1, 2}) {
+      hear_worker(encoded(wire::Push{static_cast<wire::Tag>(to), node(to)}, {ref_}));
+    }
+  }
+
+  void grant(int to, int count) {
+    for (; count > 0; --count) hear(to, encoded(wire::Grant{ref_.id, 0, kPiece}));
+  }
+  bool is_owed(int to) { return pieces_[peer(to)].size() > delivered_[to]; }
+
+  // `choose(step)` names the destination whose piece arrives, if any. Gives what each has gained.
+  template <class Choose>
+  std::array<std::size_t, 3> carry(int steps, Choose choose) {
+    std::array<std::size_t, 3> gains{};
+    for (int step = 0; step < steps; ++step) {
+      pass_time(kStep);
+      for (const int to : {1, 2}) answer_pings(to);
+      const int to = choose(step);
+      if (!is_owed(to)) continue;
+      ++delivered_[to];
+      ++gains[to];
+      hear(to, encoded(wire::Ack{1}));
+      grant(to, 1);
+    }
+    return gains;
+  }
+
+  const Ref ref_ = ref_of(1, kPiece);
+  const Pin copy_ = add_copy(ref_, true);
+  std::array<std::size_t, 3> delivered_{};
+};
+
+TEST_F(Shares, AConnectionThatTcpFavoursDoesNotGetAhead) {
+  grant(1, 32);
+  grant(2, 32);
+  const auto favour_1 = [&](int step) { return is_owed(1) && step % 20 != 0 ? 1 : 2; };
+  carry(400, favour_1);
+  const auto gains = carry(2000, favour_1);
+  EXPECT_NEAR(static_cast<double>(gains[1]), 1000, 50);
+  EXPECT_NEAR(static_cast<double>(gains[2]), 1000, 50);
+}
+
+TEST_F(Shares, ADestinationThatIsSlowItselfLeavesTheRestOfTheLinkToAnother) {
+  grant(1, 32);
+  grant(2, 32);
+  const auto gains = carry(4000, [](int step) { return step % 20 != 0 ? 1 : 2; });
+  EXPECT_GT(gains[1], 3800 * 95 / 100);
+}
+
+TEST_F(Shares, ADestinationThatHasStalledHoldsAnotherBackOnlyBriefly) {
+  grant(1, 32);
+  grant(2, 32);
+  pass(2);  // The link's rate will seem low.
+  const std::size_t idle_steps = 300 - carry(300, [](int /*step*/) { return 1; })[1];
+  EXPECT_LT(kStep * idle_steps, tick_length(kTimeout));
+}
+
+TEST_F(Shares, PeersThatStallOneAfterAnotherLeaveSomeOfTheBudget) {
+  for (int to = 3; to < 12; ++to) {
+    grant(to, 1);
+    hear(to, encoded(wire::Ack{1}));
+    grant(to, 64);
+    for (int other = 3; other <= to; ++other) answer_pings(other);
+    pass(2);
+  }
+  grant(1, 1);
+  EXPECT_TRUE(is_owed(1));
+}
+
+}  // namespace
+}  // namespace plasmid
