@@ -11,4 +11,6 @@ Reproducer: `client_scope_frees_another_tasks_objects`, `client_overlapping_scop
 
 **Test.** `tests/cluster/test_scopes.py`.
 
-**Cost.** While any scope is open, each put walks its Python stack. A scope no longer covers what its task hands to another: `asyncio.gather`, `to_thread`, and `wait_for` up to Python 3.11. Those objects stay until they are freed or their owner ends.
+**Cost.** While any scope is open, each put walks its Python stack. A scope no longer covers the calls of a coroutine or function that its task hands to another task or thread, with `asyncio.gather`, `to_thread`, or `wait_for` up to Python 3.11. Promise 7b never included those. Their objects stay until they are freed or their owner ends.
+
+**Review.** An independent review found [two leaks that this fix had brought](client-scope-missed-its-own-calls.md), which are fixed. It weighed covering any task that ends before the scope does, and rejected that: a loader that fills a shared cache looks the same, and would lose its objects.

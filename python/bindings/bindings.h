@@ -56,8 +56,9 @@ nb::object to_iterator(Stream stream, std::optional<double> timeout);
 nb::object to_draft(Draft draft, Client& client, bool detached);
 nb::object to_scope(Client& client);
 
-// The innermost open scope on `client` that the caller is inside, or None.
-nb::object innermost_scope(const Client& client);
+// The innermost open scope on `client` that the caller is inside, or None. But `rival`, if that is
+// an open scope that was entered later.
+nb::object innermost_scope(const Client& client, const nb::object& rival);
 
 // Gives new objects to the caller's innermost scope on `client`, if it has one.
 void add_to_scope(const Client& client, std::span<const Result<Ref>> made);

@@ -66,11 +66,20 @@ class Scope {
       if (found == nullptr) found = last_of(generator, client);
     }
     if (found == nullptr) found = last_of(task.is_none() ? current_context() : task, client);
-    if (found == nullptr && !task.is_none()) found = around_event_loop(client);
+    if (found == nullptr) found = around_context(client);
     if (found != nullptr) return nb::find(found);
     nb::object lent = scope_of_ticket();
     const bool fits = !lent.is_none() && nb::cast<Scope&>(lent).is_open_on(client);
     return fits ? lent : nb::none();
+  }
+
+  // Of two scopes or Nones, the open one that was entered last.
+  static nb::object later(const nb::object& one, const nb::object& other) {
+    const auto number_of = [](const nb::object& object) -> std::uint64_t {
+      const auto* scope = nb::cast<const Scope*>(object);
+      return scope != nullptr && scope->open_ ? scope->number_ : 0;
+    };
+    return number_of(other) > number_of(one) ? other : one;
   }
 
   void add(const Ref& ref) { std::ignore = objects_.add(ref); }
@@ -150,8 +159,9 @@ class Scope {
     return nullptr;
   }
 
-  // A thread that runs an event loop inside its scope puts what the loop's new tasks put.
-  static Scope* around_event_loop(const Client& client) {
+  // A thread's scope covers what that thread runs in copies of its context, as an event loop does
+  // its new tasks and callbacks.
+  static Scope* around_context(const Client& client) {
     PyObject* value = nullptr;
     if (PyContextVar_Get(thread_variable(), nullptr, &value) != 0) throw nb::python_error();
     const nb::object noted = nb::steal(value);
@@ -214,7 +224,9 @@ nb::object to_scope(Client& client) {
   return nb::cast(new Scope(client), nb::rv_policy::take_ownership);
 }
 
-nb::object innermost_scope(const Client& client) { return Scope::innermost(client); }
+nb::object innermost_scope(const Client& client, const nb::object& rival) {
+  return Scope::later(Scope::innermost(client), rival);
+}
 
 void add_to_scope(const Client& client, std::span<const Result<Ref>> made) {
   const nb::object scope = Scope::innermost(client);

@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import itertools
 import os
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sized
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Sized
 from functools import partial
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
@@ -24,6 +24,7 @@ if TYPE_CHECKING:
 __all__ = ["AsyncPush", "AsyncStore", "AsyncStream", "connect"]
 
 T = TypeVar("T")
+Pending = Coroutine[Any, Any, T]
 
 
 async def connect(
@@ -96,11 +97,16 @@ class _Waiting:
                         raise error
 
     def start(
-        self, pool: Pool, call: Callable[[], Any], undo: Callable[[Any], None] | None = None
+        self,
+        pool: Pool,
+        call: Callable[[], Any],
+        scope: Scope | None = None,
+        undo: Callable[[Any], None] | None = None,
     ) -> Job:
+        """What the call puts goes to `scope`, unless this task has entered a later one."""
         if os.getpid() != self._process:
             self._store.stats()  # Raises. A forked child has neither the connection nor threads.
-        scope = self._store._innermost_scope()
+        scope = self._store._innermost_scope(scope)
         ticket = _native.Ticket(self._listen().bell, next(self._numbers), scope)
         job = Job(call, ticket, undo, self.askers)
         pool.submit(job.run)
@@ -210,37 +216,37 @@ class AsyncStore:
         """Starts to copy one object or many to `node`. The AsyncPush tells when they are there."""
         return AsyncPush(await self.run(partial(self.store.push, refs, node)), self._waiting)
 
-    async def put(self, buffer: "Buffer", timeout: float | None = None, **options: Any) -> Ref:
+    def put(self, buffer: "Buffer", timeout: float | None = None, **options: Any) -> Pending[Ref]:
         """Copies a buffer into the store. The options are `copies` and `detached`."""
-        return await self._write(partial(self.store.put, buffer, **options), timeout)
+        return self._write(partial(self.store.put, buffer, **options), timeout)
 
-    async def put_many(
+    def put_many(
         self, buffers: Iterable["Buffer"], timeout: float | None = None, **options: Any
-    ) -> list[Ref]:
+    ) -> Pending[list[Ref]]:
         """Puts each buffer, and returns their refs."""
-        return await self._write(partial(self.store.put_many, buffers, **options), timeout, buffers)
+        return self._write(partial(self.store.put_many, buffers, **options), timeout, buffers)
 
-    async def put_joined(
+    def put_joined(
         self, parts: Iterable["Buffer"], timeout: float | None = None, **options: Any
-    ) -> Ref:
+    ) -> Pending[Ref]:
         """The same as put(b''.join(parts)), without making that copy."""
-        return await self._write(partial(self.store.put_joined, parts, **options), timeout)
+        return self._write(partial(self.store.put_joined, parts, **options), timeout)
 
-    async def put_value(self, value: object, timeout: float | None = None, **options: Any) -> Ref:
+    def put_value(
+        self, value: object, timeout: float | None = None, **options: Any
+    ) -> Pending[Ref]:
         """Puts anything that pickles. It must not change until this returns."""
-        return await self._write(partial(self.store.put_value, value, **options), timeout)
+        return self._write(partial(self.store.put_value, value, **options), timeout)
 
-    async def scatter(
+    def scatter(
         self,
         buffers: Iterable["Buffer"],
         nodes: Iterable[str],
         timeout: float | None = None,
         **options: Any,
-    ) -> list[Ref]:
+    ) -> Pending[list[Ref]]:
         """Places buffers[i] on nodes[i], and returns their refs once all are saved there."""
-        return await self._write(
-            partial(self.store.scatter, buffers, nodes, **options), timeout, buffers
-        )
+        return self._write(partial(self.store.scatter, buffers, nodes, **options), timeout, buffers)
 
     @contextlib.asynccontextmanager
     async def create(
@@ -250,7 +256,7 @@ class AsyncStore:
         draft = await self._write(partial(self.store.create, size, **options), timeout)
         try:
             yield draft
-            await self._make(self._waiting.askers, draft.seal, None, options)
+            await self._make(self._waiting.askers, draft.seal, None, None, options)
         finally:
             draft.discard()
 
@@ -271,11 +277,9 @@ class AsyncStore:
         """As plasmid.datasets.open: brings a dataset to this node, until the result is closed."""
         return await self._write(partial(datasets.open, self.store, source), timeout)
 
-    async def adopt(self, ref: Ref, timeout: float | None = None) -> Ref:
+    def adopt(self, ref: Ref, timeout: float | None = None) -> Pending[Ref]:
         """Returns a new ref, owned by this worker, to the same bytes on this node."""
-        async with _limit(timeout, self.store):
-            with await self.get(ref):
-                return await self._write(partial(self.store.adopt, ref), None)
+        return self._adopt(ref, self.store._innermost_scope(), timeout)
 
     async def free(self, refs: Ref | Iterable[Ref], timeout: float | None = None) -> None:
         """Ends one object or many, whoever owns them."""
@@ -313,28 +317,40 @@ class AsyncStore:
         """Puts a drained node back in service."""
         await self.run(self.store.resume, timeout)
 
-    async def run(self, call: Callable[[], T], timeout: float | None = None) -> T:
+    def run(self, call: Callable[[], T], timeout: float | None = None) -> Pending[T]:
         """Makes any other blocking call on a thread, cancellably, such as datasets.ls."""
+        return self._run(call, self.store._innermost_scope(), timeout)
+
+    async def _run(self, call: Callable[[], T], scope: Scope | None, timeout: float | None) -> T:
         async with _limit(timeout, self.store):
-            job = self._waiting.start(self._waiting.askers, call)
+            job = self._waiting.start(self._waiting.askers, call, scope)
             try:
                 return await self._waiting.finish(job)
             finally:
                 job.give_up()
 
-    async def _write(self, call: partial[T], timeout: float | None, inputs: object = None) -> T:
-        return await self._make(self._waiting.writers, call, timeout, call.keywords, inputs)
+    async def _adopt(self, ref: Ref, scope: Scope | None, timeout: float | None) -> Ref:
+        async with _limit(timeout, self.store):
+            with await self.get(ref):
+                adopt = partial(self.store.adopt, ref)
+                return await self._make(self._waiting.writers, adopt, scope, None, {})
+
+    def _write(self, call: partial[T], timeout: float | None, inputs: object = None) -> Pending[T]:
+        # The scope is noted at the call, since gather and wait_for await it in another task.
+        scope = self.store._innermost_scope()
+        return self._make(self._waiting.writers, call, scope, timeout, call.keywords, inputs)
 
     async def _make(
         self,
         pool: Pool,
         call: Callable[[], T],
+        scope: Scope | None,
         timeout: float | None,
         options: dict[str, Any],
         inputs: object = None,
     ) -> T:
         async with _limit(timeout, self.store):
-            job = self._waiting.start(pool, call, self._undo)
+            job = self._waiting.start(pool, call, scope, self._undo)
             if options.get("detached"):
                 job.undo_before_close(self.store)
             try:

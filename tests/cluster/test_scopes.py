@@ -135,3 +135,47 @@ def test_tasks_of_a_loop_that_a_generator_runs_have_scopes_of_their_own(here):
 
     [(_, ref)] = (asyncio.run(main()) for _ in range(1))
     assert here.contains(ref)
+
+
+WRITES = {
+    "put": lambda store, _: store.put(b"x"),
+    "put_many": lambda store, _: store.put_many([b"x"]),
+    "put_joined": lambda store, _: store.put_joined([b"x"]),
+    "put_value": lambda store, _: store.put_value("x"),
+    "scatter": lambda store, _: store.scatter([b"x"], [store.node]),
+    "adopt": lambda store, ref: store.adopt(ref),
+    "run": lambda store, _: store.run(lambda: store.store.put(b"x")),
+}
+
+
+def test_a_scope_covers_its_tasks_calls_that_gather_or_wait_for_awaits(here):
+    store, source = AsyncStore(here), here.put(b"x")
+
+    async def main(write):
+        async with store.scope():
+            made = await asyncio.gather(*(write(store, source) for _ in range(2)))
+            return [*made, await asyncio.wait_for(write(store, source), 60)]
+
+    for name, write in WRITES.items():
+        refs = [made[0] if isinstance(made, list) else made for made in asyncio.run(main(write))]
+        assert not any(map(here.contains, refs)), name
+
+
+def test_a_call_that_is_awaited_in_a_later_scope_goes_to_that_one(here):
+    store = AsyncStore(here)
+
+    async def in_a_scope(put):
+        async with store.scope():
+            return await put
+
+    async def main():
+        async with store.scope():
+            assert not here.contains(await asyncio.create_task(in_a_scope(store.put(b"x"))))
+
+    asyncio.run(main())
+
+
+def test_a_threads_scope_covers_what_it_runs_in_a_copy_of_its_context(here):
+    with here.scope():
+        ref = contextvars.copy_context().run(here.put, b"x")
+    assert not here.contains(ref)
