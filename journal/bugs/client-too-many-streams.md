@@ -1,13 +1,15 @@
-# A connection whose open streams name over 3.7 million objects gets StoreFull for the next stream
+# A connection whose open streams named over 3.7 million objects got StoreFull for the next stream
 
-Status: open.
+Status: fixed.
 
-**How it showed.** Of 21 streams of 200,000 refs each, opened at once on one connection, the last raise `StoreFull` at their first step. Nothing is lost, and they succeed once earlier streams have ended.
+**How it showed.** Of 21 streams of 200,000 refs each, opened at once on one connection, the last raised `StoreFull` at their first step.
 
 **Cause.** The node keeps each open stream's refs, and rejects a stream once one worker's hold 256 MiB.
 
-**Fix.** None yet. [Gets and scatters wait in the client](client-too-many-requests.md) instead, because earlier ones end by themselves. A stream ends only when its program reads it, so a stream that waited could wait for ever, and its errors would be late too.
+**Fix.** The client sends a stream that was rejected again, in parts of 1,024 refs, one after another. Parts have an allowance of their own at the node, which is enough for 3,500 such streams. They name one `Verify`, so the silence of a home or owner costs them one timeout together.
 
-**Test.** `test_streams_beyond_the_nodes_allowance_wait`, which is expected to fail.
+**Test.** `test_streams_beyond_the_nodes_allowance_go_on`, `test_a_stream_in_parts_yields_each_object_and_has_one_timeout`.
 
-**Cost.** None.
+**Cost.** Protocol: `Stream` has 8 more bytes. A stream in parts reads ahead, and reports failures, only within its current part.
+
+**Wrong guesses.** Holding the stream back, as [gets and scatters are](client-too-many-requests.md). A stream ends only when its program reads it, so one that waited for others could wait for ever.

@@ -9,6 +9,8 @@
 namespace plasmid {
 namespace {
 
+constexpr std::size_t kRefsInPart = 1024;
+
 View to_view(std::unique_ptr<View::State> state) { return View(std::move(state)); }
 
 std::vector<Result<View>> to_views(std::vector<Pinned> all) {
@@ -119,11 +121,11 @@ Result<MutableBytes> View::copy_on_write() {
 
 struct Stream::State {
   State(std::shared_ptr<Session> of, std::span<const Ref> objects)
-      : session(std::move(of)), call(*session), refs(objects.begin(), objects.end()) {}
+      : session(std::move(of)), refs(objects.begin(), objects.end()) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State() {
-    if (received < refs.size()) call.cancel();
+    if (call && received < end) call->cancel();
   }
 
   struct Arrived {
@@ -131,12 +133,16 @@ struct Stream::State {
     Pinned pinned;
   };
 
+  void ask_for_part(std::size_t most);
   Result<> receive(Deadline& deadline);
   Result<> check_next(Deadline& deadline);
 
   std::shared_ptr<Session> session;
-  Call call;
   std::vector<Ref> refs;
+  std::optional<Call> watch;  // A wire::Verify, if the refs go in parts.
+  std::unique_ptr<Call> call;
+  std::size_t first = 0;  // The range of `refs` that `call` names.
+  std::size_t end = 0;
   std::size_t received = 0;
   bool is_asking = true;
   bool verify = true;
@@ -144,16 +150,32 @@ struct Stream::State {
   std::optional<Getter> checking;  // Has the pin of the first that is ready.
 };
 
+void Stream::State::ask_for_part(std::size_t most) {
+  first = received;
+  end = std::min(first + most, refs.size());
+  is_asking = true;
+  call = std::make_unique<Call>(*session);
+  call->send(wire::Stream{.verify = watch ? watch->tag() : 0},
+             std::span<const Ref>(refs).subspan(first, end - first));
+}
+
 // Asks for more only when the caller has taken all that came, which bounds what the node pins for
 // this stream.
 Result<> Stream::State::receive(Deadline& deadline) {
-  if (!std::exchange(is_asking, true)) call.send(wire::Next{});
-  const auto items = call.wait_for<wire::Streamed>(deadline, std::nullopt);
+  if (received == end) ask_for_part(kRefsInPart);
+  if (!std::exchange(is_asking, true)) call->send(wire::Next{});
+  const auto items = call->wait_for<wire::Streamed>(deadline, std::nullopt);
+  if (!items && items.error().code == ErrorCode::kStoreFull && !watch) {
+    // The node cannot keep so many refs. To wait until other streams end could be to wait for ever.
+    watch.emplace(*session).send(wire::Verify{}, one_of_each_kind(refs));
+    ask_for_part(kRefsInPart);
+    return {};
+  }
   if (!items) return fail(items.error());
-  call.keep_pins();
+  call->keep_pins();
   is_asking = false;
   for (const auto& [index, outcome] : *items) {
-    const Ref& ref = refs.at(index);
+    const Ref& ref = refs.at(first + index);
     ready.push_back({ref, take_pin(session, ref, outcome)});
   }
   received += items->size();
@@ -197,7 +219,7 @@ Result<Stream> Client::stream(std::span<const Ref> refs, bool verify) {
   if (auto usable = state_->session->check_usable(); !usable) return fail(usable.error());
   auto stream = std::make_unique<Stream::State>(state_->session, refs);
   stream->verify = verify;
-  if (!refs.empty()) stream->call.send(wire::Stream{}, refs);
+  if (!refs.empty()) stream->ask_for_part(refs.size());
   return Stream(std::move(stream));
 }
 

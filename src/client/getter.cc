@@ -13,7 +13,8 @@ constexpr int kMostTries = 8;
 constexpr std::uint64_t kBytesInStep = 8 * kMiB;
 constexpr std::uint64_t kEffortForEach = 256;
 
-// The node watches homes and owners, so one ref stands for all that have the same.
+}  // namespace
+
 std::vector<Ref> one_of_each_kind(std::span<const Ref> refs) {
   if (refs.size() == 1) return {refs.front()};
   std::vector<Ref> kept;
@@ -25,8 +26,6 @@ std::vector<Ref> one_of_each_kind(std::span<const Ref> refs) {
   }
   return kept;
 }
-
-}  // namespace
 
 Pinned take_pin(const std::shared_ptr<Session>& session, const Ref& ref,
                 const wire::Outcome& outcome) {

@@ -33,6 +33,10 @@ struct View::State {
 
 using Pinned = Result<std::unique_ptr<View::State>>;
 
+// For a wire::Verify. The node watches homes and owners, so one ref stands for all that have the
+// same.
+std::vector<Ref> one_of_each_kind(std::span<const Ref> refs);
+
 Pinned take_pin(const std::shared_ptr<Session>& session, const Ref& ref,
                 const wire::Outcome& outcome);
 

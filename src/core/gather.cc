@@ -40,8 +40,7 @@ Gather::Gather(Worker& worker, wire::Tag tag, const wire::In<wire::Get>& get)
       targets_(get.items.size()),
       for_reply_(worker.tools().heap.promised(), targets_.size() * kReplyBytesForEach),
       unsettled_(targets_.size() + 1) {
-  const auto* verify = get.verify != 0 ? worker.find_request<Verify>(get.verify) : nullptr;
-  since_ = verify != nullptr ? verify->since() : context_.now;
+  since_ = Verify::start_of_call(worker, get.verify);
   for (std::size_t i = 0; i < targets_.size(); ++i) targets_[i].ref = get.items[i];
 }
 

@@ -82,4 +82,9 @@ Verify::Verify(Worker& worker, wire::Tag tag, std::span<const Ref> refs) : Reque
   for (const Ref& ref : refs) watchlist_.add_object(ref);
 }
 
+Time Verify::start_of_call(Worker& worker, wire::Tag tag) {
+  const auto* verify = tag != 0 ? worker.find_request<Verify>(tag) : nullptr;
+  return verify != nullptr ? verify->watchlist_.since() : worker.tools().context.now;
+}
+
 }  // namespace plasmid

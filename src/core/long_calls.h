@@ -57,8 +57,10 @@ class Verify final : public Request {
  public:
   Verify(Worker& worker, wire::Tag tag, std::span<const Ref> refs);
 
+  // When the call that has a Verify under this tag began. If there is none, it begins now.
+  static Time start_of_call(Worker& worker, wire::Tag tag);
+
   void start() override {}
-  Time since() const { return watchlist_.since(); }
 
  private:
   Watchlist watchlist_{transfer_, context_.now};

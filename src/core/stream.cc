@@ -19,11 +19,12 @@ constexpr Ticks kMonitorFor = Fetcher::kPollEvery + kBriefly;
 
 }  // namespace
 
-StreamRequest::StreamRequest(Worker& worker, wire::Tag tag, std::span<const Ref> refs)
+StreamRequest::StreamRequest(Worker& worker, wire::Tag tag, const wire::In<wire::Stream>& stream)
     : Request(worker, tag),
-      refs_(refs.begin(), refs.end()),
-      is_taken_(refs.size()),
-      unanswered_(refs.size()) {}
+      refs_(stream.items.begin(), stream.items.end()),
+      watchlist_(transfer_, Verify::start_of_call(worker, stream.verify)),
+      is_taken_(refs_.size()),
+      unanswered_(refs_.size()) {}
 
 WorkerTools& StreamRequest::tools() { return worker_.tools(); }
 

@@ -6,7 +6,6 @@
 // over without waiting for its object's turn.
 #pragma once
 
-#include <span>
 #include <vector>
 
 #include "core/long_calls.h"
@@ -21,7 +20,7 @@ class StreamRequest final : public Request,
                             public Ticking,
                             private Reader {
  public:
-  StreamRequest(Worker& worker, wire::Tag tag, std::span<const Ref> refs);
+  StreamRequest(Worker& worker, wire::Tag tag, const wire::In<wire::Stream>& stream);
 
   std::optional<Error> objection() const override { return error_if_too_many_nodes(refs_); }
   void start() override;
@@ -62,7 +61,7 @@ class StreamRequest final : public Request,
   std::size_t monitored() const { return reads_.size() - begun_; }
 
   std::vector<Ref> refs_;
-  Watchlist watchlist_{transfer_, context_.now};
+  Watchlist watchlist_;
   std::vector<bool> is_taken_;        // The object has begun, or has failed.
   std::size_t next_ = 0;              // The first that is not taken.
   std::size_t unanswered_;            // Objects that have not been handed over.

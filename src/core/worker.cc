@@ -15,6 +15,12 @@ namespace {
 
 constexpr std::size_t kLargestTableKept = 4096;
 
+// A stream that was refused comes again in parts, which must not be refused for the same reason.
+std::uint32_t account_of(const wire::Message& request) {
+  const auto stream = request.as<wire::Stream>();
+  return stream && stream->verify != 0 ? wire::Next::kKind : request.kind;
+}
+
 }  // namespace
 
 std::uint64_t Views::add(Pin copy) {
@@ -73,7 +79,7 @@ bool Worker::start(wire::Tag tag, Arguments&&... arguments) {
   if (!take_heap_or_refuse(handling_, tag, bytes)) return true;
   auto made = std::make_unique<Kind>(*this, tag, std::forward<Arguments>(arguments)...);
   Request& request = *requests_.emplace(tag, std::move(made)).first->second;
-  std::uint64_t& backlog = backlogs_[handling_.kind];
+  std::uint64_t& backlog = backlogs_[account_of(handling_)];
   if (const std::optional<Error> objection =
           backlog >= wire::kMostBacklog ? too_much_pending(tools_, backlog) : request.objection()) {
     request.reject(*objection);
@@ -105,7 +111,7 @@ bool Worker::on_request(const wire::Message& message) {
           },
           [&](const wire::In<wire::Get>& get) { return start<Gather>(get.tag, get); },
           [&](const wire::In<wire::Stream>& stream) {
-            return !stream.items.empty() && start<StreamRequest>(stream.tag, stream.items);
+            return !stream.items.empty() && start<StreamRequest>(stream.tag, stream);
           },
           [&](const wire::Next& next) { return on_next(next.tag); },
           [&](const wire::Adopt& adopt) { return on_adopt(adopt); },

@@ -78,8 +78,8 @@ struct Put {
   Ref ref;
 };
 
-// Items: objects that a call will check, and get again if they are damaged. The Gets that name it
-// have one deadline. It is never answered, and lasts until Cancel.
+// Items: objects that a call will check, and get again if they are damaged. The Gets or Streams
+// that name it have one deadline. It is never answered, and lasts until Cancel.
 struct Verify {
   static constexpr std::uint32_t kKind = 176;
   using Item = Ref;
@@ -160,6 +160,7 @@ struct Stream {
   static constexpr std::uint32_t kKind = 100;
   using Item = Ref;
   Tag tag;
+  Tag verify = 0;  // If this is one part of a longer stream.
 };
 
 // Under the tag of a Stream. Answered by Streamed, as soon as there is anything to say.

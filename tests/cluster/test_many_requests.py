@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 import plasmid
+from faults import raises_in_time
 from plasmid.aio import AsyncStore
 from support import PATIENCE_SECONDS, build_preload, frozen, measures_memory, wait_until
 
@@ -30,12 +31,33 @@ def test_gathers_beyond_the_nodes_allowance_wait_and_let_small_gets_pass(cluster
 
 
 @measures_memory
-@pytest.mark.xfail(strict=True, raises=plasmid.StoreFull, reason="streams are not held back")
-def test_streams_beyond_the_nodes_allowance_wait(here):
+def test_streams_beyond_the_nodes_allowance_go_on(here):
     refs = [here.put(b"near")] * 200_000
     streams = [here.stream(refs) for _ in range(21)]
     while streams:
         assert next(streams.pop(0))[1] == b"near"
+
+
+@measures_memory
+def test_a_stream_in_parts_yields_each_object_and_has_one_timeout(start_testbed):
+    testbed = start_testbed(2)
+    here, there = testbed.connect(0), testbed.connect(1)
+    refs = here.put_many([b"%d" % number for number in range(2500)])
+    far = there.put(b"far")
+    others = [here.stream(refs[:1] * 200_000) for _ in range(19)]
+
+    got = [(ref, bytes(view)) for ref, view in here.stream(refs)]
+    assert sorted(got, key=lambda item: int(item[1])) == [
+        (ref, b"%d" % number) for number, ref in enumerate(refs)
+    ]
+
+    stream = here.stream([far] * 2500)
+    with frozen(testbed.nodes[1]), raises_in_time(plasmid.OwnerDied, testbed):
+        for _ in range(2499):
+            with pytest.raises(plasmid.OwnerDied):
+                next(stream)
+        next(stream)
+    assert next(others[0])[0] == refs[0]
 
 
 def test_a_stalled_scatter_keeps_within_the_nodes_allowance(start_cluster, background):

@@ -92,35 +92,35 @@ const Table kOfOwners{
 };
 
 const Table kOfWorkers{
-    {64, {88, 1}},   // Welcome
-    {65, {32, 8}},   // Allocate
-    {66, {8, 72}},   // Seal
-    {67, {16, 72}},  // Get
-    {68, {0, 8}},    // Release
-    {69, {32, 72}},  // Push
-    {70, {8, 0}},    // Cancel
-    {71, {24, 0}},   // AskPresence
-    {72, {8, 0}},    // AskStats
-    {73, {0, 0}},    // Close
-    {74, {8, 32}},   // Done
-    {75, {16, 1}},   // Rejected
-    {76, {8, 18}},   // Holders
-    {77, {8, 40}},   // Stats
-    {78, {8, 32}},   // Got
-    {100, {8, 72}},  // Stream
-    {101, {8, 0}},   // Next
-    {102, {8, 40}},  // Streamed
-    {171, {8, 18}},  // Scatter
-    {103, {88, 0}},  // Adopt
-    {170, {80, 1}},  // Put
-    {176, {8, 72}},  // Verify
-    {180, {8, 1}},   // AskOverview
-    {181, {8, 1}},   // Overview
-    {182, {0, 1}},   // Members
-    {191, {24, 0}},  // Presence
-    {192, {32, 0}},  // Undrained
-    {193, {8, 8}},   // Owners
-    {194, {16, 0}},  // Numbers
+    {64, {88, 1}},    // Welcome
+    {65, {32, 8}},    // Allocate
+    {66, {8, 72}},    // Seal
+    {67, {16, 72}},   // Get
+    {68, {0, 8}},     // Release
+    {69, {32, 72}},   // Push
+    {70, {8, 0}},     // Cancel
+    {71, {24, 0}},    // AskPresence
+    {72, {8, 0}},     // AskStats
+    {73, {0, 0}},     // Close
+    {74, {8, 32}},    // Done
+    {75, {16, 1}},    // Rejected
+    {76, {8, 18}},    // Holders
+    {77, {8, 40}},    // Stats
+    {78, {8, 32}},    // Got
+    {100, {16, 72}},  // Stream
+    {101, {8, 0}},    // Next
+    {102, {8, 40}},   // Streamed
+    {171, {8, 18}},   // Scatter
+    {103, {88, 0}},   // Adopt
+    {170, {80, 1}},   // Put
+    {176, {8, 72}},   // Verify
+    {180, {8, 1}},    // AskOverview
+    {181, {8, 1}},    // Overview
+    {182, {0, 1}},    // Members
+    {191, {24, 0}},   // Presence
+    {192, {32, 0}},   // Undrained
+    {193, {8, 8}},    // Owners
+    {194, {16, 0}},   // Numbers
 };
 
 const Table kOfDatasets{
