@@ -1,20 +1,23 @@
-# A master copy in tmpfs is read at each open, although a node has it
+# A master copy in tmpfs was read at each open, although a node had it
 
-Status: open.
+Status: fixed.
 
-**How it showed.** Promise 10b says that a master copy is read only if no node has it. Since files in tmpfs are hashed, the promise check's rule
-`path_read_once` fails for a master copy there.
+**How it showed.** Once [files in tmpfs were hashed](datasets-times-missed-a-change.md), the promise check's rule `path_read_once` failed about 850 times
+a run.
 
-**Cause.** 10a and 10b conflict in tmpfs. A mapping that reads a page and then writes it, as `array += 1` on a `numpy.memmap` does, changes neither
-mtime nor ctime. Once it is unmapped, nothing but the bytes tells the file from an unchanged one.
+**Cause.** In tmpfs, a mapping that reads a page and then writes it, as `array += 1` on a `numpy.memmap` does, changes neither mtime nor ctime. The
+first fix therefore put a checksum in the key, which kept 10a and broke 10b.
 
-**Fix.** None: the right answer comes first. Disks and network filesystems are not affected.
+**Fix.** The key has the number of a one-shot inotify watch on the file instead, which changes when a writer closes or unmaps it. A read lease shows
+that there is no writer now. The nodes of a machine share one inotify instance, so that they agree on the key, and it lasts while any of them does.
+Where a lease or a watch cannot be had, the file is [still hashed](datasets-tmpfs-master-with-a-writer-is-hashed.md).
 
-**Test.** `test_a_master_copy_in_memory_is_read_only_once`, which is expected to fail. `test_a_mapping_that_came_and_went_between_two_opens_is_seen`
-fails without the hashing.
+**Test.** `test_a_master_copy_in_memory_is_read_only_once`, and for 10a `test_each_node_sees_every_mapping_that_came_and_went`,
+`test_a_mapping_is_seen_after_more_changes_than_the_kernel_queues` and `test_the_maker_of_a_memfd_counts_as_a_writer`.
 
-**Cost.** A pass over local memory at each open. Nothing more is loaded or sent.
+**Cost.** Two new messages, and a round trip more for a master copy in memory. Each of its files takes one of the node's user's inotify watches until
+it is written or removed. Closing a file that was open for writing makes a new dataset, even if nothing was written. A kernel that cannot allocate
+an event leaves the watch in place, and a write that changed no time would then be missed.
 
-**Wrong guesses.** Hashing only while the file has a writer misses a mapping that came and went. Skipping files with no access since their last change
-was built, but any reader ends that for good, and a mapping made with `O_NOATIME` defeats it. A watch with inotify would cover only a node that has
-already read the file once.
+**Wrong guesses.** Hashing only while the file has a writer misses a mapping that came and went. Going by the time of the last access fails with
+`O_NOATIME`. A watch of each node's own would have to be consulted, in order, by every node that passes a copy on.

@@ -36,6 +36,7 @@ using Opened = std::unique_ptr<Dataset::State>;
 
 constexpr int kMostLoads = 3;
 constexpr Duration kBetweenReports = std::chrono::milliseconds(20);
+constexpr Duration kLongestWaitForWatch = std::chrono::seconds(1);
 
 Error about(std::string_view source, Error error) {
   error.message = fmt::format("{}: {}", source, error.message);
@@ -60,8 +61,11 @@ class Opener {
   Result<std::pair<Opened, wire::DatasetKey>> open_path(std::uint8_t copies,
                                                         const std::string& label) {
     for (int load = 0; load < kMostLoads; ++load) {
-      Result<SourceTree> tree =
-          SourceTree::scan(source_, [this](auto /*bytes*/) { return check_deadline(); });
+      // Writers that come and go without changing anything must not fail the last try.
+      SourceTree::FindWatch watch;
+      if (copies == 0 && load + 1 < kMostLoads) watch = [this] { return borrow_watch(); };
+      Result<SourceTree> tree = SourceTree::scan(
+          source_, [this](auto /*bytes*/) { return check_deadline(); }, std::move(watch));
       if (!tree) return fail(tree.error());
       if (!label.empty()) tree->set_label(label);
       wire::DatasetKey key = copies == 0 ? tree->key() : os::unpredictable<wire::DatasetKey>();
@@ -78,6 +82,17 @@ class Opener {
   Result<> check_deadline() {
     if (const auto ended = deadline_.check()) return fail(gave_up(*ended, source_));
     return {};
+  }
+
+  Result<std::optional<os::WriterWatch>> borrow_watch() {
+    Call call(*session_);
+    call.send(wire::AskForWatch{});
+    const auto path = call.wait_for<wire::WatchOffered>(deadline_, std::nullopt);
+    if (!path) return fail(about(source_, path.error()));
+    const auto home = os::DatasetHome::open({path->begin(), path->end()}, session_->node_user());
+    if (!home) return std::nullopt;
+    const Duration patience = std::min<Duration>(session_->timeout() / 10, kLongestWaitForWatch);
+    return os::WriterWatch::borrow(*home, os::now() + patience);
   }
 
   // Null if the master copy changed while it was being read.

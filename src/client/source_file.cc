@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <csignal>
 #include <fstream>
 #include <optional>
 #include <sstream>
@@ -16,6 +15,7 @@
 #include "base/units.h"
 #include "os/fd.h"
 #include "os/process.h"
+#include "os/writer_watch.h"
 
 namespace plasmid {
 namespace {
@@ -74,19 +74,10 @@ std::uint64_t mount_of(const std::filesystem::path& path) {
   return std::bit_cast<std::array<std::uint64_t, sizeof status / 8>>(status)[kMountIdWord];
 }
 
-// The kernel grants a read lease only if nobody has the file open or mapped for writing, and only
-// to the file's owner. A writer that comes meanwhile sends a signal, which must be a harmless one.
-bool has_no_writer(int file) {
-  if (fcntl(file, F_SETSIG, SIGURG) != 0 || fcntl(file, F_SETLEASE, F_RDLCK) != 0) return false;
-  fcntl(file, F_SETLEASE, F_UNLCK);
-  return true;
-}
-
 }  // namespace
 
 Filesystem Filesystem::of(const std::filesystem::path& path, const struct statx& status) {
   const std::string device = fmt::format("{}:{}", status.stx_dev_major, status.stx_dev_minor);
-  if (auto shared = network_name_of(device)) return {Kind::kOther, std::move(*shared)};
   struct statfs about{};
   statfs(path.c_str(), &about);
   Filesystem local{.name = fmt::format("{} {} {}", this_boot(), device,
@@ -115,6 +106,8 @@ Filesystem Filesystem::of(const std::filesystem::path& path, const struct statx&
     default:
       break;
   }
+  if (local.kind != Kind::kOther) return local;
+  if (auto shared = network_name_of(device)) local.name = std::move(*shared);
   return local;
 }
 
@@ -122,7 +115,7 @@ Filesystem Filesystem::of(const std::filesystem::path& path, const struct statx&
 // pages clean.
 Result<> WriteBarrier::pass(int file, const struct statx& status, Kind kind,
                             const SourceStep& step) {
-  if ((kind == Kind::kDisk || kind == Kind::kMemory) && has_no_writer(file)) return {};
+  if ((kind == Kind::kDisk || kind == Kind::kMemory) && os::has_no_writer(file)) return {};
   constexpr unsigned kWholly =
       SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
   for (std::uint64_t offset = 0; offset < status.stx_size; offset += kFlushedAtOnce) {

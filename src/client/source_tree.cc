@@ -186,11 +186,7 @@ class SourceTree::Scanner {
     digest(std::as_bytes(std::span(version.status).subspan(2)));
     digest(std::as_bytes(std::span(known->second.name)));
     if (version.kind == Filesystem::Kind::kMemory) {
-      const os::Fd file = open_to_read(path);
-      if (!file) return unreadable(path);
-      const Result<std::uint64_t> sum = checksum_of_file(file.get(), status.stx_size, step_);
-      if (!sum) return fail(sum.error());
-      digest(bytes_of(*sum));
+      if (auto added = add_proof(path, status.stx_size); !added) return added;
     }
     const Duration changed = since_epoch(status.stx_ctime);
     if (changed > std::chrono::system_clock::now().time_since_epoch() - kMostSkew) {
@@ -198,6 +194,25 @@ class SourceTree::Scanner {
       longest_tick_ = std::max(longest_tick_, is_coarse ? kCoarseTick : kFineTick);
     }
     return {};
+  }
+
+  // For a file whose times prove nothing: its epoch if it has one, and otherwise its checksum.
+  Result<> add_proof(const fs::path& path, std::uint64_t size) {
+    Watch& watch = *tree_.watch_;
+    if (watch.find) {
+      Result<std::optional<os::WriterWatch>> found = std::exchange(watch.find, nullptr)();
+      if (!found) return fail(found.error());
+      watch.found = std::move(*found);
+    }
+    const os::Fd file = open_to_read(path);
+    if (!file) return unreadable(path);
+    if (const auto epoch = watch.found ? watch.found->epoch_of(file.get()) : std::nullopt) {
+      digest(bytes_of(*epoch));
+      return {};
+    }
+    return checksum_of_file(file.get(), size, step_).map([this](std::uint64_t sum) {
+      digest(bytes_of(sum));
+    });
   }
 
   Result<> add_children(const fs::path& directory, const Identity& identity) {
@@ -235,10 +250,17 @@ class SourceTree::Scanner {
   Duration longest_tick_{};
 };
 
-Result<SourceTree> SourceTree::scan(const std::string& path, const Step& step) {
+Result<SourceTree> SourceTree::scan(const std::string& path, const Step& step,
+                                    FindWatch find_watch) {
+  return scan(path, step, std::make_shared<Watch>(Watch{.find = std::move(find_watch)}));
+}
+
+Result<SourceTree> SourceTree::scan(const std::string& path, const Step& step,
+                                    std::shared_ptr<Watch> watch) {
   Result<fs::path> resolved = resolve(path);
   if (!resolved) return fail(resolved.error());
   SourceTree tree;
+  tree.watch_ = std::move(watch);
   tree.path_ = std::move(*resolved);
   tree.manifest_.label = tree.path_.string().substr(0, wire::kLongestLabel);
   tree.manifest_.user = geteuid();
@@ -250,7 +272,7 @@ Result<bool> SourceTree::copy_to(const os::DatasetHome& home, const fs::path& di
                                  const Step& step) const {
   Result<bool> copied =
       wait_until_changes_show(step).and_then([&] { return copy_files(home, directory, step); });
-  const Result<SourceTree> again = scan(path_, step);
+  const Result<SourceTree> again = scan(path_, step, watch_);
   if (!again) return fail(again.error());
   if (again->key_ != key_ || again->route_ != route_) return false;
   return copied;

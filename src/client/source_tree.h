@@ -3,11 +3,13 @@
 
 #include <array>
 #include <filesystem>
+#include <memory>
 #include <vector>
 
 #include "base/time.h"
 #include "client/source_file.h"
 #include "os/dataset_home.h"
+#include "os/writer_watch.h"
 #include "wire/manifest.h"
 
 namespace plasmid {
@@ -15,9 +17,11 @@ namespace plasmid {
 class SourceTree {
  public:
   using Step = SourceStep;
+  // Is called at the first file in memory. Without a watch, such files are hashed.
+  using FindWatch = std::function<Result<std::optional<os::WriterWatch>>()>;
 
   // Follows links, and fails unless this process can read every file.
-  static Result<SourceTree> scan(const std::string& path, const Step& step);
+  static Result<SourceTree> scan(const std::string& path, const Step& step, FindWatch find_watch);
 
   // Any change to any file gives another key.
   const wire::DatasetKey& key() const { return key_; }
@@ -38,11 +42,20 @@ class SourceTree {
     Filesystem::Kind kind{};
   };
 
+  // What a second scan shares with the first.
+  struct Watch {
+    FindWatch find;  // Until it has been called.
+    std::optional<os::WriterWatch> found;
+  };
+
+  static Result<SourceTree> scan(const std::string& path, const Step& step,
+                                 std::shared_ptr<Watch> watch);
   Result<> wait_until_changes_show(const Step& step) const;
   Result<bool> copy_files(const os::DatasetHome& home, const std::filesystem::path& directory,
                           const Step& step) const;
 
   std::filesystem::path path_;
+  std::shared_ptr<Watch> watch_;
   wire::Manifest manifest_;
   std::vector<Version> versions_;  // For each entry.
   wire::DatasetKey key_;

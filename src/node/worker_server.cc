@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include "node/log.h"
+#include "wire/dataset_messages.h"
 
 namespace plasmid {
 namespace {
@@ -128,7 +129,9 @@ bool WorkerServer::Connection::on_message(const wire::Message& message) {
   if (!wire::FromOwnerKinds::include(message)) server.note_call();
   const auto ask = message.as<wire::AskOverview>();
   if (ask) server.send_overview(id, ask->tag, {ask->items.data(), ask->items.size()});
-  return ask || server.core_.on_worker_message(id, message);
+  const auto watch = message.as<wire::AskForWatch>();
+  if (watch) server.offer_watch(id, watch->tag);
+  return ask || watch || server.core_.on_worker_message(id, message);
 }
 
 void WorkerServer::send_overview(OwnerId worker, wire::Tag tag, std::string_view node) {
@@ -140,6 +143,15 @@ void WorkerServer::send_overview(OwnerId worker, wire::Tag tag, std::string_view
     if (text) return wire::append(outbox(worker), wire::Overview{tag}, *text);
     const auto code = static_cast<std::uint64_t>(text.error().code);
     wire::append(outbox(worker), wire::Rejected{tag, code}, text.error().message);
+  });
+}
+
+// Other nodes get as long as promise 10b gives them.
+void WorkerServer::offer_watch(OwnerId worker, wire::Tag tag) {
+  const Duration patience =
+      std::min<Duration>(core_.context().settings.timeout / 10, std::chrono::seconds(1));
+  watches_.ask(os::now() + patience, [=, this](const std::string& home) {
+    if (connections_.contains(worker)) wire::append(outbox(worker), wire::WatchOffered{tag}, home);
   });
 }
 
@@ -179,6 +191,7 @@ void WorkerServer::remove_unmapped_workers(Time now) {
 // A child of a worker that has ended keeps the file, and has no thread that would free its pages.
 void WorkerServer::stop() {
   recycler_.stop();
+  watches_.close();
   if (!ended_.empty()) os::free_pages_except(store_.file.get(), os::KeptPages(store_.size));
 }
 
@@ -194,6 +207,7 @@ bool WorkerServer::linger() {
 
 bool WorkerServer::flush(Time now) {
   listener_.on_time(now);
+  watches_.on_time(now);
   if (now >= look_at_ended_at_) remove_unmapped_workers(now);
   while (!to_flush_.empty()) {
     Connection& connection = take_front(to_flush_);

@@ -10,6 +10,7 @@
 #include "node/draft_recycler.h"
 #include "node/listener.h"
 #include "node/status/service.h"
+#include "node/watch_server.h"
 #include "os/process.h"
 #include "os/store_file.h"
 #include "os/unix_socket.h"
@@ -38,7 +39,8 @@ class WorkerServer final : public WorkerLinks {
   // Writes. True if a worker has gone or room has come free, which gives the Core more to do.
   bool flush(Time now);
   Time deadline() const {
-    return std::min({listener_.deadline(), recycler_.deadline(), look_at_ended_at_});
+    return std::min(
+        {listener_.deadline(), recycler_.deadline(), watches_.deadline(), look_at_ended_at_});
   }
 
   // For when the node serves no more, before the Core is destroyed.
@@ -88,6 +90,7 @@ class WorkerServer final : public WorkerLinks {
   bool welcome(Connection& connection);
   void note_call();
   void send_overview(OwnerId worker, wire::Tag tag, std::string_view node);
+  void offer_watch(OwnerId worker, wire::Tag tag);
   void close_after_reading(Connection& connection);
   void close(Connection& connection);
   void remove_unmapped_workers(Time now);
@@ -106,6 +109,7 @@ class WorkerServer final : public WorkerLinks {
   Time last_ended_at_;
   Time look_at_ended_at_ = kNever;
   DraftRecycler recycler_{store_};
+  WatchServer watches_{poller_, options_.group};
   bool any_closed_ = false;
   os::Spinner spinner_{kLongestLinger};
   Time last_call_;

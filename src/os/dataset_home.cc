@@ -57,6 +57,13 @@ void remove_tree(const fs::path& directory) {
   rmdir(directory.c_str());
 }
 
+void remove_home(const fs::path& path, const Fd& directory) {
+  for (const fs::directory_entry& entry : entries_of(path_through(directory))) {
+    if (unlink(entry.path().c_str()) != 0) remove_unless_kept(entry.path());
+  }
+  rmdir(path.c_str());
+}
+
 }  // namespace
 
 // It gets the name that sweeps look for only once it is locked.
@@ -94,6 +101,20 @@ Result<DatasetHome> DatasetHome::open(const fs::path& path, uid_t user) {
   return DatasetHome(path, std::move(directory));
 }
 
+std::vector<fs::path> DatasetHome::list() {
+  std::vector<fs::path> homes;
+  for (const fs::directory_entry& entry : entries_of(kParent)) {
+    if (is_named_as_home(entry.path())) homes.push_back(entry.path());
+  }
+  return homes;
+}
+
+Fd DatasetHome::lock_all() { return lock_directory(fs::path(kParent) / ".", LOCK_EX); }
+
+void DatasetHome::remove() const {
+  if (is_in_place()) remove_home(path_, directory_);
+}
+
 fs::path DatasetHome::own_path() const { return path_through(directory_); }
 
 bool DatasetHome::is_in_place() const {
@@ -126,17 +147,13 @@ bool remove_unless_kept(const fs::path& path) {
 }
 
 void sweep_datasets() {
-  for (const fs::directory_entry& entry : entries_of(kParent)) sweep_datasets(entry.path());
+  for (const fs::path& home : DatasetHome::list()) sweep_datasets(home);
 }
 
 void sweep_datasets(const fs::path& home) {
   if (!is_named_as_home(home)) return;
   const Fd ended = lock_directory(home, LOCK_SH);
-  if (!ended || !is_changed_only_by(geteuid(), ended)) return;
-  for (const fs::directory_entry& entry : entries_of(path_through(ended))) {
-    remove_unless_kept(entry.path());
-  }
-  rmdir(home.c_str());
+  if (ended && is_changed_only_by(geteuid(), ended)) remove_home(home, ended);
 }
 
 }  // namespace plasmid::os

@@ -10,6 +10,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <vector>
 
 #include "os/fd.h"
 
@@ -24,12 +25,20 @@ class DatasetHome {
   // the node's `user` can change.
   static Result<DatasetHome> open(const std::filesystem::path& path, uid_t user);
 
+  // The paths of all that look like homes, whoever made them.
+  static std::vector<std::filesystem::path> list();
+  // A lock that nodes agree on. Empty, with errno, if it is taken.
+  static Fd lock_all();
+
   // The name by which other processes find it.
   const std::filesystem::path& path() const { return path_; }
   // A path for this process alone, which leads to this very directory for as long as it is open.
   std::filesystem::path own_path() const;
   // False once path() leads to something else, or to nothing.
   bool is_in_place() const;
+
+  // Removes the home, and all in it that nobody keeps.
+  void remove() const;
 
   // Nothing removes the dataset's directory while the descriptor is open. Empty, with errno, if it
   // has gone.

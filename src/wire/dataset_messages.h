@@ -239,8 +239,21 @@ struct DrainDatasets {
   std::uint64_t is_all_else_gone;
 };
 
+// "Where do you offer the WriterWatch?" The shell answers it, not the Core.
+struct AskForWatch {
+  static constexpr std::uint32_t kKind = 246;
+  Tag tag;
+};
+
+// Items: the path of a DatasetHome, or none if the node has no watch for now.
+struct WatchOffered {
+  static constexpr std::uint32_t kKind = 247;
+  using Item = char;
+  Tag tag;
+};
+
 using DatasetRequestKinds =
     Kinds<OpenDataset, DatasetProgress, FreeDataset, ListDatasets, WithdrawPut, DrainDatasets>;
-using DatasetReplyKinds = Kinds<LoadDataset, DatasetOpened, DatasetList>;
+using DatasetReplyKinds = Kinds<LoadDataset, DatasetOpened, DatasetList, WatchOffered>;
 
 }  // namespace plasmid::wire

@@ -86,19 +86,67 @@ def test_a_mapping_that_came_and_went_between_two_opens_is_seen(here, master):
             memory[0] += 1
 
 
-@pytest.mark.xfail(reason="10b gives way to 10a, which in tmpfs needs the bytes", strict=True)
-def test_a_master_copy_in_memory_is_read_only_once(here, there):
+def is_read(store: plasmid.Store, master: Path) -> bool:
     def bytes_read() -> int:
         return int(Path("/proc/thread-self/io").read_text().split()[1])
 
+    before = bytes_read()
+    plasmid.datasets.open(store, master).close()
+    return bytes_read() - before >= MIB
+
+
+@pytest.fixture
+def watched(here, there):
+    """A master copy in memory that both nodes watch, and nobody has opened."""
     if not Path("/proc/thread-self/io").exists():
         pytest.skip("the system does not count reads")
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
-        master = write_tree(Path(directory), {"index": b"x" * MIB})
-        plasmid.datasets.open(here, master).close()
-        before = bytes_read()
-        plasmid.datasets.open(there, master).close()
-        assert bytes_read() - before < MIB
+        first = write_tree(Path(directory) / "first", {"index": b"x" * MIB})
+        # A node goes without the watch while another test's node is slow to pass it on.
+        wait_until(lambda: not is_read(here, first), "the first node has the watch")
+        wait_until(lambda: not is_read(there, first), "the second node has it")
+        yield write_tree(Path(directory) / "second", {"index": b"x" * MIB})
+
+
+def test_a_master_copy_in_memory_is_read_only_once(cluster, here, there, watched):
+    assert [is_read(store, watched) for store in (here, there, here)] == [True, False, False]
+    cluster.nodes[0].kill()
+    assert not is_read(there, watched)
+
+
+def test_each_node_sees_every_mapping_that_came_and_went(here, there, watched):
+    for count, store in enumerate([here, there, there, here, there]):
+        assert read_dataset(store, watched)["index"][0] == ord("x") + count
+        with (watched / "index").open("r+b") as file, mmap.mmap(file.fileno(), MIB) as memory:
+            memory[0] += 1
+
+
+def test_a_mapping_is_seen_after_more_changes_than_the_kernel_queues(here, watched):
+    most = int(Path("/proc/sys/fs/inotify/max_queued_events").read_text())
+    if most > 20_000:
+        pytest.skip("the queue is too long to fill")
+    many = write_tree(watched.with_name("many"), {str(i): b"" for i in range(most // 8)})
+    for _ in range(5):  # Each close makes two events.
+        plasmid.datasets.open(here, many).close()
+        for path in many.iterdir():
+            path.open("r+b").close()
+    test_a_mapping_that_came_and_went_between_two_opens_is_seen(here, watched)
+
+
+def test_the_maker_of_a_memfd_counts_as_a_writer(here):
+    with os.fdopen(os.memfd_create("counts"), "r+b") as file:
+        file.truncate(MIB)
+        with mmap.mmap(file.fileno(), MIB) as memory:
+            for count in range(3):
+                with plasmid.datasets.open(here, f"/proc/self/fd/{file.fileno()}") as dataset:
+                    assert Path(dataset.path).read_bytes()[0] == count
+                memory[0] += 1
+
+
+@pytest.mark.xfail(reason="journal/bugs/datasets-tmpfs-master-with-a-writer-is-hashed.md")
+def test_a_master_copy_in_memory_that_has_a_writer_is_read_only_once(here, watched):
+    with (watched / "index").open("r+b"):
+        assert [is_read(here, watched) for _ in range(2)] == [True, False]
 
 
 @contextlib.contextmanager

@@ -144,6 +144,8 @@ const Table kOfDatasets{
     {237, {48, 0}},   // Vouch
     {238, {8, 0}},    // WithdrawPut
     {239, {16, 0}},   // DrainDatasets
+    {246, {8, 0}},    // AskForWatch
+    {247, {8, 1}},    // WatchOffered
 };
 
 TEST(Messages, EachKindHasOneStructOfAPinnedSize) {

@@ -1,0 +1,16 @@
+# A master copy in tmpfs is read at each open while it may have a writer
+
+Status: open.
+
+**How it showed.** Promise 10b says that a master copy is read only if no node has it. A file in tmpfs is hashed at each open while somebody has it
+open for writing, or if the caller does not own it. The answer is right, and nothing more is loaded or sent.
+
+**Cause.** A store through a live mapping of such a file leaves no trace but the bytes, so 10a and 10b cannot both hold. The read lease that shows
+that there is no writer is granted only to the file's owner, and to root.
+
+**Fix.** None: the right answer comes first. [A watch](datasets-tmpfs-master-is-read-again.md) covers the other cases. Looking for writers in `/proc`
+was considered, and cannot see the processes of other users or containers.
+
+**Test.** `test_a_master_copy_in_memory_that_has_a_writer_is_read_only_once`, which is expected to fail.
+
+**Cost.** A pass over local memory at each such open.
