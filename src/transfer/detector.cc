@@ -71,7 +71,8 @@ void Detector::probe_now(const Party& party) {
 // A call has as much time as its promise allows, even if a search has had the party probed early.
 Ticks Detector::expiry(const Record& record, Time since) const {
   if (is_gone(record, since)) return 0;
-  return std::max(record.due, context_.tick_at(since) + kProbeAfter) + kPatience;
+  const Ticks due = std::max(record.due, record.due_from_afar);
+  return std::max(due, context_.tick_at(since) + kProbeAfter) + kPatience;
 }
 
 Ticks Detector::short_expiry(const Watch& watch, Time since) const {
@@ -179,10 +180,17 @@ void Detector::on_pong(PeerId link, std::optional<OwnerId> owner, Time asked) {
   on_proof(party, asked);
   if (!is_probe_link(link)) {
     const bool is_slow = asked < context_.now - context_.length_of(kBriefly);
-    slow_pong_ = node_at(link).late_answer = is_slow ? context_.now : Time::min();
+    node_at(link).late_answer = is_slow ? context_.now : Time::min();
+    if (link != kSelf) slow_pong_ = node_at(link).late_answer;
   }
   Record* record = find(party);
   if (record == nullptr || !record->is_linked()) return;
+  // A proof from afar is old when it comes, and the party outlived its question by the way there.
+  // That time is given back, for the slower recovery from a cut.
+  const Ticks way = (context_.now - asked) / context_.length_of(1);
+  if (is_probe_link(link) && way > 0 && way <= kAskAfter) {
+    record->due_from_afar = context_.tick_at(asked) + kProbeAfter + std::min(way, kMostForDistance);
+  }
   if (is_probe_link(link) && record->pinged[kUsualLink] != kNever) {
     record->node.link.on_overtaken(context_.ticks);
   }
@@ -274,8 +282,9 @@ void Detector::fail_expired_waits(Record& record) {
 void Detector::look_for_stall(const Record& record, std::vector<PeerId>& links) const {
   const PeerId node = record.party.node;
   const LinkHealth& link = record.node.link;
-  const bool is_mute = node != kSelf && !record.node.record.is_linked() &&
-                       overdue(record) == kPatience && link.read_at() + kPatience <= context_.ticks;
+  const bool is_mute =
+      node != kSelf && !record.node.record.is_linked() && overdue(record) == kPatience &&
+      link.read_at() + kPatience <= context_.ticks && record.due_from_afar <= record.due;
   if ((!is_mute && !link.is_stalled(context_.ticks)) || std::ranges::count(links, node) > 0) return;
   links.push_back(node);
   if (is_mute) links.push_back(probe_link_to(node));

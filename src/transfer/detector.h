@@ -34,6 +34,9 @@ class Detector {
   // and the reconnection after it, and leaves time for the error to reach the caller.
   static constexpr Ticks kPatience = 16;
 
+  // What a long path may add to that, which still ends within a timeout of the last question.
+  static constexpr Ticks kMostForDistance = 2;
+
   // While one exists, its party is probed. Silence is counted only for that long, so idle nodes say
   // nothing to each other.
   class Watch {
@@ -132,7 +135,8 @@ class Detector {
 
     Node& node;
     const Party party;
-    Ticks due = 0;  // The party owes a proof from this tick on.
+    Ticks due = 0;            // The party owes a proof from this tick on.
+    Ticks due_from_afar = 0;  // The same, allowing for a long round trip on the probe link.
     // The latest unanswered ping on the usual link, and on the probe link.
     std::array<Time, 2> pinged{kNever, kNever};
     bool has_ended = false;

@@ -261,7 +261,8 @@ std::vector<PeerId> Transfer::tick() {
   for (const PeerId peer : detector_.suspects()) {
     fetcher_.on_slow(peer);
     if (needs_reset(peer)) add(peer);
-    if (detector_.overdue(peer) % Detector::kPatience == 0) add(probe_link_to(peer));
+    const Ticks longest_wait = Detector::kPatience + Detector::kMostForDistance;
+    if (detector_.overdue(peer) % longest_wait == 0) add(probe_link_to(peer));
   }
   std::ranges::for_each(std::exchange(misled_, {}), add);
   for (const PeerId link : links) peers_.links().disconnect(link);

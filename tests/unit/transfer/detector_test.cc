@@ -162,11 +162,20 @@ TEST_F(Detection, ANodeWhoseOwnLinkIsSlowDoesNotFloodItWithPingsToACrowd) {
   pass(kBriefly + 1);
   sent_to(1) = first;
   answer_pings(1);
+  hear_on(kSelf, encoded(wire::NodePong{now_.time_since_epoch().count(), 1000}));  // Uses no link.
   sent_to(kLast).clear();
   hear(kLast, encoded(wire::Query{}, {ref_of(1, 1).id}));
   pass(kAWhile);
   EXPECT_THAT(take<wire::NodePing>(sent_to(kLast)), IsEmpty());
   EXPECT_THAT(probes_to(kLast), IsEmpty());
+}
+
+TEST_F(Detection, APartyOnALongPathHasAWholeTimeoutFromItsLastQuestion) {
+  pass(kAWhile);
+  const Time asked = now_;
+  pass(kBriefly);
+  hear_on(probe_link_to(peer(1)), encoded(wire::NodePong{asked.time_since_epoch().count(), 1}));
+  EXPECT_EQ(kBriefly + ticks_until_failure(call_), kTicksPerTimeout);
 }
 
 TEST_F(Detection, APingIsAnsweredOnTheLinkThatItCameOn) {
