@@ -55,3 +55,13 @@ def test_an_error_is_in_time_though_the_owner_was_away_when_holders_had_to_be_na
     thaw.start()
     with raises_in_time(plasmid.ObjectLost, testbed):
         reader.get(ref)
+
+
+@pytest.mark.xfail(reason="journal/bugs/transfer-huge-gather-fails-late.md", strict=False)
+def test_a_gather_of_very_many_lost_objects_fails_in_time(start_testbed):
+    testbed = start_testbed(3)
+    owner, reader = testbed.connect(0), testbed.connect(1)
+    refs = owner.scatter([b"ACGT"] * 200_000, [testbed.nodes[2].name] * 200_000)
+    testbed.nodes[2].freeze()
+    with raises_in_time(plasmid.ObjectLost, testbed):
+        reader.get_many(refs, timeout=10 * TIMEOUT)
