@@ -49,7 +49,7 @@ class Shares : public CoreFixture {
 TEST_F(Shares, AConnectionThatTcpFavoursDoesNotGetAhead) {
   grant(1, 32);
   grant(2, 32);
-  const auto favour_1 = [&](int step) { return is_owed(1) && step % 20 != 0 ? 1 : 2; };
+  const auto favour_1 = [&](int step) { return is_owed(1) && step % 60 != 0 ? 1 : 2; };
   carry(400, favour_1);
   const auto gains = carry(2000, favour_1);
   EXPECT_NEAR(static_cast<double>(gains[1]), 1000, 50);
