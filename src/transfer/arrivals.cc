@@ -67,9 +67,7 @@ bool Arrivals::on_offer(PeerId peer, const wire::Offer& offer) {
   const auto [entry, is_new] = sender.queues.try_emplace(offer.queue, *this, peer, offer.queue);
   if (is_new) ++queues_;
   OfferQueue& queue = entry->second;
-  // No more than a timeout of a call's age can matter.
-  const auto most = std::chrono::ceil<std::chrono::milliseconds>(context_.settings.timeout);
-  const std::chrono::milliseconds age(std::min<std::uint64_t>(offer.age_ms, most.count()));
+  const std::chrono::milliseconds age(offer.age_ms);
   Arrival& arrival = queue.offers.emplace_back(queue, offer, context_.now - age);
   if (Layout(offer.ref.size).footprint() > store_.capacity()) {
     arrival.outcome = failure_here(ErrorCode::kStoreFull, Cause::kNeverFits);
@@ -341,8 +339,11 @@ Failure Arrivals::make_visible(Arrival& arrival) {
     return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
   }
   // publish() does not report a primary. The owner has recorded a scattered object already, but
-  // must be told of a placed one.
-  if (arrival.offer.keep == wire::Keep::kScattered) store_.make_primary(arrival.copy);
+  // must be told of a placed one. So it must of a repeat, since it may have heard by now that the
+  // first copy is gone.
+  const bool is_recorded =
+      arrival.offer.keep == wire::Keep::kScattered && arrival.offer.is_repeat == 0;
+  if (is_recorded) store_.make_primary(arrival.copy);
   leases_.publish(arrival.copy, ref.owner_node);
   if (arrival.is_primary()) store_.make_primary(arrival.copy);
   return {};

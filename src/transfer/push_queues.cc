@@ -295,11 +295,12 @@ void PushQueues::offer_more(Queue& queue) {
     ++to.offered;
     const PushOrder::Item& item = entry.item();
     queue.offered_bytes += item.ref.size;
-    const auto age =
-        std::chrono::floor<std::chrono::milliseconds>(context_.now - entry.order->since);
-    peers_.send(to.peer,
-                wire::Offer{item.ref, holds(item.ref) ? 1U : 0U, entry.order->keep, queue.id,
-                            entry.number, static_cast<std::uint64_t>(age.count())});
+    // No more than a timeout of a call's age can matter.
+    const Duration age = std::min(context_.now - entry.order->since, context_.settings.timeout);
+    const auto age_ms = static_cast<std::uint32_t>(age / std::chrono::milliseconds(1));
+    peers_.send(to.peer, wire::Offer{item.ref, holds(item.ref) ? 1U : 0U, entry.order->keep,
+                                     queue.id, entry.number, age_ms,
+                                     std::exchange(entry.was_offered, true) ? 1U : 0U});
   }
 }
 

@@ -96,6 +96,7 @@ class PushQueues {
     std::uint64_t number = 0;  // Of its offer.
     // Settled early, or queued anew. An offer keeps its place until it is answered.
     bool is_closed = false;
+    bool was_offered = false;
 
     bool is_void() const { return is_closed || order->cancelled; }
 

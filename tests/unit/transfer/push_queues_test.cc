@@ -88,6 +88,13 @@ TEST_F(Offering, AQuestionAboutAScatteredObjectStaysBehindIt) {
   EXPECT_EQ(both[0].queue, both[1].queue);
 }
 
+TEST_F(Offering, AnOfferSaysWhetherItIsARepeat) {
+  scatter(1, {kKiB});
+  EXPECT_EQ(offers().at(0).is_repeat, 0);
+  reset(2);
+  EXPECT_EQ(offers().at(0).is_repeat, 1);
+}
+
 TEST_F(Offering, AFullDestinationFailsOnlyWhatWillNotFit) {
   scatter(1, {kMiB, 100 * kKiB, kMiB, 100 * kKiB, kKiB});
   const wire::Offer first = offers().at(0);
@@ -144,7 +151,7 @@ TEST_F(Offering, AScatterTellsItsOwnerOfANodeThatHasTimedOut) {
 // Node 2 sends to node 0.
 class Offered : public CoreFixture {
  protected:
-  void offer(const Ref& ref, bool held, Keep keep, QueueId queue = {}, std::uint64_t age_ms = 0) {
+  void offer(const Ref& ref, bool held, Keep keep, QueueId queue = {}, std::uint32_t age_ms = 0) {
     ASSERT_TRUE(hear(2, encoded(wire::Offer{ref, held ? 1U : 0U, keep, queue, 0, age_ms})));
   }
   void pass_with_live_sender(Ticks ticks) {
@@ -201,6 +208,16 @@ TEST_F(Offered, AFetchFromAThirdNodeGoesOnWhileTheSendersLinkKeepsBreaking) {
   land(3, {kKiB, 0});
   offer(ref, false, Keep::kReplica, QueueId{1});
   EXPECT_THAT(take<wire::Stored>(sent_to(2)), SizeIs(1));
+}
+
+TEST_F(Offered, AScatteredObjectIsReportedOnlyIfItWasOfferedBefore) {
+  for (const std::uint32_t is_repeat : {0U, 1U}) {
+    hear(2, encoded(wire::Offer{ref_of(1 + is_repeat, kKiB), 1, Keep::kScattered, QueueId{1}, 0, 0,
+                                is_repeat}));
+    land(2, {kKiB, 0});
+    pass(1);
+    EXPECT_THAT(take<wire::Report>(sent_to(1)), SizeIs(is_repeat));
+  }
 }
 
 TEST_F(Offered, AForecastEndsWithItsSendersSilence) {
