@@ -387,10 +387,20 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, Failure f
     if (record.copies > 1) holders_.guard(placement.to);
   } else if (placement.keep == wire::Keep::kPromoted && failure.cause == Cause::kNoCopy) {
     location.set(Role::kAbsent);
-  } else if (!note_refusal(task, location, failure)) {
+  } else if (!note_refusal(task, location, failure) ||
+             is_last_and_unreadable(record, location, failure)) {
     return give_up(number, failure);
   }
   requeue(number, task);
+}
+
+// The holder has just tried its disk, so no other node could fetch that copy either.
+bool Repairs::is_last_and_unreadable(const Record& record, const Location& location,
+                                     const Failure& failure) const {
+  const auto is_another = [&](const Location& at) { return &at != &location && at.has_copy(); };
+  return failure.cause == Cause::kDiskFailed && location.has_copy() && location.is_unreadable() &&
+         failure.node == holders_.address(location.holder()) &&
+         std::ranges::none_of(record.locations, is_another);
 }
 
 // False if it is not worth asking another node now.

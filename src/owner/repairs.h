@@ -104,6 +104,8 @@ class Repairs {
   void resume(const Placements::Parked& parked);
   void demote_spares(std::uint64_t number, Record& record);
   void settle(std::uint64_t number, const Placement& placement, Failure failure);
+  bool is_last_and_unreadable(const Record& record, const Location& location,
+                              const Failure& failure) const;
   bool note_refusal(Task& task, Location& location, const Failure& failure);
   void relieve_stand_ins(Record& record, const Location& back) const;
   void give_up(std::uint64_t number, const Failure& failure);

@@ -277,7 +277,7 @@ void Arrivals::start_again_from(OfferQueue& queue, std::size_t first) {
 bool Arrivals::check_cached(Arrival& arrival, std::uint64_t& allowance) {
   if (!arrival.is_primary() || !arrival.copy || !arrival.copy->is_visible()) return true;
   if (!arrival.recheck) {
-    arrival.recheck = std::make_unique<Recheck>(store_, leases_, spill_buffers_,
+    arrival.recheck = std::make_unique<Recheck>(store_, leases_, spill_buffers_, restorer_,
                                                 [&queue = arrival.queue] { queue.note_change(); });
   }
   return arrival.recheck->advance(*arrival.copy, allowance);

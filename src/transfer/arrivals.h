@@ -16,7 +16,8 @@ namespace plasmid {
 class Arrivals {
  public:
   Arrivals(const Context& context, Peers& peers, Detector& detector, Store& store,
-           Admission& admission, Fetcher& fetcher, Leases& leases, SpillBuffers& spill_buffers)
+           Admission& admission, Fetcher& fetcher, Leases& leases, SpillBuffers& spill_buffers,
+           Restorer& restorer)
       : context_(context),
         peers_(peers),
         detector_(detector),
@@ -24,7 +25,8 @@ class Arrivals {
         admission_(admission),
         fetcher_(fetcher),
         leases_(leases),
-        spill_buffers_(spill_buffers) {}
+        spill_buffers_(spill_buffers),
+        restorer_(restorer) {}
 
   // False for a breach of the protocol.
   bool on_offer(PeerId peer, const wire::Offer& offer);
@@ -131,6 +133,7 @@ class Arrivals {
   Fetcher& fetcher_;
   Leases& leases_;
   SpillBuffers& spill_buffers_;
+  Restorer& restorer_;
   StableMap<PeerId, FromPeer> senders_;
   std::size_t queues_ = 0;  // Of all senders.
   List<OfferQueue> changed_;

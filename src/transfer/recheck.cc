@@ -10,7 +10,21 @@ constexpr std::uint32_t kBlocksAhead = 16;
 }  // namespace
 
 bool Recheck::advance(Copy& copy, std::uint64_t& allowance) {
-  return copy.is_in_memory() ? advance_in_memory(copy, allowance) : advance_on_disk(copy);
+  if (copy.is_in_memory()) return advance_in_memory(copy, allowance);
+  const bool is_read_back = copy.is_unreadable() && copy.storage().has_room();
+  return is_read_back ? await_restorer(copy) : advance_on_disk(copy);
+}
+
+// An unreadable copy is read back into the store if there is room, and that is check enough.
+bool Recheck::await_restorer(Copy& copy) {
+  if (restored_ == Restored::kDamaged) leases_.drop_as_corrupt(copy);
+  if (!restored_ && !is_linked()) restorer_.restore(Pin(store_, copy), *this);
+  return restored_.has_value();
+}
+
+void Recheck::on_restored(Restored result) {
+  restored_ = result;
+  wake_();
 }
 
 bool Recheck::advance_in_memory(Copy& copy, std::uint64_t& allowance) {

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <optional>
 
 #include "store/store.h"
 #include "transfer/leases.h"
@@ -13,11 +14,16 @@
 
 namespace plasmid {
 
-class Recheck {
+class Recheck final : private RestoreWaiter {
  public:
   // `wake` is called when the disk has answered, and advance() is worth calling again.
-  Recheck(Store& store, Leases& leases, SpillBuffers& spill_buffers, std::function<void()> wake)
-      : store_(store), leases_(leases), reader_(spill_buffers, std::move(wake)) {}
+  Recheck(Store& store, Leases& leases, SpillBuffers& spill_buffers, Restorer& restorer,
+          const std::function<void()>& wake)
+      : store_(store),
+        leases_(leases),
+        restorer_(restorer),
+        wake_(wake),
+        reader_(spill_buffers, wake) {}
 
   // Hashes up to `allowance` bytes in memory, and subtracts them. True once the check is over. By
   // then a damaged copy has been dropped, and one is marked as unreadable only if the disk
@@ -28,9 +34,14 @@ class Recheck {
  private:
   bool advance_in_memory(Copy& copy, std::uint64_t& allowance);
   bool advance_on_disk(Copy& copy);
+  bool await_restorer(Copy& copy);
+  void on_restored(Restored result) override;
 
   Store& store_;
   Leases& leases_;
+  Restorer& restorer_;
+  std::function<void()> wake_;
+  std::optional<Restored> restored_;
   SpillBuffers::Reader reader_;
   std::deque<wire::Grant> wanted_;  // The blocks from `on_disk_` on, for the reader.
   std::uint32_t in_memory_ = 0;

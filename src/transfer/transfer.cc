@@ -29,7 +29,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       pushes_(context, peers_, detector_, store_),
       expected_(peers_, detector_),
       arrivals_(context, peers_, detector_, store_, memory.admission, fetcher_, leases_,
-                spill_buffers_) {}
+                spill_buffers_, restorer_) {}
 
 bool Transfer::on_message(PeerId link, const wire::Message& message) {
   if (const auto gone = message.as<wire::OwnerGone>()) return on_owner_gone(link, *gone);

@@ -226,6 +226,16 @@ TEST_F(Repair, ACopyThatItsHolderCannotGiveIsNotOfferedToEachNodeInTurn) {
   EXPECT_EQ(take<wire::Replicated>(outbox_).at(0).items.at(0).code, ErrorCode::kObjectLost);
 }
 
+TEST_F(Repair, ALastCopyThatIsUnreadableIsTriedAgainByItsHolderAlone) {
+  Ref single{.home = node(7)};
+  directory_.issue(single);
+  hear(encoded(wire::Report{from(7), 1}, {{single.id.number, Change::kUnreadable}}));
+  answer(placement_on(7), {ErrorCode::kObjectLost, Cause::kDiskFailed, node(7)});
+  EXPECT_THAT(take<wire::Place>(outbox_), IsEmpty());
+  for (Ticks i = 0; i <= kBeatsToGiveUp; ++i) beat();
+  placement_on(7);
+}
+
 TEST_F(Repair, ALeavingHolderThatAReaderCannotReachIsProbed) {
   Ref single{.home = node(7)};
   directory_.issue(single);
