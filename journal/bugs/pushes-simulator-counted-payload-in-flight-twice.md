@@ -8,7 +8,7 @@ Status: fixed.
 
 **Fix.** The gains are now of bytes sent, over the same stretch and with the same limit. The check of landed bytes from the very start is unchanged. The sender also [bounds a destination's lead](pushes-one-destination-took-the-link.md) now.
 
-**Test.** The planted bug `turns-counted-in-pieces` must still be caught.
+**Test.** The planted bug `turns-counted-in-pieces` is still caught. It now counts pieces in `Leads` too, which would otherwise correct it.
 
 **Cost.** None.
 
