@@ -9,13 +9,14 @@ namespace plasmid {
 Connection Connection::dial(const wire::Keyring& keyring, const Address& self, const Address& peer,
                             wire::Purpose purpose, Time began) {
   return {wire::Handshake::dial(keyring, self, peer, os::unpredictable<wire::Nonce>(), purpose),
-          began};
+          began, nullptr};
 }
 
-Connection Connection::accept(const wire::Keyring& keyring, const Address& self,
-                              Time listening_since) {
-  const Duration listened = os::now() - listening_since;
-  return {wire::Handshake::accept(keyring, self, os::unpredictable<wire::Nonce>(), listened), {}};
+Connection Connection::accept(const wire::Keyring& keyring, const Address& self, PortGuard* guard) {
+  const Duration listened = guard != nullptr ? guard->listened() : Duration::max();
+  return {wire::Handshake::accept(keyring, self, os::unpredictable<wire::Nonce>(), listened),
+          {},
+          guard};
 }
 
 // While a node is down, any user of its machine can listen on its port, take a dial, and pass the
@@ -26,9 +27,16 @@ bool Connection::is_older_than_listener() const {
   return age + (age / 256) > handshake_.listened();
 }
 
+// Before the Answer, since an intruder needs his socket to pass that on, but not for long after.
+bool Connection::is_intercepted(int socket) const {
+  return guard_ != nullptr && handshake_.awaits_proof() && !has_spoken_ &&
+         guard_->is_intercepted(socket, handshake_.source());
+}
+
 Cause Connection::shake_hands(int socket, bool readable) {
   if (!handshake_.succeeded()) {
     Cause failure = readable ? read_step(socket) : Cause::kNone;
+    if (is_intercepted(socket)) return Cause::kUnreachable;
     if (failure == Cause::kNone) failure = write_step(socket);
     if (failure == Cause::kNone) failure = handshake_.failure();
     if (failure != Cause::kNone || !handshake_.succeeded()) return failure;
@@ -52,6 +60,8 @@ Cause Connection::read_step(int socket) {
 Cause Connection::write_step(int socket) {
   Buffer& outbox = handshake_.outbox();
   if (outbox.empty() || handshake_.succeeded()) return Cause::kNone;
+  // Only now, since a hedge may have taken the first socket's place.
+  if (handshake_.is_dialer() && !has_spoken_) handshake_.set_source(os::local_end(socket));
   const ssize_t count = ::send(socket, outbox.data(), outbox.size(), MSG_NOSIGNAL);
   if (count < 0) return os::would_block() ? Cause::kNone : last_failure();
   outbox.erase(outbox.begin(), outbox.begin() + count);

@@ -8,6 +8,7 @@
 
 #include <memory>
 
+#include "node/port_guard.h"
 #include "node/tls.h"
 #include "os/process.h"
 #include "os/tcp.h"
@@ -20,8 +21,9 @@ class Connection {
   // `keyring` must last until the handshake has ended. `began` is from before the connect().
   static Connection dial(const wire::Keyring& keyring, const Address& self, const Address& peer,
                          wire::Purpose purpose = wire::Purpose::kUsual, Time began = os::now());
+  // `guard` too must last that long.
   static Connection accept(const wire::Keyring& keyring, const Address& self,
-                           Time listening_since = {});
+                           PortGuard* guard = nullptr);
 
   // Goes as far as the socket allows. Returns why the handshake has failed, or kNone. After kReset,
   // nothing is known to be wrong with the peer, and it is to be dialed again.
@@ -50,16 +52,19 @@ class Connection {
   bool hides_input() { return tls_ && tls_->hides_input(); }
 
  private:
-  Connection(wire::Handshake begun, Time began) : handshake_(std::move(begun)), began_(began) {}
+  Connection(wire::Handshake begun, Time began, PortGuard* guard)
+      : handshake_(std::move(begun)), began_(began), guard_(guard) {}
 
   bool is_older_than_listener() const;
+  bool is_intercepted(int socket) const;
   Cause read_step(int socket);
   Cause write_step(int socket);
   Cause last_failure() const;
   Cause shake_hands_in_tls(int socket);
 
   wire::Handshake handshake_;
-  Time began_;  // Of a dial.
+  Time began_;        // Of a dial.
+  PortGuard* guard_;  // Of an acceptor.
   std::unique_ptr<Tls> tls_;
   bool has_spoken_ = false;
   bool is_open_ = false;

@@ -29,8 +29,12 @@ void log_refusal(const wire::Handshake& handshake, int socket) {
 }  // namespace
 
 Greeter::Greeter(const Settings& settings, const wire::Keyring& keyring, os::Poller& poller,
-                 Host& host)
-    : settings_(settings), keyring_(keyring), poller_(poller), host_(host) {
+                 Host& host, const Address& listening)
+    : settings_(settings),
+      keyring_(keyring),
+      poller_(poller),
+      host_(host),
+      guard_(listening, settings.self) {
   if (!keyring.accepts(wire::key_from_secret(""))) return;
   sockets_ = os::SocketTable::open();
   if (sockets_) return;
@@ -55,7 +59,7 @@ void Greeter::dial(const Endpoint& peer, os::Fd connecting, Time began) {
 void Greeter::accept(os::Fd socket) {
   if (strangers_.size() == kMostStrangers) strangers_.pop_front();
   Greeting& greeting = strangers_.emplace_back(
-      *this, std::move(socket), Connection::accept(keyring_, settings_.self, listening_since_));
+      *this, std::move(socket), Connection::accept(keyring_, settings_.self, &guard_));
   greeting.place = std::prev(strangers_.end());
   advance(greeting, true);  // On a busy node the Hello is here already.
 }

@@ -34,8 +34,9 @@ class Greeter {
     ~Host() = default;
   };
 
-  // `keyring` may change between events.
-  Greeter(const Settings& settings, const wire::Keyring& keyring, os::Poller& poller, Host& host);
+  // `keyring` may change between events. `listening` is what the node's listener is bound to.
+  Greeter(const Settings& settings, const wire::Keyring& keyring, os::Poller& poller, Host& host,
+          const Address& listening = {});
 
   // `began` is from before the connect(). REQUIRES: this peer is not being dialed.
   void dial(const Endpoint& peer, os::Fd connecting, Time began = os::now());
@@ -47,6 +48,7 @@ class Greeter {
   bool shed_stranger(Time now);
   // Ends a dial that has stalled for a while, with kReset.
   bool shed_dial();
+  std::size_t dials() const { return dials_.size(); }
   std::size_t strangers() const { return strangers_.size(); }
   std::size_t sockets() const { return dials_.size() + strangers_.size(); }
 
@@ -91,7 +93,7 @@ class Greeter {
   std::optional<os::SocketTable> sockets_;  // Only without a secret.
   os::Poller& poller_;
   Host& host_;
-  const Time listening_since_ = os::now();
+  PortGuard guard_;
   StableMap<Endpoint, Greeting> dials_;
   std::list<Greeting> strangers_;  // Oldest first.
 };

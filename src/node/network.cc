@@ -24,7 +24,7 @@ Network::Network(const Settings& settings, wire::Keyring keyring, os::Poller& po
       core_(core),
       on_visitor_(std::move(on_visitor)),
       keyring_(std::move(keyring)),
-      greeter_(settings, keyring_, poller, *this),
+      greeter_(settings, keyring_, poller, *this, os::local_end(listening.get())),
       listener_(
           poller, std::move(listening), [this](os::Fd fd) { greeter_.accept(std::move(fd)); },
           [this] { return find_descriptor(); }),
@@ -152,7 +152,7 @@ void Network::dial_some(Time now) {
   while (!to_dial_.empty() && dials_in_round_ < kMostDialsAtOnce) {
     const PeerId peer = to_dial_.front();
     const bool is_needed = needs_dial(peer);
-    if (is_needed && !find_descriptor()) {
+    if (is_needed && !find_descriptor_to_dial()) {
       retry_dials_at_ = now + Listener::kRest;
       return;
     }
@@ -200,12 +200,22 @@ bool Network::is_idle(const Link& link) {
   return link.is_attached() && !link.is_linked() && !core_.transfer().is_in_use(link.peer());
 }
 
-bool Network::has_descriptor() const {
-  return os::has_descriptor_to_spare(connected_.size() + greeter_.sockets());
+bool Network::has_descriptor(std::size_t more) const {
+  return os::has_descriptor_to_spare(connected_.size() + greeter_.sockets(), more);
+}
+
+// If dials could take every descriptor, nodes that dial each other would all wait to be accepted.
+std::size_t Network::kept_for_callers() const { return (greeter_.dials() + 1) / 2; }
+
+bool Network::find_descriptor_to_dial() {
+  while (!has_descriptor(kept_for_callers())) {
+    if (!make_room(os::now())) return false;
+  }
+  return true;
 }
 
 bool Network::find_descriptor() {
-  while (!has_descriptor()) {
+  while (!has_descriptor(0)) {
     if (!make_room(os::now())) return false;
   }
   return true;
@@ -260,7 +270,7 @@ void Network::begin_round(Time now) {
   dials_in_round_ = 0;
   listener_.on_time(now);
   if (ticker_.take_tick(now)) {
-    greeter_.tick([this] { return has_descriptor(); });
+    greeter_.tick([this] { return has_descriptor(kept_for_callers()); });
     report_starved_dials(now);
   }
   if (rests_.take_tick(now)) end_rests();

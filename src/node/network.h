@@ -62,7 +62,9 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   void reset(PeerId peer, Cause cause);
   void end_rests();
   bool is_idle(const Link& link);
-  bool has_descriptor() const;
+  bool has_descriptor(std::size_t more) const;
+  bool find_descriptor_to_dial();
+  std::size_t kept_for_callers() const;
   bool make_room(Time now);
   void close_idle_probe_links(Time now);
 

@@ -156,13 +156,13 @@ void raise_descriptor_limit() {
 }
 
 // A new descriptor gets the lowest free number, so the reserve is the numbers just below the limit.
-bool has_descriptor_to_spare(std::size_t held) {
+bool has_descriptor_to_spare(std::size_t held, std::size_t more) {
   constexpr std::size_t kLargestReserve = 128;
   const Fd lowest(open("/", O_PATH | O_CLOEXEC));
   if (!lowest) return !is_out_of_descriptors();
   rlimit limit{};
   return getrlimit(RLIMIT_NOFILE, &limit) != 0 ||
-         lowest.get() + std::min(held / 2, kLargestReserve) < limit.rlim_cur;
+         lowest.get() + more + std::min((held + more) / 2, kLargestReserve) < limit.rlim_cur;
 }
 
 std::uint64_t file_size_limit() {

@@ -60,7 +60,8 @@ void raise_descriptor_limit();
 // Whether connections of one kind, which have `held` descriptors, may take another. Each kind
 // leaves half as many free as it holds, up to 128, so that no crowd keeps the node from opening a
 // file.
-bool has_descriptor_to_spare(std::size_t held);
+// The same must hold after `more` others.
+bool has_descriptor_to_spare(std::size_t held, std::size_t more = 0);
 // What `ulimit -f` has set, in bytes.
 std::uint64_t file_size_limit();
 

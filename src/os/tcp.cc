@@ -113,21 +113,38 @@ bool ask(const Fd& kernel, const inet_diag_req_v2& request, std::uint16_t flags,
          recv(kernel.get(), &answer, sizeof answer, MSG_DONTWAIT) == sizeof answer;
 }
 
-// Calls getsockname() or getpeername(). Gives the family, or zero.
+// Calls getsockname() or getpeername().
 template <class Call>
-std::uint8_t read_end(Call call, int socket, void* ip, __be16& port) {
-  sockaddr_in6 v6{};
-  socklen_t length = sizeof v6;
-  if (call(socket, reinterpret_cast<sockaddr*>(&v6), &length) != 0) return 0;
-  port = v6.sin6_port;
-  if (v6.sin6_family == AF_INET6) {
-    std::memcpy(ip, &v6.sin6_addr, sizeof v6.sin6_addr);
-  } else {
-    sockaddr_in v4{};
-    std::memcpy(&v4, &v6, sizeof v4);
-    std::memcpy(ip, &v4.sin_addr, sizeof v4.sin_addr);
-  }
-  return static_cast<std::uint8_t>(v6.sin6_family);
+Address end_of(Call call, int socket) {
+  SocketAddress end{Address{}};
+  socklen_t length = sizeof end;
+  call(socket, &end.any, &length);
+  return address_of(end.any,
+                    ntohs(end.any.sa_family == AF_INET ? end.v4.sin_port : end.v6.sin6_port));
+}
+
+// A socket that no process has open is reported as root's, and the kernel may answer with a
+// listener instead. Neither says who has the connection.
+std::optional<inet_diag_msg> find_socket(const Fd& kernel, const Address& local,
+                                         const Address& remote, unsigned interface) {
+  inet_diag_req_v2 request{.sdiag_family = AF_INET6,
+                           .sdiag_protocol = IPPROTO_TCP,
+                           .id = {.idiag_sport = htons(local.port),
+                                  .idiag_dport = htons(remote.port),
+                                  .idiag_if = interface,
+                                  .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}};
+  if (local.is_ipv4()) request.sdiag_family = AF_INET;
+  const std::size_t skipped = local.is_ipv4() ? 12 : 0;
+  std::memcpy(request.id.idiag_src, &local.ip[skipped], local.ip.size() - skipped);
+  std::memcpy(request.id.idiag_dst, &remote.ip[skipped], remote.ip.size() - skipped);
+  struct {
+    nlmsghdr header;
+    inet_diag_msg found;
+  } answer{};
+  const bool is_open = ask(kernel, request, 0, answer) &&
+                       answer.header.nlmsg_type == SOCK_DIAG_BY_FAMILY &&
+                       answer.found.idiag_state != TCP_LISTEN && answer.found.idiag_inode != 0;
+  return is_open ? std::optional(answer.found) : std::nullopt;
 }
 
 }  // namespace
@@ -193,24 +210,17 @@ Fd dial_tcp(const Address& address, Duration unacknowledged_limit) {
   return started ? std::move(fd) : Fd();
 }
 
-Address remote_host(int socket) {
-  SocketAddress remote{Address{}};
-  socklen_t length = sizeof remote;
-  getpeername(socket, &remote.any, &length);
-  return address_of(remote.any, 0);
-}
+Address local_end(int socket) { return end_of(getsockname, socket); }
+Address remote_end(int socket) { return end_of(getpeername, socket); }
+
+Address remote_host(int socket) { return {.ip = remote_end(socket).ip}; }
 
 std::string remote_host_name(int socket) {
   const std::string name = remote_host(socket).to_string();
   return name.substr(0, name.rfind(':'));
 }
 
-std::uint16_t bound_port(int socket) {
-  SocketAddress local{Address{}};
-  socklen_t length = sizeof local;
-  getsockname(socket, &local.any, &length);
-  return ntohs(local.any.sa_family == AF_INET ? local.v4.sin_port : local.v6.sin6_port);
-}
+std::uint16_t bound_port(int socket) { return local_end(socket).port; }
 
 bool has_hung_up(int socket) { return is_ready_for(socket, POLLRDHUP); }
 bool is_readable(int socket) { return is_ready_for(socket, POLLIN); }
@@ -294,21 +304,28 @@ std::optional<SocketTable> SocketTable::open() {
 }
 
 std::optional<uid_t> SocketTable::user_at_other_end(int socket) const {
-  inet_diag_req_v2 request{.sdiag_protocol = IPPROTO_TCP,
-                           .id = {.idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}};
-  read_end(getsockname, socket, request.id.idiag_dst, request.id.idiag_dport);
-  request.sdiag_family =
-      read_end(getpeername, socket, request.id.idiag_src, request.id.idiag_sport);
-  struct {
-    nlmsghdr header;
-    inet_diag_msg found;
-  } answer{};
-  // A socket that no process has open is reported as root's, and the kernel may answer with a
-  // listener instead. Neither says who is at the other end.
-  const bool is_open = ask(kernel_, request, 0, answer) &&
-                       answer.header.nlmsg_type == SOCK_DIAG_BY_FAMILY &&
-                       answer.found.idiag_state == TCP_ESTABLISHED && answer.found.idiag_inode != 0;
-  return is_open ? std::optional(answer.found.idiag_uid) : std::nullopt;
+  const auto found = find_socket(kernel_, remote_end(socket), local_end(socket), 0);
+  if (!found || found->idiag_state != TCP_ESTABLISHED) return std::nullopt;
+  return found->idiag_uid;
+}
+
+// Anyone may bind a socket to an interface, and it is then found only under that interface.
+std::optional<uid_t> SocketTable::user_of(const Address& local, const Address& remote) {
+  list_interfaces();
+  for (const unsigned interface : interfaces_) {
+    if (const auto found = find_socket(kernel_, local, remote, interface)) return found->idiag_uid;
+  }
+  return std::nullopt;
+}
+
+// This takes a descriptor, so it may fail.
+void SocketTable::list_interfaces() {
+  const std::unique_ptr<struct if_nameindex, decltype(&if_freenameindex)> list(if_nameindex(),
+                                                                               if_freenameindex);
+  if (!list) return;
+  interfaces_ = {0};
+  for (const auto* each = list.get(); each->if_index != 0; ++each)
+    interfaces_.push_back(each->if_index);
 }
 
 }  // namespace plasmid::os

@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -45,6 +46,8 @@ void persist_through_cuts(int socket, Duration unacknowledged_limit);
 inline Duration idle_limit(Duration unacknowledged_limit) { return 12 * unacknowledged_limit; }
 
 std::uint16_t bound_port(int socket);
+Address local_end(int socket);
+Address remote_end(int socket);
 // Where a connection comes from, with no port.
 Address remote_host(int socket);
 std::string remote_host_name(int socket);
@@ -87,11 +90,16 @@ class SocketTable {
 
   // Nothing if that end is on another machine, or has been closed.
   std::optional<uid_t> user_at_other_end(int socket) const;
+  // Of the connected socket with these two ends, if some process has one open.
+  std::optional<uid_t> user_of(const Address& local, const Address& remote);
 
  private:
-  explicit SocketTable(Fd kernel) : kernel_(std::move(kernel)) {}
+  explicit SocketTable(Fd kernel) : kernel_(std::move(kernel)) { list_interfaces(); }
+
+  void list_interfaces();
 
   Fd kernel_;
+  std::vector<unsigned> interfaces_{0};  // As last seen. Zero stands for none.
 };
 
 }  // namespace plasmid::os

@@ -34,10 +34,25 @@ Handshake Handshake::dial(const Keyring& keyring, const Address& self, const Add
   Handshake handshake(self, Step::kAnswer);
   handshake.key_ = keyring.keys.front();
   const std::uint8_t encrypts = keyring.encrypts ? 1 : 0;
-  handshake.hello_ = {kMagic, kProtocolVersion, encrypts, purpose, self, peer, nonce, {}};
-  handshake.hello_.signature = handshake.sign(Step::kHello);
-  extend(handshake.outbox_, bytes_of(handshake.hello_));
+  handshake.hello_ = {kMagic, kProtocolVersion, encrypts, purpose, self, peer, {}, {}, 0, {}};
+  std::copy_n(nonce.begin(), handshake.hello_.nonce.size(), handshake.hello_.nonce.begin());
+  handshake.set_source({});
   return handshake;
+}
+
+void Handshake::set_source(const Address& source) {
+  std::ranges::copy(std::span(source.ip).last<4>(), hello_.source_ip_end.begin());
+  hello_.source_port = source.port;
+  hello_.signature = sign(Step::kHello);
+  outbox_.clear();
+  extend(outbox_, bytes_of(hello_));
+}
+
+Address Handshake::source() const {
+  Address source = hello_.to.is_ipv4() || hello_.from == kVisitor ? hello_.to : hello_.from;
+  std::ranges::copy(hello_.source_ip_end, std::span(source.ip).last<4>().begin());
+  source.port = hello_.source_port;
+  return source;
 }
 
 Handshake Handshake::accept(const Keyring& keyring, const Address& self, Nonce nonce,

@@ -1,6 +1,7 @@
 // Two nodes prove the shared secret to each other before anything else is parsed.
 //
-//   dialer:   Hello   who I am, whom I want, whether TLS is to follow, my nonce, all signed
+//   dialer:   Hello   who I am, whom I want, whether TLS is to follow, my nonce, my socket, all
+//                     signed
 //   acceptor: Answer  my nonce, and how long I have listened, signed together with the Hello
 //   dialer:   Proof   a signature over both, which a replay cannot make
 //
@@ -50,6 +51,9 @@ class Handshake {
   static Handshake accept(const Keyring& keyring, const Address& self, Nonce nonce,
                           Duration listened = Duration::max());
 
+  // Puts the dialer's end of the connection into the Hello. REQUIRES: none of that has been sent.
+  void set_source(const Address& source);
+
   // Where the peer's next bytes go. Empty once the handshake has ended.
   MutableBytes room();
   void mark_filled(std::size_t count);
@@ -63,6 +67,11 @@ class Handshake {
   Cause failure() const { return failure_; }
 
   bool is_dialer() const { return keyring_ == nullptr; }
+
+  bool awaits_proof() const { return step_ == Step::kProof; }
+  // What the dialer gave to set_source(). Of an IPv6 address only the last four bytes travel, and
+  // the rest is taken from the dialer's name.
+  Address source() const;
 
   // The acceptor may believe these only once the handshake has succeeded.
   const Address& dialer() const { return hello_.from; }
@@ -89,7 +98,9 @@ class Handshake {
     Purpose purpose;
     Address from;
     Address to;
-    Nonce nonce;
+    std::array<std::uint8_t, 10> nonce;
+    std::array<std::uint8_t, 4> source_ip_end;
+    std::uint16_t source_port;
     Signature signature;
   };
   struct Answer {

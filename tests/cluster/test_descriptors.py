@@ -136,7 +136,7 @@ def test_silent_peers_keep_no_descriptor_from_one_that_answers(start_cluster, ba
     cluster = start_cluster(4, store="4MiB", timeout=20)
     here, *others = map(cluster.connect, range(4))
     *stuck, wanted = (other.put(b"wanted") for other in others)
-    leave_descriptors(cluster.nodes[0], here, 2)
+    leave_descriptors(cluster.nodes[0], here, 4)  # Dials may have two of them.
     with frozen(cluster.nodes[1]), frozen(cluster.nodes[2]):
         before = len(descriptors(cluster.nodes[0].pid))
         waiting = background(here.get_many, stuck)
@@ -144,6 +144,17 @@ def test_silent_peers_keep_no_descriptor_from_one_that_answers(start_cluster, ba
         # Left alone, those two dials would last for 8 s.
         assert here.get(wanted, timeout=7) == b"wanted"
     assert waiting.result(PATIENCE_SECONDS) == [b"wanted"] * 2
+
+
+def test_nodes_that_are_all_short_of_descriptors_still_accept_each_other(start_cluster, background):
+    cluster = start_cluster(12, store="4MiB", timeout=20)
+    stores = [cluster.connect(index) for index in range(12)]
+    refs = [store.put(b"wanted") for store in stores]
+    for node, store in zip(cluster.nodes, stores, strict=True):
+        leave_descriptors(node, store, 4)
+    # Nodes that are stuck give up their dials only after 2 s, again and again.
+    for gather in [background(store.get_many, refs, timeout=15) for store in stores]:
+        assert gather.result(PATIENCE_SECONDS) == [b"wanted"] * 12
 
 
 def test_a_node_with_too_few_descriptors_to_work_does_not_start(scratch):
