@@ -1,9 +1,8 @@
 #include "node/memory_gauge.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 
+#include "os/address_space.h"
 #include "os/process.h"
 
 namespace plasmid {
@@ -31,17 +30,14 @@ HeapGauge::Reading MemoryGauge::read() {
   auto free = os::read_kibibytes("/proc/meminfo", "MemAvailable:");
   if (!heap || !free) return last_;
   if (const auto group = os::tightest_memory_limit()) free = std::min(*free, group->free());
-  for (const auto& [resource, name] : {std::pair(RLIMIT_AS, "VmSize:"), {RLIMIT_DATA, "VmData:"}}) {
-    rlimit limit{};
-    if (getrlimit(resource, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) continue;
-    const std::uint64_t used = os::read_kibibytes("/proc/self/status", name).value_or(0);
-    // These count what a table has reserved and not yet touched, and no buffer of the kernel.
-    free = std::min(*free, for_buffers_ + (less(limit.rlim_cur, used) / 2));
-  }
   // The kernel's index of the store's pages is about as large as their page tables.
   const std::uint64_t kept =
       for_buffers_ + less(for_page_tables_, 2 * tables.value_or(0)) + kMargin + (*heap / 64);
-  return last_ = {*heap, std::max(less(*free, kept), less(kLeastHeap, *heap))};
+  std::uint64_t spare = std::max(less(*free, kept), less(kLeastHeap, *heap));
+  os::keep_address_space_in_reserve();
+  // These limits also count what a table has reserved and not yet touched, and allow no least heap.
+  if (const auto left = os::address_space_left()) spare = std::min(spare, less(*left / 2, kMargin));
+  return last_ = {*heap, spare};
 }
 
 void MemoryGauge::trim() { os::trim_heap(); }

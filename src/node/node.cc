@@ -15,6 +15,7 @@
 #include "node/startup.h"
 #include "node/status/service.h"
 #include "node/worker_server.h"
+#include "os/address_space.h"
 #include "os/process.h"
 
 namespace plasmid {
@@ -170,6 +171,7 @@ Result<> serve(const NodeOptions& options) {
 
 Result<> run_node(const NodeOptions& options) {
   os::use_one_heap();
+  os::use_small_stacks();
   Result<> served;
   try {
     served = serve(options);

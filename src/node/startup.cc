@@ -7,6 +7,7 @@
 #include "node/cluster_files.h"
 #include "node/log.h"
 #include "node/network.h"
+#include "os/address_space.h"
 #include "os/dataset_home.h"
 #include "os/disk_file.h"
 #include "os/process.h"
@@ -191,6 +192,20 @@ Result<> take_store(const NodeOptions& options, Resources& resources) {
   return {};
 }
 
+// For the reserve, the threads' stacks and a first job's heap.
+Result<> check_address_space(const NodeOptions& /*options*/, Resources& /*resources*/) {
+  constexpr std::uint64_t kNeeded = 2 * kProcessBytes;
+  if (const auto left = os::address_space_left(); left && *left < kNeeded) {
+    return fail(
+        ErrorCode::kSystem,
+        fmt::format("ulimit -v or -d leaves {} beside the store, and a node needs {}; raise "
+                    "it, or choose a smaller --store",
+                    format_size(*left), format_size(kNeeded)));
+  }
+  os::keep_address_space_in_reserve();
+  return {};
+}
+
 // The loop, its signals and a first worker must get theirs.
 Result<> check_descriptors(const NodeOptions& /*options*/, Resources& resources) {
   std::array<os::Fd, 16> needed;
@@ -217,7 +232,7 @@ Result<Resources> acquire_resources(const NodeOptions& options) {
   Resources resources;
   for (const auto step : {take_limits, take_secrets, take_peers, take_port, take_http_port,
                           check_socket, take_exit_with, take_spill_file, check_descriptors,
-                          check_memory_limit, take_store, start_listening}) {
+                          check_memory_limit, take_store, check_address_space, start_listening}) {
     if (auto taken = step(options, resources); !taken) return fail(taken.error());
   }
   return resources;

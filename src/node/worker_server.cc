@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include "node/log.h"
+#include "os/address_space.h"
 #include "wire/dataset_messages.h"
 
 namespace plasmid {
@@ -10,6 +11,8 @@ namespace {
 
 // Backpressure: with this many bytes of replies unread, a worker's requests are no longer read.
 constexpr std::size_t kMostUnread = 64 * kMiB;
+// Of address space. With less, a new worker's buffers might be what ends the node.
+constexpr std::uint64_t kLeastToAdmit = 4 * kMiB;
 constexpr int kMostReadsAtOnce = 16;
 constexpr Duration kQuickestLook = std::chrono::milliseconds(1);
 constexpr Duration kSlowestLook = std::chrono::milliseconds(250);
@@ -55,6 +58,9 @@ void WorkerServer::accept(os::Fd socket) {
                      {{"uid", std::to_string(worker.uid)}});
   }
   make_room_();
+  if (os::address_space_left().value_or(kLeastToAdmit) < kLeastToAdmit) {
+    return log::warn("worker_refused", "the node has no memory left; raise its ulimit -v or -d");
+  }
   os::Fd file = store_.open_for_worker(accepted_);
   if (!file) return log::warn("worker_refused", explain(Cause::kNoDescriptors));
 
