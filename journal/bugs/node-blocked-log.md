@@ -14,3 +14,5 @@ Reproducer: `node_hangs_when_its_log_is_not_read`
 **Cost.** A thread is started for each line, which is at most ten a minute of each kind.
 
 **Wrong guesses.** `O_NONBLOCK` would not do: it is shared with whoever else has the pipe or the terminal, and means nothing to a file on NFS.
+
+**Review.** By reading, an independent review checked the bound of the queue, the wait under the lock, the case with no thread and the node's end, and found nothing.

@@ -12,3 +12,5 @@ Reproducer: `node_dies_when_it_cannot_start_a_thread`
 **Test.** `test_a_thread_that_cannot_start_costs_at_most_the_call_that_needs_it`.
 
 **Cost.** A node with `--spill-dir` has a second thread from its start.
+
+**Review.** An independent review read each place where the node starts a thread, and made threads fail for want of address space. That cost only the call. But a thread that did start could take the heap's last room: see [address space](node-address-space.md).

@@ -12,3 +12,5 @@ Reproducer: `node_log_overwrites_store_when_stdio_is_closed`
 **Test.** `test_a_node_with_closed_standard_descriptors_logs_into_no_object`, `test_a_worker_with_closed_standard_descriptors_writes_into_nothing`, `test_a_command_with_closed_standard_descriptors_gives_them_to_no_file`.
 
 **Cost.** A worker that starts with a closed standard descriptor finds that number taken after `connect`.
+
+**Review.** An independent review read the fix and reran its tests, and found nothing.

@@ -14,3 +14,5 @@ Reproducer: `security_other_user_takes_over_a_cleaned_dataset_directory`, `secur
 **Cost.** Three more system calls for each open.
 
 **What no check can do.** A command that already has a path reads whatever is there, once a cleaner has removed the files under it. Each dataset's directory now has a random name, so an intruder must first see that path. A member of `--group` can still truncate a part, since it must be able to write it and named files cannot be sealed. It can equally truncate the store, and SECURITY.md trusts it with the node.
+
+**Review.** By reading, an independent review followed each path of the node and of the worker, and found none that escapes the check. It could not close [the case of a path that was given earlier](node-path-after-cleaning.md), which stays open.

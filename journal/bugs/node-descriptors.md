@@ -12,3 +12,5 @@ Reproducer: `security_strangers_keep_a_secret_from_being_withdrawn`, `scale_idle
 **Test.** `test_strangers_leave_descriptors_for_a_reload_and_a_dataset`, `test_idle_links_leave_descriptors_for_a_dataset`, `test_silent_peers_keep_no_descriptor_from_one_that_answers`, `test_a_node_with_too_few_descriptors_to_work_does_not_start`.
 
 **Cost.** Up to 128 fewer descriptors for links, and a few more system calls for each new connection. When descriptors are short, a busy link may be reset once in a tick.
+
+**Review.** An independent review made all nodes short of descriptors at once, plain and encrypted. That showed [a deadlock of dials](node-dials-kept-callers-out.md), which this fix had made worse. It is fixed.

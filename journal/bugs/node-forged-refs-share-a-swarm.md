@@ -12,3 +12,5 @@ Reproducer: `security_two_forged_refs_abort_a_node`
 **Test.** `test_refs_that_are_forged_to_share_a_swarm_fail_only_their_own_calls`.
 
 **Cost.** None.
+
+**Review.** An independent review reran the reproducer, and tried nothing else.

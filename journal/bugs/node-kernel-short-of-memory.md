@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_kernel_that_is_short_of_memory_fails_no_call`.
 
 **Cost.** None, outside a shortage.
+
+**Review.** An independent review read the poller's fallback, and found nothing. It then made the node's own allocations fail, which [aborted it](node-address-space.md). That is fixed.

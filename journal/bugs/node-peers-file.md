@@ -12,3 +12,5 @@ Reproducer: `node_peers_stay_unknown_after_dns_was_down_at_the_start`
 **Test.** `test_a_peer_that_was_unknown_at_the_start_is_found_without_a_reload`, `test_a_list_of_peers_that_has_become_empty_changes_nothing`.
 
 **Cost.** A node with an unknown peer keeps asking DNS. A node that is to be alone must list itself.
+
+**Review.** By reading, an independent review checked the retries against a SIGHUP that comes meanwhile, and against a list that is a pipe. It found nothing.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_the_probe_links_of_a_pause_are_closed_once_idle`.
 
 **Cost.** After an idle `--timeout`, the next probe on a probe link pays for a handshake again, as the first always did.
+
+**Review.** By reading, an independent review found both changed tests as strict as before: a descriptor that stays, or a second usual link, still fails them.

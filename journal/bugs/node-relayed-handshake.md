@@ -14,3 +14,5 @@ Reproducer: `security_other_user_relays_a_restarted_nodes_handshake`
 **Cost.** Protocol: 4 of the 16 bytes of the Answer's nonce carry the time, which leaves 96 random bits. One more hash for each end. A node that has only just started may be dialed twice.
 
 **Wrong guesses.** Signing the TCP endpoints would break proxies. Asking the kernel who owns a local peer's socket would refuse two users' nodes that share a secret, and would miss an intruder who relays by way of a second machine.
+
+**Review.** An independent review broke this fix with [a socket that stays bound to the port](node-socket-kept-on-the-port.md), and added a check of who holds the dialer's connection.

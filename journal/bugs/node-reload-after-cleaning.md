@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_secret_in_tmp_that_has_become_another_users_is_not_read`.
 
 **Cost.** In such a directory, a third user can no longer replace the two files.
+
+**Review.** By reading, an independent review tried links, a replaced directory and a pipe, and found nothing.

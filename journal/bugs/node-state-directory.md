@@ -12,3 +12,5 @@ Reproducer: `security_other_user_slips_past_the_state_directory_check`
 **Test.** `test_a_state_directory_that_appears_after_the_check_is_not_used`, `test_a_state_directory_that_others_could_rename_is_refused`, `test_a_directory_that_up_did_not_make_is_left_alone`, `test_down_leaves_a_file_that_a_user_has_put_among_the_clusters`, `test_a_janitor_follows_no_link_that_has_taken_its_directorys_name`.
 
 **Cost.** A `$PLASMID_STATE_DIR` under another user's directory, or under one that a shared group can write to without the sticky bit, is now refused.
+
+**Review.** By reading, an independent review checked `/tmp`, `$XDG_RUNTIME_DIR`, a job's scratch directory and a user namespace, which all pass. Where `/tmp` lacks the sticky bit, as in many containers, `connect()` spoke of an unsafe directory that did not exist. It says again that no node is running: `test_with_no_state_directory_there_is_no_node_whoever_can_write_to_its_parent`. `up` still refuses such a `/tmp`.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_node_that_stops_leaves_its_successors_socket`.
 
 **Cost.** None.
+
+**Review.** By reading, an independent review checked the order of removal and closing, and found nothing.

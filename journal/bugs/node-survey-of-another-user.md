@@ -12,3 +12,5 @@ Reproducer: `security_survey_believes_another_users_program`
 **Test.** `test_a_survey_without_a_secret_believes_no_other_users_node`.
 
 **Cost.** None.
+
+**Review.** By reading, an independent review checked that the question comes before the Proof and before any report is read, and found nothing.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_surveys_that_come_together_share_one_snapshot`.
 
 **Cost.** A survey's figures may be 100 ms older.
+
+**Review.** An independent review reran the test, and tried nothing else.

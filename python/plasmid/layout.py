@@ -24,6 +24,7 @@ def cluster_directory() -> str:
     Once it is seen to be this user's, and out of others' reach, it stays so.
     """
     path = state_directory()
+    os.lstat(path)  # If there is none, its parents do not matter.
     for parent in reversed(Path(path).parents):
         if not _keeps_its_entries(os.lstat(parent)):
             raise ClusterError(

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdlib>
+#include <filesystem>
 #include <sstream>
 
 #include "os/process.h"
@@ -50,12 +51,22 @@ bool take_greeting(const wire::Message& message, Greeting& greeting) {
   return true;
 }
 
+// Root administers every user's node, and those keep their sockets in directories of their own,
+// under /tmp too. So for root only the directory that has the socket's name counts.
+bool could_be_planted(const std::string& path) {
+  namespace fs = std::filesystem;
+  if (geteuid() != 0) return os::is_in_public_directory(path);
+  std::error_code ignored;  // The permissions are then unknown, which has every bit.
+  const fs::path directory = fs::absolute(path, ignored).parent_path();
+  return (fs::status(directory, ignored).permissions() & fs::perms::others_write) !=
+         fs::perms::none;
+}
+
 // Refuses a socket that another user could have planted, since a worker hands its node its data and
-// unpickles what it gets back. Root trusts any node, so that it can administer all of them.
+// unpickles what it gets back.
 Result<> check_node_user(int socket, const std::string& path) {
   const uid_t user = os::credentials_of(socket).uid;
-  if (user == geteuid() || user == 0 || geteuid() == 0 || !os::is_in_public_directory(path))
-    return {};
+  if (user == geteuid() || user == 0 || !could_be_planted(path)) return {};
   const char* trusted = std::getenv("PLASMID_NODE_UID");
   if (trusted != nullptr && trusted == std::to_string(user)) return {};
   return unreachable(path,

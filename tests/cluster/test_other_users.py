@@ -8,7 +8,7 @@ import stat
 import struct
 import subprocess
 from hashlib import blake2b
-from socket import MSG_WAITALL, create_connection, create_server
+from socket import MSG_WAITALL, SO_BINDTODEVICE, SOL_SOCKET, create_connection, create_server
 
 import pytest
 
@@ -48,11 +48,15 @@ def test_one_users_nodes_need_no_secret_on_loopback(start_node):
 
 @acts_as_others
 @pytest.mark.parametrize("user", [INTRUDER, 0])
-def test_a_node_without_a_secret_talks_to_no_other_users_node(start_node, user):
+def test_a_node_without_a_secret_talks_to_no_other_users_node(start_node, user, monkeypatch):
+    def connect(socket, trusted: int) -> plasmid.Store:
+        monkeypatch.setenv("PLASMID_NODE_UID", str(trusted))
+        return plasmid.connect(socket)
+
     socket, log = start_node("ours", user=VICTIM)
     with (
-        plasmid.connect(socket) as ours,
-        plasmid.connect(start_node("theirs", user=user)[0]) as theirs,
+        connect(socket, VICTIM) as ours,
+        connect(start_node("theirs", user=user)[0], user) as theirs,
     ):
         with pytest.raises(plasmid.Error, match="secret"):
             theirs.get(ours.put(b"confidential"))
@@ -117,6 +121,23 @@ def test_a_worker_does_not_trust_another_users_socket_in_a_public_directory(
     assert start_worker(script, socket).communicate() == ("connected\n", "")
 
 
+@acts_as_others
+def test_root_does_not_trust_another_users_socket_in_a_public_directory(start_node):
+    with pytest.raises(plasmid.NodeUnreachable, match=f"PLASMID_NODE_UID={INTRUDER}"):
+        plasmid.connect(start_node("squatter", user=INTRUDER)[0])
+
+
+@acts_as_others
+@pytest.mark.xfail(reason="journal/bugs/node-root-trusts-a-planted-directory.md", strict=False)
+def test_root_does_not_trust_a_directory_that_another_user_has_made_in_a_public_one(
+    start_node, scratch
+):
+    (planted := scratch / "planted").mkdir()
+    os.chown(planted, INTRUDER, INTRUDER)
+    with pytest.raises(plasmid.NodeUnreachable):
+        plasmid.connect(start_node("planted/squatter", user=INTRUDER)[0]).close()
+
+
 def test_a_link_in_the_sockets_place_gets_no_files_mode_changed(scratch):
     (target := scratch / "private").touch(0o400)
     trap = {
@@ -151,6 +172,31 @@ def test_a_dial_that_was_taken_while_a_node_was_down_cannot_be_passed_on(start_c
         acceptor.sendall(dialer.recv(HELLO_BYTES, MSG_WAITALL))
         dialer.sendall(acceptor.recv(ANSWER_BYTES, MSG_WAITALL))
         assert dialer.recv(1) == b"", "the dialer has sent its Proof"
+    assert cluster.connect(1).get(sending.result(PATIENCE_SECONDS)[0]) == b"confidential"
+
+
+@acts_as_others
+@pytest.mark.parametrize("device", [b"", b"lo"], ids=["plain", "bound to a device"])
+def test_a_node_answers_no_dial_that_ends_at_another_users_socket_on_its_port(
+    start_cluster, background, device
+):
+    """A socket that he keeps bound can get a dial later, by a simultaneous open.
+
+    That takes guessing the dialer's port, so this test takes its dial in the simple way.
+    """
+    cluster = start_cluster(2, timeout="10m")
+    node, store = cluster.nodes[1], cluster.connect(0)
+    node.kill()
+    with create_server(split_name(node.name)) as squatter:
+        squatter.setsockopt(SOL_SOCKET, SO_BINDTODEVICE, device)
+        sending = background(store.scatter, [b"confidential"], [node.name])
+        dialer = squatter.accept()[0]
+    os.fchown(dialer.fileno(), INTRUDER, INTRUDER)
+    node.restart()
+    with dialer, create_connection(split_name(node.name)) as acceptor:
+        acceptor.sendall(dialer.recv(HELLO_BYTES, MSG_WAITALL))
+        assert acceptor.recv(1) == b"", "the node has answered"
+    wait_until(lambda: f"uid={INTRUDER}" in node.log.read_text(), "the node names him")
     assert cluster.connect(1).get(sending.result(PATIENCE_SECONDS)[0]) == b"confidential"
 
 

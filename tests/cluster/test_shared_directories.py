@@ -55,6 +55,12 @@ def test_a_worker_reads_no_dataset_from_a_directory_that_has_taken_its_name(
         assert first.path.read_bytes() == b"first"
 
 
+@acts_as_others
+@pytest.mark.xfail(reason="journal/bugs/node-path-after-cleaning.md", strict=False)
+def test_a_path_that_was_given_before_a_cleaning_leads_to_no_other_users_file(taken_home):
+    assert b"forged" not in [path.read_bytes() for path in taken_home.glob("*/first")]
+
+
 def test_the_path_of_a_dataset_cannot_be_guessed_from_its_nodes_directory(here, there):
     with datasets.open(here, __file__) as first, datasets.open(there, __file__) as second:
         assert first.path.parent.name != second.path.parent.name
@@ -126,6 +132,12 @@ def test_a_state_directory_that_others_could_rename_is_refused(command, scratch)
     assert "another user could replace" in command("down").stderr
     scratch.chmod(0o1777)
     assert command("down").returncode == 0
+
+
+def test_with_no_state_directory_there_is_no_node_whoever_can_write_to_its_parent(command, scratch):
+    scratch.chmod(0o777)  # As the /tmp of many containers.
+    with pytest.raises(plasmid.NodeUnreachable, match="no node is running"):
+        plasmid.connect()
 
 
 @pytest.mark.parametrize("verb", ["up", "down"])
