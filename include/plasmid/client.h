@@ -132,6 +132,23 @@ class PendingGet {
   std::unique_ptr<State> state_;
 };
 
+// A free that is in progress. Only one thread may use it at a time. If it is destroyed unfinished,
+// the objects may or may not be freed.
+class PendingFree {
+ public:
+  struct State;
+  explicit PendingFree(std::unique_ptr<State> state);
+  PendingFree(PendingFree&&) noexcept;
+  PendingFree& operator=(PendingFree&&) noexcept;
+  ~PendingFree();
+
+  // After kTimeout, the wait may be repeated.
+  [[nodiscard]] Result<> wait(const Wait& wait = {});
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
 // A dataset on this node: ordinary read-only files, which take the place of pages of the store.
 // They last for as long as the Dataset lives, even after a free or the node's death.
 class Dataset {
@@ -289,6 +306,8 @@ class Client {
   // Ends the objects, whoever owns them. Views that were already handed out stay valid.
   // Freeing twice, or after the owner has ended, is not an error. A silent owner is.
   [[nodiscard]] Result<> free(std::span<const Ref> refs, const Wait& wait = {});
+  // free() without blocking.
+  [[nodiscard]] PendingFree start_free(std::span<const Ref> refs);
 
   // The nodes that the owner has recorded as holders.
   [[nodiscard]] Result<std::vector<Address>> locations(const Ref& ref, const Wait& wait = {});

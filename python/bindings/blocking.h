@@ -72,7 +72,7 @@ auto blocking(Timeout timeout, Call call, bool may_be_quick = false) {
   Unlocked unlocked(!may_be_quick);
   wait.before_waiting = [&unlocked] { unlocked.unlock(); };
   wait.interrupted = [&unlocked] { return unlocked.signal_raised(); };
-  attach_ticket(wait);
+  const TicketUse ticket(wait);
   return call(wait);
 }
 

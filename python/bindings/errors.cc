@@ -13,7 +13,11 @@ nb::object to_exception(const Error& error) {
   const nb::object message = nb::steal(
       PyUnicode_DecodeUTF8(error.message.data(), std::ssize(error.message), "backslashreplace"));
   if (!message.is_valid()) throw nb::python_error();
-  return call_python(import_from("plasmid.errors", name.c_str()), message);
+  // A failed gather makes one for each of its objects, and an import takes longer than that.
+  const nb::handle errors = PyDict_GetItemString(PyImport_GetModuleDict(), "plasmid.errors");
+  return call_python(errors.is_valid() ? nb::getattr(errors, name.c_str())
+                                       : import_from("plasmid.errors", name.c_str()),
+                     message);
 }
 
 void raise(const Error& error, nb::handle results) {

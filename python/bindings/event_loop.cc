@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -16,6 +17,7 @@
 #include "bindings/errors.h"
 #include "bindings/interpreter.h"
 #include "os/fd.h"
+#include "os/process.h"
 
 namespace plasmid::python {
 namespace {
@@ -62,12 +64,13 @@ struct Ticket {
   std::uint64_t number;
   nb::object scope;
   std::atomic<bool> cancelled = false;
+  std::atomic<Time> blocked_since = kNever;
 };
 
-thread_local const Ticket* current_ticket = nullptr;
+thread_local Ticket* current_ticket = nullptr;
 
-nb::object run(const Ticket& ticket, const nb::callable& call) {
-  const Ticket* outer = std::exchange(current_ticket, &ticket);
+nb::object run(Ticket& ticket, const nb::callable& call) {
+  Ticket* outer = std::exchange(current_ticket, &ticket);
   PyObject* result = or_park([&] { return PyObject_CallNoArgs(call.ptr()); });
   current_ticket = outer;
   if (result == nullptr) throw nb::python_error();
@@ -79,11 +82,25 @@ nb::list wait_for_views(PendingGet& gather, Timeout timeout) {
   return unwrap_all(views, to_memoryview);
 }
 
+void wait_until_freed(PendingFree& pending, Timeout timeout) {
+  unwrap(blocking(timeout, [&](const Wait& wait) { return pending.wait(wait); }, true));
+}
+
+double seconds_blocked(const Ticket& ticket) {
+  const Time since = ticket.blocked_since;
+  return since == kNever ? 0 : std::chrono::duration<double>(os::now() - since).count();
+}
+
 }  // namespace
 
-void attach_ticket(Wait& wait) {
-  const Ticket* ticket = current_ticket;
+TicketUse::~TicketUse() {
+  if (current_ticket != nullptr) current_ticket->blocked_since = kNever;
+}
+
+TicketUse::TicketUse(Wait& wait) {
+  Ticket* ticket = current_ticket;
   if (ticket == nullptr) return;
+  ticket->blocked_since = os::now();
   wait.interrupted = [ticket] { return ticket->cancelled.load(); };
   wait.ready = [bell = ticket->bell, number = ticket->number] { bell.ring(number); };
 }
@@ -103,12 +120,17 @@ void bind_event_loop(nb::module_& module) {
            "scope"_a = nb::none())
       .def("run", &run, "call"_a,
            "Returns call(). A wait in it that raises Timeout rings the bell when it would not.")
+      .def("seconds_blocked", &seconds_blocked,
+           "How long run() has been in its current blocking call of the store, or 0.")
       .def(
           "cancel", [](Ticket& ticket) { ticket.cancelled = true; },
           "From any thread, makes the waits in run() raise Cancelled.");
 
   nb::class_<PendingGet>(module, "PendingGet", "A get_many in progress. Dropping it gives up.")
       .def("wait", &wait_for_views, "timeout"_a = nb::none());
+
+  nb::class_<PendingFree>(module, "PendingFree", "A free in progress. Dropping it gives up.")
+      .def("wait", &wait_until_freed, "timeout"_a = nb::none());
 }
 
 }  // namespace plasmid::python

@@ -140,8 +140,16 @@ class Ticket:
     def run(self, call: Callable[[], _T]) -> _T:
         """Returns call(). A wait in it that raises Timeout rings the bell when it would not."""
 
+    def seconds_blocked(self) -> float:
+        """How long run() has been in its current blocking call of the store, or 0."""
+
     def cancel(self) -> None:
         """From any thread, makes the waits in run() raise Cancelled."""
+
+class PendingFree:
+    """A free in progress. Dropping it gives up."""
+
+    def wait(self, timeout: float | None = None) -> None: ...
 
 class PendingGet:
     """A get_many in progress. Dropping it gives up."""
@@ -265,6 +273,7 @@ class Store:
         """
 
     def _innermost_scope(self, rival: Scope | None = None) -> Scope | None: ...
+    def _start_free(self, refs: Ref | Iterable[Ref]) -> PendingFree: ...
     def _start_get(self, refs: Iterable[Ref], verify: bool = True) -> PendingGet: ...
     def stream(
         self, refs: Iterable[Ref], timeout: float | None = None, *, verify: bool = True

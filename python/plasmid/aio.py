@@ -1,7 +1,7 @@
 """The waiting calls of a Store, for asyncio.
 
-Reads and pushes wait without a thread, however many there are: the client rings a descriptor when
-the node has answered. Writes copy and hash, so they take turns on a few threads.
+Reads, pushes and frees wait without a thread, however many there are: the client rings a descriptor
+when the node has answered. Writes copy and hash, so they take turns on a few threads.
 """
 
 import asyncio
@@ -109,7 +109,7 @@ class _Waiting:
         scope = self._store._innermost_scope(scope)
         ticket = _native.Ticket(self._listen().bell, next(self._numbers), scope)
         job = Job(call, ticket, undo, self.askers)
-        pool.submit(job.run)
+        pool.submit(job.run, ticket)
         return job
 
     async def finish(self, job: Job, inputs: object = None) -> Any:
@@ -283,7 +283,12 @@ class AsyncStore:
 
     async def free(self, refs: Ref | Iterable[Ref], timeout: float | None = None) -> None:
         """Ends one object or many, whoever owns them."""
-        await self.run(partial(self.store.free, refs), timeout)
+        async with _limit(timeout, self.store):
+            pending = [self.store._start_free(refs)]
+            try:
+                await self._waiting.until(lambda: pending[0].wait(0), None)
+            finally:
+                pending.clear()  # As in get_many.
 
     async def contains(self, ref: Ref, timeout: float | None = None) -> bool:
         """Is the object whole on this node now? Fetches nothing."""

@@ -19,6 +19,7 @@ _MOST_THREADS = 4096
 _WATCH_SECONDS = 0.05
 
 Waiter = asyncio.Future[Error | None]
+_Work = tuple[Callable[[], None], _native.Ticket | None]
 
 
 def wake(waiter: Waiter, error: Error | None = None) -> None:
@@ -43,23 +44,26 @@ class Pool:
     def __init__(self, name: str) -> None:
         self._name = name
         self._changed = threading.Condition()
-        self._queued: collections.deque[Callable[[], None]] = collections.deque()
-        self._running: dict[int, float] = {}  # For each busy thread, when its call began.
+        self._queued: collections.deque[_Work] = collections.deque()
+        self._running: dict[int, _native.Ticket | None] = {}  # For each busy thread.
         self._threads = 0
         self._most = _THREADS
 
-    def submit(self, call: Callable[[], None]) -> None:
+    def submit(self, call: Callable[[], None], ticket: _native.Ticket | None = None) -> None:
         """Raises SystemFailure if there is no thread, and none can be started."""
         with self._changed:
             self._add_threads(len(self._queued) + 1)
-            self._queued.append(call)
+            self._queued.append((call, ticket))
             self._changed.notify()
 
     def resize(self) -> None:
-        """To be called at intervals. A call that has run for most of one is taken to be waiting."""
+        """To be called at intervals. A call counts as waiting if the store took most of one.
+
+        Time in Python code does not count: more threads would only pickle more values at once.
+        """
         with self._changed:
-            long_ago = time.monotonic() - 0.8 * _WATCH_SECONDS
-            waiting = sum(began < long_ago for began in self._running.values())
+            tickets = filter(None, self._running.values())
+            waiting = sum(ticket.seconds_blocked() > 0.8 * _WATCH_SECONDS for ticket in tickets)
             self._most = min(_THREADS + 3 * waiting, _MOST_THREADS)
             self._add_threads(len(self._queued))
 
@@ -84,8 +88,7 @@ class Pool:
                 self._threads -= 1
                 self._changed.notify()
                 return False
-            call = self._queued.popleft()
-            self._running[threading.get_ident()] = time.monotonic()
+            call, self._running[threading.get_ident()] = self._queued.popleft()
         call()
         with self._changed:
             del self._running[threading.get_ident()]

@@ -180,43 +180,63 @@ Result<std::uint64_t> Client::arrived_bytes(const Ref& ref, const Wait& wait) {
   return presence_of(*state_->session, ref, wait).map([](auto here) { return here.arrived_bytes; });
 }
 
+struct PendingFree::State {
+  std::shared_ptr<Session> session;
+  std::vector<Ref> firsts{};  // Of each call's objects.
+  std::deque<Call> calls{};
+  std::size_t answered = 0;
+  Result<> result{};
+};
+
+PendingFree::PendingFree(std::unique_ptr<State> state) : state_(std::move(state)) {}
+PendingFree::PendingFree(PendingFree&&) noexcept = default;
+PendingFree& PendingFree::operator=(PendingFree&&) noexcept = default;
+PendingFree::~PendingFree() = default;
+
+Result<> PendingFree::wait(const Wait& wait) {
+  State& state = *state_;
+  for (Deadline deadline(wait); state.answered < state.calls.size(); ++state.answered) {
+    const Ref& first = state.firsts[state.answered];
+    const auto done = state.calls[state.answered].wait_for<wire::Done>(deadline, 1);
+    if (!done) return fail_for(first, done.error());
+    const Failure& failure = done->front().failure;
+    if (failure && state.result) state.result = fail(describe(failure, first.id));
+  }
+  return state.result;
+}
+
 // All owners are asked before any reply is awaited, so one owner's failure does not keep another's
 // objects from being freed.
-Result<> Client::free(std::span<const Ref> refs, const Wait& wait) {
-  struct Batch {
-    const Ref* first;
-    std::vector<std::uint64_t> numbers;
-  };
-  std::vector<Batch> batches;
+PendingFree Client::start_free(std::span<const Ref> refs) {
+  auto pending = std::make_unique<PendingFree::State>();
+  pending->session = state_->session;
+  std::vector<std::vector<std::uint64_t>> batches;
   Map<OwnerId, std::size_t> open_batch;
   for (const Ref& ref : refs) {
     const auto [batch, is_new] = open_batch.try_emplace(ref.id.owner);
-    if (is_new || batches[batch->second].numbers.size() == wire::kMostItems) {
+    if (is_new || batches[batch->second].size() == wire::kMostItems) {
       batch->second = batches.size();
-      batches.push_back({&ref, {}});
+      batches.emplace_back();
+      pending->firsts.push_back(ref);
     }
-    batches[batch->second].numbers.push_back(ref.id.number);
+    batches[batch->second].push_back(ref.id.number);
   }
-  Deadline deadline(wait);
-  std::deque<Call> calls;
-  for (const auto& [first, numbers] : batches) {
-    Call& call = calls.emplace_back(*state_->session);
-    if (state_->session->free_if_only_here(first->id.owner, numbers)) {
+  for (std::size_t i = 0; i < batches.size(); ++i) {
+    const Ref& first = pending->firsts[i];
+    Call& call = pending->calls.emplace_back(*state_->session);
+    if (state_->session->free_if_only_here(first.id.owner, batches[i])) {
       call.mark_local();
       call.send(wire::Sync{});
     } else {
       call.throttle();
-      call.send(wire::Free{{first->id.owner, first->owner_node}}, numbers);
+      call.send(wire::Free{{first.id.owner, first.owner_node}}, batches[i]);
     }
   }
-  Result<> result;
-  for (std::size_t i = 0; i < calls.size(); ++i) {
-    const auto done = calls[i].wait_for<wire::Done>(deadline, 1);
-    if (!done) return fail_for(*batches[i].first, done.error());
-    const Failure& failure = done->front().failure;
-    if (failure && result) result = fail(describe(failure, batches[i].first->id));
-  }
-  return result;
+  return PendingFree(std::move(pending));
+}
+
+Result<> Client::free(std::span<const Ref> refs, const Wait& wait) {
+  return start_free(refs).wait(wait);
 }
 
 Result<std::vector<Address>> Client::locations(const Ref& ref, const Wait& wait) {

@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import time
 
 import pytest
 
 import plasmid
+import plasmid.background
 from faults import raises_in_time
 from plasmid.aio import AsyncStore
 from support import MIB, frozen, wait_until_empty, wait_until_queued
@@ -106,3 +108,53 @@ def test_a_detached_put_that_its_program_gives_up_leaves_nothing(
         worker = start_worker(script, cluster.nodes[0].socket, cluster.names[1])
         assert (*worker.communicate(), worker.returncode) == ("", "", 0)
     wait_until_empty(here)
+
+
+def test_frees_beyond_any_number_of_threads_hear_of_a_silent_owner_in_time(
+    start_testbed, monkeypatch
+):
+    monkeypatch.setattr(plasmid.background, "_MOST_THREADS", 8)
+    testbed = start_testbed(2)
+    store, there = AsyncStore(testbed.connect(0)), testbed.connect(1)
+    refs = there.put_many([b"AC"] * 20)
+
+    async def main():
+        with raises_in_time(plasmid.OwnerDied, testbed):
+            raise (await asyncio.gather(*map(store.free, refs), return_exceptions=True))[-1]
+
+    with frozen(testbed.nodes[1]):
+        asyncio.run(main())
+
+
+def test_values_that_are_slow_to_pickle_take_turns(here):
+    store, under_way, counts = AsyncStore(here), set(), []
+
+    class Slow:
+        def __reduce__(self):
+            under_way.add(self)
+            counts.append(len(under_way))
+            time.sleep(0.2)
+            under_way.remove(self)
+            raise ValueError  # So that no call ever waits for the node, which would add threads.
+
+    async def main():
+        await asyncio.gather(*(store.put_value(Slow()) for _ in range(24)), return_exceptions=True)
+
+    asyncio.run(main())
+    assert len(counts) == 24 and max(counts) <= 8
+
+
+@pytest.mark.xfail(reason="journal/bugs/client-queued-asyncio-writes.md")
+def test_writes_beyond_the_most_threads_hold_up_no_other(cluster, here, monkeypatch):
+    monkeypatch.setattr(plasmid.background, "_MOST_THREADS", 8)
+    store = AsyncStore(here)
+
+    async def main():
+        with frozen(cluster.nodes[1]):
+            others = asyncio.gather(*(store.scatter([b"AC"], cluster.names[1:2]) for _ in range(8)))
+            await asyncio.sleep(0)
+            late, *_ = await asyncio.gather(store.put(b"AC", timeout=0.5), return_exceptions=True)
+        await others
+        return late
+
+    assert isinstance(asyncio.run(main()), plasmid.Ref)
