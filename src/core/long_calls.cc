@@ -20,8 +20,10 @@ void Watchlist::add_object(const Ref& ref) {
 }
 
 void Watchlist::add_suspects() {
-  for (const PeerId peer : transfer_.detector().suspects())
-    add_node(transfer_.peers().address(peer));
+  for (const PeerId peer : transfer_.detector().suspects()) {
+    if (suspects_.size() == wire::kMostNodes) return;
+    suspects_.try_emplace(peer, transfer_.detector(), Party{peer});
+  }
 }
 
 bool Watchlist::has_trouble() const {

@@ -18,7 +18,7 @@ class Watchlist {
   void add_object(const Ref& ref);
   // A search may have found further holders. Their silence must go on being counted after it ends.
   void add_suspects();
-  // Whether any party is slow to answer, and whether the object's home or owner is.
+  // Whether any home or owner is slow to answer, and whether the object's is.
   bool has_trouble() const;
   bool is_in_trouble(const Ref& ref) const;
   // Adds the nodes that have timed out, and watches them no longer.
@@ -28,6 +28,7 @@ class Watchlist {
   Transfer& transfer_;
   Time since_;
   std::map<PeerId, Detector::Watch> nodes_;
+  std::map<PeerId, Detector::Watch> suspects_;
   std::map<OwnerId, Detector::Watch> owners_;
 };
 

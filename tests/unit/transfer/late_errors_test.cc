@@ -1,6 +1,7 @@
 // An error is not put off by what else the call, or the link, has to do.
 #include <set>
 
+#include "core/long_calls.h"
 #include "unit/core_fixture.h"
 
 namespace plasmid {
@@ -51,6 +52,21 @@ TEST_F(LateErrors, AStreamHearsInTimeOfASilentHomeFarDownItsList) {
   add(1, 1, 3);
   stream_for_a_timeout(std::nullopt);
   EXPECT_THAT(failed_, ElementsAre(50'000));
+}
+
+// Trouble makes a stream go through its whole list at every tick.
+TEST_F(LateErrors, ASilentNodeThatNoObjectNamesIsNoTrouble) {
+  Watchlist others(transfer_, Time());
+  Watchlist own(transfer_, Time());
+  others.add_node(node(3));
+  own.add_node(node(2));
+  for (Ticks tick = 0; tick < kTicksPerTimeout; ++tick, pass(1)) {
+    answer_pings(2);
+    own.add_suspects();
+  }
+  answer_pings(2);
+  EXPECT_TRUE(others.has_trouble());
+  EXPECT_FALSE(own.has_trouble());
 }
 
 TEST_F(LateErrors, AStreamHearsInTimeOfAHomeThatAnswersButHasLostTheObject) {
@@ -128,7 +144,8 @@ TEST_F(GatherInLine, HearsThatACopyWhichWasHereHasBeenFreed) {
   hear(1, encoded(wire::OwnerGone{remote.id.owner}));
   for (Ticks tick = 0; tick < kAWhile; ++tick, pass(1)) {
     views_.pop_back();
-    answer_as_holder(1, [](const ObjectId& id) { return id.number == 100 ? Holds::kFreed : Holds::kWhole; });
+    answer_as_holder(
+        1, [](const ObjectId& id) { return id.number == 100 ? Holds::kFreed : Holds::kWhole; });
     answer_as_owner({node(1)});
   }
   EXPECT_EQ(take_error(), ErrorCode::kObjectFreed);
