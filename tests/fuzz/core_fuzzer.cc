@@ -185,7 +185,8 @@ class Scene : ClusterScene {
   void replicate() {
     as_any_worker([&](FakeNode& /*node*/, FakeWorker& worker) {
       const auto ref = forge_.make<Ref>();
-      const wire::Replicate request{{ref.id.owner, ref.owner_node}, 0, 2 + input_.below(3)};
+      const wire::Replicate request{
+          {ref.id.owner, ref.owner_node}, 0, static_cast<std::uint32_t>(2 + input_.below(3))};
       worker.request(request, std::span(&ref.id.number, 1));
     });
   }
