@@ -12,3 +12,5 @@ Reproducer: `client_cancelled_async_put_leaves_objects`
 **Test.** `test_a_detached_put_that_its_program_gives_up_leaves_nothing`.
 
 **Cost.** With such a write under way, `close()` blocks until it is undone: up to a timeout if the node is silent.
+
+**Review.** An independent review closed a store with many such writes under way, and found that [it undid them one after another](client-close-undid-writes-in-turn.md). That is fixed.

@@ -78,6 +78,8 @@ class _Waiting:
     def __init__(self, store: Store) -> None:
         # Apart, so that a quick call need not wait while large objects are copied.
         self.writers, self.askers = Pool("plasmid-write"), Pool("plasmid-ask")
+        # close() may be waiting for these, so they queue behind nothing.
+        self._cleaners = Pool("plasmid-undo", in_turns=False)
         self._store = store
         self._process = os.getpid()
         self._watch = Watch(store, [self.writers, self.askers])
@@ -108,7 +110,7 @@ class _Waiting:
             self._store.stats()  # Raises. A forked child has neither the connection nor threads.
         scope = self._store._innermost_scope(scope)
         ticket = _native.Ticket(self._listen().bell, next(self._numbers), scope)
-        job = Job(call, ticket, undo, self.askers)
+        job = Job(call, ticket, undo, self._cleaners)
         pool.submit(job.run, ticket)
         return job
 

@@ -41,13 +41,13 @@ class Pool:
     The process does not exit while a call is running, and a thread ends soon after its last call.
     """
 
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, *, in_turns: bool = True) -> None:
         self._name = name
         self._changed = threading.Condition()
         self._queued: collections.deque[_Work] = collections.deque()
         self._running: dict[int, _native.Ticket | None] = {}  # For each busy thread.
         self._threads = 0
-        self._most = _THREADS
+        self._most = _THREADS if in_turns else _MOST_THREADS
 
     def submit(self, call: Callable[[], None], ticket: _native.Ticket | None = None) -> None:
         """Raises SystemFailure if there is no thread, and none can be started."""
@@ -160,12 +160,12 @@ class Job:
         self._made: Any = None
         self._error: BaseException | None = None
         self._is_clean = threading.Event()
-        self._lasting: set[Callable[[], None]] = set()
+        self._lasting: set[Callable[[], threading.Event]] = set()
 
     def undo_before_close(self, store: Store) -> None:
         """For a call whose objects would outlast the connection, and so the means to free them."""
         self._lasting = store._before_close
-        self._lasting.add(self._give_up_and_wait)
+        self._lasting.add(self._give_up_for_close)
 
     @property
     def watches_node(self) -> bool:
@@ -219,10 +219,13 @@ class Job:
             except SystemFailure:
                 self._clean_up()
 
-    def _give_up_and_wait(self) -> None:
+    def _give_up_for_close(self) -> threading.Event:
         if os.getpid() == self._process:
             self.give_up()
-            self._is_clean.wait()
+        else:  # The parent's call is not a forked child's to undo.
+            self._is_clean = threading.Event()
+            self._is_clean.set()
+        return self._is_clean
 
     def _clean_up(self) -> None:
         try:
@@ -234,5 +237,5 @@ class Job:
 
     def _forget(self) -> None:
         self._made = self._error = None
-        self._lasting.discard(self._give_up_and_wait)
+        self._lasting.discard(self._give_up_for_close)
         self._is_clean.set()

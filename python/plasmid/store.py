@@ -1,5 +1,6 @@
 """The calls of a Store that are written in Python. The rest are in python/bindings/store.cc."""
 
+import threading
 from collections.abc import Callable, Iterable
 from typing import Any
 
@@ -13,7 +14,8 @@ class Store(_native.Store):
     __module__ = "plasmid"
 
     def __init__(self, socket_path: str, timeout: float | None = None) -> None:
-        self._before_close: set[Callable[[], None]] = set()
+        # Each begins to undo a call, and gives an event that is set when that is done.
+        self._before_close: set[Callable[[], threading.Event]] = set()
         super().__init__(socket_path, timeout)
 
     def __exit__(self, *exception: object) -> None:
@@ -22,8 +24,8 @@ class Store(_native.Store):
     def close(self) -> None:
         """Ends this owner and its objects. Views stay valid."""
         try:
-            for call in self._before_close.copy():
-                call()
+            for undone in [undo() for undo in self._before_close.copy()]:
+                undone.wait()
         finally:
             super().close()
 

@@ -8,9 +8,9 @@ import pytest
 
 import plasmid
 import plasmid.background
-from faults import raises_in_time
+from faults import TIMEOUT, raises_in_time
 from plasmid.aio import AsyncStore
-from support import MIB, frozen, wait_until_empty, wait_until_queued
+from support import MIB, frozen, wait_until, wait_until_empty, wait_until_queued
 
 
 def test_a_store_works_in_a_new_loop_though_the_last_left_a_get_waiting(cluster, here, there):
@@ -158,3 +158,23 @@ def test_writes_beyond_the_most_threads_hold_up_no_other(cluster, here, monkeypa
         return late
 
     assert isinstance(asyncio.run(main()), plasmid.Ref)
+
+
+def test_close_undoes_all_detached_writes_together(start_testbed):
+    testbed = start_testbed(1)
+    store, other = AsyncStore(testbed.connect(0)), testbed.connect(0)
+
+    async def main():
+        puts = [asyncio.create_task(store.put(b"AC", detached=True)) for _ in range(24)]
+        await asyncio.sleep(0)
+        wait_until(lambda: other.stats()["detached_objects"] == 24, "no task has taken them")
+        with frozen(testbed.nodes[0]):
+            began = time.monotonic()
+            store.close()
+            seconds = time.monotonic() - began
+        await asyncio.gather(*puts, return_exceptions=True)
+        return seconds
+
+    # In turns of eight it takes about three timeouts, and one after another over twenty.
+    assert asyncio.run(main()) < 2.5 * TIMEOUT
+    wait_until_empty(other)
