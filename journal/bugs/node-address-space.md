@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_node_at_its_limit_of_address_space_refuses_work_and_lives`, `test_a_node_with_too_little_address_space_to_work_does_not_start`.
 
 **Cost.** 8 MiB of address space, and no memory. A node with such a limit reads `/proc/self/status` for each new worker.
+
+**What it cannot see.** The node goes by a reading for 200 ms, so a limit that someone lowers on a busy node, to within a few MiB of what it has, can still end it.
