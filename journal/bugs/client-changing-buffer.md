@@ -12,3 +12,5 @@ Reproducer: `client_changing_buffer_gives_a_ref_that_is_lost`
 **Test.** `test_an_object_whose_buffer_was_changing_can_be_read`.
 
 **Cost.** Speed: a put of under 32 MiB makes one more copy, within the processor's cache. On a busy machine that was within the noise of `put_many`, for objects of 1 KB and of 100 KB. A seal maps the draft's pages a second time.
+
+**Review.** An independent review read the order of detaching and hashing in a seal, and found nothing. It ran no new case.

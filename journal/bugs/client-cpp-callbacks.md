@@ -12,3 +12,5 @@ Reproducer: `client_cpp_callback_hangs_the_whole_client`
 **Test.** `test_no_use_of_a_cpp_wait_harms_the_client`.
 
 **Cost.** What a callback has captured is released up to 1 ms later.
+
+**Review.** An independent review read the session's locking, and ran `client_stress` and the tests of threads three times under ThreadSanitizer. It found nothing.

@@ -12,3 +12,5 @@ Reproducer: `dask_dead_nodes_memory_is_never_given_back`
 **Test.** `test_a_dead_nodes_pages_are_freed_as_their_views_end`.
 
 **Cost.** One thread and one descriptor last until the last view of a dead node ends.
+
+**Review.** An independent review, by reading, found no way to free a page that a view or a forked child still reads.

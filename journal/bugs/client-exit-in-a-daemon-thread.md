@@ -12,3 +12,5 @@ Reproducer: `client_exit_segfaults_in_a_daemon_thread`
 **Test.** `test_exit_is_clean_while_a_daemon_thread_works_out_an_argument`.
 
 **Cost.** A list of refs is copied into a tuple first.
+
+**Review.** An independent review, by reading, found nothing new. A finalizer that the collector runs inside a binding is not covered; no crash from that has been seen.

@@ -16,3 +16,5 @@ Reproducer: `known_forked_childs_view_changes`, `dask_proxy_resolves_to_wrong_da
 **Wrong guesses.** A pipe as the token: a daemon closes descriptors that it does not know, and goes on reading.
 
 **Limits.** A child made by a bare `clone` system call runs no fork handlers, and gets no loan.
+
+**Review.** An independent review forked 445 times from two threads, with double forks, `subprocess` and children that connect, while other threads sealed, read, freed and connected. Every child's views and writable values were right, none hung, and the store was empty afterwards.

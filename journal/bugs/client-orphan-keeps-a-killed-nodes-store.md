@@ -11,3 +11,5 @@ Status: open.
 **Test.** `test_an_orphan_keeps_only_its_views_of_a_killed_node`, which is expected to fail.
 
 **Cost.** None.
+
+**Review.** An independent review weighed two more ways, by reading, and built neither. The next node could look for the file in `/proc`, but a mistake about whose file it is would destroy another program's data. The node could start a process that outlives it and frees the pages, which fails if that is killed too, or if worker and node die together.

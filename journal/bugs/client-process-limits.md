@@ -12,3 +12,5 @@ Reproducer: `client_sealing_a_draft_aborts_under_a_data_limit`
 **Test.** `test_drafts_take_nothing_of_a_limit_on_private_memory`, `test_sealed_drafts_can_be_kept_in_any_number`, `test_writable_values_can_be_kept_in_any_number`, `test_puts_work_under_a_limit_on_the_size_of_files`. Strict overcommit is a setting of the whole machine, so no test sets it.
 
 **Cost.** One `getrlimit` for each write. About 32,000 drafts can be open at once, instead of about 65,000.
+
+**Review.** An independent review imitated strict overcommit with a preloaded `mmap` that refuses private and anonymous scratch memory, with and without `memfd_create`. The old code aborted. Now seals, discards and puts succeed, and a writable value raises `SystemFailure`.

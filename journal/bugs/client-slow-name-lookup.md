@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_slow_look_up_of_a_name_heeds_timeout_and_ctrl_c`.
 
 **Cost.** A short-lived thread for the first use of each name that is not in digits.
+
+**Review.** An independent review only ran the test again.

@@ -12,3 +12,5 @@ Reproducer: `client_large_scatter_raises_store_full`, `client_many_async_gathers
 **Test.** `test_gathers_beyond_the_nodes_allowance_wait_and_let_small_gets_pass`, `test_a_stalled_scatter_keeps_within_the_nodes_allowance`, and the unit tests `Throttling.*`.
 
 **Cost.** A held request waits for earlier ones even if they concern other nodes, and takes 72 bytes a ref in the worker meanwhile. No change of protocol.
+
+**Review.** An independent review read the throttle and found nothing. With their owner frozen, the last of 300 gathers of 4,000 on one event loop failed after 1.55 timeouts of 4 s, and a little sooner once errors were cheaper to make: [that is still open](client-a-million-errors-take-time.md).

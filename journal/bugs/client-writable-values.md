@@ -12,3 +12,5 @@ Reproducer: `client_writable_values_share_their_writes`, `client_writable_value_
 **Test.** `test_writable_values_from_one_view_are_apart`, `test_an_array_that_was_read_only_can_be_got_writable`.
 
 **Cost.** A mapping for each writable value. Format: the pickle of a broadcast array names a function of `plasmid.values`.
+
+**Review.** An independent review checked writable values in forked children while their parent freed and reused the room, and found nothing.

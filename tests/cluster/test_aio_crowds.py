@@ -178,3 +178,18 @@ def test_close_undoes_all_detached_writes_together(start_testbed):
     # In turns of eight it takes about three timeouts, and one after another over twenty.
     assert asyncio.run(main()) < 2.5 * TIMEOUT
     wait_until_empty(other)
+
+
+@pytest.mark.xfail(reason="journal/bugs/client-a-million-errors-take-time.md")
+def test_many_gathers_that_fail_together_all_hear_in_time(start_testbed):
+    testbed = start_testbed(2)
+    store, there = AsyncStore(testbed.connect(0)), testbed.connect(1)
+    refs = there.put_many([b"AC"] * 4000)
+
+    async def main():
+        with raises_in_time(plasmid.OwnerDied, testbed):
+            gathers = [store.get_many(refs) for _ in range(100)]
+            raise (await asyncio.gather(*gathers, return_exceptions=True))[-1]
+
+    with frozen(testbed.nodes[1]):
+        asyncio.run(main())

@@ -145,7 +145,7 @@ def test_a_child_reads_nothing_else_in_the_place_of_its_parents_draft(cluster, s
     assert start_worker(script, cluster.nodes[0].socket).communicate() == ("refused\nTrue\n", "")
 
 
-@pytest.mark.xfail(strict=True, reason="no thread is left that could free the other pages")
+@pytest.mark.xfail(strict=True, reason="journal/bugs/client-orphan-keeps-a-killed-nodes-store.md")
 def test_an_orphan_keeps_only_its_views_of_a_killed_node(start_cluster, start_worker):
     cluster = start_cluster(1)
     node = cluster.nodes[0]
