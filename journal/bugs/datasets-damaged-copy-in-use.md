@@ -12,3 +12,5 @@ Reproducer: `datasets_open_hangs_while_a_damaged_copy_is_in_use`
 **Test.** `DatasetWaits.ADamagedCopyThatIsInUseHoldsUpNoOpen`.
 
 **Cost.** None.
+
+**Review.** An independent review damaged copies that were in use, in `DatasetTurmoil`. No open hung.

@@ -12,3 +12,5 @@ Reproducer: `history_dataset_put_blames_the_system_for_its_dead_node`
 **Test.** `test_a_loader_whose_files_go_with_its_node_blames_the_node`.
 
 **Cost.** One round trip to the node, after such a failure.
+
+**Review.** An independent review found nothing, by reading and by running the reproducer again.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_drain_outlasts_its_patience_while_a_dataset_moves`.
 
 **Cost.** `DatasetStatus` is 8 bytes longer, and such a node reports in every beat instead of every other.
+
+**Review.** An independent review found that this fix [let a failing target renew the patience for ever](datasets-drain-gained-from-failing-fetches.md), which is fixed.

@@ -12,3 +12,5 @@ Reproducer: `datasets_drain_overlooks_the_last_cached_copy`
 **Test.** `test_a_drain_saves_a_cached_copy_that_is_the_last`, `DatasetHandovers.ADrainHandsACopyOverAgainIfItsDestinationDiesBeforeTheEnd` and `DatasetHandovers.ADrainWhoseCallerWasPausedAsksAgain`.
 
 **Cost.** A drain has the primaries of its cached datasets hashed too, and takes at least two passes: 8 s in all for 27,000 tiny datasets. It now fails if a dataset that it only caches cannot have all its copies elsewhere. `DrainDatasets` is new.
+
+**Review.** An independent review lost no dataset in `DatasetTurmoil` or on real processes. It found that this fix [kept a drain from ending on a node that goes on reading](datasets-drain-chased-new-copies.md), which is fixed.

@@ -15,3 +15,5 @@ A caller that raises sends `WithdrawPut`. [One round trip remains](datasets-put-
 **Cost.** A put of several copies takes one more round trip. If its node pauses for `0.7 T`, the copies are fetched again.
 
 **Wrong guesses.** That `WithdrawPut` could leave an unanswered put to the `Cancel` that follows it. One put in a thousand succeeded between the two.
+
+**Review.** An independent review began puts under random faults, in `DatasetTurmoil`. In 21,000 seeds no put that gave its name had a provisional copy counted, and none that raised left anything while its node lived. Like a free, a withdrawal is forgotten if all who heard of it restart before it reaches a holder.

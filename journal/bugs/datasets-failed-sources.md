@@ -13,3 +13,5 @@ A refused dial also ended a search at once, although a firewall can refuse brief
 **Test.** `DatasetWaits.AHolderThatFailedIsTriedAgainThoughOpensOverlap`, `DatasetWaits.AnOpenEndsHoweverManyHoldersFail` and `DatasetWaits.OneRefusedDialIsNoProofThatADatasetIsLost`.
 
 **Cost.** `ObjectCorrupt` comes after two tries of each holder instead of one. While a node in `--peers` is down, `ObjectLost` and a put's "cannot make copies" take `0.7 T`, where they came at once. `DatasetStatus` carries sixteen hashes instead of four ids.
+
+**Review.** No open hung in 21,000 seeds of an independent review's `DatasetTurmoil`. With 600 members down, it found that [keepers were tried one by one](datasets-keepers-refused-one-by-one.md), an older bug that is fixed.

@@ -16,3 +16,5 @@ An owner's `Demote` that arrives late on an old connection cannot cost a dataset
 `test_a_drain_does_not_leave_a_dataset_to_a_damaged_copy` uses real processes.
 
 **Cost.** Each handover takes one more round trip, and one hash of the whole dataset on each witness. A promotion takes another hash. `KeepDataset` no longer demotes; `ReleaseDataset`, `AskToVouch` and `Vouch` are new.
+
+**Review.** An independent review found no gap in the argument, by reading. `DatasetTurmoil` runs a dataset's whole life among five nodes, with late, repeated and lost messages, pauses, stalled hashes, drains, crashes and damage. 21,000 seeds lost nothing. Nor did 36 rounds on real processes, each with three drain calls on two nodes while others were frozen, or freezes beyond `--orphan-time`.

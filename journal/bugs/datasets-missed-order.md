@@ -12,3 +12,5 @@ Reproducer: `history_dataset_put_says_empty_nodes_are_full`
 **Test.** `UnfinishedPuts.RepeatAnOrderThatWasMissed`.
 
 **Cost.** None.
+
+**Review.** An independent review delayed, repeated and lost orders, in `DatasetTurmoil`. No put hung.

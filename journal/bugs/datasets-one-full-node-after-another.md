@@ -13,3 +13,5 @@ No node is left untried, so a put fails only if none has room.
 **Test.** `DatasetPuts.ManyNodesWithoutARangeCostLittleMoreThanOneFullTimeout`, `DatasetPuts.TheOneNodeWithARangeIsFound`, `DatasetDrains.PassOverATargetThatFillsAfterItHasAnswered` and `DatasetDrains.OrderNoMoreOfANodeThanItHasRoomFor`.
 
 **Cost.** Nodes that are slow to make room may evict or spill for a copy that is then not needed. `DeclineDataset` is new.
+
+**Review.** An independent review found nothing, by reading and by running the reproducer again.

@@ -12,3 +12,5 @@ Reproducer: `datasets_puts_at_once_pass_the_quota`
 **Test.** `DatasetPuts.ThoseThatOverlapShareTheQuota`, `DatasetPuts.OrdersFromSeveralNodesShareTheQuotaOfTheirTarget` and `DatasetPuts.ACachedCopyIsNotPromotedBeyondTheQuota`.
 
 **Cost.** A node that is at its quota no longer takes over a primary, even of a dataset that it has cached.
+
+**Review.** An independent review found nothing, by reading and by running the reproducer again.

@@ -12,3 +12,5 @@ Reproducer: `datasets_slow_loaders_unseat_each_other`
 **Test.** `DatasetWaits.LoadersThatAllMeetTheSamePauseDoNotUnseatEachOtherForEver`.
 
 **Cost.** None.
+
+**Review.** An independent review found nothing, by reading and by running the reproducer again.

@@ -13,3 +13,5 @@ passed on in one walk a beat. Censuses for repairs take turns, at 8,192 polls a 
 **Test.** `ManyDatasets.AreLookedAfterInSlices` and `ManyDatasets.DoNotAllTakeACensusAtOnceInADrain`. Three real nodes with 27,000 datasets of two copies were put, listed, drained, repaired and freed on a busy machine. The slowest answer of a node took 0.25 s.
 
 **Cost.** Among 600 nodes, one node begins at most 27 repairs or drained datasets a second. A repair that no call waits for hears of a broken link up to a beat later. `AskIfFreed` is new.
+
+**Review.** An independent review drained 600 datasets from a real node with 603 members, 600 of them down, in 22 s. It found that [booked censuses held up repairs and later drains](datasets-censuses-were-booked-for-good.md), which is fixed.

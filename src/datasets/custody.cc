@@ -51,11 +51,12 @@ bool Dataset::is_leaving() const {
   return is_primary_ || (wanted != 0 && !handover_->is_confirmed_since(wanted));
 }
 
-// A copy that is being installed needs no other node, so it may be the last.
+// A copy that is being installed needs no other node, so it may be the last. One whose bytes came
+// after `serial` has had a living source since then, and waiting for each such would never end.
 bool Dataset::can_be_spared_since(Serial serial) const {
   if (key_.is_path()) return true;
-  if (is_primary_ || is_putting() || is_in(Image::Stage::kInstalling)) return false;
-  return !is_whole() || (handover_ && handover_->is_confirmed_since(serial));
+  if (is_primary_ || is_putting()) return false;
+  return !was_filled_before(serial) || (handover_ && handover_->is_confirmed_since(serial));
 }
 
 void Dataset::review_custody() {

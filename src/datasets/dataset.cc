@@ -14,6 +14,7 @@ using Step = Advice::Step;
 constexpr Beats kPrimaryReportsEvery = 10;
 constexpr Beats kCacheReportsEvery = 40;
 constexpr std::size_t kKeepersTried = 16;
+constexpr std::size_t kRefusalsBeforeAllAreTried = 3;
 constexpr std::size_t kFailuresBeforeOwnCensus = 4;
 // The first lap may have begun before the call, or have failed for a pause that is over.
 constexpr std::size_t kMostLaps = 2;
@@ -70,6 +71,7 @@ bool Dataset::on_advice(const Address& from, const wire::In<Advice>& advice) {
     return true;
   }
   unanswered_since_.reset();
+  refusals_ = 0;
   count_ = static_cast<const Advice&>(advice);
   search_.step = advice.step;
   if (advice.step != Step::kFetch) {
@@ -383,7 +385,7 @@ std::vector<Address> Dataset::next_keepers() const {
   next.erase(std::ranges::find(next, site_.self()), next.end());
   const auto present = std::ranges::find(next, keeper_);
   next.erase(next.begin(), present == next.end() ? present : present + 1);
-  next.resize(std::min(next.size(), kKeepersTried));
+  if (refusals_ < kRefusalsBeforeAllAreTried) next.resize(std::min(next.size(), kKeepersTried));
   next.push_back(site_.self());
   return next;
 }
@@ -398,8 +400,23 @@ bool Dataset::on_broken(const BrokenLinks& links) {
   if (link == links.end()) return false;
   const bool is_refused = link->second;
   if (!is_refused && reported_.asks != Asks::kNothing) report(true);
-  if (is_refused && unanswered_since_ && !is_provisional()) turn_to(next_keepers().front());
+  if (is_refused && unanswered_since_ && !is_provisional()) on_keeper_refused();
   return true;
+}
+
+// Each refusal can take a beat, and most of --peers may be down.
+void Dataset::on_keeper_refused() {
+  if (++refusals_ < kRefusalsBeforeAllAreTried) {
+    turn_to(next_keepers().front());
+  } else if (answering_.empty() || refusals_ == kRefusalsBeforeAllAreTried) {
+    poll_next_keepers();
+  }
+}
+
+void Dataset::poll_next_keepers() {
+  answering_ = {site_.self()};
+  polled_keepers_at_ = site_.beats();
+  for (const Address& node : next_keepers()) site_.send(node, wire::DatasetPoll{key_});
 }
 
 // The keeper's successors are all tried at once, so that several silent ones cost one wait. A
@@ -410,10 +427,7 @@ void Dataset::watch_keeper() {
     if (now - std::max(*unanswered_since_, search_.last_seen) < site_.patience()) return;
     drop({});  // It is not a refusal: a put's node that was only paused gives its order again.
   } else if (answering_.empty()) {
-    if (now - *unanswered_since_ < kAskEvery) return;
-    answering_ = {site_.self()};
-    polled_keepers_at_ = now;
-    for (const Address& node : next_keepers()) site_.send(node, wire::DatasetPoll{key_});
+    if (now - *unanswered_since_ >= kAskEvery) poll_next_keepers();
   } else if (now - polled_keepers_at_ >= kAnswerWithin - kAskEvery) {
     std::vector<Address> next = next_keepers();
     std::erase_if(next, [&](const Address& node) { return !answering_.contains(node); });

@@ -94,6 +94,9 @@ class Dataset {
   // For a drain: whether the node could stop without this dataset having fewer than `copies`, going
   // by questions that were asked after `serial`.
   bool can_be_spared_since(Serial serial) const;
+  bool was_filled_before(Serial serial) const {
+    return image_ && image_->was_filled_before(serial);
+  }
   bool has_moved_since(Serial serial) const {
     return handover_ && handover_->has_moved_since(serial);
   }
@@ -168,6 +171,8 @@ class Dataset {
   void report(bool even_if_unchanged);
   void turn_to(const Address& keeper);
   std::vector<Address> next_keepers() const;
+  void on_keeper_refused();
+  void poll_next_keepers();
   void watch_keeper();
   void watch_holder();
   bool is_at_rest() const;
@@ -198,6 +203,7 @@ class Dataset {
   // Of the next in the ranking, once the keeper is silent and they have been polled.
   std::set<Address> answering_;
   Beats polled_keepers_at_ = 0;
+  std::size_t refusals_ = 0;  // Since a keeper last answered.
 };
 
 }  // namespace plasmid::datasets

@@ -397,6 +397,7 @@ void Datasets::beat() {
   next_beat_ = kNever;
   if (!broken_.empty()) tell_the_rest_of_broken_links();
   for (const Key& key : awaited_) visit(key);
+  for (const Key& key : site_.census_turns().begin_beat(site_.members().size())) visit(key);
   while (!tombstone_ends_.empty() && tombstone_ends_.front().first <= site_.now()) {
     tombstones_.erase(tombstone_ends_.front().second);
     tombstone_ends_.pop_front();

@@ -20,7 +20,7 @@ Drains::Verdict Drains::poll(const RequestId& id, bool is_all_else_gone) {
     return begin_pass(drain, is_all_else_gone);
   }
   drain.may_be_last = drain.may_be_last && is_all_else_gone;
-  const Tally found = tally(drain.pass);
+  const Tally found = tally(drain);
   if (found.unconfirmed < drain.fewest_unconfirmed) {
     drain.fewest_unconfirmed = found.unconfirmed;
     site_.note_drain_gain();
@@ -37,19 +37,25 @@ Drains::Verdict Drains::poll(const RequestId& id, bool is_all_else_gone) {
 }
 
 Drains::Verdict Drains::begin_pass(Drain& drain, bool may_be_last) {
-  drain.pass = site_.drain_marks().ask_after = site_.next_serial();
+  const Serial pass = site_.drain_marks().ask_after = site_.next_serial();
+  drain.previous_pass = drain.passes == 0 ? pass : drain.pass;
+  drain.pass = pass;
   drain.began = site_.now();
   drain.may_be_last = may_be_last;
-  const std::uint64_t unconfirmed = tally(drain.pass).unconfirmed;
+  const std::uint64_t unconfirmed = tally(drain).unconfirmed;
   if (++drain.passes <= kMostPassesThatGain) drain.fewest_unconfirmed = unconfirmed;
   return {unconfirmed, true};
 }
 
-Drains::Tally Drains::tally(Serial pass) const {
+// The node goes on reading. A copy that the previous pass did not cover has had no witnesses to
+// move from, and every pass may meet such a copy.
+Drains::Tally Drains::tally(const Drain& drain) const {
   Tally found;
   for (const Dataset& dataset : std::views::values(datasets_)) {
-    found.unconfirmed += dataset.can_be_spared_since(pass) ? 0 : 1;
-    found.has_any_moved = found.has_any_moved || dataset.has_moved_since(pass);
+    found.unconfirmed += dataset.can_be_spared_since(drain.pass) ? 0 : 1;
+    if (dataset.was_filled_before(drain.previous_pass) && dataset.has_moved_since(drain.pass)) {
+      found.has_any_moved = true;
+    }
   }
   return found;
 }
@@ -70,7 +76,9 @@ void Drains::end_all() {
 }
 
 void Drains::stop_asking_if_idle() {
-  if (drains_.empty()) site_.drain_marks().ask_after = 0;
+  if (!drains_.empty()) return;
+  site_.drain_marks().ask_after = 0;
+  site_.drain_marks().fetches.clear();
 }
 
 }  // namespace plasmid::datasets

@@ -28,7 +28,8 @@ class Drains {
  private:
   struct Drain {
     Serial pass = 0;
-    Time began;  // The pass.
+    Serial previous_pass = 0;  // The same as `pass` in the first.
+    Time began;                // The pass.
     Duration longest_last_pass{};
     bool may_be_last = false;
     std::size_t passes = 0;
@@ -40,7 +41,7 @@ class Drains {
     bool has_any_moved = false;
   };
 
-  Tally tally(Serial pass) const;
+  Tally tally(const Drain& drain) const;
   Verdict begin_pass(Drain& drain, bool may_be_last);
   void stop_asking_if_idle();
 

@@ -90,6 +90,7 @@ void Image::on_got(const Failure& failure) {
 }
 
 void Image::install(bool is_loaded) {
+  filled_ = images_.site_.next_serial();
   enter(Stage::kInstalling);
   images_.files_.install(room_->own.extent, is_loaded, [=, this](Result<Contents> contents) {
     if (is_retired_) return;

@@ -74,6 +74,8 @@ class Image final : private AllocationRequest {
   const std::string& parts_directory() const { return parts_directory_; }
   // While it is whole, this node's own object. While it is being fetched, the source's.
   const Ref& ref() const { return ref_; }
+  // Whether it had all its bytes before `serial`.
+  bool was_filled_before(Serial serial) const { return filled_ != 0 && filled_ < serial; }
   std::uint64_t room_bytes() const { return room_ ? room_->own.extent.length : 0; }
 
   // An earlier fetch may still be sending blocks out of the room, or have its id in the store.
@@ -121,6 +123,7 @@ class Image final : private AllocationRequest {
   Contents contents_;
   Ref ref_;
   wire::Tag fetch_tag_ = 0;
+  Serial filled_ = 0;
   Pin room_;  // A copy that is in no table. The two below are adopted from it.
   Pin fetched_;
   Pin own_;

@@ -15,6 +15,7 @@ constexpr Beats kCensusLasts = 3;
 constexpr Beats kBetweenCalmPolls = 12;  // A primary reports by itself more often than this.
 constexpr std::size_t kSourcesPolled = 3;
 constexpr std::size_t kSuccessorsPolled = 3;
+constexpr std::size_t kMostFetchesThatGain = 2;
 
 bool wants_source(const Status& status) { return status.asks >= Asks::kSource; }
 
@@ -25,7 +26,9 @@ Keeper::Keeper(Site& site, const Key& key)
     : site_(site),
       key_(key),
       poll_successors_at_(
-          key.is_path() ? kNoBeat : site.beats() + 1 + (hash_value(key) % kBetweenCalmPolls)) {}
+          key.is_path() ? kNoBeat : site.beats() + 1 + (hash_value(key) % kBetweenCalmPolls)) {
+  turn_.key = key;
+}
 
 bool Keeper::on_status(const Address& from, const wire::In<Status>& status) {
   wire::Shape shape{{status.items.begin(), status.items.end()}, status.unpacked_bytes};
@@ -40,7 +43,7 @@ bool Keeper::on_status(const Address& from, const wire::In<Status>& status) {
   member.polled.reset();
   member.told.reset();
   member.is_told_to_stay = false;
-  note_arrivals(member);
+  note_arrivals(from, member);
 
   if (!is_whole) {
     std::erase(sources_, from);
@@ -52,12 +55,16 @@ bool Keeper::on_status(const Address& from, const wire::In<Status>& status) {
   return true;
 }
 
-// A fetch that starts again brings nothing new until it is further than before.
-void Keeper::note_arrivals(Member& member) {
+// A fetch that starts again brings nothing new until it is further than before. A member that has
+// declined or restarted is forgotten, and starts afresh, but it may fail in the same way for ever.
+void Keeper::note_arrivals(const Address& node, Member& member) {
   if (member.status.arrived_bytes <= member.most_arrived) return;
-  member.most_arrived = member.status.arrived_bytes;
-  const auto self = members_.find(site_.self());
-  if (self != members_.end() && self->second.status.is_leaving != 0) site_.note_drain_gain();
+  const bool is_afresh = std::exchange(member.most_arrived, member.status.arrived_bytes) == 0;
+  DrainMarks& marks = site_.drain_marks();
+  if (marks.ask_after == 0 || !is_leaving()) return;
+  std::size_t& fetches = marks.fetches[{key_, node}];
+  if (is_afresh) ++fetches;
+  if (fetches <= kMostFetchesThatGain) site_.note_drain_gain();
 }
 
 bool Keeper::on_broken(const BrokenLinks& links) {

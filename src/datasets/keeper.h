@@ -75,7 +75,7 @@ class Keeper {
 
   bool is_fresh(const Member& member) const { return site_.beats() - member.heard < kAnswerWithin; }
   bool is_asked() const;
-  void note_arrivals(Member& member);
+  void note_arrivals(const Address& node, Member& member);
   bool has_census();
   void poll(const Address& node);
   void poll_members();
@@ -89,6 +89,7 @@ class Keeper {
 
   // These are in primaries.cc.
   bool is_putting() const;
+  bool is_leaving() const;
   bool is_lately_ordered(const Address& node) const;
   bool is_to_be_primary(const Address& node, const Member& member) const;
   bool counts(const Address& node, const Member& member) const;
@@ -120,7 +121,7 @@ class Keeper {
   std::optional<Beats> short_since_;
   ErrorCode stuck_{};
   Beats retry_at_ = 0;
-  bool has_booked_census_ = false;  // For retry_at_.
+  CensusTurns::Turn turn_;
 };
 
 }  // namespace plasmid::datasets

@@ -17,6 +17,11 @@ bool Keeper::is_putting() const {
   return self != members_.end() && self->second.status.role == Role::kPutting;
 }
 
+bool Keeper::is_leaving() const {
+  const auto self = members_.find(site_.self());
+  return self != members_.end() && self->second.status.is_leaving != 0;
+}
+
 bool Keeper::is_lately_ordered(const Address& node) const {
   const auto order = orders_.find(node);
   return order != orders_.end() && order->second.declined == ErrorCode{} &&
@@ -52,7 +57,7 @@ void Keeper::on_decline(const Address& from, bool is_full) {
   if (order == orders_.end()) return;
   order->second.declined = is_full ? ErrorCode::kStoreFull : ErrorCode::kNodeUnreachable;
   order->second.is_passed_over = true;
-  if (!has_booked_census_) retry_at_ = 0;
+  retry_at_ = 0;
 }
 
 // Only a node's own word makes it one of `primaries_`, which a put waits for.
@@ -81,10 +86,12 @@ void Keeper::count_primaries() {
   primaries_ = static_cast<std::uint32_t>(sound.size());
   is_changing_primaries_ =
       has_surplus || primaries_ != key_.copies || counted + waiting_for_room != key_.copies;
+  if (counted >= key_.copies || !is_count_asked) turn_.unlink();
   if (counted < key_.copies) {
     if (is_count_asked) add_primaries(key_.copies - counted, waiting_for_room);
     // Nothing is about to happen while it waits for its next try.
-    if (retry_at_ > site_.beats() + 1 && counted == whole) is_changing_primaries_ = false;
+    const bool is_resting = retry_at_ > site_.beats() + 1 || turn_.is_linked();
+    if (is_resting && counted == whole) is_changing_primaries_ = false;
   } else if (primaries_ >= key_.copies) {
     orders_.clear();
     short_since_.reset();
@@ -109,12 +116,9 @@ bool Keeper::has_census_for_repair() {
     if (census_ && census_->is_over) census_.reset();  // It is from before the shortage.
   }
   if (site_.beats() < retry_at_) return false;
-  if (!census_ && !is_putting() && !std::exchange(has_booked_census_, false)) {
-    retry_at_ = site_.book_census();
-    has_booked_census_ = site_.beats() < retry_at_;
-    if (has_booked_census_) return false;
-  }
-  return has_census();
+  const bool may_begin = census_ || is_putting() ||
+                         site_.census_turns().take(turn_, is_leaving(), site_.members().size());
+  return may_begin && has_census();
 }
 
 // Cached copies come first, since promoting one moves nothing. Nodes that have missed an order come

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <vector>
 
 #include "base/bytes.h"
 #include "core/core.h"
+#include "datasets/census_turns.h"
 #include "wire/dataset_messages.h"
 
 namespace plasmid::datasets {
@@ -24,10 +26,12 @@ using BrokenLinks = Map<Address, bool>;
 // Puts a node's events in order. No life of a node repeats one of an earlier life.
 using Serial = std::uint64_t;
 
-// What the drains that are under way ask of every Handover.
+// What the drains that are under way ask of every Handover, and have seen of its witnesses.
 struct DrainMarks {
   Serial hash_after = 0;  // The witnesses' hashes must be later than this.
   Serial ask_after = 0;   // So must the questions. Zero if no drain is waiting.
+  // How often each node has begun to fetch each dataset while a drain was waiting.
+  std::map<std::pair<Key, Address>, std::size_t> fetches;
 };
 
 // Time is counted in beats that this process has lived through, so a node that was itself frozen
@@ -81,12 +85,7 @@ class Site {
   }
   bool is_member(const Address& node) const { return std::ranges::binary_search(members(), node); }
 
-  // The beat in which a census may begin that no call is waiting for. A drain can need thousands,
-  // and each has a message to and from every member.
-  Beats book_census() {
-    booked_polls_ = std::max(booked_polls_, beats_ * kPollsInBeat);
-    return std::exchange(booked_polls_, booked_polls_ + members().size()) / kPollsInBeat;
-  }
+  CensusTurns& census_turns() { return census_turns_; }
 
   template <class M, class... Items>
   void send(const Address& to, const M& message, const Items&... items) const {
@@ -104,14 +103,12 @@ class Site {
   }
 
  private:
-  static constexpr std::uint64_t kPollsInBeat = 8192;
-
   Core& core_;
   Beats beats_ = 0;
   Serial serial_;
   DrainMarks drain_marks_;
   std::uint64_t drain_gains_ = 0;
-  std::uint64_t booked_polls_ = 0;       // As if kPollsInBeat had been sent in every earlier beat.
+  CensusTurns census_turns_;
   mutable std::vector<Address> roster_;  // From which members_ was made.
   mutable std::vector<Address> members_;
 };

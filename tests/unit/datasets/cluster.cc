@@ -21,6 +21,7 @@ void FakeFiles::create(Extent room, const wire::Shape& shape, Done<std::string> 
 
 void FakeFiles::install(Extent room, bool with_checksums, Done<Contents> done) {
   jobs_.emplace_back([=, this] {
+    if (!can_install) return done(fail(ErrorCode::kStoreFull, "/dev/shm is full"));
     const std::uint64_t size = sizes_.at(room.offset);
     done(Contents{.checksum = with_checksums ? add_checksums(room.of(memory_), size) : 0});
   });
@@ -46,6 +47,7 @@ void FakeFiles::remove(Extent room, Done<void> done) {
 }
 
 bool FakeFiles::finish_jobs() {
+  if (is_stalled) return false;
   const auto jobs = std::exchange(jobs_, {});
   for (const auto& job : jobs) job();
   return !jobs.empty();
@@ -79,6 +81,7 @@ bool TestNode::poll_drain(bool is_all_else_gone) {
   replies_.clear();
   say(wire::DrainDatasets{drain_tag_, is_all_else_gone ? 1U : 0U});
   const auto answers = take<wire::Undrained>(replies_);
+  if (!answers.empty()) drain_gains_ = answers.back().gains;
   const bool is_done = is_all_else_gone && !answers.empty() && answers.back().objects == 0;
   if (is_done) drain_tag_ = 0;
   return is_done;
@@ -199,8 +202,6 @@ bool TestNode::run(Time now) {
   for (const PeerId link : std::exchange(hung_up_, {})) {
     TestNode* peer = cluster_.find(number_at(link));
     if (peer == nullptr) continue;
-    unsorted_[link].clear();
-    channels_.erase(link);
     peer->on_reset(peer->link_to(number_at(kSelf), is_probe_link(link)), Cause::kReset);
     any = true;
   }
@@ -228,7 +229,7 @@ void Cluster::restart(int number) {
   kill(number);
   Settings settings{.self = node(number),
                     .incarnation = ++lives_ << 40U,
-                    .inflight_bytes = 8 * kMiB,
+                    .inflight_bytes = options_.inflight_bytes,
                     .timeout = kTimeout,
                     .full_timeout = kFullTimeout,
                     .orphan_time = 1000 * kTimeout,

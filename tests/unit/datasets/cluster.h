@@ -27,6 +27,9 @@ class FakeFiles final : public FileHost {
   // Changes a byte of every image.
   void damage();
 
+  bool is_stalled = false;  // No job ends.
+  bool can_install = true;
+
  private:
   MutableBytes memory_;
   std::map<std::uint64_t, std::uint64_t> sizes_;
@@ -68,6 +71,7 @@ class TestNode final : private Links, private WorkerLinks {
   }
   // As a drain's call does. True once it has succeeded.
   bool poll_drain(bool is_all_else_gone = true);
+  std::uint64_t drain_gains() const { return drain_gains_; }
   // Keeps the rest of the store from datasets, as views would.
   void fill() {
     filling_ = core_.store().pin_or_add(ref_of(1, core_.store().obtainable() * 9 / 10));
@@ -114,6 +118,7 @@ class TestNode final : private Links, private WorkerLinks {
   Pin filling_;
   wire::Tag next_tag_ = 1;
   wire::Tag drain_tag_ = 0;
+  std::uint64_t drain_gains_ = 0;
   std::map<wire::Tag, ErrorCode> outcomes_;
   std::vector<wire::Tag> loaders_;
 };
@@ -126,6 +131,7 @@ class Cluster {
   struct Options {
     std::uint64_t store_bytes = kMiB;
     std::uint64_t quota_bytes = 0;
+    std::uint64_t inflight_bytes = 8 * kMiB;
     int silent_members = 0;  // In --peers, beyond the real nodes.
   };
 

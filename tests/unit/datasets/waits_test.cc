@@ -86,6 +86,58 @@ TEST(DatasetWaits, OneRefusedDialIsNoProofThatADatasetIsLost) {
   EXPECT_EQ(cluster.finish(1, open), kSuccess);
 }
 
+// A node dials a member that has refused it no more than once in a beat.
+class MostlyDownCluster : public testing::Test {
+ protected:
+  static constexpr int kUp = 3;
+  static constexpr int kDown = 300;
+
+  bool refuse_until(Duration limit, const std::function<bool()>& is_met) {
+    for (Duration left = limit; left > Duration(); left -= Cluster::kBeat) {
+      if (cluster_.pass_until(Cluster::kBeat, is_met)) return true;
+      for (const int number : {1, 2}) {
+        Core& core = cluster_[number].core();
+        for (int down = kUp; down < kUp + kDown; ++down) {
+          core.on_reset(core.transfer().peers().id_of(node(down)), Cause::kRefused);
+        }
+      }
+    }
+    return false;
+  }
+
+  Cluster cluster_{kUp, {.silent_members = kDown}};
+};
+
+TEST_F(MostlyDownCluster, AnswersOpensInTime) {
+  ASSERT_EQ(cluster_.put(0, kName), kSuccess);
+  TestNode& reader = cluster_[1];
+  const wire::Tag found = reader.open(kName);
+  const wire::Tag lost = reader.open(key_of(1, 1));
+  refuse_until(kTimeout, [&] { return reader.outcome(found) && reader.outcome(lost); });
+  EXPECT_EQ(reader.outcome(found), kSuccess);
+  EXPECT_EQ(reader.outcome(lost), ErrorCode::kObjectLost);
+}
+
+TEST_F(MostlyDownCluster, ReadsAMasterCopyOnce) {
+  std::size_t loads = 0;
+  for (const int number : {1, 2}) {
+    cluster_[number].are_loaders_slow = true;
+    cluster_[number].load(kPath, kSize);
+  }
+  refuse_until(kTimeout, [&] {
+    for (const int number : {1, 2}) loads += cluster_[number].take_loaders().size();
+    return false;
+  });
+  EXPECT_EQ(loads, 1);
+}
+
+TEST_F(MostlyDownCluster, MakesALostPrimaryAgain) {
+  const Key key = key_of(2);
+  ASSERT_EQ(cluster_.put(0, key), kSuccess);
+  cluster_.kill(0);
+  EXPECT_TRUE(refuse_until(2 * kTimeout, [&] { return cluster_.primaries(key) == 2; }));
+}
+
 // The work of a round shows in the messages that it sends.
 class ManyDatasets : public testing::Test {
  protected:
