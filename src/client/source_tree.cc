@@ -50,6 +50,10 @@ std::array<std::uint64_t, 6> version_of(const struct statx& status) {
           static_cast<std::uint64_t>(since_epoch(status.stx_ctime).count())};
 }
 
+std::array<std::uint64_t, 3> identity_of(const struct statx& status) {
+  return {status.stx_dev_major, status.stx_dev_minor, status.stx_ino};
+}
+
 os::Fd open_to_read(const fs::path& path) {
   return os::Fd(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
 }
@@ -109,6 +113,7 @@ class SourceTree::Scanner {
 
   Result<> scan() {
     digest(std::as_bytes(std::span(tree_.path_.native())));
+    note_way_to(tree_.path_.parent_path());
     if (auto added = add(tree_.path_, 0); !added) return added;
     std::array<std::uint8_t, crypto_generichash_BYTES_MIN> sum{};
     crypto_generichash_final(&hash_, sum.data(), sum.size());
@@ -131,27 +136,43 @@ class SourceTree::Scanner {
   void note_route(const struct statx& status) {
     const std::array sums{tree_.route_, checksum_of(bytes_of(version_of(status)))};
     tree_.route_ = checksum_of(bytes_of(sums));
+    note_tick(status);
+  }
+
+  void note_waypoint(const struct statx& status) {
+    const Waypoint& added = tree_.waypoints_.emplace_back(Waypoint{
+        identity_of(status), since_epoch(status.stx_mtime), since_epoch(status.stx_ctime)});
+    if (added.ctime != added.mtime) note_tick(status);
+  }
+
+  void note_tick(const struct statx& status) {
+    const Duration changed = since_epoch(status.stx_ctime);
+    if (changed > std::chrono::system_clock::now().time_since_epoch() - kMostSkew) {
+      const bool is_coarse = status.stx_ctime.tv_nsec == 0;
+      longest_tick_ = std::max(longest_tick_, is_coarse ? kCoarseTick : kFineTick);
+    }
   }
 
   // A link may lead through others, outside the tree.
-  void note_links_on(const fs::path& path) {
+  void note_way_to(const fs::path& path) {
     fs::path prefix;
     for (const fs::path& name : path) {
       prefix /= name;
       struct statx status{};
       if (!looked_at_.insert(prefix).second) continue;
       if (!look_at(AT_FDCWD, prefix.c_str(), AT_SYMLINK_NOFOLLOW, status)) return;
+      if (S_ISDIR(status.stx_mode)) note_waypoint(status);
       if (!S_ISLNK(status.stx_mode) || !links_.insert(version_of(status)).second) continue;
       note_route(status);
       std::error_code error;
-      note_links_on(prefix.parent_path() / fs::read_symlink(prefix, error));
+      note_way_to(prefix.parent_path() / fs::read_symlink(prefix, error));
     }
   }
 
   bool follow(const fs::path& path, struct statx& status) {
     if (!look_at(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, status)) return false;
     if (!S_ISLNK(status.stx_mode)) return true;
-    note_links_on(path);
+    note_way_to(path);
     return look_at(AT_FDCWD, path.c_str(), 0, status);
   }
 
@@ -174,7 +195,7 @@ class SourceTree::Scanner {
     if (!is_directory) return add_file(path, status, version);
     digest({});
     note_route(status);
-    return add_children(path, {status.stx_dev_major, status.stx_dev_minor, status.stx_ino});
+    return add_children(path, identity_of(status));
   }
 
   // The filesystem's name stands for the device's number, which differs between machines.
@@ -188,11 +209,7 @@ class SourceTree::Scanner {
     if (version.kind == Filesystem::Kind::kMemory) {
       if (auto added = add_proof(path, status.stx_size); !added) return added;
     }
-    const Duration changed = since_epoch(status.stx_ctime);
-    if (changed > std::chrono::system_clock::now().time_since_epoch() - kMostSkew) {
-      const bool is_coarse = status.stx_ctime.tv_nsec == 0;
-      longest_tick_ = std::max(longest_tick_, is_coarse ? kCoarseTick : kFineTick);
-    }
+    note_tick(status);
     return {};
   }
 
@@ -275,6 +292,7 @@ Result<bool> SourceTree::copy_to(const os::DatasetHome& home, const fs::path& di
   const Result<SourceTree> again = scan(path_, step, watch_);
   if (!again) return fail(again.error());
   if (again->key_ != key_ || again->route_ != route_) return false;
+  if (!std::ranges::equal(waypoints_, again->waypoints_, &Waypoint::has_stayed)) return false;
   return copied;
 }
 

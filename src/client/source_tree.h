@@ -42,6 +42,18 @@ class SourceTree {
     Filesystem::Kind kind{};
   };
 
+  // A directory on the way to the root or to a link's target. Others may come and go in it.
+  struct Waypoint {
+    std::array<std::uint64_t, 3> identity{};
+    Duration mtime{};
+    Duration ctime{};
+
+    // A rename sets the ctime alone, and a change to the entries sets both.
+    bool has_stayed(const Waypoint& later) const {
+      return identity == later.identity && (ctime == later.ctime || mtime != later.mtime);
+    }
+  };
+
   // What a second scan shares with the first.
   struct Watch {
     FindWatch find;  // Until it has been called.
@@ -62,6 +74,7 @@ class SourceTree {
   // A digest of the directories and links that led to the files. Unlike the key, it shows a change
   // that has been undone, during which a scan may have met files of two versions.
   std::uint64_t route_ = 0;
+  std::vector<Waypoint> waypoints_;
   Time settled_at_;
 };
 

@@ -107,7 +107,24 @@ def test_a_get_replaces_a_file_only_with_all_the_bytes(here, scratch, kind):
     assert Path("kept").read_bytes() == data and Path("kept").stat().st_mode & 0o777 == 0o640
     with open("kept", "w+b") as file:
         subprocess.run([PROGRAM, "get", str(name), "-o", "/dev/stdout"], stdout=file, check=True)
-        assert file.read() == data
+        assert os.pread(file.fileno(), 2 * MIB, 0) == data
+
+
+def test_names_on_standard_output_are_added_to_a_log_and_do_not_wipe_it(cluster):
+    task = f"{PROGRAM} run -o OUT=result --names /dev/stdout sh -c 'echo during | tee $OUT'"
+    assert run("sh", "-ec", f"exec >log; echo before; {task}; echo after").returncode == 0
+    lines = [line.split("=")[0] for line in Path("log").read_text().splitlines()]
+    assert lines == ["before", "during", "OUT", "after"]
+
+
+def test_a_get_writes_to_no_descriptor_that_it_was_not_given_for_writing(here, scratch):
+    ref = here.put(b"new")
+    write_tree(scratch, {"input": b"precious"})
+    assert run("sh", "-c", f"{PROGRAM} get {ref} -o /dev/stdin <input").returncode == 1
+    assert Path("input").read_bytes() == b"precious"
+    for own in range(3, 8):
+        assert run(PROGRAM, "get", ref, "-o", f"/dev/fd/{own}").returncode == 1
+    assert here.get(ref) == b"new"
 
 
 @pytest.fixture

@@ -7,6 +7,8 @@ import mmap
 import os
 import platform
 import struct
+import subprocess
+import sys
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import wait
@@ -64,6 +66,33 @@ def test_a_link_that_flips_and_flips_back_mixes_no_versions(unlucky_runner, scra
         (scratch / link).symlink_to(release)
     done = run(*unlucky_runner, "-i", "X=current", "cat", "{X}/a", "{X}/flipped", cwd=scratch)
     assert done.stdout == "11", done.stderr
+
+
+@pytest.mark.parametrize("source", ["current/index", "links"])
+def test_a_directory_on_the_way_that_keeps_changing_places_mixes_no_versions(here, master, source):
+    names = ["a", "b"]
+    for directory, release in (("current", b"1"), ("other", b"2")):
+        write_tree(master / directory / "index", dict.fromkeys(names, release))
+    (master / "links").mkdir()
+    for name in names:
+        (master / "links" / name).symlink_to(master / "current/index" / name)
+    script = """import ctypes, time
+exchange, end = ctypes.CDLL(None).renameat2, time.monotonic() + 1
+while time.monotonic() < end: exchange(-100, b"current", -100, b"other", 2)"""
+    with subprocess.Popen([sys.executable, "-c", script], cwd=master) as flipper:
+        while flipper.poll() is None:
+            with contextlib.suppress(plasmid.InvalidArgument):
+                assert len(set(read_dataset(here, master / source).values())) == 1
+    assert len(set(read_dataset(here, master / source).values())) == 1
+
+
+def test_files_that_come_and_go_beside_a_master_copy_fail_no_open(here, master, background):
+    index = write_tree(master / "index", {"a": b"1"})
+    opened = background(read_dataset, here, index)
+    while not opened.done():
+        (master / "neighbour").touch()
+        (master / "neighbour").unlink()
+    assert opened.result() == {"a": b"1"}
 
 
 @pytest.mark.parametrize("flushes", [False, True])

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import re
 import secrets
 import select
 import stat
@@ -15,11 +16,21 @@ from plasmid.janitor import janitor
 CHUNK_BYTES = 4 << 20
 
 
-def standard_stream(stream: TextIO | None) -> contextlib.nullcontext[int]:
-    """Its descriptor. Python has None for a stream that was closed, and prints there in silence."""
+def standard_stream(stream: TextIO | None) -> contextlib.AbstractContextManager[int]:
+    """A descriptor. Python has None for a stream that was closed, and prints there in silence."""
     if stream is None:
         raise OSError(errno.EBADF, "a standard stream that this command needs is closed")
-    return contextlib.nullcontext(stream.fileno())
+    return _duplicate(stream.fileno())
+
+
+@contextlib.contextmanager
+def _duplicate(descriptor: int) -> Iterator[int]:
+    """A network filesystem may report a failed write only when a descriptor is closed."""
+    duplicate = os.dup(descriptor)
+    try:
+        yield duplicate
+    finally:
+        os.close(duplicate)
 
 
 def chunks_of(descriptor: int) -> Iterator[bytes]:
@@ -61,7 +72,16 @@ def staged(path: Path) -> Iterator[Path]:
 def open_output(path: str) -> Iterator[int]:
     """A descriptor for writing. A regular file is made or replaced only if the block succeeds."""
     former = os.stat(path) if os.path.exists(path) else None
-    if _names_a_descriptor(path) or (former and not stat.S_ISREG(former.st_mode)):
+    in_proc = _place_in_proc(path)
+    own_descriptor = os.path.realpath("/proc/self") + r"(?:/task/\d+)?/fd/(\d+)"
+    if in_proc and (own := re.fullmatch(own_descriptor, in_proc)):
+        # Opening it anew would wipe what has been written there, such as a job's log.
+        if not former or not os.get_inheritable(int(own[1])):  # It was not given to this command.
+            raise OSError(errno.EBADF, os.strerror(errno.EBADF), path)
+        with _duplicate(int(own[1])) as descriptor:
+            yield descriptor
+        return
+    if in_proc or (former and not stat.S_ISREG(former.st_mode)):
         with open(path, "wb") as file:
             yield file.fileno()
         return
@@ -79,16 +99,16 @@ def open_output(path: str) -> Iterator[int]:
             os.fsync(file.fileno())
 
 
-def _names_a_descriptor(path: str) -> bool:
-    """As /dev/stdout does. Whoever has that file open would not see one that replaced it."""
+def _place_in_proc(path: str) -> str | None:
+    """/dev/stdout has one. Whoever has that file open would not see one that replaced it."""
     for _ in range(40):  # As many links as the kernel follows.
         directory = os.path.realpath(os.path.dirname(path))
         if directory.startswith("/proc/"):
-            return True
+            return os.path.join(directory, os.path.basename(path))
         if not os.path.islink(path):
-            return False
+            return None
         path = os.path.join(directory, os.readlink(path))
-    return False
+    return None
 
 
 def _wait_until_ready(descriptor: int, event: int) -> None:
