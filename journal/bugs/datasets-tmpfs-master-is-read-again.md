@@ -16,7 +16,8 @@ Where a lease or a watch cannot be had, the file is [still hashed](datasets-tmpf
 `test_a_mapping_is_seen_after_more_changes_than_the_kernel_queues` and `test_the_maker_of_a_memfd_counts_as_a_writer`.
 
 **Cost.** Two new messages, and a round trip more for a master copy in memory. Each of its files takes one of the node's user's inotify watches until
-it is written or removed. Closing a file that was open for writing makes a new dataset, even if nothing was written. A kernel that cannot allocate
+it is written or removed. Closing a file that was open for writing makes a new dataset, even if nothing was written. A writer that opens the file with `O_NONBLOCK` in the
+microseconds of a lease is told to try again. A kernel that cannot allocate
 an event leaves the watch in place, and a write that changed no time would then be missed.
 
 **Wrong guesses.** Hashing only while the file has a writer misses a mapping that came and went. Going by the time of the last access fails with

@@ -2,7 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
 #include <linux/magic.h>
+#include <sys/ioctl.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -136,6 +139,13 @@ void WriteBarrier::flush_overlay(int file, const struct statx& status) {
   const std::size_t earlier = files_by_overlay_[{status.stx_dev_major, status.stx_dev_minor}]++;
   if (earlier < kMostSingly) fdatasync(file);
   if (earlier == kMostSingly) syncfs(file);
+}
+
+// Filesystems on disks can list a file's extents. Squashfs cannot, but its times are whole seconds.
+bool may_be_in_memory(int file, const struct statx& status) {
+  fiemap extents{};
+  extents.fm_length = 1;
+  return status.stx_ctime.tv_nsec != 0 && ioctl(file, FS_IOC_FIEMAP, &extents) != 0;
 }
 
 // Chunks of zeros are left out, so a hole need not be read, and filling it changes nothing.

@@ -48,6 +48,9 @@ class WriteBarrier {
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::size_t> files_by_overlay_;
 };
 
+// For a file in an overlay, which does not say what is below it. It errs towards yes.
+bool may_be_in_memory(int file, const struct statx& status);
+
 // For a file whose times prove nothing.
 Result<std::uint64_t> checksum_of_file(int file, std::uint64_t size, const SourceStep& step);
 

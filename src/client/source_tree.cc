@@ -206,11 +206,13 @@ class SourceTree::Scanner {
     version.kind = known->second.kind;
     digest(std::as_bytes(std::span(version.status).subspan(2)));
     digest(std::as_bytes(std::span(known->second.name)));
-    if (version.kind == Filesystem::Kind::kMemory) {
-      if (auto added = add_proof(path, status.stx_size); !added) return added;
-    }
     note_tick(status);
-    return {};
+    if (version.kind == Filesystem::Kind::kMemory) return add_proof(path, status.stx_size);
+    if (version.kind != Filesystem::Kind::kOverlay) return {};
+    // A mapping holds the file below the overlay, so a lease or a watch on this one may miss it.
+    const os::Fd file = open_to_read(path);
+    if (!file) return unreadable(path);
+    return may_be_in_memory(file.get(), status) ? add_checksum(file, status.stx_size) : Result<>();
   }
 
   // For a file whose times prove nothing: its epoch if it has one, and otherwise its checksum.
@@ -227,6 +229,10 @@ class SourceTree::Scanner {
       digest(bytes_of(*epoch));
       return {};
     }
+    return add_checksum(file, size);
+  }
+
+  Result<> add_checksum(const os::Fd& file, std::uint64_t size) {
     return checksum_of_file(file.get(), size, step_).map([this](std::uint64_t sum) {
       digest(bytes_of(sum));
     });

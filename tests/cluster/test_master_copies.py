@@ -115,6 +115,24 @@ def test_a_mapping_that_came_and_went_between_two_opens_is_seen(here, master):
             memory[0] += 1
 
 
+def test_a_mapping_is_seen_in_an_overlay_on_tmpfs(cluster, scratch):
+    (private := scratch / "private").mkdir()
+    mounts = f"""mount -t tmpfs x {private}; cd {private}; mkdir lower upper work merged
+        mount -t overlay x -o lowerdir=lower,upperdir=upper,workdir=work merged
+        cd merged; printf a >counts; exec "$@" """
+    inside = ["unshare", "-rm", "sh", "-ec", mounts, "sh"]
+    if run(*inside, "true").returncode != 0:
+        pytest.skip("cannot mount an overlay")
+    script = """import mmap, subprocess, sys
+for _ in range(3):
+    subprocess.run(sys.argv[1:], check=True)
+    with open("counts", "r+b") as file, mmap.mmap(file.fileno(), 1) as memory:
+        memory[0] += 1"""
+    task = [PROGRAM, "run", "--socket", cluster.nodes[0].socket, "-i", "X=counts", "cat", "{X}"]
+    done = run(*inside, sys.executable, "-c", script, *task)
+    assert done.stdout == "abc", done.stderr
+
+
 def is_read(store: plasmid.Store, master: Path) -> bool:
     def bytes_read() -> int:
         return int(Path("/proc/thread-self/io").read_text().split()[1])
