@@ -12,3 +12,6 @@ directly. The file of `plasmid run --names` is written in the same way.
 **Test.** `test_a_get_replaces_a_file_only_with_all_the_bytes`.
 
 **Cost.** The file's directory must be writable, both versions take room for a moment, and other hard links keep the old version.
+
+**Review.** An independent review found that [names of descriptors were still truncated](commands-descriptors-name-wiped-a-log.md). By reading, it
+found no other way to harm a file.

@@ -14,3 +14,6 @@ pipe, and with standard output closed, `put` printed its name nowhere and exited
 `test_a_put_that_cannot_print_its_name_fails_and_saves_nothing`.
 
 **Cost.** None.
+
+**Review.** By reading, an independent review found no other short read or write, but that [errors at the close of standard output went
+unseen](commands-descriptors-name-wiped-a-log.md).

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_spool_in_a_relative_directory_is_removed`.
 
 **Cost.** None.
+
+**Review.** An independent review read the janitor, and found nothing.

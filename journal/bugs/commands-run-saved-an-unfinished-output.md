@@ -15,3 +15,6 @@ them, and nothing is saved. The status is still the command's alone, as in a she
 **Cost.** A command that has outputs and leaves a daemon behind waits for that daemon.
 
 **Wrong guesses.** Waiting only for processes that have an output open misses a sort that opens its output last.
+
+**Review.** By reading, an independent review weighed a limit on the wait for daemons, and a status that counts the descendants. It kept neither: a
+slow writer cannot be told from a daemon, nor a helper that a script has killed from one that failed.

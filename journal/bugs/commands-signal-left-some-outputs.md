@@ -13,3 +13,5 @@ it free what it has saved.
 **Test.** `test_a_signal_between_two_outputs_leaves_neither`.
 
 **Cost.** One fork. A SIGKILL of that child itself, as when a whole cgroup is killed, still cannot be undone: `plasmid ls` shows what it had saved.
+
+**Review.** An independent review read the handling of signals, and found nothing beyond the case under Cost.

@@ -14,3 +14,5 @@ Ctrl-Z too, to the command's group if that is not its own.
 **Test.** `test_kill_9_of_the_group_ends_processes_in_other_groups`, `test_ctrl_c_reaches_a_command_in_a_group_of_its_own`.
 
 **Cost.** None.
+
+**Review.** An independent review read the guard and the relay of signals, and found nothing.

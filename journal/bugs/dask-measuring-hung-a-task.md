@@ -13,3 +13,5 @@ loop.
 **Test.** `test_a_task_may_return_a_proxy_that_is_written_in_c`, `test_measuring_a_result_does_not_follow_every_path_in_it`.
 
 **Cost.** A large array that lies beyond the sample goes through Dask's own connections.
+
+**Review.** An independent review read this code for races, and found nothing.

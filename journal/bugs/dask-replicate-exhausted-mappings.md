@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_replicate_of_many_keys_stays_within_the_limit_of_mappings`.
 
 **Cost.** None.
+
+**Review.** An independent review read this code for races, and found nothing.

@@ -18,3 +18,6 @@ Both give an array of the wrong shape without the fix.
 
 **Cost.** A fetch that was cancelled and resumed is made again. Dask's own transfers resume a cancelled fetch in the same way, which Plasmid does not
 change.
+
+**Review.** An independent review reused one key about 300 times, by scatters and tasks, while fetches were cancelled, and met no old value. The tests
+also pass with Dask 2025.1.0.

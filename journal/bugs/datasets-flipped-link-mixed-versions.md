@@ -13,3 +13,6 @@ way, so that a scan cannot itself be a mixture.
 **Test.** `test_a_link_that_flips_and_flips_back_mixes_no_versions`.
 
 **Cost.** One more `statx` for each file that is loaded, and a few for each link. A load starts again if a file came and went in its directories.
+
+**Review.** An independent review exchanged directories in a loop. The root and those inside it were noticed, and [those above it were
+not](datasets-exchanged-directory-mixed-versions.md).

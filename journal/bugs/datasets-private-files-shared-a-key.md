@@ -14,3 +14,5 @@ filesystem's id. Images and FUSE add the mount's id.
 
 **Cost.** A shared filesystem of a type that is not in the list is read once on each machine, and one that is mounted under two spellings once for
 each.
+
+**Review.** An independent review read how filesystems are named, and found nothing. It had no network filesystem to try.

@@ -17,3 +17,5 @@ still fetch it. A large file that was truncated counts as damage, and is not rea
 
 **Cost.** One `lstat` for each file at each open. Making a large file again takes its memory twice for a moment, or for as long as a command still has
 the old one open.
+
+**Review.** By reading, an independent review found that mending unlinks what is in its way, and writes through no link.

@@ -15,3 +15,6 @@ for the inode's lock with `lseek`. In tmpfs the key covers the bytes, or [proof 
 
 **Cost.** A load may wait for a write or for the disk. A master copy in tmpfs may be [hashed at each open](datasets-tmpfs-master-with-a-writer-is-hashed.md). Writes that another
 machine has not sent to the file server, and asynchronous direct writes, are beyond the loader's reach.
+
+**Review.** An independent review found that [the hashing broke 10b](datasets-tmpfs-master-is-read-again.md), and that [an overlay hid a
+tmpfs](datasets-overlay-hid-a-tmpfs.md).

@@ -13,3 +13,5 @@ view, which by promise never changes.
 **Test.** `test_the_documented_store_keeps_no_evicted_object`.
 
 **Cost.** Each new proxy of an object deserializes it again. Its arrays are not copied.
+
+**Review.** An independent review read this code for races, and found nothing.

@@ -15,3 +15,5 @@ a held lock.
 `test_a_connector_of_attached_objects_works_again_after_a_restart`, `test_a_child_that_is_forked_while_a_thread_connects_does_not_hang`.
 
 **Cost.** None.
+
+**Review.** An independent review read this code for races, and found nothing.

@@ -14,3 +14,5 @@ A future's `done()` went back to false when its setter's node died.
 `test_a_future_stays_done_when_its_object_is_lost`.
 
 **Cost.** The format in the connector's directory changes, and its filesystem must support symbolic links.
+
+**Review.** An independent review read this code for races, and found nothing.

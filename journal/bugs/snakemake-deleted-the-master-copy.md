@@ -20,3 +20,6 @@ path is an error.
 running jobs, which is not part of the interface for plugins.
 
 **Wrong guesses.** A name with no directory at all would have parted `genome.fa` from `genome.fa.fai`.
+
+**Review.** An independent review ran the test with [other versions of Snakemake](snakemake-old-versions-were-allowed.md). It also tried wildcards in
+directories, relative paths, `..`, groups, shadow rules, `--touch` and `--delete-all-output`, and no master copy changed.

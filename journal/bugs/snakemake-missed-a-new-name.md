@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_name_that_a_checkpoint_put_is_found`.
 
 **Cost.** One listing for each name that is missing.
+
+**Review.** An independent review ran the test with [other versions of Snakemake](snakemake-old-versions-were-allowed.md).

@@ -15,3 +15,5 @@ inputs anew.
 **Cost.** An input that was evicted between two jobs is fetched again.
 
 **Wrong guesses.** Closing a dataset once Snakemake has removed its link is not enough: the link stays for as long as any later job will need it.
+
+**Review.** An independent review ran the test with [other versions of Snakemake](snakemake-old-versions-were-allowed.md).

@@ -131,3 +131,27 @@ checkpoint save:
 """)
     snakemake(work)
     assert (work / "copy").read_text() == "chr1\nchr1\n"
+
+
+@pytest.mark.xfail(reason="journal/bugs/snakemake-link-moves-under-a-running-job.md")
+def test_a_running_job_keeps_its_version_when_a_later_job_gets_a_newer_one(work, scratch):
+    reference = write_tree(scratch / "ref", {"a": b"1", "b": b"1"})
+    (work / "Snakefile").write_text(f"""
+AWAIT = "for i in $(seq 600); do test -e %s && break; sleep 0.05; done; "
+
+rule early:
+    input: storage.plasmid("{reference}")
+    output: "early"
+    shell: "cat {{input}}/a >read; touch begun; " + AWAIT % "late" + "cat read {{input}}/b >early"
+
+rule change:
+    output: "changed"
+    shell: AWAIT % "begun" + "printf 2 | tee {reference}/a {reference}/b changed"
+
+rule late:
+    input: storage.plasmid("{reference}"), "changed"
+    output: "late"
+    shell: "cat {{input[0]}}/a >late"
+""")
+    snakemake(work, "--cores=2", "early", "late")
+    assert [(work / name).read_text() for name in ("early", "late")] == ["11", "2"]
