@@ -77,7 +77,7 @@ def test_systemd_accepts_the_unit(tmp_path):
     assert verified.returncode == 0 and "plasmid" not in verified.stdout + verified.stderr
 
 
-def test_the_documented_srun_line_starts_a_node_without_root(scratch):
+def test_the_documented_srun_line_starts_a_node_without_root(scratch, monkeypatch):
     if os.geteuid() != 0 or run("unshare", "--net", "--uts", "true").returncode != 0:
         pytest.skip("keeping Slurm's daemons off the network takes a namespace, which needs root")
     [line] = re.findall(
@@ -94,6 +94,8 @@ def test_the_documented_srun_line_starts_a_node_without_root(scratch):
         ready = wait_until(lambda: re.search(r"socket=(\S+) ", log.read_text()), "it is ready")
         path = Path(ready[1])
         assert path.owner() == USER
+        # This worker is root, and not the user whose job it is.
+        monkeypatch.setenv("PLASMID_NODE_UID", str(path.stat().st_uid))
         with plasmid.connect(path) as store:
             assert store.get(store.put(b"under Slurm")) == b"under Slurm"
             assert store.nodes() == ["localhost:7000"]
