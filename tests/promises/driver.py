@@ -137,13 +137,18 @@ class Driver:
         for worker in workers[::2]:
             worker.end("close", worker.popen.stdin.close)
 
+    def on_every_host(self, step):
+        for host in self.hosts:
+            self.cluster.spawn(getattr(host, step))
+        self.cluster.join()
+
     def main(self):
         self.change_master()
-        for step in ("start", "add_workers"):
-            for host in self.hosts:
-                self.cluster.spawn(getattr(host, step))
-            self.cluster.join()
+        self.on_every_host("start")
+        # Before any worker calls, since time without samples of the links counts as idle.
+        self.watch_machine()
         self.repeat(0.1, self.watch_machine)
+        self.on_every_host("add_workers")
         for host in self.hosts:
             self.repeat(0.5, lambda host=host: self.sample(host))
         self.repeat(0.5, self.change_master_sometimes, self.traffic_over)
