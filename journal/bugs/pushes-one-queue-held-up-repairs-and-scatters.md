@@ -15,4 +15,4 @@ One order is kept across queues. An owner's question about an object that is sti
 
 **Cost.** The messages of a push name their queue, and an offer takes 104 bytes instead of 80. A destination reserves up to 32 MiB for each queue instead of for each sender. A repair from one source has 8,192 objects under way instead of 16,384. A copy from a source that the owner takes for dead is given up, even if its destination could still reach that source.
 
-**What still waits.** An object that fits can wait one `--full-timeout` behind one of less than twice its size that does not, if both have the same owner, source and destination.
+**Review.** An independent review found two ways in which a repair still waited: [behind a slightly larger one](pushes-copy-waited-behind-a-larger-one.md), and [behind very many stuck queues](pushes-many-queues-took-every-offer.md). Both are fixed. By reading, it found no way to reorder pushes, with or without resets. With 100,000 pushes queued for a full node, 1.2 GB to another took the sender no more CPU than with none. The promise check's `bulk`, `busy` and `shares` profiles passed.

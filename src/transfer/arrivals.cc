@@ -7,7 +7,7 @@ namespace {
 
 // Shared among the queues, so that the memory for offers does not grow with their number.
 constexpr std::size_t kOffersFromAll = 8192;
-constexpr std::size_t kFewestOffers = 16;
+constexpr std::size_t kFewestOffersOfSender = 16;
 constexpr std::uint64_t kShareLeftToReaders = 4;
 // Bytes of one sender's cached copies that are checked in one flush.
 constexpr std::uint64_t kMostHashedAtOnce = 4 * kMiB;
@@ -123,8 +123,21 @@ void Arrivals::tick() {
     return context_.ticks - interrupted.since > kTicksPerTimeout || interrupted.copy->is_dropped();
   });
   for (auto& [peer, sender] : senders_) {
-    for (auto& [id, queue] : sender->queues) tell_of_progress(queue);
+    for (auto& [id, queue] : sender->queues) {
+      tell_of_progress(queue);
+      tell_of_wait(queue);
+    }
   }
+}
+
+// At every tick, since only the sender knows what has joined the queue beyond its offers.
+void Arrivals::tell_of_wait(OfferQueue& queue) {
+  if (!queue.ListHook<AllocationRequest>::is_linked()) return;
+  const wire::Offer& offer = queue.offers[queue.started].offer;
+  if (!wire::is_placement(offer.keep)) return;
+  if (std::exchange(queue.waited, offer.number) != offer.number) return;
+  peers_.send(queue.peer,
+              wire::Waiting{offer.number, queue.id, admission_.obtainable_by_spilling()});
 }
 
 // A drain gives up when nothing moves, and the draining node may have no part in the transfer.
@@ -283,15 +296,17 @@ bool Arrivals::check_cached(Arrival& arrival, std::uint64_t& allowance) {
   return arrival.recheck->advance(*arrival.copy, allowance);
 }
 
-std::uint32_t Arrivals::window() const {
-  return static_cast<std::uint32_t>(std::max(kOffersFromAll / queues_, kFewestOffers));
+std::uint32_t Arrivals::window(PeerId peer) const {
+  const std::size_t of_sender = kFewestOffersOfSender / senders_.at(peer)->queues.size();
+  return static_cast<std::uint32_t>(
+      std::max({kOffersFromAll / queues_, of_sender, wire::kFewestOffersOfQueue}));
 }
 
 // False if it stopped only so as not to hash too much at once.
 bool Arrivals::settle_front(OfferQueue& queue) {
   std::uint64_t allowance = kMostHashedAtOnce;
   std::size_t& unsettled = senders_.at(queue.peer)->offers;
-  wire::Stored stored{0, window(), context_.settings.incarnation, queue.id};
+  wire::Stored stored{0, window(queue.peer), context_.settings.incarnation, queue.id};
   const auto send_stored = [&] {
     if (stored.offers > 0) peers_.send(queue.peer, stored);
     stored.offers = 0;
@@ -318,7 +333,7 @@ bool Arrivals::settle_front(OfferQueue& queue) {
 }
 
 void Arrivals::refuse(OfferQueue& queue, const Failure& failure) {
-  peers_.send(queue.peer, wire::Refused{failure, queue.id, window()});
+  peers_.send(queue.peer, wire::Refused{failure, queue.id, window(queue.peer)});
   if (failure.code == ErrorCode::kCancelled) return;  // The sender knows.
   if (queue.id != wire::QueueId::kPushes) return;
   if (queue.unnoted_refusals++ == 0) queue.watch.emplace(detector_, Party{queue.peer});

@@ -39,7 +39,7 @@ class Arrivals {
   void give_way(std::uint64_t bytes);
 
   void tick();
-  bool idle() const { return interrupted_.empty() && checking_.empty(); }
+  bool idle() const { return interrupted_.empty() && senders_.empty(); }
   void flush();
   bool is_flushed() const { return changed_.empty(); }
   Time deadline() const { return checking_.empty() ? kNever : context_.now; }
@@ -85,6 +85,7 @@ class Arrivals {
     std::deque<Arrival> offers;
     std::size_t started = 0;  // How many offers, from the front, have room or have failed.
     std::pair<ObjectId, std::uint64_t> told{};  // The last Advancing.
+    std::optional<std::uint64_t> waited;        // The offer that lacked room at the last tick.
 
     // No push is shown after a refusal until the sender has noted it. Were it lost in a reset, that
     // object would be offered again, and might then arrive out of order.
@@ -108,7 +109,7 @@ class Arrivals {
   OfferQueue* find_queue(PeerId peer, wire::QueueId id) const;
   void erase_if_empty(const OfferQueue& queue);
   void interrupt(const Arrival& arrival);
-  std::uint32_t window() const;
+  std::uint32_t window(PeerId peer) const;
   Failure decline(const Arrival& arrival) const;
   Allocated try_start(Arrival& arrival);
   const Address& holder_for(const Arrival& arrival) const;
@@ -118,6 +119,7 @@ class Arrivals {
   void start_more(OfferQueue& queue);
   bool check_cached(Arrival& arrival, std::uint64_t& allowance);
   void tell_of_progress(OfferQueue& queue);
+  void tell_of_wait(OfferQueue& queue);
   bool settle_front(OfferQueue& queue);
   void refuse(OfferQueue& queue, const Failure& failure);
   Failure make_visible(Arrival& arrival);

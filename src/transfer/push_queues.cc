@@ -10,6 +10,10 @@ namespace {
 
 // A destination reserves room for what is offered, so no more is offered than keeps a link busy.
 constexpr std::uint64_t kMostOfferedBytes = 32 * kMiB;
+// What the queues to one destination share until it has said how many offers it can take.
+constexpr std::size_t kFirstWindow = 64;
+// The rest of a link's offers are kept for queues that have none.
+constexpr std::size_t kMostFurtherOffers = wire::kMostOffers * 3 / 4;
 
 }  // namespace
 
@@ -34,6 +38,14 @@ PushQueues::Queue* PushQueues::find_queue(PeerId peer, wire::QueueId id) const {
   if (to == nullptr) return nullptr;
   const auto found = to->queues.find(id);
   return found == to->queues.end() ? nullptr : &found->second;
+}
+
+// Null if it has been settled.
+const PushQueues::Entry* PushQueues::find_offer(const Queue& queue, std::uint64_t number) {
+  if (queue.offered.empty()) return nullptr;
+  const std::uint64_t index = number - queue.offered.front().number;
+  if (index >= queue.offered.size() || queue.offered[index].is_void()) return nullptr;
+  return &queue.offered[index];
 }
 
 // The queue of each object that is being scattered to the peer.
@@ -162,15 +174,15 @@ void PushQueues::start_over(Queue& queue, bool gives_up) {
 // otherwise cost a --full-timeout of its own.
 void PushQueues::on_full(PeerId peer, const wire::Full& full) {
   Queue* queue = find_queue(peer, full.queue);
-  if (queue == nullptr || queue->offered.empty() || queue->id == wire::QueueId::kPushes) return;
-  const std::uint64_t first = full.offer - queue->offered.front().number;
-  if (first >= queue->offered.size() || queue->offered[first].is_void()) return;
+  if (queue == nullptr || queue->id == wire::QueueId::kPushes) return;
+  const Entry* first = find_offer(*queue, full.offer);
+  if (first == nullptr) return;
   const Failure failure{ErrorCode::kStoreFull, Cause::kNoRoom, peers_.address(peer)};
-  const std::uint64_t too_large = Layout(queue->offered[first].item().ref.size).footprint();
+  const std::uint64_t too_large = first->footprint();
   std::uint64_t room = full.room;
   const auto must_fail = [&](const Entry& entry) {
     if (entry.is_void()) return false;
-    const std::uint64_t bytes = Layout(entry.item().ref.size).footprint();
+    const std::uint64_t bytes = entry.footprint();
     if (bytes >= too_large || bytes > room) return true;
     room -= bytes;
     return false;
@@ -186,6 +198,38 @@ void PushQueues::on_full(PeerId peer, const wire::Full& full) {
   erase_void(*queue);
 }
 
+// The one that waits keeps its place in the destination's line for room, and its clock.
+void PushQueues::on_waiting(PeerId peer, const wire::Waiting& waiting) {
+  Queue* queue = find_queue(peer, waiting.queue);
+  if (queue == nullptr || !wire::is_placement(queue->key.keep)) return;
+  const Entry* first = find_offer(*queue, waiting.offer);
+  if (first == nullptr) return;
+  Key key = queue->key;
+  ++key.passed;
+  std::uint64_t room = waiting.room;
+  const auto passes = [&, too_large = first->footprint()](Entry& entry) {
+    if (entry.is_void() || entry.footprint() >= too_large || entry.footprint() > room) return false;
+    room -= entry.footprint();
+    move_to(queue_for(peer, key), entry);
+    return true;
+  };
+  for (Entry& entry : queue->offered) {
+    if (entry.number > waiting.offer && passes(entry)) withdraw(*queue, entry);
+  }
+  std::ranges::for_each(queue->waiting, passes);
+  erase_void(*queue);
+}
+
+void PushQueues::move_to(Queue& queue, Entry& entry) {
+  queue.waiting.push_back(entry);
+  entry.is_closed = true;
+  ++queued_;
+  enlist(changed_, queue);
+  auto& queues = entry.order->queues;
+  const std::pair place{queue.to.peer, queue.id};
+  if (std::ranges::count(queues, place) == 0) queues.push_back(place);
+}
+
 void PushQueues::settle_offered(Queue& queue, const Failure& failure) {
   Entry& entry = queue.offered.front();
   queue.offered_bytes -= entry.item().ref.size;
@@ -194,7 +238,7 @@ void PushQueues::settle_offered(Queue& queue, const Failure& failure) {
   queue.offered.pop_front();
   --queue.to.offered;
   --queued_;
-  while (!queue.to.starved.empty()) enlist(changed_, take_front(queue.to.starved));
+  wake_starved(queue.to);
   enlist(changed_, queue);
 }
 
@@ -228,7 +272,7 @@ void PushQueues::on_reset(PeerId peer) {
     queued_ -= queue.offered.size();
     queue.offered.clear();
     queue.offered_bytes = 0;
-    queue.window = kFirstWindow;
+    queue.window.reset();
   }
   to->offered = 0;
   forecasts_.on_reset(peer);
@@ -269,6 +313,7 @@ void PushQueues::flush() {
     if (queue.has_cancelled) erase_void(queue);
     changed_.pop_front();
     offer_more(queue);
+    wake_starved(queue.to);
     erase_if_empty(queue);
   }
   for (const auto& order : std::exchange(started_, {})) {
@@ -277,11 +322,20 @@ void PushQueues::flush() {
   }
 }
 
+// One at a time, so that a settled offer costs the same however many queues wait.
+void PushQueues::wake_starved(Destination& to) {
+  if (to.offered < wire::kMostOffers && !to.starved.empty())
+    enlist(changed_, take_front(to.starved));
+}
+
 // A queue takes at most half of the offers that the others leave, so those that are stuck leave
 // some for the rest.
 void PushQueues::offer_more(Queue& queue) {
   Destination& to = queue.to;
-  while (!queue.waiting.empty() && queue.offered.size() < queue.window) {
+  const std::size_t window =
+      queue.window.value_or(std::max(kFirstWindow / to.queues.size(), wire::kFewestOffersOfQueue));
+  while (!queue.waiting.empty() && queue.offered.size() < window) {
+    if (!queue.offered.empty() && to.offered >= kMostFurtherOffers) return;
     if (to.offered + queue.offered.size() >= wire::kMostOffers) {
       if (queue.offered.empty()) enlist(to.starved, queue);
       return;

@@ -4,7 +4,7 @@
 // All pushes to one destination share a queue, since they are promised an order. Nothing else is,
 // so nothing else shares a queue with what may be stuck for a reason of its own. Each scatter has
 // one. So has each owner, for the placements that come from one source and need about the same
-// room.
+// room. Those that fit leave a queue whose next offer does not.
 //
 // An offer moves no payload. The destination answers it with grants when it has room, and the
 // Sender shares the link among destinations. So nothing here is touched for each block, a finished
@@ -71,6 +71,7 @@ class PushQueues {
   bool on_stored(PeerId peer, const wire::Stored& stored);
   bool on_refused(PeerId peer, const wire::Refused& refused);
   void on_full(PeerId peer, const wire::Full& full);
+  void on_waiting(PeerId peer, const wire::Waiting& waiting);
   // The peer has acknowledged a piece.
   void on_progress(PeerId peer);
   void on_reset(PeerId peer);
@@ -87,9 +88,6 @@ class PushQueues {
   struct Changed;
   struct Starved;
 
-  // Until the destination says how many it can take.
-  static constexpr std::size_t kFirstWindow = 64;
-
   struct Entry {
     std::shared_ptr<PushOrder> order;
     std::size_t index;
@@ -101,6 +99,7 @@ class PushQueues {
     bool is_void() const { return is_closed || order->cancelled; }
 
     PushOrder::Item& item() const { return order->items[index]; }
+    std::uint64_t footprint() const { return Layout(item().ref.size).footprint(); }
   };
 
   // What the entries of one queue have in common.
@@ -112,6 +111,7 @@ class PushQueues {
     wire::Tag scatter = 0;
     Address source{};
     int size_class = 0;
+    std::uint32_t passed = 0;  // How many larger placements, which waited for room.
   };
 
   struct Destination;
@@ -127,8 +127,8 @@ class PushQueues {
     std::deque<Entry> waiting;
     std::uint64_t offered_bytes = 0;
     std::uint64_t next_number = 0;
-    std::size_t window = kFirstWindow;
-    bool has_cancelled = false;  // They are erased at the next flush, all in one pass.
+    std::optional<std::size_t> window;  // Once the destination has said how many it can take.
+    bool has_cancelled = false;         // They are erased at the next flush, all in one pass.
   };
 
   // It exists while it has a queue, and a queue while it has an entry.
@@ -147,13 +147,16 @@ class PushQueues {
   static Key key_of(const PushOrder& order, const Ref& ref);
   Queue& queue_for(PeerId peer, const Key& key);
   Queue* find_queue(PeerId peer, wire::QueueId id) const;
+  static const Entry* find_offer(const Queue& queue, std::uint64_t number);
   Map<ObjectId, Queue*> scatters_to(PeerId peer) const;
   void offer_more(Queue& queue);
+  void wake_starved(Destination& to);
   bool holds(const Ref& ref) const;
   void forecast(PushOrder& order);
   void retract(PushOrder& order);
   bool takes_us_for_dead(const Entry& entry, const Failure& why) const;
   void withdraw(const Queue& queue, const Entry& entry);
+  void move_to(Queue& queue, Entry& entry);
   void start_over(Queue& queue, bool gives_up);
   void settle_offered(Queue& queue, const Failure& failure);
   void settle(Entry& entry, const Failure& failure);

@@ -170,6 +170,7 @@ bool Transfer::on_push_message(PeerId peer, const wire::Message& message) {
       [&](const wire::Stored& stored) { return pushes_.on_stored(peer, stored); },
       [&](const wire::Refused& refused) { return pushes_.on_refused(peer, refused); },
       [&](const wire::Full& full) { pushes_.on_full(peer, full); },
+      [&](const wire::Waiting& waiting) { pushes_.on_waiting(peer, waiting); },
   };
   return wire::PushKinds::dispatch(message, cases);
 }

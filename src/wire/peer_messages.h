@@ -14,6 +14,8 @@ namespace plasmid::wire {
 // The most that one peer may have unanswered at another. More is a breach of the protocol.
 inline constexpr std::size_t kMostGrants = 2048;
 inline constexpr std::size_t kMostOffers = 8192;
+// What a queue may have unsettled, however many queues there are.
+inline constexpr std::size_t kFewestOffersOfQueue = 4;
 inline constexpr std::size_t kMostQuestions = 1024;  // In one Query or Lookup.
 
 inline constexpr std::uint32_t kMostUnits = 1 << 18;  // In one swarm.
@@ -218,8 +220,17 @@ struct Full {
   std::uint64_t room;  // The bytes that smaller objects could have.
 };
 
+// "This offer of a placement is waiting for room." The sender moves the smaller ones behind it that
+// would fit to another queue, offered or not.
+struct Waiting {
+  static constexpr std::uint32_t kKind = 51;
+  std::uint64_t offer;
+  QueueId queue;
+  std::uint64_t room;  // The bytes that smaller objects could have.
+};
+
 using SwarmKinds = Kinds<Subscribe, Unsubscribe, Availability, Have, More>;
-using PushKinds = Kinds<Offer, Expect, Withdraw, Stored, Refused, Noted, Full>;
+using PushKinds = Kinds<Offer, Expect, Withdraw, Stored, Refused, Noted, Full, Waiting>;
 using BlockKinds = Kinds<Grant, Ack, Audit, Referral, Query, Answers>;
 
 }  // namespace plasmid::wire

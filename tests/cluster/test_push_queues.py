@@ -1,6 +1,7 @@
 """A push, scatter or repair that is stuck holds up no other, and fails in one timeout."""
 
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -22,6 +23,20 @@ def test_a_push_that_waits_for_room_holds_up_no_repair_and_no_scatter(start_clus
     owner.scatter([b"x"], [target.node], timeout=20)
     cluster.nodes[1 + dying].kill()
     wait_until(lambda: target.contains(ref), "the object is repaired")
+
+
+def test_a_copy_that_fits_passes_a_slightly_larger_one_that_waits_for_room(start_cluster):
+    cluster = start_cluster(2, store="16MiB", timeout=4, full_timeout="10m")
+    owner, target = map(cluster.connect, range(2))
+    in_the_way = target.put(bytes(10 * MIB))
+    with ThreadPoolExecutor(1) as pool:
+        larger = pool.submit(owner.put, bytes(7 * MIB), copies=2, timeout=60)
+        try:
+            wait_until_queued(target)
+            assert target.contains(owner.put(bytes(5 * MIB), copies=2, timeout=20))
+        finally:
+            target.free(in_the_way)
+        assert target.contains(larger.result())
 
 
 def test_a_long_push_from_silent_nodes_does_not_cost_a_timeout_for_each_window(start_cluster):

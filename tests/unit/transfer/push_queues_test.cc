@@ -1,4 +1,6 @@
 // What may wait for what, among the pushes, scatters and placements between two nodes.
+#include <set>
+
 #include "unit/core_fixture.h"
 
 namespace plasmid {
@@ -78,6 +80,65 @@ TEST_F(Offering, QueuesThatAreStuckLeaveOffersForAnother) {
   EXPECT_LT(unsettled, wire::kMostOffers);
   hear_worker(encoded(wire::Push{1, node(2)}, {ref_of(1, kKiB)}));
   EXPECT_THAT(offers(), SizeIs(1));
+}
+
+TEST_F(Offering, HundredsOfStuckQueuesMakeFewOffersAndLeaveSomeForAnother) {
+  constexpr int kQueues = 300;
+  for (int source = 3; source < 3 + kQueues; ++source) {
+    place(source, refs_at(source, 1000 * source, 70));
+  }
+  std::set<QueueId> queues;
+  const auto first = offers();
+  for (const wire::Offer& offer : first) queues.insert(offer.queue);
+  EXPECT_THAT(queues, SizeIs(kQueues));
+  EXPECT_LT(first.size(), 5 * kQueues);
+
+  for (const QueueId queue : queues) store(queue);
+  offers();
+  hear_worker(encoded(wire::Push{1, node(2)}, {ref_of(1, kKiB)}));
+  EXPECT_THAT(offers(), SizeIs(1));
+}
+
+TEST_F(Offering, QueuesBeyondTheOffersOfALinkAllGetTheirTurns) {
+  constexpr std::size_t kQueues = wire::kMostOffers + 100;
+  for (std::size_t i = 0; i < kQueues; ++i) place(i, {ref_at(static_cast<int>(3 + i), i)});
+  const auto first = offers();
+  ASSERT_THAT(first, SizeIs(wire::kMostOffers));
+  hear_worker(encoded(wire::Cancel{wire::kMostOffers}));
+  for (std::size_t i = 0; i < 99; ++i) store(first[i].queue);
+  EXPECT_THAT(offers(), SizeIs(99));
+}
+
+TEST_F(Offering, PlacementsThatFitLeaveAQueueThatWaitsForRoom) {
+  place(1, {ref_at(3, 1, 30 * kMiB)});
+  place(2, {ref_at(3, 2, 17 * kMiB)});
+  place(3, {ref_at(3, 3, 29 * kMiB)});
+  place(4, {ref_at(3, 4, 18 * kMiB)});
+  const wire::Offer first = offers().at(0);
+  const auto passes_with = [&](std::uint64_t room) {
+    hear(2, encoded(wire::Waiting{first.number, first.queue, room}));
+    const auto passing = offers();
+    if (passing.size() != 1 || passing[0].queue == first.queue) return wire::Tag{};
+    store(passing[0].queue);
+    return take<wire::Placed>(replies()).at(0).tag;
+  };
+  EXPECT_EQ(passes_with(10 * kMiB), 0);
+  EXPECT_EQ(passes_with(20 * kMiB), 2);
+  EXPECT_THAT(take<wire::Withdraw>(sent_to(2)), SizeIs(1));
+  EXPECT_EQ(passes_with(20 * kMiB), 4) << "it had not been offered yet";
+  store(first.queue, 2);
+  store(first.queue);
+  EXPECT_THAT(take<wire::Placed>(replies()), SizeIs(2));
+  EXPECT_EQ(transfer_.counts().queued_pushes, 0);
+}
+
+TEST_F(Offering, APlacementCanBeCancelledAfterItHasPassedAnother) {
+  place(1, {ref_at(3, 1, 30 * kMiB)});
+  place(2, {ref_at(3, 2, 17 * kMiB)});
+  const wire::Offer first = offers().at(0);
+  hear(2, encoded(wire::Waiting{first.number, first.queue, 20 * kMiB}));
+  hear_worker(encoded(wire::Cancel{2}));
+  EXPECT_EQ(take<wire::Withdraw>(sent_to(2)).back().queue, offers().at(0).queue);
 }
 
 TEST_F(Offering, AQuestionAboutAScatteredObjectStaysBehindIt) {
@@ -168,6 +229,17 @@ TEST_F(Offered, APrimaryPassesAPushThatWaitsForRoomAndAPlacementFromASilentSourc
   ASSERT_THAT(take<wire::Grant>(sent_to(2)), SizeIs(1));
   land(2, {kKiB, 0});
   EXPECT_EQ(take<wire::Stored>(sent_to(2)).at(0).queue, QueueId{2});
+}
+
+TEST_F(Offered, APlacementThatWaitsForRoomIsToldOfAndAPushIsNot) {
+  const Pin in_the_way = add_copy(ref_of(9, 2 * kLarge), true);
+  offer(ref_of(1, 3 * kLarge), true, Keep::kCache);
+  offer(ref_of(2, 3 * kLarge), true, Keep::kReplica, QueueId{1});
+  pass_with_live_sender(2);
+  const auto told = take<wire::Waiting>(sent_to(2));
+  ASSERT_THAT(told, SizeIs(1));
+  EXPECT_EQ(told[0].queue, QueueId{1});
+  EXPECT_EQ(told[0].room, store_.obtainable());
 }
 
 TEST_F(Offered, AnOfferFailsAtOnceIfItsOwnerHasBeenSilentSinceItWasForecast) {

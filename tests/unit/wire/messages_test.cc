@@ -67,6 +67,7 @@ const Table kOfOwners{
     {43, {40, 2}},    // Listed
     {44, {0, 0}},     // AskAgain
     {50, {32, 0}},    // Expect
+    {51, {24, 0}},    // Waiting
     {45, {48, 8}},    // AskSaved
     {46, {40, 8}},    // Saved
     {47, {48, 0}},    // Advancing
