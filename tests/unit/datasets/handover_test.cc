@@ -71,6 +71,18 @@ TEST_F(DatasetHandovers, TwoPrimariesThatAreEachToldToLeaveDoNotBothGo) {
   EXPECT_EQ(cluster_.primaries(kKey), 1);
 }
 
+TEST_F(DatasetHandovers, TwoPrimariesWhoseAnswersCrossDoNotBothGo) {
+  hold<Status, wire::Vouch>();
+  cluster_.deliver(keep(2, 1));
+  cluster_.deliver(release(2, 0, 1));
+  cluster_.deliver(release(3, 1, 0));
+  cluster_.settle();
+  for (const Letter& letter : std::exchange(cluster_.held, {})) {
+    if (letter.is<wire::Vouch>()) cluster_.deliver(letter);
+  }
+  EXPECT_GE(cluster_.primaries(kKey), 1);
+}
+
 TEST_F(DatasetHandovers, AnAnswerIsVoidOnceItsAskerHasVouchedForTheWitness) {
   begin_handover();
   hold<wire::ReleaseDataset, Status>();
