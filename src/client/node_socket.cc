@@ -38,6 +38,13 @@ std::string why_refused(std::string_view path) {
   return os::last_error("connect").value().message;
 }
 
+std::optional<Error> refusal_in(const wire::Message& message) {
+  const auto rejected = message.as<wire::Rejected>();
+  if (!rejected) return std::nullopt;
+  return Error{static_cast<ErrorCode>(rejected->code),
+               {rejected->items.begin(), rejected->items.end()}};
+}
+
 bool take_greeting(const wire::Message& message, Greeting& greeting) {
   if (const auto members = message.as<wire::Members>()) {
     greeting.peers = peers_in(members->items);
@@ -103,10 +110,13 @@ Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) 
     poll(&readable, 1, os::milliseconds_until(std::min(give_up, deadline.wake_at())));
     const ssize_t count = os::receive_with_fd(readable.fd, inbox.room(), greeting.store_file);
     if (count > 0) {
+      std::optional<Error> refusal;
       const auto take = [&](const wire::Message& message) {
+        refusal = refusal_in(message);
         return take_greeting(message, greeting);
       };
       if (inbox.receive(count, take)) continue;
+      if (refusal) return fail(*refusal);
       return unreachable(socket_path, explain(Cause::kWrongVersion));
     }
     if (count == 0 || !os::would_block()) {

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "core/owner_request.h"
+#include "core/store_full.h"
 #include "wire/dataset_messages.h"
 
 namespace plasmid {
@@ -164,6 +165,16 @@ void Core::ask_owners_again(PeerId node) {
   for (OwnerRequest& request : find_or_make(tools_.requests_by_node, node)) request.ask();
 }
 
+// The first few are always let in, so that somebody can come to free objects or to drain the node.
+std::optional<Error> Core::objection_to_worker() {
+  constexpr std::size_t kAlwaysLetIn = 32;
+  constexpr std::uint64_t kBytesForWorker = 64 * kKiB;
+  const bool has_heap = heap_.take(kBytesForWorker, HeapBudget::Use::kCalls);
+  if (has_heap || workers_.size() < kAlwaysLetIn) return std::nullopt;
+  ++context_.errors.refusals_for_room;
+  return no_heap(tools_);
+}
+
 OwnerId Core::add_worker(int process) {
   const OwnerId id{next_owner_++};
   workers_.emplace(id, std::make_unique<Worker>(tools_, id, process, answered_));
@@ -205,6 +216,7 @@ void Core::flush() {
     for_each_member(tools_.throttles, [](Deferred& throttle) { throttle.flush(); });
   } while (flush_transfers() || !answered_.empty() || !resident_.is_flushed() ||
            !tools_.deferred.empty() || (layer_ && layer_->flush()));
+  heap_.expect_holders_for(tools_.resident.objects());
   ticker_.run_if(needs_ticks(), now);
 }
 

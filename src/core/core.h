@@ -120,6 +120,8 @@ class Core {
   void on_disk_done(bool succeeded) { spill_file_.on_done(succeeded); }
 
   OwnerId resident() const { return tools_.resident.id(); }
+  // Takes the heap for one more worker's connection, or says why it cannot.
+  std::optional<Error> objection_to_worker();
   // `process` is only for naming it to people.
   OwnerId add_worker(int process = 0);
   // Ends all that the worker has, except its views. It is sent nothing more.

@@ -97,6 +97,7 @@ Allocated Gather::try_allocate() {
   }
   if (Allocated taken = take_room(); !taken) {
     for (ReadTarget& target : targets_) target.copy = {};
+    for_views_.reduce_to(0);
     for (Slice& slice : slices_) monitor(slice);
     return taken;
   }
@@ -114,6 +115,7 @@ Allocated Gather::take_room() {
   const auto absent = std::ranges::count_if(
       targets_, [](const ReadTarget& target) { return !target.failure && !target.copy; });
   if (!store_.make_entries(absent, HeapBudget::Use::kReading)) return short_of_heap();
+  if (!for_views_.raise_to(targets_.size(), worker_.tools().heap)) return short_of_heap();
   for (ReadTarget& target : targets_) {
     if (target.failure || target.take_room(store_)) continue;
     return short_of_holes(needed, Layout(target.ref.size).footprint());
@@ -146,7 +148,22 @@ void Gather::tick() {
   if (waits_for_room_) {
     for (Slice& slice : slices_) monitor(slice);
   }
-  if (opened_ < targets_.size()) enlist(worker_.tools().deferred, *this);
+  if (opened_ == targets_.size()) return;
+  if (std::exchange(opened_at_tick_, opened_) == opened_) watch_all_nodes();
+  enlist(worker_.tools().deferred, *this);
+}
+
+// Only a search learns an object's other holders. If each slice began to count their silence only
+// then, the timeouts would add up.
+void Gather::watch_all_nodes() {
+  std::weak_ptr<Watchlist>& shared = worker_.tools().pace.all_nodes;
+  all_nodes_ = shared.lock();
+  if (all_nodes_) return;
+  shared = all_nodes_ = std::make_shared<Watchlist>(transfer_, context_.now);
+  for (const Address& node : context_.roster | std::views::take(wire::kMostNodes)) {
+    all_nodes_->add_node(node);
+    transfer_.detector().probe_now({transfer_.peers().id_of(node)});
+  }
 }
 
 void Gather::open_slices() {
@@ -217,11 +234,11 @@ void Gather::count_settled() {
   if (--unsettled_ > 0) return;
   std::vector<wire::Outcome> outcomes;
   outcomes.reserve(targets_.size());
-  worker_.views().expect(targets_.size());
   for (ReadTarget& target : targets_) {
     const std::uint64_t offset = target.copy ? worker_.views().add(std::move(target.copy)) : 0;
     outcomes.push_back({offset, target.failure});
   }
+  for_views_.reduce_to(0);
   reply<wire::Got>(outcomes);
 }
 

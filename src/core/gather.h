@@ -8,6 +8,7 @@
 #pragma once
 
 #include <list>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -62,6 +63,7 @@ class Gather final : public Request, public AllocationRequest, public Deferred, 
   void open_slices();
   std::size_t size_of_next_slice();
   void watch_the_rest();
+  void watch_all_nodes();
   void begin(Slice& slice);
   void monitor(Slice& slice);
   void count_settled();
@@ -72,7 +74,10 @@ class Gather final : public Request, public AllocationRequest, public Deferred, 
   std::list<Slice> slices_;
   // So that a target whose slice opens late starts no new timeout.
   std::optional<Watchlist> watchlist_;
+  std::shared_ptr<Watchlist> all_nodes_;
+  std::size_t opened_at_tick_ = 0;
   wire::BacklogShare for_reply_;
+  Views::Booking for_views_{worker_.views()};
   std::size_t unsettled_;
   bool is_lone_ = false;  // The call needs so few bytes that it goes in Lane::kLoneReads.
   bool waits_for_room_ = false;

@@ -167,6 +167,7 @@ void StreamRequest::read_ahead() {
 
 Allocated StreamRequest::begin_next() {
   Read& read = read_at(next_);
+  if (!for_views_.raise_to(begun_ + 1, tools().heap)) return short_of_heap();
   if (const Allocated taken = read.take_room_alone(store_); !taken) return taken;
   reads_.at(&read).has_begun = true;
   ++begun_;
@@ -195,6 +196,7 @@ void StreamRequest::answer() {
     --unanswered_;
     reads_.erase(read);
   }
+  for_views_.reduce_to(begun_);
   is_asked_ = false;
   if (unanswered_ == 0) return reply<wire::Streamed>(items);
   wire::append(outbox(), wire::Streamed{tag_}, items);

@@ -73,6 +73,7 @@ class StreamRequest final : public Request,
   std::size_t troubled_up_to_ = SIZE_MAX;
   std::size_t others_up_to_ = SIZE_MAX;
   std::vector<Read*> settled_;
+  Views::Booking for_views_{worker_.views()};
   // Store::releases() when a wait for room last timed out. Until that count grows, later objects
   // that cannot fit either fail at once, instead of each waiting for --full-timeout.
   std::optional<std::uint64_t> full_at_;

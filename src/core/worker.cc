@@ -1,6 +1,7 @@
 #include "core/worker.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "core/drafts.h"
 #include "core/gather.h"
@@ -23,6 +24,23 @@ std::uint32_t account_of(const wire::Message& request) {
 
 }  // namespace
 
+// A table has a power of two of groups, of 15 slots and 16 bytes more, and is full at seven
+// eighths.
+bool Views::Booking::raise_to(std::size_t places, HeapBudget& heap) {
+  auto& table = views_.by_offset_;
+  const std::size_t booked = views_.booked_ - places_ + places;
+  if (const std::size_t all = table.size() + booked; all > table.max_load()) {
+    const std::size_t wanted = std::max(all, table.bucket_count());  // Erasures lower max_load().
+    const std::uint64_t groups = std::bit_ceil((wanted * 8 / 7 / 15) + 1);
+    const std::uint64_t bytes = groups * (15 * sizeof(*table.begin()) + 16);
+    if (!heap.take(bytes, HeapBudget::Use::kCalls)) return false;
+    table.reserve(wanted);
+  }
+  views_.booked_ = booked;
+  places_ = places;
+  return true;
+}
+
 std::uint64_t Views::add(Pin copy) {
   const auto [offset, length] = copy->storage().extent;
   Viewed& viewed = by_offset_[offset];
@@ -39,7 +57,7 @@ bool Views::release(std::span<const std::uint64_t> offsets) {
     bytes_ -= viewed->second.copy->storage().extent.length;
     by_offset_.erase(viewed);
   }
-  if (by_offset_.empty() && by_offset_.bucket_count() > kLargestTableKept) {
+  if (by_offset_.empty() && booked_ == 0 && by_offset_.bucket_count() > kLargestTableKept) {
     by_offset_ = decltype(by_offset_)();
   }
   return true;

@@ -32,11 +32,14 @@ class WorkerLinks {
   ~WorkerLinks() = default;
 };
 
+class Watchlist;
+
 // How many of the gathers' reads are under way. See Gather.
 struct Pace {
   std::uint64_t open_reads = 0;
   std::size_t opened_in_round = 0;
-  List<Deferred> next_round{};  // The gathers that wait only for that.
+  List<Deferred> next_round{};           // The gathers that wait only for that.
+  std::weak_ptr<Watchlist> all_nodes{};  // Shared by the gathers that stand still.
 };
 
 // The parts of the Core that all Workers and their requests share.
@@ -66,9 +69,28 @@ struct WorkerTools {
 // A copy stays pinned until the worker has released that offset as many times as it was given it.
 class Views {
  public:
+  // Places in the table, for views that one call is yet to add. A full table doubles at a stroke,
+  // which a reply could not wait for, so it is grown as places are booked.
+  class Booking {
+   public:
+    explicit Booking(Views& views) : views_(views) {}
+    Booking(const Booking&) = delete;
+    Booking& operator=(const Booking&) = delete;
+    ~Booking() { reduce_to(0); }
+
+    // False, with nothing changed, if the table would have to grow and there is no heap for that.
+    bool raise_to(std::size_t places, HeapBudget& heap);
+    void reduce_to(std::size_t places) {
+      views_.booked_ -= std::exchange(places_, places) - places;
+    }
+
+   private:
+    Views& views_;
+    std::size_t places_ = 0;
+  };
+
   // Returns the offset for the worker.
   std::uint64_t add(Pin copy);
-  void expect(std::size_t more) { make_room_in(by_offset_, more); }
   // False if the worker has no view at one of these.
   bool release(std::span<const std::uint64_t> offsets);
 
@@ -88,6 +110,7 @@ class Views {
 
   Map<std::uint64_t, Viewed> by_offset_;
   std::uint64_t bytes_ = 0;
+  std::size_t booked_ = 0;
 };
 
 class Worker {
@@ -156,8 +179,8 @@ class Worker {
   const bool must_confirm_pushes_ = tools_.transfer.pushes().has_too_many_abandoned();
   wire::Message handling_{};  // The current message, whose size start() adds to the backlog.
   std::map<std::uint32_t, std::uint64_t> backlogs_;
-  StableMap<wire::Tag, Request> requests_;
   Views views_;
+  StableMap<wire::Tag, Request> requests_;
 };
 
 }  // namespace plasmid

@@ -30,9 +30,10 @@ HeapGauge::Reading MemoryGauge::read() {
   auto free = os::read_kibibytes("/proc/meminfo", "MemAvailable:");
   if (!heap || !free) return last_;
   if (const auto group = os::tightest_memory_limit()) free = std::min(*free, group->free());
+  const std::uint64_t for_holes = *heap / 15;  // Between objects that are freed.
   // The kernel's index of the store's pages is about as large as their page tables.
   const std::uint64_t kept =
-      for_buffers_ + less(for_page_tables_, 2 * tables.value_or(0)) + kMargin + (*heap / 64);
+      for_buffers_ + less(for_page_tables_, 2 * tables.value_or(0)) + kMargin + for_holes;
   std::uint64_t spare = std::max(less(*free, kept), less(kLeastHeap, *heap));
   os::keep_address_space_in_reserve();
   // These limits also count what a table has reserved and not yet touched, and allow no least heap.

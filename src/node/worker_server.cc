@@ -57,6 +57,13 @@ void WorkerServer::accept(os::Fd socket) {
     return log::warn("worker_refused", "it is another user's; --group admits other users",
                      {{"uid", std::to_string(worker.uid)}});
   }
+  if (const auto refusal = core_.objection_to_worker()) {
+    Buffer message;
+    wire::append(message, wire::Rejected{0, static_cast<std::uint64_t>(refusal->code)},
+                 refusal->message);
+    std::ignore = ::send(socket.get(), message.data(), message.size(), MSG_NOSIGNAL | MSG_DONTWAIT);
+    return log::warn("worker_refused", "there is no memory left beside the store");
+  }
   make_room_();
   if (os::address_space_left().value_or(kLeastToAdmit) < kLeastToAdmit) {
     return log::warn("worker_refused", "the node has no memory left; raise its ulimit -v or -d");

@@ -17,6 +17,7 @@
 #include <filesystem>
 #include <fstream>
 #include <limits>
+#include <map>
 #include <system_error>
 #include <vector>
 
@@ -55,12 +56,15 @@ std::optional<MemoryLimit> limit_of(const fs::path& group, const Version& versio
   auto used = read_number(group / version.usage);
   if (!limit || !used) return std::nullopt;
   std::ifstream stat(group / "memory.stat");
+  std::map<std::string, std::uint64_t> counts;
   std::string name;
-  for (std::uint64_t bytes = 0; stat >> name >> bytes;) {
-    if (name == version.prefix + "active_file" || name == version.prefix + "inactive_file") {
-      *used -= std::min(*used, bytes);
-    }
-  }
+  for (std::uint64_t bytes = 0; stat >> name >> bytes;) counts[name] = bytes;
+  const std::uint64_t pages =
+      counts[version.prefix + "active_file"] + counts[version.prefix + "inactive_file"];
+  // The names of files in tmpfs count as reclaimable too, and are not. But each of those has an
+  // inode, which is larger and counts as unreclaimable. Version 1 gives neither figure.
+  const std::uint64_t names = counts["slab_reclaimable"];
+  *used -= std::min(*used, pages + names - std::min(names, counts["slab_unreclaimable"]));
   return MemoryLimit{group.string(), *limit, *used};
 }
 

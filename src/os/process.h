@@ -84,7 +84,8 @@ std::optional<std::uint64_t> read_kibibytes(const char* path, std::string_view n
 struct MemoryLimit {
   std::string path;
   std::uint64_t limit = 0;
-  std::uint64_t used = 0;  // Without the page cache, which the kernel can take back.
+  std::uint64_t used =
+      0;  // Without the caches of pages and inodes, which the kernel can take back.
 
   std::uint64_t free() const { return limit - std::min(limit, used); }
 };

@@ -1,15 +1,29 @@
 #include "store/allocator.h"
 
 namespace plasmid {
+namespace {
+
+// Holes are recorded in granules, so that 32 bits do for the first 256 GiB.
+SortedPairs::Pair granules(std::uint64_t first, std::uint64_t second) {
+  return {round_up(first, kGranule) / kGranule, second / kGranule};
+}
+
+std::optional<SortedPairs::Pair> bytes(const std::optional<SortedPairs::Pair>& pair) {
+  if (!pair) return std::nullopt;
+  return SortedPairs::Pair{pair->first * kGranule, pair->second * kGranule};
+}
+
+}  // namespace
 
 Allocator::Allocator(std::uint64_t capacity) : capacity_(capacity / kGranule * kGranule) {
   add_hole({0, capacity_});
 }
 
 std::optional<Extent> Allocator::best_fit(std::uint64_t length, std::uint64_t alignment) const {
-  auto best = by_length_.at_least({length, 0});
+  auto best = bytes(by_length_.at_least(granules(length, 0)));
   if (best && round_up(best->second, alignment) + length > best->second + best->first) {
-    best = by_length_.at_least({length + alignment - kGranule, 0});  // Fits wherever it starts.
+    best = bytes(by_length_.at_least(
+        granules(length + alignment - kGranule, 0)));  // Fits wherever it starts.
   }
   if (!best) return std::nullopt;
   return Extent{best->second, best->first};
@@ -43,27 +57,27 @@ Extent Allocator::release(Extent extent) {
 }
 
 Extent Allocator::hole_before(std::uint64_t offset) const {
-  const auto previous = by_offset_.below({offset, 0});
+  const auto previous = bytes(by_offset_.below(granules(offset, 0)));
   if (!previous || previous->first + previous->second != offset) return {offset, 0};
   return {previous->first, previous->second};
 }
 
 std::optional<Extent> Allocator::hole_from(std::uint64_t offset) const {
-  const auto next = by_offset_.at_least({offset, 0});
+  const auto next = bytes(by_offset_.at_least(granules(offset, 0)));
   if (!next) return std::nullopt;
   return Extent{next->first, next->second};
 }
 
 void Allocator::add_hole(Extent hole) {
   if (hole.length == 0) return;
-  by_offset_.insert({hole.offset, hole.length});
-  by_length_.insert({hole.length, hole.offset});
+  by_offset_.insert(granules(hole.offset, hole.length));
+  by_length_.insert(granules(hole.length, hole.offset));
 }
 
 void Allocator::remove_hole(Extent hole) {
   if (hole.length == 0) return;
-  by_offset_.erase({hole.offset, hole.length});
-  by_length_.erase({hole.length, hole.offset});
+  by_offset_.erase(granules(hole.offset, hole.length));
+  by_length_.erase(granules(hole.length, hole.offset));
 }
 
 }  // namespace plasmid

@@ -1,6 +1,6 @@
 #include "store/heap_budget.h"
 
-#include <array>
+#include <algorithm>
 #include <limits>
 
 namespace plasmid {
@@ -12,14 +12,18 @@ constexpr std::uint64_t kWorthAReading = 256 * kKiB;
 // Other processes may be using up the same memory.
 constexpr std::uint64_t kMostOnOneReading = 64 * kMiB;
 
-constexpr std::array<std::uint64_t, 3> kEighthsLeftBy = {2, 1, 0};
-
 }  // namespace
 
+// It is little, since a cgroup that has just what docs/memory.md asks for must hold its objects.
+std::uint64_t HeapBudget::left_by(Use use) const {
+  const std::uint64_t all = reading_.used + reading_.spare;
+  const std::uint64_t by_saving = std::min(all / 4, (4 * kMiB) + (all / 32) + for_holders_);
+  if (use == Use::kCalls) return 0;
+  return use == Use::kSaving ? by_saving : by_saving / 2;
+}
+
 bool HeapBudget::fits(std::uint64_t bytes, Use use) const {
-  const std::uint64_t left_to_others =
-      (reading_.used + reading_.spare) / 8 * kEighthsLeftBy[static_cast<std::size_t>(use)];
-  return taken_ + promised_ + bytes + left_to_others <= reading_.spare;
+  return taken_ + promised_ + bytes + left_by(use) <= reading_.spare;
 }
 
 std::uint64_t HeapBudget::limit() const {

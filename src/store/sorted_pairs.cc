@@ -9,43 +9,73 @@ namespace {
 constexpr std::size_t kMostInLeaf = 128;
 constexpr std::size_t kGrowth = 16;  // A vector's own doubling would waste a third.
 
-}  // namespace
+bool is_narrow(const SortedPairs::Pair& pair) { return (pair.first | pair.second) <= UINT32_MAX; }
 
-std::optional<SortedPairs::Pair> SortedPairs::at_least(const Pair& pair) const {
-  const auto next = leaves_.upper_bound(pair);
-  const Leaf& leaf = std::prev(next)->second;
-  if (const auto found = std::ranges::lower_bound(leaf, pair); found != leaf.end()) return *found;
-  return next == leaves_.end() ? std::nullopt : std::optional(next->second.front());
+template <class Leaf>
+auto place_in(Leaf& leaf, const SortedPairs::Pair& pair) {
+  return std::ranges::lower_bound(leaf, pair, {},
+                                  [](SortedPairs::Pair widened) { return widened; });
 }
 
-std::optional<SortedPairs::Pair> SortedPairs::below(const Pair& pair) const {
+}  // namespace
+
+template <class Word>
+std::optional<SortedPairs::Pair> SortedPairs::Part<Word>::at_least(const Pair& pair) const {
+  const auto next = leaves_.upper_bound(pair);
+  const Leaf& leaf = std::prev(next)->second;
+  if (const auto found = place_in(leaf, pair); found != leaf.end()) return *found;
+  return next == leaves_.end() ? std::nullopt : std::optional<Pair>(next->second.front());
+}
+
+template <class Word>
+std::optional<SortedPairs::Pair> SortedPairs::Part<Word>::below(const Pair& pair) const {
   const auto at = std::prev(leaves_.upper_bound(pair));
-  const auto found = std::ranges::lower_bound(at->second, pair);
+  const auto found = place_in(at->second, pair);
   if (found != at->second.begin()) return *std::prev(found);
   if (at == leaves_.begin() || std::prev(at)->second.empty()) return std::nullopt;
   return std::prev(at)->second.back();
 }
 
-void SortedPairs::insert(const Pair& pair) {
+template <class Word>
+void SortedPairs::Part<Word>::insert(const Pair& pair) {
   const auto next = leaves_.upper_bound(pair);
   Leaf& leaf = std::prev(next)->second;
   if (leaf.size() == leaf.capacity()) leaf.reserve(leaf.size() + kGrowth);
-  leaf.insert(std::ranges::lower_bound(leaf, pair), pair);
+  leaf.insert(place_in(leaf, pair), pair);
   if (leaf.size() < kMostInLeaf) return;
   const auto middle = leaf.begin() + kMostInLeaf / 2;
   leaves_.emplace_hint(next, *middle, Leaf(middle, leaf.end()));
   leaf = Leaf(leaf.begin(), middle);
 }
 
-void SortedPairs::erase(const Pair& pair) {
+template <class Word>
+void SortedPairs::Part<Word>::erase(const Pair& pair) {
   const auto at = std::prev(leaves_.upper_bound(pair));
   Leaf& leaf = at->second;
-  leaf.erase(std::ranges::lower_bound(leaf, pair));
+  leaf.erase(place_in(leaf, pair));
   if (leaf.empty() && at != leaves_.begin()) {
     leaves_.erase(at);
   } else if (leaf.capacity() > leaf.size() + 2 * kGrowth) {
     leaf = Leaf(leaf.begin(), leaf.end());
   }
+}
+
+std::optional<SortedPairs::Pair> SortedPairs::at_least(const Pair& pair) const {
+  const auto narrow = narrow_.at_least(pair);
+  const auto wide = wide_.at_least(pair);
+  return narrow && wide ? std::min(narrow, wide) : std::max(narrow, wide);
+}
+
+std::optional<SortedPairs::Pair> SortedPairs::below(const Pair& pair) const {
+  return std::max(narrow_.below(pair), wide_.below(pair));
+}
+
+void SortedPairs::insert(const Pair& pair) {
+  is_narrow(pair) ? narrow_.insert(pair) : wide_.insert(pair);
+}
+
+void SortedPairs::erase(const Pair& pair) {
+  is_narrow(pair) ? narrow_.erase(pair) : wide_.erase(pair);
 }
 
 }  // namespace plasmid

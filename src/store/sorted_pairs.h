@@ -1,4 +1,4 @@
-// An ordered set of pairs that takes about 20 bytes for each, where std::set takes 64. A store may
+// An ordered set of pairs that takes about 10 bytes for each, where std::set takes 64. A store may
 // have millions of holes, and freeing objects must not make a node grow.
 #pragma once
 
@@ -24,11 +24,25 @@ class SortedPairs {
   void erase(const Pair& pair);
 
  private:
-  using Leaf = std::vector<Pair>;
+  // The pairs that are stored as two of `Word`.
+  template <class Word>
+  class Part {
+   public:
+    std::optional<Pair> at_least(const Pair& pair) const;
+    std::optional<Pair> below(const Pair& pair) const;
+    void insert(const Pair& pair);
+    void erase(const Pair& pair);
 
-  // Each leaf is sorted, and has the pairs from its key up to the next key. Only the first, whose
-  // key is the least possible, can be empty.
-  std::map<Pair, Leaf> leaves_{{Pair{}, Leaf{}}};
+   private:
+    using Leaf = std::vector<std::pair<Word, Word>>;
+
+    // Each leaf is sorted, and has the pairs from its key up to the next key. Only the first, whose
+    // key is the least possible, can be empty.
+    std::map<Pair, Leaf> leaves_{{Pair{}, Leaf{}}};
+  };
+
+  Part<std::uint32_t> narrow_;
+  Part<std::uint64_t> wide_;  // Those with a number that needs over 32 bits.
 };
 
 }  // namespace plasmid

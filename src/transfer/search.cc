@@ -21,7 +21,9 @@ constexpr Duration kSwarmGrace = milliseconds(600);
 Search::Search(Tools& tools, const Ref& ref)
     : tools_(tools),
       owner_{tools.peers.id_of(ref.owner_node), ref.id.owner},
+      home_(tools.peers.id_of(ref.home)),
       started_(tools.context.now),
+      trouble_since_(started_),
       owner_watch_(tools.detector, owner_),
       lookup_(ref.id),
       loss_{ErrorCode::kObjectLost, Cause::kNoCopy, ref.home} {
@@ -102,6 +104,12 @@ void Search::on_denial(PeerId peer, const Failure& why, Time asked) {
   }
   candidate.unlink();
   candidate.denied_at = std::max(candidate.denied_at, asked);
+  if (peer != home_) return;
+  const Context& context = tools_.context;
+  Denials& run = tools_.by_homes[peer];
+  if (run.last < context.now - context.settings.timeout) run.first = context.now;
+  run.last = context.now;
+  trouble_since_ = std::min(trouble_since_, run.first);
 }
 
 void Search::on_reset(PeerId peer) {
@@ -162,12 +170,13 @@ Time Search::final_list_due(Time since, const Prospects& swarm) const {
   const Context& context = tools_.context;
   const Time reported = since + context.length_of(kReportWithin + 1);
   const Time drained = swarm.last_block + std::min(kSwarmGrace, context.length_of(kConnectWithin));
-  // A gather's later slices begin their searches when the holder has long been silent. Any copy
-  // that was made from it has been reported by then, and a grace for each slice would add up.
+  // A gather's later slices begin their searches when the holder has long been silent, or has long
+  // been denying. Any copy that was made from it has been reported by then, and a grace for each
+  // slice would add up.
   const bool is_late = std::ranges::any_of(candidates_, [&](const auto& entry) {
     return tools_.detector.has_timed_out(entry.first, since);
   });
-  return std::max({last_denial_, is_late ? since : started_ + grace(), reported, drained});
+  return std::max({last_denial_, is_late ? since : trouble_since_ + grace(), reported, drained});
 }
 
 // The object can arrive for as long as any party that could deliver it has not failed.

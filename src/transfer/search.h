@@ -32,12 +32,19 @@ class Search {
     bool owes_answer = false;
   };
 
+  // Denials by one home of its own objects, with no pause of a timeout between them.
+  struct Denials {
+    Time first = Time::min();
+    Time last = Time::min();
+  };
+
   struct Tools {
     const Context& context;
     Peers& peers;
     Detector& detector;
     Questions& questions;
     StableMap<PeerId, List<Candidate>> claimants{};  // Of all searches.
+    Map<PeerId, Denials> by_homes{};
   };
 
   // What the object's swarm, if it has one, may yet deliver without a whole copy.
@@ -106,7 +113,9 @@ class Search {
 
   Tools& tools_;
   const Party owner_;
+  const PeerId home_;
   const Time started_;
+  Time trouble_since_;  // Earlier than `started_` if the home was already denying other objects.
   Detector::Watch owner_watch_;
   Question lookup_;
   // When the owner was asked for its latest list, and for its latest complete one.

@@ -32,6 +32,7 @@ Settings settings_for(NodeId id, Run& run) {
           .spill_buffer_bytes = spill_buffer_bytes(run.scenario),
           .drops_in_step = 1 + (run.scenario.calls % 8),
           .reads_in_slice = run.scenario.calls % 7 < 3 ? 3U : 8192U,
+          .most_open_reads = run.scenario.calls % 7 < 1 ? 6U : 1U << 18,
           .swamped_bytes = run.scenario.calls % 3 * 16 * kKiB,
           .shared_swarm_bytes = run.scenario.calls % 5 < 3 ? 4 * kKiB : kMiB,
           .throttle_bytes = Scenario::kThrottleBytes};

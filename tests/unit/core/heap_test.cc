@@ -17,6 +17,14 @@ class Heap : public CoreFixture {
     return all;
   }
 
+  // As a holder that has restarted.
+  void deny_all(int number) {
+    answer_as_holder(number, wire::Holds::kNothing);
+    for (auto grants = take<wire::Grant>(sent_to(number)).size(); grants > 0; --grants) {
+      land(number, {});
+    }
+  }
+
   std::uint64_t fetches() { return transfer_.counts().fetches; }
 };
 
@@ -59,6 +67,50 @@ TEST_F(Heap, TheSlicesOfAGatherShareOneTimeoutForASilentHolder) {
   EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
 }
 
+TEST_F(Heap, TheSlicesOfAGatherShareOneGraceForAHomeThatHasLostItsCopies) {
+  leave(8 * kMiB);
+  Items<wire::Get> all = refs(10'000);
+  for (Ref& ref : all) ref.home = node(2);
+  hear_worker(encoded(wire::Get{1}, all));
+  for (Duration waited{}; waited < kTimeout && replies().empty(); waited += kTimeout / 2000) {
+    pass_time(kTimeout / 2000);
+    deny_all(2);
+    answer_as_owner({node(2)});
+  }
+  ASSERT_FALSE(replies().empty());
+  EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
+}
+
+TEST_F(Heap, TheSlicesOfAGatherShareOneTimeoutForAllSecondHolders) {
+  core_.set_roster({node(0), node(1), node(2), node(3), node(4)});
+  leave(8 * kMiB);
+  Items<wire::Get> all = refs(2000);
+  for (Ref& ref : all) ref.home = node(2);
+  hear_worker(encoded(wire::Get{1}, all));
+  const std::uint64_t failed = core_.context().errors.failed_reads;
+  for (Duration waited{}; waited < kTimeout && replies().empty(); waited += kTimeout / 2000) {
+    pass_time(kTimeout / 2000);
+    const bool is_first_slice = core_.context().errors.failed_reads == failed;
+    answer_as_owner({node(2), node(is_first_slice ? 3 : 4)});
+  }
+  ASSERT_FALSE(replies().empty());
+  EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
+}
+
+TEST_F(Heap, ATableOfViewsGrowsOnlyIfThereIsHeapForIt) {
+  const Items<wire::Get> all = refs(14'000);  // A table has to double at 13,439.
+  for (const Ref& ref : all) add_copy(ref, true);
+  hear_worker(encoded(wire::Get{1}, Items<wire::Get>(all.begin(), all.end() - 1000)));
+  ASSERT_EQ(take<wire::Got>(replies()).size(), 1);
+  gauge_.reading = {0, 600 * kKiB};
+  pass_time(std::chrono::milliseconds(250));
+  hear_worker(encoded(wire::Get{2}, Items<wire::Get>(all.end() - 1000, all.end())));
+  EXPECT_THAT(replies(), testing::IsEmpty());
+  leave(8 * kMiB);
+  answer_as_owner({});
+  EXPECT_EQ(take<wire::Got>(replies()).size(), 1);
+}
+
 TEST_F(Heap, ACallThatThereIsNoHeapForIsRefused) {
   leave(kMiB);
   hear_worker(encoded(wire::Get{1}, refs(10'000)));
@@ -68,10 +120,10 @@ TEST_F(Heap, ACallThatThereIsNoHeapForIsRefused) {
 }
 
 TEST_F(Heap, PutsLeaveHeapForReadsAndGoOnWhenThereIsMore) {
-  leave(20 * kMiB, 80 * kMiB);
+  leave(6 * kMiB, 94 * kMiB);
   hear_worker(encoded(wire::Allocate{1, 0}, Items<wire::Allocate>(100, 8)));
   EXPECT_THAT(take<wire::Done>(replies()), testing::IsEmpty());
-  leave(20 * kMiB, 80 * kMiB);
+  leave(6 * kMiB, 94 * kMiB);
   hear_worker(encoded(wire::Get{2}, refs(100)));
   EXPECT_EQ(store_.objects(), 100);
   leave(80 * kMiB, 20 * kMiB);
@@ -83,7 +135,7 @@ TEST_F(Heap, AdoptionsAreRefusedOnceTheirEntriesWouldTakeMore) {
   add_copy(source);
   hear_worker(encoded(wire::Get{1}, {source}));
   const std::uint64_t offset = take<wire::Got>(replies()).at(0).items.at(0).value;
-  leave(20 * kMiB, 80 * kMiB);
+  leave(6 * kMiB, 94 * kMiB);
   for (std::uint64_t number = 1; number <= 3000; ++number) {
     hear_worker(encoded(wire::Adopt{2, offset, {{worker_, number}, 8, 0, node(0), node(0)}}));
   }
@@ -92,7 +144,7 @@ TEST_F(Heap, AdoptionsAreRefusedOnceTheirEntriesWouldTakeMore) {
 
 TEST_F(Heap, CacheGivesUpItsEntriesToNewPrimaries) {
   for (const Ref& ref : refs(1000)) add_copy(ref);
-  leave(20 * kMiB, 80 * kMiB);
+  leave(6 * kMiB, 94 * kMiB);
   hear_worker(encoded(wire::Allocate{1, 0}, Items<wire::Allocate>(150, 8)));
   EXPECT_EQ(take<wire::Done>(replies()).at(0).items.size(), 150);
 }

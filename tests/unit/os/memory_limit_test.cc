@@ -42,6 +42,14 @@ TEST_F(CgroupTwo, TheTightestGroupAboveCountsAndItsPageCacheDoesNot) {
   EXPECT_EQ(free(), 600);
 }
 
+TEST_F(CgroupTwo, CachedInodesDoNotCountButThoseOfTmpfsDo) {
+  add_group(".", "1000\n");
+  write("sys/fs/cgroup/memory.stat", "anon 100\nslab_reclaimable 550\nslab_unreclaimable 50\n");
+  EXPECT_EQ(free(), 800);
+  write("sys/fs/cgroup/memory.stat", "anon 100\nslab_reclaimable 150\nslab_unreclaimable 450\n");
+  EXPECT_EQ(free(), 300);
+}
+
 TEST_F(CgroupTwo, AContainerHasOnlyItsOwnGroupMounted) {
   add_group(".", "2000\n");
   EXPECT_EQ(free(), 1600);

@@ -14,7 +14,7 @@ TEST(SortedPairs, AnswersAsASetDoesWhileItGrowsAndEmpties) {
   SortedPairs pairs;
   std::set<Pair> model;
   for (int step = 0; step < 60'000; ++step) {
-    const Pair pair{random() % 100, random() % 50};
+    const Pair pair{(random() % 100) << 26, (random() % 50) << 27};  // Some need over 32 bits.
     const auto next = model.lower_bound(pair);
     ASSERT_EQ(pairs.at_least(pair), next == model.end() ? std::nullopt : std::optional(*next));
     ASSERT_EQ(pairs.below(pair),
