@@ -346,13 +346,47 @@ struct Draft::State {
     object.reset();
   }
 
+  Result<std::uint64_t> take_room_without_pages(bool detached, Deadline& deadline, Error refusal);
+  Result<std::uint64_t> end_writing();
+
   std::shared_ptr<Session> session;
   std::uint64_t size;
   std::uint32_t copies;
   std::optional<NewObjects> object;
   std::uint64_t offset = 0;
   os::Mapping mapping;
+  bool is_in_place = true;  // Otherwise `mapping` is scratch memory, which the seal copies.
 };
+
+// A page that a draft shared would let its program change a sealed object. So if the store has room
+// for the bytes but not for whole pages, the draft is written elsewhere. The call has waited for
+// room already, and does not wait again.
+Result<std::uint64_t> Draft::State::take_room_without_pages(bool detached, Deadline& deadline,
+                                                            Error refusal) {
+  is_in_place = false;
+  object.emplace(*session, std::vector<Ref>{{.size = size, .home = session->address()}}, detached);
+  object->ask_for_room();
+  Call sync(*session);
+  sync.send(wire::Sync{});
+  if (const auto synced = sync.wait_for<wire::Done>(deadline, 1); !synced) {
+    return fail(synced.error());
+  }
+  if (object->would_wait()) return fail(std::move(refusal));
+  return object->wait_for_room(deadline).map([](auto offsets) { return offsets.front().value; });
+}
+
+// Gives the checksum. The buffer is cut off before the hash, since another thread may still be
+// writing to it.
+Result<std::uint64_t> Draft::State::end_writing() {
+  const auto ended = fail(ErrorCode::kNodeUnreachable,
+                          "the connection that made this draft has ended, or is another process's");
+  if (session->is_inherited()) return ended;
+  StoreMemory& memory = session->memory();
+  const Result<> copied =
+      is_in_place ? Result<>() : memory.write(offset, mapping.bytes().first(size));
+  if (!memory.end_draft(mapping)) return ended;
+  return copied.and_then([&] { return memory.hash_draft(offset, size); });
+}
 
 Draft::Draft(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Draft::Draft(Draft&&) noexcept = default;
@@ -372,14 +406,7 @@ Result<Ref> Draft::seal(const Wait& wait) {
     return fail(ErrorCode::kInvalidArgument, "this draft has already been sealed or discarded");
   }
   Session& session = *draft.session;
-  Result<std::uint64_t> checksum =
-      fail(ErrorCode::kNodeUnreachable,
-           "the connection that made this draft has ended, or is another process's");
-  // The buffer is cut off before the hash, since another thread may still be writing to it.
-  if (!session.is_inherited() && session.memory().end_draft(draft.mapping)) {
-    checksum = session.memory().hash_draft(draft.offset, draft.size);
-  }
-  Result<Ref> saved = checksum.and_then([&](std::uint64_t sum) {
+  Result<Ref> saved = draft.end_writing().and_then([&](std::uint64_t sum) {
     Deadline deadline(wait);
     draft.object->refs().front().checksum = sum;
     draft.object->seal();
@@ -398,11 +425,14 @@ Result<Draft> Client::create(std::uint64_t size, const PutOptions& options) {
   NewObjects& object = draft->object.value();
   Deadline deadline(options.wait);
   object.ask_for_room(os::page_size());
-  const auto offsets = object.wait_for_room(deadline);
-  if (!offsets) return fail(offsets.error());
-  draft->offset = offsets->front().value;
-  const Extent pages{draft->offset, Layout(size).footprint()};
-  return state_->session->memory().map_draft(pages, draft->mapping).map([&] {
+  auto offset = object.wait_for_room(deadline).map([](auto all) { return all.front().value; });
+  if (!offset && offset.error().code == ErrorCode::kStoreFull) {
+    offset = draft->take_room_without_pages(options.detached, deadline, offset.error());
+  }
+  if (!offset) return fail(offset.error());
+  draft->offset = *offset;
+  const Extent pages{*offset, Layout(size).footprint()};
+  return state_->session->memory().map_draft(pages, draft->is_in_place, draft->mapping).map([&] {
     return Draft(std::move(draft));
   });
 }

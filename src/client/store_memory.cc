@@ -63,7 +63,7 @@ Result<os::Mapping> StoreMemory::map_for_writing(Extent pages) {
   return os::Mapping::map(file_.get(), pages, os::Mapping::Access::kWrite);
 }
 
-Result<> StoreMemory::map_draft(Extent pages, os::Mapping& draft) {
+Result<> StoreMemory::map_draft(Extent pages, bool in_place, os::Mapping& draft) {
   if (!os::Mapping::can_spare_one()) {
     return fail(
         ErrorCode::kSystem,
@@ -71,7 +71,8 @@ Result<> StoreMemory::map_draft(Extent pages, os::Mapping& draft) {
   }
   const std::shared_lock lock(writing_);
   if (!writable_) return not_writable();
-  auto mapping = os::Mapping::map(file_.get(), pages, os::Mapping::Access::kWrite);
+  auto mapping = in_place ? os::Mapping::map(file_.get(), pages, os::Mapping::Access::kWrite)
+                          : os::Mapping::scratch(pages.length);
   if (!mapping) return fail(mapping.error());
   draft = std::move(*mapping);
   const std::lock_guard listing(listing_drafts_);

@@ -36,7 +36,7 @@ class StoreMemory {
   }
 
   // The mapping stays the caller's, at the same address, until it has been given to end_draft().
-  Result<> map_draft(Extent pages, os::Mapping& draft);
+  Result<> map_draft(Extent pages, bool in_place, os::Mapping& draft);
   // If the draft is still mapped to the store, detaches it and returns true.
   bool end_draft(os::Mapping& draft);
   // For a draft that has ended: adds the object's list of checksums, and returns the ref's.

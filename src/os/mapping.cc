@@ -61,6 +61,14 @@ Result<Mapping> Mapping::map(int file, Extent extent, Access access) {
   return mapping;
 }
 
+Result<Mapping> Mapping::scratch(std::uint64_t length) {
+  length = round_up(length, page_size());
+  void* start = mmap(nullptr, length, PROT_READ | PROT_WRITE, kAnonymous, -1, 0);
+  if (start == MAP_FAILED) return last_error("map memory for a draft");
+  madvise(start, length, MADV_DONTFORK);
+  return Mapping({static_cast<std::byte*>(start), length});
+}
+
 bool map_over(MutableBytes pages, int file, std::uint64_t offset, Mapping::Access access) {
   if (pages.empty()) return true;
   using enum Mapping::Access;

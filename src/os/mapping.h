@@ -20,6 +20,9 @@ class Mapping {
   // REQUIRES: the extent starts on a page, and is not empty.
   static Result<Mapping> map(int file, Extent extent, Access access);
 
+  // Zeroed memory of no file, which is otherwise like a mapping for writing.
+  static Result<Mapping> scratch(std::uint64_t length);
+
   // A process may have only so many mappings (vm.max_map_count), and at that limit even malloc()
   // fails. False once this class has half of them.
   static bool can_spare_one();

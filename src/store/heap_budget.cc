@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kReadingLasts = std::chrono::milliseconds(200);
 constexpr std::uint64_t kWorthAReading = 256 * kKiB;
 // Other processes may be using up the same memory.
-constexpr std::uint64_t kMostOnOneReading = 64 * kMiB;
+constexpr std::uint64_t kMostOnOneReading = 8 * kMiB;
 
 }  // namespace
 
@@ -19,6 +19,7 @@ std::uint64_t HeapBudget::left_by(Use use) const {
   const std::uint64_t all = reading_.used + reading_.spare;
   const std::uint64_t by_saving = std::min(all / 4, (4 * kMiB) + (all / 32) + for_holders_);
   if (use == Use::kCalls) return 0;
+  if (use == Use::kKeepingCache) return all / 4;
   return use == Use::kSaving ? by_saving : by_saving / 2;
 }
 

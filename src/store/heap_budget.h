@@ -32,7 +32,7 @@ class HeapBudget {
  public:
   // Each use leaves a share of the heap to those after it. So a node that refuses new primaries can
   // still read them, and one that fetches all it can still takes calls.
-  enum class Use : std::uint8_t { kSaving, kReading, kCalls };
+  enum class Use : std::uint8_t { kKeepingCache, kSaving, kReading, kCalls };
 
   // For an object that is being fetched, and how much more if its fetch has to search.
   static constexpr std::uint64_t kFetchBytes = 1000;

@@ -41,16 +41,21 @@ bool Store::make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t
   has_more_to_evict_ = false;
   if (heap_ == nullptr) return true;
   const auto lacking = [&] { return pool_.growth_for(count); };
-  const auto take = [&] {
+  const auto take = [&](HeapBudget::Use to_grow) {
     const std::uint64_t rest = (count * kIndexBytes) + beside;
-    return heap_->take(lacking() + rest, lacking() > 0 ? use : HeapBudget::Use::kCalls);
+    return heap_->take(lacking() + rest, lacking() > 0 ? to_grow : HeapBudget::Use::kCalls);
   };
-  if (take()) return true;
-  std::size_t evicted = 0;
-  for (; lacking() > 0 && cache_.oldest() != nullptr && !has_more_to_evict_; evict_coldest()) {
+  if (cache_.oldest() == nullptr) return take(use);
+  // Cache gives way early, since a call that finds no heap cannot wait for it to be evicted.
+  if (take(HeapBudget::Use::kKeepingCache)) return true;
+  // If there are places enough, the heap itself is short, and only emptied slabs give it back.
+  const bool wants_places = lacking() > 0;
+  for (std::size_t evicted = 0; cache_.oldest() != nullptr && !has_more_to_evict_;) {
+    evict_coldest();
+    if (wants_places && lacking() == 0) break;
     has_more_to_evict_ = ++evicted == kMostEvictedAtOnce;
   }
-  return evicted > 0 && take();
+  return !has_more_to_evict_ && take(use);
 }
 
 void Store::evict_coldest() {

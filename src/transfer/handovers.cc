@@ -8,6 +8,8 @@ namespace {
 
 // A batch is answered as a whole, and its answer is what shows a drain's progress.
 constexpr std::uint64_t kMostInspectedAtOnce = 32 * kMiB;
+// The lists take heap, of which a node that is full of small objects has little.
+constexpr std::uint64_t kMostLeavingAtOnce = 131'072;
 
 }  // namespace
 
@@ -85,8 +87,7 @@ std::uint64_t Handovers::ask_primaries_to_leave() {
   Map<OwnerId, Numbers> by_owner;
   store_.for_each_primary([&](const Copy& copy) {
     if (leases_.node_of(copy.id.owner) == kSelf || is_of_dataset(copy)) return;
-    by_owner[copy.id.owner].push_back(copy.id.number);
-    ++primaries;
+    if (++primaries <= kMostLeavingAtOnce) by_owner[copy.id.owner].push_back(copy.id.number);
   });
   for (const auto& [owner, numbers] : by_owner) {
     const PeerId node = leases_.node_of(owner).value_or(kSelf);
@@ -104,6 +105,8 @@ std::uint64_t Handovers::list_all_copies() {
   for (auto& [owner, inquiry] : inquiries_) {
     if (!is_midway(*inquiry)) inquiry->numbers.clear();
   }
+  Map<OwnerId, std::uint64_t> held;
+  for (const Store::Share& share : store_.shares()) held[share.owner] = share.objects;
   store_.for_each_copy([&](const Copy& copy) {
     const OwnerId owner = copy.id.owner;
     const PeerId node = leases_.node_of(owner).value_or(kSelf);
@@ -113,7 +116,9 @@ std::uint64_t Handovers::list_all_copies() {
     // copies outlive every crash by --orphan-time, and must not hold up all drains for that long.
     const bool is_excused = inquiry.state == Inquiry::State::kEnded ||
                             (inquiry.state == Inquiry::State::kRefused && !copy.retained);
-    if (!is_midway(inquiry) && !is_excused) inquiry.numbers.push_back(copy.id.number);
+    if (is_midway(inquiry) || is_excused) return;
+    if (inquiry.numbers.empty()) inquiry.numbers.reserve(held[owner]);  // Doubling takes more heap.
+    inquiry.numbers.push_back(copy.id.number);
   });
   std::uint64_t listed = 0;
   for (const auto& [owner, inquiry] : inquiries_) listed += inquiry->numbers.size();

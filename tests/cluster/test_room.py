@@ -77,8 +77,14 @@ def test_another_holder_serves_into_the_room_that_a_hung_read_had(start_cluster,
         switch.unlink()
 
 
-@pytest.mark.xfail(strict=True, raises=plasmid.StoreFull, reason="a draft takes whole pages")
 def test_a_draft_fits_where_a_put_of_its_size_does(start_cluster):
     store = start_cluster(1, store="64KiB", full_timeout=0.2).connect()
-    store.put(bytes(63 * KIB))
+    neighbour = store.put(bytes(63 * KIB))
     store.create(100).discard()
+    with store.create(100) as draft:
+        kept = draft.buffer
+        kept[:] = b"a" * 100
+    kept[:] = b"b" * 100
+    assert store.get_many([draft.ref, neighbour]) == [b"a" * 100, bytes(63 * KIB)]
+    with pytest.raises(plasmid.StoreFull):
+        store.create(KIB)

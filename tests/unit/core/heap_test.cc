@@ -6,6 +6,8 @@ namespace {
 
 class Heap : public CoreFixture {
  protected:
+  Heap() : CoreFixture(16 * kMiB) {}
+
   void leave(std::uint64_t spare, std::uint64_t used = 0) {
     gauge_.reading = {used, spare};
     pass_time(std::chrono::seconds(1));
@@ -111,6 +113,16 @@ TEST_F(Heap, ATableOfViewsGrowsOnlyIfThereIsHeapForIt) {
   EXPECT_EQ(take<wire::Got>(replies()).size(), 1);
 }
 
+TEST_F(Heap, ADrainListsOnlySomeOfItsPrimariesAtOnce) {
+  constexpr std::uint64_t kObjects = 150'000;
+  for (std::uint64_t number = 0; number < kObjects; ++number) add_copy(ref_of(number, 8), true);
+  transfer_.handovers().on_drain(wire::Drain::kStart);
+  EXPECT_EQ(transfer_.handovers().on_drain(wire::Drain::kPoll).objects, kObjects);
+  std::uint64_t listed = 0;
+  for (const auto& leaving : take<wire::Leaving>(sent_to(1))) listed += leaving.items.size();
+  EXPECT_EQ(listed, 131'072);
+}
+
 TEST_F(Heap, ACallThatThereIsNoHeapForIsRefused) {
   leave(kMiB);
   hear_worker(encoded(wire::Get{1}, refs(10'000)));
@@ -140,6 +152,16 @@ TEST_F(Heap, AdoptionsAreRefusedOnceTheirEntriesWouldTakeMore) {
     hear_worker(encoded(wire::Adopt{2, offset, {{worker_, number}, 8, 0, node(0), node(0)}}));
   }
   EXPECT_EQ(take<wire::Done>(replies()).back().items.at(0).failure.code, ErrorCode::kStoreFull);
+}
+
+TEST_F(Heap, CacheLeavesAQuarterForCallsAndGoesWhenTheHeapIsOut) {
+  for (const Ref& ref : refs(2000)) add_copy(ref);
+  leave(20 * kMiB, 80 * kMiB);
+  EXPECT_TRUE(store_.make_entries(1000, HeapBudget::Use::kReading));
+  EXPECT_LT(store_.objects(), 2000);
+  leave(0, 100 * kMiB);
+  EXPECT_FALSE(store_.make_entries(1, HeapBudget::Use::kReading));
+  EXPECT_EQ(store_.objects(), 0);
 }
 
 TEST_F(Heap, CacheGivesUpItsEntriesToNewPrimaries) {

@@ -1,0 +1,13 @@
+# Under cgroup version 1, cached inodes count against a node's heap
+Status: open.
+Reproducer: none; an independent review of the heap's budget found it.
+
+**How it showed.** Another process in the node's cgroup made 90,000 files on a disk and ended. The node then raised `StoreFull` after 55,000 objects, with a limit that should hold 400,000. Nothing is lost.
+
+**Cause.** The cgroup's usage includes the kernel's caches of inodes and names, which it would give up. Only the page cache was subtracted.
+
+**Fix.** Under version 2 they are subtracted too, less what tmpfs may be keeping. Version 1 gives only the sum of all kernel memory, which includes page tables and the inodes of datasets. To subtract that would get nodes killed, so there it stays open.
+
+**Test.** `CgroupTwo.CachedInodesDoNotCountButThoseOfTmpfsDo`, on imitations of the files. `test_cached_inodes_leave_the_heap_its_room` is expected to fail under version 1.
+
+**Cost.** None.

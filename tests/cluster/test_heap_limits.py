@@ -1,0 +1,96 @@
+"""A node's heap in a cgroup: the documented size is enough, and no work takes more than is left."""
+
+import contextlib
+import socket
+import sys
+import time
+
+import pytest
+from test_memory_limits import cgroup, inside  # noqa: F401
+
+import plasmid
+from support import KIB, MIB, measures_memory, process_status, restart_under, run
+
+pytestmark = measures_memory
+
+
+@pytest.fixture
+def confine(cgroup):  # noqa: F811
+    """Starts a cluster. Its first node has `spare` bytes for the rows that are its heap."""
+    with contextlib.ExitStack() as stack:
+
+        def start(spare: int, store: int = 16 * MIB, nodes: int = 1):
+            limit = next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max")
+            options = {"store": store, "inflight": MIB, "full_timeout": 0.5}
+            cluster = stack.enter_context(plasmid.LocalCluster(nodes, **options))
+            restart_under(cluster.nodes[0], *inside(cgroup))
+            limit.write_text(str(store + store // 256 + 17 * MIB + spare))
+            time.sleep(0.25)  # What the node last read of its limit lasts for 0.2 s.
+            return cluster
+
+        yield start
+
+
+def fill(store, **options) -> list[plasmid.Ref]:
+    refs = []
+    with contextlib.suppress(plasmid.StoreFull):
+        while True:
+            refs += store.put_many([b"x"] * 5000, **options)
+    return refs
+
+
+def test_the_documented_size_holds_its_objects_and_the_holes_between_them(confine):
+    count = 800_000
+    cluster = confine(170 * count, store=64 * MIB)
+    store = cluster.connect()
+    refs = [ref for _ in range(count // 5000) for ref in store.put_many([b"x"] * 5000)]
+    store.free(refs[::2])
+    assert store.get(refs[1]) == b"x"
+
+
+def test_views_that_are_kept_are_refused_before_their_table_fills_the_cgroup(confine):
+    cluster = confine(40 * MIB)
+    store, views = cluster.connect(), []
+    refs = [ref for _ in range(44) for ref in store.put_many([b"x"] * 5000)]
+    with pytest.raises(plasmid.StoreFull, match="beside its store"):
+        for reader in (store, cluster.connect(), cluster.connect()):
+            for first in range(0, len(refs), 2000):
+                views += reader.get_many(refs[first : first + 2000])
+    assert cluster.nodes[0].running
+
+
+def test_workers_are_refused_before_their_connections_fill_the_cgroup(confine):
+    cluster = confine(0)
+    store = cluster.connect()
+    refs = fill(store)
+    with contextlib.ExitStack() as stack:
+        for _ in range(700):
+            worker = stack.enter_context(socket.socket(socket.AF_UNIX))
+            worker.connect(str(cluster.nodes[0].socket))
+            worker.recv(1)
+            with contextlib.suppress(ConnectionError):
+                worker.send(b"\0")
+        with pytest.raises(plasmid.StoreFull, match="beside its store"):
+            for _ in range(20):
+                stack.enter_context(cluster.connect()).stats()
+        store.free(refs)
+    assert cluster.nodes[0].running
+
+
+@pytest.mark.xfail(reason="journal/bugs/store-holders-of-detached-objects-take-heap-unasked.md")
+def test_readers_of_detached_objects_do_not_make_a_full_node_grow(confine):
+    cluster = confine(0, store=8 * MIB, nodes=5)
+    refs = fill(cluster.connect(), detached=True)
+    before = process_status(cluster.nodes[0].pid, "RssAnon")
+    for index in range(1, 5):
+        cluster.connect(index).get_many(refs)
+    assert (process_status(cluster.nodes[0].pid, "RssAnon") - before) * KIB < 8 * len(refs)
+
+
+@pytest.mark.xfail(reason="journal/bugs/store-cached-inodes-count-as-used.md")
+def test_cached_inodes_leave_the_heap_its_room(confine, cgroup, scratch):  # noqa: F811
+    store = confine(170 * 100_000).connect()
+    touch = f"for name in range(20_000): open('{scratch}/%d' % name, 'w').close()"
+    run(*inside(cgroup), sys.executable, "-c", touch)
+    for _ in range(20):
+        store.put_many([b"x"] * 5000)
