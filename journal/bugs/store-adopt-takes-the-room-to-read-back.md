@@ -13,3 +13,5 @@ Reproducer: `store_adopt_makes_spilled_objects_unreadable`
 **Cost.** Availability: those calls fail where a put would. Protocol: `Allocate::staged` is a count.
 
 **Wrong guesses.** Refusing a scatter's own objects at the seal gave `StoreFull` without any wait, which the simulator caught.
+
+**Review.** An independent review read the fix, and ran the simulator on 90,000 seeds, among them 4207, which the first fix had broken. It found nothing more.

@@ -13,3 +13,5 @@ removal is tried again at each beat.
 **Test.** `test_a_datasets_room_pays_for_the_kernels_records_of_its_files`, `test_a_mapped_file_keeps_its_datasets_room_until_it_is_unmapped`.
 
 **Cost.** A dataset of 1 KB files takes a quarter more room. One mapped file keeps the whole dataset's room. A removal opens each file once.
+
+**Review.** An independent review checked the changed limits of two tests against the kernel's cost for a file, by reading, and reran the reproducers. It found nothing more.

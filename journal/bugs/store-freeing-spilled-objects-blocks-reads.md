@@ -11,3 +11,5 @@ Reproducer: `store_freeing_spilled_objects_makes_others_lost`
 **Test.** `SpillFiles.AReadWaitsForOnlyAFewErasures`, `SpillFiles.ANodeThatWasFrozenDoesNotBlameItsDisk`.
 
 **Cost.** At the spill limit, a put waits for the erasures that make room for it.
+
+**Review.** An independent review read only parts of the fix. It spilled 170,000 small objects in a tight cgroup, read them from two nodes and freed every second, and found nothing.

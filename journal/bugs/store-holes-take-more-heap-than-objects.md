@@ -11,3 +11,5 @@ Reproducer: `store_heap_grows_when_objects_are_freed`
 **Test.** `test_freeing_every_second_object_stays_within_the_formula`, `SortedPairs.AnswersAsASetDoesWhileItGrowsAndEmpties`.
 
 **Cost.** None that was measured.
+
+**Review.** An independent review freed every second of two million objects on a node that was full. The holes took a ninth more heap, for which nothing was set aside. They now take half of that, and have their share.

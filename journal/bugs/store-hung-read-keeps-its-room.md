@@ -11,3 +11,5 @@ Reproducer: `store_hung_disk_keeps_another_holder_from_serving`
 **Test.** `test_another_holder_serves_into_the_room_that_a_hung_read_had`.
 
 **Cost.** Speed: one more copy of each byte that is read from the spill file.
+
+**Review.** An independent review reran its test and its reproducer, and tried nothing else.

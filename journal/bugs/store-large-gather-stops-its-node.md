@@ -15,3 +15,5 @@ gather ends or its holder fails. A `Watchlist` keeps later slices on the call's 
 
 **Wrong guesses.** At first each late slice's searches waited out their own grace for reports, so on a node with little heap `ObjectLost` came after two timeouts.
 `Heap.TheSlicesOfAGatherShareOneTimeoutForASilentHolder` shows that.
+
+**Review.** An independent review put the simulator's cap on open reads back, and found two ways in which slices made an error late: see store-slices-add-up-their-waits.md.

@@ -14,3 +14,5 @@ files with the image. Opens that come together share a check. The checkers of th
 
 **Cost.** Speed: each read hashes all its bytes, also those that have just arrived, and a get sends two more messages to its node. A local get is no longer of constant time. `verify=False` has the old
 cost. Protocol: `OpenDataset` has a new field.
+
+**Review.** An independent review flipped bits at the edges of blocks and steps, and read through gets, writable values, `aio` values, adopted objects with a view held, and streams that were resumed after each timeout. None gave wrong bytes. By reading, Dask, ProxyStore, the commands and C++ use the same checked calls.

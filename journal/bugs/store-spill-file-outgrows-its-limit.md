@@ -11,3 +11,5 @@ Reproducer: `store_spill_file_outgrows_its_limit`
 **Test.** `SpillFiles.ABlockCountsTowardTheLimitWhileAnyObjectKeepsIt`.
 
 **Cost.** Availability: a fragmented file is full sooner, for objects that fit none of its holes.
+
+**Review.** An independent review read the count of blocks and reran the reproducer. It found nothing.

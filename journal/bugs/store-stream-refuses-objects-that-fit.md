@@ -11,3 +11,5 @@ Reproducer: `store_stream_refuses_objects_that_fit`
 **Test.** `test_a_stream_makes_room_for_small_objects_after_one_that_found_none`.
 
 **Cost.** If pins fragment the store, each smaller size can wait for its own `--full-timeout`.
+
+**Review.** An independent review read the stream's rule for hopeless objects and reran the reproducer. It found nothing.

@@ -11,3 +11,5 @@ Reproducer: `store_vain_survey_refuses_a_put_that_fits`
 **Test.** `WaitsForHoles.*`.
 
 **Cost.** In a store of millions of objects, `StoreFull` can come later by the length of one survey.
+
+**Review.** An independent review read how a request waits for a survey, and reran the reproducer. It found nothing.

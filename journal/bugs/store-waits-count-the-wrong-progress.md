@@ -14,3 +14,5 @@ The compactor reports the longest stretch between pins, and nothing is spilled f
 **Test.** `Waits.*`.
 
 **Cost.** None.
+
+**Review.** An independent review went through each way in which a clock is renewed or stopped, by reading, and found none without an end. Pushes that waited for heap which cache held could stand still: see store-documented-size-is-refused.md.

@@ -41,14 +41,14 @@ void Admission::submit_for_worker(AllocationRequest& request, std::uint64_t byte
   if (!request.try_allocate()) queue(request, Rank::kWorker);
 }
 
-// A pin of any size cuts the store in two, so none slips past a head that needs holes joined.
+// A pin of any size cuts the store in two, so none slips past a head that needs holes joined. Nor
+// does a second pin of the same copy, or readers that overlap would never let go of it.
 void Admission::submit_local_read(AllocationRequest& request, std::uint64_t bytes) {
   const bool is_joining_holes = std::ranges::any_of(lines_, [](const Line& line) {
     return line.is_closed() && line.head.shortfall.footprint > 0;
   });
-  if (bytes > 0) {
-    return is_joining_holes ? submit(request, Rank::kWorker) : submit_for_worker(request, bytes);
-  }
+  if (is_joining_holes) return submit(request, Rank::kWorker);
+  if (bytes > 0) return submit_for_worker(request, bytes);
   if (!request.try_allocate()) queue(request, Rank::kWorker);
 }
 

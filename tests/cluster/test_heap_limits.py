@@ -6,10 +6,10 @@ import sys
 import time
 
 import pytest
-from test_memory_limits import cgroup, inside  # noqa: F401
 
 import plasmid
 from support import KIB, MIB, measures_memory, process_status, restart_under, run
+from test_memory_limits import cgroup, inside  # noqa: F401
 
 pytestmark = measures_memory
 

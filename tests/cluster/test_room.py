@@ -37,6 +37,32 @@ def test_brief_local_reads_do_not_starve_a_large_put(start_cluster):
     in_parallel(put, *(lambda first=first: read(kept[first::4]) for first in range(4)))
 
 
+@pytest.mark.xfail(reason="journal/bugs/store-hot-object-blocks-compaction.md")
+def test_overlapping_readers_of_one_object_do_not_starve_a_large_put(start_cluster):
+    cluster = start_cluster(1, store="16MiB", full_timeout=1)
+    store, done, all_read = cluster.connect(), threading.Event(), threading.Barrier(7)
+    first, hot = store.put(bytes(8 * MIB)), store.put(b"x")
+    store.free(first)
+
+    def read(hold: float):
+        reader = cluster.connect()
+        with reader.get(hot):
+            all_read.wait()
+            time.sleep(hold)
+        while not done.is_set():
+            with reader.get(hot):
+                time.sleep(hold)
+
+    def put():
+        try:
+            all_read.wait()
+            store.put(bytes(12 * MIB))
+        finally:
+            done.set()
+
+    in_parallel(put, *(lambda n=n: read(0.1 * (1 + n / 7)) for n in range(6)))
+
+
 def test_a_stream_makes_room_for_small_objects_after_one_that_found_none(start_cluster, scratch):
     cluster = start_cluster(2, store="16MiB", full_timeout=2, spill_dir=scratch)
     store, other = cluster.connect(0), cluster.connect(1)

@@ -160,7 +160,7 @@ TEST_F(Heap, CacheLeavesAQuarterForCallsAndGoesWhenTheHeapIsOut) {
   EXPECT_TRUE(store_.make_entries(1000, HeapBudget::Use::kReading));
   EXPECT_LT(store_.objects(), 2000);
   leave(0, 100 * kMiB);
-  EXPECT_FALSE(store_.make_entries(1, HeapBudget::Use::kReading));
+  EXPECT_FALSE(store_.make_entries(1, HeapBudget::Use::kReading, kMiB));
   EXPECT_EQ(store_.objects(), 0);
 }
 
