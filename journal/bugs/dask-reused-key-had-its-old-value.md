@@ -21,3 +21,5 @@ change.
 
 **Review.** An independent review reused one key about 300 times, by scatters and tasks, while fetches were cancelled, and met no old value. The tests
 also pass with Dask 2025.1.0.
+It also found a bug of Dask's own, which plain workers show alike: a scatter to a worker that still has a cancelled fetch of that key under way is
+dropped, and its readers wait for ever.
