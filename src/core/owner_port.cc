@@ -27,7 +27,12 @@ void HolderProbe::on_stored() {
   if (tools_.transfer.detector().wait(*this, {holder_}, tools_.context.now)) answer(false);
 }
 
+bool HolderProbe::believes_refusals() const {
+  return failed_at_ < started_ - tools_.context.settings.timeout;
+}
+
 void HolderProbe::answer(bool is_alive) {
+  failed_at_ = is_alive ? Time::min() : tools_.context.now;
   ListHook<HolderProbe>::unlink();
   Detector::Wait::unlink();
   const Peers& peers = tools_.transfer.peers();

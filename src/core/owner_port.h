@@ -24,8 +24,9 @@ class HolderProbe final : public ListHook<HolderProbe>, private Detector::Wait {
   void on_stored();
 
  private:
-  // So that a repair begins as soon as a holder has been killed.
-  bool believes_refusals() const override { return true; }
+  // So that a repair begins as soon as a holder has been killed. The next probe stays open, so that
+  // the owner hears as soon as a holder that only refused for a moment is back.
+  bool believes_refusals() const override;
   void on_party_failed(const Failure& /*failure*/) override { answer(false); }
   void answer(bool is_alive);
 
@@ -33,6 +34,7 @@ class HolderProbe final : public ListHook<HolderProbe>, private Detector::Wait {
   OwnerId owner_;
   PeerId holder_;
   Time started_;
+  Time failed_at_ = Time::min();  // When the last probe ended, if it failed.
 };
 
 class OwnerPort {

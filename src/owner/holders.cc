@@ -47,6 +47,7 @@ void Holders::on_roster(std::span<const Address> roster, wire::Rack own_rack) {
 void Holders::on_heard(HolderIndex index) {
   Holder& holder = holders_[index];
   holder.probe_age = 0;
+  holder.refused = false;
   if (!std::exchange(holder.down, false)) return;
   --down_count_;
   has_news_ = true;
@@ -55,7 +56,9 @@ void Holders::on_heard(HolderIndex index) {
 void Holders::on_probed(HolderIndex index, bool is_alive) {
   if (!std::exchange(holders_[index].probing, false)) return;
   ++holders_[index].answers;
-  is_alive ? on_heard(index) : take_for_dead(index);
+  if (is_alive) return on_heard(index);
+  if (!is_down(index)) holders_[index].refused = true;
+  take_for_dead(index);
 }
 
 void Holders::on_link_lost(const Address& address) {
@@ -93,6 +96,12 @@ void Holders::on_timed_out(HolderIndex index) {
 bool Holders::any_may_return() const {
   return any_down() && std::ranges::any_of(holders_, [](const Holder& holder) {
            return holder.down && holder.down_for < kBeatsToGiveUp;
+         });
+}
+
+bool Holders::any_refused_lately() const {
+  return any_down() && std::ranges::any_of(holders_, [](const Holder& holder) {
+           return holder.down && holder.refused && holder.down_for < kBeatsToGiveUp;
          });
 }
 

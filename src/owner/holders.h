@@ -90,6 +90,8 @@ class Holders {
   bool any_down() const { return down_count_ > 0; }
   // Some node is taken for dead that has not yet been away for a timeout.
   bool any_may_return() const;
+  // The same, of the nodes that are taken for dead only because they refused a dial.
+  bool any_refused_lately() const;
 
   // Racks count only if the owner's own node has a label. Finding out about others takes probes.
   bool have_racks() const { return rack(kOwnNode).value_or(wire::Rack{}) != wire::Rack{}; }
@@ -125,6 +127,7 @@ class Holders {
     bool relied_on = false;
     bool guarded = false;
     bool down = false;
+    bool refused = false;  // It is down by a probe, which may have ended early.
     bool wanted = false;   // To be probed at the next beat.
     bool probing = false;  // The node has yet to answer.
     bool probed = false;   // In this beat.

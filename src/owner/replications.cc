@@ -63,6 +63,7 @@ std::optional<Failure> Replications::outcome_of(std::uint64_t number, const Wait
   // Once one object has found no room, the others fail with it. Otherwise each could cost a
   // --full-timeout of its own.
   if (repairs_.is_working_on(number)) return call.no_room;
+  if (holders_.any_refused_lately()) return std::nullopt;  // However long the call has lasted.
   Failure failure = repairs_.why_stuck(number);
   // The caller has the bytes and is alive, so ObjectLost or OwnerDied would mislead it. The real
   // cause is an unreachable node, unless a disk has failed.

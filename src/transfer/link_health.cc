@@ -14,12 +14,16 @@ constexpr std::uint64_t kFruitful = 60 * kKiB;  // A block.
 void LinkHealth::on_read(std::uint64_t bytes, Ticks now) {
   read_at_ = now;
   overtaken_since_.reset();
+  // What stalled the last connection is sent again at once, so one that lasts has got past that.
+  if (!has_carried()) began_at_ = now;
+  if (now - began_at_ > kBriefly) has_worked_ = true;
   on_carried(bytes);
 }
 
 void LinkHealth::on_carried(std::uint64_t bytes) {
   carried_ += bytes;
-  if (carried_ >= kFruitful) fruitless_since_.reset();
+  if (carried_ >= kFruitful) has_worked_ = true;
+  if (has_worked_) fruitless_since_.reset();
 }
 
 void LinkHealth::on_overtaken(Ticks now) {
@@ -31,11 +35,12 @@ void LinkHealth::on_overtaken(Ticks now) {
 }
 
 void LinkHealth::on_reset(Ticks now) {
-  if (is_overtaken(now) && now - *overtaken_since_ >= kBriefly && carried_ < kFruitful) {
+  if (is_overtaken(now) && now - *overtaken_since_ >= kBriefly && !has_worked_) {
     fruitless_since_ = fruitless_since_.value_or(*overtaken_since_);
     fruitless_at_ = now;
   }
   carried_ = 0;
+  has_worked_ = false;
   reset_at_ = now;
 }
 

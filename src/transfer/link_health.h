@@ -36,12 +36,15 @@ class LinkHealth {
   }
 
  private:
-  std::uint64_t carried_ = 0;  // By the present connection.
+  // These three are of the present connection.
+  std::uint64_t carried_ = 0;
+  Ticks began_at_ = 0;       // Its first read.
+  bool has_worked_ = false;  // It has carried a block, or has gone on bringing bytes for a while.
   Ticks read_at_ = 0;
   Ticks reset_at_ = 0;
   std::optional<Ticks> overtaken_since_;
   Ticks overtaken_at_ = 0;
-  // A run of connections that were overtaken when they ended, and had carried less than a block.
+  // A run of connections that were overtaken when they ended, and had never worked.
   std::optional<Ticks> fruitless_since_;
   Ticks fruitless_at_ = 0;
 };

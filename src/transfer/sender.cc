@@ -65,6 +65,7 @@ bool Sender::on_grant(PeerId peer, const wire::Grant& grant, bool is_destination
   outlet.grants.push_back(grant);
   if (is_destination) leads_.join(peer);
   turns_.join(outlet);
+  if (shared_queue_.is_full() && last_sent_ + kBeforeFirstPings <= context_.now) ping(outlet);
   return true;
 }
 
@@ -115,7 +116,7 @@ bool Sender::on_ack(PeerId peer, const wire::Ack& ack) {
     const Duration latency = context_.now - sent.charge.since();
     const Duration interval = context_.length_of(Detector::kProbeAfter);
     if (sent.flight) outlet->queue_limit.on_acknowledged(*sent.flight, latency, interval);
-    shared_queue_.on_acknowledged(sent.place, latency, interval);
+    shared_queue_.on_acknowledged(sent.place, latency, context_.length_of(1));
     detector_.on_proof({peer}, sent.charge.since());
     detector_.on_acknowledged(peer, sent.charge.bytes());
     outlet->acknowledged_bytes += sent.charge.bytes();
@@ -189,12 +190,17 @@ void Sender::ping_those_held() {
   next_pings_ = kNever;
   std::size_t pinged = 0;
   for (const auto& [peer, outlet] : outlets_) {
-    if (outlet->grants.empty() || outlet->in_flight || outlet->pinged != kNever) continue;
-    outlet->pinged = context_.now;
-    outlet->ping_place = shared_queue_.on_sent(0);
-    peers_.send(peer, wire::NodePing{context_.now.time_since_epoch().count()});
-    if (++pinged == kPingedAtOnce) return;
+    if (ping(*outlet) && ++pinged == kPingedAtOnce) return;
   }
+}
+
+// False if its pong would show nothing new.
+bool Sender::ping(Outlet& outlet) {
+  if (outlet.grants.empty() || outlet.in_flight || outlet.pinged != kNever) return false;
+  outlet.pinged = context_.now;
+  outlet.ping_place = shared_queue_.on_sent(0);
+  peers_.send(outlet.peer, wire::NodePing{context_.now.time_since_epoch().count()});
+  return true;
 }
 
 void Sender::on_pong(PeerId peer, Time asked) {

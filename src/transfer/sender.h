@@ -157,6 +157,7 @@ class Sender {
   bool has_its_share(const Outlet& outlet, std::uint64_t length) const;
   Step send_next(Outlet& outlet);
   void ping_those_held();
+  bool ping(Outlet& outlet);
   wire::Holds why_missing(const Copy* copy, const wire::Grant& grant) const;
   static std::optional<SpillBuffers::Block> locate(Outlet& outlet, const Copy* copy);
 

@@ -1,6 +1,6 @@
 // Bounds the payload that a node has queued in the network for all its peers together, to what its
-// link delivers between two probes. Pongs wait in that queue, so a longer one would make a healthy
-// node seem dead.
+// link delivers in a tick. Pongs and dials wait in that queue, so with a longer one a healthy node
+// could seem dead after a short cut.
 //
 // The queue is first in, first out, so an answer from any peer shows that all that was sent before
 // its question has left. The pieces of a stalled peer therefore stop counting as soon as another
@@ -33,7 +33,7 @@ class SharedQueue {
  private:
   static constexpr std::uint64_t kLeast = 96 * kKiB;  // Two blocks, so that the link never rests.
 
-  std::uint64_t limit_ = 512 * kKiB;
+  std::uint64_t limit_ = kLeast;
   std::uint64_t sent_ = 0;
   std::uint64_t passed_ = 0;
   std::uint64_t acknowledged_ = 0;

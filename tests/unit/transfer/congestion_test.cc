@@ -24,7 +24,16 @@ class Congestion : public CoreFixture {
 TEST_F(Congestion, ASenderWhoseLinkDeliversNothingYetQueuesNoMoreForOtherReaders) {
   all_ask_for_a_block();
   pass_in_steps(kAWhile);
-  EXPECT_LE(pieces_.size(), 12);
+  EXPECT_LE(pieces_.size(), 2);
+}
+
+// A shaper lets a first burst through at full speed.
+TEST_F(Congestion, OneQuickAcknowledgementDoesNotOpenTheLinkToAllReaders) {
+  all_ask_for_a_block();
+  pass_time(std::chrono::milliseconds(1));
+  hear(2, encoded(wire::Ack{1}));
+  pass_in_steps(kAWhile);
+  EXPECT_LE(pieces_.size(), 4);
 }
 
 TEST_F(Congestion, AReaderThatAnswersIsNotHeldUpByThoseThatHaveStalled) {
@@ -37,6 +46,14 @@ TEST_F(Congestion, AReaderThatAnswersIsNotHeldUpByThoseThatHaveStalled) {
     }
   }
   EXPECT_TRUE(pieces_.contains(peer(last)));
+}
+
+TEST_F(Congestion, AReaderThatComesAfterOthersHaveStalledWaitsOnlyARoundTrip) {
+  all_ask_for_a_block();
+  pass_in_steps(kAWhile);
+  const int late = 2 + kPeers;
+  hear(late, encoded(wire::Grant{ref_of(1, kBlock).id, 0, kBlock}));
+  EXPECT_THAT(take<wire::NodePing>(sent_to(late)), SizeIs(1));
 }
 
 TEST_F(Congestion, AReceiverStopsAskingMorePeersWhileLatePiecesKeepLanding) {

@@ -72,6 +72,11 @@ TEST_F(Shares, ADestinationThatHasStalledHoldsAnotherBackOnlyBriefly) {
 }
 
 TEST_F(Shares, PeersThatStallOneAfterAnotherLeaveSomeOfTheBudget) {
+  // Node 1 shows that the link is fast, so that only the budget holds anything back.
+  for (int round = 0; round < 12; ++round) {
+    grant(1, 64);
+    for (; is_owed(1); ++delivered_[1]) hear(1, encoded(wire::Ack{1}));
+  }
   for (int to = 3; to < 12; ++to) {
     grant(to, 1);
     hear(to, encoded(wire::Ack{1}));
