@@ -12,3 +12,5 @@ Reproducer: `known_breaks_fail_a_waiting_transfer`
 **Test.** `BadLinks.BreaksDoNotCountAgainstAReadThatWaitsForRoom`, `BadLinks.BreaksDoNotCountAgainstAPushWhoseDestinationAsksForNothing`.
 
 **Cost.** None.
+
+**Review.** An independent review let connections stall instead of break. That [failed a waiting read](transfer-working-connections-counted-as-stalled.md), and is fixed.

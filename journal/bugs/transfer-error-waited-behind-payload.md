@@ -12,3 +12,5 @@ Reproducer: `known_error_waits_behind_payload`, `known_overlapping_faults_make_a
 **Test.** `LateErrors.ALookupThatIsStuckBehindPayloadIsRepeatedOnTheProbeLink`, `LateErrors.QuestionsAreAnsweredOnTheLinkThatTheyCameOn`.
 
 **Cost.** Protocol: the probe link also carries `Query`, `Lookup` and their answers.
+
+**Review.** An independent review followed, by reading, repeated and late answers on both links and the loss of either link. It found nothing.

@@ -14,3 +14,5 @@ Reproducer: `scale_get_crawls_after_its_former_readers_restart`
 **Cost.** After a lookup, an owner goes on probing a dead node that held only cached copies, as it does one that held a primary.
 
 **Wrong guesses.** That the reader alone could mend it. With linear work, 8,000 objects with 200 former holders still made 1.6 million questions and took two timeouts of 3 s.
+
+**Review.** An independent review read the calling up and dismissal of reserves, and found nothing.

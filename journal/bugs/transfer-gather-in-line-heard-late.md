@@ -12,3 +12,5 @@ Reproducer: `history_gather_in_line_hears_late_of_failures`
 **Test.** `GatherInLine.LeavesItOnceAllThatItLacksHasFailed`, `GatherInLine.HearsThatACopyWhichWasHereHasBeenFreed`.
 
 **Cost.** None.
+
+**Review.** An independent review read how a gather leaves the line, and found nothing.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `LargeSearches.AHolderThatHadDeniedItIsAwaitedWhenTheOwnerNamesItAgain`.
 
 **Cost.** `ObjectLost` may come one round trip later.
+
+**Review.** An independent review checked by reading that the added wait ends with the candidate's answer or silence.

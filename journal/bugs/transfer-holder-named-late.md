@@ -12,3 +12,5 @@ Reproducer: `known_overlapping_faults_make_an_error_late`
 **Test.** `test_an_error_is_in_time_though_the_owner_was_away_when_holders_had_to_be_named`, which is expected to fail.
 
 **Cost.** None.
+
+**Review.** An independent review checked the argument. `a + b` is under `T`, so the conflict lies wholly in the time to reconnect. On a quick path it needs both to be within a tick of `T/2`, which the reproducer's 0.45 just misses. But the reader knows nothing of the path to a holder that it has never heard from, and with a round trip of `T/10` any `a` over `0.1 T` conflicts. So the argument stands, for a reader that probes only named holders. Probing every node of the cluster while an owner is silent would escape it, at a connection for each pair of nodes, and only for holders in `--peers`.

@@ -11,3 +11,5 @@ Status: open.
 **Test.** `test_a_gather_of_very_many_lost_objects_fails_in_time`, which is expected to fail.
 
 **Cost.** None.
+
+**Review.** In an independent review, gathers of 30,000 objects on three killed nodes, and of 60,000 with three killed owners, failed in time. It tried no further fix.

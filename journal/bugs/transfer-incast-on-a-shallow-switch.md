@@ -12,3 +12,5 @@ Reproducer: `transfer_incast_on_a_shallow_switch_kills_healthy_owners`
 **Test.** `Congestion.AReceiverStopsAskingMorePeersWhileLatePiecesKeepLanding`.
 
 **Cost.** When a congested gather also has dozens of dead holders, its other objects can wait up to 8 ticks for them.
+
+**Review.** An independent review only ran the reproducer again.

@@ -12,3 +12,5 @@ Reproducer: `transfer_large_gather_hangs_when_its_holder_dies`
 **Test.** `LargeSearches.ARefusedDialOfAHolderThatHasClaimedNothingMakesNoWork`, `LargeSearches.StartOverSeveralRoundsOfTheLoop`.
 
 **Cost.** None.
+
+**Review.** An independent review killed three holders of 30,000 objects together. The gather failed after 0.92 of a timeout.

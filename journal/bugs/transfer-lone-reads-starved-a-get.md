@@ -12,3 +12,5 @@ Reproducer: `known_lone_reads_starve_a_get`
 **Test.** `BadLinks.LoneReadsThatAreAlwaysOverdueDoNotStarveAGather`, `BadLinks.ExpressPiecesThatAreOverdueDoNotStarveAnotherGrant`.
 
 **Cost.** A peer that has just stalled may hold one more block for each lane.
+
+**Review.** An independent review read the sender's side, and found nothing.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `Orphans.AReadWhoseCopyIsDroppedAsAnOrphanFetchesItAgain` and `Orphans.APushWhoseCopyIsDroppedAsAnOrphanFetchesItAgain`.
 
 **Cost.** None.
+
+**Review.** An independent review checked by reading that the new fetch still hears of the owner's real end.

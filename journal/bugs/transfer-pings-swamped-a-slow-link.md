@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `Detection.ANodeWhoseOwnLinkIsSlowDoesNotFloodItWithPingsToACrowd`.
 
 **Cost.** Such a node may notice a dropped connection later.
+
+**Review.** An independent review read the rule, and ran nothing against it but the simulator.

@@ -12,3 +12,5 @@ Reproducer: `known_scatter_reports_a_dead_node_late`
 **Test.** `test_a_scatter_serves_its_other_nodes_while_one_is_frozen`.
 
 **Cost.** A scatter whose staging room is full may notice free room up to 5 ms late.
+
+**Review.** An independent review scattered 60 MB to four killed nodes, and two copies each to six nodes of which four were killed. Both raised within 0.85 of a timeout.

@@ -12,3 +12,5 @@ Reproducer: `scale_list_broadcast_hangs_when_its_source_is_silent`, `owner_gathe
 **Test.** `LargeSearches.ASearchThatCallsUpAReserveKeepsNoOtherFromIt`.
 
 **Cost.** None.
+
+**Review.** An independent review read the rule, and found nothing.

@@ -3,7 +3,7 @@
 Status: open.
 Reproducer: `known_short_cut_on_a_long_path_gives_an_error`
 
-**How it showed.** With a round trip of a tenth of `--timeout`, and a cut of 0.48 of it, about half of the gets raised `OwnerDied`. The promise check's profile `slow` has such cuts on links of 5 Mbit/s, whose queues make the round trip long. At seed 2701 it gave 13 false `OwnerDied` in 233 calls before these changes, and 3 in 131 calls of a shorter run after them. Those three were not traced.
+**How it showed.** With a round trip of a tenth of `--timeout`, and a cut of 0.48 of it, about half of the gets raised `OwnerDied`. The promise check's profile `slow` met the same where [Plasmid's own queues](transfer-first-burst-filled-a-slow-link.md) made the round trip long.
 
 **Cause.** TCP broke both connections just before the cut ended. A new one takes four round trips with `--encrypt`, which is 8 ticks, and only about 6 were left.
 
@@ -12,3 +12,5 @@ Reproducer: `known_short_cut_on_a_long_path_gives_an_error`
 **Test.** `Detection.APartyOnALongPathHasAWholeTimeoutFromItsLastQuestion` for the part that is fixed, and `test_a_short_cut_on_a_long_path_gives_no_error`, which is expected to fail.
 
 **Cost.** On such a path an error comes up to two ticks later. The sooner retransmission needs Linux 6.15.
+
+**Review.** An independent review found and fixed the cause of the errors in the profile `slow`. It tried nothing further for a path that is long by itself.

@@ -12,3 +12,5 @@ Reproducer: `transfer_stalled_connection_hangs_for_ever`, `transfer_mtu_black_ho
 **Test.** `BadLinks.AConnectionThatStallsIsReplacedAndFailsNoCall`, `BadLinks.AGetEndsIfEveryConnectionStalls`, `BadLinks.TinyObjectsThatGetThroughDoNotRenewAGetThatCannot`, `test_a_connection_that_stalls_in_a_proxy_is_replaced`.
 
 **Cost.** A silent peer is dialed once more. A link that cannot carry one frame of 128 KiB in 32 ticks counts as broken.
+
+**Review.** An independent review found that [connections which worked between stalls](transfer-working-connections-counted-as-stalled.md) were counted too. That is fixed.

@@ -2,6 +2,7 @@
 
 import os
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -65,3 +66,17 @@ def test_a_gather_of_very_many_lost_objects_fails_in_time(start_testbed):
     testbed.nodes[2].freeze()
     with raises_in_time(plasmid.ObjectLost, testbed):
         reader.get_many(refs, timeout=10 * TIMEOUT)
+
+
+@pytest.mark.xfail(reason="journal/bugs/transfer-long-stream-finds-a-loss-late.md", strict=False)
+def test_a_long_stream_hears_in_time_that_a_home_which_answers_has_lost_an_object(start_testbed):
+    testbed = start_testbed(3)
+    owner = testbed.connect(0)
+    homes = [testbed.nodes[1].name] * 60_000 + [testbed.nodes[2].name]
+    refs = owner.scatter([b"ACGT"] * len(homes), homes)
+    testbed.nodes[2].restart()
+    give_up_at = time.monotonic() + 2 * TIMEOUT
+    with raises_in_time(plasmid.ObjectLost, testbed):
+        for _ in owner.stream(refs, timeout=10 * TIMEOUT):
+            time.sleep(0.0002)
+            assert time.monotonic() < give_up_at
