@@ -12,3 +12,5 @@ Reproducer: `owner_cancelled_drain_goes_on`
 **Test.** `test_a_drain_that_is_cancelled_ends` and `Handover.APollDoesNotRestartADrain`.
 
 **Cost.** `Drain` and `Undrained` change.
+
+**Review.** An independent review cancelled and restarted drains at random moments, three nodes at a time, while nodes were being paused. In 180 rounds each cancelled drain raised or had already ended, and nothing was lost.

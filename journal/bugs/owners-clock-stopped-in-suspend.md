@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_lease_runs_out_while_the_machine_is_suspended`, which hides a pause from the monotonic clock.
 
 **Cost.** A call's `timeout` also runs during a suspension. A hypervisor that hides a pause from every clock of its guest is beyond this fix.
+
+**Review.** An independent review reran the test, and read how leases use the clock. It found nothing.

@@ -17,3 +17,5 @@ rightful one's again.
 
 **Cost.** After a restart, the end of the old owners can take one more connection to prove. `OwnerGone` grows by 8 bytes. While both nodes run they
 still take each other's links, so calls that need that name can fail.
+
+**Review.** An independent review found that the second node could still [take primaries](owners-copied-name-takes-primaries.md). It now refuses to start while the first answers. By reading, no denial on an accepted connection ends a lease.

@@ -15,3 +15,5 @@ it is not evicted, but only until a listed node has one.
 `Inspection.AHolderThatWasTakenOffTheListIsReplaced`.
 
 **Cost.** One more transfer where a promotion used to do.
+
+**Review.** An independent review found that a home outside the list [kept its standing through a restart](owners-restarted-home-outside-the-list.md). That is fixed.

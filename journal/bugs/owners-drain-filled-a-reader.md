@@ -13,3 +13,5 @@ they could be evicted.
 **Test.** `test_a_drain_leaves_a_reader_room_to_read` and `Repair.ACachedCopyComesFirstButMayDeclineWhileAPrimaryLives`.
 
 **Cost.** A transfer where a promotion used to do.
+
+**Review.** By reading, a declined promotion leaves the copy cached and the repair goes on to the next node. Nothing was found.

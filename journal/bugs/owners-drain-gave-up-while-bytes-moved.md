@@ -15,3 +15,5 @@ so a transfer that fails again and again does not keep a drain alive.
 **Cost.** One small message a tick for each queue of placements that is moving.
 
 **Wrong guesses.** The draining node's own count of sent bytes will not do. Readers raise it, and the bytes often come from another holder.
+
+**Review.** By reading, hashing counts as progress too. Drains of 400,000 small objects, and of 100,000 that were mostly spilled, did not give up.

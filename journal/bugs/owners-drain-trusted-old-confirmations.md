@@ -20,3 +20,7 @@ unit tests `Handover.*` and `Inspection.*` hold back and repeat each answer. The
 **Cost.** Four new messages, and changes to `Drain` and `Undrained`. A drain has the primaries of all its copies hashed once, and takes at least three
 polls. Its node's memory is not free for readers until it ends. A silent owner now holds up a drain even if the node only caches its objects, unless
 that owner's node refuses connections.
+
+**Review.** An independent review drained and killed three of seven nodes at once, 180 times, with spilled, adopted, cached and detached objects, cancels, and pauses of up to 1.3 timeouts.
+It did the same with 400,000 objects, and with 200,000 of two copies. Nothing was lost. Holding back answers found [two ways to let go unasked](owners-second-demotion-let-go-unasked.md)
+and [two wrong excuses](owners-brief-refusal-excused-an-owner.md), all fixed. A [copied name](owners-copied-name-takes-primaries.md) can still mislead a drain.

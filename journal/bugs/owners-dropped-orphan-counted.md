@@ -14,3 +14,5 @@ another copy arrives. The owner takes the news as it would a restart.
 **Test.** `test_an_owner_that_resumes_hears_that_its_primary_was_dropped` and `Lease.AnOwnerWhoseCopiesWereDroppedIsToldSoWhenAReaderSearches`.
 
 **Cost.** `Report` grows by 8 bytes. A node remembers up to 65,536 such owners, in about 3 MB.
+
+**Review.** By reading, a lost last report is repeated by the next lease, and a drain has such a holder confirm its copy anyway. Nothing was found.

@@ -13,3 +13,5 @@ once.
 **Test.** `LargeSearches.AHolderThatStopsAfterADrainCallsForANewList`.
 
 **Cost.** None beyond that of treating refusals as silence.
+
+**Review.** An independent review reran the reproducer, and read objects by their first refs after all their holders had been drained and killed. No get failed.

@@ -13,3 +13,5 @@ itself.
 **Test.** `StarvedNode.ReadsNothingFromAConnectionThatALaterOneHasOvertaken` and `Handover.AStaleDemoteCostsNoCopy`.
 
 **Cost.** When dials cross, a sound connection can be refused, and is made again.
+
+**Review.** By reading only. A refused connection costs its dialer a reset, after which every question is asked again. Nothing was found.

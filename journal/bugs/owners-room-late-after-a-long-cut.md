@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `Owner.AHolderThatReturnsFromALongCutIsToldOfAFreeWithoutSpeakingFirst`.
 
 **Cost.** A dead holder of freed objects is probed for hours instead of minutes.
+
+**Review.** By reading, and 300,000 inputs of the directory fuzzer, which checks that an owner comes to rest. Nothing was found.

@@ -12,3 +12,5 @@ and freed the first of them. Other ambushes could silently test nothing.
 **Test.** A new rule, `ambush`, fails any run whose ambush has no objects.
 
 **Cost.** None.
+
+**Review.** By reading, the new rule only adds a way to fail, and no rule was relaxed.

@@ -15,3 +15,5 @@ holder for dead, and left it out.
 
 **Wrong guesses.** That the owner could do this itself, when it is asked for copies. That request can come a timeout after the home's confirmation,
 and the simulator found dead homes that were then missed too late.
+
+**Review.** An independent review saw the test fail without the fix. It could not replay the original run either, so it is not proved that this was its cause.

@@ -12,3 +12,5 @@ did not know its rack. When the holders returned, it kept the stand-in and demot
 **Test.** `Racked.ALastCopyInTheHomesRackGivesWayWhenTheHoldersReturn`.
 
 **Cost.** One probe.
+
+**Review.** By reading, and 3,000 seeds of the simulator. Nothing was found.

@@ -7,6 +7,7 @@
 #include "node/cluster_files.h"
 #include "node/log.h"
 #include "node/network.h"
+#include "node/status/survey.h"
 #include "os/address_space.h"
 #include "os/dataset_home.h"
 #include "os/disk_file.h"
@@ -214,6 +215,17 @@ Result<> check_descriptors(const NodeOptions& /*options*/, Resources& resources)
   return fail(ErrorCode::kSystem, std::string(explain(Cause::kNoDescriptors)));
 }
 
+// Peers believe the name that a caller gives. They would save objects on a second node with that
+// name, and look for them on the first.
+Result<> check_name_is_free(const NodeOptions& options, Resources& resources) {
+  if (options.advertise.empty() ||
+      !status::has_namesake(resources.settings.self, resources.keyring, options.timeout / 2)) {
+    return {};
+  }
+  return refuse("another node answers at {}; give each node an --advertise of its own",
+                resources.self.name);
+}
+
 // Last, so that until the node can answer, peers are refused rather than kept waiting.
 Result<> start_listening(const NodeOptions& options, Resources& resources) {
   if (listen(resources.listening.get(), SOMAXCONN) != 0)
@@ -230,9 +242,10 @@ Result<Resources> acquire_resources(const NodeOptions& options) {
   os::sweep_datasets();  // First, since a killed node's files may take the room that this one
                          // needs.
   Resources resources;
-  for (const auto step : {take_limits, take_secrets, take_peers, take_port, take_http_port,
-                          check_socket, take_exit_with, take_spill_file, check_descriptors,
-                          check_memory_limit, take_store, check_address_space, start_listening}) {
+  for (const auto step :
+       {take_limits, take_secrets, take_peers, take_port, take_http_port, check_socket,
+        take_exit_with, take_spill_file, check_descriptors, check_name_is_free, check_memory_limit,
+        take_store, check_address_space, start_listening}) {
     if (auto taken = step(options, resources); !taken) return fail(taken.error());
   }
   return resources;

@@ -82,10 +82,11 @@ class Holders {
   // One beat of silence may be only a probe that was sent just before it.
   bool is_silent(HolderIndex index) const { return holders_[index].probe_age > 1; }
   bool is_shunned(HolderIndex index) const { return holders_[index].shunned_for > 0; }
+  bool is_listed(HolderIndex index) const { return !has_list_ || holders_[index].listed; }
   // A node outside --peers may be gone with its job at any time. It counts only as the home that
   // the user chose.
   bool may_count_on(const Location& location) const {
-    return location.is_home() || !has_list_ || holders_[location.holder()].listed;
+    return location.is_home() || is_listed(location.holder());
   }
   bool any_down() const { return down_count_ > 0; }
   // Some node is taken for dead that has not yet been away for a timeout.

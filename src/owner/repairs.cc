@@ -387,6 +387,9 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, Failure f
     if (record.copies > 1) holders_.guard(placement.to);
   } else if (placement.keep == wire::Keep::kPromoted && failure.cause == Cause::kNoCopy) {
     location.set(Role::kAbsent);
+    // The node that the user chose has ended. The next one under its name is a reader like any
+    // other.
+    if (!holders_.is_listed(placement.to)) location.set_home(false);
   } else if (!note_refusal(task, location, failure) ||
              is_last_and_unreadable(record, location, failure)) {
     return give_up(number, failure);

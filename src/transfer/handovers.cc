@@ -11,6 +11,9 @@ constexpr std::uint64_t kMostInspectedAtOnce = 32 * kMiB;
 // The lists take heap, of which a node that is full of small objects has little.
 constexpr std::uint64_t kMostLeavingAtOnce = 131'072;
 
+// A retained copy is hidden from workers while it is fetched anew, after its disk has failed.
+bool is_held(const Copy& copy) { return copy.is_visible() || copy.retained; }
+
 }  // namespace
 
 // The drain
@@ -110,19 +113,26 @@ std::uint64_t Handovers::list_all_copies() {
   store_.for_each_copy([&](const Copy& copy) {
     const OwnerId owner = copy.id.owner;
     const PeerId node = leases_.node_of(owner).value_or(kSelf);
-    if (node == kSelf || !copy.is_visible() || is_of_dataset(copy)) return;
+    if (node == kSelf || !is_held(copy) || is_of_dataset(copy)) return;
     Inquiry& inquiry = find_or_make(inquiries_, owner, *this, Party{node, owner}, is_first);
-    // An owner dies with its node. A refusal is not proof enough to give up a primary, but cached
-    // copies outlive every crash by --orphan-time, and must not hold up all drains for that long.
-    const bool is_excused = inquiry.state == Inquiry::State::kEnded ||
-                            (inquiry.state == Inquiry::State::kRefused && !copy.retained);
-    if (is_midway(inquiry) || is_excused) return;
+    if (is_midway(inquiry) || is_excused(inquiry, copy)) return;
     if (inquiry.numbers.empty()) inquiry.numbers.reserve(held[owner]);  // Doubling takes more heap.
     inquiry.numbers.push_back(copy.id.number);
   });
   std::uint64_t listed = 0;
   for (const auto& [owner, inquiry] : inquiries_) listed += inquiry->numbers.size();
   return listed;
+}
+
+// An owner dies with its node. A refusal is not proof enough to give up a primary, but cached
+// copies outlive every crash by --orphan-time, and must not hold up all drains for that long. The
+// lease keeps the owner probed, so the excuse ends if it turns out to live.
+bool Handovers::is_excused(const Inquiry& inquiry, const Copy& copy) const {
+  if (inquiry.state == Inquiry::State::kEnded) return true;
+  if (inquiry.state != Inquiry::State::kRefused || copy.retained) return false;
+  // This node itself resets the link of one that does not answer.
+  const Cause trouble = detector_.blame(ErrorCode::kOwnerDied, inquiry.party.node).cause;
+  return trouble == Cause::kRefused || trouble == Cause::kReset;
 }
 
 std::uint64_t Handovers::count_unconfirmed() const {
@@ -220,6 +230,7 @@ void Handovers::begin_round() {
     }
     round_inspects_ = round_inspects_ || inquiry->inspects;
     inquiry->state = Inquiry::State::kOpen;
+    inquiry->node_watch.emplace(detector_, Party{inquiry->party.node});
     ++open_;
     ask(*inquiry);
   }
@@ -243,7 +254,7 @@ void Handovers::ask(Inquiry& inquiry) {
     const std::uint64_t number = inquiry.numbers[inquiry.asked++];
     const Copy* copy = store_.find({owner, number});
     // The question tells the owner that this node has a copy, and that the copy is no primary.
-    if (copy == nullptr || !copy->is_visible() || copy->primary) continue;
+    if (copy == nullptr || !is_held(*copy) || copy->primary) continue;
     batch.push_back(number);
     if (inquiry.inspects) bytes += copy->size;
   }
@@ -277,13 +288,17 @@ void Handovers::on_saved(PeerId peer, const wire::In<wire::Saved>& saved) {
   close(*inquiry, Inquiry::State::kAnswered);
 }
 
+// The owner may only be paused, and its node have refused for a moment.
 void Handovers::Inquiry::on_party_failed(const Failure& failure) {
-  const State gone = failure.cause == Cause::kRefused ? State::kRefused : State::kSilent;
+  const bool is_node_down = failure.cause == Cause::kRefused &&
+                            handovers.detector_.overdue(party.node) >= Detector::kPatience;
+  const State gone = is_node_down ? State::kRefused : State::kSilent;
   handovers.close(*this, failure.cause == Cause::kEnded ? State::kEnded : gone);
 }
 
 void Handovers::close(Inquiry& inquiry, Inquiry::State state) {
   inquiry.unlink();
+  inquiry.node_watch.reset();
   inquiry.state = state;
   if (state == Inquiry::State::kRefused) inquiry.answered = 0;  // So that it is listed anew.
   if (--open_ == 0 && !context_.draining) end_round_of_demoted();
@@ -291,9 +306,11 @@ void Handovers::close(Inquiry& inquiry, Inquiry::State state) {
 
 void Handovers::release(const Inquiry& inquiry) {
   const OwnerId owner = inquiry.party.owner.value_or(OwnerId{});
-  const Set<std::uint64_t> unsaved(inquiry.unsaved.begin(), inquiry.unsaved.end());
+  Set<std::uint64_t> kept(inquiry.unsaved.begin(), inquiry.unsaved.end());
+  // A copy that was promoted and demoted again since the question needs an answer of its own.
+  if (const Numbers* again = find_in(demoted_, owner)) kept.insert(again->begin(), again->end());
   for (const std::uint64_t number : inquiry.numbers) {
-    if (!unsaved.contains(number)) store_.let_go({owner, number});
+    if (!kept.contains(number)) store_.let_go({owner, number});
   }
 }
 

@@ -61,6 +61,7 @@ class Handovers {
     Party party;
     bool inspects;  // The other primaries have yet to be hashed.
     State state = State::kAnswered;
+    std::optional<Detector::Watch> node_watch;  // While it is open.
     Numbers numbers;
     Numbers unsaved;
     std::size_t answered = 0;  // Of `numbers`, from the front. The open batch is up to `asked`.
@@ -84,6 +85,7 @@ class Handovers {
   std::uint64_t finish_drain();
   std::uint64_t ask_primaries_to_leave();
   std::uint64_t list_all_copies();
+  bool is_excused(const Inquiry& inquiry, const Copy& copy) const;
   std::uint64_t count_unconfirmed() const;
   void note_gain(std::uint64_t& best, std::uint64_t now);
 

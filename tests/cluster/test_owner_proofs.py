@@ -12,6 +12,43 @@ from plasmid import launch
 from support import IS_SANITIZED, build_preload, cache_on, frozen, restart_under, wait_until
 
 
+def node_with_name(cluster, name: str, cleanup: contextlib.ExitStack) -> launch.Node:
+    [address] = launch.claim_names(1, cleanup)
+    options = [*cluster.nodes[0].command[6:], "--advertise", name]
+    second = launch.Node(cluster.directory, len(cluster.nodes), address, options)
+    cleanup.callback(launch.stop, [second])
+    return second
+
+
+def start_beside(rightful: launch.Node, second: launch.Node) -> None:
+    with frozen(rightful):  # Or else the second would find its name taken.
+        second.start()
+        second.wait_until_ready()
+
+
+def test_a_node_does_not_start_under_the_name_of_one_that_runs(cluster):
+    with contextlib.ExitStack() as cleanup:
+        second = node_with_name(cluster, cluster.names[1], cleanup)
+        second.start()
+        with pytest.raises(launch.ClusterError, match="another node answers"):
+            second.wait_until_ready()
+
+
+@pytest.mark.xfail(reason="journal/bugs/owners-copied-name-takes-primaries.md")
+def test_a_drain_does_not_count_on_a_second_node_with_a_copied_name(start_cluster):
+    cluster = start_cluster(3, timeout=2)
+    owner, leaving = map(cluster.connect, range(2))
+    [ref] = owner.scatter([b"a result"], [leaving.node])
+    owner.drain(force=True)  # So that the destination is not the owner's node.
+    with contextlib.ExitStack() as cleanup:
+        second = node_with_name(cluster, cluster.names[2], cleanup)
+        start_beside(cluster.nodes[2], second)
+        cleanup.enter_context(plasmid.connect(second.socket)).locations(ref)
+        leaving.drain(timeout=20)
+        cluster.nodes[1].kill()
+    assert owner.get(ref, timeout=20) == b"a result"
+
+
 @pytest.mark.parametrize("copied", ["owner", "holder"])
 def test_a_second_node_with_a_copied_name_destroys_nothing(start_cluster, copied):
     cluster = start_cluster(3, timeout=2)
@@ -25,12 +62,8 @@ def test_a_second_node_with_a_copied_name_destroys_nothing(start_cluster, copied
     name, visited = (owner.node, holder) if copied == "owner" else (holder.node, owner)
 
     with contextlib.ExitStack() as cleanup:
-        [address] = launch.claim_names(1, cleanup)
-        options = [*cluster.nodes[0].command[6:], "--advertise", name]
-        second = launch.Node(cluster.directory, 3, address, options)
-        cleanup.callback(launch.stop, [second])
-        second.start()
-        second.wait_until_ready()
+        second = node_with_name(cluster, name, cleanup)
+        start_beside(cluster.nodes[cluster.names.index(name)], second)
         worker = cleanup.enter_context(plasmid.connect(second.socket))
         until = time.monotonic() + 1
         while time.monotonic() < until:

@@ -33,6 +33,7 @@ class Visit {
     connect();
   }
 
+  void never_dial_again() { dials_again_ = false; }
   bool is_over() const { return !socket_; }
   pollfd interest() {
     return {socket_.get(), static_cast<short>(connection_.awaits_writable() ? POLLOUT : POLLIN), 0};
@@ -54,7 +55,7 @@ class Visit {
 
   void shake_hands() {
     const Cause failure = connection_.shake_hands(socket_.get(), !connection_.awaits_writable());
-    if (failure == Cause::kReset && os::now() <= began_ + kPatience) {
+    if (failure == Cause::kReset && dials_again_ && os::now() <= began_ + kPatience) {
       connection_ = Connection::dial(keyring_, wire::kVisitor, node_);
       return connect();
     }
@@ -88,6 +89,7 @@ class Visit {
   Address node_;
   Answer& answer_;
   Time began_ = os::now();
+  bool dials_again_ = true;  // After a reset.
   Connection connection_;
   os::Fd socket_;
 };
@@ -123,6 +125,21 @@ std::vector<Answer> survey(std::span<const Member> members, const wire::Keyring&
     visits.remove_if([](const Visit& visit) { return visit.is_over(); });
   }
   return answers;
+}
+
+// A proxy with nobody behind it hangs up, so a reset is an answer too.
+bool has_namesake(const Address& name, const wire::Keyring& keyring, Duration patience) {
+  const std::optional<os::SocketTable> sockets =
+      keyring.accepts(wire::key_from_secret("")) ? os::SocketTable::open() : std::nullopt;
+  Answer answer;
+  Visit visit(keyring, sockets, name, answer);
+  visit.never_dial_again();
+  const Time until = os::now() + patience;
+  while (!visit.is_over() && answer.report.empty() && os::now() < until) {
+    pollfd interest = visit.interest();
+    visit.advance(poll(&interest, 1, kPollMilliseconds) > 0);
+  }
+  return !answer.report.empty();
 }
 
 void answer_visitor(int socket, Connection& connection, std::string_view report) {

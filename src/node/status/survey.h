@@ -30,6 +30,10 @@ struct Answer {
 std::vector<Answer> survey(std::span<const Member> members, const wire::Keyring& keyring,
                            const std::stop_token& stop);
 
+// Whether a node of this cluster answers under that name. Blocks for no longer than a survey.
+// REQUIRES: this node does not listen yet.
+bool has_namesake(const Address& name, const wire::Keyring& keyring, Duration patience);
+
 // The other end. It never blocks, and keeps nothing.
 void answer_visitor(int socket, Connection& connection, std::string_view report);
 

@@ -107,6 +107,26 @@ TEST_F(Inspection, TheLastCopyOutsideTheListIsPromotedOnlyUntilAListedNodeHasOne
   EXPECT_EQ(take<wire::Demote>(outbox_).at(0).route.node, node(99));
 }
 
+TEST_F(Inspection, AHomeOutsideTheListCountsNoMoreOnceItHasLostItsCopy) {
+  Ref ref{.size = 1, .home = node(99)};
+  directory_.issue(ref);
+  hear(encoded(wire::Replicate{from(0), 10, 2}, {3}));
+  answer(placement_on(0));
+  hear(encoded(wire::Restarted{from(99)}));
+  answer(placement_on(99), {ErrorCode::kObjectLost, Cause::kNoCopy, node(99)});
+  answer(placement_on(1));
+  hear(encoded(wire::Report{from(99), 1}, {{3, Change::kHeld}}));
+  hear(encoded(wire::Leaving{from(1)}, {3}));
+  placement_on(2);
+}
+
+TEST_F(Inspection, TheCheckOfAnObjectThatIsFreedMeanwhileIsNotAwaited) {
+  ask(true);
+  answer_probe(node(5), true);
+  hear(encoded(wire::Free{from(0), 2}, {2}));
+  EXPECT_THAT(unsaved(), IsEmpty());
+}
+
 TEST_F(Inspection, ADrainingNodeHearsOfProgressElsewhere) {
   hear(encoded(wire::Leaving{from(2)}, {1}));
   hear(encoded(wire::Advancing{from(3), 1, 1000}));

@@ -98,6 +98,29 @@ TEST_F(Handover, ACopyThatIsPromotedMeanwhileStaysAPrimary) {
   EXPECT_TRUE(store_.find({kOwner, 1})->primary);
 }
 
+TEST_F(Handover, ACopyThatIsPromotedAndDemotedAgainIsAskedAboutAgain) {
+  demote();
+  const auto first = question();
+  store_.make_primary(store_.pin({kOwner, 1}));
+  answer(first, {1});
+  const auto last = question();
+  ASSERT_THAT(last.items, IsEmpty());
+  demote();
+  answer(last);
+  EXPECT_TRUE(is_kept());
+  pass(1);
+  EXPECT_THAT(question().items, ElementsAre(1));
+}
+
+TEST_F(Handover, ADemotedCopyThatIsBeingFetchedAnewIsAskedAboutToo) {
+  const Pin fetching = store_.fetch_anew(store_.pin({kOwner, 1}));
+  demote();
+  EXPECT_THAT(question().items, ElementsAre(1));
+  drain(wire::Drain::kStart);
+  ASSERT_FALSE(is_drained());
+  EXPECT_THAT(question().items, ElementsAre(1));
+}
+
 TEST_F(Handover, ADrainKeepsWhatHasMovedUntilItSucceeds) {
   answer(drain_until_last_round(), {1});
   EXPECT_FALSE(is_drained());
@@ -158,6 +181,34 @@ TEST_F(Handover, ACachedCopyWhoseOwnersNodeIsDownDoesNotHoldUpADrain) {
   drain(wire::Drain::kStart);
   for (Ticks i = 0; !is_drained(); ++i, pass(1)) {
     ASSERT_LT(i, 2 * kTicksPerTimeout);
+    core_.on_dial(peer(1));
+    reset(1, Cause::kRefused);
+  }
+}
+
+TEST_F(Handover, AnOwnerIsExcusedOnlyWhileItsNodeRefuses) {
+  store_.make_cache({kOwner, 1});
+  drain(wire::Drain::kStart);
+  for (Ticks i = 0; drain(wire::Drain::kPoll).objects > 0; ++i, pass(1)) {
+    ASSERT_LT(i, 2 * kTicksPerTimeout);
+    core_.on_dial(peer(1));
+    reset(1, Cause::kRefused);
+  }
+  pass(kTicksPerTimeout);  // Say, while datasets are moving.
+  answer_as_owner({});
+  ASSERT_FALSE(is_drained());
+  EXPECT_THAT(question().items, ElementsAre(1));
+}
+
+TEST_F(Handover, ARefusalAtTheEndOfAnOwnersSilenceExcusesNothing) {
+  store_.make_cache({kOwner, 1});
+  drain(wire::Drain::kStart);
+  for (Ticks i = 0; i < kTicksPerTimeout * 3 / 2; ++i, pass(1)) {
+    ASSERT_FALSE(is_drained());
+    if (i < Detector::kPatience) {
+      answer_pings(1);
+      continue;
+    }
     core_.on_dial(peer(1));
     reset(1, Cause::kRefused);
   }
