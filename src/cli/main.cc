@@ -22,6 +22,7 @@
 
 #include "base/units.h"
 #include "node/node.h"
+#include "node/store_sweeper.h"
 #include "os/fd.h"
 
 namespace plasmid::cli {
@@ -283,6 +284,7 @@ int run(Arguments arguments) {
     fmt::print("plasmid {}\n", PLASMID_VERSION);
     return 0;
   }
+  if (name == StoreSweeper::kArgument) return StoreSweeper::run();
   const auto* command = std::ranges::find(kCommands, name, &Command::name);
   if (command == kCommands.end()) {
     complain("plasmid: '{}' is not a command; `plasmid --help` lists them\n", name);

@@ -16,6 +16,7 @@ constexpr std::uint64_t kLeastToAdmit = 4 * kMiB;
 constexpr int kMostReadsAtOnce = 16;
 constexpr Duration kQuickestLook = std::chrono::milliseconds(1);
 constexpr Duration kSlowestLook = std::chrono::milliseconds(250);
+constexpr Duration kLongestUnswept = std::chrono::milliseconds(100);
 
 }  // namespace
 
@@ -185,8 +186,8 @@ void WorkerServer::close(Connection& connection) {
   connections_.erase(id);
   any_closed_ = true;
   if (views.bytes() == 0 || !store_.is_open_for_worker(number)) return core_.remove_worker(id);
-  ended_.push_back({id, number});
   last_ended_at_ = look_at_ended_at_ = os::now();
+  ended_.push_back({id, number, last_ended_at_});
 }
 
 // Nothing tells of the end of a mapping, so this polls. Most end a moment after their connection.
@@ -197,6 +198,11 @@ void WorkerServer::remove_unmapped_workers(Time now) {
     any_closed_ = true;
     return true;
   });
+  if (ended_.empty()) {
+    sweeper_.dismiss();
+  } else if (now - ended_.front().at >= kLongestUnswept) {
+    sweeper_.start();
+  }
   const Duration pause = std::clamp(now - last_ended_at_, kQuickestLook, kSlowestLook);
   look_at_ended_at_ = ended_.empty() ? kNever : now + pause;
 }
@@ -206,6 +212,7 @@ void WorkerServer::stop() {
   recycler_.stop();
   watches_.close();
   if (!ended_.empty()) os::free_pages_except(store_.file.get(), os::KeptPages(store_.size));
+  sweeper_.dismiss();
 }
 
 // Tells the spinner the time since the last call. Calls that were read together count as one.

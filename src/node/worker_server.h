@@ -10,6 +10,7 @@
 #include "node/draft_recycler.h"
 #include "node/listener.h"
 #include "node/status/service.h"
+#include "node/store_sweeper.h"
 #include "node/watch_server.h"
 #include "os/process.h"
 #include "os/store_file.h"
@@ -58,6 +59,7 @@ class WorkerServer final : public WorkerLinks {
   struct Ended {
     OwnerId id;
     std::uint64_t number;
+    Time at;
   };
 
   // A worker's children can keep its socket open, so its end is watched for separately.
@@ -108,6 +110,7 @@ class WorkerServer final : public WorkerLinks {
   std::vector<Ended> ended_;
   Time last_ended_at_;
   Time look_at_ended_at_ = kNever;
+  StoreSweeper sweeper_{store_};
   DraftRecycler recycler_{store_};
   WatchServer watches_{poller_, options_.group};
   bool any_closed_ = false;

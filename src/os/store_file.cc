@@ -161,8 +161,12 @@ bool StoreFile::replace_pages(Extent pages) const {
   return commit(pages) && are_gone;
 }
 
+Fd StoreFile::open_without_locks() const {
+  return Fd(open(fmt::format("/proc/self/fd/{}", file.get()).c_str(), O_RDWR | O_CLOEXEC));
+}
+
 Fd StoreFile::open_for_worker(std::uint64_t number) const {
-  Fd again(open(fmt::format("/proc/self/fd/{}", file.get()).c_str(), O_RDWR | O_CLOEXEC));
+  Fd again = open_without_locks();
   const bool is_locked = again && set_lock(again.get(), F_RDLCK, {0, size}) &&
                          set_lock(again.get(), F_RDLCK, worker_mark(size, number));
   return is_locked ? std::move(again) : Fd();

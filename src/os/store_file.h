@@ -53,8 +53,9 @@ struct StoreFile {
   // Every page is committed here, so that no later write can meet a full /dev/shm.
   static Result<StoreFile> create(std::uint64_t size);
 
-  // The same file with locks of its own, for a worker. Empty, with errno, if it cannot be opened.
-  // No two workers have the same `number`.
+  // The same file again. Empty, with errno, if it cannot be opened.
+  Fd open_without_locks() const;
+  // The same with a worker's locks. No two workers have the same `number`.
   Fd open_for_worker(std::uint64_t number) const;
   // Whether any process still has that descriptor, or a mapping that was made with it.
   bool is_open_for_worker(std::uint64_t number) const;

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from support import MIB, store_file, wait_until, wait_until_empty
+from support import MIB, is_running, run, store_file, wait_until, wait_until_empty
 
 # The child says what its view holds at each line that it reads, and drops the view at "drop".
 SCRIPT = """
@@ -145,13 +145,46 @@ def test_a_child_reads_nothing_else_in_the_place_of_its_parents_draft(cluster, s
     assert start_worker(script, cluster.nodes[0].socket).communicate() == ("refused\nTrue\n", "")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/client-orphan-keeps-a-killed-nodes-store.md")
+def sweepers_of(node) -> list[int]:
+    return [int(pid) for pid in run("pgrep", "--parent", node.pid).stdout.split()]
+
+
 def test_an_orphan_keeps_only_its_views_of_a_killed_node(start_cluster, start_worker):
     cluster = start_cluster(1)
     node = cluster.nodes[0]
     with cluster.connect(0) as here:
-        start_family(start_worker, node, here.put(b"A" * MIB), "is_killed")
+        worker = start_family(start_worker, node, here.put(b"A" * MIB), "is_killed")
+    [sweeper] = wait_until(lambda: sweepers_of(node), "the node has noticed the orphan")
     with store_file(node.pid).open("rb") as file:
+        node.kill()
+        wait_until(lambda: not is_running(sweeper), "the sweeper has ended")
+        assert allocated(file.fileno()) <= 4 * MIB
+    assert ask(worker) == "b'A'"
+
+
+def test_a_sweeper_is_replaced_if_killed_and_ends_with_the_last_orphan(cluster, here, start_worker):
+    node, ref = cluster.nodes[0], here.put(b"A" * MIB)
+    worker = start_family(start_worker, node, ref, "is_killed")
+    [first] = wait_until(lambda: sweepers_of(node), "the node has noticed the orphan")
+    os.kill(first, signal.SIGKILL)
+    wait_until(lambda: set(sweepers_of(node)) - {first}, "there is another")
+    ask(worker, "drop")
+    wait_until(lambda: not sweepers_of(node), "it has ended")
+    assert here.get(ref) == b"A" * MIB
+
+
+@pytest.mark.xfail(reason="journal/bugs/client-worker-and-node-killed-together.md", strict=False)
+def test_an_orphan_keeps_only_its_views_if_its_parent_died_with_the_node(
+    start_cluster, start_worker
+):
+    cluster = start_cluster(1)
+    node = cluster.nodes[0]
+    with cluster.connect(0) as here:
+        worker = start_family(start_worker, node, here.put(b"A" * MIB), "releases")
+    with store_file(node.pid).open("rb") as file:
+        node.process.send_signal(signal.SIGSTOP)
+        worker.kill()
+        worker.wait()
         node.kill()
         time.sleep(1.5)
         assert allocated(file.fileno()) <= 4 * MIB
