@@ -7,6 +7,8 @@ import os
 import re
 import signal
 import sys
+from collections.abc import Callable, Iterator
+from pathlib import Path
 
 import plasmid
 from plasmid import _native, datasets
@@ -23,16 +25,46 @@ def run(argv: list[str]) -> int:
     args = _parse(argv)
     try:
         with plasmid.connect(args.socket) as store, contextlib.ExitStack() as inputs:
-            paths = dict(args.output)
+            paths, homes = dict(args.output), {}
             for name, source in args.input:
-                paths[name] = os.fspath(inputs.enter_context(datasets.open(store, source)))
+                path = inputs.enter_context(datasets.open(store, source)).path
+                paths[name] = os.fspath(path)
+                homes[name] = inputs.enter_context(_watch_home(path))
             command = [_fill_in(word, paths) for word in args.command]
             status = supervise(command, _environment(paths), waits_for_all=bool(args.output))
+            if lost := [name for name, is_in_place in homes.items() if not is_in_place()]:
+                failure = _complain(
+                    f"something removed {', '.join(lost)} from /dev/shm while the command ran, "
+                    "so it may have read other files or none"
+                )
+                status = status or failure
         if status == 0 and args.output:
             status = run_undoably(lambda: _save_outputs(args))
     except (plasmid.Error, OSError) as error:
         return _complain(describe(error))
     exit_as(status)
+
+
+@contextlib.contextmanager
+def _watch_home(path: Path) -> Iterator[Callable[[], bool]]:
+    """Gives a test of whether the node's directory of datasets still has its name.
+
+    Once a cleaner has removed it, any user can take that name. The descriptor keeps his directory
+    from getting the same inode.
+    """
+    home = Path(*path.parts[:4])
+
+    def is_in_place() -> bool:
+        try:
+            return os.path.samestat(os.fstat(held), home.lstat())
+        except FileNotFoundError:
+            return False
+
+    held = os.open(home, os.O_PATH | os.O_NOFOLLOW)
+    try:
+        yield is_in_place
+    finally:
+        os.close(held)
 
 
 def _complain(text: str) -> int:
