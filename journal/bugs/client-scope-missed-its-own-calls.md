@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_scope_covers_its_tasks_calls_that_gather_or_wait_for_awaits`, `test_a_threads_scope_covers_what_it_runs_in_a_copy_of_its_context`.
 
 **Cost.** Those methods return coroutines, but are no longer coroutine functions to `inspect`. As in 1.0, `create_task(store.put(x))` inside a scope is that scope's put if it ends before the scope does.
+
+**Review.** An independent review ran writes that were called before a scope, awaited after it, kept, detached, or made by another task or a callback. Nothing was freed that should have lived.

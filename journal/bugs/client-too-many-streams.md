@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** Protocol: `Stream` has 8 more bytes. A stream in parts reads ahead, and reports failures, only within its current part.
 
 **Wrong guesses.** Holding the stream back, as [gets and scatters are](client-too-many-requests.md). A stream ends only when its program reads it, so one that waited for others could wait for ever.
+
+**Review.** An independent review ran streams in parts with lengths around a part's, with a reader slower than the timeout, a killed home, a paused owner, freed objects, and through asyncio. It found nothing.

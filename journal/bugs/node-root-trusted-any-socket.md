@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** Root was exempt from the check of the socket's user, so that it could administer every node.
 
-**Fix.** Root too refuses another user's socket in a directory that all can write to, unless `$PLASMID_NODE_UID` names him. [One case is left](node-root-trusts-a-planted-directory.md).
+**Fix.** Root too refuses another user's socket in a directory that all can write to, unless `$PLASMID_NODE_UID` names him. [A planted directory was a second case](node-root-trusts-a-planted-directory.md).
 
 **Test.** `test_root_does_not_trust_another_users_socket_in_a_public_directory`.
 

@@ -1,13 +1,13 @@
-# Root's workers trust a directory that another user has made under `/tmp`
+# Root's workers trusted a directory that another user had made under `/tmp`
 
-Status: open.
+Status: fixed.
 
-**How it showed.** By an independent review. If root's worker is given `/tmp/job/node.sock`, and another user has made `/tmp/job` first, it connects to his socket. Any other user's worker refuses. The default socket is not affected, since the state directory's owner is checked.
+**How it showed.** By an independent review. If root's worker was given `/tmp/job/node.sock`, and another user had made `/tmp/job` first, it connected to his socket. Any other user's worker refused.
 
-**Cause.** That looks exactly like root looking at a user's own node in that user's own directory.
+**Cause.** [Root looked only at the socket's own directory](node-root-trusted-any-socket.md), so that it could use every user's node.
 
-**What was tried.** [A socket directly in a public directory](node-root-trusted-any-socket.md) is now refused. Refusing this case too takes one line in `could_be_planted`, but ends the documented use, on which `node_dies_when_it_cannot_start_a_thread` also relies. Root should keep `--socket` under `/run`.
+**Fix.** Root refuses as others do, with two exceptions for a socket in a directory that is not itself public. One is a node that root has started: the worker's child, or a process of its session, which no stranger can join. The other is a service account: a uid below 1,000 with `nologin` or `false` for a shell. Nothing changes outside public directories, as under `/run`.
 
-**Test.** `test_root_does_not_trust_a_directory_that_another_user_has_made_in_a_public_one`, expected to fail.
+**Test.** `test_root_trusts_no_strangers_directory_in_a_public_one`. `node_dies_when_it_cannot_start_a_thread` still connects.
 
-**Cost.** None.
+**Cost.** To use a person's node under `/tmp`, root must set `$PLASMID_NODE_UID`, as the error says. Root still trusts whoever has broken into a service account, and other users' programs that it runs in its own session.

@@ -15,3 +15,5 @@ Status: fixed.
 **What it cannot see.** A connection whose addresses are translated on the way, an IPv6 dialer whose socket differs from its name before the last four bytes, and anything on a kernel without `sock_diag`. There the intruder is on the path, and `--encrypt` is the defence.
 
 **Wrong guesses.** Binding without `SO_REUSEADDR` would keep him out, but also a restarted node for a minute. Only recent kernels list sockets that are merely bound.
+
+**Review.** An independent review ran honest set-ups against the check: nodes of two users with one secret, wildcard, dual-stack and IPv6 listeners, a third user's proxy, network and user namespaces, a published port, address translation, and no netlink. All worked. [Root's proxy on the node's own port](node-refused-roots-proxy.md) did not. The handshake fuzzer passed 300,000 inputs.

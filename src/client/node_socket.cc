@@ -12,6 +12,7 @@
 #include <filesystem>
 #include <sstream>
 
+#include "os/accounts.h"
 #include "os/process.h"
 #include "os/tcp.h"
 #include "os/unix_socket.h"
@@ -58,22 +59,25 @@ bool take_greeting(const wire::Message& message, Greeting& greeting) {
   return true;
 }
 
-// Root administers every user's node, and those keep their sockets in directories of their own,
-// under /tmp too. So for root only the directory that has the socket's name counts.
-bool could_be_planted(const std::string& path) {
+// Anyone can make a directory of his own under /tmp, so root makes an exception only for a node
+// that it has started itself, and for an account that no person can use.
+bool could_be_planted(const std::string& path, const ucred& node) {
   namespace fs = std::filesystem;
-  if (geteuid() != 0) return os::is_in_public_directory(path);
+  if (!os::is_in_public_directory(path)) return false;
+  if (geteuid() != 0) return true;
   std::error_code ignored;  // The permissions are then unknown, which has every bit.
   const fs::path directory = fs::absolute(path, ignored).parent_path();
-  return (fs::status(directory, ignored).permissions() & fs::perms::others_write) !=
-         fs::perms::none;
+  const fs::perms allowed = fs::status(directory, ignored).permissions();
+  if ((allowed & fs::perms::others_write) != fs::perms::none) return true;
+  return !os::was_started_here(node) && !os::is_service_account(node.uid);
 }
 
 // Refuses a socket that another user could have planted, since a worker hands its node its data and
 // unpickles what it gets back.
 Result<> check_node_user(int socket, const std::string& path) {
-  const uid_t user = os::credentials_of(socket).uid;
-  if (user == geteuid() || user == 0 || !could_be_planted(path)) return {};
+  const ucred node = os::credentials_of(socket);
+  const uid_t user = node.uid;
+  if (user == geteuid() || user == 0 || !could_be_planted(path, node)) return {};
   const char* trusted = std::getenv("PLASMID_NODE_UID");
   if (trusted != nullptr && trusted == std::to_string(user)) return {};
   return unreachable(path,

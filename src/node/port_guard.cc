@@ -13,7 +13,8 @@ bool PortGuard::is_intercepted(int socket, const Address& source) {
   const bool is_direct = os::remote_end(socket) == source && os::local_end(socket) == dialed_;
   if (is_direct || !sockets_) return false;
   const std::optional<uid_t> user = sockets_->user_of(dialed_, source);
-  if (!user || *user == geteuid()) return false;
+  // Root may run a transparent proxy, and could read the secret anyway.
+  if (!user || *user == geteuid() || *user == 0) return false;
   log::warn("peer_refused", "another user has a socket on this node's port, and took the dial",
             {{"uid", std::to_string(*user)}});
   return true;

@@ -43,6 +43,11 @@ class Wire:
         _hang_up(source, target)
 
 
+def _listen(host: str, port: int) -> socket.socket:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    return socket.create_server((host, port), family=family)
+
+
 def _hang_up(*sockets: socket.socket) -> None:
     for each in sockets:
         with contextlib.suppress(OSError):
@@ -69,7 +74,7 @@ class Relays:
         self._index_of_port = {split_name(name)[1]: index for index, name in enumerate(names)}
         self._listening = listening
         self._connections: set[socket.socket] = set()
-        self._listeners = [socket.create_server(split_name(name)) for name in names]
+        self._listeners = [_listen(*split_name(name)) for name in names]
         for index, listener in enumerate(self._listeners):
             _narrow(listener)
             _in_background(self._accept, listener, index)

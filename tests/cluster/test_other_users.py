@@ -8,17 +8,24 @@ import stat
 import struct
 import subprocess
 from hashlib import blake2b
-from socket import MSG_WAITALL, SO_BINDTODEVICE, SOL_SOCKET, create_connection, create_server
+from socket import (
+    AF_INET6,
+    MSG_WAITALL,
+    SO_BINDTODEVICE,
+    SOL_SOCKET,
+    create_connection,
+    create_server,
+)
 
 import pytest
 
 import plasmid
 from plasmid import machine
-from relay import ANSWER_BYTES, HELLO_BYTES, split_name
+from relay import ANSWER_BYTES, HELLO_BYTES, Relays, split_name
 from support import PATIENCE_SECONDS, ROOT, acts_as_others, build_preload, wait_until
 from watching import events, running
 
-VICTIM, INTRUDER = 60001, 60002
+DAEMON, VICTIM, INTRUDER = 1, 60001, 60002
 
 
 @pytest.fixture
@@ -28,9 +35,9 @@ def start_node(scratch):
     program = shutil.copy(machine.native_binary(), scratch)
     with contextlib.ExitStack() as nodes:
 
-        def start(name: str, *options: str, **identity):
+        def start(name: str, *options: str, listen: str = "127.0.0.1:0", **identity):
             socket, log = scratch / f"{name}.sock", scratch / f"{name}.log"
-            command = [program, "node", "--listen=127.0.0.1:0", f"--socket={socket}", *options]
+            command = [program, "node", f"--listen={listen}", f"--socket={socket}", *options]
             with log.open("w") as output:
                 nodes.enter_context(
                     running(*command, "--store=8MiB", "--timeout=2s", stderr=output, **identity)
@@ -128,14 +135,41 @@ def test_root_does_not_trust_another_users_socket_in_a_public_directory(start_no
 
 
 @acts_as_others
-@pytest.mark.xfail(reason="journal/bugs/node-root-trusts-a-planted-directory.md", strict=False)
-def test_root_does_not_trust_a_directory_that_another_user_has_made_in_a_public_one(
-    start_node, scratch
+@pytest.mark.parametrize(
+    ("user", "own_session", "is_trusted"),
+    [(INTRUDER, True, False), (INTRUDER, False, True), (DAEMON, True, True)],
+    ids=["a stranger's", "started here", "a service account's"],
+)
+def test_root_trusts_no_strangers_directory_in_a_public_one(
+    start_node, start_worker, scratch, user, own_session, is_trusted
 ):
     (planted := scratch / "planted").mkdir()
-    os.chown(planted, INTRUDER, INTRUDER)
-    with pytest.raises(plasmid.NodeUnreachable):
-        plasmid.connect(start_node("planted/squatter", user=INTRUDER)[0]).close()
+    os.chown(planted, user, user)
+    socket, _ = start_node("planted/squatter", user=user, start_new_session=own_session)
+    complaint = start_worker("plasmid.connect(sys.argv[1])", socket).communicate()[1]
+    assert complaint == "" if is_trusted else f"PLASMID_NODE_UID={user}" in complaint
+    plasmid.connect(socket).close()  # It is this process's own child.
+
+
+@acts_as_others
+def test_roots_proxy_may_have_the_nodes_own_port(start_node, scratch, monkeypatch):
+    """As a transparent proxy has. This one gives a node that listens on IPv4 an IPv6 name."""
+    try:
+        create_server(("::1", 0), family=AF_INET6).close()
+    except OSError:
+        pytest.skip("there is no IPv6")
+    (secret := scratch / "secret").write_text(os.urandom(32).hex())
+    os.chown(secret, VICTIM, VICTIM)
+    monkeypatch.setenv("PLASMID_NODE_UID", str(VICTIM))
+    with contextlib.ExitStack() as stack:
+        [port] = machine.claim_ports(1, stack)
+        stack.callback(Relays([f"::1:{port}"], [f"127.0.0.1:{port}"]).close)
+        options = [f"--advertise=[::1]:{port}", f"--secret-file={secret}"]
+        socket, _ = start_node("behind", *options, listen=f"0.0.0.0:{port}", user=VICTIM)
+        behind = stack.enter_context(plasmid.connect(socket))
+        socket, _ = start_node("dialer", options[-1], listen="[::1]:0")
+        dialer = stack.enter_context(plasmid.connect(socket))
+        assert dialer.get(behind.put(b"through")) == b"through"
 
 
 def test_a_link_in_the_sockets_place_gets_no_files_mode_changed(scratch):
