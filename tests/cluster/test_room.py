@@ -114,3 +114,11 @@ def test_a_draft_fits_where_a_put_of_its_size_does(start_cluster):
     assert store.get_many([draft.ref, neighbour]) == [b"a" * 100, bytes(63 * KIB)]
     with pytest.raises(plasmid.StoreFull):
         store.create(KIB)
+
+
+@pytest.mark.xfail(run=False, reason="journal/bugs/store-large-gather-has-long-passes.md")
+def test_a_gather_of_millions_never_stops_its_node_for_long(start_cluster):
+    cluster = start_cluster(2, store="256MiB", timeout=0.5)
+    maker = cluster.connect(0)
+    refs = [ref for _ in range(40) for ref in maker.put_many([b"x"] * 50_000)]
+    cluster.connect(1).get_many(refs)
