@@ -71,7 +71,9 @@ void Greeter::advance(Greeting& greeting, bool readable) {
   const Cause failure = connection.shake_hands(greeting.socket.get(), readable);
   if (failure != Cause::kNone) return end(greeting, failure);
   greeting.socket.watch(true, connection.awaits_writable());
-  if (connection.has_spoken()) greeting.hedge.socket = {};
+  for (Hedge& hedge : greeting.hedges) {
+    if (connection.has_spoken()) hedge.socket = {};
+  }
   // Connecting, the Answer and TLS each get a time limit of their own. Otherwise busy nodes, or
   // nodes on a congested link, would throw away half-made connections and never finish one.
   const bool has_advanced =
@@ -130,6 +132,7 @@ bool Greeter::shed_dial() {
 
 // A connection that has not opened gets a fresh hedge at each tick: TCP's own retries are too far
 // apart to notice a healed network in time. The first try stays, in case the way is merely long.
+// For the same reason a hedge lasts several ticks.
 void Greeter::tick(const std::function<bool()>& may_hedge) {
   for (Greeting& stranger : strangers_) ++stranger.age;
   while (!strangers_.empty() && strangers_.front().age > kTicksPerTimeout) strangers_.pop_front();
@@ -137,11 +140,12 @@ void Greeter::tick(const std::function<bool()>& may_hedge) {
   for (auto& [peer, dial] : dials_) {
     if (++dial->age >= kConnectWithin) late.push_back(dial.get());
     if (dial->age == 1 || dial->connection.has_spoken()) continue;
-    dial->hedge.socket = {};
+    Hedge& hedge = dial->hedges[dial->age % dial->hedges.size()];
+    hedge.socket = {};
     if (!may_hedge()) continue;
-    dial->hedge.socket = {
-        poller_, os::dial_tcp(peer.first, unacknowledged_limit(settings_.timeout)), dial->hedge};
-    if (dial->hedge.socket) dial->hedge.socket.watch(true, true);
+    hedge.socket = {poller_, os::dial_tcp(peer.first, unacknowledged_limit(settings_.timeout)),
+                    hedge};
+    if (hedge.socket) hedge.socket.watch(true, true);
   }
   for (Greeting* dial : late) end(*dial, Cause::kSilent);
 }

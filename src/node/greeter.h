@@ -2,6 +2,7 @@
 // stranger: it gets a fixed amount of memory and time, and touches nothing else in the node.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <list>
 #include <optional>
@@ -59,7 +60,7 @@ class Greeter {
  private:
   struct Greeting;
 
-  // A second try at a connection that is slow to open. Whichever opens first is kept.
+  // A further try at a connection that is slow to open. Whichever opens first is kept.
   struct Hedge final : os::Poller::Handler {
     explicit Hedge(Greeting& of) : greeting(of) {}
     void on_ready(bool readable, bool writable) override;
@@ -77,7 +78,7 @@ class Greeter {
     Greeter& greeter;
     os::PolledFd socket;
     Connection connection;
-    Hedge hedge{*this};
+    std::array<Hedge, 3> hedges{Hedge(*this), Hedge(*this), Hedge(*this)};  // Used in turn.
     Ticks age = 0;
     const Time began = os::now();
     std::optional<Endpoint> dialed;

@@ -1,5 +1,6 @@
 #include "node/greeter.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include "os/process.h"
@@ -16,7 +17,10 @@ class SlowDial : public testing::Test, private Greeter::Host {
     socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data());
     far_ = os::Fd(ends[1]);
     while (send(ends[0], filler_.data(), filler_.size(), 0) > 0) continue;
-    greeter_.dial({node(2), wire::Purpose::kProbes}, os::Fd(ends[0]));
+    listen(listener_.get(), SOMAXCONN);
+    Address peer = node(2);
+    peer.port = os::bound_port(listener_.get());
+    greeter_.dial({peer, wire::Purpose::kProbes}, os::Fd(ends[0]));
   }
 
   void connect() {
@@ -29,6 +33,12 @@ class SlowDial : public testing::Test, private Greeter::Host {
     while (ticks-- > 0) greeter_.tick([] { return true; });
   }
 
+  os::Fd accept_hedge() {
+    pollfd asked{.fd = listener_.get(), .events = POLLIN};
+    poll(&asked, 1, 10'000);
+    return os::Fd(accept(listener_.get(), nullptr, nullptr));
+  }
+
   std::optional<Cause> failure_;
 
  private:
@@ -39,6 +49,7 @@ class SlowDial : public testing::Test, private Greeter::Host {
   const wire::Keyring keyring_{{wire::Key{1}}};
   Buffer filler_ = Buffer(4 * kKiB);
   os::Fd far_;
+  os::Fd listener_ = os::bind_tcp({node(2).ip, 0}, kTimeout);
   os::Poller poller_;
   Greeter greeter_{settings_, keyring_, poller_, *this};
 };
@@ -50,6 +61,15 @@ TEST_F(SlowDial, HasAllItsTimeForTheAnswerOnceItHasConnected) {
   EXPECT_EQ(failure_, std::nullopt);
   pass(1);
   EXPECT_EQ(failure_, Cause::kSilent);
+}
+
+// The greeter is not told that the hedge has opened, as if the answer were still on its way.
+TEST_F(SlowDial, KeepsAHedgeForARoundTripOfOverTwoTicks) {
+  pass(2);
+  const os::Fd hedge = accept_hedge();
+  ASSERT_TRUE(hedge);
+  pass(2);
+  EXPECT_FALSE(os::has_hung_up(hedge.get()));
 }
 
 }  // namespace
