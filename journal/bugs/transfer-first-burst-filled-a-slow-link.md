@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** The [limit on a node's queue](transfer-own-payload-made-a-node-seem-dead.md) began at 512 KiB, which is 5 ticks of that link. One piece that passed in a shaper's first burst could raise it without bound. Its goal of two ticks at each end also left too little time to reconnect.
 
-**Fix.** The limit starts at two blocks, at most doubles in a round trip, and aims at one tick. Two runs of a minute gave 6 false errors before, 1 with the slow start alone, and none with both. A reader that finds the queue full of stalled peers' pieces is now pinged at once, where it waited for up to a tick.
+**Fix.** The limit starts at two blocks, at most doubles in a round trip, and aims at one tick. Two runs of a minute gave 6 false errors before, 1 with the slow start alone, and none with both. Two other seeds still gave 2, which led to [a bug in dialing](transfer-hedges-never-opened-on-a-slow-path.md). A reader that finds the queue full of stalled peers' pieces is now pinged at once, where it waited for up to a tick.
 
 **Test.** `Congestion.ASenderWhoseLinkDeliversNothingYetQueuesNoMoreForOtherReaders`, `Congestion.OneQuickAcknowledgementDoesNotOpenTheLinkToAllReaders`, `Congestion.AReaderThatComesAfterOthersHaveStalledWaitsOnlyARoundTrip`.
 

@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** A dial that has not opened is tried afresh at each tick, and each such hedge closed the one before. On a long or queued path none lived to hear its answer, so the dial waited for TCP's own retry. The simulator's hedges never expire, so it could not show this.
 
-**Fix.** A hedge lasts three ticks.
+**Fix.** A hedge lasts three ticks. The seed that had shown two errors then showed none, nor did a new one.
 
 **Test.** `SlowDial.KeepsAHedgeForARoundTripOfOverTwoTicks`.
 

@@ -13,4 +13,4 @@ Reproducer: `known_short_cut_on_a_long_path_gives_an_error`
 
 **Cost.** On such a path an error comes up to two ticks later. The sooner retransmission needs Linux 6.15.
 
-**Review.** An independent review found and fixed the cause of the errors in the profile `slow`. It tried nothing further for a path that is long by itself.
+**Review.** An independent review fixed two causes of the errors in the profile `slow`. One, that [hedged dials never opened](transfer-hedges-never-opened-on-a-slow-path.md), concerns this path too. The reproducer then gave no error in 8 cuts, which is too few to call it fixed.
