@@ -77,6 +77,12 @@ std::uint64_t mount_of(const std::filesystem::path& path) {
   return std::bit_cast<std::array<std::uint64_t, sizeof status / 8>>(status)[kMountIdWord];
 }
 
+// Chunks of zeros are left out, so a hole need not be read, and filling it changes nothing.
+std::uint64_t add_chunk(std::uint64_t sum, std::uint64_t offset, Bytes bytes) {
+  if (std::ranges::all_of(bytes, [](std::byte byte) { return byte == std::byte(); })) return sum;
+  return checksum_of(bytes_of(std::array{sum, offset, checksum_of(bytes)}));
+}
+
 }  // namespace
 
 Filesystem Filesystem::of(const std::filesystem::path& path, const struct statx& status) {
@@ -148,7 +154,6 @@ bool may_be_in_memory(int file, const struct statx& status) {
   return status.stx_ctime.tv_nsec != 0 && ioctl(file, FS_IOC_FIEMAP, &extents) != 0;
 }
 
-// Chunks of zeros are left out, so a hole need not be read, and filling it changes nothing.
 Result<std::uint64_t> checksum_of_file(int file, std::uint64_t size, const SourceStep& step) {
   Buffer chunk(std::min(size, kHashedAtOnce));
   std::uint64_t sum = 0;
@@ -158,11 +163,24 @@ Result<std::uint64_t> checksum_of_file(int file, std::uint64_t size, const Sourc
     if (data >= 0) offset = data - (data % kHashedAtOnce);
     const ssize_t count = pread(file, chunk.data(), chunk.size(), static_cast<off_t>(offset));
     if (count < 0) return os::last_error("read a master copy");
-    const Bytes bytes = Bytes(chunk).first(count);
-    if (std::ranges::any_of(bytes, [](std::byte byte) { return byte != std::byte(); })) {
-      sum = checksum_of(bytes_of(std::array{sum, offset, checksum_of(bytes)}));
-    }
+    sum = add_chunk(sum, offset, Bytes(chunk).first(count));
     if (auto stepped = step(0); !stepped) return fail(stepped.error());
+  }
+  return sum;
+}
+
+Result<std::uint64_t> copy_with_checksum(int file, std::uint64_t size, int to,
+                                         const SourceStep& step) {
+  Buffer chunk(std::min(size, kHashedAtOnce));
+  std::uint64_t sum = 0;
+  for (std::uint64_t offset = 0; offset < size; offset += kHashedAtOnce) {
+    const std::uint64_t wanted = std::min(size - offset, kHashedAtOnce);
+    const ssize_t count = pread(file, chunk.data(), wanted, static_cast<off_t>(offset));
+    if (count < 0) return os::last_error("read a master copy");
+    const Bytes bytes = Bytes(chunk).first(count);
+    if (!os::write_all(to, bytes)) return os::last_error("copy a master copy");
+    sum = add_chunk(sum, offset, bytes);
+    if (auto stepped = step(count); !stepped) return fail(stepped.error());
   }
   return sum;
 }

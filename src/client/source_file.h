@@ -53,5 +53,8 @@ bool may_be_in_memory(int file, const struct statx& status);
 
 // For a file whose times prove nothing.
 Result<std::uint64_t> checksum_of_file(int file, std::uint64_t size, const SourceStep& step);
+// Appends the file to `to`, and gives the same checksum of the very bytes that it wrote.
+Result<std::uint64_t> copy_with_checksum(int file, std::uint64_t size, int to,
+                                         const SourceStep& step);
 
 }  // namespace plasmid

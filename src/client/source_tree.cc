@@ -103,6 +103,17 @@ Result<> copy_file(const fs::path& from, const os::Fd& file, std::uint64_t size,
   return refuse(from, "it is not as long as `stat` says");
 }
 
+// False if the bytes are not those of the scan's checksum. A second scan would miss a change that
+// has been undone.
+Result<bool> copy_version(const fs::path& from, const os::Fd& file, std::uint64_t size,
+                          std::optional<std::uint64_t> checksum, int to,
+                          const SourceTree::Step& step) {
+  if (!checksum) return copy_file(from, file, size, to, step).map([] { return true; });
+  return copy_with_checksum(file.get(), size, to, step).map([&](std::uint64_t copied) {
+    return copied == checksum;
+  });
+}
+
 }  // namespace
 
 class SourceTree::Scanner {
@@ -235,6 +246,7 @@ class SourceTree::Scanner {
   Result<> add_checksum(const os::Fd& file, std::uint64_t size) {
     return checksum_of_file(file.get(), size, step_).map([this](std::uint64_t sum) {
       digest(bytes_of(sum));
+      tree_.versions_.back().checksum = sum;
     });
   }
 
@@ -340,9 +352,10 @@ Result<bool> SourceTree::copy_files(const os::DatasetHome& home, const fs::path&
     if (!file || !look_at(file.get(), "", AT_EMPTY_PATH, status)) return unreadable(from);
     if (version_of(status) != versions_[i].status) return false;
     const int to = part == 0 ? pack.get() : own.get();
-    Result<> copied = barrier.pass(file.get(), status, versions_[i].kind, step);
-    if (copied) copied = copy_file(from, file, status.stx_size, to, step);
-    if (!copied) return fail(copied.error());
+    Result<bool> is_same = barrier.pass(file.get(), status, versions_[i].kind, step).and_then([&] {
+      return copy_version(from, file, status.stx_size, versions_[i].checksum, to, step);
+    });
+    if (!is_same || !*is_same) return is_same;
   }
   return true;
 }

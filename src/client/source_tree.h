@@ -40,6 +40,7 @@ class SourceTree {
   struct Version {
     std::array<std::uint64_t, 6> status{};  // Its device, inode, size and times.
     Filesystem::Kind kind{};
+    std::optional<std::uint64_t> checksum;  // If that is in the key.
   };
 
   // A directory on the way to the root or to a link's target. Others may come and go in it.

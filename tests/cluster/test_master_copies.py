@@ -115,6 +115,36 @@ def test_a_mapping_that_came_and_went_between_two_opens_is_seen(here, master):
             memory[0] += 1
 
 
+def test_a_change_that_is_undone_during_a_load_is_not_kept_as_the_file(here):
+    """The file has a writer, so its key is a checksum, which may be the same before and after."""
+    script = """import mmap, sys, time
+with open(sys.argv[1], "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+    end = time.monotonic() + 1
+    while time.monotonic() < end:
+        memory[0] = 1
+        memory[0] = 0"""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory, contextlib.ExitStack() as files:
+        flag = write_tree(Path(directory), {"flag": b"\0"}) / "flag"
+        names = [flag.with_name(str(number)) for number in range(20)]
+        for name in names:
+            name.hardlink_to(flag)
+        memory = files.enter_context(mmap.mmap(files.enter_context(flag.open("r+b")).fileno(), 1))
+        memory[0] = 0  # Only the first write through a mapping sets the file's times.
+
+        def read(path: Path) -> int:
+            with plasmid.datasets.open(here, path) as dataset:
+                return dataset.path.read_bytes()[0]
+
+        with subprocess.Popen([sys.executable, "-c", script, flag]) as flipper:
+            while flipper.poll() is None:
+                for name in names:
+                    with contextlib.suppress(plasmid.InvalidArgument):
+                        read(name)
+        for value in (0, 1):
+            memory[0] = value
+            assert set(map(read, names)) == {value}
+
+
 def test_a_mapping_is_seen_in_an_overlay_on_tmpfs(cluster, scratch):
     (private := scratch / "private").mkdir()
     mounts = f"""mount -t tmpfs x {private}; cd {private}; mkdir lower upper work merged
