@@ -17,5 +17,5 @@ named.
 **Wrong guesses.** Removing every link that this process did not make would break `run:` rules, whose process uses its parent's links, and any
 workflow beside which a dry run is made.
 
-**Review.** An independent review ran the test with [other versions of Snakemake](snakemake-old-versions-were-allowed.md). It found that [a link can
+**Review.** An independent review ran the test with [other versions of Snakemake](snakemake-old-versions-were-allowed.md). It found that [a link could
 move under a running job](snakemake-link-moves-under-a-running-job.md).

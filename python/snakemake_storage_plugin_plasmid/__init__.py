@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from snakemake_interface_common.exceptions import WorkflowError
+from snakemake_interface_common.logging import get_logger
 from snakemake_interface_storage_plugins.common import Operation
 from snakemake_interface_storage_plugins.io import IOCacheStorageInterface
 from snakemake_interface_storage_plugins.storage_object import StorageObjectRead
@@ -82,7 +83,7 @@ class StorageObject(StorageObjectRead):
 
     def __setattr__(self, name: str, value: Any) -> None:
         if name == "_iofile" and value.rule is not None:  # The only way to the workflow.
-            _jobs.workflow = value.rule.workflow
+            _jobs.belong_to(value.rule.workflow)
         super().__setattr__(name, value)
 
     @property
@@ -135,8 +136,27 @@ class StorageObject(StorageObjectRead):
     def local_footprint(self) -> int:
         return 0
 
-    def retrieve_object(self) -> None:
+    async def managed_retrieve(self) -> None:
+        """Jobs share the link, so it moves to a new version only once no running job reads it.
+
+        Snakemake's own method would also remove the link after a failure, whoever is reading it.
+        """
+        link = self.local_path()
+        readers, starting = _jobs.readers_of(link), _jobs.admit_to(link)
         self._release_idle_links()
+        if readers:
+            if not starting or self._is_link_current():
+                return
+            get_logger().info(f"{self.query} has changed: waiting for the jobs that read it.")
+            await _jobs.wait_for(readers)
+            _links.release(link)
+        try:
+            link.parent.mkdir(parents=True, exist_ok=True)
+            self.retrieve_object()
+        except (plasmid.Error, OSError) as error:
+            raise WorkflowError(f"Failed to retrieve {self.query}", error) from error
+
+    def retrieve_object(self) -> None:
         _links.make(self.local_path(), datasets.open(self.provider.store, self.query))
 
     def cleanup(self) -> None:
@@ -150,6 +170,14 @@ class StorageObject(StorageObjectRead):
 
     def _is_name(self) -> bool:
         return datasets.is_name(self.query)
+
+    def _is_link_current(self) -> bool:
+        """The store may have no room for a new version until the old one is released."""
+        try:
+            with datasets.open(self.provider.store, self.query) as dataset:
+                return _links.leads_to(self.local_path(), dataset.path)
+        except plasmid.Error:
+            return False
 
     def _check_local_path(self) -> None:
         """Snakemake uses whatever it finds there, so that must be a live link or nothing."""

@@ -1,8 +1,12 @@
 """What the plugin must know of the running jobs. Snakemake's interface for plugins does not say."""
 
+import asyncio
+import threading
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
+
+_SECONDS_BETWEEN_LOOKS = 0.1
 
 
 class RunningJobs:
@@ -11,6 +15,39 @@ class RunningJobs:
     def __init__(self) -> None:
         self.workflow: Any = None  # Known once any rule has an input of this plugin.
         self._submitted: dict[Any, set[object]] = {}  # The storage objects of each cluster job.
+        self._admitted: dict[tuple[Any, int], set[Path]] = {}  # The links of each job's attempt.
+        self._schedulers_thread: threading.Thread | None = None
+
+    def belong_to(self, workflow: Any) -> None:
+        """The thread that first meets a workflow plans it, and then schedules its jobs."""
+        if workflow is not self.workflow:
+            self.workflow, self._schedulers_thread = workflow, threading.current_thread()
+
+    def readers_of(self, link: Path) -> set[Any]:
+        """The running jobs for which the link has been retrieved."""
+        return {job for job in self._jobs() if link in self._admitted.get((job, job.attempt), ())}
+
+    def admit_to(self, link: Path) -> bool:
+        """Adds the jobs for which the link is being retrieved to its readers. False if none is.
+
+        Of the jobs that it has selected, Snakemake first serves and starts the local ones.
+        """
+        if threading.current_thread() is not self._schedulers_thread:
+            return False
+        attempts = [(job, job.attempt) for job in self._jobs()]
+        self._admitted = admitted = {each: self._admitted.get(each, set()) for each in attempts}
+        new = [each for each in attempts if link not in admitted[each] and _needs(each[0], link)]
+        for each in [each for each in new if each[0].is_local] or new:
+            admitted[each].add(link)
+        return bool(new)
+
+    async def wait_for(self, jobs: set[Any]) -> None:
+        """The scheduler is held up meanwhile, but the executors' threads queue finished jobs."""
+        scheduler = self.workflow.scheduler
+        while jobs.difference(scheduler._tofinish, scheduler._toerror):
+            if scheduler._executor_error:
+                raise scheduler._executor_error
+            await asyncio.sleep(_SECONDS_BETWEEN_LOOKS)
 
     def local_paths(self) -> set[Path]:
         return set(map(Path, _storage_inputs(self._jobs())))
@@ -33,6 +70,13 @@ class RunningJobs:
     def _jobs(self) -> list[Any]:
         scheduler = None if self.workflow is None else self.workflow.scheduler
         return [] if scheduler is None else list(scheduler.running)
+
+
+def _needs(job: Any, link: Path) -> bool:
+    if not job.is_group() and job.is_norun:
+        return False
+    files = _storage_inputs([job])
+    return any(Path(file) == link and file.storage_object.retrieve for file in files)
 
 
 def _storage_inputs(jobs: Iterable[Any]) -> Iterator[Any]:

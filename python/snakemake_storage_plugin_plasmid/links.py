@@ -21,35 +21,43 @@ import plasmid
 TIME_OF_A_LINK = 0.0
 
 _FLOCK = struct.Struct("hhqqi4x")  # Type, whence, start, length, pid.
+_PARTS_OF_A_HOME = len(Path("/dev/shm/home").parts)
 
 
 class Links:
     """Those that this process has made, and the datasets that they keep open."""
 
     def __init__(self) -> None:
-        # A link may be replaced while a job still reads its former target.
-        self._targets: dict[Path, dict[Path, contextlib.ExitStack]] = {}
+        self._held: dict[Path, contextlib.ExitStack] = {}
 
     def paths(self) -> set[Path]:
-        return set(self._targets)
+        return set(self._held)
+
+    def leads_to(self, link: Path, target: Path) -> bool:
+        """Does this process hold the link, and for that target?"""
+        return link in self._held and link.is_symlink() and link.readlink() == target
 
     def make(self, link: Path, dataset: plasmid.Dataset) -> None:
-        """Takes over `dataset`."""
+        """Takes over `dataset`. No job of this process may be reading another version."""
         with contextlib.ExitStack() as held:
             target = held.enter_context(dataset).path
-            descriptor = os.open(target, os.O_RDONLY)
-            held.callback(os.close, descriptor)
-            fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, _lock_of(link, fcntl.F_RDLCK))
+            if self.leads_to(link, target):
+                return
+            self.release(link)
+            if not _claim(link, target, held) or _leads_elsewhere(link, target):
+                raise FileExistsError(
+                    f"another workflow holds {link}, for another version or node: "
+                    "let that one end, or give this one a --local-storage-prefix of its own"
+                )
             unready = link.with_name(f".{secrets.token_hex(8)}")
             unready.symlink_to(target)
             os.utime(unready, (TIME_OF_A_LINK, TIME_OF_A_LINK), follow_symlinks=False)
             unready.replace(link)
-            if target not in (targets := self._targets.setdefault(link, {})):
-                targets[target] = held.pop_all()
+            self._held[link] = held.pop_all()
 
     def release(self, link: Path) -> None:
-        """Lets the node evict the link's datasets."""
-        for held in self._targets.pop(link, {}).values():
+        """Lets the node evict the link's dataset."""
+        if held := self._held.pop(link, None):
             held.close()
         remove_if_abandoned(link)
 
@@ -59,11 +67,44 @@ def remove_if_abandoned(link: Path) -> None:
     with contextlib.suppress(FileNotFoundError):
         descriptor = os.open(link, os.O_RDONLY | os.O_NONBLOCK)
         try:
-            found = fcntl.fcntl(descriptor, fcntl.F_OFD_GETLK, _lock_of(link, fcntl.F_WRLCK))
+            is_held = _is_locked_by_another(descriptor, link)
         finally:
             os.close(descriptor)
-        if _FLOCK.unpack(found)[0] == fcntl.F_UNLCK and link.is_symlink():
+        if not is_held and link.is_symlink():
             link.unlink()
+
+
+def _claim(link: Path, target: Path, held: contextlib.ExitStack) -> bool:
+    """False if another process holds the link for another of this node's datasets.
+
+    Snakemake may have removed the link itself, so holders also lock a byte of the node's directory.
+    """
+    home = Path(*target.parts[:_PARTS_OF_A_HOME])
+    on_target, on_home = (_lock(path, link, held) for path in (target, home))
+    return (
+        not _is_locked_by_another(on_home, link)
+        or _is_locked_by_another(on_target, link)
+        or not _is_locked_by_another(on_home, link)  # The holder has just let go of both.
+    )
+
+
+def _leads_elsewhere(link: Path, target: Path) -> bool:
+    try:
+        return not link.samefile(target)
+    except OSError:  # It is missing, or was made on another machine.
+        return False
+
+
+def _lock(path: Path, link: Path, held: contextlib.ExitStack) -> int:
+    descriptor = os.open(path, os.O_RDONLY)
+    held.callback(os.close, descriptor)
+    fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, _lock_of(link, fcntl.F_RDLCK))
+    return descriptor
+
+
+def _is_locked_by_another(descriptor: int, link: Path) -> bool:
+    found = fcntl.fcntl(descriptor, fcntl.F_OFD_GETLK, _lock_of(link, fcntl.F_WRLCK))
+    return bool(_FLOCK.unpack(found)[0] != fcntl.F_UNLCK)
 
 
 def _lock_of(link: Path, kind: int) -> bytes:

@@ -133,25 +133,72 @@ checkpoint save:
     assert (work / "copy").read_text() == "chr1\nchr1\n"
 
 
-@pytest.mark.xfail(reason="journal/bugs/snakemake-link-moves-under-a-running-job.md")
-def test_a_running_job_keeps_its_version_when_a_later_job_gets_a_newer_one(work, scratch):
+@pytest.mark.parametrize(
+    ("action", "status"), [("shell: %s", 0), ("run: shell(%s)", 0), ("shell: %s + '; false'", 1)]
+)
+def test_a_running_job_keeps_its_version_when_a_later_job_gets_a_newer_one(
+    work, scratch, action, status
+):
+    """The early job goes on once the late one has run, or Snakemake says that it waits."""
     reference = write_tree(scratch / "ref", {"a": b"1", "b": b"1"})
     (work / "Snakefile").write_text(f"""
-AWAIT = "for i in $(seq 600); do test -e %s && break; sleep 0.05; done; "
+AWAIT = "for i in $(seq 1200); do %s && break; sleep 0.05; done; "
+EARLY = "cat {{input}}/a >read; touch begun; "
+EARLY += AWAIT % "test -e late || grep -q 'has changed: waiting' log" + "cat {{input}}/b >>read"
 
 rule early:
     input: storage.plasmid("{reference}")
-    output: "early"
-    shell: "cat {{input}}/a >read; touch begun; " + AWAIT % "late" + "cat read {{input}}/b >early"
+    output: touch("early")
+    {action % "EARLY"}
 
 rule change:
     output: "changed"
-    shell: AWAIT % "begun" + "printf 2 | tee {reference}/a {reference}/b changed"
+    shell: AWAIT % "test -e begun" + "printf 2 | tee {reference}/a {reference}/b changed"
 
 rule late:
     input: storage.plasmid("{reference}"), "changed"
     output: "late"
-    shell: "cat {{input[0]}}/a >late"
+    run: shell("cat {{input[0]}}/a >late")
 """)
-    snakemake(work, "--cores=2", "early", "late")
-    assert [(work / name).read_text() for name in ("early", "late")] == ["11", "2"]
+    logged = ["sh", "-c", 'exec "$@" >log 2>&1', "sh"]
+    done = run(*logged, *SNAKEMAKE, "--cores=2", "--keep-going", "early", "late", cwd=work)
+    assert done.returncode == status, (work / "log").read_text()
+    assert [(work / name).read_text() for name in ("read", "late")] == ["11", "2"]
+
+
+def test_a_job_that_is_tried_again_gets_the_new_version_and_does_not_wait_for_itself(work, scratch):
+    regions = write_tree(scratch, {"regions.bed": b"old"}) / "regions.bed"
+    (work / "Snakefile").write_text(f"""
+rule copy:
+    input: storage.plasmid("{regions}")
+    output: "copy"
+    retries: 1
+    shell: "grep new {{input}} >{{output}} || (echo new >{regions}; false)"
+""")
+    snakemake(work)
+
+
+@pytest.mark.parametrize("options", [[], ["--keep-storage-local-copies"]])
+def test_a_second_workflow_moves_no_link_under_a_job_of_the_first(work, scratch, options):
+    """Without the option, Snakemake removes the link as the second workflow ends."""
+    regions = write_tree(scratch, {"regions.bed": b"old"}) / "regions.bed"
+    (work / "Snakefile").write_text(f"""
+rule copy:
+    input: storage.plasmid("{regions}")
+    output: "{{name}}.copy"
+    shell:
+        "touch begun; while test -e {{wildcards.name}}; do sleep 0.05; done; "
+        "cat {{input}} >{{output}}"
+""")
+    (work / "first").touch()
+    with subprocess.Popen([*SNAKEMAKE, "first.copy"], cwd=work) as first:
+        try:
+            wait_until((work / "begun").exists, "the first workflow's job runs")
+            snakemake(work, *options, "same.copy")
+            regions.write_text("new")
+            refused = run(*SNAKEMAKE, "second.copy", cwd=work)
+        finally:
+            (work / "first").unlink()
+    if options or first.returncode == 0:
+        assert (work / "first.copy").read_text() == "old"
+    assert refused.returncode == 1 and "another workflow holds" in refused.stderr
