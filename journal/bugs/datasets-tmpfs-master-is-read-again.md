@@ -22,3 +22,7 @@ an event leaves the watch in place, and a write that changed no time would then 
 
 **Wrong guesses.** Hashing only while the file has a writer misses a mapping that came and went. Going by the time of the last access fails with
 `O_NOATIME`. A watch of each node's own would have to be consulted, in order, by every node that passes a copy on.
+
+**Second review.** Another independent review ran 4,000 opens against mappings that came and went, as a user other than root, while the sockets and
+their directories were removed and flooded. No answer was stale, and no descriptor or directory leaked. It found that [the checksum could keep an undone
+change](datasets-undone-change-was-kept.md).

@@ -16,3 +16,6 @@ A future's `done()` went back to false when its setter's node died.
 **Cost.** The format in the connector's directory changes, and its filesystem must support symbolic links.
 
 **Review.** An independent review read this code for races, and found nothing.
+
+**Second review.** Another independent review raced three sets, two evicts and a reader, in six processes on three nodes, for 1,500 keys. It also shared a
+connector among five threads, through 120 forks and 24 restarts of the node. It found no second winner, wrong bytes, hang or leftover object.
