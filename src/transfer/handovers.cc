@@ -70,7 +70,12 @@ void Handovers::judge_round() {
   if (!round_began_ || round_inspects_) return;
   unconfirmed_ = count_unconfirmed();
   note_gain(best_.unconfirmed, unconfirmed_);
-  if (unconfirmed_ == 0 && is_round_fresh()) confirmed_ = *round_began_;
+  if (unconfirmed_ > 0) return;
+  if (is_round_fresh()) {
+    confirmed_ = *round_began_;
+  } else {
+    ++gains_;  // The next round has twice the time, so this cannot go on for long.
+  }
 }
 
 // A confirmation lasts while the next round is under way.

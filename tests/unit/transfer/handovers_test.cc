@@ -164,6 +164,20 @@ TEST_F(Handover, ADrainThatWasPausedAfterItsLastPollDoesNotFinish) {
   EXPECT_TRUE(is_kept());
 }
 
+TEST_F(Handover, ARoundThatWasOnlyTooSlowIsProgress) {
+  wire::AskSaved asked = drain_until_last_round();
+  std::uint64_t gains = drain(wire::Drain::kPoll).gains;
+  for (int round = 0; round < 3; ++round, asked = question()) {
+    pass(kAWhile);
+    answer_as_owner({});
+    answer(asked);
+    const wire::Undrained polled = drain(wire::Drain::kPoll);
+    ASSERT_GT(polled.objects, 0);
+    EXPECT_GT(polled.gains, gains);
+    gains = polled.gains;
+  }
+}
+
 TEST_F(Handover, ASecondDrainDoesNotSucceedOnTheAnswersToTheFirst) {
   answer(drain_until_last_round());
   drain(wire::Drain::kStart);
