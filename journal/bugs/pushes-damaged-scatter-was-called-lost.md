@@ -12,3 +12,5 @@ Reproducer: `known_damaged_scatter_gives_object_lost`
 **Test.** `Offering.AScatterWhoseStagedCopyWasDamagedIsCorruptWhateverItsDestinationSays`.
 
 **Cost.** None.
+
+**Review.** An independent review reran the reproducer, and found nothing by reading.

@@ -14,3 +14,5 @@ Reproducer: `transfer_push_of_lost_objects_blocks_its_queue`, `known_silent_sour
 **Cost.** One new message. The destination of a long push probes its owners and homes for as long as the push lasts, as a gather does.
 
 **Wrong guesses.** That the sender could fail all offers with the same source once one is refused. Some of those objects may have another holder, which only the destination's search can find.
+
+**Review.** An independent review reran the reproducers. By reading, it checked that forecasts are bounded, and are withdrawn when a call ends or is cancelled.

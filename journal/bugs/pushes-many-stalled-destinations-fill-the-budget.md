@@ -11,3 +11,5 @@ Status: open.
 **Test.** `test_stalled_destinations_that_fill_the_budget_delay_no_other` is expected to fail.
 
 **Cost.** None.
+
+**Review.** An independent review checked the argument by reading. It holds for as long as a block is the least that can be sent. Smaller pieces would need more stalled peers to fill the budget, and change nothing else.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `Offering.AnOfferSaysWhetherItIsARepeat`, `Offered.AScatteredObjectIsReportedOnlyIfItWasOfferedBefore`.
 
 **Cost.** A field in `Offer`, and a report after a reset.
+
+**Review.** An independent review disabled each half of the fix, and saw its test fail.

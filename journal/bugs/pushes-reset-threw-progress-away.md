@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `Offered.WhatHasLandedOutlastsACutOfHalfATimeoutButNotItsSender`, `Offered.AFetchFromAThirdNodeGoesOnWhileTheSendersLinkKeepsBreaking`.
 
 **Cost.** After a sender's death, its unfinished pushes keep their room from other pushes for a timeout instead of four ticks.
+
+**Review.** By reading, an independent review checked that what is kept stays invisible until it is offered again, so that the order of a push holds.

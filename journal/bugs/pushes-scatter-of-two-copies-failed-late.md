@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `Offering.AScatterTellsItsOwnerOfANodeThatHasTimedOut`, `Placing.ANodeThatAScatterHasSeenTimeOutCostsItsCopiesNoSecondTimeout`, `Placing.ANodeThatHasOnlyRefusedAConnectionIsAwaitedHoweverOldTheCall`.
 
 **Cost.** `Probed` and `Replicate` each have a new field.
+
+**Review.** An independent review ran the promise check's `busy` and `bulk` profiles, whose scatters of several copies were all in time.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `Windows.ALinkThatHasBeenIdleIsNotTakenForASlowOne`, `Shares.PeersThatStallOneAfterAnotherLeaveSomeOfTheBudget`.
 
 **Cost.** One connection can use only a quarter of `--inflight`, which is more than any window takes.
+
+**Review.** An independent review reran both seeds, and saw that the planted bug `stalled-peer-holds-the-window` is still caught.

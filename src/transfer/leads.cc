@@ -8,6 +8,8 @@ constexpr double kFull = 0.75;
 // A sample is long enough for acknowledgements that come in bursts to even out.
 constexpr std::uint64_t kLeastSampleBytes = 512 * kKiB;
 constexpr Duration kShortestSample = std::chrono::milliseconds(20);
+// Nobody is held before the first, and on a fast link a lead builds up sooner than that.
+constexpr Duration kShortestFirstSample = std::chrono::milliseconds(2);
 // Then one sample is taken with nobody held, since the link may be able to carry more by now.
 constexpr std::uint32_t kMostHeldSamples = 16;
 // So a slow destination costs the others about one part in this many.
@@ -18,35 +20,36 @@ double seconds(Duration duration) { return std::chrono::duration<double>(duratio
 }  // namespace
 
 void Leads::join(PeerId peer) {
-  if (sent_.contains(peer) || excused_.contains(peer)) return;
+  if (received_.contains(peer) || excused_.contains(peer)) return;
   if (places_.empty()) {
     bytes_per_second_ = wasted_ = 0;
     sample_start_ = context_.now;
     sample_bytes_ = 0;
   }
-  sent_.emplace(peer, last());
+  received_.emplace(peer, last());
   places_.emplace(last(), peer);
 }
 
 void Leads::leave(PeerId peer) {
-  const std::uint64_t* sent = find_in(sent_, peer);
-  if (sent == nullptr) return;
-  places_.erase({*sent, peer});
-  held_.erase({*sent, peer});
-  sent_.erase(peer);
+  const std::uint64_t* received = find_in(received_, peer);
+  if (received == nullptr) return;
+  places_.erase({*received, peer});
+  held_.erase({*received, peer});
+  received_.erase(peer);
 }
 
-void Leads::on_sent(PeerId peer, std::uint64_t bytes) {
-  std::uint64_t* sent = find_in(sent_, peer);
-  if (sent == nullptr) return;
-  held_.erase({*sent, peer});
-  auto place = places_.extract({*sent, peer});
-  place.value().first = *sent += bytes;
+void Leads::advance(PeerId peer, std::uint64_t bytes) {
+  std::uint64_t* received = find_in(received_, peer);
+  if (received == nullptr) return;
+  if (held_.erase({*received, peer}) > 0) held_.emplace(*received + bytes, peer);
+  auto place = places_.extract({*received, peer});
+  place.value().first = *received += bytes;
   places_.insert(std::move(place));
 }
 
-void Leads::on_delivered(std::uint64_t bytes) {
+void Leads::on_delivered(PeerId peer, std::uint64_t bytes) {
   if (places_.empty()) return;
+  advance(peer, bytes);
   count_waste();
   quiet_since_ = context_.now;
   wasted_ = std::max(wasted_ - static_cast<double>(bytes), 0.0);
@@ -55,7 +58,8 @@ void Leads::on_delivered(std::uint64_t bytes) {
 
   sample_bytes_ += bytes;
   const Duration elapsed = context_.now - sample_start_;
-  if (sample_bytes_ < kLeastSampleBytes || elapsed < kShortestSample) return;
+  const Duration shortest = bytes_per_second_ < 1 ? kShortestFirstSample : kShortestSample;
+  if (sample_bytes_ < kLeastSampleBytes || elapsed < shortest) return;
   const double sample = static_cast<double>(std::exchange(sample_bytes_, 0)) / seconds(elapsed);
   bytes_per_second_ = std::max(sample, bytes_per_second_ * (sample_was_held_ ? 1 : 0.875));
   held_samples_ = sample_was_held_ ? held_samples_ + 1 : 0;
@@ -65,11 +69,11 @@ void Leads::on_delivered(std::uint64_t bytes) {
 }
 
 bool Leads::hold(PeerId peer) {
-  const std::uint64_t* sent = find_in(sent_, peer);
-  if (sent == nullptr || bytes_per_second_ < 1 || !is_ahead(*sent)) return false;
+  const std::uint64_t* received = find_in(received_, peer);
+  if (received == nullptr || bytes_per_second_ < 1 || !is_ahead(*received)) return false;
   count_waste();
   if (held_.empty()) quiet_since_ = context_.now;
-  held_.emplace(*sent, peer);
+  held_.emplace(*received, peer);
   sample_was_held_ = true;
   return true;
 }

@@ -29,9 +29,9 @@ class Leads {
   // A destination takes part while it has a grant waiting, or a piece on its way.
   void join(PeerId peer);
   void leave(PeerId peer);
-  // These two are for all peers, since all use the link.
-  void on_sent(PeerId peer, std::uint64_t bytes);
-  void on_delivered(std::uint64_t bytes);
+  // For all peers, since all use the link. Bytes count only now: until then they may just be
+  // waiting in the socket of a connection that TCP does not serve.
+  void on_delivered(PeerId peer, std::uint64_t bytes);
 
   // True if the peer must miss its turns until release() names it.
   bool hold(PeerId peer);
@@ -40,16 +40,17 @@ class Leads {
   Time deadline() const { return deadline_; }
 
  private:
-  // The bytes that a destination has been sent, counted from those of the last when it joined.
+  // The bytes that a destination has received, counted from those of the last when it joined.
   using Place = std::pair<std::uint64_t, PeerId>;
 
   std::uint64_t last() const { return places_.empty() ? 0 : places_.begin()->first; }
-  bool is_ahead(std::uint64_t sent) const { return !is_probing_ && sent > last() + kMost; }
+  bool is_ahead(std::uint64_t bytes) const { return !is_probing_ && bytes > last() + kMost; }
+  void advance(PeerId peer, std::uint64_t bytes);
   void count_waste();
   void excuse_laggards(std::uint64_t window);
 
   const Context& context_;
-  Map<PeerId, std::uint64_t> sent_;
+  Map<PeerId, std::uint64_t> received_;
   std::set<Place> places_;
   std::set<Place> held_;
   Set<PeerId> excused_;

@@ -120,7 +120,7 @@ bool Sender::on_ack(PeerId peer, const wire::Ack& ack) {
     detector_.on_proof({peer}, sent.charge.since());
     detector_.on_acknowledged(peer, sent.charge.bytes());
     outlet->acknowledged_bytes += sent.charge.bytes();
-    leads_.on_delivered(sent.charge.bytes());
+    leads_.on_delivered(peer, sent.charge.bytes());
     referrals_.on_delivered(peer, *sent.copy);
     outlet->unacknowledged.pop_front();
     outlet->has_delivered = true;
@@ -264,7 +264,6 @@ Step Sender::send_next(Outlet& outlet) {
   Sent& block = send(outlet, *copy, piece, *bytes->offset, window_);
   block.buffer = std::move(bytes->hold);
   block.flight = outlet.queue_limit.on_sent(piece.length);
-  leads_.on_sent(outlet.peer, piece.length);
   return {Step::Kind::kMoved, grant.length};
 }
 

@@ -6,3 +6,7 @@ target_link_libraries(simulate PRIVATE plasmid::node plasmid::all_messages CLI11
 
 add_test(NAME simulator_keeps_the_guarantees COMMAND simulate --seeds 1000 --jobs 2)
 add_test(NAME simulator_replays_exactly COMMAND simulate --seed 1000 --seeds 200 --replay)
+# Backlogs in which one destination gets an early lead, and pays it back.
+foreach(seed 422595 735408 802400 886684)
+  add_test(NAME simulator_shares_a_link_at_seed_${seed} COMMAND simulate --seed ${seed} --seeds 1)
+endforeach()

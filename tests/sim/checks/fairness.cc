@@ -10,11 +10,9 @@ using std::chrono::milliseconds;
 
 constexpr std::uint64_t kBacklog = 12 * kMiB;
 constexpr std::uint64_t kMeasured = 6 * kMiB;
-// Shares are equal to within what is in flight. Gains are of bytes sent: those that have landed
-// would differ by what is in flight at both ends of the measurement, so by twice as much.
+// Shares are equal to within what is in flight.
 constexpr std::uint64_t kTolerance = kMeasured / 4;
-// The same for the bytes that have landed since the very start, when the first to ask has the
-// window to itself for a moment.
+// The same from the very start, when the first to ask has the window to itself for a moment.
 constexpr std::uint64_t kMeasuredInAll = 8 * kMiB;
 
 using Objects = std::vector<Object*>;
@@ -52,11 +50,10 @@ void check_fairness(World& world, Machines& machines) {
     while (holds() && run.now() < limit && run.violation().empty()) run.advance(milliseconds(1));
   };
   advance_while([&] { return std::ranges::min(shares) < kMiB; });
-  const auto sent = std::span(world.wiretap.sent_bytes()).subspan(1, shares.size());
-  const std::vector before(sent.begin(), sent.end());
+  const std::vector before(shares.begin(), shares.end());
   std::vector<std::uint64_t> gains(shares.size());
   advance_while([&] {
-    std::ranges::transform(sent, before, gains.begin(), std::minus());
+    std::ranges::transform(shares, before, gains.begin(), std::minus());
     return std::ranges::max(gains) < kMeasured;
   });
 

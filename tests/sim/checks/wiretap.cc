@@ -61,7 +61,6 @@ void Wiretap::on_piece(const End& end, const wire::Piece& piece, Bytes payload) 
               piece.lease_age_ms);
   }
   books.written += payload.size();
-  sent_bytes_[end.far_node] += payload.size();
   const auto kind = piece.is_missing() ? Arrival::Kind::kMissing : Arrival::Kind::kPiece;
   books_of(end.socket ^ 1).coming.push_back({kind, books.written, grant, 0, payload});
   if (piece.is_missing()) return;

@@ -27,8 +27,7 @@ class Wiretap {
       : run_(run),
         catalog_(catalog),
         in_flight_(run.scenario.nodes),
-        landed_bytes_(run.scenario.nodes),
-        sent_bytes_(run.scenario.nodes) {}
+        landed_bytes_(run.scenario.nodes) {}
 
   // REQUIRES: none of the frame has been sent.
   void on_frame(const End& end, const wire::FrameWriter::Unsent& frame, const Memory& memory);
@@ -36,7 +35,6 @@ class Wiretap {
   void on_closed(const End& end);
 
   const std::vector<std::uint64_t>& landed_bytes() const { return landed_bytes_; }  // By node.
-  const std::vector<std::uint64_t>& sent_bytes() const { return sent_bytes_; }      // To each node.
 
  private:
   // Something that takes effect when the stream has been read up to `position`.
@@ -72,7 +70,6 @@ class Wiretap {
   std::deque<Books> books_;
   std::vector<std::uint64_t> in_flight_;
   std::vector<std::uint64_t> landed_bytes_;
-  std::vector<std::uint64_t> sent_bytes_;
 };
 
 }  // namespace plasmid::sim
