@@ -1,8 +1,13 @@
 #include "transfer/leads.h"
 
+#include <algorithm>
+
 namespace plasmid {
 namespace {
 
+// A lead of one block, or of a few turns, is no more than round robin gives.
+constexpr std::uint64_t kLeastLead = 512 * kKiB;
+constexpr std::uint64_t kMostLead = kMiB;
 // A link that delivers this much of its best rate counts as full.
 constexpr double kFull = 0.75;
 // A sample is long enough for acknowledgements that come in bursts to even out.
@@ -12,8 +17,10 @@ constexpr Duration kShortestSample = std::chrono::milliseconds(20);
 constexpr Duration kShortestFirstSample = std::chrono::milliseconds(2);
 // Then one sample is taken with nobody held, since the link may be able to carry more by now.
 constexpr std::uint32_t kMostHeldSamples = 16;
-// So a slow destination costs the others about one part in this many.
-constexpr std::uint64_t kWindowsExcused = 64;
+// Each excuse is four times as long as the last, so a slow destination soon costs the others about
+// one part in the greater of these.
+constexpr std::uint64_t kFewestWindowsExcused = 4;
+constexpr std::uint64_t kMostWindowsExcused = 64;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -25,6 +32,7 @@ void Leads::join(PeerId peer) {
     bytes_per_second_ = wasted_ = 0;
     sample_start_ = context_.now;
     sample_bytes_ = 0;
+    if (excused_.empty()) windows_excused_ = 0;
   }
   received_.emplace(peer, last());
   places_.emplace(last(), peer);
@@ -84,6 +92,7 @@ void Leads::count_waste() {
 }
 
 std::vector<PeerId> Leads::release(std::uint64_t window, Duration patience) {
+  most_ = std::clamp(window / 2, kLeastLead, kMostLead);
   // The link must not seem idle merely between the acknowledgements of two large pieces.
   window = std::max(window, kLeastSampleBytes);
   count_waste();
@@ -109,13 +118,14 @@ std::vector<PeerId> Leads::release(std::uint64_t window, Duration patience) {
 
 // Those that could use the link have caught up with the leaders by now.
 void Leads::excuse_laggards(std::uint64_t window) {
-  const std::uint64_t behind = held_.begin()->first - (kMost / 2);
+  const std::uint64_t behind = held_.begin()->first - (most_ / 2);
   while (last() < behind) {
     const PeerId laggard = places_.begin()->second;
     leave(laggard);
     excused_.insert(laggard);
   }
-  excused_for_ = kWindowsExcused * window;
+  windows_excused_ = std::clamp(4 * windows_excused_, kFewestWindowsExcused, kMostWindowsExcused);
+  excused_for_ = windows_excused_ * window;
   wasted_ = 0;
   quiet_since_ = context_.now;
 }

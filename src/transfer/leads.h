@@ -7,7 +7,7 @@
 // A destination may also lag because it is slow or stalled itself, and must then delay no other.
 // The difference shows while the leaders are held: either the laggards fill the link, or the link
 // idles. Once about one window has been wasted so, or nothing arrives at all, the laggards are
-// excused for a while.
+// excused for a while: briefly at first, since a connection may only be recovering from a loss.
 #pragma once
 
 #include <cstdint>
@@ -22,8 +22,6 @@ namespace plasmid {
 
 class Leads {
  public:
-  static constexpr std::uint64_t kMost = kMiB;
-
   explicit Leads(const Context& context) : context_(context) {}
 
   // A destination takes part while it has a grant waiting, or a piece on its way.
@@ -44,17 +42,19 @@ class Leads {
   using Place = std::pair<std::uint64_t, PeerId>;
 
   std::uint64_t last() const { return places_.empty() ? 0 : places_.begin()->first; }
-  bool is_ahead(std::uint64_t bytes) const { return !is_probing_ && bytes > last() + kMost; }
+  bool is_ahead(std::uint64_t bytes) const { return !is_probing_ && bytes > last() + most_; }
   void advance(PeerId peer, std::uint64_t bytes);
   void count_waste();
   void excuse_laggards(std::uint64_t window);
 
   const Context& context_;
+  std::uint64_t most_ = 0;  // The lead that is allowed. It follows the window.
   Map<PeerId, std::uint64_t> received_;
   std::set<Place> places_;
   std::set<Place> held_;
   Set<PeerId> excused_;
-  std::uint64_t excused_for_ = 0;  // Bytes that the link has yet to deliver.
+  std::uint64_t windows_excused_ = 0;  // The last time, in this backlog.
+  std::uint64_t excused_for_ = 0;      // Bytes that the link has yet to deliver.
 
   // What the link delivers when nobody is held, and the sample that is being taken of it.
   double bytes_per_second_ = 0;

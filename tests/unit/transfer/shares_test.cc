@@ -56,6 +56,15 @@ TEST_F(Shares, AConnectionThatTcpFavoursDoesNotGetAhead) {
   EXPECT_NEAR(static_cast<double>(gains[2]), 1000, 50);
 }
 
+TEST_F(Shares, AConnectionThatHasStalledForAMomentSoonHasItsShareAgain) {
+  grant(1, 32);
+  grant(2, 32);
+  carry(150, [](int /*step*/) { return 1; });
+  const auto favour_1 = [&](int step) { return is_owed(1) && step % 20 != 0 ? 1 : 2; };
+  const auto gains = carry(1000, favour_1);
+  EXPECT_GT(gains[2], gains[1] * 3 / 4);
+}
+
 TEST_F(Shares, ADestinationThatIsSlowItselfLeavesTheRestOfTheLinkToAnother) {
   grant(1, 32);
   grant(2, 32);
