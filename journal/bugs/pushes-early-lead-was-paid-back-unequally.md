@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** TCP served one connection better at the start, and the round robin made up for that later. The bound on leads missed this in two ways. It counted bytes as they were sent, although the laggard's were still waiting in its socket. And it held nobody in the first 20 ms, in which a fast link carries several MB.
 
-**Fix.** A lead is counted in acknowledged bytes, and the first sample of the link's rate may be as short as 2 ms. That still left 2 failures in 6,083, since a lead of 1 MiB can swing from one destination to the other. So the bound is now half a window, from 512 KiB to 1 MiB.
+**Fix.** A lead is counted in acknowledged bytes, and the first sample of the link's rate begins at the first delivery, and may be as short as 2 ms. That still left 2 failures in 6,083, since a lead of 1 MiB can swing from one destination to the other. So the bound is now half a window, from 512 KiB to 1 MiB.
 
 **Test.** `simulator_shares_a_link_at_seed_422595` and its three siblings. Some 2,600 other backlogs passed. The planted bug `turns-counted-in-pieces` now counts pieces in `Leads` too, which would otherwise correct it. It fails 78 backlogs of about 100.
 

@@ -30,7 +30,6 @@ void Leads::join(PeerId peer) {
   if (received_.contains(peer) || excused_.contains(peer)) return;
   if (places_.empty()) {
     bytes_per_second_ = wasted_ = 0;
-    sample_start_ = context_.now;
     sample_bytes_ = 0;
     if (excused_.empty()) windows_excused_ = 0;
   }
@@ -64,6 +63,8 @@ void Leads::on_delivered(PeerId peer, std::uint64_t bytes) {
   excused_for_ -= std::min(excused_for_, bytes);
   if (excused_for_ == 0 && !excused_.empty()) excused_.clear();
 
+  // The wait for the first delivery says nothing of the rate.
+  if (bytes_per_second_ < 1 && sample_bytes_ == 0) sample_start_ = context_.now;
   sample_bytes_ += bytes;
   const Duration elapsed = context_.now - sample_start_;
   const Duration shortest = bytes_per_second_ < 1 ? kShortestFirstSample : kShortestSample;
