@@ -4,7 +4,8 @@ Status: fixed.
 Reproducer: `owner_repair_never_passes_full_nodes`, `owner_put_gives_up_after_one_full_node`
 
 **How it showed.** With 16 full nodes next in line, an object stayed at one of two copies for 300 timeouts. With 15 draining nodes and one full one, a
-put raised `StoreFull`. Under a partition, a put of two copies raised `NodeUnreachable` after 7.3 timeouts.
+put raised `StoreFull`. Under a partition, a put of two copies raised `NodeUnreachable` after 7.3 timeouts. So did the simulator's seed 534506,
+where the eight nodes next in line were all cut off from the object's home.
 
 **Cause.** All refusals counted toward one limit of eight, whatever their reason. A retry relied on the refusing nodes being shunned, but that wore
 off before eight full nodes had been waited for. And eight nodes that could not reach the source were taken to speak for all.

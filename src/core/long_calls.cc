@@ -12,8 +12,10 @@ void Watchlist::add_node(const Address& node) {
   nodes_.try_emplace(peer, transfer_.detector(), Party{peer});
 }
 
+// An owner's pong proves its node alive too. Probing both would double the pongs that a broadcast's
+// source has to send.
 void Watchlist::add_object(const Ref& ref) {
-  add_node(ref.home);
+  if (ref.home != ref.owner_node) add_node(ref.home);
   if (owners_.contains(ref.id.owner)) return;
   const Party owner{transfer_.peers().id_of(ref.owner_node), ref.id.owner};
   owners_.try_emplace(ref.id.owner, transfer_.detector(), owner);

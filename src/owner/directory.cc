@@ -172,7 +172,7 @@ void Directory::on_locate(const wire::Locate& locate) {
 // A Lookup means that a reader is in trouble, so the primaries are probed too, and so is any node
 // that may have restarted and lost its cache.
 void Directory::on_lookup(const wire::In<wire::Lookup>& lookup) {
-  std::map<HolderIndex, std::vector<std::uint64_t>> found;
+  std::map<std::pair<HolderIndex, bool>, std::vector<std::uint64_t>> found;
   std::vector<wire::Listing> listings;
   holders_.check_the_disconnected();
   for (const auto& [number, most_holders] : lookup.items) {
@@ -188,14 +188,15 @@ void Directory::on_lookup(const wire::In<wire::Lookup>& lookup) {
       const Location& location = record->locations[(first + passed) % count];
       if (location.role() == Role::kAbsent) continue;
       if (location.may_be_primary()) holders_.check(location.holder());
-      found[location.holder()].push_back(number);
+      found[{location.holder(), location.has_copy()}].push_back(number);
       ++named;
     }
     listings.push_back(
         {record->damaged ? wire::Fate::kDamaged : wire::Fate::kLive, passed == count});
   }
-  for (const auto& [holder, numbers] : found) {
-    wire::append(outbox_, wire::Found{lookup.route, holders_.address(holder)}, numbers);
+  for (const auto& [where, numbers] : found) {
+    const auto [holder, has_copy] = where;
+    wire::append(outbox_, wire::Found{lookup.route, holders_.address(holder), !has_copy}, numbers);
   }
   wire::append(outbox_, wire::Listed{lookup.route, lookup.tag}, listings);
 }

@@ -121,6 +121,12 @@ bool Detector::is_suspect(PeerId node) const {
   return late > 1 || (late == 1 && is_late(find_node(node)->record.pinged[kUsualLink]));
 }
 
+bool Detector::has_late_owner(PeerId node) const {
+  const Node* known = find_node(node);
+  const auto is_overdue = [this](const auto& owner) { return overdue(*owner.second) > 1; };
+  return known != nullptr && std::ranges::any_of(known->owners, is_overdue);
+}
+
 bool Detector::is_unreachable(PeerId node) const {
   const Node* known = find_node(node);
   return known != nullptr && known->trouble != Cause::kSilent && known->trouble != Cause::kReset;
@@ -242,14 +248,17 @@ bool Detector::needs_probe_link(const Record& record) const {
 }
 
 // An open ping is repeated, because only sending reveals a connection that the far end has dropped.
-// Repeats are slow, or a crowd's pings could come faster than one node can answer them.
+// Repeats are slow, or a crowd's pings could come faster than one node can answer them. After the
+// first, they pause until any pause or cut should be over.
 void Detector::probe_if_due(Record& record) {
   const PeerId node = record.party.node;
   if (node == kSelf && !record.party.owner) record.due = context_.ticks + kProbeAfter;
   if (record.has_ended) return;
   const bool is_due = record.due <= context_.ticks;
+  const bool may_repeat = overdue(record) <= kProbeAfter || overdue(record) >= kTicksPerTimeout / 2;
   const auto needs_ping = [&](Time pinged, Ticks repeat_after) {
-    return pinged == kNever ? is_due : context_.tick_at(pinged) + repeat_after <= context_.ticks;
+    if (pinged == kNever) return is_due;
+    return may_repeat && context_.tick_at(pinged) + repeat_after <= context_.ticks;
   };
   const Time usual = record.pinged[kUsualLink];
   if (is_due && needs_probe_link(record) && needs_ping(record.pinged[kProbeLink], kProbeAfter)) {

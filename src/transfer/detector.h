@@ -96,6 +96,9 @@ class Detector {
   Ticks overdue(PeerId node) const;
   // A probe has gone unanswered for about a tick. That is a reason to look elsewhere, and no more.
   bool is_suspect(PeerId node) const;
+  // The same for an owner on the node. A node that is probed only through its owners is never
+  // suspect itself.
+  bool has_late_owner(PeerId node) const;
   // The last dial to the node failed outright, and the node has given no proof since.
   bool is_unreachable(PeerId node) const;
   // The last pong on the node's usual link was slow, so that link has a long queue.

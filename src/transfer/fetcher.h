@@ -161,7 +161,7 @@ class Fetcher {
   Search* recover(Fetch& fetch);
   void recover_some();
   bool take_step();
-  void ask(Fetch& fetch, PeerId peer);
+  void ask(Fetch& fetch, PeerId peer, bool is_unsure = false);
   void forget_claim(Fetch& fetch, PeerId peer, const Receiver::Yield& yield);
   void lose_holder(Fetch& fetch);
   void on_denial(Fetch& fetch, PeerId peer, const Download::Setback& setback);

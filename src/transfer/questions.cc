@@ -45,10 +45,12 @@ bool Questions::is_behind_payload(PeerId node) const {
   return peers_.is_exchanging(node) && detector_.was_overtaken(node);
 }
 
-// The repeat has the same tag, so whichever answer comes first counts.
+// A pong renews a search's wait, so the answer must be able to come wherever pongs do. The usual
+// link may be behind payload, or slow to resume after a cut. The repeat has the same tag, so
+// whichever answer comes first counts.
 void Questions::on_pong(PeerId link, std::optional<OwnerId> owner, Time asked) {
   const PeerId node = peer_at(link);
-  if (is_probe_link(link) && !is_behind_payload(node)) return;
+  if (is_probe_link(link) && !detector_.was_overtaken(node)) return;
   const auto repeat_if_overtaken = [&](const Key& key) {
     const auto found = lines_.find(key);
     if (found == lines_.end()) return;

@@ -46,9 +46,9 @@ Search* Fetcher::recover(Fetch& fetch) {
   return &search;
 }
 
-void Fetcher::ask(Fetch& fetch, PeerId peer) {
+void Fetcher::ask(Fetch& fetch, PeerId peer, bool is_unsure) {
   if (peer == kSelf || std::ranges::count(fetch.recovery->barred, peer) > 0) return;
-  fetch.search()->ask(party_for(fetch, peer));
+  fetch.search()->ask(party_for(fetch, peer), is_unsure);
 }
 
 void Fetcher::lose_holder(Fetch& fetch) {
@@ -167,7 +167,7 @@ void Fetcher::on_found(const wire::In<wire::Found>& found) {
   const PeerId holder = peers_.id_of(found.holder);
   for (const std::uint64_t number : found.items) {
     Fetch* fetch = find({found.route.owner, number});
-    if (fetch != nullptr && fetch->search() != nullptr) ask(*fetch, holder);
+    if (fetch != nullptr && fetch->search() != nullptr) ask(*fetch, holder, found.is_unsure != 0);
   }
 }
 

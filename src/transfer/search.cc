@@ -36,21 +36,22 @@ bool Search::may_have_gained(const Candidate& candidate) const {
   return candidate.denied_at < last_denial_ && candidate.watch.node() != last_denier_;
 }
 
-void Search::ask(const Party& party) {
+void Search::ask(const Party& party, bool is_unsure) {
   if (const auto known = candidates_.find(party.node); known != candidates_.end()) {
     Candidate& candidate = known->second;
     const Time lately = tools_.context.now - tools_.context.length_of(kAskAfter);
     if (candidate.denied_at > lately && !may_have_gained(candidate)) return;
     return put_question(candidate);
   }
-  if (candidates_.size() < kMostAskedAtOnce) return add_candidate(party, listed_);
+  const Time unlisted_at = is_unsure ? tools_.context.now : listed_;
+  if (candidates_.size() < kMostAskedAtOnce) return add_candidate(party, unlisted_at);
   const auto index = static_cast<std::size_t>(party.node);
   is_reserve_.resize(std::max(is_reserve_.size(), index + 1));
   is_named_.resize(is_reserve_.size());
   is_named_[index] = true;
   if (is_reserve_[index]) return;
   is_reserve_[index] = true;
-  reserves_.push_back({{tools_.detector, party}, listed_});
+  reserves_.push_back({{tools_.detector, party}, unlisted_at});
   tools_.detector.probe_now(party);
 }
 
@@ -128,7 +129,11 @@ void Search::on_listed(wire::Fate fate, bool is_complete, Time asked) {
   if (fate == wire::Fate::kDamaged) note_damage({ErrorCode::kObjectCorrupt, {}, loss_.node});
   answered_ = asked;
   if (is_complete || lookup_.most_holders == wire::kMostItems) listed_ = asked;
-  lookup_.most_holders = wire::kMostItems;
+  // A crowd that asked for every holder as soon as a late answer came would make the owner later
+  // still. So the first few are given their time, though the answer has used it up.
+  const Time now = tools_.context.now;
+  ask_for_all_at_ = (now - asked > tools_.context.length_of(1) ? now : asked) + grace() / 2;
+  if (!is_complete) lookup_.most_holders = wire::kMostItems;
   if (is_complete) dismiss_unnamed_reserves();
   is_named_.assign(is_named_.size(), false);
 }
@@ -240,7 +245,7 @@ Time Search::next_lookup(Time since, const Prospects& swarm) const {
                                    beside_owner->second.denied_at == Time::min();
   if (lookup_.is_open() || may_be_beside_owner) return kNever;
   if (answered_ < std::max(since, last_denial_)) return tools_.context.now;
-  if (listed_ < answered_) return answered_ + grace() / 2;
+  if (listed_ < answered_) return ask_for_all_at_;
   const Time refresh = answered_ + tools_.context.length_of(kAskAfter);
   const Time final = final_list_due(since, swarm);
   return listed_ < final ? std::min(refresh, final) : refresh;

@@ -56,7 +56,8 @@ class Search {
   Search(Tools& tools, const Ref& ref);
 
   // Asks the party's node whether it has a copy. It becomes a candidate if it is not one already.
-  void ask(const Party& party);
+  // If the owner is unsure of it, it is no recorded holder, and counts as unlisted until now.
+  void ask(const Party& party, bool is_unsure);
   bool has_candidate(PeerId peer) const { return candidates_.contains(peer); }
 
   void on_claim(PeerId peer);
@@ -121,6 +122,7 @@ class Search {
   // When the owner was asked for its latest list, and for its latest complete one.
   Time answered_ = Time::min();
   Time listed_ = Time::min();
+  Time ask_for_all_at_ = kNever;  // If the latest list was not complete.
   Time last_denial_ = Time::min();
   PeerId last_denier_ = kSelf;
   std::uint32_t owed_answers_ = 0;

@@ -97,7 +97,8 @@ struct Found {
   using Item = std::uint64_t;
   Route route;
   Address holder;
-  std::array<std::uint8_t, 6> unused{};
+  std::uint8_t is_unsure = 0;  // Not zero: it was only meant to get them, for all the owner knows.
+  std::array<std::uint8_t, 5> unused{};
 };
 
 enum class Fate : std::uint8_t { kLive, kDamaged, kFreed };

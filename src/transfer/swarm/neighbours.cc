@@ -198,8 +198,10 @@ void Swarm::recruit() {
   const bool is_desperate = starved_for() >= kRecruitEvery * kPatientRounds;
   bool has_asked = false;
   for (Source& source : sources_) {
-    const bool is_spared = tools_.detector.is_suspect(source.peer()) ||
-                           (tools_.detector.is_backed_up(source.peer()) && !is_desperate);
+    const Detector& detector = tools_.detector;
+    const bool is_slow =
+        detector.is_backed_up(source.peer()) || detector.has_late_owner(source.peer());
+    const bool is_spared = detector.is_suspect(source.peer()) || (is_slow && !is_desperate);
     if (source.state == Source::State::kAsked || is_spared) continue;
     if (is_on_rings(source)) {
       neighbours.push_back(&source);

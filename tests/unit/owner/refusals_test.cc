@@ -33,5 +33,14 @@ TEST_F(LongPut, FailsWithinATimeoutIfTheRefusalsGoOn) {
   EXPECT_EQ(take<wire::Replicated>(outbox_).at(0).items.at(0).code, ErrorCode::kNodeUnreachable);
 }
 
+TEST_F(Repair, ALookupTellsTheDestinationOfAPlacementFromAHolder) {
+  hear(encoded(wire::Replicate{from(0), 10, 3}, {1}));
+  placement_on(3);
+  hear(encoded(wire::Lookup{from(9), 0}, {{1, 8}}));
+  const auto all = take<wire::Found>(outbox_);
+  ASSERT_THAT(all, SizeIs(3));
+  for (const wire::Found& found : all) EXPECT_EQ(found.is_unsure != 0, found.holder == node(3));
+}
+
 }  // namespace
 }  // namespace plasmid

@@ -168,6 +168,33 @@ TEST_F(LateErrors, ALookupThatIsStuckBehindPayloadIsRepeatedOnTheProbeLink) {
   EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
 }
 
+// TCP can take much longer than a cut to resume, and the probe link is back first.
+TEST_F(LateErrors, ALookupThatIsStuckAfterACutIsRepeatedOnTheProbeLink) {
+  const PeerId link = probe_link_to(peer(1));
+  add(1, 1, 2);
+  hear_worker(encoded(wire::Get{1}, refs_));
+  land(2, {});
+  for (Ticks tick = 0; tick < kTicksPerTimeout - 1; ++tick, pass(1)) {
+    answer_as_holder(2, Holds::kNothing);
+    answer_owner_pings(link);
+    for (const auto& lookup : take<wire::Lookup>(probes_to(1))) {
+      hear_on(link, encoded(wire::Listed{{kOwner}, lookup.tag}, {{wire::Fate::kFreed, 1}}));
+    }
+  }
+  EXPECT_EQ(take_error(), ErrorCode::kObjectFreed);
+}
+
+TEST_F(LateErrors, ANodeThatWasOnlyMeantToGetACopyIsNotAwaitedLikeAHolder) {
+  add(1, 1, 2);
+  hear_worker(encoded(wire::Get{1}, refs_));
+  pass(kTicksPerTimeout / 2);
+  for (Ticks tick = 1; tick < kTicksPerTimeout / 2; ++tick, pass(1)) {
+    hear(1, encoded(wire::Found{{kOwner}, node(3), 1}, {1}));
+    answer_as_owner({});
+  }
+  EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
+}
+
 TEST_F(LateErrors, QuestionsAreAnsweredOnTheLinkThatTheyCameOn) {
   const PeerId link = probe_link_to(peer(2));
   ASSERT_TRUE(hear_on(link, encoded(wire::Query{}, {ref_of(1, 1).id})));

@@ -166,6 +166,20 @@ TEST_F(Offering, AFullDestinationFailsOnlyWhatWillNotFit) {
   EXPECT_THAT(outcomes(), ElementsAre(full, ErrorCode{}, full, full, ErrorCode{}));
 }
 
+// A destination repeats itself, and a sender that was paused reads all the repeats at once.
+TEST_F(Offering, OldWordThatTheDestinationIsFullFailsNoLaterOffer) {
+  place(1, {ref_at(0, 1, kMiB)});
+  const wire::Offer first = offers().at(0);
+  const Buffer full = encoded(wire::Full{first.number, first.queue, 0});
+  hear(2, full);
+  ASSERT_THAT(take<wire::Placed>(replies()), SizeIs(1));
+  place(2, {ref_at(0, 2, kMiB)});
+  scatter(3, {kKiB});
+  hear(2, full);
+  EXPECT_THAT(take<wire::Placed>(replies()), IsEmpty());
+  EXPECT_THAT(outcomes(), IsEmpty());
+}
+
 TEST_F(Offering, ALaterOfferCarriesItsCallsAgeAndItsPartiesAreForecast) {
   std::vector<Ref> refs = refs_at(3, 1, 100);
   refs.push_back(ref_at(4, 101));

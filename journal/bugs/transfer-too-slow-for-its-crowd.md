@@ -1,0 +1,14 @@
+# The source of a broadcast is taken for dead if its link is too slow to answer all its readers
+
+Status: open.
+
+**How it showed.** In the simulator, with `T` = 2 s, the source of a broadcast to 1,000 nodes is slowed to between 108 and 329 KB/s. At seeds 404999, 561999, 719999 and 889999 its readers get `OwnerDied`. At 620999, in version 1.0, it got `OwnerDied` itself for another node. About one run in 200 of that size fails.
+
+**Cause.** Each reader needs a list of neighbours, the answer to a poll, and a few pongs: some 400 bytes in the first timeout. They all wait in the source's one queue, and a pong that takes over `0.8 T` is too late. A dial whose answer takes over `0.4 T` begins again at the back. A reader cannot tell such a node from a frozen one.
+
+**Fix.** None yet. [Cutting out the waste](transfer-crowd-swamped-its-source.md) lowered the rate that the source needs from over 700 KB/s to between 300 and 450. The source learns that its link is slow only after the first answers are in the kernel's queue, so it cannot put pongs first.
+Every design has some such limit, since each reader needs a packet within `T` to tell the source from a dead one, but this one is not at that limit. The rate that is needed grows with the readers and falls with `--timeout`. A link of 1 Gbit/s has nearly 300 times as much.
+
+**Test.** `test_a_broadcast_from_a_very_slow_source_gives_no_error`, which is expected to fail.
+
+**Cost.** None.
