@@ -13,4 +13,4 @@ Reproducer: `known_short_cut_on_a_long_path_gives_an_error`
 
 **Cost.** On such a path an error comes up to two ticks later. The sooner retransmission needs Linux 6.15.
 
-**Review.** An independent review fixed two causes of the errors in the profile `slow`. One, that [hedged dials never opened](transfer-hedges-never-opened-on-a-slow-path.md), concerns this path too. The reproducer then gave no error in 8 cuts, which is too few to call it fixed.
+**Review.** An independent review fixed two causes of the errors in the profile `slow`. One, that [hedged dials never opened](transfer-hedges-never-opened-on-a-slow-path.md), concerns this path too. The reproducer then gave no error in 8 cuts, which is too few to call it fixed. With both fixes, the profile `slow` [still gave 2 false errors in 907 calls](../runs/promise-check-1.1.md#the-violations-after-the-fixes), so a slow and full link is enough.

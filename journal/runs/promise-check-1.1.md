@@ -1,6 +1,7 @@
 # The promise check for version 1.1
 
 **At 28e99c7, before the fixes of version 1.1, 566 faults and 638,160 calls showed 19 violations, and no wrong bytes, lost data or crash.**
+**At dac01c7, after most of the fixes, the check still fails: 555 faults and 689,833 calls showed 4 violations.** Each is a false `OwnerDied` after a short cut on a slow link. Two later fixes did not end such errors.
 An independent review ran [the promise check](../../docs/testing.md#the-promise-check), which is in `tests/promises` with its frozen list of promises. The timeout `T` is 2 s, and 3.5 s in `slow`.
 
 ## The baseline, at 28e99c7
@@ -40,7 +41,7 @@ Those runs say little about deadlines, since a late error that a stall could exp
 | `push_undelayed` | `bulk` | A push between sound nodes left their links idle for `0.62 T`, while the destination was cut from a third node | `known_push_waits_for_a_third_node` |
 | `path_opens` | `churn` | Opening a path raised `SystemFailure` for a missing file in the store, while the caller's drained node was being stopped | New for a path. `history_dataset_put_blames_the_system_for_its_dead_node` shows the same error for a put |
 | `no_hang` | `resets` | A scatter with two copies succeeded after 22.8 s, against a limit of 20 s. Storms of resets lasted for 22 s of that time, and stalls of the machine for 21 s | None. The cause is unknown |
-| `copies_in_time` | `busy` | Before any fault, a worker's first scatter with two copies left the links idle for `1.02 T`, against a limit of `T`. Stalls took 0.14 s | None without a fault. The cause is unknown |
+| `copies_in_time` | `busy` | Before any fault, a worker's first scatter with two copies left the links idle for `1.02 T`, against a limit of `T`. Stalls took 0.14 s | None. This was the check's own error: it had not begun to sample the links, and counted that time as idle |
 
 Earlier passes at the same commit also broke `scatter_in_time`, `lost_in_time`, `owner_in_time`, `full_cause` and `error_type`, and `no_hang` for a put that waited for room. This pass showed no violation of those kinds.
 
@@ -55,5 +56,84 @@ A note is a finding that the record cannot decide, or on which two promises conf
 | `churn` | 1 `failed_put_leaves_nothing[dataset]` |
 | `busy` | 4 `gather_in_time[sound objects were still arriving]` |
 
+## After the fixes, at dac01c7
+Every profile ran once, with seed 2702 and five runs at a time. The pass used the check as it was first written, before it was split for `tests/promises`. It ended with `FAIL`, and was not repeated.
+
+**The machine's load was 57 to 134 on 32 cores,** from builds and other tests. In eleven profiles, hosts stalled for 17% to 66% of the time, so those runs again say little about deadlines.
+
+| Profile | Faults | Flipped bits | Calls | Time stalled | Violations | Noisy |
+|---|---|---|---|---|---|---|
+| `flapping` | 43 | 0 | 40,650 | 42.8% |  |  |
+| `partitions` | 50 | 0 | 52,826 | 38.7% |  |  |
+| `crashes` | 46 | 0 | 59,006 | 36.5% |  |  |
+| `resets` | 18 | 0 | 64,901 | 65.7% |  |  |
+| `calm` | 0 | 0 | 68,910 | 62.2% |  | 1 `timeout_cause[late]` |
+| `datasets` | 44 | 0 | 14,248 | 16.7% |  |  |
+| `scarce` | 25 | 1,216 | 53,162 | 44.2% |  |  |
+| `choked` | 15 | 0 | 50,537 | 51.9% |  |  |
+| `churn` | 40 | 0 | 71,549 | 55.3% |  |  |
+| `mixed` | 61 | 270 | 67,289 | 20.1% |  |  |
+| `busy` | 47 | 0 | 40,644 | 12.7% |  |  |
+| `secure` | 44 | 0 | 69,689 | 44.8% |  |  |
+| `swarm` | 49 | 281 | 1,564 | 3.1% |  |  |
+| `bulk` | 33 | 0 | 34,020 | 9.7% |  |  |
+| `slow` | 30 | 0 | 233 | 0.1% | 4 `owner_died_cause` |  |
+| `starve` | 0 | 0 | 463 | 0.1% |  |  |
+| `shares` | 10 | 0 | 142 | 0.0% |  |  |
+
+The noisy finding is a scatter with a timeout of 0.01 s that ended 0.87 s late. Its worker recorded a stall for 0.85 s of that time.
+
+### The violations after the fixes
+All broke `owner_died_cause` (promises B2 and 2b) in `slow`: a gather raised `OwnerDied` for a healthy owner. Stalls explain none of them.
+The profile ran again after each of two later fixes for this symptom, at loads of 50 to 80. These are all of those runs.
+
+| Commit | Seeds | Faults | Calls | Violations |
+|---|---|---|---|---|
+| dac01c7 | 2702 | 30 | 233 | 4 |
+| ade1a5c, with [a shorter queue](../bugs/transfer-first-burst-filled-a-slow-link.md) | 2702, 2703 | 57 | 458 | 2 |
+| c9a0769, with [longer hedges](../bugs/transfer-hedges-never-opened-on-a-slow-path.md) | 2702 to 2705 | 122 | 907 | 2 |
+
+| Commit | Seed | Call | Cut off | Length of the cut | The call ended | Reason given |
+|---|---|---|---|---|---|---|
+| dac01c7 | 2702 | `w19_19#1` | reader | `0.44 T` | 1.3 s after the cut | the connection keeps breaking |
+| dac01c7 | 2702 | `w19_19#2` | reader | `0.42 T` | 1.2 s after the cut | the connection keeps breaking |
+| dac01c7 | 2702 | `w12_12#4` | reader | `0.46 T` | 1.3 s after the cut | no answer |
+| dac01c7 | 2702 | `w18_18#5` | owner | `0.47 T` | `0.38 T` into the cut | no answer |
+| ade1a5c | 2703 | `w0_0#4` | owner | `0.42 T` | 1.2 s after the cut | no answer |
+| ade1a5c | 2703 | `w8_8#5` | reader | `0.43 T` | 1.4 s after the cut | no answer |
+| c9a0769 | 2703 | `w8_8#6` | reader | `0.44 T` | 1.5 s after the cut | the connection keeps breaking |
+| c9a0769 | 2704 | `w8_21#0` | reader | `0.47 T` | 0.7 s after the cut | the connection keeps breaking |
+
+The likely cause is that of [the short cut on a long path](../bugs/transfer-short-cut-on-a-long-path.md), which is open. The broadcast fills links of 5 Mbit/s, so proofs are already late when the cut begins, and a new connection is slow to open after it. This was read from the calls and the links' counters. No packets were traced.
+
+### The notes after the fixes
+| Profile | Notes |
+|---|---|
+| `flapping` | 4 `owner_in_time[across faults]` |
+| `partitions` | 1 `owner_in_time[across faults]` |
+| `choked` | 32 `copies_in_time[choke]`, 28 `dataset_call_cause[choke]`, 4 `dataset_in_time[choke]`, 107 `dataset_lasts[choke]`, 2 `lost_cause[choke]`, 28 `owner_died_cause[choke]`, 15 `owner_in_time[choke]`, 14 `unreachable_cause[choke]` |
+| `mixed` | 6 `owner_in_time[across faults]` |
+| `busy` | 3 `gather_in_time[sound objects were still arriving]` |
+| `secure` | 1 `gather_in_time[sound objects were still arriving]` |
+
+### The reproducers
+All 127 reproducers ran once at dac01c7, five at a time, at loads of 57 to 79. **125 were sound, 2 showed their bug, and none was unclear.** Both bugs are known to be open, and neither needs a busy machine to explain it.
+
+| Reproducer | What was seen | Bug |
+|---|---|---|
+| `known_overlapping_faults_make_an_error_late` | The first case's error came after `1.20 T`. The second's was in time | [A holder is named late](../bugs/transfer-holder-named-late.md) |
+| `known_short_cut_on_a_long_path_gives_an_error` | 1 of 8 cuts of `0.48 T` gave `OwnerDied` | [A short cut on a long path](../bugs/transfer-short-cut-on-a-long-path.md) |
+
+Two of the sound ones prove less than that word says. `transfer_incast_on_a_shallow_switch_kills_healthy_owners` passed here, but [failed in four other runs](../bugs/transfer-incast-on-a-shallow-switch.md).
+`transfer_large_gather_hangs_when_its_holder_dies` no longer hangs, but its error came after `1.6 T`, [which is late](../bugs/transfer-huge-gather-fails-late.md).
+
 ## The check in the repository
 The baseline ran before the check was split and formatted for `tests/promises`. Given the records of all 17 runs, the two versions print the same findings, notes and counts, byte for byte.
+
+At dac01c7, an independent review compared the two versions function by function. **No rule or limit has become looser,** and the profiles' settings and the promises are the same. Three things differ in behaviour:
+
+- **`right_bytes` is stricter.** It excuses damage to a node's own copy only if the bit flipped during the read.
+- **No read passes `verify=False`.** Those reads now use the default, which checks. So only `tests/cluster/test_local_damage.py` covers reads that opt out.
+- **The links are sampled before the workers start.** That removes the false finding in the baseline's `busy`, and changes no limit.
+
+On the 17 records of seed 2702, the versions agree but for two reads in `swarm`, which the stricter `right_bytes` refuses. Each passed `verify=False`, and returned a local copy in which the check had flipped a bit 0.1 s before. That is the documented opt-out.
