@@ -1,36 +1,96 @@
-// A node that refuses dials for under half a timeout fails no put, however long that has lasted.
+// How far an owner goes down the line of candidates when they refuse.
+#include <functional>
+
 #include "unit/owner/repair_fixture.h"
 
 namespace plasmid {
 namespace {
 
-// Node 2 is the only one that can take a second copy of object 2, and has long been fetching it.
-class LongPut : public Repair {
+class Refusals : public Repair {
  protected:
-  LongPut() {
-    hear(encoded(wire::Roster{}, {node(0), node(2)}));
-    Ref ref{.size = 1, .home = node(0)};
-    directory_.issue(ref);
-    hear(encoded(wire::Free{from(0), 8}, {1}));
-    hear(encoded(wire::Replicate{from(0), 10, 2}, {2}));
-    placement_on(2);
-    for (Ticks beats = 0; beats < 2 * kBeatsToGiveUp; ++beats) beat();
-    beat({2});
-    answer_probe(node(2), false);
+  using Answer = std::function<Failure(int number, wire::Keep keep)>;
+
+  static Failure full(int number, wire::Keep keep) {
+    if (keep == wire::Keep::kPromoted)
+      return {ErrorCode::kObjectLost, Cause::kNoCopy, node(number)};
+    const Cause cause = keep == wire::Keep::kIfRoomy ? Cause::kCrowded : Cause::kNoRoom;
+    return {ErrorCode::kStoreFull, cause, node(number)};
   }
+
+  void put_two_copies() {
+    hear(encoded(wire::Free{from(0), 3}, {1}));
+    Ref ref{.size = 1, .home = node(1)};
+    directory_.issue(ref);
+    hear(encoded(wire::Replicate{from(0), 10, 2}, {ref.id.number}));
+  }
+
+  // Answers placements until one succeeds, and gives its node. A full node takes six timeouts.
+  std::optional<int> place_with(const Answer& answer_of) {
+    for (int step = 0; step < 1000; ++step) {
+      const auto places = take<wire::Place>(outbox_);
+      if (places.empty()) {
+        beat({2});
+        continue;
+      }
+      const int number = places[0].to.port - node(0).port;
+      const Failure failure = answer_of(number, places[0].keep);
+      for (int i = 0; failure.cause == Cause::kNoRoom && i < 30; ++i) beat({2});
+      answer(places[0], failure);
+      if (!failure) return number;
+    }
+    return std::nullopt;
+  }
+
+  bool has_call_succeeded() { return !take<wire::Replicated>(outbox_).at(0).items.at(0); }
 };
 
-TEST_F(LongPut, OutlastsABriefRefusal) {
-  for (Ticks beats = 1; beats < kBeatsToGiveUp; ++beats) beat({2});
-  ASSERT_THAT(take<wire::Replicated>(outbox_), IsEmpty());
-  answer_probe(node(2), true);
-  answer(placement_on(2));
-  EXPECT_FALSE(take<wire::Replicated>(outbox_).at(0).items.at(0));
+TEST_F(Refusals, ARepairGetsPastAnyNumberOfFullNodes) {
+  kill(2);
+  const auto answer_of = [](int number, wire::Keep keep) {
+    return number == 35 && keep == wire::Keep::kReplica ? Failure{} : full(number, keep);
+  };
+  EXPECT_EQ(place_with(answer_of), 35);
 }
 
-TEST_F(LongPut, FailsWithinATimeoutIfTheRefusalsGoOn) {
-  for (Ticks beats = 0; beats < kBeatsToGiveUp; ++beats) beat({2});
-  EXPECT_EQ(take<wire::Replicated>(outbox_).at(0).items.at(0).code, ErrorCode::kNodeUnreachable);
+TEST_F(Refusals, ANodeWithRoomToSpareIsFoundBeforeAnyIsWaitedFor) {
+  kill(2);
+  const auto answer_of = [](int number, wire::Keep keep) {
+    EXPECT_EQ(keep, wire::Keep::kIfRoomy);
+    return number == 30 ? Failure{} : full(number, keep);
+  };
+  EXPECT_EQ(place_with(answer_of), 30);
+}
+
+TEST_F(Refusals, DrainingNodesDoNotCountAsFull) {
+  put_two_copies();
+  const auto answer_of = [](int number, wire::Keep keep) {
+    if (number < 20) return Failure{ErrorCode::kNodeUnreachable, Cause::kDraining, node(number)};
+    return number == 21 && keep == wire::Keep::kReplica ? Failure{} : full(number, keep);
+  };
+  EXPECT_EQ(place_with(answer_of), 21);
+  EXPECT_TRUE(has_call_succeeded());
+}
+
+TEST_F(Refusals, TheOwnersNodeTakesACopyWhoseSourceOthersCannotReach) {
+  put_two_copies();
+  int asked = 0;
+  const auto answer_of = [&](int number, wire::Keep /*keep*/) {
+    ++asked;
+    return number == 0 ? Failure{} : Failure{ErrorCode::kObjectLost, Cause::kSilent, node(1)};
+  };
+  EXPECT_EQ(place_with(answer_of), 0);
+  EXPECT_EQ(asked, 3);
+  EXPECT_TRUE(has_call_succeeded());
+}
+
+TEST_F(Refusals, APutGetsPastAnyNumberOfNodesThatCannotReachItsSource) {
+  put_two_copies();
+  const auto answer_of = [](int number, wire::Keep /*keep*/) {
+    if (number == 0) return Failure{ErrorCode::kNodeUnreachable, Cause::kDraining, node(0)};
+    return number == 20 ? Failure{} : Failure{ErrorCode::kObjectLost, Cause::kSilent, node(1)};
+  };
+  EXPECT_EQ(place_with(answer_of), 20);
+  EXPECT_TRUE(has_call_succeeded());
 }
 
 TEST_F(Repair, ALookupTellsTheDestinationOfAPlacementFromAHolder) {

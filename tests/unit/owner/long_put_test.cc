@@ -1,0 +1,37 @@
+// A node that refuses dials for under half a timeout fails no put, however long that has lasted.
+#include "unit/owner/repair_fixture.h"
+
+namespace plasmid {
+namespace {
+
+// Node 2 is the only one that can take a second copy of object 2, and has long been fetching it.
+class LongPut : public Repair {
+ protected:
+  LongPut() {
+    hear(encoded(wire::Roster{}, {node(0), node(2)}));
+    Ref ref{.size = 1, .home = node(0)};
+    directory_.issue(ref);
+    hear(encoded(wire::Free{from(0), 8}, {1}));
+    hear(encoded(wire::Replicate{from(0), 10, 2}, {2}));
+    placement_on(2);
+    for (Ticks beats = 0; beats < 2 * kBeatsToGiveUp; ++beats) beat();
+    beat({2});
+    answer_probe(node(2), false);
+  }
+};
+
+TEST_F(LongPut, OutlastsABriefRefusal) {
+  for (Ticks beats = 1; beats < kBeatsToGiveUp; ++beats) beat({2});
+  ASSERT_THAT(take<wire::Replicated>(outbox_), IsEmpty());
+  answer_probe(node(2), true);
+  answer(placement_on(2));
+  EXPECT_FALSE(take<wire::Replicated>(outbox_).at(0).items.at(0));
+}
+
+TEST_F(LongPut, FailsWithinATimeoutIfTheRefusalsGoOn) {
+  for (Ticks beats = 0; beats < kBeatsToGiveUp; ++beats) beat({2});
+  EXPECT_EQ(take<wire::Replicated>(outbox_).at(0).items.at(0).code, ErrorCode::kNodeUnreachable);
+}
+
+}  // namespace
+}  // namespace plasmid
