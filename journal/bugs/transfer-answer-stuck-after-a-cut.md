@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `LateErrors.ALookupThatIsStuckAfterACutIsRepeatedOnTheProbeLink`.
 
 **Cost.** A batch of questions may be answered twice after a cut.
+
+**Review.** An independent review read this fix, and found no fault in it.

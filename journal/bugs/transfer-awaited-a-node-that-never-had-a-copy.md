@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** Protocol: one field of `Found`.
 
 **Wrong guesses.** That this was [the conflict of 2b and 3a](transfer-holder-named-late.md), and that the simulator should excuse it.
+
+**Review.** An independent review read this fix, and found no fault in it.

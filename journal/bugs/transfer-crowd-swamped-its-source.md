@@ -18,3 +18,5 @@ With `T` = 2 s, a source of 1,000 readers failed at 700 KB/s, and now copes at 4
 **Cost.** A connection that is dropped while its peer is already silent may be noticed up to 6 ticks later. After a late list, holders beyond the first eight are probed half a tick later.
 
 **Wrong guesses.** That the failures of version 1.0 were those of [a slow reader that floods its own link](transfer-pings-swamped-a-slow-link.md). In all six, the swamped node was a broadcast's source.
+
+**Review.** An independent review killed and froze a node that was both home and owner of 40,000 objects at the end of a gather. `OwnerDied` came within a timeout. It checked the other changes by reading only.

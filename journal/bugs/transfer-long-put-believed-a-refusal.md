@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `LongPut.OutlastsABriefRefusal`, `BriefTroubles.AnOwnerHearsAtOnceThatAHolderWhichRefusedIsBack`, and `LongPut.FailsWithinATimeoutIfTheRefusalsGoOn` for the deadline.
 
 **Cost.** A put that cannot make its copies raises up to 0.8 of a timeout after any of its owner's holders was killed.
+
+**Review.** An independent review read this fix, and found no fault in it.

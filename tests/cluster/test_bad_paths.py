@@ -80,3 +80,14 @@ def test_a_long_stream_hears_in_time_that_a_home_which_answers_has_lost_an_objec
         for _ in owner.stream(refs, timeout=10 * TIMEOUT):
             time.sleep(0.0002)
             assert time.monotonic() < give_up_at
+
+
+@pytest.mark.xfail(reason="journal/bugs/client-stream-error-waits-behind-views.md", strict=False)
+def test_a_slowly_read_stream_raises_in_time_though_it_has_views_at_hand(start_testbed):
+    testbed = start_testbed(2)
+    reader = testbed.connect(0)
+    refs = [*reader.put_many([b"ACGT"] * 100), testbed.connect(1).put(b"ACGT")]
+    testbed.nodes[1].kill()
+    with raises_in_time(plasmid.OwnerDied, testbed):
+        for _ in reader.stream(refs, timeout=10 * TIMEOUT):
+            time.sleep(TIMEOUT / 50)
