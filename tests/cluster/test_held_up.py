@@ -1,0 +1,59 @@
+"""Open bugs, in which a transfer waits for something that it does not need."""
+
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import plasmid
+from support import KIB, MIB, switch_to_hang_disk, wait_until, wait_until_queued
+
+
+@pytest.mark.xfail(reason="journal/bugs/pushes-waiting-push-misses-a-loss.md", strict=False)
+@pytest.mark.parametrize("error", [plasmid.ObjectLost, plasmid.OwnerDied])
+def test_a_push_that_waits_for_room_fails_when_its_object_is_gone(start_cluster, error):
+    cluster = start_cluster(3, store="16MiB", timeout=1)
+    pusher, target, doomed = map(cluster.connect, range(3))
+    owner, home = (pusher, doomed) if error is plasmid.ObjectLost else (doomed, pusher)
+    [ref] = owner.scatter([bytes(10 * MIB)], [home.node])
+    target.put(bytes(10 * MIB))
+    push = pusher.push(ref, target.node)
+    wait_until_queued(target)
+    cluster.nodes[2].kill()
+    with pytest.raises(error):
+        push.wait(4)
+
+
+@pytest.mark.xfail(reason="journal/bugs/transfer-hung-disk-holds-up-memory.md", strict=False)
+def test_a_disk_that_hangs_delays_no_object_that_is_in_memory(start_cluster, tmp_path):
+    cluster = start_cluster(2, store="16MiB", timeout=2, full_timeout="10m", spill_dir=tmp_path)
+    switch = switch_to_hang_disk(cluster.nodes[0], tmp_path)
+    holder, reader = map(cluster.connect, range(2))
+    spilled = holder.put(bytes(10 * MIB))
+    holder.create(10 * MIB).discard()
+    in_memory = holder.put(bytes(2 * MIB))
+    switch.touch()
+    try:
+        holder.push(spilled, reader.node)
+        wait_until(lambda: reader.stats()["inflight_bytes"], "a spilled block is granted")
+        reader.get(in_memory, timeout=4)
+    finally:
+        switch.unlink()
+
+
+# It takes 3,700 threads, so it runs only with --runxfail.
+@pytest.mark.xfail(reason="journal/bugs/pushes-thousands-of-stuck-scatters.md", run=False)
+def test_thousands_of_scatters_that_wait_for_room_hold_up_no_push(start_cluster):
+    scatters = 3700
+    cluster = start_cluster(2, store="64MiB", timeout=10, full_timeout="10m")
+    sender, target = map(cluster.connect, range(2))
+    there_already = target.put(b"needs no room")
+    target.put(bytes(64 * MIB - 18 * KIB))
+    with contextlib.suppress(plasmid.Timeout):
+        while True:
+            target.put(bytes(KIB), timeout=0.5)
+    with ThreadPoolExecutor(scatters) as pool, contextlib.closing(cluster.connect(0)) as worker:
+        for _ in range(scatters):
+            pool.submit(worker.scatter, [bytes(2 * KIB)] * 4, [target.node] * 4)
+        wait_until(lambda: sender.stats()["queued_pushes"] == 4 * scatters, "all are queued")
+        sender.push(there_already, target.node).wait(4)
