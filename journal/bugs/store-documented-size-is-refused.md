@@ -13,3 +13,5 @@ Reproducer: none; an independent review of the heap's budget found it.
 **Cost.** A node that is filled with objects until it refuses has less left for calls, so only smaller ones fit then. The kernel's figures are read for each 8 MiB that is taken, instead of 64.
 
 **Wrong guesses.** With the smaller share alone, the drain of a node that was full of 1.3 million objects got it killed, and cache took the heap that arriving pushes needed, so that they stood still.
+
+**Review.** An independent review saw both unit tests fail with their fixes taken out. It gave full nodes 24 large gets at once, 12 remote readers, and pushes and scatters from 8 nodes, and none was killed. [A large free](store-large-free-gets-its-node-killed.md) did kill one.

@@ -11,3 +11,5 @@ Reproducer: none; an independent review found it.
 **Test.** `HotObject.ItsNextReaderWaitsWhileHolesAreJoined`. `test_overlapping_readers_of_one_object_do_not_starve_a_large_put` has the slow readers, and is expected to fail.
 
 **Cost.** Speed: such a read can wait while room is being made for an earlier call.
+
+**Review.** An independent review saw the unit test fail without the fix. While a put waited in vain for an object that one worker kept, no other read of that object took over 23 ms.

@@ -180,10 +180,41 @@ Result<std::uint64_t> Client::arrived_bytes(const Ref& ref, const Wait& wait) {
   return presence_of(*state_->session, ref, wait).map([](auto here) { return here.arrived_bytes; });
 }
 
+// A node cannot refuse a free, and keeps each batch in its heap until the owner has answered. So an
+// owner has only a window of batches at a time, and each answer lets another go.
 struct PendingFree::State {
+  static constexpr std::size_t kWindow = 16;
+
+  struct Batch {
+    Ref first;
+    std::vector<std::uint64_t> numbers{};
+  };
+
+  struct Sent {
+    Ref first;
+    bool is_in_window;  // Not if this worker has freed the batch by itself.
+  };
+
+  void send(const Batch& batch) {
+    sent.push_back({batch.first, true});
+    Call& call = calls.emplace_back(*session);
+    call.throttle();
+    call.send(wire::Free{{batch.first.id.owner, batch.first.owner_node}}, batch.numbers);
+  }
+
+  // An owner that has failed is asked no more, or each window would add a timeout.
+  void on_answer(OwnerId owner, bool has_failed) {
+    const auto rest = unsent.find(owner);
+    if (rest == unsent.end()) return;
+    if (!has_failed) send(rest->second.front());
+    rest->second.pop_front();
+    if (has_failed || rest->second.empty()) unsent.erase(rest);
+  }
+
   std::shared_ptr<Session> session;
-  std::vector<Ref> firsts{};  // Of each call's objects.
+  std::vector<Sent> sent{};  // One for each call.
   std::deque<Call> calls{};
+  Map<OwnerId, std::deque<Batch>> unsent{};
   std::size_t answered = 0;
   Result<> result{};
 };
@@ -196,11 +227,12 @@ PendingFree::~PendingFree() = default;
 Result<> PendingFree::wait(const Wait& wait) {
   State& state = *state_;
   for (Deadline deadline(wait); state.answered < state.calls.size(); ++state.answered) {
-    const Ref& first = state.firsts[state.answered];
+    const auto [first, is_in_window] = state.sent[state.answered];
     const auto done = state.calls[state.answered].wait_for<wire::Done>(deadline, 1);
     if (!done) return fail_for(first, done.error());
     const Failure& failure = done->front().failure;
     if (failure && state.result) state.result = fail(describe(failure, first.id));
+    if (is_in_window) state.on_answer(first.id.owner, static_cast<bool>(failure));
   }
   return state.result;
 }
@@ -210,26 +242,28 @@ Result<> PendingFree::wait(const Wait& wait) {
 PendingFree Client::start_free(std::span<const Ref> refs) {
   auto pending = std::make_unique<PendingFree::State>();
   pending->session = state_->session;
-  std::vector<std::vector<std::uint64_t>> batches;
+  std::vector<PendingFree::State::Batch> batches;
   Map<OwnerId, std::size_t> open_batch;
   for (const Ref& ref : refs) {
     const auto [batch, is_new] = open_batch.try_emplace(ref.id.owner);
-    if (is_new || batches[batch->second].size() == wire::kMostItems) {
+    if (is_new || batches[batch->second].numbers.size() == wire::kMostItems) {
       batch->second = batches.size();
-      batches.emplace_back();
-      pending->firsts.push_back(ref);
+      batches.push_back({ref});
     }
-    batches[batch->second].push_back(ref.id.number);
+    batches[batch->second].numbers.push_back(ref.id.number);
   }
-  for (std::size_t i = 0; i < batches.size(); ++i) {
-    const Ref& first = pending->firsts[i];
-    Call& call = pending->calls.emplace_back(*state_->session);
-    if (state_->session->free_if_only_here(first.id.owner, batches[i])) {
+  Map<OwnerId, std::size_t> asked;
+  for (PendingFree::State::Batch& batch : batches) {
+    const OwnerId owner = batch.first.id.owner;
+    if (state_->session->free_if_only_here(owner, batch.numbers)) {
+      pending->sent.push_back({batch.first, false});
+      Call& call = pending->calls.emplace_back(*state_->session);
       call.mark_local();
       call.send(wire::Sync{});
+    } else if (++asked[owner] <= PendingFree::State::kWindow) {
+      pending->send(batch);
     } else {
-      call.throttle();
-      call.send(wire::Free{{first.id.owner, first.owner_node}}, batches[i]);
+      pending->unsent[owner].push_back(std::move(batch));
     }
   }
   return PendingFree(std::move(pending));

@@ -94,3 +94,24 @@ def test_cached_inodes_leave_the_heap_its_room(confine, cgroup, scratch):  # noq
     run(*inside(cgroup), sys.executable, "-c", touch)
     for _ in range(20):
         store.put_many([b"x"] * 5000)
+
+
+@pytest.mark.xfail(reason="journal/bugs/store-many-frees-take-heap-unasked.md")
+def test_frees_for_many_owners_do_not_make_a_node_grow(start_cluster):
+    cluster = start_cluster(2)
+    store, owners = cluster.connect(0), [cluster.connect(1) for _ in range(16)]
+    refs = [ref for owner in owners for ref in [owner.put(b"x")] * 60_000]
+    before = process_status(cluster.nodes[0].pid, "VmHWM")
+    cluster.nodes[1].freeze()
+    with contextlib.suppress(plasmid.Error):
+        store.free(refs, timeout=1)
+    cluster.nodes[1].thaw()
+    assert (process_status(cluster.nodes[0].pid, "VmHWM") - before) * KIB < 4 * MIB
+
+
+@pytest.mark.xfail(reason="journal/bugs/store-detached-objects-exceed-the-promised-size.md")
+def test_the_promised_size_holds_detached_objects_too(confine):
+    count = 200_000
+    store = confine(170 * count).connect()
+    for _ in range(count // 5000):
+        store.put_many([b"x"] * 5000, detached=True)
