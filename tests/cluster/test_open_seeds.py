@@ -1,0 +1,32 @@
+"""Open bugs that only the simulator shows. A change may shift a seed, so a pass proves no fix."""
+
+import subprocess
+
+import pytest
+
+from support import ROOT
+
+
+def is_open(name):
+    return pytest.mark.xfail(reason=f"journal/bugs/{name}.md", raises=AssertionError, strict=False)
+
+
+def simulate(seed):
+    command = [ROOT / "build/release/simulate", "--seed", str(seed)]
+    ended = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert ended.returncode == 0, ended.stdout
+
+
+@is_open("transfer-too-slow-for-its-crowd")
+def test_a_broadcast_from_a_very_slow_source_gives_no_error():
+    simulate(889999)  # It slows the source of a broadcast to 1,000 nodes to 205 KB/s.
+
+
+@is_open("store-gather-of-freed-and-cut-off-objects-is-late")
+def test_a_gather_of_a_freed_and_a_cut_off_object_fails_in_time():
+    simulate(502664)
+
+
+@is_open("pushes-shares-differ-at-one-seed")
+def test_destinations_get_equal_shares_of_a_fast_link():
+    simulate(530396)
