@@ -18,7 +18,9 @@ A healthy cluster under load still gave 144,000 false errors. [One failure detec
 
 **Two interfaces were built twice,** after reviews tried them as users would. [Dask](dask.md) programs had silently given other answers, and tools could not use our paths until [datasets](datasets.md) made them real files.
 
-**What is still open:** [a few rare cases break a promise](../docs/guarantees.md#known-to-break), the job has never run on 600 real machines, and the goals for [two million small objects](small-objects.md), [all-to-all reads](windows.md#the-decision) and [encryption](encryption.md) are missed.
+**What is still open:** [some cases break a promise](../README.md#known-issues), the job has never run on 600 real machines, and the goals for [two million small objects](small-objects.md), [all-to-all reads](windows.md#the-decision) and [encryption](encryption.md) are missed.
+
+**Version 1.1 only fixes bugs,** most of which an independent review reproduced. [Each has an entry](bugs/README.md).
 
 ## The records
 | Subject | Decisions |

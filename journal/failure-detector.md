@@ -120,7 +120,7 @@ Now a sound piece clears the count, at most one break counts in each tick, and t
 - On one machine, `swarm` became 14% slower and `crumbs` 24%. We have not separated this redesign's share from that of the [removals](removals.md).
 - The code did not shrink to the goal of 20,000 lines. With datasets and TLS added in the same period, it went from 24,900 to about 27,600, in 195 files. A new reader needs five modules, not four, to follow a silent holder from the missed probe to the error.
 
-[Known to break](../docs/guarantees.md#known-to-break) lists the seeds that still fail.
+[Known issues](../README.md#known-issues) lists the seeds that still fail.
 
 ## Wrong guesses
 The largest was that the old design needed only one more rule. [Its own wrong guesses](runs/failure-handling.md) are with its runs.

@@ -1,3 +1,214 @@
-# Bugs fixed since version 1.0
+# Bugs found since version 1.0
 
-Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost.
+Each entry says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. An entry's *reproducer* is the script
+with which an independent review first showed the bug. The README's [known issues](../../README.md#known-issues) rank the open ones, and
+[the cost of all the fixes together](../runs/cost-of-1.1.md) was measured separately.
+
+## Still open
+- [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
+- [With thousands of asyncio writes waiting, later ones wait for a thread and hear late of a silent node](client-queued-asyncio-writes.md)
+- [A slowly read stream raises an error only after the views that it already has](client-stream-error-waits-behind-views.md)
+- [A forked child keeps the whole store if its parent and their node are killed together](client-worker-and-node-killed-together.md)
+- [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
+- [A master copy in tmpfs is read at each open while it may have a writer](datasets-tmpfs-master-with-a-writer-is-hashed.md)
+- [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
+- [A second node with a copied name took primaries that were meant for the first](owners-copied-name-takes-primaries.md)
+- [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
+- [One destination can get 1.4 times the share of another over a short stretch](pushes-shares-differ-at-one-seed.md)
+- [Thousands of stuck scatters to one node hold up a push to it](pushes-thousands-of-stuck-scatters.md)
+- [A push that waits for room does not notice that its object is lost](pushes-waiting-push-misses-a-loss.md)
+- [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
+- [A detached object takes more heap than the 170 bytes that were promised](store-detached-objects-exceed-the-promised-size.md)
+- [A gather of a freed object and one whose owner is cut off can fail late](store-gather-of-freed-and-cut-off-objects-is-late.md)
+- [The records of detached objects grow with their readers, whatever heap is left](store-holders-of-detached-objects-take-heap-unasked.md)
+- [Readers whose views of one object overlap can keep a large put from its room](store-hot-object-blocks-compaction.md)
+- [On an overloaded machine, a gather of millions can still make its node seem dead](store-large-gather-has-long-passes.md)
+- [Frees for many owners at once take their node's heap, whatever is left](store-many-frees-take-heap-unasked.md)
+- [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
+- [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
+- [A spill disk that hangs holds up objects that are in memory](transfer-hung-disk-holds-up-memory.md)
+- [A gather through a switch with a small buffer gave OwnerDied for healthy owners](transfer-incast-on-a-shallow-switch.md)
+- [A long stream finds out late that an object far down its list is lost](transfer-long-stream-finds-a-loss-late.md)
+- [A cut of just under half a timeout can give an error on a path with a long round trip](transfer-short-cut-on-a-long-path.md)
+- [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
+
+## Datasets
+- [A long drain held up repairs, and even after it was cancelled it held up the next drain](datasets-censuses-were-booked-for-good.md)
+- [An open hung while another command used a damaged copy](datasets-damaged-copy-in-use.md)
+- [A put or an open raised SystemFailure when its own node had ended](datasets-dead-node-blamed-on-the-system.md)
+- [A drain never ended while its node went on reading new puts](datasets-drain-chased-new-copies.md)
+- [A drain never gave up if its only target fetched a dataset and failed, again and again](datasets-drain-gained-from-failing-fetches.md)
+- [A drain gave up while a large dataset was moving](datasets-drain-gave-up-while-bytes-moved.md)
+- [A drain succeeded on the node that had a dataset's last copy, if that copy was cache](datasets-drain-overlooked-cached-copies.md)
+- [A directory above a master copy that kept changing places made a dataset of two versions](datasets-exchanged-directory-mixed-versions.md)
+- [A put that raised left its dataset behind](datasets-failed-put-stayed.md)
+- [An open failed for ever after one holder's pause, or never ended after five bad sources](datasets-failed-sources.md)
+- [A link that was moved and moved back during a load made a dataset of two versions](datasets-flipped-link-mixed-versions.md)
+- [Opens took several timeouts when most of --peers was down](datasets-keepers-refused-one-by-one.md)
+- [A dataset's last sound primary was demoted on a keeper's old or unconfirmed word](datasets-last-primary-demoted.md)
+- [A put raised StoreFull among empty nodes](datasets-missed-order.md)
+- [A put or a drain waited a whole --full-timeout on each node that turned out to have no room](datasets-one-full-node-after-another.md)
+- [A path in an overlay on tmpfs gave old bytes after a write through a mapping](datasets-overlay-hid-a-tmpfs.md)
+- [A job was given the file of another job's private filesystem](datasets-private-files-shared-a-key.md)
+- [Puts of datasets that overlapped all passed --quota](datasets-puts-passed-the-quota.md)
+- [A node gave datasets whose files had been removed from /dev/shm](datasets-removed-files-went-unnoticed.md)
+- [Two commands that loaded from a slow filesystem unseated each other for ever](datasets-slow-loaders.md)
+- [Some thousands of datasets stalled every node](datasets-thousands-stalled-every-node.md)
+- [A path gave old or torn bytes for good, because a change had left the file's times as they were](datasets-times-missed-a-change.md)
+- [A master copy in tmpfs was read at each open, although a node had it](datasets-tmpfs-master-is-read-again.md)
+- [A change that was undone during a load was kept as the file's contents](datasets-undone-change-was-kept.md)
+
+## Commands and Snakemake
+- [`--names /dev/stdout` wiped the log that standard output went to](commands-descriptors-name-wiped-a-log.md)
+- [A `plasmid get -o` that failed while it wrote destroyed the existing file](commands-failed-get-destroyed-a-file.md)
+- [`plasmid put -` took a pause in a non-blocking input for its end](commands-put-cut-its-input-short.md)
+- [`plasmid put -` left its spool behind under a relative `$TMPDIR`](commands-relative-spool-stayed.md)
+- [`plasmid run` saved an output that a descendant of the command was still writing](commands-run-saved-an-unfinished-output.md)
+- [A signal while `plasmid run` saved its outputs left some of them saved and unnamed](commands-signal-left-some-outputs.md)
+- [Ctrl-C and `kill -9` of its group missed a command of `plasmid run` that had a group of its own](commands-signals-missed-other-groups.md)
+- [The Snakemake plugin deleted a file of the master copy, and gave rules empty stand-ins](snakemake-deleted-the-master-copy.md)
+- [A Snakemake job could read two versions of an input that changed while it ran](snakemake-link-moves-under-a-running-job.md)
+- [The Snakemake plugin did not find a dataset that a checkpoint had put](snakemake-missed-a-new-name.md)
+- [The package allowed versions of Snakemake with which the plugin fails](snakemake-old-versions-were-allowed.md)
+- [The Snakemake plugin kept every input in the store until the workflow ended](snakemake-pinned-every-input.md)
+- [Snakemake compared a changed input with a killed run's copy, and kept old results](snakemake-trusted-a-killed-runs-link.md)
+- [`plasmid run` reported success for a command whose inputs had been cleaned away](tools-run-after-cleaning.md)
+
+## Copies, repair and drains
+- [A drain took a brief refusal for an owner's death](owners-brief-refusal-excused-an-owner.md)
+- [A drain that was cancelled went on, and succeeded over objects that would die](owners-cancelled-drain-went-on.md)
+- [An owner waited for the check of an object that had been freed](owners-check-of-a-freed-object-awaited.md)
+- [A lease did not run out while its machine was suspended](owners-clock-stopped-in-suspend.md)
+- [A second node with a copied name made holders destroy a living owner's objects](owners-copied-name.md)
+- [A drain left an object's only primary on a node outside `--peers`](owners-copies-outside-the-list.md)
+- [A drain gave up a sound copy for a damaged one](owners-damaged-copy-counted.md)
+- [A drain turned a reader's whole cache into primaries](owners-drain-filled-a-reader.md)
+- [A drain gave up although everything had moved and was confirmed](owners-drain-gave-up-on-slow-rounds.md)
+- [A drain gave up on a large object that was moving at full speed](owners-drain-gave-up-while-bytes-moved.md)
+- [A drain called a node safe to stop while it had the only copies of objects](owners-drain-trusted-old-confirmations.md)
+- [An owner went on counting a primary that had been dropped as an orphan](owners-dropped-orphan-counted.md)
+- [Stopping a drained node failed a get that was under way](owners-get-failed-when-drained-node-stopped.md)
+- [Messages from an old connection could be read after those of a newer one](owners-old-connection-read-late.md)
+- [Repairs and puts gave up before they reached a node that had room](owners-refusals-miscounted.md)
+- [A drain moved a primary to a node outside `--peers` that had once been its home](owners-restarted-home-outside-the-list.md)
+- [After a long cut, the room of freed objects came back up to 15 minutes late](owners-room-late-after-a-long-cut.md)
+- [A demoted copy could become cache without having been asked about](owners-second-demotion-let-go-unasked.md)
+- [The simulator crashed in an ambush whose objects were not saved yet](owners-simulator-freed-nothing.md)
+- [`locations` named one holder just after two copies were made](owners-stale-verdict-hid-a-holder.md)
+- [Two primaries stayed in one rack after an outage](owners-stand-in-shared-a-rack.md)
+
+## Pushes and scatters
+- [A copy that fitted waited behind a larger one that did not](pushes-copy-waited-behind-a-larger-one.md)
+- [A scatter whose staged copy was damaged raised ObjectLost](pushes-damaged-scatter-was-called-lost.md)
+- [A push or a repair from a silent node took a timeout for every 64 objects](pushes-each-window-cost-a-timeout.md)
+- [A destination got an early lead, and then too little while it paid that back](pushes-early-lead-was-paid-back-unequally.md)
+- [Many stuck queues took every offer of a link](pushes-many-queues-took-every-offer.md)
+- [Old word that a destination was full failed a new scatter](pushes-old-word-of-a-full-store.md)
+- [One destination got twenty times the share of the others](pushes-one-destination-took-the-link.md)
+- [Repairs, scatters and pushes waited for each other, and objects were lost meanwhile](pushes-one-queue-held-up-repairs-and-scatters.md)
+- [A connection that had stalled for a moment got a twentieth of a share for seconds](pushes-recovering-connection-was-excused-too-long.md)
+- [An object that was scattered twice was unknown to its owner, and never freed](pushes-repeated-scatter-was-never-freed.md)
+- [A push or a repair lost its progress when a link broke](pushes-reset-threw-progress-away.md)
+- [A scatter of two copies took a second timeout for a node that had already failed it](pushes-scatter-of-two-copies-failed-late.md)
+- [One stalled destination held up the others for two ticks, or filled the budget](pushes-stalled-destination-delayed-others.md)
+
+## Memory
+- [An adoption or a scatter took the room that is kept for reading spilled objects back](store-adopt-takes-the-room-to-read-back.md)
+- [A dataset's inodes, and its files that were still mapped, took memory that no room paid for](store-datasets-take-uncounted-memory.md)
+- [A cgroup of the documented size refused the last eighth of its objects](store-documented-size-is-refused.md)
+- [`create()` raised `StoreFull` with under 4 KiB to spare, where a put of that size fit](store-draft-needs-whole-pages.md)
+- [A healthy disk was taken for hung while it erased freed objects, or after its node was frozen](store-freeing-spilled-objects-blocks-reads.md)
+- [Gathers and small objects took heap without limit, until the kernel killed the node](store-heap-gets-a-node-killed.md)
+- [Freeing objects made a node's heap grow past its documented size](store-holes-take-more-heap-than-objects.md)
+- [A read that hung kept the object's room, so another holder could not serve](store-hung-read-keeps-its-room.md)
+- [A free of millions of objects got the caller's node killed](store-large-free-gets-its-node-killed.md)
+- [A gather of millions of objects began in one round, and its node seemed dead](store-large-gather-stops-its-node.md)
+- [A read of a damaged local copy gave the wrong bytes and no error](store-local-read-gives-damaged-bytes.md)
+- [Brief local reads passed a closed gate, so their pins never drained](store-local-reads-starve-a-large-call.md)
+- [The slices of a gather each waited anew, so its error came late](store-slices-add-up-their-waits.md)
+- [The spill file took more of the disk than its limit](store-spill-file-outgrows-its-limit.md)
+- [After one object had found no room, a stream refused smaller ones without making room](store-stream-refuses-objects-that-fit.md)
+- [The pause after a fruitless survey failed calls that compaction could have met](store-vain-survey-refuses-calls-that-fit.md)
+- [Kept views, or many connections, still got a node killed in its cgroup](store-views-and-connections-take-heap-unasked.md)
+- [A wait for room was renewed by other calls' progress, and not by its own](store-waits-count-the-wrong-progress.md)
+
+## Transfers and failure detection
+- [After a cut, pongs put off an error while the answer that it needed was stuck](transfer-answer-stuck-after-a-cut.md)
+- [An error waited for a dead node that had only been chosen to get a copy](transfer-awaited-a-node-that-never-had-a-copy.md)
+- [Broken connections failed a transfer that was only waiting for room](transfer-breaks-failed-a-waiting-transfer.md)
+- [One refused connection was taken for a node's death](transfer-brief-refusal.md)
+- [A crowd of readers filled its source's link with needless answers](transfer-crowd-swamped-its-source.md)
+- [An error waited for an answer that was queued behind payload](transfer-error-waited-behind-payload.md)
+- [The first pieces of a broadcast filled a slow link, and a short cut then gave an error](transfer-first-burst-filled-a-slow-link.md)
+- [A search did work in proportion to the square of an object's former holders](transfer-former-holders.md)
+- [A get that waited in line for room reported a failure only at its turn](transfer-gather-in-line-heard-late.md)
+- [After a cut, no fresh dial could open if the round trip was over a tick](transfer-hedges-never-opened-on-a-slow-path.md)
+- [A holder that had once denied a copy was not awaited when the owner named it again](transfer-holder-named-again.md)
+- [A large gather never ended once its holder had been killed](transfer-large-gather-with-a-dead-holder.md)
+- [Small reads from a holder starved a large get from it](transfer-lone-reads-starved-a-get.md)
+- [A long put of several copies failed at one refused dial](transfer-long-put-believed-a-refusal.md)
+- [A get was told that a living owner had closed](transfer-orphan-blamed-on-a-living-owner.md)
+- [A node filled its own slow link until it seemed dead](transfer-own-payload-made-a-node-seem-dead.md)
+- [A node that watched a thousand others filled its slow link with pings](transfer-pings-swamped-a-slow-link.md)
+- [A scatter served no other node while one was frozen](transfer-scatter-waited-for-a-frozen-node.md)
+- [Searches barred each other from holders beyond the sixteenth](transfer-searches-barred-each-other.md)
+- [A get hung for ever while pongs passed on the probe link](transfer-stalled-connection.md)
+- [A stream heard of a failure only when that object's turn came](transfer-stream-heard-late.md)
+- [While any node was silent, every open stream went through its whole list at each tick](transfer-streams-rescanned-for-a-strangers-silence.md)
+- [A link whose connections worked between stalls was given up](transfer-working-connections-counted-as-stalled.md)
+
+## The client and Python
+- [Thousands of asyncio frees heard late of a silent owner](client-asyncio-frees-heard-late.md)
+- [An AsyncStore pickled hundreds of values at once](client-asyncio-pool-grew-for-pickling.md)
+- [An AsyncStore hung in a new loop or child, held small puts behind waiting ones, and heard late of a silent node](client-asyncio-threads.md)
+- [A cancelled asyncio put left detached objects if its program then ended](client-cancelled-async-put.md)
+- [A put of a buffer that was changing gave a ref that nobody else could read](client-changing-buffer.md)
+- [close() took a timeout for each unfinished detached write](client-close-undid-writes-in-turn.md)
+- [A callback of one call, or a cancelled thread, hung the whole C++ client](client-cpp-callbacks.md)
+- [Workers kept a dead node's pages after their views had ended](client-dead-nodes-pages.md)
+- [A direct read into a dropped draft landed in another worker's objects](client-direct-read-into-a-dropped-draft.md)
+- [A program died of SIGSEGV at exit if a daemon thread was passing a generator to a store](client-exit-in-a-daemon-thread.md)
+- [A forked child's views turned into other objects' bytes](client-forked-childs-views.md)
+- [A forked child that held a view and had outlived its parent kept a killed node's whole store](client-orphan-keeps-a-killed-nodes-store.md)
+- [Limits on a worker's memory, mappings or file size aborted it or failed its puts](client-process-limits.md)
+- [A scope left behind the puts that its task had passed to gather or wait_for](client-scope-missed-its-own-calls.md)
+- [A scope freed the objects of other tasks and of a generator's consumer, and overlapping scopes ended in a segfault](client-scopes-of-others.md)
+- [A slow look-up of a node's name ignored timeout and Ctrl-C](client-slow-name-lookup.md)
+- [Large scatters and hundreds of gathers raised StoreFull although every store had room](client-too-many-requests.md)
+- [A connection whose open streams named over 3.7 million objects got StoreFull for the next stream](client-too-many-streams.md)
+- [Writable values shared their writes, or were read-only](client-writable-values.md)
+
+## Dask and ProxyStore
+- [Measuring a result's attributes hung its task, or its whole worker](dask-measuring-hung-a-task.md)
+- [One Dask `replicate` of 70,000 keys exhausted a worker's memory mappings](dask-replicate-exhausted-mappings.md)
+- [A Dask key that was used again was served with its former value](dask-reused-key-had-its-old-value.md)
+- [Dask's nanny killed a worker for sending a result](dask-sending-killed-a-worker.md)
+- [The documented ProxyStore set-up filled the store with evicted objects](proxystore-cache-filled-the-store.md)
+- [The ProxyStore connector raised NodeUnreachable for healthy nodes, and hung in a forked child](proxystore-false-errors.md)
+- [A deferred ProxyStore key could be set twice, come back after an evict, or stop being done](proxystore-key-was-set-twice.md)
+
+## The node and its security
+- [A node under `ulimit -v` or `-d` aborted with `bad_alloc`](node-address-space.md)
+- [A node stopped serving when its log was not read](node-blocked-log.md)
+- [A node aborted when the system would not give it a thread](node-cannot-start-a-thread.md)
+- [Messages for a closed standard error were written over saved objects](node-closed-standard-descriptors.md)
+- [Nodes and workers trusted a dataset's directory by its name](node-dataset-directory-by-name.md)
+- [Connections took every descriptor, and peers had no turns at them](node-descriptors.md)
+- [Nodes that were short of descriptors all waited for each other to accept](node-dials-kept-callers-out.md)
+- [Two forged refs aborted a node](node-forged-refs-share-a-swarm.md)
+- [A failing `epoll_ctl` aborted a node, and `ENOBUFS` ended an owner](node-kernel-short-of-memory.md)
+- [Peers stayed unknown after an outage of DNS, and an empty list of them was accepted](node-peers-file.md)
+- [Probe links were never closed, so a test that counts descriptors failed now and then](node-probe-links-stay-open.md)
+- [A node refused every dial that came through root's proxy on the node's own port](node-refused-roots-proxy.md)
+- [Another user could get between two nodes when one restarted](node-relayed-handshake.md)
+- [A reload would read a secret that another user had put in a cleaned `/tmp`](node-reload-after-cleaning.md)
+- [Root's workers trusted a socket that another user had put in `/tmp`](node-root-trusted-any-socket.md)
+- [Root's workers trusted a directory that another user had made under `/tmp`](node-root-trusts-a-planted-directory.md)
+- [A socket that another user kept bound to a node's port could still take a dial](node-socket-kept-on-the-port.md)
+- [`up`, `down` and `connect` used a state directory that they had not checked](node-state-directory.md)
+- [A node that stopped removed its successor's socket](node-successors-socket.md)
+- [A node without a secret believed another user's program in a survey](node-survey-of-another-user.md)
+- [Each survey made a node take a new snapshot](node-surveys-bypass-the-cache.md)
+
+## The tests themselves
+- [The promise check took busy links for idle before its first sample](check-links-were-sampled-too-late.md)

@@ -1,6 +1,6 @@
 # Runs of the fault test
 
-These belong to [the record on the fault test](../fault-test.md), and are in order. "Open" means open at the time, and [Known to break](../../docs/guarantees.md#known-to-break) lists what is open now.
+These belong to [the record on the fault test](../fault-test.md), and are in order. "Open" means open at the time, and [Known issues](../../README.md#known-issues) lists what is open now.
 
 The timeout `T` is 2 s, and clusters have 8 nodes unless a section says otherwise. Rules such as 3a are the numbered [guarantees](../../docs/guarantees.md). A round is *ample* (or *ordinary*) if its stores have room,
 *scarce* with `--scarce`, which fills them and flips bits, and *bad disks* with `--bad-disks`, which wipes spill files. "Scarce 20" is seed 20 of that kind. Hosts are *stalled* while they wait for a core, and that time is taken off every wait.
@@ -488,5 +488,5 @@ A second reader went through that check's own changes to the rules (1501a91, d9e
 datasets and partial partitions. About 1,000 of those faults were in encrypted clusters. The one violation was [a false `StoreFull`](bugs-found.md#a-datasets-put-raised-storefull-on-empty-nodes), which is fixed.
 The longest call took `4.5 T`. Three gets took `1.5 T` to `1.6 T` although their home, owner and reader were sound, and were not traced.
 
-At d6b3120, `simulate --seeds 200000` fails only at [seed 34261](../../docs/guarantees.md#known-to-break).
+At d6b3120, `simulate --seeds 200000` fails only at seed 34261.
 A second independent check of that commit found no new violation in 2,879 faults. On an overloaded machine its slowest `ObjectLost` took 1.99 s of the 2 s allowed, and its longest call `4.6 T`. Neither was traced.

@@ -113,11 +113,23 @@ def test_every_promise_names_a_check():
 
 
 @pytest.mark.parametrize(
-    ("index", "directory"), [("README.md", "docs"), ("journal/README.md", "journal")]
+    ("index", "directory"),
+    [
+        ("README.md", "docs"),
+        ("journal/README.md", "journal"),
+        ("journal/bugs/README.md", "journal/bugs"),
+    ],
 )
 def test_every_page_is_in_its_index(index, directory):
     linked = set(re.findall(r"([\w-]+\.md)[#)]", (ROOT / index).read_text()))
     assert {page.name for page in (ROOT / directory).glob("*.md")} - linked <= {"README.md"}
+
+
+def test_the_known_issues_are_the_open_bugs():
+    issues = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
+    entries = ROOT.glob("journal/bugs/*.md")
+    still_open = {entry.name for entry in entries if "\nStatus: open." in entry.read_text()}
+    assert set(re.findall(r"journal/bugs/([\w-]+\.md)", issues)) == still_open
 
 
 def test_the_changelog_has_this_version_and_a_patch_release_keeps_its_protocol():

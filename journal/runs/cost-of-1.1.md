@@ -1,0 +1,24 @@
+# What the fixes of version 1.1 cost
+
+Reads now [hash the local copy](../bugs/README.md#memory), which is most of the cost: a local get of 3 GB takes 0.16 s instead of 40 µs, and each task of the main job
+gets its index about 0.5 s later. `verify=False` opts out.
+
+Version 1.0 (28e99c7) and 1100948, which has most of the fixes, ran in turn on one 32-core virtual machine, three times each. Nothing was tuned.
+The commands were `plasmid bench job --profile rack --runs 1`, the same for `wide`, and a loop of `get` from Python.
+
+**The machine's host was busy, and more so during the new code's runs**, so only the third pair is a fair comparison.
+Figures separated by commas are the three runs. The job's figures are those of its last worker.
+
+| | 28e99c7 | 1100948 |
+|---|---|---|
+| Seconds for which the cores waited for their host, in all | 12, 287, 46 | 980, 644, 169 |
+| `rack`, cold: seconds until it has the index | 2.86, 13.7, 2.91 | 3.35, 11.3, 3.48 |
+| `rack`, warm: seconds until it has the index | 0.00, 0.00, 0.00 | 0.71, 0.80, 0.58 |
+| `rack`, warm: seconds until it has its arguments | 1.09, 1.07, 1.10 | 1.33, 3.18, 1.30 |
+| `wide`, cold: seconds until it has the index | 10.6, 11.4, 10.7 | **failed**, 27.2, 12.2 |
+| `wide`, warm: seconds until it has its arguments | 3.24, 3.28, 3.30 | not reached, 3.79, 4.07 |
+| Local get of 1 KB, median in µs | 11.7, 14.4, 11.7 | 26.2, 21.2, 16.0 |
+| Local get of 3 GB, median | 40, 50, 36 µs | 216, 164, 159 ms |
+
+In the run that failed, a scatter raised `NodeUnreachable` for one of the 600 nodes, which had not answered within the timeout. The cores lost a quarter of their
+time to the host in that run, which may explain it. That was not traced, and the runs need repeating on a steady machine.
