@@ -19,7 +19,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A push that waits for room does not notice that its object is lost](pushes-waiting-push-misses-a-loss.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A detached object takes more heap than the 170 bytes that were promised](store-detached-objects-exceed-the-promised-size.md)
-- [A gather of a freed object and one whose owner is cut off can fail late](store-gather-of-freed-and-cut-off-objects-is-late.md)
 - [The records of detached objects grow with their readers, whatever heap is left](store-holders-of-detached-objects-take-heap-unasked.md)
 - [Readers whose views of one object overlap can keep a large put from its room](store-hot-object-blocks-compaction.md)
 - [On an overloaded machine, a gather of millions can still make its node seem dead](store-large-gather-has-long-passes.md)
@@ -118,6 +117,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A cgroup of the documented size refused the last eighth of its objects](store-documented-size-is-refused.md)
 - [`create()` raised `StoreFull` with under 4 KiB to spare, where a put of that size fit](store-draft-needs-whole-pages.md)
 - [A healthy disk was taken for hung while it erased freed objects, or after its node was frozen](store-freeing-spilled-objects-blocks-reads.md)
+- [A gather of a freed object and one whose owner is cut off can fail late](store-gather-of-freed-and-cut-off-objects-is-late.md)
 - [Gathers and small objects took heap without limit, until the kernel killed the node](store-heap-gets-a-node-killed.md)
 - [Freeing objects made a node's heap grow past its documented size](store-holes-take-more-heap-than-objects.md)
 - [A read that hung kept the object's room, so another holder could not serve](store-hung-read-keeps-its-room.md)

@@ -178,6 +178,7 @@ void Gather::open_slices() {
     pace.opened_in_round += count;
     Slice& slice = slices_.emplace_back(*this, std::exchange(opened_, opened_ + count), count);
     waits_for_room_ ? monitor(slice) : begin(slice);
+    if (waits_for_room_) poll_if_late(slice);
   }
   if (opened_ < targets_.size() && !watchlist_) watch_the_rest();
 }
@@ -228,6 +229,15 @@ void Gather::begin(Slice& slice) {
 
 void Gather::monitor(Slice& slice) {
   for (Read& read : slice.reads) read.monitor(slice);
+}
+
+// A call in line opens more slices as earlier ones fail. If each then waited for its first poll,
+// those waits would add up.
+void Gather::poll_if_late(const Slice& slice) {
+  if (context_.now < since_ + context_.length_of(Fetcher::kPollEvery)) return;
+  for (const Read& read : slice.reads) {
+    if (!read.failure) transfer_.fetcher().poll_now(read.ref.id);
+  }
 }
 
 void Gather::count_settled() {

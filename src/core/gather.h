@@ -66,6 +66,7 @@ class Gather final : public Request, public AllocationRequest, public Deferred, 
   void watch_all_nodes();
   void begin(Slice& slice);
   void monitor(Slice& slice);
+  void poll_if_late(const Slice& slice);
   void count_settled();
 
   std::vector<ReadTarget> targets_;

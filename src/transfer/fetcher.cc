@@ -206,6 +206,12 @@ void Fetcher::poll(PeerId holder, List<Fetch, Polled>& fetches) {
   }
 }
 
+void Fetcher::poll_now(const ObjectId& id) {
+  Fetch* fetch = find(id);
+  if (fetch == nullptr || !fetch->ListHook<Polled>::is_linked()) return;
+  questions_.ask({fetch->holder->node()}, fetch->poll);
+}
+
 void Fetcher::tick() {
   for (auto& [peer, holder] : holders_) poll(peer, holder->polled);
   boost::unordered::erase_if(holders_, [](const auto& entry) {

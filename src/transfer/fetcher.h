@@ -64,6 +64,8 @@ class Fetcher {
   // For a reader that is still waiting for room. It takes no bytes, but hears of a failure as early
   // as it would with room. REQUIRES: the store has no whole copy.
   void monitor(const Ref& ref, Waiter& waiter, Time since);
+  // Asks the holder whether it still has the object, ahead of the next poll.
+  void poll_now(const ObjectId& id);
   // Starts the fetches that were asked for since the last call. Those from one holder may share a
   // swarm.
   void start_together();

@@ -1,4 +1,4 @@
-"""Open bugs that only the simulator shows. A change may shift a seed, so a pass proves no fix."""
+"""Bugs that the simulator has shown. A change may shift a seed, so a pass proves no fix."""
 
 import subprocess
 
@@ -22,7 +22,6 @@ def test_a_broadcast_from_a_very_slow_source_gives_no_error():
     simulate(889999)  # It slows the source of a broadcast to 1,000 nodes to 205 KB/s.
 
 
-@is_open("store-gather-of-freed-and-cut-off-objects-is-late")
 def test_a_gather_of_a_freed_and_a_cut_off_object_fails_in_time():
     simulate(502664)
 

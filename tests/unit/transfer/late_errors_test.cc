@@ -151,6 +151,30 @@ TEST_F(GatherInLine, HearsThatACopyWhichWasHereHasBeenFreed) {
   EXPECT_EQ(take_error(), ErrorCode::kObjectFreed);
 }
 
+TEST_F(GatherInLine, AsksAtOnceAboutTheObjectsOfASliceThatOpensLate) {
+  pass_with_releases(kAWhile);
+  Ref doomed = ref_of(1, kMiB);
+  doomed.id.owner = OwnerId{8};
+  refs_.assign(Settings{}.most_open_reads / 2, doomed);  // All that a call in line may open.
+  refs_.push_back(ref_of(2, kMiB));
+  hear_worker(encoded(wire::Get{2}, refs_));
+  const auto pass_rounds = [this](Holds second) {
+    for (int round = 0; round < 32; ++round) {
+      pass_time(std::chrono::microseconds(1));
+      answer_as_holder(1,
+                       [&](const ObjectId& id) { return id.number == 2 ? second : Holds::kWhole; });
+    }
+  };
+  pass_rounds(Holds::kWhole);
+  pass_with_releases(kAWhile);
+  hear(1, encoded(wire::OwnerGone{doomed.id.owner}));
+  ASSERT_THAT(replies(), IsEmpty());
+  pass_rounds(Holds::kFreed);
+  const auto answers = take<wire::Got>(replies());
+  ASSERT_THAT(answers, SizeIs(1));
+  EXPECT_EQ(answers[0].items.back().failure.code, ErrorCode::kObjectFreed);
+}
+
 TEST_F(LateErrors, ALookupThatIsStuckBehindPayloadIsRepeatedOnTheProbeLink) {
   const Peers::Exchange payload(transfer_.peers(), peer(1));
   const PeerId link = probe_link_to(peer(1));
