@@ -6,6 +6,7 @@ with which an independent review first showed the bug. The README's [known issue
 
 ## Still open
 - [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
+- [A large scope keeps objects if its exit is interrupted](client-interrupted-scope-keeps-objects.md)
 - [With thousands of asyncio writes waiting, later ones wait for a thread and hear late of a silent node](client-queued-asyncio-writes.md)
 - [A slowly read stream raises an error only after the views that it already has](client-stream-error-waits-behind-views.md)
 - [A forked child keeps the whole store if its parent and their node are killed together](client-worker-and-node-killed-together.md)

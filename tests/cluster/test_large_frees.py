@@ -1,6 +1,7 @@
 """A large free goes a window at a time, so that it takes little of its node's heap."""
 
 import asyncio
+import time
 
 import pytest
 
@@ -41,3 +42,36 @@ def test_every_window_of_every_owner_is_freed(start_cluster, is_async):
     for owner, (_, last) in zip(owners, pairs, strict=True):
         with pytest.raises(plasmid.ObjectFreed):
             owner.get(last)
+
+
+@pytest.mark.xfail(reason="journal/bugs/client-interrupted-scope-keeps-objects.md", strict=False)
+def test_a_large_scope_frees_everything_though_its_exit_is_interrupted(start_cluster, start_worker):
+    cluster = start_cluster(2)
+    script = """
+import signal, time
+store, reader = plasmid.connect(sys.argv[1]), plasmid.connect(sys.argv[2])
+signal.signal(signal.SIGALRM, signal.default_int_handler)
+try:
+    with store.scope():
+        refs = store.put_many([b"x"] * 100_000)
+        reader.get_many(refs[::1000])  # Each batch of the free now waits for that holder.
+        while any(len(store.locations(ref)) < 2 for ref in refs[::1000]):
+            time.sleep(0.01)
+        print("ready", flush=True)
+        input()
+        signal.setitimer(signal.ITIMER_REAL, 0.1)
+except KeyboardInterrupt:
+    print("interrupted", flush=True)
+input()
+"""
+    worker = start_worker(script, *(node.socket for node in cluster.nodes))
+    assert worker.stdout.readline() == "ready\n"
+    cluster.nodes[1].freeze()
+    print(file=worker.stdin, flush=True)
+    said = worker.stdout.readline()
+    cluster.nodes[1].thaw()
+    assert said == "interrupted\n", worker.stderr.read()
+    store, deadline = cluster.connect(0), time.monotonic() + 3
+    while store.stats()["store_used_bytes"] > 0:
+        assert time.monotonic() < deadline, "some objects are left"
+        time.sleep(0.05)
