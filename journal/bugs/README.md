@@ -14,6 +14,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A master copy in tmpfs is read at each open while it may have a writer](datasets-tmpfs-master-with-a-writer-is-hashed.md)
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
 - [A second node with a copied name took primaries that were meant for the first](owners-copied-name-takes-primaries.md)
+- [A destination can get a small share for some seconds after a cut has healed](pushes-destination-starved-after-a-cut.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [One destination can get 1.4 times the share of another over a short stretch](pushes-shares-differ-at-one-seed.md)
 - [Thousands of stuck scatters to one node hold up a push to it](pushes-thousands-of-stuck-scatters.md)
@@ -22,7 +23,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A detached object takes more heap than the 170 bytes that were promised](store-detached-objects-exceed-the-promised-size.md)
 - [The records of detached objects grow with their readers, whatever heap is left](store-holders-of-detached-objects-take-heap-unasked.md)
 - [Readers whose views of one object overlap can keep a large put from its room](store-hot-object-blocks-compaction.md)
-- [On an overloaded machine, a gather of millions can still make its node seem dead](store-large-gather-has-long-passes.md)
+- [On a busy machine, a gather of millions can still make its node seem dead](store-large-gather-has-long-passes.md)
 - [Frees for many owners at once take their node's heap, whatever is left](store-many-frees-take-heap-unasked.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)

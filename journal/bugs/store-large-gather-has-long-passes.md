@@ -1,8 +1,8 @@
-# On an overloaded machine, a gather of millions can still make its node seem dead
+# On a busy machine, a gather of millions can still make its node seem dead
 Status: open.
 Reproducer: `transfer_large_gather_makes_its_node_seem_dead`
 
-**How it showed.** With about three runnable processes for each core and a timeout of 1.5 s, a gather of 2 million objects raised `NodeUnreachable`, in three runs of three. It had passed on a less busy machine. Nothing is lost.
+**How it showed.** With about three runnable processes for each core and a timeout of 1.5 s, a gather of 2 million objects raised `NodeUnreachable`, in three runs of three. It passed in two other runs, and failed again with about one runnable process for each core. Nothing is lost.
 
 **Cause.** Not traced. Taking a gather's room, its reply and its release are still one pass each over all its objects, and are the likely cause.
 

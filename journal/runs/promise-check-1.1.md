@@ -1,5 +1,7 @@
 # The promise check for version 1.1
 
+**The latest pass, [at 51f50ef](#at-51f50ef), found no violation.** [The one before it](#at-0a22453) found an unequal share, which is still open. The passes follow in order.
+
 **At 28e99c7, before the fixes of version 1.1, 566 faults and 638,160 calls showed 19 violations, and no wrong bytes, lost data or crash.**
 **At dac01c7, after most of the fixes, the check still fails: 555 faults and 689,833 calls showed 4 violations.** Each is a false `OwnerDied` after a short cut on a slow link. Two later fixes did not end such errors.
 An independent review ran [the promise check](../../docs/testing.md#the-promise-check), which is in `tests/promises` with its frozen list of promises. The timeout `T` is 2 s, and 3.5 s in `slow`.
@@ -126,6 +128,113 @@ All 127 reproducers ran once at dac01c7, five at a time, at loads of 57 to 79. *
 
 Two of the sound ones prove less than that word says. `transfer_incast_on_a_shallow_switch_kills_healthy_owners` passed here, but [failed in four other runs](../bugs/transfer-incast-on-a-shallow-switch.md).
 `transfer_large_gather_hangs_when_its_holder_dies` no longer hangs, but its error came after `1.6 T`, [which is late](../bugs/transfer-huge-gather-fails-late.md).
+
+## At 0a22453
+**572 faults and 797,129 calls showed one broken promise, an unequal share of a link, and no wrong bytes, lost data, crash or hang.** The check printed 98 violations and no noisy finding. The other 97 came from the way the pass was started.
+Every profile ran once, with seed 2710 and six runs at a time, using the check as it was first written. The pass ended with `FAIL`, and was not repeated. It does not cover later commits, of which 51f50ef changes gathers.
+
+**The machine's load was 11 to 52 on 32 cores,** partly from builds and other tests. Hosts stalled for at most 25% of the time, and for under 10% in 13 profiles.
+
+| Profile | Faults | Flipped bits | Calls | Time stalled | Violations | Noisy |
+|---|---|---|---|---|---|---|
+| `flapping` | 48 | 0 | 52,887 | 10.2% |  |  |
+| `crashes` | 49 | 0 | 62,130 | 8.1% |  |  |
+| `choked` | 12 | 0 | 53,003 | 24.7% |  |  |
+| `partitions` | 54 | 0 | 53,684 | 9.7% |  |  |
+| `resets` | 32 | 0 | 92,694 | 19.6% |  |  |
+| `calm` | 0 | 0 | 93,773 | 16.8% |  |  |
+| `scarce` | 24 | 1,269 | 57,996 | 6.8% |  |  |
+| `datasets` | 43 | 0 | 16,995 | 1.8% |  |  |
+| `busy` | 43 | 0 | 48,859 | 0.7% |  |  |
+| `churn` | 42 | 0 | 69,185 | 9.7% |  |  |
+| `mixed` | 52 | 278 | 72,840 | 6.2% | 97 `gone_after_owner` |  |
+| `secure` | 45 | 0 | 88,123 | 9.6% |  |  |
+| `swarm` | 56 | 256 | 1,485 | 0.0% |  |  |
+| `starve` | 0 | 0 | 450 | 0.0% |  |  |
+| `slow` | 35 | 0 | 221 | 0.0% |  |  |
+| `shares` | 7 | 0 | 142 | 0.0% | 1 `push_shares` |  |
+| `bulk` | 30 | 0 | 32,662 | 0.4% |  |  |
+
+### The violations at 0a22453
+| Rule | Profile | What was seen | Likely cause |
+|---|---|---|---|
+| `push_shares` (promises B5 and 5b) | `shares` | In 6.9 s, one destination received 8.4 MB and four others 16.9 to 18.6 MB each. No fault was in force, and no host stalled | Plasmid: a destination stays excused after it has recovered |
+| `gone_after_owner`, 97 times | `mixed` | Gets returned the right bytes of objects whose owners' nodes were recorded as frozen for over `T` | The test: both nodes had been thawed from outside |
+
+**The unequal share is a bug, and is open at this commit.** The destination had been cut off for 4.3 s, and its push had failed. A new backlog began 4.2 s after the cut healed.
+For the next 4.2 s that destination received 0.15 MB/s, while each of the others received 2.6 to 3.1 MB/s. Then it abruptly got its full share. Every push of that backlog succeeded.
+Its bytes came in a steady trickle, far below a block at a time, so TCP was probably serving its connection badly. `Leads` should then hold the others back, and did not.
+A likely reason is that an excuse lasts for up to 64 windows, and outlives both the connection and the backlog that earned it. This was read from the links' counters and the source, and was not traced or reproduced.
+
+**The 97 late gets are false findings.** The shell that had started the check in the background ended during the run. That orphaned the check's process group, so the kernel sent `SIGHUP` and `SIGCONT` to the two frozen nodes, 0.1 s and 3.8 s before the check thawed them.
+
+- Both nodes logged a reload at that moment, though the run had no such fault, and then served their workers. So the owners were not silent.
+- A stopped process that was started in the same way got the same two signals from the kernel.
+- A copy of the record, with those two freezes ending at that moment and nothing else changed, is judged `PASS`.
+
+A freeze in one of the other runs of that moment may also have ended early. Start the check from a shell that outlives it.
+
+The profile `slow` gave no false `OwnerDied` in 221 calls. At the earlier rate of 2 in 907, that does not show that the bug is gone.
+
+### The notes at 0a22453
+| Profile | Notes |
+|---|---|
+| `flapping` | 1 `gather_in_time[sound objects were still arriving]`, 6 `owner_in_time[across faults]` |
+| `choked` | 26 `copies_in_time[choke]`, 1 `copies_made[choke]`, 28 `dataset_call_cause[choke]`, 5 `dataset_in_time[choke]`, 108 `dataset_lasts[choke]`, 1 `lost_cause[choke]`, 7 `owner_died_cause[choke]`, 19 `unreachable_cause[choke]` |
+| `busy` | 5 `gather_in_time[sound objects were still arriving]` |
+
+`copies_made[choke]` is new: `locations` named too few holders soon after an object was made with several copies, while a host could receive no payload. The record of a run that passes is not kept, so this note was not examined.
+
+### The reproducers at 0a22453
+All 127 reproducers ran once at 0a22453, five at a time, at loads of 24 to 53. **124 were sound, 3 showed their bug, and none was unclear.** All three bugs are known to be open. Two of them are false errors with no fault, and those two reproducers were sound at dac01c7.
+
+| Reproducer | What was seen | Likely cause |
+|---|---|---|
+| `known_overlapping_faults_make_an_error_late` | The first case's error came after `1.20 T`. The second's was in time | A holder is named late, as before |
+| `transfer_incast_on_a_shallow_switch_kills_healthy_owners` | With no fault, 40 of 800 objects gave `OwnerDied`, since the connection kept breaking | Connections back off behind a port that drops packets. The fix is partial |
+| `transfer_large_gather_makes_its_node_seem_dead` | With no fault, the gather raised `NodeUnreachable` | Long passes over all of a gather's objects. The load was only about 30, so the bug does not need three runnable processes for each core |
+
+Two of the sound ones prove less than that word says. `known_short_cut_on_a_long_path_gives_an_error` gave no error in 8 cuts, but gave one in 8 at dac01c7, and its bug is open.
+`transfer_large_gather_hangs_when_its_holder_dies` did not hang, but its error came after `2.0 T`, which is late.
+
+## At 51f50ef
+**The check ended with `PASS`: 562 faults, 1,779 flipped bits and 782,680 calls showed no violation and no noisy finding.**
+An independent review ran every profile once, with seed 2720, 70 s of traffic and six runs at a time. The pass used the check as it was first written, and was not repeated.
+
+**The machine's load was 22 to 52 on 32 cores,** from this pass and other work. Hosts stalled for at most 13.0% of the time.
+
+| Profile | Faults | Flipped bits | Calls | Time stalled |
+|---|---|---|---|---|
+| `partitions` | 52 | 0 | 54,449 | 2.0% |
+| `crashes` | 36 | 0 | 56,663 | 3.2% |
+| `flapping` | 50 | 0 | 53,176 | 3.1% |
+| `choked` | 20 | 0 | 56,465 | 10.9% |
+| `resets` | 29 | 0 | 97,256 | 10.5% |
+| `calm` | 0 | 0 | 92,848 | 6.9% |
+| `datasets` | 54 | 0 | 14,494 | 2.9% |
+| `scarce` | 27 | 1,259 | 60,735 | 10.1% |
+| `churn` | 35 | 0 | 69,712 | 13.0% |
+| `mixed` | 47 | 260 | 68,822 | 9.0% |
+| `busy` | 40 | 0 | 47,056 | 0.2% |
+| `secure` | 40 | 0 | 74,878 | 11.3% |
+| `swarm` | 47 | 260 | 1,494 | 0.1% |
+| `bulk` | 37 | 0 | 33,797 | 0.2% |
+| `starve` | 0 | 0 | 484 | 0.1% |
+| `slow` | 38 | 0 | 209 | 0.1% |
+| `shares` | 10 | 0 | 142 | 0.1% |
+
+One pass does not show that the false `OwnerDied` in `slow` is gone. That profile made only 209 calls, and at c9a0769 it gave 2 such errors in 907. The bug of the short cut on a long path stays open.
+
+### The notes at 51f50ef
+| Profile | Notes |
+|---|---|
+| `flapping` | 8 `owner_in_time[across faults]` |
+| `choked` | 15 `copies_in_time[choke]`, 32 `dataset_call_cause[choke]`, 105 `dataset_lasts[choke]`, 2 `gather_in_time[choke]`, 2 `lost_cause[choke]`, 1 `lost_in_time[choke]`, 8 `owner_died_cause[choke]`, 4 `owner_in_time[choke]`, 15 `unreachable_cause[choke]` |
+| `busy` | 2 `gather_in_time[sound objects were still arriving]` |
+
+Each kind was seen in an earlier pass. Those in `choked` arose while no payload could pass, where one promise asks a call to wait and another asks it not to hang.
+In `flapping`, an error came over `T` after a first fault, but an answer may have slipped through before the second. In `busy`, a gather failed late while its sound objects were still arriving.
+These are the check's own labels. The calls were not traced.
 
 ## The check in the repository
 The baseline ran before the check was split and formatted for `tests/promises`. Given the records of all 17 runs, the two versions print the same findings, notes and counts, byte for byte.
