@@ -29,6 +29,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
 - [A spill disk that hangs holds up objects that are in memory](transfer-hung-disk-holds-up-memory.md)
 - [A gather through a switch with a small buffer gave OwnerDied for healthy owners](transfer-incast-on-a-shallow-switch.md)
+- [A get can fail late when several cuts and crashes overlap](transfer-late-get-at-one-seed.md)
 - [A long stream finds out late that an object far down its list is lost](transfer-long-stream-finds-a-loss-late.md)
 - [A cut of just under half a timeout can give an error on a path with a long round trip](transfer-short-cut-on-a-long-path.md)
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)

@@ -36,3 +36,8 @@ def test_destinations_get_equal_shares_of_a_fast_link():
 def test_a_destination_gets_its_share_after_a_cut():
     check = [sys.executable, ROOT / "tests/promises/check.py"]
     subprocess.run([*check, "--profile", "shares", "--seed", "2710"], check=True)
+
+
+@is_open("transfer-late-get-at-one-seed")
+def test_a_get_under_overlapping_faults_fails_in_time():
+    simulate(2000007370)
