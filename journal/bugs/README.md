@@ -12,6 +12,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A forked child keeps the whole store if its parent and their node are killed together](client-worker-and-node-killed-together.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
 - [A master copy in tmpfs is read at each open while it may have a writer](datasets-tmpfs-master-with-a-writer-is-hashed.md)
+- [A write through a page that has outlasted its mapping goes unseen](datasets-write-through-a-pinned-page.md)
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
 - [A second node with a copied name took primaries that were meant for the first](owners-copied-name-takes-primaries.md)
 - [A destination can get a small share for some seconds after a cut has healed](pushes-destination-starved-after-a-cut.md)
@@ -35,6 +36,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
 
 ## Datasets
+- [Files that one job had added to a dataset were given to the next](datasets-added-files-were-given-on.md)
 - [A long drain held up repairs, and even after it was cancelled it held up the next drain](datasets-censuses-were-booked-for-good.md)
 - [An open hung while another command used a damaged copy](datasets-damaged-copy-in-use.md)
 - [A put or an open raised SystemFailure when its own node had ended](datasets-dead-node-blamed-on-the-system.md)
@@ -46,6 +48,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A put that raised left its dataset behind](datasets-failed-put-stayed.md)
 - [An open failed for ever after one holder's pause, or never ended after five bad sources](datasets-failed-sources.md)
 - [A link that was moved and moved back during a load made a dataset of two versions](datasets-flipped-link-mixed-versions.md)
+- [Files under a writer that went back and forth were given as they had never been together](datasets-hashed-files-of-several-moments.md)
 - [Opens took several timeouts when most of --peers was down](datasets-keepers-refused-one-by-one.md)
 - [A dataset's last sound primary was demoted on a keeper's old or unconfirmed word](datasets-last-primary-demoted.md)
 - [A put raised StoreFull among empty nodes](datasets-missed-order.md)
@@ -59,10 +62,13 @@ with which an independent review first showed the bug. The README's [known issue
 - [A path gave old or torn bytes for good, because a change had left the file's times as they were](datasets-times-missed-a-change.md)
 - [A master copy in tmpfs was read at each open, although a node had it](datasets-tmpfs-master-is-read-again.md)
 - [A change that was undone during a load was kept as the file's contents](datasets-undone-change-was-kept.md)
+- [A member of one node's `--group` could hide changes from the users of another node](datasets-watch-shared-between-groups.md)
 
 ## Commands and Snakemake
 - [`--names /dev/stdout` wiped the log that standard output went to](commands-descriptors-name-wiped-a-log.md)
 - [A `plasmid get -o` that failed while it wrote destroyed the existing file](commands-failed-get-destroyed-a-file.md)
+- [`plasmid get` and `plasmid run` succeeded with a dataset that had lost files](commands-half-cleaned-input.md)
+- [Another user's link in `/tmp` made `plasmid get -o` replace any file of the caller's](commands-output-planted-by-another-user.md)
 - [`plasmid put -` took a pause in a non-blocking input for its end](commands-put-cut-its-input-short.md)
 - [`plasmid put -` left its spool behind under a relative `$TMPDIR`](commands-relative-spool-stayed.md)
 - [`plasmid run` saved an output that a descendant of the command was still writing](commands-run-saved-an-unfinished-output.md)
@@ -73,6 +79,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [The Snakemake plugin did not find a dataset that a checkpoint had put](snakemake-missed-a-new-name.md)
 - [The package allowed versions of Snakemake with which the plugin fails](snakemake-old-versions-were-allowed.md)
 - [The Snakemake plugin kept every input in the store until the workflow ended](snakemake-pinned-every-input.md)
+- [A node's restart, or a holder's short pause, failed a Snakemake workflow](snakemake-restart-or-pause-failed-a-workflow.md)
 - [Snakemake compared a changed input with a killed run's copy, and kept old results](snakemake-trusted-a-killed-runs-link.md)
 - [`plasmid run` reported success for a command whose inputs had been cleaned away](tools-run-after-cleaning.md)
 

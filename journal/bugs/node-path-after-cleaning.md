@@ -6,8 +6,25 @@ Status: open.
 
 **Cause.** The command opens the path by itself, and anyone can make a name in `/dev/shm`.
 
-**What was tried.** [Nodes and workers now check the directory](node-dataset-directory-by-name.md), and a path cannot be guessed. Three more ways were weighed and not built. A path through `/proc/PID/fd` ends with that process, though a dataset's files must outlast the node, and users of `--group` cannot follow it. Taking the name back on an `inotify` event is a race that the intruder can win. A parent that only the node's user can write to needs root to make it, or is under `/run/user`, which is small and is cleaned at the same moment. What was built is detection: [`plasmid run` now fails and saves nothing](tools-run-after-cleaning.md) after such a cleaning. But its command has read the file by then, and a path from `datasets.open` has no such check. Exempt `/dev/shm/plasmid-datasets-*` from cleaners.
+**What is closed.**
+- The node takes the name again as soon as it has gone. So the intruder must be lying in wait at the moment of the cleaning, or come after the node has ended.
+  Of 20 cleanings, one who tried every 100 ms won none, one who tried every millisecond won 5, and one who spun won 19.
+- If he wins, `plasmid run` kills its command within milliseconds, and [saves nothing](tools-run-after-cleaning.md).
+- `Dataset.path` gives the name only while it leads to the node's own directory. `plasmid get` reads through a descriptor.
+- `systemd-tmpfiles` skips the directory, which is locked. That was tried, also after the node had been killed.
 
-**Test.** `test_a_path_that_was_given_before_a_cleaning_leads_to_no_other_users_file`, expected to fail.
+**What is left.** A path that a program has already taken from `Dataset.path`, a Snakemake job's link, and a command in those milliseconds.
 
-**Cost.** None.
+**What was tried.**
+- *A path through the opener's descriptor.* With `/proc/PID/fd/N`, a child in a user namespace gets "Permission denied" and one in a PID namespace finds nothing, and
+  bubblewrap cannot even bind it. With `/proc/self/fd/N`, a child of Python's `subprocess` finds nothing. `realpath` turns both into the plain path again. All these work with the plain path.
+- *A directory that only the user can write to.* In `/dev/shm` it takes root to make one that a cleaner of the user's files leaves. `/run/user` is too small for the files, and a link from there ends at the same name.
+- *Keeping the name from being removed.* By its source, `RemoveIPC` of systemd-logind removes all that the user owns, whatever its locks and modes. An immutable directory takes root.
+  So does a mount point, since one in another namespace does not stop `rmdir`. A node could add entries while the cleaner works. That is a race too, and a Slurm epilog that fails takes its machine out of service.
+
+So exempt `/dev/shm/plasmid-datasets-*` from cleaners. `RemoveIPC` spares system users, such as that of the systemd unit.
+
+**Test.** `test_a_path_that_was_given_before_a_cleaning_leads_to_no_other_users_file`, expected to fail. For what is closed: `test_a_node_takes_the_name_of_its_directory_again_after_each_cleaning`,
+`test_a_command_is_killed_when_another_user_takes_its_inputs_name`, `test_an_open_dataset_gives_no_path_that_has_become_another_users`.
+
+**Cost.** A node that has had a dataset has one more thread, and an inotify instance. It goes without them if it can have none.

@@ -6,8 +6,11 @@ Status: fixed.
 
 **Cause.** [Root looked only at the socket's own directory](node-root-trusted-any-socket.md), so that it could use every user's node.
 
-**Fix.** Root refuses as others do, with two exceptions for a socket in a directory that is not itself public. One is a node that root has started: the worker's child, or a process of its session, which no stranger can join. The other is a service account: a uid below 1,000 with `nologin` or `false` for a shell. Nothing changes outside public directories, as under `/run`.
+**Fix.** Root refuses as others do, with one exception for a socket in a directory that is not itself public: a node that root has started. That is the worker's child, or a process of its session, which no stranger can join. Nothing changes outside public directories, as under `/run`.
 
 **Test.** `test_root_trusts_no_strangers_directory_in_a_public_one`. `node_dies_when_it_cannot_start_a_thread` still connects.
 
-**Cost.** To use a person's node under `/tmp`, root must set `$PLASMID_NODE_UID`, as the error says. Root still trusts whoever has broken into a service account, and other users' programs that it runs in its own session.
+**Cost.** To use a person's node under `/tmp`, root must set `$PLASMID_NODE_UID`, as the error says. Root still trusts other users' programs that it runs in its own session.
+
+**Review.** At first root trusted service accounts too, and so whoever had broken into a web server. An independent review removed that: a service's socket belongs under `/run`. The other exception stays, since
+no stranger can bring it about, and since that is how root starts a node as another user.

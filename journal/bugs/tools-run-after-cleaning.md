@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_command_whose_input_was_cleaned_away_saves_nothing`.
 
 **Cost.** A command that had read all that it needed before the cleaning fails too, since that cannot be known.
+
+**Review.** An independent review found that [the loss of only some files](commands-half-cleaned-input.md) went unseen.

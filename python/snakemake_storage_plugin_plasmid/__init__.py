@@ -4,7 +4,7 @@ Snakemake finds the plugin by this package's name. The query is a path, or a nam
 `plasmid put`. The rule gets a link to the dataset on the node where it runs.
 """
 
-import functools
+import contextlib
 import hashlib
 import os
 from pathlib import Path
@@ -39,17 +39,34 @@ class StorageProvider(StorageProviderBase):
 
     def __post_init__(self) -> None:
         self._sizes_by_name: dict[str, int] = {}
+        self._store: plasmid.Store | None = None
 
-    @functools.cached_property
+    @property
     def store(self) -> plasmid.Store:
-        return plasmid.connect()
+        """It connects anew if the node has restarted, since a workflow may run for days."""
+        if self._store is not None:
+            with contextlib.suppress(plasmid.NodeUnreachable):
+                self._store.stats()
+                return self._store
+        self._store = plasmid.connect()
+        return self._store
 
     def size_of(self, name: str) -> int | None:
         """None if there is no such dataset. A rule may have put it since the last listing."""
         if name not in self._sizes_by_name:
-            listed = datasets.ls(self.store)
-            self._sizes_by_name = {each["name"]: each["size"] for each in listed if each["name"]}
+            self._list_sizes()
+        if name not in self._sizes_by_name:
+            # A listing leaves out a node that has paused for a moment. An open waits for it.
+            with (
+                contextlib.suppress(plasmid.ObjectLost, plasmid.ObjectFreed),
+                datasets.open(self.store, name, verify=False),
+            ):
+                self._list_sizes()
         return self._sizes_by_name.get(name)
+
+    def _list_sizes(self) -> None:
+        listed = datasets.ls(self.store)
+        self._sizes_by_name = {each["name"]: each["size"] for each in listed if each["name"]}
 
     @classmethod
     def example_queries(cls) -> list[ExampleQuery]:

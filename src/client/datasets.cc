@@ -27,7 +27,7 @@ struct Dataset::State {
   std::shared_ptr<Session> session;
   Call call;
   std::filesystem::path root;
-  os::Fd lock;
+  os::Fd lock;  // On the directory that has the root.
 };
 
 namespace {
@@ -191,7 +191,13 @@ Dataset::Dataset(Dataset&&) noexcept = default;
 Dataset& Dataset::operator=(Dataset&&) noexcept = default;
 Dataset::~Dataset() = default;
 
-std::string Dataset::path() const { return state_->root; }
+// Once a cleaner has removed the directory, its name may be another user's. A descriptor cannot
+// always serve instead, since containers cannot follow it.
+std::string Dataset::path() const {
+  const std::filesystem::path& root = state_->root;
+  if (os::is_named(root.parent_path(), state_->lock)) return root;
+  return fmt::format("/proc/{}/fd/{}/{}", getpid(), state_->lock.get(), root.filename().string());
+}
 
 bool is_dataset_name(std::string_view text) { return wire::DatasetKey::parse(text).has_value(); }
 

@@ -60,7 +60,7 @@ bool take_greeting(const wire::Message& message, Greeting& greeting) {
 }
 
 // Anyone can make a directory of his own under /tmp, so root makes an exception only for a node
-// that it has started itself, and for an account that no person can use.
+// that it has started itself.
 bool could_be_planted(const std::string& path, const ucred& node) {
   namespace fs = std::filesystem;
   if (!os::is_in_public_directory(path)) return false;
@@ -69,7 +69,7 @@ bool could_be_planted(const std::string& path, const ucred& node) {
   const fs::path directory = fs::absolute(path, ignored).parent_path();
   const fs::perms allowed = fs::status(directory, ignored).permissions();
   if ((allowed & fs::perms::others_write) != fs::perms::none) return true;
-  return !os::was_started_here(node) && !os::is_service_account(node.uid);
+  return !os::was_started_here(node);
 }
 
 // Refuses a socket that another user could have planted, since a worker hands its node its data and

@@ -31,6 +31,11 @@ constexpr Duration kMostSkew = std::chrono::minutes(5);
 
 constexpr std::uint64_t kCopiedAtOnce = kMiB;
 
+// Bytes that are hashed one after another may never have been there together. Two scans that agree
+// rule that out, unless a writer keeps going back to earlier bytes. Nothing can hold such a writer
+// still, but each further scan makes it several times less likely to go unseen.
+constexpr int kScansUnderAWriter = 16;
+
 Duration since_epoch(const statx_timestamp& time) {
   constexpr std::int64_t kFurthest = std::chrono::floor<seconds>(Duration::max()).count() - 1;
   return seconds(std::clamp<std::int64_t>(time.tv_sec, -kFurthest, kFurthest)) +
@@ -244,6 +249,7 @@ class SourceTree::Scanner {
   }
 
   Result<> add_checksum(const os::Fd& file, std::uint64_t size) {
+    if (!os::has_no_writer(file.get())) tree_.may_have_hidden_writer_ = true;
     return checksum_of_file(file.get(), size, step_).map([this](std::uint64_t sum) {
       digest(bytes_of(sum));
       tree_.versions_.back().checksum = sum;
@@ -307,10 +313,12 @@ Result<bool> SourceTree::copy_to(const os::DatasetHome& home, const fs::path& di
                                  const Step& step) const {
   Result<bool> copied =
       wait_until_changes_show(step).and_then([&] { return copy_files(home, directory, step); });
-  const Result<SourceTree> again = scan(path_, step, watch_);
-  if (!again) return fail(again.error());
-  if (again->key_ != key_ || again->route_ != route_) return false;
-  if (!std::ranges::equal(waypoints_, again->waypoints_, &Waypoint::has_stayed)) return false;
+  for (int left = may_have_hidden_writer_ ? kScansUnderAWriter : 1; left > 0; --left) {
+    const Result<SourceTree> again = scan(path_, step, watch_);
+    if (!again) return fail(again.error());
+    if (again->key_ != key_ || again->route_ != route_) return false;
+    if (!std::ranges::equal(waypoints_, again->waypoints_, &Waypoint::has_stayed)) return false;
+  }
   return copied;
 }
 

@@ -77,6 +77,7 @@ class SourceTree {
   std::uint64_t route_ = 0;
   std::vector<Waypoint> waypoints_;
   Time settled_at_;
+  bool may_have_hidden_writer_ = false;  // One whose writes leave the times as they are.
 };
 
 }  // namespace plasmid

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstring>
 #include <thread>
@@ -40,14 +41,46 @@ bool open_to_loaders(const os::Fd& part, std::optional<gid_t> group) {
          fchmod(part.get(), group ? 0660 : 0600) == 0;
 }
 
-bool finish(const fs::path& path, const wire::Manifest::Entry& entry) {
+mode_t mode_of(const wire::Manifest::Entry& entry) {
+  return entry.is_directory || entry.is_executable ? kExecutable : kReadable;
+}
+
+timespec time_of(const wire::Manifest::Entry& entry) {
   const std::chrono::nanoseconds modified(entry.modified_ns);
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(modified);
-  const std::int64_t nanoseconds =
-      ((entry.modified_ns % 1'000'000'000) + 1'000'000'000) % 1'000'000'000;
-  const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {seconds.count(), nanoseconds}}};
-  const mode_t mode = entry.is_directory || entry.is_executable ? kExecutable : kReadable;
-  return chmod(path.c_str(), mode) == 0 && utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0;
+  return {std::chrono::floor<std::chrono::seconds>(modified).count(),
+          ((entry.modified_ns % 1'000'000'000) + 1'000'000'000) % 1'000'000'000};
+}
+
+bool finish(const fs::path& path, const wire::Manifest::Entry& entry) {
+  const std::array<timespec, 2> times{{{0, UTIME_OMIT}, time_of(entry)}};
+  return chmod(path.c_str(), mode_of(entry)) == 0 &&
+         utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0;
+}
+
+bool is_finished(const struct stat& status, const wire::Manifest::Entry& entry) {
+  const timespec time = time_of(entry);
+  return (status.st_mode & ALLPERMS) == mode_of(entry) && status.st_mtim.tv_sec == time.tv_sec &&
+         status.st_mtim.tv_nsec == time.tv_nsec;
+}
+
+// A tool that runs as root can add files, as an indexer does. They stay while a worker has the tree
+// open, since that tool may still need them.
+void remove_strays(const fs::path& tree, std::vector<std::string> paths) {
+  std::ranges::sort(paths);
+  std::vector<fs::path> strays;
+  std::error_code error;
+  for (fs::recursive_directory_iterator next(tree, error); !error && next != end(next);
+       next.increment(error)) {
+    if (std::ranges::binary_search(paths, next->path().lexically_relative(tree).string())) continue;
+    strays.push_back(next->path());
+    next.disable_recursion_pending();
+  }
+  if (strays.empty() || os::is_kept(tree)) return;
+  for (const fs::path& stray : strays) {
+    chmod(stray.parent_path().c_str(), 0755);
+    if (unlink(stray.c_str()) != 0) os::remove_unless_kept(stray);
+  }
+  chmod(tree.c_str(), kExecutable);
 }
 
 // A lack of descriptors proves nothing against a copy, which may be the last, so it is waited out.
@@ -132,14 +165,11 @@ void DatasetFiles::create(Extent room, const wire::Shape& shape, Done<std::strin
 }
 
 Result<> DatasetFiles::give_directories(Placed& image) {
-  if (!home_ || !home_->is_in_place()) {
-    Result<os::DatasetHome> made = os::DatasetHome::create(group_);
-    if (!made) return fail(made.error());
-    home_ = std::make_shared<const os::DatasetHome>(std::move(*made));
-  }
-  image.home = home_;
+  const auto home = home_->get();
+  if (!home) return fail(home.error());
+  image.home = *home;
   // Whoever takes the name of a removed home must not be able to guess the paths that are in use.
-  image.tree = home_->own_path() / std::to_string(os::unpredictable<std::uint64_t>());
+  image.tree = image.home->own_path() / std::to_string(os::unpredictable<std::uint64_t>());
   image.parts = image.tree.string() + ".parts";
   return {};
 }
@@ -284,12 +314,15 @@ Result<std::string> DatasetFiles::mend_tree(Placed& image) {
     if (auto given = give_directories(image); !given) return fail(given.error());
   }
   if (!make_directory(image.tree) && errno != EEXIST) return cannot_make(image.tree);
+  remove_strays(image.tree, manifest->paths());
   const std::vector<std::string> paths = manifest->paths();
+  bool are_all_finished = true;
   for (std::size_t i = 0; i < paths.size(); ++i) {
     const wire::Manifest::Entry& entry = manifest->entries[i];
     const fs::path path = image.tree / paths[i];
+    are_all_finished = are_all_finished && is_finished(status_of(path), entry);
     if (is_in_order(image, entry, plan.places[i], path)) continue;
-    image.is_finished = false;
+    are_all_finished = false;
     chmod(path.parent_path().c_str(), 0755);
     if (unlink(path.c_str()) != 0 && errno == EISDIR) os::remove_unless_kept(path);
     if (entry.is_directory) {
@@ -298,9 +331,8 @@ Result<std::string> DatasetFiles::mend_tree(Placed& image) {
       return fail(made.error());
     }
   }
-  if (!image.is_finished) {
+  if (!are_all_finished) {
     if (auto done = finish_tree(image.tree, *manifest, paths); !done) return fail(done.error());
-    image.is_finished = true;
   }
   return (image.name_of(image.tree) / paths.front()).string();
 }

@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "datasets/image.h"
+#include "node/guarded_home.h"
 #include "node/job_thread.h"
 #include "os/dataset_home.h"
 #include "os/store_file.h"
@@ -18,7 +19,10 @@ namespace plasmid {
 class DatasetFiles final : public datasets::FileHost {
  public:
   DatasetFiles(os::Poller& poller, const os::StoreFile& store, std::optional<gid_t> group)
-      : store_(store), group_(group), thread_(std::make_unique<JobThread>(poller)) {}
+      : store_(store),
+        group_(group),
+        home_(std::in_place, group),
+        thread_(std::make_unique<JobThread>(poller)) {}
 
   void create(Extent room, const wire::Shape& shape, Done<std::string> done) override;
   void install(Extent room, bool add_checksums, Done<datasets::Contents> done) override;
@@ -38,7 +42,6 @@ class DatasetFiles final : public datasets::FileHost {
     std::shared_ptr<const os::DatasetHome> home;
     std::filesystem::path parts;  // Has the parts until they are installed.
     std::filesystem::path tree;   // Has the dataset's root.
-    bool is_finished = true;      // False while mended entries lack their modes and times.
 
     // The name by which workers find `parts` or `tree`.
     std::filesystem::path name_of(const std::filesystem::path& own) const {
@@ -65,7 +68,7 @@ class DatasetFiles final : public datasets::FileHost {
   const os::StoreFile& store_;
   std::optional<gid_t> group_;
   // These two are the thread's own.
-  std::shared_ptr<const os::DatasetHome> home_;
+  std::optional<GuardedHome> home_;
   std::map<std::uint64_t, Placed> by_offset_;
   std::unique_ptr<JobThread> thread_;
 };

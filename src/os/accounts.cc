@@ -1,13 +1,10 @@
 #include "os/accounts.h"
 
 #include <fmt/core.h>
-#include <pwd.h>
 #include <unistd.h>
 
-#include <array>
 #include <fstream>
 #include <string>
-#include <string_view>
 
 namespace plasmid::os {
 
@@ -21,18 +18,6 @@ bool was_started_here(const ucred& process) {
     if (line.starts_with(fmt::format("Uid:\t{}\t", process.uid))) return is_ours;
   }
   return false;
-}
-
-bool is_service_account(uid_t user) {
-  constexpr uid_t kFirstPerson = 1000;
-  if (user >= kFirstPerson) return false;
-  passwd entry{};
-  passwd* found = nullptr;
-  std::array<char, 4096> strings{};
-  getpwuid_r(user, &entry, strings.data(), strings.size(), &found);
-  if (found == nullptr || found->pw_shell == nullptr) return false;
-  const std::string_view shell = found->pw_shell;
-  return shell.ends_with("/nologin") || shell.ends_with("/false");
 }
 
 }  // namespace plasmid::os

@@ -10,7 +10,4 @@ namespace plasmid::os {
 // process can join a session that it was not started in.
 bool was_started_here(const ucred& process);
 
-// Whether it is one of the system's own accounts, as which nobody can log in.
-bool is_service_account(uid_t user);
-
 }  // namespace plasmid::os

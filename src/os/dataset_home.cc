@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <cstdlib>
+#include <thread>
 #include <vector>
 
 namespace plasmid::os {
@@ -61,18 +62,20 @@ void remove_home(const fs::path& path, const Fd& directory) {
   for (const fs::directory_entry& entry : entries_of(path_through(directory))) {
     if (unlink(entry.path().c_str()) != 0) remove_unless_kept(entry.path());
   }
-  rmdir(path.c_str());
+  if (is_named(path, directory)) rmdir(path.c_str());
 }
 
 }  // namespace
 
 // It gets the name that sweeps look for only once it is locked.
-Result<DatasetHome> DatasetHome::create(std::optional<gid_t> group) {
+Result<DatasetHome> DatasetHome::create(std::optional<gid_t> group, fs::path path) {
   constexpr std::size_t kRandomLetters = 6;
   std::string unready = fs::path(kParent) / ".plasmid-XXXXXX";
   if (mkdtemp(unready.data()) == nullptr) return last_error("make a directory in /dev/shm");
-  fs::path path = fs::path(kParent) / kPrefix;
-  path += unready.substr(unready.size() - kRandomLetters);
+  if (path.empty()) {
+    path = fs::path(kParent) / kPrefix;
+    path += unready.substr(unready.size() - kRandomLetters);
+  }
   Fd lock = lock_directory(unready, LOCK_EX);
   if (lock && is_changed_only_by(geteuid(), lock) &&
       (!group || (fchown(lock.get(), -1, *group) == 0 && fchmod(lock.get(), 0750) == 0)) &&
@@ -117,15 +120,24 @@ void DatasetHome::remove() const {
 
 fs::path DatasetHome::own_path() const { return path_through(directory_); }
 
-bool DatasetHome::is_in_place() const {
-  struct stat named{};
-  struct stat held{};
-  return lstat(path_.c_str(), &named) == 0 && fstat(directory_.get(), &held) == 0 &&
-         named.st_dev == held.st_dev && named.st_ino == held.st_ino;
+bool DatasetHome::is_in_place() const { return is_named(path_, directory_); }
+
+bool DatasetHome::admits_the_same_as(const DatasetHome& other) const {
+  struct stat ours{};
+  struct stat theirs{};
+  return fstat(directory_.get(), &ours) == 0 && fstat(other.directory_.get(), &theirs) == 0 &&
+         ours.st_mode == theirs.st_mode &&
+         ((ours.st_mode & S_IXGRP) == 0 || ours.st_gid == theirs.st_gid);
 }
 
+// is_kept() takes the lock for a moment.
 Fd DatasetHome::keep(const fs::path& name) const {
+  constexpr int kMostTries = 500;
   Fd lock = lock_directory(name, LOCK_SH, directory_.get());
+  for (int tries = 1; !lock && errno == EWOULDBLOCK && tries < kMostTries; ++tries) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    lock = lock_directory(name, LOCK_SH, directory_.get());
+  }
   return lock && faccessat(directory_.get(), name.c_str(), F_OK, 0) == 0 ? std::move(lock) : Fd();
 }
 
@@ -139,6 +151,15 @@ Fd DatasetHome::open_to_fill(const fs::path& name) const {
   errno = EPERM;
   return {};
 }
+
+bool is_named(const fs::path& path, const Fd& directory) {
+  struct stat named{};
+  struct stat held{};
+  return lstat(path.c_str(), &named) == 0 && fstat(directory.get(), &held) == 0 &&
+         named.st_dev == held.st_dev && named.st_ino == held.st_ino;
+}
+
+bool is_kept(const fs::path& path) { return !lock_directory(path, LOCK_EX); }
 
 bool remove_unless_kept(const fs::path& path) {
   const Fd lock = lock_directory(path, LOCK_EX);

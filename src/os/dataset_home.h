@@ -18,8 +18,8 @@ namespace plasmid::os {
 
 class DatasetHome {
  public:
-  // Only this user can enter it, and `group` if there is one.
-  static Result<DatasetHome> create(std::optional<gid_t> group);
+  // Only this user can enter it, and `group` if there is one. Without `path`, it gets a new name.
+  static Result<DatasetHome> create(std::optional<gid_t> group, std::filesystem::path path = {});
 
   // For a worker, of the path that its node has named. It fails unless that is a home which only
   // the node's `user` can change.
@@ -36,6 +36,8 @@ class DatasetHome {
   std::filesystem::path own_path() const;
   // False once path() leads to something else, or to nothing.
   bool is_in_place() const;
+  // Whether the same users can enter both.
+  bool admits_the_same_as(const DatasetHome& other) const;
 
   // Removes the home, and all in it that nobody keeps.
   void remove() const;
@@ -54,6 +56,11 @@ class DatasetHome {
   Fd directory_;
 };
 
+// Whether the path leads to this very directory.
+bool is_named(const std::filesystem::path& path, const Fd& directory);
+
+// Whether a worker has this dataset's directory open.
+bool is_kept(const std::filesystem::path& path);
 // Removes a tree, read-only directories too. False if someone keeps it.
 bool remove_unless_kept(const std::filesystem::path& path);
 

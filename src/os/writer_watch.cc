@@ -27,11 +27,13 @@ Fd lock_homes(Time until) {
   return lock;
 }
 
-std::vector<Fd> call_other_nodes() {
+// Whoever has the instance can make its watches deaf, so nodes of different groups share none.
+std::vector<Fd> call_other_nodes(const DatasetHome& own) {
   std::vector<Fd> sockets;
   for (const std::filesystem::path& path : DatasetHome::list()) {
     const Result<DatasetHome> home = DatasetHome::open(path, geteuid());
-    Fd socket = home ? connect_unix(home->own_path() / kSocketName) : Fd();
+    if (!home || !home->admits_the_same_as(own)) continue;
+    Fd socket = connect_unix(home->own_path() / kSocketName);
     if (socket) sockets.push_back(std::move(socket));
   }
   return sockets;
@@ -50,7 +52,7 @@ bool has_no_writer(int file) {
 std::optional<std::pair<WriterWatch, Fd>> WriterWatch::join(const DatasetHome& home, Time until) {
   const Fd lock = lock_homes(until);
   if (!lock) return std::nullopt;
-  const std::vector<Fd> others = call_other_nodes();
+  const std::vector<Fd> others = call_other_nodes(home);
   std::optional<WriterWatch> watch =
       others.empty() ? WriterWatch(Fd(inotify_init1(IN_CLOEXEC)), unpredictable<std::uint64_t>())
                      : first_offer(others, until);

@@ -3,8 +3,8 @@
 //
 // It is an inotify instance whose events nobody reads. A file gets a one-shot watch, which the
 // kernel removes when a writer closes the file or unmaps it. So the watch's number stays the same
-// exactly as long as no writer has come and gone. All of a user's nodes on a machine, and their
-// workers, share one instance, so that they see the same numbers.
+// exactly as long as no writer has come and gone. All of a user's nodes on a machine that have the
+// same --group, and their workers, share one instance, so that they see the same numbers.
 #pragma once
 
 #include <cstdint>

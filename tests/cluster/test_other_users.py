@@ -137,7 +137,7 @@ def test_root_does_not_trust_another_users_socket_in_a_public_directory(start_no
 @acts_as_others
 @pytest.mark.parametrize(
     ("user", "own_session", "is_trusted"),
-    [(INTRUDER, True, False), (INTRUDER, False, True), (DAEMON, True, True)],
+    [(INTRUDER, True, False), (INTRUDER, False, True), (DAEMON, True, False)],
     ids=["a stranger's", "started here", "a service account's"],
 )
 def test_root_trusts_no_strangers_directory_in_a_public_one(

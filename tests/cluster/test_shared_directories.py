@@ -16,7 +16,7 @@ from plasmid import datasets, layout
 from plasmid.janitor import janitor
 from support import PROGRAM, acts_as_others, contents_of, random_bytes, run, write_tree
 
-INTRUDER = 60002
+INTRUDER = 60011  # No test runs a node as this user, since a node would sweep his directories.
 
 
 @pytest.fixture

@@ -21,6 +21,7 @@ from plasmid.commands.files import (
     standard_stream,
     write_all,
 )
+from plasmid.commands.inputs import Input, watched
 from plasmid.commands.top_screen import dataset_table, printable
 from plasmid.janitor import janitor
 
@@ -104,13 +105,13 @@ def get(argv: list[str]) -> int:
             return 0
         with _progress("Fetching", store, "received_bytes"):
             dataset = datasets.open(store, args.name)
-        with dataset:
-            if dataset.path.is_file():
-                _get_file(dataset.path, args.output)
+        with dataset, watched(dataset) as files:
+            if not stat.S_ISDIR(files.own_path.stat().st_mode):
+                _get_file(files.own_path, args.output)
             elif args.output == "-":
                 parser.error("this is a directory: name a new directory for it with --output")
             else:
-                _copy_tree(dataset.path, Path(args.output))
+                _copy_tree(files, Path(args.output))
     return 0
 
 
@@ -151,7 +152,7 @@ def _copy_file(source: Path, copy: int, is_new: bool) -> None:
         os.utime(copy, ns=(status.st_atime_ns, status.st_mtime_ns))
 
 
-def _copy_tree(source: Path, path: Path) -> None:
+def _copy_tree(source: Input, path: Path) -> None:
     """The directory appears whole, or not at all."""
 
     def fail(error: OSError) -> None:
@@ -160,11 +161,12 @@ def _copy_tree(source: Path, path: Path) -> None:
     if os.path.lexists(path):
         raise plasmid.InvalidArgument(f"{path} exists: a directory needs a new place")
     with staged(path) as root:
-        for directory, _, files in os.walk(source, onerror=fail):
-            (copy := root / Path(directory).relative_to(source)).mkdir()
+        for directory, _, files in os.walk(source.own_path, onerror=fail):
+            (copy := root / Path(directory).relative_to(source.own_path)).mkdir()
             for name in files:
                 with (copy / name).open("xb") as file:
                     _copy_file(Path(directory, name), file.fileno(), is_new=True)
+        source.check()
 
 
 def free(argv: list[str]) -> int:

@@ -71,8 +71,8 @@ def staged(path: Path) -> Iterator[Path]:
 @contextlib.contextmanager
 def open_output(path: str) -> Iterator[int]:
     """A descriptor for writing. A regular file is made or replaced only if the block succeeds."""
-    former = os.stat(path) if os.path.exists(path) else None
-    in_proc = _place_in_proc(path)
+    place, former = _follow(path)
+    in_proc = place if place.startswith("/proc/") else None
     own_descriptor = os.path.realpath("/proc/self") + r"(?:/task/\d+)?/fd/(\d+)"
     if in_proc and (own := re.fullmatch(own_descriptor, in_proc)):
         # Opening it anew would wipe what has been written there, such as a job's log.
@@ -82,14 +82,14 @@ def open_output(path: str) -> Iterator[int]:
             yield descriptor
         return
     if in_proc or (former and not stat.S_ISREG(former.st_mode)):
-        with open(path, "wb") as file:
+        with open(place, "wb") as file:
             yield file.fileno()
         return
     if path.endswith("/"):
         raise OSError(errno.EISDIR, os.strerror(errno.EISDIR), path)
-    if former and not os.access(path, os.W_OK, effective_ids=True):
+    if former and not os.access(place, os.W_OK, effective_ids=True):
         raise OSError(errno.EACCES, os.strerror(errno.EACCES), path)
-    with staged(Path(os.path.realpath(path))) as partial, partial.open("xb") as file:
+    with staged(Path(place)) as partial, partial.open("xb") as file:
         yield file.fileno()
         if former:
             for owner in ((-1, former.st_gid), (former.st_uid, -1)):
@@ -99,16 +99,34 @@ def open_output(path: str) -> Iterator[int]:
             os.fsync(file.fileno())
 
 
-def _place_in_proc(path: str) -> str | None:
-    """/dev/stdout has one. Whoever has that file open would not see one that replaced it."""
+def _follow(path: str) -> tuple[str, os.stat_result | None]:
+    """Where the links lead, and what is there. Each is looked at once, since it may change.
+
+    It stops in /proc, as for /dev/stdout: whoever has that file open would not see a new one.
+    """
     for _ in range(40):  # As many links as the kernel follows.
         directory = os.path.realpath(os.path.dirname(path))
-        if directory.startswith("/proc/"):
-            return os.path.join(directory, os.path.basename(path))
-        if not os.path.islink(path):
-            return None
+        path = os.path.join(directory, os.path.basename(path))
+        if path.startswith("/proc/"):
+            return path, os.stat(path) if os.path.exists(path) else None
+        try:
+            found = os.lstat(path)
+        except FileNotFoundError:
+            return path, None
+        _refuse_if_planted(path, found)
+        if not stat.S_ISLNK(found.st_mode):
+            return path, found
         path = os.path.join(directory, os.readlink(path))
-    return None
+    raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), path)
+
+
+def _refuse_if_planted(path: str, found: os.stat_result) -> None:
+    """Linux has this rule for open() in directories like /tmp, but not for a rename."""
+    directory = os.stat(os.path.dirname(path))
+    is_public = directory.st_mode & stat.S_ISVTX and directory.st_mode & stat.S_IWOTH
+    if is_public and found.st_uid not in (0, os.geteuid(), directory.st_uid):
+        why = "it is another user's, in a directory where anyone could have put it"
+        raise OSError(errno.EACCES, why, path)
 
 
 def _wait_until_ready(descriptor: int, event: int) -> None:

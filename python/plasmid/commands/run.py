@@ -7,14 +7,13 @@ import os
 import re
 import signal
 import sys
-from collections.abc import Callable, Iterator
-from pathlib import Path
 
 import plasmid
 from plasmid import _native, datasets
 from plasmid.commands.common import describe, node_parser
 from plasmid.commands.files import open_output, standard_stream, write_all
-from plasmid.commands.supervise import exit_as, run_undoably, supervise
+from plasmid.commands.inputs import Input, signal_at_new_names, watched
+from plasmid.commands.supervise import LOOK, exit_as, run_undoably, supervise
 
 OUR_FAILURE = 125  # As in env and timeout, so that it is not taken for the command's.
 NAME = re.compile(r"\w[\w.-]*", re.ASCII)
@@ -24,20 +23,12 @@ PLACEHOLDER = re.compile(r"(?<!\$)\{([^{}]+)\}")  # ${NAME} is left to a shell.
 def run(argv: list[str]) -> int:
     args = _parse(argv)
     try:
-        with plasmid.connect(args.socket) as store, contextlib.ExitStack() as inputs:
-            paths, homes = dict(args.output), {}
+        with plasmid.connect(args.socket) as store, contextlib.ExitStack() as held:
+            inputs = {}
             for name, source in args.input:
-                path = inputs.enter_context(datasets.open(store, source)).path
-                paths[name] = os.fspath(path)
-                homes[name] = inputs.enter_context(_watch_home(path))
-            command = [_fill_in(word, paths) for word in args.command]
-            status = supervise(command, _environment(paths), waits_for_all=bool(args.output))
-            if lost := [name for name, is_in_place in homes.items() if not is_in_place()]:
-                failure = _complain(
-                    f"something removed {', '.join(lost)} from /dev/shm while the command ran, "
-                    "so it may have read other files or none"
-                )
-                status = status or failure
+                dataset = held.enter_context(datasets.open(store, source))
+                inputs[name] = held.enter_context(watched(dataset))
+            status = _run_command(args, inputs)
         if status == 0 and args.output:
             status = run_undoably(lambda: _save_outputs(args))
     except (plasmid.Error, OSError) as error:
@@ -45,26 +36,29 @@ def run(argv: list[str]) -> int:
     exit_as(status)
 
 
-@contextlib.contextmanager
-def _watch_home(path: Path) -> Iterator[Callable[[], bool]]:
-    """Gives a test of whether the node's directory of datasets still has its name.
+def _run_command(args: argparse.Namespace, inputs: dict[str, Input]) -> int:
+    paths = dict(args.output) | {name: os.fspath(each.path) for name, each in inputs.items()}
+    command = [_fill_in(word, paths) for word in args.command]
+    taken: list[str] = []
 
-    Once a cleaner has removed it, any user can take that name. The descriptor keeps his directory
-    from getting the same inode.
-    """
-    home = Path(*path.parts[:4])
+    def must_end() -> bool:
+        taken.extend(name for name, each in inputs.items() if each.is_taken_over())
+        return bool(taken)
 
-    def is_in_place() -> bool:
-        try:
-            return os.path.samestat(os.fstat(held), home.lstat())
-        except FileNotFoundError:
-            return False
-
-    held = os.open(home, os.O_PATH | os.O_NOFOLLOW)
-    try:
-        yield is_in_place
-    finally:
-        os.close(held)
+    with signal_at_new_names(LOOK):
+        status = supervise(command, _environment(paths), must_end, waits_for_all=bool(args.output))
+    if taken:
+        return _complain(
+            f"something removed {taken[0]} from /dev/shm and another user took its name, "
+            "so the command was killed"
+        )
+    if lost := [name for name, each in inputs.items() if not each.is_whole()]:
+        failure = _complain(
+            f"something removed {', '.join(lost)} from /dev/shm while the command ran, "
+            "so it may have read other files or none"
+        )
+        return status or failure
+    return status
 
 
 def _complain(text: str) -> int:

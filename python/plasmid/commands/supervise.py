@@ -20,6 +20,7 @@ from typing import NoReturn
 
 PR_SET_PDEATHSIG, PR_SET_CHILD_SUBREAPER = 1, 36
 ORPHANED = signal.SIGRTMAX
+LOOK = signal.SIGURG  # From the kernel, it has supervise() ask whether the command must end.
 CANNOT_RUN, NOT_FOUND = 126, 127  # As in a shell.
 # A terminal stops our whole group with these, and we must stop with it.
 WATCHED = signal.valid_signals() - {signal.SIGTTIN, signal.SIGTTOU}
@@ -28,10 +29,17 @@ HARMLESS = {signal.SIGCHLD, signal.SIGCONT, signal.SIGTSTP, signal.SIGURG, signa
 QUIET_SECONDS = 5  # A longer wait for the command's descendants is explained.
 
 
-def supervise(command: list[str], environment: dict[bytes, bytes], *, waits_for_all: bool) -> int:
+def supervise(
+    command: list[str],
+    environment: dict[bytes, bytes],
+    must_end: Callable[[], bool],
+    *,
+    waits_for_all: bool,
+) -> int:
     """Returns the exit status, or minus the signal that ended it. Signals stay blocked.
 
     With `waits_for_all`, a command has succeeded only once all that it started has ended too.
+    `must_end` is asked at the start and at each LOOK. If it says so, all are killed.
     """
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     mask = signal.pthread_sigmask(signal.SIG_BLOCK, WATCHED)
@@ -58,8 +66,10 @@ def supervise(command: list[str], environment: dict[bytes, bytes], *, waits_for_
         if not (pid := os.read(hears_pid, 32)):
             return _wait_for(guard_pid)
         descriptors.callback(os.close, pidfd := os.pidfd_open(int(pid)))
+        if must_end():
+            return _kill_all(guard_pid, pidfd)
         os.write(opens_gate, b"\n")
-        return _relay_signals(guard_pid, int(pid), pidfd, waits_for_all)
+        return _relay_signals(guard_pid, int(pid), pidfd, must_end, waits_for_all)
 
 
 def run_undoably(body: Callable[[], int]) -> int:
@@ -150,13 +160,25 @@ def _is_running(child: int) -> bool:
     return os.waitid(os.P_PID, child, os.WEXITED | os.WNOHANG | os.WNOWAIT) is None
 
 
-def _relay_signals(guard: int, command: int, pidfd: int, waits_for_all: bool) -> int:
+def _kill_all(guard: int, pidfd: int) -> int:
+    """The guard must first find them. If the command died meanwhile, it would spare the rest."""
+    with contextlib.suppress(ProcessLookupError, PermissionError):
+        signal.pidfd_send_signal(pidfd, signal.SIGSTOP)
+    os.kill(guard, ORPHANED)
+    return _wait_for(guard)
+
+
+def _relay_signals(
+    guard: int, command: int, pidfd: int, must_end: Callable[[], bool], waits_for_all: bool
+) -> int:
     """Until the guard ends. A signal that finds only the command's descendants ends them."""
     has_ended = select.poll()
     has_ended.register(pidfd, select.POLLIN)
     while _is_running(guard):
         info = signal.sigwaitinfo(WATCHED)
-        if info.si_signo == signal.SIGCHLD:
+        if info.si_signo == LOOK and must_end():
+            return _kill_all(guard, pidfd)
+        if info.si_signo == signal.SIGCHLD or (info.si_signo == LOOK and info.si_code > 0):
             continue
         if not has_ended.poll(0):
             with contextlib.suppress(ProcessLookupError, PermissionError):

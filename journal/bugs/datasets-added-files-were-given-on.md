@@ -1,0 +1,13 @@
+# Files that one job had added to a dataset were given to the next
+
+Status: fixed.
+
+**How it showed.** By an independent review. A tool that ran as root wrote an index beside its input, or changed a file's time or mode. Later opens on that node, and `plasmid get`, gave those changes as part of the dataset.
+
+**Cause.** The check at an open looked for each entry of the manifest, and compared only its bytes.
+
+**Fix.** It also restores times and modes, and removes what the manifest does not name. Added files stay while any worker has the dataset open, since the tool may still need them.
+
+**Test.** `test_what_a_tool_has_added_to_a_dataset_is_not_given_to_the_next`.
+
+**Cost.** Each checked open also lists the tree. Jobs that overlap still see what root has added.

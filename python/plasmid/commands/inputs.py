@@ -1,0 +1,83 @@
+"""Notices when a cleaner of /dev/shm removes a dataset's files while they are in use.
+
+What is left then looks whole, and any user can take the name of the node's directory.
+"""
+
+import contextlib
+import fcntl
+import os
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+
+import plasmid
+
+SHARED = Path("/dev/shm")
+
+
+class Input:
+    """An open dataset, and the files that it had at first."""
+
+    def __init__(self, dataset: plasmid.Dataset, directory: int) -> None:
+        self.path = dataset.path
+        if SHARED not in self.path.parents:  # So `directory`, opened before now, was the node's.
+            raise _removed()
+        # For this process alone. Whatever becomes of the names, it leads to no other files.
+        self.own_path = Path(f"/proc/self/fd/{directory}", self.path.name)
+        self._directory = directory
+        self._user = os.fstat(directory).st_uid
+        self._inodes = _inodes_in(self.own_path.parent)
+
+    def is_whole(self) -> bool:
+        """False from the first removal on, even if the node has made the files again."""
+        try:
+            is_named = os.path.samestat(os.fstat(self._directory), self.path.parent.lstat())
+            return is_named and bool(self._inodes) and self._inodes <= _inodes_in(self.path.parent)
+        except (FileNotFoundError, NotADirectoryError, PermissionError):
+            return False
+
+    def check(self) -> None:
+        if not self.is_whole():
+            raise _removed()
+
+    def is_taken_over(self) -> bool:
+        """Has another user taken the name of the node's directory?"""
+        try:
+            return self.path.parents[1].lstat().st_uid != self._user
+        except FileNotFoundError:
+            return False
+
+
+@contextlib.contextmanager
+def watched(dataset: plasmid.Dataset) -> Iterator[Input]:
+    directory = os.open(dataset.path.parent, os.O_PATH)
+    try:
+        yield Input(dataset, directory)
+    finally:
+        os.close(directory)
+
+
+@contextlib.contextmanager
+def signal_at_new_names(number: signal.Signals) -> Iterator[None]:
+    """Unlike inotify, this takes nothing of which a user has only a few. Some kernels lack it."""
+    with contextlib.ExitStack() as cleanup:
+        with contextlib.suppress(OSError):
+            cleanup.callback(os.close, shared := os.open(SHARED, os.O_RDONLY))
+            fcntl.fcntl(shared, fcntl.F_SETSIG, number)
+            fcntl.fcntl(shared, fcntl.F_NOTIFY, fcntl.DN_CREATE | fcntl.DN_MULTISHOT)
+        yield
+
+
+def _removed() -> plasmid.Error:
+    return plasmid.SystemFailure("something removed the dataset's files from /dev/shm: try again")
+
+
+def _inodes_in(root: Path) -> set[int]:
+    inodes, directories = set(), [os.fspath(root)]
+    while directories:
+        with os.scandir(directories.pop()) as entries:
+            for entry in entries:
+                inodes.add(entry.inode())
+                if entry.is_dir(follow_symlinks=False):
+                    directories.append(entry.path)
+    return inodes

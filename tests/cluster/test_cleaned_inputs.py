@@ -1,0 +1,142 @@
+"""Programs that are using a dataset when a cleaner of /dev/shm comes."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+import plasmid
+from plasmid import datasets
+from plasmid.commands import datasets as commands
+from support import (
+    PATIENCE_SECONDS,
+    PROGRAM,
+    acts_as_others,
+    contents_of,
+    frozen,
+    is_running,
+    run,
+    wait_until,
+    write_tree,
+)
+
+INTRUDER = 60011  # No test runs a node as this user, since a node would sweep his directories.
+TREE = {"a": b"1", "later": None, "later/b": b"2", "later/c": b"3"}
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(1, store="8MiB", timeout="10m")
+
+
+@pytest.fixture
+def master(scratch):
+    return write_tree(scratch / "master", TREE)
+
+
+def remove(path: Path) -> None:
+    run("chmod", "-R", "u+w", path, check=True)
+    shutil.rmtree(path)
+
+
+def as_intruder(script: str, path: Path) -> int:
+    identity = {"user": INTRUDER, "group": INTRUDER, "extra_groups": []}
+    return run("sh", "-ec", script, path, cwd="/", **identity).returncode
+
+
+@contextlib.contextmanager
+def taken_over(node, path: Path):
+    """By an intruder who is quicker than the node."""
+    home = path.parents[1]
+    with frozen(node):
+        wait_until(lambda: all(map(is_stopped, Path(f"/proc/{node.pid}/task").iterdir())), "it is")
+        remove(home)
+        assert as_intruder('mkdir -p "$0"; echo forged >"$0/a"', path) == 0
+    try:
+        yield
+    finally:
+        shutil.rmtree(home)
+
+
+def is_stopped(thread: Path) -> bool:
+    try:
+        return (thread / "stat").read_text().rpartition(")")[2].split()[0] == "T"
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+
+
+def test_a_node_takes_the_name_of_its_directory_again_after_each_cleaning(here, master):
+    with datasets.open(here, master) as dataset:
+        path = dataset.path
+        for _ in range(3):
+            remove(home := path.parents[1])
+            wait_until(home.exists, "the node has made it again")
+            assert os.geteuid() != 0 or as_intruder('mkdir -p "$0"', path) != 0
+        with datasets.open(here, master) as again:
+            assert again.path.parents[1] == home and contents_of(again.path) == TREE
+
+
+@acts_as_others
+def test_an_open_dataset_gives_no_path_that_has_become_another_users(cluster, here, master):
+    with datasets.open(here, master) as dataset, taken_over(cluster.nodes[0], dataset.path):
+        assert not (dataset.path / "a").exists() and not Path(dataset, "a").exists()
+
+
+@acts_as_others
+def test_a_command_is_killed_when_another_user_takes_its_inputs_name(cluster, master):
+    script = 'sleep 1000 & echo $!; echo "$X"; read -r _; cat "$X/a"'
+    command = [PROGRAM, "run", "--socket", cluster.nodes[0].socket, "-i", f"X={master}"]
+    pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+    with subprocess.Popen([*command, "sh", "-c", script], text=True, **pipes) as runner:
+        try:
+            child, path = int(runner.stdout.readline()), Path(runner.stdout.readline().strip())
+            with taken_over(cluster.nodes[0], path):
+                assert runner.wait(PATIENCE_SECONDS) == 125
+        finally:
+            runner.kill()
+        assert "another user took its name" in runner.stderr.read() and not is_running(child)
+
+
+@pytest.mark.parametrize("then", ["true", '"$@" true'], ids=["missing", "made again"])
+def test_a_command_that_has_lost_one_file_of_an_input_saves_nothing(cluster, master, scratch, then):
+    runner = [PROGRAM, "run", "--socket", cluster.nodes[0].socket, "-i", f"X={master}"]
+    script = f'chmod u+w "$X/later"; rm -f "$X/later/b"; cat "$X"/later/* >"$OUT"; {then}'
+    ran = run(*runner, "-o", f"OUT={scratch}/out", "sh", "-c", script, "sh", *runner)
+    assert ran.returncode == 125 and "removed X from /dev/shm" in ran.stderr
+    assert "OUT=" not in ran.stderr
+
+
+def test_a_get_gives_no_directory_that_lacks_a_file(cluster, here, master, scratch, monkeypatch):
+    name, copy_file = datasets.put(here, master), commands._copy_file
+
+    def copy_and_clean(source: Path, *arguments, **options) -> None:
+        copy_file(source, *arguments, **options)
+        if source.name == "a":
+            (source.parent / "later").chmod(0o755)
+            (source.parent / "later/b").unlink()
+
+    arguments = ["--socket", str(cluster.nodes[0].socket), name, "-o", f"{scratch}/copy"]
+    with monkeypatch.context() as patched, pytest.raises(plasmid.Error, match="removed"):
+        patched.setattr(commands, "_copy_file", copy_and_clean)
+        commands.get(arguments)
+    assert not (scratch / "copy").exists()
+    assert commands.get(arguments) == 0 and contents_of(scratch / "copy") == TREE
+
+
+def test_what_a_tool_has_added_to_a_dataset_is_not_given_to_the_next(here, master):
+    def facts_of(root: Path) -> dict:
+        return {path: (path.stat().st_mode, path.stat().st_mtime_ns) for path in root.rglob("*")}
+
+    with datasets.open(here, master) as dataset:
+        facts = facts_of(path := dataset.path)
+        run("chmod", "-R", "u+w", path.parent, check=True)  # Root need not.
+        write_tree(path, {"a.fai": b"index", "later/temporary/x": b"", "../beside": b""})
+        (path / "a").touch()
+        datasets.open(here, master).close()
+        assert (path / "a.fai").exists()  # The tool is still running.
+    with datasets.open(here, master) as dataset:
+        assert contents_of(dataset.path) == TREE and facts_of(dataset.path) == facts
+        assert os.listdir(dataset.path.parent) == ["master"]

@@ -1,0 +1,117 @@
+"""Master copies in tmpfs whose writers leave no sign in the files' times."""
+
+import contextlib
+import ctypes
+import grp
+import mmap
+import os
+import socket
+import struct
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+import plasmid
+from support import acts_as_others, descriptors, link_of, read_dataset, run, wait_until, write_tree
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(1, store="8MiB", timeout="10m")
+
+
+@pytest.fixture
+def master():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        yield Path(directory)
+
+
+def test_files_whose_writer_goes_back_and_forth_are_of_one_moment(here, master, scratch):
+    """`b` is 1 only while `a` is."""
+    (scratch / "writer.cc").write_text("""
+        #include <fcntl.h>
+        #include <sys/mman.h>
+        #include <unistd.h>
+        char* map(const char* name) {
+          return (char*)mmap(0, 1, PROT_READ | PROT_WRITE, MAP_SHARED, open(name, O_RDWR), 0);
+        }
+        void set(char* byte, char value, int times) {
+          while (times-- > 0) __atomic_store_n(byte, value, __ATOMIC_SEQ_CST);
+        }
+        int main() {
+          char *a = map("a"), *b = map("b");
+          for (alarm(2);;) set(a, 1, 1), set(b, 1, 50), set(b, 0, 1), set(a, 0, 50);
+        }""")
+    run("c++", "-o", scratch / "writer", scratch / "writer.cc", check=True)
+    write_tree(master, {"a": b"\0", "b": b"\0"})
+    with subprocess.Popen([scratch / "writer"], cwd=master) as writer:
+        while writer.poll() is None:
+            with contextlib.suppress(plasmid.InvalidArgument):
+                assert read_dataset(here, master) != {"a": b"\0", "b": b"\1"}
+
+
+def watch_of(node) -> bytes:
+    """The number of the inotify instance that a node offers."""
+    homes = {link_of(each) for each in descriptors(node.pid)}
+    for home in (home for home in homes if home.startswith("/dev/shm/plasmid-datasets-")):
+        with socket.socket(socket.AF_UNIX) as caller, contextlib.suppress(FileNotFoundError):
+            caller.connect(f"{home}/watch")
+            return caller.recv(8)
+    return b""
+
+
+@acts_as_others
+def test_nodes_of_different_groups_share_no_watch(start_cluster, master):
+    """A member of one group could make it deaf, and so give the other's users old bytes."""
+    write_tree(master, {"a": b"1"})
+
+    def start_and_ask(group: int | None) -> bytes:
+        options = {"group": grp.getgrgid(group).gr_name} if group else {}
+        cluster = start_cluster(1, store="8MiB", timeout="10m", **options)
+        store, node = cluster.connect(0), cluster.nodes[0]
+        return wait_until(lambda: read_dataset(store, master) and watch_of(node), "it has a watch")
+
+    assert len(set(map(start_and_ask, [None, 1, 2]))) == 3
+
+
+class PinnedPage:
+    """The first page of a file, which an io_uring keeps after it has been unmapped and closed."""
+
+    SETUP, ENTER, REGISTER = 425, 426, 427
+    READ_FIXED, ENTRIES = 4, 0x10000000
+
+    def __init__(self, path: Path, cleanup: contextlib.ExitStack) -> None:
+        self.call = lambda *words: ctypes.CDLL(None).syscall(*map(ctypes.c_long, words))
+        self.parameters = ctypes.create_string_buffer(120)
+        self.ring = self.call(self.SETUP, 1, ctypes.addressof(self.parameters))
+        if self.ring < 0:
+            pytest.skip("there is no io_uring")
+        cleanup.callback(os.close, self.ring)
+        with path.open("r+b") as file, mmap.mmap(file.fileno(), 1) as memory:
+            self.address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+            span = (ctypes.c_uint64 * 2)(self.address, 1)
+            if self.call(self.REGISTER, self.ring, 0, ctypes.addressof(span), 1) != 0:
+                pytest.skip("cannot pin a page")
+
+    def write_a_zero(self) -> None:
+        [tail] = struct.unpack_from("I", self.parameters, 44)
+        with (
+            open("/dev/zero", "rb") as zeros,
+            mmap.mmap(self.ring, mmap.PAGESIZE) as queue,
+            mmap.mmap(self.ring, 64, offset=self.ENTRIES) as entry,
+        ):
+            struct.pack_into("B3xi8xQI", entry, 0, self.READ_FIXED, zeros.fileno(), self.address, 1)
+            struct.pack_into("I", queue, tail, 1)
+            self.call(self.ENTER, self.ring, 1, 1, 1, 0, 0)
+
+
+@pytest.mark.xfail(reason="journal/bugs/datasets-write-through-a-pinned-page.md", strict=False)
+def test_a_write_through_a_page_that_outlasts_its_mapping_is_seen(here, master):
+    write_tree(master, {"a": b"1"})
+    with contextlib.ExitStack() as cleanup:
+        page = PinnedPage(master / "a", cleanup)
+        assert read_dataset(here, master) == {"a": b"1"}
+        page.write_a_zero()
+        assert read_dataset(here, master) == {"a": (master / "a").read_bytes()} == {"a": b"\0"}

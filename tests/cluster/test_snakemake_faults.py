@@ -1,0 +1,53 @@
+"""The Snakemake plugin, when a node restarts or pauses."""
+
+import subprocess
+import sys
+from concurrent.futures import wait
+from pathlib import Path
+
+from plasmid import datasets
+from snakemake_storage_plugin_plasmid import StorageProvider
+from support import PATIENCE_SECONDS, frozen, wait_until, write_tree
+
+
+def test_a_workflow_goes_on_after_its_node_has_restarted(start_cluster, scratch, monkeypatch):
+    node = start_cluster(1, store="8MiB", timeout="10m").nodes[0]
+    monkeypatch.setenv("PLASMID_SOCKET", node.socket)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(scratch / "cache"))
+    write_tree(scratch, {"regions": b"chr1"})
+    (scratch / "Snakefile").write_text(f"""
+rule second:
+    input: storage.plasmid("{scratch}/regions"), "first"
+    output: "second"
+    shell: "cat {{input}} >{{output}}"
+
+rule first:
+    input: storage.plasmid("{scratch}/regions")
+    output: "first"
+    shell: "cat {{input}} >{{output}}; touch waiting; until test -e restarted; do sleep 0.01; done"
+""")
+    command = [Path(sys.executable).with_name("snakemake"), "--cores=1"]
+    with subprocess.Popen(command, cwd=scratch) as workflow:
+        try:
+            wait_until((scratch / "waiting").exists, "the first rule runs")
+            node.restart()
+        finally:
+            (scratch / "restarted").touch()
+        assert workflow.wait(PATIENCE_SECONDS) == 0
+    assert (scratch / "second").read_text() == "chr1chr1"
+
+
+def test_a_put_is_not_missing_while_its_holder_pauses(
+    start_cluster, scratch, monkeypatch, background
+):
+    cluster = start_cluster(2, store="8MiB", timeout="10m")
+    monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[0].socket)
+    name = datasets.put(cluster.connect(1), write_tree(scratch, {"calls": b"chr1"}) / "calls")
+    provider = StorageProvider(local_prefix=scratch / "storage", logger=None)
+    with frozen(cluster.nodes[1]):
+        size = background(provider.size_of, name)
+        wait([size], timeout=3)  # A listing waits for two seconds.
+    assert size.result(PATIENCE_SECONDS) == 4
+    datasets.free(provider.store, name)
+    assert provider.size_of("dataset-01" + "0" * 30) is None
+    provider.store.close()
