@@ -133,7 +133,7 @@ class PendingGet {
 };
 
 // A free that is in progress. Only one thread may use it at a time. If it is destroyed unfinished,
-// the objects may or may not be freed.
+// the free goes on for as long as the connection lasts.
 class PendingFree {
  public:
   struct State;

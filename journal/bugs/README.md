@@ -6,7 +6,6 @@ with which an independent review first showed the bug. The README's [known issue
 
 ## Still open
 - [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
-- [A large scope keeps objects if its exit is interrupted](client-interrupted-scope-keeps-objects.md)
 - [With thousands of asyncio writes waiting, later ones wait for a thread and hear late of a silent node](client-queued-asyncio-writes.md)
 - [A slowly read stream raises an error only after the views that it already has](client-stream-error-waits-behind-views.md)
 - [A forked child keeps the whole store if its parent and their node are killed together](client-worker-and-node-killed-together.md)
@@ -25,7 +24,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [The records of detached objects grow with their readers, whatever heap is left](store-holders-of-detached-objects-take-heap-unasked.md)
 - [Readers whose views of one object overlap can keep a large put from its room](store-hot-object-blocks-compaction.md)
 - [On a busy machine, a gather of millions can still make its node seem dead](store-large-gather-has-long-passes.md)
-- [Frees for many owners at once take their node's heap, whatever is left](store-many-frees-take-heap-unasked.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
 - [A spill disk that hangs holds up objects that are in memory](transfer-hung-disk-holds-up-memory.md)
@@ -135,6 +133,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A gather of millions of objects began in one round, and its node seemed dead](store-large-gather-stops-its-node.md)
 - [A read of a damaged local copy gave the wrong bytes and no error](store-local-read-gives-damaged-bytes.md)
 - [Brief local reads passed a closed gate, so their pins never drained](store-local-reads-starve-a-large-call.md)
+- [Frees for many owners, workers or holders at once took their node's heap, whatever was left](store-many-frees-take-heap-unasked.md)
 - [The slices of a gather each waited anew, so its error came late](store-slices-add-up-their-waits.md)
 - [The spill file took more of the disk than its limit](store-spill-file-outgrows-its-limit.md)
 - [After one object had found no room, a stream refused smaller ones without making room](store-stream-refuses-objects-that-fit.md)
@@ -179,6 +178,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A direct read into a dropped draft landed in another worker's objects](client-direct-read-into-a-dropped-draft.md)
 - [A program died of SIGSEGV at exit if a daemon thread was passing a generator to a store](client-exit-in-a-daemon-thread.md)
 - [A forked child's views turned into other objects' bytes](client-forked-childs-views.md)
+- [A large scope kept objects if its exit was interrupted](client-interrupted-scope-keeps-objects.md)
 - [A forked child that held a view and had outlived its parent kept a killed node's whole store](client-orphan-keeps-a-killed-nodes-store.md)
 - [Limits on a worker's memory, mappings or file size aborted it or failed its puts](client-process-limits.md)
 - [A scope left behind the puts that its task had passed to gather or wait_for](client-scope-missed-its-own-calls.md)

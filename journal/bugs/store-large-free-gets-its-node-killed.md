@@ -10,4 +10,4 @@ Reproducer: none; an independent review of the heap's budget found it.
 
 **Test.** `test_a_free_of_millions_takes_little_of_its_nodes_heap`, and `test_every_window_of_every_owner_is_freed` for the window itself.
 
-**Cost.** Only for over 65,536 objects of one owner. While a holder is silent, each window waits a tenth of `--timeout` for it. The later windows go only while the caller waits, so a free that raises or is interrupted leaves more unfreed.
+**Cost.** Only for over 65,536 objects of one owner. At first each window waited a tenth of `--timeout` for a silent holder, and [an interrupted free](client-interrupted-scope-keeps-objects.md) left its later windows unfreed. Both [are fixed](store-many-frees-take-heap-unasked.md).

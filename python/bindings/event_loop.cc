@@ -129,7 +129,7 @@ void bind_event_loop(nb::module_& module) {
   nb::class_<PendingGet>(module, "PendingGet", "A get_many in progress. Dropping it gives up.")
       .def("wait", &wait_for_views, "timeout"_a = nb::none());
 
-  nb::class_<PendingFree>(module, "PendingFree", "A free in progress. Dropping it gives up.")
+  nb::class_<PendingFree>(module, "PendingFree", "A free in progress. It goes on if dropped.")
       .def("wait", &wait_until_freed, "timeout"_a = nb::none());
 }
 

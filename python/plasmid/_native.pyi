@@ -147,7 +147,7 @@ class Ticket:
         """From any thread, makes the waits in run() raise Cancelled."""
 
 class PendingFree:
-    """A free in progress. Dropping it gives up."""
+    """A free in progress. It goes on if dropped."""
 
     def wait(self, timeout: float | None = None) -> None: ...
 

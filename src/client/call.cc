@@ -46,6 +46,22 @@ bool Call::begin() {
   return true;
 }
 
+void Call::start_free(std::vector<Frees::Batch> batches) {
+  if (session_.is_inherited()) return;
+  const std::lock_guard lock(session_.mutex_);
+  if (!begin()) return;
+  detached_ = true;
+  session_.outbox();
+  session_.frees_.start(tag_, std::move(batches));
+  session_.send();
+}
+
+std::size_t Call::first_unfinished_batch() const {
+  if (session_.is_inherited()) return 0;
+  const std::lock_guard lock(session_.mutex_);
+  return session_.frees_.first_unfinished(tag_);
+}
+
 void Call::settle(Result<Reply> result) {
   const os::Uncancellable while_locked;
   result_ = std::move(result);

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <deque>
 #include <limits>
 #include <thread>
 #include <tuple>
@@ -180,43 +179,12 @@ Result<std::uint64_t> Client::arrived_bytes(const Ref& ref, const Wait& wait) {
   return presence_of(*state_->session, ref, wait).map([](auto here) { return here.arrived_bytes; });
 }
 
-// A node cannot refuse a free, and keeps each batch in its heap until the owner has answered. So an
-// owner has only a window of batches at a time, and each answer lets another go.
 struct PendingFree::State {
-  static constexpr std::size_t kWindow = 16;
-
-  struct Batch {
-    Ref first;
-    std::vector<std::uint64_t> numbers{};
-  };
-
-  struct Sent {
-    Ref first;
-    bool is_in_window;  // Not if this worker has freed the batch by itself.
-  };
-
-  void send(const Batch& batch) {
-    sent.push_back({batch.first, true});
-    Call& call = calls.emplace_back(*session);
-    call.throttle();
-    call.send(wire::Free{{batch.first.id.owner, batch.first.owner_node}}, batch.numbers);
-  }
-
-  // An owner that has failed is asked no more, or each window would add a timeout.
-  void on_answer(OwnerId owner, bool has_failed) {
-    const auto rest = unsent.find(owner);
-    if (rest == unsent.end()) return;
-    if (!has_failed) send(rest->second.front());
-    rest->second.pop_front();
-    if (has_failed || rest->second.empty()) unsent.erase(rest);
-  }
+  explicit State(std::shared_ptr<Session> of) : session(std::move(of)), call(*session) {}
 
   std::shared_ptr<Session> session;
-  std::vector<Sent> sent{};  // One for each call.
-  std::deque<Call> calls{};
-  Map<OwnerId, std::deque<Batch>> unsent{};
-  std::size_t answered = 0;
-  Result<> result{};
+  Call call;
+  std::vector<Ref> firsts;  // Of each batch, for errors to name. Empty if there is nothing to free.
 };
 
 PendingFree::PendingFree(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -225,46 +193,40 @@ PendingFree& PendingFree::operator=(PendingFree&&) noexcept = default;
 PendingFree::~PendingFree() = default;
 
 Result<> PendingFree::wait(const Wait& wait) {
-  State& state = *state_;
-  for (Deadline deadline(wait); state.answered < state.calls.size(); ++state.answered) {
-    const auto [first, is_in_window] = state.sent[state.answered];
-    const auto done = state.calls[state.answered].wait_for<wire::Done>(deadline, 1);
-    if (!done) return fail_for(first, done.error());
-    const Failure& failure = done->front().failure;
-    if (failure && state.result) state.result = fail(describe(failure, first.id));
-    if (is_in_window) state.on_answer(first.id.owner, static_cast<bool>(failure));
-  }
-  return state.result;
+  auto& [session, call, firsts] = *state_;
+  if (firsts.empty()) return {};
+  Deadline deadline(wait);
+  const auto done = call.wait_for<wire::Done>(deadline, 1);
+  if (!done) return fail_for(firsts[call.first_unfinished_batch()], done.error());
+  const auto& [batch, failure] = done->front();
+  return failure ? fail(describe(failure, firsts[batch].id)) : Result<>();
 }
 
-// All owners are asked before any reply is awaited, so one owner's failure does not keep another's
-// objects from being freed.
 PendingFree Client::start_free(std::span<const Ref> refs) {
-  auto pending = std::make_unique<PendingFree::State>();
-  pending->session = state_->session;
-  std::vector<PendingFree::State::Batch> batches;
+  auto pending = std::make_unique<PendingFree::State>(state_->session);
+  std::vector<std::pair<const Ref*, Frees::Batch>> batches;
   Map<OwnerId, std::size_t> open_batch;
   for (const Ref& ref : refs) {
     const auto [batch, is_new] = open_batch.try_emplace(ref.id.owner);
-    if (is_new || batches[batch->second].numbers.size() == wire::kMostItems) {
+    if (is_new || batches[batch->second].second.numbers.size() == wire::kMostItems) {
       batch->second = batches.size();
-      batches.push_back({ref});
+      batches.emplace_back(&ref, Frees::Batch{{ref.id.owner, ref.owner_node}});
     }
-    batches[batch->second].numbers.push_back(ref.id.number);
+    batches[batch->second].second.numbers.push_back(ref.id.number);
   }
-  Map<OwnerId, std::size_t> asked;
-  for (PendingFree::State::Batch& batch : batches) {
-    const OwnerId owner = batch.first.id.owner;
-    if (state_->session->free_if_only_here(owner, batch.numbers)) {
-      pending->sent.push_back({batch.first, false});
-      Call& call = pending->calls.emplace_back(*state_->session);
-      call.mark_local();
-      call.send(wire::Sync{});
-    } else if (++asked[owner] <= PendingFree::State::kWindow) {
-      pending->send(batch);
-    } else {
-      pending->unsent[owner].push_back(std::move(batch));
-    }
+  std::vector<Frees::Batch> to_ask;
+  for (auto& [first, batch] : batches) {
+    if (state_->session->free_if_only_here(batch.owner.owner, batch.numbers)) continue;
+    pending->firsts.push_back(*first);
+    to_ask.push_back(std::move(batch));
+  }
+  // Any reply shows that the node has dropped what this worker has just freed by itself.
+  if (!to_ask.empty()) {
+    pending->call.start_free(std::move(to_ask));
+  } else if (!refs.empty()) {
+    pending->firsts.push_back(refs.front());
+    pending->call.mark_local();
+    pending->call.send(wire::Sync{});
   }
   return PendingFree(std::move(pending));
 }

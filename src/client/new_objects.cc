@@ -194,11 +194,14 @@ void make_copies(Session& session, std::span<Result<Ref>> made, std::uint32_t co
 }
 
 void start_free(Session& session, OwnerId owner, std::span<const std::uint64_t> numbers) {
+  if (numbers.empty()) return;
+  std::vector<Frees::Batch> batches;
   for_each_part(numbers, wire::kMostItems, [&](auto part) {
-    Call call(session);
-    call.detach();
-    call.send(wire::Free{{owner, session.address()}}, part);
+    batches.push_back({{owner, session.address()}, {part.begin(), part.end()}});
   });
+  Call call(session);
+  call.detach();
+  call.start_free(std::move(batches));
 }
 
 }  // namespace plasmid

@@ -227,6 +227,7 @@ void Session::end(const Error& error) {
   if (ended_) return;
   ended_ = error;
   throttle_.clear();
+  frees_.clear();
   for (auto& [tag, call] : std::exchange(calls_, {})) call->settle(fail(error));
 }
 
@@ -360,6 +361,7 @@ bool Session::on_message(const wire::Message& message) {
   }
   if (Directory::takes(message)) return ended_ || directory_.on_message(message, os::now());
   const auto settle = [&](const auto& reply) {
+    if (frees_.awaits(reply.tag)) return on_free_reply(reply.tag, message);
     const auto call = calls_.find(reply.tag);
     if (call == calls_.end()) return unpin_all(message);
     throttle_.remove(reply.tag, outbox());
@@ -368,6 +370,16 @@ bool Session::on_message(const wire::Message& message) {
   };
   return wire::ReplyKinds::dispatch(message, settle) ||
          wire::DatasetReplyKinds::dispatch(message, settle);
+}
+
+void Session::on_free_reply(wire::Tag tag, const wire::Message& reply) {
+  const std::optional<Frees::Answer> answer = frees_.on_reply(tag, reply);
+  const auto call = answer ? calls_.find(answer->call) : calls_.end();
+  if (!answer || call == calls_.end()) return;
+  Buffer done;
+  wire::append(done, wire::Done{answer->call}, std::span(&answer->outcome, 1));
+  call->second->settle(Reply({wire::Done::kKind, Bytes(done).subspan(sizeof(wire::Prefix))}));
+  calls_.erase(call);
 }
 
 // Releases the pins in a reply that no caller waits for any more.

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "client/deadline.h"
+#include "client/frees.h"
 #include "client/node_socket.h"
 #include "client/store_memory.h"
 #include "client/throttle.h"
@@ -92,6 +93,7 @@ class Session final : private os::ForkObserver {
   void end(const Error& error);
   void hang_up_if_unused();
   bool on_message(const wire::Message& message);
+  void on_free_reply(wire::Tag tag, const wire::Message& reply);
   void unpin_all(const wire::Message& reply);
 
   void serve();
@@ -125,6 +127,7 @@ class Session final : private os::ForkObserver {
   // destroyed, so the session's thread drops them, without the lock.
   std::vector<std::function<void()>> spent_listeners_;
   wire::Tag next_tag_ = 1;
+  Frees frees_{throttle_, next_tag_, outbox_.buffer()};
   // Counts reads from the node. Any increase shows that the node is alive.
   std::uint64_t reads_ = 0;
   // The call whose caller is reading the socket, if there is one.
@@ -185,6 +188,11 @@ class Call {
     if (is_throttled_) session_.throttle_.add(tag_, outbox, start);
     session_.send();
   }
+
+  // In place of send(). The reply is a Done with the outcome of a Frees::Answer, and the free goes
+  // on even if the call is destroyed. REQUIRES: there is a batch.
+  void start_free(std::vector<Frees::Batch> batches);
+  std::size_t first_unfinished_batch() const;
 
   wire::Tag tag() const { return tag_; }
   bool is_settled() const;

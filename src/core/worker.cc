@@ -15,6 +15,7 @@ namespace plasmid {
 namespace {
 
 constexpr std::size_t kLargestTableKept = 4096;
+constexpr std::uint64_t kFreesAlwaysTaken = 16 * kKiB;  // Of one worker's backlog.
 
 // A stream that was refused comes again in parts, which must not be refused for the same reason.
 std::uint32_t account_of(const wire::Message& request) {
@@ -151,10 +152,7 @@ bool Worker::on_request(const wire::Message& message) {
           [&](const wire::Locate& locate) {
             return start<LocateRequest>(locate.tag, locate.route, locate.number);
           },
-          [&](const wire::In<wire::Free>& free) {
-            return free.items.size() <= wire::kMostItems &&
-                   start<FreeRequest>(free.tag, free.route, free.items);
-          },
+          [&](const wire::In<wire::Free>& free) { return on_free(free); },
       });
 }
 
@@ -284,6 +282,18 @@ bool Worker::on_adopt(const wire::Adopt& adopt) {
   const Pin copy = store.adopt(ref, *viewed);
   copy->mark_live_at(tools_.context.now);
   save_here(adopt.tag, std::span(&copy, 1));
+  return true;
+}
+
+// A free that finds no heap is only put off. The worker sends it again when one of its others has
+// been answered, so each worker may always have some.
+bool Worker::on_free(const wire::In<wire::Free>& free) {
+  if (free.items.size() > wire::kMostItems) return false;
+  if (backlogs_[wire::Free::kKind] < kFreesAlwaysTaken ||
+      tools_.heap.take(wire::backlog_of(free.items.size_bytes()), HeapBudget::Use::kCalls)) {
+    return start<FreeRequest>(free.tag, free.route, free.items);
+  }
+  wire::append(outbox(), wire::Done{free.tag});
   return true;
 }
 

@@ -167,6 +167,7 @@ class Worker {
   bool refuse_if_draining(wire::Tag tag, std::size_t objects);
   void save_here(wire::Tag tag, std::span<const Pin> copies);
   bool on_adopt(const wire::Adopt& adopt);
+  bool on_free(const wire::In<wire::Free>& free);
   bool on_next(wire::Tag tag);
   void on_cancel(wire::Tag tag);
   void on_ask_presence(const wire::AskPresence& ask);

@@ -15,7 +15,7 @@ Directory::Directory(const wire::Route& self, Duration timeout, Buffer& outbox)
       timeout_(timeout),
       outbox_(outbox),
       random_(static_cast<std::uint64_t>(self.owner)),
-      drops_(self.owner, timeout, outbox),
+      drops_(self, timeout, outbox),
       holders_(self, outbox),
       repairs_(self, records_, holders_, outbox),
       replications_(records_, holders_, repairs_, outbox),
@@ -264,19 +264,23 @@ void Directory::on_census(const wire::AskCensus& request) {
 
 void Directory::free(std::span<const std::uint64_t> numbers, std::optional<wire::Freed> answer,
                      Time now) {
-  Map<Address, Drops::Numbers> by_holder;
-  for (const std::uint64_t number : numbers) {
+  for (; numbers.size() > wire::kMostItems; numbers = numbers.subspan(wire::kMostItems)) {
+    free(numbers.first(wire::kMostItems), std::nullopt, now);
+  }
+  Map<Address, Drops::Places> by_holder;
+  for (std::size_t place = 0; place < numbers.size(); ++place) {
+    const std::uint64_t number = numbers[place];
     const Record* record = records_.find(number);
     if (record == nullptr) continue;
     for (const Location& location : record->locations) {
-      by_holder[holders_.address(location.holder())].push_back(number);
+      by_holder[holders_.address(location.holder())].push_back(static_cast<std::uint16_t>(place));
     }
     if (record->copies > 1) --replicated_;
     repairs_.on_freed(number);
     bytes_ -= record->size;
     records_.erase(number);
   }
-  drops_.send(by_holder, answer, now);
+  drops_.send(numbers, by_holder, answer, now);
 }
 
 // A holder's death or restart must reach the records before any later message does.

@@ -1,6 +1,7 @@
 #include "owner/drops.h"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "base/timeouts.h"
@@ -12,33 +13,52 @@ constexpr int kMostResends = 30;
 // By then a holder that has heard nothing has dropped the copies as orphans.
 constexpr int kMostProbes = 1000;
 constexpr std::size_t kMostBatchesForSilent = 1024;
+// In objects that are sent and not acknowledged: what all holders share, and what each may have.
+constexpr std::size_t kSharedWindow = 65'536;
+constexpr std::size_t kLeastWindow = 256;
 
 }  // namespace
 
-Drops::Drops(OwnerId self, Duration timeout, Buffer& outbox)
+void Drops::Batch::add_to(Numbers& list) const {
+  for (const std::uint16_t place : places) list.push_back((*numbers)[place]);
+}
+
+Drops::Drops(const wire::Route& self, Duration timeout, Buffer& outbox)
     : self_(self),
       resend_after_(timeout),
       answer_within_(ticks_length(timeout, kBriefly)),
       outbox_(outbox) {}
 
-void Drops::send(const Map<Address, Numbers>& by_holder, std::optional<wire::Freed> answer,
-                 Time now) {
+void Drops::send(std::span<const std::uint64_t> numbers, const Map<Address, Places>& by_holder,
+                 std::optional<wire::Freed> answer, Time now) {
   const std::uint64_t free = next_id_++;
+  const auto shared = std::make_shared<const Numbers>(numbers.begin(), numbers.end());
   std::size_t batches = 0;
-  for (const auto& [address, numbers] : by_holder) {
+  if (holders_.empty()) most_holders_ = 1;
+  most_holders_ = std::max({most_holders_, holders_.size(), by_holder.size()});
+  for (const auto& [address, places] : by_holder) {
     const auto [entry, is_new] = holders_.try_emplace(address);
     Holder& holder = entry->second;
     if (is_new) resend_at(address, holder, now + resend_after_);
+    if (is_new) holder.quiet_since = now;
+    // A large free comes in many full parts, which do not each wait for the same silent holder.
+    const bool is_awaited =
+        numbers.size() < wire::kMostItems || now < holder.quiet_since + answer_within_;
+    const auto add = [&](Batch batch) {
+      batch.free = is_awaited ? free : 0;
+      holder.batches.emplace(next_id_++, std::move(batch));
+      batches += is_awaited ? 1 : 0;
+    };
     // A batch with no numbers stands for all that are forgotten. See wire::Drop.
     if (holder.resends > 0 && holder.batches.size() >= kMostBatchesForSilent) {
-      holder.batches = {{next_id_++, {free, {}}}};
-      ++batches;
+      holder.batches.clear();
+      holder.posted = 0;
+      add({});
     }
-    for_each_part(numbers, wire::kMostItems, [&](auto part) {
-      const std::uint64_t id = next_id_++;
-      post(address, id, holder.batches[id] = {free, {part.begin(), part.end()}});
-      ++batches;
+    for_each_part(places, window(address, by_holder.size()), [&](auto part) {
+      add({.numbers = shared, .places = {part.begin(), part.end()}});
     });
+    fill_window(address, holder);
   }
   if (!answer) return;
   if (batches == 0) return wire::append(outbox_, *answer);
@@ -50,6 +70,8 @@ void Drops::on_dropped(const wire::Dropped& message) {
   if (holder == nullptr) return;
   const auto batch = holder->batches.extract(message.batch);
   if (batch.empty()) return;
+  if (message.batch <= holder->last_posted) holder->posted -= batch.mapped().places.size();
+  fill_window(message.route.node, *holder);
   if (holder->batches.empty()) {
     resends_.erase({holder->resend_at, message.route.node});
     holders_.erase(message.route.node);
@@ -63,6 +85,7 @@ void Drops::on_dropped(const wire::Dropped& message) {
 void Drops::on_heard(const Address& holder, Time now) {
   Holder* behind = find_in(holders_, holder);
   if (behind == nullptr) return;
+  behind->quiet_since = now;
   if (std::exchange(behind->resends, 0) >= kMostResends) resend_at(holder, *behind, now);
 }
 
@@ -77,11 +100,11 @@ bool Drops::collect_unacknowledged(const Address& holder, Numbers& numbers) {
   if (behind == nullptr) return true;
   const std::size_t limit = numbers.size() + wire::kMostItems;
   for (const auto& [id, batch] : behind->batches) {
-    if (batch.numbers.empty() || numbers.size() + batch.numbers.size() > limit) {
+    if (batch.places.empty() || numbers.size() + batch.places.size() > limit) {
       resend(holder, *behind);
       return false;
     }
-    numbers.insert(numbers.end(), batch.numbers.begin(), batch.numbers.end());
+    batch.add_to(numbers);
   }
   return true;
 }
@@ -99,7 +122,7 @@ void Drops::on_time(Time now) {
       resend(address, holder);
       resend_at(address, holder, now + resend_after_);
     } else {
-      wire::append(outbox_, wire::Probe{{self_, address}});
+      wire::append(outbox_, wire::Probe{{self_.owner, address}});
     }
   }
 }
@@ -114,12 +137,33 @@ void Drops::resend_at(const Address& address, Holder& holder, Time time) {
   resends_.emplace(holder.resend_at = time, address);
 }
 
+// The owner's own node keeps no drop waiting, and a worker counts on its getting them in order with
+// the worker's calls.
+std::size_t Drops::window(const Address& address, std::size_t holders) const {
+  if (address == self_.node) return std::numeric_limits<std::uint32_t>::max();
+  return std::max(kSharedWindow / holders, kLeastWindow);
+}
+
+void Drops::fill_window(const Address& address, Holder& holder) {
+  const std::size_t most = window(address, most_holders_);
+  for (auto next = holder.batches.upper_bound(holder.last_posted);
+       next != holder.batches.end() && holder.posted < most; ++next) {
+    post(address, holder.last_posted = next->first, next->second);
+    holder.posted += next->second.places.size();
+  }
+}
+
 void Drops::post(const Address& holder, std::uint64_t id, const Batch& batch) {
-  wire::append(outbox_, wire::Drop{{self_, holder}, id}, batch.numbers);
+  Numbers numbers;
+  batch.add_to(numbers);
+  wire::append(outbox_, wire::Drop{{self_.owner, holder}, id}, numbers);
 }
 
 void Drops::resend(const Address& address, const Holder& holder) {
-  for (const auto& [id, batch] : holder.batches) post(address, id, batch);
+  for (const auto& [id, batch] : holder.batches) {
+    if (id > holder.last_posted) return;
+    post(address, id, batch);
+  }
 }
 
 }  // namespace plasmid

@@ -96,7 +96,6 @@ def test_cached_inodes_leave_the_heap_its_room(confine, cgroup, scratch):  # noq
         store.put_many([b"x"] * 5000)
 
 
-@pytest.mark.xfail(reason="journal/bugs/store-many-frees-take-heap-unasked.md")
 def test_frees_for_many_owners_do_not_make_a_node_grow(start_cluster):
     cluster = start_cluster(2)
     store, owners = cluster.connect(0), [cluster.connect(1) for _ in range(16)]

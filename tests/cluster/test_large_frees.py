@@ -7,7 +7,7 @@ import pytest
 
 import plasmid
 import plasmid.aio
-from support import KIB, MIB, measures_memory, process_status
+from support import KIB, MIB, measures_memory, process_status, wait_until_empty
 
 OVER_A_WINDOW = 100_000
 
@@ -44,7 +44,6 @@ def test_every_window_of_every_owner_is_freed(start_cluster, is_async):
             owner.get(last)
 
 
-@pytest.mark.xfail(reason="journal/bugs/client-interrupted-scope-keeps-objects.md", strict=False)
 def test_a_large_scope_frees_everything_though_its_exit_is_interrupted(start_cluster, start_worker):
     cluster = start_cluster(2)
     script = """
@@ -75,3 +74,16 @@ input()
     while store.stats()["store_used_bytes"] > 0:
         assert time.monotonic() < deadline, "some objects are left"
         time.sleep(0.05)
+
+
+def test_a_free_that_has_timed_out_still_frees_every_window(start_cluster):
+    cluster = start_cluster(2, timeout=30)
+    store, owner = cluster.connect(0), cluster.connect(1)
+    first, last = owner.put_many([b"first", b"last"])
+    cluster.nodes[1].freeze()
+    try:
+        with pytest.raises(plasmid.Timeout):
+            store.free([first] * OVER_A_WINDOW + [last], timeout=0.1)
+    finally:
+        cluster.nodes[1].thaw()
+    wait_until_empty(owner)

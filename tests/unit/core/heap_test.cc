@@ -131,6 +131,17 @@ TEST_F(Heap, ACallThatThereIsNoHeapForIsRefused) {
   EXPECT_EQ(store_.objects(), 0);
 }
 
+TEST_F(Heap, AFreeThatThereIsNoHeapForIsPutOffUnlessItIsItsWorkersOnlyOne) {
+  leave(0);
+  for (const wire::Tag tag : {1, 2}) {
+    hear_worker(encoded(wire::Free{{kOwner, node(1)}, tag}, Items<wire::Free>(wire::kMostItems)));
+  }
+  EXPECT_THAT(take<wire::Free>(sent_to(1)), SizeIs(1));
+  const auto put_off = take<wire::Done>(replies()).at(0);
+  EXPECT_EQ(put_off.tag, 2);
+  EXPECT_THAT(put_off.items, IsEmpty());
+}
+
 TEST_F(Heap, PutsLeaveHeapForReadsAndGoOnWhenThereIsMore) {
   leave(6 * kMiB, 94 * kMiB);
   hear_worker(encoded(wire::Allocate{1, 0}, Items<wire::Allocate>(100, 8)));
