@@ -30,8 +30,8 @@ struct Wait {
   std::function<bool()> interrupted{};
   // For event loops. If a wait on a PendingGet, a Stream or a Push has given kTimeout, this is
   // called once when the node has answered. It may be called on any thread, so it must not block or
-  // use the Client. It replaces that of an earlier wait, except on a Push, which any number of
-  // callers may wait for.
+  // use the Client. It replaces that of an earlier wait. Any number of callers may wait for a
+  // Push, which keeps one for each copy of its handle and each thread.
   std::function<void()> ready{};
   // Called on the calling thread, at most once and with no lock held, before the call waits for the
   // node for more than a moment. An interpreter can release its lock here, so that a quick call
@@ -220,6 +220,11 @@ class Push {
  public:
   struct State;
   explicit Push(std::shared_ptr<State> state);
+  Push(const Push& other) : Push(other.state_) {}
+  Push(Push&&) noexcept = default;
+  Push& operator=(const Push& other) { return *this = Push(other); }
+  Push& operator=(Push&&) noexcept = default;
+  ~Push() = default;
 
   // Succeeds once every object is visible at the destination, and otherwise gives the first
   // error. May be called again, also after kTimeout.
@@ -230,6 +235,7 @@ class Push {
 
  private:
   std::shared_ptr<State> state_;
+  std::uint64_t copy_;  // Which of the push's handles this is.
 };
 
 // A worker's connection to its node. The connection is the owner of every object that it creates,

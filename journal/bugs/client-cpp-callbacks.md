@@ -7,7 +7,7 @@ Reproducer: `client_cpp_callback_hangs_the_whole_client`
 
 **Cause.** `ready` was destroyed under the session's lock, which the destructor of what it had captured took again. A caller that left by unwinding stayed registered as the socket's reader.
 
-**Fix.** The session's thread destroys spent callbacks, without the lock, and may even drop the last handle. A guard gives up the reader's role on any way out. Cancellation is disabled while the lock is held, and in `close()`. An exception from `ready` is ignored. A later `ready` replaces an earlier one, except on a `Push`, whose waiters may be different callers. A negative timeout counts as zero.
+**Fix.** The session's thread destroys spent callbacks, without the lock, and may even drop the last handle. A guard gives up the reader's role on any way out. Cancellation is disabled while the lock is held, and in `close()`. An exception from `ready` is ignored. A later `ready` replaces an earlier one, and [on a `Push`](client-ready-of-a-push.md) that of the same waiter. A negative timeout counts as zero.
 
 **Test.** `test_no_use_of_a_cpp_wait_harms_the_client`.
 

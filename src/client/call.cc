@@ -65,20 +65,20 @@ std::size_t Call::first_unfinished_batch() const {
 void Call::settle(Result<Reply> result) {
   const os::Uncancellable while_locked;
   result_ = std::move(result);
-  for (const auto& ready : listeners_) {
+  for (auto& [waiter, ready] : listeners_) {
     try {
       ready();
     } catch (...) {  // NOLINT(bugprone-empty-catch): this thread serves others than its caller.
     }
+    session_.drop_later(std::exchange(ready, {}));
   }
-  session_.drop_later(std::exchange(listeners_, {}));
+  listeners_.clear();
   if (settled_) settled_->notify_all();
   if (session_.reader_ == this && session_.reader_sleeps_) session_.socket_.wake_caller();
 }
 
-void Call::listen(std::function<void()> ready) {
-  if (!has_many_waiters_) session_.drop_later(std::exchange(listeners_, {}));
-  listeners_.push_back(std::move(ready));
+void Call::listen(const Deadline& deadline) {
+  session_.drop_later(std::exchange(listeners_[deadline.waiter()], deadline.ready()));
 }
 
 void Call::cancel() {
@@ -164,7 +164,7 @@ Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline,
     const std::optional<ErrorCode> ended = deadline.check();
     lock.lock();
     if (!ended || result_) continue;
-    if (deadline.ready()) listen(deadline.ready());
+    if (deadline.ready()) listen(deadline);
     return fail(gave_up(*ended, session_.node()));
   }
   return {};

@@ -3,6 +3,7 @@
 #include "plasmid/client.h"
 
 #include <fmt/core.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <cstring>
@@ -271,21 +272,21 @@ Result<std::map<std::string, std::uint64_t>> Client::stats(const Wait& wait) {
 }
 
 struct Push::State {
-  explicit State(std::shared_ptr<Session> of) : session(std::move(of)), call(*session) {
-    call.allow_many_waiters();
-  }
+  explicit State(std::shared_ptr<Session> of) : session(std::move(of)), call(*session) {}
 
   std::shared_ptr<Session> session;
   Call call;
   Address to;
   std::vector<ObjectId> objects;
+  std::atomic<std::uint64_t> handles = 0;
 };
 
-Push::Push(std::shared_ptr<State> state) : state_(std::move(state)) {}
+Push::Push(std::shared_ptr<State> state)
+    : state_(std::move(state)), copy_(state_ ? state_->handles++ : 0) {}
 
 Result<> Push::wait(const Wait& wait) const {
   if (state_->objects.empty()) return {};
-  Deadline deadline(wait);
+  Deadline deadline(wait, {copy_, static_cast<pid_t>(syscall(SYS_gettid))});
   const auto outcomes = state_->call.wait_for<wire::Done>(deadline, state_->objects.size());
   if (!outcomes) {
     return fail(outcomes.error().code, "the push of object " + state_->objects.front().to_string() +

@@ -9,9 +9,17 @@
 
 namespace plasmid {
 
+// Tells apart the callers who wait for one request, so that each has its own Wait::ready.
+struct Waiter {
+  std::uint64_t handle = 0;
+  pid_t thread = 0;
+
+  auto operator<=>(const Waiter&) const = default;
+};
+
 class Deadline {
  public:
-  explicit Deadline(const Wait& wait) : wait_(wait) {
+  explicit Deadline(const Wait& wait, Waiter waiter = {}) : wait_(wait), waiter_(waiter) {
     const Duration longest = std::chrono::years(100);
     if (wait.timeout && *wait.timeout < longest) {
       until_ = began_ + std::max(*wait.timeout, Duration::zero());
@@ -24,6 +32,7 @@ class Deadline {
   Time wake_at() const { return wait_.interrupted ? std::min(until_, next_poll_) : until_; }
 
   const std::function<void()>& ready() const { return wait_.ready; }
+  Waiter waiter() const { return waiter_; }
 
   // The node's silence costs a call one timeout, however many of its requests are open. `reads`
   // counts what the session has read from the node.
@@ -58,6 +67,7 @@ class Deadline {
   static constexpr Duration kBrief = std::chrono::microseconds(30);
 
   const Wait& wait_;
+  Waiter waiter_;
   Time began_ = os::now();
   Time until_ = kNever;
   Time next_poll_ = began_ + kFirstPoll;

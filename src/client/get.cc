@@ -174,6 +174,7 @@ Result<> Stream::State::receive(Deadline& deadline) {
   if (!items) return fail(items.error());
   call->keep_pins();
   is_asking = false;
+  session->memory().expect_views(items->size());
   for (const auto& [index, outcome] : *items) {
     const Ref& ref = refs.at(first + index);
     ready.push_back({ref, take_pin(session, ref, outcome)});

@@ -120,15 +120,14 @@ Result<Bytes> Session::add_view(Extent extent) {
 }
 
 void Session::end_view(std::uint64_t offset) {
-  const std::uint64_t pins = memory_.remove_view(offset);
+  memory_.remove_view(offset);
   if (is_inherited()) return;
   const std::lock_guard lock(mutex_);
   if (hung_up_) {
     has_ended_views_ = true;
     return changed_.notify_all();
   }
-  if (unpinned_.empty()) release_soon();
-  unpinned_.insert(unpinned_.end(), pins, offset);
+  release_soon();
 }
 
 void Session::ask_for_audit(const wire::Audit& request) {
@@ -160,6 +159,7 @@ void Session::join_thread() {
 
 // Releases go ahead of any request, because the request may need the memory that they free.
 Buffer& Session::outbox() {
+  std::ranges::copy(memory_.take_released(), std::back_inserter(unpinned_));
   for_each_part(unpinned_, wire::kMostObjects,
                 [this](auto part) { wire::append(outbox_.buffer(), wire::Release{}, part); });
   unpinned_.clear();
@@ -203,15 +203,15 @@ void Session::release_returned(Time now) {
     return;
   }
   if (look_for_returns_at_ == kNever || look_for_returns_at_ <= now) {
-    std::ranges::copy(memory_.take_returned(), std::back_inserter(unpinned_));
+    memory_.collect_returns();
     look_for_returns_at_ = now + kLookForChildren;
   }
   socket_.wake_thread_by(look_for_returns_at_);
 }
 
-void Session::drop_later(std::vector<std::function<void()>> listeners) {
-  if (listeners.empty()) return;
-  std::ranges::move(listeners, std::back_inserter(spent_listeners_));
+void Session::drop_later(std::function<void()> listener) {
+  if (!listener) return;
+  spent_listeners_.push_back(std::move(listener));
   release_soon();
 }
 

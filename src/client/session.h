@@ -8,6 +8,7 @@
 
 #include <condition_variable>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -89,7 +90,7 @@ class Session final : private os::ForkObserver {
                 Time until);
   bool can_read() const { return reader_ == nullptr && connected_ && !hung_up_; }
   void watch();
-  void drop_later(std::vector<std::function<void()>> listeners);
+  void drop_later(std::function<void()> listener);
   void end(const Error& error);
   void hang_up_if_unused();
   bool on_message(const wire::Message& message);
@@ -118,7 +119,7 @@ class Session final : private os::ForkObserver {
   os::SendQueue outbox_;
   RequestThrottle throttle_;
   Time stuck_since_ = kNever;  // While the socket takes nothing of the outbox.
-  // Offsets of views that have ended, which are released in batches.
+  // Offsets of pins that are to be released, in one batch.
   std::vector<std::uint64_t> unpinned_;
   Time look_for_returns_at_ = kNever;  // While pins are kept only for forked children.
   Directory directory_;
@@ -233,8 +234,6 @@ class Call {
   void throttle() { is_throttled_ = true; }
   // A hint: the node needs nobody else to answer this, and next to no time.
   void mark_local() { is_local_ = true; }
-  // Each Wait::ready is kept, instead of only the latest, since several callers may wait.
-  void allow_many_waiters() { has_many_waiters_ = true; }
   // The caller has taken over the pins of this reply.
   void keep_pins() { kept_pins_ = true; }
 
@@ -250,7 +249,7 @@ class Call {
   Result<> block(std::unique_lock<std::mutex>& lock, Deadline& deadline,
                  std::span<const Call* const> others = {});
   void wait_for_reader(std::unique_lock<std::mutex>& lock, Deadline& deadline, Time until);
-  void listen(std::function<void()> ready);
+  void listen(const Deadline& deadline);
   void send_cancel();
 
   Session& session_;
@@ -259,10 +258,9 @@ class Call {
   bool is_local_ = false;
   bool is_throttled_ = false;
   bool kept_pins_ = false;
-  bool has_many_waiters_ = false;
   std::optional<Result<Reply>> result_;
   // The Wait::ready callbacks to run when the call is settled.
-  std::vector<std::function<void()>> listeners_;
+  std::map<Waiter, std::function<void()>> listeners_;
   // On the heap, so that a forked child can leak it. Destroying it would hang if a thread of the
   // parent was waiting on it.
   std::unique_ptr<std::condition_variable> settled_;

@@ -135,26 +135,33 @@ void StoreMemory::expect_views(std::size_t count) {
   views_.expect(count);
 }
 
-std::uint64_t StoreMemory::remove_view(std::uint64_t offset) {
+void StoreMemory::remove_view(std::uint64_t offset) {
   const std::lock_guard lock(viewing_);
-  const std::uint64_t pins = views_.remove(offset);
+  views_.remove(offset);
   unmap_if_child_is_done();
-  return pins;
 }
 
 bool StoreMemory::has_pins() {
   const std::lock_guard lock(viewing_);
+  views_.settle();
   return views_.has_pins();
 }
 
 bool StoreMemory::awaits_children() {
   const std::lock_guard lock(viewing_);
+  views_.settle();
   return views_.awaits_children();
 }
 
-std::vector<std::uint64_t> StoreMemory::take_returned() {
+void StoreMemory::collect_returns() {
   const std::lock_guard lock(viewing_);
-  return views_.take_returned();
+  views_.collect_returns();
+}
+
+std::vector<std::uint64_t> StoreMemory::take_released() {
+  const std::lock_guard lock(viewing_);
+  views_.settle();
+  return views_.take_released();
 }
 
 // Mapping needs the store's descriptor, which may be closed once writing has stopped.
@@ -172,7 +179,9 @@ Result<MutableBytes> StoreMemory::map_copy_on_write(Extent extent, os::Mapping& 
 bool StoreMemory::free_unpinned_pages(bool node_is_ending) {
   os::KeptPages kept(size_);
   std::unique_lock lock(viewing_);
-  views_.take_returned();
+  views_.settle();
+  views_.collect_returns();
+  std::ignore = views_.take_released();
   views_.for_each_pinned([&](Extent extent) { kept.add(extent); });
   const bool has_pins = views_.has_pins();
   lock.unlock();
@@ -181,35 +190,39 @@ bool StoreMemory::free_unpinned_pages(bool node_is_ending) {
   lock.lock();
   mapping_ = {};
   file_ = {};
+  views_.drop_token();
   return false;
 }
 
 void StoreMemory::before_fork() {
   listing_drafts_.lock();
   viewing_.lock();
-  if (!is_in_child_ && views_.has_views()) token_ = views_.lend();
+  views_.settle();
 }
 
 void StoreMemory::after_fork_in_parent() {
-  if (!is_in_child_) token_ = {};
+  views_.after_fork_in_parent();
   viewing_.unlock();
   listing_drafts_.unlock();
 }
 
 void StoreMemory::after_fork_in_child() {
-  is_in_child_ = true;
   file_ = {};
-  views_.forget_loans();
+  views_.after_fork_in_child();
   for (const os::Mapping* draft : std::exchange(drafts_, {})) draft->reserve_addresses();
   unmap_if_child_is_done();
   viewing_.unlock();
   listing_drafts_.unlock();
 }
 
+// A child that ran no fork handlers still has the descriptors, and may have reused their numbers.
+// It keeps everything until it ends.
 void StoreMemory::unmap_if_child_is_done() {
-  if (!is_in_child_ || views_.has_views()) return;
+  if (!views_.is_inherited() || file_) return;
+  views_.settle();
+  if (views_.has_views()) return;
   mapping_ = {};
-  token_ = {};
+  views_.drop_token();
 }
 
 }  // namespace plasmid

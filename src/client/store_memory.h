@@ -49,14 +49,15 @@ class StoreMemory {
   Bytes add_view(Extent extent);
   void share_view(std::uint64_t offset);
   void expect_views(std::size_t count);
-  std::uint64_t remove_view(std::uint64_t offset);
+  void remove_view(std::uint64_t offset);
 
   // REQUIRES: `part` is of a view, which keeps the mapping.
   void drop_resident(Extent part) const { mapping_.drop_resident(part); }
 
   bool has_pins();
   bool awaits_children();
-  std::vector<std::uint64_t> take_returned();
+  void collect_returns();
+  std::vector<std::uint64_t> take_released();
 
   // Maps a view's extent again, into `pages`, and returns its place there.
   Result<MutableBytes> map_copy_on_write(Extent extent, os::Mapping& pages);
@@ -87,8 +88,6 @@ class StoreMemory {
 
   std::mutex viewing_;
   ViewTable views_;
-  bool is_in_child_ = false;
-  os::Mapping token_;  // Of the loan that this process has, or is about to make.
 };
 
 }  // namespace plasmid

@@ -4,6 +4,11 @@
 
 namespace plasmid {
 
+void ViewTable::expect(std::size_t count) {
+  notice_forks();
+  make_room_in(entries_, count);
+}
+
 void ViewTable::add(Extent extent) {
   const auto [place, is_new] = entries_.try_emplace(extent.offset, Entry{.first_fork = forks_});
   Entry& entry = place->second;
@@ -13,19 +18,25 @@ void ViewTable::add(Extent extent) {
   ++entry.pins;
 }
 
-std::uint64_t ViewTable::remove(std::uint64_t offset) {
+void ViewTable::settle() {
+  if (removed_.empty()) return;
+  notice_forks();
+  for (const std::uint64_t offset : std::exchange(removed_, {})) end_view(offset);
+}
+
+void ViewTable::end_view(std::uint64_t offset) {
   const auto place = entries_.find(offset);
   Entry& entry = place->second;
-  const std::uint64_t pins = entry.pins;
   entry.end_fork = forks_;
-  if (--entry.views == 0 && !is_lent(entry)) {
+  const bool is_kept = --entry.views > 0 || is_lent(entry);
+  const std::uint64_t pins = is_kept ? std::clamp<std::uint64_t>(entry.views, 1, entry.pins) : 0;
+  released_.insert(released_.end(), std::exchange(entry.pins, pins) - pins, offset);
+  if (!is_kept) {
     entries_.erase(place);
     if (entries_.empty()) loans_.clear();
-    return pins;
+  } else if (entry.views == 0) {
+    ++only_lent_;
   }
-  if (entry.views == 0) ++only_lent_;
-  entry.pins = std::clamp<std::uint64_t>(entry.views, 1, pins);
-  return pins - entry.pins;
 }
 
 bool ViewTable::is_lent(const Entry& entry) const {
@@ -33,9 +44,33 @@ bool ViewTable::is_lent(const Entry& entry) const {
   return loan != loans_.end() && loan->first < entry.end_fork;
 }
 
-os::Mapping ViewTable::lend() {
+void ViewTable::notice_forks() {
+  if (!token_ || is_inherited()) return;
+  if (alarm_.has_rung()) {
+    lend();
+  } else if (!token_->is_valid()) {
+    token_.emplace();
+  }
+}
+
+// The next token is offered before this one is withdrawn, since another thread may be forking.
+void ViewTable::lend() {
   close_returned_loans();
-  return loans_[forks_++].take_mapping();
+  os::ForkToken lent = std::exchange(*token_, os::ForkToken());
+  lent.withdraw();
+  if (!entries_.empty() && lent.is_held()) loans_.emplace(forks_, std::move(lent));
+  ++forks_;
+}
+
+void ViewTable::after_fork_in_parent() {
+  if (!token_ || is_inherited()) return;
+  std::ignore = alarm_.has_rung();
+  lend();
+}
+
+void ViewTable::after_fork_in_child() {
+  loans_.clear();
+  if (token_) token_->close_descriptor();
 }
 
 void ViewTable::close_returned_loans() {
@@ -44,16 +79,16 @@ void ViewTable::close_returned_loans() {
   }
 }
 
-std::vector<std::uint64_t> ViewTable::take_returned() {
-  std::vector<std::uint64_t> offsets;
+void ViewTable::collect_returns() {
   close_returned_loans();
-  if (!std::exchange(has_returns_, false) || only_lent_ == 0) return offsets;
+  if (!std::exchange(has_returns_, false) || only_lent_ == 0) return;
+  std::vector<std::uint64_t> offsets;
   for (const auto& [offset, entry] : entries_) {
     if (entry.views == 0 && !is_lent(entry)) offsets.push_back(offset);
   }
   for (const std::uint64_t offset : offsets) entries_.erase(offset);
   only_lent_ -= offsets.size();
-  return offsets;
+  released_.insert(released_.end(), offsets.begin(), offsets.end());
 }
 
 }  // namespace plasmid

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <mutex>
 
@@ -36,6 +37,18 @@ void after_fork_in_child() {
   observers().mutex.unlock();
 }
 
+long faults_of_this_thread() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_minflt + usage.ru_majflt;
+}
+
+bool faults_when_written(const Mapping& page) {
+  const long before = faults_of_this_thread();
+  *static_cast<volatile std::byte*>(page.bytes().data()) = std::byte{1};
+  return faults_of_this_thread() != before;
+}
+
 }  // namespace
 
 ForkSubscription::ForkSubscription(ForkObserver& observer) : observer_(observer) {
@@ -49,6 +62,19 @@ ForkSubscription::~ForkSubscription() {
   const std::lock_guard lock(observers().mutex);
   observers().all.erase(&observer_);
 }
+
+// In a huge page, a write to other data would take the fault.
+ForkAlarm::ForkAlarm() {
+  Result<Mapping> page = Mapping::scratch(1);
+  if (!page) return;
+  const MutableBytes bytes = page->bytes();
+  madvise(bytes.data(), bytes.size(), MADV_NOHUGEPAGE);
+  if (madvise(bytes.data(), bytes.size(), MADV_DOFORK) == 0 && faults_when_written(*page)) {
+    page_ = std::move(*page);
+  }
+}
+
+bool ForkAlarm::has_rung() { return page_.bytes().empty() || faults_when_written(page_); }
 
 ForkToken::ForkToken() : file_(memfd_create("plasmid-fork", MFD_CLOEXEC | MFD_ALLOW_SEALING)) {
   Result<Mapping> mapping = Mapping::map(file_.get(), {0, 1}, Mapping::Access::kWrite);

@@ -31,16 +31,33 @@ class ForkSubscription {
   ForkObserver& observer_;
 };
 
-// A child holds a token until it drops it, runs another program or ends, and its own children
-// inherit it. The token is a mapping, because a daemon closes descriptors that it does not know.
+// Tells of forks that run no handlers, such as _Fork() and a bare clone(). Any fork write-protects
+// the parent's private pages, so the next write to one of them is counted as a page fault.
+class ForkAlarm {
+ public:
+  ForkAlarm();
+
+  // True if the process has forked since the last call, and now and then if it has not.
+  bool has_rung();
+
+ private:
+  Mapping page_;  // Empty if faults cannot be counted. The alarm then always rings.
+};
+
+// Each child that is forked while the token is offered holds it, until it drops it, runs another
+// program or ends, and its own children inherit it. The token is a mapping, because a daemon closes
+// descriptors that it does not know.
 class ForkToken {
  public:
-  // Made before the fork. If the process lacks the means, the token counts as held for ever.
+  // Offers the token. If the process lacks the means, it is not valid and counts as held for ever.
   ForkToken();
 
-  // After the fork, the child keeps this mapping and the parent drops it.
-  Mapping take_mapping() { return std::move(mapping_); }
+  bool is_valid() const { return static_cast<bool>(file_); }
+  void withdraw() { mapping_ = {}; }
+  // REQUIRES: it has been withdrawn.
   bool is_held() const;
+  // For a child, which holds the token by the mapping alone.
+  void close_descriptor() { file_ = {}; }
 
  private:
   Fd file_;

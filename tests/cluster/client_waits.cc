@@ -4,6 +4,7 @@
 //     client_waits SOCKET HOLDERS_SOCKET HOLDERS_PID CASE
 #include <pthread.h>
 
+#include <array>
 #include <atomic>
 #include <csignal>
 #include <fstream>
@@ -87,15 +88,38 @@ void ready_once(const Scene& scene) {
   check(get.wait().has_value() && calls == 1, "ready is called once");
 }
 
+void push_ready_once(const Scene& scene) {
+  const Ref near = scene.client.put({}).value();
+  const Push push = scene.client.push({&near, 1}, scene.far.home).value();
+  const std::vector<Push> copies(2, push);
+  std::array<std::atomic<int>, 4> calls{};
+  const auto wait_thrice = [](const Push& handle, std::atomic<int>& count) {
+    for (int i = 0; i < 3; ++i) {
+      check(!handle.wait({.timeout = 0s, .ready = [&count] { ++count; }}), "the push waits");
+    }
+  };
+  wait_thrice(push, calls[0]);
+  wait_thrice(copies[0], calls[1]);
+  wait_thrice(copies[1], calls[2]);
+  std::thread([&] { wait_thrice(push, calls[3]); }).join();
+  scene.thaw();
+  check(push.wait().has_value(), "the push ends");
+  for (const auto& count : calls) check(count == 1, "each waiter's ready is called once");
+}
+
 void least_timeout(const Scene& scene) {
   const auto got = scene.client.get(scene.far, {{.timeout = std::chrono::nanoseconds::min()}});
   check(!got && got.error().code == ErrorCode::kTimeout, "the timeout has passed");
 }
 
 void run(std::span<char*> words) {
-  const std::map<std::string, void (*)(const Scene&)> cases{
-      {"captures", captures},   {"captures_all", captures_all}, {"throws", throws},
-      {"cancelled", cancelled}, {"ready_once", ready_once},     {"least_timeout", least_timeout}};
+  const std::map<std::string, void (*)(const Scene&)> cases{{"captures", captures},
+                                                            {"captures_all", captures_all},
+                                                            {"throws", throws},
+                                                            {"cancelled", cancelled},
+                                                            {"ready_once", ready_once},
+                                                            {"least_timeout", least_timeout},
+                                                            {"push_ready_once", push_ready_once}};
   Client client = Client::connect(words[1]).value();
   Client other = Client::connect(words[2]).value();
   const std::vector<std::byte> bytes(1000);

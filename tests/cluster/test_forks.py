@@ -27,6 +27,7 @@ SCRIPT = """
     print("ready")
     __import__("signal").pause()
 """
+BARE_FORK = "__import__('ctypes').PyDLL(None)._Fork()"
 PARENTS = {
     "releases": "del view; store.stats()",
     "closes": "del view; store.close(); del store",
@@ -68,6 +69,39 @@ def test_a_childs_view_keeps_its_bytes_until_the_child_drops_it(
         here.free(here.put_many([b"B" * MIB] * 13))
     assert ask(worker) == "b'A'"
     ask(worker, "drop")
+    wait_until_empty(here)
+
+
+@pytest.mark.parametrize("parent", PARENTS)
+def test_a_child_that_ran_no_fork_handlers_keeps_its_views_bytes(
+    start_cluster, start_worker, parent
+):
+    cluster = start_cluster(1, store="16MiB")
+    here = cluster.connect(0)
+    ref = here.put(b"A" * MIB)
+    script = SCRIPT.format(parent=PARENTS[parent], child="pass").replace("os.fork()", BARE_FORK)
+    worker = start_worker(script, cluster.nodes[0].socket, ref)
+    assert worker.stdout.readline() == "ready\n", worker.stderr.read()
+    here.free(ref)
+    for _ in range(10):
+        here.free(here.put_many([b"B" * MIB] * 13))
+    assert ask(worker) == "b'A'"
+    worker.stdin.close()
+    wait_until_empty(here)
+
+
+def test_a_child_that_ran_no_fork_handlers_pins_no_later_view(cluster, here, start_worker):
+    script = f"""
+        store = plasmid.connect(sys.argv[1])
+        if {BARE_FORK} != 0:
+            store.get(plasmid.Ref.parse(sys.argv[2]))
+            print()
+        sys.stdin.read()
+        os._exit(0)
+    """
+    ref = here.put(bytes(MIB))
+    assert start_worker(script, cluster.nodes[0].socket, ref).stdout.readline()
+    here.free(ref)
     wait_until_empty(here)
 
 

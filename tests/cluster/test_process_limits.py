@@ -120,7 +120,16 @@ def test_exit_is_clean_while_a_daemon_thread_works_out_an_argument(cluster, star
 
 
 @pytest.mark.parametrize(
-    "case", ["captures", "captures_all", "throws", "cancelled", "ready_once", "least_timeout"]
+    "case",
+    [
+        "captures",
+        "captures_all",
+        "throws",
+        "cancelled",
+        "ready_once",
+        "push_ready_once",
+        "least_timeout",
+    ],
 )
 def test_no_use_of_a_cpp_wait_harms_the_client(cluster, case):
     here, there = cluster.nodes[:2]
