@@ -13,6 +13,6 @@ Reproducer: `client_direct_read_into_a_discarded_draft_hits_others`
 
 **Cost.** A dropped draft's room comes back later: as long as it takes to commit that much memory, or until a transfer from a shared huge page has ended. The huge pages at its two ends are split.
 
-**Limits.** Sealing a draft while a device still writes to it damages that object, which its readers then refuse.
+**Limits.** [A draft that is sealed](client-sealed-draft-under-a-device.md) is another case.
 
 **Review.** An independent review only ran the reproducer again, and read the client's side.

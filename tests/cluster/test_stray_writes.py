@@ -99,6 +99,50 @@ def test_a_device_that_writes_to_a_dropped_draft_hits_no_other_object(start_clus
     wait_until_empty(other)
 
 
+NO_ROOM = pytest.mark.xfail(reason="journal/bugs/client-sealed-draft-under-a-device.md")
+
+
+@pytest.mark.parametrize("size", [64 * KIB, 4 * MIB, pytest.param(10 * MIB, marks=NO_ROOM)])
+def test_a_device_that_writes_to_a_sealed_draft_changes_nothing(start_cluster, size):
+    here = start_cluster(1, store="16MiB").connect(0)
+    with here.create(size) as draft:
+        draft.buffer[:] = b"A" * size
+        pinned = PinnedPages(draft.buffer)
+    with here.get(draft.ref) as view:
+        pinned.write_zeros_and_let_go()
+        assert bytes(view).count(b"A") == size
+    here.free(draft.ref)
+    wait_until_empty(here)
+
+
+def test_a_draft_that_is_sealed_during_a_direct_read_is_sound(cluster, start_worker, tmp_path):
+    script = """
+        import resource, threading
+        store = plasmid.connect(sys.argv[1])
+        file = os.open(sys.argv[2], os.O_RDONLY | os.O_DIRECT)
+        blocks = lambda: resource.getrusage(resource.RUSAGE_SELF).ru_inblock
+        for _ in range(10):
+            draft, before = store.create(16 << 20), blocks()
+            reader = threading.Thread(target=os.preadv, args=(file, [draft.buffer], 0))
+            draft.buffer[:] = bytes(16 << 20)
+            reader.start()
+            while reader.is_alive() and blocks() < before + (8 << 20) // 512:
+                pass
+            ref = draft.seal()
+            reader.join()
+            store.get(ref)
+            store.free(ref)
+            while store.stats()["store_used_bytes"]:
+                pass
+    """
+    (path := tmp_path / "reads").write_bytes(b"A" * 16 * MIB)
+    try:
+        os.close(os.open(path, os.O_RDONLY | os.O_DIRECT))
+    except OSError:
+        pytest.skip("this file system has no direct reads")
+    assert start_worker(script, cluster.nodes[0].socket, path).communicate() == ("", "")
+
+
 def test_writable_values_from_one_view_are_apart(here):
     view = here.get(ref := here.put_value(np.zeros(100_000)))
     first, second = (values.loads(view, writable=True) for _ in range(2))

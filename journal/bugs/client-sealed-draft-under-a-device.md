@@ -1,0 +1,17 @@
+# A device that still writes to a draft can change the object after its seal
+
+Status: open.
+
+**How it showed.** A program sealed a draft while a direct read into it was under way, or while io_uring had its buffer registered. The object then failed its checksum, or a view of it changed. After a free, the same writes could reach the next object in that room. An ordinary `read` on another thread does no harm, since it goes by addresses.
+
+**Cause.** The kernel holds the pages of such a transfer. The seal maps other memory at the draft's addresses, but the object keeps the pages.
+
+**Fix.** In part. Linux does not tell which pages are pinned, so the seal goes by what the process does (`DirectIoWatch`): it has pinned memory or an io_uring with buffers, or it has read from a disk since `create` and has a file open with `O_DIRECT`. The seal then copies the object to other room, and the node [replaces the draft's pages](client-direct-read-into-a-dropped-draft.md).
+
+What is left: a draft that the store has no room at once to hold twice is sealed in place, since a seal must not fail on a suspicion. So is one whose pages are held in a way that leaves none of those signs, as by a GPU's driver or FUSE.
+
+**Test.** `test_a_device_that_writes_to_a_sealed_draft_changes_nothing`, whose case without room is expected to fail, and `test_a_draft_that_is_sealed_during_a_direct_read_is_sound`.
+
+**Cost.** Speed: each seal looks at the process's descriptors, and one in a process with those signs copies the object, even if the transfer has ended.
+
+**Wrong guesses.** `VmPin` does not count the buffers that root registers with io_uring. Replacing the pages in place needs no room, but a huge page that the draft shares cannot be split while it is held, and pages that a worker commits are charged to its own cgroup.
