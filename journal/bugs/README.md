@@ -7,6 +7,7 @@ with which an independent review first showed the bug. The README's [known issue
 ## Still open
 - [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
 - [With thousands of asyncio writes waiting, later ones wait for a thread and hear late of a silent node](client-queued-asyncio-writes.md)
+- [A device that still writes to a draft can change the object after its seal](client-sealed-draft-under-a-device.md)
 - [A slowly read stream raises an error only after the views that it already has](client-stream-error-waits-behind-views.md)
 - [A forked child keeps the whole store if its parent and their node are killed together](client-worker-and-node-killed-together.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
@@ -167,9 +168,11 @@ with which an independent review first showed the bug. The README's [known issue
 - [A link whose connections worked between stalls was given up](transfer-working-connections-counted-as-stalled.md)
 
 ## The client and Python
+- [Some asyncio calls did not end as the blocking ones do](client-asyncio-calls-differed.md)
 - [Thousands of asyncio frees heard late of a silent owner](client-asyncio-frees-heard-late.md)
 - [An AsyncStore pickled hundreds of values at once](client-asyncio-pool-grew-for-pickling.md)
 - [An AsyncStore hung in a new loop or child, held small puts behind waiting ones, and heard late of a silent node](client-asyncio-threads.md)
+- [The views of a child that ran no fork handlers turned into other objects' bytes](client-bare-clones-views.md)
 - [A cancelled asyncio put left detached objects if its program then ended](client-cancelled-async-put.md)
 - [A put of a buffer that was changing gave a ref that nobody else could read](client-changing-buffer.md)
 - [close() took a timeout for each unfinished detached write](client-close-undid-writes-in-turn.md)
@@ -181,8 +184,10 @@ with which an independent review first showed the bug. The README's [known issue
 - [A large scope kept objects if its exit was interrupted](client-interrupted-scope-keeps-objects.md)
 - [A forked child that held a view and had outlived its parent kept a killed node's whole store](client-orphan-keeps-a-killed-nodes-store.md)
 - [Limits on a worker's memory, mappings or file size aborted it or failed its puts](client-process-limits.md)
+- [Wait::ready on a Push was called once for each wait that had timed out](client-ready-of-a-push.md)
 - [A scope left behind the puts that its task had passed to gather or wait_for](client-scope-missed-its-own-calls.md)
 - [A scope freed the objects of other tasks and of a generator's consumer, and overlapping scopes ended in a segfault](client-scopes-of-others.md)
+- [Tasks that shared an asyncio stream hung](client-shared-asyncio-stream-hung.md)
 - [A slow look-up of a node's name ignored timeout and Ctrl-C](client-slow-name-lookup.md)
 - [Large scatters and hundreds of gathers raised StoreFull although every store had room](client-too-many-requests.md)
 - [A connection whose open streams named over 3.7 million objects got StoreFull for the next stream](client-too-many-streams.md)

@@ -4,9 +4,9 @@ Status: open.
 
 **How it showed.** With their owner frozen and a timeout of 4 s, the first of 300 gathers of 4,000 objects failed after 3.7 s. The last failed 2.2 s later, which is 1.2 to 1.3 timeouts after it began.
 
-**Cause.** The node's verdict is in time. But each gather's `results` has an exception for each object, and the loop's one thread makes 1.2 million of them, at under 2 µs each on a busy machine.
+**Cause.** No object may fail before 0.9 of the timeout, and each of the 1.2 million then takes time: in the node, which judges every waiter of every object and writes the replies, and in the loop's one thread, which made a message and an exception for each.
 
-**Fix.** Making an exception no longer imports its module, which took the whole run from 1.55 timeouts to between 1.24 and 1.49. Turning off the collector changed little. What is left would need results that are made only when they are looked at, and `results` is documented as a list.
+**Fix.** In part. Making an exception no longer imports its module, and the exceptions in `results` are now made only when the caller first looks at it. With 300 gathers on a busy machine, the loop's thread works for 0.7 s instead of 1.8 s, and the last error comes after 1.35 timeouts instead of 1.6. A profile now has 70% of the work in the node, most of that in `Fetcher::judge`. Turning off the collector changed little. To be in time, the node would have to fail a whole gather at once, without visiting its objects.
 
 **Test.** `test_many_gathers_that_fail_together_all_hear_in_time`, which is expected to fail.
 

@@ -5,6 +5,23 @@
 #include "bindings/interpreter.h"
 
 namespace plasmid::python {
+namespace {
+
+using namespace nb::literals;
+
+[[noreturn]] void raise_object(const nb::object& exception) {
+  PyErr_SetObject(exception.type().ptr(), exception.ptr());
+  throw nb::python_error();
+}
+
+void put_in(const Failures& failures, const nb::object& results) {
+  const CollectorPause pause;
+  for (const auto& [place, error] : failures.by_place) {
+    results[nb::int_(place)] = to_exception(error);
+  }
+}
+
+}  // namespace
 
 nb::object to_exception(const Error& error) {
   // SystemError is taken, by the interpreter's own faults.
@@ -20,11 +37,21 @@ nb::object to_exception(const Error& error) {
                      message);
 }
 
-void raise(const Error& error, nb::handle results) {
-  const nb::object exception = to_exception(error);
-  exception.attr("results") = results;
-  PyErr_SetObject(exception.type().ptr(), exception.ptr());
-  throw nb::python_error();
+void raise(const Error& error) { raise_object(to_exception(error)); }
+
+void raise(Failures failures, const nb::list& results) {
+  const Error& first = failures.by_place.front().second;
+  const nb::object exception =
+      to_exception({first.code, fmt::format("{} ({} of {} failed)", first.message,
+                                            failures.by_place.size(), results.size())});
+  exception.attr("_results") = results;
+  exception.attr("_failures") = nb::cast(std::move(failures));
+  raise_object(exception);
+}
+
+void bind_errors(nb::module_& module) {
+  nb::class_<Failures>(module, "Failures", "The errors that an Error's `results` has yet to get.")
+      .def("put_in", &put_in, "results"_a);
 }
 
 void raise_if_interrupted() {

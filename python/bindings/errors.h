@@ -17,7 +17,18 @@ namespace nb = nanobind;
 
 nb::object to_exception(const Error& error);
 
-[[noreturn]] void raise(const Error& error, nb::handle results = nb::none());
+[[noreturn]] void raise(const Error& error);
+
+// The errors of a call on many inputs, by place. They become exceptions only if the caller looks at
+// its `results`: when a node fails, one event loop may have a million of them to report.
+struct Failures {
+  std::vector<std::pair<std::size_t, Error>> by_place;
+};
+
+// Raises the first failure. `results` has None in the places of all of them.
+[[noreturn]] void raise(Failures failures, const nb::list& results);
+
+void bind_errors(nb::module_& module);
 
 // Raises what a signal handler raised during the last blocking call, if anything.
 void raise_if_interrupted();
@@ -50,15 +61,13 @@ nb::list unwrap_all(std::vector<Result<T>>& results, Convert convert) {
   raise_if_interrupted();
   const CollectorPause pause;
   nb::list list;
-  const Error* first = nullptr;
-  std::size_t failed = 0;
+  Failures failures;
   for (Result<T>& result : results) {
-    list.append(result ? convert(std::move(*result)) : to_exception(result.error()));
-    if (!result && failed++ == 0) first = &result.error();
+    if (!result) failures.by_place.emplace_back(list.size(), std::move(result.error()));
+    list.append(result ? convert(std::move(*result)) : nb::none());
   }
-  if (first == nullptr) return list;
-  raise({first->code, fmt::format("{} ({} of {} failed)", first->message, failed, results.size())},
-        list);
+  if (!failures.by_place.empty()) raise(std::move(failures), list);
+  return list;
 }
 
 }  // namespace plasmid::python

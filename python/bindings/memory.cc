@@ -41,6 +41,8 @@ class PythonDraft {
     drop_if_unused();
   }
 
+  bool is_open() const { return open_; }
+
   void require_open() const {
     if (!open_) raise({ErrorCode::kInvalidArgument, "the draft is already sealed or discarded"});
   }
@@ -184,6 +186,7 @@ void bind_memory(nb::module_& module) {
           },
           "A writable memoryview. Kept past the seal, it no longer reaches the object.")
       .def_prop_ro("ref", &PythonDraft::ref, "The object's ref, once it is sealed.")
+      .def_prop_ro("_is_open", &PythonDraft::is_open)
       .def("seal", &PythonDraft::seal, "timeout"_a = nb::none(),
            "Makes the object immutable, and returns its ref once it is saved.")
       .def("discard", &PythonDraft::discard, "Gives the space back, unless it is sealed.")

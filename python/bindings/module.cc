@@ -26,6 +26,7 @@ NB_MODULE(_native, module) {
         return std::chrono::duration<double>(unwrap(parse_duration(text))).count();
       },
       "Seconds, from a duration as the node's options take it.");
+  bind_errors(module);
   bind_ref(module);
   bind_memory(module);
   bind_scope(module);

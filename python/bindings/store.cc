@@ -270,7 +270,7 @@ class Store {
     try {
       return unwrap_all(made, [](const Ref& ref) { return nb::cast(ref, nb::rv_policy::copy); });
     } catch (const nb::python_error& error) {
-      if (!nb::hasattr(error.value(), "results")) free_unseen(*client_, made);
+      if (!nb::hasattr(error.value(), "_failures")) free_unseen(*client_, made);
       throw;
     }
   }

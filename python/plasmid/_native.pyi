@@ -83,6 +83,8 @@ class Draft:
         """A writable memoryview. Kept past the seal, it no longer reaches the object."""
 
     @property
+    def _is_open(self) -> bool: ...
+    @property
     def ref(self) -> Ref:
         """The object's ref, once it is sealed."""
 
@@ -124,6 +126,11 @@ class Push:
 
     def cancel(self) -> None:
         """Stops what has not arrived. wait() then raises Cancelled, unless everything had."""
+
+class Failures:
+    """The errors that an Error's `results` has yet to get."""
+
+    def put_in(self, results: object) -> None: ...
 
 class Bell:
     """A descriptor that is readable while tickets have rung."""

@@ -6,9 +6,9 @@ when the node has answered. Writes copy and hash, so they take turns on a few th
 
 import asyncio
 import contextlib
-import itertools
 import os
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Sized
+from concurrent.futures import Future
 from functools import partial
 from typing import TYPE_CHECKING, Any, Self, TypeVar
 
@@ -31,7 +31,18 @@ async def connect(
     socket_path: str | os.PathLike[str] | None = None, timeout: float | None = None
 ) -> "AsyncStore":
     """As plasmid.connect."""
-    return AsyncStore(await asyncio.to_thread(plasmid.connect, socket_path, timeout))
+    made: Future[Store] = Future()
+
+    def run() -> Store:
+        made.set_result(plasmid.connect(socket_path, timeout))
+        return made.result()
+
+    try:
+        return AsyncStore(await asyncio.to_thread(run))
+    except asyncio.CancelledError:
+        # The thread goes on, and a Store that is merely dropped stays connected.
+        made.add_done_callback(lambda _: made.result().close())
+        raise
 
 
 @contextlib.asynccontextmanager
@@ -39,9 +50,11 @@ async def _limit(timeout: float | None, store: Store) -> AsyncIterator[None]:
     if timeout is not None and not timeout >= 0:
         raise InvalidArgument(f"timeout is {timeout}: give zero or more seconds, or None")
     try:
-        async with asyncio.timeout(timeout):
+        async with asyncio.timeout(timeout) as limit:
             yield
     except TimeoutError:
+        if not limit.expired():  # It is the call's own, such as a drain's that says what is stuck.
+            raise
         raise Timeout(f"the timeout passed while waiting on {store.node}") from None
 
 
@@ -51,25 +64,32 @@ class _Listener:
     def __init__(self) -> None:
         self.loop = asyncio.get_running_loop()
         self.bell = _native.Bell()
-        self._waiters: dict[int, Waiter] = {}
+        self._waiters: dict[int, set[Waiter]] = {}
 
     @contextlib.contextmanager
     def expect(self, number: int) -> Iterator[Waiter]:
-        """Gives a future that is set when the ticket with this number rings."""
+        """Gives a future that is set when a ticket with this number rings."""
         if not self._waiters:
-            self.loop.add_reader(self.bell, self._wake)
-        self._waiters[number] = self.loop.create_future()
+            self.loop.add_reader(self.bell, self._wake_all_rung)
+        waiter = self.loop.create_future()
+        self._waiters.setdefault(number, set()).add(waiter)
         try:
-            yield self._waiters[number]
+            yield waiter
         finally:
-            del self._waiters[number]
+            self._waiters[number].remove(waiter)
+            if not self._waiters[number]:
+                del self._waiters[number]
             if not self._waiters:
                 self.loop.remove_reader(self.bell)
 
-    def _wake(self) -> None:
-        for waiter in map(self._waiters.get, self.bell.take()):
-            if waiter and not waiter.done():
+    def wake(self, number: int) -> None:
+        for waiter in list(self._waiters.get(number, ())):
+            if not waiter.done():
                 waiter.set_result(None)
+
+    def _wake_all_rung(self) -> None:
+        for number in self.bell.take():
+            self.wake(number)
 
 
 class _Waiting:
@@ -83,12 +103,14 @@ class _Waiting:
         self._store = store
         self._process = os.getpid()
         self._watch = Watch(store, [self.writers, self.askers])
-        self._numbers = itertools.count()
         self._listener: _Listener | None = None
 
-    async def until(self, attempt: Callable[[], T], timeout: float | None) -> T:
-        """Returns attempt() once it no longer raises Timeout."""
-        listener, number = self._listen(), next(self._numbers)
+    async def until(self, attempt: Callable[[], T], timeout: float | None, request: object) -> T:
+        """Returns attempt() once it no longer raises Timeout.
+
+        A request rings only the ticket of its last attempt, so all who wait for it share a number.
+        """
+        listener, number = self._listen(), id(request)
         ticket = _native.Ticket(listener.bell, number)
         async with _limit(timeout, self._store):
             while True:
@@ -97,6 +119,10 @@ class _Waiting:
                 with listener.expect(number) as waiter:
                     if error := await self._watch.wait(waiter):
                         raise error
+
+    def wake(self, request: object) -> None:
+        """Has all who wait for the request make another attempt."""
+        self._listen().wake(id(request))
 
     def start(
         self,
@@ -109,7 +135,7 @@ class _Waiting:
         if os.getpid() != self._process:
             self._store.stats()  # Raises. A forked child has neither the connection nor threads.
         scope = self._store._innermost_scope(scope)
-        ticket = _native.Ticket(self._listen().bell, next(self._numbers), scope)
+        ticket = _native.Ticket(self._listen().bell, 0, scope)  # No request has this number.
         job = Job(call, ticket, undo, self._cleaners)
         pool.submit(job.run, ticket)
         return job
@@ -184,7 +210,7 @@ class AsyncStore:
         pending = [self.store._start_get(refs, verify)]
         try:
             async with _limit(timeout, self.store):
-                return await self._waiting.until(lambda: pending[0].wait(0), None)
+                return await self._waiting.until(lambda: pending[0].wait(0), None, pending)
         finally:
             pending.clear()  # Or an error's traceback would keep the request alive.
 
@@ -258,7 +284,8 @@ class AsyncStore:
         draft = await self._write(partial(self.store.create, size, **options), timeout)
         try:
             yield draft
-            await self._make(self._waiting.askers, draft.seal, None, None, options)
+            if draft._is_open:
+                await self._make(self._waiting.askers, draft.seal, None, None, options)
         finally:
             draft.discard()
 
@@ -275,9 +302,11 @@ class AsyncStore:
                 free = partial(self.store.free, scope._leave())
                 await self._waiting.finish(self._waiting.start(self._waiting.askers, free))
 
-    async def open(self, source: str | os.PathLike, timeout: float | None = None) -> Dataset:
+    async def open(
+        self, source: str | os.PathLike, timeout: float | None = None, *, verify: bool = True
+    ) -> Dataset:
         """As plasmid.datasets.open: brings a dataset to this node, until the result is closed."""
-        return await self._write(partial(datasets.open, self.store, source), timeout)
+        return await self._write(partial(datasets.open, self.store, source, verify=verify), timeout)
 
     def adopt(self, ref: Ref, timeout: float | None = None) -> Pending[Ref]:
         """Returns a new ref, owned by this worker, to the same bytes on this node."""
@@ -288,7 +317,7 @@ class AsyncStore:
         async with _limit(timeout, self.store):
             pending = [self.store._start_free(refs)]
             try:
-                await self._waiting.until(lambda: pending[0].wait(0), None)
+                await self._waiting.until(lambda: pending[0].wait(0), None, pending)
             finally:
                 pending.clear()  # As in get_many.
 
@@ -391,7 +420,7 @@ class AsyncStream:
         return self
 
     async def __anext__(self) -> tuple[Ref, memoryview]:
-        item = await self._waiting.until(lambda: next(self._stream, None), self._timeout)
+        item = await self._waiting.until(lambda: next(self._stream, None), self._timeout, self)
         if item is None:
             raise StopAsyncIteration
         return item
@@ -399,6 +428,7 @@ class AsyncStream:
     async def aclose(self) -> None:
         """Gives up the rest, as dropping the stream does."""
         self._stream.close()
+        self._waiting.wake(self)
 
 
 class AsyncPush:
@@ -413,7 +443,7 @@ class AsyncPush:
 
     async def wait(self, timeout: float | None = None) -> None:
         """Returns once every object has arrived. If this is cancelled, the push goes on."""
-        await self._waiting.until(lambda: self._push.wait(0), timeout)
+        await self._waiting.until(lambda: self._push.wait(0), timeout, self)
 
     def cancel(self) -> None:
         """Stops what has not arrived. wait() then raises Cancelled, unless everything had."""

@@ -1,5 +1,10 @@
 """What calls raise. Every message names the object, the node and the cause."""
 
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from plasmid._native import Failures
+
 
 class Error(Exception):
     """The base of all of Plasmid's errors.
@@ -8,12 +13,25 @@ class Error(Exception):
     each input. Views cannot leave their process, so a pickled error has None in their place.
     """
 
-    results: list | None = None
+    _results: list | None = None
+    _failures: "Failures | None" = None
+
+    @property
+    def results(self) -> list | None:
+        """A value or an error for each input, or None if the call had only one."""
+        if failures := self._failures:
+            failures.put_in(self._results)
+            self._failures = None
+        return self._results
+
+    @results.setter
+    def results(self, results: list | None) -> None:
+        self._results, self._failures = results, None
 
     def __reduce__(self):
-        state = dict(self.__dict__)
-        if self.results is not None:
-            state["results"] = [None if isinstance(r, memoryview) else r for r in self.results]
+        results, state = self.results, dict(self.__dict__)
+        if results is not None:
+            state["_results"] = [None if isinstance(r, memoryview) else r for r in results]
         return type(self), self.args, state
 
 
