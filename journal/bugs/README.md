@@ -14,7 +14,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A master copy in tmpfs is read at each open while it may have a writer](datasets-tmpfs-master-with-a-writer-is-hashed.md)
 - [A write through a page that has outlasted its mapping goes unseen](datasets-write-through-a-pinned-page.md)
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
-- [A second node with a copied name took primaries that were meant for the first](owners-copied-name-takes-primaries.md)
 - [A destination can get a small share for some seconds after a cut has healed](pushes-destination-starved-after-a-cut.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [One destination can get 1.4 times the share of another over a short stretch](pushes-shares-differ-at-one-seed.md)
@@ -87,6 +86,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain that was cancelled went on, and succeeded over objects that would die](owners-cancelled-drain-went-on.md)
 - [An owner waited for the check of an object that had been freed](owners-check-of-a-freed-object-awaited.md)
 - [A lease did not run out while its machine was suspended](owners-clock-stopped-in-suspend.md)
+- [A second node with a copied name took primaries that were meant for the first](owners-copied-name-takes-primaries.md)
 - [A second node with a copied name made holders destroy a living owner's objects](owners-copied-name.md)
 - [A drain left an object's only primary on a node outside `--peers`](owners-copies-outside-the-list.md)
 - [A drain gave up a sound copy for a damaged one](owners-damaged-copy-counted.md)
@@ -95,8 +95,13 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain gave up on a large object that was moving at full speed](owners-drain-gave-up-while-bytes-moved.md)
 - [A drain called a node safe to stop while it had the only copies of objects](owners-drain-trusted-old-confirmations.md)
 - [An owner went on counting a primary that had been dropped as an orphan](owners-dropped-orphan-counted.md)
+- [One failed copy made an owner take a holder that answered for dead](owners-failed-placement-hid-a-holder.md)
+- [A drain took a firewall for an owner's death, and let a last copy go](owners-firewall-excused-an-owner.md)
 - [Stopping a drained node failed a get that was under way](owners-get-failed-when-drained-node-stopped.md)
+- [An object's last copy was not promoted, and stayed evictable](owners-last-copy-stayed-evictable.md)
 - [Messages from an old connection could be read after those of a newer one](owners-old-connection-read-late.md)
+- [A holder's pong vouched for primaries that it had dropped as orphans](owners-pong-vouched-for-dropped-orphans.md)
+- [A reader outside `--peers` inherited the standing of a home, and relieved the only other primary](owners-reader-took-a-homes-standing.md)
 - [Repairs and puts gave up before they reached a node that had room](owners-refusals-miscounted.md)
 - [A drain moved a primary to a node outside `--peers` that had once been its home](owners-restarted-home-outside-the-list.md)
 - [After a long cut, the room of freed objects came back up to 15 minutes late](owners-room-late-after-a-long-cut.md)

@@ -1,17 +1,27 @@
 # A second node with a copied name took primaries that were meant for the first
 
-Status: open.
+Status: fixed.
 
 **How it showed.** An independent review started a node with another's `--advertise`, and had it call an owner's node once. A drain then moved an object to
-the second node and succeeded. When that node was stopped, the object was lost.
+the second node and succeeded. When that node was stopped, the object was lost. A scatter, a put of two copies and the drain of a dataset did the same.
 
 **Cause.** A connection is used in both directions, and the name of its dialer is only the dialer's word.
 
-**Fix.** In part. A node that has `--advertise` now dials that name before it listens, and refuses to start if a node of its cluster answers. That does not
-help if the first node is down or silent just then, or if two machines with `--listen 0.0.0.0` pick the same address. A full fix would count a holder only once its
-incarnation has been seen on a connection that the owner's node dialed. That has not been built: a pair of nodes has one probe link, and two nodes that
-each need to be its dialer would have to take turns.
+**Fix.** A node takes no primary from a peer, and vouches for no dataset, until some peer's dial to its name has reached it. If it is asked before that, it sends
+`DialBack`, and the asker dials a probe link. No dial leads to a second node, so it takes nothing. If another incarnation answers the dial, the asker resets the link that
+has misled it, and offers the primary again. If nobody answers for a timeout, the primary is refused with `NodeUnreachable`.
 
-**Test.** `test_a_node_does_not_start_under_the_name_of_one_that_runs`. `test_a_drain_does_not_count_on_a_second_node_with_a_copied_name` is expected to fail.
+The converse, one node that counts twice under two names, cannot happen. Holders are known by address, so two host names of one address are one holder.
+A node refuses a dial to any address but its own name, so a second address of it counts as a dead node (`Handshake.ANodeRefusesACallMeantForAnother`).
 
-**Cost.** A node whose advertised name drops its own dial starts later, by half of `--timeout` and at most 3 s.
+The proof lasts for the node's life. A node whose address is later given to another is a holder that has become unreachable, so drain it before moving its address.
+
+**Test.** `test_a_drain_does_not_count_on_a_second_node_with_a_copied_name`, `test_a_second_node_with_a_copied_name_is_given_no_primary`,
+`test_the_name_of_a_node_that_is_down_gets_a_second_node_no_primary`, `test_a_drain_leaves_no_dataset_to_a_second_node_with_a_copied_name`,
+`test_a_node_does_not_start_under_the_name_of_one_that_runs`, and `Dialback.APrimaryWaitsUntilADialHasReachedTheNode` with its neighbours.
+
+**Cost.** One new message. At most once in a node's life, a primary waits for one more connection. A node that no peer can dial still reads and takes pushes, but gets no primaries.
+A node whose advertised name drops its own dial starts later, by half of `--timeout` and at most 3 s.
+
+**Wrong guesses.** That it is enough for a node to dial its own name at start, and to refuse to start if another answers. That check stays, for its clear error, but misses a first
+node that is silent just then. And that each owner's node must verify each holder, which would cost a connection for every pair of nodes.

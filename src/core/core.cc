@@ -65,6 +65,11 @@ Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLi
 bool Core::on_peer_message(PeerId link, const wire::Message& message) {
   const PeerId peer = peer_at(link);
   if (layer_ && wire::DatasetPeerKinds::include(message)) {
+    if (wire::Kinds<wire::KeepDataset, wire::AskToVouch>::include(message) &&
+        !transfer_.dialbacks().may_hold_for(peer)) {
+      transfer_.dialbacks().hold(peer, message);
+      return true;
+    }
     return layer_->on_peer_message(transfer_.peers().address(peer), message);
   }
   if (wire::Kinds<wire::OwnerPing, wire::Lookup>::include(message))
@@ -190,7 +195,7 @@ Layer::Seat Core::attach(Layer& layer) {
 
 void Core::publish(const Pin& copy) {
   copy->mark_live_at(context_.now);
-  transfer_.leases().publish(copy, context_.settings.self);
+  transfer_.leases().publish(copy, context_.settings.self, context_.settings.self);
 }
 
 void Core::end_worker(OwnerId id) {
@@ -207,6 +212,9 @@ void Core::remove_worker(OwnerId id) {
 void Core::flush() {
   const Time now = context_.now;
   if (ticker_.take_tick(now)) tick();
+  for (const Dialbacks::Held& held : transfer_.dialbacks().take_held()) {
+    std::ignore = on_peer_message(held.from, {held.kind, held.body});
+  }
   begin_round();
   do {
     deliver_to_self();

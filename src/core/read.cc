@@ -119,7 +119,7 @@ void Read::show() {
     return begin_again();
   }
   if (copy->is_dropped()) return settle(why_dropped(*copy, ref, tools.context.settings.self));
-  leases.publish(copy, ref.owner_node);
+  leases.publish(copy, ref.owner_node, ref.home);
   if (leases.was_fresh(*copy, whole_at_)) return settle({});
   if (wait_for_owner(*leases.node_of(ref.id.owner))) leases.await_renewal(*this, ref.id.owner);
 }

@@ -255,7 +255,7 @@ void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
   for (std::size_t i = 0; i < copies.size(); ++i) {
     if (tools_.store.is_within_quota(copies[i]->id.owner, copies[i]->layout().footprint())) {
       tools_.store.make_primary(copies[i]);
-      transfer.leases().publish(copies[i], self);
+      transfer.leases().publish(copies[i], self, self);
     } else {
       outcomes[i].failure = {ErrorCode::kStoreFull, Cause::kOverQuota, self};
     }

@@ -96,6 +96,7 @@ void Network::on_greeted(Greeter::Greeted greeted) {
   if (address == wire::kVisitor) return on_visitor_(greeted.socket.get(), greeted.connection);
   const PeerId peer = link_to(greeted.peer);
   const bool is_accepted = !greeted.connection.handshake().is_dialer();
+  was_dialed_ = was_dialed_ || is_accepted;
   if (is_accepted && greeted.began < stale_before(peer)) return;
   if (warned_.erase(peer) > 0)
     log::info("peer_back", "connected again", {{"peer", address.to_string()}});

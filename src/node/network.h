@@ -26,6 +26,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   void disconnect(PeerId peer) override;
   void finish_reading(PeerId peer) override;
   bool was_accepted(PeerId peer) const override;
+  bool was_dialed() const override { return was_dialed_; }
 
   // Ticks, and allows more dials.
   void begin_round(Time now);
@@ -94,6 +95,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   Map<PeerId, Cause> warned_;  // The last cause that was logged since each was connected.
   std::size_t dials_in_round_ = 0;
   bool any_reset_ = false;
+  bool was_dialed_ = false;
 };
 
 }  // namespace plasmid

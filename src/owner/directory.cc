@@ -146,11 +146,23 @@ void Directory::on_report(const wire::In<wire::Report>& report) {
     }
     if (held) record->find(reporter)->set_unreadable(change == wire::Change::kUnreadable);
     if (change == wire::Change::kDamaged) record->damaged = true;
+    doubt_if_down(*record);
     repairs_.on_reported(number, reporter, change == wire::Change::kHeld);
     repairs_.look_at(number, *record);
   }
   const bool renews = drops_.collect_unacknowledged(report.route.node, freed);
   wire::append(outbox_, wire::Confirm{report.route, report.round, renews ? 1U : 0U}, freed);
+}
+
+// An object may be scattered to a node that is taken for dead. If that node fails again before it
+// has answered a probe, no news comes of it.
+void Directory::doubt_if_down(Record& record) const {
+  if (!holders_.any_down()) return;
+  for (Location& location : record.locations) {
+    if (location.role() == Role::kKept && holders_.is_down(location.holder())) {
+      location.set(Role::kSpare);
+    }
+  }
 }
 
 void Directory::on_locate(const wire::Locate& locate) {

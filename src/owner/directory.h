@@ -60,6 +60,7 @@ class Directory {
   void on_restarted(const wire::Route& holder);
   void on_probed(const wire::Probed& probed, Time now);
   void on_report(const wire::In<wire::Report>& report);
+  void doubt_if_down(Record& record) const;
   void on_locate(const wire::Locate& locate);
   void on_lookup(const wire::In<wire::Lookup>& lookup);
   void on_replicate(const wire::In<wire::Replicate>& request);

@@ -56,6 +56,7 @@ void Holders::on_heard(HolderIndex index) {
 void Holders::on_probed(HolderIndex index, bool is_alive) {
   if (!std::exchange(holders_[index].probing, false)) return;
   ++holders_[index].answers;
+  holders_[index].answering_for = is_alive ? 2 : 0;
   if (is_alive) return on_heard(index);
   if (!is_down(index)) holders_[index].refused = true;
   take_for_dead(index);
@@ -195,6 +196,7 @@ void Holders::beat(bool anything_to_guard) {
     Holder& holder = holders_[index];
     holder.probed = false;
     if (holder.down) ++holder.down_for;
+    if (holder.answering_for > 0) --holder.answering_for;
     holder.guarded = holder.guarded && anything_to_guard;
     // A running node answers within a timeout. So this owner's own node has been frozen, perhaps
     // for so long that the holder has dropped its copies as orphans.

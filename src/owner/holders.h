@@ -81,12 +81,15 @@ class Holders {
   bool is_overdue(HolderIndex index) const { return holders_[index].probe_age > 0; }
   // One beat of silence may be only a probe that was sent just before it.
   bool is_silent(HolderIndex index) const { return holders_[index].probe_age > 1; }
+  // It has answered a probe in this beat or the last.
+  bool is_answering(HolderIndex index) const { return holders_[index].answering_for > 0; }
   bool is_shunned(HolderIndex index) const { return holders_[index].shunned_for > 0; }
   bool is_listed(HolderIndex index) const { return !has_list_ || holders_[index].listed; }
   // A node outside --peers may be gone with its job at any time. It counts only as the home that
-  // the user chose.
+  // the user chose, and only for the copy that it was given.
   bool may_count_on(const Location& location) const {
-    return location.is_home() || is_listed(location.holder());
+    const bool was_given = location.may_be_primary() || location.may_be_surplus();
+    return (location.is_home() && was_given) || is_listed(location.holder());
   }
   bool any_down() const { return down_count_ > 0; }
   // Some node is taken for dead that has not yet been away for a timeout.
@@ -137,6 +140,7 @@ class Holders {
     std::uint32_t found_full = 0;  // When, as a value of `times_found_full_`.
     Ticks probe_age = 0;  // Beats since the open probe. Only the Detector declares a holder dead.
     // In beats.
+    Ticks answering_for = 0;
     Ticks shunned_for = 0;
     Ticks down_for = 0;
   };

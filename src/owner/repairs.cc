@@ -93,6 +93,7 @@ void Repairs::apply_news() {
       for (Location& location : record.locations) {
         const Holders::News news = holders_.news_of(location.holder());
         if (news != Holders::News::kNone) location.set(role_after(news, location.role()));
+        if (news == Holders::News::kRestarted) unseat_if_unlisted(record, location);
       }
     });
   }
@@ -101,6 +102,14 @@ void Repairs::apply_news() {
   if (sweeps_again_) return;
   sweep_from_ = 0;
   if (records_.size() <= kSweptInStep) sweep_some();
+}
+
+// The node that the user chose has ended, and the next under its name is a reader like any other.
+// But if no other node has a copy, the scatter may be under way, and meant for the new one.
+void Repairs::unseat_if_unlisted(const Record& record, Location& home) const {
+  if (!home.is_home() || holders_.is_listed(home.holder())) return;
+  const auto is_another = [&](const Location& at) { return &at != &home && at.has_copy(); };
+  if (std::ranges::any_of(record.locations, is_another)) home.set_home(false);
 }
 
 void Repairs::sweep_some() {
@@ -208,8 +217,13 @@ void Repairs::advance(std::uint64_t number, Task& task, Record& record) {
   const auto promotable = [&](const Location& location) {
     return may_promote(record, location, task);
   };
-  if (const Location* copy = best_of(record, promotable))
-    return promote(number, task, record, *copy);
+  const auto untried = [&](const Location& location) {
+    return location.has_copy() && !task.was_refused_by(location.holder());
+  };
+  const Location* copy = best_of(record, promotable);
+  // A shunned node is short of room or is draining, so a last copy there is in the most danger.
+  if (copy == nullptr && !has_live_primary(record)) copy = best_of(record, untried);
+  if (copy != nullptr) return promote(number, task, record, *copy);
   const Location* source = best_of(record, std::mem_fn(&Location::has_copy));
   if (source == nullptr) return give_up(number, why_stuck(number));
   copy_elsewhere(number, task, record, source->holder());
@@ -314,6 +328,7 @@ void Repairs::place(std::uint64_t number, Record& record, HolderIndex from, Hold
   const Flow flow{from, to, keep, wire::size_class(keep, record.size)};
   if (!placements_.has_room(flow)) return park(number, record, flow);
   Location& location = record.find_or_add(to);
+  if (!holders_.may_count_on(location)) location.set_home(false);
   location.set(location.has_copy() ? Role::kSpare : Role::kUnsure);
   holders_.rely_on(to);
   tasks_.at(number).placement = placements_.add(
@@ -387,8 +402,6 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, Failure f
     if (record.copies > 1) holders_.guard(placement.to);
   } else if (placement.keep == wire::Keep::kPromoted && failure.cause == Cause::kNoCopy) {
     location.set(Role::kAbsent);
-    // The node that the user chose has ended. The next one under its name is a reader like any
-    // other.
     if (!holders_.is_listed(placement.to)) location.set_home(false);
   } else if (!note_refusal(task, location, failure) ||
              is_last_and_unreadable(record, location, failure)) {
@@ -417,7 +430,9 @@ bool Repairs::note_refusal(Task& task, Location& location, const Failure& failur
   if (!blames_itself && cannot_give(failure.cause)) return false;
 
   if (failure.code == ErrorCode::kNodeUnreachable) {
-    if (failure.cause != Cause::kDraining && !holders_.is_down(holder)) {
+    // A node that can receive no payload may still answer probes, and has the copies that it had.
+    if (failure.cause != Cause::kDraining && !holders_.is_down(holder) &&
+        !holders_.is_answering(holder)) {
       holders_.take_for_dead(holder);
       holders_.scout_beyond(holder);
     }

@@ -88,6 +88,7 @@ class Repairs {
     wire::Keep keep() const { return insists ? wire::Keep::kReplica : wire::Keep::kIfRoomy; }
   };
 
+  void unseat_if_unlisted(const Record& record, Location& home) const;
   bool needs_work(const Record& record) const;
   void advance(std::uint64_t number, Task& task, Record& record);
   bool place_in_new_rack(std::uint64_t number, const Task& task, Record& record);

@@ -72,6 +72,8 @@ bool Arrivals::on_offer(PeerId peer, const wire::Offer& offer) {
   if (Layout(offer.ref.size).footprint() > store_.capacity()) {
     arrival.outcome = failure_here(ErrorCode::kStoreFull, Cause::kNeverFits);
   }
+  // It will be refused, but may be the last copy, which the owner has yet to save elsewhere.
+  if (context_.draining && offer.keep == wire::Keep::kPromoted) store_.retain(offer.ref.id);
   queue.note_change();
   return true;
 }
@@ -122,7 +124,9 @@ void Arrivals::tick() {
     const Interrupted& interrupted = entry.second;
     return context_.ticks - interrupted.since > kTicksPerTimeout || interrupted.copy->is_dropped();
   });
+  if (any_awaits_dial_) wake_all();
   for (auto& [peer, sender] : senders_) {
+    if (sender->dialer && !detector_.is_suspect(peer)) ++sender->undialed_for;
     for (auto& [id, queue] : sender->queues) {
       tell_of_progress(queue);
       tell_of_wait(queue);
@@ -153,7 +157,16 @@ void Arrivals::tell_of_progress(OfferQueue& queue) {
   peers_.send(queue.peer, wire::Advancing{{id.owner}, id.number, progress.second});
 }
 
+void Arrivals::wake_all() {
+  any_awaits_dial_ = false;
+  for (auto& [peer, sender] : senders_) {
+    if (dialbacks_.has_proof()) sender->dialer.reset();
+    for (auto& [id, queue] : sender->queues) queue.note_change();
+  }
+}
+
 void Arrivals::flush() {
+  if (any_awaits_dial_ && dialbacks_.has_proof()) wake_all();
   changed_.splice(changed_.end(), checking_);
   while (!changed_.empty()) {
     OfferQueue& queue = changed_.front();
@@ -165,10 +178,25 @@ void Arrivals::flush() {
   }
 }
 
+// A primary is refused if its sender answers for a timeout, and yet cannot dial this node.
+bool Arrivals::awaits_dial(Arrival& arrival) {
+  const PeerId peer = arrival.queue.peer;
+  if (arrival.outcome || !arrival.is_primary() || dialbacks_.may_hold_for(peer)) return false;
+  FromPeer& sender = *senders_.at(peer);
+  if (sender.undialed_for >= Detector::kPatience) {
+    arrival.outcome = failure_here(ErrorCode::kNodeUnreachable, Cause::kWrongName);
+    return false;
+  }
+  if (!sender.dialer) sender.dialer.emplace(detector_, Party{peer});
+  any_awaits_dial_ = true;
+  return true;
+}
+
 void Arrivals::start_more(OfferQueue& queue) {
   while (queue.started < queue.offers.size() && !queue.ListHook<AllocationRequest>::is_linked()) {
     Arrival& next = queue.offers[queue.started];
     if (const Failure refusal = next.outcome ? Failure{} : decline(next)) next.outcome = refusal;
+    if (awaits_dial(next)) return;
     const Copy* here = store_.find(next.offer.ref.id);
     if (next.outcome || (here != nullptr && !store_.is_moving(*here))) {
       try_start(queue.offers[queue.started++]);  // It needs no room.
@@ -359,7 +387,9 @@ Failure Arrivals::make_visible(Arrival& arrival) {
   const bool is_recorded =
       arrival.offer.keep == wire::Keep::kScattered && arrival.offer.is_repeat == 0;
   if (is_recorded) store_.make_primary(arrival.copy);
-  leases_.publish(arrival.copy, ref.owner_node);
+  // The ref of a placement names its source instead of its home.
+  leases_.publish(arrival.copy, ref.owner_node,
+                  arrival.is_primary() ? context_.settings.self : ref.home);
   if (arrival.is_primary()) store_.make_primary(arrival.copy);
   return {};
 }

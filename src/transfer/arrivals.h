@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "store/admission.h"
+#include "transfer/dialbacks.h"
 #include "transfer/fetcher.h"
 #include "transfer/recheck.h"
 
@@ -15,12 +16,13 @@ namespace plasmid {
 
 class Arrivals {
  public:
-  Arrivals(const Context& context, Peers& peers, Detector& detector, Store& store,
-           Admission& admission, Fetcher& fetcher, Leases& leases, SpillBuffers& spill_buffers,
-           Restorer& restorer)
+  Arrivals(const Context& context, Peers& peers, Detector& detector, Dialbacks& dialbacks,
+           Store& store, Admission& admission, Fetcher& fetcher, Leases& leases,
+           SpillBuffers& spill_buffers, Restorer& restorer)
       : context_(context),
         peers_(peers),
         detector_(detector),
+        dialbacks_(dialbacks),
         store_(store),
         admission_(admission),
         fetcher_(fetcher),
@@ -96,6 +98,9 @@ class Arrivals {
   struct FromPeer {
     std::map<wire::QueueId, OfferQueue> queues;
     std::size_t offers = 0;
+    // While its primaries wait for it to dial back. Its own silence does not count.
+    std::optional<Detector::Watch> dialer;
+    Ticks undialed_for = 0;
   };
 
   // Keeps what has landed, and its fetch, after a reset, for the same offer when it is made again.
@@ -108,6 +113,7 @@ class Arrivals {
 
   OfferQueue* find_queue(PeerId peer, wire::QueueId id) const;
   void erase_if_empty(const OfferQueue& queue);
+  void wake_all();
   void interrupt(const Arrival& arrival);
   std::uint32_t window(PeerId peer) const;
   Failure decline(const Arrival& arrival) const;
@@ -116,6 +122,7 @@ class Arrivals {
   void start_fetch(Arrival& arrival);
   static std::size_t first_to_give_way(const OfferQueue& queue);
   void start_again_from(OfferQueue& queue, std::size_t first);
+  bool awaits_dial(Arrival& arrival);
   void start_more(OfferQueue& queue);
   bool check_cached(Arrival& arrival, std::uint64_t& allowance);
   void tell_of_progress(OfferQueue& queue);
@@ -130,6 +137,7 @@ class Arrivals {
   const Context& context_;
   Peers& peers_;
   Detector& detector_;
+  Dialbacks& dialbacks_;
   Store& store_;
   Admission& admission_;
   Fetcher& fetcher_;
@@ -139,6 +147,7 @@ class Arrivals {
   StableMap<PeerId, FromPeer> senders_;
   std::size_t queues_ = 0;  // Of all senders.
   List<OfferQueue> changed_;
+  bool any_awaits_dial_ = false;
   List<OfferQueue> checking_;  // Their hashing goes on at the next flush.
   std::map<ObjectId, Interrupted> interrupted_;
 };

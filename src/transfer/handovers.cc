@@ -129,12 +129,14 @@ std::uint64_t Handovers::list_all_copies() {
   return listed;
 }
 
-// An owner dies with its node. A refusal is not proof enough to give up a primary, but cached
-// copies outlive every crash by --orphan-time, and must not hold up all drains for that long. The
-// lease keeps the owner probed, so the excuse ends if it turns out to live.
+// Cached copies outlive every crash by --orphan-time, and should not hold up all drains for that
+// long. But a firewall refuses just as a dead node does. So only objects whose home is the owner's
+// node are excused: if that node lives, so does their primary. The lease keeps the owner probed, so
+// the excuse ends if it turns out to live.
 bool Handovers::is_excused(const Inquiry& inquiry, const Copy& copy) const {
   if (inquiry.state == Inquiry::State::kEnded) return true;
   if (inquiry.state != Inquiry::State::kRefused || copy.retained) return false;
+  if (!leases_.are_homes_with(copy.id.owner)) return false;
   // This node itself resets the link of one that does not answer.
   const Cause trouble = detector_.blame(ErrorCode::kOwnerDied, inquiry.party.node).cause;
   return trouble == Cause::kRefused || trouble == Cause::kReset;

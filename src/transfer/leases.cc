@@ -29,12 +29,23 @@ void Leases::on_sought(OwnerId owner) {
   if (node != nullptr) lease_of(owner, peers_.address(*node));
 }
 
+void Leases::on_pinged(PeerId node) {
+  if (with_orphans_.erase(node) == 0) return;
+  std::vector<OwnerId> owners;
+  for (const auto& [owner, at] : orphaned_) {
+    if (at == node) owners.push_back(owner);
+  }
+  std::ranges::sort(owners);
+  for (const OwnerId owner : owners) start_round(lease_of(owner, peers_.address(node)));
+}
+
 // An owner that is only stopped finds this report when it resumes. If the report is lost, the next
 // lease repeats it.
 void Leases::remember_orphaned(const Lease& lease) {
   peers_.send(lease.node,
               wire::Report{{lease.owner}, next_round_++, context_.settings.incarnation, 1}, {});
   orphaned_.emplace(lease.owner, lease.node);
+  with_orphans_.insert(lease.node);
   orphaned_in_order_.push_back(lease.owner);
   if (orphaned_in_order_.size() <= kMostOrphaned) return;
   orphaned_.erase(orphaned_in_order_.front());
@@ -46,17 +57,23 @@ std::optional<PeerId> Leases::node_of(OwnerId owner) const {
   return lease == nullptr ? std::nullopt : std::optional(lease->node);
 }
 
+bool Leases::are_homes_with(OwnerId owner) const {
+  const Lease* lease = find_stable(leases_, owner);
+  return lease == nullptr || !lease->has_home_elsewhere;
+}
+
 void Leases::await_renewal(Waiter& waiter, OwnerId owner) {
   Lease& lease = *leases_.at(owner);
   lease.waiters.push_back(waiter);
   if (!lease.round) check_by(lease, context_.now);  // Not at once: others may join the round.
 }
 
-void Leases::publish(const Pin& copy, const Address& owner_node) {
+void Leases::publish(const Pin& copy, const Address& owner_node, const Address& home) {
   if (copy->is_visible()) return;
   copy->mark_visible();
   copy->set_recorded(copy->primary);
   Lease& lease = lease_of(copy->id.owner, owner_node);
+  if (home != owner_node) lease.has_home_elsewhere = true;
   if (!copy->is_recorded()) add_change(lease, {copy->id.number, wire::Change::kHeld});
 }
 

@@ -43,7 +43,7 @@ class Leases {
         next_round_(context.settings.incarnation) {}
 
   // Lets workers read a whole copy. Its owner is told, unless it put a primary here itself.
-  void publish(const Pin& copy, const Address& owner_node);
+  void publish(const Pin& copy, const Address& owner_node, const Address& home);
   // Drops a copy that this node has seen to fail its checksum, and tells the owner.
   void drop_as_corrupt(Copy& copy);
   // True from drop_as_corrupt() until the owner has confirmed it, or the copy has been replaced.
@@ -53,6 +53,9 @@ class Leases {
 
   // Known for as long as a copy of that owner's is visible.
   std::optional<PeerId> node_of(OwnerId owner) const;
+
+  // Whether each of that owner's objects that has come here was first saved on the owner's node.
+  bool are_homes_with(OwnerId owner) const;
 
   bool was_fresh(const Copy& copy, Time at) const;
   // REQUIRES: a copy of that owner's is visible.
@@ -67,6 +70,8 @@ class Leases {
   // A peer wants one of that owner's objects. If this node has dropped them as orphans, the owner
   // may be back, and is told.
   void on_sought(OwnerId owner);
+  // The same for all the owners on a node that is about to hear that this one is alive.
+  void on_pinged(PeerId node);
   // For an owner that has forgotten which of its frees this node has missed.
   void report_all(OwnerId owner);
   // What was sent to that node's owners may have been lost.
@@ -103,6 +108,7 @@ class Leases {
     Time check_at = kNever;
     bool has_ended = false;  // The owner has ended, and its copies are being dropped in steps.
     bool has_dropped_all = false;  // Under an earlier lease, and the owner may not know.
+    bool has_home_elsewhere = false;
     List<Waiter> waiters;
   };
 
@@ -129,6 +135,7 @@ class Leases {
   // The nodes of the owners whose copies were dropped as orphans, and the order of those drops.
   Map<OwnerId, PeerId> orphaned_;
   std::deque<OwnerId> orphaned_in_order_;
+  Set<PeerId> with_orphans_;  // Of those nodes, the ones that have not pinged since.
   List<Lease, Unreported> unreported_;
   Time unreported_since_;
   OwnerId last_changed_{};

@@ -40,6 +40,8 @@ class Links {
   virtual void finish_reading(PeerId /*peer*/) {}
   // Whether the far end dialed the link's connection, so that its name rests on its own word.
   virtual bool was_accepted(PeerId /*link*/) const { return false; }
+  // Whether any peer's dial to this node's name has ever led here.
+  virtual bool was_dialed() const { return true; }
 
  protected:
   ~Links() = default;

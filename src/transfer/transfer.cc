@@ -15,6 +15,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       restorer_(memory.restorer),
       peers_(context, links),
       detector_(context, peers_),
+      dialbacks_(context, peers_),
       questions_(context, peers_, detector_),
       budget_(context.settings.inflight_bytes),
       leases_(context, peers_, detector_, store_),
@@ -28,7 +29,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       fetcher_(context, peers_, detector_, questions_, store_, leases_, receiver_, swarms_),
       pushes_(context, peers_, detector_, store_),
       expected_(peers_, detector_),
-      arrivals_(context, peers_, detector_, store_, memory.admission, fetcher_, leases_,
+      arrivals_(context, peers_, detector_, dialbacks_, store_, memory.admission, fetcher_, leases_,
                 spill_buffers_, restorer_) {}
 
 bool Transfer::on_message(PeerId link, const wire::Message& message) {
@@ -36,6 +37,11 @@ bool Transfer::on_message(PeerId link, const wire::Message& message) {
   if (on_probe_message(link, message)) return true;
   if (is_probe_link(link)) return on_question_message(link, message);
   detector_.on_message(link);
+  if (const auto request = message.as<wire::DialBack>()) {
+    dialbacks_.expect(link, request->incarnation);
+    peers_.send(dialed_probe_link(link), wire::NodePing{context_.now.time_since_epoch().count()});
+    return true;
+  }
   if (wire::BlockKinds::include(message)) return on_block_message(link, message);
   if (wire::SwarmKinds::include(message)) return on_swarm_message(link, message);
   if (wire::PushKinds::include(message)) return on_push_message(link, message);
@@ -45,12 +51,16 @@ bool Transfer::on_message(PeerId link, const wire::Message& message) {
 bool Transfer::on_probe_message(PeerId link, const wire::Message& message) {
   const wire::Cases cases{
       [&](const wire::NodePing& ping) {
+        leases_.on_pinged(peer_at(link));
         const wire::Rack rack = context_.settings.rack;
         if (rack != wire::Rack{}) peers_.send(link, wire::InRack{rack});
         peers_.send(link, wire::NodePong{ping.sent, context_.settings.incarnation});
       },
       [&](const wire::InRack& said) { peers_.set_rack(peer_at(link), said.rack); },
-      [&](const wire::NodePong& pong) { on_pong(link, {}, time_of(pong.sent)); },
+      [&](const wire::NodePong& pong) {
+        if (dialbacks_.is_misled(link, pong)) misled_.insert(peer_at(link));
+        on_pong(link, {}, time_of(pong.sent));
+      },
       [&](const wire::OwnerPong& pong) { on_owner_pong(link, pong); },
   };
   return wire::Kinds<wire::NodePing, wire::InRack, wire::NodePong, wire::OwnerPong>::dispatch(
@@ -70,14 +80,20 @@ bool Transfer::on_owner_gone(PeerId link, const wire::OwnerGone& gone) {
     return true;
   }
   if (is_probe_link(link)) return false;
-  const PeerId probes = probe_link_to(link);
+  disowned_[link] = gone.owner;
+  peers_.send(dialed_probe_link(link),
+              wire::OwnerPing{context_.now.time_since_epoch().count(), gone.owner});
+  return true;
+}
+
+// What is sent on it next goes to the node that answers at the peer's address.
+PeerId Transfer::dialed_probe_link(PeerId peer) {
+  const PeerId probes = probe_link_to(peer);
   if (peers_.links().was_accepted(probes)) {
     peers_.links().disconnect(probes);
     on_reset(probes, Cause::kReset);
   }
-  disowned_[link] = gone.owner;
-  peers_.send(probes, wire::OwnerPing{context_.now.time_since_epoch().count(), gone.owner});
-  return true;
+  return probes;
 }
 
 // If an owner that was disowned lives, the usual link leads to the wrong node.
@@ -254,6 +270,7 @@ std::vector<PeerId> Transfer::tick() {
   };
   swarms_.tick();
   fetcher_.tick();
+  dialbacks_.tick();
   arrivals_.tick();
   handovers_.tick();
   spill_buffers_.tick();
@@ -283,7 +300,8 @@ bool Transfer::needs_reset(PeerId suspect) const {
 }
 
 bool Transfer::needs_ticks() const {
-  return !detector_.idle() || !arrivals_.idle() || !sender_.idle() || !handovers_.idle();
+  return !detector_.idle() || !arrivals_.idle() || !sender_.idle() || !handovers_.idle() ||
+         !dialbacks_.idle() || !misled_.empty();
 }
 
 void Transfer::flush_arrivals() {

@@ -38,6 +38,7 @@ class Transfer {
   // The parts that workers' requests use.
   Peers& peers() { return peers_; }
   Detector& detector() { return detector_; }
+  Dialbacks& dialbacks() { return dialbacks_; }
   Leases& leases() { return leases_; }
   Handovers& handovers() { return handovers_; }
   Fetcher& fetcher() { return fetcher_; }
@@ -76,6 +77,7 @@ class Transfer {
  private:
   bool on_probe_message(PeerId link, const wire::Message& message);
   bool on_owner_gone(PeerId link, const wire::OwnerGone& gone);
+  PeerId dialed_probe_link(PeerId peer);
   void on_owner_pong(PeerId link, const wire::OwnerPong& pong);
   void on_pong(PeerId link, std::optional<OwnerId> owner, Time asked);
   bool on_question_message(PeerId link, const wire::Message& message);
@@ -95,6 +97,7 @@ class Transfer {
   // In the order in which they depend on each other.
   Peers peers_;
   Detector detector_;
+  Dialbacks dialbacks_;
   Questions questions_;
   Budget budget_;
   Leases leases_;

@@ -42,6 +42,12 @@ struct InRack {
   std::array<std::uint8_t, 6> unused{};
 };
 
+// "No dial has reached me yet, so dial my name." Sent at every tick until one has. See Dialbacks.
+struct DialBack {
+  static constexpr std::uint32_t kKind = 28;
+  std::uint64_t incarnation;
+};
+
 // The owner's node answers it, once the owner has shown that it lives.
 struct OwnerPing {
   static constexpr std::uint32_t kKind = 17;

@@ -8,8 +8,17 @@ import pytest
 
 import plasmid
 from load import primary_bytes
-from plasmid import launch
-from support import IS_SANITIZED, build_preload, cache_on, frozen, restart_under, wait_until
+from plasmid import datasets, launch
+from support import (
+    IS_SANITIZED,
+    build_preload,
+    cache_on,
+    frozen,
+    read_dataset,
+    restart_under,
+    wait_until,
+    write_tree,
+)
 
 
 def node_with_name(cluster, name: str, cleanup: contextlib.ExitStack) -> launch.Node:
@@ -34,7 +43,6 @@ def test_a_node_does_not_start_under_the_name_of_one_that_runs(cluster):
             second.wait_until_ready()
 
 
-@pytest.mark.xfail(reason="journal/bugs/owners-copied-name-takes-primaries.md")
 def test_a_drain_does_not_count_on_a_second_node_with_a_copied_name(start_cluster):
     cluster = start_cluster(3, timeout=2)
     owner, leaving = map(cluster.connect, range(2))
@@ -47,6 +55,52 @@ def test_a_drain_does_not_count_on_a_second_node_with_a_copied_name(start_cluste
         leaving.drain(timeout=20)
         cluster.nodes[1].kill()
     assert owner.get(ref, timeout=20) == b"a result"
+
+
+def call_under_the_name_of(cluster, rightful: int, called, cleanup) -> plasmid.Store:
+    """Gives a worker on a second node, which has taken the link of the node that it called."""
+    second = node_with_name(cluster, cluster.names[rightful], cleanup)
+    start_beside(cluster.nodes[rightful], second)
+    worker = cleanup.enter_context(plasmid.connect(second.socket))
+    worker.locations(ref := called.put(b"a greeting"))
+    called.free(ref)
+    return worker
+
+
+@pytest.mark.parametrize("call", ["scatter", "put"])
+def test_a_second_node_with_a_copied_name_is_given_no_primary(start_cluster, call):
+    cluster = start_cluster(2, timeout=2)
+    owner, rightful = map(cluster.connect, range(2))
+    with contextlib.ExitStack() as cleanup:
+        second = call_under_the_name_of(cluster, 1, owner, cleanup)
+        if call == "scatter":
+            [ref] = owner.scatter([b"a result"], [rightful.node])
+        else:
+            ref = owner.put(b"a result", copies=2)
+        assert primary_bytes(second) == 0
+    assert rightful.contains(ref)
+
+
+def test_the_name_of_a_node_that_is_down_gets_a_second_node_no_primary(start_cluster):
+    cluster = start_cluster(2, timeout=2)
+    owner = cluster.connect(0)
+    with contextlib.ExitStack() as cleanup:
+        call_under_the_name_of(cluster, 1, owner, cleanup)
+        cluster.nodes[1].kill()
+        with pytest.raises(plasmid.NodeUnreachable):
+            owner.scatter([b"a result"], [cluster.names[1]])
+
+
+def test_a_drain_leaves_no_dataset_to_a_second_node_with_a_copied_name(start_cluster, scratch):
+    cluster = start_cluster(2, timeout=2)
+    leaving, rightful = map(cluster.connect, range(2))
+    tree = {"calls": b"GATTACA"}
+    name = datasets.put(leaving, write_tree(scratch / "calls", tree))
+    with contextlib.ExitStack() as cleanup:
+        call_under_the_name_of(cluster, 1, leaving, cleanup)
+        leaving.drain(timeout=20)
+        cluster.nodes[0].kill()
+    assert read_dataset(rightful, name) == tree
 
 
 @pytest.mark.parametrize("copied", ["owner", "holder"])

@@ -112,6 +112,7 @@ void Shell::greet(Line& line) {
 
 void Shell::on_greeted(std::unique_ptr<Line> line) {
   const PeerId peer = peer_of(*line);
+  was_dialed_ = was_dialed_ || line->was_accepted;
   if (line->was_accepted && line->began < stale_before_[peer]) return;
   dials_.erase(peer);
   if (const Link* old = find_stable(links_, peer); old != nullptr && old->line) {

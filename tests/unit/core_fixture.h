@@ -139,7 +139,7 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
     Pin copy = store_.pin_or_add(ref);
     copy->mark_live_at(now_);
     if (primary) store_.make_primary(copy);
-    transfer_.leases().publish(copy, ref.owner_node);
+    transfer_.leases().publish(copy, ref.owner_node, ref.home);
     return copy;
   }
 
@@ -147,6 +147,7 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
   Buffer memory_;
   std::map<PeerId, Buffer> to_peers_;
   Set<PeerId> accepted_;  // The links that their far ends have dialed.
+  bool was_dialed_ = true;
   std::map<PeerId, std::vector<wire::Piece>> pieces_;
   std::map<OwnerId, Buffer> to_workers_;
   FakeGauge gauge_;
@@ -173,6 +174,7 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
     accepted_.erase(to);
   }
   bool was_accepted(PeerId link) const override { return accepted_.contains(link); }
+  bool was_dialed() const override { return was_dialed_; }
   void send_piece(PeerId to, wire::Piece piece, std::uint64_t /*offset*/) override {
     pieces_[to].push_back(piece);
   }

@@ -113,7 +113,6 @@ TEST_F(Inspection, AHomeOutsideTheListCountsNoMoreOnceItHasLostItsCopy) {
   hear(encoded(wire::Replicate{from(0), 10, 2}, {3}));
   answer(placement_on(0));
   hear(encoded(wire::Restarted{from(99)}));
-  answer(placement_on(99), {ErrorCode::kObjectLost, Cause::kNoCopy, node(99)});
   answer(placement_on(1));
   hear(encoded(wire::Report{from(99), 1}, {{3, Change::kHeld}}));
   hear(encoded(wire::Leaving{from(1)}, {3}));

@@ -15,7 +15,7 @@ class Handover : public CoreFixture {
     ref.checksum = checksum_of({});
     const Pin copy = store_.add_whole(ref, {});
     if (is_primary) store_.make_primary(copy);
-    transfer_.leases().publish(copy, ref.owner_node);
+    transfer_.leases().publish(copy, ref.owner_node, ref.home);
   }
 
   void demote() { ASSERT_TRUE(hear(1, encoded(wire::Demote{{kOwner}}, {1}))); }
@@ -226,6 +226,30 @@ TEST_F(Handover, ARefusalAtTheEndOfAnOwnersSilenceExcusesNothing) {
     core_.on_dial(peer(1));
     reset(1, Cause::kRefused);
   }
+}
+
+// Its owner may be alive behind a firewall, and the object's home dead.
+TEST_F(Handover, NoRefusalExcusesAnOwnerWhoseObjectHasItsHomeElsewhere) {
+  store_.make_cache({kOwner, 1});
+  Ref scattered = ref_of(2, kKiB);
+  scattered.home = node(2);
+  add_copy(scattered);
+  drain(wire::Drain::kStart);
+  for (Ticks i = 0; i < 3 * kTicksPerTimeout; ++i, pass(1)) {
+    ASSERT_FALSE(is_drained());
+    core_.on_dial(peer(1));
+    reset(1, Cause::kRefused);
+  }
+}
+
+TEST_F(Handover, ADrainingNodeKeepsTheLastCopyThoughItRefusesToPromoteIt) {
+  store_.make_cache({kOwner, 1});
+  drain(wire::Drain::kStart);
+  Ref ref = ref_of(1, 0);
+  ref.checksum = checksum_of({});
+  ASSERT_TRUE(hear(1, encoded(wire::Offer{ref, 0, wire::Keep::kPromoted, wire::QueueId{1}})));
+  EXPECT_EQ(take<wire::Refused>(sent_to(1)).at(0).failure.cause, Cause::kDraining);
+  EXPECT_TRUE(is_kept());
 }
 
 TEST_F(Handover, APollDoesNotRestartADrain) {

@@ -192,6 +192,17 @@ TEST_F(Lease, AnOwnerWhoseCopiesWereDroppedIsToldSoWhenAReaderSearches) {
   EXPECT_EQ(next_report().has_dropped_all, 0);
 }
 
+// A pong alone would let the owner count on the copies, and have another node give up its own.
+TEST_F(Lease, AnOwnerWhoseCopiesWereDroppedIsToldSoAheadOfAPongToItsNode) {
+  while (is_held()) pass(1);
+  pass(1);
+  reset(1);
+  ASSERT_TRUE(hear(1, encoded(wire::NodePing{1})));
+  const auto report = first_in(sent_to(1)).as<wire::Report>();
+  ASSERT_TRUE(report.has_value());
+  EXPECT_EQ(report->has_dropped_all, 1);
+}
+
 TEST_F(Lease, SilenceForTheWholeOrphanTimeDropsTheCopiesAndLeavesNothingToDo) {
   next_report();
   pass(Detector::kProbeAfter + (kOrphanTime / tick_length(kTimeout)) - 1);

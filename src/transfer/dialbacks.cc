@@ -1,0 +1,35 @@
+#include "transfer/dialbacks.h"
+
+namespace plasmid {
+namespace {
+
+constexpr std::size_t kMostHeld = 1024;
+
+}  // namespace
+
+bool Dialbacks::may_hold_for(PeerId peer) {
+  if (peer == kSelf || has_proof()) return true;
+  if (asked_.insert(peer).second) peers_.send(peer, wire::DialBack{context_.settings.incarnation});
+  return false;
+}
+
+void Dialbacks::hold(PeerId from, const wire::Message& message) {
+  if (held_.size() == kMostHeld) return;
+  held_.push_back({from, message.kind, {message.body.begin(), message.body.end()}, context_.ticks});
+}
+
+bool Dialbacks::is_misled(PeerId link, const wire::NodePong& pong) {
+  const std::uint64_t* caller = is_probe_link(link) ? find_in(callers_, peer_at(link)) : nullptr;
+  if (caller == nullptr || peers_.links().was_accepted(link)) return false;
+  const bool is_another = *caller != pong.incarnation;
+  callers_.erase(peer_at(link));
+  return is_another;
+}
+
+void Dialbacks::tick() {
+  asked_.clear();
+  std::erase_if(held_,
+                [this](const Held& held) { return context_.ticks > held.since + kAskAfter; });
+}
+
+}  // namespace plasmid

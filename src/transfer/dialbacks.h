@@ -1,0 +1,54 @@
+// Makes sure that a node keeps nothing for others under a name that leads to another node.
+//
+// A connection serves both ways, and its dialer's name is only the dialer's word. So a second node
+// with a copied name would be given primaries that readers then look for on the first. A node has
+// proof of its name once any peer's dial has reached it. If it is asked to keep a copy or to vouch
+// for one before that, it has the asker dial back.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "transfer/peers.h"
+
+namespace plasmid {
+
+class Dialbacks {
+ public:
+  struct Held {
+    PeerId from;
+    std::uint32_t kind;
+    Buffer body;
+    Ticks since;
+  };
+
+  Dialbacks(const Context& context, Peers& peers) : context_(context), peers_(peers) {}
+
+  // Whether this node may act as a holder for that peer. If not, the peer is asked to dial back.
+  bool may_hold_for(PeerId peer);
+  bool has_proof() const { return peers_.links().was_dialed(); }
+
+  // For a message that its sender repeats. It is kept for as long as a dial should take.
+  void hold(PeerId from, const wire::Message& message);
+  // Those that may now be acted on.
+  std::vector<Held> take_held() {
+    return has_proof() ? std::exchange(held_, {}) : std::vector<Held>();
+  }
+
+  // At the other end. is_misled() is true if the answer to the dial is not from the node that asked
+  // for it.
+  void expect(PeerId peer, std::uint64_t incarnation) { callers_[peer] = incarnation; }
+  bool is_misled(PeerId link, const wire::NodePong& pong);
+
+  void tick();
+  bool idle() const { return asked_.empty() && held_.empty(); }
+
+ private:
+  const Context& context_;
+  Peers& peers_;
+  Set<PeerId> asked_;  // Since the last tick.
+  std::vector<Held> held_;
+  Map<PeerId, std::uint64_t> callers_;  // The incarnations that have asked to be dialed back.
+};
+
+}  // namespace plasmid

@@ -1,0 +1,66 @@
+// A node that no dial has reached, and the peer that it asks to dial back.
+#include "unit/core_fixture.h"
+
+namespace plasmid {
+namespace {
+
+// It has a cached copy of object 1, whose owner is on node 1.
+class Dialback : public CoreFixture {
+ protected:
+  Dialback() {
+    was_dialed_ = false;
+    ref_.checksum = checksum_of({});
+    transfer_.leases().publish(store_.add_whole(ref_, {}), ref_.owner_node, ref_.home);
+  }
+
+  void offer(wire::Keep keep, wire::QueueId queue = wire::QueueId{1}) {
+    ASSERT_TRUE(hear(1, encoded(wire::Offer{ref_, 0, keep, queue})));
+  }
+  bool is_primary() const { return store_.find(ref_.id)->primary; }
+
+  Ref ref_ = ref_of(1, 0);
+};
+
+TEST_F(Dialback, APrimaryWaitsUntilADialHasReachedTheNode) {
+  offer(wire::Keep::kPromoted);
+  EXPECT_FALSE(is_primary());
+  pass(2);
+  EXPECT_THAT(take<wire::DialBack>(sent_to(1)), SizeIs(3));
+  was_dialed_ = true;
+  core_.flush();
+  EXPECT_TRUE(is_primary());
+}
+
+TEST_F(Dialback, APushNeedsNoDial) {
+  offer(wire::Keep::kCache, wire::QueueId::kPushes);
+  EXPECT_THAT(take<wire::Stored>(sent_to(1)), SizeIs(1));
+}
+
+TEST_F(Dialback, ASenderThatAnswersAndCannotDialIsRefusedWithinATimeout) {
+  offer(wire::Keep::kReplica);
+  for (Ticks i = 1; i < kTicksPerTimeout; ++i, pass(1)) answer_as_owner({});
+  EXPECT_EQ(take<wire::Refused>(sent_to(1)).at(0).failure.cause, Cause::kWrongName);
+  EXPECT_FALSE(is_primary());
+}
+
+TEST_F(Dialback, TheSendersOwnPauseIsNoReasonToRefuse) {
+  offer(wire::Keep::kReplica);
+  pass(Detector::kPatience + 1);
+  was_dialed_ = true;
+  core_.flush();
+  EXPECT_TRUE(is_primary());
+}
+
+TEST_F(Dialback, TheCallerKeepsItsLinkOnlyIfItAnswersTheDial) {
+  for (const std::uint64_t answering : {7, 8}) {
+    accepted_ = {peer(1), probe_link_to(peer(1))};
+    ASSERT_TRUE(hear(1, encoded(wire::DialBack{7})));
+    const wire::NodePing ping = take<wire::NodePing>(probes_to(1)).at(0);
+    ASSERT_TRUE(hear_on(probe_link_to(peer(1)), encoded(wire::NodePong{ping.sent, answering})));
+    pass(1);
+    EXPECT_EQ(accepted_.contains(peer(1)), answering == 7);
+  }
+}
+
+}  // namespace
+}  // namespace plasmid
