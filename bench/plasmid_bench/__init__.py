@@ -12,7 +12,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import plasmid
-from plasmid_bench import faults, machine
+from plasmid_bench import faults, machine, storm
 from plasmid_bench.network import NetworkError
 from plasmid_bench.report import BenchError
 from plasmid_bench.scenarios import (
@@ -47,6 +47,7 @@ _SCENARIOS = {
     "memory": memory,
     "dask": under_dask,
     "faults": faults,
+    "storm": storm,
 }
 
 

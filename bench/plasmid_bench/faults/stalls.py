@@ -16,12 +16,16 @@ _PERIOD = 0.05
 _LEAST = 0.01
 
 
-def watch(pids: Callable[[], Iterable[int]], report: Callable[[float, float], None]) -> NoReturn:
+def watch(
+    pids: Callable[[], Iterable[int]],
+    report: Callable[[float, float], None],
+    period: float = _PERIOD,
+) -> NoReturn:
     """Reports from when to when some thread of the processes was kept from running."""
     before: dict[str, float] = {}
     while True:
-        due = now() + _PERIOD
-        time.sleep(_PERIOD)
+        due = now() + period
+        time.sleep(period)
         overslept = now() - due  # This also sees a pause of the whole machine.
         waits = _waits(pids())
         stall = max([overslept, *(wait - before.get(task, 0) for task, wait in waits.items())])
