@@ -1,6 +1,6 @@
 # The promise check for version 1.1
 
-**The latest pass, [at 51f50ef](#at-51f50ef), found no violation.** [The one before it](#at-0a22453) found an unequal share, which is still open. The passes follow in order.
+**The latest pass, [at cf3ea7a](#at-cf3ea7a), found no violation.** [An earlier one](#at-0a22453) found an unequal share, which is still open. The passes follow in order.
 
 **At 28e99c7, before the fixes of version 1.1, 566 faults and 638,160 calls showed 19 violations, and no wrong bytes, lost data or crash.**
 **At dac01c7, after most of the fixes, the check still fails: 555 faults and 689,833 calls showed 4 violations.** Each is a false `OwnerDied` after a short cut on a slow link. Two later fixes did not end such errors.
@@ -236,13 +236,41 @@ Each kind was seen in an earlier pass. Those in `choked` arose while no payload 
 In `flapping`, an error came over `T` after a first fault, but an answer may have slipped through before the second. In `busy`, a gather failed late while its sound objects were still arriving.
 These are the check's own labels. The calls were not traced.
 
+## At cf3ea7a
+**The check ended with `PASS`: 604 faults, 1,828 flipped bits and 811,809 calls showed no violation and no noisy finding.**
+An independent review ran every profile once, with seed 2801, 70 s of traffic and six runs at a time. The pass used the check as it was first written, and was not repeated.
+
+**The machine's load was 5 to 21 on 32 cores.** Hosts stalled for at most 1.7% of the time, so this pass says more about deadlines than any earlier one.
+
+| Profile | Faults | Flipped bits | Calls | Time stalled | Notes |
+|---|---|---|---|---|---|
+| `flapping` | 52 | 0 | 52,428 | 0.5% | 11 `owner_in_time[across faults]` |
+| `crashes` | 55 | 0 | 60,622 | 0.7% |  |
+| `choked` | 16 | 0 | 54,687 | 1.7% | 11 `copies_in_time[choke]`, 1 `copies_made[choke]`, 32 `dataset_call_cause[choke]`, 3 `dataset_in_time[choke]`, 128 `dataset_lasts[choke]`, 1 `lost_cause[choke]`, 8 `owner_died_cause[choke]`, 2 `owner_in_time[choke]`, 18 `unreachable_cause[choke]` |
+| `partitions` | 51 | 0 | 56,409 | 0.4% | 1 `owner_in_time[across faults]` |
+| `resets` | 31 | 0 | 108,997 | 0.9% |  |
+| `calm` | 0 | 0 | 98,484 | 1.2% |  |
+| `datasets` | 49 | 0 | 15,679 | 0.0% | 1 `dataset_lasts[short fault]` |
+| `scarce` | 22 | 1,310 | 58,869 | 0.0% |  |
+| `busy` | 54 | 0 | 40,516 | 0.0% | 1 `gather_in_time[sound objects were still arriving]` |
+| `churn` | 45 | 0 | 87,277 | 0.0% | 1 `dataset_call_cause[short fault]` |
+| `mixed` | 49 | 255 | 73,383 | 0.0% |  |
+| `secure` | 60 | 0 | 69,301 | 0.0% |  |
+| `swarm` | 46 | 263 | 1,388 | 0.0% |  |
+| `starve` | 0 | 0 | 464 | 0.0% |  |
+| `bulk` | 30 | 0 | 32,928 | 0.0% |  |
+| `shares` | 14 | 0 | 142 | 0.0% |  |
+| `slow` | 30 | 0 | 235 | 0.0% |  |
+
+The passes that follow examine the notes, since the record of a run that passes is not kept.
+
 ## The check in the repository
 The baseline ran before the check was split and formatted for `tests/promises`. Given the records of all 17 runs, the two versions print the same findings, notes and counts, byte for byte.
 
 At dac01c7, an independent review compared the two versions function by function. **No rule or limit has become looser,** and the profiles' settings and the promises are the same. Three things differ in behaviour:
 
 - **`right_bytes` is stricter.** It excuses damage to a node's own copy only if the bit flipped during the read.
-- **No read passes `verify=False`.** Those reads now use the default, which checks. So only `tests/cluster/test_local_damage.py` covers reads that opt out.
+- **No read passed `verify=False`.** Such reads came back with the later profiles. Earlier damage to the node's own copy excuses them alone.
 - **The links are sampled before the workers start.** That removes the false finding in the baseline's `busy`, and changes no limit.
 
 On the 17 records of seed 2702, the versions agree but for two reads in `swarm`, which the stricter `right_bytes` refuses. Each passed `verify=False`, and returned a local copy in which the check had flipped a bit 0.1 s before. That is the documented opt-out.

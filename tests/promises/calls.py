@@ -135,14 +135,14 @@ class Caller:
                     if not polls or polls[-1][1] != missing:
                         polls.append([now(), missing])
 
-    def stream(self, items):
+    def stream(self, items, **options):
         places = {}
         for place, (_, ref) in enumerate(items):
             places.setdefault(ref, []).append(place)
-        with self.call("stream", [uid for uid, _ in items]) as result:
+        with self.call("stream", [uid for uid, _ in items], **options) as result:
             out, times = ["NotYielded"] * len(items), [None] * len(items)
             result.update(out=out, times=times)
-            stream = self.store.stream([ref for _, ref in items])
+            stream = self.store.stream([ref for _, ref in items], **options)
             while True:
                 try:
                     ref, view = next(stream)

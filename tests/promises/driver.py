@@ -104,6 +104,8 @@ class Driver:
         board = Board(self.cluster.scratch / "board")
         for entry in board.all("lasting"):
             self.rng.choice(self.hosts).caller.get(parsed(entry), verify=True)
+        for entry in board.all("archive"):
+            self.rng.choice(self.hosts).caller.get(parsed(entry), "get_many")
         for ((label, name),) in board.all("lasting_dataset") + board.all("dataset"):
             dataset, _ = self.rng.choice(self.hosts).caller.open("dataset_open", name, label)
             if dataset:

@@ -23,6 +23,10 @@ CHOKE = """table inet choke { chain input {
   type filter hook input priority 0; meta l4proto tcp meta length > 900 reject with tcp reset;
 }; }"""
 
+REFUSE = """table inet {} {{ chain input {{
+  type filter hook input priority 0; iif eth0 meta l4proto tcp reject with tcp reset;
+}}; }}"""
+
 
 class Faults:
     def __init__(self, cluster):
@@ -56,7 +60,7 @@ class Faults:
         )
 
     def _victim(self, rng) -> int:
-        return rng.choice(self.numbers[self.settings.get("spare_first_host", 0) :])
+        return rng.choice(self.numbers[self.settings["spared"] :])
 
     def _during(self, seconds, begin, end, **facts):
         times = [now()]
@@ -95,13 +99,11 @@ class Faults:
     def freeze_node(self, rng, number=None, seconds=None):
         with self._host(self._victim(rng) if number is None else number) as hosts:
             for host in hosts:
-                self._during(
-                    seconds or self._length(rng),
-                    host.node.freeze,
-                    host.node.thaw,
-                    kind="freeze_node",
-                    host=host.number,
-                )
+                self._freeze(host, seconds or self._length(rng))
+
+    def _freeze(self, host, seconds):
+        node = host.node
+        self._during(seconds, node.freeze, node.thaw, kind="freeze_node", host=host.number)
 
     def kill_worker(self, rng):
         with self._host(self._victim(rng)) as hosts:
@@ -124,15 +126,17 @@ class Faults:
         for number in self._rack(rng):
             self.cluster.spawn(self.drain, rng, number)
 
-    def drain(self, rng, number=None):
+    def drain(self, rng, number=None, rival=None):
         """A forced drain. The node is then stopped if that succeeded, and otherwise put back in
-        service.
+        service. `rival(rng, host)` comes first, and may return a function to run beside the drain.
         """
         with self._host(self._victim(rng) if number is None else number) as hosts:
             for host in hosts:
                 times = [now()]
-                with host.caller.call("drain") as result:
-                    host.caller.store.drain(force=True, patience=2 * self.T)
+                beside = threading.Thread(target=rival and rival(rng, host), daemon=True)
+                beside.start()
+                result = self._ask_to_drain(host)
+                beside.join()
                 times.append(now())
                 time.sleep(rng.choice([0, 0.3 * self.T]))
                 times.append(now())
@@ -148,6 +152,47 @@ class Faults:
                 if stop:
                     time.sleep(self._length(rng) / 2)
                     host.restart()
+
+    def _ask_to_drain(self, host, **facts) -> dict:
+        with host.caller.call("drain", **facts) as result:
+            host.caller.store.drain(force=True, patience=2 * self.T)
+        return result
+
+    @staticmethod
+    def _soon(rng, function, *arguments):
+        """Lets a drain get some way first. One takes from a millisecond to a second."""
+        return lambda: (time.sleep(0.001 * 500 ** rng.random()), function(*arguments))
+
+    def racing_drain(self, rng):
+        """A drain, and at the same moment something that must not make it lose anything."""
+        rivals = [self._other_drain, self._same_drain, self._cancel, self._pause, self._silence]
+        self.drain(rng, rival=rng.choice(rivals))
+
+    def _other_drain(self, rng, host):
+        """The next node is the first in line for what this one gives up."""
+        number = host.number + 1 if host.number + 1 in self.numbers else self._victim(rng)
+        number = rng.choice([number, self._victim(rng)])
+        return self._soon(rng, self.cluster.spawn, self.drain, random.Random(rng.random()), number)
+
+    def _same_drain(self, rng, host):
+        return self._soon(rng, self._ask_to_drain, host)
+
+    def _cancel(self, rng, host):
+        """Starts a drain and cancels it, so that its late messages meet the next one."""
+        first = threading.Thread(target=lambda: self._ask_to_drain(host, cancelled=True))
+        first.start()
+        with host.caller.call("resume"):
+            self._soon(rng, host.caller.store.resume)()
+        return first.join
+
+    def _pause(self, rng, host):
+        return self._soon(rng, self._freeze, host, self._length(rng))
+
+    def _silence(self, rng, _host):
+        """Of another node, which may be the owners' or the drain's destination."""
+        fault = rng.choice([self.freeze_node, self.freeze_worker, self.refuse])
+        number, own_rng = rng.choice(self.numbers), random.Random(rng.random())
+        return self._soon(rng, self.cluster.spawn, fault, own_rng, number)
 
     def reload(self, rng):
         """Changes the secret, in the three steps of docs/operations.md."""
@@ -223,6 +268,18 @@ class Faults:
         for _ in range(rng.randint(2, 6)):
             self._cut(pairs, self.T * (rng.uniform(0.03, 0.2) if gentle else rng.uniform(0.2, 0.9)))
             time.sleep(self.T * (rng.uniform(0.2, 0.4) if gentle else rng.uniform(0, 0.05)))
+
+    def refuse(self, rng, number=None):
+        """A cut by a firewall that answers with resets, as a machine without a node does."""
+        number = rng.choice(self.numbers) if number is None else number
+        table = f"refuse{secrets.token_hex(4)}"
+        self._during(
+            self._length(rng),
+            lambda: run(*inside(number, "nft", "-f", "-"), lines=[REFUSE.format(table)]),
+            lambda: run(*inside(number, "nft", "delete", "table", "inet", table)),
+            kind="cut",
+            pairs=[[other, number] for other in self.numbers if other != number],
+        )
 
     def relay_of_faults(self, rng):
         """Faults of one host that each begin just before the last one ends."""

@@ -18,6 +18,7 @@ DEFAULTS = {
     "fault_gap": 0.45,  # The mean time between the starts of two faults, in timeouts.
     "most_copies": 3,  # Of an object.
     "flips": 0,  # Bits flipped each second, in the whole cluster.
+    "spared": 0,  # So many hosts, from the first, are never killed or drained.
 }
 
 OBJECTS = [
@@ -48,6 +49,8 @@ ALL = {
     "drain_rack": 0.5,
     "reload": 0.5,
 }
+# No node ends unless it was drained, so nothing excuses the loss of an object or a dataset.
+DRAINS = {"racing_drain": 10, "drain_rack": 1, "freeze_node": 1, "cut_pair": 1, "refuse": 1}
 
 PROFILES = {
     "calm": {"traffic": OBJECTS + DATASETS, "faults": {}, "racks": 3},
@@ -139,7 +142,42 @@ PROFILES = {
         "mbit": 100,
         "inflight": 64 * MIB,
         "fault_gap": 3.0,
-        "spare_first_host": True,
+        "spared": 1,
+    },
+    "drains": {
+        "traffic": ["archive", "keep", "audit", "produce", "read", "tidy"],
+        "faults": DRAINS,
+        "hosts": 8,
+        "spared": 2,
+    },
+    "dataset_drains": {"traffic": DATASETS, "faults": DRAINS, "hosts": 8, "pace": 0.5},
+    "cramped": {
+        "traffic": ["cramp", "tidy"],
+        "faults": {"kill_node": 2, "freeze_node": 2, "freeze_worker": 1},
+        "hosts": 8,
+        "workers": 1,
+        "store": 48 * MIB,
+        "fault_gap": 1.2,
+        "spared": 2,
+    },
+    "detached": {
+        "traffic": ["publish", "subscribe", "subscribe", "tidy"],
+        "faults": {**CRASHES, **CUTS, "refuse": 2, "resets": 2},
+        "hosts": 12,
+        "workers": 1,
+        "store": 8 * MIB,
+        "fault_gap": 0.8,
+    },
+    "masses": {
+        "traffic": ["mass", "sample_masses", "tidy"],
+        "mass": 70_000,  # Objects in a call. A free goes in windows of 65,536.
+        "faults": {**CRASHES, **CUTS, "resets": 2},
+        "workers": 1,
+        "fault_gap": 1.0,
+    },
+    "forks": {
+        "traffic": ["produce", "produce_large", "read", "hold", "fork", "tidy"],
+        "faults": {"kill_worker": 4, "kill_node": 2, "freeze_worker": 1, "drain": 1},
     },
 }
 

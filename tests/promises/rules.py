@@ -39,6 +39,7 @@ PROMISES = {
     "push_order": "B5, 5a",
     "push_arrived": "5a, A5",
     "push_undelayed": "B5, 5b",
+    "push_in_time": "B3, 3a",
     "push_shares": "B5, 5b",
     "copies_made": "6a",
     "copies_in_time": "3c, 6a",
@@ -54,6 +55,7 @@ PROMISES = {
     "path_current": "10a",
     "path_read_once": "10b",
     "path_opens": "10c",
+    "fork_fails_cleanly": "A7",
     "no_crash": "S6, O3",
     "reloads": "O1",
 }
@@ -95,6 +97,8 @@ class Judge(MakingRules, ReadingRules, PushingRules, DatasetRules):
             return ended and self.expect(
                 "views_hold", call.out == [call.crc], "a view or an open dataset changed", call
             )
+        if call.op == "in_child" and ended:
+            return self.in_child(call)
         size = (
             sum(self.things[uid].size for uid in call.objs if uid in self.things)
             if call.op != "free"
@@ -151,8 +155,16 @@ class Judge(MakingRules, ReadingRules, PushingRules, DatasetRules):
                 f"owners that had freed all their refs still had {call.left} objects",
                 call,
             )
-        if not (call.op == "drain" and call.error == "Timeout"):
+        gave_up = call.error == "Timeout" or (call.error == "Cancelled" and call.cancelled)
+        if not (call.op == "drain" and gave_up):
             self.usual_error(call, call.error)
+
+    def child(self, call):
+        self.expect("no_crash", not call.status, f"a forked child ended with {call.status}", call)
+
+    def in_child(self, call):
+        text = f"a forked child's call on its parent's connection gave {call.error}"
+        self.expect("fork_fails_cleanly", call.error == "NodeUnreachable", text, call)
 
     def nodes(self):
         h, settings, peak = self.h, self.h.settings, Counter()
@@ -170,6 +182,8 @@ class Judge(MakingRules, ReadingRules, PushingRules, DatasetRules):
             )
             peak[sample.host] = max(
                 peak[sample.host],
+                # A huge scatter can come and go between two samples.
+                (170 + 150) * settings.get("mass", 0),
                 170 * stats["objects"] + 1500 * stats["fetches"] + 150 * stats["queued_pushes"],
             )
             limit = (

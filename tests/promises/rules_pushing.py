@@ -70,6 +70,8 @@ class PushingRules(Verdict):
             self.in_time(
                 "lost_in_time", call, call.end, max([onset, *back]), "the push's source", tag="push"
             )
+        if call.alone:
+            self.lone_push_in_time(call, things[0])
         if call.error or call.end > h.roomy_until or not call.label:
             return
         if call.local and not touching(
@@ -106,6 +108,23 @@ class PushingRules(Verdict):
                         f"after the push, the destination had {look.out}",
                         look,
                     )
+
+    def lone_push_in_time(self, call, thing):
+        """A push that has no other ahead of it hears of a loss in time, even while it waits for
+        room.
+        """
+        h, owner, home = self.h, thing.put.host, thing.home
+        if touching(h.trouble(call.host, call.to), call.start - self.T, call.end):
+            return
+        failure = h.failure(call, h.path(owner, owner, thing.worker, h.owner_end(thing, 3)))
+        what = "the owner"
+        if call.error == "ObjectLost":
+            gone = h.life_at(home, thing.put.end).t[3]
+            failure, what = h.failure(call, h.path(home, home, gone=gone)), "the only holder"
+            if touching(h.trouble(call.to, owner, thing.worker), call.start, failure + self.T):
+                return
+        if failure < call.end:
+            self.in_time("push_in_time", call, call.end, failure, f"{what} of {thing.id}")
 
     def behind_a_slow_push(self, call) -> bool:
         """Promise 5a makes a push wait for an earlier one, whose source or owner may be silent."""

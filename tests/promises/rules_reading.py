@@ -20,9 +20,11 @@ class ReadingRules(Verdict):
                 self.still_there(call, thing, out, end)
             else:
                 if out is not None:
-                    # Only a bit that flips after the read has checked it is beyond any store.
+                    # Only a bit that flips after the read has checked it is beyond any store. A
+                    # read that opts out of the check may also see earlier damage on its own node.
+                    since = 0 if call.verify is False else call.start
                     excused = out != thing.crc and h.damaged(
-                        thing, call.host, call.start, call.checked or call.end
+                        thing, call.host, since, call.checked or call.end
                     )
                     self.expect(
                         "right_bytes",

@@ -128,6 +128,12 @@ def cached(s, bad):
     s.call("get", 2, 30, 30.1, "ObjectLost")
 
 
+def waiting_push(s, bad, victim, error):
+    s.settings["spill"] = True  # So that the stores do not count as roomy.
+    s.freeze(victim, 21)
+    s.call("push", 2, 20, 23.05 if bad else 22.95, error, to=3, alone=True)
+
+
 def free_dataset(s, bad):
     s.dataset()
     s.event("cut", 19, 22, pairs=[[0, 1]])
@@ -152,6 +158,27 @@ CASES = [
             s.call("get", 2, 20 if bad else 14.9, 20.1, 8),
         ),
     ),
+    (
+        "right_bytes",
+        lambda s, bad: (
+            s.event("flip", 15, 15, host=2, obj="x"),
+            s.call("get", 2, 20, 20.1, 8, verify=None if bad else False),
+        ),
+    ),
+    (
+        "right_bytes",
+        lambda s, bad: (
+            s.event("flip", 15, 15, host=1 if bad else 2, obj="x"),
+            s.call("get", 2, 20, 20.1, 8, verify=False),
+        ),
+    ),
+    (
+        "fork_fails_cleanly",
+        lambda s, bad: s.call("in_child", 2, 20, 20.1, None if bad else "NodeUnreachable"),
+    ),
+    ("error_type", lambda s, bad: s.call("drain", 2, 20, 21, "Cancelled", cancelled=not bad)),
+    ("push_in_time", lambda s, bad: waiting_push(s, bad, 0, "OwnerDied")),
+    ("push_in_time", lambda s, bad: waiting_push(s, bad, 1, "ObjectLost")),
     ("views_hold", lambda s, bad: s.call("hold", 2, 20, 25, 7 + bad, crc=7)),
     ("error_type", lambda s, bad: s.call("get", 2, 20, 20.1, "SystemFailure" if bad else 7)),
     (

@@ -173,7 +173,10 @@ class Traffic:
                 items += self.pick_small()
             if self.chance(0.1):
                 items += parsed(self.board.pick("large", self.rng, 30))
-            self.me.stream(items) if how == "stream" else self.me.get(items, "get_many", **options)
+            if how == "stream":
+                self.me.stream(items, **options)
+            else:
+                self.me.get(items, "get_many", **options)
         elif items and how == "adopt":
             uid, adopted = self.new_id(), []
             with self.me.call("adopt", [items[0][0]], new=uid):
@@ -334,8 +337,10 @@ class Traffic:
         self.pause(1.5)
 
     def checked(self, chance) -> dict:
-        """Every read is checked: some by asking for it, and the rest by default."""
-        return {"verify": True} if self.chance(chance) else {}
+        """Some reads ask for the check, a few opt out of it, and the rest get it by default."""
+        if self.chance(chance):
+            return {"verify": True}
+        return {"verify": False} if self.chance(0.15) else {}
 
     def open_datasets(self):
         lasting = self.board.all("lasting_dataset")

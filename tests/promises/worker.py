@@ -15,10 +15,10 @@ from pathlib import Path
 
 import plasmid
 from calls import now
-from traffic import Traffic
+from traffic_at_limits import TrafficAtLimits
 
 
-class Worker(Traffic):
+class Worker(TrafficAtLimits):
     def repeat(self, step):
         while not self.stopping.is_set():
             step()
