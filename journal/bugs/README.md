@@ -56,6 +56,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Puts of datasets that overlapped all passed --quota](datasets-puts-passed-the-quota.md)
 - [A node gave datasets whose files had been removed from /dev/shm](datasets-removed-files-went-unnoticed.md)
 - [Two commands that loaded from a slow filesystem unseated each other for ever](datasets-slow-loaders.md)
+- [A stopped loader kept a large dataset from being opened on its node](datasets-stopped-loader-kept-its-room.md)
 - [Some thousands of datasets stalled every node](datasets-thousands-stalled-every-node.md)
 - [A path gave old or torn bytes for good, because a change had left the file's times as they were](datasets-times-missed-a-change.md)
 - [A master copy in tmpfs was read at each open, although a node had it](datasets-tmpfs-master-is-read-again.md)
@@ -69,6 +70,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Another user's link in `/tmp` made `plasmid get -o` replace any file of the caller's](commands-output-planted-by-another-user.md)
 - [`plasmid put -` took a pause in a non-blocking input for its end](commands-put-cut-its-input-short.md)
 - [`plasmid put -` left its spool behind under a relative `$TMPDIR`](commands-relative-spool-stayed.md)
+- [A restart of the node between two outputs of `plasmid run` left the first saved](commands-restart-between-outputs.md)
 - [`plasmid run` saved an output that a descendant of the command was still writing](commands-run-saved-an-unfinished-output.md)
 - [A signal while `plasmid run` saved its outputs left some of them saved and unnamed](commands-signal-left-some-outputs.md)
 - [Ctrl-C and `kill -9` of its group missed a command of `plasmid run` that had a group of its own](commands-signals-missed-other-groups.md)

@@ -63,6 +63,11 @@ os::Fd open_to_read(const fs::path& path) {
   return os::Fd(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
 }
 
+bool is_unlinked(const os::Fd& file) {
+  struct stat status{};
+  return fstat(file.get(), &status) == 0 && status.st_nlink == 0;
+}
+
 tl::unexpected<Error> refuse(const fs::path& path, std::string_view why) {
   return fail(ErrorCode::kInvalidArgument, fmt::format("{}: {}", path.string(), why));
 }
@@ -346,6 +351,12 @@ Result<bool> SourceTree::copy_files(const os::DatasetHome& home, const fs::path&
   };
   const os::Fd pack = open_part(0);
   if (!pack || !os::write_all(pack.get(), manifest_.encode())) return cannot_write();
+  bool is_given_up = false;
+  const Step step_if_wanted = [&](std::uint64_t bytes) -> Result<> {
+    if (auto stepped = step(bytes); !stepped) return stepped;
+    is_given_up = is_unlinked(pack);
+    return is_given_up ? fail(ErrorCode::kCancelled, "the load was given up") : Result<>();
+  };
   const wire::Manifest::Plan plan = manifest_.plan();
   const std::vector<std::string> paths = manifest_.paths();
   WriteBarrier barrier;
@@ -361,8 +372,14 @@ Result<bool> SourceTree::copy_files(const os::DatasetHome& home, const fs::path&
     if (version_of(status) != versions_[i].status) return false;
     const int to = part == 0 ? pack.get() : own.get();
     Result<bool> is_same = barrier.pass(file.get(), status, versions_[i].kind, step).and_then([&] {
-      return copy_version(from, file, status.stx_size, versions_[i].checksum, to, step);
+      return copy_version(from, file, status.stx_size, versions_[i].checksum, to, step_if_wanted);
     });
+    if (is_given_up) {
+      // If it was a cleaner that unlinked the pack, the node must not take this load for whole.
+      const Buffer unsound = wire::Manifest().encode();
+      if (pwrite(pack.get(), unsound.data(), unsound.size(), 0) > 0) errno = ENOENT;
+      return cannot_write();
+    }
     if (!is_same || !*is_same) return is_same;
   }
   return true;

@@ -118,6 +118,16 @@ Result<> finish_tree(const fs::path& tree, const wire::Manifest& manifest,
   return {};
 }
 
+// A loader that has stalled has some of them open, and must not keep the room from its successor.
+// If it goes on, it sees that the first is unlinked, and writes no more.
+void empty_parts(const fs::path& directory, std::size_t count) {
+  for (std::size_t part = 0; part < count; ++part) {
+    const fs::path path = directory / std::to_string(part);
+    const os::Fd file(open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    if (file && unlink(path.c_str()) == 0) std::ignore = ftruncate(file.get(), 0);
+  }
+}
+
 bool can_spare_memory(std::uint64_t bytes) {
   constexpr std::uint64_t kMargin = 16 * kMiB;
   const auto limit = os::tightest_memory_limit();
@@ -386,6 +396,7 @@ Result<> DatasetFiles::remove_files(Extent room) {
     return os::last_error("map a dataset's room again");
   }
   store_.lent->remove(room);
+  empty_parts(image.parts, image.pages.size());
   if (os::has_open_files(image.tree, kMostLeftOpen) ||
       os::has_open_files(image.parts, kMostLeftOpen)) {
     return fail(ErrorCode::kStoreFull, "a dataset's files are still open");

@@ -31,8 +31,9 @@ class Input:
     def is_whole(self) -> bool:
         """False from the first removal on, even if the node has made the files again."""
         try:
-            is_named = os.path.samestat(os.fstat(self._directory), self.path.parent.lstat())
-            return is_named and bool(self._inodes) and self._inodes <= _inodes_in(self.path.parent)
+            if not os.path.samestat(os.fstat(self._directory), self.path.parent.lstat()):
+                return False
+            return bool(self._inodes) and self._inodes <= _inodes_in(self.own_path.parent)
         except (FileNotFoundError, NotADirectoryError, PermissionError):
             return False
 

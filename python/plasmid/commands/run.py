@@ -7,6 +7,7 @@ import os
 import re
 import signal
 import sys
+import time
 
 import plasmid
 from plasmid import _native, datasets
@@ -16,6 +17,7 @@ from plasmid.commands.inputs import Input, signal_at_new_names, watched
 from plasmid.commands.supervise import LOOK, exit_as, run_undoably, supervise
 
 OUR_FAILURE = 125  # As in env and timeout, so that it is not taken for the command's.
+RESTART_SECONDS = 20  # For which a node is awaited, if it has died between two outputs.
 NAME = re.compile(r"\w[\w.-]*", re.ASCII)
 PLACEHOLDER = re.compile(r"(?<!\$)\{([^{}]+)\}")  # ${NAME} is left to a shell.
 
@@ -144,7 +146,7 @@ def _save_outputs(args: argparse.Namespace) -> int:
                 _write_names(args, saved)
             except BaseException:
                 signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
-                _free_all(store, saved)
+                _free_all(store, saved, args)
                 raise
     except (plasmid.Error, OSError) as error:
         return _complain(describe(error))
@@ -157,9 +159,25 @@ def _write_names(args: argparse.Namespace, saved: list[str]) -> None:
         write_all(file, lines.encode())
 
 
-def _free_all(store: plasmid.Store, names: list[str]) -> None:
+def _free_all(store: plasmid.Store, names: list[str], args: argparse.Namespace) -> None:
+    """Copies on other nodes outlast this node, which may be about to restart."""
+    give_up = time.monotonic() + (RESTART_SECONDS if args.copies > 1 else 0)
     for name in names:
         try:
-            datasets.free(store, name)
+            try:
+                datasets.free(store, name)
+            except plasmid.NodeUnreachable:
+                if time.monotonic() >= give_up:
+                    raise
+                store = _connect_again(args.socket, give_up)
+                datasets.free(store, name)
         except plasmid.Error as error:
             _complain(f"{name} may still be saved: {error}")
+
+
+def _connect_again(socket: str | None, give_up: float) -> plasmid.Store:
+    while time.monotonic() < give_up:
+        with contextlib.suppress(plasmid.NodeUnreachable):
+            return plasmid.connect(socket)
+        time.sleep(0.1)
+    return plasmid.connect(socket)
