@@ -22,8 +22,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A detached object takes more heap than the 170 bytes that were promised](store-detached-objects-exceed-the-promised-size.md)
 - [The records of detached objects grow with their readers, whatever heap is left](store-holders-of-detached-objects-take-heap-unasked.md)
-- [Readers whose views of one object overlap can keep a large put from its room](store-hot-object-blocks-compaction.md)
-- [On a busy machine, a gather of millions can still make its node seem dead](store-large-gather-has-long-passes.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
 - [A spill disk that hangs holds up objects that are in memory](transfer-hung-disk-holds-up-memory.md)
@@ -136,8 +134,10 @@ with which an independent review first showed the bug. The README's [known issue
 - [A gather of a freed object and one whose owner is cut off can fail late](store-gather-of-freed-and-cut-off-objects-is-late.md)
 - [Gathers and small objects took heap without limit, until the kernel killed the node](store-heap-gets-a-node-killed.md)
 - [Freeing objects made a node's heap grow past its documented size](store-holes-take-more-heap-than-objects.md)
+- [Readers whose views of one object overlapped kept a large put from its room](store-hot-object-blocks-compaction.md)
 - [A read that hung kept the object's room, so another holder could not serve](store-hung-read-keeps-its-room.md)
 - [A free of millions of objects got the caller's node killed](store-large-free-gets-its-node-killed.md)
+- [On a busy machine, a gather of millions made its node seem dead](store-large-gather-has-long-passes.md)
 - [A gather of millions of objects began in one round, and its node seemed dead](store-large-gather-stops-its-node.md)
 - [A read of a damaged local copy gave the wrong bytes and no error](store-local-read-gives-damaged-bytes.md)
 - [Brief local reads passed a closed gate, so their pins never drained](store-local-reads-starve-a-large-call.md)

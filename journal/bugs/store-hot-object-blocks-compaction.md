@@ -1,15 +1,15 @@
-# Readers whose views of one object overlap can keep a large put from its room
-Status: open.
+# Readers whose views of one object overlapped kept a large put from its room
+Status: fixed.
 Reproducer: none; an independent review found it.
 
-**How it showed.** Six workers read one small object in the middle of an empty store, again and again. A put of three quarters of the store raised `StoreFull`. Nothing is lost.
+**How it showed.** Six workers read one small object in the middle of an empty store, again and again. A put of three quarters of the store raised `StoreFull`. Nothing was lost.
 
-**Cause.** A read of a copy that was pinned already passed a closed gate, so the copy was never unpinned and could not be moved.
+**Cause.** A read of a copy that was pinned already passed a closed gate, so the copy was never unpinned and could not be moved. And only a copy's last unpin counted as draining, so the gate never learned to wait for longer than its first 20 ms.
 
-**Fix.** Such a read now takes its turn while holes are being joined, which mends it for views that end within the gate's 20 ms. With views of 100 ms the gate opens first, and it never learns to wait longer, since only a copy's last unpin counts as draining. To count every release would hold up all readers for an object that one worker keeps for good; that was not built.
+**Fix.** Such a read takes its turn while holes are being joined. For such a head, the end of a view of a copy that stays pinned also counts as draining, if the view began before the gate last closed. Views that began later say nothing, so brief readers of an object that another worker keeps for good do not make the gate ever more patient.
 
-**Test.** `HotObject.ItsNextReaderWaitsWhileHolesAreJoined`. `test_overlapping_readers_of_one_object_do_not_starve_a_large_put` has the slow readers, and is expected to fail.
+**Test.** `HotObject.*`, and `test_overlapping_readers_of_one_object_do_not_starve_a_large_put`.
 
-**Cost.** Speed: such a read can wait while room is being made for an earlier call.
+**Cost.** Speed: a read can wait while room is being made for an earlier call, for about as long as the views in that call's way last. If one connection both keeps the object and reads it again and again, its views cannot be told apart, and readers may wait for half of the time until the put gives up.
 
-**Review.** An independent review saw the unit test fail without the fix. While a put waited in vain for an object that one worker kept, no other read of that object took over 23 ms.
+**Wrong guesses.** The first fix had only the first half, and mended views of under 20 ms. To count every release would have held up all readers for an object that one worker keeps.

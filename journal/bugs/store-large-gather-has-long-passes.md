@@ -1,13 +1,19 @@
-# On a busy machine, a gather of millions can still make its node seem dead
-Status: open.
+# On a busy machine, a gather of millions made its node seem dead
+Status: fixed.
 Reproducer: `transfer_large_gather_makes_its_node_seem_dead`
 
-**How it showed.** With about three runnable processes for each core and a timeout of 1.5 s, a gather of 2 million objects raised `NodeUnreachable`, in three runs of three. It passed in two other runs, and failed again with about one runnable process for each core. Nothing is lost.
+**How it showed.** With about three runnable processes for each core and a timeout of 1.5 s, a gather of 2 million objects raised `NodeUnreachable`, in three runs of three. Nothing was lost.
 
-**Cause.** Not traced. Taking a gather's room, its reply and its release are still one pass each over all its objects, and are the likely cause.
+**Cause.** Only the fetches [began in slices](store-large-gather-stops-its-node.md). Every other pass over the call was one round of the loop. In processor time, for 2 million objects: 0.9 s to take the call in and give it room, 1.0 s for the reply, 0.8 s for a cancel, and 0.8 s for the death of the worker that had the views. A table of views that had to grow was also rehashed at a stroke.
 
-**Fix.** None was tried. Those passes would have to go in steps, while the room is still given whole or not at all.
+**Fix.** `Pace` gives all such passes together one step of 32,768 objects in each round.
+- The message's buffer is handed to the call instead of being copied, and its pages are touched only as bytes arrive.
+- A `RoomClaim` pins and reserves in steps, and undoes that in steps if it fails. `Admission` stands still meanwhile, so room is still given whole or not at all, and two gathers never hold half each.
+- `GatherReplies` builds a long reply in steps. The pins of a cancelled call or a dead worker are let go in steps, and so are fetches that nobody waits for. The client releases 4,096 views in a message.
+- A large table of views is never rehashed. A second one is begun.
 
-**Test.** `test_a_gather_of_millions_never_stops_its_node_for_long` is expected to fail, and is too costly to run with the suite.
+The longest round of such a gather, its cancel, its release or its worker's death is now 0.08 s.
 
-**Cost.** None.
+**Test.** `LongGathers.*` count what each round does. `test_a_gather_of_millions_never_stops_its_node_for_long` runs with `make soak`. The simulator and the core fuzzer have steps of 12 and 8 objects.
+
+**Cost.** While a gather of over 32,768 objects takes its room, the node's other calls wait for theirs, except tiny ones. They used to wait for the whole node.

@@ -158,9 +158,10 @@ void Session::join_thread() {
 }
 
 // Releases go ahead of any request, because the request may need the memory that they free.
+// The node handles a message at a stroke, so each is short.
 Buffer& Session::outbox() {
   std::ranges::copy(memory_.take_released(), std::back_inserter(unpinned_));
-  for_each_part(unpinned_, wire::kMostObjects,
+  for_each_part(unpinned_, wire::kMostItems,
                 [this](auto part) { wire::append(outbox_.buffer(), wire::Release{}, part); });
   unpinned_.clear();
   return outbox_.buffer();

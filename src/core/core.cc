@@ -201,6 +201,7 @@ void Core::publish(const Pin& copy) {
 void Core::end_worker(OwnerId id) {
   if (layer_) layer_->on_worker_removed(id);
   workers_.at(id)->end_owner();
+  workers_.at(id)->gather_replies().clear();
   answered_.clear();
 }
 
@@ -215,7 +216,8 @@ void Core::flush() {
   for (const Dialbacks::Held& held : transfer_.dialbacks().take_held()) {
     std::ignore = on_peer_message(held.from, {held.kind, held.body});
   }
-  begin_round();
+  admission_.continue_attempt();
+  tools_.pace.begin_round();
   do {
     deliver_to_self();
     while (!tools_.deferred.empty()) take_front(tools_.deferred).flush();
@@ -226,15 +228,6 @@ void Core::flush() {
            !tools_.deferred.empty() || (layer_ && layer_->flush()));
   heap_.expect_holders_for(tools_.resident.objects());
   ticker_.run_if(needs_ticks(), now);
-}
-
-// A gather that uses up the round goes to the back of the list.
-void Core::begin_round() {
-  Pace& pace = tools_.pace;
-  pace.opened_in_round = 0;
-  while (!pace.next_round.empty() && pace.opened_in_round < context_.settings.reads_in_slice) {
-    take_front(pace.next_round).flush();
-  }
 }
 
 bool Core::needs_ticks() const {

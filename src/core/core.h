@@ -100,7 +100,7 @@ class Core {
   // Acts on all the events since the last call.
   void flush();
   Time deadline() const {
-    if (!tools_.pace.next_round.empty()) return context_.now;
+    if (tools_.pace.has_work()) return context_.now;
     return std::min({transfer_.deadline(), admission_.deadline(), ticker_.deadline(),
                      resident_.deadline(), layer_ ? layer_->deadline() : kNever});
   }
@@ -153,7 +153,6 @@ class Core {
  private:
   bool forward_to_owner(PeerId link, const wire::Message& message);
   void ask_owners_again(PeerId node);
-  void begin_round();
   void tick();
   bool flush_transfers();
   bool on_owner_answer(const wire::Message& message);

@@ -5,6 +5,8 @@
 // are read in *slices*, of which the node opens only a few in each round of its loop, and only
 // while it has the heap for them. A call with no open slice always gets a small one, so no call
 // waits for another's fetches.
+//
+// The other passes over a long call go in steps too: see Pace.
 #pragma once
 
 #include <list>
@@ -14,20 +16,22 @@
 
 #include "core/long_calls.h"
 #include "core/read.h"
+#include "core/room_claim.h"
 
 namespace plasmid {
 
 class Gather final : public Request, public AllocationRequest, public Deferred, public Ticking {
  public:
   Gather(Worker& worker, wire::Tag tag, const wire::In<wire::Get>& get);
+  ~Gather() override;
 
   std::optional<Error> objection() const override {
-    return error_if_too_many_nodes(targets_ | std::views::transform(&ReadTarget::ref));
+    return error_if_too_many_nodes(intake_->refs.items());
   }
   void start() override;
   Pending pending() const override;
   Allocated try_allocate() override;
-  std::size_t objects() const override { return targets_.size(); }
+  std::size_t objects() const override { return size_; }
   bool give_up() override;
 
   // Closes the slices that have settled, and opens more.
@@ -52,26 +56,52 @@ class Gather final : public Request, public AllocationRequest, public Deferred, 
     std::size_t first;
     std::vector<Read> reads;
     std::size_t unsettled;
+    bool has_begun = false;
     mutable std::size_t known_settled = 0;  // Leading reads that pending() can skip.
     wire::BacklogShare open;
     wire::BacklogShare for_searches;
   };
 
-  std::uint64_t bytes_without_room(std::uint64_t exact_above) const;
-  std::optional<std::uint64_t> unpinned_bytes_if_all_here() const;
-  Allocated take_room();
+  enum class Stage : std::uint8_t { kTakingIn, kInLine, kReading, kOver };
+
+  // The request, while its refs become targets, and what they have shown so far.
+  struct Intake {
+    Intake(Worker& worker, std::span<const Ref> items);
+
+    wire::KeptItems<Ref> refs;
+    wire::BacklogShare for_targets;
+    Footprints all;
+    bool is_all_here = true;
+    std::uint64_t unpinned_bytes = 0;  // If it is.
+  };
+
+  bool is_long() const { return size_ > pace_.step(); }
+  const Copy* find_in_memory(const Ref& ref) const;
+  void take_in();
+  void ask_for_room();
+  void retry_if_all_here();
+  bool may_read() { return size_ <= kLeastSlice || pace_.may_read(*this); }
   void open_slices();
   std::size_t size_of_next_slice();
-  void watch_the_rest();
+  void watch(std::span<const ReadTarget> targets);
   void watch_all_nodes();
   void begin(Slice& slice);
   void monitor(Slice& slice);
   void poll_if_late(const Slice& slice);
   void count_settled();
 
+  static constexpr std::size_t kLeastSlice = 16;
+
+  Pace& pace_ = worker_.tools().pace;
+  const std::size_t size_;
+  const Time since_;
+  Stage stage_ = Stage::kTakingIn;
+  std::optional<Intake> intake_;
   std::vector<ReadTarget> targets_;
-  Time since_;
-  std::size_t opened_ = 0;  // The targets before this one have had a Read.
+  std::uint64_t bytes_ = 0;         // Of all the objects.
+  std::optional<RoomClaim> claim_;  // While an attempt is unfinished.
+  std::size_t found_here_ = 0;      // How far retry_if_all_here() has come.
+  std::size_t opened_ = 0;          // The targets before this one have had a Read.
   std::list<Slice> slices_;
   // So that a target whose slice opens late starts no new timeout.
   std::optional<Watchlist> watchlist_;
@@ -81,7 +111,6 @@ class Gather final : public Request, public AllocationRequest, public Deferred, 
   Views::Booking for_views_{worker_.views()};
   std::size_t unsettled_;
   bool is_lone_ = false;  // The call needs so few bytes that it goes in Lane::kLoneReads.
-  bool waits_for_room_ = false;
 };
 
 }  // namespace plasmid

@@ -4,11 +4,6 @@
 
 namespace plasmid {
 
-bool ReadTarget::take_room(Store& store) {
-  if (!copy && !store.is_moving(ref.id)) copy = store.pin_or_add(ref);
-  return copy && (!needs_room() || store.find_room_for(copy));
-}
-
 Allocated Read::take_room_alone(Store& store) {
   if (store.is_moving(ref.id)) return behind_a_move();
   copy = store.pin(ref.id);

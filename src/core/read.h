@@ -9,6 +9,7 @@
 // without taking any bytes. So a lost object fails as early as it would with room.
 #pragma once
 
+#include "core/read_target.h"
 #include "core/worker.h"
 #include "transfer/transfer.h"
 
@@ -26,19 +27,6 @@ class Reader {
 
  protected:
   ~Reader() = default;
-};
-
-// What a call keeps for each of its objects.
-struct ReadTarget {
-  Ref ref;
-  Pin copy;  // Empty after a failure.
-  Failure failure;
-
-  // REQUIRES of both: `copy` is what the store has of this object, if anything.
-  bool needs_room() const {
-    return !failure && (!copy || (!copy->storage().has_room() && copy->matches(ref)));
-  }
-  bool take_room(Store& store);
 };
 
 class Read final : public ReadTarget,

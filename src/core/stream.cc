@@ -21,7 +21,7 @@ constexpr Ticks kMonitorFor = Fetcher::kPollEvery + kBriefly;
 
 StreamRequest::StreamRequest(Worker& worker, wire::Tag tag, const wire::In<wire::Stream>& stream)
     : Request(worker, tag),
-      refs_(stream.items.begin(), stream.items.end()),
+      kept_(worker.handling(), stream.items),
       watchlist_(transfer_, Verify::start_of_call(worker, stream.verify)),
       is_taken_(refs_.size()),
       unanswered_(refs_.size()) {}

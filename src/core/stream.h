@@ -60,7 +60,8 @@ class StreamRequest final : public Request,
   void stop_monitoring_the_sound();
   std::size_t monitored() const { return reads_.size() - begun_; }
 
-  std::vector<Ref> refs_;
+  wire::KeptItems<Ref> kept_;
+  std::span<const Ref> refs_ = kept_.items();
   Watchlist watchlist_;
   std::vector<bool> is_taken_;        // The object has begun, or has failed.
   std::size_t next_ = 0;              // The first that is not taken.

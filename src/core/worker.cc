@@ -1,7 +1,6 @@
 #include "core/worker.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "core/drafts.h"
 #include "core/gather.h"
@@ -14,7 +13,6 @@
 namespace plasmid {
 namespace {
 
-constexpr std::size_t kLargestTableKept = 4096;
 constexpr std::uint64_t kFreesAlwaysTaken = 16 * kKiB;  // Of one worker's backlog.
 
 // A stream that was refused comes again in parts, which must not be refused for the same reason.
@@ -24,50 +22,6 @@ std::uint32_t account_of(const wire::Message& request) {
 }
 
 }  // namespace
-
-// A table has a power of two of groups, of 15 slots and 16 bytes more, and is full at seven
-// eighths.
-bool Views::Booking::raise_to(std::size_t places, HeapBudget& heap) {
-  auto& table = views_.by_offset_;
-  const std::size_t booked = views_.booked_ - places_ + places;
-  if (const std::size_t all = table.size() + booked; all > table.max_load()) {
-    const std::size_t wanted = std::max(all, table.bucket_count());  // Erasures lower max_load().
-    const std::uint64_t groups = std::bit_ceil((wanted * 8 / 7 / 15) + 1);
-    const std::uint64_t bytes = groups * (15 * sizeof(*table.begin()) + 16);
-    if (!heap.take(bytes, HeapBudget::Use::kCalls)) return false;
-    table.reserve(wanted);
-  }
-  views_.booked_ = booked;
-  places_ = places;
-  return true;
-}
-
-std::uint64_t Views::add(Pin copy) {
-  const auto [offset, length] = copy->storage().extent;
-  Viewed& viewed = by_offset_[offset];
-  viewed.copy = std::move(copy);
-  if (viewed.views++ == 0) bytes_ += length;
-  return offset;
-}
-
-bool Views::release(std::span<const std::uint64_t> offsets) {
-  for (const std::uint64_t offset : offsets) {
-    const auto viewed = by_offset_.find(offset);
-    if (viewed == by_offset_.end()) return false;
-    if (--viewed->second.views > 0) continue;
-    bytes_ -= viewed->second.copy->storage().extent.length;
-    by_offset_.erase(viewed);
-  }
-  if (by_offset_.empty() && booked_ == 0 && by_offset_.bucket_count() > kLargestTableKept) {
-    by_offset_ = decltype(by_offset_)();
-  }
-  return true;
-}
-
-const Pin* Views::find(std::uint64_t offset) {
-  const Viewed* viewed = find_in(by_offset_, offset);
-  return viewed == nullptr ? nullptr : &viewed->copy;
-}
 
 bool Worker::on_message(const wire::Message& message) {
   if (!owner_ && message.kind != wire::Release::kKind) return false;

@@ -10,9 +10,11 @@
 #include <vector>
 
 #include "base/containers.h"
+#include "core/gather_replies.h"
 #include "core/owner_port.h"
 #include "core/owner_request.h"
 #include "core/request.h"
+#include "core/views.h"
 #include "owner/directory.h"
 #include "store/store.h"
 #include "wire/worker_messages.h"
@@ -30,16 +32,6 @@ class WorkerLinks {
 
  protected:
   ~WorkerLinks() = default;
-};
-
-class Watchlist;
-
-// How many of the gathers' reads are under way. See Gather.
-struct Pace {
-  std::uint64_t open_reads = 0;
-  std::size_t opened_in_round = 0;
-  List<Deferred> next_round{};           // The gathers that wait only for that.
-  std::weak_ptr<Watchlist> all_nodes{};  // Shared by the gathers that stand still.
 };
 
 // The parts of the Core that all Workers and their requests share.
@@ -62,55 +54,7 @@ struct WorkerTools {
   List<Deferred> deferred{};
   List<Deferred> throttles{};  // Flushed at every round, until they leave.
   List<Ticking> ticking{};
-  Pace pace{};
-};
-
-// The copies that one worker is reading in place. A worker names a view by its offset in the store.
-// A copy stays pinned until the worker has released that offset as many times as it was given it.
-class Views {
- public:
-  // Places in the table, for views that one call is yet to add. A full table doubles at a stroke,
-  // which a reply could not wait for, so it is grown as places are booked.
-  class Booking {
-   public:
-    explicit Booking(Views& views) : views_(views) {}
-    Booking(const Booking&) = delete;
-    Booking& operator=(const Booking&) = delete;
-    ~Booking() { reduce_to(0); }
-
-    // False, with nothing changed, if the table would have to grow and there is no heap for that.
-    bool raise_to(std::size_t places, HeapBudget& heap);
-    void reduce_to(std::size_t places) {
-      views_.booked_ -= std::exchange(places_, places) - places;
-    }
-
-   private:
-    Views& views_;
-    std::size_t places_ = 0;
-  };
-
-  // Returns the offset for the worker.
-  std::uint64_t add(Pin copy);
-  // False if the worker has no view at one of these.
-  bool release(std::span<const std::uint64_t> offsets);
-
-  // Null if the worker has no view there.
-  const Pin* find(std::uint64_t offset);
-  std::uint64_t bytes() const { return bytes_; }
-  template <class Visit>
-  void for_each_extent(Visit visit) const {
-    for (const auto& [offset, viewed] : by_offset_) visit(viewed.copy->storage().extent);
-  }
-
- private:
-  struct Viewed {
-    Pin copy;
-    std::uint64_t views = 0;
-  };
-
-  Map<std::uint64_t, Viewed> by_offset_;
-  std::uint64_t bytes_ = 0;
-  std::size_t booked_ = 0;
+  Pace pace{context.settings};
 };
 
 class Worker {
@@ -139,6 +83,7 @@ class Worker {
   const StableMap<wire::Tag, Request>& requests() const { return requests_; }
   Views& views() { return views_; }
   const Views& views() const { return views_; }
+  GatherReplies& gather_replies() { return gather_replies_; }
   WorkerTools& tools() { return tools_; }
   Buffer& outbox() { return tools_.links.outbox(id_); }
 
@@ -146,6 +91,8 @@ class Worker {
   Kind* find_request(wire::Tag tag) const {
     return dynamic_cast<Kind*>(find_stable(requests_, tag));
   }
+  // The message that is being handled.
+  const wire::Message& handling() const { return handling_; }
   void on_answered(wire::Tag tag);
   // Roughly, the memory of its unanswered requests of one kind.
   std::uint64_t backlog(std::uint32_t kind) { return backlogs_[kind]; }
@@ -178,9 +125,10 @@ class Worker {
   std::vector<std::unique_ptr<Request>>& answered_;
   std::optional<OwnerPort> owner_{std::in_place, tools_, id_};
   const bool must_confirm_pushes_ = tools_.transfer.pushes().has_too_many_abandoned();
-  wire::Message handling_{};  // The current message, whose size start() adds to the backlog.
+  wire::Message handling_{};
   std::map<std::uint32_t, std::uint64_t> backlogs_;
-  Views views_;
+  Views views_{tools_.pace, tools_.admission};
+  GatherReplies gather_replies_{*this};
   StableMap<wire::Tag, Request> requests_;
 };
 

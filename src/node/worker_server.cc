@@ -128,18 +128,22 @@ bool WorkerServer::Connection::read() {
                 {{"pid", std::to_string(os::credentials_of(socket.get()).pid)}});
       return false;
     }
-    if (const auto large = inbox.outgrown_by()) {
-      const auto tag = load<wire::Tag>(large->start.body);  // Every request begins with its tag.
-      Worker& worker = *server.core_.workers().at(id);
-      worker.take_heap_or_refuse(large->start, tag, large->size) ? inbox.hold(*large)
-                                                                 : inbox.skip(*large);
-    }
+    if (const auto large = inbox.outgrown_by()) hold_or_skip(*large);
     if (count < std::ssize(room)) break;
   }
   return true;
 }
 
+void WorkerServer::Connection::hold_or_skip(const wire::Inbox::Begun& large) {
+  const auto tag = load<wire::Tag>(large.start.body);  // Every request begins with its tag.
+  Worker& worker = *server.core_.workers().at(id);
+  if (!worker.take_heap_or_refuse(large.start, tag, large.size)) return inbox.skip(large);
+  inbox.hold(large);
+  for_message.emplace(worker.tools().heap.promised(), large.size);
+}
+
 bool WorkerServer::Connection::on_message(const wire::Message& message) {
+  for_message.reset();
   if (!wire::FromOwnerKinds::include(message)) server.note_call();
   const auto ask = message.as<wire::AskOverview>();
   if (ask) server.send_overview(id, ask->tag, {ask->items.data(), ask->items.size()});
@@ -209,6 +213,7 @@ void WorkerServer::remove_unmapped_workers(Time now) {
 
 // A child of a worker that has ended keeps the file, and has no thread that would free its pages.
 void WorkerServer::stop() {
+  for (const auto& [id, connection] : connections_) connection->for_message.reset();
   recycler_.stop();
   watches_.close();
   if (!ended_.empty()) os::free_pages_except(store_.file.get(), os::KeptPages(store_.size));

@@ -76,6 +76,7 @@ class WorkerServer final : public WorkerLinks {
     void on_ready(bool readable, bool writable) override;
     // Both return false if the connection must be closed.
     bool read();
+    void hold_or_skip(const wire::Inbox::Begun& large);
     bool on_message(const wire::Message& message);
 
     WorkerServer& server;
@@ -85,6 +86,7 @@ class WorkerServer final : public WorkerLinks {
     std::uint64_t number = 0;  // That it was opened with.
     ExitWatch exit_watch{*this};
     wire::Inbox inbox{wire::kLargestWorkerMessage};
+    std::optional<wire::BacklogShare> for_message;  // The heap of one that the inbox is holding.
     os::SendQueue outbox;
   };
 

@@ -16,7 +16,7 @@ constexpr Duration kLongestOutranked = std::chrono::seconds(1);
 }  // namespace
 
 bool Admission::is_clear_for(Rank rank) const {
-  return overdue_line() == nullptr &&
+  return !has_unfinished_ && overdue_line() == nullptr &&
          std::none_of(lines_.begin(), lines_.begin() + static_cast<int>(rank) + 1,
                       [](const Line& line) { return line.is_closed(); });
 }
@@ -29,7 +29,7 @@ const Admission::Line* Admission::overdue_line() const {
 }
 
 void Admission::submit(AllocationRequest& request, Rank rank) {
-  if (!is_clear_for(rank) || !request.try_allocate()) queue(request, rank);
+  if (!is_clear_for(rank) || !ask(request)) queue(request, rank);
 }
 
 void Admission::submit_for_worker(AllocationRequest& request, std::uint64_t bytes) {
@@ -38,7 +38,7 @@ void Admission::submit_for_worker(AllocationRequest& request, std::uint64_t byte
       !is_clear_for(Rank::kWorker) && bytes <= allowance / 4 && slipped_past_ + bytes <= allowance;
   if (!may_slip) return submit(request, Rank::kWorker);
   slipped_past_ += bytes;
-  if (!request.try_allocate()) queue(request, Rank::kWorker);
+  if (!ask(request)) queue(request, Rank::kWorker);
 }
 
 // A pin of any size cuts the store in two, so none slips past a head that needs holes joined. Nor
@@ -49,7 +49,7 @@ void Admission::submit_local_read(AllocationRequest& request, std::uint64_t byte
   });
   if (is_joining_holes) return submit(request, Rank::kWorker);
   if (bytes > 0) return submit_for_worker(request, bytes);
-  if (!request.try_allocate()) queue(request, Rank::kWorker);
+  if (!ask(request)) queue(request, Rank::kWorker);
 }
 
 void Admission::queue(AllocationRequest& request, Rank rank) {
@@ -68,7 +68,53 @@ void Admission::queue(AllocationRequest& request, Rank rank) {
   changed_ = true;
 }
 
+void Admission::retry(AllocationRequest& request) {
+  if (request.is_unfinished_ || !ask(request)) return;
+  request.unlink();
+  changed_ = true;
+}
+
+Allocated Admission::ask(AllocationRequest& request) {
+  const Allocated taken = request.try_allocate();
+  request.is_unfinished_ = !taken && taken.error().is_unfinished;
+  has_unfinished_ = has_unfinished_ || request.is_unfinished_;
+  return taken;
+}
+
+// What an attempt takes and gives back is no change, or a hopeless one would repeat for ever.
+void Admission::continue_attempt() {
+  if (!has_unfinished_) return;
+  const auto is_unfinished = [](const auto& request) { return request.is_unfinished_; };
+  changed_ = compactor_.finish_move(now_) || changed_ || store_.releases() != releases_seen_;
+  for (Line& line : lines_) {
+    const auto first = std::ranges::find_if(line.requests, is_unfinished);
+    if (first == line.requests.end()) continue;
+    continue_attempt(*first, line);
+    break;
+  }
+  releases_seen_ = store_.releases();
+  has_unfinished_ = std::ranges::any_of(
+      lines_, [&](const Line& line) { return std::ranges::any_of(line.requests, is_unfinished); });
+}
+
+void Admission::continue_attempt(AllocationRequest& request, Line& line) {
+  const Attempt result = attempt(request, line);
+  if (request.is_unfinished_) return;
+  if (result.taken) {
+    changed_ = true;
+    if (request.leads_ && !line.requests.empty()) start_with_new_head(line, true);
+    return;
+  }
+  if (request.leads_) {
+    note_failure_of_head(line, result.taken.error());
+  } else {
+    line.rest.enough = std::min(line.rest.enough, enough_for(result.taken.error()));
+  }
+  if (std::exchange(request.is_last_try_, false)) fail_unless_excused(request, line, result);
+}
+
 bool Admission::admit_waiting() {
+  if (has_unfinished_) return false;
   const Store::News news = store_.take_news();
   changed_ = changed_ || store_.releases() != releases_seen_;
   if (!idle()) {
@@ -105,6 +151,7 @@ bool Admission::admit_waiting() {
   changed_ = compactor_.finish_move(now_) || changed_;
   was_overdue_ = is_overdue;
   releases_seen_ = store_.releases();
+  if (std::exchange(expiry_is_due_, false)) fail_expired();
   return admitted || changed_;
 }
 
@@ -112,7 +159,18 @@ void Admission::close(Line& line, Duration patience) {
   line.gate.close(now_, store_.begin_epoch(),
                   std::max(std::min(patience, full_timeout_ / 2), kFirstPatience));
   slipped_past_ = 0;
+  ++closings_;
   if (is_for_workers(line)) shortfall_is_due_ = false;
+}
+
+// Views that overlap never leave their copy unpinned, so only their own ends can tell a gate how
+// patient to be. A view that began after the gate had closed and opened again says nothing of that.
+void Admission::on_shared_view_ended(std::uint16_t began_at) {
+  for (Line& line : lines_) {
+    const bool needs_holes = !line.requests.empty() && line.head.shortfall.footprint > 0;
+    if (!needs_holes || now_ - line.clock.last_progress() >= full_timeout_) continue;
+    if (began_at != closings_ || !line.gate.is_open()) line.gate.on_draining(now_);
+  }
 }
 
 // The gate stays open for a while, because the next memory to be released may belong to the
@@ -198,9 +256,13 @@ bool Admission::admit_heads(Line& line) {
     if (admitted) start_with_new_head(line, true);
     const Allocated taken = attempt(line.requests.front(), line).taken;
     if (taken) continue;
-    if (is_for_workers(line) && std::exchange(shortfall_is_due_, false)) shortfall_ = taken.error();
+    if (!taken.error().is_unfinished) note_failure_of_head(line, taken.error());
     return admitted;
   }
+}
+
+void Admission::note_failure_of_head(const Line& line, const Shortfall& shortfall) {
+  if (is_for_workers(line) && std::exchange(shortfall_is_due_, false)) shortfall_ = shortfall;
 }
 
 bool Admission::admit_the_rest(Line& line, bool retry_all) {
@@ -214,7 +276,7 @@ bool Admission::admit_the_rest(Line& line, bool retry_all) {
     if (!retry_all && unpinned() < request.hopeless_below_) {
       enough = std::min(enough, request.hopeless_below_);
     } else if (const Allocated taken = attempt(request, line).taken; !taken) {
-      enough = std::min(enough, enough_for(taken.error()));
+      if (!request.is_unfinished_) enough = std::min(enough, enough_for(taken.error()));
     } else {
       admitted = true;
     }
@@ -234,13 +296,14 @@ Allocated Admission::try_head(Line& line) {
   const bool has_new_holes = store_.has_more_to_evict() ||
                              head.compactions != compactor_.passes() ||
                              (head.shortfall.is_behind_a_move() && !store_.mover().is_busy());
-  if (!head.backoff.is_over(now_, store_.obtainable()) && (lacks_bytes || !has_new_holes)) {
+  AllocationRequest& request = line.requests.front();
+  if (!request.is_unfinished_ && !head.backoff.is_over(now_, store_.obtainable()) &&
+      (lacks_bytes || !has_new_holes)) {
     if (lacks_bytes) head.shortfall.lacking = head.backoff.enough - store_.obtainable();
     return tl::unexpected(head.shortfall);
   }
-  AllocationRequest& request = line.requests.front();
-  const Allocated taken = request.try_allocate();
-  if (taken) return taken;
+  const Allocated taken = ask(request);
+  if (taken || request.is_unfinished_) return taken;
   head.backoff = {Backoff::end_after(request.objects(), now_), enough_for(taken.error())};
   head.shortfall = taken.error();
   head.compactions = compactor_.passes();
@@ -249,7 +312,8 @@ Allocated Admission::try_head(Line& line) {
 
 // Meets the request, or else sets about making room for it.
 Admission::Attempt Admission::attempt(AllocationRequest& request, Line& line) {
-  const Allocated taken = request.leads_ ? try_head(line) : request.try_allocate();
+  const Allocated taken = request.leads_ ? try_head(line) : ask(request);
+  if (request.is_unfinished_) return {taken, false};
   const bool is_making_room = !taken && make_room(taken.error(), line, request.leads_);
   if (request.leads_) line.head.is_making_room = is_making_room;
   if (taken) {
@@ -296,9 +360,14 @@ bool Admission::join_holes(const Shortfall& shortfall, Line& line, bool leads) {
   return (line.gate.is_open() || was_making_room) && spiller_.make_room(bytes);
 }
 
+void Admission::expire() {
+  expiry_is_due_ = has_unfinished_;
+  if (!expiry_is_due_) fail_expired();
+}
+
 // Requests are in order of age, and a later one has seen all the progress that an earlier one has.
 // So only the head and those that fail are looked at.
-void Admission::expire() {
+void Admission::fail_expired() {
   if (store_.mover().is_busy()) return;  // A request may be waiting for nothing but the move.
   for (Line& line : lines_) {
     for (auto next = line.requests.begin(); next != line.requests.end();) {
@@ -315,10 +384,19 @@ void Admission::expire() {
 // A request that fits has only been waiting behind one that does not, so it is met instead.
 void Admission::meet_or_fail(AllocationRequest& request, Line& line) {
   if (request.leads_) line.head.backoff = {};
-  const Time progress = last_progress(request, line);
-  const auto [taken, is_making_room] = attempt(request, line);
   changed_ = true;
-  if (taken || is_making_room || awaits_survey(taken.error(), progress)) return;
+  if (!request.is_unfinished_) {
+    const Attempt last = attempt(request, line);
+    if (!request.is_unfinished_ && !last.taken) fail_unless_excused(request, line, last);
+  }
+  request.is_last_try_ = request.is_unfinished_;
+}
+
+void Admission::fail_unless_excused(AllocationRequest& request, const Line& line,
+                                    const Attempt& last) {
+  if (last.is_making_room || awaits_survey(last.taken.error(), last_progress(request, line)))
+    return;
+  changed_ = true;
   if (request.give_up()) request.unlink();
 }
 
@@ -336,6 +414,7 @@ bool Admission::idle() const {
 }
 
 Time Admission::deadline() const {
+  if (has_unfinished_) return now_;
   Time deadline = store_.mover().is_busy() ? compactor_.next_step_at() : kNever;
   for (const Line& line : lines_) {
     if (line.requests.empty()) continue;

@@ -10,6 +10,9 @@
 //
 // Trying a request costs time in proportion to its objects, and a busy node releases memory many
 // thousand times a second. So a failed attempt is repeated only as its Backoff allows.
+//
+// An attempt that looks at very many objects takes a step in each round of the loop. All the lines
+// stand still until it is over, so that to them it is one event like any other attempt.
 #pragma once
 
 #include <array>
@@ -83,6 +86,7 @@ struct Shortfall {
   std::uint64_t total = 0;
   std::uint64_t footprint = 0;  // Of the object that found no hole.
   bool is_of_heap = false;      // The store has room, but the node has no heap for more copies.
+  bool is_unfinished = false;   // The attempt has more steps to take.
 
   bool is_behind_a_move() const { return lacking == 0 && footprint == 0 && !is_of_heap; }
 };
@@ -98,6 +102,8 @@ inline Allocated short_of_holes(std::uint64_t total, std::uint64_t footprint) {
 }
 
 inline Allocated short_of_heap() { return tl::unexpected(Shortfall{.is_of_heap = true}); }
+
+inline Allocated unfinished() { return tl::unexpected(Shortfall{.is_unfinished = true}); }
 
 // One of the request's objects is being moved by compaction, and must not be pinned until it has
 // arrived.
@@ -133,7 +139,7 @@ struct Backoff {
 class AllocationRequest : public ListHook<AllocationRequest> {
  public:
   // Takes all that it needs from the store, or takes nothing and says why. It must not submit
-  // requests.
+  // requests. After unfinished() it is called again in later rounds, until it says something else.
   virtual Allocated try_allocate() = 0;
 
   // How many objects try_allocate() looks at.
@@ -151,6 +157,8 @@ class AllocationRequest : public ListHook<AllocationRequest> {
   Time since_;
   Epoch epoch_ = 0;     // Memory from before this was held when it began to wait.
   bool leads_ = false;  // It is at the head of its line, and the gate has closed for it.
+  bool is_unfinished_ = false;
+  bool is_last_try_ = false;          // The unfinished attempt is the one before it is given up.
   std::uint64_t hopeless_below_ = 0;  // It is not tried again while less memory is unpinned.
 };
 
@@ -186,6 +194,8 @@ class Admission {
   // needs no room, but its pins keep room from others.
   void submit_local_read(AllocationRequest& request, std::uint64_t bytes);
   void queue(AllocationRequest& request, Rank rank);
+  // Meets a queued request out of turn, if it fits.
+  void retry(AllocationRequest& request);
   bool is_clear_for(Rank rank) const;
 
   // The bytes that eviction and spilling together could provide.
@@ -209,8 +219,15 @@ class Admission {
            store_.make_entries(1, HeapBudget::Use::kSaving);
   }
 
+  // Takes a step of an unfinished attempt, if there is one.
+  void continue_attempt();
   // Meets the queued requests that have come to fit. True if that may have made more work.
   bool admit_waiting();
+
+  // A view of a copy that stays pinned has ended. It began when closings() was `began_at`.
+  void on_shared_view_ended(std::uint16_t began_at);
+  // How often a gate has closed. It wraps around.
+  std::uint16_t closings() const { return closings_; }
 
   // What the first worker lacked when its line opened. Pushes are asked to give that much back.
   std::optional<Shortfall> take_shortfall() { return std::exchange(shortfall_, {}); }
@@ -265,7 +282,12 @@ class Admission {
     Allocated taken;
     bool is_making_room;
   };
+  Allocated ask(AllocationRequest& request);
   Attempt attempt(AllocationRequest& request, Line& line);
+  void continue_attempt(AllocationRequest& request, Line& line);
+  void note_failure_of_head(const Line& line, const Shortfall& shortfall);
+  void fail_unless_excused(AllocationRequest& request, const Line& line, const Attempt& last);
+  void fail_expired();
   void meet_or_fail(AllocationRequest& request, Line& line);
   Allocated try_head(Line& line);
   std::uint64_t enough_for(const Shortfall& shortfall) const;
@@ -284,6 +306,10 @@ class Admission {
   std::optional<Shortfall> shortfall_;
   bool shortfall_is_due_ = false;  // The workers' line has opened, and its head is yet to be tried.
   std::uint64_t slipped_past_ = 0;  // Bytes, since a line last closed.
+
+  std::uint16_t closings_ = 0;
+  bool has_unfinished_ = false;
+  bool expiry_is_due_ = false;  // expire() has been put off for an unfinished attempt.
 
   // Attempts that failed are not made again until something has changed.
   bool changed_ = false;

@@ -236,7 +236,7 @@ void Fetcher::on_referral(PeerId peer, const wire::Referral& referral) {
 
 void Fetcher::flush() {
   while (!downloads_.changed.empty()) on_download_changed(take_front(downloads_.changed));
-  while (!deserted_.empty()) on_deserted(take_front(deserted_));
+  while (!deserted_.empty() && take_step()) on_deserted(take_front(deserted_));
   start_together();
   recover_some();
   review_some();
@@ -244,8 +244,7 @@ void Fetcher::flush() {
 }
 
 bool Fetcher::is_flushed() const {
-  return downloads_.changed.empty() && deserted_.empty() && starting_.empty() &&
-         deadline() > context_.now;
+  return downloads_.changed.empty() && starting_.empty() && deadline() > context_.now;
 }
 
 WaitReason Fetcher::wait_reason(const Waiter& waiter) const {

@@ -9,7 +9,8 @@ namespace {
 
 // Bars a holder that keeps claiming a copy and then denying it.
 constexpr std::uint32_t kMostDenials = 100;
-// Searches that are started or reviewed in one round of the loop. One failure may touch millions.
+// Searches that are started or reviewed, and fetches that are given up, in one round of the loop.
+// One failure may touch millions.
 constexpr std::size_t kMostStepsInRound = 16384;
 
 }  // namespace
@@ -282,8 +283,9 @@ void Fetcher::review_some() {
 }
 
 Time Fetcher::deadline() const {
-  if (troubled_.empty() && reviews_.empty()) return kNever;
-  const Time due = troubled_.empty() ? reviews_.begin()->review_at : context_.now;
+  const bool is_due = !troubled_.empty() || !deserted_.empty();
+  if (!is_due && reviews_.empty()) return kNever;
+  const Time due = is_due ? context_.now : reviews_.begin()->review_at;
   return steps_ < kMostStepsInRound ? due : std::max(due, round_ + Duration(1));
 }
 

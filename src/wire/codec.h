@@ -73,6 +73,16 @@ void append(Buffer& out, const M& message, std::span<const typename M::Item> ite
   detail::append(out, message, std::as_bytes(items));
 }
 
+// Begins a message whose `count` items the caller appends itself.
+template <HasItems M>
+void append_head(Buffer& out, const M& message, std::size_t count) {
+  static_assert(Plain<M> && sizeof(M) % kAlignment == 0 &&
+                sizeof(typename M::Item) % kAlignment == 0);
+  const std::size_t length = sizeof(M) + (count * sizeof(typename M::Item));
+  extend(out, bytes_of(Prefix{M::kKind, static_cast<std::uint32_t>(length)}));
+  extend(out, bytes_of(message));
+}
+
 template <class M>
 void append(Buffer& out, const In<M>& message) {
   if constexpr (HasItems<M>) {
@@ -85,7 +95,8 @@ void append(Buffer& out, const In<M>& message) {
 // One whole message, not yet decoded.
 struct Message {
   std::uint32_t kind;
-  Bytes body;  // Aligned to kAlignment.
+  Bytes body;                    // Aligned to kAlignment.
+  Buffer* own_buffer = nullptr;  // If it has one to itself, which its handler may take.
 
   template <class M>
   std::optional<In<M>> as() const {
@@ -102,6 +113,29 @@ struct Message {
     }
     return message;
   }
+};
+
+// A message's items, kept beyond its handling. Those of a large message are not copied, since that
+// would stall the node.
+template <class Item>
+class KeptItems {
+ public:
+  KeptItems(const Message& message, std::span<const Item> items) : items_(items) {
+    if (message.own_buffer != nullptr) {
+      buffer_.swap(*message.own_buffer);
+    } else {
+      extend(buffer_, std::as_bytes(items));
+      items_ = {reinterpret_cast<const Item*>(buffer_.data()), items.size()};
+    }
+  }
+  KeptItems(const KeptItems&) = delete;
+  KeptItems& operator=(const KeptItems&) = delete;
+
+  std::span<const Item> items() const { return items_; }
+
+ private:
+  Buffer buffer_;
+  std::span<const Item> items_;
 };
 
 // Takes the first message off `bytes`, if all of it is there.
@@ -160,7 +194,10 @@ class Inbox {
 
   // Where the next bytes go. Never empty.
   MutableBytes room() {
-    if (filled_ == buffer_.size()) buffer_.resize(std::max(kUsualSize, 2 * filled_));
+    if (filled_ == buffer_.size()) {
+      buffer_.resize(is_holding() ? std::min(held_, filled_ + kLargestKept)
+                                  : std::max(kUsualSize, 2 * filled_));
+    }
     return MutableBytes(buffer_).subspan(filled_);
   }
 
@@ -174,11 +211,13 @@ class Inbox {
   // Set if the buffer is full of a message that it would have to grow for. The caller may then
   // decide with one of the next two calls, instead of letting the buffer double.
   std::optional<Begun> outgrown_by() const {
-    if (filled_ < std::max(buffer_.size(), kUsualSize)) return std::nullopt;
+    if (is_holding() || filled_ < std::max(buffer_.size(), kUsualSize)) return std::nullopt;
     const auto prefix = load<Prefix>(buffer_);
     return Begun{{prefix.kind, Bytes(buffer_).subspan(sizeof(Prefix))}, prefix.message_size()};
   }
-  void hold(const Begun& message) { buffer_.resize(message.size); }
+  // The buffer's pages are touched only as the bytes arrive.
+  void hold(const Begun& message) { buffer_.reserve(held_ = message.size); }
+  bool is_holding() const { return held_ > 0; }
   void skip(const Begun& message) { to_skip_ = message.size - std::exchange(filled_, 0); }
 
   // Takes `count` bytes written to room(), and hands over each message that is now whole. False
@@ -190,6 +229,7 @@ class Inbox {
     to_skip_ -= skipped;
     unread = unread.subspan(skipped);
     while (auto message = take_message(unread)) {
+      if (std::exchange(held_, 0) > 0) message->own_buffer = &buffer_;
       if (!handle(*message)) return false;
     }
     if (unread.size() >= sizeof(Prefix) && load<Prefix>(unread).length > largest_message_) {
@@ -208,6 +248,7 @@ class Inbox {
   std::size_t largest_message_;
   Buffer buffer_;
   std::size_t filled_ = 0;
+  std::size_t held_ = 0;  // The size of the message that hold() was called for, until it is whole.
   std::size_t to_skip_ = 0;
 };
 

@@ -37,7 +37,6 @@ def test_brief_local_reads_do_not_starve_a_large_put(start_cluster):
     in_parallel(put, *(lambda first=first: read(kept[first::4]) for first in range(4)))
 
 
-@pytest.mark.xfail(reason="journal/bugs/store-hot-object-blocks-compaction.md")
 def test_overlapping_readers_of_one_object_do_not_starve_a_large_put(start_cluster):
     cluster = start_cluster(1, store="16MiB", full_timeout=1)
     store, done, all_read = cluster.connect(), threading.Event(), threading.Barrier(7)
@@ -116,7 +115,7 @@ def test_a_draft_fits_where_a_put_of_its_size_does(start_cluster):
         store.create(KIB)
 
 
-@pytest.mark.xfail(run=False, reason="journal/bugs/store-large-gather-has-long-passes.md")
+@pytest.mark.soak
 def test_a_gather_of_millions_never_stops_its_node_for_long(start_cluster):
     cluster = start_cluster(2, store="256MiB", timeout=0.5)
     maker = cluster.connect(0)

@@ -3,7 +3,70 @@
 namespace plasmid {
 namespace {
 
-using HotObject = CoreFixture;
+using std::chrono::milliseconds;
+
+class HotObject : public CoreFixture {
+ protected:
+  struct Reader {
+    OwnerId id;
+    Duration hold;
+    Time asked_at = kNever;
+    Time release_at = kNever;
+    std::uint64_t offset = 0;
+  };
+
+  void say(const Reader& reader, const Buffer& message) {
+    ASSERT_TRUE(core_.on_worker_message(reader.id, first_in(message)));
+    core_.flush();
+  }
+
+  // For a millisecond. Each reader asks again as soon as it has released its view.
+  void read_on() {
+    for (Reader& reader : readers_) {
+      if (now_ >= reader.release_at) {
+        say(reader, encoded(wire::Release{}, Items<wire::Release>{reader.offset}));
+        reader.asked_at = reader.release_at = kNever;
+      }
+      if (reader.asked_at == kNever) {
+        say(reader, encoded(wire::Get{1}, {hot_}));
+        reader.asked_at = now_;
+      }
+      for (const auto& got : take<wire::Got>(to_workers_[reader.id])) {
+        longest_wait_ = std::max(longest_wait_, now_ - reader.asked_at);
+        reader.offset = got.items.at(0).value;
+        reader.release_at = now_ + reader.hold;
+      }
+    }
+    answer_as_owner({});
+    pass_time(milliseconds(1));
+  }
+
+  void put_while_read_for(std::initializer_list<Duration> holds) {
+    {
+      const auto before_it = store_.reserve(4 * kMiB);
+      add_copy(hot_, true);
+    }
+    for (const Duration hold : holds) readers_.push_back({core_.add_worker(), hold});
+    read_on();
+    hear_worker(encoded(wire::Allocate{2, 0}, Items<wire::Allocate>{6 * kMiB}));
+    for (const Time end = now_ + 2 * kTimeout; replies().empty() && now_ < end;) read_on();
+  }
+
+  const Ref hot_ = ref_of(1, 8);
+  std::vector<Reader> readers_;
+  Duration longest_wait_{};
+};
+
+TEST_F(HotObject, IsMovedThoughItsViewsAreSlowAndAlwaysOverlap) {
+  put_while_read_for({milliseconds(101), milliseconds(137), milliseconds(173)});
+  EXPECT_EQ(take<wire::Done>(replies()).size(), 1);
+}
+
+TEST_F(HotObject, OneThatAWorkerKeepsForGoodHardlyHoldsUpItsOtherReaders) {
+  put_while_read_for({4 * kTimeout, milliseconds(3), milliseconds(5)});
+  EXPECT_EQ(take<wire::Rejected>(replies()).size(), 1);
+  EXPECT_LT(longest_wait_, milliseconds(60));
+}
 
 TEST_F(HotObject, ItsNextReaderWaitsWhileHolesAreJoined) {
   const Ref hot = ref_of(1, 8);

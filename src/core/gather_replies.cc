@@ -1,0 +1,60 @@
+#include "core/gather_replies.h"
+
+#include "core/worker.h"
+
+namespace plasmid {
+namespace {
+
+// For what is said to the worker while a long reply is being sent. To grow the buffer would copy
+// it.
+constexpr std::size_t kSpareBytes = 4 * kMiB;
+
+}  // namespace
+
+void GatherReplies::send(wire::Tag tag, std::vector<ReadTarget>& targets, Views::Booking booking) {
+  WorkerTools& tools = worker_.tools();
+  const std::size_t count = targets.size();
+  if (count <= tools.pace.step()) {
+    wire::append_head(worker_.outbox(), wire::Got{tag}, count);
+    return add_outcomes(targets, worker_.outbox());
+  }
+  LongReply& reply =
+      long_replies_.emplace_back(std::exchange(targets, {}), std::move(booking), tools.heap);
+  reply.message.reserve((count * sizeof(wire::Outcome)) + kSpareBytes);
+  wire::append_head(reply.message, wire::Got{tag}, count);
+  tools.pace.resume_later(*this);
+}
+
+void GatherReplies::add_outcomes(std::span<ReadTarget> targets, Buffer& message) {
+  std::vector<wire::Outcome> outcomes;
+  outcomes.reserve(targets.size());
+  for (ReadTarget& target : targets) {
+    const std::uint64_t offset = target.copy ? worker_.views().add(std::move(target.copy)) : 0;
+    outcomes.push_back({offset, target.failure});
+  }
+  extend(message, std::as_bytes(std::span(outcomes)));
+}
+
+void GatherReplies::flush() {
+  Pace& pace = worker_.tools().pace;
+  if (long_replies_.empty() || !pace.take_step(*this)) return;
+  LongReply& reply = long_replies_.front();
+  const std::size_t count = std::min(pace.step(), reply.targets.size() - reply.done);
+  add_outcomes(std::span(reply.targets).subspan(reply.done, count), reply.message);
+  reply.done += count;
+  reply.booking.reduce_to(reply.targets.size() - reply.done);
+  if (reply.done == reply.targets.size()) {
+    Buffer& outbox = worker_.outbox();
+    outbox.empty() ? outbox.swap(reply.message) : extend(outbox, reply.message);
+    long_replies_.pop_front();
+  }
+  if (!long_replies_.empty()) pace.resume_later(*this);
+}
+
+void GatherReplies::clear() {
+  for (LongReply& reply : std::exchange(long_replies_, {})) {
+    worker_.tools().pace.discard(std::move(reply.targets), &ReadTarget::copy);
+  }
+}
+
+}  // namespace plasmid

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "store/store.h"
+
+namespace plasmid {
+
+// What a call keeps for each of the objects that it reads.
+struct ReadTarget {
+  Ref ref;
+  Pin copy{};  // Empty after a failure.
+  Failure failure{};
+
+  // REQUIRES of both: `copy` is what the store has of this object, if anything.
+  bool needs_room() const {
+    return !failure && (!copy || (!copy->storage().has_room() && copy->matches(ref)));
+  }
+  bool take_room(Store& store) {
+    if (!copy && !store.is_moving(ref.id)) copy = store.pin_or_add(ref);
+    return copy && (!needs_room() || store.find_room_for(copy));
+  }
+};
+
+}  // namespace plasmid
