@@ -47,6 +47,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Files under a writer that went back and forth were given as they had never been together](datasets-hashed-files-of-several-moments.md)
 - [Opens took several timeouts when most of --peers was down](datasets-keepers-refused-one-by-one.md)
 - [A dataset's last sound primary was demoted on a keeper's old or unconfirmed word](datasets-last-primary-demoted.md)
+- [A node that waited to remove an open dataset made its reader's opens fail](datasets-lease-failed-a-readers-open.md)
 - [A put raised StoreFull among empty nodes](datasets-missed-order.md)
 - [A put or a drain waited a whole --full-timeout on each node that turned out to have no room](datasets-one-full-node-after-another.md)
 - [A path in an overlay on tmpfs gave old bytes after a write through a mapping](datasets-overlay-hid-a-tmpfs.md)
@@ -65,9 +66,11 @@ with which an independent review first showed the bug. The README's [known issue
 - [`--names /dev/stdout` wiped the log that standard output went to](commands-descriptors-name-wiped-a-log.md)
 - [A `plasmid get -o` that failed while it wrote destroyed the existing file](commands-failed-get-destroyed-a-file.md)
 - [`plasmid get` and `plasmid run` succeeded with a dataset that had lost files](commands-half-cleaned-input.md)
+- [After `kill -9` of `plasmid run`, a process that could not be killed left the others running](commands-one-unkillable-process-spared-the-rest.md)
 - [Another user's link in `/tmp` made `plasmid get -o` replace any file of the caller's](commands-output-planted-by-another-user.md)
 - [`plasmid put -` took a pause in a non-blocking input for its end](commands-put-cut-its-input-short.md)
 - [`plasmid put -` left its spool behind under a relative `$TMPDIR`](commands-relative-spool-stayed.md)
+- [A file that `plasmid get -o` replaced could be read by more users than the old one](commands-replaced-file-was-opened-to-others.md)
 - [A restart of the node between two outputs of `plasmid run` left the first saved](commands-restart-between-outputs.md)
 - [`plasmid run` saved an output that a descendant of the command was still writing](commands-run-saved-an-unfinished-output.md)
 - [A signal while `plasmid run` saved its outputs left some of them saved and unnamed](commands-signal-left-some-outputs.md)

@@ -397,7 +397,8 @@ Result<> DatasetFiles::remove_files(Extent room) {
   }
   store_.lent->remove(room);
   empty_parts(image.parts, image.pages.size());
-  if (os::has_open_files(image.tree, kMostLeftOpen) ||
+  // A look for open files can fail a reader's open, so a tree that is kept gets none.
+  if (os::is_kept(image.tree) || os::has_open_files(image.tree, kMostLeftOpen) ||
       os::has_open_files(image.parts, kMostLeftOpen)) {
     return fail(ErrorCode::kStoreFull, "a dataset's files are still open");
   }

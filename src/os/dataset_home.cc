@@ -159,7 +159,7 @@ bool is_named(const fs::path& path, const Fd& directory) {
          named.st_dev == held.st_dev && named.st_ino == held.st_ino;
 }
 
-bool is_kept(const fs::path& path) { return !lock_directory(path, LOCK_EX); }
+bool is_kept(const fs::path& path) { return !lock_directory(path, LOCK_EX) && errno != ENOENT; }
 
 bool remove_unless_kept(const fs::path& path) {
   const Fd lock = lock_directory(path, LOCK_EX);

@@ -1,11 +1,24 @@
-"""Promises 10c and 10g, when a process or a node fails halfway."""
+"""Promises 10c, 10f and 10g, when a process or a node fails halfway."""
 
+import os
 import signal
 import subprocess
+import time
 
 from faults import TIMEOUT
 from plasmid import datasets
-from support import MIB, PATIENCE_SECONDS, PROGRAM, run, wait_until, wait_until_queued
+from support import (
+    MIB,
+    PATIENCE_SECONDS,
+    PROGRAM,
+    acts_as_others,
+    is_running,
+    run,
+    wait_until,
+    wait_until_empty,
+    wait_until_queued,
+    write_tree,
+)
 
 
 def test_a_stopped_loader_keeps_no_room_from_its_successor(start_cluster, scratch):
@@ -36,3 +49,38 @@ def test_a_restart_of_the_node_between_two_outputs_leaves_neither(start_cluster,
         cluster.nodes[0].restart()
         assert runner.wait(PATIENCE_SECONDS) == 125
     wait_until(lambda: datasets.ls(there) == [], "the first output has been freed")
+
+
+@acts_as_others
+def test_a_process_that_a_killed_run_may_not_end_spares_no_other(start_cluster):
+    node = start_cluster(1, store="8MiB").nodes[0]
+    command = ["setpriv", "--bounding-set=-kill", "--inh-caps=-kill", PROGRAM, "run"]
+    tool = "sh -c 'echo $$; exec sleep 300'"
+    script = f"setpriv --reuid=60011 {tool} & read -r _; {tool} & wait"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(
+        [*command, "--socket", node.socket, "sh", "-c", script], **pipes
+    ) as runner:
+        anothers = int(runner.stdout.readline())
+        try:
+            runner.stdin.close()
+            ours = int(runner.stdout.readline())
+            runner.kill()
+            wait_until(lambda: not is_running(ours), "the tool has gone")
+        finally:
+            os.kill(anothers, signal.SIGKILL)
+
+
+def test_a_node_that_waits_to_remove_an_open_dataset_fails_no_read_of_it(start_cluster, scratch):
+    cluster = start_cluster(1, store="32MiB", timeout=TIMEOUT)
+    store, other = cluster.connect(0), cluster.connect(0)
+    name = datasets.put(store, write_tree(scratch, {str(number): b"" for number in range(20)}))
+    with datasets.open(store, name) as dataset:
+        files = list(dataset.path.iterdir())
+        store.close()
+        datasets.free(other, name)
+        end = time.monotonic() + 2
+        while time.monotonic() < end:
+            for file in files:
+                os.close(os.open(file, os.O_RDONLY | os.O_NONBLOCK))  # As `grep -r` does.
+    wait_until_empty(other)

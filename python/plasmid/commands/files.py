@@ -14,6 +14,7 @@ from typing import TextIO
 from plasmid.janitor import janitor
 
 CHUNK_BYTES = 4 << 20
+ACCESS_LIST = "system.posix_acl_access"
 
 
 def standard_stream(stream: TextIO | None) -> contextlib.AbstractContextManager[int]:
@@ -92,11 +93,33 @@ def open_output(path: str) -> Iterator[int]:
     with staged(Path(place)) as partial, partial.open("xb") as file:
         yield file.fileno()
         if former:
-            for owner in ((-1, former.st_gid), (former.st_uid, -1)):
-                with contextlib.suppress(OSError):  # Only root may give a file away.
-                    os.fchown(file.fileno(), *owner)
-            os.fchmod(file.fileno(), former.st_mode & 0o777)
+            _copy_permissions(place, former, file.fileno())
             os.fsync(file.fileno())
+
+
+def _copy_permissions(path: str, former: os.stat_result, file: int) -> None:
+    """The group's bits are left out unless they are for the same group and access list."""
+    for owner in ((-1, former.st_gid), (former.st_uid, -1)):
+        with contextlib.suppress(OSError):  # Only root may give a file away.
+            os.fchown(file, *owner)
+    means_the_same = os.fstat(file).st_gid == former.st_gid
+    try:
+        if (entries := _access_list(path)) is not None:
+            os.setxattr(file, ACCESS_LIST, entries)
+        elif _access_list(file) is not None:  # From the directory's default.
+            os.removexattr(file, ACCESS_LIST)
+    except OSError:
+        means_the_same = False
+    os.fchmod(file, former.st_mode & (0o777 if means_the_same else 0o707))
+
+
+def _access_list(file: str | int) -> bytes | None:
+    try:
+        return os.getxattr(file, ACCESS_LIST)
+    except OSError as error:
+        if error.errno in (errno.ENODATA, errno.ENOTSUP):
+            return None
+        raise
 
 
 def _follow(path: str) -> tuple[str, os.stat_result | None]:

@@ -254,10 +254,15 @@ def _explain_wait() -> None:
 
 
 def _kill_descendants() -> None:
-    """The children of each that dies become this process's."""
-    while children := _children():
+    """The children of each that dies become this process's. Those of `sudo` cannot be killed."""
+    beyond_reach = set()
+    while children := set(_children()) - beyond_reach:
         for child in children:
-            os.kill(child, signal.SIGKILL)
+            try:
+                os.kill(child, signal.SIGKILL)
+            except PermissionError:
+                beyond_reach.add(child)
+        for child in children - beyond_reach:
             os.waitpid(child, 0)
 
 
