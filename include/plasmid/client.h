@@ -149,6 +149,25 @@ class PendingFree {
   std::unique_ptr<State> state_;
 };
 
+// A put or a scatter that can pause, so that it takes a thread only while it has work to do. Only
+// one thread may use it at a time, and its buffers must outlive it. To give it up, advance it with
+// an `interrupted` that gives true, and free what it has made. Destroying it frees only the rest.
+class PendingPut {
+ public:
+  struct State;
+  explicit PendingPut(std::unique_ptr<State> state);
+  PendingPut(PendingPut&&) noexcept;
+  PendingPut& operator=(PendingPut&&) noexcept;
+  ~PendingPut();
+
+  // Copies and waits, and gives the results, once. If a wait for the node lasts for the timeout, it
+  // pauses and gives nothing. `ready` is then called, at least once, when it can go on.
+  [[nodiscard]] std::optional<std::vector<Result<Ref>>> advance(const Wait& wait = {});
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
 // A dataset on this node: ordinary read-only files, which take the place of pages of the store.
 // They last for as long as the Dataset lives, even after a free or the node's death.
 class Dataset {
@@ -279,6 +298,13 @@ class Client {
   [[nodiscard]] std::vector<Result<Ref>> scatter(std::span<const Bytes> buffers,
                                                  std::span<const Address> nodes,
                                                  const PutOptions& options = {});
+  // scatter() and put_joined() in steps. Nothing happens before the first, and `options.wait` is
+  // not used.
+  [[nodiscard]] Result<PendingPut> start_scatter(std::span<const Bytes> buffers,
+                                                 std::vector<Address> nodes,
+                                                 const PutOptions& options = {});
+  [[nodiscard]] PendingPut start_put_joined(std::span<const Bytes> parts,
+                                            const PutOptions& options = {});
   // Reserves room for an object that the caller writes in place, with no copy.
   [[nodiscard]] Result<Draft> create(std::uint64_t size, const PutOptions& options = {});
 

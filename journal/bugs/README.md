@@ -6,7 +6,7 @@ with which an independent review first showed the bug. The README's [known issue
 
 ## Still open
 - [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
-- [With thousands of asyncio writes waiting, later ones wait for a thread and hear late of a silent node](client-queued-asyncio-writes.md)
+- [With thousands of asyncio calls of the rarer kinds waiting, later ones wait for a thread](client-other-asyncio-calls-take-threads.md)
 - [A device that still writes to a draft can change the object after its seal](client-sealed-draft-under-a-device.md)
 - [A slowly read stream raises an error only after the views that it already has](client-stream-error-waits-behind-views.md)
 - [A forked child keeps the whole store if its parent and their node are killed together](client-worker-and-node-killed-together.md)
@@ -194,6 +194,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A large scope kept objects if its exit was interrupted](client-interrupted-scope-keeps-objects.md)
 - [A forked child that held a view and had outlived its parent kept a killed node's whole store](client-orphan-keeps-a-killed-nodes-store.md)
 - [Limits on a worker's memory, mappings or file size aborted it or failed its puts](client-process-limits.md)
+- [With thousands of asyncio writes waiting, later ones waited for a thread and heard late of a silent node](client-queued-asyncio-writes.md)
 - [Wait::ready on a Push was called once for each wait that had timed out](client-ready-of-a-push.md)
 - [A scope left behind the puts that its task had passed to gather or wait_for](client-scope-missed-its-own-calls.md)
 - [A scope freed the objects of other tasks and of a generator's consumer, and overlapping scopes ended in a segfault](client-scopes-of-others.md)

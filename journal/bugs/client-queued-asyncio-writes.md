@@ -1,13 +1,15 @@
-# With thousands of asyncio writes waiting, later ones wait for a thread and hear late of a silent node
+# With thousands of asyncio writes waiting, later ones waited for a thread and heard late of a silent node
 
-Status: open.
+Status: fixed.
 
-**How it showed.** With their destination frozen, the last of 2,000 separate `scatter` calls of one `AsyncStore` failed after 1.1 timeouts, on a busy machine. Beyond 4,096 waiting writes, a further one does not begin until one of them ends, even if it would fit, and its timeout begins only then. The same goes for `locations` and `run`. Nothing is lost, and every call ends.
+**How it showed.** With their destination frozen, the last of 2,000 separate `scatter` calls of one `AsyncStore` failed after 1.1 timeouts, on a busy machine. Beyond 4,096 waiting writes, a further one did not begin until one of them ended, even if it would fit, and its timeout began only then.
 
-**Cause.** A write is a blocking call, which needs a thread from its first byte to its last reply. A pool has at most 4,096, and starting thousands takes time.
+**Cause.** A write was a blocking call, which needs a thread from its first byte to its last reply. A pool has at most 4,096, and starting thousands takes time.
 
-**Fix.** None yet. [Frees now wait without a thread](client-asyncio-frees-heard-late.md). For writes that means making the client's put, with its batches and its copies, resumable after each wait, which was not tried. One `scatter` or `put_many` of many objects takes one thread.
+**Fix.** The client's put can pause before each of its waits: for room, for a batch to be saved, and for copies (`PendingPut`). It is the blocking call's own code, which `put_joined` now shares. An `AsyncStore`'s put, scatter or value gives up its thread after 20 ms of waiting, or at once if many have. One thread listens for the node's answers and queues those puts again, ahead of new ones, so they go on even while the loop is busy. A cancelled one is run to its end with its waits failing, and is then undone as before. [Other calls](client-other-asyncio-calls-take-threads.md) still take a thread.
 
-**Test.** `test_writes_beyond_the_most_threads_hold_up_no_other`, which is expected to fail.
+**Test.** `test_writes_beyond_the_most_threads_hold_up_no_other`, `test_any_number_of_writes_can_wait_for_room`, `test_writes_beyond_any_number_of_threads_share_one_timeout`. `test_writes_that_pause_at_every_step_are_whole_or_leave_nothing` and `test_a_paused_write_goes_on_while_its_loop_is_blocked` guard the new path.
 
-**Cost.** None.
+**Cost.** Speed: a small `put` of an `AsyncStore` takes two round trips to its node instead of one, and each pause is a change of threads.
+
+**Wrong guesses.** To resume on the event loop would stop a write whenever its program blocks the loop, which a write on a thread never minded.

@@ -21,6 +21,7 @@
 #include "bindings/buffers.h"
 #include "bindings/errors.h"
 #include "bindings/interpreter.h"
+#include "bindings/puts.h"
 
 namespace plasmid::python {
 namespace {
@@ -36,12 +37,6 @@ bool are_quick_to_put(std::span<const Bytes> buffers) {
   std::size_t bytes = 0;
   for (const Bytes buffer : buffers) bytes += buffer.size();
   return bytes <= kFewBytes;
-}
-
-// A number out of range becomes one that the client refuses, with the range.
-PutOptions to_put_options(const Wait& wait, std::int64_t copies, bool detached) {
-  return {wait, std::in_range<std::uint32_t>(copies) ? static_cast<std::uint32_t>(copies) : 0,
-          detached};
 }
 
 nb::dict to_dict(const Owned& owned) {
@@ -82,7 +77,7 @@ class Store {
     const auto put = [&](const Wait& wait) {
       return client_->put(buffer.bytes(), to_put_options(wait, copies, detached));
     };
-    return hand_over(blocking(timeout, put, are_quick_to_put(std::array{buffer.bytes()})),
+    return hand_over(*client_, blocking(timeout, put, are_quick_to_put(std::array{buffer.bytes()})),
                      detached);
   }
 
@@ -91,7 +86,7 @@ class Store {
     const auto put = [&](const Wait& wait) {
       return client_->put_many(buffers.bytes(), to_put_options(wait, copies, detached));
     };
-    return hand_over(blocking(timeout, put, are_quick_to_put(buffers.bytes())), detached);
+    return hand_over(*client_, blocking(timeout, put, are_quick_to_put(buffers.bytes())), detached);
   }
 
   Ref put_joined(nb::handle objects, Timeout timeout, std::int64_t copies, bool detached) {
@@ -99,25 +94,41 @@ class Store {
     Result<Ref> made = blocking(timeout, [&](const Wait& wait) {
       return client_->put_joined(parts.bytes(), to_put_options(wait, copies, detached));
     });
-    return hand_over(std::move(made), detached);
+    return hand_over(*client_, std::move(made), detached);
   }
 
   nb::list scatter(nb::handle objects, nb::handle names, Timeout timeout, std::int64_t copies,
                    bool detached) {
     const Buffers buffers(objects);
     const Countdown countdown(timeout);
-    const std::vector<Address> places = addresses_of(names, countdown);
-    if (places.size() != buffers.bytes().size()) {
-      raise({ErrorCode::kInvalidArgument,
-             fmt::format("scatter takes a node for each buffer, but got {} buffers and {} nodes",
-                         buffers.bytes().size(), places.size())});
-    }
-    return hand_over(blocking(countdown.left(),
+    const std::vector<Address> places = homes_for(buffers, names, countdown);
+    return hand_over(*client_,
+                     blocking(countdown.left(),
                               [&](const Wait& wait) {
                                 return client_->scatter(buffers.bytes(), places,
                                                         to_put_options(wait, copies, detached));
                               }),
                      detached);
+  }
+
+  PausablePut start_put_many(nb::handle objects, std::int64_t copies, bool detached) {
+    auto buffers = std::make_unique<Buffers>(objects);
+    std::vector homes(buffers->bytes().size(), address_of(node(), {}));
+    return start_placing(std::move(buffers), std::move(homes), copies, detached);
+  }
+
+  PausablePut start_scatter(nb::handle objects, nb::handle names, std::int64_t copies,
+                            bool detached) {
+    auto buffers = std::make_unique<Buffers>(objects);
+    std::vector<Address> homes = homes_for(*buffers, names, Countdown({}));
+    return start_placing(std::move(buffers), std::move(homes), copies, detached);
+  }
+
+  PausablePut start_put_joined(nb::handle objects, std::int64_t copies, bool detached) {
+    auto parts = std::make_unique<Buffers>(objects);
+    PendingPut put =
+        client_->start_put_joined(parts->bytes(), to_put_options({}, copies, detached));
+    return {client_.get(), std::move(parts), std::move(put), detached, true};
   }
 
   nb::object create(std::int64_t size, Timeout timeout, std::int64_t copies, bool detached) {
@@ -162,7 +173,7 @@ class Store {
     const Ref& ref = to_ref(object);
     Result<Ref> made =
         blocking(timeout, [&](const Wait& wait) { return client_->adopt(ref, wait); });
-    return hand_over(std::move(made), false);
+    return hand_over(*client_, std::move(made), false);
   }
 
   Push push(nb::handle objects, std::string_view name) {
@@ -257,22 +268,20 @@ class Store {
     return addresses;
   }
 
-  Ref hand_over(Result<Ref> made, bool detached) {
-    free_if_interrupted(*client_, {&made, 1});
-    if (!detached) add_to_scope(*client_, {&made, 1});
-    return unwrap(std::move(made));
+  std::vector<Address> homes_for(const Buffers& buffers, nb::handle names,
+                                 const Countdown& countdown) const {
+    std::vector<Address> homes = addresses_of(names, countdown);
+    if (homes.size() == buffers.bytes().size()) return homes;
+    raise({ErrorCode::kInvalidArgument,
+           fmt::format("scatter takes a node for each buffer, but got {} buffers and {} nodes",
+                       buffers.bytes().size(), homes.size())});
   }
 
-  // Every object made reaches the caller, as a value or in an error's `results`, or is freed.
-  nb::list hand_over(std::vector<Result<Ref>> made, bool detached) {
-    free_if_interrupted(*client_, made);
-    if (!detached) add_to_scope(*client_, made);
-    try {
-      return unwrap_all(made, [](const Ref& ref) { return nb::cast(ref, nb::rv_policy::copy); });
-    } catch (const nb::python_error& error) {
-      if (!nb::hasattr(error.value(), "_failures")) free_unseen(*client_, made);
-      throw;
-    }
+  PausablePut start_placing(std::unique_ptr<Buffers> buffers, std::vector<Address> homes,
+                            std::int64_t copies, bool detached) {
+    PendingPut put = unwrap(client_->start_scatter(buffers->bytes(), std::move(homes),
+                                                   to_put_options({}, copies, detached)));
+    return {client_.get(), std::move(buffers), std::move(put), detached, false};
   }
 
   std::unique_ptr<Client> client_;
@@ -318,6 +327,19 @@ void bind_writing(nb::class_<Store>& store) {
       .def("free", &Store::free, "refs"_a, timeout_argument(),
            "Ends one object or many, whoever owns them. Every copy goes.\n\n"
            "Views that were already handed out stay valid. Freeing twice is not an error.");
+}
+
+void bind_pausable_writing(nb::class_<Store>& store) {
+  const auto copies = "copies"_a = 1;
+  const auto detached = "detached"_a = false;
+  const nb::keep_alive<0, 1> keeps_store;
+  store
+      .def("_start_put_many", &Store::start_put_many, "buffers"_a, nb::kw_only(), copies, detached,
+           keeps_store)
+      .def("_start_put_joined", &Store::start_put_joined, "parts"_a, nb::kw_only(), copies,
+           detached, keeps_store)
+      .def("_start_scatter", &Store::start_scatter, "buffers"_a, "nodes"_a, nb::kw_only(), copies,
+           detached, keeps_store);
 }
 
 void bind_reading(nb::class_<Store>& store) {
@@ -394,6 +416,7 @@ Client& client_of(nb::handle store) {
 
 void bind_store(nb::module_& module) {
   bind_push(module);
+  bind_pausable_put(module);
   nb::class_<Store> store(
       module, "Store", nb::is_weak_referenceable(),
       "A worker's connection to its node, from plasmid.connect. Any thread may use it.\n\n"
@@ -412,6 +435,7 @@ void bind_store(nb::module_& module) {
       .def("__repr__", &Store::repr)
       .attr("__module__") = "plasmid";
   bind_writing(store);
+  bind_pausable_writing(store);
   bind_reading(store);
   bind_draining(store);
 }

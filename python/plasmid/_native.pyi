@@ -153,6 +153,12 @@ class Ticket:
     def cancel(self) -> None:
         """From any thread, makes the waits in run() raise Cancelled."""
 
+class PausablePut:
+    """A put or a scatter in steps, one at a time."""
+
+    def advance(self, patience: float | None = None) -> Ref | list[Ref] | None:
+        """Ends as the blocking call does, or gives None if a wait outlasts `patience` seconds."""
+
 class PendingFree:
     """A free in progress. It goes on if dropped."""
 
@@ -280,6 +286,20 @@ class Store:
         """
 
     def _innermost_scope(self, rival: Scope | None = None) -> Scope | None: ...
+    def _start_put_many(
+        self, buffers: Iterable[Buffer], *, copies: int = 1, detached: bool = False
+    ) -> PausablePut: ...
+    def _start_put_joined(
+        self, parts: Iterable[Buffer], *, copies: int = 1, detached: bool = False
+    ) -> PausablePut: ...
+    def _start_scatter(
+        self,
+        buffers: Iterable[Buffer],
+        nodes: Iterable[str],
+        *,
+        copies: int = 1,
+        detached: bool = False,
+    ) -> PausablePut: ...
     def _start_free(self, refs: Ref | Iterable[Ref]) -> PendingFree: ...
     def _start_get(self, refs: Iterable[Ref], verify: bool = True) -> PendingGet: ...
     def stream(

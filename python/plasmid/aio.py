@@ -1,7 +1,8 @@
 """The waiting calls of a Store, for asyncio.
 
 Reads, pushes and frees wait without a thread, however many there are: the client rings a descriptor
-when the node has answered. Writes copy and hash, so they take turns on a few threads.
+when the node has answered. Writes copy and hash, so they take turns on a few threads, and give
+their thread up while they wait.
 """
 
 import asyncio
@@ -15,7 +16,7 @@ from typing import TYPE_CHECKING, Any, Self, TypeVar
 import plasmid
 from plasmid import Draft, Push, Ref, Scope, Store, _native, datasets, values
 from plasmid._native import Dataset
-from plasmid.background import Job, Pool, Waiter, Watch
+from plasmid.background import Job, Pool, PutJob, Resumer, Waiter, Watch
 from plasmid.errors import Error, InvalidArgument, Timeout
 
 if TYPE_CHECKING:
@@ -56,6 +57,10 @@ async def _limit(timeout: float | None, store: Store) -> AsyncIterator[None]:
         if not limit.expired():  # It is the call's own, such as a drain's that says what is stuck.
             raise
         raise Timeout(f"the timeout passed while waiting on {store.node}") from None
+
+
+class _StartPut(partial):
+    """A call that gives a PausablePut, and stands for what that gives in the end."""
 
 
 class _Listener:
@@ -100,6 +105,7 @@ class _Waiting:
         self.writers, self.askers = Pool("plasmid-write"), Pool("plasmid-ask")
         # close() may be waiting for these, so they queue behind nothing.
         self._cleaners = Pool("plasmid-undo", in_turns=False)
+        self._resumer = Resumer(self.writers)
         self._store = store
         self._process = os.getpid()
         self._watch = Watch(store, [self.writers, self.askers])
@@ -135,9 +141,11 @@ class _Waiting:
         if os.getpid() != self._process:
             self._store.stats()  # Raises. A forked child has neither the connection nor threads.
         scope = self._store._innermost_scope(scope)
-        ticket = _native.Ticket(self._listen().bell, 0, scope)  # No request has this number.
-        job = Job(call, ticket, undo, self._cleaners)
-        pool.submit(job.run, ticket)
+        if isinstance(call, _StartPut):
+            job: Job = PutJob(call, scope, undo, self._cleaners, self._resumer)
+        else:  # No request has the number 0.
+            job = Job(call, _native.Ticket(self._listen().bell, 0, scope), undo, self._cleaners)
+        pool.submit(job.run, job.ticket)
         return job
 
     async def finish(self, job: Job, inputs: object = None) -> Any:
@@ -246,25 +254,27 @@ class AsyncStore:
 
     def put(self, buffer: "Buffer", timeout: float | None = None, **options: Any) -> Pending[Ref]:
         """Copies a buffer into the store. The options are `copies` and `detached`."""
-        return self._write(partial(self.store.put, buffer, **options), timeout)
+        return self._write(_StartPut(self.store._start_put_joined, [buffer], **options), timeout)
 
     def put_many(
         self, buffers: Iterable["Buffer"], timeout: float | None = None, **options: Any
     ) -> Pending[list[Ref]]:
         """Puts each buffer, and returns their refs."""
-        return self._write(partial(self.store.put_many, buffers, **options), timeout, buffers)
+        return self._write(
+            _StartPut(self.store._start_put_many, buffers, **options), timeout, buffers
+        )
 
     def put_joined(
         self, parts: Iterable["Buffer"], timeout: float | None = None, **options: Any
     ) -> Pending[Ref]:
         """The same as put(b''.join(parts)), without making that copy."""
-        return self._write(partial(self.store.put_joined, parts, **options), timeout)
+        return self._write(_StartPut(self.store._start_put_joined, parts, **options), timeout)
 
     def put_value(
         self, value: object, timeout: float | None = None, **options: Any
     ) -> Pending[Ref]:
         """Puts anything that pickles. It must not change until this returns."""
-        return self._write(partial(self.store.put_value, value, **options), timeout)
+        return self._write(_StartPut(self._start_put_value, value, **options), timeout)
 
     def scatter(
         self,
@@ -274,7 +284,9 @@ class AsyncStore:
         **options: Any,
     ) -> Pending[list[Ref]]:
         """Places buffers[i] on nodes[i], and returns their refs once all are saved there."""
-        return self._write(partial(self.store.scatter, buffers, nodes, **options), timeout, buffers)
+        return self._write(
+            _StartPut(self.store._start_scatter, buffers, nodes, **options), timeout, buffers
+        )
 
     @contextlib.asynccontextmanager
     async def create(
@@ -370,6 +382,9 @@ class AsyncStore:
             with await self.get(ref):
                 adopt = partial(self.store.adopt, ref)
                 return await self._make(self._waiting.writers, adopt, scope, None, {})
+
+    def _start_put_value(self, value: object, **options: Any) -> _native.PausablePut:
+        return self.store._start_put_joined(values.to_parts(value), **options)
 
     def _write(self, call: partial[T], timeout: float | None, inputs: object = None) -> Pending[T]:
         # The scope is noted at the call, since gather and wait_for await it in another task.

@@ -4,7 +4,10 @@ import asyncio
 import collections
 import contextlib
 import contextvars
+import functools
+import itertools
 import os
+import select
 import threading
 import time
 from collections.abc import Callable
@@ -16,7 +19,9 @@ from plasmid.store import Store
 
 _THREADS = 8
 _MOST_THREADS = 4096
+_MOST_PAUSED = 65_536  # The node keeps only so many of one worker's requests.
 _WATCH_SECONDS = 0.05
+_PATIENCE_SECONDS = 0.02  # A put waits this long for the node before it gives up its thread.
 
 Waiter = asyncio.Future[Error | None]
 _Work = tuple[Callable[[], None], _native.Ticket | None]
@@ -49,11 +54,13 @@ class Pool:
         self._threads = 0
         self._most = _THREADS if in_turns else _MOST_THREADS
 
-    def submit(self, call: Callable[[], None], ticket: _native.Ticket | None = None) -> None:
+    def submit(
+        self, call: Callable[[], None], ticket: _native.Ticket | None = None, *, first: bool = False
+    ) -> None:
         """Raises SystemFailure if there is no thread, and none can be started."""
         with self._changed:
             self._add_threads(len(self._queued) + 1)
-            self._queued.append((call, ticket))
+            (self._queued.appendleft if first else self._queued.append)((call, ticket))
             self._changed.notify()
 
     def resize(self) -> None:
@@ -149,7 +156,7 @@ class Job:
         self.has_ended = False
         self._call: Callable[[], Any] | None = call
         self._context = contextvars.copy_context()
-        self._ticket = ticket
+        self.ticket = ticket
         self._undo = undo
         self._cleaners = cleaners
         self._process = os.getpid()
@@ -178,10 +185,19 @@ class Job:
         if call is None:
             return
         self._is_prompt = time.monotonic() < self._asked_at + _WATCH_SECONDS
+        self._work(call)
+
+    def _work(self, call: Callable[[], Any]) -> None:
+        self._attempt(call)
+        self._end()
+
+    def _attempt(self, call: Callable[[], Any]) -> None:
         try:
-            self._made = self._context.run(self._ticket.run, call)
+            self._made = self._context.run(self.ticket.run, call)
         except BaseException as error:
             self._made, self._error = getattr(error, "results", None), error
+
+    def _end(self) -> None:
         with self._lock:
             self.has_ended, is_given_up = True, self._is_claimed
         if is_given_up:
@@ -209,7 +225,7 @@ class Job:
             self._is_claimed = True
             had_ended, never_ran, self._call = self.has_ended, self._call is not None, None
             self.has_ended = had_ended or never_ran
-        self._ticket.cancel()
+        self.ticket.cancel()
         if never_ran:
             self._forget()
             wake(self.waiter)
@@ -239,3 +255,110 @@ class Job:
         self._made = self._error = None
         self._lasting.discard(self._give_up_for_close)
         self._is_clean.set()
+
+
+class Resumer:
+    """Gives puts that have paused a thread again when they can go on, even if the loop is busy."""
+
+    def __init__(self, pool: Pool) -> None:
+        self.bell = _native.Bell()
+        self.numbers = itertools.count()
+        self._pool = pool
+        self._lock = threading.Lock()
+        self._jobs: dict[int, PutJob] = {}
+        self._is_running = False
+
+    def patience(self) -> float:
+        """Once many puts are slow, to wait for each would hold up the rest."""
+        return _PATIENCE_SECONDS if len(self._jobs) < _THREADS else 0
+
+    def add(self, number: int, job: "PutJob") -> bool:
+        """From now on, each ring of that number resumes the job. If false, it must not pause."""
+        with self._lock, contextlib.suppress(SystemFailure):
+            if len(self._jobs) < _MOST_PAUSED:
+                if not self._is_running:
+                    _start(self._run, "plasmid-resume", daemon=True)
+                    self._is_running = True
+                self._jobs[number] = job
+        return number in self._jobs
+
+    def remove(self, number: int) -> None:
+        self._jobs.pop(number, None)
+
+    def _run(self) -> None:
+        poller = select.poll()
+        poller.register(self.bell, select.POLLIN)
+        while True:
+            poller.poll(1000 * _WATCH_SECONDS)
+            for job in filter(None, map(self._jobs.get, self.bell.take())):
+                job.resume(self._pool)
+            with self._lock:
+                self._is_running = bool(self._jobs)
+                if not self._is_running:
+                    return
+
+
+class PutJob(Job):
+    """A job whose call gives a PausablePut, which it then takes to its end."""
+
+    def __init__(
+        self,
+        call: Callable[[], Any],
+        scope: _native.Scope | None,
+        undo: Callable[[Any], None] | None,
+        cleaners: Pool,
+        resumer: Resumer,
+    ) -> None:
+        self._resumer, self._number = resumer, next(resumer.numbers)
+        super().__init__(call, _native.Ticket(resumer.bell, self._number, scope), undo, cleaners)
+        self._put: Any = None
+        self._is_registered = False
+        self._may_pause = True
+        self._is_paused = False
+        self._has_rung = False  # Since the last attempt to pause.
+
+    def resume(self, pool: Pool) -> None:
+        """From any thread, at any time."""
+        with self._lock:
+            was_paused, self._is_paused = self._is_paused, False
+            self._has_rung = not was_paused
+        if was_paused:
+            try:
+                # Ahead of new puts, which would otherwise all be pickled and given room first.
+                pool.submit(self._go_on, self.ticket, first=True)
+            except SystemFailure:
+                self._go_on()
+
+    def give_up(self) -> None:
+        super().give_up()
+        self.resume(self._cleaners)
+
+    def _work(self, call: Callable[[], Any]) -> None:
+        self._attempt(call)
+        if not self._error:
+            self._put, self._made = self._made, None
+        self._go_on()
+
+    def _go_on(self) -> None:
+        while not self._error:
+            may_pause = self._may_pause and not self._is_claimed
+            patience = self._resumer.patience() if may_pause else None
+            self._attempt(functools.partial(self._put.advance, patience))
+            if self._error or self._made is not None:
+                break
+            if self._pause():
+                return
+        self._resumer.remove(self._number)
+        self._put = None
+        self._end()
+
+    def _pause(self) -> bool:
+        self._is_prompt = False
+        if not self._is_registered:  # It may have missed a ring, and so must look again.
+            self._is_registered = True
+            self._may_pause = self._resumer.add(self._number, self)
+            return False
+        with self._lock:
+            self._is_paused = is_paused = not (self._has_rung or self._is_claimed)
+            self._has_rung = False
+        return is_paused

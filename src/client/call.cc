@@ -126,6 +126,20 @@ void Call::wait_unless(std::span<const Call* const> others, Deadline& deadline) 
   std::ignore = block(lock, deadline, others);
 }
 
+bool Call::wait_or_listen(std::span<Call* const> calls, const Wait& wait) {
+  Call& first = *calls.front();
+  if (first.session_.is_inherited()) return true;
+  const std::vector<const Call*> others(calls.begin() + 1, calls.end());
+  Deadline deadline(wait);
+  std::unique_lock lock(first.session_.mutex_);
+  std::ignore = first.block(lock, deadline, others);
+  const auto is_settled = [](const Call* call) { return call->result_.has_value(); };
+  if (std::ranges::any_of(calls, is_settled)) return true;
+  if (!wait.ready) return false;
+  for (Call* call : calls) call->listen(deadline);
+  return false;
+}
+
 void Call::wait_for_reader(std::unique_lock<std::mutex>& lock, Deadline& deadline, Time until) {
   lock.unlock();
   deadline.before_sleeping();

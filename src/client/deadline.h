@@ -29,7 +29,10 @@ class Deadline {
   Time began() const { return began_; }
 
   // When check() should next be called.
-  Time wake_at() const { return wait_.interrupted ? std::min(until_, next_poll_) : until_; }
+  Time wake_at() const {
+    if (ended_) return began_;
+    return wait_.interrupted ? std::min(until_, next_poll_) : until_;
+  }
 
   const std::function<void()>& ready() const { return wait_.ready; }
   Waiter waiter() const { return waiter_; }

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <deque>
 
 #include "client/client_state.h"
 #include "client/session.h"
@@ -14,84 +13,6 @@ namespace {
 // Enough batches to keep the links busy. More would only make the owner track a task for each of
 // millions of objects.
 constexpr std::size_t kMostBatchesAsked = 4;
-
-struct Batch {
-  explicit Batch(Session& session) : call(session) {}
-
-  Call call;
-  std::vector<Result<Ref>*> objects;
-};
-
-class Replicator {
- public:
-  Replicator(Session& session, std::uint32_t copies, Deadline& deadline)
-      : session_(session), copies_(copies), deadline_(deadline) {}
-
-  void run(std::span<Result<Ref>> made) {
-    for_each_part(made, wire::kMostItems, [this](auto part) {
-      if (asked_.size() == kMostBatchesAsked) settle_oldest();
-      ask(part);
-    });
-    while (!asked_.empty()) settle_oldest();
-    start_free(session_, owner_, failed_);
-  }
-
- private:
-  void ask(std::span<Result<Ref>> part) {
-    std::vector<Result<Ref>*> objects;
-    std::vector<std::uint64_t> numbers;
-    for (Result<Ref>& object : part) {
-      if (!object) continue;
-      owner_ = object->id.owner;
-      if (stopped_) {
-        undo(object, *stopped_);
-        continue;
-      }
-      objects.push_back(&object);
-      numbers.push_back(object->id.number);
-    }
-    if (objects.empty()) return;
-    Batch& batch = asked_.emplace_back(session_);
-    batch.objects = std::move(objects);
-    const Duration age = std::min<Duration>(os::now() - deadline_.began(), std::chrono::days(1));
-    const auto age_ms = static_cast<std::uint32_t>(age / std::chrono::milliseconds(1));
-    batch.call.send(wire::Replicate{{owner_, session_.address()}, 0, copies_, age_ms}, numbers);
-  }
-
-  // After a failure that later batches would only wait for again, no more are asked for.
-  void settle_oldest() {
-    Batch& batch = asked_.front();
-    const auto outcomes = batch.call.wait_for<wire::Done>(deadline_, batch.objects.size());
-    if (!outcomes) stopped_ = outcomes.error();
-    for (std::size_t i = 0; i < batch.objects.size(); ++i) {
-      Result<Ref>& object = *batch.objects[i];
-      if (!outcomes) {
-        undo(object, fail_for(*object, outcomes.error()).value());
-      } else if (const Failure& failure = (*outcomes)[i].failure) {
-        Error error = describe(failure, object->id);
-        error.message = fmt::format("cannot make {} copies: {}", copies_, error.message);
-        if (failure.cause == Cause::kTooFewNodes || failure.cause == Cause::kNoRoom) {
-          stopped_ = error;
-        }
-        undo(object, error);
-      }
-    }
-    asked_.pop_front();
-  }
-
-  void undo(Result<Ref>& object, const Error& error) {
-    failed_.push_back(object->id.number);
-    object = fail(error);
-  }
-
-  Session& session_;
-  std::uint32_t copies_;
-  Deadline& deadline_;
-  OwnerId owner_{};
-  std::deque<Batch> asked_;
-  std::vector<std::uint64_t> failed_;
-  std::optional<Error> stopped_;
-};
 
 }  // namespace
 
@@ -188,9 +109,67 @@ Result<> check_copies(const Session& session, std::uint32_t copies) {
                   session.node(), others));
 }
 
+Call* Replicator::ask_for_more() {
+  while (copies_ > 1 && !unasked_.empty() && asked_.size() < kMostBatchesAsked) {
+    const std::size_t count = std::min<std::size_t>(unasked_.size(), wire::kMostItems);
+    ask(std::exchange(unasked_, unasked_.subspan(count)).first(count));
+  }
+  if (!asked_.empty()) return &asked_.front().call;
+  start_free(session_, owner_, std::exchange(failed_, {}));
+  return nullptr;
+}
+
+void Replicator::ask(std::span<Result<Ref>> part) {
+  std::vector<Result<Ref>*> objects;
+  std::vector<std::uint64_t> numbers;
+  for (Result<Ref>& object : part) {
+    if (!object) continue;
+    owner_ = object->id.owner;
+    if (stopped_) {
+      undo(object, *stopped_);
+      continue;
+    }
+    objects.push_back(&object);
+    numbers.push_back(object->id.number);
+  }
+  if (objects.empty()) return;
+  Batch& batch = asked_.emplace_back(session_);
+  batch.objects = std::move(objects);
+  const Duration age = std::min<Duration>(os::now() - deadline_.began(), std::chrono::days(1));
+  const auto age_ms = static_cast<std::uint32_t>(age / std::chrono::milliseconds(1));
+  batch.call.send(wire::Replicate{{owner_, session_.address()}, 0, copies_, age_ms}, numbers);
+}
+
+// After a failure that later batches would only wait for again, no more are asked for.
+void Replicator::settle_oldest() {
+  Batch& batch = asked_.front();
+  const auto outcomes = batch.call.wait_for<wire::Done>(deadline_, batch.objects.size());
+  if (!outcomes) stopped_ = outcomes.error();
+  for (std::size_t i = 0; i < batch.objects.size(); ++i) {
+    Result<Ref>& object = *batch.objects[i];
+    if (!outcomes) {
+      undo(object, fail_for(*object, outcomes.error()).value());
+    } else if (const Failure& failure = (*outcomes)[i].failure) {
+      Error error = describe(failure, object->id);
+      error.message = fmt::format("cannot make {} copies: {}", copies_, error.message);
+      if (failure.cause == Cause::kTooFewNodes || failure.cause == Cause::kNoRoom) {
+        stopped_ = error;
+      }
+      undo(object, error);
+    }
+  }
+  asked_.pop_front();
+}
+
+void Replicator::undo(Result<Ref>& object, const Error& error) {
+  failed_.push_back(object->id.number);
+  object = fail(error);
+}
+
 void make_copies(Session& session, std::span<Result<Ref>> made, std::uint32_t copies,
                  Deadline& deadline) {
-  if (copies > 1) Replicator(session, copies, deadline).run(made);
+  Replicator replicator(session, made, copies, deadline);
+  while (replicator.ask_for_more() != nullptr) replicator.settle_oldest();
 }
 
 void start_free(Session& session, OwnerId owner, std::span<const std::uint64_t> numbers) {

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -29,6 +31,7 @@ class NewObjects {
   Result<std::span<const wire::Outcome>> wait_for_room(Deadline& deadline);
 
   void seal();
+  Call& call() { return call_; }
   bool would_wait() const { return !call_.is_settled(); }
   bool is_held_back() const { return call_.is_held_back(); }
   // Returns when one of these would not wait, or when the wait has failed. REQUIRES:
@@ -55,6 +58,38 @@ Result<> check_copies(const Session& session, std::uint32_t copies);
 // Asks the owner of new objects to save each on `copies` nodes. An object that cannot be saved so
 // is freed, and its ref is replaced by the error.
 // REQUIRES: the objects have one owner, which is on this node.
+class Replicator {
+ public:
+  Replicator(Session& session, std::span<Result<Ref>> made, std::uint32_t copies,
+             Deadline& deadline)
+      : session_(session), unasked_(made), copies_(copies), deadline_(deadline) {}
+
+  // Gives the call that settle_oldest() would wait for, or null when all is done.
+  Call* ask_for_more();
+  void settle_oldest();
+
+ private:
+  struct Batch {
+    explicit Batch(Session& session) : call(session) {}
+
+    Call call;
+    std::vector<Result<Ref>*> objects;
+  };
+
+  void ask(std::span<Result<Ref>> part);
+  void undo(Result<Ref>& object, const Error& error);
+
+  Session& session_;
+  std::span<Result<Ref>> unasked_;
+  std::uint32_t copies_;
+  Deadline& deadline_;
+  OwnerId owner_{};
+  std::deque<Batch> asked_;
+  std::vector<std::uint64_t> failed_;
+  std::optional<Error> stopped_;
+};
+
+// Runs a Replicator to its end.
 void make_copies(Session& session, std::span<Result<Ref>> made, std::uint32_t copies,
                  Deadline& deadline);
 

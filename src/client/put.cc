@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <list>
 #include <ranges>
 
@@ -23,15 +24,44 @@ constexpr std::uint64_t kLargestReserve = 256 * kMiB;
 // A scatter whose destination has stalled must leave other scatters most of wire::kMostBacklog.
 constexpr std::size_t kMostUnsaved = 64 * kMostInBatch;
 
+// The bytes of one call's objects: a buffer for each, or the parts of a single one.
+class Sources {
+ public:
+  static Sources each_of(std::span<const Bytes> buffers) { return {buffers, std::nullopt}; }
+  static Sources joined(std::span<const Bytes> parts) {
+    std::uint64_t size = 0;
+    for (const Bytes part : parts) size += part.size();
+    return {parts, size};
+  }
+
+  std::uint64_t size(std::size_t index) const {
+    return joined_size_ ? *joined_size_ : buffers_[index].size();
+  }
+  std::uint64_t footprint(std::size_t index) const { return Layout(size(index)).footprint(); }
+  void expect(std::size_t index) const { ObjectWriter::expect(buffers_[index]); }
+  // Returns the checksum.
+  std::uint64_t write(std::size_t index, ObjectWriter& writer, std::uint64_t offset) const {
+    return joined_size_ ? writer.add_joined(offset, *joined_size_, buffers_)
+                        : writer.add(offset, buffers_[index]);
+  }
+
+ private:
+  Sources(std::span<const Bytes> buffers, std::optional<std::uint64_t> joined_size)
+      : buffers_(buffers), joined_size_(joined_size) {}
+
+  std::span<const Bytes> buffers_;
+  std::optional<std::uint64_t> joined_size_;
+};
+
 // Saves one call's buffers a batch at a time. Buffers for other nodes are staged in this node's
 // store and take no more than `reserve_` of it, so a scatter can be larger than the store.
 // While others wait, one home may stage only as much as is left, so a stalled one delays no other.
 class BatchWriter {
  public:
-  BatchWriter(Session& session, std::span<const Bytes> buffers, std::span<const Address> homes,
+  BatchWriter(Session& session, Sources sources, std::span<const Address> homes,
               const PutOptions& options)
       : session_(session),
-        buffers_(buffers),
+        sources_(sources),
         homes_(homes),
         watch_(session),
         options_(options),
@@ -39,21 +69,34 @@ class BatchWriter {
         capacity_(session.capacity()),
         reserve_(std::min(capacity_ / 4, kLargestReserve)),
         backlog_(homes),
-        results_(buffers.size()) {}
-
-  std::vector<Result<Ref>> run() {
+        results_(homes.size()) {
     if (auto possible = check_copies(session_, options_.copies); !possible)
       stopped_ = possible.error();
     watch_homes();
+  }
+
+  std::vector<Result<Ref>> run() { return advance(nullptr).value_or(std::vector<Result<Ref>>()); }
+
+  // With `patience`, it gives nothing if a wait outlasts that, and can then be called again.
+  std::optional<std::vector<Result<Ref>>> advance(const Wait* patience) {
+    patience_ = patience;
     while (ahead_ || !backlog_.empty()) {
+      if (!prepare_without_blocking()) return std::nullopt;
       while (!ahead_ && !turn_to_a_ready_home()) settle_any();
       Batch batch = ahead_ ? *std::exchange(ahead_, std::nullopt) : next_batch();
       if (batch.indexes.empty() || save(batch)) continue;
       if (ahead_) put_back(*std::exchange(ahead_, std::nullopt));
       put_back(batch);
     }
-    while (!sealed_.empty()) settle(sealed_.begin());
-    make_copies(session_, results_, options_.copies, deadline_);
+    while (!sealed_.empty()) {
+      if (must_pause_for(sealed_.front().objects->call())) return std::nullopt;
+      settle(sealed_.begin());
+    }
+    if (!replicator_) replicator_.emplace(session_, results_, options_.copies, deadline_);
+    while (Call* oldest = replicator_->ask_for_more()) {
+      if (must_pause_for(*oldest)) return std::nullopt;
+      replicator_->settle_oldest();
+    }
     return std::move(results_);
   }
 
@@ -78,6 +121,32 @@ class BatchWriter {
     if (!others.empty()) watch_.send(wire::Scatter{}, others);
   }
 
+  // A call that is interrupted goes on to its waits, which fail at once.
+  bool may_pause() { return patience_ != nullptr && !deadline_.check(); }
+
+  bool must_pause_for(Call& call) {
+    return may_pause() && !Call::wait_or_listen(std::array{&call}, *patience_);
+  }
+
+  // Does the waiting that the next batch would do before it is written. False to pause.
+  bool prepare_without_blocking() {
+    while (may_pause()) {
+      settle_the_finished();
+      if (!ahead_ && turn_to_a_ready_home()) ahead_ = next_batch();
+      if (ahead_ && ahead_->indexes.empty()) return true;
+      if (ahead_ && (sealed_.empty() || !must_wait(*ahead_))) {
+        if (stopped_ || failures_ > ahead_->known_failures) return true;
+        ask_for_room(*ahead_);
+        return !must_pause_for(ahead_->objects->call());
+      }
+      std::vector<Call*> calls;
+      calls.reserve(sealed_.size());
+      for (const Batch& batch : sealed_) calls.push_back(&batch.objects->call());
+      if (!Call::wait_or_listen(calls, *patience_)) return false;
+    }
+    return true;
+  }
+
   Batch next_batch() {
     Batch batch{kept_here_, failures_};
     std::vector<Ref> refs;
@@ -85,13 +154,13 @@ class BatchWriter {
     batch.indexes.reserve(likely_batch_size_);
     for (; !backlog_.empty() && refs.size() < kMostInBatch; backlog_.pop_front()) {
       const std::size_t index = backlog_.front();
-      const std::uint64_t bytes = Layout(buffers_[index].size()).footprint();
+      const std::uint64_t bytes = sources_.footprint(index);
       if (!refs.empty() && batch.bytes + bytes > std::min(kLargestBatch, reserve_ / 4)) break;
       if (auto worth_trying = check_hopeless(homes_[index], bytes); !worth_trying) {
         results_[index] = fail(worth_trying.error());
         continue;
       }
-      refs.push_back({.size = buffers_[index].size(), .home = homes_[index]});
+      refs.push_back({.size = sources_.size(index), .home = homes_[index]});
       batch.indexes.push_back(index);
       batch.places.push_back(backlog_.place());
       batch.bytes += bytes;
@@ -139,7 +208,7 @@ class BatchWriter {
     batch.objects->seal();
     sealed_bytes_ += batch.bytes;
     for (const std::size_t index : batch.indexes)
-      staged_[homes_[index]] += Layout(buffers_[index].size()).footprint();
+      staged_[homes_[index]] += sources_.footprint(index);
     sealed_objects_ += batch.indexes.size();
     sealed_.push_back(std::move(batch));
     return true;
@@ -164,9 +233,9 @@ class BatchWriter {
     }
     look_ahead_of(batch);
     for (std::size_t i = 0; i < batch.indexes.size(); ++i) {
-      if (i + 2 < batch.indexes.size()) ObjectWriter::expect(buffers_[batch.indexes[i + 2]]);
+      if (i + 2 < batch.indexes.size()) sources_.expect(batch.indexes[i + 2]);
       batch.objects->refs()[i].checksum =
-          writer_.add((*offsets)[i].value, buffers_[batch.indexes[i]]);
+          sources_.write(batch.indexes[i], writer_, (*offsets)[i].value);
     }
     return writer_.finish();
   }
@@ -218,13 +287,13 @@ class BatchWriter {
         give_up_on(homes_[index], saved[i].error());
       }
       if (!saved[i] && saved[i].error().code == ErrorCode::kStoreFull) {
-        const std::uint64_t bytes = Layout(buffers_[index].size()).footprint();
+        const std::uint64_t bytes = sources_.footprint(index);
         auto& [least, error] =
             full_homes_.try_emplace(homes_[index], bytes, saved[i].error()).first->second;
         least = std::min(least, bytes);
       }
       results_[index] = std::move(saved[i]);
-      staged_[homes_[index]] -= Layout(buffers_[index].size()).footprint();
+      staged_[homes_[index]] -= sources_.footprint(index);
     }
     sealed_bytes_ -= batch.bytes;
     sealed_objects_ -= batch.indexes.size();
@@ -232,11 +301,12 @@ class BatchWriter {
   }
 
   Session& session_;
-  std::span<const Bytes> buffers_;
+  Sources sources_;
   std::span<const Address> homes_;
   Call watch_;
   const PutOptions& options_;
   Deadline deadline_;
+  const Wait* patience_ = nullptr;
   std::uint64_t capacity_;
   std::uint64_t reserve_;
   ObjectWriter writer_{session_.memory()};
@@ -256,6 +326,7 @@ class BatchWriter {
   // For each full node, the smallest size that it has refused.
   Map<Address, std::pair<std::uint64_t, Error>> full_homes_;
   std::vector<Result<Ref>> results_;
+  std::optional<Replicator> replicator_;
 };
 
 // Returns nothing if the node declines. The caller then uses Allocate and Seal, which can wait for
@@ -277,18 +348,22 @@ std::optional<Result<Ref>> put_in_one_trip(Session& session, Bytes buffer, const
   return fail(outcomes.error());
 }
 
+Result<> check_one_node_each(std::size_t buffers, std::size_t nodes) {
+  if (buffers == nodes) return {};
+  return fail(
+      ErrorCode::kInvalidArgument,
+      fmt::format("scatter takes a node for each buffer, and got {} for {}", nodes, buffers));
+}
+
 }  // namespace
 
 std::vector<Result<Ref>> Client::scatter(std::span<const Bytes> buffers,
                                          std::span<const Address> nodes,
                                          const PutOptions& options) {
-  if (buffers.size() == nodes.size())
-    return BatchWriter(*state_->session, buffers, nodes, options).run();
-  const Result<Ref> error =
-      fail(ErrorCode::kInvalidArgument,
-           fmt::format("scatter takes a node for each buffer, and got {} for {}", nodes.size(),
-                       buffers.size()));
-  return {buffers.size(), error};
+  if (const auto fits = check_one_node_each(buffers.size(), nodes.size()); !fits) {
+    return {buffers.size(), Result<Ref>(fail(fits.error()))};
+  }
+  return BatchWriter(*state_->session, Sources::each_of(buffers), nodes, options).run();
 }
 
 std::vector<Result<Ref>> Client::put_many(std::span<const Bytes> buffers,
@@ -305,24 +380,53 @@ Result<Ref> Client::put(Bytes buffer, const PutOptions& options) {
 
 Result<Ref> Client::put_joined(std::span<const Bytes> parts, const PutOptions& options) {
   Session& session = *state_->session;
-  if (auto possible = check_copies(session, options.copies); !possible) {
-    return fail(possible.error());
-  }
-  std::uint64_t size = 0;
-  for (const Bytes part : parts) size += part.size();
+  BatchWriter writer(session, Sources::joined(parts), {&session.address(), 1}, options);
+  return std::move(writer.run().front());
+}
 
-  Deadline deadline(options.wait);
-  NewObjects object(session, {{.size = size, .home = session.address()}}, options.detached);
-  object.ask_for_room();
-  const auto offsets = object.wait_for_room(deadline);
-  if (!offsets) return fail(offsets.error());
-  ObjectWriter writer(session.memory());
-  object.refs().front().checksum = writer.add_joined(offsets->front().value, size, parts);
-  if (auto written = writer.finish(); !written) return fail(written.error());
-  object.seal();
-  Result<Ref> saved = std::move(object.wait_until_saved(deadline).front());
-  make_copies(session, std::span(&saved, 1), options.copies, deadline);
-  return saved;
+struct PendingPut::State {
+  State(std::shared_ptr<Session> of, Sources bytes, std::vector<Address> nodes,
+        const PutOptions& how)
+      : session(std::move(of)),
+        sources(bytes),
+        homes(std::move(nodes)),
+        options{{}, how.copies, how.detached} {}
+
+  std::shared_ptr<Session> session;
+  Sources sources;
+  std::vector<Address> homes;
+  PutOptions options;
+  std::optional<BatchWriter> writer;
+};
+
+PendingPut::PendingPut(std::unique_ptr<State> state) : state_(std::move(state)) {}
+PendingPut::PendingPut(PendingPut&&) noexcept = default;
+PendingPut& PendingPut::operator=(PendingPut&&) noexcept = default;
+PendingPut::~PendingPut() = default;
+
+std::optional<std::vector<Result<Ref>>> PendingPut::advance(const Wait& wait) {
+  if (!state_) return std::vector<Result<Ref>>();
+  State& put = *state_;
+  put.options.wait = {.interrupted = wait.interrupted, .before_waiting = wait.before_waiting};
+  if (!put.writer) put.writer.emplace(*put.session, put.sources, put.homes, put.options);
+  const Wait patience{.timeout = wait.timeout, .ready = wait.ready};
+  auto results = put.writer->advance(wait.timeout ? &patience : nullptr);
+  if (results) state_.reset();
+  return results;
+}
+
+Result<PendingPut> Client::start_scatter(std::span<const Bytes> buffers, std::vector<Address> nodes,
+                                         const PutOptions& options) {
+  return check_one_node_each(buffers.size(), nodes.size()).map([&] {
+    return PendingPut(std::make_unique<PendingPut::State>(
+        state_->session, Sources::each_of(buffers), std::move(nodes), options));
+  });
+}
+
+PendingPut Client::start_put_joined(std::span<const Bytes> parts, const PutOptions& options) {
+  const std::shared_ptr<Session>& session = state_->session;
+  return PendingPut(std::make_unique<PendingPut::State>(session, Sources::joined(parts),
+                                                        std::vector{session->address()}, options));
 }
 
 }  // namespace plasmid

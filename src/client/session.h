@@ -206,6 +206,10 @@ class Call {
   // Like wait(), but also returns within a few milliseconds of one of `others` being settled.
   void wait_unless(std::span<const Call* const> others, Deadline& deadline);
 
+  // Waits until one of `calls` is settled. If the wait ends first, it returns false, and each call
+  // gets its `ready`. REQUIRES: there is a call.
+  static bool wait_or_listen(std::span<Call* const> calls, const Wait& wait);
+
   // For a reply of one kind that has no items.
   template <class M>
   Result<M> wait_for(Deadline& deadline) {

@@ -144,7 +144,6 @@ def test_values_that_are_slow_to_pickle_take_turns(here):
     assert len(counts) == 24 and max(counts) <= 8
 
 
-@pytest.mark.xfail(reason="journal/bugs/client-queued-asyncio-writes.md")
 def test_writes_beyond_the_most_threads_hold_up_no_other(cluster, here, monkeypatch):
     monkeypatch.setattr(plasmid.background, "_MOST_THREADS", 8)
     store = AsyncStore(here)

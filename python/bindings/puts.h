@@ -1,0 +1,37 @@
+// What the calls that make objects share, and the put that plasmid.aio makes in steps.
+#pragma once
+
+#include <nanobind/nanobind.h>
+
+#include <cstdint>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "bindings/buffers.h"
+#include "plasmid/client.h"
+
+namespace plasmid::python {
+
+// A number out of range becomes one that the client refuses, with the range.
+inline PutOptions to_put_options(const Wait& wait, std::int64_t copies, bool detached) {
+  return {wait, std::in_range<std::uint32_t>(copies) ? static_cast<std::uint32_t>(copies) : 0,
+          detached};
+}
+
+// Every object made reaches the caller and its scope, as a value or in an error's `results`, or is
+// freed.
+Ref hand_over(Client& client, Result<Ref> made, bool detached);
+nb::list hand_over(Client& client, std::vector<Result<Ref>> made, bool detached);
+
+struct PausablePut {
+  Client* client;
+  std::unique_ptr<Buffers> buffers;  // Until the end, so that their owners can then resize them.
+  PendingPut put;
+  bool detached;
+  bool is_single;
+};
+
+void bind_pausable_put(nb::module_& module);
+
+}  // namespace plasmid::python
