@@ -13,4 +13,4 @@ Reproducer: `client_async_store_hangs_in_a_new_loop_or_child`, `client_async_put
 
 **Cost.** A thread for each write that waits, up to 4,096 in a pool; further calls queue behind those. While calls wait, the node is asked for its counters 20 times a second instead of 10.
 
-**Review.** An independent review ran thousands of frees and scatters against a frozen node, and hundreds of `put_value` calls. It found that [the pool grew for pickling](client-asyncio-pool-grew-for-pickling.md) and that [frees heard late](client-asyncio-frees-heard-late.md), which are fixed. [Writes beyond the threads](client-queued-asyncio-writes.md) are still open.
+**Review.** An independent review ran thousands of frees and scatters against a frozen node, and hundreds of `put_value` calls. It found that [the pool grew for pickling](client-asyncio-pool-grew-for-pickling.md) and that [frees heard late](client-asyncio-frees-heard-late.md), which are fixed. So are [writes beyond the threads](client-queued-asyncio-writes.md).
