@@ -9,8 +9,8 @@ from plasmid import datasets
 from support import PROGRAM, acts_as_others, run, write_tree
 
 ACCESS, DEFAULT = "system.posix_acl_access", "system.posix_acl_default"
-# Its owner may read and write, and one more user may read. `stat` shows that as 0640.
-ENTRIES = [(0x01, 6, -1), (0x02, 4, 60011), (0x04, 0, -1), (0x10, 4, -1), (0x20, 0, -1)]
+# Its owner may do anything, and one more user may read. `stat` shows that as 0740.
+ENTRIES = [(0x01, 7, -1), (0x02, 4, 60011), (0x04, 0, -1), (0x10, 4, -1), (0x20, 0, -1)]
 ACL = struct.pack("I", 2) + b"".join(struct.pack("HHi", *entry) for entry in ENTRIES)
 
 
