@@ -15,6 +15,7 @@ from plasmid_bench.faults.spans import Span, Spans
 EMPTY_WITHIN = 4  # Timeouts after the last free.
 
 _FOREVER = float("inf")
+_FAULTS_SHOWN = 6
 _GAUGES = ("store_used_bytes", "store_pinned_bytes", "inflight_bytes", "fetches", "queued_pushes")
 
 
@@ -158,7 +159,8 @@ class Judge:
                 for node in dict.fromkeys([call.node, *nodes])
                 for fault in self._faults.get(node, ())
             ]
-            text = f"{call.op} {call.id} at {self._when(call.start, call.end)}: {text}; {faults}"
+            text = f"{call.op} {call.id} at {self._when(call.start, call.end)}: {text}"
+            text = "; ".join([text, *faults[:_FAULTS_SHOWN]])
         self.findings.append(Finding(rule, text, noisy))
 
     def _when(self, start: float, end: float) -> str:
@@ -235,7 +237,8 @@ class Judge:
         since = max([call.start, *(moment for moment in changes if moment < call.end)])
         allowed = self._timeout + self._wire_limit * bool(call.succeeded)
         if (took := call.end - since) > allowed:
-            noisy = took - Spans(self._stalled(call.node)).seconds(since, call.end) <= allowed
+            needed = nodes if call.succeeded else [call.node]
+            noisy = took - Spans(self._stalled(*needed)).seconds(since, call.end) <= allowed
             text = f"it failed {took:.2f} s after the last change to its nodes"
             self._find("in_time", text, call, *nodes, noisy=noisy)
 
