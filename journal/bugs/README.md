@@ -112,6 +112,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [The simulator crashed in an ambush whose objects were not saved yet](owners-simulator-freed-nothing.md)
 - [`locations` named one holder just after two copies were made](owners-stale-verdict-hid-a-holder.md)
 - [Two primaries stayed in one rack after an outage](owners-stand-in-shared-a-rack.md)
+- [A drain counted on a copy that was sound in memory and damaged on disk](owners-unchecked-bytes-on-disk.md)
 
 ## Pushes and scatters
 - [A copy that fitted waited behind a larger one that did not](pushes-copy-waited-behind-a-larger-one.md)

@@ -214,6 +214,13 @@ void Store::unload(Copy& copy) {
   if (host.own.has_room()) release(std::exchange(host.own.extent, {}), host.own.held_since);
 }
 
+void Store::unspill(Copy& copy) {
+  Storage& storage = copy.host().own;
+  if (!storage.is_spilled()) return;
+  freed_spill_ranges_.push_back(
+      {std::exchange(storage.spilled_at, Storage::kNotSpilled), copy.layout().footprint()});
+}
+
 void Store::fall_back_on_disk(Copy& copy) {
   const Pin host(*this, copy.host());
   Pin new_host;

@@ -190,6 +190,9 @@ class Store {
   bool find_room_for(const Pin& copy);
   // REQUIRES: the copy is spilled, and nothing reads its memory.
   void unload(Copy& copy);
+  // Gives up the bytes on disk, if any, so that the copy is written anew before it is unloaded.
+  // REQUIRES: the copy is pinned, and in memory.
+  void unspill(Copy& copy);
   // For a spilled copy that is damaged in memory. Views may be reading that memory, so it is never
   // read into again: the copy is dropped as corrupt, and a new one takes over its bytes on disk.
   void fall_back_on_disk(Copy& copy);

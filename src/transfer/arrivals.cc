@@ -126,12 +126,18 @@ void Arrivals::tick() {
   });
   if (any_awaits_dial_) wake_all();
   for (auto& [peer, sender] : senders_) {
-    if (sender->dialer && !detector_.is_suspect(peer)) ++sender->undialed_for;
+    if (sender->dialer && answers_promptly(peer)) ++sender->undialed_for;
     for (auto& [id, queue] : sender->queues) {
       tell_of_progress(queue);
       tell_of_wait(queue);
     }
   }
+}
+
+// Otherwise the request to dial back may still be waiting behind payload.
+bool Arrivals::answers_promptly(PeerId peer) const {
+  return !detector_.is_suspect(peer) && !detector_.was_overtaken(peer) &&
+         !detector_.is_backed_up(peer);
 }
 
 // At every tick, since only the sender knows what has joined the queue beyond its offers.

@@ -122,6 +122,7 @@ class Arrivals {
   void start_fetch(Arrival& arrival);
   static std::size_t first_to_give_way(const OfferQueue& queue);
   void start_again_from(OfferQueue& queue, std::size_t first);
+  bool answers_promptly(PeerId peer) const;
   bool awaits_dial(Arrival& arrival);
   void start_more(OfferQueue& queue);
   bool check_cached(Arrival& arrival, std::uint64_t& allowance);

@@ -8,7 +8,7 @@ import pytest
 import plasmid
 from load import primary_bytes
 from plasmid import launch
-from support import MIB, cache_on, flip_bit, frozen, random_bytes, wait_until
+from support import MIB, cache_on, flip_bit, frozen, random_bytes, spill_file, wait_until
 
 
 @pytest.mark.parametrize("spilled", [False, True])
@@ -78,6 +78,23 @@ def test_a_drain_does_not_count_on_a_damaged_copy(start_cluster, scratch, other_
         other.free(other.put(bytes(7 * MIB)))
     leaving.drain()
     cluster.nodes[1].kill()
+    assert owner.get(ref) == data
+
+
+def test_a_drain_does_not_count_on_a_copy_whose_bytes_on_disk_are_damaged(start_cluster, scratch):
+    cluster = start_cluster(3, store="8MiB", spill_dir=scratch)
+    owner, leaving, other = map(cluster.connect, range(3))
+    data = random_bytes(3 * MIB)
+    [ref] = owner.scatter([data], [other.node])
+    cache_on(leaving, ref)
+    other.free(other.put(bytes(7 * MIB)))
+    assert other.get(ref) == data  # It is now both in memory and on disk.
+    with spill_file(cluster.nodes[2]).open("r+b") as file:
+        file.seek(file.read(16 * MIB).index(data[:64]))
+        file.write(b"damage")
+    leaving.drain()
+    cluster.nodes[1].kill()
+    other.free(other.put(bytes(7 * MIB)))
     assert owner.get(ref) == data
 
 

@@ -51,6 +51,18 @@ TEST_F(Dialback, TheSendersOwnPauseIsNoReasonToRefuse) {
   EXPECT_TRUE(is_primary());
 }
 
+TEST_F(Dialback, ARequestThatWaitsBehindPayloadIsNoReasonToRefuse) {
+  const Peers::Exchange sending(transfer_.peers(), peer(1));
+  offer(wire::Keep::kReplica);
+  for (Ticks i = 0; i < 2 * kTicksPerTimeout; ++i, pass(1)) {
+    transfer_.detector().on_read(peer(1), kKiB);
+    for (const wire::NodePing& ping : take<wire::NodePing>(probes_to(1))) {
+      ASSERT_TRUE(hear_on(probe_link_to(peer(1)), encoded(wire::NodePong{ping.sent, 1})));
+    }
+  }
+  EXPECT_THAT(take<wire::Refused>(sent_to(1)), IsEmpty());
+}
+
 TEST_F(Dialback, TheCallerKeepsItsLinkOnlyIfItAnswersTheDial) {
   for (const std::uint64_t answering : {7, 8}) {
     accepted_ = {peer(1), probe_link_to(peer(1))};
