@@ -36,8 +36,8 @@ bool Recheck::advance_in_memory(Copy& copy, std::uint64_t& allowance) {
     if (!layout.find_damage(store_.bytes(copy), copy.checksum, block, block + 1)) continue;
     copy.storage().is_spilled() ? store_.fall_back_on_disk(copy) : leases_.drop_as_corrupt(copy);
   }
-  // Its bytes on disk have not been checked, and could soon be all that is left of it.
-  if (!copy.is_dropped()) store_.unspill(copy);
+  // Its bytes on disk could soon be all that is left of it. Only reading them back checks them.
+  if (!copy.is_dropped() && restored_ != Restored::kIntact) store_.unspill(copy);
   return true;
 }
 
