@@ -199,17 +199,23 @@ Ticks Search::deadline(Time since, const Prospects& swarm) const {
   } else if (listed_ < final_list_due(since, swarm)) {
     await_briefly(owner_watch_, std::max({since, started_, swarm.last_block}));
   }
+  // A gather's later slices begin their searches late, when a holder may already have failed the
+  // call. The short wait must not give it new time.
+  const Time began = std::max(since, started_);
+  const auto await_unlikely = [&](const Detector::Watch& holder) {
+    const Ticks end = std::min(detector.short_expiry(holder, began), detector.expiry(holder, since));
+    deadline = std::max(deadline, end);
+  };
   // A holder that the owner first named after the call began gets only a short wait. Otherwise
   // repairs could extend the deadline without end, by naming one dead node after another.
   const auto await_holder = [&](const Detector::Watch& holder, Time unlisted_at) {
-    const Time began = std::max(since, started_);
-    unlisted_at >= began ? await_briefly(holder, began) : await(holder);
+    unlisted_at >= began ? await_unlikely(holder) : await(holder);
   };
   for (const auto& [peer, candidate] : candidates_) {
     if (!is_denied(candidate, since)) {
       await_holder(candidate.watch, candidate.unlisted_at);
     } else if (candidate.question.is_open() && may_have_gained(candidate)) {
-      await_briefly(candidate.watch, std::max(since, started_));
+      await_unlikely(candidate.watch);
     }
   }
   for (const Reserve& reserve : reserves_) await_holder(reserve.watch, reserve.unlisted_at);
