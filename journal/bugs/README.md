@@ -25,10 +25,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
 - [A spill disk that hangs holds up objects that are in memory](transfer-hung-disk-holds-up-memory.md)
-- [A gather through a switch with a small buffer gave OwnerDied for healthy owners](transfer-incast-on-a-shallow-switch.md)
-- [A get can fail late when several cuts and crashes overlap](transfer-late-get-at-one-seed.md)
 - [A long stream finds out late that an object far down its list is lost](transfer-long-stream-finds-a-loss-late.md)
-- [A cut of just under half a timeout can give an error on a path with a long round trip](transfer-short-cut-on-a-long-path.md)
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
 
 ## Datasets
@@ -165,7 +162,9 @@ with which an independent review first showed the bug. The README's [known issue
 - [A get that waited in line for room reported a failure only at its turn](transfer-gather-in-line-heard-late.md)
 - [After a cut, no fresh dial could open if the round trip was over a tick](transfer-hedges-never-opened-on-a-slow-path.md)
 - [A holder that had once denied a copy was not awaited when the owner named it again](transfer-holder-named-again.md)
+- [A gather through a switch with a small buffer gave OwnerDied for healthy owners](transfer-incast-on-a-shallow-switch.md)
 - [A large gather never ended once its holder had been killed](transfer-large-gather-with-a-dead-holder.md)
+- [Each later slice of a gather waited anew for a dead node that a repair had chosen](transfer-late-get-at-one-seed.md)
 - [Small reads from a holder starved a large get from it](transfer-lone-reads-starved-a-get.md)
 - [A long put of several copies failed at one refused dial](transfer-long-put-believed-a-refusal.md)
 - [A get was told that a living owner had closed](transfer-orphan-blamed-on-a-living-owner.md)
@@ -173,6 +172,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node that watched a thousand others filled its slow link with pings](transfer-pings-swamped-a-slow-link.md)
 - [A scatter served no other node while one was frozen](transfer-scatter-waited-for-a-frozen-node.md)
 - [Searches barred each other from holders beyond the sixteenth](transfer-searches-barred-each-other.md)
+- [A cut of just under half a timeout gave an error on a path with a long round trip](transfer-short-cut-on-a-long-path.md)
 - [A get hung for ever while pongs passed on the probe link](transfer-stalled-connection.md)
 - [A stream heard of a failure only when that object's turn came](transfer-stream-heard-late.md)
 - [While any node was silent, every open stream went through its whole list at each tick](transfer-streams-rescanned-for-a-strangers-silence.md)

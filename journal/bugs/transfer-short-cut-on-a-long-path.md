@@ -1,16 +1,20 @@
-# A cut of just under half a timeout can give an error on a path with a long round trip
+# A cut of just under half a timeout gave an error on a path with a long round trip
 
-Status: open.
+Status: fixed.
 Reproducer: `known_short_cut_on_a_long_path_gives_an_error`
 
 **How it showed.** With a round trip of a tenth of `--timeout`, and a cut of 0.48 of it, about half of the gets raised `OwnerDied`. The promise check's profile `slow` met the same where [Plasmid's own queues](transfer-first-burst-filled-a-slow-link.md) made the round trip long.
 
-**Cause.** TCP broke both connections just before the cut ended. A new one takes four round trips with `--encrypt`, which is 8 ticks, and only about 6 were left.
+**Cause.** TCP broke both connections just before the cut ended. A new one takes four round trips with `--encrypt`, which is 8 ticks, and only about 6 were left. A connection that survives is little better, since it is silent until the kernels at both ends have retransmitted. In `slow`, a reader could also grant 12 blocks at once, which is 6 ticks of its link.
 
-**Fix.** In part. On a long path the probe link is now kept through the cut, and retransmits sooner and at even intervals. A proof that took one or two ticks to come earns that much more time, which still ends within a timeout. Errors fell from about one cut in two to 2 in 24. In those that were traced, the probe link survived, but the far end's kernel was slow to send its lost pongs again, and later pongs waited behind them. The next thing to try is a spare connection that stays idle until half a timeout of silence has passed. A call that must dial during such a cut cannot succeed at all: 9.6 ticks and four round trips leave no margin.
+**Fix.** A path whose round trip is at least half a tick gets a third connection, the spare. It carries nothing until a proof is 13 ticks overdue. A short cut is over by then, so the pong takes one round trip.
+The other connections of such a path are kept through the cut, and retransmit sooner. That covers the time before the spare is open.
+A cut in the first handshake leaves no time at all, and gave an error in 12 of 14 tries. So a node's signed answer to a `Hello`, if it is slow, gives its parties a timeout from that `Hello`. The node's first pong ends that allowance, so a frozen owner is still reported in time.
+The [congestion window](transfer-incast-on-a-shallow-switch.md) shortens the queue at a slow reader.
+The profile `slow`, with cuts as its only fault, then had no violation in 174 cuts. It had [2 in 122 faults](../runs/promise-check-1.1.md#the-violations-after-the-fixes) before, so that alone is weak evidence.
 
-**Test.** `Detection.APartyOnALongPathHasAWholeTimeoutFromItsLastQuestion` for the part that is fixed, and `test_a_short_cut_on_a_long_path_gives_no_error`, which is expected to fail.
+**Test.** `SpareLink.*`, `FirstDial.*`, `Detection.APartyOnALongPathHasAWholeTimeoutFromItsLastQuestion` and `test_a_short_cut_on_a_long_path_gives_no_error`. The simulator has no long paths.
 
-**Cost.** On such a path an error comes up to two ticks later. The sooner retransmission needs Linux 6.15.
+**Cost.** A third connection on such a path, and a new purpose in the `Hello`. An error there comes up to two ticks later, which is still in time. If a cut interrupts the first dial and the owner is also frozen, the error is late by up to a timeout: until a ping gets through, the reader cannot tell that owner from a healthy one. The sooner retransmission needs Linux 6.15, but the spare does not.
 
-**Review.** An independent review fixed two causes of the errors in the profile `slow`. One, that [hedged dials never opened](transfer-hedges-never-opened-on-a-slow-path.md), concerns this path too. The reproducer then gave no error in 8 cuts, which is too few to call it fixed. With both fixes, the profile `slow` [still gave 2 false errors in 907 calls](../runs/promise-check-1.1.md#the-violations-after-the-fixes), so a slow and full link is enough.
+**Wrong guesses.** That it was enough to keep the probe link through the cut. Errors fell only to 2 in 24 cuts: the far end's kernel was slow to send its lost pongs again, and later pongs waited behind them. [Hedged dials that never opened](transfer-hedges-never-opened-on-a-slow-path.md) were another cause, but not the last.

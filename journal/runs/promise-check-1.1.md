@@ -106,7 +106,7 @@ The profile ran again after each of two later fixes for this symptom, at loads o
 | c9a0769 | 2703 | `w8_8#6` | reader | `0.44 T` | 1.5 s after the cut | the connection keeps breaking |
 | c9a0769 | 2704 | `w8_21#0` | reader | `0.47 T` | 0.7 s after the cut | the connection keeps breaking |
 
-The likely cause is that of [the short cut on a long path](../bugs/transfer-short-cut-on-a-long-path.md), which is open. The broadcast fills links of 5 Mbit/s, so proofs are already late when the cut begins, and a new connection is slow to open after it. This was read from the calls and the links' counters. No packets were traced.
+The likely cause is that of [the short cut on a long path](../bugs/transfer-short-cut-on-a-long-path.md), which was open then. The broadcast fills links of 5 Mbit/s, so proofs are already late when the cut begins, and a new connection is slow to open after it. This was read from the calls and the links' counters. No packets were traced.
 
 ### The notes after the fixes
 | Profile | Notes |

@@ -79,6 +79,10 @@ void Greeter::advance(Greeting& greeting, bool readable) {
   const bool has_advanced =
       had_spoken != connection.has_spoken() || had_proved != connection.handshake().succeeded();
   if (greeting.dialed && has_advanced) greeting.age = 0;
+  if (!had_spoken) greeting.spoke_at = os::now();
+  if (greeting.dialed && !had_proved && connection.handshake().succeeded()) {
+    host_.on_answered(*greeting.dialed, greeting.spoke_at);
+  }
   if (!connection.is_open()) return;
   // The secret may have been withdrawn since the Hello.
   if (!keyring_.accepts(connection.handshake().key())) return end(greeting, Cause::kReset);

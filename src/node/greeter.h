@@ -29,6 +29,8 @@ class Greeter {
   class Host {
    public:
     virtual void on_greeted(Greeted greeted) = 0;
+    // The peer has signed its Answer to the Hello that was sent at `asked`.
+    virtual void on_answered(const Endpoint& /*peer*/, Time /*asked*/) {}
     virtual void on_dial_failed(const Endpoint& peer, Cause cause) = 0;
 
    protected:
@@ -81,6 +83,7 @@ class Greeter {
     std::array<Hedge, 3> hedges{Hedge(*this), Hedge(*this), Hedge(*this)};  // Used in turn.
     Ticks age = 0;
     const Time began = os::now();
+    Time spoke_at;
     std::optional<Endpoint> dialed;
     std::list<Greeting>::iterator place;  // Among the strangers, if it is one.
   };

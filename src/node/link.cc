@@ -30,9 +30,12 @@ void Link::attach(os::PolledFd socket, Connection opened) {
   socket_.fd = std::move(socket);
   socket_.fd.hand_to(*this);
   connection_ = std::move(opened);
+  measure_round_trip();
   unanswered_dial_ = connection_->handshake().is_dialer();
   if (!unanswered_dial_) read();  // The dialer's first frame may have come with its Proof.
 }
+
+void Link::measure_round_trip() { round_trip_ = os::round_trip(socket_.fd.get()); }
 
 void Link::on_ready(bool readable, bool writable) {
   if (writable) {

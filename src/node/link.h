@@ -45,6 +45,10 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   // This node dialed, and has yet to see the peer use the connection. True only once.
   bool take_unanswered_dial() { return std::exchange(unanswered_dial_, false); }
 
+  // As TCP saw it when the socket was attached, or when it was last measured.
+  Duration round_trip() const { return round_trip_; }
+  void measure_round_trip();
+
   // When it last read or wrote.
   Time used_at() const { return used_at_; }
 
@@ -67,6 +71,7 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   Time attached_at_;
   Time answered_at_ = Time::min();
   Time used_at_;
+  Duration round_trip_{};
   bool unanswered_dial_ = false;
   bool is_widened_ = false;
   bool awaits_writable_ = false;

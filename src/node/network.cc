@@ -33,12 +33,14 @@ Network::Network(const Settings& settings, wire::Keyring keyring, os::Poller& po
       sweeps_(settings.timeout, kTicksPerTimeout / 2) {}
 
 Greeter::Endpoint Network::endpoint_of(PeerId link) {
+  if (is_spare_link(link)) return {peers().address(link), wire::Purpose::kSpare};
   return {peers().address(link),
           is_probe_link(link) ? wire::Purpose::kProbes : wire::Purpose::kUsual};
 }
 
 PeerId Network::link_to(const Greeter::Endpoint& endpoint) {
   const PeerId peer = peers().id_of(endpoint.first);
+  if (endpoint.second == wire::Purpose::kSpare) return spare_link_to(peer);
   return endpoint.second == wire::Purpose::kProbes ? probe_link_to(peer) : peer;
 }
 
@@ -61,6 +63,7 @@ void Network::disconnect(PeerId peer) {
   links_.erase(peer);
   connected_.erase(peer);
   probe_links_.erase(peer);
+  if (!is_probe_link(peer) && has_spare(peer)) probe_links_.insert(spare_link_to(peer));
 }
 
 void Network::finish_reading(PeerId peer) {
@@ -108,11 +111,24 @@ void Network::on_greeted(Greeter::Greeted greeted) {
   greeter_.hang_up(greeted.peer);
   if (is_accepted) stale_before(peer) = greeted.began;
   connected_.insert(peer);
+  const int socket = greeted.socket.get();
   if (is_probe_link(peer)) {
     probe_links_.insert(peer);
-    os::persist_through_cuts(greeted.socket.get(), unacknowledged_limit(settings_.timeout));
+    os::stop_keepalives(socket);  // Losing one would break a spare. The sweep ends idle links.
+  }
+  if (is_probe_link(peer) || is_long(os::round_trip(socket))) {
+    os::persist_through_cuts(socket, unacknowledged_limit(settings_.timeout));
   }
   link_to_flush(peer).attach(std::move(greeted.socket), std::move(greeted.connection));
+}
+
+// On a shorter path there is time to reconnect after a cut.
+bool Network::is_long(Duration round_trip) const {
+  return round_trip >= tick_length(settings_.timeout) / 2;
+}
+
+void Network::on_answered(const Greeter::Endpoint& peer, Time asked) {
+  core_.transfer().detector().on_handshake(link_to(peer), asked);
 }
 
 // If both ends dialed again at once, each new connection could replace the other's for ever. So the
@@ -248,11 +264,24 @@ bool Network::make_room(Time now) {
 }
 
 // One pause of one node would otherwise double its connections for good.
-void Network::close_idle_probe_links(Time now) {
+void Network::sweep_probe_links(Time now) {
   for (const PeerId id : std::vector(probe_links_.begin(), probe_links_.end())) {
-    const Link& link = *links_.at(id);
+    const Link* usual = find_stable(links_, peer_at(id));
+    if (is_spare_link(id) && usual != nullptr && is_long(usual->round_trip())) {
+      probe_links_.erase(id);  // The next call could not wait for a new one.
+      continue;
+    }
+    Link& link = *links_.at(id);
+    link.measure_round_trip();  // A queue may have made the path long.
     if (is_idle(link) && link.used_at() + settings_.timeout <= now) reset(id, Cause::kReset);
   }
+}
+
+// Flushing the spare dials it, or counts as a use of it, and sends nothing.
+void Network::keep_spare_for(const Link& link) {
+  if (!is_long(link.round_trip()) || is_spare_link(link.peer())) return;
+  const PeerId spare = spare_link_to(link.peer());
+  if (links_.contains(spare) || has_descriptor(kept_for_callers())) link_to_flush(spare);
 }
 
 void Network::end_rests() {
@@ -275,13 +304,14 @@ void Network::begin_round(Time now) {
     report_starved_dials(now);
   }
   if (rests_.take_tick(now)) end_rests();
-  if (sweeps_.take_tick(now)) close_idle_probe_links(now);
+  if (sweeps_.take_tick(now)) sweep_probe_links(now);
 }
 
 bool Network::flush(Time now) {
   while (!to_flush_.empty()) {
     Link& link = take_front(to_flush_);
     if (link.is_attached()) {
+      keep_spare_for(link);
       link.write();
     } else if (needs_dial(link.peer()) && in_line_since_.try_emplace(link.peer(), now).second) {
       to_dial_.push_back(link.peer());

@@ -1,5 +1,5 @@
 // The real Links: one TCP connection for each pair of nodes, made by whichever first has something
-// to say, and used in both directions. A probe link is a second such connection.
+// to say, and used in both directions. A probe link, or a spare, is a further one.
 //
 // With fewer descriptors than peers, the peers take turns: dials wait in line, alternately with
 // callers, and each gets the descriptor of the link that needs it least.
@@ -27,6 +27,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   void finish_reading(PeerId peer) override;
   bool was_accepted(PeerId peer) const override;
   bool was_dialed() const override { return was_dialed_; }
+  bool has_spare(PeerId peer) const override { return connected_.contains(spare_link_to(peer)); }
 
   // Ticks, and allows more dials.
   void begin_round(Time now);
@@ -46,6 +47,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
 
  private:
   void on_greeted(Greeter::Greeted greeted) override;
+  void on_answered(const Greeter::Endpoint& peer, Time asked) override;
   void on_dial_failed(const Greeter::Endpoint& peer, Cause cause) override;
   void on_broken(Link& link) override;
   void on_writable(Link& link) override { enlist(to_flush_, link); }
@@ -67,7 +69,9 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   bool find_descriptor_to_dial();
   std::size_t kept_for_callers() const;
   bool make_room(Time now);
-  void close_idle_probe_links(Time now);
+  void sweep_probe_links(Time now);
+  bool is_long(Duration round_trip) const;
+  void keep_spare_for(const Link& link);
 
   const Settings& settings_;
   const os::StoreFile& store_;
@@ -90,7 +94,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   Time retry_dials_at_ = kNever;     // Set while they wait for a descriptor.
   bool is_callers_turn_ = false;
   Set<PeerId> connected_;
-  Set<PeerId> probe_links_;    // Those that are connected.
+  Set<PeerId> probe_links_;    // Those that are connected, and are closed when idle.
   Set<PeerId> resting_;        // The next dial to these waits for a tick.
   Map<PeerId, Cause> warned_;  // The last cause that was logged since each was connected.
   std::size_t dials_in_round_ = 0;

@@ -70,6 +70,8 @@ Fd open_tcp(const SocketAddress& address, Duration unacknowledged_limit) {
   if (!fd) return fd;
   const auto limit = std::chrono::ceil<std::chrono::milliseconds>(unacknowledged_limit);
   set_option(fd, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(limit.count()));
+  // A lost pong is then sent again at even intervals, and gets more tries within that limit.
+  set_option(fd, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   const auto idle = std::chrono::ceil<std::chrono::seconds>(idle_limit(unacknowledged_limit));
   const int idle_seconds = static_cast<int>(std::min<std::int64_t>(idle.count(), kLongestIdle));
   set_option(fd, SOL_SOCKET, SO_KEEPALIVE, 1);
@@ -236,17 +238,24 @@ void widen_receive_buffer(int socket, int bytes) {
   for (const int mark : {bytes, 1}) setsockopt(socket, SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
 }
 
-void persist_through_cuts(int socket, Duration unacknowledged_limit) {
-  constexpr int kRoundTripsToConnect = 4;
+void stop_keepalives(int socket) {
+  const int off = 0;
+  setsockopt(socket, SOL_SOCKET, SO_KEEPALIVE, &off, sizeof off);
+}
+
+Duration round_trip(int socket) {
   tcp_info info{};
   socklen_t length = sizeof info;
-  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &length) != 0) return;
-  const Duration to_connect = kRoundTripsToConnect * std::chrono::microseconds(info.tcpi_rtt);
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &length);
+  return std::chrono::microseconds(info.tcpi_rtt);
+}
+
+void persist_through_cuts(int socket, Duration unacknowledged_limit) {
+  constexpr int kRoundTripsToConnect = 4;
+  const Duration to_connect = kRoundTripsToConnect * round_trip(socket);
   const auto limit = std::chrono::ceil<std::chrono::milliseconds>(
       unacknowledged_limit + std::min(to_connect, unacknowledged_limit));
-  const int on = 1;
   const auto milliseconds = static_cast<int>(limit.count());
-  setsockopt(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, &on, sizeof on);
   setsockopt(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, &milliseconds, sizeof milliseconds);
   if (to_connect < unacknowledged_limit / 4) return;
   // TCP adds 200 ms to the round trip before it retransmits. Linux lets that be less since 6.15.

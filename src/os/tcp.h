@@ -37,13 +37,17 @@ std::optional<Address> outward_address(std::uint16_t port);
 Fd bind_tcp(const Address& address, Duration unacknowledged_limit);
 Fd dial_tcp(const Address& address, Duration unacknowledged_limit);
 
-// For a connection with little traffic, which must resume soon after a cut. It retransmits at even
-// intervals. On a long path it is also kept for longer, since a new one costs several round trips.
+// Zero if it is not known.
+Duration round_trip(int socket);
+
+// On a long path, keeps a connection through a cut and retransmits sooner, since a new one would
+// cost several round trips.
 void persist_through_cuts(int socket, Duration unacknowledged_limit);
 
 // After this long an idle connection is probed. Otherwise, if one end closed during a partition,
 // the other would never learn of it, and would keep its upload slots and leases.
 inline Duration idle_limit(Duration unacknowledged_limit) { return 12 * unacknowledged_limit; }
+void stop_keepalives(int socket);
 
 std::uint16_t bound_port(int socket);
 Address local_end(int socket);

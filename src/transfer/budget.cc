@@ -46,12 +46,13 @@ std::uint64_t Window::size_with(Duration slack) const {
       kSmallestWindow + (bytes_per_second_ * seconds(slack + 2 * least_latency_));
   const double for_far = (3 * bytes_under_way_) + (bytes_per_second_ * seconds(slack));
   const auto usual = static_cast<std::uint64_t>(std::max(for_near, for_far));
-  return std::min(usual, largest_window(budget_));
+  return std::min({usual, largest_window(budget_), limit_.value_or(usual)});
 }
 
 // A window may exceed its size in order to hold kFewestPieces, but a sender's by only a quarter.
 // With more in flight, a destination of small objects could not grant enough to keep its share.
 bool Window::has_room() const {
+  if (limit_) return bytes_ < size() && bytes_ + late_bytes_ < 2 * size();
   if (count_ + late_count_ >= 2 * kFewestPieces && late_count_ > 0 &&
       bytes_ + late_bytes_ >= 2 * size())
     return false;

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "base/containers.h"
@@ -75,6 +76,8 @@ class Window {
   // More lone reads are likely to follow, so for a while all of the node's windows keep their
   // queues short.
   void note_lone_read() { budget_.last_lone_read_ = context_.now; }
+  // See CongestionWindow.
+  void set_limit(std::optional<std::uint64_t> bytes) { limit_ = bytes; }
   bool has_room() const;
   bool is_under_ceiling(std::uint64_t length) const;
 
@@ -101,6 +104,7 @@ class Window {
   const Context& context_;
   Budget& budget_;
   Direction direction_;
+  std::optional<std::uint64_t> limit_;
 
   List<Charge> charges_;  // Those not overdue, oldest first.
   std::uint64_t bytes_ = 0;

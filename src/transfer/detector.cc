@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kUsualLink = 0;
 constexpr std::size_t kProbeLink = 1;
+constexpr std::size_t kSpareLink = 2;
 
 // See short_expiry().
 constexpr Ticks kShortPatience = 2;
@@ -15,10 +16,17 @@ constexpr Ticks kShortPatience = 2;
 // is over.
 constexpr Ticks kRepeatIfBackedUp = (kTicksPerTimeout / 2) + 1;
 
+// The cut that lost a ping, or its pong from afar, is over when the proof is this overdue. A ping
+// on the spare link before then could be lost as well, and TCP would hold back the next.
+constexpr Ticks kUseSpareAfter = (kTicksPerTimeout / 2) + 1 + Detector::kMostForDistance;
+
 // With more parties than this, the pings themselves can fill a slow link.
 constexpr std::size_t kCrowd = 128;
 
-std::size_t index_of(PeerId link) { return is_probe_link(link) ? kProbeLink : kUsualLink; }
+std::size_t index_of(PeerId link) {
+  if (is_spare_link(link)) return kSpareLink;
+  return is_probe_link(link) ? kProbeLink : kUsualLink;
+}
 
 }  // namespace
 
@@ -72,7 +80,18 @@ void Detector::probe_now(const Party& party) {
 Ticks Detector::expiry(const Record& record, Time since) const {
   if (is_gone(record, since)) return 0;
   const Ticks due = std::max(record.due, record.due_from_afar);
-  return std::max(due, context_.tick_at(since) + kProbeAfter) + kPatience;
+  return std::max(std::max(due, context_.tick_at(since) + kProbeAfter) + kPatience,
+                  connecting_until(record));
+}
+
+// Handshakes that lead to nothing must not keep a call waiting for ever.
+Ticks Detector::connecting_until(const Record& record) const {
+  return std::min(record.node.connecting_until, record.due + kPatience + kTicksPerTimeout);
+}
+
+bool Detector::is_connecting(PeerId node) const {
+  const Node* known = find_node(node);
+  return known != nullptr && connecting_until(known->record) > context_.ticks;
 }
 
 Ticks Detector::short_expiry(const Watch& watch, Time since) const {
@@ -177,6 +196,8 @@ void Detector::on_proof(const Party& party, Time asked) {
     node.refused = Time::min();
   }
   node.record.due = std::max(node.record.due, due);
+  // Pings get through now, so an owner that lives needs only another round trip.
+  node.connecting_until = std::min(node.connecting_until, context_.ticks + kAskAfter);
   if (Record* owner = party.owner ? find(party) : nullptr) owner->due = std::max(owner->due, due);
 }
 
@@ -188,6 +209,8 @@ void Detector::on_pong(PeerId link, std::optional<OwnerId> owner, Time asked) {
     const bool is_slow = asked < context_.now - context_.length_of(kBriefly);
     node_at(link).late_answer = is_slow ? context_.now : Time::min();
     if (link != kSelf) slow_pong_ = node_at(link).late_answer;
+  } else {
+    node_at(party.node).relies_on_spare = is_spare_link(link);
   }
   Record* record = find(party);
   if (record == nullptr || !record->is_linked()) return;
@@ -212,6 +235,16 @@ void Detector::on_ended(const Party& owner) {
 
 void Detector::on_dial(PeerId link) {
   if (!is_probe_link(link)) node_at(link).dialed = context_.now;
+}
+
+// The node's own pong will show that the connection works, in case only an owner is silent.
+void Detector::on_handshake(PeerId link, Time asked) {
+  const PeerId node = peer_at(link);
+  const bool is_needless = is_spare_link(link) || (link != node && peers_.links().has_spare(node));
+  if (is_needless || !is_late(asked)) return;
+  node_at(node).connecting_until =
+      context_.tick_at(asked) + kProbeAfter + kPatience + kMostForDistance;
+  peers_.send(link, wire::NodePing{context_.now.time_since_epoch().count()});
 }
 
 // A ping that was lost with its link is sent again at once: after a partition, the next regular one
@@ -247,6 +280,14 @@ bool Detector::needs_probe_link(const Record& record) const {
   return overdue(record) > kTicksPerTimeout / 2 && !is_unreachable(node);
 }
 
+// The spare stands in for the probe link until that is back. Its occasional proofs would otherwise
+// keep a call waiting without ever showing that the usual link has stalled.
+bool Detector::needs_spare(const Record& record) const {
+  const bool is_wanted = overdue(record) >= kUseSpareAfter ||
+                         (record.node.relies_on_spare && needs_probe_link(record));
+  return is_wanted && peers_.links().has_spare(record.party.node);
+}
+
 // An open ping is repeated, because only sending reveals a connection that the far end has dropped.
 // Repeats are slow, or a crowd's pings could come faster than one node can answer them. After the
 // first, they pause until any pause or cut should be over.
@@ -263,6 +304,9 @@ void Detector::probe_if_due(Record& record) {
   const Time usual = record.pinged[kUsualLink];
   if (is_due && needs_probe_link(record) && needs_ping(record.pinged[kProbeLink], kProbeAfter)) {
     ping(record, probe_link_to(node));
+  }
+  if (is_due && needs_spare(record) && needs_ping(record.pinged[kSpareLink], kProbeAfter)) {
+    ping(record, spare_link_to(node));
   }
   const bool is_slow = is_backed_up(node) || is_swamped();
   if (needs_ping(usual, is_slow ? kRepeatIfBackedUp : kProbeAfter)) ping(record, node);
@@ -293,7 +337,8 @@ void Detector::look_for_stall(const Record& record, std::vector<PeerId>& links) 
   const LinkHealth& link = record.node.link;
   const bool is_mute =
       node != kSelf && !record.node.record.is_linked() && overdue(record) == kPatience &&
-      link.read_at() + kPatience <= context_.ticks && record.due_from_afar <= record.due;
+      link.read_at() + kPatience <= context_.ticks && record.due_from_afar <= record.due &&
+      connecting_until(record) <= context_.ticks;
   if ((!is_mute && !link.is_stalled(context_.ticks)) || std::ranges::count(links, node) > 0) return;
   links.push_back(node);
   if (is_mute) links.push_back(probe_link_to(node));

@@ -101,6 +101,8 @@ class Detector {
   bool has_late_owner(PeerId node) const;
   // The last dial to the node failed outright, and the node has given no proof since.
   bool is_unreachable(PeerId node) const;
+  // A slow handshake has ended lately, and no ping has been answered since. See on_handshake().
+  bool is_connecting(PeerId node) const;
   // The last pong on the node's usual link was slow, so that link has a long queue.
   bool is_backed_up(PeerId node) const;
   // A pong on the probe link has lately overtaken a ping on that link.
@@ -122,6 +124,9 @@ class Detector {
   void on_acknowledged(PeerId peer, std::uint64_t bytes) { node_at(peer).link.on_carried(bytes); }
   void on_ended(const Party& owner);
   void on_dial(PeerId link);
+  // The node has answered a Hello that was sent at `asked`. If that was slow, the rest of the
+  // handshake, or a cut during it, could use up its parties' time before any ping reached it.
+  void on_handshake(PeerId link, Time asked);
   void on_reset(PeerId link, Cause cause);
 
   // Returns the links that have stalled, and should be reset.
@@ -140,8 +145,8 @@ class Detector {
     const Party party;
     Ticks due = 0;            // The party owes a proof from this tick on.
     Ticks due_from_afar = 0;  // The same, allowing for a long round trip on the probe link.
-    // The latest unanswered ping on the usual link, and on the probe link.
-    std::array<Time, 2> pinged{kNever, kNever};
+    // The latest unanswered ping on the usual link, the probe link and the spare.
+    std::array<Time, 3> pinged{kNever, kNever, kNever};
     bool has_ended = false;
     std::uint32_t watches = 0;
     List<Wait> waits;
@@ -158,6 +163,8 @@ class Detector {
     // When the last pong came, if it was slow. See is_backed_up().
     Time late_answer = Time::min();
     LinkHealth link;
+    bool relies_on_spare = false;  // The spare has answered, and the probe link has not since.
+    Ticks connecting_until = 0;    // See on_handshake().
     Time dialed = Time::min();
     Time refused = Time::min();      // When a dial began that was refused, if no proof is later.
     Cause trouble = Cause::kSilent;  // How its link last failed, if no proof is later.
@@ -174,8 +181,10 @@ class Detector {
   }
   bool has_failed(const Record& record, const Wait& wait) const;
   bool needs_probe_link(const Record& record) const;
+  bool needs_spare(const Record& record) const;
   void look_for_stall(const Record& record, std::vector<PeerId>& links) const;
   Ticks expiry(const Record& record, Time since) const;
+  Ticks connecting_until(const Record& record) const;
   Failure blame(const Record& record) const;
   bool is_swamped() const;
   bool is_late(Time pinged) const;

@@ -6,6 +6,7 @@
 
 #include "base/containers.h"
 #include "transfer/context.h"
+#include "transfer/stagger.h"
 #include "wire/frame.h"
 #include "wire/peer_messages.h"
 
@@ -20,9 +21,16 @@ inline constexpr std::uint32_t kProbeLinkBit = 1U << 31U;
 inline PeerId probe_link_to(PeerId peer) {
   return PeerId{static_cast<std::uint32_t>(peer) | kProbeLinkBit};
 }
-inline PeerId peer_at(PeerId link) {
-  return PeerId{static_cast<std::uint32_t>(link) & ~kProbeLinkBit};
+// A long path has a second probe link, the spare. It lies idle through a cut, so it works as soon
+// as the cut ends. The others have to wait for a retransmission, or for a new handshake.
+inline constexpr std::uint32_t kSpareLinkBits = kProbeLinkBit | (1U << 30U);
+inline PeerId spare_link_to(PeerId peer) {
+  return PeerId{static_cast<std::uint32_t>(peer) | kSpareLinkBits};
 }
+inline PeerId peer_at(PeerId link) {
+  return PeerId{static_cast<std::uint32_t>(link) & ~kSpareLinkBits};
+}
+inline bool is_spare_link(PeerId link) { return link == spare_link_to(link); }
 inline bool is_probe_link(PeerId link) { return link != peer_at(link); }
 
 // The network, real or simulated. All that is sent on a link arrives in order, up to a reset, which
@@ -42,6 +50,8 @@ class Links {
   virtual bool was_accepted(PeerId /*link*/) const { return false; }
   // Whether any peer's dial to this node's name has ever led here.
   virtual bool was_dialed() const { return true; }
+  // Whether the peer's spare link is connected. The network opens it when it finds the path long.
+  virtual bool has_spare(PeerId /*peer*/) const { return false; }
 
  protected:
   ~Links() = default;
@@ -65,7 +75,7 @@ class Peers {
     PeerId id_;
   };
 
-  Peers(const Context& context, Links& links) : links_(links) {
+  Peers(const Context& context, Links& links) : context_(context), links_(links) {
     set_rack(id_of(context.settings.self), context.settings.rack);
   }
 
@@ -92,16 +102,32 @@ class Peers {
   // goes with the next message or piece.
   template <wire::HasItems M>
   void send_soon(PeerId id, const M& message, std::span<const typename M::Item> items) {
-    wire::append(is_exchanging(id) ? at(id).held : outbox(id), message, items);
+    wire::append(is_exchanging(id) ? held_[id] : outbox(id), message, items);
   }
   void send_piece(PeerId id, wire::Piece piece, std::uint64_t offset) {
     send_held(id);
     links_.send_piece(id, piece, offset);
   }
+  // What `send` sends is routine, and may wait for its turn in the Stagger. It goes sooner with any
+  // other message on its link.
+  template <class Send>
+  void send_staggered(Send send) {
+    flush();  // After a long round, the last tick's messages may still be waiting.
+    is_staggering_ = true;
+    send();
+    is_staggering_ = false;
+    staggered_.clear();
+    stagger_.begin(context_.now, context_.length_of(1) / 2);
+    flush();
+  }
+  void flush() {
+    stagger_.release(context_.now, [this](PeerId link) { send_held(link); });
+  }
+  Time deadline() const { return stagger_.deadline(); }
   Links& links() { return links_; }
 
   bool is_exchanging(PeerId id) const { return at(id).exchanges > 0; }
-  void on_reset(PeerId id) { at(id).held.clear(); }
+  void on_reset(PeerId link) { held_.erase(link); }
 
   // A node is its own peer too, so that no sender needs a special case for local owners.
   Buffer take_sent_to_self() { return std::exchange(to_self_, {}); }
@@ -112,7 +138,6 @@ class Peers {
     Address address;
     wire::Rack rack{};
     std::uint32_t exchanges = 0;
-    Buffer held{};  // From send_soon(). It goes ahead of whatever is sent next.
   };
 
   Peer& at(PeerId id) { return peers_[static_cast<std::size_t>(id)]; }
@@ -120,21 +145,30 @@ class Peers {
 
   Buffer& outbox(PeerId link) {
     if (link == kSelf) return to_self_;
-    if (!is_probe_link(link)) send_held(link);
+    if (is_staggering_) {
+      if (staggered_.insert(link).second) stagger_.add(link);
+      return held_[link];
+    }
+    send_held(link);
     return links_.outbox(link);
   }
 
-  void send_held(PeerId id) {
-    Buffer& held = at(id).held;
-    if (held.empty()) return;
-    extend(links_.outbox(id), held);
-    held.clear();
+  void send_held(PeerId link) {
+    const auto held = held_.find(link);
+    if (held == held_.end()) return;
+    extend(links_.outbox(link), held->second);
+    held_.erase(held);
   }
 
+  const Context& context_;
   Links& links_;
   std::deque<Peer> peers_;
   Map<Address, PeerId> ids_;
   Buffer to_self_;
+  Map<PeerId, Buffer> held_;  // By link. These messages go ahead of whatever is sent next.
+  Stagger<PeerId> stagger_;
+  Set<PeerId> staggered_;  // By the present send_staggered().
+  bool is_staggering_ = false;
 };
 
 }  // namespace plasmid

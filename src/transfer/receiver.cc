@@ -20,6 +20,8 @@ Receiver::Receiver(const Context& context, Peers& peers, Detector& detector, Bud
     : context_(context),
       peers_(peers),
       detector_(detector),
+      budget_(budget),
+      congestion_(context),
       windows_{Window(context, budget, Direction::kReceiving),
                Window(context, budget, Direction::kReceiving),
                Window(context, budget, Direction::kReceiving),
@@ -145,12 +147,21 @@ std::vector<PeerId> Receiver::find_stalled() {
   return stalled;
 }
 
+void Receiver::on_pong(PeerId link, Time asked) {
+  const bool may_have_queued = !is_probe_link(link) && peers_.is_exchanging(link);
+  if (link == kSelf || may_have_queued || asked > context_.now) return;
+  congestion_.on_pong(peer_at(link), context_.now - asked);
+}
+
 void Receiver::flush() {
   while (!to_acknowledge_.empty()) {
     Inlet& inlet = take_front(to_acknowledge_);
     peers_.send(inlet.peer, wire::Ack{std::exchange(inlet.to_acknowledge, 0)});
   }
-  for (Window& window : windows_) window.expire();
+  for (Window& window : windows_) {
+    window.set_limit(congestion_.limit());
+    window.expire();
+  }
   // A lane that the ceiling stops goes first next time, so that the others cannot starve it. If it
   // did grant something, it goes last.
   for (std::size_t i = 0; i < kLanes; ++i) {

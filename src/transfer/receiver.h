@@ -10,6 +10,7 @@
 
 #include "base/containers.h"
 #include "transfer/budget.h"
+#include "transfer/congestion_window.h"
 #include "transfer/detector.h"
 
 namespace plasmid {
@@ -166,6 +167,9 @@ class Receiver {
   // Cancels the peer's wants.
   void on_reset(PeerId peer);
 
+  void on_pong(PeerId link, Time asked);
+  void tick() { congestion_.tick(budget_.used(Direction::kReceiving)); }
+
   // Acknowledges what has landed, and grants what fits.
   void flush();
   Time deadline() const;
@@ -214,6 +218,8 @@ class Receiver {
   const Context& context_;
   Peers& peers_;
   Detector& detector_;
+  const Budget& budget_;
+  CongestionWindow congestion_;
   std::array<Window, kLanes> windows_;
   std::array<RoundRobin<Queue>, kLanes> turns_;
   std::size_t first_lane_ = 0;

@@ -203,7 +203,8 @@ Ticks Search::deadline(Time since, const Prospects& swarm) const {
   // call. The short wait must not give it new time.
   const Time began = std::max(since, started_);
   const auto await_unlikely = [&](const Detector::Watch& holder) {
-    const Ticks end = std::min(detector.short_expiry(holder, began), detector.expiry(holder, since));
+    const Ticks end =
+        std::min(detector.short_expiry(holder, began), detector.expiry(holder, since));
     deadline = std::max(deadline, end);
   };
   // A holder that the owner first named after the call began gets only a short wait. Otherwise

@@ -108,6 +108,7 @@ void Transfer::on_owner_pong(PeerId link, const wire::OwnerPong& pong) {
 void Transfer::on_pong(PeerId link, std::optional<OwnerId> owner, Time asked) {
   detector_.on_pong(link, owner, asked);
   questions_.on_pong(link, owner, asked);
+  receiver_.on_pong(link, asked);
   sender_.on_pong(link, asked);
 }
 
@@ -221,11 +222,11 @@ bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
 }
 
 void Transfer::on_reset(PeerId link, Cause cause) {
+  peers_.on_reset(link);
   if (is_probe_link(link)) {
     questions_.on_probe_link_reset(link);
     return detector_.on_reset(link, cause);
   }
-  peers_.on_reset(link);
   arrivals_.on_reset(link);
   expected_.on_reset(link);
   uploads_.on_reset(link);
@@ -264,16 +265,21 @@ void Transfer::audit(const wire::Audit& request) {
 }
 
 std::vector<PeerId> Transfer::tick() {
-  std::vector<PeerId> links = detector_.tick();
+  std::vector<PeerId> links;
+  peers_.send_staggered([&] {
+    links = detector_.tick();
+    swarms_.tick();
+    fetcher_.tick();
+    questions_.flush();
+  });
   const auto add = [&](PeerId link) {
     if (std::ranges::count(links, link) == 0) links.push_back(link);
   };
-  swarms_.tick();
-  fetcher_.tick();
   dialbacks_.tick();
   arrivals_.tick();
   handovers_.tick();
   spill_buffers_.tick();
+  receiver_.tick();
   sender_.tick();
   std::ranges::for_each(pushes_.tick(), add);
   for (const PeerId peer : detector_.suspects()) {
@@ -294,9 +300,10 @@ bool Transfer::needs_reset(PeerId suspect) const {
     return budget_.used(direction) + Budget::kSmallest / 2 > budget_.half();
   };
   const Ticks overdue = detector_.overdue(suspect);
+  const bool has_failed = overdue % Detector::kPatience == 0 && !detector_.is_connecting(suspect);
   const bool is_in_the_way = peers_.is_exchanging(suspect) &&
                              (is_short(Direction::kSending) || is_short(Direction::kReceiving));
-  return overdue % Detector::kPatience == 0 || (is_in_the_way && overdue > kAskAfter);
+  return has_failed || (is_in_the_way && overdue > kAskAfter);
 }
 
 bool Transfer::needs_ticks() const {
@@ -322,13 +329,14 @@ bool Transfer::flush() {
   spill_buffers_.flush();
   sender_.flush();
   leases_.flush();
+  peers_.flush();
   return !arrivals_.is_flushed() || !fetcher_.is_flushed() || !swarms_.is_flushed() ||
          !questions_.is_flushed() || !spill_buffers_.is_flushed() || peers_.has_sent_to_self();
 }
 
 Time Transfer::deadline() const {
   return std::min({receiver_.deadline(), sender_.deadline(), leases_.deadline(),
-                   fetcher_.deadline(), arrivals_.deadline()});
+                   fetcher_.deadline(), arrivals_.deadline(), peers_.deadline()});
 }
 
 Transfer::Counts Transfer::counts() const {

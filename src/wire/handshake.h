@@ -40,7 +40,7 @@ struct Keyring {
 };
 
 // A pair of nodes has at most one connection for each. See Detector.
-enum class Purpose : std::uint8_t { kUsual, kProbes };
+enum class Purpose : std::uint8_t { kUsual, kProbes, kSpare };
 
 class Handshake {
  public:

@@ -9,8 +9,7 @@ from faults import TIMEOUT, NamespacedTestbed
 SENDERS = 80
 
 
-# It takes 81 nodes and up to a minute, so it runs only with --runxfail.
-@pytest.mark.xfail(reason="journal/bugs/transfer-incast-on-a-shallow-switch.md", run=False)
+@pytest.mark.soak  # It takes 81 nodes and 45 s.
 def test_a_gather_through_a_shallow_switch_gives_no_error(start_cluster):
     cluster = start_cluster(1 + SENDERS, store="24MiB", timeout=TIMEOUT)
     cluster.nodes[0].command.remove("--store=24MiB")

@@ -30,22 +30,21 @@ def open_tunnel(address: str) -> int:
     return tunnel
 
 
-def carry(ends: list[int], is_cut: threading.Event, is_over: threading.Event) -> None:
+def carry(ends: list[int], cut_ends: list[float], is_over: threading.Event) -> None:
     on_the_way = deque()
     while not is_over.is_set():
         for source in select.select(ends, [], [], 0.002)[0]:
             packet = os.read(source, 1 << 16)
-            if not is_cut.is_set():
+            if time.monotonic() >= max(cut_ends, default=0):
                 on_the_way.append((time.monotonic() + ONE_WAY, sum(ends) - source, packet))
         while on_the_way and on_the_way[0][0] <= time.monotonic():
             os.write(*on_the_way.popleft()[1:])
 
 
 @pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/net/tun"), reason="needs tunnels")
-@pytest.mark.xfail(reason="journal/bugs/transfer-short-cut-on-a-long-path.md", strict=False)
 def test_a_short_cut_on_a_long_path_gives_no_error(start_cluster):
     cluster = start_cluster(2, timeout=TIMEOUT, encrypt=True)
-    is_cut, is_over = threading.Event(), threading.Event()
+    cut_ends, is_over = [], threading.Event()
     with network.Network([None, None]) as hosts, contextlib.ExitStack() as cleanup:
         ends = []
         for index, node in enumerate(cluster.nodes):
@@ -55,11 +54,9 @@ def test_a_short_cut_on_a_long_path_gives_no_error(start_cluster):
                 _move(node, f"{address}:7000", f"{address}:7000")
         pool = cleanup.enter_context(ThreadPoolExecutor(2))
         cleanup.callback(is_over.set)
-        pool.submit(carry, ends, is_cut, is_over)
+        pool.submit(carry, ends, cut_ends, is_over)
         owner, reader = map(cluster.connect, range(2))
         get = pool.submit(reader.get, owner.put(bytes(48 * MIB)), 2.5 * TIMEOUT)
         time.sleep(TIMEOUT)
-        is_cut.set()
-        time.sleep(0.48 * TIMEOUT)
-        is_cut.clear()
+        cut_ends.append(time.monotonic() + 0.48 * TIMEOUT)  # A sleep could make it too long.
         assert not isinstance(get.exception(), plasmid.OwnerDied | plasmid.ObjectLost)

@@ -38,6 +38,5 @@ def test_a_destination_gets_its_share_after_a_cut():
     subprocess.run([*check, "--profile", "shares", "--seed", "2710"], check=True)
 
 
-@is_open("transfer-late-get-at-one-seed")
 def test_a_get_under_overlapping_faults_fails_in_time():
     simulate(2000007370)

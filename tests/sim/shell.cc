@@ -97,6 +97,7 @@ void Shell::greet(Line& line) {
     if (failed) return on_dial_failed(peer_of(line), cause);
     line.socket->write(kGreeting);
     line.is_unanswered_dial = true;
+    core_.transfer().detector().on_handshake(peer_of(line), line.socket->established_at());
     return on_greeted(std::move(dials_.at(peer_of(line))));
   }
   if (!failed && line.stage == Line::Stage::kAwaitsHello) {

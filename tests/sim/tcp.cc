@@ -54,7 +54,7 @@ void Socket::on_syn_arrived() {
   was_refused_ = was_refused_ || (state_ == State::kOpen && !accept);
   if (state_ != State::kOpen || !accept) return abort();
   established_ = unaccepted_->established_ = true;
-  moving_since_ = fabric_.run.now();
+  established_at_ = moving_since_ = fabric_.run.now();
   accept(std::move(unaccepted_));
   transmit();
 }

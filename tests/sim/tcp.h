@@ -48,6 +48,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   bool has_failed() const { return state_ == State::kBroken || (far_closed_ && unread_.empty()); }
 
   bool is_established() const { return established_; }
+  Time established_at() const { return established_at_; }
   // Nothing was listening at the far end.
   bool was_refused() const { return was_refused_; }
   // Stands for what the dialer's Hello says.
@@ -114,6 +115,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   bool is_transmitting_ = false;
   bool is_unacknowledged_ = false;
   bool is_stalled_ = false;  // A packet was lost, and nothing follows it until it is sent again.
+  Time established_at_{};
   Time moving_since_{};
   Time last_arrival_{};
 };

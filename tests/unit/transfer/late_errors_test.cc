@@ -9,6 +9,12 @@ namespace {
 
 using wire::Holds;
 
+struct Outcome final : Fetcher::Waiter {
+  void on_fetched(const Failure& result) override { failure = result; }
+
+  Failure failure;
+};
+
 // The objects' owner is on node 1.
 class LateErrors : public CoreFixture {
  protected:
@@ -217,6 +223,23 @@ TEST_F(LateErrors, ANodeThatWasOnlyMeantToGetACopyIsNotAwaitedLikeAHolder) {
     answer_as_owner({});
   }
   EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
+}
+
+// A gather watches all nodes while its later slices wait for their turn.
+TEST_F(LateErrors, ASearchThatBeginsLateGivesNoNewTimeToANodeThatWasOnlyMeantToGetACopy) {
+  add(1, 1, 2);
+  const Time since = now_;
+  const Detector::Watch home(transfer_.detector(), {peer(2)});
+  const Detector::Watch meant(transfer_.detector(), {peer(3)});
+  pass(Detector::kProbeAfter + Detector::kPatience);
+  Outcome outcome;
+  transfer_.fetcher().monitor(refs_[0], outcome, since);
+  for (Ticks tick = 0; tick < kBriefly; ++tick) {
+    pass(1);
+    hear(1, encoded(wire::Found{{kOwner}, node(3), 1}, {1}));
+    answer_as_owner({});
+  }
+  EXPECT_EQ(outcome.failure.code, ErrorCode::kObjectLost);
 }
 
 TEST_F(LateErrors, QuestionsAreAnsweredOnTheLinkThatTheyCameOn) {

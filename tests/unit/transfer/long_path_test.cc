@@ -1,0 +1,98 @@
+// On a long path, a proof after a cut does not wait for TCP or for a new connection.
+#include "unit/core_fixture.h"
+
+namespace plasmid {
+namespace {
+
+// A get has just begun. Its owner and holder are on node 1, to which only the spare link works.
+class SpareLink : public CoreFixture {
+ protected:
+  static constexpr Ticks kRoundTrip = 2;
+
+  SpareLink() { hear_worker(encoded(wire::Get{1}, {ref_of(1, 1)})); }
+
+  bool has_spare(PeerId /*peer*/) const override { return is_connected_; }
+
+  void answer_on_spare() {
+    for (const wire::NodePing& ping : take<wire::NodePing>(to_peers_[spare_])) {
+      hear_on(spare_, encoded(wire::NodePong{ping.sent, 1}));
+    }
+    answer_owner_pings(spare_);
+  }
+
+  const PeerId spare_ = spare_link_to(peer(1));
+  bool is_connected_ = true;
+};
+
+// The cut begins just before the pong would have come.
+TEST_F(SpareLink, LiesIdleUntilAShortCutIsOverAndThenBringsAProofInTime) {
+  pass(Detector::kProbeAfter + kRoundTrip + (kTicksPerTimeout / 2));
+  EXPECT_THAT(to_peers_[spare_], IsEmpty());
+  pass(1 + kRoundTrip);
+  answer_on_spare();
+  pass(kAWhile);
+  EXPECT_THAT(replies(), IsEmpty());
+}
+
+TEST_F(SpareLink, LeavesNoReasonToWaitForASlowProbeLink) {
+  pass(Detector::kPatience);
+  transfer_.detector().on_handshake(probe_link_to(peer(1)), now_ - tick_length(kTimeout));
+  pass(Detector::kProbeAfter);
+  EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
+}
+
+TEST_F(SpareLink, IsNotDialedForANodeThatIsAlreadySilent) {
+  is_connected_ = false;
+  pass(kTicksPerTimeout);
+  EXPECT_THAT(to_peers_[spare_], IsEmpty());
+}
+
+TEST_F(SpareLink, DoesNotKeepACallWaitingForEverIfNothingElseWorks) {
+  for (Ticks tick = 0; tick < 8 * kTicksPerTimeout && replies().empty(); ++tick, pass(1)) {
+    answer_on_spare();
+  }
+  EXPECT_THAT(take<wire::Got>(replies()), SizeIs(1));
+}
+
+// The first dial takes four round trips. A get has just begun.
+class FirstDial : public CoreFixture {
+ protected:
+  static constexpr Ticks kRoundTrip = 2;
+
+  FirstDial() { hear_worker(encoded(wire::Get{1}, {ref_of(1, 1)})); }
+
+  void pass_until_answer(Ticks before_hello) {
+    pass(before_hello);
+    const Time asked = now_;
+    pass(kRoundTrip);
+    transfer_.detector().on_handshake(peer(1), asked);
+  }
+};
+
+TEST_F(FirstDial, ACutInTheMiddleOfTheHandshakeGivesNoError) {
+  pass_until_answer(kRoundTrip);
+  pass_until_answer(1 + (kTicksPerTimeout / 2) + kRoundTrip);
+  pass(2 * kRoundTrip);
+  answer_as_holder(1, wire::Holds::kWhole);
+  answer_as_owner({node(1)});
+  pass(kAWhile);
+  EXPECT_THAT(replies(), IsEmpty());
+}
+
+TEST_F(FirstDial, AFrozenOwnerGetsNoMoreTimeFromItsNodesHandshake) {
+  pass_until_answer(kRoundTrip);
+  pass(2 * kRoundTrip);
+  answer_pings(1);
+  pass(Detector::kProbeAfter + Detector::kPatience - (4 * kRoundTrip));
+  EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
+}
+
+TEST_F(FirstDial, HandshakesThatLeadToNothingEndInAnError) {
+  for (Ticks tick = 0; tick < 2 * kTicksPerTimeout; tick += 2 * kRoundTrip) {
+    pass_until_answer(kRoundTrip);
+  }
+  EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
+}
+
+}  // namespace
+}  // namespace plasmid
