@@ -176,10 +176,10 @@ class Caller:
             result["out"] = [self.store.contains(ref, 0.2) for _, ref in items]
         return result
 
-    def open(self, op, source, label=None):
+    def open(self, op, source, label=None, **facts):
         """Opens a dataset by name or by path. Returns it and its CRC, or two Nones."""
         dataset = None
-        with self.call(op, [label or "path"]) as result:
+        with self.call(op, [label or "path"], **facts) as result:
             before = _bytes_read()
             dataset = plasmid.datasets.open(self.store, source)
             result.update(end=now(), bytes_read=_bytes_read() - before)

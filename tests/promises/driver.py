@@ -1,6 +1,7 @@
 """One run, inside its sandbox: storms of faults under traffic, a last audit, and the clean-up."""
 
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -15,9 +16,11 @@ import plasmid.datasets
 from board import Board, parsed
 from calls import now, tree_crc
 from cluster import Cluster, run
-from faults import Faults
 from profiles import CALM, STORM
 from rules import leftovers
+from witnessed_drain import FaultsWithWitnesses
+
+DATASET_KINDS = ("lasting_dataset", "dataset", "archived_dataset")
 
 
 class Driver:
@@ -26,7 +29,7 @@ class Driver:
         self.T, self.rng = self.settings["timeout"], random.Random(self.settings["seed"])
         self.cluster = Cluster(self.settings, record)
         self.events, self.hosts = self.cluster.events, self.cluster.hosts
-        self.faults = Faults(self.cluster)
+        self.faults = FaultsWithWitnesses(self.cluster)
         self.traffic_over, self.delays = threading.Event(), {}
 
     def repeat(self, period, step, until=None):
@@ -106,7 +109,7 @@ class Driver:
             self.rng.choice(self.hosts).caller.get(parsed(entry), verify=True)
         for entry in board.all("archive"):
             self.rng.choice(self.hosts).caller.get(parsed(entry), "get_many")
-        for ((label, name),) in board.all("lasting_dataset") + board.all("dataset"):
+        for ((label, name),) in itertools.chain(*map(board.all, DATASET_KINDS)):
             dataset, _ = self.rng.choice(self.hosts).caller.open("dataset_open", name, label)
             if dataset:
                 dataset.close()

@@ -150,7 +150,15 @@ PROFILES = {
         "hosts": 8,
         "spared": 2,
     },
-    "dataset_drains": {"traffic": DATASETS, "faults": DRAINS, "hosts": 8, "pace": 0.5},
+    "dataset_drains": {"traffic": [*DATASETS, "archive_dataset"], "faults": DRAINS, "hosts": 8},
+    "handovers": {
+        "traffic": ["archive", "tidy"],
+        "faults": {"drain_past_a_death": 1},
+        "hosts": 5,
+        "workers": 1,
+        "spared": 1,
+        "fault_gap": 0.1,
+    },
     "cramped": {
         "traffic": ["cramp", "tidy"],
         "faults": {"kill_node": 2, "freeze_node": 2, "freeze_worker": 1},

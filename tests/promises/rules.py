@@ -46,6 +46,7 @@ PROMISES = {
     "copies_repaired": "6b",
     "racks_differ": "6e",
     "drained_takes_none": "8b",
+    "drain_keeps": "8a, 10d",
     "dataset_bytes": "10e",
     "dataset_lasts": "10d",
     "dataset_in_time": "10d",
@@ -128,6 +129,9 @@ class Judge(MakingRules, ReadingRules, PushingRules, DatasetRules):
             "the results do not match the inputs",
             call,
         )
+        if call.drained:
+            text = f"after a drain and a stop, {call.op} raised {call.error}"
+            self.caused("drain_keeps", not call.error, text, call, tag=call.op)
         rule = {**dict.fromkeys(MAKES, self.make), **dict.fromkeys(READS, self.read)}.get(call.op)
         (rule or getattr(self, call.op, self.other))(call)
 

@@ -177,6 +177,10 @@ CASES = [
         lambda s, bad: s.call("in_child", 2, 20, 20.1, None if bad else "NodeUnreachable"),
     ),
     ("error_type", lambda s, bad: s.call("drain", 2, 20, 21, "Cancelled", cancelled=not bad)),
+    (
+        "drain_keeps",
+        lambda s, bad: (s.restart(1, 20), s.call("get", 2, 30, 31, "ObjectLost", drained=bad)),
+    ),
     ("push_in_time", lambda s, bad: waiting_push(s, bad, 0, "OwnerDied")),
     ("push_in_time", lambda s, bad: waiting_push(s, bad, 1, "ObjectLost")),
     ("views_hold", lambda s, bad: s.call("hold", 2, 20, 25, 7 + bad, crc=7)),

@@ -315,8 +315,7 @@ class Traffic:
 
     # Traffic of datasets.
 
-    def put_datasets(self):
-        label, copies = self.new_id(), self.rng.choice([1, 2, 2, 3])
+    def put_dataset(self, label, copies) -> str | None:
         root = self.scratch / label
         (root / "sub").mkdir(parents=True)
         for number, size in enumerate(self.small_sizes(5)[:30] + [400_000] * self.chance(0.2)):
@@ -326,7 +325,11 @@ class Traffic:
         with self.me.call("dataset_put", [label], copies=copies, crc=tree_crc(root)) as result:
             name = plasmid.datasets.put(self.store, root, copies=copies, label=label)
         shutil.rmtree(root)
-        if "error" not in result:
+        return None if "error" in result else name
+
+    def put_datasets(self):
+        label = self.new_id()
+        if name := self.put_dataset(label, self.rng.choice([1, 2, 2, 3])):
             lasting = self.chance(20 / (20 + len(self.board.all("lasting_dataset"))) ** 1.3)
             place = len(self.board.all("dataset"))
             self.board.announce("lasting_dataset" if lasting else "dataset", [(label, name)])

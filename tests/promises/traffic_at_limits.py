@@ -33,6 +33,12 @@ class TrafficAtLimits(Traffic):
             self.board.announce("archive", items)
         self.pause(1)
 
+    def archive_dataset(self):
+        label = self.new_id()
+        if name := self.put_dataset(label, self.rng.choice([1, 1, 2])):
+            self.board.announce("archived_dataset", [(label, name)])
+        self.pause(2)
+
     def cramp(self):
         """The spared hosts fill their stores for some timeouts at a time. The others push them
         each other's objects, one at a time.
