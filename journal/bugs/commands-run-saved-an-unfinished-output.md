@@ -18,3 +18,6 @@ them, and nothing is saved. The status is still the command's alone, as in a she
 
 **Review.** By reading, an independent review weighed a limit on the wait for daemons, and a status that counts the descendants. It kept neither: a
 slow writer cannot be told from a daemon, nor a helper that a script has killed from one that failed.
+
+**Second review.** Another kept the wait too. Any limit must either save an output that may be unfinished, or fail a run that is only slow. The wait is for the user's own processes, as a shell's is for a pipe's
+writers. After 5 s the run names them, and any fatal signal ends it.

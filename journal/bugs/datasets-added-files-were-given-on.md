@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** It also restores times and modes, and removes what the manifest does not name. Added files stay while any worker has the dataset open, since the tool may still need them.
 
-**Test.** `test_what_a_tool_has_added_to_a_dataset_is_not_given_to_the_next`.
+**Test.** `test_what_a_tool_has_added_to_a_dataset_is_not_given_to_the_next`, and for a file that the node may no longer change, `test_a_put_can_be_opened_after_a_tool_has_given_its_files_away`.
 
 **Cost.** Each checked open also lists the tree. Jobs that overlap still see what root has added.

@@ -15,3 +15,6 @@ passed on in one walk a beat. Censuses for repairs take turns, at 8,192 polls a 
 **Cost.** Among 600 nodes, one node begins at most 27 repairs or drained datasets a second. A repair that no call waits for hears of a broken link up to a beat later. `AskIfFreed` is new.
 
 **Review.** An independent review drained 600 datasets from a real node with 603 members, 600 of them down, in 22 s. It found that [booked censuses held up repairs and later drains](datasets-censuses-were-booked-for-good.md), which is fixed.
+
+**Second review.** Another drained 27,500 datasets from a real node with 600 members, 597 of them down, with the default `--timeout` and `--patience`. That succeeded after 17 minutes, and every dataset was then on another node.
+No answer of any node took much over a second meanwhile. Patience counts from the last progress, and no promise limits a drain's length, so the rate breaks none.

@@ -112,7 +112,8 @@ Result<> finish_tree(const fs::path& tree, const wire::Manifest& manifest,
                      const std::vector<std::string>& paths) {
   for (std::size_t i = paths.size(); i-- > 0;) {
     const fs::path path = tree / paths[i];
-    if (!finish(path, manifest.entries[i])) return cannot_make(path);
+    // An entry that root has taken for itself can still be read.
+    if (!finish(path, manifest.entries[i]) && errno != EPERM) return cannot_make(path);
   }
   chmod(tree.c_str(), kExecutable);
   return {};

@@ -18,6 +18,8 @@ from support import (
     contents_of,
     frozen,
     is_running,
+    read_dataset,
+    restart_under,
     run,
     wait_until,
     write_tree,
@@ -140,3 +142,13 @@ def test_what_a_tool_has_added_to_a_dataset_is_not_given_to_the_next(here, maste
     with datasets.open(here, master) as dataset:
         assert contents_of(dataset.path) == TREE and facts_of(dataset.path) == facts
         assert os.listdir(dataset.path.parent) == ["master"]
+
+
+@acts_as_others
+def test_a_put_can_be_opened_after_a_tool_has_given_its_files_away(cluster, master):
+    restart_under(cluster.nodes[0], "setpriv", "--bounding-set=-fowner", "--inh-caps=-fowner")
+    name = datasets.put(store := cluster.connect(0), master)
+    with datasets.open(store, name) as dataset:
+        os.chown(dataset.path / "a", INTRUDER, INTRUDER)
+        (dataset.path / "a").touch()
+    assert read_dataset(store, name) == TREE
