@@ -9,7 +9,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [With thousands of asyncio calls of the rarer kinds waiting, later ones wait for a thread](client-other-asyncio-calls-take-threads.md)
 - [A device that still writes to a draft can change the object after its seal](client-sealed-draft-under-a-device.md)
 - [A slowly read stream raises an error only after the views that it already has](client-stream-error-waits-behind-views.md)
-- [A forked child keeps the whole store if its parent and their node are killed together](client-worker-and-node-killed-together.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
 - [A master copy in tmpfs is read at each open while it may have a writer](datasets-tmpfs-master-with-a-writer-is-hashed.md)
 - [A write through a page that has outlasted its mapping goes unseen](datasets-write-through-a-pinned-page.md)
@@ -203,6 +202,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A slow look-up of a node's name ignored timeout and Ctrl-C](client-slow-name-lookup.md)
 - [Large scatters and hundreds of gathers raised StoreFull although every store had room](client-too-many-requests.md)
 - [A connection whose open streams named over 3.7 million objects got StoreFull for the next stream](client-too-many-streams.md)
+- [A forked child kept the whole store if its parent and their node were killed together](client-worker-and-node-killed-together.md)
 - [Writable values shared their writes, or were read-only](client-writable-values.md)
 
 ## Dask and ProxyStore

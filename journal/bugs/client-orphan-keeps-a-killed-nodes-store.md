@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** The child's mapping keeps the file alive. Its unread pages are freed by the node when it stops in order, or by any worker's thread. Here neither is left, and a forked child has no thread of the library's.
 
-**Fix.** While a connection that ended over 0.1 s ago still has views, the node keeps a `StoreSweeper`: a process in a session of its own, which waits for the node's end, frees the pages that nobody has locked, and exits. [One case is left](client-worker-and-node-killed-together.md).
+**Fix.** While a connection that ended over 0.1 s ago still has views, the node keeps a `StoreSweeper`: a process in a session of its own, which waits for the node's end, frees the pages that nobody has locked, and exits. It also runs [while a worker that has forked is connected](client-worker-and-node-killed-together.md).
 
 **Test.** `test_an_orphan_keeps_only_its_views_of_a_killed_node`, `test_a_sweeper_is_replaced_if_killed_and_ends_with_the_last_orphan`.
 

@@ -1,13 +1,17 @@
-# A forked child keeps the whole store if its parent and their node are killed together
+# A forked child kept the whole store if its parent and their node were killed together
 
-Status: open.
+Status: fixed.
 
-**How it showed.** A worker with a view has forked. It and its node are killed with SIGKILL within about 0.2 s, and the child lives on. The store's pages stay in `/dev/shm` until the child drops its views or ends, so a restarted node may not fit. No bytes are wrong or lost.
+**How it showed.** A worker with a view had forked. It and its node were killed with SIGKILL within about 0.2 s, and the child lived on. The store's pages stayed in `/dev/shm` until the child dropped its views or ended, so a restarted node might not fit. No bytes were wrong or lost.
 
-**Cause.** A worker locks the whole store. Only the worker or its node knows which views it has, and narrows that lock. Here neither has the time, or the node has none to start its sweeper.
+**Cause.** A worker locks the whole store, and the child's mapping kept that lock. Only the worker or its node narrowed it, and the node started [its sweeper](client-orphan-keeps-a-killed-nodes-store.md) only after the worker's end. Here neither had the time.
 
-**What was tried.** [The sweeper](client-orphan-keeps-a-killed-nodes-store.md) covers a node that outlives the worker. One that ran all the time would not help: it would find the whole store locked, and to free pages regardless would change the child's views.
+**Fix.** All is now arranged before the fork. A worker has two descriptors of the store. One has the lock on all pages, and the child lets go of it. The other is the one that is mapped, and at each fork the worker locks its views through it. At its first fork with views, the worker also tells its node (`Forking`), which keeps a sweeper from then on. The sweeper goes on until no worker's lock covers the whole store, since a worker may die a moment after the node.
 
-**Test.** `test_an_orphan_keeps_only_its_views_if_its_parent_died_with_the_node`, expected to fail.
+**Test.** `test_an_orphan_keeps_only_its_views_if_its_parent_died_with_the_node`, `test_a_sweeper_ends_with_the_worker_that_forked`.
 
-**Cost.** None.
+**Cost.** One more descriptor in each worker. One idle process beside a node for as long as a worker that has forked with views is connected. A fork takes time for each view. Protocol: the second descriptor, and `Forking`.
+
+**Limits.** Something must be left to free the pages. So the store is still kept if the sweeper is killed too, or if the node is killed before it has read of the first fork. A child that ran no fork handlers keeps the lock on all pages until the node has seen its parent end.
+
+**Wrong guesses.** A sweeper that ran all the time would not have been enough: it would have found the whole store locked, and to free pages regardless would change the child's views.

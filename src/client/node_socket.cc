@@ -112,7 +112,8 @@ Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) 
   while (greeting.node.empty() || inbox.has_part_of_message()) {
     pollfd readable{.fd = greeting.socket.get(), .events = POLLIN};
     poll(&readable, 1, os::milliseconds_until(std::min(give_up, deadline.wake_at())));
-    const ssize_t count = os::receive_with_fd(readable.fd, inbox.room(), greeting.store_file);
+    os::Fd& next = greeting.store_lock ? greeting.store_file : greeting.store_lock;
+    const ssize_t count = os::receive_with_fd(readable.fd, inbox.room(), next);
     if (count > 0) {
       std::optional<Error> refusal;
       const auto take = [&](const wire::Message& message) {

@@ -14,6 +14,7 @@ namespace plasmid {
 // A new connection, and the contents of the node's Welcome.
 struct Greeting {
   os::Fd socket;
+  os::Fd store_lock;  // These two are as in os/store_file.h.
   os::Fd store_file;
   wire::Welcome welcome{};
   std::string node;

@@ -27,20 +27,25 @@ Result<std::shared_ptr<Session>> Session::open(const std::string& socket_path, D
   auto mapping = os::Mapping::map(greeting->store_file.get(), {0, greeting->welcome.file_size},
                                   os::Mapping::Access::kRead);
   if (!mapping) return fail(mapping.error());
+  auto lock = os::Mapping::map(greeting->store_lock.get(), {0, 1}, os::Mapping::Access::kRead);
+  if (!lock) return fail(lock.error());
   Result<SessionSocket> socket = SessionSocket::open(std::move(greeting->socket));
   if (!socket) return fail(socket.error());
   try {
-    return std::shared_ptr<Session>(
-        new Session(std::move(*greeting), std::move(*mapping), std::move(*socket)), retire);
+    return std::shared_ptr<Session>(new Session(std::move(*greeting), std::move(*mapping),
+                                                std::move(*lock), std::move(*socket)),
+                                    retire);
   } catch (const std::system_error& error) {
     return fail(ErrorCode::kSystem,
                 fmt::format("cannot start the connection's thread: {}", error.what()));
   }
 }
 
-Session::Session(Greeting greeting, os::Mapping mapping, SessionSocket socket)
+Session::Session(Greeting greeting, os::Mapping mapping, os::Mapping lock_page,
+                 SessionSocket socket)
     : greeting_(std::move(greeting)),
-      memory_(std::move(greeting_.store_file), std::move(mapping), greeting_.welcome.file_size),
+      memory_({std::move(greeting_.store_file), std::move(mapping)},
+              {std::move(greeting_.store_lock), std::move(lock_page)}, greeting_.welcome.file_size),
       socket_(std::move(socket)),
       directory_(greeting_.welcome.self, timeout(), outbox_.buffer()) {
   const std::lock_guard lock(mutex_);
@@ -61,6 +66,17 @@ void Session::retire(Session* session) {
   }
   session->join_thread();
   delete session;
+}
+
+void Session::before_fork() {
+  if (!is_inherited() && memory_.has_pins()) {
+    const std::lock_guard lock(mutex_);
+    if (!hung_up_ && !std::exchange(has_forked_, true)) {
+      wire::append(outbox(), wire::Forking{});
+      send();
+    }
+  }
+  memory_.before_fork();
 }
 
 // A child that kept the socket would hide from the node that its parent has run another program.

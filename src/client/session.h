@@ -35,7 +35,7 @@ class Call;
 class Session final : private os::ForkObserver {
  public:
   static Result<std::shared_ptr<Session>> open(const std::string& socket_path, Deadline& deadline);
-  Session(Greeting greeting, os::Mapping mapping, SessionSocket socket);
+  Session(Greeting greeting, os::Mapping mapping, os::Mapping lock_page, SessionSocket socket);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session() = default;
@@ -105,7 +105,7 @@ class Session final : private os::ForkObserver {
   // Called when the last handle has gone.
   static void retire(Session* session);
 
-  void before_fork() override { memory_.before_fork(); }
+  void before_fork() override;
   void after_fork_in_parent() override { memory_.after_fork_in_parent(); }
   void after_fork_in_child() override;
 
@@ -140,6 +140,7 @@ class Session final : private os::ForkObserver {
   os::Spinner local_spinner_{std::chrono::microseconds(1500)};
   bool connected_ = true;
   bool hung_up_ = false;
+  bool has_forked_ = false;  // With views, which the node has been told.
   std::optional<Error> ended_;
 
   bool has_freed_pages_ = false;  // At least once, after the connection's end.

@@ -7,7 +7,6 @@
 #include "base/bytes.h"
 #include "base/layout.h"
 #include "os/process.h"
-#include "os/store_file.h"
 
 namespace plasmid {
 namespace {
@@ -176,20 +175,29 @@ Result<MutableBytes> StoreMemory::map_copy_on_write(Extent extent, os::Mapping& 
       });
 }
 
-bool StoreMemory::free_unpinned_pages(bool node_is_ending) {
+os::KeptPages StoreMemory::pinned_pages() const {
   os::KeptPages kept(size_);
+  views_.for_each_pinned([&](Extent extent) { kept.add(extent); });
+  return kept;
+}
+
+bool StoreMemory::free_unpinned_pages(bool node_is_ending) {
   std::unique_lock lock(viewing_);
   views_.settle();
   views_.collect_returns();
   std::ignore = views_.take_released();
-  views_.for_each_pinned([&](Extent extent) { kept.add(extent); });
+  const os::KeptPages kept = pinned_pages();
   const bool has_pins = views_.has_pins();
   lock.unlock();
-  if (has_node_ended(file_.get(), size_, node_is_ending)) os::free_pages_except(file_.get(), kept);
+  if (has_node_ended(file_.get(), size_, node_is_ending)) {
+    os::unlock_except(file_.get(), kept);
+    os::free_pages_except(lock_.file.get(), kept);
+  }
   if (has_pins) return true;
   lock.lock();
   mapping_ = {};
   file_ = {};
+  lock_ = {};
   views_.drop_token();
   return false;
 }
@@ -198,6 +206,8 @@ void StoreMemory::before_fork() {
   listing_drafts_.lock();
   viewing_.lock();
   views_.settle();
+  has_locked_loan_ =
+      !views_.is_inherited() && views_.has_views() && os::lock_only(file_.get(), pinned_pages());
 }
 
 void StoreMemory::after_fork_in_parent() {
@@ -208,6 +218,8 @@ void StoreMemory::after_fork_in_parent() {
 
 void StoreMemory::after_fork_in_child() {
   file_ = {};
+  lock_.file = {};
+  if (has_locked_loan_) lock_.mapping = {};
   views_.after_fork_in_child();
   for (const os::Mapping* draft : std::exchange(drafts_, {})) draft->reserve_addresses();
   unmap_if_child_is_done();
@@ -222,6 +234,7 @@ void StoreMemory::unmap_if_child_is_done() {
   views_.settle();
   if (views_.has_views()) return;
   mapping_ = {};
+  lock_ = {};
   views_.drop_token();
 }
 

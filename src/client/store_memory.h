@@ -13,14 +13,25 @@
 #include "client/view_table.h"
 #include "os/fd.h"
 #include "os/mapping.h"
+#include "os/store_file.h"
 
 namespace plasmid {
 
 // Safe across threads.
 class StoreMemory {
  public:
-  StoreMemory(os::Fd file, os::Mapping mapping, std::uint64_t size)
-      : file_(std::move(file)), mapping_(std::move(mapping)), size_(size) {}
+  struct Mapped {
+    os::Fd file;
+    os::Mapping mapping;
+  };
+
+  // The store and the lock on its pages: see os/store_file.h. The lock's one mapped page keeps it
+  // for a child that runs no fork handlers, even if that child closes its descriptors.
+  StoreMemory(Mapped store, Mapped lock, std::uint64_t size)
+      : file_(std::move(store.file)),
+        mapping_(std::move(store.mapping)),
+        lock_(std::move(lock)),
+        size_(size) {}
 
   Result<> write(std::uint64_t offset, Bytes bytes);
 
@@ -74,10 +85,12 @@ class StoreMemory {
  private:
   static tl::unexpected<Error> not_writable();
   Result<> write_through_mapping(std::uint64_t offset, Bytes bytes);
+  os::KeptPages pinned_pages() const;
   void unmap_if_child_is_done();
 
   os::Fd file_;
   os::Mapping mapping_;
+  Mapped lock_;
   const std::uint64_t size_;
 
   // Writers share this lock for as long as they copy or hash. Only stop_writing() takes it alone.
@@ -88,6 +101,7 @@ class StoreMemory {
 
   std::mutex viewing_;
   ViewTable views_;
+  bool has_locked_loan_ = false;  // At the last fork. Otherwise the child keeps `lock_`.
 };
 
 }  // namespace plasmid

@@ -62,7 +62,9 @@ int StoreSweeper::run() {
   // A dying node's socket can close a moment before its lock goes.
   while (os::is_node_alive(kStore, size))
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  os::free_pages_except(kStore, os::KeptPages(size));
+  // A worker that has yet to narrow its lock may be dying too, and will then free nothing.
+  while (!os::free_pages_except(kStore, os::KeptPages(size)))
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
   return 0;
 }
 

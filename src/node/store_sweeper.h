@@ -1,7 +1,8 @@
 // A process that frees the store's unread pages if the node is killed.
 //
 // A worker's thread usually does that. But the forked child of a worker that has ended keeps the
-// whole file alive, and has no such thread. So a sweeper runs for as long as there is such a child.
+// whole file alive, and has no such thread. So a sweeper runs for as long as there is such a child,
+// or a worker that has forked with views and could end together with the node.
 #pragma once
 
 #include <string_view>

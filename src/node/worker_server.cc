@@ -70,21 +70,23 @@ void WorkerServer::accept(os::Fd socket) {
     return log::warn("worker_refused", "the node has no memory left; raise its ulimit -v or -d");
   }
   os::Fd file = store_.open_for_worker(accepted_);
-  if (!file) return log::warn("worker_refused", explain(Cause::kNoDescriptors));
+  make_room_();
+  os::Fd for_mapping = store_.open_for_mapping(accepted_);
+  if (!file || !for_mapping) return log::warn("worker_refused", explain(Cause::kNoDescriptors));
 
   const OwnerId id = core_.add_worker(worker.pid);
   Connection& connection = find_or_make(connections_, id, *this, id);
   connection.socket = {poller_, std::move(socket), connection};
   connection.store_file = std::move(file);
   connection.number = accepted_++;
-  if (!welcome(connection)) return close(connection);
+  if (!welcome(connection, std::exchange(for_mapping, {}))) return close(connection);
   make_room_();
   os::Fd process = os::watch_process(worker.pid);
   if (!process && errno == ESRCH) return close_after_reading(connection);
   connection.exit_watch.process = {poller_, std::move(process), connection.exit_watch};
 }
 
-bool WorkerServer::welcome(Connection& connection) {
+bool WorkerServer::welcome(Connection& connection, const os::Fd& for_mapping) {
   const Settings& settings = core_.context().settings;
   Buffer& buffer = outbox(connection.id);
   const wire::Welcome message{wire::kProtocolVersion,
@@ -96,9 +98,10 @@ bool WorkerServer::welcome(Connection& connection) {
                               settings.spill_bytes,
                               core_.workers().at(connection.id)->must_confirm_pushes() ? 1U : 0U};
   wire::append(buffer, message, options_.names);
-  const int file = connection.store_file.get();
-  if (os::send_with_fd(connection.socket.get(), Bytes(buffer).first(1), file) != 1) return false;
-  buffer.erase(buffer.begin());
+  for (const int file : {connection.store_file.get(), for_mapping.get()}) {
+    if (os::send_with_fd(connection.socket.get(), Bytes(buffer).first(1), file) != 1) return false;
+    buffer.erase(buffer.begin());
+  }
   return true;
 }
 
@@ -149,7 +152,9 @@ bool WorkerServer::Connection::on_message(const wire::Message& message) {
   if (ask) server.send_overview(id, ask->tag, {ask->items.data(), ask->items.size()});
   const auto watch = message.as<wire::AskForWatch>();
   if (watch) server.offer_watch(id, watch->tag);
-  return ask || watch || server.core_.on_worker_message(id, message);
+  const auto fork = message.as<wire::Forking>();
+  if (fork) server.note_fork(*this);
+  return ask || watch || fork || server.core_.on_worker_message(id, message);
 }
 
 void WorkerServer::send_overview(OwnerId worker, wire::Tag tag, std::string_view node) {
@@ -173,6 +178,12 @@ void WorkerServer::offer_watch(OwnerId worker, wire::Tag tag) {
   });
 }
 
+void WorkerServer::note_fork(Connection& connection) {
+  if (std::exchange(connection.has_forked, true)) return;
+  ++forked_;
+  sweeper_.start();
+}
+
 // Reads what is left first, since a worker may have asked for a push just before it exited.
 void WorkerServer::close_after_reading(Connection& connection) {
   connection.read();
@@ -187,6 +198,7 @@ void WorkerServer::close(Connection& connection) {
   views.for_each_extent([&](Extent extent) { kept.add(extent); });
   os::unlock_except(connection.store_file.get(), kept);
   const std::uint64_t number = connection.number;
+  if (connection.has_forked && --forked_ == 0) look_at_ended_at_ = os::now();
   connections_.erase(id);
   any_closed_ = true;
   if (views.bytes() == 0 || !store_.is_open_for_worker(number)) return core_.remove_worker(id);
@@ -203,7 +215,7 @@ void WorkerServer::remove_unmapped_workers(Time now) {
     return true;
   });
   if (ended_.empty()) {
-    sweeper_.dismiss();
+    if (forked_ == 0) sweeper_.dismiss();
   } else if (now - ended_.front().at >= kLongestUnswept) {
     sweeper_.start();
   }
@@ -216,7 +228,8 @@ void WorkerServer::stop() {
   for (const auto& [id, connection] : connections_) connection->for_message.reset();
   recycler_.stop();
   watches_.close();
-  if (!ended_.empty()) os::free_pages_except(store_.file.get(), os::KeptPages(store_.size));
+  if (!ended_.empty() || forked_ > 0)
+    os::free_pages_except(store_.file.get(), os::KeptPages(store_.size));
   sweeper_.dismiss();
 }
 

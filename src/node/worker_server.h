@@ -84,6 +84,7 @@ class WorkerServer final : public WorkerLinks {
     os::PolledFd socket;
     os::Fd store_file;         // Shares its locks with the worker's.
     std::uint64_t number = 0;  // That it was opened with.
+    bool has_forked = false;
     ExitWatch exit_watch{*this};
     wire::Inbox inbox{wire::kLargestWorkerMessage};
     std::optional<wire::BacklogShare> for_message;  // The heap of one that the inbox is holding.
@@ -91,7 +92,8 @@ class WorkerServer final : public WorkerLinks {
   };
 
   void accept(os::Fd socket);
-  bool welcome(Connection& connection);
+  bool welcome(Connection& connection, const os::Fd& for_mapping);
+  void note_fork(Connection& connection);
   void note_call();
   void send_overview(OwnerId worker, wire::Tag tag, std::string_view node);
   void offer_watch(OwnerId worker, wire::Tag tag);
@@ -110,6 +112,7 @@ class WorkerServer final : public WorkerLinks {
   List<Connection> to_flush_;
   std::uint64_t accepted_ = 0;
   std::vector<Ended> ended_;
+  std::size_t forked_ = 0;  // The connections whose worker has forked with views.
   Time last_ended_at_;
   Time look_at_ended_at_ = kNever;
   StoreSweeper sweeper_{store_};

@@ -99,14 +99,14 @@ void KeptPages::add(Extent extent) {
   }
 }
 
-std::vector<Extent> KeptPages::gaps() const {
-  std::vector<Extent> gaps;
+std::vector<Extent> KeptPages::runs_of(bool kept) const {
+  std::vector<Extent> runs;
   for (std::uint64_t at = 0; at < size_; at += kHugePage) {
-    if (kept_[at / kHugePage]) continue;
-    if (gaps.empty() || gaps.back().end() != at) gaps.push_back({at, 0});
-    gaps.back().length += std::min(kHugePage, size_ - at);
+    if (kept_[at / kHugePage] != kept) continue;
+    if (runs.empty() || runs.back().end() != at) runs.push_back({at, 0});
+    runs.back().length += std::min(kHugePage, size_ - at);
   }
-  return gaps;
+  return runs;
 }
 
 void LentRanges::add(Extent range) {
@@ -166,10 +166,14 @@ Fd StoreFile::open_without_locks() const {
 }
 
 Fd StoreFile::open_for_worker(std::uint64_t number) const {
+  Fd again = open_for_mapping(number);
+  return again && set_lock(again.get(), F_RDLCK, {0, size}) ? std::move(again) : Fd();
+}
+
+Fd StoreFile::open_for_mapping(std::uint64_t number) const {
   Fd again = open_without_locks();
-  const bool is_locked = again && set_lock(again.get(), F_RDLCK, {0, size}) &&
-                         set_lock(again.get(), F_RDLCK, worker_mark(size, number));
-  return is_locked ? std::move(again) : Fd();
+  return again && set_lock(again.get(), F_RDLCK, worker_mark(size, number)) ? std::move(again)
+                                                                            : Fd();
 }
 
 bool StoreFile::is_open_for_worker(std::uint64_t number) const {
@@ -180,18 +184,26 @@ void unlock_except(int file, const KeptPages& kept) {
   for (const Extent& gap : kept.gaps()) set_lock(file, F_UNLCK, gap);
 }
 
+bool lock_only(int file, const KeptPages& kept) {
+  unlock_except(file, kept);
+  return std::ranges::all_of(kept.parts(),
+                             [&](Extent part) { return set_lock(file, F_RDLCK, part); });
+}
+
 bool is_node_alive(int file, std::uint64_t size) {
   return find_lock(file, node_mark(size)).has_value();
 }
 
 // Each worker unlocks before it looks, so the last one to come here sees every lock narrowed.
-void free_pages_except(int file, const KeptPages& kept) {
+bool free_pages_except(int file, const KeptPages& kept) {
   unlock_except(file, kept);
   std::vector<Extent> gaps = kept.gaps();
+  bool are_all_narrowed = true;
   while (!gaps.empty()) {
     const Extent gap = gaps.back();
     gaps.pop_back();
     if (const std::optional<Extent> held = find_lock(file, gap)) {
+      are_all_narrowed = are_all_narrowed && held->length != kept.size();
       if (held->offset > gap.offset) gaps.push_back({gap.offset, held->offset - gap.offset});
       if (held->length > 0 && held->end() < gap.end()) {
         gaps.push_back({held->end(), gap.end() - held->end()});
@@ -200,6 +212,7 @@ void free_pages_except(int file, const KeptPages& kept) {
       punch_hole(file, gap);
     }
   }
+  return are_all_narrowed;
 }
 
 }  // namespace plasmid::os

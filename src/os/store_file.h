@@ -7,8 +7,11 @@
 // node's lock has gone, each worker narrows its own lock to its live views, and frees the pages
 // that nobody has locked.
 //
-// Each worker's descriptor also locks a byte of its own beyond the node's. That lock lasts for as
-// long as any process maps the store through that descriptor, as a child of the worker may.
+// A worker maps the store through a second descriptor, which locks only the views that its forked
+// children have. So a child that outlives the worker keeps no more than those.
+//
+// Both of a worker's descriptors also lock a byte of its own beyond the node's. That lock lasts for
+// as long as any process maps the store through either.
 #pragma once
 
 #include <cstdint>
@@ -41,10 +44,14 @@ class KeptPages {
   explicit KeptPages(std::uint64_t size)
       : size_(size), kept_(round_up(size, kHugePage) / kHugePage) {}
 
+  std::uint64_t size() const { return size_; }
   void add(Extent extent);
-  std::vector<Extent> gaps() const;
+  std::vector<Extent> parts() const { return runs_of(true); }
+  std::vector<Extent> gaps() const { return runs_of(false); }
 
  private:
+  std::vector<Extent> runs_of(bool kept) const;
+
   std::uint64_t size_;
   std::vector<bool> kept_;
 };
@@ -57,7 +64,9 @@ struct StoreFile {
   Fd open_without_locks() const;
   // The same with a worker's locks. No two workers have the same `number`.
   Fd open_for_worker(std::uint64_t number) const;
-  // Whether any process still has that descriptor, or a mapping that was made with it.
+  // The same without the lock on the pages, for that worker to map.
+  Fd open_for_mapping(std::uint64_t number) const;
+  // Whether any process still has one of those descriptors, or a mapping that was made with it.
   bool is_open_for_worker(std::uint64_t number) const;
 
   // Both are safe on any thread. False if there are no pages to be had.
@@ -78,10 +87,13 @@ struct StoreFile {
 // Narrows a worker's lock to what it still reads.
 void unlock_except(int file, const KeptPages& kept);
 
+// Makes the lock cover `kept` and no more. If false, it may cover less.
+bool lock_only(int file, const KeptPages& kept);
+
 bool is_node_alive(int file, std::uint64_t size);
 
-// Frees the pages that neither `kept` nor any other worker needs. REQUIRES: the node serves no
-// more.
-void free_pages_except(int file, const KeptPages& kept);
+// Frees the pages that neither `kept` nor any other worker needs. False if some worker has yet to
+// narrow its lock. REQUIRES: the node serves no more.
+bool free_pages_except(int file, const KeptPages& kept);
 
 }  // namespace plasmid::os

@@ -155,6 +155,11 @@ struct Close {
   static constexpr std::uint32_t kKind = 73;
 };
 
+// The worker is about to fork with views. It says so once. The shell takes it, not the Core.
+struct Forking {
+  static constexpr std::uint32_t kKind = 109;
+};
+
 // Items: objects to be read in bounded memory. Answered as Next is.
 struct Stream {
   static constexpr std::uint32_t kKind = 100;

@@ -2,7 +2,6 @@
 
 import os
 import signal
-import time
 
 import pytest
 
@@ -207,21 +206,32 @@ def test_a_sweeper_is_replaced_if_killed_and_ends_with_the_last_orphan(cluster, 
     assert here.get(ref) == b"A" * MIB
 
 
-@pytest.mark.xfail(reason="journal/bugs/client-worker-and-node-killed-together.md", strict=False)
+@pytest.mark.parametrize("first", ["worker", "node"])
 def test_an_orphan_keeps_only_its_views_if_its_parent_died_with_the_node(
-    start_cluster, start_worker
+    start_cluster, start_worker, first
 ):
     cluster = start_cluster(1)
     node = cluster.nodes[0]
     with cluster.connect(0) as here:
         worker = start_family(start_worker, node, here.put(b"A" * MIB), "releases")
     with store_file(node.pid).open("rb") as file:
-        node.process.send_signal(signal.SIGSTOP)
-        worker.kill()
-        worker.wait()
-        node.kill()
-        time.sleep(1.5)
-        assert allocated(file.fileno()) <= 4 * MIB
+        both = [worker, node.process] if first == "worker" else [node.process, worker]
+        for process in both:
+            process.send_signal(signal.SIGSTOP)
+        for process in both:
+            process.kill()
+            process.wait()
+        wait_until(lambda: allocated(file.fileno()) <= 4 * MIB, "the other pages are freed")
+    assert ask(worker) == "b'A'"
+
+
+def test_a_sweeper_ends_with_the_worker_that_forked(cluster, here, start_worker):
+    node = cluster.nodes[0]
+    worker = start_family(start_worker, node, here.put(b"A" * MIB), "releases")
+    assert sweepers_of(node)
+    ask(worker, "drop")
+    worker.kill()
+    wait_until(lambda: not sweepers_of(node), "it has ended")
 
 
 def test_a_dead_nodes_pages_are_freed_as_their_views_end(start_cluster, start_worker):

@@ -114,6 +114,7 @@ const Table kOfWorkers{
     {102, {8, 40}},   // Streamed
     {171, {8, 18}},   // Scatter
     {103, {88, 0}},   // Adopt
+    {109, {0, 0}},    // Forking
     {170, {80, 1}},   // Put
     {176, {8, 72}},   // Verify
     {180, {8, 1}},    // AskOverview
