@@ -19,8 +19,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [Thousands of stuck scatters to one node hold up a push to it](pushes-thousands-of-stuck-scatters.md)
 - [A push that waits for room does not notice that its object is lost](pushes-waiting-push-misses-a-loss.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
-- [A detached object takes more heap than the 170 bytes that were promised](store-detached-objects-exceed-the-promised-size.md)
-- [The records of detached objects grow with their readers, whatever heap is left](store-holders-of-detached-objects-take-heap-unasked.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
 - [A spill disk that hangs holds up objects that are in memory](transfer-hung-disk-holds-up-memory.md)
@@ -128,11 +126,13 @@ with which an independent review first showed the bug. The README's [known issue
 ## Memory
 - [An adoption or a scatter took the room that is kept for reading spilled objects back](store-adopt-takes-the-room-to-read-back.md)
 - [A dataset's inodes, and its files that were still mapped, took memory that no room paid for](store-datasets-take-uncounted-memory.md)
+- [A detached object took more heap than the 170 bytes that were promised](store-detached-objects-exceed-the-promised-size.md)
 - [A cgroup of the documented size refused the last eighth of its objects](store-documented-size-is-refused.md)
 - [`create()` raised `StoreFull` with under 4 KiB to spare, where a put of that size fit](store-draft-needs-whole-pages.md)
 - [A healthy disk was taken for hung while it erased freed objects, or after its node was frozen](store-freeing-spilled-objects-blocks-reads.md)
 - [A gather of a freed object and one whose owner is cut off can fail late](store-gather-of-freed-and-cut-off-objects-is-late.md)
 - [Gathers and small objects took heap without limit, until the kernel killed the node](store-heap-gets-a-node-killed.md)
+- [The records of detached objects grew with their readers, whatever heap was left](store-holders-of-detached-objects-take-heap-unasked.md)
 - [Freeing objects made a node's heap grow past its documented size](store-holes-take-more-heap-than-objects.md)
 - [Readers whose views of one object overlapped kept a large put from its room](store-hot-object-blocks-compaction.md)
 - [A read that hung kept the object's room, so another holder could not serve](store-hung-read-keeps-its-room.md)
@@ -142,6 +142,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A read of a damaged local copy gave the wrong bytes and no error](store-local-read-gives-damaged-bytes.md)
 - [Brief local reads passed a closed gate, so their pins never drained](store-local-reads-starve-a-large-call.md)
 - [Frees for many owners, workers or holders at once took their node's heap, whatever was left](store-many-frees-take-heap-unasked.md)
+- [Serving many readers took a node's heap, whatever was left](store-readers-take-heap-unasked.md)
 - [The slices of a gather each waited anew, so its error came late](store-slices-add-up-their-waits.md)
 - [The spill file took more of the disk than its limit](store-spill-file-outgrows-its-limit.md)
 - [After one object had found no room, a stream refused smaller ones without making room](store-stream-refuses-objects-that-fit.md)

@@ -12,6 +12,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cstddef>
 #include <cstdint>
+#include <cstdlib>
 #include <memory>
 #include <new>
 #include <optional>
@@ -143,8 +144,8 @@ class Bitmap {
 template <class Value>
 class NumberMap {
  public:
-  // A full run nearly fills a Map of 30,720 slots. Large values get 3,840 slots, to stay in cache.
-  static constexpr std::uint64_t kRunLength = sizeof(Value) > 16 ? 3'250 : 26'000;
+  // A full run nearly fills a Map of 30,720 slots.
+  static constexpr std::uint64_t kRunLength = 26'000;
 
   std::size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
@@ -197,31 +198,6 @@ class NumberMap {
     }
   }
 
-  // Visits whole runs, from the one that has `first`, until about `count` values have been visited.
-  // Returns the number to go on from, or none at the end.
-  template <class Visit>
-  std::optional<std::uint64_t> for_some(std::uint64_t first, std::size_t count, Visit visit) const {
-    std::size_t visited = 0;
-    for (auto run = runs_.lower_bound(first / kRunLength); run != runs_.end(); ++run) {
-      if (visited >= count) return run->first * kRunLength;
-      for (const auto& [number, value] : run->second) visit(number, value);
-      visited += run->second.size();
-    }
-    return std::nullopt;
-  }
-
-  // Any `count` of the numbers, or all if there are fewer.
-  std::vector<std::uint64_t> some(std::size_t count) const {
-    std::vector<std::uint64_t> numbers;
-    for (const auto& [index, run] : runs_) {
-      for (const auto& [number, value] : run) {
-        if (numbers.size() == count) return numbers;
-        numbers.push_back(number);
-      }
-    }
-    return numbers;
-  }
-
   // The lowest numbers, in order: at least one unless it is empty, and at most `count`.
   std::vector<std::uint64_t> lowest(std::size_t count) const {
     std::vector<std::uint64_t> numbers;
@@ -255,7 +231,7 @@ class Pool {
     void operator()(T* object) const {
       object->~T();
       auto& place = *static_cast<Place*>(static_cast<void*>(object));
-      place.slab->pool.give_back(place);
+      slab_of(place).pool.give_back(place);
     }
   };
   using Pointer = std::unique_ptr<T, Deleter>;
@@ -277,24 +253,37 @@ class Pool {
   }
 
  private:
-  struct Slab;
+  // A slab lies at a multiple of this, so an object need not point to its slab.
+  static constexpr std::size_t kSlabBytes = 32768;
 
-  struct Place {
+  union Place {
     alignas(T) std::array<std::byte, sizeof(T)> bytes;
-    union {
-      Slab* slab;  // While it is in use.
-      Place* next_freed;
-    };
+    Place* next_freed;
   };
 
   struct Slab : ListHook<Slab> {
     explicit Slab(Pool& of) : pool(of) {}
 
+    // Not the aligned operator new, which rounds the size up. With malloc's header, each slab would
+    // then be followed by a gap as large.
+    static void* operator new(std::size_t size) {
+      void* memory = nullptr;
+      if (posix_memalign(&memory, kSlabBytes, size) != 0) throw std::bad_alloc();
+      return memory;
+    }
+    static void operator delete(void* memory) { std::free(memory); }
+
     Pool& pool;
     Place* freed = nullptr;
     std::size_t used = 0;
-    std::array<Place, 32768 / sizeof(Place)> places;
+    std::array<Place, (kSlabBytes - 128) / sizeof(Place)> places;
   };
+
+  static Slab& slab_of(Place& place) {
+    auto* address = reinterpret_cast<std::byte*>(&place);
+    return *reinterpret_cast<Slab*>(address -
+                                    (reinterpret_cast<std::uintptr_t>(address) % kSlabBytes));
+  }
 
   Place& take() {
     if (with_room_.empty()) {
@@ -303,17 +292,16 @@ class Pool {
     }
     --spare_places_;
     Slab& slab = with_room_.front();
-    Place& place = slab.freed != nullptr ? *std::exchange(slab.freed, slab.freed->next_freed)
-                                         : slab.places[slab.used];
-    if (++slab.used == slab.places.size()) slab.unlink();
-    place.slab = &slab;
+    Place& place = slab.freed != nullptr ? *slab.freed : slab.places[slab.used];
     ASAN_UNPOISON_MEMORY_REGION(&place.bytes, sizeof place.bytes);
+    if (slab.freed != nullptr) slab.freed = place.next_freed;
+    if (++slab.used == slab.places.size()) slab.unlink();
     return place;
   }
 
   // The last slab with room is kept, or making and ending one object would cost a slab each time.
   void give_back(Place& place) {
-    Slab& slab = *place.slab;
+    Slab& slab = slab_of(place);
     place.next_freed = std::exchange(slab.freed, &place);
     ASAN_POISON_MEMORY_REGION(&place.bytes, sizeof place.bytes);
     enlist(with_room_, slab);

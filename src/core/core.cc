@@ -22,6 +22,15 @@ void deliver(Buffer& messages, Handle handle) {
 
 }  // namespace
 
+// A copy that is not recorded is only fetched again. That costs more for a large object, and a
+// store has few of those.
+Resident::Resident(const wire::Route& self, Duration timeout, WorkerLinks& others, HeapBudget& heap)
+    : others_(others),
+      directory_(self, timeout, said_, [&heap](std::uint64_t bytes, std::uint64_t object_size) {
+        return heap.take(bytes, Layout(object_size).is_small() ? HeapBudget::Use::kOptional
+                                                               : HeapBudget::Use::kReading);
+      }) {}
+
 void Resident::flush(Worker& self, Time now) {
   deliver(heard_,
           [&](const wire::Message& message) { return directory_.on_message(message, now); });
@@ -42,9 +51,10 @@ Core::Core(const Settings& settings, MutableBytes memory, Links& links, WorkerLi
       spiller_(store_, spill_file_, context_.now),
       restorer_(store_, spill_file_),
       admission_(store_, spiller_, settings.full_timeout, context_.now),
-      transfer_(context_, {memory, store_, spill_file_, restorer_, admission_}, links),
+      transfer_(context_, {memory, heap_, store_, spill_file_, restorer_, admission_}, links),
       ticker_(settings.timeout),
-      resident_({OwnerId{settings.incarnation}, settings.self}, settings.timeout, worker_links),
+      resident_({OwnerId{settings.incarnation}, settings.self}, settings.timeout, worker_links,
+                heap_),
       tools_{context_,
              heap_,
              store_,
@@ -226,7 +236,6 @@ void Core::flush() {
     for_each_member(tools_.throttles, [](Deferred& throttle) { throttle.flush(); });
   } while (flush_transfers() || !answered_.empty() || !resident_.is_flushed() ||
            !tools_.deferred.empty() || (layer_ && layer_->flush()));
-  heap_.expect_holders_for(tools_.resident.objects());
   ticker_.run_if(needs_ticks(), now);
 }
 

@@ -59,8 +59,7 @@ class Layer {
 // as any worker. To the rest of the node it is one more worker, whose socket is a pair of buffers.
 class Resident final : public WorkerLinks {
  public:
-  Resident(const wire::Route& self, Duration timeout, WorkerLinks& others)
-      : others_(others), directory_(self, timeout, said_) {}
+  Resident(const wire::Route& self, Duration timeout, WorkerLinks& others, HeapBudget& heap);
 
   Buffer& outbox(OwnerId worker) override {
     if (worker == guest_) return for_guest_;

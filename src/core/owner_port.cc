@@ -7,6 +7,8 @@ namespace {
 
 // Beyond this, questions to an owner are dropped, and their senders are later told to ask again.
 constexpr std::size_t kMostUnread = 4 * kMiB;
+// Beyond this they are dropped too, if there is no heap for them.
+constexpr std::size_t kAlwaysUnread = 64 * kKiB;
 
 }  // namespace
 
@@ -78,10 +80,18 @@ PeerId OwnerPort::link_for(PeerId peer, const wire::Message& message) {
   return peer_at(link) == peer ? link : peer;
 }
 
+bool OwnerPort::has_room_for(const wire::Message& message) {
+  const Buffer& unread = inbox();
+  if (unread.size() < kAlwaysUnread) return true;
+  if (unread.size() >= kMostUnread) return false;
+  return unread.size() + sizeof(wire::Prefix) + message.body.size() <= unread.capacity() ||
+         tools_.heap.take(2 * unread.capacity(), HeapBudget::Use::kCalls);
+}
+
 bool OwnerPort::to_owner(PeerId link, const wire::Message& message) {
   const PeerId peer = peer_at(link);
   add_holder(peer);
-  if (inbox().size() >= kMostUnread) {
+  if (!has_room_for(message)) {
     next_.turned_away.insert(peer);
     ping_owner();
     return true;

@@ -68,6 +68,7 @@ class OwnerPort {
   };
 
   Buffer& inbox();
+  bool has_room_for(const wire::Message& message);
   PeerId link_for(PeerId peer, const wire::Message& message);
   bool is_concerned_with(PeerId peer) const;
   void ping_owner();

@@ -35,11 +35,15 @@ bool Worker::take_heap_or_refuse(const wire::Message& request, wire::Tag tag, st
   using Refusable =
       wire::Kinds<wire::Allocate, wire::Scatter, wire::Verify, wire::Get, wire::Stream, wire::Push>;
   if (!Refusable::include(request) || tools_.heap.take(bytes, HeapBudget::Use::kCalls)) return true;
+  refuse_for_heap(tag);
+  return false;
+}
+
+void Worker::refuse_for_heap(wire::Tag tag) {
   ++tools_.context.errors.refusals_for_room;
   const Error error = no_heap(tools_);
   wire::append(outbox(), wire::Rejected{tag, static_cast<std::uint64_t>(error.code)},
                error.message);
-  return false;
 }
 
 template <class Kind, class... Arguments>
@@ -126,12 +130,19 @@ bool Worker::on_repair_request(const wire::Message& message) {
           },
           [&](const wire::AskCensus& ask) { return start<CensusRequest>(ask.tag, ask.route); },
           [&](const wire::Drain& drain) { on_drain(drain); },
-          [&](const wire::AskNumbers& ask) {
-            if (ask.count > wire::kMostObjects) return false;
-            wire::append(outbox(), wire::Numbers{ask.tag, tools_.resident.reserve(ask.count)});
-            return true;
-          },
+          [&](const wire::AskNumbers& ask) { return on_ask_numbers(ask); },
       });
+}
+
+// The records stay on this node even if the objects are scattered to others.
+bool Worker::on_ask_numbers(const wire::AskNumbers& ask) {
+  if (ask.count > wire::kMostObjects) return false;
+  if (tools_.heap.take(ask.count * sizeof(Record), HeapBudget::Use::kReading)) {
+    wire::append(outbox(), wire::Numbers{ask.tag, tools_.resident.reserve(ask.count)});
+  } else {
+    refuse_for_heap(ask.tag);
+  }
+  return true;
 }
 
 bool Worker::start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wire::Keep keep) {

@@ -114,6 +114,8 @@ class Worker {
   bool refuse_if_draining(wire::Tag tag, std::size_t objects);
   void save_here(wire::Tag tag, std::span<const Pin> copies);
   bool on_adopt(const wire::Adopt& adopt);
+  bool on_ask_numbers(const wire::AskNumbers& ask);
+  void refuse_for_heap(wire::Tag tag);
   bool on_free(const wire::In<wire::Free>& free);
   bool on_next(wire::Tag tag);
   void on_cancel(wire::Tag tag);

@@ -54,6 +54,7 @@ Result<> take_limits(const NodeOptions& options, Resources& resources) {
   settings.timeout = options.timeout;
   settings.full_timeout = options.full_timeout;
   settings.orphan_time = options.orphan_time;
+  settings.first_grants = 128;  // They fit in the size that docs/memory.md gives for a connection.
   settings.rack = wire::rack_named(options.rack);
   return {};
 }

@@ -10,10 +10,11 @@ constexpr Duration kBetweenSweepSteps = std::chrono::milliseconds(1);
 
 }  // namespace
 
-Directory::Directory(const wire::Route& self, Duration timeout, Buffer& outbox)
+Directory::Directory(const wire::Route& self, Duration timeout, Buffer& outbox, MayGrow may_grow)
     : self_(self),
       timeout_(timeout),
       outbox_(outbox),
+      may_grow_(std::move(may_grow)),
       random_(static_cast<std::uint64_t>(self.owner)),
       drops_(self, timeout, outbox),
       holders_(self, outbox),
@@ -130,6 +131,7 @@ void Directory::on_report(const wire::In<wire::Report>& report) {
     apply_news();
   }
   Drops::Numbers freed;
+  Drops::Numbers declined;
   for (const auto& [number, change] : report.items) {
     const bool held = change != wire::Change::kGone && change != wire::Change::kDamaged;
     Record* record = records_.find(number);
@@ -137,21 +139,54 @@ void Directory::on_report(const wire::In<wire::Report>& report) {
       if (held) freed.push_back(number);
       continue;
     }
+    if (change == wire::Change::kHeld && declines(*record, reporter)) {
+      declined.push_back(number);
+      continue;
+    }
     if (!held) {
       record->forget(reporter);
-    } else if (change != wire::Change::kHeld) {
+    } else if (!wire::is_sound(change)) {
       record->find_or_add(reporter).step_down();
     } else {
       record->find_or_add(reporter).note_copy();
     }
-    if (held) record->find(reporter)->set_unreadable(change == wire::Change::kUnreadable);
+    const bool is_unreadable = change == wire::Change::kUnreadable;
+    if (change == wire::Change::kDamaged ||
+        (is_unreadable && !record->find(reporter)->is_unreadable())) {
+      recall_the_declined();
+    }
+    if (held) record->find(reporter)->set_unreadable(is_unreadable);
     if (change == wire::Change::kDamaged) record->damaged = true;
     doubt_if_down(*record);
-    repairs_.on_reported(number, reporter, change == wire::Change::kHeld);
+    repairs_.on_reported(number, reporter, wire::is_sound(change));
     repairs_.look_at(number, *record);
   }
   const bool renews = drops_.collect_unacknowledged(report.route.node, freed);
-  wire::append(outbox_, wire::Confirm{report.route, report.round, renews ? 1U : 0U}, freed);
+  freed.insert(freed.end(), declined.begin(), declined.end());
+  wire::append(outbox_,
+               wire::Confirm{report.route, report.round, renews ? 1U : 0U,
+                             static_cast<std::uint32_t>(declined.size())},
+               freed);
+}
+
+// What may be an object's last copy is always recorded.
+bool Directory::declines(Record& record, HolderIndex holder) {
+  const std::size_t growth = record.locations.growth();
+  if (!may_grow_ || growth == 0 || record.find(holder) != nullptr) return false;
+  const auto is_at_hand = [this](const Location& at) {
+    return at.has_copy() && !at.is_unreadable() && !holders_.is_down(at.holder());
+  };
+  if (std::ranges::none_of(record.locations, is_at_hand)) return false;
+  if (may_grow_(growth, record.size)) return false;
+  declined_.insert(holder);
+  return true;
+}
+
+// A declined copy lasts while it is pinned, and after a loss it may be the last.
+void Directory::recall_the_declined() {
+  for (const HolderIndex holder : std::exchange(declined_, {})) {
+    wire::append(outbox_, wire::Drop{holders_.route_to(holder), 0}, {});
+  }
 }
 
 // An object may be scattered to a node that is taken for dead. If that node fails again before it
@@ -297,7 +332,9 @@ void Directory::free(std::span<const std::uint64_t> numbers, std::optional<wire:
 
 // A holder's death or restart must reach the records before any later message does.
 void Directory::apply_news() {
-  if (holders_.has_news()) repairs_.apply_news();
+  if (!holders_.has_news()) return;
+  if (holders_.has_bad_news()) recall_the_declined();
+  repairs_.apply_news();
 }
 
 void Directory::on_time(Time now) {

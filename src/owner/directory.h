@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <utility>
@@ -24,8 +25,12 @@ namespace plasmid {
 
 class Directory {
  public:
-  // `self` names the owner and its node. Messages for that node are appended to `outbox`.
-  Directory(const wire::Route& self, Duration timeout, Buffer& outbox);
+  // Whether `bytes` of heap may be taken to record one more cached copy of an object of that size.
+  using MayGrow = std::function<bool(std::uint64_t bytes, std::uint64_t object_size)>;
+
+  // `self` names the owner and its node. Messages for that node are appended to `outbox`. Without
+  // `may_grow`, every copy is recorded.
+  Directory(const wire::Route& self, Duration timeout, Buffer& outbox, MayGrow may_grow = {});
 
   OwnerId id() const { return self_.owner; }
 
@@ -61,6 +66,8 @@ class Directory {
   void on_probed(const wire::Probed& probed, Time now);
   void on_report(const wire::In<wire::Report>& report);
   void doubt_if_down(Record& record) const;
+  bool declines(Record& record, HolderIndex holder);
+  void recall_the_declined();
   void on_locate(const wire::Locate& locate);
   void on_lookup(const wire::In<wire::Lookup>& lookup);
   void on_replicate(const wire::In<wire::Replicate>& request);
@@ -76,6 +83,8 @@ class Directory {
   wire::Route self_;
   Duration timeout_;
   Buffer& outbox_;
+  MayGrow may_grow_;
+  Set<HolderIndex> declined_;  // The holders that were told to evict a copy.
   Random random_;
   std::uint64_t next_number_ = 1;
   Records records_;

@@ -3,10 +3,14 @@
 #pragma once
 
 #include <algorithm>
-#include <boost/container/small_vector.hpp>
+#include <array>
+#include <bit>
 #include <cstdint>
+#include <utility>
+#include <vector>
 
 #include "base/containers.h"
+#include "base/dense_map.h"
 #include "plasmid/ref.h"
 
 namespace plasmid {
@@ -25,11 +29,13 @@ enum class Role : std::uint8_t {
 
 class Location {
  public:
-  Location(HolderIndex holder, Role as) : packed_(holder << kFlagBits) { set(as); }
+  Location(HolderIndex holder, Role as) : packed_((holder << kFlagBits) | kInUse) { set(as); }
 
   HolderIndex holder() const { return packed_ >> kFlagBits; }
-  Role role() const { return static_cast<Role>(packed_ & kRoleMask); }
-  void set(Role role) { packed_ = (packed_ & ~kRoleMask) | static_cast<std::uint32_t>(role); }
+  Role role() const { return static_cast<Role>((packed_ & kRoleMask) >> 1); }
+  void set(Role role) {
+    packed_ = (packed_ & ~kRoleMask) | (static_cast<std::uint32_t>(role) << 1);
+  }
 
   // The node where it was first saved, until that node itself says that it cannot keep it. Silence
   // never costs the home its primary: whatever stands in meanwhile is demoted when it is back.
@@ -53,19 +59,80 @@ class Location {
   bool may_be_surplus() const { return role() == Role::kSpare || role() == Role::kUnsure; }
 
  private:
-  static constexpr std::uint32_t kRoleMask = 0b0111;
-  static constexpr std::uint32_t kHome = 0b1000;
-  static constexpr std::uint32_t kUnreadable = 0b10000;
-  static constexpr std::uint32_t kFlagBits = 5;
+  friend class Locations;
+  Location() = default;
 
-  std::uint32_t packed_;
+  static constexpr std::uint32_t kInUse = 0b1;
+  static constexpr std::uint32_t kRoleMask = 0b1110;
+  static constexpr std::uint32_t kHome = 0b10000;
+  static constexpr std::uint32_t kUnreadable = 0b100000;
+  static constexpr std::uint32_t kFlagBits = 6;
+
+  std::uint32_t packed_ = 0;
+};
+
+// One object's locations, in eight bytes. Those hold up to two, or else the address of a vector. An
+// address is even, so it never looks like a first Location that is in use.
+class Locations {
+ public:
+  Locations() = default;
+  Locations(Locations&& other) noexcept { std::swap(few_, other.few_); }
+  Locations& operator=(Locations&& other) noexcept {
+    std::swap(few_, other.few_);
+    return *this;
+  }
+  ~Locations() { delete many(); }
+
+  std::size_t size() const {
+    return many() != nullptr ? many()->size() : is_in_use(0) + is_in_use(1);
+  }
+  bool empty() const { return size() == 0; }
+  Location* begin() { return many() != nullptr ? many()->data() : few_.data(); }
+  Location* end() { return begin() + size(); }
+  const Location* begin() const { return many() != nullptr ? many()->data() : few_.data(); }
+  const Location* end() const { return begin() + size(); }
+  const Location& front() const { return *begin(); }
+  const Location& operator[](std::size_t index) const { return begin()[index]; }
+
+  // About how much heap the next add() would take.
+  std::size_t growth() const {
+    const bool has_room = size() < (many() != nullptr ? many()->capacity() : few_.size());
+    return has_room ? 0 : 64 + (2 * size() * sizeof(Location));
+  }
+
+  Location& add(const Location& location) {
+    if (many() != nullptr) return many()->emplace_back(location);
+    if (size() < few_.size()) return few_[size()] = location;
+    few_ = std::bit_cast<Few>(new Many{few_[0], few_[1], location});
+    return many()->back();
+  }
+
+  void erase(Location* location) {
+    std::copy(location + 1, end(), location);
+    if (many() == nullptr) return static_cast<void>(few_[size() - 1] = Location());
+    Many* all = many();
+    all->pop_back();
+    if (all->size() > few_.size()) return;
+    few_ = {all->front(), all->back()};
+    delete all;
+  }
+
+ private:
+  using Few = std::array<Location, 2>;
+  using Many = std::vector<Location>;
+  static_assert(std::endian::native == std::endian::little);
+
+  std::size_t is_in_use(std::size_t index) const { return few_[index].packed_ & Location::kInUse; }
+  Many* many() const { return is_in_use(0) != 0 ? nullptr : std::bit_cast<Many*>(few_); }
+
+  Few few_{Location(), Location()};
 };
 
 // One object. There may be millions, so it is packed.
 struct Record {
   static constexpr std::uint64_t kSizeMask = (std::uint64_t{1} << 48) - 1;
 
-  boost::container::small_vector<Location, 2> locations;
+  Locations locations;
   std::uint64_t checksum = 0;
   std::uint64_t size : 48 = 0;
   std::uint8_t copies = 1;     // The primaries that it should have.
@@ -73,18 +140,17 @@ struct Record {
   bool is_parked : 1 = false;  // It waits for its turn in Placements, which takes no Task.
 
   Location* find(HolderIndex holder) {
-    const auto found = std::ranges::find(locations, holder, &Location::holder);
-    return found == locations.end() ? nullptr : &*found;
+    Location* found = std::ranges::find(locations, holder, &Location::holder);
+    return found == locations.end() ? nullptr : found;
   }
 
   Location& find_or_add(HolderIndex holder) {
     Location* known = find(holder);
-    return known != nullptr ? *known : locations.emplace_back(holder, Role::kAbsent);
+    return known != nullptr ? *known : locations.add({holder, Role::kAbsent});
   }
 
   void forget(HolderIndex holder) {
-    const auto found = std::ranges::find(locations, holder, &Location::holder);
-    if (found != locations.end()) locations.erase(found);
+    if (Location* found = find(holder)) locations.erase(found);
   }
 
   std::ptrdiff_t kept() const {
@@ -93,8 +159,9 @@ struct Record {
   bool is_saved() const { return kept() >= copies; }
 };
 
-static_assert(sizeof(Record) <= 48);
+// With a Copy, it must fit the size that docs/memory.md gives for an object.
+static_assert(sizeof(Record) <= 24);
 
-using Records = NumberMap<Record>;
+using Records = DenseMap<Record>;
 
 }  // namespace plasmid

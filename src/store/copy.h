@@ -20,11 +20,16 @@ namespace plasmid {
 // memory that was taken before a request began to wait from the memory that was taken afterwards.
 using Epoch = std::uint64_t;
 
+class Copy;
+
 // Where an object's bytes are. Several ids share one after an adoption.
 struct Storage {
   Extent extent;  // Empty while they are only on disk.
   std::uint64_t spilled_at = kNotSpilled;
-  Epoch held_since = 0;
+  union {
+    Epoch held_since = 0;
+    Copy* adopted_from;  // Instead, for a copy that has no bytes of its own.
+  };
 
   static constexpr std::uint64_t kNotSpilled = ~std::uint64_t{0};
 
@@ -38,18 +43,29 @@ struct Storage {
 // Transfers and leases record their progress through the methods.
 class Copy : public ListHook<Copy> {
  public:
+  static constexpr std::uint64_t kSizeMask = (std::uint64_t{1} << 46) - 1;  // More than any store.
+
   ObjectId id;
-  std::uint64_t size = 0;
   std::uint64_t checksum = 0;
-  Storage own;                   // Unused if it was adopted.
-  Copy* adopted_from = nullptr;  // That one lasts while it has adopters.
+  Storage own;  // Empty if it was adopted.
   std::uint32_t pins = 0;
   std::uint32_t adopters = 0;
-  bool primary = false;   // Never evicted.
-  bool retained = false;  // No primary, but not evicted until that is known to be safe.
-  bool staged = false;    // Only passing through, on its way to its home.
-  bool unloaded = false;  // Its bytes are on disk, and not or not yet in the room that it has.
-  ErrorCode dropped{};    // Why it is out of the table. Pins and adopters alone keep its bytes.
+  std::uint64_t size : 46 = 0;
+  bool primary : 1 = false;   // Never evicted.
+  bool retained : 1 = false;  // No primary, but not evicted until that is known to be safe.
+  bool staged : 1 = false;    // Only passing through, on its way to its home.
+  bool unloaded : 1 = false;  // Its bytes are on disk, and not or not yet in the room that it has.
+  ErrorCode dropped : 4 {};   // Why it is out of the table. Pins and adopters alone keep its bytes.
+
+  // The copy whose bytes it has adopted, which lasts while it has adopters. Null if there is none.
+  Copy* adopted_from() const { return is_adopted_ ? own.adopted_from : nullptr; }
+  // REQUIRES: it is new.
+  void adopt(Copy& host) {
+    mark_whole();
+    is_adopted_ = true;
+    own.adopted_from = &host;
+    ++host.adopters;
+  }
 
   // A copy is first arriving, and is served to peers as far as its blocks have landed. It is then
   // whole: checked, but hidden from workers while it waits for its turn in a push or is staged.
@@ -76,7 +92,16 @@ class Copy : public ListHook<Copy> {
   void mark_live_at(Time time) { live_at_ = std::max(live_at_, time); }
   // Whether the owner knows of this copy, and so will say when the object is freed.
   bool is_recorded() const { return recorded_; }
-  void set_recorded(bool recorded) { recorded_ = recorded; }
+  void set_recorded(bool recorded) {
+    recorded_ = recorded;
+    declined_ = false;
+  }
+  // Its owner will not record it. No free would reach it, so it is evicted as soon as it can be.
+  bool is_declined() const { return declined_; }
+  void mark_declined() {
+    recorded_ = false;
+    declined_ = true;
+  }
   // Whether any peer has been sent a block of it.
   bool was_sent() const { return was_sent_; }
   void mark_sent() { was_sent_ = true; }
@@ -85,8 +110,8 @@ class Copy : public ListHook<Copy> {
   void set_unreadable(bool unreadable) { host().unreadable_ = unreadable; }
 
   // The copy whose storage this one uses.
-  Copy& host() { return adopted_from != nullptr ? *adopted_from : *this; }
-  const Copy& host() const { return adopted_from != nullptr ? *adopted_from : *this; }
+  Copy& host() { return is_adopted_ ? *own.adopted_from : *this; }
+  const Copy& host() const { return is_adopted_ ? *own.adopted_from : *this; }
   const Storage& storage() const { return host().own; }
 
   Layout layout() const { return Layout(size); }
@@ -108,7 +133,7 @@ class Copy : public ListHook<Copy> {
     if (!landed_) return is_whole() ? size : 0;
     std::uint64_t blocks = 0;
     for (const std::uint64_t word : landed_->words()) blocks += std::popcount(word);
-    return std::min(blocks * layout().block_size(), size);
+    return std::min<std::uint64_t>(blocks * layout().block_size(), size);
   }
 
   // Where a block lies in the store.
@@ -120,13 +145,18 @@ class Copy : public ListHook<Copy> {
  private:
   enum class Stage : std::uint8_t { kArriving, kWhole, kVisible };
 
-  Stage stage_ = Stage::kArriving;
+  Stage stage_ : 2 = Stage::kArriving;
   bool recorded_ : 1 = false;
+  bool declined_ : 1 = false;
   bool was_sent_ : 1 = false;
   bool unreadable_ : 1 = false;
+  bool is_adopted_ : 1 = false;
   std::unique_ptr<Bitmap> landed_;
   Time live_at_ = Time::min();
 };
+
+// With its owner's Record, it must fit the size that docs/memory.md gives for an object.
+static_assert(sizeof(Copy) <= 104);
 
 // The failure to give a caller that was counting on a copy which the node `here` has dropped.
 inline Failure why_dropped(const Copy& copy, const Ref& ref, const Address& here) {

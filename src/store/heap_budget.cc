@@ -17,8 +17,9 @@ constexpr std::uint64_t kMostOnOneReading = 8 * kMiB;
 // It is little, since a cgroup that has just what docs/memory.md asks for must hold its objects.
 std::uint64_t HeapBudget::left_by(Use use) const {
   const std::uint64_t all = reading_.used + reading_.spare;
-  const std::uint64_t by_saving = std::min(all / 4, (4 * kMiB) + (all / 32) + for_holders_);
+  const std::uint64_t by_saving = std::min(all / 4, (4 * kMiB) + (all / 32));
   if (use == Use::kCalls) return 0;
+  if (use == Use::kOptional) return all / 2;
   if (use == Use::kKeepingCache) return all / 4;
   return use == Use::kSaving ? by_saving : by_saving / 2;
 }

@@ -31,8 +31,9 @@ class HeapGauge {
 class HeapBudget {
  public:
   // Each use leaves a share of the heap to those after it. So a node that refuses new primaries can
-  // still read them, and one that fetches all it can still takes calls.
-  enum class Use : std::uint8_t { kKeepingCache, kSaving, kReading, kCalls };
+  // still read them, and one that fetches all it can still takes calls. kOptional is for
+  // what only saves time, and cannot be taken back as cache can.
+  enum class Use : std::uint8_t { kOptional, kKeepingCache, kSaving, kReading, kCalls };
 
   // For an object that is being fetched, and how much more if its fetch has to search.
   static constexpr std::uint64_t kFetchBytes = 1000;
@@ -47,17 +48,12 @@ class HeapBudget {
   // later, and which no reading shows yet.
   std::uint64_t& promised() { return promised_; }
 
-  // The record of a detached object grows as other nodes read it, and that cannot be refused.
-  void expect_holders_for(std::uint64_t objects) { for_holders_ = objects * kBytesForHolders; }
-
   bool has_refused_since(Time then) const { return refused_at_ >= then; }
   // All that the heap could come to, at the last reading.
   std::uint64_t limit() const;
   std::uint64_t used() const { return reading_.used; }
 
  private:
-  static constexpr std::uint64_t kBytesForHolders = 80;
-
   std::uint64_t left_by(Use use) const;
   bool fits(std::uint64_t bytes, Use use) const;
   void read();
@@ -67,7 +63,6 @@ class HeapBudget {
   HeapGauge::Reading reading_;
   std::uint64_t taken_ = 0;  // Since the reading.
   std::uint64_t promised_ = 0;
-  std::uint64_t for_holders_ = 0;
   Time read_at_ = Time::min();
   Time trimmed_at_ = Time::min();
   Time refused_at_ = Time::min();

@@ -74,7 +74,7 @@ Copy& Store::add_to_table(const Ref& ref) {
   check(copy == nullptr, "a store has one copy of an object");
   copy = pool_.make();
   copy->id = ref.id;
-  copy->size = ref.size;
+  copy->size = ref.size & Copy::kSizeMask;
   copy->checksum = ref.checksum;
   holdings.bytes += copy->layout().footprint();
   ++objects_;
@@ -105,9 +105,7 @@ void Store::give_room(Copy& copy, Reservation reservation) {
 
 Pin Store::adopt(const Ref& ref, const Pin& source) {
   Copy& copy = add_to_table(ref);
-  copy.mark_whole();
-  copy.adopted_from = &source->host();
-  ++copy.adopted_from->adopters;
+  copy.adopt(source->host());
   return {*this, copy};
 }
 
@@ -118,7 +116,8 @@ Pin Store::pin_or_add(const Ref& ref) {
 }
 
 void Store::make_primary(const Pin& copy) {
-  if (std::exchange(copy->primary, true)) return;
+  if (copy->primary) return;
+  copy->primary = true;
   copy->retained = false;
   const std::uint64_t bytes = copy->layout().footprint();
   primary_bytes_ += bytes;
@@ -153,6 +152,8 @@ void Store::let_go(const ObjectId& id) {
   const Pin copy(*this, *found, Pin::EvenIfMoving{});
   copy->retained = false;
 }
+
+void Store::decline(Copy& copy) { Pin(*this, copy, Pin::EvenIfMoving{})->mark_declined(); }
 
 void Store::drop(Copy& copy, ErrorCode why) {
   if (copy.is_dropped()) return;
@@ -263,6 +264,7 @@ Pin Store::add_replacement(const Copy& old, const Pin& source) {
   Pin replacement = source ? adopt(ref, source) : Pin(*this, add_to_table(ref));
   replacement->mark_live_at(old.live_at());
   replacement->set_recorded(old.is_recorded());
+  if (old.is_declined()) replacement->mark_declined();
   replacement->retained = old.retained;
   if (old.primary) make_primary(replacement);
   return replacement;
@@ -294,8 +296,8 @@ void Store::count_pinned(Epoch held_since, std::int64_t bytes) {
 // Memory counts as taken anew by each use. A primary that is pinned only to be freed keeps its
 // epoch, since that release is what a request may have been waiting for.
 void Store::on_first_pin(Copy& copy, bool is_use) {
-  if (copy.adopted_from != nullptr && copy.adopted_from->pins++ == 0)
-    return on_first_pin(*copy.adopted_from, is_use);
+  if (copy.adopted_from() != nullptr && copy.adopted_from()->pins++ == 0)
+    return on_first_pin(*copy.adopted_from(), is_use);
   if (!copy.is_linked()) return;
   copy.unlink();
   (copy.is_idle() ? idle_bytes_ : cache_bytes_) -= copy.own.extent.length;
@@ -304,13 +306,14 @@ void Store::on_first_pin(Copy& copy, bool is_use) {
 }
 
 void Store::on_last_unpin(Copy& copy) {
-  if (std::exchange(copy.staged, false)) staged_bytes_ -= copy.own.extent.length;
+  if (copy.staged) staged_bytes_ -= copy.own.extent.length;
+  copy.staged = false;
   // An unloaded copy may have been given an extent that was then not read into.
   if (copy.unloaded) unload(copy);
   if (!copy.is_dropped()) remove_if_useless(copy);
   if (!fallbacks_.empty()) let_go_of_fallback(copy);
 
-  Copy* source = copy.adopted_from;
+  Copy* source = copy.adopted_from();
   if (copy.is_dropped() && copy.adopters == 0) {
     destroy(copy);
   } else if (source == nullptr) {
@@ -322,7 +325,7 @@ void Store::on_last_unpin(Copy& copy) {
 void Store::remove_if_useless(Copy& copy) {
   if (!copy.is_visible()) return remove_from_table(copy, ErrorCode::kCancelled);
   // A cache copy with no extent of its own is in no LRU list, so nothing else would ever evict it.
-  if (!copy.must_be_kept() && !copy.own.has_room()) evict(copy);
+  if (!copy.must_be_kept() && (!copy.own.has_room() || copy.is_declined())) evict(copy);
 }
 
 void Store::add_to_lru(Copy& copy) {
@@ -343,7 +346,7 @@ void Store::add_to_lru(Copy& copy) {
 void Store::destroy(Copy& copy) {
   const Pool<Copy>::Pointer unowned(&copy);
   if (mover_.is_moving(copy)) mover_.abandon();
-  if (copy.adopted_from != nullptr) --copy.adopted_from->adopters;
+  if (copy.adopted_from() != nullptr) --copy.adopted_from()->adopters;
   if (copy.own.has_room()) release(copy.own.extent, copy.own.held_since);
   if (copy.own.is_spilled())
     freed_spill_ranges_.push_back({copy.own.spilled_at, copy.layout().footprint()});

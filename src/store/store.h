@@ -104,7 +104,7 @@ class Store {
   };
 
   // The heap that a copy takes: the Copy itself, then its place in the table and a hole beside it.
-  static constexpr std::uint64_t kCopyBytes = sizeof(Copy) + sizeof(void*);
+  static constexpr std::uint64_t kCopyBytes = sizeof(Copy);
   static constexpr std::uint64_t kIndexBytes = 48;
 
   // A `quota` of zero is none.
@@ -155,6 +155,8 @@ class Store {
   void let_go(const ObjectId& id);
   // Keeps a cached copy from eviction, until let_go().
   void retain(const ObjectId& id);
+  // See Copy::is_declined(). An unpinned copy is gone on return.
+  void decline(Copy& copy);
 
   template <class Visit>
   void for_each_copy(Visit visit) const {

@@ -11,6 +11,7 @@
 #include "base/timeouts.h"
 #include "plasmid/address.h"
 #include "wire/backlog.h"
+#include "wire/peer_messages.h"
 #include "wire/route.h"
 
 namespace plasmid {
@@ -30,6 +31,10 @@ struct Settings {
   std::size_t drops_in_step = 8192;       // Copies of an ended owner, dropped in one round.
   std::size_t reads_in_slice = 8192;      // Of a gather. About so many begin in one round.
   std::size_t most_open_reads = 1 << 18;  // Of all gathers, but for a few of each.
+  // The grants that a connection may have open until its holder says otherwise, and all that a
+  // holder with heap enough lets its readers have together.
+  std::size_t first_grants = wire::kMostGrants;
+  std::size_t grants_from_all = 1 << 21;
   // Repeated reads in about a tick, beyond which Referrals start.
   std::uint64_t swamped_bytes = 4 << 20;
   std::uint64_t shared_swarm_bytes = 1 << 20;      // The smallest list that gets a swarm.

@@ -11,6 +11,8 @@ namespace {
 // Nearly all such owners have died with their machines, and are never heard of again.
 constexpr std::size_t kMostOrphaned = 65'536;
 
+bool is_kept(const Copy& copy) { return copy.primary || copy.retained; }
+
 }  // namespace
 
 Leases::Lease& Leases::lease_of(OwnerId owner, const Address& node) {
@@ -69,9 +71,9 @@ void Leases::await_renewal(Waiter& waiter, OwnerId owner) {
 }
 
 void Leases::publish(const Pin& copy, const Address& owner_node, const Address& home) {
-  if (copy->is_visible()) return;
+  if (copy->is_visible() && !copy->is_declined()) return;
+  copy->set_recorded(copy->primary && !copy->is_visible());
   copy->mark_visible();
-  copy->set_recorded(copy->primary);
   Lease& lease = lease_of(copy->id.owner, owner_node);
   if (home != owner_node) lease.has_home_elsewhere = true;
   if (!copy->is_recorded()) add_change(lease, {copy->id.number, wire::Change::kHeld});
@@ -151,7 +153,8 @@ void Leases::start_round(Lease& lease) {
     if (copy != nullptr && (copy->is_unreadable() || store_.is_fetched_anew(*copy))) {
       change = wire::Change::kUnreadable;
     } else if (copy != nullptr && copy->is_visible()) {
-      change = damaged ? wire::Change::kReplaced : wire::Change::kHeld;
+      const auto held = is_kept(*copy) ? wire::Change::kKept : wire::Change::kHeld;
+      change = damaged ? wire::Change::kReplaced : held;
     } else {
       change = damaged ? wire::Change::kDamaged : wire::Change::kGone;
     }
@@ -168,13 +171,26 @@ void Leases::start_round(Lease& lease) {
   if (!lease.watch) lease.watch.emplace(detector_, Party{lease.node, lease.owner});
 }
 
-void Leases::on_confirm(const wire::Confirm& confirm) {
+void Leases::on_confirm(const wire::Confirm& confirm, std::span<const std::uint64_t> declined) {
   Lease* lease = find_stable(leases_, confirm.route.owner);
   if (lease == nullptr || !lease->round || lease->round->number != confirm.round) return;
-  detector_.on_proof({lease->node, lease->owner}, lease->round->sent);
+  const Time asked = lease->round->sent;
+  detector_.on_proof({lease->node, lease->owner}, asked);
   finish_round(*lease, confirm.renews != 0);
+  for (const std::uint64_t number : declined) on_declined(*lease, number, asked);
   wake_waiters(*lease);
   if (!lease->changes.empty() && !lease->ListHook<Unreported>::is_linked()) start_round(*lease);
+}
+
+// A copy that has become a primary since it was reported cannot be evicted, so it is reported
+// again.
+void Leases::on_declined(Lease& lease, std::uint64_t number, Time asked) {
+  Copy* copy = store_.find({lease.owner, number});
+  if (copy == nullptr || !copy->is_visible()) return;
+  copy->mark_live_at(asked);
+  if (!is_kept(*copy)) return store_.decline(*copy);
+  copy->set_recorded(false);
+  add_change(lease, {number, wire::Change::kKept});
 }
 
 void Leases::wake_waiters(Lease& lease) {
@@ -185,8 +201,8 @@ void Leases::wake_waiters(Lease& lease) {
 
 void Leases::finish_round(Lease& lease, bool renews) {
   for (const auto& [number, change] : lease.round->changes) {
-    if (change != wire::Change::kHeld && change != wire::Change::kGone) lease.damaged.erase(number);
-    const bool held = change == wire::Change::kHeld || change == wire::Change::kUnreadable;
+    if (!wire::is_sound(change) && change != wire::Change::kGone) lease.damaged.erase(number);
+    const bool held = wire::is_sound(change) || change == wire::Change::kUnreadable;
     Copy* copy = held ? store_.find({lease.owner, number}) : nullptr;
     if (copy != nullptr && copy->is_visible()) copy->set_recorded(true);
   }

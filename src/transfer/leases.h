@@ -7,6 +7,9 @@
 // the copy came from is. That is why a cached copy stops being served within one timeout of a free
 // or of its owner's death, even if no message gets through.
 //
+// An owner that is short of memory may decline to record a cached copy. The readers that wait for
+// that copy get it, and it is then evicted.
+//
 // Copies are destroyed only on proof that their owner has ended, or once the Detector has heard
 // nothing from that owner for the whole --orphan-time.
 #pragma once
@@ -15,6 +18,7 @@
 #include <deque>
 #include <optional>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "store/store.h"
@@ -64,8 +68,8 @@ class Leases {
   // not.
   std::uint32_t age_for_peer(const Copy& copy, bool is_for_swarm);
 
-  // REQUIRES: the objects that it lists have been dropped.
-  void on_confirm(const wire::Confirm& confirm);
+  // REQUIRES: the freed objects that it lists have been dropped.
+  void on_confirm(const wire::Confirm& confirm, std::span<const std::uint64_t> declined);
   void on_owner_gone(PeerId peer, OwnerId owner);
   // A peer wants one of that owner's objects. If this node has dropped them as orphans, the owner
   // may be back, and is told.
@@ -118,6 +122,7 @@ class Leases {
   Time vouched(const Copy& copy) const;
   void start_round(Lease& lease);
   void finish_round(Lease& lease, bool renews);
+  void on_declined(Lease& lease, std::uint64_t number, Time asked);
   void check_by(Lease& lease, Time time);
   void check(Lease& lease);
   void end(Lease& lease);

@@ -119,6 +119,12 @@ Receiver::Yield Receiver::yield_of(PeerId peer) const {
           inlet->granted.empty() && std::ranges::any_of(inlet->queues, has_wants)};
 }
 
+// A higher limit takes effect when the next piece lands.
+void Receiver::on_limit(PeerId peer, std::uint64_t grants) {
+  if (Inlet* inlet = find_stable(inlets_, peer))
+    inlet->most_grants = std::min<std::uint64_t>(grants, wire::kMostGrants);
+}
+
 void Receiver::on_reset(PeerId peer) {
   const Inlet* inlet = find_stable(inlets_, peer);
   if (inlet == nullptr) return;
@@ -181,11 +187,12 @@ void Receiver::flush() {
 
 // A lane that the peer owes nothing may always have one grant, so that no other lane can starve it.
 // A peer that has stalled gets only a lone read, which overtakes the overdue pieces at the sender.
-bool Receiver::must_hold_back(const Queue& queue, Lane lane) {
+bool Receiver::must_hold_back(const Queue& queue, Lane lane) const {
   const Inlet& inlet = *queue.inlet;
   if (queue.owed_pieces == 0) return inlet.is_stalled && lane != Lane::kLoneReads;
   const std::size_t granted = inlet.granted.size();
-  return inlet.is_stalled || granted + kLanes > wire::kMostGrants ||
+  const std::size_t most = inlet.most_grants.value_or(context_.settings.first_grants);
+  return inlet.is_stalled || granted + kLanes > most ||
          must_wait(inlet.granted.front()->charge, granted, inlet.has_delivered);
 }
 

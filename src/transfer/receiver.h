@@ -165,6 +165,7 @@ class Receiver {
   }
 
   // Cancels the peer's wants.
+  void on_limit(PeerId peer, std::uint64_t grants);
   void on_reset(PeerId peer);
 
   void on_pong(PeerId link, Time asked);
@@ -201,7 +202,8 @@ class Receiver {
     std::array<Queue, kLanes> queues;
     std::deque<Pool<Granted>::Pointer> granted;
     Distance distance;
-    std::optional<InFlight> in_flight;  // While anything is granted, even if it is revoked.
+    std::optional<InFlight> in_flight;       // While anything is granted, even if it is revoked.
+    std::optional<std::size_t> most_grants;  // Once the peer has said.
     std::uint64_t to_acknowledge = 0;
     std::uint64_t sound_bytes = 0;
     Time last_progress;
@@ -210,7 +212,7 @@ class Receiver {
     bool is_stalled = false;
   };
 
-  static bool must_hold_back(const Queue& queue, Lane lane);
+  bool must_hold_back(const Queue& queue, Lane lane) const;
   Step grant_next(Queue& queue, Window& window);
   void grant(Queue& queue, Want& want, const Range& range, Window& window);
   void note_latency(Queue& queue, Duration latency);

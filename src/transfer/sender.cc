@@ -1,5 +1,8 @@
 #include "transfer/sender.h"
 
+#include <algorithm>
+#include <bit>
+
 namespace plasmid {
 namespace {
 
@@ -25,7 +28,7 @@ bool can_serve(const Copy* copy, const wire::Grant& grant) {
 
 std::optional<PeerId> Referrals::relay_for(PeerId reader, const Copy& copy) {
   if (!copy.was_sent()) return std::nullopt;
-  if (demands_.size() == kMostDemands && !demands_.contains(copy.id)) return std::nullopt;
+  if (!demands_.contains(copy.id) && !has_room()) return std::nullopt;
   Demand& demand = demands_[copy.id];
   demand.last_request = context_.ticks;
   pressure_ += std::max(copy.size, kLeastCost);
@@ -34,6 +37,12 @@ std::optional<PeerId> Referrals::relay_for(PeerId reader, const Copy& copy) {
   if (relay == kSelf || relay == reader || detector_.is_suspect(relay)) return std::nullopt;
   if (pressure_ < context_.settings.swamped_bytes) return std::nullopt;
   return ++demand.requests % kReadersForRelay == 0 ? std::nullopt : std::optional(relay);
+}
+
+bool Referrals::has_room() {
+  if (demands_.size() < demands_.max_load()) return demands_.size() < kMostDemands;
+  const std::uint64_t doubled = 2 * demands_.bucket_count() * sizeof(*demands_.begin());
+  return heap_.take(doubled, HeapBudget::Use::kOptional);
 }
 
 void Referrals::on_delivered(PeerId reader, const Copy& copy) {
@@ -61,12 +70,39 @@ void QueueLimit::on_acknowledged(const Flight& flight, Duration latency, Duratio
 bool Sender::on_grant(PeerId peer, const wire::Grant& grant, bool is_destination) {
   Outlet& outlet = find_or_make(outlets_, peer, *this, peer);
   if (outlet.grants.size() == wire::kMostGrants) return false;
+  share_out_grants(outlet);
   if (grant.express != 0 && send_express(outlet, grant)) return true;
   outlet.grants.push_back(grant);
   if (is_destination) leads_.join(peer);
   turns_.join(outlet);
   if (shared_queue_.is_full() && last_sent_ + kBeforeFirstPings <= context_.now) ping(outlet);
   return true;
+}
+
+// A grant waits in this node's heap, and cannot be refused. So all peers that have read from here
+// share a part of the heap, in case they all come back at once.
+void Sender::share_out_grants(Outlet& asking) {
+  constexpr std::uint64_t kHeapForGrant = 64 * sizeof(wire::Grant);  // They take 1/64 of it.
+  constexpr std::uint64_t kFewestGrants = 16;
+  const auto all =
+      std::min<std::uint64_t>(heap_.limit() / kHeapForGrant, context_.settings.grants_from_all);
+  const std::size_t share = std::bit_floor(
+      std::clamp<std::uint64_t>(all / outlets_.size(), kFewestGrants, wire::kMostGrants));
+  const auto told = [this](const Outlet& outlet) {
+    return outlet.grant_limit.value_or(context_.settings.first_grants);
+  };
+  const auto tell = [&](Outlet& outlet) {
+    outlet.grant_limit = share;
+    peers_.send(outlet.peer, wire::GrantLimit{share});
+  };
+  if (share < std::exchange(grant_limit_, share)) {
+    for (const auto& [peer, outlet] : outlets_) {
+      if (told(*outlet) > share) tell(*outlet);
+    }
+  }
+  // A peer that asks for little at a time need not hear that it may ask for more.
+  const bool is_busy = asking.grants.size() + asking.unacknowledged.size() >= kFewestGrants / 2;
+  if (told(asking) > share || (told(asking) < share && is_busy)) tell(asking);
 }
 
 bool Sender::send_express(Outlet& outlet, const wire::Grant& grant) {

@@ -25,8 +25,8 @@ namespace plasmid {
 // referred again. The reader of a large object goes to that object's swarm instead.
 class Referrals {
  public:
-  Referrals(const Context& context, const Detector& detector)
-      : context_(context), detector_(detector) {}
+  Referrals(const Context& context, const Detector& detector, HeapBudget& heap)
+      : context_(context), detector_(detector), heap_(heap) {}
 
   // The node to refer this reader to, or nothing if the reader should be served here. For a large
   // object it is kSelf, which stands for that object's own swarm.
@@ -43,8 +43,11 @@ class Referrals {
     Ticks last_request = 0;
   };
 
+  bool has_room();
+
   const Context& context_;
   const Detector& detector_;
+  HeapBudget& heap_;
   Map<ObjectId, Demand> demands_;  // An object that is read once has none.
   std::uint64_t pressure_ = 0;     // The bytes asked for again. It halves at each tick.
 };
@@ -79,15 +82,16 @@ class QueueLimit {
 
 class Sender {
  public:
-  Sender(const Context& context, Peers& peers, Detector& detector, Budget& budget, Store& store,
-         Leases& leases, SpillBuffers& spill_buffers)
+  Sender(const Context& context, Peers& peers, Detector& detector, Budget& budget, HeapBudget& heap,
+         Store& store, Leases& leases, SpillBuffers& spill_buffers)
       : context_(context),
         peers_(peers),
         detector_(detector),
+        heap_(heap),
         store_(store),
         leases_(leases),
         spill_buffers_(spill_buffers),
-        referrals_(context, detector),
+        referrals_(context, detector, heap),
         leads_(context),
         window_(context, budget, Direction::kSending),
         express_(context, budget, Direction::kSending) {}
@@ -140,6 +144,7 @@ class Sender {
 
     PeerId peer;
     std::deque<wire::Grant> grants;
+    std::optional<std::size_t> grant_limit;  // What the peer was last told.
     SpillBuffers::Reader spilled;
     std::deque<Sent> unacknowledged;
     QueueLimit queue_limit;
@@ -151,6 +156,7 @@ class Sender {
     bool has_delivered = false;         // Since the last piece was sent.
   };
 
+  void share_out_grants(Outlet& asking);
   bool refer(PeerId reader, const wire::Grant& grant, const Copy& copy);
   bool send_express(Outlet& outlet, const wire::Grant& grant);
   Sent& send(Outlet& outlet, Copy& copy, wire::Piece piece, std::uint64_t offset, Window& window);
@@ -164,6 +170,7 @@ class Sender {
   const Context& context_;
   Peers& peers_;
   Detector& detector_;
+  HeapBudget& heap_;
   Store& store_;
   Leases& leases_;
   SpillBuffers& spill_buffers_;
@@ -180,6 +187,7 @@ class Sender {
   std::vector<PeerId> behind_a_move_;  // Their next block is in a copy that compaction is moving.
   // They were owed nothing at an acknowledgement, but grants may have come with it.
   std::vector<PeerId> drained_;
+  std::size_t grant_limit_ = wire::kMostGrants;  // No peer may have been told more.
   std::uint64_t sent_bytes_ = 0;
 };
 

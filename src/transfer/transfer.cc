@@ -23,7 +23,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       spill_buffers_(memory.bytes, context.settings.spill_buffer_bytes, store_, memory.spill_file,
                      leases_),
       receiver_(context, peers_, detector_, budget_),
-      sender_(context, peers_, detector_, budget_, store_, leases_, spill_buffers_),
+      sender_(context, peers_, detector_, budget_, memory.heap, store_, leases_, spill_buffers_),
       uploads_(context, peers_, detector_, store_, sender_),
       swarms_(context, peers_, detector_, receiver_, uploads_),
       fetcher_(context, peers_, detector_, questions_, store_, leases_, receiver_, swarms_),
@@ -133,6 +133,7 @@ bool Transfer::on_block_message(PeerId peer, const wire::Message& message) {
         return sender_.on_grant(peer, grant, pushes_.is_destination(peer));
       },
       [&](const wire::Ack& ack) { return sender_.on_ack(peer, ack); },
+      [&](const wire::GrantLimit& limit) { receiver_.on_limit(peer, limit.grants); },
       [&](const wire::Audit& request) { audit(request); },
       [&](const wire::Referral& referral) { fetcher_.on_referral(peer, referral); },
       [&](const wire::In<wire::Query>& query) { answer(peer, query); },
@@ -197,8 +198,11 @@ bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
                                wire::Saved, wire::Advanced, wire::AskAgain>;
   const wire::Cases cases{
       [&](const wire::In<wire::Confirm>& confirm) {
-        drop_freed(confirm.route.owner, confirm.items);
-        leases_.on_confirm(confirm);
+        if (confirm.declined > confirm.items.size()) return false;
+        const auto freed = confirm.items.first(confirm.items.size() - confirm.declined);
+        drop_freed(confirm.route.owner, freed);
+        leases_.on_confirm(confirm, confirm.items.last(confirm.declined));
+        return true;
       },
       [&](const wire::In<wire::Drop>& drop) {
         drop_freed(drop.route.owner, drop.items);

@@ -17,6 +17,7 @@ class Transfer {
  public:
   struct Memory {
     MutableBytes bytes;
+    HeapBudget& heap;
     Store& store;
     SpillFile& spill_file;
     Restorer& restorer;

@@ -12,12 +12,15 @@
 namespace plasmid::wire {
 
 enum class Change : std::uint64_t {
-  kHeld,
+  kHeld,  // As cache, which the owner may decline to record.
   kGone,
   kDamaged,
   kReplaced,    // Damaged, and since fetched again. It is held, but perhaps no longer as a primary.
   kUnreadable,  // It is kept, in case the disk recovers, but must not be counted on.
+  kKept,        // Held, and not to be evicted.
 };
+
+inline bool is_sound(Change change) { return change == Change::kHeld || change == Change::kKept; }
 
 struct Reported {
   std::uint64_t number;
@@ -37,13 +40,15 @@ struct Report {
 };
 
 // Items: freed objects that the node may still hold. They travel with the renewal, so that no
-// reset can deliver one without the other.
+// reset can deliver one without the other. Then come the `declined` objects: they are live, but the
+// owner has no memory to record these copies, so the node must evict them.
 struct Confirm {
   static constexpr std::uint32_t kKind = 33;
   using Item = std::uint64_t;
   Route route;
   std::uint64_t round;
-  std::uint64_t renews;  // Zero: more were freed than fit here, so this is only a sign of life.
+  std::uint32_t renews;  // Zero: more were freed than fit here, so this is only a sign of life.
+  std::uint32_t declined = 0;
 };
 
 // Items: freed objects. Sent until answered by Dropped. With no items: "You have missed more frees

@@ -101,6 +101,12 @@ struct Ack {
   std::uint64_t pieces;
 };
 
+// "From now on, have at most this many grants open with me." It lasts as long as the connection.
+struct GrantLimit {
+  static constexpr std::uint32_t kKind = 27;
+  std::uint64_t grants;
+};
+
 // "What do you have of this swarm's objects, and who else wants them? Keep me told."
 struct Subscribe {
   static constexpr std::uint32_t kKind = 5;
@@ -237,6 +243,6 @@ struct Waiting {
 
 using SwarmKinds = Kinds<Subscribe, Unsubscribe, Availability, Have, More>;
 using PushKinds = Kinds<Offer, Expect, Withdraw, Stored, Refused, Noted, Full, Waiting>;
-using BlockKinds = Kinds<Grant, Ack, Audit, Referral, Query, Answers>;
+using BlockKinds = Kinds<Grant, GrantLimit, Ack, Audit, Referral, Query, Answers>;
 
 }  // namespace plasmid::wire

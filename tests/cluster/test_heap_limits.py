@@ -8,7 +8,7 @@ import time
 import pytest
 
 import plasmid
-from support import KIB, MIB, measures_memory, process_status, restart_under, run
+from support import KIB, MIB, measures_memory, process_status, restart_under, run, wait_until
 from test_memory_limits import cgroup, inside  # noqa: F401
 
 pytestmark = measures_memory
@@ -77,14 +77,18 @@ def test_workers_are_refused_before_their_connections_fill_the_cgroup(confine):
     assert cluster.nodes[0].running
 
 
-@pytest.mark.xfail(reason="journal/bugs/store-holders-of-detached-objects-take-heap-unasked.md")
 def test_readers_of_detached_objects_do_not_make_a_full_node_grow(confine):
     cluster = confine(0, store=8 * MIB, nodes=5)
     refs = fill(cluster.connect(), detached=True)
     before = process_status(cluster.nodes[0].pid, "RssAnon")
     for index in range(1, 5):
         cluster.connect(index).get_many(refs)
-    assert (process_status(cluster.nodes[0].pid, "RssAnon") - before) * KIB < 8 * len(refs)
+
+    def growth() -> int:
+        return (process_status(cluster.nodes[0].pid, "RssAnon") - before) * KIB
+
+    assert growth() < MIB  # This includes the buffers that served them, until the node is idle.
+    wait_until(lambda: growth() < 8 * len(refs), "the node keeps nothing of its readers")
 
 
 @pytest.mark.xfail(reason="journal/bugs/store-cached-inodes-count-as-used.md")
@@ -108,7 +112,6 @@ def test_frees_for_many_owners_do_not_make_a_node_grow(start_cluster):
     assert (process_status(cluster.nodes[0].pid, "VmHWM") - before) * KIB < 4 * MIB
 
 
-@pytest.mark.xfail(reason="journal/bugs/store-detached-objects-exceed-the-promised-size.md")
 def test_the_promised_size_holds_detached_objects_too(confine):
     count = 200_000
     store = confine(170 * count).connect()

@@ -56,6 +56,7 @@ struct Presence {
   Time recorded = kNever;       // Since when the owner has known of it.
   Time freed_since = kNever;    // The same, of a copy that only a free has taken since.
   Time last_block{};            // When any of it last landed.
+  bool was_declined = false;    // The owner has told its node to evict it.
   Time primary_until{};         // kNever while its node keeps it as a primary.
   bool is_primary = false;      // Of the current stay.
   bool was_demoted = false;     // That is how it last ceased to be a primary.

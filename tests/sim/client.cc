@@ -25,6 +25,14 @@ wire::Route route_to_owner(const Object& object) {
 
 }  // namespace
 
+// A third of the owners are mostly short of memory, as a node's resident may be.
+Directory::MayGrow Client::memory_of(OwnerId id) {
+  if (static_cast<std::uint64_t>(id) % 3 != 0) return {};
+  return [asked = 0](std::uint64_t /*bytes*/, std::uint64_t /*object_size*/) mutable {
+    return ++asked % 4 == 0;
+  };
+}
+
 Client::Client(World& world, OwnerId id, OwnerId resident, NodeId node, Memory memory,
                Process& node_process)
     : Process(world.run),
@@ -35,7 +43,7 @@ Client::Client(World& world, OwnerId id, OwnerId resident, NodeId node, Memory m
       memory_(std::move(memory)),
       node_process_(node_process),
       owner_(world.catalog.add_owner(id, node)),
-      directory_({id, address_of(node)}, world.run.scenario.timeout, to_node) {}
+      directory_({id, address_of(node)}, world.run.scenario.timeout, to_node, memory_of(id)) {}
 
 Buffer& Client::outbox() {
   node_process_.wake();
@@ -293,8 +301,14 @@ Time Client::step() {
 
 void Client::on_owner_message(const wire::Message& message) {
   if (const auto report = message.as<wire::Report>()) world_.census.on_report(*report);
-  if (directory_.on_message(message, run_.now())) return;
-  run_.violate("protocol", "{} refuses {}", short_name(id_), describe(message));
+  const std::size_t said = to_node.size();
+  if (!directory_.on_message(message, run_.now())) {
+    run_.violate("protocol", "{} refuses {}", short_name(id_), describe(message));
+  }
+  Bytes answers = Bytes(to_node).subspan(said);
+  while (const auto answer = wire::take_message(answers)) {
+    if (const auto confirm = answer->as<wire::Confirm>()) world_.census.on_confirm(*confirm);
+  }
 }
 
 void Client::on_reply(const wire::Message& message) {

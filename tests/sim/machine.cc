@@ -33,6 +33,8 @@ Settings settings_for(NodeId id, Run& run) {
           .drops_in_step = 1 + (run.scenario.calls % 8),
           .reads_in_slice = run.scenario.calls % 7 < 3 ? 3U : 8192U,
           .most_open_reads = run.scenario.calls % 7 < 1 ? 6U : 1U << 18,
+          .first_grants = run.scenario.calls % 5 == 0 ? 16U : 128U,
+          .grants_from_all = run.scenario.calls % 5 == 1 ? 64U : 1U << 21,
           .swamped_bytes = run.scenario.calls % 3 * 16 * kKiB,
           .shared_swarm_bytes = run.scenario.calls % 5 < 3 ? 4 * kKiB : kMiB,
           .throttle_bytes = Scenario::kThrottleBytes};

@@ -38,7 +38,8 @@ void Census::check_bytes(const Presence& presence, Bytes stored) {
 void Census::on_vanished(Presence& presence) {
   const Object& object = presence.object;
   presence.stays.back().end = run_.now();
-  const bool may_be_evicted = !presence.is_primary && !run_.scenario.is_roomy();
+  const bool may_be_evicted =
+      !presence.is_primary && (!run_.scenario.is_roomy() || presence.was_declined);
   // An owner that is back may take a timeout to be heard from.
   const Duration slack = run_.scenario.timeout;
   const Duration silence =
@@ -68,8 +69,17 @@ void Census::on_report(const wire::In<wire::Report>& report) {
   for (const auto& [number, change] : report.items) {
     Object& object = catalog_.at({report.route.owner, number});
     Presence& presence = catalog_.presence(object, node_at(report.route.node));
-    const bool held = change == wire::Change::kHeld && presence.is_visible();
+    const bool held = wire::is_sound(change) && presence.is_visible();
     presence.recorded = held ? std::min(presence.recorded, run_.now()) : kNever;
+  }
+}
+
+void Census::on_confirm(const wire::In<wire::Confirm>& confirm) {
+  for (const std::uint64_t number : confirm.items.last(confirm.declined)) {
+    Object& object = catalog_.at({confirm.route.owner, number});
+    Presence& presence = catalog_.presence(object, node_at(confirm.route.node));
+    presence.recorded = kNever;
+    presence.was_declined = true;
   }
 }
 

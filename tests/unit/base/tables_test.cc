@@ -5,6 +5,7 @@
 #include <map>
 
 #include "base/containers.h"
+#include "base/dense_map.h"
 #include "base/random.h"
 
 namespace plasmid {
@@ -32,6 +33,29 @@ TEST(NumberMap, AgreesWithAnOrdinaryMap) {
     }
     ASSERT_EQ(table.size(), model.size());
   }
+}
+
+TEST(DenseMap, AgreesWithAnOrdinaryMapAndIsVisitedInSteps) {
+  DenseMap<std::uint64_t> table;
+  std::map<std::uint64_t, std::uint64_t> model;
+  Random random(1);
+  for (std::uint64_t step = 0; step < 41'000; ++step) {
+    const std::uint64_t number = random.below(1000) - 300;
+    ASSERT_EQ(table.find(number) != nullptr, model.contains(number));
+    if (step / 5000 % 2 == 0) {
+      table[number] = model[number] = step;
+    } else if (model.contains(number)) {
+      ASSERT_EQ(table.at(number), model.extract(number).mapped());
+      table.erase(number);
+    }
+    ASSERT_EQ(table.size(), model.size());
+  }
+  std::map<std::uint64_t, std::uint64_t> seen;
+  const auto see = [&](auto number, auto value) {
+    EXPECT_TRUE(seen.emplace(number, value).second);
+  };
+  for (std::optional<std::uint64_t> from = 0; from;) from = table.for_some(*from, 100, see);
+  EXPECT_EQ(seen, model);
 }
 
 TEST(NumberMap, GivesItsLowestNumbersInOrder) {

@@ -1,0 +1,85 @@
+// A node that has no heap to record who caches its detached objects, and a holder that is told so.
+#include "unit/core_fixture.h"
+
+namespace plasmid {
+namespace {
+
+using wire::Change;
+
+class Declined : public CoreFixture {
+ protected:
+  // A detached object at home on node 1, which node 2 has read. A third holder takes heap.
+  Ref detach() {
+    Ref ref{.size = 8, .home = node(1)};
+    core_.tools().resident.issue(ref);
+    report(2, ref);
+    gauge_.reading = {100 * kMiB, 0};
+    return ref;
+  }
+
+  // True if the copy is declined.
+  bool report(int from, const Ref& ref, Change change = Change::kHeld) {
+    pass_time(std::chrono::milliseconds(250));
+    hear(from, encoded(wire::Report{{ref.id.owner}, 1}, {{ref.id.number, change}}));
+    return take<wire::Confirm>(sent_to(from)).at(0).declined == 1;
+  }
+
+  void decline(const Ref& ref) {
+    pass(1);
+    const auto asked = take<wire::Report>(sent_to(1)).at(0);
+    ASSERT_THAT(asked.items, ElementsAre(wire::Reported{ref.id.number, Change::kHeld}));
+    hear(1, encoded(wire::Confirm{{kOwner}, asked.round, 1, 1}, {ref.id.number}));
+  }
+};
+
+TEST_F(Declined, OnlyCacheThatWouldTakeHeapIs) {
+  const Ref ref = detach();
+  EXPECT_FALSE(report(2, ref));
+  EXPECT_TRUE(report(3, ref));
+  EXPECT_FALSE(report(4, ref, Change::kKept));
+  gauge_.reading = {0, 100 * kMiB};
+  for (int holder = 5; holder < 30; ++holder) EXPECT_FALSE(report(holder, ref));
+}
+
+TEST_F(Declined, AfterALossTheHolderIsAskedAgainAndTheLastCopyIsRecorded) {
+  const Ref ref = detach();
+  EXPECT_TRUE(report(3, ref));
+  report(1, ref, Change::kDamaged);
+  report(2, ref, Change::kGone);
+  EXPECT_THAT(take<wire::Drop>(sent_to(3)).at(0).items, IsEmpty());
+  EXPECT_FALSE(report(3, ref));
+}
+
+TEST_F(Declined, AnUnpinnedCopyIsEvicted) {
+  add_copy(ref_of(1, 8));
+  decline(ref_of(1, 8));
+  EXPECT_EQ(store_.objects(), 0);
+}
+
+TEST_F(Declined, APinnedCopyIsShownOnlyOnTheOwnersWordAndGoesWithItsPin) {
+  const Ref ref = ref_of(1, 8);
+  Pin pinned = add_copy(ref);
+  decline(ref);
+  pass(kTicksPerTimeout);
+  hear_worker(encoded(wire::Get{1}, {ref}));
+  EXPECT_THAT(replies(), IsEmpty());
+  decline(ref);
+  const wire::Outcome got = take<wire::Got>(replies()).at(0).items.at(0);
+  EXPECT_FALSE(got.failure);
+  hear_worker(encoded(wire::Release{}, {got.value}));
+  decline(ref);
+  pinned = {};
+  EXPECT_EQ(store_.objects(), 0);
+}
+
+TEST_F(Declined, ACopyThatHasBecomeAPrimaryIsReportedAgain) {
+  const Pin copy = add_copy(ref_of(1, 8));
+  pass(1);
+  store_.make_primary(copy);
+  decline(ref_of(1, 8));
+  pass(1);
+  EXPECT_EQ(take<wire::Report>(sent_to(1)).at(0).items.at(0).change, Change::kKept);
+}
+
+}  // namespace
+}  // namespace plasmid
