@@ -186,6 +186,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [The views of a child that ran no fork handlers turned into other objects' bytes](client-bare-clones-views.md)
 - [A cancelled asyncio put left detached objects if its program then ended](client-cancelled-async-put.md)
 - [A put of a buffer that was changing gave a ref that nobody else could read](client-changing-buffer.md)
+- [A forked child with its parent's pid took the connection for its own](client-child-with-its-parents-pid.md)
 - [close() took a timeout for each unfinished detached write](client-close-undid-writes-in-turn.md)
 - [A callback of one call, or a cancelled thread, hung the whole C++ client](client-cpp-callbacks.md)
 - [Workers kept a dead node's pages after their views had ended](client-dead-nodes-pages.md)

@@ -7,6 +7,7 @@
 #include "base/units.h"
 #include "bindings/bindings.h"
 #include "bindings/errors.h"
+#include "os/process.h"
 
 NB_MODULE(_native, module) {
   using namespace plasmid;
@@ -26,6 +27,7 @@ NB_MODULE(_native, module) {
         return std::chrono::duration<double>(unwrap(parse_duration(text))).count();
       },
       "Seconds, from a duration as the node's options take it.");
+  module.def("this_process", &os::this_process, "A number that differs in each forked child.");
   bind_errors(module);
   bind_ref(module);
   bind_memory(module);

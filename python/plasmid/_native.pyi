@@ -11,6 +11,9 @@ _T = TypeVar("_T")
 _Refs = TypeVar("_Refs", bound=Ref | Iterable[Ref])
 __version__: str
 
+def this_process() -> int:
+    """A number that differs in each forked child."""
+
 def format_size(arg: int, /) -> str:
     """A size as the native program prints it."""
 

@@ -107,7 +107,7 @@ class _Waiting:
         self._cleaners = Pool("plasmid-undo", in_turns=False)
         self._resumer = Resumer(self.writers)
         self._store = store
-        self._process = os.getpid()
+        self._process = _native.this_process()
         self._watch = Watch(store, [self.writers, self.askers])
         self._listener: _Listener | None = None
 
@@ -138,7 +138,7 @@ class _Waiting:
         undo: Callable[[Any], None] | None = None,
     ) -> Job:
         """What the call puts goes to `scope`, unless this task has entered a later one."""
-        if os.getpid() != self._process:
+        if _native.this_process() != self._process:
             self._store.stats()  # Raises. A forked child has neither the connection nor threads.
         scope = self._store._innermost_scope(scope)
         if isinstance(call, _StartPut):

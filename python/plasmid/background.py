@@ -6,7 +6,6 @@ import contextlib
 import contextvars
 import functools
 import itertools
-import os
 import select
 import threading
 import time
@@ -159,7 +158,7 @@ class Job:
         self.ticket = ticket
         self._undo = undo
         self._cleaners = cleaners
-        self._process = os.getpid()
+        self._process = _native.this_process()
         self._asked_at = time.monotonic()
         self._lock = threading.RLock()
         self._is_prompt = False
@@ -236,7 +235,7 @@ class Job:
                 self._clean_up()
 
     def _give_up_for_close(self) -> threading.Event:
-        if os.getpid() == self._process:
+        if _native.this_process() == self._process:
             self.give_up()
         else:  # The parent's call is not a forked child's to undo.
             self._is_clean = threading.Event()

@@ -79,8 +79,9 @@ pid_t this_process() {
     return is_wiped ? static_cast<pid_t*>(page) : nullptr;
   }();
   if (known == nullptr) return getpid();
+  static std::atomic<pid_t> generations = 0;  // A child inherits the count, and goes on from it.
   const std::atomic_ref process(*known);
-  if (process == 0) process = getpid();
+  if (pid_t unknown = 0; process == 0) process.compare_exchange_strong(unknown, ++generations);
   return process;
 }
 

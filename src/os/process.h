@@ -24,7 +24,7 @@ namespace plasmid::os {
 
 inline Time now() { return Clock::now(); }
 
-// As getpid(), without the system call.
+// Differs between a process and its forked children. The pid need not, across PID namespaces.
 pid_t this_process();
 
 // For poll() and its kin: rounded up, and -1 for kNever.

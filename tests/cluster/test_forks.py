@@ -2,6 +2,8 @@
 
 import os
 import signal
+import sys
+import textwrap
 
 import pytest
 
@@ -176,6 +178,25 @@ def test_a_child_reads_nothing_else_in_the_place_of_its_parents_draft(cluster, s
             print(os.WIFSIGNALED(os.wait()[1]))
     """
     assert start_worker(script, cluster.nodes[0].socket).communicate() == ("refused\nTrue\n", "")
+
+
+def test_a_child_with_its_parents_pid_knows_that_it_is_a_child(cluster):
+    script = """
+        import asyncio, ctypes, os, sys, plasmid.aio
+        store = plasmid.aio.AsyncStore(plasmid.connect(sys.argv[1]))
+        if ctypes.CDLL(None).unshare(0x20000000) == 0 and os.fork() == 0:  # CLONE_NEWPID
+            for put in (store.store.put, lambda *call: asyncio.run(store.put(*call))):
+                try:
+                    put(b"AC", 5)
+                except plasmid.Error as error:
+                    print(os.getpid(), "forked" in str(error), flush=True)
+            os._exit(0)
+        os.wait()
+    """
+    if os.geteuid() != 0 or run("unshare", "--pid", "--kill-child", "true").returncode != 0:
+        pytest.skip("it needs PID namespaces")
+    python = [sys.executable, "-c", textwrap.dedent(script), cluster.nodes[0].socket]
+    assert run("unshare", "--pid", "--kill-child", *python).stdout == "1 True\n" * 2
 
 
 def sweepers_of(node) -> list[int]:
