@@ -8,7 +8,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
 - [With thousands of asyncio calls of the rarer kinds waiting, later ones wait for a thread](client-other-asyncio-calls-take-threads.md)
 - [A device that still writes to a draft can change the object after its seal](client-sealed-draft-under-a-device.md)
-- [A slowly read stream raises an error only after the views that it already has](client-stream-error-waits-behind-views.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
 - [A master copy in tmpfs is read at each open while it may have a writer](datasets-tmpfs-master-with-a-writer-is-hashed.md)
 - [A write through a page that has outlasted its mapping goes unseen](datasets-write-through-a-pinned-page.md)
@@ -22,7 +21,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
 - [A spill disk that hangs holds up objects that are in memory](transfer-hung-disk-holds-up-memory.md)
-- [A long stream finds out late that an object far down its list is lost](transfer-long-stream-finds-a-loss-late.md)
+- [A long stream can still be late if a loss is not that of a whole home](transfer-long-stream-behind-many-searches.md)
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
 
 ## Datasets
@@ -167,6 +166,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Each later slice of a gather waited anew for a dead node that a repair had chosen](transfer-late-get-at-one-seed.md)
 - [Small reads from a holder starved a large get from it](transfer-lone-reads-starved-a-get.md)
 - [A long put of several copies failed at one refused dial](transfer-long-put-believed-a-refusal.md)
+- [A long stream found out late that an object far down its list was lost](transfer-long-stream-finds-a-loss-late.md)
 - [A get was told that a living owner had closed](transfer-orphan-blamed-on-a-living-owner.md)
 - [A node filled its own slow link until it seemed dead](transfer-own-payload-made-a-node-seem-dead.md)
 - [A node that watched a thousand others filled its slow link with pings](transfer-pings-swamped-a-slow-link.md)
@@ -202,6 +202,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A scope freed the objects of other tasks and of a generator's consumer, and overlapping scopes ended in a segfault](client-scopes-of-others.md)
 - [Tasks that shared an asyncio stream hung](client-shared-asyncio-stream-hung.md)
 - [A slow look-up of a node's name ignored timeout and Ctrl-C](client-slow-name-lookup.md)
+- [A slowly read stream raised an error only after the views that it already had](client-stream-error-waits-behind-views.md)
 - [Large scatters and hundreds of gathers raised StoreFull although every store had room](client-too-many-requests.md)
 - [A connection whose open streams named over 3.7 million objects got StoreFull for the next stream](client-too-many-streams.md)
 - [A forked child kept the whole store if its parent and their node were killed together](client-worker-and-node-killed-together.md)

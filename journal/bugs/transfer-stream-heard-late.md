@@ -13,4 +13,4 @@ Reproducer: `known_stream_hears_late_of_a_loss`, `history_stream_holds_back_a_de
 
 **Cost.** A slow stream takes up to about 12 MB more heap, and polls the holders of some thousands of objects. A home that answers but has lost an object is found out at about 16,000 objects in each timeout.
 
-**Review.** An independent review streamed 90,000 objects of killed homes and owners, and had all the errors after 1.17 timeouts. The limit on finding a loss at a home that answers is [an open bug](transfer-long-stream-finds-a-loss-late.md).
+**Review.** An independent review streamed 90,000 objects of killed homes and owners, and had all the errors after 1.17 timeouts. The limit on finding a loss at a home that answers has [an entry of its own](transfer-long-stream-finds-a-loss-late.md).

@@ -135,6 +135,8 @@ struct Stream::State {
 
   void ask_for_part(std::size_t most);
   Result<> receive(Deadline& deadline);
+  void take(std::span<const wire::IndexedOutcome> items);
+  void look_for_failures(Deadline& deadline);
   Result<> check_next(Deadline& deadline);
 
   std::shared_ptr<Session> session;
@@ -144,16 +146,17 @@ struct Stream::State {
   std::size_t first = 0;  // The range of `refs` that `call` names.
   std::size_t end = 0;
   std::size_t received = 0;
-  bool is_asking = true;
+  enum class Asking : std::uint8_t { kNothing, kFailures, kAnything } asking = Asking::kAnything;
   bool verify = true;
   std::deque<Arrived> ready;
+  std::deque<Arrived> failed;      // These go first, since an error has a deadline.
   std::optional<Getter> checking;  // Has the pin of the first that is ready.
 };
 
 void Stream::State::ask_for_part(std::size_t most) {
   first = received;
   end = std::min(first + most, refs.size());
-  is_asking = true;
+  asking = Asking::kAnything;
   call = std::make_unique<Call>(*session);
   call->send(wire::Stream{.verify = watch ? watch->tag() : 0},
              std::span<const Ref>(refs).subspan(first, end - first));
@@ -163,7 +166,9 @@ void Stream::State::ask_for_part(std::size_t most) {
 // this stream.
 Result<> Stream::State::receive(Deadline& deadline) {
   if (received == end) ask_for_part(kRefsInPart);
-  if (!std::exchange(is_asking, true)) call->send(wire::Next{});
+  if (asking == Asking::kNothing) call->send(wire::Next{});
+  if (asking == Asking::kFailures) call->amend(wire::Widen{});
+  asking = Asking::kAnything;
   const auto items = call->wait_for<wire::Streamed>(deadline, std::nullopt);
   if (!items && items.error().code == ErrorCode::kStoreFull && !watch) {
     // The node cannot keep so many refs. To wait until other streams end could be to wait for ever.
@@ -172,15 +177,29 @@ Result<> Stream::State::receive(Deadline& deadline) {
     return {};
   }
   if (!items) return fail(items.error());
-  call->keep_pins();
-  is_asking = false;
-  session->memory().expect_views(items->size());
-  for (const auto& [index, outcome] : *items) {
-    const Ref& ref = refs.at(first + index);
-    ready.push_back({ref, take_pin(session, ref, outcome)});
-  }
-  received += items->size();
+  take(*items);
   return {};
+}
+
+void Stream::State::take(std::span<const wire::IndexedOutcome> items) {
+  call->keep_pins();
+  asking = Asking::kNothing;
+  session->memory().expect_views(items.size());
+  for (const auto& [index, outcome] : items) {
+    const Ref& ref = refs.at(first + index);
+    (outcome.failure ? failed : ready).push_back({ref, take_pin(session, ref, outcome)});
+  }
+  received += items.size();
+}
+
+// Never waits. If the connection has ended, receive() says so once the views at hand are used up.
+void Stream::State::look_for_failures(Deadline& deadline) {
+  if (asking == Asking::kFailures && call->is_settled()) {
+    if (const auto items = call->wait_for<wire::Streamed>(deadline, std::nullopt)) take(*items);
+  }
+  if (asking != Asking::kNothing || received == end || !failed.empty() || ready.size() < 2) return;
+  call->send(wire::NextFailures{});
+  asking = Asking::kFailures;
 }
 
 // An object is checked as late as can be, just before the caller gets it. If the node refuses to
@@ -203,9 +222,15 @@ Stream::~Stream() = default;
 Result<std::optional<Stream::Item>> Stream::next(const Wait& wait) {
   State& stream = *state_;
   Deadline deadline(wait);
-  while (stream.ready.empty()) {
+  while (stream.ready.empty() && stream.failed.empty()) {
     if (stream.received == stream.refs.size()) return std::nullopt;
     if (auto received = stream.receive(deadline); !received) return fail(received.error());
+  }
+  stream.look_for_failures(deadline);
+  if (!stream.failed.empty()) {
+    Item item{stream.failed.front().ref, fail(stream.failed.front().pinned.error())};
+    stream.failed.pop_front();
+    return item;
   }
   if (auto checked = stream.verify ? stream.check_next(deadline) : Result<>(); !checked) {
     return fail(checked.error());

@@ -195,6 +195,16 @@ class Call {
   // on even if the call is destroyed. REQUIRES: there is a batch.
   void start_free(std::vector<Frees::Batch> batches);
   std::size_t first_unfinished_batch() const;
+  // Adds to the request that is open, and has no reply of its own.
+  template <class M>
+  void amend(M message) {
+    if (session_.is_inherited()) return;
+    const std::lock_guard lock(session_.mutex_);
+    if (result_) return;
+    message.tag = tag_;
+    wire::append(session_.outbox(), message);
+    session_.send();
+  }
 
   wire::Tag tag() const { return tag_; }
   bool is_settled() const;

@@ -7,25 +7,34 @@
 namespace plasmid {
 
 Gather::Slice::Slice(Gather& of, std::size_t from, std::size_t count)
-    : gather(of),
-      first(from),
-      reads(count),
-      unsettled(count),
-      open(of.pace_.open_reads, count),
-      for_searches(of.worker_.tools().heap.promised(), count * HeapBudget::kSearchBytes) {
-  for (Read& read : reads) {
-    read.ref = target_of(read).ref;
+    : gather(of), first(from), reads(count) {
+  for (std::size_t index = first; index < first + count; ++index) {
+    if (gather.targets_[index].failure) continue;
+    Read& read = *(reads[index - first] = std::make_unique<Read>());
+    read.ref = gather.targets_[index].ref;
     read.since = gather.since_;
+    read.index = index;
+    ++unsettled;
   }
+  free_settled();
 }
 
 void Gather::Slice::on_settled(Read& read) {
-  ReadTarget& target = target_of(read);
+  ReadTarget& target = gather.targets_[read.index];
   target.copy = std::move(read.copy);
   target.failure = read.failure;
-  const bool is_over = --unsettled == 0 && reads.size() < gather.size_;
-  if (is_over || gather.stage_ == Stage::kInLine) enlist(tools().deferred, gather);
+  settled.push_back(read.index - first);
+  const bool is_worth_freeing = --unsettled == 0 || settled.size() > reads.size() / 16;
+  if (is_worth_freeing || gather.stage_ == Stage::kInLine) enlist(tools().deferred, gather);
   gather.count_settled();
+}
+
+void Gather::Slice::free_settled() {
+  for (const std::size_t place : settled) reads[place].reset();
+  settled.clear();
+  while (known_settled < reads.size() && !reads[known_settled]) ++known_settled;
+  open.emplace(gather.pace_.open_reads, unsettled);
+  for_searches.emplace(tools().heap.promised(), unsettled * HeapBudget::kSearchBytes);
 }
 
 Gather::Intake::Intake(Worker& worker, std::span<const Ref> items)
@@ -119,8 +128,10 @@ bool Gather::give_up() {
 }
 
 void Gather::flush() {
+  if (stage_ == Stage::kOver) return;
   if (stage_ == Stage::kTakingIn) return take_in();
   if (stage_ == Stage::kInLine && !claim_ && unsettled_ <= size_) retry_if_all_here();
+  for (Slice& slice : slices_) slice.free_settled();
   slices_.remove_if([](const Slice& slice) { return slice.unsettled == 0; });
   open_slices();
 }
@@ -146,8 +157,12 @@ void Gather::tick() {
   if (stage_ == Stage::kInLine) {
     for (Slice& slice : slices_) monitor(slice);
   }
-  if (opened_ == size_) return;
-  if (std::exchange(opened_at_tick_, opened_) == opened_ && !slices_.empty()) watch_all_nodes();
+  if (opened_ == size_ || stage_ == Stage::kOver) return;
+  const bool stands_still = std::exchange(opened_at_tick_, opened_) == opened_ && !slices_.empty();
+  if (stands_still) watch_all_nodes();
+  if (stands_still && !sweep_) start_sweep();
+  if (sweep_) sweep_->tick();
+  if (judged_ == size_) judged_ = 0;
   enlist(worker_.tools().deferred, *this);
 }
 
@@ -164,14 +179,46 @@ void Gather::watch_all_nodes() {
   }
 }
 
+void Gather::start_sweep() {
+  if (context_.now < since_ + context_.length_of(OwnerSweep::kBeginAfter) ||
+      !OwnerSweep::is_worth_starting(transfer_.detector()) ||
+      !worker_.tools().heap.take(size_ * OwnerSweep::kBytesForEach, HeapBudget::Use::kReading)) {
+    return;
+  }
+  sweep_.emplace(transfer_, context_, store_, targets_, opened_, since_);
+}
+
+// False while it has more steps to take. The pins go only after the reply, which is due.
+bool Gather::fail_the_lost() {
+  if (!sweep_ || claim_ || judged_ == size_ || !sweep_->is_due()) return true;
+  if (!pace_.take_step(*this)) return false;
+  judged_ = std::max(judged_, opened_);
+  std::size_t lost = 0;
+  for (const std::size_t end = std::min(size_, judged_ + pace_.step()); judged_ < end; ++judged_) {
+    ReadTarget& target = targets_[judged_];
+    if (target.failure) continue;
+    target.failure = sweep_->verdict_on(judged_);
+    if (target.failure) ++lost;
+  }
+  context_.errors.failed_reads += lost;
+  if (lost > 0) count_settled(lost);
+  if (judged_ < size_ || stage_ == Stage::kInLine) pace_.resume_later(*this);
+  return judged_ == size_ && stage_ != Stage::kOver;
+}
+
 void Gather::open_slices() {
-  if (stage_ == Stage::kOver) return;
+  if (stage_ == Stage::kOver || !fail_the_lost()) return;
   for (Slice& slice : slices_) {
     if (stage_ != Stage::kReading || slice.has_begun || !may_read()) continue;
     pace_.count_reads(slice.reads.size());
     begin(slice);
   }
-  while (opened_ < size_ && may_read()) {
+  while (opened_ < size_ && stage_ != Stage::kOver) {
+    if (targets_[opened_].failure) {
+      ++opened_;
+      continue;
+    }
+    if (!may_read()) break;
     const std::size_t count = size_of_next_slice();
     if (count == 0) break;
     pace_.count_reads(count);
@@ -179,7 +226,7 @@ void Gather::open_slices() {
     stage_ == Stage::kInLine ? monitor(slice) : begin(slice);
     if (stage_ == Stage::kInLine) poll_if_late(slice);
   }
-  if (opened_ == size_) return;
+  if (opened_ == size_ || stage_ == Stage::kOver) return;
   if (!watchlist_) watch(std::span(targets_).subspan(opened_));
   enlist(worker_.tools().ticking, *this);
 }
@@ -196,13 +243,15 @@ std::size_t Gather::size_of_next_slice() {
       (stage_ == Stage::kInLine ? 2 : 1);
   std::size_t count =
       std::min(settings.reads_in_slice - (opened_ % settings.reads_in_slice), size_ - opened_);
+  // After a tick of standing still, a slice with only a few reads left counts as none.
+  const bool is_idle = slices_.empty() || (all_nodes_ && slices_.back().unsettled <= slices_.back().reads.size() / 8);
   for (;; count = std::max(count / 4, kLeastSlice)) {
     if (slices_.empty() && count <= kLeastSlice) return count;
     if (pace_.open_reads + count <= most_open &&
         tools.heap.take(count * kBytesForRead, HeapBudget::Use::kReading)) {
       return count;
     }
-    if (!slices_.empty()) return 0;
+    if (!is_idle || count <= kLeastSlice) return 0;
   }
 }
 
@@ -220,30 +269,32 @@ void Gather::watch(std::span<const ReadTarget> targets) {
 
 void Gather::begin(Slice& slice) {
   slice.has_begun = true;
-  for (Read& read : slice.reads) {
+  for (Read& read : slice.live_reads()) {
     if (read.failure) continue;
-    read.copy = std::move(slice.target_of(read).copy);
+    read.copy = std::move(targets_[read.index].copy);
     read.begin(slice);
   }
   transfer_.fetcher().start_together();
 }
 
 void Gather::monitor(Slice& slice) {
-  for (Read& read : slice.reads) read.monitor(slice);
+  for (Read& read : slice.live_reads()) read.monitor(slice);
 }
 
 // A call in line opens more slices as earlier ones fail. If each then waited for its first poll,
 // those waits would add up.
 void Gather::poll_if_late(const Slice& slice) {
   if (context_.now < since_ + context_.length_of(Fetcher::kPollEvery)) return;
-  for (const Read& read : slice.reads) {
+  for (const Read& read : slice.live_reads()) {
     if (!read.failure) transfer_.fetcher().poll_now(read.ref.id);
   }
 }
 
-void Gather::count_settled() {
-  if (--unsettled_ > 0) return;
+void Gather::count_settled(std::size_t count) {
+  unsettled_ -= count;
+  if (unsettled_ > 0) return;
   stage_ = Stage::kOver;
+  sweep_.reset();
   worker_.gather_replies().send(tag_, targets_, std::move(for_views_));
   mark_answered();
 }
@@ -254,12 +305,12 @@ Request::Pending Gather::pending() const {
   }
   if (slices_.empty()) return {"get", {WaitReason::Kind::kBudget}, unsettled_};
   const Slice& slice = slices_.front();
-  std::size_t& skipped = slice.known_settled;
-  while (skipped < slice.reads.size() && !slice.reads[skipped].wait_reason()) ++skipped;
   WaitReason worst;
-  for (const Read& read :
-       slice.reads | std::views::drop(skipped) | std::views::take(kMostExamined)) {
-    worst.consider(read.wait_reason());
+  std::size_t examined = 0;
+  for (const auto& read : slice.reads | std::views::drop(slice.known_settled)) {
+    if (!read || !read->wait_reason()) continue;
+    worst.consider(read->wait_reason());
+    if (++examined == kMostExamined) break;
   }
   return {"get", worst, unsettled_};
 }

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "core/long_calls.h"
+#include "core/long_sweeps.h"
 #include "core/read.h"
 #include "core/room_claim.h"
 
@@ -39,7 +40,8 @@ class Gather final : public Request, public AllocationRequest, public Deferred, 
   void tick() override;
 
  private:
-  // The Reads of a run of `targets_`. Each hands its result to its target as it settles.
+  // The Reads of a run of `targets_`. Each hands its result to its target as it settles, and
+  // is soon freed. So a few that wait for a silent node do not keep the places of all the others.
   struct Slice final : Reader {
     Slice(Gather& of, std::size_t from, std::size_t count);
 
@@ -48,18 +50,22 @@ class Gather final : public Request, public AllocationRequest, public Deferred, 
       return gather.is_lone_ ? Lane::kLoneReads : Lane::kSmallReads;
     }
     void on_settled(Read& read) override;
-    ReadTarget& target_of(const Read& read) {
-      return gather.targets_[first + static_cast<std::size_t>(&read - reads.data())];
+    void free_settled();
+    // Those that have not been freed.
+    auto live_reads() const {
+      return reads | std::views::filter([](const auto& read) { return read != nullptr; }) |
+             std::views::transform([](const auto& read) -> Read& { return *read; });
     }
 
     Gather& gather;
     std::size_t first;
-    std::vector<Read> reads;
-    std::size_t unsettled;
+    std::vector<std::unique_ptr<Read>> reads;
+    std::vector<std::size_t> settled;  // Places in `reads`, until they are freed.
+    std::size_t unsettled = 0;
     bool has_begun = false;
-    mutable std::size_t known_settled = 0;  // Leading reads that pending() can skip.
-    wire::BacklogShare open;
-    wire::BacklogShare for_searches;
+    std::size_t known_settled = 0;  // Leading reads that pending() can skip.
+    std::optional<wire::BacklogShare> open;
+    std::optional<wire::BacklogShare> for_searches;
   };
 
   enum class Stage : std::uint8_t { kTakingIn, kInLine, kReading, kOver };
@@ -81,6 +87,8 @@ class Gather final : public Request, public AllocationRequest, public Deferred, 
   void ask_for_room();
   void retry_if_all_here();
   bool may_read() { return size_ <= kLeastSlice || pace_.may_read(*this); }
+  void start_sweep();
+  bool fail_the_lost();
   void open_slices();
   std::size_t size_of_next_slice();
   void watch(std::span<const ReadTarget> targets);
@@ -88,7 +96,7 @@ class Gather final : public Request, public AllocationRequest, public Deferred, 
   void begin(Slice& slice);
   void monitor(Slice& slice);
   void poll_if_late(const Slice& slice);
-  void count_settled();
+  void count_settled(std::size_t count = 1);
 
   static constexpr std::size_t kLeastSlice = 16;
 
@@ -106,6 +114,8 @@ class Gather final : public Request, public AllocationRequest, public Deferred, 
   // So that a target whose slice opens late starts no new timeout.
   std::optional<Watchlist> watchlist_;
   std::shared_ptr<Watchlist> all_nodes_;
+  std::optional<OwnerSweep> sweep_;
+  std::size_t judged_ = 0;  // How far fail_the_lost() has come since it last began.
   std::size_t opened_at_tick_ = 0;
   wire::BacklogShare for_reply_;
   Views::Booking for_views_{worker_.views()};

@@ -29,7 +29,7 @@ void GatherReplies::add_outcomes(std::span<ReadTarget> targets, Buffer& message)
   std::vector<wire::Outcome> outcomes;
   outcomes.reserve(targets.size());
   for (ReadTarget& target : targets) {
-    const std::uint64_t offset = target.copy ? worker_.views().add(std::move(target.copy)) : 0;
+    const std::uint64_t offset = target.failure ? 0 : worker_.views().add(std::move(target.copy));
     outcomes.push_back({offset, target.failure});
   }
   extend(message, std::as_bytes(std::span(outcomes)));
@@ -46,6 +46,7 @@ void GatherReplies::flush() {
   if (reply.done == reply.targets.size()) {
     Buffer& outbox = worker_.outbox();
     outbox.empty() ? outbox.swap(reply.message) : extend(outbox, reply.message);
+    pace.discard(std::move(reply.targets), &ReadTarget::copy);
     long_replies_.pop_front();
   }
   if (!long_replies_.empty()) pace.resume_later(*this);

@@ -36,7 +36,8 @@ class Read final : public ReadTarget,
                    private RestoreWaiter,
                    private AllocationRequest {
  public:
-  Time since;  // When the worker's call began.
+  Time since;             // When the worker's call began.
+  std::size_t index = 0;  // Among that call's objects.
 
   // For a Read that is admitted by itself. Takes nothing if it fails.
   Allocated take_room_alone(Store& store);

@@ -7,7 +7,7 @@ namespace plasmid {
 // What a call keeps for each of the objects that it reads.
 struct ReadTarget {
   Ref ref;
-  Pin copy{};  // Empty after a failure.
+  Pin copy{};  // Of no use after a failure.
   Failure failure{};
 
   // REQUIRES of both: `copy` is what the store has of this object, if anything.

@@ -28,29 +28,45 @@ StreamRequest::StreamRequest(Worker& worker, wire::Tag tag, const wire::In<wire:
 
 WorkerTools& StreamRequest::tools() { return worker_.tools(); }
 
-void StreamRequest::start() {
-  for (const Ref& ref : refs_) watchlist_.add_object(ref);
-  worker_.tools().ticking.push_back(*this);
-  note_change();
+void StreamRequest::start() { note_change(); }
+
+// False until the last step.
+bool StreamRequest::watch_all() {
+  if (watched_ == refs_.size()) return true;
+  Pace& pace = tools().pace;
+  if (refs_.size() > pace.step() && !pace.take_step(*this)) return false;
+  for (const Ref& ref : refs_.subspan(watched_) | std::views::take(pace.step())) {
+    watchlist_.add_object(ref);
+    ++watched_;
+  }
+  watched_ < refs_.size() ? pace.resume_later(*this) : tools().ticking.push_back(*this);
+  return watched_ == refs_.size();
 }
 
-bool StreamRequest::on_next() {
+bool StreamRequest::on_next(bool only_failures) {
+  if (is_asked_ || is_asked_for_failures_) return false;
+  (only_failures ? is_asked_for_failures_ : is_asked_) = true;
   asked_at_ = context_.now;
   note_change();
-  return !std::exchange(is_asked_, true);
+  return true;
+}
+
+void StreamRequest::on_widen() {
+  if (std::exchange(is_asked_for_failures_, false)) on_next(false);
 }
 
 void StreamRequest::on_settled(Read& read) {
   note_change();
   settled_.push_back(&read);
-  const Tracked& tracked = reads_.at(&read);
-  if (!tracked.has_begun) take(tracked.index);
+  has_failures_ = has_failures_ || read.failure;
+  if (!reads_.at(&read).has_begun) take(read.index);
 }
 
 void StreamRequest::flush() {
+  if (!watch_all()) return;
   if (!settled_.empty()) ListHook<AllocationRequest>::unlink();
   if (ListHook<AllocationRequest>::is_linked()) return;
-  if (is_asked_ && !settled_.empty()) answer();
+  if (is_asked_ ? !settled_.empty() : is_asked_for_failures_ && has_failures_) answer();
   monitor_later();
   if (next_ == refs_.size()) return;
   if (!is_asked_ || begun_ > 0 || !settled_.empty()) {
@@ -70,9 +86,10 @@ Read& StreamRequest::read_at(std::size_t index) {
   if (known != nullptr) return *known;
   auto read = std::make_unique<Read>();
   read->ref = refs_[index];
+  read->index = index;
   read->since = watchlist_.since();
   known = read.get();
-  reads_.emplace(known, Tracked{std::move(read), index, context_.ticks});
+  reads_.emplace(known, Tracked{std::move(read), context_.ticks});
   return *known;
 }
 
@@ -91,21 +108,27 @@ void StreamRequest::monitor_next() {
   }
 }
 
-// Objects whose home or owner does not answer come first. The others get only half of the places.
+// Objects whose home has denied them, or whose home or owner does not answer, come first. The
+// others get only half of the places.
 void StreamRequest::monitor_later() {
-  const auto scan = [this](std::size_t& index, std::size_t most, auto is_wanted) {
+  const auto scan = [this](std::size_t& index, std::size_t reach, std::size_t most,
+                           auto is_wanted) {
     if (index >= refs_.size()) return;
     index = std::max(index, next_);
-    const std::size_t end = std::min(refs_.size(), index + kMostScannedAtOnce);
+    const std::size_t end = std::min(refs_.size(), index + reach);
     for (; index < end && monitored() < most; ++index) {
-      if (is_taken_[index] || upcoming_.contains(index) || !is_wanted(refs_[index])) continue;
+      if (is_taken_[index] || !is_wanted(index) || upcoming_.contains(index)) continue;
       if (!tools().heap.take(kBytesForRead, HeapBudget::Use::kReading)) return;
       read_at(index).monitor(*this);
+      if (sweep_ && sweep_->is_denied(index)) transfer_.fetcher().poll_now(refs_[index].id);
     }
   };
-  scan(troubled_up_to_, kMostMonitored,
-       [this](const Ref& ref) { return watchlist_.is_in_trouble(ref); });
-  scan(others_up_to_, kMostMonitored / 2, [](const Ref& /*ref*/) { return true; });
+  scan(denied_up_to_, refs_.size(), kMostMonitored,
+       [this](std::size_t index) { return sweep_->is_denied(index); });
+  scan(troubled_up_to_, kMostScannedAtOnce, kMostMonitored,
+       [this](std::size_t index) { return watchlist_.is_in_trouble(refs_[index]); });
+  scan(others_up_to_, kMostScannedAtOnce, kMostMonitored / 2,
+       [](std::size_t /*index*/) { return true; });
 }
 
 void StreamRequest::stop_monitoring_the_sound() {
@@ -125,7 +148,12 @@ void StreamRequest::stop_monitoring_the_sound() {
 void StreamRequest::tick() {
   watchlist_.add_suspects();
   monitor_next();
-  if (unanswered_ - begun_ > kMostMonitored / 2) stop_monitoring_the_sound();
+  if (unanswered_ - begun_ > kMostMonitored / 2) {
+    stop_monitoring_the_sound();
+    if (!sweep_) sweep_.emplace(transfer_, refs_, is_taken_);
+    sweep_->tick();
+  }
+  if (denied_up_to_ >= refs_.size() && sweep_ && sweep_->has_denials()) denied_up_to_ = 0;
   if (troubled_up_to_ >= refs_.size() && watchlist_.has_trouble()) troubled_up_to_ = 0;
   if (others_up_to_ >= refs_.size()) others_up_to_ = 0;
   monitor_later();
@@ -185,8 +213,12 @@ void StreamRequest::answer() {
   std::vector<wire::IndexedOutcome> items;
   items.reserve(settled_.size());
   for (Read* read : std::exchange(settled_, {})) {
+    if (is_asked_for_failures_ && !read->failure) {
+      settled_.push_back(read);
+      continue;
+    }
     const Tracked& tracked = reads_.at(read);
-    const std::size_t index = tracked.index;
+    const std::size_t index = read->index;
     items.push_back(
         {index, {read->copy ? worker_.views().add(std::move(read->copy)) : 0, read->failure}});
     if (tracked.has_begun) {
@@ -197,7 +229,7 @@ void StreamRequest::answer() {
     reads_.erase(read);
   }
   for_views_.reduce_to(begun_);
-  is_asked_ = false;
+  is_asked_ = is_asked_for_failures_ = has_failures_ = false;
   if (unanswered_ == 0) return reply<wire::Streamed>(items);
   wire::append(outbox(), wire::Streamed{tag_}, items);
 }

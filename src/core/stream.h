@@ -3,12 +3,14 @@
 // and then for a single object. So any number of streams can get through a store of any size.
 //
 // Objects beyond the window are monitored, some thousands at a time, so that a failure is handed
-// over without waiting for its object's turn.
+// over without waiting for its object's turn. In a longer stream, a HomeSweep says which of them
+// to monitor first.
 #pragma once
 
 #include <vector>
 
 #include "core/long_calls.h"
+#include "core/long_sweeps.h"
 #include "core/read.h"
 #include "core/worker.h"
 
@@ -29,7 +31,8 @@ class StreamRequest final : public Request,
   bool give_up() override;
 
   // False if the worker is already waiting for an answer.
-  bool on_next();
+  bool on_next(bool only_failures);
+  void on_widen();
   // Answers, and reads on.
   void flush() override;
   void tick() override;
@@ -41,7 +44,6 @@ class StreamRequest final : public Request,
 
   struct Tracked {
     std::unique_ptr<Read> read;
-    std::size_t index;
     Ticks made_at;
     bool has_begun = false;
   };
@@ -54,6 +56,7 @@ class StreamRequest final : public Request,
   void fail_next(Cause cause);
   void read_ahead();
   void answer();
+  bool watch_all();
 
   void monitor_next();
   void monitor_later();
@@ -70,17 +73,22 @@ class StreamRequest final : public Request,
   Map<std::size_t, Read*> upcoming_;  // Those of `reads_` that are not taken, by index.
   std::size_t begun_ = 0;             // Those of `reads_` that have begun,
   std::uint64_t bytes_ = 0;           // and their footprints.
-  // How far monitor_later() has looked for objects in trouble, and for any others.
+  // How far monitor_later() has looked for objects that are denied, in trouble, and any others.
+  std::size_t denied_up_to_ = SIZE_MAX;
   std::size_t troubled_up_to_ = SIZE_MAX;
   std::size_t others_up_to_ = SIZE_MAX;
+  std::size_t watched_ = 0;  // How many of `refs_` are in the watchlist.
+  std::optional<HomeSweep> sweep_;
   std::vector<Read*> settled_;
+  bool has_failures_ = false;  // Among those.
   Views::Booking for_views_{worker_.views()};
   // Store::releases() when a wait for room last timed out. Until that count grows, later objects
   // that cannot fit either fail at once, instead of each waiting for --full-timeout.
   std::optional<std::uint64_t> full_at_;
   std::uint64_t refused_bytes_ = 0;
-  // The worker is waiting for a reply.
+  // The worker is waiting for a reply, or would take one that has only failures.
   bool is_asked_ = true;
+  bool is_asked_for_failures_ = false;
 };
 
 }  // namespace plasmid

@@ -90,7 +90,11 @@ bool Worker::on_request(const wire::Message& message) {
           [&](const wire::In<wire::Stream>& stream) {
             return !stream.items.empty() && start<StreamRequest>(stream.tag, stream);
           },
-          [&](const wire::Next& next) { return on_next(next.tag); },
+          [&](const wire::Next& next) { return on_next(next.tag, false); },
+          [&](const wire::NextFailures& next) { return on_next(next.tag, true); },
+          [&](const wire::Widen& widen) {
+            if (auto* stream = find_request<StreamRequest>(widen.tag)) stream->on_widen();
+          },
           [&](const wire::Adopt& adopt) { return on_adopt(adopt); },
           [&](const wire::In<wire::Release>& release) { return views_.release(release.items); },
           [&](const wire::In<wire::Push>& push) {
@@ -262,9 +266,9 @@ bool Worker::on_free(const wire::In<wire::Free>& free) {
   return true;
 }
 
-bool Worker::on_next(wire::Tag tag) {
+bool Worker::on_next(wire::Tag tag, bool only_failures) {
   auto* stream = find_request<StreamRequest>(tag);
-  return stream != nullptr && stream->on_next();
+  return stream != nullptr && stream->on_next(only_failures);
 }
 
 void Worker::on_cancel(wire::Tag tag) {

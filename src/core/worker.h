@@ -117,7 +117,7 @@ class Worker {
   bool on_ask_numbers(const wire::AskNumbers& ask);
   void refuse_for_heap(wire::Tag tag);
   bool on_free(const wire::In<wire::Free>& free);
-  bool on_next(wire::Tag tag);
+  bool on_next(wire::Tag tag, bool only_failures);
   void on_cancel(wire::Tag tag);
   void on_ask_presence(const wire::AskPresence& ask);
 

@@ -17,6 +17,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       detector_(context, peers_),
       dialbacks_(context, peers_),
       questions_(context, peers_, detector_),
+      sweeps_(context, peers_),
       budget_(context.settings.inflight_bytes),
       leases_(context, peers_, detector_, store_),
       handovers_(context, peers_, detector_, store_, leases_),
@@ -137,7 +138,10 @@ bool Transfer::on_block_message(PeerId peer, const wire::Message& message) {
       [&](const wire::Audit& request) { audit(request); },
       [&](const wire::Referral& referral) { fetcher_.on_referral(peer, referral); },
       [&](const wire::In<wire::Query>& query) { answer(peer, query); },
-      [&](const wire::In<wire::Answers>& answers) { fetcher_.on_answers(peer, answers); },
+      [&](const wire::In<wire::Answers>& answers) {
+        sweeps_.on_answers(peer, answers);
+        fetcher_.on_answers(peer, answers);
+      },
   };
   return wire::BlockKinds::dispatch(message, cases);
 }
@@ -209,8 +213,14 @@ bool Transfer::on_owner_message(PeerId peer, const wire::Message& message) {
         if (drop.items.empty()) leases_.report_all(drop.route.owner);
         peers_.send(peer, wire::Dropped{{drop.route.owner}, drop.batch});
       },
-      [&](const wire::In<wire::Found>& found) { fetcher_.on_found(found); },
-      [&](const wire::In<wire::Listed>& listed) { fetcher_.on_listed(peer, listed); },
+      [&](const wire::In<wire::Found>& found) {
+        sweeps_.on_found(found);
+        fetcher_.on_found(found);
+      },
+      [&](const wire::In<wire::Listed>& listed) {
+        sweeps_.on_listed(peer, listed);
+        fetcher_.on_listed(peer, listed);
+      },
       [&](const wire::In<wire::Demote>& demote) {
         handovers_.on_demote(demote.route.owner, demote.items);
       },
@@ -236,6 +246,7 @@ void Transfer::on_reset(PeerId link, Cause cause) {
   uploads_.on_reset(link);
   swarms_.on_reset(link);
   fetcher_.on_reset(link);
+  sweeps_.on_reset(link);
   receiver_.on_reset(link);
   if (detector_.has_carried(link) && sender_.has_kept_up_with(link)) pushes_.on_progress(link);
   sender_.on_reset(link);
@@ -280,6 +291,7 @@ std::vector<PeerId> Transfer::tick() {
     if (std::ranges::count(links, link) == 0) links.push_back(link);
   };
   dialbacks_.tick();
+  sweeps_.tick();
   arrivals_.tick();
   handovers_.tick();
   spill_buffers_.tick();
@@ -329,6 +341,7 @@ bool Transfer::flush() {
   swarms_.flush();
   pushes_.flush();
   questions_.flush();
+  sweeps_.flush();
   receiver_.flush();
   spill_buffers_.flush();
   sender_.flush();
@@ -340,7 +353,8 @@ bool Transfer::flush() {
 
 Time Transfer::deadline() const {
   return std::min({receiver_.deadline(), sender_.deadline(), leases_.deadline(),
-                   fetcher_.deadline(), arrivals_.deadline(), peers_.deadline()});
+                   fetcher_.deadline(), sweeps_.deadline(), arrivals_.deadline(),
+                   peers_.deadline()});
 }
 
 Transfer::Counts Transfer::counts() const {

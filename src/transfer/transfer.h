@@ -10,6 +10,7 @@
 #include "transfer/fetcher.h"
 #include "transfer/handovers.h"
 #include "transfer/push_queues.h"
+#include "transfer/sweeps.h"
 
 namespace plasmid {
 
@@ -43,6 +44,7 @@ class Transfer {
   Leases& leases() { return leases_; }
   Handovers& handovers() { return handovers_; }
   Fetcher& fetcher() { return fetcher_; }
+  Sweeps& sweeps() { return sweeps_; }
   PushQueues& pushes() { return pushes_; }
   const Peers& peers() const { return peers_; }
   const Detector& detector() const { return detector_; }
@@ -100,6 +102,7 @@ class Transfer {
   Detector detector_;
   Dialbacks dialbacks_;
   Questions questions_;
+  Sweeps sweeps_;
   Budget budget_;
   Leases leases_;
   Handovers handovers_;

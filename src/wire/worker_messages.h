@@ -174,6 +174,19 @@ struct Next {
   Tag tag;
 };
 
+// In place of a Next, from a worker that still has views to go through. Its Streamed has failures
+// only, and comes when there are any.
+struct NextFailures {
+  static constexpr std::uint32_t kKind = 104;
+  Tag tag;
+};
+
+// Turns an unanswered NextFailures into a Next. It does nothing if the answer is on its way.
+struct Widen {
+  static constexpr std::uint32_t kKind = 105;
+  Tag tag;
+};
+
 // Gives the bytes that this worker has pinned at `offset` a second id, its own. Answered by Done.
 struct Adopt {
   static constexpr std::uint32_t kKind = 103;
@@ -251,7 +264,7 @@ struct Overview {
 // In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
 using RequestKinds =
     Kinds<Ping, Put, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Sync, AskPresence, Close,
-          Audit, Locate, Free, Stream, Next, Adopt, Throttle, Verify>;
+          Audit, Locate, Free, Stream, Next, NextFailures, Widen, Adopt, Throttle, Verify>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain, AskNumbers>;
 using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats, Overview, Presence,
                          Undrained, Owners, Numbers>;

@@ -68,7 +68,6 @@ def test_a_gather_of_very_many_lost_objects_fails_in_time(start_testbed):
         reader.get_many(refs, timeout=10 * TIMEOUT)
 
 
-@pytest.mark.xfail(reason="journal/bugs/transfer-long-stream-finds-a-loss-late.md", strict=False)
 def test_a_long_stream_hears_in_time_that_a_home_which_answers_has_lost_an_object(start_testbed):
     testbed = start_testbed(3)
     owner = testbed.connect(0)
@@ -82,7 +81,22 @@ def test_a_long_stream_hears_in_time_that_a_home_which_answers_has_lost_an_objec
             assert time.monotonic() < give_up_at
 
 
-@pytest.mark.xfail(reason="journal/bugs/client-stream-error-waits-behind-views.md", strict=False)
+@pytest.mark.xfail(reason="journal/bugs/transfer-long-stream-behind-many-searches.md", strict=False)
+def test_a_long_stream_hears_in_time_of_a_loss_behind_many_objects_that_have_a_second_holder(
+    start_testbed,
+):
+    testbed = start_testbed(3)
+    owner, home = testbed.connect(0), testbed.nodes[2]
+    refs = owner.scatter([b"ACGT"] * 80_000, [home.name] * 80_000)
+    testbed.connect(1).get_many(refs[:-1])
+    home.restart()
+    give_up_at = time.monotonic() + 2 * TIMEOUT
+    with raises_in_time(plasmid.ObjectLost, testbed):
+        for _ in owner.stream(refs, timeout=10 * TIMEOUT):
+            time.sleep(0.0002)
+            assert time.monotonic() < give_up_at
+
+
 def test_a_slowly_read_stream_raises_in_time_though_it_has_views_at_hand(start_testbed):
     testbed = start_testbed(2)
     reader = testbed.connect(0)

@@ -37,6 +37,10 @@ class LateErrors : public CoreFixture {
   // Node 2 claims all its objects and delivers none. Node 3 is silent, or says `third`.
   void stream_for_a_timeout(std::optional<Holds> third) {
     hear_worker(encoded(wire::Stream{1}, refs_));
+    go_on_for_a_timeout(third);
+  }
+
+  void go_on_for_a_timeout(std::optional<Holds> third) {
     for (Ticks step = 0; step < 4 * kTicksPerTimeout; ++step) {
       pass_time(tick_length(kTimeout) / 4);
       transfer_.receiver().on_payload(peer(2));
@@ -58,6 +62,47 @@ TEST_F(LateErrors, AStreamHearsInTimeOfASilentHomeFarDownItsList) {
   add(1, 1, 3);
   stream_for_a_timeout(std::nullopt);
   EXPECT_THAT(failed_, ElementsAre(50'000));
+}
+
+TEST_F(LateErrors, AStreamHearsInTimeThatAHomeFarDownItsListHasNothing) {
+  add(60'000, 4 * kKiB, 2);
+  add(1, 1, 3);
+  stream_for_a_timeout(Holds::kNothing);
+  EXPECT_THAT(failed_, ElementsAre(60'000));
+}
+
+TEST_F(LateErrors, AStreamAsksAHomeAgainAfterItsLinkHasBroken) {
+  add(60'000, 4 * kKiB, 2);
+  add(1, 1, 3);
+  stream_for_a_timeout(Holds::kWhole);
+  reset(3);
+  go_on_for_a_timeout(Holds::kNothing);
+  EXPECT_THAT(failed_, ElementsAre(60'000));
+}
+
+TEST_F(LateErrors, AStreamHandsOverFailuresAloneToAWorkerThatHasViewsAtHand) {
+  add(3, 2 * kMiB, 2);  // It reads none of these ahead.
+  add(1, 1, 3);
+  add_copy(refs_[0]);
+  add_copy(refs_[1]);
+  hear_worker(encoded(wire::Stream{1}, refs_));
+  ASSERT_EQ(take<wire::Streamed>(replies()).size(), 1);
+  hear_worker(encoded(wire::NextFailures{1}));
+  for (Ticks tick = 0; tick < kTicksPerTimeout; ++tick) {
+    pass(1);
+    answer_as_holder(2, Holds::kWhole);
+    answer_as_owner({});
+  }
+  const auto answers = take<wire::Streamed>(replies());
+  ASSERT_EQ(answers.size(), 1);
+  ASSERT_EQ(answers[0].items.size(), 1);
+  EXPECT_EQ(answers[0].items[0].index, 3);
+  EXPECT_TRUE(hear_worker(encoded(wire::Widen{1})));  // It has crossed the answer.
+  EXPECT_THAT(take<wire::Streamed>(replies()), IsEmpty());
+  hear_worker(encoded(wire::NextFailures{1}));
+  hear_worker(encoded(wire::Widen{1}));
+  answer_as_owner({});
+  EXPECT_EQ(take<wire::Streamed>(replies()).at(0).items.at(0).index, 1);
 }
 
 // Trouble makes a stream go through its whole list at every tick.

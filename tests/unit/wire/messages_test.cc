@@ -112,6 +112,8 @@ const Table kOfWorkers{
     {78, {8, 32}},    // Got
     {100, {16, 72}},  // Stream
     {101, {8, 0}},    // Next
+    {104, {8, 0}},    // NextFailures
+    {105, {8, 0}},    // Widen
     {102, {8, 40}},   // Streamed
     {171, {8, 18}},   // Scatter
     {103, {88, 0}},   // Adopt
