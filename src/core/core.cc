@@ -226,7 +226,7 @@ void Core::flush() {
   for (const Dialbacks::Held& held : transfer_.dialbacks().take_held()) {
     std::ignore = on_peer_message(held.from, {held.kind, held.body});
   }
-  admission_.continue_attempt();
+  admission_.begin_round();
   tools_.pace.begin_round();
   do {
     deliver_to_self();

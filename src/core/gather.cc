@@ -244,7 +244,8 @@ std::size_t Gather::size_of_next_slice() {
   std::size_t count =
       std::min(settings.reads_in_slice - (opened_ % settings.reads_in_slice), size_ - opened_);
   // After a tick of standing still, a slice with only a few reads left counts as none.
-  const bool is_idle = slices_.empty() || (all_nodes_ && slices_.back().unsettled <= slices_.back().reads.size() / 8);
+  const bool is_idle = slices_.empty() ||
+                       (all_nodes_ && slices_.back().unsettled <= slices_.back().reads.size() / 8);
   for (;; count = std::max(count / 4, kLeastSlice)) {
     if (slices_.empty() && count <= kLeastSlice) return count;
     if (pace_.open_reads + count <= most_open &&

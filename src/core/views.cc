@@ -35,11 +35,18 @@ bool Views::make_room_for(std::size_t more, HeapBudget& heap) {
   for (const Table& table : tables_) held += table.size();
   // Erasures lower max_load().
   const std::size_t wanted =
-      is_large ? std::max(more, held) : std::max(last.size() + more, last.bucket_count());
+      is_large ? more + held : std::max(last.size() + more, last.bucket_count());
   const std::uint64_t groups = std::bit_ceil((wanted * 8 / 7 / 15) + 1);
   const std::uint64_t bytes = groups * (15 * sizeof(Table::value_type) + 16);
   if (!heap.take(bytes, HeapBudget::Use::kCalls)) return false;
-  (is_large ? tables_.emplace_back() : tables_.back()).reserve(wanted);
+  Table& table = is_large ? tables_.emplace_back() : tables_.back();
+  table.reserve(wanted);
+  // Or each view that is kept for good could keep a whole table.
+  for (Table& older : std::span(tables_).first(is_large ? tables_.size() - 1 : 0)) {
+    if (older.size() > kLargestTableKept) continue;
+    for (auto& [offset, viewed] : std::exchange(older, {}))
+      table.emplace(offset, std::move(viewed));
+  }
   return true;
 }
 

@@ -73,7 +73,7 @@ class Views {
   Pace& pace_;
   Admission& admission_;
   // New views go in the last. A large table is never rehashed, which would take too long: it is
-  // left to empty, and a new one takes as many views as all before it.
+  // left to empty, and a new one has room for more views than all before it.
   std::vector<Table> tables_{1};
   std::uint64_t bytes_ = 0;
   std::size_t booked_ = 0;

@@ -12,6 +12,8 @@ constexpr Duration kBetweenTurns = std::chrono::milliseconds(250);
 // A request outlasts its timeout by at most this factor while a survey for it is unfinished.
 constexpr int kMostTimeoutsForSurvey = 4;
 constexpr Duration kLongestOutranked = std::chrono::seconds(1);
+// One release can make room for hundreds of gathers.
+constexpr std::size_t kMostObjectsInRound = 65536;
 
 }  // namespace
 
@@ -82,7 +84,8 @@ Allocated Admission::ask(AllocationRequest& request) {
 }
 
 // What an attempt takes and gives back is no change, or a hopeless one would repeat for ever.
-void Admission::continue_attempt() {
+void Admission::begin_round() {
+  met_in_round_ = 0;
   if (!has_unfinished_) return;
   const auto is_unfinished = [](const auto& request) { return request.is_unfinished_; };
   changed_ = compactor_.finish_move(now_) || changed_ || store_.releases() != releases_seen_;
@@ -168,7 +171,9 @@ void Admission::close(Line& line, Duration patience) {
 void Admission::on_shared_view_ended(std::uint16_t began_at) {
   for (Line& line : lines_) {
     const bool needs_holes = !line.requests.empty() && line.head.shortfall.footprint > 0;
-    if (!needs_holes || now_ - line.clock.last_progress() >= full_timeout_) continue;
+    const bool holds_up_readers = is_for_workers(line) || line.head.is_overdue;
+    if (!needs_holes || !holds_up_readers || now_ - line.clock.last_progress() >= full_timeout_)
+      continue;
     if (began_at != closings_ || !line.gate.is_open()) line.gate.on_draining(now_);
   }
 }
@@ -254,6 +259,7 @@ bool Admission::admit_heads(Line& line) {
   for (bool admitted = false;; admitted = true) {
     if (line.requests.empty()) return admitted;
     if (admitted) start_with_new_head(line, true);
+    if (is_put_off(line)) return admitted;
     const Allocated taken = attempt(line.requests.front(), line).taken;
     if (taken) continue;
     if (!taken.error().is_unfinished) note_failure_of_head(line, taken.error());
@@ -271,7 +277,7 @@ bool Admission::admit_the_rest(Line& line, bool retry_all) {
   std::size_t looked_at = 0;
   std::uint64_t enough = std::numeric_limits<std::uint64_t>::max();
   for_each_member(line.requests, [&](AllocationRequest& request) {
-    if (request.leads_) return;
+    if (request.leads_ || is_put_off(line)) return;
     looked_at += request.objects();
     if (!retry_all && unpinned() < request.hopeless_below_) {
       enough = std::min(enough, request.hopeless_below_);
@@ -281,8 +287,15 @@ bool Admission::admit_the_rest(Line& line, bool retry_all) {
       admitted = true;
     }
   });
-  line.rest = {Backoff::end_after(looked_at, now_), enough};
+  line.rest = is_put_off(line) ? Backoff{} : Backoff{Backoff::end_after(looked_at, now_), enough};
   return admitted;
+}
+
+// True if this round has met its share of requests. The line then has a turn in the next.
+bool Admission::is_put_off(Line& line) const {
+  if (met_in_round_ < kMostObjectsInRound) return false;
+  line.turn_at = now_;
+  return true;
 }
 
 std::uint64_t Admission::enough_for(const Shortfall& shortfall) const {
@@ -317,6 +330,7 @@ Admission::Attempt Admission::attempt(AllocationRequest& request, Line& line) {
   const bool is_making_room = !taken && make_room(taken.error(), line, request.leads_);
   if (request.leads_) line.head.is_making_room = is_making_room;
   if (taken) {
+    met_in_round_ += request.objects();
     request.unlink();
   } else {
     request.hopeless_below_ = store_.obtainable() + taken.error().lacking;

@@ -220,7 +220,7 @@ class Admission {
   }
 
   // Takes a step of an unfinished attempt, if there is one.
-  void continue_attempt();
+  void begin_round();
   // Meets the queued requests that have come to fit. True if that may have made more work.
   bool admit_waiting();
 
@@ -276,6 +276,7 @@ class Admission {
   Time last_progress(const AllocationRequest& request, const Line& line) const;
   bool awaits_survey(const Shortfall& shortfall, Time progress);
   void follow(Line& line, const Store::News& news, bool outranked);
+  bool is_put_off(Line& line) const;
   bool admit_heads(Line& line);
   bool admit_the_rest(Line& line, bool retry_all);
   struct Attempt {
@@ -307,6 +308,7 @@ class Admission {
   bool shortfall_is_due_ = false;  // The workers' line has opened, and its head is yet to be tried.
   std::uint64_t slipped_past_ = 0;  // Bytes, since a line last closed.
 
+  std::size_t met_in_round_ = 0;  // Objects.
   std::uint16_t closings_ = 0;
   bool has_unfinished_ = false;
   bool expiry_is_due_ = false;  // expire() has been put off for an unfinished attempt.

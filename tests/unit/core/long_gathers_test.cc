@@ -99,6 +99,18 @@ TEST_F(LongGathers, TwoThatFitOnlyInTurnNeverHoldHalfEach) {
   EXPECT_TRUE(core_.admission().idle());
 }
 
+TEST_F(LongGathers, ManyShortOnesThatOneReleaseMakesRoomForBeginOverSeveralRounds) {
+  auto in_the_way = store_.reserve(store_.capacity() - (64 * kKiB));
+  const Items<wire::Get> all = refs();
+  for (auto first = all.begin(); first != all.end(); first += 3000) {
+    hear_worker(encoded(wire::Get{first->id.number + 1}, Items<wire::Get>(first, first + 3000)));
+  }
+  in_the_way.reset();
+  core_.flush();
+  expect_pins_to_change_in_steps(0);
+  EXPECT_EQ(store_.pinned_bytes(), kAllBytes);
+}
+
 TEST_F(LongGathers, OneIsRefusedOnlyIfItsDistinctObjectsCanNeverFit) {
   Items<wire::Get> all = refs();
   std::ranges::copy(refs(), std::back_inserter(all));
