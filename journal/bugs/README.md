@@ -18,6 +18,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Thousands of stuck scatters to one node hold up a push to it](pushes-thousands-of-stuck-scatters.md)
 - [A push that waits for room does not notice that its object is lost](pushes-waiting-push-misses-a-loss.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
+- [A push or a drain of millions of objects can make its node seem dead, if the timeout is short](store-push-and-drain-have-long-passes.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
 - [A spill disk that hangs holds up objects that are in memory](transfer-hung-disk-holds-up-memory.md)

@@ -14,6 +14,7 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <limits>
 #include <optional>
@@ -158,12 +159,23 @@ class Store {
   // See Copy::is_declined(). An unpinned copy is gone on return.
   void decline(Copy& copy);
 
+  // The table's order is not that of memory, so the copies are fetched into cache a few at a time.
   template <class Visit>
   void for_each_copy(Visit visit) const {
+    boost::container::static_vector<const Copy*, 32> fetched;
+    const auto visit_fetched = [&] {
+      for (const Copy* copy : fetched) visit(*copy);
+      fetched.clear();
+    };
     for (const auto& [owner, holdings] : owners_) {
-      holdings.copies.for_each(
-          [&](std::uint64_t /*number*/, const Pool<Copy>::Pointer& copy) { visit(*copy); });
+      holdings.copies.for_each([&](std::uint64_t /*number*/, const Pool<Copy>::Pointer& copy) {
+        const auto* bytes = reinterpret_cast<const std::byte*>(copy.get());
+        for (std::size_t at = 0; at < sizeof(Copy); at += 32) __builtin_prefetch(bytes + at);
+        fetched.push_back(copy.get());
+        if (fetched.size() == fetched.capacity()) visit_fetched();
+      });
     }
+    visit_fetched();
   }
 
   template <class Visit>

@@ -121,3 +121,12 @@ def test_a_gather_of_millions_never_stops_its_node_for_long(start_cluster):
     maker = cluster.connect(0)
     refs = [ref for _ in range(40) for ref in maker.put_many([b"x"] * 50_000)]
     cluster.connect(1).get_many(refs)
+
+
+@pytest.mark.soak
+@pytest.mark.xfail(reason="journal/bugs/store-push-and-drain-have-long-passes.md", strict=False)
+def test_a_push_of_millions_never_stops_its_node_for_long(start_cluster):
+    cluster = start_cluster(2, store="512MiB", timeout=0.5)
+    maker = cluster.connect(0)
+    refs = [ref for _ in range(80) for ref in maker.put_many([b"x"] * 50_000)]
+    maker.push(refs, cluster.names[1]).wait()

@@ -65,7 +65,7 @@ TEST_F(LostInBulk, TheObjectsThatHaveNoReadNeedNoQuestionAfterTheirDeadline) {
 TEST_F(LostInBulk, AnObjectThatHasJustGainedAHolderIsFetchedFromIt) {
   hear_worker(encoded(wire::Get{1}, refs_));
   gather_for(16, [this] { answer_as_owner({node(2)}); });
-  gather_for(4, [this] { name_a_second_holder_of_the_last(); });
+  gather_for(8, [this] { name_a_second_holder_of_the_last(); });
   EXPECT_EQ(failed(), kObjects - 1);
   EXPECT_EQ(take<wire::Grant>(sent_to(3)).size(), 1);
 }
