@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** A write was a blocking call, which needs a thread from its first byte to its last reply. A pool has at most 4,096, and starting thousands takes time.
 
-**Fix.** The client's put can pause before each of its waits: for room, for a batch to be saved, and for copies (`PendingPut`). It is the blocking call's own code, which `put_joined` now shares. An `AsyncStore`'s put, scatter or value gives up its thread after 20 ms of waiting, or at once if many have. One thread listens for the node's answers and queues those puts again, ahead of new ones, so they go on even while the loop is busy. A cancelled one is run to its end with its waits failing, and is then undone as before. [Other calls](client-other-asyncio-calls-take-threads.md) still take a thread.
+**Fix.** The client's put can pause before each of its waits: for room, for a batch to be saved, and for copies (`PendingPut`). It is the blocking call's own code, which `put_joined` now shares. An `AsyncStore`'s put, scatter or value gives up its thread after 20 ms of waiting, or at once if many have. One thread listens for the node's answers and queues those puts again, ahead of new ones, so they go on even while the loop is busy. A cancelled one is run to its end with its waits failing, and is then undone as before. [Other calls](client-other-asyncio-calls-take-threads.md) still take a thread, and starting a write still takes time. On a heavily loaded machine, the last of 2,000 scatters to a frozen node failed after 1.1 timeouts instead of 2.4, and the last of 10,000 after 2 instead of 10.
 
 **Test.** `test_writes_beyond_the_most_threads_hold_up_no_other`, `test_any_number_of_writes_can_wait_for_room`, `test_writes_beyond_any_number_of_threads_share_one_timeout`. `test_writes_that_pause_at_every_step_are_whole_or_leave_nothing` and `test_a_paused_write_goes_on_while_its_loop_is_blocked` guard the new path.
 

@@ -12,6 +12,6 @@ What is left: a draft that the store has no room at once to hold twice is sealed
 
 **Test.** `test_a_device_that_writes_to_a_sealed_draft_changes_nothing`, whose case without room is expected to fail, and `test_a_draft_that_is_sealed_during_a_direct_read_is_sound`.
 
-**Cost.** Speed: each seal looks at the process's descriptors, and one in a process with those signs copies the object, even if the transfer has ended.
+**Cost.** Speed: each seal looks at the process's descriptors, which took a small draft's `create`, seal and free from about 0.1 ms to 0.2 ms, and one in a process with those signs copies the object, even if the transfer has ended.
 
 **Wrong guesses.** `VmPin` does not count the buffers that root registers with io_uring. Replacing the pages in place needs no room, but a huge page that the draft shares cannot be split while it is held, and pages that a worker commits are charged to its own cgroup.

@@ -265,11 +265,12 @@ class Resumer:
         self._pool = pool
         self._lock = threading.Lock()
         self._jobs: dict[int, PutJob] = {}
+        self.slow: set[int] = set()  # Those that have outlasted a patience of more than zero.
         self._is_running = False
 
     def patience(self) -> float:
         """Once many puts are slow, to wait for each would hold up the rest."""
-        return _PATIENCE_SECONDS if len(self._jobs) < _THREADS else 0
+        return _PATIENCE_SECONDS if len(self.slow) < _THREADS else 0
 
     def add(self, number: int, job: "PutJob") -> bool:
         """From now on, each ring of that number resumes the job. If false, it must not pause."""
@@ -283,6 +284,7 @@ class Resumer:
 
     def remove(self, number: int) -> None:
         self._jobs.pop(number, None)
+        self.slow.discard(number)
 
     def _run(self) -> None:
         poller = select.poll()
@@ -345,6 +347,8 @@ class PutJob(Job):
             self._attempt(functools.partial(self._put.advance, patience))
             if self._error or self._made is not None:
                 break
+            if patience:
+                self._resumer.slow.add(self._number)
             if self._pause():
                 return
         self._resumer.remove(self._number)
