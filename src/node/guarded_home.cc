@@ -14,6 +14,12 @@ constexpr auto kRestAfterFailure = std::chrono::milliseconds(50);
 
 }  // namespace
 
+GuardedHome::~GuardedHome() {
+  if (!guard_.joinable()) return;
+  guard_.request_stop();
+  inotify_rm_watch(events_.get(), watch_);  // The end of a watch is an event, which wakes it.
+}
+
 Result<std::shared_ptr<const os::DatasetHome>> GuardedHome::get() {
   const std::lock_guard lock(mutex_);
   if (!home_ || !keep_name()) {
@@ -37,20 +43,18 @@ bool GuardedHome::keep_name() {
 
 // A node that can have no thread or no watch goes without, until its next dataset.
 void GuardedHome::start_guard() {
-  os::Fd events(inotify_init1(IN_CLOEXEC));
+  events_ = os::Fd(inotify_init1(IN_CLOEXEC));
   const std::filesystem::path parent = home_->path().parent_path();
-  const int watch = inotify_add_watch(events.get(), parent.c_str(), IN_DELETE | IN_MOVED_FROM);
-  if (watch < 0) return;
-  auto guard = [this, watch, events = std::move(events)](const std::stop_token& stop) {
-    // The end of a watch is an event too.
-    const std::stop_callback wake(stop, [&] { inotify_rm_watch(events.get(), watch); });
+  watch_ = inotify_add_watch(events_.get(), parent.c_str(), IN_DELETE | IN_MOVED_FROM);
+  if (watch_ < 0) return;
+  auto guard = [this](const std::stop_token& stop) {
     std::array<std::byte, 16 * (sizeof(inotify_event) + NAME_MAX + 1)> ignored{};
     while (!stop.stop_requested()) {
       std::unique_lock lock(mutex_);
       const bool has_name = keep_name();
       lock.unlock();
       if (!has_name) std::this_thread::sleep_for(kRestAfterFailure);
-      if (read(events.get(), ignored.data(), ignored.size()) < 0 && errno != EINTR) return;
+      if (read(events_.get(), ignored.data(), ignored.size()) < 0 && errno != EINTR) return;
     }
   };
   try {

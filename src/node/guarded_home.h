@@ -9,12 +9,16 @@
 #include <thread>
 
 #include "os/dataset_home.h"
+#include "os/fd.h"
 
 namespace plasmid {
 
 class GuardedHome {
  public:
   explicit GuardedHome(std::optional<gid_t> group) : group_(group) {}
+  GuardedHome(const GuardedHome&) = delete;
+  GuardedHome& operator=(const GuardedHome&) = delete;
+  ~GuardedHome();
 
   // One that has its name. It is made if there is none.
   Result<std::shared_ptr<const os::DatasetHome>> get();
@@ -26,6 +30,8 @@ class GuardedHome {
   std::optional<gid_t> group_;
   std::mutex mutex_;
   std::shared_ptr<const os::DatasetHome> home_;
+  os::Fd events_;
+  int watch_ = -1;
   std::jthread guard_;
 };
 
