@@ -19,6 +19,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A push that waits for room does not notice that its object is lost](pushes-waiting-push-misses-a-loss.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A push or a drain of millions of objects can make its node seem dead, if the timeout is short](store-push-and-drain-have-long-passes.md)
+- [Repairs of very many detached objects take their node's heap, whatever is left](store-repairs-of-detached-objects-take-heap-unasked.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
 - [A spill disk that hangs holds up objects that are in memory](transfer-hung-disk-holds-up-memory.md)
@@ -146,6 +147,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [The slices of a gather each waited anew, so its error came late](store-slices-add-up-their-waits.md)
 - [The spill file took more of the disk than its limit](store-spill-file-outgrows-its-limit.md)
 - [After one object had found no room, a stream refused smaller ones without making room](store-stream-refuses-objects-that-fit.md)
+- [Detached objects that could not be repaired got their node killed](store-stuck-repairs-got-their-node-killed.md)
 - [The pause after a fruitless survey failed calls that compaction could have met](store-vain-survey-refuses-calls-that-fit.md)
 - [Kept views, or many connections, still got a node killed in its cgroup](store-views-and-connections-take-heap-unasked.md)
 - [A wait for room was renewed by other calls' progress, and not by its own](store-waits-count-the-wrong-progress.md)

@@ -156,7 +156,11 @@ bool Core::on_worker_message(OwnerId worker, const wire::Message& message) {
   if (const auto cancel = message.as<wire::Cancel>(); cancel && layer_) {
     layer_->on_cancel(worker, cancel->tag);
   }
-  return workers_.at(worker)->on_message(message);
+  if (!workers_.at(worker)->on_message(message)) return false;
+  // Nothing holds back an owner's drops for its own node, so one round could gather megabytes of
+  // them from each worker.
+  if (message.kind == wire::Drop::kKind && !is_built_in(worker)) deliver_to_self();
+  return true;
 }
 
 void Core::set_roster(std::vector<Address> roster) {

@@ -130,6 +130,7 @@ class Locations {
 
 // One object. There may be millions, so it is packed.
 struct Record {
+  static constexpr std::uint8_t kMostHistories = 63;
   static constexpr std::uint64_t kSizeMask = (std::uint64_t{1} << 48) - 1;
 
   Locations locations;
@@ -138,6 +139,8 @@ struct Record {
   std::uint8_t copies = 1;     // The primaries that it should have.
   bool damaged : 1 = false;    // A copy has failed its checksum, which explains a later loss.
   bool is_parked : 1 = false;  // It waits for its turn in Placements, which takes no Task.
+  // If it is parked so: which of the histories that Repairs shares is its own, counting from 1.
+  std::uint8_t history : 6 = 0;
 
   Location* find(HolderIndex holder) {
     Location* found = std::ranges::find(locations, holder, &Location::holder);

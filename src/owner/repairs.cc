@@ -10,6 +10,9 @@ namespace {
 
 constexpr std::size_t kSweptInStep = 16'384;
 constexpr std::size_t kAdvancedInStep = 2 * kSweptInStep;
+// A task takes several times the memory of a record, and a node has only a little to spare for its
+// detached objects. So the work beyond this is left to a sweep.
+constexpr std::size_t kMostQueued = 2 * kSweptInStep;
 // After this many nodes have refused for one reason, the rest are assumed to refuse too.
 constexpr std::size_t kFewNodes = 8;
 // To decline takes only a round trip, so more are asked before the owner insists, if they have not
@@ -52,6 +55,7 @@ bool Repairs::needs_work(const Record& record) const {
 
 void Repairs::look_at(std::uint64_t number, const Record& record, bool is_swept) {
   if (!needs_work(record) || stuck_.contains(number)) return;
+  if (!is_swept && queue_.size() >= kMostQueued) return start_sweep();
   if (tasks_.try_emplace(number, Task{.is_swept = is_swept}).second) queue_.push_back(number);
 }
 
@@ -98,10 +102,13 @@ void Repairs::apply_news() {
     });
   }
   holders_.clear_news();
+  start_sweep();
+  if (!sweeps_again_ && records_.size() <= kSweptInStep) sweep_some();
+}
+
+void Repairs::start_sweep() {
   sweeps_again_ = sweep_from_.has_value();
-  if (sweeps_again_) return;
-  sweep_from_ = 0;
-  if (records_.size() <= kSweptInStep) sweep_some();
+  if (!sweeps_again_) sweep_from_ = 0;
 }
 
 // The node that the user chose has ended, and the next under its name is a reader like any other.
@@ -148,7 +155,13 @@ void Repairs::cancel_placements_of_freed() {
 }
 
 void Repairs::retry_stuck() {
-  for (const auto& [number, why] : std::exchange(stuck_, {})) look_at(number, records_.at(number));
+  if (stuck_.size() <= kSweptInStep) {
+    for (const auto number : std::exchange(stuck_, {}).numbers())
+      look_at(number, records_.at(number));
+  } else if (!sweep_from_) {
+    stuck_.clear();
+    start_sweep();
+  }
 }
 
 void Repairs::choose_again() {
@@ -164,15 +177,15 @@ std::vector<HolderIndex> Repairs::destinations() const {
 // A placement that finds no copy blames whichever node it asked last. If the home has given way and
 // a live holder cannot read its copy, that disk is the reason.
 Failure Repairs::why_stuck(std::uint64_t number) const {
-  const auto stuck = stuck_.find(number);
-  if (stuck != stuck_.end() && stuck->second.code != ErrorCode::kObjectLost) return stuck->second;
+  const Failure* stuck = stuck_.find(number);
+  if (stuck != nullptr && stuck->code != ErrorCode::kObjectLost) return *stuck;
   const Record& record = records_.at(number);
   const Location* unreadable =
       best_of(record, [](const Location& at) { return at.has_copy() && at.is_unreadable(); });
   if (unreadable != nullptr && std::ranges::none_of(record.locations, &Location::is_home)) {
     return {ErrorCode::kObjectLost, Cause::kDiskFailed, holders_.address(unreadable->holder())};
   }
-  if (stuck != stuck_.end()) return stuck->second;
+  if (stuck != nullptr) return *stuck;
   const ErrorCode code = record.damaged ? ErrorCode::kObjectCorrupt : ErrorCode::kObjectLost;
   if (record.locations.empty()) return {code, Cause::kNoCopy, self_.node};
   const HolderIndex home = record.locations.front().holder();
@@ -336,31 +349,6 @@ void Repairs::place(std::uint64_t number, Record& record, HolderIndex from, Hold
       {{self_.owner, number}, record.size, record.checksum, self_.node, holders_.address(from)});
 }
 
-// Millions may be parked, so a task that has learned nothing is made again when its turn comes.
-void Repairs::park(std::uint64_t number, Record& record, const Flow& flow) {
-  Task& task = tasks_.at(number);
-  const Placements::Parked parked{number, task.is_swept};
-  if (task.has_history()) {
-    task.is_parked = true;
-  } else {
-    tasks_.erase(number);
-    if (record.is_parked) return;
-    record.is_parked = true;
-  }
-  placements_.park(flow, parked);
-}
-
-void Repairs::resume(const Placements::Parked& parked) {
-  const std::uint64_t number = parked.number;
-  Record* record = records_.find(number);
-  if (record == nullptr) return;
-  record->is_parked = false;
-  if (stuck_.contains(number)) return;
-  const auto [entry, is_new] = tasks_.try_emplace(number, Task{.is_swept = parked.is_swept});
-  Task& task = entry->second;
-  if (is_new || std::exchange(task.is_parked, false)) advance(number, task, *record);
-}
-
 void Repairs::demote_spares(std::uint64_t number, Record& record) {
   for (Location& location : record.locations) {
     if (!location.may_be_surplus() || location.is_home()) continue;
@@ -471,7 +459,7 @@ void Repairs::relieve_stand_ins(Record& record, const Location& back) const {
 }
 
 void Repairs::give_up(std::uint64_t number, const Failure& failure) {
-  stuck_[number] = failure;
+  stuck_.add(number, failure);
   tasks_.erase(number);
 }
 

@@ -16,6 +16,7 @@
 #include "owner/holders.h"
 #include "owner/placements.h"
 #include "owner/record.h"
+#include "owner/stuck.h"
 
 namespace plasmid {
 
@@ -80,6 +81,7 @@ class Repairs {
     std::uint8_t full = 0;
     std::uint8_t unfetched = 0;
 
+    bool has_history_of(const Task& other) const;
     bool has_history() const { return insists || !refused_by.empty(); }
     bool was_refused_by(HolderIndex holder) const {
       return std::ranges::count(refused_by, holder) > 0;
@@ -102,6 +104,8 @@ class Repairs {
   void place(std::uint64_t number, Record& record, HolderIndex from, HolderIndex to,
              wire::Keep keep);
   void park(std::uint64_t number, Record& record, const Flow& flow);
+  void start_sweep();
+  std::uint8_t share_history(const Task& task);
   void resume(const Placements::Parked& parked);
   void demote_spares(std::uint64_t number, Record& record);
   void settle(std::uint64_t number, const Placement& placement, Failure failure);
@@ -122,7 +126,8 @@ class Repairs {
   Map<std::uint64_t, Task> tasks_;
   std::deque<std::uint64_t> queue_;
   std::vector<std::uint64_t> choosing_;
-  Map<std::uint64_t, Failure> stuck_;
+  std::vector<Task> histories_;  // See Record::history.
+  Stuck stuck_;
   std::optional<std::uint64_t> sweep_from_;  // The records from this number on are yet to be swept.
   bool sweeps_again_ = false;                // There has been news since this sweep began.
 
