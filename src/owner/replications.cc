@@ -14,11 +14,19 @@ void Replications::add(const wire::In<wire::Replicate>& request, Ticks age) {
 }
 
 void Replications::beat() {
-  for (Waiting& call : calls_) ++call.beats;
+  for (Waiting& call : calls_) {
+    ++call.beats;
+    if (call.is_excused) {
+      ++call.beats_excused;
+    } else if (!call.was_too_full) {
+      call.beats_excused = 0;  // A node has come back, and the copying has gone on.
+    }
+  }
 }
 
 void Replications::flush() {
   calls_.remove_if([this](Waiting& call) {
+    call.is_excused = false;
     if (!collect_outcomes(call)) return false;
     forget_stale_successes(call);
     if (!collect_outcomes(call)) return false;
@@ -32,6 +40,16 @@ void Replications::flush() {
 bool Replications::is_hopeful(const Waiting& call) const {
   if (call.beats >= kBeatsToGiveUp) return false;
   return call.age + call.beats < kBeatsToGiveUp ? holders_.any_down() : holders_.any_may_return();
+}
+
+// However long the call has lasted, a node that refuses dials may do so only for a moment. That
+// time is given once for each setback, or one refusing node after another could keep the call
+// waiting.
+bool Replications::excuse(Waiting& call, const Failure& failure) const {
+  if (!holders_.any_refused_lately() || call.beats_excused >= kBeatsToGiveUp) return false;
+  call.is_excused = true;
+  call.was_too_full = call.was_too_full || failure.code == ErrorCode::kStoreFull;
+  return true;
 }
 
 // True once it has them all.
@@ -53,7 +71,7 @@ void Replications::forget_stale_successes(Waiting& call) const {
   }
 }
 
-std::optional<Failure> Replications::outcome_of(std::uint64_t number, const Waiting& call) const {
+std::optional<Failure> Replications::outcome_of(std::uint64_t number, Waiting& call) const {
   const Record* record = records_.find(number);
   if (record == nullptr) {
     return Failure{ErrorCode::kObjectFreed, Cause::kNone, call.answer.route.node};
@@ -63,8 +81,8 @@ std::optional<Failure> Replications::outcome_of(std::uint64_t number, const Wait
   // Once one object has found no room, the others fail with it. Otherwise each could cost a
   // --full-timeout of its own.
   if (repairs_.is_working_on(number)) return call.no_room;
-  if (holders_.any_refused_lately()) return std::nullopt;  // However long the call has lasted.
   Failure failure = repairs_.why_stuck(number);
+  if (excuse(call, failure)) return std::nullopt;
   // The caller has the bytes and is alive, so ObjectLost or OwnerDied would mislead it. The real
   // cause is an unreachable node, unless a disk has failed.
   const bool is_lost =

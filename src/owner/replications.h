@@ -34,12 +34,17 @@ class Replications {
     std::vector<Failure> outcomes{};   // Of the first of `numbers`.
     std::optional<Failure> no_room{};  // Set once an object has waited for room in vain.
     Ticks beats = 0;
+    // For how many beats its failure has been put off for nodes that refuse dials.
+    Ticks beats_excused = 0;
+    bool is_excused = false;    // At the last flush.
+    bool was_too_full = false;  // Asking full nodes once more is no progress.
   };
 
   bool is_hopeful(const Waiting& call) const;
+  bool excuse(Waiting& call, const Failure& failure) const;
   bool collect_outcomes(Waiting& call) const;
   void forget_stale_successes(Waiting& call) const;
-  std::optional<Failure> outcome_of(std::uint64_t number, const Waiting& call) const;
+  std::optional<Failure> outcome_of(std::uint64_t number, Waiting& call) const;
 
   const Records& records_;
   const Holders& holders_;

@@ -33,5 +33,29 @@ TEST_F(LongPut, FailsWithinATimeoutIfTheRefusalsGoOn) {
   EXPECT_EQ(take<wire::Replicated>(outbox_).at(0).items.at(0).code, ErrorCode::kNodeUnreachable);
 }
 
+TEST_F(LongPut, OutlastsOneBriefRefusalAfterAnother) {
+  for (int outage = 0; outage < 3; ++outage) {
+    for (Ticks beats = 1; beats < kBeatsToGiveUp; ++beats) beat({2});
+    answer_probe(node(2), true);
+    placement_on(2);
+    beat({2});
+    answer_probe(node(2), false);
+  }
+  EXPECT_THAT(take<wire::Replicated>(outbox_), IsEmpty());
+}
+
+// Nodes 3 to 9 hold other objects, and are no longer in --peers.
+TEST_F(LongPut, IsNotKeptWaitingByOneRefusingNodeAfterAnother) {
+  for (int number = 3; number < 10; ++number) {
+    Ref ref{.size = 1, .home = node(number)};
+    directory_.issue(ref);
+  }
+  for (int number = 3; std::cmp_less(number, 3 + kBeatsToGiveUp); ++number) {
+    kill(number);
+    beat({2, 3, 4, 5, 6, 7, 8, 9});
+  }
+  EXPECT_EQ(take<wire::Replicated>(outbox_).at(0).items.at(0).code, ErrorCode::kNodeUnreachable);
+}
+
 }  // namespace
 }  // namespace plasmid

@@ -1,0 +1,13 @@
+# One refusing node after another kept a failed put waiting
+
+Status: fixed.
+
+**How it showed.** By reading, and then in a unit test. A put of two copies had too few nodes, and should have failed. It gave no answer for as long as some node that its owner dealt with began to refuse dials every `0.8 T`.
+
+**Cause.** A node may refuse dials for only a moment, so a put's failure is put off while any node has been refusing for under `0.8 T`. Each new refusal renewed that, even by a node that the put had no use for.
+
+**Fix.** A call's failure is put off for at most `0.8 T`. It gets that time again only if its copying has gone on in between, and not at all once it has found nodes full.
+
+**Test.** `LongPut.IsNotKeptWaitingByOneRefusingNodeAfterAnother`, and `LongPut.OutlastsOneBriefRefusalAfterAnother` for the other side.
+
+**Cost.** A put that has found other nodes full outlasts only the first brief refusal by the one that has room.
