@@ -12,17 +12,12 @@ with which an independent review first showed the bug. The README's [known issue
 - [A master copy in tmpfs is read at each open while it may have a writer](datasets-tmpfs-master-with-a-writer-is-hashed.md)
 - [A write through a page that has outlasted its mapping goes unseen](datasets-write-through-a-pinned-page.md)
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
-- [A destination can get a small share for some seconds after a cut has healed](pushes-destination-starved-after-a-cut.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
-- [One destination can get 1.4 times the share of another over a short stretch](pushes-shares-differ-at-one-seed.md)
-- [Thousands of stuck scatters to one node hold up a push to it](pushes-thousands-of-stuck-scatters.md)
-- [A push that waits for room does not notice that its object is lost](pushes-waiting-push-misses-a-loss.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A push or a drain of millions of objects can make its node seem dead, if the timeout is short](store-push-and-drain-have-long-passes.md)
 - [Repairs of very many detached objects take their node's heap, whatever is left](store-repairs-of-detached-objects-take-heap-unasked.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
-- [A spill disk that hangs holds up objects that are in memory](transfer-hung-disk-holds-up-memory.md)
 - [A long stream can still be late if a loss is not that of a whole home](transfer-long-stream-behind-many-searches.md)
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
 
@@ -112,6 +107,7 @@ with which an independent review first showed the bug. The README's [known issue
 ## Pushes and scatters
 - [A copy that fitted waited behind a larger one that did not](pushes-copy-waited-behind-a-larger-one.md)
 - [A scatter whose staged copy was damaged raised ObjectLost](pushes-damaged-scatter-was-called-lost.md)
+- [A destination could get a small share for some seconds after a cut had healed](pushes-destination-starved-after-a-cut.md)
 - [A push or a repair from a silent node took a timeout for every 64 objects](pushes-each-window-cost-a-timeout.md)
 - [A destination got an early lead, and then too little while it paid that back](pushes-early-lead-was-paid-back-unequally.md)
 - [Many stuck queues took every offer of a link](pushes-many-queues-took-every-offer.md)
@@ -119,10 +115,15 @@ with which an independent review first showed the bug. The README's [known issue
 - [One destination got twenty times the share of the others](pushes-one-destination-took-the-link.md)
 - [Repairs, scatters and pushes waited for each other, and objects were lost meanwhile](pushes-one-queue-held-up-repairs-and-scatters.md)
 - [A connection that had stalled for a moment got a twentieth of a share for seconds](pushes-recovering-connection-was-excused-too-long.md)
+- [One refusing node after another kept a failed put waiting](pushes-refusing-nodes-kept-a-put-waiting.md)
 - [An object that was scattered twice was unknown to its owner, and never freed](pushes-repeated-scatter-was-never-freed.md)
 - [A push or a repair lost its progress when a link broke](pushes-reset-threw-progress-away.md)
 - [A scatter of two copies took a second timeout for a node that had already failed it](pushes-scatter-of-two-copies-failed-late.md)
+- [One destination could get 1.4 times the share of another over a short stretch](pushes-shares-differ-at-one-seed.md)
 - [One stalled destination held up the others for two ticks, or filled the budget](pushes-stalled-destination-delayed-others.md)
+- [Thousands of stuck scatters to one node held up a push to it](pushes-thousands-of-stuck-scatters.md)
+- [Pushes to other nodes kept a throttled worker waiting](pushes-throttle-was-renewed-by-other-nodes.md)
+- [A push that waited for room did not notice that its object was lost](pushes-waiting-push-misses-a-loss.md)
 
 ## Memory
 - [An adoption or a scatter took the room that is kept for reading spilled objects back](store-adopt-takes-the-room-to-read-back.md)
@@ -164,6 +165,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A get that waited in line for room reported a failure only at its turn](transfer-gather-in-line-heard-late.md)
 - [After a cut, no fresh dial could open if the round trip was over a tick](transfer-hedges-never-opened-on-a-slow-path.md)
 - [A holder that had once denied a copy was not awaited when the owner named it again](transfer-holder-named-again.md)
+- [A spill disk that hung held up objects that were in memory](transfer-hung-disk-holds-up-memory.md)
 - [A gather through a switch with a small buffer gave OwnerDied for healthy owners](transfer-incast-on-a-shallow-switch.md)
 - [A large gather never ended once its holder had been killed](transfer-large-gather-with-a-dead-holder.md)
 - [Each later slice of a gather waited anew for a dead node that a repair had chosen](transfer-late-get-at-one-seed.md)

@@ -1,13 +1,16 @@
-# A destination can get a small share for some seconds after a cut has healed
+# A destination could get a small share for some seconds after a cut had healed
 
-Status: open.
+Status: fixed.
 
 **How it showed.** In [the promise check at 0a22453](../runs/promise-check-1.1.md#at-0a22453), a new backlog began 4.2 s after a destination's cut had healed. For 4.2 s that destination got 0.15 MB/s, and four others 3 MB/s each. Every push succeeded.
 
-**Cause.** Not traced. By reading, `Leads` excuses a stalled destination for up to 64 windows, and the excuse outlives the connection and the backlog that earned it. So the others are not held back while TCP serves the new connection badly.
+**Cause.** `Leads` had excused the destination for 64 windows, so nobody was held back while TCP served it badly. That run cannot be traced any more, but a log of every excuse in two more runs, and tests on the simulated clock, showed three ways to such an excuse.
+- An excuse outlived the connection and the backlog that had earned it.
+- All destinations shared one count of excuses, which only grew. After three anywhere, a destination's first brief stall cost it 64 windows.
+- Half of the excuses were false. Late acknowledgements come in a burst, so a link of 12 MB/s was measured at up to 28 MB/s, and every hold seemed to waste it.
 
-**Fix.** None was tried. The next thing to try is to end an excuse at a reset, and when the backlog ends.
+**Fix.** Each destination has its own count. It ends with the connection or the backlog, or once the destination has kept up for 2 to 4 MiB. Each sample of the link's rate is pooled with the one before.
 
-**Test.** `test_a_destination_gets_its_share_after_a_cut` repeats that run, and is expected to fail. It takes root and 90 s, so it does not run with the suite. A seed repeats the faults but not their race with the traffic, so a pass proves no fix.
+**Test.** `SharesAfterTrouble.*`, `Shares.BriefStallsThatAreFarApartDoNotAddUpToALongExcuse` and `Shares.AcknowledgementsThatComeInBurstsGetNobodyExcused`. They replace a test that repeated the promise check's run, and that passed by chance without the fix.
 
-**Cost.** None.
+**Cost.** A destination that is slow itself costs the others two more windows for each of its backlogs and connections.

@@ -1,13 +1,13 @@
-# Thousands of stuck scatters to one node hold up a push to it
+# Thousands of stuck scatters to one node held up a push to it
 
-Status: open.
+Status: fixed.
 
 **How it showed.** An independent review saw it by reading, and a second reproduced it. One node has 3,700 scatters of four objects each under way to a full node. A push to that node, of an object that is there already and needs no room, does not finish. With 300 scatters it does.
 
-**Cause.** A link has 8,192 offers, and a queue keeps its offers while it waits for room. [The last quarter is kept for queues that have none](pushes-many-queues-took-every-offer.md), so it takes over 2,000 stuck queues to use them all: here 3,584 did. A further queue offers nothing until one of them gets room, is cancelled, or fails after `--full-timeout`.
+**Cause.** A link has 8,192 offers, and a queue kept its offers while it waited for room. [The last quarter is kept for queues that have none](pushes-many-queues-took-every-offer.md), so it took over 2,000 stuck queues to use them all: here 3,584 did. A further queue offered nothing until one of them got room, was cancelled, or failed after `--full-timeout`. That held up repairs and the questions of drains too.
 
-**Fix.** None has been tried. The limit bounds the destination's memory, so stuck queues would have to withdraw their offers and take turns.
+**Fix.** Offers beyond the first 6,144 are only lent. If one waits for room while another queue has no offer, the sender withdraws it, and its queue goes to the back of the line. The others keep their places at the destination, so they still fail after `--full-timeout`, and those that took turns then succeed them.
 
-**Test.** `test_thousands_of_scatters_that_wait_for_room_hold_up_no_push` is expected to fail. It takes 3,700 threads, so it runs only with `--runxfail`.
+**Test.** `StuckQueues.*`, on the simulated clock. `test_thousands_of_scatters_that_wait_for_room_hold_up_no_push` takes 3,700 threads, so it runs only if `PLASMID_MANY_THREADS` is set.
 
-**Cost.** None.
+**Cost.** A new queue waits about two ticks for each 2,048 stuck queues ahead of it. While a sender has over 6,144 offers open, the destination sends `Waiting` for scatters too. A scatter that takes turns starts its `--full-timeout` only once it has a lasting offer.

@@ -1,13 +1,13 @@
-# A push that waits for room does not notice that its object is lost
+# A push that waited for room did not notice that its object was lost
 
-Status: open.
+Status: fixed.
 
 **How it showed.** An independent review saw it by reading, and a second reproduced it. An object of 10 MiB is pushed to a node that has no room for it. Then its only holder is killed, or its owner's node. Four times `--timeout` later, `wait` has raised neither `ObjectLost` nor `OwnerDied`. Promise 3a gives a `get` those errors within `--timeout`, even while it waits for room. Of a push, 3e says only that it waits, but here it waits for room that it can never use.
 
-**Cause.** The destination watches an object's owner and holders from `Arrivals::start_fetch`, which runs only once the object has room. The sender watches only the destination. A push never gives up waiting for room, so it waits for as long as the store stays full, and so do the pushes behind it.
+**Cause.** The destination watched an object's owner and holders only once the object had room, and the sender watches only the destination. A push never gives up waiting for room, so it waited for as long as the store stayed full, and so did the pushes behind it. A free went unnoticed too.
 
-**Fix.** None has been tried. An offer that waits for room would have to watch its owner, and search for a holder, as a get that waits for room does. Until then, give `wait` a timeout and cancel the push.
+**Fix.** Every offer of a push that has no room yet waits on its owner and monitors its object, as a get does. If the first one fails, the next takes its place. A later one that fails is reported out of turn, with `Failed`, since the first may wait for ever. Offers behind the first are monitored only while the node has heap to spare. A push that has not been offered yet is not monitored: it waits its turn.
 
-**Test.** `test_a_push_that_waits_for_room_fails_when_its_object_is_gone` is expected to fail, for both errors.
+**Test.** `test_a_push_that_waits_for_room_fails_when_its_object_is_gone`, and the unit tests `WaitingPush.*`.
 
-**Cost.** None.
+**Cost.** One new message. A destination polls the holder of each waiting offer every three ticks. An owner that is silent for a whole timeout now fails a waiting push, as it fails one that is under way.

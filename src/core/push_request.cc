@@ -19,6 +19,17 @@ Request::Pending PushRequest::pending() const {
 
 void Throttle::start() { worker_.tools().throttles.push_back(*this); }
 
+// A worker that has few pushes of its own waits only for the queue to its chosen node.
+Time Throttle::last_progress(bool has_few) const {
+  if (has_few) return transfer_.pushes().last_push_ended(to_);
+  Time last;
+  for (const auto& [tag, request] : worker_.requests()) {
+    const auto* push = dynamic_cast<const PushRequest*>(request.get());
+    if (push != nullptr) last = std::max(last, push->last_progress());
+  }
+  return last;
+}
+
 void Throttle::flush() {
   const std::uint64_t backlog = worker_.backlog(wire::Push::kKind);
   const bool has_few = backlog < context_.settings.throttle_bytes;
@@ -26,8 +37,13 @@ void Throttle::flush() {
     unlink();
     return reply<wire::Done>({});
   }
-  const Time stuck_since = std::max(asked_at_, transfer_.pushes().last_push_ended());
-  if (context_.now - stuck_since < context_.settings.full_timeout) return;
+  if (backlog < least_backlog_ && !has_few) progress_ = context_.now;
+  least_backlog_ = std::min(least_backlog_, backlog);
+  const auto is_stuck = [this] {
+    return context_.now - progress_ >= context_.settings.full_timeout;
+  };
+  if (is_stuck()) progress_ = std::max(progress_, last_progress(has_few));
+  if (!is_stuck()) return;
   unlink();
   reject(has_few ? too_many_abandoned(worker_.tools(), to_)
                  : too_much_pending(worker_.tools(), backlog));

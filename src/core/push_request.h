@@ -34,6 +34,11 @@ class PushRequest final : public Request {
   void start() override { transfer_.pushes().start(order_); }
   void cancel() override { transfer_.pushes().cancel(*order_); }
   Pending pending() const override;
+  // When its queue last moved, if it is a worker's push.
+  Time last_progress() const {
+    const bool is_push = order_->keep == wire::Keep::kCache;
+    return is_push ? transfer_.pushes().last_push_ended(order_->items.front().to) : Time();
+  }
 
  private:
   void answer() {
@@ -53,11 +58,16 @@ class Throttle final : public Request, public Deferred {
   Throttle(Worker& worker, wire::Tag tag, PeerId to) : Request(worker, tag), to_(to) {}
 
   void start() override;
-  // Answers once enough pushes have ended. Fails if none has ended for a whole --full-timeout.
+  // Answers once enough pushes have ended. Fails if none that it waits for, nor any ahead of those,
+  // has ended for a whole --full-timeout.
   void flush() override;
 
  private:
+  Time last_progress(bool has_few) const;
+
   PeerId to_;
+  Time progress_ = asked_at_;
+  std::uint64_t least_backlog_ = UINT64_MAX;
 };
 
 }  // namespace plasmid

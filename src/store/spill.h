@@ -55,6 +55,8 @@ class SpillFile {
 
   // Whether one job has lasted longer than the patience. Its waiters should fail.
   bool is_stuck() const { return !jobs_.empty() && busy_for_ >= patience_; }
+  // How long the present job had lasted at the last tick.
+  Duration busy_for() const { return busy_for_; }
   bool idle() const { return jobs_.empty(); }
 
   std::uint64_t limit() const { return limit_; }

@@ -124,6 +124,10 @@ class Store {
   // Whether there is heap for `count` more copies, and `beside` bytes for what fills them. Evicts
   // cache for its entries if it must.
   bool make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside = 0);
+  // Takes heap for work that can be done without, so it evicts nothing.
+  bool take_spare_heap(std::uint64_t bytes) {
+    return heap_ == nullptr || heap_->take(bytes, HeapBudget::Use::kSaving);
+  }
   // Whether the last reserve() or make_entries() stopped evicting only to keep the node's pause
   // short.
   bool has_more_to_evict() const { return has_more_to_evict_; }

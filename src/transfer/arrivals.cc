@@ -1,6 +1,7 @@
 #include "transfer/arrivals.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace plasmid {
 namespace {
@@ -21,6 +22,7 @@ void Arrivals::Arrival::stop() {
 
 void Arrivals::Arrival::on_fetched(const Failure& failure) {
   stop();
+  if (!failure && !copy) return;  // It only monitored another's fetch.
   outcome = failure;
   if (failure) copy = {};
   recheck.reset();
@@ -69,6 +71,7 @@ bool Arrivals::on_offer(PeerId peer, const wire::Offer& offer) {
   OfferQueue& queue = entry->second;
   const std::chrono::milliseconds age(offer.age_ms);
   Arrival& arrival = queue.offers.emplace_back(queue, offer, context_.now - age);
+  ++queue.unmonitored;
   if (Layout(offer.ref.size).footprint() > store_.capacity()) {
     arrival.outcome = failure_here(ErrorCode::kStoreFull, Cause::kNeverFits);
   }
@@ -130,6 +133,8 @@ void Arrivals::tick() {
     for (auto& [id, queue] : sender->queues) {
       tell_of_progress(queue);
       tell_of_wait(queue);
+      tell_of_failures(queue);
+      monitor_waiting(queue, 0);  // Copies may have been evicted, and heap given back.
     }
   }
 }
@@ -142,12 +147,22 @@ bool Arrivals::answers_promptly(PeerId peer) const {
 
 // At every tick, since only the sender knows what has joined the queue beyond its offers.
 void Arrivals::tell_of_wait(OfferQueue& queue) {
-  if (!queue.ListHook<AllocationRequest>::is_linked()) return;
+  if (!queue.waits_for_room() || queue.id == wire::QueueId::kPushes) return;
   const wire::Offer& offer = queue.offers[queue.started].offer;
-  if (!wire::is_placement(offer.keep)) return;
+  const bool is_short_of_offers = senders_.at(queue.peer)->offers > wire::kMostLastingOffers;
+  if (!wire::is_placement(offer.keep) && !is_short_of_offers) return;
   if (std::exchange(queue.waited, offer.number) != offer.number) return;
   peers_.send(queue.peer,
               wire::Waiting{offer.number, queue.id, admission_.obtainable_by_spilling()});
+}
+
+// Their turn to be refused may never come.
+void Arrivals::tell_of_failures(const OfferQueue& queue) {
+  if (!queue.waits_for_room() || queue.id != wire::QueueId::kPushes) return;
+  for (const Arrival& arrival : queue.offers | std::views::drop(queue.started + 1)) {
+    if (!arrival.outcome || arrival.outcome->code == ErrorCode::kCancelled) continue;
+    peers_.send(queue.peer, wire::Failed{arrival.offer.number, *arrival.outcome});
+  }
 }
 
 // A drain gives up when nothing moves, and the draining node may have no part in the transfer.
@@ -177,6 +192,8 @@ void Arrivals::flush() {
   while (!changed_.empty()) {
     OfferQueue& queue = changed_.front();
     start_more(queue);
+    monitor_waiting(queue, queue.offers.size() - std::exchange(queue.unmonitored, 0));
+    start_more(queue);  // Some may have failed at once.
     const bool is_checking = !settle_front(queue);
     queue.ListHook<OfferQueue>::unlink();
     if (is_checking) checking_.push_back(queue);
@@ -199,7 +216,10 @@ bool Arrivals::awaits_dial(Arrival& arrival) {
 }
 
 void Arrivals::start_more(OfferQueue& queue) {
-  while (queue.started < queue.offers.size() && !queue.ListHook<AllocationRequest>::is_linked()) {
+  if (queue.waits_for_room() && queue.offers[queue.started].outcome) {
+    queue.ListHook<AllocationRequest>::unlink();
+  }
+  while (queue.started < queue.offers.size() && !queue.waits_for_room()) {
     Arrival& next = queue.offers[queue.started];
     if (const Failure refusal = next.outcome ? Failure{} : decline(next)) next.outcome = refusal;
     if (awaits_dial(next)) return;
@@ -246,6 +266,7 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   }
   arrival.copy = store_.pin_or_add(ref);
   if (!arrival.copy) return short_of_holes(bytes, bytes);
+  arrival.stop();
   if (!arrival.copy->matches(ref)) {
     arrival.on_fetched(failure_here(ErrorCode::kInvalidArgument, Cause::kWrongRef));
   } else if (arrival.copy->is_whole()) {
@@ -261,16 +282,38 @@ const Address& Arrivals::holder_for(const Arrival& arrival) const {
   return arrival.offer.held != 0 ? peers_.address(arrival.queue.peer) : arrival.offer.ref.home;
 }
 
+// False if the owner has already failed this offer.
+bool Arrivals::wait_for_owner(Arrival& arrival) {
+  const Ref& ref = arrival.offer.ref;
+  const Party owner{peers_.id_of(ref.owner_node), ref.id.owner};
+  const Failure failure = detector_.wait(arrival, owner, arrival.since);
+  if (failure) arrival.on_fetched(failure);
+  return !failure;
+}
+
 // A scatter does not wait for its owner, since its sender would only begin again.
 void Arrivals::start_fetch(Arrival& arrival) {
-  const Ref& ref = arrival.offer.ref;
-  if (arrival.offer.keep != wire::Keep::kScattered) {
-    const Party owner{peers_.id_of(ref.owner_node), ref.id.owner};
-    if (const Failure failure = detector_.wait(arrival, owner, arrival.since)) {
-      return arrival.on_fetched(failure);
+  if (arrival.offer.keep != wire::Keep::kScattered && !wait_for_owner(arrival)) return;
+  fetcher_.fetch(arrival.offer.ref, arrival.copy, holder_for(arrival), arrival.lane(), arrival,
+                 arrival.since);
+}
+
+// All of them, or each could cost a timeout of its own. Only the first does so without heap to
+// spare.
+void Arrivals::monitor_waiting(OfferQueue& queue, std::size_t first) {
+  if (queue.id != wire::QueueId::kPushes) return;
+  for (std::size_t i = std::max(first, queue.started); i < queue.offers.size(); ++i) {
+    Arrival& arrival = queue.offers[i];
+    if (arrival.outcome || arrival.Fetcher::Waiter::is_linked()) continue;
+    const Ref& ref = arrival.offer.ref;
+    const Copy* here = store_.find(ref.id);
+    if (here != nullptr && here->is_whole()) continue;
+    const std::uint64_t bytes = HeapBudget::kFetchBytes + HeapBudget::kSearchBytes;
+    if (i > queue.started && !store_.take_spare_heap(bytes)) return;
+    if (wait_for_owner(arrival)) {
+      fetcher_.monitor_push(ref, holder_for(arrival), arrival, arrival.since);
     }
   }
-  fetcher_.fetch(ref, arrival.copy, holder_for(arrival), arrival.lane(), arrival, arrival.since);
 }
 
 // What has landed is thrown away only once, so that a push ends however busy the readers are.

@@ -1,5 +1,8 @@
 // The receiving side of pushes. An offer waits for room, is fetched like any other object, and
 // becomes visible when all that came before it in its queue has. No queue waits for another.
+//
+// A push waits for room without a limit, so meanwhile it monitors its object as a Read does. Other
+// offers need not: they fail after --full-timeout, and end with their owner.
 #pragma once
 
 #include <cstdint>
@@ -79,13 +82,15 @@ class Arrivals {
         : arrivals(of), peer(from), id(number) {}
     Allocated try_allocate() override;
     bool give_up() override;
+    bool waits_for_room() const { return ListHook<AllocationRequest>::is_linked(); }
     void note_change() { enlist(arrivals.changed_, *this); }
 
     Arrivals& arrivals;
     PeerId peer;
     wire::QueueId id;
     std::deque<Arrival> offers;
-    std::size_t started = 0;  // How many offers, from the front, have room or have failed.
+    std::size_t started = 0;      // How many offers, from the front, have room or have failed.
+    std::size_t unmonitored = 0;  // How many offers, from the back, have come since the last flush.
     std::pair<ObjectId, std::uint64_t> told{};  // The last Advancing.
     std::optional<std::uint64_t> waited;        // The offer that lacked room at the last tick.
 
@@ -119,7 +124,9 @@ class Arrivals {
   Failure decline(const Arrival& arrival) const;
   Allocated try_start(Arrival& arrival);
   const Address& holder_for(const Arrival& arrival) const;
+  bool wait_for_owner(Arrival& arrival);
   void start_fetch(Arrival& arrival);
+  void monitor_waiting(OfferQueue& queue, std::size_t first);
   static std::size_t first_to_give_way(const OfferQueue& queue);
   void start_again_from(OfferQueue& queue, std::size_t first);
   bool answers_promptly(PeerId peer) const;
@@ -128,6 +135,7 @@ class Arrivals {
   bool check_cached(Arrival& arrival, std::uint64_t& allowance);
   void tell_of_progress(OfferQueue& queue);
   void tell_of_wait(OfferQueue& queue);
+  void tell_of_failures(const OfferQueue& queue);
   bool settle_front(OfferQueue& queue);
   void refuse(OfferQueue& queue, const Failure& failure);
   Failure make_visible(Arrival& arrival);

@@ -64,6 +64,13 @@ void Download::insist_on(PeerId holder) {
 
 void Download::let_holder_go() { cancel(); }
 
+void Download::pause() {
+  cancel();
+  if (swarm() != nullptr && !swarm()->is_fed() && tools_.swarms.is_in_the_way(*swarm())) {
+    leave_swarm();
+  }
+}
+
 void Download::go_alone() {
   if (swarm() != nullptr && swarm()->is_shared()) leave_swarm();
 }
@@ -122,6 +129,7 @@ void Download::audit(std::uint32_t block) {
 }
 
 void Download::on_refused(const Want& by, wire::Holds holds, Time asked) {
+  if (holds == wire::Holds::kDelayed) return report({Setback::Kind::kDelayed});
   const bool is_useless =
       by.is_faulty() || holds == wire::Holds::kUnreadable || holds == wire::Holds::kOtherSize;
   // A holder that has just sent a bad block has dropped its copy for that reason.

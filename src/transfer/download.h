@@ -31,6 +31,7 @@ class Download final : public ListHook<Download>, private Want, public Swarm::Me
     enum class Kind : std::uint8_t {
       kReleased,  // From a shared swarm. Nothing is known against the holder.
       kDenied,    // It has no copy.
+      kDelayed,   // Its disk has stalled.
       kUseless,   // It cannot give the right bytes, though it may go on claiming to.
     };
     Kind kind;
@@ -56,6 +57,8 @@ class Download final : public ListHook<Download>, private Want, public Swarm::Me
   void insist_on(PeerId holder);
   // Asks no more of the holder. A swarm's other members are still asked.
   void let_holder_go();
+  // The same, for a holder that will be asked again. An idle swarm gives its turn to another.
+  void pause();
   // Leaves a shared swarm, for one of its own.
   void go_alone();
   // Whether a Referral may be followed: only once, and not after a bad block or a change of holder.

@@ -57,6 +57,13 @@ void Fetcher::monitor(const Ref& ref, Waiter& waiter, Time since) {
   start(fetch);
 }
 
+void Fetcher::monitor_push(const Ref& ref, const Address& pusher, Waiter& waiter, Time since) {
+  Fetch& fetch = join(ref, waiter, since, false);
+  fetch.pusher = peers_.id_of(pusher);
+  if (fetch.search() != nullptr) return ask(fetch, fetch.pusher);
+  if (!fetch.holder) rely_on(fetch, fetch.pusher);
+}
+
 void Fetcher::start(Fetch& fetch) {
   fetch.ListHook<Starting>::unlink();
   if (!fetch.holder) return;
@@ -121,6 +128,7 @@ void Fetcher::on_download_changed(Download& download) {
   if (!setback || !fetch.holder) return;
   const PeerId holder = fetch.holder->node();
   if (setback->kind == Download::Setback::Kind::kReleased) return download.take_from(holder);
+  if (setback->kind == Download::Setback::Kind::kDelayed) return on_delay(fetch);
   on_denial(fetch, holder, *setback);
 }
 

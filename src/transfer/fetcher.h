@@ -64,6 +64,8 @@ class Fetcher {
   // For a reader that is still waiting for room. It takes no bytes, but hears of a failure as early
   // as it would with room. REQUIRES: the store has no whole copy.
   void monitor(const Ref& ref, Waiter& waiter, Time since);
+  // The same for a push, whose object is to come from `pusher`.
+  void monitor_push(const Ref& ref, const Address& pusher, Waiter& waiter, Time since);
   // Asks the holder whether it still has the object, ahead of the next poll.
   void poll_now(const ObjectId& id);
   // Starts the fetches that were asked for since the last call. Those from one holder may share a
@@ -110,6 +112,9 @@ class Fetcher {
     Time review_at = kNever;
     Time healthy_since = kNever;  // When the search found a healthy holder.
     std::vector<PeerId> barred;   // Holders that keep sending bad bytes, or none.
+    // Holders whose disks have stalled. They are asked again at `retry_at`.
+    std::vector<PeerId> delayed;
+    Time retry_at = kNever;
     std::uint32_t denials = 0;
     FruitlessTries resets;
     // The holder that referred the fetch to a relay, and to which it turns back at any trouble.
@@ -167,6 +172,7 @@ class Fetcher {
   void forget_claim(Fetch& fetch, PeerId peer, const Receiver::Yield& yield);
   void lose_holder(Fetch& fetch);
   void on_denial(Fetch& fetch, PeerId peer, const Download::Setback& setback);
+  void on_delay(Fetch& fetch);
   void review_by(Fetch& fetch, Time time);
   void review_some();
   void review(Fetch& fetch);

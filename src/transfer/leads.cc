@@ -21,37 +21,55 @@ constexpr std::uint32_t kMostHeldSamples = 16;
 // one part in the greater of these.
 constexpr std::uint64_t kFewestWindowsExcused = 4;
 constexpr std::uint64_t kMostWindowsExcused = 64;
+// A destination that keeps up for this many of the allowed leads starts afresh.
+constexpr std::uint64_t kLeadsToRecover = 4;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 }  // namespace
 
 void Leads::join(PeerId peer) {
-  if (received_.contains(peer) || excused_.contains(peer)) return;
+  const Excuse* excuse = find_in(excuses_, peer);
+  if (received_.contains(peer) || (excuse != nullptr && delivered_ < excuse->until)) return;
   if (places_.empty()) {
     bytes_per_second_ = wasted_ = 0;
     sample_bytes_ = 0;
-    if (excused_.empty()) windows_excused_ = 0;
+    last_sample_ = {};
   }
   received_.emplace(peer, last());
   places_.emplace(last(), peer);
 }
 
 void Leads::leave(PeerId peer) {
+  excuses_.erase(peer);
+  remove_place(peer);
+}
+
+void Leads::remove_place(PeerId peer) {
   const std::uint64_t* received = find_in(received_, peer);
   if (received == nullptr) return;
   places_.erase({*received, peer});
-  held_.erase({*received, peer});
+  stop_holding(peer);
   received_.erase(peer);
+}
+
+void Leads::stop_holding(PeerId peer) {
+  const std::uint64_t* awaited = find_in(awaited_, peer);
+  if (awaited == nullptr) return;
+  held_.erase({*awaited, peer});
+  awaited_.erase(peer);
 }
 
 void Leads::advance(PeerId peer, std::uint64_t bytes) {
   std::uint64_t* received = find_in(received_, peer);
   if (received == nullptr) return;
-  if (held_.erase({*received, peer}) > 0) held_.emplace(*received + bytes, peer);
   auto place = places_.extract({*received, peer});
   place.value().first = *received += bytes;
   places_.insert(std::move(place));
+  Excuse* excuse = find_in(excuses_, peer);
+  if (excuse == nullptr) return;
+  excuse->kept_up += bytes;
+  if (excuse->kept_up >= kLeadsToRecover * most_) excuses_.erase(peer);
 }
 
 void Leads::on_delivered(PeerId peer, std::uint64_t bytes) {
@@ -60,16 +78,22 @@ void Leads::on_delivered(PeerId peer, std::uint64_t bytes) {
   count_waste();
   quiet_since_ = context_.now;
   wasted_ = std::max(wasted_ - static_cast<double>(bytes), 0.0);
-  excused_for_ -= std::min(excused_for_, bytes);
-  if (excused_for_ == 0 && !excused_.empty()) excused_.clear();
+  delivered_ += bytes;
+  measure(bytes);
+}
 
+// Acknowledgements that were late come in a burst, so each sample is pooled with the one before.
+// A rate that the link cannot reach would make every hold seem to waste it.
+void Leads::measure(std::uint64_t bytes) {
   // The wait for the first delivery says nothing of the rate.
   if (bytes_per_second_ < 1 && sample_bytes_ == 0) sample_start_ = context_.now;
   sample_bytes_ += bytes;
   const Duration elapsed = context_.now - sample_start_;
   const Duration shortest = bytes_per_second_ < 1 ? kShortestFirstSample : kShortestSample;
   if (sample_bytes_ < kLeastSampleBytes || elapsed < shortest) return;
-  const double sample = static_cast<double>(std::exchange(sample_bytes_, 0)) / seconds(elapsed);
+  const auto [bytes_before, time_before] = std::exchange(last_sample_, {sample_bytes_, elapsed});
+  const double sample = static_cast<double>(bytes_before + std::exchange(sample_bytes_, 0)) /
+                        seconds(time_before + elapsed);
   bytes_per_second_ = std::max(sample, bytes_per_second_ * (sample_was_held_ ? 1 : 0.875));
   held_samples_ = sample_was_held_ ? held_samples_ + 1 : 0;
   is_probing_ = held_samples_ == kMostHeldSamples;
@@ -77,12 +101,18 @@ void Leads::on_delivered(PeerId peer, std::uint64_t bytes) {
   sample_start_ = context_.now;
 }
 
-bool Leads::hold(PeerId peer) {
+// What is on its way to a leader will add to its lead. So the two together may not exceed a window.
+bool Leads::hold(PeerId peer, std::uint64_t in_flight) {
   const std::uint64_t* received = find_in(received_, peer);
-  if (received == nullptr || bytes_per_second_ < 1 || !is_ahead(*received)) return false;
+  if (received == nullptr || bytes_per_second_ < 1) return false;
+  const std::uint64_t allowed = std::min(most_, window_ - std::min(window_, in_flight));
+  const std::uint64_t awaited = *received - std::min(*received, allowed);
+  if (!must_wait_for(awaited)) return false;
   count_waste();
   if (held_.empty()) quiet_since_ = context_.now;
-  held_.emplace(*received, peer);
+  stop_holding(peer);
+  awaited_.emplace(peer, awaited);
+  held_.emplace(awaited, peer);
   sample_was_held_ = true;
   return true;
 }
@@ -96,11 +126,12 @@ std::vector<PeerId> Leads::release(std::uint64_t window, Duration patience) {
   most_ = std::clamp(window / 2, kLeastLead, kMostLead);
   // The link must not seem idle merely between the acknowledgements of two large pieces.
   window = std::max(window, kLeastSampleBytes);
+  window_ = window;
   count_waste();
   std::vector<PeerId> released;
   while (!held_.empty()) {
-    if (!is_ahead(held_.begin()->first)) {
-      released.push_back(held_.extract(held_.begin()).value().second);
+    if (!must_wait_for(held_.begin()->first)) {
+      stop_holding(released.emplace_back(held_.begin()->second));
     } else if (wasted_ >= static_cast<double>(window) || context_.now >= quiet_since_ + patience) {
       excuse_laggards(window);
     } else {
@@ -119,14 +150,18 @@ std::vector<PeerId> Leads::release(std::uint64_t window, Duration patience) {
 
 // Those that could use the link have caught up with the leaders by now.
 void Leads::excuse_laggards(std::uint64_t window) {
-  const std::uint64_t behind = held_.begin()->first - (most_ / 2);
+  const auto [awaited, leader] = *held_.begin();
+  const std::uint64_t behind = std::min(awaited + (most_ / 2), received_.at(leader));
   while (last() < behind) {
     const PeerId laggard = places_.begin()->second;
-    leave(laggard);
-    excused_.insert(laggard);
+    remove_place(laggard);
+    Excuse& excuse = excuses_[laggard];
+    const auto windows = std::clamp(4 * excuse.windows, kFewestWindowsExcused, kMostWindowsExcused);
+    excuse = {windows, delivered_ + (windows * window)};
+    if (windows < kMostWindowsExcused) continue;
+    if (longest_until_ <= delivered_) longest_until_ = excuse.until;
+    excuse.until = longest_until_;
   }
-  windows_excused_ = std::clamp(4 * windows_excused_, kFewestWindowsExcused, kMostWindowsExcused);
-  excused_for_ = windows_excused_ * window;
   wasted_ = 0;
   quiet_since_ = context_.now;
 }

@@ -12,8 +12,6 @@ namespace {
 constexpr std::uint64_t kMostOfferedBytes = 32 * kMiB;
 // What the queues to one destination share until it has said how many offers it can take.
 constexpr std::size_t kFirstWindow = 64;
-// The rest of a link's offers are kept for queues that have none.
-constexpr std::size_t kMostFurtherOffers = wire::kMostOffers * 3 / 4;
 
 }  // namespace
 
@@ -41,7 +39,7 @@ PushQueues::Queue* PushQueues::find_queue(PeerId peer, wire::QueueId id) const {
 }
 
 // Null if it has been settled.
-const PushQueues::Entry* PushQueues::find_offer(const Queue& queue, std::uint64_t number) {
+PushQueues::Entry* PushQueues::find_offer(Queue& queue, std::uint64_t number) {
   if (queue.offered.empty()) return nullptr;
   const std::uint64_t index = number - queue.offered.front().number;
   if (index >= queue.offered.size() || queue.offered[index].is_void()) return nullptr;
@@ -113,6 +111,11 @@ void PushQueues::abandon(PushOrder& order) {
 bool PushQueues::is_clogged(PeerId to) const {
   const Queue* queue = has_too_many_abandoned() ? find_queue(to, wire::QueueId::kPushes) : nullptr;
   return queue != nullptr && queue->waiting.size() >= context_.settings.long_push_queue;
+}
+
+Time PushQueues::last_push_ended(PeerId to) const {
+  const Destination* destination = find_stable(destinations_, to);
+  return destination == nullptr ? Time() : destination->last_push_ended;
 }
 
 void PushQueues::erase_void(Queue& queue) {
@@ -201,9 +204,12 @@ void PushQueues::on_full(PeerId peer, const wire::Full& full) {
 // The one that waits keeps its place in the destination's line for room, and its clock.
 void PushQueues::on_waiting(PeerId peer, const wire::Waiting& waiting) {
   Queue* queue = find_queue(peer, waiting.queue);
-  if (queue == nullptr || !wire::is_placement(queue->key.keep)) return;
-  const Entry* first = find_offer(*queue, waiting.offer);
+  const Entry* first = queue == nullptr ? nullptr : find_offer(*queue, waiting.offer);
   if (first == nullptr) return;
+  if (first->is_lent && first == &queue->offered.front() && !queue->to.starved.empty()) {
+    return give_up_turn(*queue);
+  }
+  if (!wire::is_placement(queue->key.keep)) return;
   Key key = queue->key;
   ++key.passed;
   std::uint64_t room = waiting.room;
@@ -218,6 +224,20 @@ void PushQueues::on_waiting(PeerId peer, const wire::Waiting& waiting) {
   }
   std::ranges::for_each(queue->waiting, passes);
   erase_void(*queue);
+}
+
+void PushQueues::give_up_turn(Queue& queue) {
+  for (const Entry& entry : queue.offered) withdraw(queue, entry);
+  start_over(queue, false);
+  enlist(queue.to.starved, queue);
+}
+
+void PushQueues::on_failed(PeerId peer, const wire::Failed& failed) {
+  Queue* queue = find_queue(peer, wire::QueueId::kPushes);
+  Entry* entry = queue == nullptr ? nullptr : find_offer(*queue, failed.offer);
+  if (entry == nullptr || !failed.failure || takes_us_for_dead(*entry, failed.failure)) return;
+  withdraw(*queue, *entry);
+  settle(*entry, failed.failure);
 }
 
 void PushQueues::move_to(Queue& queue, Entry& entry) {
@@ -235,10 +255,10 @@ void PushQueues::settle_offered(Queue& queue, const Failure& failure) {
   queue.offered_bytes -= entry.item().ref.size;
   if (!entry.is_closed) queue.to.restarts = {};
   settle(entry, failure);
+  if (entry.is_lent) --queue.to.lent;
   queue.offered.pop_front();
   --queue.to.offered;
   --queued_;
-  wake_starved(queue.to);
   enlist(changed_, queue);
 }
 
@@ -253,7 +273,7 @@ void PushQueues::settle(Entry& entry, const Failure& failure) {
   }
   item.staged = {};
   PushOrder& order = *entry.order;
-  if (order.keep == wire::Keep::kCache) last_push_ended_ = context_.now;
+  if (order.keep == wire::Keep::kCache) destinations_.at(item.to)->last_push_ended = context_.now;
   if (++order.settled < order.items.size() || order.cancelled) return;
   retract(order);
   order.on_done();
@@ -274,7 +294,7 @@ void PushQueues::on_reset(PeerId peer) {
     queue.offered_bytes = 0;
     queue.window.reset();
   }
-  to->offered = 0;
+  to->offered = to->lent = 0;
   forecasts_.on_reset(peer);
 }
 
@@ -312,8 +332,8 @@ void PushQueues::flush() {
     Queue& queue = changed_.front();
     if (queue.has_cancelled) erase_void(queue);
     changed_.pop_front();
-    offer_more(queue);
-    wake_starved(queue.to);
+    if (!queue.ListHook<Starved>::is_linked()) offer_more(queue);
+    serve_starved(queue.to);
     erase_if_empty(queue);
   }
   for (const auto& order : std::exchange(started_, {})) {
@@ -322,10 +342,12 @@ void PushQueues::flush() {
   }
 }
 
-// One at a time, so that a settled offer costs the same however many queues wait.
-void PushQueues::wake_starved(Destination& to) {
-  if (to.offered < wire::kMostOffers && !to.starved.empty())
-    enlist(changed_, take_front(to.starved));
+// One that has cancelled entries is yet to be flushed, and makes its offer then.
+void PushQueues::serve_starved(Destination& to) {
+  while (to.offered < wire::kMostOffers && !to.starved.empty()) {
+    Queue& queue = take_front(to.starved);
+    if (!queue.has_cancelled) offer_more(queue);
+  }
 }
 
 // A queue takes at most half of the offers that the others leave, so those that are stuck leave
@@ -335,7 +357,7 @@ void PushQueues::offer_more(Queue& queue) {
   const std::size_t window =
       queue.window.value_or(std::max(kFirstWindow / to.queues.size(), wire::kFewestOffersOfQueue));
   while (!queue.waiting.empty() && queue.offered.size() < window) {
-    if (!queue.offered.empty() && to.offered >= kMostFurtherOffers) return;
+    if (!queue.offered.empty() && to.offered >= wire::kMostLastingOffers) return;
     if (to.offered + queue.offered.size() >= wire::kMostOffers) {
       if (queue.offered.empty()) enlist(to.starved, queue);
       return;
@@ -346,6 +368,8 @@ void PushQueues::offer_more(Queue& queue) {
     queue.waiting.pop_front();
     entry.number = queue.next_number++;
     ++entry.order->offers;
+    entry.is_lent = to.offered - to.lent >= wire::kMostLastingOffers;
+    if (entry.is_lent) ++to.lent;
     ++to.offered;
     const PushOrder::Item& item = entry.item();
     queue.offered_bytes += item.ref.size;

@@ -6,6 +6,10 @@
 // one. So has each owner, for the placements that come from one source and need about the same
 // room. Those that fit leave a queue whose next offer does not.
 //
+// A link has only so many offers. Those beyond the lasting ones are lent: when one waits for room
+// while another queue has none, it is withdrawn, and its queue goes to the back of the line. The
+// lasting ones keep their places at the destination, so that their waits end.
+//
 // An offer moves no payload. The destination answers it with grants when it has room, and the
 // Sender shares the link among destinations. So nothing here is touched for each block, a finished
 // push leaves at once, and the length of a queue costs nothing.
@@ -72,6 +76,7 @@ class PushQueues {
   bool on_refused(PeerId peer, const wire::Refused& refused);
   void on_full(PeerId peer, const wire::Full& full);
   void on_waiting(PeerId peer, const wire::Waiting& waiting);
+  void on_failed(PeerId peer, const wire::Failed& failed);
   // The peer has acknowledged a piece.
   void on_progress(PeerId peer);
   void on_reset(PeerId peer);
@@ -81,8 +86,9 @@ class PushQueues {
   void flush();
   bool is_destination(PeerId peer) const { return destinations_.contains(peer); }
   std::size_t queued() const { return queued_; }
-  // When an object of a worker's push last arrived or failed. Scatters and repairs do not count.
-  Time last_push_ended() const { return last_push_ended_; }
+  // When an object of a worker's push to that node last arrived or failed, if more is queued for
+  // it. Scatters and repairs do not count.
+  Time last_push_ended(PeerId to) const;
 
  private:
   struct Changed;
@@ -95,6 +101,7 @@ class PushQueues {
     // Settled early, or queued anew. An offer keeps its place until it is answered.
     bool is_closed = false;
     bool was_offered = false;
+    bool is_lent = false;
 
     bool is_void() const { return is_closed || order->cancelled; }
 
@@ -140,17 +147,20 @@ class PushQueues {
     std::map<wire::QueueId, Queue> queues;
     std::map<Key, Queue*> by_key;
     std::size_t offered = 0;       // In all its queues.
+    std::size_t lent = 0;          // Of those.
     List<Queue, Starved> starved;  // These can offer nothing until another's offer is settled.
-    FruitlessTries restarts;       // Since anything was settled or acknowledged.
+    Time last_push_ended;
+    FruitlessTries restarts;  // Since anything was settled or acknowledged.
   };
 
   static Key key_of(const PushOrder& order, const Ref& ref);
   Queue& queue_for(PeerId peer, const Key& key);
   Queue* find_queue(PeerId peer, wire::QueueId id) const;
-  static const Entry* find_offer(const Queue& queue, std::uint64_t number);
+  static Entry* find_offer(Queue& queue, std::uint64_t number);
   Map<ObjectId, Queue*> scatters_to(PeerId peer) const;
   void offer_more(Queue& queue);
-  void wake_starved(Destination& to);
+  void serve_starved(Destination& to);
+  void give_up_turn(Queue& queue);
   bool holds(const Ref& ref) const;
   void forecast(PushOrder& order);
   void retract(PushOrder& order);
@@ -176,7 +186,6 @@ class PushQueues {
   List<Queue, Changed> changed_;
   std::vector<std::shared_ptr<PushOrder>> started_;  // Since the last flush.
   std::size_t queued_ = 0;
-  Time last_push_ended_;
 };
 
 }  // namespace plasmid

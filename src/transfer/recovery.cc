@@ -147,6 +147,16 @@ void Fetcher::on_denial(Fetch& fetch, PeerId peer, const Download::Setback& setb
   }
 }
 
+// The holder still has its copy, so its life keeps the fetch going. Another may be quicker.
+void Fetcher::on_delay(Fetch& fetch) {
+  const PeerId holder = fetch.holder->node();
+  if (recover(fetch) == nullptr) return;
+  fetch.holder.reset();
+  fetch.download->pause();
+  fetch.recovery->delayed.push_back(holder);
+  fetch.recovery->retry_at = context_.now + context_.length_of(kBriefly);
+}
+
 void Fetcher::on_answers(PeerId peer, const wire::In<wire::Answers>& answers) {
   const auto batch = questions_.take_answered({peer}, answers.tag, answers.items.size());
   if (!batch) return;
@@ -202,8 +212,13 @@ void Fetcher::review_by(Fetch& fetch, Time time) {
 // waiters' deadlines.
 void Fetcher::review(Fetch& fetch) {
   Recovery& recovery = *fetch.recovery;
+  if (recovery.retry_at <= context_.now) {
+    recovery.delayed.clear();
+    recovery.retry_at = kNever;
+  }
   if (!settle_on_holder(fetch)) {
     recovery.healthy_since = kNever;
+    if (recovery.retry_at != kNever) review_by(fetch, recovery.retry_at);
     return judge(fetch);
   }
   // The search lingers for a tick. A holder may find its copy unreadable as soon as it is asked for
@@ -228,8 +243,12 @@ bool Fetcher::settle_on_holder(Fetch& fetch) {
       if (!search.has_candidate(peer)) ask(fetch, peer);
     }
   }
-  const auto claimant = search.claimant([this](PeerId peer) { return is_healthy(peer); });
-  if (!claimant) return false;
+  const auto is_delayed = [&](PeerId peer) {
+    return std::ranges::count(fetch.recovery->delayed, peer) > 0;
+  };
+  const auto claimant =
+      search.claimant([&](PeerId peer) { return is_healthy(peer) && !is_delayed(peer); });
+  if (!claimant || is_delayed(*claimant)) return false;
   if (fetch.holder) {
     const bool is_coming = fetch.download && fetch.download->is_in_flight() &&
                            !receiver_.is_stalled(fetch.holder->node()) &&

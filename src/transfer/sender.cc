@@ -182,6 +182,7 @@ wire::Holds Sender::holds(const ObjectId& id) const {
 wire::Holds Sender::why_missing(const Copy* copy, const wire::Grant& grant) const {
   if (copy == nullptr || !copy->is_whole()) return holds(grant.object);
   if (!can_serve(copy, grant)) return wire::Holds::kOtherSize;
+  if (spill_buffers_.has_stalled()) return wire::Holds::kDelayed;
   return copy->is_unreadable() ? wire::Holds::kUnreadable : wire::Holds::kNothing;
 }
 
@@ -254,11 +255,11 @@ bool Sender::has_its_share(const Outlet& outlet, std::uint64_t length) const {
 }
 
 // Where the bytes for the first grant are. Nothing while they are being read from disk.
-std::optional<SpillBuffers::Block> Sender::locate(Outlet& outlet, const Copy* copy) {
+std::optional<SpillBuffers::Block> Sender::locate(Outlet& outlet, const Copy* copy) const {
   const wire::Grant& grant = outlet.grants.front();
   if (!can_serve(copy, grant)) return SpillBuffers::Block{};
-  if (!copy->is_in_memory()) return outlet.spilled.find(outlet.grants);
-  return SpillBuffers::Block{copy->extent_of(grant.block).offset};
+  if (copy->is_in_memory()) return SpillBuffers::Block{copy->extent_of(grant.block).offset};
+  return spill_buffers_.has_stalled() ? SpillBuffers::Block{} : outlet.spilled.find(outlet.grants);
 }
 
 Step Sender::send_next(Outlet& outlet) {
@@ -285,7 +286,7 @@ Step Sender::send_next(Outlet& outlet) {
     if (!is_serving(outlet.peer)) leads_.leave(outlet.peer);
     return {Step::Kind::kMoved};
   }
-  if (leads_.hold(outlet.peer)) return {Step::Kind::kIdle};
+  if (leads_.hold(outlet.peer, outlet.queue_limit.used())) return {Step::Kind::kIdle};
   // It keeps its turn for as long as its next acknowledgement is due.
   if (has_its_share(outlet, grant.length)) {
     return {sent.front().charge.is_overdue() ? Step::Kind::kIdle : Step::Kind::kAtCeiling};

@@ -165,7 +165,7 @@ class Sender {
   void ping_those_held();
   bool ping(Outlet& outlet);
   wire::Holds why_missing(const Copy* copy, const wire::Grant& grant) const;
-  static std::optional<SpillBuffers::Block> locate(Outlet& outlet, const Copy* copy);
+  std::optional<SpillBuffers::Block> locate(Outlet& outlet, const Copy* copy) const;
 
   const Context& context_;
   Peers& peers_;

@@ -17,9 +17,14 @@ std::uint64_t SpillBuffers::bytes_for(std::uint64_t store_bytes) {
   return kSlots * (std::max(Layout(store_bytes).block_size(), 512 * kKiB) + 4 * kKiB);
 }
 
-SpillBuffers::SpillBuffers(Bytes memory, std::uint64_t bytes, Store& store, SpillFile& file,
+SpillBuffers::SpillBuffers(const Context& context, Bytes memory, Store& store, SpillFile& file,
                            Leases& leases)
-    : memory_(memory), slot_bytes_(bytes / kSlots), store_(store), file_(file), leases_(leases) {
+    : context_(context),
+      memory_(memory),
+      slot_bytes_(context.settings.spill_buffer_bytes / kSlots),
+      store_(store),
+      file_(file),
+      leases_(leases) {
   for (std::uint64_t slot = 1; slot <= kSlots; ++slot) {
     free_slots_.push_back(memory.size() - slot * slot_bytes_);
   }
@@ -112,6 +117,18 @@ bool SpillBuffers::is_intact(const Item& item) const {
                                      ? item.copy->checksum
                                      : load<std::uint64_t>(memory_.subspan(at - kSumBytes));
   return checksum_of(memory_.subspan(at, layout.extent(item.block).length)) == expected;
+}
+
+// A stall wastes the reads that were under way. So each takes twice as long to declare as the last
+// one lasted, and a disk that is merely slow gets its reads through.
+void SpillBuffers::tick() {
+  const Duration busy = file_.busy_for();
+  const Duration tick = context_.length_of(1);
+  if (stalled_for_ && !is_in_same_stall()) patience_ = 2 * (*stalled_for_ + tick);
+  if (busy >= tick) slow_at_ = context_.now;
+  if (context_.now - slow_at_ > context_.settings.timeout) patience_ = {};
+  stalled_for_ = busy >= std::max(tick, patience_) ? std::optional(busy) : std::nullopt;
+  changed_ = changed_ || has_stalled() || file_.is_stuck();
 }
 
 void SpillBuffers::flush() {

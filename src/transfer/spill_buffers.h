@@ -1,6 +1,9 @@
 // Serves spilled objects to peers without taking room in the store. Granted blocks are read from
 // the spill file into a few slots that lie past the end of the store. There they are checked, and
 // then sent like any other block.
+//
+// A grant that waits for the disk holds up the peer's later grants, and its credit. So while the
+// disk has stalled, such grants are given back, and the peer asks again later.
 #pragma once
 
 #include <cstdint>
@@ -58,12 +61,14 @@ class SpillBuffers {
   // The memory that a node which spills needs beside its store.
   static std::uint64_t bytes_for(std::uint64_t store_bytes);
 
-  // The slots are the last `bytes` of `memory`.
-  SpillBuffers(Bytes memory, std::uint64_t bytes, Store& store, SpillFile& file, Leases& leases);
+  // The slots are the last Settings::spill_buffer_bytes of `memory`.
+  SpillBuffers(const Context& context, Bytes memory, Store& store, SpillFile& file, Leases& leases);
 
   void flush();
   bool is_flushed() const { return !changed_ || waiting_.empty(); }
-  void tick() { changed_ = changed_ || file_.is_stuck(); }
+  void tick();
+  // Until the disk answers, or is taken to have failed.
+  bool has_stalled() const { return is_in_same_stall() && !file_.is_stuck(); }
 
  private:
   struct Item {
@@ -90,7 +95,9 @@ class SpillBuffers {
   std::shared_ptr<Batch> begin(const std::deque<wire::Grant>& grants, std::size_t most);
   void on_read(bool succeeded);
   bool is_intact(const Item& item) const;
+  bool is_in_same_stall() const { return stalled_for_ && file_.busy_for() >= *stalled_for_; }
 
+  const Context& context_;
   Bytes memory_;
   std::uint64_t slot_bytes_;
   Store& store_;
@@ -100,6 +107,9 @@ class SpillBuffers {
   List<Reader> waiting_;
   bool changed_ = false;
   std::deque<std::shared_ptr<Batch>> reading_;
+  std::optional<Duration> stalled_for_;  // The disk's job at the last tick, if that was a stall.
+  Duration patience_{};                  // Before the next stall, if the disk has lately been slow.
+  Time slow_at_;
 };
 
 }  // namespace plasmid

@@ -21,8 +21,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       budget_(context.settings.inflight_bytes),
       leases_(context, peers_, detector_, store_),
       handovers_(context, peers_, detector_, store_, leases_),
-      spill_buffers_(memory.bytes, context.settings.spill_buffer_bytes, store_, memory.spill_file,
-                     leases_),
+      spill_buffers_(context, memory.bytes, store_, memory.spill_file, leases_),
       receiver_(context, peers_, detector_, budget_),
       sender_(context, peers_, detector_, budget_, memory.heap, store_, leases_, spill_buffers_),
       uploads_(context, peers_, detector_, store_, sender_),
@@ -193,6 +192,7 @@ bool Transfer::on_push_message(PeerId peer, const wire::Message& message) {
       [&](const wire::Refused& refused) { return pushes_.on_refused(peer, refused); },
       [&](const wire::Full& full) { pushes_.on_full(peer, full); },
       [&](const wire::Waiting& waiting) { pushes_.on_waiting(peer, waiting); },
+      [&](const wire::Failed& failed) { pushes_.on_failed(peer, failed); },
   };
   return wire::PushKinds::dispatch(message, cases);
 }

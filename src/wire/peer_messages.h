@@ -14,6 +14,8 @@ namespace plasmid::wire {
 // The most that one peer may have unanswered at another. More is a breach of the protocol.
 inline constexpr std::size_t kMostGrants = 2048;
 inline constexpr std::size_t kMostOffers = 8192;
+// The rest of a link's offers are kept for queues that have none, which take turns at them.
+inline constexpr std::size_t kMostLastingOffers = kMostOffers * 3 / 4;
 // What a queue may have unsettled, however many queues there are.
 inline constexpr std::size_t kFewestOffersOfQueue = 4;
 inline constexpr std::size_t kMostQuestions = 1024;  // In one Query or Lookup.
@@ -232,8 +234,8 @@ struct Full {
   std::uint64_t room;  // The bytes that smaller objects could have.
 };
 
-// "This offer of a placement is waiting for room." The sender moves the smaller ones behind it that
-// would fit to another queue, offered or not.
+// "This offer of a primary is waiting for room." The sender moves the smaller placements behind it
+// that would fit to another queue, offered or not. If it is short of offers, it may take this back.
 struct Waiting {
   static constexpr std::uint32_t kKind = 51;
   std::uint64_t offer;
@@ -241,8 +243,15 @@ struct Waiting {
   std::uint64_t room;  // The bytes that smaller objects could have.
 };
 
+// "This push has failed, behind one that waits for room." The sender fails it, and withdraws it.
+struct Failed {
+  static constexpr std::uint32_t kKind = 57;
+  std::uint64_t offer;
+  Failure failure;
+};
+
 using SwarmKinds = Kinds<Subscribe, Unsubscribe, Availability, Have, More>;
-using PushKinds = Kinds<Offer, Expect, Withdraw, Stored, Refused, Noted, Full, Waiting>;
+using PushKinds = Kinds<Offer, Expect, Withdraw, Stored, Refused, Noted, Full, Waiting, Failed>;
 using BlockKinds = Kinds<Grant, GrantLimit, Ack, Audit, Referral, Query, Answers>;
 
 }  // namespace plasmid::wire

@@ -1,15 +1,15 @@
-"""Open bugs, in which a transfer waits for something that it does not need."""
+"""No transfer waits for something that it does not need."""
 
 import contextlib
+import os
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import plasmid
-from support import KIB, MIB, switch_to_hang_disk, wait_until, wait_until_queued
+from support import KIB, MIB, pattern, switch_to_hang_disk, wait_until, wait_until_queued
 
 
-@pytest.mark.xfail(reason="journal/bugs/pushes-waiting-push-misses-a-loss.md", strict=False)
 @pytest.mark.parametrize("error", [plasmid.ObjectLost, plasmid.OwnerDied])
 def test_a_push_that_waits_for_room_fails_when_its_object_is_gone(start_cluster, error):
     cluster = start_cluster(3, store="16MiB", timeout=1)
@@ -24,7 +24,6 @@ def test_a_push_that_waits_for_room_fails_when_its_object_is_gone(start_cluster,
         push.wait(4)
 
 
-@pytest.mark.xfail(reason="journal/bugs/transfer-hung-disk-holds-up-memory.md", strict=False)
 def test_a_disk_that_hangs_delays_no_object_that_is_in_memory(start_cluster, tmp_path):
     cluster = start_cluster(2, store="16MiB", timeout=2, full_timeout="10m", spill_dir=tmp_path)
     switch = switch_to_hang_disk(cluster.nodes[0], tmp_path)
@@ -41,8 +40,32 @@ def test_a_disk_that_hangs_delays_no_object_that_is_in_memory(start_cluster, tmp
         switch.unlink()
 
 
-# It takes 3,700 threads, so it runs only with --runxfail.
-@pytest.mark.xfail(reason="journal/bugs/pushes-thousands-of-stuck-scatters.md", run=False)
+@pytest.mark.parametrize("size", [4 * KIB, 260 * KIB])
+def test_reads_that_wait_for_a_hung_disk_hold_up_no_other_and_end_when_it_recovers(
+    start_cluster, tmp_path, size
+):
+    """There are more of the larger objects than a reader fetches from one holder at once."""
+    cluster = start_cluster(2, store="48MiB", timeout=4, full_timeout="10m", spill_dir=tmp_path)
+    switch = switch_to_hang_disk(cluster.nodes[0], tmp_path)
+    holder, reader = map(cluster.connect, range(2))
+    buffers = [pattern(seed, size) for seed in range(135)]
+    spilled = holder.put_many(buffers)
+    holder.create(47 * MIB + 900 * KIB).discard()
+    in_memory = holder.put_many([bytes(100 * KIB), bytes(2 * MIB)])
+    with ThreadPoolExecutor(1) as pool:
+        switch.touch()
+        try:
+            waiting = pool.submit(reader.get_many, spilled)
+            wait_until(lambda: reader.stats()["fetches"] > 100, "the spilled objects are asked for")
+            for ref in in_memory:
+                reader.get(ref, timeout=20)
+            assert not waiting.done()
+        finally:
+            switch.unlink()
+        assert waiting.result() == buffers
+
+
+@pytest.mark.skipif("PLASMID_MANY_THREADS" not in os.environ, reason="it takes 3,700 threads")
 def test_thousands_of_scatters_that_wait_for_room_hold_up_no_push(start_cluster):
     scatters = 3700
     cluster = start_cluster(2, store="64MiB", timeout=10, full_timeout="10m")

@@ -1,7 +1,6 @@
 """Bugs that a seeded run has shown. A change may shift a seed, so a pass proves no fix."""
 
 import subprocess
-import sys
 
 import pytest
 
@@ -27,15 +26,8 @@ def test_a_gather_of_a_freed_and_a_cut_off_object_fails_in_time():
     simulate(502664)
 
 
-@is_open("pushes-shares-differ-at-one-seed")
 def test_destinations_get_equal_shares_of_a_fast_link():
     simulate(530396)
-
-
-@pytest.mark.xfail(reason="journal/bugs/pushes-destination-starved-after-a-cut.md", run=False)
-def test_a_destination_gets_its_share_after_a_cut():
-    check = [sys.executable, ROOT / "tests/promises/check.py"]
-    subprocess.run([*check, "--profile", "shares", "--seed", "2710"], check=True)
 
 
 def test_a_get_under_overlapping_faults_fails_in_time():

@@ -457,6 +457,11 @@ Swarm* Swarms::find(wire::SwarmKey key) const {
   return found == swarms_.end() ? nullptr : found->second.swarm.get();
 }
 
+bool Swarms::is_in_the_way(const Swarm& swarm) const {
+  const std::optional<PeerId> holder = swarms_.at(swarm.key()).counted_at;
+  return holder && !lines_.at(*holder)->waiting.empty();
+}
+
 void Swarms::tick() {
   for (Swarm& swarm : running_) swarm.tick();
 }

@@ -209,6 +209,8 @@ class Swarms {
   void start(std::span<Swarm::Member* const> members, PeerId holder, Lane lane);
   void turn_to(Swarm& swarm, PeerId holder);
   Swarm* find(wire::SwarmKey key) const;
+  // It runs, and another waits for its place.
+  bool is_in_the_way(const Swarm& swarm) const;
 
   void on_stalled(PeerId peer) { Swarm::on_stalled(tools_, peer); }
   void on_reset(PeerId peer) { Swarm::on_reset(tools_, peer); }

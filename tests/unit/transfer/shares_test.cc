@@ -29,7 +29,7 @@ class Shares : public CoreFixture {
   std::array<std::size_t, 3> carry(int steps, Choose choose) {
     std::array<std::size_t, 3> gains{};
     for (int step = 0; step < steps; ++step) {
-      pass_time(kStep);
+      pass_time(step_);
       for (const int to : {1, 2}) answer_pings(to);
       const int to = choose(step);
       if (!is_owed(to)) continue;
@@ -41,6 +41,7 @@ class Shares : public CoreFixture {
     return gains;
   }
 
+  Duration step_ = kStep;
   const Ref ref_ = ref_of(1, kPiece);
   const Pin copy_ = add_copy(ref_, true);
   std::array<std::size_t, 3> delivered_{};
@@ -56,6 +57,16 @@ TEST_F(Shares, AConnectionThatTcpFavoursDoesNotGetAhead) {
   EXPECT_NEAR(static_cast<double>(gains[2]), 1000, 50);
 }
 
+// A lead that is paid back later makes the shares of both stretches unequal.
+TEST_F(Shares, WhatIsOnItsWayToALeaderCountsTowardItsLead) {
+  grant(1, 32);
+  grant(2, 32);
+  carry(400, [](int step) { return 1 + (step % 2); });
+  std::uint64_t lead = 0;
+  for (; is_owed(1) && lead < kLarge; lead += kPiece) carry(1, [](int /*step*/) { return 1; });
+  EXPECT_LT(lead, 768 * kKiB);
+}
+
 TEST_F(Shares, AConnectionThatHasStalledForAMomentSoonHasItsShareAgain) {
   grant(1, 32);
   grant(2, 32);
@@ -63,6 +74,62 @@ TEST_F(Shares, AConnectionThatHasStalledForAMomentSoonHasItsShareAgain) {
   const auto favour_1 = [&](int step) { return is_owed(1) && step % 20 != 0 ? 1 : 2; };
   const auto gains = carry(1000, favour_1);
   EXPECT_GT(gains[2], gains[1] * 3 / 4);
+}
+
+// Node 2 has been slow for long enough to be excused for 64 windows, but is slow no longer.
+class SharesAfterTrouble : public Shares {
+ protected:
+  SharesAfterTrouble() {
+    grant(1, 32);
+    grant(2, 32);
+    carry(800, [](int step) { return step % 20 != 0 ? 1 : 2; });
+  }
+
+  void expect_equal_shares_though_tcp_favours_1() {
+    const auto gains = carry(600, [&](int step) { return is_owed(1) && step % 20 != 0 ? 1 : 2; });
+    EXPECT_GT(gains[2], gains[1] * 3 / 4);
+  }
+};
+
+TEST_F(SharesAfterTrouble, ANewConnectionHasItsShareAtOnce) {
+  reset(2);
+  delivered_[2] = pieces_[peer(2)].size();
+  grant(2, 32);
+  expect_equal_shares_though_tcp_favours_1();
+}
+
+TEST_F(SharesAfterTrouble, ANewBacklogHasItsShareAtOnce) {
+  for (int left = 32; left > 0; --left, ++delivered_[2]) {
+    while (!is_owed(2)) carry(1, [](int /*step*/) { return 1; });
+    ASSERT_TRUE(hear(2, encoded(wire::Ack{1})));
+  }
+  grant(2, 32);
+  expect_equal_shares_though_tcp_favours_1();
+}
+
+TEST_F(Shares, BriefStallsThatAreFarApartDoNotAddUpToALongExcuse) {
+  grant(1, 32);
+  grant(2, 32);
+  const auto favour_1 = [&](int step) { return is_owed(1) && step % 20 != 0 ? 1 : 2; };
+  for (int stall = 0; stall < 4; ++stall) {
+    carry(150, [](int /*step*/) { return 1; });
+    const auto gains = carry(1000, favour_1);
+    EXPECT_GT(gains[2], gains[1] * 3 / 4) << stall;
+  }
+}
+
+TEST_F(Shares, AcknowledgementsThatComeInBurstsGetNobodyExcused) {
+  grant(1, 32);
+  grant(2, 32);
+  std::array<std::size_t, 3> gains{};
+  int step = 0;
+  // A run of slow steps and a run of quick ones take turns.
+  for (int run = 0; run < 200; ++run) {
+    step_ = run % 2 == 0 ? kStep * 34 / 10 : kStep * 6 / 10;
+    const auto more = carry(18, [&](int) { return is_owed(1) && ++step % 20 != 0 ? 1 : 2; });
+    for (const int to : {1, 2}) gains[to] += more[to];
+  }
+  EXPECT_GT(gains[2], gains[1] * 9 / 10);
 }
 
 TEST_F(Shares, ADestinationThatIsSlowItselfLeavesTheRestOfTheLinkToAnother) {

@@ -70,6 +70,7 @@ const Table kOfOwners{
     {44, {0, 0}},     // AskAgain
     {50, {32, 0}},    // Expect
     {51, {24, 0}},    // Waiting
+    {57, {32, 0}},    // Failed
     {45, {48, 8}},    // AskSaved
     {46, {40, 8}},    // Saved
     {47, {48, 0}},    // Advancing
