@@ -15,7 +15,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A push or a drain of millions of objects can make its node seem dead, if the timeout is short](store-push-and-drain-have-long-passes.md)
-- [Repairs of very many detached objects take their node's heap, whatever is left](store-repairs-of-detached-objects-take-heap-unasked.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
 - [A long stream can still be late if a loss is not that of a whole home](transfer-long-stream-behind-many-searches.md)
@@ -145,6 +144,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Brief local reads passed a closed gate, so their pins never drained](store-local-reads-starve-a-large-call.md)
 - [Frees for many owners, workers or holders at once took their node's heap, whatever was left](store-many-frees-take-heap-unasked.md)
 - [Serving many readers took a node's heap, whatever was left](store-readers-take-heap-unasked.md)
+- [Repairs of very many detached objects took their node's heap, whatever was left](store-repairs-of-detached-objects-take-heap-unasked.md)
 - [The slices of a gather each waited anew, so its error came late](store-slices-add-up-their-waits.md)
 - [The spill file took more of the disk than its limit](store-spill-file-outgrows-its-limit.md)
 - [After one object had found no room, a stream refused smaller ones without making room](store-stream-refuses-objects-that-fit.md)

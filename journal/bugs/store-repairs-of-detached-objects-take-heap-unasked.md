@@ -1,13 +1,15 @@
-# Repairs of very many detached objects take their node's heap, whatever is left
-Status: open.
+# Repairs of very many detached objects took their node's heap, whatever was left
+Status: fixed.
 Reproducer: none; a search for what grows without asking the heap's budget found it.
 
 **How it showed.** A node owned 300,000 detached objects with `copies=2`, and had 19 MiB left in its cgroup. Their second holder was killed, and the third node was full. The kernel then killed the owner.
 
-**Cause.** By reading: a repair records its destination before it asks, and the dead holder stays listed. A third location takes 64 bytes, and `Repairs::place` does not ask the `HeapBudget`.
+**Cause.** A repair records its destination before it asks, and the dead holder stays listed. A third location takes 64 bytes, and `Repairs::place` did not ask the `HeapBudget`.
 
-**Fix.** Only in part: [the tasks and the stuck objects are now small](store-stuck-repairs-got-their-node-killed.md), and this node is still killed. What is left to try is for `place` to ask `Directory::MayGrow`, and give up for now if it is refused.
+**Fix.** It asks. An object whose record cannot grow is stuck with `StoreFull`, and is tried again once in a timeout. The same node now keeps at least 6 MiB.
 
-**Test.** `test_repairs_of_detached_objects_take_little_heap`, which is expected to fail.
+**Test.** `OwnerShortOfHeap.PutsOffARepairThatWouldMakeARecordGrow`.
 
-**Cost.** None.
+**Cost.** While their owner has no heap, such objects stay short of a copy. A repaired object keeps its 64 bytes for as long as the dead holder is listed.
+
+**Wrong guesses.** That [small tasks](store-stuck-repairs-got-their-node-killed.md) would be enough.

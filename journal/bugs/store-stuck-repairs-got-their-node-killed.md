@@ -11,4 +11,4 @@ The same search found that a node gathered all its workers' drops of one round b
 
 **Test.** `test_detached_objects_that_cannot_be_repaired_take_little_heap`. The shared histories and the drops have no test of their own.
 
-**Cost.** The objects of a burst beyond 32,768 wait for a sweep of their owner's records. [Repairs that have somewhere to go](store-repairs-of-detached-objects-take-heap-unasked.md) still take heap.
+**Cost.** The objects of a burst beyond 32,768 wait for a sweep of their owner's records.

@@ -22,13 +22,11 @@ void deliver(Buffer& messages, Handle handle) {
 
 }  // namespace
 
-// A copy that is not recorded is only fetched again. That costs more for a large object, and a
-// store has few of those.
 Resident::Resident(const wire::Route& self, Duration timeout, WorkerLinks& others, HeapBudget& heap)
     : others_(others),
-      directory_(self, timeout, said_, [&heap](std::uint64_t bytes, std::uint64_t object_size) {
-        return heap.take(bytes, Layout(object_size).is_small() ? HeapBudget::Use::kOptional
-                                                               : HeapBudget::Use::kReading);
+      directory_(self, timeout, said_, [&heap](std::uint64_t bytes, bool is_optional) {
+        return heap.take(bytes,
+                         is_optional ? HeapBudget::Use::kOptional : HeapBudget::Use::kReading);
       }) {}
 
 void Resident::flush(Worker& self, Time now) {

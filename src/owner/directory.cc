@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/layout.h"
+
 namespace plasmid {
 namespace {
 
@@ -18,7 +20,7 @@ Directory::Directory(const wire::Route& self, Duration timeout, Buffer& outbox, 
       random_(static_cast<std::uint64_t>(self.owner)),
       drops_(self, timeout, outbox),
       holders_(self, outbox),
-      repairs_(self, records_, holders_, outbox),
+      repairs_(self, records_, holders_, outbox, may_grow_),
       replications_(records_, holders_, repairs_, outbox),
       inspections_(self, records_, holders_, repairs_, outbox),
       beats_(timeout, kAskAfter) {}
@@ -177,7 +179,7 @@ bool Directory::declines(Record& record, HolderIndex holder) {
     return at.has_copy() && !at.is_unreadable() && !holders_.is_down(at.holder());
   };
   if (std::ranges::none_of(record.locations, is_at_hand)) return false;
-  if (may_grow_(growth, record.size)) return false;
+  if (may_grow_(growth, Layout(record.size).is_small())) return false;
   declined_.insert(holder);
   return true;
 }

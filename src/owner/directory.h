@@ -7,7 +7,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <optional>
 #include <span>
 #include <utility>
@@ -25,9 +24,6 @@ namespace plasmid {
 
 class Directory {
  public:
-  // Whether `bytes` of heap may be taken to record one more cached copy of an object of that size.
-  using MayGrow = std::function<bool(std::uint64_t bytes, std::uint64_t object_size)>;
-
   // `self` names the owner and its node. Messages for that node are appended to `outbox`. Without
   // `may_grow`, every copy is recorded.
   Directory(const wire::Route& self, Duration timeout, Buffer& outbox, MayGrow may_grow = {});

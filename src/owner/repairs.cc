@@ -340,6 +340,10 @@ void Repairs::place(std::uint64_t number, Record& record, HolderIndex from, Hold
                     wire::Keep keep) {
   const Flow flow{from, to, keep, wire::size_class(keep, record.size)};
   if (!placements_.has_room(flow)) return park(number, record, flow);
+  const std::size_t growth = record.find(to) != nullptr ? 0 : record.locations.growth();
+  if (growth > 0 && may_grow_ && !may_grow_(growth, false)) {
+    return give_up(number, {ErrorCode::kStoreFull, Cause::kNoRoom, self_.node});
+  }
   Location& location = record.find_or_add(to);
   if (!holders_.may_count_on(location)) location.set_home(false);
   location.set(location.has_copy() ? Role::kSpare : Role::kUnsure);

@@ -9,6 +9,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -20,14 +21,19 @@
 
 namespace plasmid {
 
+// Whether `bytes` of heap may be taken to record one more copy. An optional one is small cache.
+using MayGrow = std::function<bool(std::uint64_t bytes, bool is_optional)>;
+
 class Repairs {
  public:
-  Repairs(const wire::Route& self, Records& records, Holders& holders, Buffer& outbox)
+  Repairs(const wire::Route& self, Records& records, Holders& holders, Buffer& outbox,
+          const MayGrow& may_grow)
       : self_(self),
         records_(records),
         holders_(holders),
         racks_(holders),
         outbox_(outbox),
+        may_grow_(may_grow),
         placements_(holders, outbox) {}
 
   // After any change to a record.
@@ -122,6 +128,7 @@ class Repairs {
   Holders& holders_;
   Racks racks_;
   Buffer& outbox_;
+  const MayGrow& may_grow_;
 
   Map<std::uint64_t, Task> tasks_;
   std::deque<std::uint64_t> queue_;

@@ -26,10 +26,10 @@ wire::Route route_to_owner(const Object& object) {
 }  // namespace
 
 // A third of the owners are mostly short of memory, as a node's resident may be.
-Directory::MayGrow Client::memory_of(OwnerId id) {
+MayGrow Client::memory_of(OwnerId id) {
   if (static_cast<std::uint64_t>(id) % 3 != 0) return {};
-  return [asked = 0](std::uint64_t /*bytes*/, std::uint64_t /*object_size*/) mutable {
-    return ++asked % 4 == 0;
+  return [asked = 0](std::uint64_t /*bytes*/, bool is_optional) mutable {
+    return !is_optional || ++asked % 4 == 0;
   };
 }
 

@@ -84,7 +84,7 @@ class Client final : public Process {
   Time step() override;
   void take_put_step();
   void schedule_put_step();
-  static Directory::MayGrow memory_of(OwnerId id);
+  static MayGrow memory_of(OwnerId id);
   void on_owner_message(const wire::Message& message);
   void on_reply(const wire::Message& message);
   void poll_drain(std::uint64_t ticks);
