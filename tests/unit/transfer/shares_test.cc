@@ -60,11 +60,11 @@ TEST_F(Shares, AConnectionThatTcpFavoursDoesNotGetAhead) {
 // A lead that is paid back later makes the shares of both stretches unequal.
 TEST_F(Shares, WhatIsOnItsWayToALeaderCountsTowardItsLead) {
   grant(1, 32);
-  grant(2, 32);
+  grant(2, 2);  // So nearly all of the window is on its way to node 1.
   carry(400, [](int step) { return 1 + (step % 2); });
   std::uint64_t lead = 0;
   for (; is_owed(1) && lead < kLarge; lead += kPiece) carry(1, [](int /*step*/) { return 1; });
-  EXPECT_LT(lead, 768 * kKiB);
+  EXPECT_LT(lead, 512 * kKiB);
 }
 
 TEST_F(Shares, AConnectionThatHasStalledForAMomentSoonHasItsShareAgain) {
