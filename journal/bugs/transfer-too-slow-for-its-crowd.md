@@ -3,6 +3,7 @@
 Status: open.
 
 **How it showed.** In the simulator, with `T` = 2 s, the source of a broadcast to 1,000 nodes is slowed to between 108 and 329 KB/s. At seeds 404999, 505999, 561999, 719999 and 889999 its readers get `OwnerDied`. At 620999, in version 1.0, it got `OwnerDied` itself for another node. About one run in 200 of that size fails.
+A lack of CPU does the same. With the default timeout, 500 new readers all got `OwnerDied` from a source that had 1% of a core, and none did at 1.5%. [The main job on a starved machine](../runs/main-job-under-faults.md#false-errors-when-the-machine-is-starved) showed that.
 
 **Cause.** Each reader needs a list of neighbours, the answer to a poll, and a few pongs: some 400 bytes in the first timeout. They all wait in the source's one queue, and a pong that takes over `0.8 T` is too late. A dial whose answer takes over `0.4 T` begins again at the back. A reader cannot tell such a node from a frozen one.
 

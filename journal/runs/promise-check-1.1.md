@@ -1,6 +1,6 @@
 # The promise check for version 1.1
 
-**The latest pass, [at cf3ea7a](#at-cf3ea7a), found no violation.** [An earlier one](#at-0a22453) found an unequal share, which is still open. The passes follow in order.
+**The pass [at cf3ea7a](#at-cf3ea7a) found no violation. [A later one](#all-24-profiles-at-8d4a197), with more profiles and on a starved machine, failed.** [An earlier one](#at-0a22453) found an unequal share, which is still open. The passes follow in order.
 
 **At 28e99c7, before the fixes of version 1.1, 566 faults and 638,160 calls showed 19 violations, and no wrong bytes, lost data or crash.**
 **At dac01c7, after most of the fixes, the check still fails: 555 faults and 689,833 calls showed 4 violations.** Each is a false `OwnerDied` after a short cut on a slow link. Two later fixes did not end such errors.
@@ -262,7 +262,40 @@ An independent review ran every profile once, with seed 2801, 70 s of traffic an
 | `shares` | 14 | 0 | 142 | 0.0% |  |
 | `slow` | 30 | 0 | 235 | 0.0% |  |
 
-The passes that follow examine the notes, since the record of a run that passes is not kept.
+The notes were not traced, since the record of a run that passes is not kept. The two `[short fault]` notes are new in these passes: a call on a dataset failed during a fault of under `T/2`, which promise 10 does not forbid.
+
+## Seven more profiles
+The check in `tests/promises` gained the kinds of request and fault behind the bugs that were found after it was written: `drains`, `dataset_drains`, `handovers`, `cramped`, `detached`, `masses` and `forks`.
+It also gained the rules `drain_keeps`, `push_in_time` and `fork_fails_cleanly`, and reads with `verify=False` in the older profiles. These are all the runs.
+
+| Commit | Seed | Profiles | Result |
+|---|---|---|---|
+| cf3ea7a | 2810 | `drains`, `dataset_drains`, `detached`, `forks` | No finding |
+| cf3ea7a | 2810 | `cramped` | Did not finish. The check's own error: it stopped freeing the full stores while pushes still waited |
+| cf3ea7a | 2810 | `masses` | 15 `node_memory`, for 26 MB of heap after a scatter of 70,000 objects. The limit went by samples, and the scatter's peak fell between two. This profile's limit now counts those objects, at the documented 320 bytes each |
+| cf3ea7a | 2811 | `cramped` | 3 `push_in_time`: [a push that waits for room misses a loss](../bugs/pushes-waiting-push-misses-a-loss.md) |
+| 28e99c7 | 2812 | `forks` | 465 `views_hold`: children's views changed |
+| 28e99c7 | 2812 | `drains` | 60 `owner_died_cause` and 20 `lost_cause`, for nodes that answered |
+| 28e99c7 | 2812, 2813 | `dataset_drains` | No finding |
+| 28e99c7 | 2813 | `handovers` | 9 `drain_keeps`: datasets were lost after a drain had succeeded |
+| 61ce796 | 2814 | `handovers`, `dataset_drains` | No finding |
+| 0ab46cf | 2820 to 2822 | `cramped` | 22 `push_in_time`, from the same open bug |
+
+The runs at 28e99c7 show that three of the profiles find bugs that have since been fixed. `dataset_drains` does not find that version's races between two drains, so its passes prove little.
+Two of those runs also had `error_type` findings, because a stream had no `verify` then. In `handovers` only one fault runs at a time, so the printed count of faults is some fifteen times too high.
+
+### All 24 profiles, at 8d4a197
+**The pass ended with `FAIL`: 639,670 calls showed no wrong bytes, lost data, crash or hang, but 84 violations and 203 noisy findings.** It had seed 2820, and five runs at a time.
+The machine's load was over 85, and the five runs shared a few cores. In the first five profiles, hosts stalled for 53% to 76% of the time.
+
+| Finding | Profiles | Cause |
+|---|---|---|
+| 6 `push_in_time` | `cramped` | The waiting push, as above. It was still open at this commit |
+| 78 `copies_in_time` | `calm`, `resets`, `partitions` | Each of the nine that were printed took `T` to `2 T`, and a host stalled for over 90% of that time |
+| 187 noisy errors and delays | `resets` | Hosts stalled for 76% of the time, during storms of resets |
+| 16 more noisy findings | `calm`, `crashes`, `partitions`, `churn` | Stalls; they were not traced further |
+
+To tell the machine from the system, `calm` and `resets` ran once more at 9be3935, with the same seed and each with a share of the machine to itself. Hosts stalled for 24% and 38% of the time, and neither run had a finding.
 
 ## The check in the repository
 The baseline ran before the check was split and formatted for `tests/promises`. Given the records of all 17 runs, the two versions print the same findings, notes and counts, byte for byte.

@@ -29,7 +29,7 @@ INDEX = -1
 # An argument that could not be saved is mailed without a ref.
 ENVELOPE = Envelope(FOR_PLASMID.letter, lambda data: plasmid.Ref.from_bytes(data) if data else None)
 
-_STALL_SAMPLES_IN_A_TIMEOUT = 20
+_STALL_SAMPLES_IN_A_TIMEOUT = 10
 
 now = time.monotonic
 
