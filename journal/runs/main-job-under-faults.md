@@ -13,6 +13,7 @@ The machine's 32 cores were shared with builds and other tests, and the kernel g
 | 3 | cf3ea7a | 48 MB, 128 | 6 to 8 | 193 | 1,604 noisy findings and 64 late gathers |
 | 4 | 61ce796 | 16 MB, 24 | 3 to 5 | 195 | `brief` and `headless` had no finding. `calm` and `harsh` had 2,279 noisy ones |
 | 5 | 0ab46cf | 16 MB, 24 | 4 to 6 | 192 | `brief` and `headless` had no finding. `calm` and `harsh` had 1,041 noisy ones |
+| 6 | 0ab46cf | 48 MB, 128 | 5 to 7 | 0 judged | `calm` had 958 noisy findings, and [took four times as long as at seed 3](#a-starved-job-can-do-three-times-the-work). The run was stopped in its second round, for want of time |
 
     .venv/bin/plasmid bench storm --seed 1
     .venv/bin/plasmid bench storm --seed 3 --index 48MB
@@ -41,7 +42,7 @@ The index filled the other tasks' stores to over three quarters, so those nodes 
 That is the documented rule, and the error named the cause. The test now gives each store a third more. A cluster whose stores are mostly pinned can still meet this.
 
 ## False errors when the machine is starved
-In seeds 2 to 5, the busy nodes waited for a core about 90% of the time, among some 400 runnable processes. Readers then got `OwnerDied` for the driver and the producers, or rarely `ObjectLost`,
+In seeds 2 to 6, the busy nodes waited for a core about 90% of the time, among some 400 runnable processes. Readers then got `OwnerDied` for the driver and the producers, or rarely `ObjectLost`,
 and scatters got `NodeUnreachable`, for a destination or for their own node. One fault-free run of the benchmark [had failed in the same way](cost-of-1.1.md).
 The 64 late gathers of seed 3 count as noisy too, now that the stalls of their owners and holders are counted. In the four that were traced, the sound objects' owners waited for a core 90% of the time.
 
@@ -58,3 +59,8 @@ To find the limit, 500 readers got one object of 1 MB from a node that a cgroup 
 At 1%, the source has 0.1 s of CPU in a timeout, which is half of what the whole job takes. Three to seven cores among 400 processes give about that share.
 So the cause is mostly the machine's. Plasmid adds to it: readers open a probe link to a node that lags, which doubles that node's handshakes.
 This is [a node that is too slow for its crowd](../bugs/transfer-too-slow-for-its-crowd.md), with the CPU in place of the link.
+
+### A starved job can do three times the work
+At seed 6, the round without faults took 260 s and some 1,500 s of CPU. At seed 3, with the same job and about as many cores, it took 59 s and 500 s of CPU.
+Most scatters of two copies lasted for 160 to 190 s, and then ended. In `harsh` at seed 3 they had lasted for some 150 s too, so the slow state is older than 0ab46cf.
+Probes and dials may feed on the delay that they cause. That was not traced, and two runs cannot show whether the changes after cf3ea7a made it more likely.
