@@ -8,9 +8,12 @@ with which an independent review first showed the bug. The README's [known issue
 - [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
 - [With thousands of asyncio calls of the rarer kinds waiting, later ones wait for a thread](client-other-asyncio-calls-take-threads.md)
 - [A device that still writes to a draft can change the object after its seal](client-sealed-draft-under-a-device.md)
+- [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
+- [A job sees the files that a running job has added to a dataset](datasets-overlapping-jobs-see-added-files.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
 - [A master copy in tmpfs is read at each open while it may have a writer](datasets-tmpfs-master-with-a-writer-is-hashed.md)
-- [A write through a page that has outlasted its mapping goes unseen](datasets-write-through-a-pinned-page.md)
+- [A write through a page that has outlasted its mapping goes unseen, if the page's holder is out of sight](datasets-write-through-a-pinned-page.md)
+- [A writer that keeps step with the hashing gets files given as they never were together](datasets-writer-in-step-with-the-hashing.md)
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
@@ -38,6 +41,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A dataset's last sound primary was demoted on a keeper's old or unconfirmed word](datasets-last-primary-demoted.md)
 - [A node that waited to remove an open dataset made its reader's opens fail](datasets-lease-failed-a-readers-open.md)
 - [A put raised StoreFull among empty nodes](datasets-missed-order.md)
+- [A node removed a user's files that were mounted in a dataset](datasets-mounted-files-were-removed.md)
 - [A put or a drain waited a whole --full-timeout on each node that turned out to have no room](datasets-one-full-node-after-another.md)
 - [A path in an overlay on tmpfs gave old bytes after a write through a mapping](datasets-overlay-hid-a-tmpfs.md)
 - [A job was given the file of another job's private filesystem](datasets-private-files-shared-a-key.md)
@@ -52,6 +56,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A member of one node's `--group` could hide changes from the users of another node](datasets-watch-shared-between-groups.md)
 
 ## Commands and Snakemake
+- [`plasmid run` failed a good command because of files that were not its input's](commands-added-files-failed-a-run.md)
 - [`--names /dev/stdout` wiped the log that standard output went to](commands-descriptors-name-wiped-a-log.md)
 - [A `plasmid get -o` that failed while it wrote destroyed the existing file](commands-failed-get-destroyed-a-file.md)
 - [`plasmid get` and `plasmid run` succeeded with a dataset that had lost files](commands-half-cleaned-input.md)

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_process_that_a_killed_run_may_not_end_spares_no_other`.
 
 **Cost.** None.
+
+**Review.** An independent review found nothing against the fix, by reading.

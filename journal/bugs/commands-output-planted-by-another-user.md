@@ -12,3 +12,5 @@ root's `get` gave him the data.
 **Test.** `test_another_users_link_gets_no_file_replaced`, `test_another_users_file_gets_no_data`.
 
 **Cost.** Root cannot replace a user's file directly in `/tmp`.
+
+**Review.** By reading, an independent review found no way past it with a last name. Another user's link to a directory earlier in the path is followed, as the kernel follows it for any program.

@@ -6,8 +6,10 @@ Status: fixed.
 
 **Cause.** The run freed its earlier outputs through the connection that had just ended.
 
-**Fix.** It waits up to 20 s for the node to come back, and frees them through a new connection. [If the node stays away](datasets-put-whose-node-dies-at-its-end.md), the run can only name them.
+**Fix.** It waits up to 20 s for the node to come back, and frees them through a new connection. [If the node stays away](commands-dead-node-leaves-earlier-outputs.md), the run can only name them.
 
 **Test.** `test_a_restart_of_the_node_between_two_outputs_leaves_neither`.
 
 **Cost.** Such a run fails up to 20 s later.
+
+**Review.** An independent review killed the node for good, which has [an entry of its own](commands-dead-node-leaves-earlier-outputs.md).

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Such a load hashes the files 15 more times. That includes files in tmpfs that the caller does not own.
 
-**Limit.** This is a matter of odds: about one load in ten thousand million for that writer. An open that finds a copy scans once, so such a writer can also make it seem current when it is from an earlier moment. Nothing can hold a mapping's writer still, and the only certain answer would be to refuse every file that has one.
+**Review.** For that writer the odds are about one load in ten thousand million. An independent review built [a writer that beats any number of scans](datasets-writer-in-step-with-the-hashing.md), which is open.

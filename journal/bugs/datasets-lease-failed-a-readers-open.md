@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_node_that_waits_to_remove_an_open_dataset_fails_no_read_of_it`.
 
 **Cost.** None.
+
+**Review.** An independent review found nothing against the fix, by reading.

@@ -6,7 +6,7 @@ Status: open.
 
 **Why it cannot be fixed.** A caller talks only to its own node. To the other holders, a node that died just before its answer looks exactly like one that died just after. In the second case they must keep the dataset, so they keep it in both.
 A further exchange only moves the moment. The window was once the whole time of copying, and is now one round trip. The error gives the dataset's name, so that it can be freed.
-For the same reason, `plasmid run --copies` cannot free its earlier outputs if its node dies while it saves a later one, and [does not come back](commands-restart-between-outputs.md). It names them too.
+`plasmid run --copies` has [a longer window of this kind](commands-dead-node-leaves-earlier-outputs.md).
 
 **Test.** `test_a_put_whose_node_dies_in_its_last_round_trip_leaves_nothing`, which is expected to fail.
 

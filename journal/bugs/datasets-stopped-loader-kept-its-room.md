@@ -12,3 +12,6 @@ It first spoils its manifest, so that a load which a cleaner has cut short in th
 **Test.** `test_a_stopped_loader_keeps_no_room_from_its_successor`.
 
 **Cost.** An `fstat` for each mebibyte or file that is loaded.
+
+**Review.** An independent review removed the pack, all parts or the node's whole directory at random moments of 72 loads. Every path opened with the right bytes. A put gave the right bytes or raised, mostly `ObjectCorrupt`, and no node died.
+It added `test_a_load_that_a_cleaner_cuts_short_does_not_pass_for_whole`. By reading, only files that the node has made and no longer maps are truncated.

@@ -15,3 +15,5 @@ any file that he can read, so that a write through a mapping goes unseen. A node
 
 **Not a bug.** A member can also truncate a part of a dataset while it is loaded, and so end the node. Every worker must write the store, whose file in tmpfs cannot be sealed, so it can do the same there.
 Neither is a message or a death, which are what a node is promised to survive. Bytes that it changes later fail the check at the next open, and on every other node.
+
+**Review.** By reading, an independent review agrees with the fix, and that truncating a part gives a member no power that he lacks over the store.

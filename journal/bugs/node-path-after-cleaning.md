@@ -28,3 +28,6 @@ So exempt `/dev/shm/plasmid-datasets-*` from cleaners. `RemoveIPC` spares system
 `test_a_command_is_killed_when_another_user_takes_its_inputs_name`, `test_an_open_dataset_gives_no_path_that_has_become_another_users`.
 
 **Cost.** A node that has had a dataset has one more thread, and an inotify instance. It goes without them if it can have none.
+
+**Review.** An independent review removed the directory under 24 loads, and made and removed names in `/dev/shm` without a pause beside a command. No open gave wrong bytes, the command was not killed, and it got its signals.
+By reading, over 128 nodes of one user on one machine can use up his inotify instances.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_workflow_goes_on_after_its_node_has_restarted`, `test_a_put_is_not_missing_while_its_holder_pauses`.
 
 **Cost.** While a node is down, a name that really is missing takes `0.7 T` at each look. One that a listing has missed is fetched to the node that plans the workflow.
+
+**Review.** An independent review found nothing against the fix, by reading.

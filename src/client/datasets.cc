@@ -8,6 +8,7 @@
 #include "client/session.h"
 #include "client/source_tree.h"
 #include "os/dataset_home.h"
+#include "os/direct_io.h"
 #include "os/process.h"
 #include "wire/dataset_messages.h"
 
@@ -63,7 +64,9 @@ class Opener {
     for (int load = 0; load < kMostLoads; ++load) {
       // Writers that come and go without changing anything must not fail the last try.
       SourceTree::FindWatch watch;
-      if (copies == 0 && load + 1 < kMostLoads) watch = [this] { return borrow_watch(); };
+      if (copies == 0 && load + 1 < kMostLoads && !has_met_pins_) {
+        watch = [this] { return borrow_watch(); };
+      }
       Result<SourceTree> tree = SourceTree::scan(
           source_, [this](auto /*bytes*/) { return check_deadline(); }, std::move(watch));
       if (!tree) return fail(tree.error());
@@ -91,8 +94,11 @@ class Opener {
     if (!path) return fail(about(source_, path.error()));
     const auto home = os::DatasetHome::open({path->begin(), path->end()}, session_->node_user());
     if (!home) return std::nullopt;
-    const Duration patience = std::min<Duration>(session_->timeout() / 10, kLongestWaitForWatch);
-    return os::WriterWatch::borrow(*home, os::now() + patience);
+    return os::WriterWatch::borrow(*home, os::now() + patience());
+  }
+
+  Duration patience() const {
+    return std::min<Duration>(session_->timeout() / 10, kLongestWaitForWatch);
   }
 
   // Null if the master copy changed while it was being read.
@@ -163,6 +169,12 @@ class Opener {
   Result<bool> load(const SourceTree& tree, const std::filesystem::path& directory, Call& call) {
     const Result<os::DatasetHome> home = home_of(directory);
     if (!home) return fail(about(source_, home.error()));
+    // A page that was pinned before an epoch began can be written within it. Only a writer can pin
+    // one, so a look now holds for the rest of the epoch, and for all who find this copy.
+    if (tree.relies_on_watch() && os::has_anybody_registered_buffers(os::now() + patience())) {
+      has_met_pins_ = true;
+      return false;
+    }
     Time next_report;
     std::uint64_t unreported = 0;
     Result<bool> is_sound =
@@ -182,6 +194,7 @@ class Opener {
   std::string source_;
   Deadline deadline_;
   bool verify_;
+  bool has_met_pins_ = false;
 };
 
 }  // namespace

@@ -26,6 +26,8 @@ class SourceTree {
   // Any change to any file gives another key.
   const wire::DatasetKey& key() const { return key_; }
   const wire::Manifest& manifest() const { return manifest_; }
+  // Whether the key stands for some file's bytes only by its epoch.
+  bool relies_on_watch() const { return watch_->found.has_value(); }
   void set_label(std::string label) { manifest_.label = std::move(label); }
 
   // Writes the image's parts into the files of `directory` in `home`. False if the files have

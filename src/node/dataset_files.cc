@@ -71,6 +71,7 @@ void remove_strays(const fs::path& tree, std::vector<std::string> paths) {
   std::error_code error;
   for (fs::recursive_directory_iterator next(tree, error); !error && next != end(next);
        next.increment(error)) {
+    if (os::is_mount_point(next->path())) next.disable_recursion_pending();
     if (std::ranges::binary_search(paths, next->path().lexically_relative(tree).string())) continue;
     strays.push_back(next->path());
     next.disable_recursion_pending();
@@ -325,12 +326,16 @@ Result<std::string> DatasetFiles::mend_tree(Placed& image) {
     if (auto given = give_directories(image); !given) return fail(given.error());
   }
   if (!make_directory(image.tree) && errno != EEXIST) return cannot_make(image.tree);
+  if (os::is_mount_point(image.tree)) return fail(ErrorCode::kSystem, "something is mounted on it");
   remove_strays(image.tree, manifest->paths());
   const std::vector<std::string> paths = manifest->paths();
   bool are_all_finished = true;
   for (std::size_t i = 0; i < paths.size(); ++i) {
     const wire::Manifest::Entry& entry = manifest->entries[i];
     const fs::path path = image.tree / paths[i];
+    if (os::is_mount_point(path)) {
+      return fail(ErrorCode::kSystem, "something is mounted on its " + paths[i]);
+    }
     are_all_finished = are_all_finished && is_finished(status_of(path), entry);
     if (is_in_order(image, entry, plan.places[i], path)) continue;
     are_all_finished = false;

@@ -51,6 +51,7 @@ std::vector<fs::directory_entry> entries_of(const fs::path& directory) {
 }
 
 void remove_tree(const fs::path& directory) {
+  if (is_mount_point(directory)) return;
   chmod(directory.c_str(), S_IRWXU);
   for (const fs::directory_entry& entry : entries_of(directory)) {
     if (unlink(entry.path().c_str()) != 0 && errno == EISDIR) remove_tree(entry.path());
@@ -157,6 +158,17 @@ bool is_named(const fs::path& path, const Fd& directory) {
   struct stat held{};
   return lstat(path.c_str(), &named) == 0 && fstat(directory.get(), &held) == 0 &&
          named.st_dev == held.st_dev && named.st_ino == held.st_ino;
+}
+
+// Before Linux 5.8 there is no such flag, and a mount of the same filesystem goes unseen.
+bool is_mount_point(const fs::path& path) {
+  constexpr std::uint64_t kMountRoot = 0x2000;
+  struct statx own{};
+  struct statx above{};
+  if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, 0, &own) != 0) return false;
+  if ((own.stx_attributes_mask & kMountRoot) != 0) return (own.stx_attributes & kMountRoot) != 0;
+  return statx(AT_FDCWD, path.parent_path().c_str(), 0, 0, &above) == 0 &&
+         (own.stx_dev_major != above.stx_dev_major || own.stx_dev_minor != above.stx_dev_minor);
 }
 
 bool is_kept(const fs::path& path) { return !lock_directory(path, LOCK_EX) && errno != ENOENT; }

@@ -59,9 +59,12 @@ class DatasetHome {
 // Whether the path leads to this very directory.
 bool is_named(const std::filesystem::path& path, const Fd& directory);
 
+// What root has mounted in a dataset is somebody's own, and must be left as it is.
+bool is_mount_point(const std::filesystem::path& path);
+
 // Whether a worker has this dataset's directory open.
 bool is_kept(const std::filesystem::path& path);
-// Removes a tree, read-only directories too. False if someone keeps it.
+// Removes a tree, read-only directories too, but no mounts. False if someone keeps it.
 bool remove_unless_kept(const std::filesystem::path& path);
 
 // Removes all that nobody keeps from the homes of this user's nodes that have ended.

@@ -26,11 +26,22 @@ long blocks_read() {
 bool is_ring_with_buffers(const fs::path& link) {
   std::error_code ignored;
   if (fs::read_symlink(link, ignored) != "anon_inode:[io_uring]") return false;
-  std::ifstream info("/proc/self/fdinfo" / link.filename());
+  std::ifstream info(link.parent_path().parent_path() / "fdinfo" / link.filename());
   for (std::string line; std::getline(info, line);) {
     if (line == "UserBufs:\t0") return false;
   }
   return true;
+}
+
+// Of another user's process, only VmPin can be seen.
+bool has_registered_buffers(const fs::path& process) {
+  if (read_kibibytes((process / "status").c_str(), "VmPin:").value_or(0) > 0) return true;
+  std::error_code error;
+  fs::directory_iterator entry(process / "fd", error);
+  for (; !error && entry != end(entry); entry.increment(error)) {
+    if (is_ring_with_buffers(entry->path())) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -49,6 +60,28 @@ bool DirectIoWatch::may_have_pinned_pages() const {
     if (flags == O_RDWR && is_ring_with_buffers(entry->path())) return true;
   }
   return error && has_read;
+}
+
+bool machine_counts_pinned_pages() {
+  std::ifstream counts("/proc/vmstat");
+  std::string name;
+  std::uint64_t acquired = 0;
+  for (std::uint64_t count = 0; counts >> name >> count;) {
+    if (name == "nr_foll_pin_acquired") acquired = count;
+    if (name == "nr_foll_pin_released") return count != acquired;
+  }
+  return false;
+}
+
+bool has_anybody_registered_buffers(Time until) {
+  if (has_registered_buffers("/proc/self")) return true;
+  std::error_code error;
+  fs::directory_iterator entry("/proc", error);
+  for (; !error && entry != end(entry) && now() < until; entry.increment(error)) {
+    const char first = entry->path().filename().native().front();
+    if (first >= '1' && first <= '9' && has_registered_buffers(entry->path())) return true;
+  }
+  return (error || entry != end(entry)) && machine_counts_pinned_pages();
 }
 
 }  // namespace plasmid::os

@@ -1,7 +1,9 @@
 // A direct read, io_uring or a network card writes to the pages that a buffer had when the kernel
 // pinned them, whatever is mapped at its addresses since. Linux does not tell which pages are
-// pinned, so this goes by what the whole process does.
+// pinned, so this goes by what whole processes do.
 #pragma once
+
+#include "base/time.h"
 
 namespace plasmid::os {
 
@@ -16,5 +18,12 @@ class DirectIoWatch {
  private:
   long blocks_read_;
 };
+
+// Whether the kernel counts any pinned page on this machine. Its counts lag by a second or two.
+bool machine_counts_pinned_pages();
+
+// Whether a process that this one can see has registered buffers. If it cannot look at all of them
+// by `until`, it goes by the machine's counts.
+bool has_anybody_registered_buffers(Time until);
 
 }  // namespace plasmid::os

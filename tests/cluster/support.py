@@ -154,6 +154,12 @@ def build_preload(source: str, directory: Path) -> Path:
     return library
 
 
+def pin_counts() -> tuple[int, ...]:
+    """How many pages this machine has pinned, and released. Both lag by a second or two."""
+    lines = Path("/proc/vmstat").read_text().splitlines()
+    return tuple(int(line.split()[1]) for line in lines if line.startswith("nr_foll_pin_"))
+
+
 def restart_under(node, *wrapper: str) -> None:
     node.command[:0] = wrapper
     node.restart()

@@ -22,6 +22,7 @@ from support import (
     restart_under,
     run,
     wait_until,
+    with_own_shm,
     write_tree,
 )
 
@@ -152,3 +153,44 @@ def test_a_put_can_be_opened_after_a_tool_has_given_its_files_away(cluster, mast
         os.chown(dataset.path / "a", INTRUDER, INTRUDER)
         (dataset.path / "a").touch()
     assert read_dataset(store, name) == TREE
+
+
+def test_a_command_succeeds_though_another_job_removes_its_own_file(cluster, here, master):
+    runner = [PROGRAM, "run", "--socket", cluster.nodes[0].socket, "-i", f"X={master}"]
+    with datasets.open(here, master) as dataset:
+        dataset.path.chmod(0o755)  # Root need not.
+        write_tree(dataset.path, {"index.tmp": b"half"})
+        ran = run(*runner, "sh", "-ec", 'chmod u+w "$X"; rm "$X/index.tmp"')
+    assert ran.returncode == 0, ran.stderr
+
+
+def test_a_command_succeeds_though_it_adds_a_directory_that_the_run_cannot_read(cluster, master):
+    unprivileged = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] * (os.geteuid() == 0)
+    runner = [PROGRAM, "run", "--socket", cluster.nodes[0].socket, "-i", f"X={master}"]
+    ran = run(*unprivileged, *runner, "sh", "-ec", 'chmod u+w "$X"; mkdir -m 0 "$X/roots"')
+    assert ran.returncode == 0, ran.stderr
+
+
+@pytest.mark.xfail(reason="journal/bugs/datasets-overlapping-jobs-see-added-files.md", strict=False)
+def test_what_a_running_tool_has_added_to_a_dataset_is_not_given_to_another(here, master):
+    with datasets.open(here, master) as dataset:
+        dataset.path.chmod(0o755)  # Root need not.
+        write_tree(dataset.path, {"a.fai": b"half"})
+        assert read_dataset(here, master) == TREE
+
+
+@pytest.mark.parametrize("where", ["later", "added"])
+@pytest.mark.parametrize("then", ["open", "free"])
+def test_files_that_are_mounted_in_a_dataset_are_not_removed(cluster, master, scratch, where, then):
+    inside = with_own_shm("64m")
+    restart_under(node := cluster.nodes[0], *inside)
+    theses = write_tree(scratch / "theses", {"mine": b"years of work", "b": b"more"})
+    script = """export PLASMID_SOCKET=$1; name=$("$0" put "$2")
+        "$0" run -i X="$name" sh -ec 'mkdir -p "$X/$1"; mount --bind "$0" "$X/$1"' "$3" "$4" || true
+        if [ "$5" = free ]; then "$0" free "$name"; sleep 0.5; fi
+        "$0" run -i X="$name" true"""
+    enter = ["nsenter", f"--target={node.pid}", "--user", "--mount", "--preserve-credentials"]
+    ran = run(*enter, "sh", "-ec", script, PROGRAM, node.socket, master, theses, where, then)
+    node.kill()
+    assert contents_of(theses) == {"mine": b"years of work", "b": b"more"}, ran.stderr
+    assert (theses / "mine").stat().st_mode & 0o200 and theses.stat().st_mode & 0o200

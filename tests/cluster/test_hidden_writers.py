@@ -14,7 +14,20 @@ from pathlib import Path
 import pytest
 
 import plasmid
-from support import acts_as_others, descriptors, link_of, read_dataset, run, wait_until, write_tree
+from support import (
+    IS_SANITIZED,
+    PROGRAM,
+    acts_as_others,
+    build_preload,
+    descriptors,
+    link_of,
+    pin_counts,
+    read_dataset,
+    restart_under,
+    run,
+    wait_until,
+    write_tree,
+)
 
 
 @pytest.fixture
@@ -50,6 +63,15 @@ def test_files_whose_writer_goes_back_and_forth_are_of_one_moment(here, master, 
         while writer.poll() is None:
             with contextlib.suppress(plasmid.InvalidArgument):
                 assert read_dataset(here, master) != {"a": b"\0", "b": b"\1"}
+
+
+@pytest.mark.xfail(reason="journal/bugs/datasets-writer-in-step-with-the-hashing.md", strict=False)
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer must be the first library")
+def test_files_whose_writer_keeps_step_with_the_hashing_are_of_one_moment(cluster, master, scratch):
+    write_tree(master, {"a": b"0", "b": b"0"})
+    preload = f"LD_PRELOAD={build_preload('unlucky_hasher.cc', scratch)}"
+    runner = ["env", preload, PROGRAM, "run", "--socket", cluster.nodes[0].socket]
+    assert run(*runner, "-i", "X=.", "cat", "{X}/a", "{X}/b", cwd=master).stdout != "01"
 
 
 def watch_of(node) -> bytes:
@@ -107,7 +129,6 @@ class PinnedPage:
             self.call(self.ENTER, self.ring, 1, 1, 1, 0, 0)
 
 
-@pytest.mark.xfail(reason="journal/bugs/datasets-write-through-a-pinned-page.md", strict=False)
 def test_a_write_through_a_page_that_outlasts_its_mapping_is_seen(here, master):
     write_tree(master, {"a": b"1"})
     with contextlib.ExitStack() as cleanup:
@@ -115,3 +136,59 @@ def test_a_write_through_a_page_that_outlasts_its_mapping_is_seen(here, master):
         assert read_dataset(here, master) == {"a": b"1"}
         page.write_a_zero()
         assert read_dataset(here, master) == {"a": (master / "a").read_bytes()} == {"a": b"\0"}
+
+
+def test_a_write_through_a_page_that_is_no_longer_pinned_is_seen(here, master):
+    write_tree(master, {"a": b"1"})
+    with contextlib.ExitStack() as cleanup:
+        page = PinnedPage(master / "a", cleanup)
+        assert read_dataset(here, master) == {"a": b"1"}
+        page.write_a_zero()
+    assert read_dataset(here, master) == {"a": b"\0"}
+
+
+def test_a_page_that_another_process_has_pinned_is_seen(cluster, master):
+    """A loader that cannot look at all of a busy machine's processes goes by its counts."""
+    write_tree(master, {"a": b"1"})
+    task = [
+        PROGRAM,
+        "run",
+        "--socket",
+        cluster.nodes[0].socket,
+        "-i",
+        f"X={master}/a",
+        "cat",
+        "{X}",
+    ]
+    with contextlib.ExitStack() as cleanup:
+        page = PinnedPage(master / "a", cleanup)
+        wait_until(lambda: len(set(pin_counts())) > 1, "the machine has counted the pin")
+        assert run(*task).stdout == "1"
+        page.write_a_zero()
+        assert run(*task).stdout == "\0"
+
+
+@pytest.mark.xfail(reason="journal/bugs/datasets-write-through-a-pinned-page.md", strict=False)
+def test_a_page_that_is_pinned_in_another_container_is_seen(cluster, master):
+    inside = ["unshare", "-rpf", "--kill-child", "--mount-proc"]
+    if run(*inside, "true").returncode != 0:
+        pytest.skip("cannot make a PID namespace")
+    restart_under(cluster.nodes[0], *inside)
+    write_tree(master, {"a": b"1"})
+    task = [
+        PROGRAM,
+        "run",
+        "--socket",
+        cluster.nodes[0].socket,
+        "-i",
+        f"X={master}/a",
+        "cat",
+        "{X}",
+    ]
+    with contextlib.ExitStack() as cleanup:
+        page = PinnedPage(master / "a", cleanup)
+        run(*inside, *task)
+        page.write_a_zero()
+    given = run(*task).stdout
+    cluster.nodes[0].kill()  # `unshare` passes on no signal.
+    assert given == "\0"

@@ -47,3 +47,18 @@ def test_a_file_that_cannot_keep_its_group_is_not_opened_to_another(get, out):
     os.chown(out, 0, 60011)
     run("setpriv", "--bounding-set=-chown", "--inh-caps=-chown", *get, check=True)
     assert out.read_bytes() == b"new" and out.stat().st_mode & 0o777 == 0o600
+
+
+@acts_as_others
+@pytest.mark.parametrize("barred", ["group", "user"])
+def test_a_file_that_cannot_keep_its_group_is_not_opened_to_those_it_barred(get, out, barred):
+    os.chown(out, 0, 60011)
+    out.chmod(0o604)
+    if barred == "user":
+        entries = [(0x01, 6, -1), (0x02, 0, 60011), (0x04, 4, -1), (0x10, 4, -1), (0x20, 4, -1)]
+        try:
+            os.setxattr(out, ACCESS, ACL[:4] + b"".join(struct.pack("HHi", *e) for e in entries))
+        except OSError:
+            pytest.skip("this filesystem has no access lists")
+    run("setpriv", "--bounding-set=-chown", "--inh-caps=-chown", *get, check=True)
+    assert out.read_bytes() == b"new" and out.stat().st_mode & 0o777 == 0o600

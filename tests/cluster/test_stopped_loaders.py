@@ -1,9 +1,13 @@
 """Promises 10c, 10f and 10g, when a process or a node fails halfway."""
 
+import contextlib
 import os
 import signal
 import subprocess
+import sys
 import time
+
+import pytest
 
 from faults import TIMEOUT
 from plasmid import datasets
@@ -12,7 +16,9 @@ from support import (
     PATIENCE_SECONDS,
     PROGRAM,
     acts_as_others,
+    descriptors,
     is_running,
+    link_of,
     run,
     wait_until,
     wait_until_empty,
@@ -38,6 +44,22 @@ def test_a_stopped_loader_keeps_no_room_from_its_successor(start_cluster, scratc
         assert loader.stdout.read() == b"end"
 
 
+def test_a_load_that_a_cleaner_cuts_short_does_not_pass_for_whole(start_cluster, scratch):
+    cluster = start_cluster(1, store="128MiB", timeout="10m")
+    with (path := scratch / "index").open("wb") as file:
+        file.seek(100 * MIB), file.write(b"end")
+    here, command = cluster.connect(0), [PROGRAM, "put", "--socket", cluster.nodes[0].socket, path]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as loader:
+        wait_until(lambda: here.stats()["dataset_read_bytes"] > 0, "it is loading")
+        with contextlib.suppress(OSError):  # It may have finished.
+            for link in map(link_of, descriptors(loader.pid)):
+                if link.endswith(".parts/0"):
+                    os.unlink(link)
+        if name := loader.stdout.read().strip():
+            with datasets.open(here, name) as dataset:
+                assert run("cmp", dataset.path, path).returncode == 0
+
+
 def test_a_restart_of_the_node_between_two_outputs_leaves_neither(start_cluster, scratch):
     cluster = start_cluster(2, store="8MiB", timeout="10m", full_timeout="10m")
     here, there = cluster.connect(0), cluster.connect(1)
@@ -49,6 +71,23 @@ def test_a_restart_of_the_node_between_two_outputs_leaves_neither(start_cluster,
         cluster.nodes[0].restart()
         assert runner.wait(PATIENCE_SECONDS) == 125
     wait_until(lambda: datasets.ls(there) == [], "the first output has been freed")
+
+
+@pytest.mark.xfail(reason="journal/bugs/commands-dead-node-leaves-earlier-outputs.md", strict=False)
+def test_a_node_that_dies_for_good_between_two_outputs_leaves_neither(start_cluster, scratch):
+    cluster = start_cluster(2, store="8MiB", timeout="10m", full_timeout="10m")
+    here, there = cluster.connect(0), cluster.connect(1)
+    here.put(bytes(5 * MIB))
+    impatient = (
+        "import sys, plasmid.commands.run as r; r.RESTART_SECONDS = 0.1; r.run(sys.argv[1:])"
+    )
+    command = [sys.executable, "-c", impatient, "--socket", cluster.nodes[0].socket, "--copies=2"]
+    command += ["-o", "A=a", "-o", "B=b", "sh", "-c", "echo GATTACA >a; truncate -s 5M b"]
+    with subprocess.Popen(command, cwd=scratch):
+        wait_until_queued(here)
+        cluster.nodes[0].kill()
+    time.sleep(0.5)
+    assert there.stats()["dataset_primaries"] == 0
 
 
 @acts_as_others

@@ -98,19 +98,23 @@ def open_output(path: str) -> Iterator[int]:
 
 
 def _copy_permissions(path: str, former: os.stat_result, file: int) -> None:
-    """The group's bits are left out unless they are for the same group and access list."""
+    """Without the same group and access list, others get no more than anybody had."""
     for owner in ((-1, former.st_gid), (former.st_uid, -1)):
         with contextlib.suppress(OSError):  # Only root may give a file away.
             os.fchown(file, *owner)
+    mode = former.st_mode & 0o777
+    for_anybody = 0
     means_the_same = os.fstat(file).st_gid == former.st_gid
     try:
         if (entries := _access_list(path)) is not None:
             os.setxattr(file, ACCESS_LIST, entries)
-        elif _access_list(file) is not None:  # From the directory's default.
-            os.removexattr(file, ACCESS_LIST)
+        else:
+            for_anybody = mode & mode >> 3 & 0o007
+            if _access_list(file) is not None:  # From the directory's default.
+                os.removexattr(file, ACCESS_LIST)
     except OSError:
         means_the_same = False
-    os.fchmod(file, former.st_mode & (0o777 if means_the_same else 0o707))
+    os.fchmod(file, mode if means_the_same else mode & 0o700 | for_anybody)
 
 
 def _access_list(file: str | int) -> bytes | None:

@@ -7,6 +7,7 @@ import contextlib
 import fcntl
 import os
 import signal
+import stat
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -26,14 +27,14 @@ class Input:
         self.own_path = Path(f"/proc/self/fd/{directory}", self.path.name)
         self._directory = directory
         self._user = os.fstat(directory).st_uid
-        self._inodes = _inodes_in(self.own_path.parent)
+        self._inodes = _inodes_of(self.own_path)
 
     def is_whole(self) -> bool:
         """False from the first removal on, even if the node has made the files again."""
         try:
             if not os.path.samestat(os.fstat(self._directory), self.path.parent.lstat()):
                 return False
-            return bool(self._inodes) and self._inodes <= _inodes_in(self.own_path.parent)
+            return all(os.lstat(path).st_ino == inode for path, inode in self._inodes.items())
         except (FileNotFoundError, NotADirectoryError, PermissionError):
             return False
 
@@ -73,12 +74,18 @@ def _removed() -> plasmid.Error:
     return plasmid.SystemFailure("something removed the dataset's files from /dev/shm: try again")
 
 
-def _inodes_in(root: Path) -> set[int]:
-    inodes, directories = set(), [os.fspath(root)]
-    while directories:
-        with os.scandir(directories.pop()) as entries:
-            for entry in entries:
-                inodes.add(entry.inode())
-                if entry.is_dir(follow_symlinks=False):
-                    directories.append(entry.path)
+def _inodes_of(root: Path) -> dict[str, int]:
+    """An open has just made the dataset's entries read-only. Any other is a running tool's."""
+    inodes, paths = {}, [os.fspath(root)]
+    while paths:
+        try:
+            status = os.lstat(path := paths.pop())
+            if stat.S_ISDIR(status.st_mode):
+                paths += (os.path.join(path, name) for name in os.listdir(path))
+        except PermissionError:
+            continue
+        except FileNotFoundError:
+            raise _removed() from None
+        if not inodes or not status.st_mode & stat.S_IWUSR:
+            inodes[path] = status.st_ino
     return inodes

@@ -1,0 +1,13 @@
+# `plasmid run` failed a good command because of files that were not its input's
+
+Status: fixed.
+
+**How it showed.** By an independent review. One job, as root, had a temporary file beside its input, and removed it while a second job ran. The second exited with 125 and saved nothing. So did a job whose container had added a directory that the run could not read.
+
+**Cause.** [The look for removed files](commands-half-cleaned-input.md) counted all that was in the tree at the start, and walked the whole tree again at the end.
+
+**Fix.** It notes only read-only entries, as all of a dataset's are right after an open, and at the end looks only at those.
+
+**Test.** `test_a_command_succeeds_though_another_job_removes_its_own_file`, `test_a_command_succeeds_though_it_adds_a_directory_that_the_run_cannot_read`.
+
+**Cost.** Two `lstat` for each entry. Another job's temporary file still counts if it is read-only, or goes during the first walk.
