@@ -10,6 +10,11 @@ A lack of CPU does the same. With the default timeout, 500 new readers all got `
 **Fix.** None yet. [Cutting out the waste](transfer-crowd-swamped-its-source.md) lowered the rate that the source needs from over 700 KB/s to between 300 and 450. The source learns that its link is slow only after the first answers are in the kernel's queue, so it cannot put pongs first.
 Every design has some such limit, since each reader needs a packet within `T` to tell the source from a dead one, but this one is not at that limit. The rate that is needed grows with the readers and falls with `--timeout`. A link of 1 Gbit/s has nearly 300 times as much.
 
+**A second attempt** was built and taken out again. It had five parts. A node that over 128 peers waited for told them so, and a slow answer from it then gave a new timeout from its arrival. Its readers pinged less often, and did not poll while a pong was overdue. It rationed introductions until its link had proved quick. And it did not reset the links of readers that only seemed silent.
+Seeds 561999 and 620999 then passed, and 505999 and 889999 still failed. With the source of each of 24 broadcasts slowed to 150 KB/s, 6 runs failed before and 5 or 6 after. One of those was a late error of a new kind: a reader that had been cut off was still being sent old answers.
+Even with no `Availability` at all for the crowd, some seeds failed. Pongs of 48 bytes for 1,000 readers every 2 ticks are 240 KB/s by themselves. After a cut of `T/2`, one pong for each reader takes 4.7 ticks at 100 KiB/s, and about 6 are left.
+So a fix has to keep the source's answers out of the kernel's queue, and send pongs first, in the order of their deadlines.
+
 **Test.** `test_a_broadcast_from_a_very_slow_source_gives_no_error`, which is expected to fail.
 
 **Cost.** None.

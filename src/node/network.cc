@@ -111,6 +111,7 @@ void Network::on_greeted(Greeter::Greeted greeted) {
   greeter_.hang_up(greeted.peer);
   if (is_accepted) stale_before(peer) = greeted.began;
   connected_.insert(peer);
+  core_.transfer().detector().on_connected(peer);
   const int socket = greeted.socket.get();
   if (is_probe_link(peer)) {
     probe_links_.insert(peer);

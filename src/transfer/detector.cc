@@ -81,17 +81,17 @@ Ticks Detector::expiry(const Record& record, Time since) const {
   if (is_gone(record, since)) return 0;
   const Ticks due = std::max(record.due, record.due_from_afar);
   return std::max(std::max(due, context_.tick_at(since) + kProbeAfter) + kPatience,
-                  connecting_until(record));
+                  slow_until(record));
 }
 
-// Handshakes that lead to nothing must not keep a call waiting for ever.
-Ticks Detector::connecting_until(const Record& record) const {
-  return std::min(record.node.connecting_until, record.due + kPatience + kTicksPerTimeout);
+// Handshakes that lead to no proof must not keep a call waiting for ever.
+Ticks Detector::slow_until(const Record& record) const {
+  return std::min(record.node.slow_until, record.due + kPatience + kTicksPerTimeout);
 }
 
-bool Detector::is_connecting(PeerId node) const {
+bool Detector::is_known_slow(PeerId node) const {
   const Node* known = find_node(node);
-  return known != nullptr && connecting_until(known->record) > context_.ticks;
+  return known != nullptr && slow_until(known->record) > context_.ticks;
 }
 
 Ticks Detector::short_expiry(const Watch& watch, Time since) const {
@@ -162,6 +162,12 @@ bool Detector::is_swamped() const {
   return parties_ > kCrowd && slow_pong_ > context_.now - context_.settings.timeout;
 }
 
+// After a slow handshake the first ping has only just left, however overdue the proof is.
+bool Detector::is_newly_connected(const Node& node) const {
+  return node.handshake_way > 0 &&
+         node.connected_at[kUsualLink] > context_.now - context_.length_of(kConnectWithin);
+}
+
 bool Detector::is_late(Time pinged) const {
   return pinged <= context_.now - context_.length_of(1) / 2;
 }
@@ -197,14 +203,22 @@ void Detector::on_proof(const Party& party, Time asked) {
   }
   node.record.due = std::max(node.record.due, due);
   // Pings get through now, so an owner that lives needs only another round trip.
-  node.connecting_until = std::min(node.connecting_until, context_.ticks + kAskAfter);
+  node.slow_until = std::min(node.slow_until, context_.ticks + kAskAfter);
   if (Record* owner = party.owner ? find(party) : nullptr) owner->due = std::max(owner->due, due);
+}
+
+// A ping that waited for its connection cannot have been answered before that was made.
+Time Detector::departure_of(PeerId link, Time asked) {
+  const Node& node = node_at(peer_at(link));
+  const bool has_waited = asked >= node.unconnected_since[index_of(link)];
+  return has_waited ? std::max(asked, node.connected_at[index_of(link)]) : asked;
 }
 
 void Detector::on_pong(PeerId link, std::optional<OwnerId> owner, Time asked) {
   if (asked > context_.now) return;  // The ping was sent before this node restarted.
   const Party party{peer_at(link), owner};
-  on_proof(party, asked);
+  const Time left = departure_of(link, asked);
+  on_proof(party, left);
   if (!is_probe_link(link)) {
     const bool is_slow = asked < context_.now - context_.length_of(kBriefly);
     node_at(link).late_answer = is_slow ? context_.now : Time::min();
@@ -216,9 +230,12 @@ void Detector::on_pong(PeerId link, std::optional<OwnerId> owner, Time asked) {
   if (record == nullptr || !record->is_linked()) return;
   // A proof from afar is old when it comes, and the party outlived its question by the way there.
   // That time is given back, for the slower recovery from a cut.
-  const Ticks way = (context_.now - asked) / context_.length_of(1);
-  if (is_probe_link(link) && way > 0 && way <= kAskAfter) {
-    record->due_from_afar = context_.tick_at(asked) + kProbeAfter + std::min(way, kMostForDistance);
+  // On the usual link, more than its handshake took is a wait behind payload.
+  Ticks way = (context_.now - left) / context_.length_of(1);
+  if (!is_probe_link(link)) way = std::min(way, record->node.handshake_way);
+  if (way > 0 && way <= kAskAfter) {
+    const Ticks due = context_.tick_at(left) + kProbeAfter + std::min(way, kMostForDistance);
+    record->due_from_afar = std::max(record->due_from_afar, due);
   }
   if (is_probe_link(link) && record->pinged[kUsualLink] != kNever) {
     record->node.link.on_overtaken(context_.ticks);
@@ -237,20 +254,35 @@ void Detector::on_dial(PeerId link) {
   if (!is_probe_link(link)) node_at(link).dialed = context_.now;
 }
 
-// The node's own pong will show that the connection works, in case only an owner is silent.
+// A probe link's handshake counts only as a last resort on a long path. It comes so late that the
+// node is asked at once whether pings arrive.
 void Detector::on_handshake(PeerId link, Time asked) {
   const PeerId node = peer_at(link);
-  const bool is_needless = is_spare_link(link) || (link != node && peers_.links().has_spare(node));
-  if (is_needless || !is_late(asked)) return;
-  node_at(node).connecting_until =
-      context_.tick_at(asked) + kProbeAfter + kPatience + kMostForDistance;
-  peers_.send(link, wire::NodePing{context_.now.time_since_epoch().count()});
+  if (link == node) node_at(node).handshake_way = (context_.now - asked) / context_.length_of(1);
+  const bool is_last_resort = link == probe_link_to(node) && node_at(node).handshake_way > 0 &&
+                              !peers_.links().has_spare(node);
+  if (!is_late(asked) || (link != node && !is_last_resort)) return;
+  node_at(node).slow_until = context_.tick_at(asked) + kProbeAfter + kPatience + kMostForDistance;
+  if (is_last_resort) peers_.send(link, wire::NodePing{context_.now.time_since_epoch().count()});
+}
+
+// Only the owner may be silent. The node's own pong then ends the time that its handshake gave.
+void Detector::ask_whether_pings_arrive(const Record& record) {
+  const Node& node = record.node;
+  const bool is_halfway = node.slow_until == context_.ticks + (kTicksPerTimeout / 2);
+  if (!is_halfway || !record.party.owner) return;
+  peers_.send(record.party.node, wire::NodePing{context_.now.time_since_epoch().count()});
+}
+
+void Detector::on_connected(PeerId link) {
+  node_at(peer_at(link)).connected_at[index_of(link)] = context_.now;
 }
 
 // A ping that was lost with its link is sent again at once: after a partition, the next regular one
 // could come too late.
 void Detector::on_reset(PeerId link, Cause cause) {
   Node& node = node_at(peer_at(link));
+  node.unconnected_since[index_of(link)] = context_.now;
   const bool is_refusal = !is_probe_link(link) && cause == Cause::kRefused;
   if (!is_probe_link(link)) {
     node.trouble = cause;
@@ -277,7 +309,8 @@ bool Detector::needs_probe_link(const Record& record) const {
   const bool may_be_queued = peers_.is_exchanging(node) || record.node.heard > usual ||
                              record.node.link.is_overtaken(context_.ticks);
   if (may_be_queued) return overdue(record) > 1 || is_late(usual);
-  return overdue(record) > kTicksPerTimeout / 2 && !is_unreachable(node);
+  return overdue(record) > kTicksPerTimeout / 2 && !is_unreachable(node) &&
+         !is_newly_connected(record.node);
 }
 
 // The spare stands in for the probe link until that is back. Its occasional proofs would otherwise
@@ -308,7 +341,7 @@ void Detector::probe_if_due(Record& record) {
   if (is_due && needs_spare(record) && needs_ping(record.pinged[kSpareLink], kProbeAfter)) {
     ping(record, spare_link_to(node));
   }
-  const bool is_slow = is_backed_up(node) || is_swamped();
+  const bool is_slow = is_backed_up(node) || is_swamped() || is_newly_connected(record.node);
   if (needs_ping(usual, is_slow ? kRepeatIfBackedUp : kProbeAfter)) ping(record, node);
 }
 
@@ -335,10 +368,10 @@ void Detector::fail_expired_waits(Record& record) {
 void Detector::look_for_stall(const Record& record, std::vector<PeerId>& links) const {
   const PeerId node = record.party.node;
   const LinkHealth& link = record.node.link;
-  const bool is_mute =
-      node != kSelf && !record.node.record.is_linked() && overdue(record) == kPatience &&
-      link.read_at() + kPatience <= context_.ticks && record.due_from_afar <= record.due &&
-      connecting_until(record) <= context_.ticks;
+  const bool is_mute = node != kSelf && !record.node.record.is_linked() &&
+                       overdue(record) == kPatience &&
+                       link.read_at() + kPatience <= context_.ticks &&
+                       record.due_from_afar <= record.due && slow_until(record) <= context_.ticks;
   if ((!is_mute && !link.is_stalled(context_.ticks)) || std::ranges::count(links, node) > 0) return;
   links.push_back(node);
   if (is_mute) links.push_back(probe_link_to(node));
@@ -357,6 +390,7 @@ std::vector<PeerId> Detector::tick() {
     }
     if (!owner && is_suspect(node)) suspects_.push_back(node);
     look_for_stall(record, stalled);
+    ask_whether_pings_arrive(record);
     probe_if_due(record);
     if (overdue(record) >= kPatience) fail_expired_waits(record);
   });

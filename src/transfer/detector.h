@@ -101,8 +101,8 @@ class Detector {
   bool has_late_owner(PeerId node) const;
   // The last dial to the node failed outright, and the node has given no proof since.
   bool is_unreachable(PeerId node) const;
-  // A slow handshake has ended lately, and no ping has been answered since. See on_handshake().
-  bool is_connecting(PeerId node) const;
+  // The node's parties have more time than usual. See on_handshake().
+  bool is_known_slow(PeerId node) const;
   // The last pong on the node's usual link was slow, so that link has a long queue.
   bool is_backed_up(PeerId node) const;
   // A pong on the probe link has lately overtaken a ping on that link.
@@ -127,6 +127,8 @@ class Detector {
   // The node has answered a Hello that was sent at `asked`. If that was slow, the rest of the
   // handshake, or a cut during it, could use up its parties' time before any ping reached it.
   void on_handshake(PeerId link, Time asked);
+  // What waited to be sent on the link leaves only now.
+  void on_connected(PeerId link);
   void on_reset(PeerId link, Cause cause);
 
   // Returns the links that have stalled, and should be reset.
@@ -164,7 +166,11 @@ class Detector {
     Time late_answer = Time::min();
     LinkHealth link;
     bool relies_on_spare = false;  // The spare has answered, and the probe link has not since.
-    Ticks connecting_until = 0;    // See on_handshake().
+    // For each link, when its last connection ended and its present one began.
+    std::array<Time, 3> unconnected_since{Time::min(), Time::min(), Time::min()};
+    std::array<Time, 3> connected_at{Time::min(), Time::min(), Time::min()};
+    Ticks handshake_way = 0;  // The round trip of the usual link's handshake.
+    Ticks slow_until = 0;     // See is_known_slow().
     Time dialed = Time::min();
     Time refused = Time::min();      // When a dial began that was refused, if no proof is later.
     Cause trouble = Cause::kSilent;  // How its link last failed, if no proof is later.
@@ -184,8 +190,11 @@ class Detector {
   bool needs_spare(const Record& record) const;
   void look_for_stall(const Record& record, std::vector<PeerId>& links) const;
   Ticks expiry(const Record& record, Time since) const;
-  Ticks connecting_until(const Record& record) const;
+  Ticks slow_until(const Record& record) const;
   Failure blame(const Record& record) const;
+  Time departure_of(PeerId link, Time asked);
+  bool is_newly_connected(const Node& node) const;
+  void ask_whether_pings_arrive(const Record& record);
   bool is_swamped() const;
   bool is_late(Time pinged) const;
   void probe_if_due(Record& record);

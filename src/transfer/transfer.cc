@@ -316,7 +316,7 @@ bool Transfer::needs_reset(PeerId suspect) const {
     return budget_.used(direction) + Budget::kSmallest / 2 > budget_.half();
   };
   const Ticks overdue = detector_.overdue(suspect);
-  const bool has_failed = overdue % Detector::kPatience == 0 && !detector_.is_connecting(suspect);
+  const bool has_failed = overdue % Detector::kPatience == 0 && !detector_.is_known_slow(suspect);
   const bool is_in_the_way = peers_.is_exchanging(suspect) &&
                              (is_short(Direction::kSending) || is_short(Direction::kReceiving));
   return has_failed || (is_in_the_way && overdue > kAskAfter);

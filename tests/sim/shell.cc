@@ -123,6 +123,7 @@ void Shell::on_greeted(std::unique_ptr<Line> line) {
     reset(peer, Cause::kReset);
   }
   if (line->was_accepted) stale_before_[peer] = line->began;
+  core_.transfer().detector().on_connected(peer);
   line->stage = Line::Stage::kAttached;
   line->attached_at = world_.run.now();
   enlist(ready_, *line);

@@ -35,6 +35,8 @@ TEST_F(SpareLink, LiesIdleUntilAShortCutIsOverAndThenBringsAProofInTime) {
 }
 
 TEST_F(SpareLink, LeavesNoReasonToWaitForASlowProbeLink) {
+  pass(kRoundTrip);
+  transfer_.detector().on_handshake(peer(1), now_ - ticks_length(kTimeout, kRoundTrip));
   pass(Detector::kPatience);
   transfer_.detector().on_handshake(probe_link_to(peer(1)), now_ - tick_length(kTimeout));
   pass(Detector::kProbeAfter);
@@ -79,11 +81,36 @@ TEST_F(FirstDial, ACutInTheMiddleOfTheHandshakeGivesNoError) {
   EXPECT_THAT(replies(), IsEmpty());
 }
 
+TEST_F(FirstDial, APingThatWaitedForItProvesLifeAsOfItsEnd) {
+  pass(Detector::kProbeAfter);
+  const Buffer first = std::exchange(sent_to(1), {});
+  pass(kAskAfter);
+  transfer_.detector().on_connected(peer(1));
+  sent_to(1) = first;
+  answer_owner_pings(peer(1));
+  pass(Detector::kProbeAfter + Detector::kPatience - 1);
+  EXPECT_THAT(replies(), IsEmpty());
+  pass(1);
+  EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
+}
+
+TEST_F(FirstDial, APingOfAnEarlierConnectionDoesNot) {
+  pass(Detector::kProbeAfter);
+  const Buffer first = std::exchange(sent_to(1), {});
+  pass(kAskAfter);
+  reset(1);
+  transfer_.detector().on_connected(peer(1));
+  sent_to(1) = first;
+  answer_owner_pings(peer(1));
+  pass(Detector::kProbeAfter + Detector::kPatience - kAskAfter);
+  EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
+}
+
 TEST_F(FirstDial, AFrozenOwnerGetsNoMoreTimeFromItsNodesHandshake) {
   pass_until_answer(kRoundTrip);
-  pass(2 * kRoundTrip);
+  pass(kTicksPerTimeout / 2);
   answer_pings(1);
-  pass(Detector::kProbeAfter + Detector::kPatience - (4 * kRoundTrip));
+  pass(kAskAfter);  // That makes 18.
   EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
 }
 
