@@ -173,7 +173,9 @@ def test_a_page_that_is_pinned_in_another_container_is_seen(cluster, master):
     inside = ["unshare", "-rpf", "--kill-child", "--mount-proc"]
     if run(*inside, "true").returncode != 0:
         pytest.skip("cannot make a PID namespace")
-    restart_under(cluster.nodes[0], *inside)
+    words = cluster.nodes[0].command  # In there, the node cannot see this process.
+    words[:] = [word for word in words if not word.startswith("--exit-with=")]
+    restart_under(cluster.nodes[0], "setpriv", "--pdeathsig=KILL", *inside)
     write_tree(master, {"a": b"1"})
     task = [
         PROGRAM,
