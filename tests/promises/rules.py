@@ -117,7 +117,8 @@ class Judge(MakingRules, ReadingRules, PushingRules, DatasetRules):
         )
         if not ended or h.closing(call):
             return
-        if call.end - call.start > self.T / 2 and not call.visit:
+        # A "child" is the wait for a process that sleeps, and asks nothing of a node.
+        if call.end - call.start > self.T / 2 and not call.visit and call.op != "child":
             own_node = h.path(call.host, call.host, gone=h.own_life(call).t[3])
             if (failure := h.failure(call, own_node, own_node=True)) < call.end:
                 self.in_time("node_in_time", call, call.end, failure, "its own node")
