@@ -11,3 +11,5 @@ Status: open.
 **Test.** `test_many_gathers_that_fail_together_all_hear_in_time`, which is expected to fail.
 
 **Cost.** None.
+
+**Review.** An independent review pickled and copied errors whose `results` had not been read, sent them through Dask's and tblib's pickling, and read them from four threads at once and in a forked child. Each gave the whole list, and a dropped error kept no pin. It did not time the gathers again.

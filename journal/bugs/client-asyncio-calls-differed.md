@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_calls_own_timeout_error_is_not_taken_for_the_callers`, `test_a_draft_can_be_discarded_inside_its_block`, `test_a_cancelled_connect_leaves_no_connection`.
 
 **Cost.** None.
+
+**Review.** An independent review ran the tests 20 times on two cores and once under ASan, and otherwise only read the code.

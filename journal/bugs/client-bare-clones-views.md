@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** Two `getrusage` calls for each reply that gives views, and for each batch of views that end. One descriptor and two pages for each connection. Such a child keeps its loan until it ends or runs another program.
 
 **Wrong guesses.** Hiding the store from such a child with `MADV_DONTFORK` would crash it, or let it read whatever it maps there later.
+
+**Review.** An independent review had six threads on two connections `fork`, `_Fork`, and run programs while they dropped and freed views, and killed, stopped or froze the node or closed the connections meanwhile. No child saw a wrong byte, and the store emptied. The run was clean under ASan, and without `_Fork` under TSan. It found one older case, [a fork with no descriptor to spare](client-fork-without-a-descriptor.md).

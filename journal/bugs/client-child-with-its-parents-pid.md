@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_child_with_its_parents_pid_knows_that_it_is_a_child`, which needs root.
 
 **Cost.** None.
+
+**Review.** An independent review ran the test, also under ASan, and otherwise only read the code.

@@ -11,3 +11,5 @@ Status: open.
 **Test.** `test_other_calls_beyond_the_most_threads_hold_up_no_other`, which is expected to fail.
 
 **Cost.** None.
+
+**Review.** An independent review ran the test and read the code, and tried no fix.

@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** Speed: a small `put` of an `AsyncStore` takes two round trips to its node instead of one, and each pause is a change of threads.
 
 **Wrong guesses.** To resume on the event loop would stop a write whenever its program blocks the loop, which a write on a thread never minded.
+
+**Review.** An independent review cancelled every kind of write at random moments, with and without copies, scopes and `detached`, while it changed the buffers, closed the connection or froze either node, also under ASan and TSan. No object was wrong or left behind. 300 writes to a frozen node all failed within `T`. To cancel 5,000 paused writes at once took 3 to 4 s on a busy machine.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** The case `push_ready_once` of `test_no_use_of_a_cpp_wait_harms_the_client`.
 
 **Cost.** Two callers on one thread that each want a callback must each wait on a copy of the `Push`.
+
+**Review.** An independent review saw the test fail without the fix, and otherwise only read the code.

@@ -8,10 +8,14 @@ Status: open.
 
 **Fix.** In part. Linux does not tell which pages are pinned, so the seal goes by what the process does (`DirectIoWatch`): it has pinned memory or an io_uring with buffers, or it has read from a disk since `create` and has a file open with `O_DIRECT`. The seal then copies the object to other room, and the node [replaces the draft's pages](client-direct-read-into-a-dropped-draft.md).
 
-What is left: a draft that the store has no room at once to hold twice is sealed in place, since a seal must not fail on a suspicion. So is one whose pages are held in a way that leaves none of those signs, as by a GPU's driver or FUSE.
+If the store has no room at once for both, and an io_uring lists a buffer at the draft's addresses, the seal copies the bytes to the process's own memory, drops the draft, and waits for room as a put does. It gives a sound object or `StoreFull`.
 
-**Test.** `test_a_device_that_writes_to_a_sealed_draft_changes_nothing`, whose case without room is expected to fail, and `test_a_draft_that_is_sealed_during_a_direct_read_is_sound`.
+What is left: any other draft that the store has no room at once to hold twice is sealed in place, since a seal must not lose a draft, or double a process's memory, on a suspicion. A `get` that verifies then raises `ObjectCorrupt` if the device did write, but a view that is already held changes. A draft is also sealed in place if its pages are held in a way that leaves none of those signs, as by a GPU's driver or FUSE.
 
-**Cost.** Speed: each seal looks at the process's descriptors, which took a small draft's `create`, seal and free from about 0.1 ms to 0.2 ms, and one in a process with those signs copies the object, even if the transfer has ended.
+**Test.** `test_a_device_that_writes_to_a_sealed_draft_changes_nothing`, `test_a_seal_that_has_no_room_to_leave_a_device_is_sound_or_fails` and `test_a_draft_that_is_sealed_during_a_direct_read_is_sound`. `test_a_device_that_does_not_list_its_pages_changes_no_sealed_draft` is expected to fail.
+
+**Cost.** Speed: each seal looks at the process's descriptors, which took a small draft's `create`, seal and free from about 0.1 ms to 0.2 ms, and one in a process with those signs copies the object, even if the transfer has ended. Availability: in a full store, the seal of a draft that is still registered with io_uring takes as much private memory as the draft, and can fail.
 
 **Wrong guesses.** `VmPin` does not count the buffers that root registers with io_uring. Replacing the pages in place needs no room, but a huge page that the draft shares cannot be split while it is held, and pages that a worker commits are charged to its own cgroup.
+
+**Review.** An independent review added the way through the process's own memory: a registered draft had been sealed in place in a full store. It also sealed copied drafts under a quota, on a draining and on a frozen node, detached and with two copies, and each ended as it does without the copy.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_tasks_that_share_a_stream_all_get_their_turn`, `test_closing_a_stream_ends_the_tasks_that_wait_in_it`, `test_all_tasks_that_wait_for_a_push_hear_of_its_end`.
 
 **Cost.** None.
+
+**Review.** An independent review ran the tests 20 times on two cores and once under ASan, and otherwise only read the code.

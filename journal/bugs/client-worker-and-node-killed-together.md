@@ -12,6 +12,8 @@ Status: fixed.
 
 **Cost.** One more descriptor in each worker. One idle process beside a node for as long as a worker that has forked with views is connected. A fork takes time for each view. Protocol: the second descriptor, and `Forking`.
 
-**Limits.** Something must be left to free the pages. So the store is still kept if the sweeper is killed too, or if the node is killed before it has read of the first fork. A child that ran no fork handlers keeps the lock on all pages until the node has seen its parent end.
+**Limits.** Something must be left to free the pages. So the store is [still kept](client-nobody-left-to-sweep.md) if the sweeper is killed too, or if the node is killed before it has read of the first fork. A child that ran no fork handlers keeps the lock on all pages until the node has seen its parent end.
 
 **Wrong guesses.** A sweeper that ran all the time would not have been enough: it would have found the whole store locked, and to free pages regardless would change the child's views.
+
+**Review.** An independent review forked from many threads with the node frozen, killed and stopped, and no fork waited. After 500 short workers that each forked with a view, no sweeper was left, and a killed node restarted beside its sweeper. The limits above now have an entry and a test.

@@ -42,6 +42,8 @@ struct Draft::State {
                                           Error refusal) const;
   Result<std::uint64_t> end_writing(const Wait& wait);
   std::optional<Result<std::uint64_t>> move_to_other_pages(const Wait& wait);
+  Result<std::uint64_t> move_through_own_memory(Deadline& deadline);
+  Result<std::uint64_t> copy_to(std::uint64_t to, Bytes bytes) const;
 
   std::shared_ptr<Session> session;
   std::uint64_t size;
@@ -85,19 +87,41 @@ Result<std::uint64_t> Draft::State::end_writing(const Wait& wait) {
 
 // A device cannot be cut off from the draft's pages, so the object gets others, and the node
 // replaces these as it does any dropped draft's. Gives the checksum, or nothing if there is no room
-// for the copy: a seal must not fail on a mere suspicion.
+// for the copy and no proof that it is needed: a seal must not fail on a mere suspicion.
 std::optional<Result<std::uint64_t>> Draft::State::move_to_other_pages(const Wait& wait) {
   Deadline deadline(wait);
   std::unique_ptr<NewObjects> other = new_object();
   Result<std::uint64_t> to = take_room_at_once(*other, deadline, {ErrorCode::kStoreFull, ""});
-  if (!to && to.error().code == ErrorCode::kStoreFull) return std::nullopt;
+  if (!to && to.error().code == ErrorCode::kStoreFull) {
+    other.reset();
+    if (!os::is_registered_with_a_ring(mapping.bytes())) return std::nullopt;
+    return move_through_own_memory(deadline);
+  }
   if (!to) return to;
-  return session->memory().map_for_writing(pages()).and_then([&](const os::Mapping& from) {
-    ObjectWriter writer(session->memory());
-    const std::uint64_t sum = writer.add(*to, from.bytes().first(size));
-    object = std::move(other);
-    return writer.finish().map([&] { return sum; });
-  });
+  Result<std::uint64_t> sum = session->memory().map_for_writing(pages()).and_then(
+      [&](const os::Mapping& from) { return copy_to(*to, from.bytes().first(size)); });
+  object = std::move(other);
+  return sum;
+}
+
+// Gives up the draft's room first, and then waits for room as a put does.
+Result<std::uint64_t> Draft::State::move_through_own_memory(Deadline& deadline) {
+  const Result<os::Mapping> kept = os::Mapping::scratch(size);
+  if (!kept) return fail(kept.error());
+  const Result<> copied = session->memory().map_for_writing(pages()).map(
+      [&](const os::Mapping& from) { copy_bytes(from.bytes().first(size), kept->bytes()); });
+  if (!copied) return fail(copied.error());
+  object = new_object();
+  object->ask_for_room();
+  return object->wait_for_room(deadline).and_then(
+      [&](auto offsets) { return copy_to(offsets.front().value, kept->bytes().first(size)); });
+}
+
+// Gives the checksum.
+Result<std::uint64_t> Draft::State::copy_to(std::uint64_t to, Bytes bytes) const {
+  ObjectWriter writer(session->memory());
+  const std::uint64_t sum = writer.add(to, bytes);
+  return writer.finish().map([&] { return sum; });
 }
 
 Draft::Draft(std::unique_ptr<State> state) : state_(std::move(state)) {}

@@ -22,10 +22,14 @@ long blocks_read() {
   return usage.ru_inblock;
 }
 
+bool is_ring(const fs::path& link) {
+  std::error_code ignored;
+  return fs::read_symlink(link, ignored) == "anon_inode:[io_uring]";
+}
+
 // Root's buffers do not count towards VmPin. A ring that is busy tells nothing, and may have some.
 bool is_ring_with_buffers(const fs::path& link) {
-  std::error_code ignored;
-  if (fs::read_symlink(link, ignored) != "anon_inode:[io_uring]") return false;
+  if (!is_ring(link)) return false;
   std::ifstream info(link.parent_path().parent_path() / "fdinfo" / link.filename());
   for (std::string line; std::getline(info, line);) {
     if (line == "UserBufs:\t0") return false;
@@ -40,6 +44,21 @@ bool has_registered_buffers(const fs::path& process) {
   fs::directory_iterator entry(process / "fd", error);
   for (; !error && entry != end(entry); entry.increment(error)) {
     if (is_ring_with_buffers(entry->path())) return true;
+  }
+  return false;
+}
+
+// A buffer's line is "INDEX: 0xADDRESS/LENGTH".
+bool lists_a_buffer_in(const fs::path& ring, Bytes addresses) {
+  const auto first = reinterpret_cast<std::uintptr_t>(addresses.data());
+  std::ifstream info("/proc/self/fdinfo" / ring.filename());
+  for (std::string line; std::getline(info, line);) {
+    const std::size_t at = line.find(": 0x");
+    if (at == std::string::npos) continue;
+    char* rest = nullptr;
+    const std::uint64_t start = std::strtoull(&line[at + 2], &rest, 16);
+    const std::uint64_t length = *rest == '/' ? std::strtoull(rest + 1, nullptr, 10) : 0;
+    if (length > 0 && start < first + addresses.size() && first < start + length) return true;
   }
   return false;
 }
@@ -60,6 +79,15 @@ bool DirectIoWatch::may_have_pinned_pages() const {
     if (flags == O_RDWR && is_ring_with_buffers(entry->path())) return true;
   }
   return error && has_read;
+}
+
+bool is_registered_with_a_ring(Bytes addresses) {
+  std::error_code error;
+  fs::directory_iterator entry("/proc/self/fd", error);
+  for (; !error && entry != end(entry); entry.increment(error)) {
+    if (is_ring(entry->path()) && lists_a_buffer_in(entry->path(), addresses)) return true;
+  }
+  return false;
 }
 
 bool machine_counts_pinned_pages() {

@@ -3,6 +3,7 @@
 // pinned, so this goes by what whole processes do.
 #pragma once
 
+#include "base/bytes.h"
 #include "base/time.h"
 
 namespace plasmid::os {
@@ -18,6 +19,9 @@ class DirectIoWatch {
  private:
   long blocks_read_;
 };
+
+// Whether an io_uring of this process lists a buffer at some of these addresses.
+bool is_registered_with_a_ring(Bytes addresses);
 
 // Whether the kernel counts any pinned page on this machine. Its counts lag by a second or two.
 bool machine_counts_pinned_pages();

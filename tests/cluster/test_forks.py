@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 import textwrap
+import time
 
 import pytest
 
@@ -149,6 +150,25 @@ def test_a_child_keeps_only_its_views_of_a_stopped_node(start_cluster, start_wor
         assert ask(worker) == "b'A'"
 
 
+@pytest.mark.xfail(reason="journal/bugs/client-fork-without-a-descriptor.md")
+def test_views_that_were_lent_with_no_descriptor_to_spare_come_back(cluster, start_worker):
+    script = """
+        import resource, time
+        store = plasmid.connect(sys.argv[1])
+        view = store.get(ref := store.put(bytes(1 << 20)))
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (3, limits[1]))
+        for _ in range(3):
+            os.waitpid(os.fork() or os._exit(0), 0)
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+        del view
+        store.free(ref)
+        time.sleep(0.5)
+        print(store.stats()["store_used_bytes"])
+    """
+    assert start_worker(script, cluster.nodes[0].socket).communicate() == ("0\n", "")
+
+
 def test_a_child_without_views_has_nothing_of_the_store(cluster, start_worker):
     script = """
         from pathlib import Path
@@ -244,6 +264,27 @@ def test_an_orphan_keeps_only_its_views_if_its_parent_died_with_the_node(
             process.wait()
         wait_until(lambda: allocated(file.fileno()) <= 4 * MIB, "the other pages are freed")
     assert ask(worker) == "b'A'"
+
+
+@pytest.mark.xfail(reason="journal/bugs/client-nobody-left-to-sweep.md")
+def test_an_orphan_keeps_only_its_views_if_its_node_never_heard_of_the_fork(
+    start_cluster, start_worker
+):
+    cluster = start_cluster(1)
+    node = cluster.nodes[0]
+    script = SCRIPT.format(parent="pass", child="pass")
+    script = script.replace("hear, say =", "print(); input(); hear, say =")
+    with cluster.connect(0) as here:
+        worker = start_worker(script, node.socket, here.put(b"A"))
+        worker.stdout.readline()
+    with store_file(node.pid).open("rb") as file:
+        node.freeze()
+        assert ask(worker) == "ready"
+        for process in (worker, node.process):
+            process.kill()
+            process.wait()
+        time.sleep(0.5)
+        assert allocated(file.fileno()) <= 4 * MIB
 
 
 def test_a_sweeper_ends_with_the_worker_that_forked(cluster, here, start_worker):

@@ -1,5 +1,6 @@
 """Writes land only where they were meant to, and what is stored is what its ref says."""
 
+import contextlib
 import ctypes
 import mmap
 import os
@@ -9,6 +10,7 @@ import threading
 import numpy as np
 import pytest
 
+import plasmid
 from plasmid import values
 from support import KIB, MIB, wait_until, wait_until_empty
 
@@ -99,10 +101,7 @@ def test_a_device_that_writes_to_a_dropped_draft_hits_no_other_object(start_clus
     wait_until_empty(other)
 
 
-NO_ROOM = pytest.mark.xfail(reason="journal/bugs/client-sealed-draft-under-a-device.md")
-
-
-@pytest.mark.parametrize("size", [64 * KIB, 4 * MIB, pytest.param(10 * MIB, marks=NO_ROOM)])
+@pytest.mark.parametrize("size", [64 * KIB, 4 * MIB, 10 * MIB])
 def test_a_device_that_writes_to_a_sealed_draft_changes_nothing(start_cluster, size):
     here = start_cluster(1, store="16MiB").connect(0)
     with here.create(size) as draft:
@@ -113,6 +112,36 @@ def test_a_device_that_writes_to_a_sealed_draft_changes_nothing(start_cluster, s
         assert bytes(view).count(b"A") == size
     here.free(draft.ref)
     wait_until_empty(here)
+
+
+def test_a_seal_that_has_no_room_to_leave_a_device_is_sound_or_fails(start_cluster):
+    here = start_cluster(1, store="16MiB", full_timeout="300ms").connect(0)
+    draft = here.create(MIB)
+    pinned = PinnedPages(draft.buffer)
+    draft.buffer[:] = b"A" * MIB
+    other = here.put(b"B" * (14 * MIB + 512 * KIB))
+    refs = []
+    with contextlib.suppress(plasmid.StoreFull):  # Its room comes back only from small pages.
+        refs.append(draft.seal())
+    pinned.write_zeros_and_let_go()
+    assert all(bytes(here.get(ref, verify=False)).count(b"A") == MIB for ref in refs)
+    here.free([other, *refs])
+    wait_until_empty(here)
+
+
+@pytest.mark.xfail(reason="journal/bugs/client-sealed-draft-under-a-device.md")
+def test_a_device_that_does_not_list_its_pages_changes_no_sealed_draft(start_cluster):
+    here, libc = start_cluster(1, store="16MiB").connect(0), ctypes.CDLL(None)
+    libc.mremap.restype = ctypes.c_void_p
+    with here.create(size := 10 * MIB) as draft:
+        draft.buffer[:] = b"A" * size
+        address = np.frombuffer(draft.buffer, np.uint8).ctypes.data
+        alias = libc.mremap(*map(ctypes.c_long, (address, 0, size, 1)))  # The same pages again.
+        pinned = PinnedPages(memoryview((ctypes.c_char * size).from_address(alias)))
+        libc.munmap(*map(ctypes.c_long, (alias, size)))
+    with here.get(draft.ref) as view:
+        pinned.write_zeros_and_let_go()
+        assert bytes(view).count(b"A") == size
 
 
 def test_a_draft_that_is_sealed_during_a_direct_read_is_sound(cluster, start_worker, tmp_path):
