@@ -14,7 +14,7 @@ What is left: any other draft that the store has no room at once to hold twice i
 
 **Test.** `test_a_device_that_writes_to_a_sealed_draft_changes_nothing`, `test_a_seal_that_has_no_room_to_leave_a_device_is_sound_or_fails` and `test_a_draft_that_is_sealed_during_a_direct_read_is_sound`. `test_a_device_that_does_not_list_its_pages_changes_no_sealed_draft` is expected to fail.
 
-**Cost.** Speed: each seal looks at the process's descriptors, which took a small draft's `create`, seal and free from about 0.1 ms to 0.2 ms, and one in a process with those signs copies the object, even if the transfer has ended. Availability: in a full store, the seal of a draft that is still registered with io_uring takes as much private memory as the draft, and can fail.
+**Cost.** Speed: each seal looks at the process's descriptors, which took a small draft's `create`, seal and free from about 0.1 ms to 0.2 ms, and one in a process with those signs copies the object, even if the transfer has ended. Availability: in a full store, the seal of a draft that is still registered with io_uring takes as much private memory as the draft. Unless the draft is made of whole huge pages, its own room does not come back while it is registered, so without other room the seal fails after `--full-timeout` and the draft is lost, even if no transfer would have come. The error says to unregister it first.
 
 **Wrong guesses.** `VmPin` does not count the buffers that root registers with io_uring. Replacing the pages in place needs no room, but a huge page that the draft shares cannot be split while it is held, and pages that a worker commits are charged to its own cgroup.
 

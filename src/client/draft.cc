@@ -113,8 +113,13 @@ Result<std::uint64_t> Draft::State::move_through_own_memory(Deadline& deadline) 
   if (!copied) return fail(copied.error());
   object = new_object();
   object->ask_for_room();
-  return object->wait_for_room(deadline).and_then(
-      [&](auto offsets) { return copy_to(offsets.front().value, kept->bytes().first(size)); });
+  const auto offsets = object->wait_for_room(deadline);
+  if (offsets) return copy_to(offsets->front().value, kept->bytes().first(size));
+  if (offsets.error().code != ErrorCode::kStoreFull) return fail(offsets.error());
+  return fail(ErrorCode::kStoreFull,
+              "a draft that is registered with io_uring must be copied, so unregister it before "
+              "the seal: " +
+                  offsets.error().message);
 }
 
 // Gives the checksum.
