@@ -93,6 +93,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain gave up although everything had moved and was confirmed](owners-drain-gave-up-on-slow-rounds.md)
 - [A drain gave up on a large object that was moving at full speed](owners-drain-gave-up-while-bytes-moved.md)
 - [A drain called a node safe to stop while it had the only copies of objects](owners-drain-trusted-old-confirmations.md)
+- [A drained node kept last copies for good, and had no room to read](owners-drained-node-kept-last-copies.md)
 - [An owner went on counting a primary that had been dropped as an orphan](owners-dropped-orphan-counted.md)
 - [One failed copy made an owner take a holder that answered for dead](owners-failed-placement-hid-a-holder.md)
 - [A drain took a firewall for an owner's death, and let a last copy go](owners-firewall-excused-an-owner.md)
@@ -109,6 +110,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [`locations` named one holder just after two copies were made](owners-stale-verdict-hid-a-holder.md)
 - [Two primaries stayed in one rack after an outage](owners-stand-in-shared-a-rack.md)
 - [A drain counted on a copy that was sound in memory and damaged on disk](owners-unchecked-bytes-on-disk.md)
+- [A large scatter to a node that cannot be dialed failed late](owners-undialed-node-failed-a-scatter-late.md)
 
 ## Pushes and scatters
 - [A copy that fitted waited behind a larger one that did not](pushes-copy-waited-behind-a-larger-one.md)

@@ -26,3 +26,7 @@ A node whose advertised name drops its own dial starts later, by half of `--time
 
 **Wrong guesses.** That it is enough for a node to dial its own name at start, and to refuse to start if another answers. That check stays, for its clear error, but misses a first
 node that is silent just then. And that each owner's node must verify each holder, which would cost a connection for every pair of nodes.
+
+**Review.** An independent review made the first scatter, put of two copies and dataset to a node that had never been dialed, during cuts in either direction, pauses of either node, and dials that were rejected or dropped,
+each for under `T/2`. It also scattered among 80 such nodes, and from a node short of descriptors. No call failed. With a node that cannot be dialed at all, puts and repairs went elsewhere, but
+[a large scatter failed late](owners-undialed-node-failed-a-scatter-late.md). That the proof lasts for life was checked only by reading.

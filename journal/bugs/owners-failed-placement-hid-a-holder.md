@@ -15,3 +15,5 @@ primaries stopped counting until the next probe, and were copied elsewhere for n
 **Cost.** None.
 
 **Wrong guesses.** That [a stale verdict](owners-stale-verdict-hid-a-holder.md) was the only cause of that answer.
+
+**Review.** An independent review found nothing, by reading.

@@ -16,3 +16,6 @@ fail, for `--orphan-time`, the drain of every node that had read from the crashe
 **Test.** `Handover.NoRefusalExcusesAnOwnerWhoseObjectHasItsHomeElsewhere`.
 
 **Cost.** After a node's crash, a node that caches what its workers scattered cannot be drained until the crashed node is started again, or `--orphan-time` has passed.
+
+**Review.** An independent review killed an owner's node, and stopped one after a forced drain. A node that cached a scattered object could be drained after `--orphan-time`, and failed cleanly before.
+No promise says that a drain succeeds beside a silent owner, and the guide to draining now gives the wait. By reading, the unhashed primary is a loss only with damage there and a firewall for a whole timeout.

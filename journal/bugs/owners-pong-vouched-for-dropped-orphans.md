@@ -12,3 +12,5 @@ drain is paused or waits for another owner. It drops the primary. After the cut 
 **Test.** `Lease.AnOwnerWhoseCopiesWereDroppedIsToldSoAheadOfAPongToItsNode`.
 
 **Cost.** An owner that is still silent is probed for one more `--orphan-time` if its node pings the holder.
+
+**Review.** An independent review found nothing, by reading.

@@ -17,3 +17,5 @@ Promise 6c also requires that it keeps its primary.
 **Test.** `Standing.ANewNodeUnderTheNameOfAHomeOutsideTheListDoesNotRelieveItsStandIn` and `Standing.AHomeThatLostItsCopyAndThenLeftTheListIsAReaderLikeAnyOther`.
 
 **Cost.** None.
+
+**Review.** An independent review found nothing, by reading.

@@ -201,12 +201,18 @@ void Arrivals::flush() {
   }
 }
 
-// A primary is refused if its sender answers for a timeout, and yet cannot dial this node.
+// A primary is refused if its sender answers for a timeout, and yet cannot dial this node. So are
+// the later offers of calls that had begun by then, or a large scatter would wait for each window.
 bool Arrivals::awaits_dial(Arrival& arrival) {
   const PeerId peer = arrival.queue.peer;
   if (arrival.outcome || !arrival.is_primary() || dialbacks_.may_hold_for(peer)) return false;
   FromPeer& sender = *senders_.at(peer);
-  if (sender.undialed_for >= Detector::kPatience) {
+  const Time* refused = find_in(undialed_at_, peer);
+  if (sender.undialed_for >= Detector::kPatience ||
+      (refused != nullptr && arrival.since <= *refused)) {
+    undialed_at_[peer] = context_.now;
+    sender.dialer.reset();
+    sender.undialed_for = 0;
     arrival.outcome = failure_here(ErrorCode::kNodeUnreachable, Cause::kWrongName);
     return false;
   }

@@ -157,7 +157,8 @@ class Arrivals {
   std::size_t queues_ = 0;  // Of all senders.
   List<OfferQueue> changed_;
   bool any_awaits_dial_ = false;
-  List<OfferQueue> checking_;  // Their hashing goes on at the next flush.
+  Map<PeerId, Time> undialed_at_;  // The last refusal of each sender for want of a dial.
+  List<OfferQueue> checking_;      // Their hashing goes on at the next flush.
   std::map<ObjectId, Interrupted> interrupted_;
 };
 

@@ -29,6 +29,7 @@ wire::Undrained Handovers::on_drain(wire::Drain::Step step) {
 
 void Handovers::start_drain() {
   context_.draining = true;
+  is_drain_open_ = true;
   demoted_.clear();
   forget_rounds();
   best_ = {};
@@ -36,7 +37,9 @@ void Handovers::start_drain() {
 
 void Handovers::stop_drain() {
   context_.draining = false;
+  is_drain_open_ = false;
   ++stops_;
+  demoted_.clear();
   forget_rounds();
   best_ = {};
   store_.for_each_copy([this](const Copy& copy) {
@@ -48,6 +51,7 @@ void Handovers::stop_drain() {
 // Returns how many objects stand in the way. The rounds go on when none does, so that the answer
 // is still fresh when the datasets have left too.
 std::uint64_t Handovers::poll_drain() {
+  if (!is_drain_open_) start_drain();  // Another call has finished first.
   if (open_ == 0) {
     judge_round();
     // No primary can come while the node drains, so they are counted only until the first round.
@@ -85,6 +89,7 @@ std::uint64_t Handovers::finish_drain() {
   if (!is_confirmed()) return std::max<std::uint64_t>(unconfirmed_, 1);
   for (const auto& [owner, inquiry] : inquiries_) release(*inquiry);
   forget_rounds();
+  is_drain_open_ = false;
   return 0;
 }
 
@@ -170,12 +175,15 @@ void Handovers::on_advanced(const wire::Advanced& advanced) {
   ++gains_;
 }
 
-// Demotions on a node that is in service
+// Demotions outside a drain
 
 void Handovers::on_demote(OwnerId owner, std::span<const std::uint64_t> numbers) {
   for (const std::uint64_t number : numbers) {
     const bool was_primary = store_.demote({owner, number});
-    if (was_primary && !context_.draining) demoted_[owner].push_back(number);
+    // A drained node retains a last copy instead of promoting it.
+    const Copy* copy = context_.draining ? store_.find({owner, number}) : nullptr;
+    const bool was_kept = was_primary || (copy != nullptr && copy->retained);
+    if (was_kept && !is_drain_open_) demoted_[owner].push_back(number);
   }
   let_go_of_demoted();
 }
@@ -308,7 +316,7 @@ void Handovers::close(Inquiry& inquiry, Inquiry::State state) {
   inquiry.node_watch.reset();
   inquiry.state = state;
   if (state == Inquiry::State::kRefused) inquiry.answered = 0;  // So that it is listed anew.
-  if (--open_ == 0 && !context_.draining) end_round_of_demoted();
+  if (--open_ == 0 && !is_drain_open_) end_round_of_demoted();
 }
 
 void Handovers::release(const Inquiry& inquiry) {

@@ -116,6 +116,7 @@ class Handovers {
   bool round_inspects_ = false;
   Duration longest_round_{};  // For its answers to count as fresh.
 
+  bool is_drain_open_ = false;  // It has started, and has neither succeeded nor been cancelled.
   std::uint64_t stops_ = 0;
   std::uint64_t gains_ = 0;
   std::uint64_t unconfirmed_ = 0;

@@ -23,7 +23,7 @@ class Recheck final : private RestoreWaiter {
         leases_(leases),
         restorer_(restorer),
         wake_(wake),
-        reader_(spill_buffers, wake) {}
+        reader_(spill_buffers, wake, SpillBuffers::Reader::Reads::kEvenIfInMemory) {}
 
   // Hashes up to `allowance` bytes in memory, and subtracts them. True once the check is over. By
   // then a damaged copy has been dropped, and one is marked as unreadable only if the disk
@@ -34,6 +34,7 @@ class Recheck final : private RestoreWaiter {
  private:
   bool advance_in_memory(Copy& copy, std::uint64_t& allowance);
   bool advance_on_disk(Copy& copy);
+  bool advance_in_both(Copy& copy, std::uint64_t& allowance);
   bool await_restorer(Copy& copy);
   void on_restored(Restored result) override;
 

@@ -54,7 +54,7 @@ std::optional<SpillBuffers::Block> SpillBuffers::Reader::find(
 
   std::erase_if(begun_, [](const auto& batch) { return batch.expired(); });
   if (!batch_ && begun_.size() < kSlotsForPeer && !spill_buffers_.free_slots_.empty()) {
-    batch_ = spill_buffers_.begin(grants, one_at_a_time_ > 0 ? 1 : kMostInBatch);
+    batch_ = spill_buffers_.begin(grants, one_at_a_time_ > 0 ? 1 : kMostInBatch, reads_);
     if (one_at_a_time_ > 0) --one_at_a_time_;
     begun_.push_back(batch_);
     next_ = 0;
@@ -68,14 +68,15 @@ void SpillBuffers::Reader::advance() {
 }
 
 std::shared_ptr<SpillBuffers::Batch> SpillBuffers::begin(const std::deque<wire::Grant>& grants,
-                                                         std::size_t most) {
+                                                         std::size_t most, Reader::Reads reads) {
   const auto& batch = reading_.emplace_back(std::make_shared<Batch>(*this));
   Disk::Spans spans;
   std::uint64_t filled = 0;
   for (std::size_t i = 0; i < std::min(grants.size(), most); ++i) {
     Copy* copy = store_.find(grants[i].object);
     const std::uint32_t block = grants[i].block;
-    if (copy == nullptr || copy->is_in_memory() || !copy->has(block)) {
+    if (copy == nullptr || !copy->storage().is_spilled() || !copy->has(block) ||
+        (copy->is_in_memory() && reads == Reader::Reads::kUnlessInMemory)) {
       batch->items.emplace_back();
       continue;
     }
@@ -103,7 +104,9 @@ void SpillBuffers::on_read(bool succeeded) {
   for (Item& item : batch->items) {
     if (!item.included) continue;
     const bool damaged = succeeded && !is_intact(item);
-    if (damaged) leases_.drop_as_corrupt(*item.copy);
+    if (damaged) {
+      item.copy->is_in_memory() ? store_.unspill(*item.copy) : leases_.drop_as_corrupt(*item.copy);
+    }
     if (!succeeded && batch->items.size() == 1) leases_.report_unreadable(*item.copy);
     if (damaged || !succeeded) item.offset.reset();
     item.copy = {};

@@ -35,12 +35,16 @@ class SpillBuffers {
   // Reads ahead through one peer's grants.
   class Reader : public ListHook<Reader> {
    public:
-    Reader(SpillBuffers& spill_buffers, std::function<void()> wake)
-        : spill_buffers_(spill_buffers), wake_(std::move(wake)) {}
+    // kEvenIfInMemory is for checking the bytes on disk.
+    enum class Reads : std::uint8_t { kUnlessInMemory, kEvenIfInMemory };
+
+    Reader(SpillBuffers& spill_buffers, std::function<void()> wake,
+           Reads reads = Reads::kUnlessInMemory)
+        : spill_buffers_(spill_buffers), wake_(std::move(wake)), reads_(reads) {}
 
     // The block for the first of the grants. If it has not been read yet, this gives nothing, and
     // `wake` is called when it is worth asking again.
-    // REQUIRES: that grant can be served, and its copy is not in memory.
+    // REQUIRES: that grant can be served, and its copy is one that this reads from the disk.
     std::optional<Block> find(const std::deque<wire::Grant>& grants);
 
     // The first grant has been answered, by whatever means.
@@ -51,6 +55,7 @@ class SpillBuffers {
 
     SpillBuffers& spill_buffers_;
     std::function<void()> wake_;
+    Reads reads_;
     std::shared_ptr<Batch> batch_;
     std::size_t next_ = 0;
     // Blocks to read singly, to find the bad one of a failed batch.
@@ -92,7 +97,8 @@ class SpillBuffers {
     bool has_failed = false;
   };
 
-  std::shared_ptr<Batch> begin(const std::deque<wire::Grant>& grants, std::size_t most);
+  std::shared_ptr<Batch> begin(const std::deque<wire::Grant>& grants, std::size_t most,
+                               Reader::Reads reads);
   void on_read(bool succeeded);
   bool is_intact(const Item& item) const;
   bool is_in_same_stall() const { return stalled_for_ && file_.busy_for() >= *stalled_for_; }

@@ -1,6 +1,7 @@
 """A drain succeeds only when stopping the node loses nothing, whatever has happened meanwhile."""
 
 import contextlib
+import resource
 import signal
 
 import pytest
@@ -96,6 +97,32 @@ def test_a_drain_does_not_count_on_a_copy_whose_bytes_on_disk_are_damaged(start_
     cluster.nodes[1].kill()
     other.free(other.put(bytes(7 * MIB)))
     assert owner.get(ref) == data
+
+
+def test_a_drain_leaves_a_holder_with_a_full_disk_room_to_read(start_cluster, scratch):
+    cluster = start_cluster(3, store="8MiB", spill_dir=scratch)
+    owner, leaving, other = map(cluster.connect, range(3))
+    data = [random_bytes(7 * MIB // 4) for _ in range(5)]
+    *read, unread = owner.scatter(data, [other.node] * 5)
+    other.free(other.put(bytes(15 * MIB // 2)))
+    other.get_many(read)  # They fill the store, and are on disk too.
+    cache_on(leaving, *read)
+    resource.prlimit(cluster.nodes[2].pid, resource.RLIMIT_FSIZE, (0, 0))
+    leaving.drain()
+    assert other.get(unread) == data[-1]
+
+
+def test_a_drained_node_has_room_to_read_once_its_last_copies_are_saved(start_cluster):
+    cluster = start_cluster(4, store="8MiB", timeout="10m", full_timeout="1m")
+    owner, home, reader = map(cluster.connect, range(3))
+    cache_on(reader, *owner.scatter([bytes(MIB)] * 6, [home.node] * 6))
+    large = owner.put(bytes(4 * MIB))
+    reader.drain()
+    cluster.nodes[1].restart()
+    others = [cluster.connect(index) for index in (0, 1, 3)]
+    owner.scatter([b""], [home.node])  # So that it hears of the restart.
+    wait_until(lambda: sum(map(primary_bytes, others)) >= 10 * MIB, "the objects are saved again")
+    assert len(reader.get(large)) == 4 * MIB
 
 
 def test_a_drain_that_is_cancelled_ends(cluster, here, there, background):

@@ -43,6 +43,20 @@ TEST_F(Dialback, ASenderThatAnswersAndCannotDialIsRefusedWithinATimeout) {
   EXPECT_FALSE(is_primary());
 }
 
+TEST_F(Dialback, TheRestOfARefusedCallDoesNotWaitAgainButANewCallDoes) {
+  offer(wire::Keep::kScattered);
+  for (Ticks i = 1; i < kTicksPerTimeout; ++i, pass(1)) answer_as_owner({});
+  ASSERT_THAT(take<wire::Refused>(sent_to(1)), SizeIs(1));
+  wire::Offer later{ref_, 0, wire::Keep::kScattered, wire::QueueId{1}};
+  later.age_ms = kTimeout / std::chrono::milliseconds(1);  // An age goes no higher.
+  for (int i = 0; i < 3; ++i, pass(kTicksPerTimeout / 2)) {
+    ASSERT_TRUE(hear(1, encoded(later)));
+    EXPECT_THAT(take<wire::Refused>(sent_to(1)), SizeIs(1));
+  }
+  offer(wire::Keep::kScattered);
+  EXPECT_THAT(take<wire::Refused>(sent_to(1)), IsEmpty());
+}
+
 TEST_F(Dialback, TheSendersOwnPauseIsNoReasonToRefuse) {
   offer(wire::Keep::kReplica);
   pass(Detector::kPatience + 1);

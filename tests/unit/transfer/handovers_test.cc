@@ -252,6 +252,33 @@ TEST_F(Handover, ADrainingNodeKeepsTheLastCopyThoughItRefusesToPromoteIt) {
   EXPECT_TRUE(is_kept());
 }
 
+TEST_F(Handover, ADrainedNodeLetsGoOfALastCopyOnceThatIsSavedElsewhere) {
+  answer(drain_until_last_round());
+  ASSERT_TRUE(is_drained());
+  question();  // Of the round that the last poll began.
+  Ref ref = ref_of(1, 0);
+  ref.checksum = checksum_of({});
+  ASSERT_TRUE(hear(1, encoded(wire::Offer{ref, 0, wire::Keep::kPromoted, wire::QueueId{1}})));
+  demote();
+  answer(question());
+  EXPECT_TRUE(is_kept());
+  answer(question());
+  EXPECT_FALSE(is_kept());
+}
+
+TEST_F(Handover, ADrainThatOutlastsAnotherGoesThroughBothRoundsAgain) {
+  answer(drain_until_last_round());
+  ASSERT_TRUE(is_drained());
+  question();  // Of the round that the last poll began.
+  EXPECT_FALSE(is_drained());
+  const auto first = question();
+  EXPECT_EQ(first.inspects, 1);
+  answer(first);
+  EXPECT_FALSE(is_drained());
+  answer(question());
+  EXPECT_TRUE(is_drained());
+}
+
 TEST_F(Handover, APollDoesNotRestartADrain) {
   const wire::Undrained started = drain(wire::Drain::kStart);
   drain(wire::Drain::kStop);
