@@ -113,7 +113,7 @@ def test_a_drain_leaves_a_holder_with_a_full_disk_room_to_read(start_cluster, sc
 
 
 def test_a_drained_node_has_room_to_read_once_its_last_copies_are_saved(start_cluster):
-    cluster = start_cluster(4, store="8MiB", timeout="10m", full_timeout="1m")
+    cluster = start_cluster(4, store="8MiB", timeout=10, full_timeout="1m")
     owner, home, reader = map(cluster.connect, range(3))
     cache_on(reader, *owner.scatter([bytes(MIB)] * 6, [home.node] * 6))
     large = owner.put(bytes(4 * MIB))
