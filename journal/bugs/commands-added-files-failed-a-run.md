@@ -10,4 +10,7 @@ Status: fixed.
 
 **Test.** `test_a_command_succeeds_though_another_job_removes_its_own_file`, `test_a_command_succeeds_though_it_adds_a_directory_that_the_run_cannot_read`.
 
-**Cost.** Two `lstat` for each entry. Another job's temporary file still counts if it is read-only, or goes during the first walk.
+**Cost.** Two `lstat` for each entry. Another job's temporary file still counts if it is read-only. It can also fail a `plasmid get` if it goes during the first walk.
+
+**Review.** Beside a job that made and removed a file 100 times a second, an independent review saw 4 of 200 first walks fail. To pass over a file that has gone would hide a cleaner, so `run` now opens the input again, up to five times in all.
+`test_a_command_succeeds_though_another_job_removes_its_file_as_it_starts` shows it.

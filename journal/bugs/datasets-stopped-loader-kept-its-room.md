@@ -15,3 +15,4 @@ It first spoils its manifest, so that a load which a cleaner has cut short in th
 
 **Review.** An independent review removed the pack, all parts or the node's whole directory at random moments of 72 loads. Every path opened with the right bytes. A put gave the right bytes or raised, mostly `ObjectCorrupt`, and no node died.
 It added `test_a_load_that_a_cleaner_cuts_short_does_not_pass_for_whole`. By reading, only files that the node has made and no longer maps are truncated.
+That `ObjectCorrupt` blamed an empty manifest. Such a load now raises `SystemFailure`, which says that something removed its files from `/dev/shm`, and the test checks that.

@@ -26,4 +26,6 @@ Before Linux 6.5, such buffers can also belong to a file on a disk.
 `test_a_write_through_a_page_that_is_no_longer_pinned_is_seen`, `test_a_page_that_another_process_has_pinned_is_seen`.
 
 **Cost.** Each load from tmpfs looks through `/proc`. While any process in sight has registered buffers, as an MPI job has, [master copies in tmpfs are hashed](datasets-tmpfs-master-with-a-writer-is-hashed.md), and may be loaded once more.
-`test_a_master_copy_in_memory_is_read_only_once` is skipped if it saw a second read and the machine had pinned pages meanwhile.
+
+**Review.** `test_a_master_copy_in_memory_is_read_only_once` had been made to skip if it saw a second read while the machine counted pins, which could hide a real one. An independent review took that out.
+The test now has its own PID namespace and `/dev/shm`, and passed beside a process that kept a page pinned. Tests that pin pages take turns with those that need the watch (`turn_at_pins`), and other tests keep their master copies on a disk.

@@ -238,6 +238,11 @@ Result<wire::Manifest> DatasetFiles::manifest_of(const Placed& image) const {
 Result<datasets::Contents> DatasetFiles::install_tree(Extent room) {
   const Placed& image = by_offset_.at(room.offset);
   const auto manifest = manifest_of(image);
+  // A loader that finds the pack unlinked stops, and leaves no manifest.
+  if (!manifest && status_of(image.parts / "0").st_ino != image.inodes.front()) {
+    return fail(ErrorCode::kSystem,
+                "something removed its files from /dev/shm while they were being made: try again");
+  }
   if (!manifest) return fail(manifest.error());
   const wire::Manifest::Plan plan = manifest->plan();
   if (plan.shape != image.shape) {

@@ -5,6 +5,7 @@ $PLASMID_TEST_ENCRYPT=1 gives --encrypt to the clusters of all tests.
 """
 
 import contextlib
+import fcntl
 import os
 import random
 import shutil
@@ -153,9 +154,24 @@ def background():
 
 
 @pytest.fixture
-def scratch():
+def turn_at_pins():
+    """Tests that pin pages take turns with those that need a machine without pinned pages."""
+    with open("/proc/vmstat") as counts:
+        fcntl.flock(counts, fcntl.LOCK_EX)
+        yield
+        fcntl.flock(counts, fcntl.LOCK_UN)  # A forked child may have the descriptor too.
+
+
+@pytest.fixture(scope="session")
+def disk():
+    """How often a master copy in tmpfs is loaded depends on what other tests have pinned."""
+    return "/var/tmp" if run("stat", "-fc%T", "/tmp").stdout == "tmpfs\n" else "/tmp"
+
+
+@pytest.fixture
+def scratch(disk):
     """A directory whose path, unlike tmp_path's, is sure to be short enough for a socket."""
-    path = Path(tempfile.mkdtemp(prefix="plasmid-test-", dir="/tmp"))
+    path = Path(tempfile.mkdtemp(prefix="plasmid-test-", dir=disk))
     yield path
     shutil.rmtree(path)
 

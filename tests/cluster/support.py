@@ -27,6 +27,7 @@ random_bytes = os.urandom
 IS_SANITIZED = "PLASMID_BINARY" in os.environ
 measures_memory = pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer has memory of its own")
 plain_and_encrypted = pytest.mark.parametrize("encrypt", [False, True], ids=["plain", "encrypted"])
+pins_pages = pytest.mark.usefixtures("turn_at_pins")
 acts_as_others = pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
 
 

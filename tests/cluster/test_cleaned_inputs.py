@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -161,6 +162,24 @@ def test_a_command_succeeds_though_another_job_removes_its_own_file(cluster, her
         dataset.path.chmod(0o755)  # Root need not.
         write_tree(dataset.path, {"index.tmp": b"half"})
         ran = run(*runner, "sh", "-ec", 'chmod u+w "$X"; rm "$X/index.tmp"')
+    assert ran.returncode == 0, ran.stderr
+
+
+def test_a_command_succeeds_though_another_job_removes_its_file_as_it_starts(cluster, here, master):
+    unlucky = """import os, sys, plasmid.commands.run as r
+def list_and_remove(path, listdir=os.listdir):
+    if "index.tmp" in (names := listdir(path)):
+        os.chmod(path, 0o755)
+        os.unlink(f"{path}/index.tmp")
+    return names
+os.listdir = list_and_remove
+sys.exit(r.run(sys.argv[1:]))"""
+    runner = [sys.executable, "-c", unlucky, "--socket", cluster.nodes[0].socket]
+    with datasets.open(here, master) as dataset:
+        dataset.path.chmod(0o755)  # Root need not.
+        write_tree(dataset.path, {"index.tmp": b"half"})
+        ran = run(*runner, "-i", f"X={master}", "true")
+        assert not (dataset.path / "index.tmp").exists()
     assert ran.returncode == 0, ran.stderr
 
 

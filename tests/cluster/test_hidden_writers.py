@@ -22,6 +22,7 @@ from support import (
     descriptors,
     link_of,
     pin_counts,
+    pins_pages,
     read_dataset,
     restart_under,
     run,
@@ -85,6 +86,7 @@ def watch_of(node) -> bytes:
 
 
 @acts_as_others
+@pytest.mark.usefixtures("turn_at_pins")
 def test_nodes_of_different_groups_share_no_watch(start_cluster, master):
     """A member of one group could make it deaf, and so give the other's users old bytes."""
     write_tree(master, {"a": b"1"})
@@ -129,6 +131,7 @@ class PinnedPage:
             self.call(self.ENTER, self.ring, 1, 1, 1, 0, 0)
 
 
+@pins_pages
 def test_a_write_through_a_page_that_outlasts_its_mapping_is_seen(here, master):
     write_tree(master, {"a": b"1"})
     with contextlib.ExitStack() as cleanup:
@@ -138,6 +141,7 @@ def test_a_write_through_a_page_that_outlasts_its_mapping_is_seen(here, master):
         assert read_dataset(here, master) == {"a": (master / "a").read_bytes()} == {"a": b"\0"}
 
 
+@pins_pages
 def test_a_write_through_a_page_that_is_no_longer_pinned_is_seen(here, master):
     write_tree(master, {"a": b"1"})
     with contextlib.ExitStack() as cleanup:
@@ -147,6 +151,7 @@ def test_a_write_through_a_page_that_is_no_longer_pinned_is_seen(here, master):
     assert read_dataset(here, master) == {"a": b"\0"}
 
 
+@pins_pages
 def test_a_page_that_another_process_has_pinned_is_seen(cluster, master):
     """A loader that cannot look at all of a busy machine's processes goes by its counts."""
     write_tree(master, {"a": b"1"})
@@ -168,6 +173,7 @@ def test_a_page_that_another_process_has_pinned_is_seen(cluster, master):
         assert run(*task).stdout == "\0"
 
 
+@pins_pages
 @pytest.mark.xfail(reason="journal/bugs/datasets-write-through-a-pinned-page.md", strict=False)
 def test_a_page_that_is_pinned_in_another_container_is_seen(cluster, master):
     inside = ["unshare", "-rpf", "--kill-child", "--mount-proc"]

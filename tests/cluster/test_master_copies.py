@@ -10,7 +10,6 @@ import struct
 import subprocess
 import sys
 import tempfile
-import time
 from collections.abc import Iterator
 from concurrent.futures import wait
 from pathlib import Path
@@ -174,36 +173,53 @@ def is_read(store: plasmid.Store, master: Path) -> bool:
     return bytes_read() - before >= MIB
 
 
-@pytest.fixture
-def has_seen_pins():
-    """While any program has pinned pages, as another test may, master copies are rightly hashed."""
-    before = pin_counts()
-    return lambda: len({*before, *pin_counts()}) > 1
-
-
-@pytest.fixture
-def watched(here, there, has_seen_pins):
-    """A master copy in memory that both nodes watch, and nobody has opened."""
-    if not Path("/proc/thread-self/io").exists():
-        pytest.skip("the system does not count reads")
+@contextlib.contextmanager
+def watched_by(*stores: plasmid.Store) -> Iterator[Path]:
+    """A master copy in memory that these workers' nodes watch, and nobody has opened."""
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
         first = write_tree(Path(directory) / "first", {"index": b"x" * MIB})
-        # A node goes without the watch while another test's node is slow to pass it on.
-        wait_until(lambda: has_seen_pins() or not is_read(here, first), "one node has the watch")
-        wait_until(lambda: has_seen_pins() or not is_read(there, first), "the other has it")
+        for store in stores:
+            # A node goes without the watch while another test's node is slow to pass it on.
+            wait_until(lambda store=store: not is_read(store, first), "the node has the watch")
         yield write_tree(Path(directory) / "second", {"index": b"x" * MIB})
 
 
-def test_a_master_copy_in_memory_is_read_only_once(cluster, here, there, watched, has_seen_pins):
-    reads = [is_read(store, watched) for store in (here, there, here)]
-    cluster.nodes[0].kill()
-    reads.append(is_read(there, watched))
-    counted_by = time.monotonic() + 10
-    while any(reads[1:]) and time.monotonic() < counted_by:
-        if has_seen_pins():
-            pytest.skip("another program has pinned pages meanwhile")
-        time.sleep(0.1)
-    assert reads == [True, False, False, False]
+@pytest.fixture
+def can_count_reads(turn_at_pins):
+    if not Path("/proc/thread-self/io").exists():
+        pytest.skip("the system does not count reads")
+
+
+@pytest.fixture
+def watched(can_count_reads, here, there):
+    with contextlib.ExitStack() as cleanup:
+        try:
+            master = cleanup.enter_context(watched_by(here, there))
+        except AssertionError:
+            if len(set(pin_counts())) > 1:
+                pytest.skip("a program that is no test keeps pages pinned, so nothing is watched")
+            raise
+        yield master
+
+
+def print_which_opens_read(encrypt: bool) -> None:
+    with plasmid.LocalCluster(2, store="16MiB", timeout="10m", encrypt=encrypt) as cluster:
+        here, there = cluster.connect(0), cluster.connect(1)
+        with watched_by(here, there) as master:
+            reads = [is_read(store, master) for store in (here, there, here)]
+            cluster.nodes[0].kill()
+            print([*reads, is_read(there, master)])
+
+
+def test_a_master_copy_in_memory_is_read_only_once(can_count_reads, encrypt):
+    """Where it can, it hides the machine's other processes, their pinned pages and their watch."""
+    hide = 'mount --bind /dev/null /proc/vmstat; mount -t tmpfs x /dev/shm; "$@"; exit'
+    inside = ["unshare", "-rpf", "--kill-child", "--mount-proc", "sh", "-ec", hide, "sh"]
+    if run(*inside, "true").returncode != 0:
+        inside = []
+    script = f"import test_master_copies as tests; tests.print_which_opens_read({encrypt})"
+    done = run(*inside, sys.executable, "-c", script, cwd=Path(__file__).parent)
+    assert done.stdout == "[True, False, False, False]\n", done.stderr
 
 
 def test_each_node_sees_every_mapping_that_came_and_went(here, there, watched):

@@ -49,7 +49,8 @@ def test_a_load_that_a_cleaner_cuts_short_does_not_pass_for_whole(start_cluster,
     with (path := scratch / "index").open("wb") as file:
         file.seek(100 * MIB), file.write(b"end")
     here, command = cluster.connect(0), [PROGRAM, "put", "--socket", cluster.nodes[0].socket, path]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as loader:
+    pipe = subprocess.PIPE
+    with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True) as loader:
         wait_until(lambda: here.stats()["dataset_read_bytes"] > 0, "it is loading")
         with contextlib.suppress(OSError):  # It may have finished.
             for link in map(link_of, descriptors(loader.pid)):
@@ -58,6 +59,8 @@ def test_a_load_that_a_cleaner_cuts_short_does_not_pass_for_whole(start_cluster,
         if name := loader.stdout.read().strip():
             with datasets.open(here, name) as dataset:
                 assert run("cmp", dataset.path, path).returncode == 0
+        else:
+            assert "removed its files from /dev/shm" in loader.stderr.read()
 
 
 def test_a_restart_of_the_node_between_two_outputs_leaves_neither(start_cluster, scratch):

@@ -12,7 +12,7 @@ import pytest
 
 import plasmid
 from plasmid import values
-from support import KIB, MIB, wait_until, wait_until_empty
+from support import KIB, MIB, pins_pages, wait_until, wait_until_empty
 
 
 @pytest.mark.parametrize("size", [16 * KIB, 200 * KIB, 3 * MIB, 33 * MIB + 1])
@@ -80,6 +80,7 @@ class PinnedPages:
         os.close(self._ring)
 
 
+@pins_pages
 @pytest.mark.parametrize("ending", ["discard", "close"])
 @pytest.mark.parametrize("size", [64 * KIB, 4 * MIB])
 def test_a_device_that_writes_to_a_dropped_draft_hits_no_other_object(start_cluster, size, ending):
@@ -101,6 +102,7 @@ def test_a_device_that_writes_to_a_dropped_draft_hits_no_other_object(start_clus
     wait_until_empty(other)
 
 
+@pins_pages
 @pytest.mark.parametrize("size", [64 * KIB, 4 * MIB, 10 * MIB])
 def test_a_device_that_writes_to_a_sealed_draft_changes_nothing(start_cluster, size):
     here = start_cluster(1, store="16MiB").connect(0)
@@ -114,6 +116,7 @@ def test_a_device_that_writes_to_a_sealed_draft_changes_nothing(start_cluster, s
     wait_until_empty(here)
 
 
+@pins_pages
 def test_a_seal_that_has_no_room_to_leave_a_device_is_sound_or_fails(start_cluster):
     here = start_cluster(1, store="16MiB", full_timeout="300ms").connect(0)
     draft = here.create(MIB)
@@ -129,6 +132,7 @@ def test_a_seal_that_has_no_room_to_leave_a_device_is_sound_or_fails(start_clust
     wait_until_empty(here)
 
 
+@pins_pages
 @pytest.mark.xfail(reason="journal/bugs/client-sealed-draft-under-a-device.md")
 def test_a_device_that_does_not_list_its_pages_changes_no_sealed_draft(start_cluster):
     here, libc = start_cluster(1, store="16MiB").connect(0), ctypes.CDLL(None)
@@ -144,6 +148,7 @@ def test_a_device_that_does_not_list_its_pages_changes_no_sealed_draft(start_clu
         assert bytes(view).count(b"A") == size
 
 
+@pins_pages
 def test_a_draft_that_is_sealed_during_a_direct_read_is_sound(cluster, start_worker, tmp_path):
     script = """
         import resource, threading

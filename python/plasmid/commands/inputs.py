@@ -14,6 +14,7 @@ from pathlib import Path
 import plasmid
 
 SHARED = Path("/dev/shm")
+MOST_OPENS = 5
 
 
 class Input:
@@ -57,6 +58,21 @@ def watched(dataset: plasmid.Dataset) -> Iterator[Input]:
         yield Input(dataset, directory)
     finally:
         os.close(directory)
+
+
+@contextlib.contextmanager
+def opened(store: plasmid.Store, source: str) -> Iterator[Input]:
+    """A file that goes during the first look may be another job's own. If not, an open mends it."""
+    for opens_left in reversed(range(MOST_OPENS)):
+        with plasmid.datasets.open(store, source) as dataset, contextlib.ExitStack() as held:
+            try:
+                files = held.enter_context(watched(dataset))
+            except plasmid.SystemFailure:
+                if opens_left == 0:
+                    raise
+                continue
+            yield files
+            return
 
 
 @contextlib.contextmanager

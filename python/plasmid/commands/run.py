@@ -13,7 +13,7 @@ import plasmid
 from plasmid import _native, datasets
 from plasmid.commands.common import describe, node_parser
 from plasmid.commands.files import open_output, standard_stream, write_all
-from plasmid.commands.inputs import Input, signal_at_new_names, watched
+from plasmid.commands.inputs import Input, opened, signal_at_new_names
 from plasmid.commands.supervise import LOOK, exit_as, run_undoably, supervise
 
 OUR_FAILURE = 125  # As in env and timeout, so that it is not taken for the command's.
@@ -26,10 +26,7 @@ def run(argv: list[str]) -> int:
     args = _parse(argv)
     try:
         with plasmid.connect(args.socket) as store, contextlib.ExitStack() as held:
-            inputs = {}
-            for name, source in args.input:
-                dataset = held.enter_context(datasets.open(store, source))
-                inputs[name] = held.enter_context(watched(dataset))
+            inputs = {name: held.enter_context(opened(store, path)) for name, path in args.input}
             status = _run_command(args, inputs)
         if status == 0 and args.output:
             status = run_undoably(lambda: _save_outputs(args))
