@@ -12,3 +12,5 @@ Reproducer: none; an independent review found it.
 **Test.** `test_a_large_scope_frees_everything_though_its_exit_is_interrupted` and `test_a_free_that_has_timed_out_still_frees_every_window`.
 
 **Cost.** A free can no longer be given up. It ends early only with its connection.
+
+**Review.** An independent review interrupted large puts by a timeout, by Ctrl-C and by cancelling a task. Only [a `close()` straight afterwards](client-close-cuts-off-a-failed-puts-free.md) left objects, which is fixed.

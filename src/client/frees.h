@@ -40,6 +40,8 @@ class Frees {
   std::optional<Answer> on_reply(wire::Tag tag, const wire::Message& reply);
   // The first of that call's batches that is not known to be freed, or zero.
   std::size_t first_unfinished(wire::Tag call) const;
+  // Whether a call with a tag below `before` has yet to free objects of that owner.
+  bool has_unfinished(OwnerId owner, wire::Tag before) const;
   void clear();
 
  private:

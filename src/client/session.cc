@@ -7,6 +7,7 @@
 #include <iterator>
 #include <system_error>
 
+#include "base/timeouts.h"
 #include "wire/dataset_messages.h"
 
 namespace plasmid {
@@ -156,6 +157,7 @@ void Session::close() {
   const os::Uncancellable until_closed;
   memory_.stop_writing();
   std::unique_lock lock(mutex_);
+  if (std::this_thread::get_id() != thread_id_) finish_detached_frees(lock);
   if (!ended_) {
     wire::append(outbox(), wire::Close{});
     end({ErrorCode::kNodeUnreachable, fmt::format("this connection to {} is closed", node())});
@@ -167,6 +169,18 @@ void Session::close() {
   changed_.wait(lock, [this] { return has_freed_pages_; });
   lock.unlock();
   if (!memory_.has_pins()) join_thread();
+}
+
+// Nobody has the refs of a detached put that has failed, so what is not freed now stays for good.
+void Session::finish_detached_frees(std::unique_lock<std::mutex>& lock) {
+  const auto is_done = [this, before = next_tag_] {
+    return !frees_.has_unfinished(resident(), before);
+  };
+  std::uint64_t reads = reads_;
+  for (Ticks silence = 0; silence < kGiveUpAfter;) {
+    if (changed_.wait_for(lock, tick_length(timeout()), is_done)) return;
+    silence = std::exchange(reads, reads_) == reads_ ? silence + 1 : 0;
+  }
 }
 
 void Session::join_thread() {
@@ -391,6 +405,7 @@ bool Session::on_message(const wire::Message& message) {
 
 void Session::on_free_reply(wire::Tag tag, const wire::Message& reply) {
   const std::optional<Frees::Answer> answer = frees_.on_reply(tag, reply);
+  if (answer) changed_.notify_all();
   const auto call = answer ? calls_.find(answer->call) : calls_.end();
   if (!answer || call == calls_.end()) return;
   Buffer done;

@@ -92,6 +92,7 @@ class Session final : private os::ForkObserver {
   void watch();
   void drop_later(std::function<void()> listener);
   void end(const Error& error);
+  void finish_detached_frees(std::unique_lock<std::mutex>& lock);
   void hang_up_if_unused();
   bool on_message(const wire::Message& message);
   void on_free_reply(wire::Tag tag, const wire::Message& reply);

@@ -87,3 +87,15 @@ def test_a_free_that_has_timed_out_still_frees_every_window(start_cluster):
     finally:
         cluster.nodes[1].thaw()
     wait_until_empty(owner)
+
+
+def test_close_lets_a_failed_detached_put_free_its_objects(start_cluster):
+    cluster = start_cluster(2, store=64 * MIB, timeout=30)
+    watcher = cluster.connect()
+    cluster.nodes[1].freeze()
+    try:
+        with cluster.connect() as store, pytest.raises(plasmid.Timeout):
+            store.put_many([b"x"] * 3 * OVER_A_WINDOW, copies=2, detached=True, timeout=1)
+    finally:
+        cluster.nodes[1].thaw()
+    wait_until_empty(watcher)

@@ -1,0 +1,13 @@
+# A detached put that had failed left its objects if the connection was closed at once
+Status: fixed.
+Reproducer: none; an independent review of [the windows of frees](store-many-frees-take-heap-unasked.md) found it.
+
+**How it showed.** A `put_many` of 600,000 detached objects with `copies=2` timed out inside `with connect(...)`. 325,000 stayed in the store, and nobody had their refs. After Ctrl-C, 490,000 stayed. That breaks 6a.
+
+**Cause.** The put starts their free and does not wait for it. `close()` dropped the batches that were not yet sent, and the node cancelled the others.
+
+**Fix.** `close()` first waits for the frees of its node's detached objects that have begun. It gives up if the node is silent.
+
+**Test.** `test_close_lets_a_failed_detached_put_free_its_objects`.
+
+**Cost.** `close()` can take as long as such a free, or `0.8 T` if one is open and the node is silent. A process that ends without `close()` just after such a put can still leave objects, as one that is killed during the put does.
