@@ -11,6 +11,9 @@ namespace {
 
 // Backpressure: with this many bytes of replies unread, a worker's requests are no longer read.
 constexpr std::size_t kMostUnread = 64 * kMiB;
+// With more replies unread, a worker's requests are read only while there is heap for as many
+// again.
+constexpr std::size_t kAlwaysUnread = 256 * kKiB;
 // Of address space. With less, a new worker's buffers might be what ends the node.
 constexpr std::uint64_t kLeastToAdmit = 4 * kMiB;
 constexpr int kMostReadsAtOnce = 16;
@@ -115,10 +118,16 @@ void WorkerServer::ExitWatch::on_ready(bool /*readable*/, bool /*writable*/) {
 
 void WorkerServer::Connection::on_ready(bool readable, bool writable) {
   if (writable) enlist(server.to_flush_, *this);
-  if (readable && !read()) server.close(*this);
+  if (readable && !read(kAlwaysUnread)) server.close(*this);
 }
 
-bool WorkerServer::Connection::read() {
+bool WorkerServer::Connection::has_room_for_replies() {
+  if (outbox.size() < kAlwaysUnread) return true;
+  HeapBudget& heap = server.core_.workers().at(id)->tools().heap;
+  return outbox.size() < kMostUnread && heap.take(2 * outbox.size(), HeapBudget::Use::kCalls);
+}
+
+bool WorkerServer::Connection::read(std::size_t most_unread) {
   for (int i = 0; i < kMostReadsAtOnce; ++i) {
     const MutableBytes room = inbox.room();
     const ssize_t count = recv(socket.get(), room.data(), room.size(), 0);
@@ -132,7 +141,7 @@ bool WorkerServer::Connection::read() {
       return false;
     }
     if (const auto large = inbox.outgrown_by()) hold_or_skip(*large);
-    if (count < std::ssize(room)) break;
+    if (count < std::ssize(room) || outbox.size() >= most_unread) break;
   }
   return true;
 }
@@ -186,7 +195,7 @@ void WorkerServer::note_fork(Connection& connection) {
 
 // Reads what is left first, since a worker may have asked for a push just before it exited.
 void WorkerServer::close_after_reading(Connection& connection) {
-  connection.read();
+  connection.read(SIZE_MAX);
   close(connection);
 }
 
@@ -250,7 +259,7 @@ bool WorkerServer::flush(Time now) {
   while (!to_flush_.empty()) {
     Connection& connection = take_front(to_flush_);
     if (connection.outbox.send(connection.socket.get())) {
-      connection.socket.watch(connection.outbox.size() < kMostUnread, connection.outbox.size() > 0);
+      connection.socket.watch(connection.has_room_for_replies(), connection.outbox.size() > 0);
     } else {
       close_after_reading(connection);
     }

@@ -74,8 +74,9 @@ class WorkerServer final : public WorkerLinks {
   struct Connection final : os::Poller::Handler, ListHook<Connection> {
     Connection(WorkerServer& of, OwnerId worker) : server(of), id(worker) {}
     void on_ready(bool readable, bool writable) override;
-    // Both return false if the connection must be closed.
-    bool read();
+    bool has_room_for_replies();
+    // Both return false if the connection must be closed. Reading stops at so many unread replies.
+    bool read(std::size_t most_unread);
     void hold_or_skip(const wire::Inbox::Begun& large);
     bool on_message(const wire::Message& message);
 

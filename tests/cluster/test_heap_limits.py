@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+import struct
 import sys
 import time
 
@@ -130,3 +131,17 @@ def test_detached_objects_that_cannot_be_repaired_take_little_heap(start_cluster
         time.sleep(0.1)
         store.stats()
     assert (process_status(pid, "VmHWM") - before) * KIB < 12 * MIB
+
+
+def test_a_worker_that_reads_no_replies_is_held_back_before_they_fill_the_cgroup(confine):
+    cluster = confine(8 * MIB)
+    store = cluster.connect()
+    ref = store.put(b"saved")
+    pings = struct.pack("<II", 1, 0) * 8192
+    with socket.socket(socket.AF_UNIX) as worker:
+        worker.connect(str(cluster.nodes[0].socket))
+        worker.settimeout(1)
+        with pytest.raises(TimeoutError):
+            while True:
+                worker.sendall(pings)
+        assert store.get(ref) == b"saved"
