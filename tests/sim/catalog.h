@@ -51,16 +51,16 @@ struct Presence {
 
   Object& object;
   NodeId node;
-  std::vector<Stay> stays{};    // While it was visible.
-  Time whole_until{};           // kNever while it is whole, visible or not.
-  Time recorded = kNever;       // Since when the owner has known of it.
-  Time freed_since = kNever;    // The same, of a copy that only a free has taken since.
-  Time last_block{};            // When any of it last landed.
-  bool was_declined = false;    // The owner has told its node to evict it.
-  Time primary_until{};         // kNever while its node keeps it as a primary.
-  bool is_primary = false;      // Of the current stay.
-  bool was_demoted = false;     // That is how it last ceased to be a primary.
-  bool was_damaged = false;     // By a flipped bit in this node's memory or file, or a failed read.
+  std::vector<Stay> stays{};  // While it was visible.
+  Time whole_until{};         // kNever while it is whole, visible or not.
+  Time recorded = kNever;     // Since when the owner has known of it.
+  Time freed_since = kNever;  // The same, of a copy that only a free has taken since.
+  Time last_block{};          // When any of it last landed.
+  bool was_declined = false;  // The owner has told its node to evict it, and not recorded it since.
+  Time primary_until{};       // kNever while its node keeps it as a primary.
+  bool is_primary = false;    // Of the current stay.
+  bool was_demoted = false;   // That is how it last ceased to be a primary.
+  bool was_damaged = false;   // By a flipped bit in this node's memory or file, or a failed read.
   bool may_look_wrong = false;  // The bit was in memory, where only a read's check finds it.
   std::uint32_t offers = 0;     // Of it to this node. A reset has one made again.
   bool was_read = false;        // A worker here has asked for it.

@@ -72,6 +72,19 @@ TEST_F(Declined, APinnedCopyIsShownOnlyOnTheOwnersWordAndGoesWithItsPin) {
   EXPECT_EQ(store_.objects(), 0);
 }
 
+TEST_F(Declined, APinnedCopyIsSaidToBeHereOnlyOnTheOwnersWord) {
+  const Ref ref = ref_of(1, 8);
+  const Pin pinned = add_copy(ref);
+  const auto is_here = [&] {
+    hear_worker(encoded(wire::AskPresence{1, ref.id}));
+    return take<wire::Presence>(replies()).at(0).arrived_bytes > 0;
+  };
+  decline(ref);
+  EXPECT_TRUE(is_here());
+  pass(kTicksPerTimeout);
+  EXPECT_FALSE(is_here());
+}
+
 TEST_F(Declined, ACopyThatHasBecomeAPrimaryIsReportedAgain) {
   const Pin copy = add_copy(ref_of(1, 8));
   pass(1);
