@@ -19,6 +19,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
+- [A node whose heap is full makes no new copies of the detached objects that it holds](store-full-heap-puts-off-repairs.md)
 - [A push or a drain of millions of objects can make its node seem dead, if the timeout is short](store-push-and-drain-have-long-passes.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
@@ -136,6 +137,7 @@ with which an independent review first showed the bug. The README's [known issue
 ## Memory
 - [An adoption or a scatter took the room that is kept for reading spilled objects back](store-adopt-takes-the-room-to-read-back.md)
 - [A dataset's inodes, and its files that were still mapped, took memory that no room paid for](store-datasets-take-uncounted-memory.md)
+- [`contains` stayed true of a freed object whose copy had been declined](store-declined-copy-is-said-to-be-here.md)
 - [A detached object took more heap than the 170 bytes that were promised](store-detached-objects-exceed-the-promised-size.md)
 - [A cgroup of the documented size refused the last eighth of its objects](store-documented-size-is-refused.md)
 - [`create()` raised `StoreFull` with under 4 KiB to spare, where a put of that size fit](store-draft-needs-whole-pages.md)
@@ -153,11 +155,13 @@ with which an independent review first showed the bug. The README's [known issue
 - [Brief local reads passed a closed gate, so their pins never drained](store-local-reads-starve-a-large-call.md)
 - [Frees for many owners, workers or holders at once took their node's heap, whatever was left](store-many-frees-take-heap-unasked.md)
 - [Serving many readers took a node's heap, whatever was left](store-readers-take-heap-unasked.md)
+- [The repair of scattered detached objects got their owner killed](store-repair-steps-got-their-node-killed.md)
 - [Repairs of very many detached objects took their node's heap, whatever was left](store-repairs-of-detached-objects-take-heap-unasked.md)
 - [The slices of a gather each waited anew, so its error came late](store-slices-add-up-their-waits.md)
 - [The spill file took more of the disk than its limit](store-spill-file-outgrows-its-limit.md)
 - [After one object had found no room, a stream refused smaller ones without making room](store-stream-refuses-objects-that-fit.md)
 - [Detached objects that could not be repaired got their node killed](store-stuck-repairs-got-their-node-killed.md)
+- [A worker that read no replies got its node killed](store-unread-replies-got-their-node-killed.md)
 - [The pause after a fruitless survey failed calls that compaction could have met](store-vain-survey-refuses-calls-that-fit.md)
 - [Kept views, or many connections, still got a node killed in its cgroup](store-views-and-connections-take-heap-unasked.md)
 - [A wait for room was renewed by other calls' progress, and not by its own](store-waits-count-the-wrong-progress.md)
@@ -201,6 +205,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A cancelled asyncio put left detached objects if its program then ended](client-cancelled-async-put.md)
 - [A put of a buffer that was changing gave a ref that nobody else could read](client-changing-buffer.md)
 - [A forked child with its parent's pid took the connection for its own](client-child-with-its-parents-pid.md)
+- [A detached put that had failed left its objects if the connection was closed at once](client-close-cuts-off-a-failed-puts-free.md)
 - [close() took a timeout for each unfinished detached write](client-close-undid-writes-in-turn.md)
 - [A callback of one call, or a cancelled thread, hung the whole C++ client](client-cpp-callbacks.md)
 - [Workers kept a dead node's pages after their views had ended](client-dead-nodes-pages.md)

@@ -15,3 +15,5 @@ A cgroup sized for 1,500,000 detached objects now holds 1,575,000.
 **Cost.** A third location of an object takes 64 bytes, where it took 32. An owner finds a record through a tree, not a hash table; that was not measured.
 
 **Wrong guesses.** That the two records would have to become one. For a time docs/memory.md asked for 300 bytes instead, which was a weaker promise and no fix.
+
+**Review.** By reading, an independent review found no field that a size, a count of pins or a number of holders can overflow, and no pointer into the table that outlasts a change. It also ran the fuzzers of the core and the directory.

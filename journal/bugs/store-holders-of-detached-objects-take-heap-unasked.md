@@ -17,3 +17,6 @@ A declined copy that a view still pins is unknown to searches until its owner ha
 
 **Wrong guesses.** The first attempt left 80 bytes for each object's holders, which was enough for only those thirteen. To leave holders unlisted and send each free to every node would take more heap still.
 Part of the growth was not the records at all, but [what serving readers takes](store-readers-take-heap-unasked.md).
+
+**Review.** An independent review had eight nodes read, push and pin a full owner's objects, drained one, and freed the objects. No get or adoption gave a freed object, and all stores returned to zero.
+[`contains` stayed true](store-declined-copy-is-said-to-be-here.md), which is fixed. The simulator excused the eviction of a copy for ever once it had been declined; now only until it is recorded.

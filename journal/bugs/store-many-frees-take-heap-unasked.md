@@ -15,3 +15,5 @@ A full batch does not wait for a holder that has already been silent for a tenth
 
 **Cost.** While the heap is short, a worker's frees go one batch at a time, and a silent owner delays those behind it by a timeout. The call raises at the first silent owner, and the rest is freed afterwards.
 Protocol: an empty `Done` tells a worker to send its `Free` again.
+
+**Review.** An independent review freed 65,000 objects that 150 nodes had read, on a full node, and ran the promise check with its huge frees. It found that [`close()` cut off a free](client-close-cuts-off-a-failed-puts-free.md), which is fixed.

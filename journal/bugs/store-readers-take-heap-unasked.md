@@ -12,3 +12,5 @@ Beyond 64 KiB, messages for an owner are kept only if there is heap for them. Th
 **Test.** `HeapForPeers.*`, and `test_readers_of_detached_objects_do_not_make_a_full_node_grow`.
 
 **Cost.** The first large gather of small objects on a connection may take one more round trip. A holder with little heap and many readers serves small objects more slowly, and refers fewer readers to relays. Protocol: `GrantLimit`.
+
+**Review.** An independent review had 150 nodes gather 6,000 objects each from a full node at once, under cgroup version 1. None failed, and the cgroup kept 5 MiB. [Unread replies](store-unread-replies-got-their-node-killed.md) had the same mistake.

@@ -10,6 +10,8 @@ Reproducer: none; a search for what grows without asking the heap's budget found
 
 **Test.** `OwnerShortOfHeap.PutsOffARepairThatWouldMakeARecordGrow`.
 
-**Cost.** While their owner has no heap, such objects stay short of a copy. A repaired object keeps its 64 bytes for as long as the dead holder is listed.
+**Cost.** While their owner has no heap, the objects that it holds itself stay short of a copy. A repaired object keeps its 64 bytes for as long as the dead holder is listed.
 
 **Wrong guesses.** That [small tasks](store-stuck-repairs-got-their-node-killed.md) would be enough.
+
+**Review.** An independent review filled a node until it refused more, and then killed a holder. [The node was still killed](store-repair-steps-got-their-node-killed.md), which is fixed. That [repairs wait](store-full-heap-puts-off-repairs.md) is a bug of its own.

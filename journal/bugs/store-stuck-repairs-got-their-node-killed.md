@@ -12,3 +12,5 @@ The same search found that a node gathered all its workers' drops of one round b
 **Test.** `test_detached_objects_that_cannot_be_repaired_take_little_heap`. The shared histories and the drops have no test of their own.
 
 **Cost.** The objects of a burst beyond 32,768 wait for a sweep of their owner's records.
+
+**Review.** An independent review found that [one step of a repair](store-repair-steps-got-their-node-killed.md) could still get a full node killed. The shared histories were checked by reading only.

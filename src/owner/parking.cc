@@ -6,12 +6,6 @@
 #include "owner/repairs.h"
 
 namespace plasmid {
-namespace {
-
-// Beyond this many tasks, even one with a history is let go while its object is parked.
-constexpr std::size_t kMostTasksKept = Placements::kMost;
-
-}  // namespace
 
 bool Repairs::Task::has_history_of(const Task& other) const {
   const auto history = [](const Task& of) {
@@ -25,7 +19,9 @@ bool Repairs::Task::has_history_of(const Task& other) const {
 void Repairs::park(std::uint64_t number, Record& record, const Flow& flow) {
   Task& task = tasks_.at(number);
   const Placements::Parked parked{number, task.is_swept};
-  const bool may_share = task.has_history() && !record.is_parked && tasks_.size() > kMostTasksKept;
+  // Among many tasks, even one with a history is let go.
+  const bool may_share =
+      task.has_history() && !record.is_parked && tasks_.size() > placements_.most();
   const std::uint8_t history = may_share ? share_history(task) : 0;
   if (task.has_history() && history == 0) {
     task.is_parked = true;

@@ -17,7 +17,7 @@ constexpr std::size_t kFewestOfFlow = 64;
 bool Placements::has_room(const Flow& flow) const {
   const auto line = lines_.find(flow);
   const std::size_t own = line == lines_.end() ? 0 : line->second.placing;
-  return own < kFewestOfFlow || own + placing_ < kMost;
+  return own < kFewestOfFlow || own + placing_ < most_;
 }
 
 wire::Tag Placements::add(const Flow& flow, const Ref& ref) {

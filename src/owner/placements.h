@@ -42,6 +42,10 @@ class Placements {
 
   Placements(const Holders& holders, Buffer& outbox) : holders_(holders), outbox_(outbox) {}
 
+  // Sets a bound below kMost, for what is added from now on.
+  void limit(std::size_t most) { most_ = most; }
+  std::size_t most() const { return most_; }
+
   bool has_room(const Flow& flow) const;
   // Returns the tag of the placement that the object has joined. REQUIRES: has_room(flow).
   wire::Tag add(const Flow& flow, const Ref& ref);
@@ -60,6 +64,7 @@ class Placements {
   std::optional<Parked> unpark();
   bool may_unpark() const { return !eased_.empty(); }
   bool has_parked() const { return parked_ > 0; }
+  std::size_t parked() const { return parked_; }
 
  private:
   struct Line {
@@ -85,6 +90,7 @@ class Placements {
   std::map<Flow, Line> lines_;  // Of the flows that have objects, in placements or parked.
   std::set<Flow> eased_;        // These have parked objects, and a placement of theirs has ended.
   std::map<Flow, Batch> batches_;
+  std::size_t most_ = kMost;
   std::size_t placing_ = 0;
   std::size_t parked_ = 0;
   wire::Tag next_tag_ = wire::Tag{1} << 63U;  // Clear of the tags of the worker's own calls.

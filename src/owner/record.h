@@ -6,6 +6,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <memory>
 #include <utility>
 #include <vector>
 
@@ -75,6 +76,8 @@ class Location {
 // address is even, so it never looks like a first Location that is in use.
 class Locations {
  public:
+  static constexpr std::size_t kWideBytes = 64;
+
   Locations() = default;
   Locations(Locations&& other) noexcept { std::swap(few_, other.few_); }
   Locations& operator=(Locations&& other) noexcept {
@@ -87,6 +90,7 @@ class Locations {
     return many() != nullptr ? many()->size() : is_in_use(0) + is_in_use(1);
   }
   bool empty() const { return size() == 0; }
+  bool is_wide() const { return many() != nullptr; }
   Location* begin() { return many() != nullptr ? many()->data() : few_.data(); }
   Location* end() { return begin() + size(); }
   const Location* begin() const { return many() != nullptr ? many()->data() : few_.data(); }
@@ -97,27 +101,40 @@ class Locations {
   // About how much heap the next add() would take.
   std::size_t growth() const {
     const bool has_room = size() < (many() != nullptr ? many()->capacity() : few_.size());
-    return has_room ? 0 : 64 + (2 * size() * sizeof(Location));
+    return has_room ? 0 : kWideBytes + (2 * size() * sizeof(Location));
   }
 
   Location& add(const Location& location) {
-    if (many() != nullptr) return many()->emplace_back(location);
-    if (size() < few_.size()) return few_[size()] = location;
-    few_ = std::bit_cast<Few>(new Many{few_[0], few_[1], location});
-    return many()->back();
+    if (many() == nullptr && size() < few_.size()) return few_[size()] = location;
+    widen();
+    return many()->emplace_back(location);
+  }
+
+  // Takes kWideBytes now, so that the next few add() take nothing.
+  void widen() {
+    if (many() != nullptr) return;
+    auto all = std::make_unique<Many>();
+    all->reserve(kWide);
+    all->assign(begin(), end());
+    few_ = std::bit_cast<Few>(all.release());
   }
 
   void erase(Location* location) {
     std::copy(location + 1, end(), location);
     if (many() == nullptr) return static_cast<void>(few_[size() - 1] = Location());
-    Many* all = many();
-    all->pop_back();
-    if (all->size() > few_.size()) return;
-    few_ = {all->front(), all->back()};
-    delete all;
+    many()->pop_back();
+  }
+
+  void shrink() {
+    if (many() == nullptr || size() > few_.size()) return;
+    const std::unique_ptr<Many> all(many());
+    few_ = {Location(), Location()};
+    std::ranges::copy(*all, few_.begin());
   }
 
  private:
+  static constexpr std::size_t kWide = 6;  // They fit in the least that malloc gives.
+
   using Few = std::array<Location, 2>;
   using Many = std::vector<Location>;
   static_assert(std::endian::native == std::endian::little);
@@ -154,6 +171,7 @@ struct Record {
 
   void forget(HolderIndex holder) {
     if (Location* found = find(holder)) locations.erase(found);
+    if (copies == 1) locations.shrink();  // Otherwise a repair may need the room.
   }
 
   std::ptrdiff_t kept() const {

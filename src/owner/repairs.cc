@@ -5,6 +5,8 @@
 #include <ranges>
 #include <utility>
 
+#include "base/units.h"
+
 namespace plasmid {
 namespace {
 
@@ -13,6 +15,9 @@ constexpr std::size_t kAdvancedInStep = 2 * kSweptInStep;
 // A task takes several times the memory of a record, and a node has only a little to spare for its
 // detached objects. So the work beyond this is left to a sweep.
 constexpr std::size_t kMostQueued = 2 * kSweptInStep;
+// Full steps take about this much for their tasks and placements. With less heap they are short.
+constexpr std::uint64_t kBytesForFullSteps = 12 * kMiB;
+constexpr std::size_t kInShortStep = 2048;
 // After this many nodes have refused for one reason, the rest are assumed to refuse too.
 constexpr std::size_t kFewNodes = 8;
 // To decline takes only a round trip, so more are asked before the owner insists, if they have not
@@ -119,10 +124,16 @@ void Repairs::unseat_if_unlisted(const Record& record, Location& home) const {
   if (std::ranges::any_of(record.locations, is_another)) home.set_home(false);
 }
 
+// How many of `count` objects may get tasks and placements at once.
+std::size_t Repairs::step_for(std::size_t count) const {
+  const bool is_short = count > kInShortStep && may_grow_ && !may_grow_(kBytesForFullSteps, true);
+  return is_short ? kInShortStep : kSweptInStep;
+}
+
 void Repairs::sweep_some() {
   if (!sweep_from_) return;
   sweep_from_ = records_.for_some(
-      *sweep_from_, kSweptInStep,
+      *sweep_from_, step_for(records_.size()),
       [this](std::uint64_t number, const Record& record) { look_at(number, record, true); });
   if (!sweep_from_ && std::exchange(sweeps_again_, false)) sweep_from_ = 0;
 }
@@ -155,7 +166,7 @@ void Repairs::cancel_placements_of_freed() {
 }
 
 void Repairs::retry_stuck() {
-  if (stuck_.size() <= kSweptInStep) {
+  if (stuck_.size() <= step_for(stuck_.size())) {
     for (const auto number : std::exchange(stuck_, {}).numbers())
       look_at(number, records_.at(number));
   } else if (!sweep_from_) {
@@ -194,6 +205,8 @@ Failure Repairs::why_stuck(std::uint64_t number) const {
 
 void Repairs::flush() {
   if (!has_work()) return;
+  static_assert(kSweptInStep == Placements::kMost);
+  placements_.limit(step_for(tasks_.size() + placements_.parked()));
   for (std::size_t step = 0; step < kAdvancedInStep && has_work(); ++step) {
     if (const auto parked = placements_.unpark()) {
       resume(*parked);
@@ -335,13 +348,25 @@ void Repairs::promote(std::uint64_t number, const Task& task, Record& record,
   place(number, record, source->holder(), to, task.keep());
 }
 
+// An object whose home is on another node is lost if its repairs find no heap. So it takes their
+// room with its second primary, when a refusal only fails its put.
+bool Repairs::make_room_in(Record& record) const {
+  if (!may_grow_) return true;
+  Locations& locations = record.locations;
+  if (record.copies > 1 && locations.size() == 1 && !locations.is_wide() &&
+      locations.front().is_home() && locations.front().holder() != Holders::kOwnNode) {
+    if (!may_grow_(Locations::kWideBytes, false)) return false;
+    locations.widen();
+  }
+  return locations.growth() == 0 || may_grow_(locations.growth(), false);
+}
+
 // The new location is recorded first, since the copy may be made even if its answer is lost.
 void Repairs::place(std::uint64_t number, Record& record, HolderIndex from, HolderIndex to,
                     wire::Keep keep) {
   const Flow flow{from, to, keep, wire::size_class(keep, record.size)};
   if (!placements_.has_room(flow)) return park(number, record, flow);
-  const std::size_t growth = record.find(to) != nullptr ? 0 : record.locations.growth();
-  if (growth > 0 && may_grow_ && !may_grow_(growth, false)) {
+  if (record.find(to) == nullptr && !make_room_in(record)) {
     return give_up(number, {ErrorCode::kStoreFull, Cause::kNoRoom, self_.node});
   }
   Location& location = record.find_or_add(to);

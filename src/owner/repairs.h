@@ -109,6 +109,8 @@ class Repairs {
   void promote(std::uint64_t number, const Task& task, Record& record, const Location& copy);
   void place(std::uint64_t number, Record& record, HolderIndex from, HolderIndex to,
              wire::Keep keep);
+  bool make_room_in(Record& record) const;
+  std::size_t step_for(std::size_t count) const;
   void park(std::uint64_t number, Record& record, const Flow& flow);
   void start_sweep();
   std::uint8_t share_history(const Task& task);

@@ -28,5 +28,51 @@ TEST(OwnerShortOfHeap, PutsOffARepairThatWouldMakeARecordGrow) {
   EXPECT_EQ(take<wire::Place>(outbox).at(0).to, node(2));
 }
 
+// The owner of `count` objects, whose home is node 1 and which have a second primary on node 2.
+class ScatteredShortOfHeap : public testing::Test {
+ protected:
+  void hear(const Buffer& message) {
+    EXPECT_TRUE(directory_.on_message(first_in(message), now_));
+    directory_.on_time(now_);
+  }
+
+  void scatter(std::size_t count) {
+    hear(encoded(wire::Roster{}, {node(1), node(2), node(3)}));
+    for (std::size_t i = 0; i < count; ++i) {
+      Ref ref{.size = 8, .home = node(1)};
+      directory_.issue(ref);
+      hear(encoded(wire::Replicate{{kOwner, node(0)}, 1, 2}, {ref.id.number}));
+      const wire::Tag tag = take<wire::Place>(outbox_).at(0).tag;
+      hear(encoded(wire::Placed{tag}, {wire::Outcome{}}));
+    }
+  }
+
+  // The objects that are being placed after that.
+  std::size_t lose_the_home() {
+    hear(encoded(wire::Probed{.route = {kOwner, node(1)}, .is_alive = 0, .has_timed_out = 1}));
+    for (int step = 0; step < 20; ++step) directory_.on_time(now_ += std::chrono::milliseconds(1));
+    std::size_t placing = 0;
+    for (const auto& place : take<wire::Place>(outbox_)) placing += place.items.size();
+    return placing;
+  }
+
+  bool has_heap_ = true;
+  Time now_;
+  Buffer outbox_;
+  Directory directory_{{kOwner, node(0)}, kTimeout, outbox_, [this](auto...) { return has_heap_; }};
+};
+
+TEST_F(ScatteredShortOfHeap, AnObjectHasTakenTheRoomForItsRepairsWithItsPut) {
+  scatter(1);
+  has_heap_ = false;
+  EXPECT_EQ(lose_the_home(), 1);
+}
+
+TEST_F(ScatteredShortOfHeap, RepairsGoInShortSteps) {
+  scatter(10'000);
+  has_heap_ = false;
+  EXPECT_THAT(lose_the_home(), testing::AllOf(testing::Gt(0), testing::Le(2048)));
+}
+
 }  // namespace
 }  // namespace plasmid

@@ -1,0 +1,32 @@
+"""Repairs of detached objects, whose owner is a node with no heap to spare."""
+
+import contextlib
+
+import pytest
+
+import plasmid
+from support import MIB, measures_memory, wait_until
+from test_heap_limits import cgroup, confine, fill  # noqa: F401
+
+pytestmark = measures_memory
+
+
+def test_a_node_that_has_scattered_all_it_can_record_outlives_their_holders(confine):  # noqa: F811
+    cluster = confine(6 * MIB, store=64 * MIB, nodes=4)
+    store, refs = cluster.connect(), []
+    with contextlib.suppress(plasmid.StoreFull):
+        while True:
+            refs += store.scatter([b"x"] * 5000, cluster.names[1:2] * 5000, copies=2, detached=True)
+    sample = refs[:: len(refs) // 50]
+    cluster.nodes[1].kill()
+    wait_until(
+        lambda: all(set(cluster.names[2:]) <= set(store.locations(ref)) for ref in sample),
+        "each object has two primaries again",
+    )
+
+
+@pytest.mark.xfail(reason="journal/bugs/store-full-heap-puts-off-repairs.md")
+def test_a_node_that_holds_all_it_can_record_lets_their_other_holder_drain(confine):  # noqa: F811
+    cluster = confine(8 * MIB, store=64 * MIB, nodes=3)
+    fill(cluster.connect(), copies=2, detached=True)
+    cluster.connect(1).drain(timeout=20, patience=2)
