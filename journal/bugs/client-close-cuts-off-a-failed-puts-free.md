@@ -10,4 +10,4 @@ Reproducer: none; an independent review of [the windows of frees](store-many-fre
 
 **Test.** `test_close_lets_a_failed_detached_put_free_its_objects`.
 
-**Cost.** `close()` can take as long as such a free, or `0.8 T` if one is open and the node is silent. A process that ends without `close()` just after such a put can still leave objects, as one that is killed during the put does.
+**Cost.** `close()` can take as long as such a free, or `0.8 T` if one is open and the node is silent. [An exit without `close()`](client-exit-cuts-off-a-failed-puts-free.md) does not wait.

@@ -6,6 +6,7 @@ Reproducer: none; an independent review of [an earlier fix](store-repairs-of-det
 
 **Cause.** A third location takes 64 bytes, which the 170 for an object do not include. The repair waits until something is freed.
 The copy that is left is on the owner's node, with which these objects end anyway. So only damage to it can lose one.
+Scattered objects with one copy meet the same limit at their second drain, which fails and loses nothing.
 
 **Fix.** None yet. To take the 64 bytes at the put, as [scattered objects do](store-repair-steps-got-their-node-killed.md), would break the promised size instead.
 To reuse the dead holder's place is not safe: it may only be silent, and no free would reach its copy. Neither was built.

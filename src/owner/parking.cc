@@ -18,6 +18,15 @@ bool Repairs::Task::has_history_of(const Task& other) const {
 // Millions may be parked, so a task that has learned nothing is made again when its turn comes.
 void Repairs::park(std::uint64_t number, Record& record, const Flow& flow) {
   Task& task = tasks_.at(number);
+  // Even a place in line takes heap. If that is short, a sweep finds the object again.
+  const bool is_short = placements_.most() < Placements::kMost;
+  const bool can_do_without =
+      record.is_parked || (placements_.parked() >= Placements::kMost && !task.has_history());
+  if (is_short && can_do_without) {
+    tasks_.erase(number);
+    if (!record.is_parked) start_sweep();
+    return;
+  }
   const Placements::Parked parked{number, task.is_swept};
   // Among many tasks, even one with a history is let go.
   const bool may_share =

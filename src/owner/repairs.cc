@@ -12,9 +12,6 @@ namespace {
 
 constexpr std::size_t kSweptInStep = 16'384;
 constexpr std::size_t kAdvancedInStep = 2 * kSweptInStep;
-// A task takes several times the memory of a record, and a node has only a little to spare for its
-// detached objects. So the work beyond this is left to a sweep.
-constexpr std::size_t kMostQueued = 2 * kSweptInStep;
 // Full steps take about this much for their tasks and placements. With less heap they are short.
 constexpr std::uint64_t kBytesForFullSteps = 12 * kMiB;
 constexpr std::size_t kInShortStep = 2048;
@@ -60,7 +57,9 @@ bool Repairs::needs_work(const Record& record) const {
 
 void Repairs::look_at(std::uint64_t number, const Record& record, bool is_swept) {
   if (!needs_work(record) || stuck_.contains(number)) return;
-  if (!is_swept && queue_.size() >= kMostQueued) return start_sweep();
+  // A task takes several times the memory of a record, so work beyond two steps is left to a sweep.
+  if (queue_.size() == 2 * kInShortStep) placements_.limit(step_for(queue_.size()));
+  if (!is_swept && queue_.size() >= 2 * placements_.most()) return start_sweep();
   if (tasks_.try_emplace(number, Task{.is_swept = is_swept}).second) queue_.push_back(number);
 }
 
@@ -126,7 +125,7 @@ void Repairs::unseat_if_unlisted(const Record& record, Location& home) const {
 
 // How many of `count` objects may get tasks and placements at once.
 std::size_t Repairs::step_for(std::size_t count) const {
-  const bool is_short = count > kInShortStep && may_grow_ && !may_grow_(kBytesForFullSteps, true);
+  const bool is_short = count > kInShortStep && may_grow_ && !may_grow_(kBytesForFullSteps, false);
   return is_short ? kInShortStep : kSweptInStep;
 }
 

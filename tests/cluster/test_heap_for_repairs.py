@@ -11,13 +11,19 @@ from test_heap_limits import cgroup, confine, fill  # noqa: F401
 pytestmark = measures_memory
 
 
-def test_a_node_that_has_scattered_all_it_can_record_outlives_their_holders(confine):  # noqa: F811
-    cluster = confine(6 * MIB, store=64 * MIB, nodes=4)
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_a_node_that_has_scattered_all_it_can_record_outlives_their_home(
+    confine,  # noqa: F811
+    is_drained,
+):
+    cluster = confine(4 * MIB, store=64 * MIB, nodes=4)
     store, refs = cluster.connect(), []
     with contextlib.suppress(plasmid.StoreFull):
         while True:
             refs += store.scatter([b"x"] * 5000, cluster.names[1:2] * 5000, copies=2, detached=True)
     sample = refs[:: len(refs) // 50]
+    if is_drained:
+        cluster.connect(1).drain()
     cluster.nodes[1].kill()
     wait_until(
         lambda: all(set(cluster.names[2:]) <= set(store.locations(ref)) for ref in sample),

@@ -1,13 +1,14 @@
 """A large free goes a window at a time, so that it takes little of its node's heap."""
 
 import asyncio
+import sys
 import time
 
 import pytest
 
 import plasmid
 import plasmid.aio
-from support import KIB, MIB, measures_memory, process_status, wait_until_empty
+from support import KIB, MIB, frozen, measures_memory, process_status, run, wait_until_empty
 
 OVER_A_WINDOW = 100_000
 
@@ -92,10 +93,20 @@ def test_a_free_that_has_timed_out_still_frees_every_window(start_cluster):
 def test_close_lets_a_failed_detached_put_free_its_objects(start_cluster):
     cluster = start_cluster(2, store=64 * MIB, timeout=30)
     watcher = cluster.connect()
-    cluster.nodes[1].freeze()
-    try:
-        with cluster.connect() as store, pytest.raises(plasmid.Timeout):
-            store.put_many([b"x"] * 3 * OVER_A_WINDOW, copies=2, detached=True, timeout=1)
-    finally:
-        cluster.nodes[1].thaw()
+    with frozen(cluster.nodes[1]), cluster.connect() as store, pytest.raises(plasmid.Timeout):
+        store.put_many([b"x"] * 3 * OVER_A_WINDOW, copies=2, detached=True, timeout=1)
     wait_until_empty(watcher)
+
+
+@pytest.mark.xfail(reason="journal/bugs/client-exit-cuts-off-a-failed-puts-free.md", strict=False)
+def test_an_exit_lets_a_failed_detached_put_free_its_objects(start_cluster):
+    cluster = start_cluster(2, store=64 * MIB, timeout=30)
+    script = """
+import contextlib, sys, plasmid
+with contextlib.suppress(plasmid.Timeout):
+    plasmid.connect(sys.argv[1]).put_many([b"x"] * 300_000, copies=2, detached=True, timeout=1)
+"""
+    with frozen(cluster.nodes[1]):
+        run(sys.executable, "-c", script, str(cluster.nodes[0].socket))
+    time.sleep(0.5)
+    assert cluster.connect().stats()["objects"] == 0
