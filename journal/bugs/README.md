@@ -22,6 +22,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A node whose heap is full makes no new copies of the detached objects that it holds](store-full-heap-puts-off-repairs.md)
 - [A push or a drain of millions of objects can make its node seem dead, if the timeout is short](store-push-and-drain-have-long-passes.md)
+- [On a long path, a frozen owner is reported late if a cut interrupts the dial to its node](transfer-frozen-owner-behind-a-cut-dial.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
 - [A long stream can still be late if a loss is not that of a whole home](transfer-long-stream-behind-many-searches.md)
@@ -172,6 +173,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [An error waited for a dead node that had only been chosen to get a copy](transfer-awaited-a-node-that-never-had-a-copy.md)
 - [Broken connections failed a transfer that was only waiting for room](transfer-breaks-failed-a-waiting-transfer.md)
 - [One refused connection was taken for a node's death](transfer-brief-refusal.md)
+- [Peers that were only short of CPU shrank a reader's window to one block](transfer-busy-peers-shrank-the-window.md)
 - [A crowd of readers filled its source's link with needless answers](transfer-crowd-swamped-its-source.md)
 - [An error waited for an answer that was queued behind payload](transfer-error-waited-behind-payload.md)
 - [The first pieces of a broadcast filled a slow link, and a short cut then gave an error](transfer-first-burst-filled-a-slow-link.md)
@@ -189,6 +191,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A get was told that a living owner had closed](transfer-orphan-blamed-on-a-living-owner.md)
 - [A node filled its own slow link until it seemed dead](transfer-own-payload-made-a-node-seem-dead.md)
 - [A node that watched a thousand others filled its slow link with pings](transfer-pings-swamped-a-slow-link.md)
+- [On a long path, a frozen owner got new time from the dial that its own silence caused](transfer-redial-renewed-a-frozen-owner.md)
 - [A scatter served no other node while one was frozen](transfer-scatter-waited-for-a-frozen-node.md)
 - [Searches barred each other from holders beyond the sixteenth](transfer-searches-barred-each-other.md)
 - [A cut of just under half a timeout gave an error on a path with a long round trip](transfer-short-cut-on-a-long-path.md)

@@ -22,7 +22,9 @@ From 240 nodes no connection broke, and no proof was more than 9 ticks overdue, 
 
 **Test.** `Incast.*` and `Congestion.AReceiverStopsAskingMorePeersWhileLatePiecesKeepLanding`. `test_a_gather_through_a_shallow_switch_gives_no_error` takes 81 nodes, and runs with `make soak`.
 
-**Cost.** Pongs are also late after a cut or a pause of the reader, or when many peers are short of CPU. The reader then keeps at most 512 KiB in flight in each lane at first, and is unlimited again after three timeouts. A node that watches over 16 others pings some of them up to half a tick later, which comes out of the margin for a cut. When a congested gather also has dozens of dead holders, its other objects can wait up to 8 ticks for them.
+**Cost.** Pongs are also late after a cut, or when three peers have slow or lossy links of their own. The reader then keeps at most 512 KiB in flight in each lane at first, and is unlimited again after three timeouts. A node that watches over 16 others pings some of them up to half a tick later, which comes out of the margin for a cut. When a congested gather also has dozens of dead holders, its other objects can wait up to 8 ticks for them.
 
 **Wrong guesses.** That it was enough to stop widening while overdue pieces keep landing. That rule stays, but it allowed 24 pieces, and the reproducer still failed in most runs.
 That a shorter retransmission timeout, the usual remedy for incast, would help. At 40 ms and without the window, half as many packets again were dropped, and owners still failed. With the window, it hid the losses from it.
+
+**Review.** An independent review found that [peers that were only busy shrank the window](transfer-busy-peers-shrank-the-window.md), and fixed that. The reproducer passed before and after. With spread pings, gathers from 58 frozen owners or holders failed after 0.88 to 0.91 of the timeout.

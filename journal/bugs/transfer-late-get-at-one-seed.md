@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** None.
 
 **Wrong guesses.** That it was [a holder that is named late](transfer-holder-named-late.md). The owner answered throughout.
+
+**Review.** An independent review checked, by reading, that a candidate still gets the 16 ticks from its first probe that promise 2b needs. It found nothing.

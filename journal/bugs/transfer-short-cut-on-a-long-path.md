@@ -15,6 +15,8 @@ The profile `slow`, with cuts as its only fault, then had no violation in 174 cu
 
 **Test.** `SpareLink.*`, `FirstDial.*`, `Detection.APartyOnALongPathHasAWholeTimeoutFromItsLastQuestion` and `test_a_short_cut_on_a_long_path_gives_no_error`. The simulator has no long paths.
 
-**Cost.** A third connection on such a path, and a new purpose in the `Hello`. An error there comes up to two ticks later, which is still in time. If a cut interrupts the first dial and the owner is also frozen, the error is late by up to a timeout: until a ping gets through, the reader cannot tell that owner from a healthy one. The sooner retransmission needs Linux 6.15, but the spare does not.
+**Cost.** A third connection on such a path, and a new purpose in the `Hello`. An error there comes up to two ticks later, which is still in time. If a cut interrupts the first dial and the owner is also frozen, [the error is late](transfer-frozen-owner-behind-a-cut-dial.md). The sooner retransmission needs Linux 6.15, but the spare does not.
 
 **Wrong guesses.** That it was enough to keep the probe link through the cut. Errors fell only to 2 in 24 cuts: the far end's kernel was slow to send its lost pongs again, and later pongs waited behind them. [Hedged dials that never opened](transfer-hedges-never-opened-on-a-slow-path.md) were another cause, but not the last.
+
+**Review.** An independent review found that [a handshake also gave time with no cut at all](transfer-redial-renewed-a-frozen-owner.md), and fixed that. After three cuts, two far nodes kept two connections, sent three packets or fewer each in six idle timeouts, and closed both connections when one node was killed. A lack of descriptors was checked only by reading: a spare counts as idle, so it gives way.

@@ -37,6 +37,14 @@ void Link::attach(os::PolledFd socket, Connection opened) {
 
 void Link::measure_round_trip() { round_trip_ = os::round_trip(socket_.fd.get()); }
 
+// Retransmissions would show nothing: TCP also probes a peer that merely delays its
+// acknowledgement.
+bool Link::take_path_trouble(Duration long_trip) {
+  const std::uint32_t before =
+      std::exchange(out_of_order_, os::packets_out_of_order(socket_.fd.get()));
+  return out_of_order_ != before || os::round_trip(socket_.fd.get()) >= long_trip;
+}
+
 void Link::on_ready(bool readable, bool writable) {
   if (writable) {
     awaits_writable_ = false;

@@ -48,6 +48,8 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   // As TCP saw it when the socket was attached, or when it was last measured.
   Duration round_trip() const { return round_trip_; }
   void measure_round_trip();
+  // See Links::take_path_trouble(). REQUIRES: is_attached()
+  bool take_path_trouble(Duration long_trip);
 
   // When it last read or wrote.
   Time used_at() const { return used_at_; }
@@ -72,6 +74,7 @@ class Link final : public ListHook<Link>, private os::Poller::Handler {
   Time answered_at_ = Time::min();
   Time used_at_;
   Duration round_trip_{};
+  std::uint32_t out_of_order_ = 0;  // At the last take_path_trouble().
   bool unanswered_dial_ = false;
   bool is_widened_ = false;
   bool awaits_writable_ = false;

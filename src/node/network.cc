@@ -12,6 +12,8 @@ namespace {
 constexpr std::size_t kMostDialsAtOnce = 32;
 // A link that has just spoken is probably about to be answered.
 constexpr Duration kQuiet = std::chrono::milliseconds(20);
+// TCP's round trip can be nearly this long on any path, if the peer's process does not answer.
+constexpr Duration kDelayedAcknowledgement = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -73,6 +75,15 @@ void Network::finish_reading(PeerId peer) {
 bool Network::was_accepted(PeerId peer) const {
   const Link* link = find_stable(links_, peer);
   return link != nullptr && link->was_accepted();
+}
+
+// Loss shows best on the usual link, which carries the payload.
+bool Network::take_path_trouble(PeerId link) {
+  const Duration long_trip = std::max(tick_length(settings_.timeout) / 2, kDelayedAcknowledgement);
+  return std::ranges::any_of(std::array{link, peer_at(link)}, [&](PeerId id) {
+    Link* found = find_stable(links_, id);
+    return found != nullptr && found->is_attached() && found->take_path_trouble(long_trip);
+  });
 }
 
 // A dialer sends its first messages together with its Proof, and both may be held up while it goes

@@ -5,10 +5,10 @@
 #include <linux/inet_diag.h>
 #include <linux/netlink.h>
 #include <linux/sock_diag.h>
+#include <linux/tcp.h>
 #include <net/if.h>
 #include <netdb.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
@@ -23,6 +23,10 @@
 
 namespace plasmid::os {
 namespace {
+
+// A socket's states. The C library's header names them, but its tcp_info is too old.
+constexpr std::uint8_t kEstablished = 1;
+constexpr std::uint8_t kListening = 10;
 
 // Below this, a system call and a packet of its own cost more than the kernel's copy does.
 constexpr std::uint64_t kLeastForSendfile = 48 * kKiB;
@@ -65,6 +69,13 @@ void set_option(const Fd& socket, int level, int option, int value) {
 }
 
 // A listener passes these on to the sockets that it accepts.
+tcp_info info_of(int socket) {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &length);
+  return info;
+}
+
 Fd open_tcp(const SocketAddress& address, Duration unacknowledged_limit) {
   Fd fd(socket(address.any.sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!fd) return fd;
@@ -145,7 +156,7 @@ std::optional<inet_diag_msg> find_socket(const Fd& kernel, const Address& local,
   } answer{};
   const bool is_open = ask(kernel, request, 0, answer) &&
                        answer.header.nlmsg_type == SOCK_DIAG_BY_FAMILY &&
-                       answer.found.idiag_state != TCP_LISTEN && answer.found.idiag_inode != 0;
+                       answer.found.idiag_state != kListening && answer.found.idiag_inode != 0;
   return is_open ? std::optional(answer.found) : std::nullopt;
 }
 
@@ -243,12 +254,9 @@ void stop_keepalives(int socket) {
   setsockopt(socket, SOL_SOCKET, SO_KEEPALIVE, &off, sizeof off);
 }
 
-Duration round_trip(int socket) {
-  tcp_info info{};
-  socklen_t length = sizeof info;
-  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &length);
-  return std::chrono::microseconds(info.tcpi_rtt);
-}
+Duration round_trip(int socket) { return std::chrono::microseconds(info_of(socket).tcpi_rtt); }
+
+std::uint32_t packets_out_of_order(int socket) { return info_of(socket).tcpi_rcv_ooopack; }
 
 void persist_through_cuts(int socket, Duration unacknowledged_limit) {
   constexpr int kRoundTripsToConnect = 4;
@@ -314,7 +322,7 @@ std::optional<SocketTable> SocketTable::open() {
 
 std::optional<uid_t> SocketTable::user_at_other_end(int socket) const {
   const auto found = find_socket(kernel_, remote_end(socket), local_end(socket), 0);
-  if (!found || found->idiag_state != TCP_ESTABLISHED) return std::nullopt;
+  if (!found || found->idiag_state != kEstablished) return std::nullopt;
   return found->idiag_uid;
 }
 

@@ -39,6 +39,8 @@ Fd dial_tcp(const Address& address, Duration unacknowledged_limit);
 
 // Zero if it is not known.
 Duration round_trip(int socket);
+// Those received, which shows loss on the way here. Zero before Linux 5.4.
+std::uint32_t packets_out_of_order(int socket);
 
 // On a long path, keeps a connection through a cut and retransmits sooner, since a new one would
 // cost several round trips.

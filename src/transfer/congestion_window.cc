@@ -23,11 +23,13 @@ std::optional<std::uint64_t> CongestionWindow::limit() const {
   return limit_;
 }
 
-void CongestionWindow::on_pong(PeerId peer, Duration latency) {
+void CongestionWindow::on_pong(PeerId link, Duration latency) {
+  const PeerId peer = peer_at(link);
   Duration& quickest = quickest_.try_emplace(peer, latency).first->second;
   quickest = std::min(quickest, latency);
   answered_.insert(peer);
-  if (latency > quickest + context_.length_of(1)) late_.insert(peer);
+  if (latency > quickest + context_.length_of(1) && links_.take_path_trouble(link))
+    late_.insert(peer);
 }
 
 void CongestionWindow::tick(std::uint64_t granted) {

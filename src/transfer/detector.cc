@@ -80,8 +80,11 @@ void Detector::probe_now(const Party& party) {
 Ticks Detector::expiry(const Record& record, Time since) const {
   if (is_gone(record, since)) return 0;
   const Ticks due = std::max(record.due, record.due_from_afar);
-  return std::max(std::max(due, context_.tick_at(since) + kProbeAfter) + kPatience,
-                  slow_until(record));
+  const Ticks began = context_.tick_at(since);
+  const Ticks usual = std::max(due, began + kProbeAfter) + kPatience;
+  // A failure resets the link. The handshake that follows is no excuse for the silence before it.
+  const bool saw_failure = has_lapsed(record) && began < record.lapsed_at;
+  return saw_failure ? usual : std::max(usual, slow_until(record));
 }
 
 // Handshakes that lead to no proof must not keep a call waiting for ever.
@@ -392,6 +395,10 @@ std::vector<PeerId> Detector::tick() {
     look_for_stall(record, stalled);
     ask_whether_pings_arrive(record);
     probe_if_due(record);
+    const bool may_lapse = overdue(record) >= kPatience && !has_lapsed(record);
+    if (may_lapse && expiry(record, Time::min()) <= context_.ticks) {
+      record.lapsed_at = context_.ticks;
+    }
     if (overdue(record) >= kPatience) fail_expired_waits(record);
   });
   return stalled;

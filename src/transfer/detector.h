@@ -147,6 +147,7 @@ class Detector {
     const Party party;
     Ticks due = 0;            // The party owes a proof from this tick on.
     Ticks due_from_afar = 0;  // The same, allowing for a long round trip on the probe link.
+    Ticks lapsed_at = 0;      // When a proof last became too overdue for any handshake to excuse.
     // The latest unanswered ping on the usual link, the probe link and the spare.
     std::array<Time, 3> pinged{kNever, kNever, kNever};
     bool has_ended = false;
@@ -184,6 +185,9 @@ class Detector {
   bool is_hopeless(const Node& node, Time since) const;
   bool is_gone(const Record& record, Time since) const {
     return record.has_ended || is_hopeless(record.node, since);
+  }
+  static bool has_lapsed(const Record& record) {
+    return record.lapsed_at >= record.due + kPatience;
   }
   bool has_failed(const Record& record, const Wait& wait) const;
   bool needs_probe_link(const Record& record) const;

@@ -21,7 +21,7 @@ Receiver::Receiver(const Context& context, Peers& peers, Detector& detector, Bud
       peers_(peers),
       detector_(detector),
       budget_(budget),
-      congestion_(context),
+      congestion_(context, peers.links()),
       windows_{Window(context, budget, Direction::kReceiving),
                Window(context, budget, Direction::kReceiving),
                Window(context, budget, Direction::kReceiving),
@@ -156,7 +156,7 @@ std::vector<PeerId> Receiver::find_stalled() {
 void Receiver::on_pong(PeerId link, Time asked) {
   const bool may_have_queued = !is_probe_link(link) && peers_.is_exchanging(link);
   if (link == kSelf || may_have_queued || asked > context_.now) return;
-  congestion_.on_pong(peer_at(link), context_.now - asked);
+  congestion_.on_pong(link, context_.now - asked);
 }
 
 void Receiver::flush() {

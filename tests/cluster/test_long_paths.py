@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import select
+import signal
 import struct
 import subprocess
 import threading
@@ -41,8 +42,11 @@ def carry(ends: list[int], cut_ends: list[float], is_over: threading.Event) -> N
             os.write(*on_the_way.popleft()[1:])
 
 
-@pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/net/tun"), reason="needs tunnels")
-def test_a_short_cut_on_a_long_path_gives_no_error(start_cluster):
+@pytest.fixture
+def far_apart(start_cluster):
+    """Gives the cluster, and a function that cuts the path for just under half the timeout."""
+    if os.geteuid() != 0 or not os.path.exists("/dev/net/tun"):
+        pytest.skip("needs tunnels")
     cluster = start_cluster(2, timeout=TIMEOUT, encrypt=True)
     cut_ends, is_over = [], threading.Event()
     with network.Network([None, None]) as hosts, contextlib.ExitStack() as cleanup:
@@ -52,11 +56,31 @@ def test_a_short_cut_on_a_long_path_gives_no_error(start_cluster):
                 ends.append(open_tunnel(address := f"10.98.0.{index + 1}"))
                 cleanup.callback(os.close, ends[-1])
                 _move(node, f"{address}:7000", f"{address}:7000")
-        pool = cleanup.enter_context(ThreadPoolExecutor(2))
+        pool = cleanup.enter_context(ThreadPoolExecutor(1))
         cleanup.callback(is_over.set)
         pool.submit(carry, ends, cut_ends, is_over)
-        owner, reader = map(cluster.connect, range(2))
-        get = pool.submit(reader.get, owner.put(bytes(48 * MIB)), 2.5 * TIMEOUT)
-        time.sleep(TIMEOUT)
-        cut_ends.append(time.monotonic() + 0.48 * TIMEOUT)  # A sleep could make it too long.
-        assert not isinstance(get.exception(), plasmid.OwnerDied | plasmid.ObjectLost)
+        # A sleep could make the cut too long.
+        yield cluster, lambda: cut_ends.append(time.monotonic() + 0.48 * TIMEOUT)
+
+
+def test_a_short_cut_on_a_long_path_gives_no_error(far_apart, background):
+    cluster, cut = far_apart
+    owner, reader = map(cluster.connect, range(2))
+    get = background(reader.get, owner.put(bytes(48 * MIB)), 2.5 * TIMEOUT)
+    time.sleep(TIMEOUT)
+    cut()
+    assert not isinstance(get.exception(), plasmid.OwnerDied | plasmid.ObjectLost)
+
+
+@pytest.mark.xfail(reason="journal/bugs/transfer-frozen-owner-behind-a-cut-dial.md", strict=False)
+def test_a_frozen_owner_is_reported_in_time_though_the_first_dial_was_cut(far_apart, start_owner):
+    cluster, cut = far_apart
+    owner, [ref], _ = start_owner(cluster.nodes[0], cluster.nodes[0], 100)
+    reader = cluster.connect(1)
+    owner.send_signal(signal.SIGSTOP)
+    time.sleep(TIMEOUT)  # Until then its node still vouches for it.
+    threading.Timer(4.5 * ONE_WAY, cut).start()  # Just after the answer to the Hello.
+    began = time.monotonic()
+    with pytest.raises(plasmid.OwnerDied):
+        reader.get(ref, 3 * TIMEOUT)
+    assert time.monotonic() - began <= TIMEOUT

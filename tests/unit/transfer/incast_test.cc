@@ -54,7 +54,10 @@ class Incast : public CoreFixture {
     return (transfer_.counts().inflight_bytes - before) / kBlock;
   }
 
+  bool take_path_trouble(PeerId /*link*/) override { return is_path_to_blame_; }
+
   std::deque<Detector::Watch> watches_;
+  bool is_path_to_blame_ = true;
 };
 
 TEST_F(Incast, ThePingsOfOneTickAreSpreadOverHalfOfIt) {
@@ -91,6 +94,13 @@ TEST_F(Incast, LatePongsFromManyPeersShrinkTheWindow) {
 TEST_F(Incast, LatePongsFromTwoPeersDoNot) {
   begin_a_get();
   pass_with_late_peers(kAWhile, 2);
+  EXPECT_GE(pieces_of_a_gather(), 8);
+}
+
+TEST_F(Incast, NorDoLatePongsFromPeersThatAreOnlyBusy) {
+  is_path_to_blame_ = false;
+  begin_a_get();
+  pass_with_late_peers(kAWhile, kPeers / 4);
   EXPECT_GE(pieces_of_a_gather(), 8);
 }
 

@@ -114,6 +114,17 @@ TEST_F(FirstDial, AFrozenOwnerGetsNoMoreTimeFromItsNodesHandshake) {
   EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
 }
 
+// The owner's silence makes the node reset its link, and dial again.
+TEST_F(FirstDial, ACallThatOutlastsItsOwnersFailureGetsNoTimeFromTheNextHandshake) {
+  pass(kAWhile);
+  hear_worker(encoded(wire::Get{2}, {ref_of(2, 1)}));
+  pass(Detector::kProbeAfter + Detector::kPatience - kAWhile);
+  ASSERT_THAT(take<wire::Got>(replies()), SizeIs(1));
+  pass_until_answer(kRoundTrip);
+  pass(kAWhile - (2 * kRoundTrip));
+  EXPECT_THAT(take<wire::Got>(replies()), SizeIs(1));
+}
+
 TEST_F(FirstDial, HandshakesThatLeadToNothingEndInAnError) {
   for (Ticks tick = 0; tick < 2 * kTicksPerTimeout; tick += 2 * kRoundTrip) {
     pass_until_answer(kRoundTrip);

@@ -1,0 +1,13 @@
+# On a long path, a frozen owner got new time from the dial that its own silence caused
+
+Status: fixed.
+
+**How it showed.** An independent review of [the time that a slow handshake gives](transfer-short-cut-on-a-long-path.md) began a get of a frozen owner's object every `T/4`, where `T` is `--timeout`. The round trip was `T/10`, and nothing was cut. The first get failed in time, and the next three after 1.55, 1.3 and 1.04 `T`.
+
+**Cause.** When the owner had failed, the reader reset its link. The next handshake was slow, as all are on that path, and so gave the calls that were still waiting more time.
+
+**Fix.** A handshake gives no time to a call that was waiting when its party failed.
+
+**Test.** `FirstDial.ACallThatOutlastsItsOwnersFailureGetsNoTimeFromTheNextHandshake`.
+
+**Cost.** None.
