@@ -109,6 +109,18 @@ CASES = [
     ("back_to_zero", lambda bad: [final(bad)]),
     ("copies_made", lambda bad: two_copies(2) if bad else two_copies(2, 4)),
     ("gone_after_owner", lambda bad: [fault("kill", 1, 5, 6), gather(16 if bad else 14, 17)]),
+    ("copies_made", lambda bad: two_copies(2, 2 if bad else 4)),
+    ("gone_after_owner", lambda bad: [fault("kill", 1, 1.9, 3), gather(12 if bad else 11, 17)]),
+    ("gone_after_owner", lambda bad: [fault("pause", 1, 5, 30), gather(16 if bad else 14, 17)]),
+    ("gone_after_owner", lambda bad: [fault("cut", 3, 5, 30), gather(16, 17 if bad else 31)]),
+    (
+        "in_time",
+        lambda bad: [
+            *two_copies(2, 4),
+            *(fault("cut", node, 15, 60) for node in (2, 4)),
+            gather(9, 25.1 if bad else 25, "ObjectLost"),
+        ],
+    ),
     ("in_time", lambda bad: [fault("cut", 1, 5, 30), call("get", 3, 10, 20.1 if bad else 19.9)]),
     ("in_time", lambda bad: [fault("pause", 3, 5, 30), gather(10, 20.1 if bad else 19.9)]),
     (

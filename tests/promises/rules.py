@@ -170,6 +170,9 @@ class Judge(MakingRules, ReadingRules, PushingRules, DatasetRules):
     def in_child(self, call):
         text = f"a forked child's call on its parent's connection gave {call.error}"
         self.expect("fork_fails_cleanly", call.error == "NodeUnreachable", text, call)
+        took = call.end - call.start
+        text = f"a forked child's call on its parent's connection took {took / self.T:.2f} T"
+        self.expect("fork_fails_cleanly", took <= self.T, text, call, stall=took - 0.9 * self.T)
 
     def nodes(self):
         h, settings, peak = self.h, self.h.settings, Counter()

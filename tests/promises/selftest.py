@@ -176,6 +176,10 @@ CASES = [
         "fork_fails_cleanly",
         lambda s, bad: s.call("in_child", 2, 20, 20.1, None if bad else "NodeUnreachable"),
     ),
+    (
+        "fork_fails_cleanly",
+        lambda s, bad: s.call("in_child", 2, 20, 23 if bad else 20.1, "NodeUnreachable"),
+    ),
     ("error_type", lambda s, bad: s.call("drain", 2, 20, 21, "Cancelled", cancelled=not bad)),
     (
         "drain_keeps",

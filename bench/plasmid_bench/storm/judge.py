@@ -225,15 +225,15 @@ class Judge:
 
     def _failure_in_time(self, call: Call) -> None:
         """Once no fault of its nodes begins or ends, a call for many objects has one timeout, and
-        the time that its sound objects need. The record does not name every further copy's node.
+        the time that its sound objects need. The record does not name every further copy's node,
+        so with several copies the faults of all nodes count.
         """
         puts = [call] if call.homes else [self._saved[number].put for number in call.objects]
-        if any(put.copies > 1 for put in puts):
-            return
         nodes = {call.node, *call.homes, *(put.node for put in puts)}
         if not call.homes:
-            nodes.update(self._saved[number].holders[0] for number in call.objects)
-        changes = [moment for span in self._spans(nodes, "", (1, 3)) for moment in span]
+            nodes.update(node for number in call.objects for node in self._saved[number].holders)
+        faulty = self._faults if any(put.copies > 1 for put in puts) else nodes
+        changes = [moment for span in self._spans(faulty, "", (1, 3)) for moment in span]
         since = max([call.start, *(moment for moment in changes if moment < call.end)])
         allowed = self._timeout + self._wire_limit * bool(call.succeeded)
         if (took := call.end - since) > allowed:
@@ -250,7 +250,7 @@ class Judge:
     def _locations(self, call: Call) -> None:
         for number, holders in zip(call.objects, call.holders, strict=False):
             saved = self._saved[number]
-            if len(holders) < saved.put.copies:
+            if len(set(holders)) < saved.put.copies:
                 both = Call("", "", call.node, [], 0, saved.put.start, call.end)
                 if not any(self._failed(both, node, both.start, False) for node in self._faults):
                     noisy = any(self._silent(both, node, True) for node in list(self._stalls))
@@ -268,11 +268,20 @@ class Judge:
             saved = self._saved[number]
             if call.op == "get_many":
                 saved.read_by = call
-            kills = self._spans([saved.put.node], "kill", (0, 1))
-            if any(saved.put.end < a and b + self._timeout < call.start for a, b in kills):
-                text = f"{number} was given over a timeout after its owner's end"
+            if self._owner_long_gone(call, saved.put):
+                text = f"{number} was given over a timeout after its owner's end or silence"
                 self._find("gone_after_owner", text, call, saved.put.node, noisy=False)
                 return
+
+    def _owner_long_gone(self, call: Call, put: Call) -> bool:
+        before = call.start - self._timeout
+        kills = self._spans([put.node], "kill", (0, 1))
+        silences = self._spans([put.node], "pause", (1, 2))
+        if put.node != call.node:
+            silences += self._spans([put.node, call.node], "cut", (1, 2))
+        return any(put.start < a and b < before for a, b in kills) or any(
+            a < before and call.end < b for a, b in silences
+        )
 
     def _nodes(self, kinds: dict[str, list[dict]]) -> None:
         for crash in kinds["crash"]:
