@@ -7,7 +7,6 @@ with which an independent review first showed the bug. The README's [known issue
 ## Still open
 - [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
 - [A large detached put that has failed leaves objects if the process exits at once](client-exit-cuts-off-a-failed-puts-free.md)
-- [Views that were lent with no descriptor to spare stay pinned until the worker ends](client-fork-without-a-descriptor.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [With thousands of asyncio calls of the rarer kinds waiting, later ones wait for a thread](client-other-asyncio-calls-take-threads.md)
 - [A device that still writes to a draft can change the object after its seal](client-sealed-draft-under-a-device.md)
@@ -215,6 +214,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Workers kept a dead node's pages after their views had ended](client-dead-nodes-pages.md)
 - [A direct read into a dropped draft landed in another worker's objects](client-direct-read-into-a-dropped-draft.md)
 - [A program died of SIGSEGV at exit if a daemon thread was passing a generator to a store](client-exit-in-a-daemon-thread.md)
+- [Views that were lent with no descriptor to spare stayed pinned until the worker ended](client-fork-without-a-descriptor.md)
 - [A forked child's views turned into other objects' bytes](client-forked-childs-views.md)
 - [A large scope kept objects if its exit was interrupted](client-interrupted-scope-keeps-objects.md)
 - [A forked child that held a view and had outlived its parent kept a killed node's whole store](client-orphan-keeps-a-killed-nodes-store.md)
@@ -225,6 +225,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A scope freed the objects of other tasks and of a generator's consumer, and overlapping scopes ended in a segfault](client-scopes-of-others.md)
 - [Tasks that shared an asyncio stream hung](client-shared-asyncio-stream-hung.md)
 - [A slow look-up of a node's name ignored timeout and Ctrl-C](client-slow-name-lookup.md)
+- [A buffer that had been unmapped, but not unregistered, cost a later draft its seal](client-stale-ring-buffer-failed-a-seal.md)
 - [A slowly read stream raised an error only after the views that it already had](client-stream-error-waits-behind-views.md)
 - [Large scatters and hundreds of gathers raised StoreFull although every store had room](client-too-many-requests.md)
 - [A connection whose open streams named over 3.7 million objects got StoreFull for the next stream](client-too-many-streams.md)

@@ -1,13 +1,15 @@
-# Views that were lent with no descriptor to spare stay pinned until the worker ends
+# Views that were lent with no descriptor to spare stayed pinned until the worker ended
 
-Status: open.
+Status: fixed.
 
-**How it showed.** A worker at its `ulimit -n` forked three times with a view. After the children had ended and the object was freed, its room did not come back. No bytes are wrong or lost.
+**How it showed.** A worker at its `ulimit -n` forked three times with a view. After the children had ended and the object was freed, its room did not come back. No bytes were wrong or lost.
 
-**Cause.** Each [loan](client-forked-childs-views.md) needs a descriptor, by which the parent learns of its end. One is made ahead, which covers the first fork. A loan that has none counts as held for ever, since the child may still be reading.
+**Cause.** Each [loan](client-forked-childs-views.md) needed a descriptor, by which the parent learns of its end. One is made ahead, which covers the first fork. A loan that had none counted as held for ever, since the child may still be reading.
 
-**Fix.** None, and none was built. To offer one token to all such children would lend them every later view too, so a worker that stays at its limit would fill the store.
+**Fix.** With no descriptor to be had, the token is a page of System V shared memory (`CountedPage`). The kernel counts the processes that have it, and the loan ends when only the parent does. The page is marked for removal at once, so it goes with its last process. If the system refuses that too, the loan still counts as held for ever, which is the safe side.
 
-**Test.** `test_views_that_were_lent_with_no_descriptor_to_spare_come_back`, which is expected to fail.
+**Test.** `test_views_that_were_lent_with_no_descriptor_to_spare_come_back`, and `test_a_view_that_was_lent_with_no_descriptor_to_spare_keeps_its_bytes` for a grandchild and a child that runs no fork handlers.
 
-**Cost.** None.
+**Cost.** One of the machine's `kernel.shmmni` segments for each such loan. A worker that is killed between making and marking one leaves an empty segment.
+
+**Wrong guesses.** To offer one token to all such children would lend them every later view too, so a worker that stays at its limit would fill the store.

@@ -22,6 +22,11 @@ long blocks_read() {
   return usage.ru_inblock;
 }
 
+// REQUIRES: `link` is in /proc/self/fd.
+int flags_of(const fs::path& link) {
+  return fcntl(static_cast<int>(std::strtol(link.filename().c_str(), nullptr, 10)), F_GETFL);
+}
+
 bool is_ring(const fs::path& link) {
   std::error_code ignored;
   return fs::read_symlink(link, ignored) == "anon_inode:[io_uring]";
@@ -73,8 +78,7 @@ bool DirectIoWatch::may_have_pinned_pages() const {
   std::error_code error;
   fs::directory_iterator entry("/proc/self/fd", error);
   for (; !error && entry != end(entry); entry.increment(error)) {
-    const auto fd = static_cast<int>(std::strtol(entry->path().filename().c_str(), nullptr, 10));
-    const int flags = fcntl(fd, F_GETFL);
+    const int flags = flags_of(entry->path());
     if (has_read && flags >= 0 && (flags & O_DIRECT) != 0) return true;
     if (flags == O_RDWR && is_ring_with_buffers(entry->path())) return true;
   }
@@ -85,7 +89,9 @@ bool is_registered_with_a_ring(Bytes addresses) {
   std::error_code error;
   fs::directory_iterator entry("/proc/self/fd", error);
   for (; !error && entry != end(entry); entry.increment(error)) {
-    if (is_ring(entry->path()) && lists_a_buffer_in(entry->path(), addresses)) return true;
+    const fs::path& link = entry->path();
+    if (flags_of(link) == O_RDWR && is_ring(link) && lists_a_buffer_in(link, addresses))
+      return true;
   }
   return false;
 }

@@ -3,10 +3,14 @@
 #include <pthread.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/shm.h>
 
+#include <atomic>
+#include <cstdint>
 #include <mutex>
 
 #include "base/containers.h"
+#include "os/process.h"
 
 namespace plasmid::os {
 namespace {
@@ -76,16 +80,51 @@ ForkAlarm::ForkAlarm() {
 
 bool ForkAlarm::has_rung() { return page_.bytes().empty() || faults_when_written(page_); }
 
+// The size tells pages apart, since an id means another page after a change of IPC namespace.
+std::unique_ptr<CountedPage> CountedPage::create() {
+  static std::atomic<std::size_t> made = 0;
+  const std::size_t size = 1 + (made++ % page_size());
+  const int id = shmget(IPC_PRIVATE, size, 0600);
+  if (id < 0) return nullptr;
+  void* address = shmat(id, nullptr, SHM_RDONLY);
+  shmctl(id, IPC_RMID, nullptr);
+  if (reinterpret_cast<std::intptr_t>(address) == -1) return nullptr;
+  return std::make_unique<CountedPage>(id, size, address);
+}
+
+// A child that has not inherited the page may have something else at its address.
+CountedPage::~CountedPage() {
+  if (!kept_by_ || *kept_by_ == this_process()) shmdt(address_);
+}
+
+void CountedPage::keep_from_later_children() {
+  kept_by_ = this_process();
+  madvise(address_, size_, MADV_DONTFORK);
+}
+
+bool CountedPage::is_shared() const {
+  shmid_ds status{};
+  return shmctl(id_, IPC_STAT, &status) != 0 || status.shm_segsz != size_ || status.shm_nattch != 1;
+}
+
 ForkToken::ForkToken() : file_(memfd_create("plasmid-fork", MFD_CLOEXEC | MFD_ALLOW_SEALING)) {
   Result<Mapping> mapping = Mapping::map(file_.get(), {0, 1}, Mapping::Access::kWrite);
   if (mapping && madvise(mapping->bytes().data(), mapping->bytes().size(), MADV_DOFORK) == 0) {
     mapping_ = std::move(*mapping);
   } else {
     file_ = {};
+    page_ = CountedPage::create();
   }
 }
 
+void ForkToken::withdraw() {
+  mapping_ = {};
+  if (page_) page_->keep_from_later_children();
+}
+
 // The kernel refuses this seal for as long as any process has a writable mapping of the file.
-bool ForkToken::is_held() const { return fcntl(file_.get(), F_ADD_SEALS, F_SEAL_WRITE) != 0; }
+bool ForkToken::is_held() const {
+  return page_ ? page_->is_shared() : fcntl(file_.get(), F_ADD_SEALS, F_SEAL_WRITE) != 0;
+}
 
 }  // namespace plasmid::os

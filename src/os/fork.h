@@ -2,6 +2,9 @@
 // the child has let go of it.
 #pragma once
 
+#include <memory>
+#include <optional>
+
 #include "os/fd.h"
 #include "os/mapping.h"
 
@@ -44,6 +47,28 @@ class ForkAlarm {
   Mapping page_;  // Empty if faults cannot be counted. The alarm then always rings.
 };
 
+// A page of System V shared memory. The kernel counts the processes that have it, and that count
+// can be read without a descriptor. It goes with the last of them.
+class CountedPage {
+ public:
+  // Null if the system refuses.
+  static std::unique_ptr<CountedPage> create();
+  CountedPage(int id, std::size_t size, void* address) : id_(id), size_(size), address_(address) {}
+  CountedPage(const CountedPage&) = delete;
+  CountedPage& operator=(const CountedPage&) = delete;
+  ~CountedPage();
+
+  void keep_from_later_children();
+  // True also if that cannot be told.
+  bool is_shared() const;
+
+ private:
+  int id_;
+  std::size_t size_;
+  void* address_;
+  std::optional<pid_t> kept_by_;
+};
+
 // Each child that is forked while the token is offered holds it, until it drops it, runs another
 // program or ends, and its own children inherit it. The token is a mapping, because a daemon closes
 // descriptors that it does not know.
@@ -52,8 +77,8 @@ class ForkToken {
   // Offers the token. If the process lacks the means, it is not valid and counts as held for ever.
   ForkToken();
 
-  bool is_valid() const { return static_cast<bool>(file_); }
-  void withdraw() { mapping_ = {}; }
+  bool is_valid() const { return file_ || page_; }
+  void withdraw();
   // REQUIRES: it has been withdrawn.
   bool is_held() const;
   // For a child, which holds the token by the mapping alone.
@@ -62,6 +87,8 @@ class ForkToken {
  private:
   Fd file_;
   Mapping mapping_;
+  // In place of both, with no descriptor to spare. A machine has only a few thousand of these.
+  std::unique_ptr<CountedPage> page_;
 };
 
 }  // namespace plasmid::os

@@ -150,10 +150,9 @@ def test_a_child_keeps_only_its_views_of_a_stopped_node(start_cluster, start_wor
         assert ask(worker) == "b'A'"
 
 
-@pytest.mark.xfail(reason="journal/bugs/client-fork-without-a-descriptor.md")
-def test_views_that_were_lent_with_no_descriptor_to_spare_come_back(cluster, start_worker):
+def test_views_that_were_lent_with_no_descriptor_to_spare_come_back(cluster, here, start_worker):
     script = """
-        import resource, time
+        import resource
         store = plasmid.connect(sys.argv[1])
         view = store.get(ref := store.put(bytes(1 << 20)))
         limits = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -163,10 +162,40 @@ def test_views_that_were_lent_with_no_descriptor_to_spare_come_back(cluster, sta
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)
         del view
         store.free(ref)
-        time.sleep(0.5)
-        print(store.stats()["store_used_bytes"])
+        print("freed")
+        input()
     """
-    assert start_worker(script, cluster.nodes[0].socket).communicate() == ("0\n", "")
+    worker = start_worker(script, cluster.nodes[0].socket)
+    assert worker.stdout.readline() == "freed\n"
+    wait_until_empty(here)
+    assert worker.poll() is None
+
+
+@pytest.mark.parametrize("fork", ["os.fork()", BARE_FORK], ids=["fork", "bare"])
+def test_a_view_that_was_lent_with_no_descriptor_to_spare_keeps_its_bytes(
+    start_cluster, start_worker, fork
+):
+    at_the_limit = f"""
+    import ctypes, resource
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (3, limits[1]))
+    os.waitpid(os.fork() or os._exit(0), 0)
+    if {fork} == 0:"""
+    parent = "resource.setrlimit(resource.RLIMIT_NOFILE, limits); del view; store.stats()"
+    child = "os.fork() and os._exit(0)" if fork == "os.fork()" else "pass"
+    script = SCRIPT.format(parent=parent, child=child)
+    cluster = start_cluster(1, store="16MiB")
+    here = cluster.connect(0)
+    ref = here.put(b"A" * MIB)
+    script = script.replace("\n    if os.fork() == 0:", at_the_limit)
+    worker = start_worker(script, cluster.nodes[0].socket, ref)
+    assert worker.stdout.readline() == "ready\n", worker.stderr.read()
+    here.free(ref)
+    for _ in range(10):
+        here.free(here.put_many([b"B" * MIB] * 13))
+    assert ask(worker) == "b'A'"
+    ask(worker, "drop") if fork == "os.fork()" else worker.stdin.close()
+    wait_until_empty(here)
 
 
 def test_a_child_without_views_has_nothing_of_the_store(cluster, start_worker):

@@ -6,6 +6,7 @@ import mmap
 import os
 import struct
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -130,6 +131,29 @@ def test_a_seal_that_has_no_room_to_leave_a_device_is_sound_or_fails(start_clust
     assert all(bytes(here.get(ref, verify=False)).count(b"A") == MIB for ref in refs)
     here.free([other, *refs])
     wait_until_empty(here)
+
+
+@pins_pages
+def test_a_buffer_that_was_registered_at_a_drafts_addresses_before_fails_no_seal(start_cluster):
+    cluster = start_cluster(1, store="16MiB", full_timeout="2s")
+    here, size = cluster.connect(0), 9 * MIB
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(here.stats).result()  # Its stack must not take the addresses.
+        # The draft will get the addresses of one of these.
+        unmapped = [mmap.mmap(-1, size, mmap.MAP_PRIVATE) for _ in range(12)]
+        starts = [np.frombuffer(one, np.uint8).ctypes.data + size // 2 for one in unmapped]
+        pins = [PinnedPages(memoryview((ctypes.c_char * KIB).from_address(at))) for at in starts]
+        del unmapped
+        draft = here.create(size)
+        draft.buffer[:] = b"A" * size
+        waiting = thread.submit(here.put, bytes(size))
+        wait_until(lambda: here.stats()["waiting_for_room"] > 0, "the put waits")
+        ref = draft.seal()
+        for pinned in pins:
+            pinned.write_zeros_and_let_go()
+        assert bytes(here.get(ref)).count(b"A") == size
+        here.free(ref)
+        waiting.exception()
 
 
 @pins_pages
