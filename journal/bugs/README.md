@@ -17,6 +17,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A write through a page that has outlasted its mapping goes unseen, if the page's holder is out of sight](datasets-write-through-a-pinned-page.md)
 - [A writer that keeps step with the hashing gets files given as they never were together](datasets-writer-in-step-with-the-hashing.md)
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
+- [A push far behind one that waits for room does not notice that its object is lost](pushes-far-down-a-queue-miss-a-loss.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A node whose heap is full makes no new copies of the detached objects that it holds](store-full-heap-puts-off-repairs.md)
@@ -25,6 +26,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
 - [A long stream can still be late if a loss is not that of a whole home](transfer-long-stream-behind-many-searches.md)
+- [A spill disk that is slow, or that hangs again, holds up objects that are in memory](transfer-slow-disk-holds-up-memory.md)
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
 
 ## Datasets
@@ -120,8 +122,10 @@ with which an independent review first showed the bug. The README's [known issue
 - [A destination could get a small share for some seconds after a cut had healed](pushes-destination-starved-after-a-cut.md)
 - [A push or a repair from a silent node took a timeout for every 64 objects](pushes-each-window-cost-a-timeout.md)
 - [A destination got an early lead, and then too little while it paid that back](pushes-early-lead-was-paid-back-unequally.md)
+- [A push that gave up its room got a new timeout](pushes-giving-way-renewed-a-timeout.md)
 - [Many stuck queues took every offer of a link](pushes-many-queues-took-every-offer.md)
 - [Old word that a destination was full failed a new scatter](pushes-old-word-of-a-full-store.md)
+- [A slow destination with one push at a time cost the others a third of the link](pushes-one-at-a-time-held-others-back.md)
 - [One destination got twenty times the share of the others](pushes-one-destination-took-the-link.md)
 - [Repairs, scatters and pushes waited for each other, and objects were lost meanwhile](pushes-one-queue-held-up-repairs-and-scatters.md)
 - [A connection that had stalled for a moment got a twentieth of a share for seconds](pushes-recovering-connection-was-excused-too-long.md)
@@ -133,6 +137,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [One stalled destination held up the others for two ticks, or filled the budget](pushes-stalled-destination-delayed-others.md)
 - [Thousands of stuck scatters to one node held up a push to it](pushes-thousands-of-stuck-scatters.md)
 - [Pushes to other nodes kept a throttled worker waiting](pushes-throttle-was-renewed-by-other-nodes.md)
+- [Tiny objects that got through kept a large push trying for ever](pushes-tiny-offers-renewed-a-choked-push.md)
 - [A push that waited for room did not notice that its object was lost](pushes-waiting-push-misses-a-loss.md)
 
 ## Memory

@@ -13,4 +13,6 @@ Status: fixed.
 
 **Test.** `SharesAfterTrouble.*`, `Shares.BriefStallsThatAreFarApartDoNotAddUpToALongExcuse` and `Shares.AcknowledgementsThatComeInBurstsGetNobodyExcused`. They replace a test that repeated the promise check's run, and that passed by chance without the fix.
 
-**Cost.** A destination that is slow itself costs the others two more windows for each of its backlogs and connections.
+**Cost.** A destination that is slow itself costs the others two more windows for each of its connections, and for each backlog that follows a rest.
+
+**Review.** An independent review found that a new count for every backlog [let a slow destination waste a third of the link](pushes-one-at-a-time-held-others-back.md), which is fixed. `history_later_destinations_get_a_tenth_of_a_share` passes. The test that was removed was never run by the suite, and the unit tests are stricter.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `Shares.WhatIsOnItsWayToALeaderCountsTowardItsLead`. In 1,500 simulated backlogs, the greatest difference fell from 1.63 MB to 0.94 MB.
 
 **Cost.** A slow destination holds the others back, and is excused, a little sooner.
+
+**Review.** By reading, an independent review looked for a held destination that is never woken, and found none. The simulator still catches the planted bugs `turns-counted-in-pieces` and `stalled-peer-holds-the-window`.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `StuckQueues.*`, on the simulated clock. `test_thousands_of_scatters_that_wait_for_room_hold_up_no_push` takes 3,700 threads, so it runs only if `PLASMID_MANY_THREADS` is set.
 
 **Cost.** A new queue waits about two ticks for each 2,048 stuck queues ahead of it. While a sender has over 6,144 offers open, the destination sends `Waiting` for scatters too. A scatter that takes turns starts its `--full-timeout` only once it has a lasting offer.
+
+**Review.** By reading, an independent review followed a turn through a reset, a cancel, and a `Stored` that crosses the `Withdraw`. It found no lost offer and no change of order. A crossing makes a second offer of a copy that is there, which is harmless.

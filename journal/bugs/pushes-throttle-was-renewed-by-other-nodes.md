@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `ThrottledWorker.IsNotKeptWaitingByPushesToAnotherNode`, and `ThrottledWorker.WaitsItsTurnBehindPushesThatEnd` for the other side.
 
 **Cost.** None.
+
+**Review.** An independent review found nothing by reading. The simulator catches the planted bugs `throttle-waits-for-good` and `throttle-lets-all-through`.

@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** One new answer to a grant. Objects in memory still wait for up to three ticks when a hang begins, and longer if it comes within a timeout of another. After a stall, a read of a spilled object resumes up to two ticks late.
 
 **Wrong guesses.** That pieces from memory need only overtake the waiting grants. Those grants would keep the reader's credit, and enough of them would take it all.
+
+**Review.** An independent review gave a disk jobs of 2 to 60 ticks, under gathers, single gets, pushes and scatters at once. No read failed with an error of the store. At 1.5 s a job, a gather of 60 objects passed its own limit of 100 s; with 12 objects the run took 31 s, against 30 s without this fix. A disk that is [slow, or hangs again](transfer-slow-disk-holds-up-memory.md), still delays objects in memory.

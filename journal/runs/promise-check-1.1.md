@@ -280,7 +280,7 @@ It also gained the rules `drain_keeps`, `push_in_time` and `fork_fails_cleanly`,
 | 28e99c7 | 2813 | `handovers` | 9 `drain_keeps`: datasets were lost after a drain had succeeded |
 | 61ce796 | 2814 | `handovers`, `dataset_drains` | No finding |
 | 0ab46cf | 2820 to 2822 | `cramped` | 22 `push_in_time`, from the same open bug |
-| 73dd4ff | 2820 to 2822 | `cramped` | With that bug fixed, one `push_in_time`, at seed 2821. Its only holder froze at 8.80 s. The push got room at 9.19 s, a put filled the store again at 10.21 s, and `ObjectLost` came at 12.12 s, after `1.66 T`. The deadline probably starts again when a push gives up its room |
+| 73dd4ff | 2820 to 2822 | `cramped` | With that bug fixed, one `push_in_time`, at seed 2821. Its only holder froze at 8.80 s. The push got room at 9.19 s, a put filled the store again at 10.21 s, and `ObjectLost` came at 12.12 s, after `1.66 T`. [The deadline started again when a push gave up its room](../bugs/pushes-giving-way-renewed-a-timeout.md) |
 
 The runs at 28e99c7 show that three of the profiles find bugs that have since been fixed. `dataset_drains` does not find that version's races between two drains, so its passes prove little.
 Two of those runs also had `error_type` findings, because a stream had no `verify` then. In `handovers` only one fault runs at a time, so the printed count of faults is some fifteen times too high.

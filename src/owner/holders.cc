@@ -33,6 +33,11 @@ HolderIndex Holders::index_of(const Address& address) {
   return entry->second;
 }
 
+bool Holders::is_down_at(const Address& address) const {
+  const auto found = indexes_.find(address);
+  return found != indexes_.end() && is_down(found->second);
+}
+
 void Holders::on_roster(std::span<const Address> roster, wire::Rack own_rack) {
   on_rack(kOwnNode, own_rack);
   for (const HolderIndex index : roster_) holders_[index].listed = false;

@@ -36,6 +36,7 @@ class Holders {
   HolderIndex index_of(const Address& address);
   const Address& address(HolderIndex index) const { return holders_[index].address; }
   wire::Route route_to(HolderIndex index) const { return {self_, address(index)}; }
+  bool is_down_at(const Address& address) const;
 
   void on_roster(std::span<const Address> roster, wire::Rack own_rack);
   void on_rack(HolderIndex index, wire::Rack rack) { holders_[index].rack = rack; }

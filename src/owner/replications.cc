@@ -18,7 +18,7 @@ void Replications::beat() {
     ++call.beats;
     if (call.is_excused) {
       ++call.beats_excused;
-    } else if (!call.was_too_full) {
+    } else if (!call.was_refused) {
       call.beats_excused = 0;  // A node has come back, and the copying has gone on.
     }
   }
@@ -48,7 +48,9 @@ bool Replications::is_hopeful(const Waiting& call) const {
 bool Replications::excuse(Waiting& call, const Failure& failure) const {
   if (!holders_.any_refused_lately() || call.beats_excused >= kBeatsToGiveUp) return false;
   call.is_excused = true;
-  call.was_too_full = call.was_too_full || failure.code == ErrorCode::kStoreFull;
+  const bool is_parted =
+      failure.code == ErrorCode::kObjectLost && !holders_.is_down_at(failure.node);
+  call.was_refused = call.was_refused || is_parted || failure.code == ErrorCode::kStoreFull;
   return true;
 }
 

@@ -36,8 +36,9 @@ class Replications {
     Ticks beats = 0;
     // For how many beats its failure has been put off for nodes that refuse dials.
     Ticks beats_excused = 0;
-    bool is_excused = false;    // At the last flush.
-    bool was_too_full = false;  // Asking full nodes once more is no progress.
+    bool is_excused = false;  // At the last flush.
+    // Live nodes were full, or could not fetch. Asking them once more is no progress.
+    bool was_refused = false;
   };
 
   bool is_hopeful(const Waiting& call) const;

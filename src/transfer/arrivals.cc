@@ -350,7 +350,10 @@ void Arrivals::give_way(std::uint64_t bytes) {
   for (const auto& [id, interrupted] : interrupted_) held += interrupted.copy->own.extent.length;
   if (held < bytes) return;
   interrupted_.clear();
-  for (OfferQueue* queue : yielding) start_again_from(*queue, first_to_give_way(*queue));
+  for (OfferQueue* queue : yielding) {
+    start_again_from(*queue, first_to_give_way(*queue));
+    monitor_waiting(*queue, 0);  // At once, or a silence would be counted from the start again.
+  }
   fetcher_.flush();
 }
 

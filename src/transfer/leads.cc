@@ -29,6 +29,7 @@ double seconds(Duration duration) { return std::chrono::duration<double>(duratio
 }  // namespace
 
 void Leads::join(PeerId peer) {
+  begin_backlog(peer);
   const Excuse* excuse = find_in(excuses_, peer);
   if (received_.contains(peer) || (excuse != nullptr && delivered_ < excuse->until)) return;
   if (places_.empty()) {
@@ -40,7 +41,25 @@ void Leads::join(PeerId peer) {
   places_.emplace(last(), peer);
 }
 
+// A slow destination that is sent one push at a time would otherwise hold the others back for each.
+void Leads::begin_backlog(PeerId peer) {
+  Excuse* excuse = find_in(excuses_, peer);
+  if (excuse == nullptr || excuse->left_at == kNever) return;
+  if (context_.now - std::exchange(excuse->left_at, kNever) > context_.length_of(1)) {
+    excuses_.erase(peer);
+  } else if (!excuse->was_tried_afresh) {
+    *excuse = {.was_tried_afresh = true};
+  }
+}
+
 void Leads::leave(PeerId peer) {
+  if (Excuse* excuse = find_in(excuses_, peer)) {
+    excuse->left_at = std::min(excuse->left_at, context_.now);
+  }
+  remove_place(peer);
+}
+
+void Leads::on_reset(PeerId peer) {
   excuses_.erase(peer);
   remove_place(peer);
 }
@@ -157,7 +176,9 @@ void Leads::excuse_laggards(std::uint64_t window) {
     remove_place(laggard);
     Excuse& excuse = excuses_[laggard];
     const auto windows = std::clamp(4 * excuse.windows, kFewestWindowsExcused, kMostWindowsExcused);
-    excuse = {windows, delivered_ + (windows * window)};
+    excuse.windows = windows;
+    excuse.until = delivered_ + (windows * window);
+    excuse.kept_up = 0;
     if (windows < kMostWindowsExcused) continue;
     if (longest_until_ <= delivered_) longest_until_ = excuse.until;
     excuse.until = longest_until_;

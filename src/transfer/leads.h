@@ -8,7 +8,8 @@
 // The difference shows while the leaders are held: either the laggards fill the link, or the link
 // idles. Once about one window has been wasted so, or nothing arrives at all, the laggards are
 // excused for a while: briefly at first, since a connection may only be recovering from a loss. An
-// excuse is of one connection in one backlog, and grows only if that soon lags again.
+// excuse is of one connection in one backlog, and grows only if that soon lags again. It outlasts
+// the backlog only if one follows another, and the destination has lagged in two of them.
 #pragma once
 
 #include <cstdint>
@@ -28,6 +29,7 @@ class Leads {
   // A destination takes part while it has a grant waiting, or a piece on its way.
   void join(PeerId peer);
   void leave(PeerId peer);
+  void on_reset(PeerId peer);
   // For all peers, since all use the link. Bytes count only now: until then they may just be
   // waiting in the socket of a connection that TCP does not serve.
   void on_delivered(PeerId peer, std::uint64_t bytes);
@@ -47,10 +49,13 @@ class Leads {
     std::uint64_t windows = 0;
     std::uint64_t until = 0;    // As a value of `delivered_`.
     std::uint64_t kept_up = 0;  // The bytes that it has received since that ended.
+    Time left_at = kNever;      // When its backlog ended, if no other has begun.
+    bool was_tried_afresh = false;
   };
 
   std::uint64_t last() const { return places_.empty() ? 0 : places_.begin()->first; }
   bool must_wait_for(std::uint64_t bytes) const { return !is_probing_ && last() < bytes; }
+  void begin_backlog(PeerId peer);
   void advance(PeerId peer, std::uint64_t bytes);
   void remove_place(PeerId peer);
   void stop_holding(PeerId peer);

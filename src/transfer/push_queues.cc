@@ -147,7 +147,7 @@ bool PushQueues::on_refused(PeerId peer, const wire::Refused& refused) {
   // The destination shows no push after a refusal until it has heard these, so the order holds.
   if (takes_us_for_dead(queue->offered.front(), refused.failure)) {
     for (const Entry& entry : queue->offered) withdraw(*queue, entry);
-    start_over(*queue, queue->to.restarts.count(context_.ticks));
+    start_over(*queue, queue->restarts.count(context_.ticks));
   }
   if (queue->id == wire::QueueId::kPushes && refused.failure.code != ErrorCode::kCancelled) {
     peers_.send(peer, wire::Noted{});
@@ -253,7 +253,7 @@ void PushQueues::move_to(Queue& queue, Entry& entry) {
 void PushQueues::settle_offered(Queue& queue, const Failure& failure) {
   Entry& entry = queue.offered.front();
   queue.offered_bytes -= entry.item().ref.size;
-  if (!entry.is_closed) queue.to.restarts = {};
+  if (!entry.is_closed) queue.restarts = {};
   settle(entry, failure);
   if (entry.is_lent) --queue.to.lent;
   queue.offered.pop_front();
@@ -280,15 +280,16 @@ void PushQueues::settle(Entry& entry, const Failure& failure) {
 }
 
 void PushQueues::on_progress(PeerId peer) {
-  if (Destination* to = find_stable(destinations_, peer)) to->restarts = {};
+  Destination* to = find_stable(destinations_, peer);
+  if (to == nullptr) return;
+  for (auto& [id, queue] : to->queues) queue.restarts = {};
 }
 
 void PushQueues::on_reset(PeerId peer) {
   Destination* to = find_stable(destinations_, peer);
   if (to == nullptr) return;
-  const bool gives_up = to->restarts.count(context_.ticks);
   for (auto& [id, queue] : to->queues) {
-    start_over(queue, gives_up);
+    start_over(queue, queue.restarts.count(context_.ticks));
     queued_ -= queue.offered.size();
     queue.offered.clear();
     queue.offered_bytes = 0;

@@ -77,7 +77,7 @@ class PushQueues {
   void on_full(PeerId peer, const wire::Full& full);
   void on_waiting(PeerId peer, const wire::Waiting& waiting);
   void on_failed(PeerId peer, const wire::Failed& failed);
-  // The peer has acknowledged a piece.
+  // The connection that has just ended kept up with all that was sent on it.
   void on_progress(PeerId peer);
   void on_reset(PeerId peer);
 
@@ -136,6 +136,7 @@ class PushQueues {
     std::uint64_t next_number = 0;
     std::optional<std::size_t> window;  // Once the destination has said how many it can take.
     bool has_cancelled = false;         // They are erased at the next flush, all in one pass.
+    FruitlessTries restarts;            // Since one of its offers was settled, or on_progress().
   };
 
   // It exists while it has a queue, and a queue while it has an entry.
@@ -150,7 +151,6 @@ class PushQueues {
     std::size_t lent = 0;          // Of those.
     List<Queue, Starved> starved;  // These can offer nothing until another's offer is settled.
     Time last_push_ended;
-    FruitlessTries restarts;  // Since anything was settled or acknowledged.
   };
 
   static Key key_of(const PushOrder& order, const Ref& ref);

@@ -169,7 +169,7 @@ bool Sender::on_ack(PeerId peer, const wire::Ack& ack) {
 
 void Sender::on_reset(PeerId peer) {
   outlets_.erase(peer);
-  leads_.leave(peer);
+  leads_.on_reset(peer);
 }
 
 wire::Holds Sender::holds(const ObjectId& id) const {

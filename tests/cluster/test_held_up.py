@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -22,6 +23,41 @@ def test_a_push_that_waits_for_room_fails_when_its_object_is_gone(start_cluster,
     cluster.nodes[2].kill()
     with pytest.raises(error):
         push.wait(4)
+
+
+@pytest.mark.xfail(reason="journal/bugs/pushes-far-down-a-queue-miss-a-loss.md", strict=False)
+def test_a_push_far_behind_one_that_waits_for_room_fails_when_its_owner_dies(start_cluster):
+    cluster = start_cluster(3, store="16MiB", timeout=1)
+    pusher, target, doomed = map(cluster.connect, range(3))
+    target.put(bytes(10 * MIB))
+    pusher.push(pusher.put_many([bytes(10 * MIB)] + [b"small"] * 64), target.node)
+    push = pusher.push(doomed.put(b"last"), target.node)
+    wait_until_queued(target)
+    cluster.nodes[2].kill()
+    with pytest.raises(plasmid.OwnerDied):
+        push.wait(2)
+
+
+@pytest.mark.xfail(reason="journal/bugs/transfer-slow-disk-holds-up-memory.md", strict=False)
+def test_a_disk_that_hangs_again_delays_no_object_that_is_in_memory(start_cluster, tmp_path):
+    cluster = start_cluster(2, store="16MiB", timeout=2, full_timeout="10m", spill_dir=tmp_path)
+    switch = switch_to_hang_disk(cluster.nodes[0], tmp_path)
+    holder, reader = map(cluster.connect, range(2))
+    first, second = holder.put_many([bytes(5 * MIB)] * 2)
+    holder.create(15 * MIB).discard()
+    in_memory = holder.put(bytes(2 * MIB))
+    switch.touch()
+    push = holder.push(first, reader.node)
+    time.sleep(1.5)
+    switch.unlink()
+    push.wait()
+    switch.touch()
+    try:
+        holder.push(second, reader.node)
+        wait_until(lambda: reader.stats()["inflight_bytes"], "a spilled block is granted")
+        reader.get(in_memory, timeout=1)
+    finally:
+        switch.unlink()
 
 
 def test_a_disk_that_hangs_delays_no_object_that_is_in_memory(start_cluster, tmp_path):

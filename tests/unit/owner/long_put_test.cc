@@ -44,6 +44,28 @@ TEST_F(LongPut, OutlastsOneBriefRefusalAfterAnother) {
   EXPECT_THAT(take<wire::Replicated>(outbox_), IsEmpty());
 }
 
+// Node 2 cannot fetch from node 0, and begins to refuse dials soon after it has said so.
+TEST_F(LongPut, IsNotKeptWaitingByFruitlessTriesBetweenRefusals) {
+  Ref ref{.size = 1, .home = node(3)};
+  directory_.issue(ref);
+  beat({2});
+  answer_probe(node(2), true);
+  for (int outage = 0; outage < 10; ++outage) {
+    beat({3});
+    if (!open_probes_.contains(node(3))) break_link(3);
+    answer_probe(node(3), false);
+    for (int tries = 0; tries < 4; ++tries) {
+      for (const auto& place : take<wire::Place>(outbox_)) {
+        const Failure parted{ErrorCode::kObjectLost, Cause::kSilent, node(0)};
+        answer(place, place.to == node(2) ? parted : Failure{});
+      }
+    }
+    beat({3});
+    answer_probe(node(3), true);
+  }
+  EXPECT_EQ(take<wire::Replicated>(outbox_).at(0).items.at(0).code, ErrorCode::kNodeUnreachable);
+}
+
 // Nodes 3 to 9 hold other objects, and are no longer in --peers.
 TEST_F(LongPut, IsNotKeptWaitingByOneRefusingNodeAfterAnother) {
   for (int number = 3; number < 10; ++number) {

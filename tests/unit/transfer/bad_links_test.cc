@@ -89,6 +89,22 @@ TEST_F(BadLinks, BreaksDoNotCountAgainstAPushWhoseDestinationAsksForNothing) {
   EXPECT_THAT(take<wire::Done>(replies()), IsEmpty());
 }
 
+TEST_F(BadLinks, TinyPlacementsThatGetThroughDoNotRenewAPushThatCannot) {
+  const Ref ref = ref_of(1, 50 * kKiB);
+  const Pin copy = add_copy(ref, true);
+  hear_worker(encoded(wire::Push{1, node(2)}, {ref}));
+  for (wire::Tag tag = 2; tag < 6 * kTicksPerTimeout; ++tag, pass(1)) {
+    reset(2);
+    answer_pings(2);
+    hear(2, encoded(wire::Grant{ref.id, 0, 50 * kKiB}));
+    hear_worker(encoded(wire::Place{tag, wire::Keep::kReplica, node(2)}, {ref_of(tag, 1)}));
+    ASSERT_TRUE(
+        hear(2, encoded(wire::Stored{1, 4, 1, take<wire::Offer>(sent_to(2)).back().queue})));
+    ASSERT_FALSE(take<wire::Placed>(replies()).at(0).items.at(0).failure);
+  }
+  EXPECT_THAT(take<wire::Done>(replies()), SizeIs(1));
+}
+
 TEST_F(BadLinks, LoneReadsThatAreAlwaysOverdueDoNotStarveAGather) {
   std::uint64_t tag = 1;
   const auto read_alone = [&] {

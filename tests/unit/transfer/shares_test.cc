@@ -139,6 +139,18 @@ TEST_F(Shares, ADestinationThatIsSlowItselfLeavesTheRestOfTheLinkToAnother) {
   EXPECT_GT(gains[1], 3800 * 95 / 100);
 }
 
+// Node 2 takes so many steps for a piece, and has no backlog between two.
+class OnePushAtATime : public Shares, public testing::WithParamInterface<int> {};
+
+TEST_P(OnePushAtATime, ToASlowDestinationLeavesTheRestOfTheLinkToAnother) {
+  grant(1, 32);
+  grant(2, 1);
+  const auto gains = carry(4000, [](int step) { return step % GetParam() != 0 ? 1 : 2; });
+  EXPECT_GT(gains[1] + gains[2], 4000 * 9 / 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(Shares, OnePushAtATime, testing::Values(40, 60, 100, 200));
+
 TEST_F(Shares, ADestinationThatHasStalledHoldsAnotherBackOnlyBriefly) {
   grant(1, 32);
   grant(2, 32);

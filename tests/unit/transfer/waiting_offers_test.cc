@@ -74,6 +74,18 @@ TEST_F(WaitingPush, GoesOnWaitingWhileItsSenderHasTheOnlyCopy) {
   EXPECT_THAT(refusals(), IsEmpty());
 }
 
+TEST_F(WaitingPush, GetsNoNewTimeByGivingUpItsRoom) {
+  Ref ref = ref_of(1, kLarge);
+  ref.home = node(3);
+  ASSERT_TRUE(hear(2, encoded(wire::Offer{ref, 0, Keep::kCache})));
+  const auto owner = [&] { answer_as_owner({node(3)}); };
+  pass_while(kTicksPerTimeout / 2, owner);
+  hear_worker(encoded(wire::Allocate{1}, {3 * kLarge / 2}));
+  pass_while(kTicksPerTimeout / 2, owner);
+  ASSERT_GT(store_.used(), 7 * kLarge / 2) << "the draft has taken the room";
+  EXPECT_THAT(refusals(), ElementsAre(ErrorCode::kObjectLost));
+}
+
 TEST_F(WaitingPush, HoldsUpNoNewsOfALaterOnesFailure) {
   offer(1, true);
   offer(2, true);
