@@ -12,10 +12,29 @@ bool is_absent(const ReadTarget& target) { return !target.failure && !target.cop
 // A long claim takes nothing at first, since Admission may have others to finish before it.
 Allocated RoomClaim::go_on() {
   if (is_long() && !std::exchange(has_begun_, true)) return unfinished();
+  if (phase_ == Phase::kUndoing)
+    gained_ += static_cast<std::int64_t>(store_.obtainable() - obtainable_);
   do {
     take_step();
   } while (phase_ != Phase::kOver && !is_long());
-  return phase_ == Phase::kOver ? result_ : unfinished();
+  obtainable_ = store_.obtainable();
+  if (phase_ != Phase::kOver) return unfinished();
+  if (gained_ > 0) note_room_gained();
+  return result_;
+}
+
+// Admission takes a shortfall for news, and would wait for the same room to come a second time. If
+// all of it has come, the call is like one whose object has been moving: it need only be tried
+// again.
+void RoomClaim::note_room_gained() {
+  Shortfall& shortfall = result_.error();
+  const auto gained = static_cast<std::uint64_t>(gained_);
+  if (shortfall.is_of_heap) return;
+  if (gained >= std::max(shortfall.lacking, shortfall.footprint)) {
+    shortfall = behind_a_move().error();
+  } else if (shortfall.lacking > 0) {
+    shortfall.lacking -= gained;
+  }
 }
 
 void RoomClaim::enter(Phase phase) {

@@ -49,6 +49,7 @@ class RoomClaim {
   void enter(Phase phase);
   void fail(const Allocated& why);
   void take_step();
+  void note_room_gained();
   void pin(std::span<ReadTarget> part);
   void check_totals();
   void take(std::span<ReadTarget> part);
@@ -64,6 +65,8 @@ class RoomClaim {
   Footprints needed_;
   std::size_t absent_ = 0;
   Allocated result_;
+  std::uint64_t obtainable_ = 0;  // After the last step.
+  std::int64_t gained_ = 0;       // From others, while it was being undone.
 };
 
 }  // namespace plasmid

@@ -110,6 +110,9 @@ void Admission::continue_attempt(AllocationRequest& request, Line& line) {
   }
   if (request.leads_) {
     note_failure_of_head(line, result.taken.error());
+  } else if (result.taken.error().is_behind_a_move() && !store_.mover().is_busy()) {
+    line.rest = {};
+    changed_ = true;
   } else {
     line.rest.enough = std::min(line.rest.enough, enough_for(result.taken.error()));
   }

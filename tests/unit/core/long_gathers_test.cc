@@ -123,6 +123,21 @@ TEST_F(LongGathers, OneIsRefusedOnlyIfItsDistinctObjectsCanNeverFit) {
   EXPECT_EQ(take<wire::Rejected>(replies()).at(0).tag, 2);
 }
 
+TEST_F(LongGathers, RoomThatComesWhileAnAttemptIsUndoneIsNotMissed) {
+  auto in_the_way = store_.reserve(8 * kMiB);
+  hear_worker(encoded(wire::Get{1}, refs()));
+  const Items<wire::Get> all = refs();
+  add_copy(all.front(), true);
+  const auto is_pinned = [&] { return store_.find(all.front().id)->pins > 0; };
+  // Its second attempt is the one that it makes as the head of the line.
+  for (const bool wanted : {true, false, true, false}) {
+    while (is_pinned() != wanted) core_.flush();
+  }
+  in_the_way.reset();
+  run_rounds();
+  EXPECT_EQ(store_.pinned_bytes(), kAllBytes);
+}
+
 TEST_F(LongGathers, OneThatNeverGetsItsRoomFailsAfterOneFullTimeout) {
   const auto in_the_way = store_.reserve(8 * kMiB);
   hear_worker(encoded(wire::Get{1}, refs()));
