@@ -21,7 +21,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A node whose heap is full makes no new copies of the detached objects that it holds](store-full-heap-puts-off-repairs.md)
-- [A push or a drain of millions of objects can make its node seem dead, if the timeout is short](store-push-and-drain-have-long-passes.md)
+- [Cancelling a drain of millions of objects can make its node seem dead, if the timeout is short](store-long-passes-after-a-cancelled-drain.md)
 - [On a long path, a frozen owner is reported late if a cut interrupts the dial to its node](transfer-frozen-owner-behind-a-cut-dial.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
@@ -159,7 +159,9 @@ with which an independent review first showed the bug. The README's [known issue
 - [A gather of millions of objects began in one round, and its node seemed dead](store-large-gather-stops-its-node.md)
 - [A read of a damaged local copy gave the wrong bytes and no error](store-local-read-gives-damaged-bytes.md)
 - [Brief local reads passed a closed gate, so their pins never drained](store-local-reads-starve-a-large-call.md)
+- [A long gather could wait for room that had already come](store-long-gather-misses-room.md)
 - [Frees for many owners, workers or holders at once took their node's heap, whatever was left](store-many-frees-take-heap-unasked.md)
+- [A push or a drain of millions of objects could make its node seem dead, if the timeout was short](store-push-and-drain-have-long-passes.md)
 - [Serving many readers took a node's heap, whatever was left](store-readers-take-heap-unasked.md)
 - [The repair of scattered detached objects got their owner killed](store-repair-steps-got-their-node-killed.md)
 - [Repairs of very many detached objects took their node's heap, whatever was left](store-repairs-of-detached-objects-take-heap-unasked.md)

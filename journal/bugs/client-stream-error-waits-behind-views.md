@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `LateErrors.AStreamHandsOverFailuresAloneToAWorkerThatHasViewsAtHand` and `test_a_slowly_read_stream_raises_in_time_though_it_has_views_at_hand`.
 
 **Cost.** Protocol: two new messages from a worker. Speed: one more message for each batch of a stream.
+
+**Review.** An independent review ran twelve asyncio streams at once, with repeated refs, up to three tasks on each, cancelled steps, and objects being freed. Each ref came once for each time that it was named, and no pin was left.

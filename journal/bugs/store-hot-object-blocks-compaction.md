@@ -13,3 +13,5 @@ Reproducer: none; an independent review found it.
 **Cost.** Speed: a read can wait while room is being made for an earlier call, for about as long as the views in that call's way last. If one connection both keeps the object and reads it again and again, its views cannot be told apart, and readers may wait for half of the time until the put gives up.
 
 **Wrong guesses.** The first fix had only the first half, and mended views of under 20 ms. To count every release would have held up all readers for an object that one worker keeps.
+
+**Review.** An independent review saw `HotObject.IsMovedThoughItsViewsAreSlowAndAlwaysOverlap` fail without the fix. A connection that kept the object and read it ten times a second, beside a put that could not fit, waited for at most 0.02 s.

@@ -17,3 +17,5 @@ The longest round of such a gather, its cancel, its release or its worker's deat
 **Test.** `LongGathers.*` count what each round does. `test_a_gather_of_millions_never_stops_its_node_for_long` runs with `make soak`. The simulator and the core fuzzer have steps of 12 and 8 objects.
 
 **Cost.** While a gather of over 32,768 objects takes its room, the node's other calls wait for theirs, except tiny ones. They used to wait for the whole node.
+
+**Review.** An independent review ran gathers and streams of 40,000 objects on a store that had to spill, while objects were freed, an owner ended, calls were cancelled and readers were killed. It also ran three such gathers at once that needed compaction. Every byte was right, no error was false, no put waited for over 0.3 s, and all memory came back. It found that [a gather could miss room](store-long-gather-misses-room.md). Without the fix, the test with 2 million objects fails, and so do the three `LongGathers` tests that count steps.

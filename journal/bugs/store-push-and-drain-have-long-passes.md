@@ -1,14 +1,20 @@
-# A push or a drain of millions of objects can make its node seem dead, if the timeout is short
-Status: open.
+# A push or a drain of millions of objects could make its node seem dead, if the timeout was short
+Status: fixed.
 Reproducer: none; it was found by timing the rounds of the loop.
 
-**How it showed.** For 2 million objects, in processor time on a busy machine: one `push` stops its node for 0.3 to 0.5 s at its start and 0.2 to 0.3 s at its end, and a drain for up to 0.27 s at each poll and at its end. That is harmless at the default timeout, but not at one of under a second. Nothing is lost.
-By reading, so does the drop of an owner's copies after `--orphan-time`, and an owner's order to report them all again.
+**How it showed.** For 2 million objects, in processor time on a busy machine: one `push` stopped its node for 0.3 to 0.5 s at its start and 0.2 to 0.3 s at its end, and a drain for up to 0.27 s at each poll and at its end. That is harmless at the default timeout, but not at one of under a second. Nothing was lost.
 
-**Cause.** These are still one pass each over all the objects, as [a gather's were](store-large-gather-has-long-passes.md).
+**Cause.** These were one pass each over all the objects, as [a gather's were](store-large-gather-has-long-passes.md).
 
-**Fix.** Only in part. A walk over all copies now fetches them into cache ahead, which halved a drain's polls. Steps were not built: a push has to take its place in the destination's order at once, and the argument that a drain loses nothing rests on a list that is made at one moment.
+**Fix.**
+- A long push enters its queue, and is answered, in steps of 32,768 objects. It has its place in the order at once, since later pushes to that destination enter behind it.
+- A drain's lists are still made at one moment, but of numbers only, without a look at the copies. So they may name too much, never too little. Each poll sifts a part of the list of primaries, and "none is left" rests on a list that the same poll has made.
+- A drain that has succeeded lets go of 131,072 copies in a tick. After a cancel, a new drain, or an owner's wish to promote a copy, the rest stay retained and are asked about anew.
 
-**Test.** `test_a_push_of_millions_never_stops_its_node_for_long` is expected to fail, and runs with `make soak`.
+The longest round of such a drain, and of such a push, its cancel or its failure, is now 0.08 s. [Three rarer passes](store-long-passes-after-a-cancelled-drain.md) are left.
 
-**Cost.** None.
+**Test.** `LongPushes.*`, `LongDrains.*`, and with `make soak`, `test_a_push_of_millions_never_stops_its_node_for_long`.
+
+**Cost.** A draining node takes 8 bytes for each copy while it hands over its primaries, as it does afterwards. With over 131,072 copies, the number of objects that a drain reports as left may at first include cached ones, and sifting those takes some seconds for each million.
+
+**Wrong guesses.** Fetching the copies into cache ahead of a walk only halved a drain's polls.

@@ -17,3 +17,4 @@ With 2 million objects on a frozen holder and a timeout of 10 s, on a very busy 
 **Cost.** An owner is asked for the holders of all of a long gather's objects on a node that has been silent for 0.7 of a timeout. Such a gather takes 4 more bytes for each object.
 
 **Review.** In an independent review of the earlier state, gathers of 30,000 objects on three killed nodes, and of 60,000 with three killed owners, failed in time.
+A later one looked for false errors from the sweep, in gathers of 330,000 objects on a frozen home. Some had a cached copy, old or new, or a second primary, or a second holder that paused for 0.45 of a timeout at the deadline; or the home had been drained, or thawed after 0.75 of a timeout. None of those failed. Two of the `LostInBulk` tests fail without the fix, and the others guard against false errors.

@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** A long stream sends 16 bytes more for each object, and its home looks each up once more. A node has about 4,096 such questions open at a time.
 
 **Wrong guesses.** [An earlier change](transfer-stream-heard-late.md) raised the reach from 256 objects, but more fetches would take a kilobyte of heap each. Sweeping without end would catch every kind of loss, but hundreds of streams of one list would swamp its home. What that leaves is [still open](transfer-long-stream-behind-many-searches.md).
+
+**Review.** An independent review saw both unit tests fail without the fix. By reading, a denial in a sweep cannot fail an object.

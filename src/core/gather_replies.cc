@@ -3,13 +3,6 @@
 #include "core/worker.h"
 
 namespace plasmid {
-namespace {
-
-// For what is said to the worker while a long reply is being sent. To grow the buffer would copy
-// it.
-constexpr std::size_t kSpareBytes = 4 * kMiB;
-
-}  // namespace
 
 void GatherReplies::send(wire::Tag tag, std::vector<ReadTarget>& targets, Views::Booking booking) {
   WorkerTools& tools = worker_.tools();
@@ -20,8 +13,7 @@ void GatherReplies::send(wire::Tag tag, std::vector<ReadTarget>& targets, Views:
   }
   LongReply& reply =
       long_replies_.emplace_back(std::exchange(targets, {}), std::move(booking), tools.heap);
-  reply.message.reserve((count * sizeof(wire::Outcome)) + kSpareBytes);
-  wire::append_head(reply.message, wire::Got{tag}, count);
+  begin_long_reply(reply.message, wire::Got{tag}, count);
   tools.pace.resume_later(*this);
 }
 
@@ -44,8 +36,7 @@ void GatherReplies::flush() {
   reply.done += count;
   reply.booking.reduce_to(reply.targets.size() - reply.done);
   if (reply.done == reply.targets.size()) {
-    Buffer& outbox = worker_.outbox();
-    outbox.empty() ? outbox.swap(reply.message) : extend(outbox, reply.message);
+    send_long_reply(reply.message, worker_.outbox());
     pace.discard(std::move(reply.targets), &ReadTarget::copy);
     long_replies_.pop_front();
   }

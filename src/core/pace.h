@@ -15,10 +15,11 @@ class Watchlist;
 
 class Pace final : private Deferred {
  public:
-  explicit Pace(const Settings& settings) : reads_in_round_(settings.reads_in_slice) {}
+  explicit Pace(const Settings& settings)
+      : reads_in_round_(settings.reads_in_slice), step_(settings.objects_in_step()) {}
 
   // How many objects one step of a pass looks at. A pass over no more than that is made at once.
-  std::size_t step() const { return 4 * reads_in_round_; }
+  std::size_t step() const { return step_; }
 
   // These two are false if the round is used up. `caller` is then flushed in a later one.
   bool take_step(Deferred& caller);
@@ -40,10 +41,23 @@ class Pace final : private Deferred {
   void flush() override;
 
   const std::size_t reads_in_round_;
+  const std::size_t step_;
   std::size_t spent_ = 0;  // Of this round, in reads.
   List<Deferred> next_round_;
   std::deque<std::function<bool()>> discards_;  // Each takes a step, and says if it was the last.
 };
+
+// A reply that takes several steps is put together outside the outbox. It has spare room for what
+// is said to the worker while it is being sent, since to grow the buffer would copy it.
+template <class Reply>
+void begin_long_reply(Buffer& message, const Reply& head, std::size_t count) {
+  message.reserve((count * sizeof(typename Reply::Item)) + (4 * kMiB));
+  wire::append_head(message, head, count);
+}
+
+inline void send_long_reply(Buffer& message, Buffer& outbox) {
+  outbox.empty() ? outbox.swap(message) : extend(outbox, message);
+}
 
 template <class Items, class PinOf>
 void Pace::discard(Items items, PinOf pin_of) {

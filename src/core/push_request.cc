@@ -5,6 +5,39 @@
 
 namespace plasmid {
 
+PushRequest::PushRequest(Worker& worker, wire::Tag tag, std::span<const Ref> refs, PeerId to)
+    : PushRequest(worker, tag, {{refs.front(), to}}, wire::Keep::kCache,
+                  worker.tools().context.now) {
+  order_->items.reserve(refs.size());
+  order_->intake =
+      std::make_unique<PushOrder::Intake>(worker.handling(), refs, worker.tools().heap.promised());
+}
+
+std::vector<wire::Outcome> PushRequest::next_outcomes(std::size_t most) {
+  const std::size_t count = std::min(most, order_->items.size() - answered_);
+  std::vector<wire::Outcome> outcomes;
+  outcomes.reserve(count);
+  for (const PushOrder::Item& item : std::span(order_->items).subspan(answered_, count)) {
+    outcomes.push_back({0, item.failure});
+  }
+  answered_ += count;
+  return outcomes;
+}
+
+void PushRequest::flush() {
+  Pace& pace = worker_.tools().pace;
+  const std::size_t count = order_->items.size();
+  if (wire::is_placement(order_->keep)) return reply<wire::Placed>(next_outcomes(count));
+  if (count <= pace.step()) return reply<wire::Done>(next_outcomes(count));
+  if (!pace.take_step(*this)) return;
+  if (answered_ == 0) begin_long_reply(long_reply_, wire::Done{tag_}, count);
+  const std::vector<wire::Outcome> outcomes = next_outcomes(pace.step());
+  extend(long_reply_, std::as_bytes(std::span(outcomes)));
+  if (answered_ < count) return pace.resume_later(*this);
+  send_long_reply(long_reply_, outbox());
+  mark_answered();
+}
+
 // The destination that is named is a silent one, if there is one among the last objects.
 Request::Pending PushRequest::pending() const {
   PeerId to = order_->items.back().to;
@@ -14,7 +47,7 @@ Request::Pending PushRequest::pending() const {
   const bool is_scatter = order_->keep == wire::Keep::kScattered;
   return {is_scatter ? "scatter" : "push",
           {WaitReason::Kind::kDestination, to},
-          order_->items.size() - order_->settled};
+          order_->size() - order_->settled};
 }
 
 void Throttle::start() { worker_.tools().throttles.push_back(*this); }

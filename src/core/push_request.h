@@ -11,13 +11,15 @@
 
 namespace plasmid {
 
-class PushRequest final : public Request {
+class PushRequest final : public Request, private Deferred {
  public:
   PushRequest(Worker& worker, wire::Tag tag, std::vector<PushOrder::Item> items, wire::Keep keep,
               Time since, wire::Tag scatter = 0)
       : Request(worker, tag),
         order_(std::make_shared<PushOrder>(
-            PushOrder{std::move(items), [this] { answer(); }, keep, since, scatter})) {}
+            PushOrder{std::move(items), [this] { flush(); }, keep, since, scatter})) {}
+  // For a worker's push that is too long for one round.
+  PushRequest(Worker& worker, wire::Tag tag, std::span<const Ref> refs, PeerId to);
 
   ~PushRequest() override {
     order_->on_done = [] {};
@@ -41,14 +43,13 @@ class PushRequest final : public Request {
   }
 
  private:
-  void answer() {
-    std::vector<wire::Outcome> outcomes;
-    outcomes.reserve(order_->items.size());
-    for (const PushOrder::Item& item : order_->items) outcomes.push_back({0, item.failure});
-    wire::is_placement(order_->keep) ? reply<wire::Placed>(outcomes) : reply<wire::Done>(outcomes);
-  }
+  // Answers, in steps if the push is long.
+  void flush() override;
+  std::vector<wire::Outcome> next_outcomes(std::size_t most);
 
   std::shared_ptr<PushOrder> order_;
+  Buffer long_reply_;
+  std::size_t answered_ = 0;
 };
 
 // Holds a worker back while it has too many pushes queued, or while a push to its chosen node would

@@ -150,6 +150,9 @@ bool Worker::on_ask_numbers(const wire::AskNumbers& ask) {
 }
 
 bool Worker::start_push(wire::Tag tag, std::span<const Ref> refs, PeerId to, wire::Keep keep) {
+  if (keep == wire::Keep::kCache && refs.size() > tools_.pace.step()) {
+    return start<PushRequest>(tag, refs, to);
+  }
   std::vector<PushOrder::Item> items;
   items.reserve(refs.size());
   for (const Ref& ref : refs) items.push_back({ref, to});

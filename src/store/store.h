@@ -160,6 +160,7 @@ class Store {
   void let_go(const ObjectId& id);
   // Keeps a cached copy from eviction, until let_go().
   void retain(const ObjectId& id);
+  std::uint64_t retentions() const { return retentions_; }  // How often that was called.
   // See Copy::is_declined(). An unpinned copy is gone on return.
   void decline(Copy& copy);
 
@@ -187,6 +188,15 @@ class Store {
     for_each_copy([&](const Copy& copy) {
       if (copy.primary) visit(copy);
     });
+  }
+
+  // Far quicker than the others, as long as `visit` looks only at the number.
+  template <class Visit>
+  void for_each_number_of(OwnerId owner, Visit visit) {
+    if (const Holdings* holdings = find_in(owners_, owner)) {
+      holdings->copies.for_each(
+          [&](std::uint64_t number, const Pool<Copy>::Pointer& copy) { visit(number, *copy); });
+    }
   }
 
   template <class Visit>
@@ -330,6 +340,7 @@ class Store {
   std::uint64_t idle_bytes_ = 0;
   std::uint64_t staged_bytes_ = 0;
   std::uint64_t releases_ = 0;
+  std::uint64_t retentions_ = 0;
   Epoch epoch_ = 0;
   News news_;
   List<Tally> tallies_;

@@ -17,6 +17,9 @@
 namespace plasmid {
 
 struct Settings {
+  // How many objects one step of a pass over a long call looks at.
+  std::size_t objects_in_step() const { return 4 * reads_in_slice; }
+
   Address self;
   std::uint64_t incarnation = 0;  // Random, and new at every start. Seeds all other randomness.
   std::uint64_t inflight_bytes = 0;

@@ -87,27 +87,69 @@ bool Handovers::is_confirmed() const { return confirmed_ >= context_.now - 2 * l
 
 std::uint64_t Handovers::finish_drain() {
   if (!is_confirmed()) return std::max<std::uint64_t>(unconfirmed_, 1);
-  for (const auto& [owner, inquiry] : inquiries_) release(*inquiry);
+  const auto confirmed = std::exchange(inquiries_, {});
   forget_rounds();
   is_drain_open_ = false;
+  for (const auto& [owner, inquiry] : confirmed) {
+    if (inquiry->unsaved.empty()) drained_.emplace_back(owner, std::move(inquiry->numbers));
+  }
+  retentions_seen_ = store_.retentions();
+  let_go_of_drained();
   return 0;
 }
 
-// Asks the owners on other nodes to save elsewhere what this node keeps for them, and returns how
-// much that is. It remembers nothing: asking again makes up for whatever was lost.
-std::uint64_t Handovers::ask_primaries_to_leave() {
-  std::uint64_t primaries = 0;
-  Map<OwnerId, Numbers> by_owner;
-  store_.for_each_primary([&](const Copy& copy) {
-    if (leases_.node_of(copy.id.owner) == kSelf || is_of_dataset(copy)) return;
-    if (++primaries <= kMostLeavingAtOnce) by_owner[copy.id.owner].push_back(copy.id.number);
-  });
-  for (const auto& [owner, numbers] : by_owner) {
-    const PeerId node = leases_.node_of(owner).value_or(kSelf);
-    for_each_part(numbers, wire::kMostItems,
-                  [&](auto part) { peers_.send(node, wire::Leaving{{owner}}, part); });
+// If a copy has been retained as a last one since the drain, the rest are asked about anew.
+void Handovers::let_go_of_drained() {
+  if (store_.retentions() != retentions_seen_) {
+    for (const auto& [owner, numbers] : std::exchange(drained_, {})) {
+      demoted_[owner].insert(demoted_[owner].end(), numbers.begin(), numbers.end());
+    }
   }
-  return primaries;
+  for (std::size_t left = kMostLeavingAtOnce; left > 0 && !drained_.empty();) {
+    auto& [owner, numbers] = drained_.back();
+    for (; left > 0 && !numbers.empty(); --left, numbers.pop_back()) {
+      store_.let_go({owner, numbers.back()});
+    }
+    if (numbers.empty()) drained_.pop_back();
+  }
+}
+
+// Asks the owners on other nodes to save elsewhere what this node keeps for them, and returns an
+// upper bound on how much that is. Asking again makes up for whatever was lost. Zero always rests
+// on a list that was made in this very call.
+std::uint64_t Handovers::ask_primaries_to_leave() {
+  if (const std::uint64_t left = sift_primaries(); left > 0) return left;
+  for (const Store::Share& share : store_.shares()) {
+    if (share.primary_bytes == 0 || leases_.node_of(share.owner) == kSelf) continue;
+    auto& numbers = maybe_primaries_[share.owner];
+    store_.for_each_number_of(share.owner, [&](std::uint64_t number, const Copy& /*copy*/) {
+      numbers.push_back(number);
+    });
+  }
+  return sift_primaries();
+}
+
+// Looks at only so many, and keeps those that are primaries at the front.
+std::uint64_t Handovers::sift_primaries() {
+  std::uint64_t left = 0;
+  std::uint64_t to_ask = kMostLeavingAtOnce;
+  std::uint64_t to_drop = 2 * kMostLeavingAtOnce;  // Those that the last poll named, and more.
+  for (auto& [owner, numbers] : maybe_primaries_) {
+    Numbers leaving;
+    for (; to_ask > 0 && to_drop > 0 && !numbers.empty(); numbers.pop_front()) {
+      const Copy* copy = store_.find({owner, numbers.front()});
+      const bool must_leave = copy != nullptr && copy->primary && !is_of_dataset(*copy);
+      if (must_leave) leaving.push_back(numbers.front());
+      --(must_leave ? to_ask : to_drop);
+    }
+    const PeerId node = leases_.node_of(owner).value_or(kSelf);
+    for_each_part(leaving, wire::kMostItems,
+                  [&, of = owner](auto part) { peers_.send(node, wire::Leaving{{of}}, part); });
+    numbers.insert(numbers.begin(), leaving.begin(), leaving.end());
+    left += numbers.size();
+  }
+  boost::unordered::erase_if(maybe_primaries_, [](const auto& of) { return of.second.empty(); });
+  return left;
 }
 
 // Only the owners of the first round have their primaries hashed. The node goes on reading, and
@@ -118,17 +160,24 @@ std::uint64_t Handovers::list_all_copies() {
   for (auto& [owner, inquiry] : inquiries_) {
     if (!is_midway(*inquiry)) inquiry->numbers.clear();
   }
-  Map<OwnerId, std::uint64_t> held;
-  for (const Store::Share& share : store_.shares()) held[share.owner] = share.objects;
-  store_.for_each_copy([&](const Copy& copy) {
-    const OwnerId owner = copy.id.owner;
+  for (const Store::Share& share : store_.shares()) {
+    const OwnerId owner = share.owner;
     const PeerId node = leases_.node_of(owner).value_or(kSelf);
-    if (node == kSelf || !is_held(copy) || is_of_dataset(copy)) return;
-    Inquiry& inquiry = find_or_make(inquiries_, owner, *this, Party{node, owner}, is_first);
-    if (is_midway(inquiry) || is_excused(inquiry, copy)) return;
-    if (inquiry.numbers.empty()) inquiry.numbers.reserve(held[owner]);  // Doubling takes more heap.
-    inquiry.numbers.push_back(copy.id.number);
-  });
+    Inquiry* inquiry = find_stable(inquiries_, owner);
+    if (node == kSelf || (inquiry != nullptr && is_midway(*inquiry))) continue;
+    // Once an owner has to be asked, its other copies are listed unseen. ask() sorts them out.
+    bool lists_all = false;
+    store_.for_each_number_of(owner, [&](std::uint64_t number, const Copy& copy) {
+      if (!lists_all) {
+        if (!is_held(copy) || is_of_dataset(copy)) return;
+        inquiry = &find_or_make(inquiries_, owner, *this, Party{node, owner}, is_first);
+        if (is_excused(*inquiry, copy)) return;
+        inquiry->numbers.reserve(share.objects);  // Doubling takes more heap.
+        lists_all = inquiry->state != Inquiry::State::kRefused;
+      }
+      inquiry->numbers.push_back(number);
+    });
+  }
   std::uint64_t listed = 0;
   for (const auto& [owner, inquiry] : inquiries_) listed += inquiry->numbers.size();
   return listed;
@@ -189,7 +238,7 @@ void Handovers::on_demote(OwnerId owner, std::span<const std::uint64_t> numbers)
 }
 
 void Handovers::let_go_of_demoted() {
-  if (demoted_.empty() || open_ > 0 || context_.ticks < rests_until_) return;
+  if (demoted_.empty() || !drained_.empty() || open_ > 0 || context_.ticks < rests_until_) return;
   forget_rounds();
   for (auto& [owner, numbers] : std::exchange(demoted_, {})) {
     std::erase_if(numbers, [this, of = owner](std::uint64_t number) {
@@ -225,6 +274,8 @@ void Handovers::end_round_of_demoted() {
 
 void Handovers::forget_rounds() {
   inquiries_ = decltype(inquiries_)();
+  maybe_primaries_.clear();
+  drained_.clear();
   open_ = 0;
   round_began_.reset();
   confirmed_ = Time::min();
@@ -270,6 +321,7 @@ void Handovers::ask(Inquiry& inquiry) {
     const Copy* copy = store_.find({owner, number});
     // The question tells the owner that this node has a copy, and that the copy is no primary.
     if (copy == nullptr || !is_held(*copy) || copy->primary) continue;
+    if (context_.draining && is_of_dataset(*copy)) continue;
     batch.push_back(number);
     if (inquiry.inspects) bytes += copy->size;
   }

@@ -10,6 +10,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <span>
 #include <vector>
@@ -43,8 +44,11 @@ class Handovers {
   // What was sent to that node's owners may have been lost.
   void ask_again(PeerId node);
 
-  void tick() { let_go_of_demoted(); }
-  bool idle() const { return demoted_.empty(); }
+  void tick() {
+    let_go_of_drained();
+    let_go_of_demoted();
+  }
+  bool idle() const { return demoted_.empty() && drained_.empty(); }
 
  private:
   using Numbers = std::vector<std::uint64_t>;
@@ -84,6 +88,8 @@ class Handovers {
   bool is_confirmed() const;
   std::uint64_t finish_drain();
   std::uint64_t ask_primaries_to_leave();
+  std::uint64_t sift_primaries();
+  void let_go_of_drained();
   std::uint64_t list_all_copies();
   bool is_excused(const Inquiry& inquiry, const Copy& copy) const;
   std::uint64_t count_unconfirmed() const;
@@ -109,6 +115,10 @@ class Handovers {
 
   Map<OwnerId, Numbers> demoted_;  // Retained, and in no round. Empty during a drain.
   Ticks rests_until_ = 0;
+  Map<OwnerId, std::deque<std::uint64_t>> maybe_primaries_;  // Of a drain.
+  // Confirmed by a drain that has just succeeded, and still retained.
+  std::vector<std::pair<OwnerId, Numbers>> drained_;
+  std::uint64_t retentions_seen_ = 0;  // At that success.
 
   StableMap<OwnerId, Inquiry> inquiries_;
   std::size_t open_ = 0;  // Inquiries.

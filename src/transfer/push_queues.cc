@@ -1,6 +1,7 @@
 #include "transfer/push_queues.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "wire/repair_messages.h"
@@ -62,14 +63,44 @@ Map<ObjectId, PushQueues::Queue*> PushQueues::scatters_to(PeerId peer) const {
   return queues;
 }
 
+void PushQueues::start(const std::shared_ptr<PushOrder>& order) {
+  const PeerId to = order->items.front().to;
+  const bool must_wait = order->keep == wire::Keep::kCache && entering_.contains(to);
+  order->intake || must_wait ? entering_[to].push_back(order) : enter(order);
+}
+
+Time PushQueues::deadline() const {
+  return entering_.empty() ? kNever : std::max(context_.now, last_step_ + Duration(1));
+}
+
+// The destinations share one step.
+void PushQueues::enter_some() {
+  last_step_ = context_.now;
+  const std::size_t share = (context_.settings.objects_in_step() / entering_.size()) + 1;
+  for (auto& [to, orders] : entering_) {
+    for (std::size_t left = share; left > 0 && !orders.empty();) {
+      PushOrder& order = *orders.front();
+      if (order.intake && !order.cancelled) {
+        const auto rest = order.intake->refs.items().subspan(order.items.size());
+        for (const Ref& ref : rest | std::views::take(left)) order.items.push_back({ref, to});
+        if (order.items.size() == order.size()) order.intake.reset();
+      }
+      left -= std::min(left, order.items.size() - order.entered);
+      if (!order.cancelled) enter(orders.front());
+      if (!order.intake || order.cancelled) orders.pop_front();
+    }
+  }
+  std::erase_if(entering_, [](const auto& entry) { return entry.second.empty(); });
+}
+
 // An owner may ask a home to confirm an object that is still being scattered there. That question
 // goes behind the object, or the owner would conclude that the home has no copy.
-void PushQueues::start(const std::shared_ptr<PushOrder>& order) {
+void PushQueues::enter(const std::shared_ptr<PushOrder>& order) {
   const bool confirms = order->keep == wire::Keep::kPromoted;
   auto scatters = confirms ? scatters_to(order->items.front().to) : Map<ObjectId, Queue*>();
   std::set<std::pair<PeerId, wire::QueueId>> queues;
   const Queue* last = nullptr;
-  for (std::size_t index = 0; index < order->items.size(); ++index) {
+  for (std::size_t index = order->entered; index < order->items.size(); ++index) {
     const PushOrder::Item& item = order->items[index];
     Queue** scatter = find_in(scatters, item.ref.id);
     Queue& queue = scatter != nullptr ? **scatter : queue_for(item.to, key_of(*order, item.ref));
@@ -79,14 +110,17 @@ void PushQueues::start(const std::shared_ptr<PushOrder>& order) {
     queues.emplace(item.to, queue.id);
   }
   order->queues.assign(queues.begin(), queues.end());
-  queued_ += order->items.size();
+  queued_ += order->items.size() - order->entered;
+  order->entered = order->items.size();
   // A scatter needs no party but its sender.
   if (order->keep != wire::Keep::kScattered) started_.push_back(order);
 }
 
 void PushQueues::cancel(PushOrder& order) {
-  if (order.settled == order.items.size() || std::exchange(order.cancelled, true)) return;
-  for (PushOrder::Item& item : order.items) item.staged = {};
+  if (order.settled == order.size() || std::exchange(order.cancelled, true)) return;
+  if (order.keep != wire::Keep::kCache) {
+    for (PushOrder::Item& item : order.items) item.staged = {};
+  }
   retract(order);
   for (const auto& [peer, id] : order.queues) {
     Queue* queue = find_queue(peer, id);
@@ -105,7 +139,7 @@ void PushQueues::withdraw(const Queue& queue, const Entry& entry) {
 
 void PushQueues::abandon(PushOrder& order) {
   order.abandoned = std::make_unique<wire::BacklogShare>(
-      abandoned_bytes_, wire::backlog_of(order.items.size() * sizeof(Ref)));
+      abandoned_bytes_, wire::backlog_of(order.size() * sizeof(Ref)));
 }
 
 bool PushQueues::is_clogged(PeerId to) const {
@@ -274,7 +308,7 @@ void PushQueues::settle(Entry& entry, const Failure& failure) {
   item.staged = {};
   PushOrder& order = *entry.order;
   if (order.keep == wire::Keep::kCache) destinations_.at(item.to)->last_push_ended = context_.now;
-  if (++order.settled < order.items.size() || order.cancelled) return;
+  if (++order.settled < order.size() || order.cancelled) return;
   retract(order);
   order.on_done();
 }
@@ -317,18 +351,19 @@ std::vector<PeerId> PushQueues::tick() {
 template <class Predicate>
 bool PushQueues::fail_if(Queue& queue, Predicate is_due) {
   const Failure failure = detector_.blame(ErrorCode::kNodeUnreachable, queue.to.peer);
-  bool any = false;
+  const PushOrder* due = nullptr;
   for (auto* entries : {&queue.offered, &queue.waiting}) {
     for (Entry& entry : *entries) {
-      if (entry.is_closed || !is_due(entry.order->since)) continue;
+      if (entry.is_closed || (entry.order.get() != due && !is_due(entry.order->since))) continue;
+      due = entry.order.get();
       settle(entry, failure);
-      any = true;
     }
   }
-  return any;
+  return due != nullptr;
 }
 
 void PushQueues::flush() {
+  if (deadline() <= context_.now) enter_some();
   while (!changed_.empty()) {
     Queue& queue = changed_.front();
     if (queue.has_cancelled) erase_void(queue);
@@ -338,8 +373,8 @@ void PushQueues::flush() {
     erase_if_empty(queue);
   }
   for (const auto& order : std::exchange(started_, {})) {
-    const bool is_over = order->cancelled || order->settled == order->items.size();
-    if (!is_over && order->offers < order->items.size()) forecast(*order);
+    const bool is_over = order->cancelled || order->settled == order->size();
+    if (!is_over && order->offers < order->size()) forecast(*order);
   }
 }
 
@@ -389,14 +424,17 @@ bool PushQueues::holds(const Ref& ref) const {
 }
 
 void PushQueues::forecast(PushOrder& order) {
-  std::set<Need> needs;
-  for (const PushOrder::Item& item : order.items) {
+  std::set<Need> needs(order.needs.begin(), order.needs.end());
+  const std::size_t first = std::exchange(order.forecast, order.items.size());
+  for (const PushOrder::Item& item : std::span(order.items).subspan(first)) {
     if (needs.size() >= kMostNeeds) break;
     needs.insert({item.ref.owner_node, item.ref.id.owner});
     if (!holds(item.ref)) needs.insert({item.ref.home});
   }
-  order.needs.assign(needs.begin(), needs.end());
-  forecasts_.add(order.items.front().to, order.needs);
+  std::vector<Need> all(needs.begin(), needs.end());
+  forecasts_.add(order.items.front().to, all);
+  retract(order);
+  order.needs = std::move(all);
 }
 
 void PushQueues::retract(PushOrder& order) {

@@ -13,6 +13,8 @@
 // An offer moves no payload. The destination answers it with grants when it has room, and the
 // Sender shares the link among destinations. So nothing here is touched for each block, a finished
 // push leaves at once, and the length of a queue costs nothing.
+//
+// A long push enters its queue in steps. Later pushes to that destination enter behind it.
 #pragma once
 
 #include <cstdint>
@@ -41,6 +43,17 @@ struct PushOrder {
     Failure failure{};
   };
 
+  // The refs of a long push, until all have become items.
+  struct Intake {
+    Intake(const wire::Message& request, std::span<const Ref> all, std::uint64_t& promised_heap)
+        : refs(request, all), for_items(promised_heap, all.size() * sizeof(Item)) {}
+
+    wire::KeptItems<Ref> refs;
+    wire::BacklogShare for_items;
+  };
+
+  std::size_t size() const { return intake ? intake->refs.items().size() : items.size(); }
+
   std::vector<Item> items;
   std::function<void()> on_done;  // Not after cancel().
   wire::Keep keep = wire::Keep::kCache;
@@ -48,6 +61,9 @@ struct PushOrder {
   wire::Tag scatter = 0;  // The call, if the order is one of a scatter's batches.
   std::vector<std::pair<PeerId, wire::QueueId>> queues{};
   std::vector<Need> needs{};  // What its destination has been told to expect.
+  std::unique_ptr<Intake> intake{};
+  std::size_t entered = 0;   // How many of `items` have been queued,
+  std::size_t forecast = 0;  // and how many `needs` covers.
   std::size_t offers = 0;
   std::size_t settled = 0;
   bool cancelled = false;
@@ -84,6 +100,7 @@ class PushQueues {
   // Fails what waits for silent destinations, and returns them: their links must be reset.
   std::vector<PeerId> tick();
   void flush();
+  Time deadline() const;
   bool is_destination(PeerId peer) const { return destinations_.contains(peer); }
   std::size_t queued() const { return queued_; }
   // When an object of a worker's push to that node last arrived or failed, if more is queued for
@@ -158,6 +175,8 @@ class PushQueues {
   Queue* find_queue(PeerId peer, wire::QueueId id) const;
   static Entry* find_offer(Queue& queue, std::uint64_t number);
   Map<ObjectId, Queue*> scatters_to(PeerId peer) const;
+  void enter(const std::shared_ptr<PushOrder>& order);
+  void enter_some();
   void offer_more(Queue& queue);
   void serve_starved(Destination& to);
   void give_up_turn(Queue& queue);
@@ -184,6 +203,8 @@ class PushQueues {
   StableMap<PeerId, Destination> destinations_;
   std::uint64_t last_queue_id_ = 0;
   List<Queue, Changed> changed_;
+  std::map<PeerId, std::deque<std::shared_ptr<PushOrder>>> entering_;
+  Time last_step_ = Time::min();
   std::vector<std::shared_ptr<PushOrder>> started_;  // Since the last flush.
   std::size_t queued_ = 0;
 };

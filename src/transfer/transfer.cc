@@ -354,7 +354,7 @@ bool Transfer::flush() {
 Time Transfer::deadline() const {
   return std::min({receiver_.deadline(), sender_.deadline(), leases_.deadline(),
                    fetcher_.deadline(), sweeps_.deadline(), arrivals_.deadline(),
-                   peers_.deadline()});
+                   pushes_.deadline(), peers_.deadline()});
 }
 
 Transfer::Counts Transfer::counts() const {

@@ -124,9 +124,18 @@ def test_a_gather_of_millions_never_stops_its_node_for_long(start_cluster):
 
 
 @pytest.mark.soak
-@pytest.mark.xfail(reason="journal/bugs/store-push-and-drain-have-long-passes.md", strict=False)
 def test_a_push_of_millions_never_stops_its_node_for_long(start_cluster):
     cluster = start_cluster(2, store="512MiB", timeout=0.5)
     maker = cluster.connect(0)
     refs = [ref for _ in range(80) for ref in maker.put_many([b"x"] * 50_000)]
     maker.push(refs, cluster.names[1]).wait()
+
+
+@pytest.mark.soak
+@pytest.mark.xfail(reason="journal/bugs/store-long-passes-after-a-cancelled-drain.md", strict=False)
+def test_cancelling_a_drain_of_millions_never_stops_its_node_for_long(start_cluster):
+    store = start_cluster(1, store="512MiB", timeout=0.25).connect()
+    for _ in range(160):
+        store.put_many([b"x"] * 50_000)
+    store.drain(force=True)
+    store.resume()

@@ -1,0 +1,146 @@
+// No round of the loop looks at every object of a long push, or of a drain.
+#include "unit/core_fixture.h"
+
+namespace plasmid {
+namespace {
+
+class LongPushes : public CoreFixture {
+ protected:
+  static constexpr std::uint64_t kObjects = 100'000;
+
+  void push_many(wire::Tag tag) {
+    Items<wire::Push> refs;
+    for (std::uint64_t number = 0; number < kObjects; ++number) refs.push_back(ref_of(number, 8));
+    hear_worker(encoded(wire::Push{tag, node(2)}, refs));
+  }
+
+  void run_rounds() {
+    while (core_.deadline() <= now_ + Duration(1)) pass_time(Duration(1));
+  }
+
+  // As the destination. Gives the objects' numbers.
+  std::vector<std::uint64_t> store_all() {
+    std::vector<std::uint64_t> numbers;
+    while (true) {
+      const auto offers = take<wire::Offer>(sent_to(2));
+      if (offers.empty()) return numbers;
+      for (const wire::Offer& offer : offers) numbers.push_back(offer.ref.id.number);
+      wire::Stored stored{};
+      stored.offers = static_cast<std::uint32_t>(offers.size());
+      stored.window = 1024;
+      stored.queue = wire::QueueId::kPushes;
+      hear(2, encoded(stored));
+    }
+  }
+};
+
+TEST_F(LongPushes, OneEntersInStepsAndALaterOneStaysBehindIt) {
+  push_many(1);
+  hear_worker(encoded(wire::Push{2, node(2)}, {ref_of(kObjects, 8)}));
+  hear_worker(encoded(wire::Push{3, node(3)}, {ref_of(0, 8)}));
+  EXPECT_EQ(take<wire::Offer>(sent_to(3)).size(), 1);
+  std::vector<std::uint64_t> numbers = store_all();
+  EXPECT_LT(numbers.size(), kObjects / 2);
+  EXPECT_TRUE(replies().empty());
+  run_rounds();
+  std::ranges::copy(store_all(), std::back_inserter(numbers));
+  EXPECT_TRUE(std::ranges::equal(numbers, std::views::iota(std::uint64_t{0}, kObjects + 1)));
+  run_rounds();
+  std::map<wire::Tag, std::size_t> answered;
+  for (const auto& done : take<wire::Done>(replies())) answered[done.tag] = done.items.size();
+  EXPECT_EQ(answered, (std::map<wire::Tag, std::size_t>{{1, kObjects}, {2, 1}}));
+}
+
+TEST_F(LongPushes, OneThatIsStillEnteringOutlivesItsWorker) {
+  push_many(1);
+  core_.remove_worker(worker_);
+  run_rounds();
+  EXPECT_EQ(store_all().size(), kObjects);
+}
+
+TEST_F(LongPushes, OneThatIsCancelledWhileEnteringMakesWayForTheNext) {
+  push_many(1);
+  hear_worker(encoded(wire::Push{2, node(2)}, {ref_of(kObjects, 8)}));
+  hear_worker(encoded(wire::Cancel{1}));
+  run_rounds();
+  const std::vector<std::uint64_t> numbers = store_all();
+  ASSERT_LT(numbers.size(), 100);
+  EXPECT_EQ(numbers.back(), kObjects);
+  EXPECT_EQ(transfer_.pushes().queued(), 0);
+}
+
+class LongDrains : public CoreFixture {
+ protected:
+  static constexpr std::uint64_t kObjects = 300'000;
+
+  LongDrains() : CoreFixture(32 * kMiB) {
+    for (std::uint64_t number = 0; number < kObjects; ++number) add_copy(ref_of(number, 8), true);
+    drain(wire::Drain::kStart);
+  }
+
+  std::uint64_t drain(wire::Drain::Step step) {
+    hear_worker(encoded(wire::Drain{1, step}));
+    return take<wire::Undrained>(replies()).at(0).objects;
+  }
+
+  // As the owner, who has all objects but the `stuck` one saved elsewhere. True if the drain ends.
+  bool hand_over(std::optional<std::uint64_t> stuck = {}) {
+    for (int poll = 0; poll < 12; ++poll) {
+      if (drain(wire::Drain::kPoll) == 0) return drain(wire::Drain::kFinish) == 0;
+      for (auto& leaving : take<wire::Leaving>(sent_to(1))) {
+        Items<wire::Demote> numbers(leaving.items.begin(), leaving.items.end());
+        std::erase(numbers, stuck);
+        hear(1, encoded(wire::Demote{{kOwner}}, numbers));
+      }
+      while (answer_question()) {
+      }
+    }
+    return false;
+  }
+
+  bool answer_question() {
+    const auto questions = take<wire::AskSaved>(sent_to(1));
+    for (const auto& question : questions) {
+      asked_ += question.items.size();
+      hear(1, encoded(wire::Saved{{kOwner}, question.tag}, Items<wire::Saved>{}));
+    }
+    return !questions.empty();
+  }
+
+  std::uint64_t asked_ = 0;
+};
+
+TEST_F(LongDrains, OneAsksAboutEveryCopyAndLetsGoOfThemInSteps) {
+  ASSERT_TRUE(hand_over());
+  EXPECT_GE(asked_, 2 * kObjects);
+  EXPECT_LT(store_.cache_bytes(), store_.used() / 2);
+  pass(3);
+  EXPECT_EQ(store_.cache_bytes(), store_.used());
+}
+
+TEST_F(LongDrains, APrimaryThatCannotLeaveHoldsUpTheDrainButNoOtherPrimary) {
+  EXPECT_FALSE(hand_over(0));
+  EXPECT_EQ(store_.primary_bytes(), kGranule);
+  EXPECT_EQ(drain(wire::Drain::kPoll), 1);
+}
+
+TEST_F(LongDrains, ACopyThatBecomesTheLastBeforeItIsLetGoStaysRetained) {
+  ASSERT_TRUE(hand_over());
+  Ref last = ref_of(0, 8);
+  while (!store_.find(last.id)->retained) ++last.id.number;
+  hear(1, encoded(wire::Offer{last, 0, wire::Keep::kPromoted, wire::QueueId{1}}));
+  pass(3);
+  EXPECT_TRUE(store_.find(last.id)->retained);
+  EXPECT_TRUE(answer_question());
+}
+
+TEST_F(LongDrains, WhatIsStillRetainedAtACancelNeedsANewAnswer) {
+  ASSERT_TRUE(hand_over());
+  const std::uint64_t before = store_.cache_bytes();
+  drain(wire::Drain::kStop);
+  pass(3);
+  EXPECT_EQ(store_.cache_bytes(), before);
+}
+
+}  // namespace
+}  // namespace plasmid
