@@ -156,10 +156,19 @@ def background():
 @pytest.fixture
 def turn_at_pins():
     """Tests that pin pages take turns with those that need a machine without pinned pages."""
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_protocol(item):
+    """Waits for `turn_at_pins` before the test's time limit starts: the queue can be longer."""
+    if "turn_at_pins" not in getattr(item, "fixturenames", ()):
+        return (yield)
     with open("/proc/vmstat") as counts:
         fcntl.flock(counts, fcntl.LOCK_EX)
-        yield
-        fcntl.flock(counts, fcntl.LOCK_UN)  # A forked child may have the descriptor too.
+        try:
+            return (yield)
+        finally:
+            fcntl.flock(counts, fcntl.LOCK_UN)  # A forked child may have the descriptor too.
 
 
 @pytest.fixture(scope="session")

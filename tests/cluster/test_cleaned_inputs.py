@@ -213,3 +213,34 @@ def test_files_that_are_mounted_in_a_dataset_are_not_removed(cluster, master, sc
     node.kill()
     assert contents_of(theses) == {"mine": b"years of work", "b": b"more"}, ran.stderr
     assert (theses / "mine").stat().st_mode & 0o200 and theses.stat().st_mode & 0o200
+
+
+@pytest.mark.parametrize("lister", ["listdir", "scandir"], ids=["first walk", "copy"])
+@pytest.mark.parametrize("added", ["index.tmp", "tmp/index"])
+def test_a_get_succeeds_though_another_job_removes_its_own_file(
+    cluster, here, scratch, lister, added
+):
+    unlucky = """import contextlib, os, subprocess, sys, plasmid.commands.datasets as d
+class Entries(contextlib.AbstractContextManager):
+    def __init__(self, entries): self.entries = iter(entries)
+    def __next__(self): return next(self.entries)
+    def __exit__(self, *_): pass
+lister, added = sys.argv[1:3]
+def list_and_remove(path, real=getattr(os, lister)):
+    found = list(real(path))
+    if added in [getattr(entry, "name", entry) for entry in found]:
+        os.chmod(path, 0o755)
+        subprocess.run(["rm", "-r", os.path.realpath(f"{path}/{added}")], check=True)
+    return found if lister == "listdir" else Entries(found)
+setattr(os, lister, list_and_remove)
+sys.exit(d.get(sys.argv[3:]))"""
+    name = datasets.put(here, write_tree(scratch / "source", {"a": b"1", "b/c": b"2"}))
+    top = Path(added).parts[0]
+    getter = [sys.executable, "-c", unlucky, lister, top, "--socket", cluster.nodes[0].socket]
+    with datasets.open(here, name) as dataset:
+        dataset.path.chmod(0o755)  # Root need not.
+        write_tree(dataset.path, {added: b"half"})
+        ran = run(*getter, name, "-o", scratch / "copy")
+        assert not (dataset.path / top).exists(), ran.stderr
+    assert ran.returncode == 0, ran.stderr
+    assert contents_of(scratch / "copy") == contents_of(scratch / "source")

@@ -304,8 +304,15 @@ def test_the_result_of_a_cancelled_task_is_freed(start_dask):
     wait_until_empty(*bed.stores)
 
 
+def keep_to_the_store(dask_worker) -> None:
+    """After a few seconds without a word from its node, a worker leaves transfers to Dask."""
+    plasmid.dask.connection._PATIENCE_SECONDS = PATIENCE_SECONDS
+    dask_worker._connection.is_usable = lambda: True
+
+
 def test_the_result_of_a_cancelled_transfer_is_freed(start_dask):
-    bed = start_dask(0, 1)
+    bed = start_dask(0, 1, timeout="10m")
+    bed.client.run(keep_to_the_store)
     data = bed.on("w0", block, 1)
     bed.ask_for("w0", data)
     with frozen(bed.nodes[0]):

@@ -6,7 +6,7 @@ import os
 import secrets
 import stat
 import sys
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, ExitStack
 from pathlib import Path
 
 import plasmid
@@ -21,7 +21,7 @@ from plasmid.commands.files import (
     standard_stream,
     write_all,
 )
-from plasmid.commands.inputs import Input, watched
+from plasmid.commands.inputs import Input, opened
 from plasmid.commands.top_screen import dataset_table, printable
 from plasmid.janitor import janitor
 
@@ -99,19 +99,18 @@ def get(argv: list[str]) -> int:
     args = parser.parse_args(argv)
 
     ref = None if datasets.is_name(args.name) else _parse_ref(args.name)
-    with plasmid.connect(args.socket) as store:
+    with plasmid.connect(args.socket) as store, ExitStack() as held:
         if ref is not None:
             _get_object(store, ref, args.output)
             return 0
         with _progress("Fetching", store, "received_bytes"):
-            dataset = datasets.open(store, args.name)
-        with dataset, watched(dataset) as files:
-            if not stat.S_ISDIR(files.own_path.stat().st_mode):
-                _get_file(files.own_path, args.output)
-            elif args.output == "-":
-                parser.error("this is a directory: name a new directory for it with --output")
-            else:
-                _copy_tree(files, Path(args.output))
+            files = held.enter_context(opened(store, args.name))
+        if not stat.S_ISDIR(files.own_path.stat().st_mode):
+            _get_file(files.own_path, args.output)
+        elif args.output == "-":
+            parser.error("this is a directory: name a new directory for it with --output")
+        else:
+            _copy_tree(files, Path(args.output))
     return 0
 
 
@@ -153,10 +152,14 @@ def _copy_file(source: Path, copy: int, is_new: bool) -> None:
 
 
 def _copy_tree(source: Input, path: Path) -> None:
-    """The directory appears whole, or not at all."""
+    """The directory appears whole, or not at all.
+
+    What goes meanwhile may be another job's own file. The check at the end tells if it was not.
+    """
 
     def fail(error: OSError) -> None:
-        raise error
+        if not isinstance(error, FileNotFoundError):
+            raise error
 
     if os.path.lexists(path):
         raise plasmid.InvalidArgument(f"{path} exists: a directory needs a new place")
@@ -165,7 +168,10 @@ def _copy_tree(source: Input, path: Path) -> None:
             (copy := root / Path(directory).relative_to(source.own_path)).mkdir()
             for name in files:
                 with (copy / name).open("xb") as file:
-                    _copy_file(Path(directory, name), file.fileno(), is_new=True)
+                    try:
+                        _copy_file(Path(directory, name), file.fileno(), is_new=True)
+                    except FileNotFoundError:
+                        (copy / name).unlink()
         source.check()
 
 
