@@ -197,6 +197,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A get was told that a living owner had closed](transfer-orphan-blamed-on-a-living-owner.md)
 - [A node filled its own slow link until it seemed dead](transfer-own-payload-made-a-node-seem-dead.md)
 - [A node that watched a thousand others filled its slow link with pings](transfer-pings-swamped-a-slow-link.md)
+- [A worker and its node took each other for dead while the node read that worker's long requests](transfer-pong-behind-long-requests.md)
 - [On a long path, a frozen owner got new time from the dial that its own silence caused](transfer-redial-renewed-a-frozen-owner.md)
 - [A scatter served no other node while one was frozen](transfer-scatter-waited-for-a-frozen-node.md)
 - [Searches barred each other from holders beyond the sixteenth](transfer-searches-barred-each-other.md)

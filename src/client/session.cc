@@ -208,6 +208,8 @@ bool Session::send_some() {
   const os::Uncancellable while_locked;
   const std::size_t before = outbox_.size();
   const bool is_intact = outbox_.send(socket_.fd());
+  const bool was_full = std::exchange(is_socket_full_, outbox_.size() > 0);
+  if (was_full && outbox_.size() < before) ++reads_;
   const bool is_stuck = before > 0 && outbox_.size() == before;
   stuck_since_ = is_stuck ? std::min(stuck_since_, os::now()) : kNever;
   return is_intact;

@@ -130,8 +130,10 @@ class Session final : private os::ForkObserver {
   std::vector<std::function<void()>> spent_listeners_;
   wire::Tag next_tag_ = 1;
   Frees frees_{throttle_, next_tag_, outbox_.buffer()};
-  // Counts reads from the node. Any increase shows that the node is alive.
+  // Counts reads from the node, and the node's own reads from a full socket, since a ping waits
+  // behind long requests. Any increase shows that the node is alive.
   std::uint64_t reads_ = 0;
+  bool is_socket_full_ = false;  // After the last send.
   // The call whose caller is reading the socket, if there is one.
   const Call* reader_ = nullptr;
   bool reader_sleeps_ = false;

@@ -118,7 +118,8 @@ void OwnerPort::on_ping(PeerId link, std::int64_t sent) {
 
 // At most one ping is open, and it answers all the peers that asked before it was sent.
 void OwnerPort::ping_owner() {
-  if (!asked_.empty() || next_.empty()) return;
+  if (pinged_at_ != kNever || next_.empty()) return;
+  pinged_at_ = tools_.context.now;
   std::swap(asked_, next_);
   wire::append(inbox(), wire::Ping{});
 }
@@ -128,7 +129,26 @@ void OwnerPort::on_pong() {
   const Askers answered = std::exchange(asked_, {});
   for (const auto& [link, sent] : answered.pings) peers.send(link, wire::OwnerPong{sent, id_});
   for (const PeerId peer : answered.turned_away) peers.send(peer, wire::AskAgain{});
+  // Some of these asked after the ping had left.
+  next_.pings.insert(aside_.begin(), aside_.end());
+  aside_.clear();
+  pinged_at_ = kNever;
   ping_owner();
+}
+
+bool OwnerPort::set_askers_aside() {
+  const Context& context = tools_.context;
+  if (!aside_.empty() || pinged_at_ > context.now - context.length_of(1)) return false;
+  aside_ = std::exchange(next_.pings, {});
+  aside_.insert(asked_.pings.begin(), asked_.pings.end());
+  asked_.pings.clear();
+  return !aside_.empty();
+}
+
+void OwnerPort::on_sign_of_life() {
+  Peers& peers = tools_.transfer.peers();
+  for (const auto& [link, sent] : aside_) peers.send(link, wire::OwnerPong{sent, id_});
+  aside_.clear();
 }
 
 // Workers seal objects in the resident owner's name, so any node may hold some.
@@ -158,13 +178,14 @@ void OwnerPort::on_new_roster() {
 }
 
 void OwnerPort::end() {
-  for (const Askers* askers : {&asked_, &next_}) {
-    for (const auto& [link, sent] : askers->pings) holders_.insert(link);
+  for (const auto* pings : {&asked_.pings, &next_.pings, &aside_}) {
+    for (const auto& [link, sent] : *pings) holders_.insert(link);
   }
   for (const PeerId link : std::exchange(holders_, {})) {
     tools_.transfer.peers().send(link, wire::OwnerGone{id_, 1});
   }
   asked_ = next_ = {};
+  aside_.clear();
   probes_.clear();
 }
 

@@ -46,6 +46,11 @@ class OwnerPort {
   bool from_owner(const wire::Message& message);
   bool to_owner(PeerId link, const wire::Message& message);
   void on_ping(PeerId link, std::int64_t sent);
+  // A ping can wait behind long replies, and its pong behind long requests. So if the pong is late,
+  // the peers that have asked so far are set aside. False if none is set aside now.
+  bool set_askers_aside();
+  // Answers them. REQUIRES: the owner has used its socket since they were set aside.
+  void on_sign_of_life();
 
   // Notes a node that may have a copy. That node is told when the owner ends, and the owner is told
   // when that node restarts or loses its link.
@@ -78,6 +83,8 @@ class OwnerPort {
   OwnerId id_;
   Set<PeerId> holders_{kSelf};
   bool has_roster_ = false;
+  Time pinged_at_ = kNever;  // While a ping is open.
+  Map<PeerId, std::int64_t> aside_;
   Askers asked_;  // They asked before the owner was last pinged, so its pong answers them.
   Askers next_;   // They asked since, and need another ping.
   std::deque<PeerId> lookups_;  // The links on which the unanswered lookups came.

@@ -135,6 +135,7 @@ bool WorkerServer::Connection::read(std::size_t most_unread) {
     // The clock is read after the socket. If the node was frozen just before the read, an older
     // time would make expired leases look fresh.
     server.core_.set_time(os::now());
+    note_traffic(count, 0);
     if (!inbox.receive(count, std::bind_front(&Connection::on_message, this))) {
       log::warn("worker_dropped", "it broke the protocol",
                 {{"pid", std::to_string(os::credentials_of(socket.get()).pid)}});
@@ -144,6 +145,18 @@ bool WorkerServer::Connection::read(std::size_t most_unread) {
     if (count < std::ssize(room) || outbox.size() >= most_unread) break;
   }
   return true;
+}
+
+// More bytes than the socket could hold prove that the worker has run.
+void WorkerServer::Connection::note_traffic(std::size_t received, std::size_t sent) {
+  OwnerPort* owner = server.core_.workers().at(id)->owner();
+  if (owner == nullptr) return;
+  if (received > buffered_in || sent > buffer_out) owner->on_sign_of_life();
+  buffered_in -= std::min(received, buffered_in);
+  buffer_out -= std::min(sent, buffer_out);
+  if (!owner->set_askers_aside()) return;
+  buffered_in = os::unread_bytes(socket.get());
+  buffer_out = os::most_buffered_bytes(socket.get());
 }
 
 void WorkerServer::Connection::hold_or_skip(const wire::Inbox::Begun& large) {
@@ -258,7 +271,9 @@ bool WorkerServer::flush(Time now) {
   if (now >= look_at_ended_at_) remove_unmapped_workers(now);
   while (!to_flush_.empty()) {
     Connection& connection = take_front(to_flush_);
+    const std::size_t unsent = connection.outbox.size();
     if (connection.outbox.send(connection.socket.get())) {
+      connection.note_traffic(0, unsent - connection.outbox.size());
       connection.socket.watch(connection.has_room_for_replies(), connection.outbox.size() > 0);
     } else {
       close_after_reading(connection);

@@ -79,6 +79,7 @@ class WorkerServer final : public WorkerLinks {
     bool read(std::size_t most_unread);
     void hold_or_skip(const wire::Inbox::Begun& large);
     bool on_message(const wire::Message& message);
+    void note_traffic(std::size_t received, std::size_t sent);
 
     WorkerServer& server;
     OwnerId id;
@@ -90,6 +91,9 @@ class WorkerServer final : public WorkerLinks {
     wire::Inbox inbox{wire::kLargestWorkerMessage};
     std::optional<wire::BacklogShare> for_message;  // The heap of one that the inbox is holding.
     os::SendQueue outbox;
+    // How many more bytes can pass even if the worker has not run since askers were set aside.
+    std::size_t buffered_in = 0;
+    std::size_t buffer_out = 0;
   };
 
   void accept(os::Fd socket);

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <grp.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 
@@ -173,6 +174,19 @@ ssize_t receive_with_fd(int socket, MutableBytes room, Fd& fd) {
     fd = Fd(received);
   }
   return count;
+}
+
+std::size_t unread_bytes(int socket) {
+  int count = 0;
+  return ioctl(socket, FIONREAD, &count) == 0 ? static_cast<std::size_t>(count) : SIZE_MAX;
+}
+
+// The last segment may overshoot the limit.
+std::size_t most_buffered_bytes(int socket) {
+  int limit = 0;
+  socklen_t length = sizeof limit;
+  if (getsockopt(socket, SOL_SOCKET, SO_SNDBUF, &limit, &length) != 0) return SIZE_MAX;
+  return 2 * static_cast<std::size_t>(limit);
 }
 
 bool SendQueue::send(int socket) {

@@ -47,6 +47,10 @@ ucred credentials_of(int socket);
 bool peer_is_in_group(int socket, gid_t group);
 std::optional<gid_t> find_group(const std::string& name);
 
+// Upper bounds on what has arrived, and on what can be sent while the other end reads nothing.
+std::size_t unread_bytes(int socket);
+std::size_t most_buffered_bytes(int socket);
+
 // As send() and recv(), with a descriptor beside the first byte.
 ssize_t send_with_fd(int socket, Bytes bytes, int fd);
 ssize_t receive_with_fd(int socket, MutableBytes room, Fd& fd);

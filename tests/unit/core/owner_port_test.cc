@@ -47,6 +47,23 @@ TEST_F(OwnersNode, VouchesOnlyWithAnAnswerToAPingThatIsLaterThanTheQuestion) {
   EXPECT_FALSE(was_answered(2));
 }
 
+TEST_F(OwnersNode, VouchesOnASignOfLifeOnlyToThoseWhoHadAskedBefore) {
+  OwnerPort& port = *core_.workers().at(worker_)->owner();
+  ping_from(1);
+  EXPECT_FALSE(port.set_askers_aside());
+  pass(1);
+  EXPECT_TRUE(port.set_askers_aside());
+  ping_from(2);
+  EXPECT_FALSE(port.set_askers_aside());
+  port.on_sign_of_life();
+  EXPECT_TRUE(was_answered(1));
+  EXPECT_TRUE(port.set_askers_aside());
+  EXPECT_EQ(let_owner_read(), 1);
+  EXPECT_FALSE(was_answered(2));
+  EXPECT_EQ(let_owner_read(), 1);
+  EXPECT_TRUE(was_answered(2));
+}
+
 TEST_F(OwnersNode, TellsAllWhoAreWaitingOfTheOwnersEnd) {
   ping_from(1);
   hear_on(probe_link_to(peer(2)), encoded(wire::OwnerPing{2, worker_}));
