@@ -17,6 +17,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A write through a page that has outlasted its mapping goes unseen, if the page's holder is out of sight](datasets-write-through-a-pinned-page.md)
 - [A writer that keeps step with the hashing gets files given as they never were together](datasets-writer-in-step-with-the-hashing.md)
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
+- [A copy that is checked on a hung disk holds up the promotion of others](owners-hung-disk-holds-up-promotions.md)
 - [A push far behind one that waits for room does not notice that its object is lost](pushes-far-down-a-queue-miss-a-loss.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
@@ -99,6 +100,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain called a node safe to stop while it had the only copies of objects](owners-drain-trusted-old-confirmations.md)
 - [A drained node kept last copies for good, and had no room to read](owners-drained-node-kept-last-copies.md)
 - [An owner went on counting a primary that had been dropped as an orphan](owners-dropped-orphan-counted.md)
+- [A node whose drain had failed kept what it had handed over, and had no room to read](owners-failed-drain-kept-readers-room.md)
 - [One failed copy made an owner take a holder that answered for dead](owners-failed-placement-hid-a-holder.md)
 - [A drain took a firewall for an owner's death, and let a last copy go](owners-firewall-excused-an-owner.md)
 - [Stopping a drained node failed a get that was under way](owners-get-failed-when-drained-node-stopped.md)

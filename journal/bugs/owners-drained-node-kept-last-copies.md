@@ -12,3 +12,5 @@ but a get on the drained node raised `StoreFull`, against promise 8b.
 **Test.** `test_a_drained_node_has_room_to_read_once_its_last_copies_are_saved` and `Handover.ADrainedNodeLetsGoOfALastCopyOnceThatIsSavedElsewhere`.
 
 **Cost.** None.
+
+**Review.** A second independent review found, by reading, no way in which this gives up a last copy, also if its owner had declined to record it. On real nodes it found [the same lack of room after a drain that fails](owners-failed-drain-kept-readers-room.md).

@@ -15,7 +15,7 @@ that is taken for dead stops counting.
 **Test.** `Standing.TheLastCopyIsPromotedThoughItsNodeHasLatelyDeclinedAnother`, `Handover.ADrainingNodeKeepsTheLastCopyThoughItRefusesToPromoteIt` and
 `Standing.ACachedCopyStandsInForAHomeThatDiedBeforeItsReturnWasNoticed`.
 
-**Cost.** A node whose drain has not succeeded keeps such a copy until one does, or until it is put back in service.
+**Cost.** A draining node keeps such a copy until its object is saved elsewhere and no drain is running.
 
 **Review.** An independent review found that [a drained node kept such copies for good](owners-drained-node-kept-last-copies.md). Some thousands of random scatters, adoptions, frees, spills, drains and restarts
 on six nodes in three racks lost nothing, and left nothing behind.

@@ -17,3 +17,4 @@ and is written anew when it is next spilled.
 **Wrong guesses.** That the bytes on disk can be given up unread. With a full disk they could not be written again, so they filled the store, and a get of another spilled object raised `StoreFull`.
 
 **Review.** An independent review found that wrong guess on real nodes, and replaced it. It then drained beside a disk that hung, was truncated or was damaged, with small, large and adopted objects. Nothing was lost.
+A second review found, on real nodes, that a check which waits for a hung disk [holds up other promotions](owners-hung-disk-holds-up-promotions.md).

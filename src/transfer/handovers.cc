@@ -19,7 +19,11 @@ bool is_held(const Copy& copy) { return copy.is_visible() || copy.retained; }
 // The drain
 
 wire::Undrained Handovers::on_drain(wire::Drain::Step step) {
-  if (step == wire::Drain::kStart) start_drain();
+  polled_at_ = context_.ticks;
+  if (step == wire::Drain::kStart) {
+    lapses_after_ = kTicksPerTimeout;
+    start_drain();
+  }
   if (step == wire::Drain::kStop && context_.draining) stop_drain();
   std::uint64_t objects = 0;
   if (step == wire::Drain::kPoll && context_.draining) objects = poll_drain();
@@ -37,8 +41,13 @@ void Handovers::start_drain() {
 
 void Handovers::stop_drain() {
   context_.draining = false;
-  is_drain_open_ = false;
   ++stops_;
+  close_drain();
+}
+
+// From here on, retained copies are let go as on a node in service.
+void Handovers::close_drain() {
+  is_drain_open_ = false;
   demoted_.clear();
   forget_rounds();
   best_ = {};
@@ -48,10 +57,21 @@ void Handovers::stop_drain() {
   let_go_of_demoted();
 }
 
+// A drain that has failed or was interrupted is no longer polled, and must not keep readers' room
+// for good. Its caller may only be slow, so it gets twice the time if it comes back.
+void Handovers::tick() {
+  if (is_drain_open_ && context_.ticks - polled_at_ >= lapses_after_) {
+    lapses_after_ *= 2;
+    close_drain();
+  }
+  let_go_of_drained();
+  let_go_of_demoted();
+}
+
 // Returns how many objects stand in the way. The rounds go on when none does, so that the answer
 // is still fresh when the datasets have left too.
 std::uint64_t Handovers::poll_drain() {
-  if (!is_drain_open_) start_drain();  // Another call has finished first.
+  if (!is_drain_open_) start_drain();  // It has lapsed, or another call has finished first.
   if (open_ == 0) {
     judge_round();
     // No primary can come while the node drains, so they are counted only until the first round.
@@ -262,7 +282,8 @@ void Handovers::end_round_of_demoted() {
     const Numbers& left = is_answered ? inquiry->unsaved : inquiry->numbers;
     if (!left.empty()) {
       demoted_[owner].insert(demoted_[owner].end(), left.begin(), left.end());
-      rests_until_ = context_.ticks + kAskAfter;
+      // No promotion ends the wait on a draining node, and each question has other copies hashed.
+      rests_until_ = context_.ticks + (context_.draining ? kTicksPerTimeout : kAskAfter);
     }
     inquiry->numbers.clear();
   }

@@ -44,11 +44,8 @@ class Handovers {
   // What was sent to that node's owners may have been lost.
   void ask_again(PeerId node);
 
-  void tick() {
-    let_go_of_drained();
-    let_go_of_demoted();
-  }
-  bool idle() const { return demoted_.empty() && drained_.empty(); }
+  void tick();
+  bool idle() const { return demoted_.empty() && drained_.empty() && !is_drain_open_; }
 
  private:
   using Numbers = std::vector<std::uint64_t>;
@@ -83,6 +80,7 @@ class Handovers {
   bool is_of_dataset(const Copy& copy) const { return copy.host().id.owner == dataset_rooms_; }
   void start_drain();
   void stop_drain();
+  void close_drain();
   std::uint64_t poll_drain();
   void judge_round();
   bool is_confirmed() const;
@@ -126,7 +124,9 @@ class Handovers {
   bool round_inspects_ = false;
   Duration longest_round_{};  // For its answers to count as fresh.
 
-  bool is_drain_open_ = false;  // It has started, and has neither succeeded nor been cancelled.
+  bool is_drain_open_ = false;  // It has started, and has not succeeded, lapsed or been cancelled.
+  Ticks polled_at_ = 0;
+  Ticks lapses_after_ = kTicksPerTimeout;  // Without a poll.
   std::uint64_t stops_ = 0;
   std::uint64_t gains_ = 0;
   std::uint64_t unconfirmed_ = 0;

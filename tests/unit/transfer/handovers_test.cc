@@ -279,6 +279,52 @@ TEST_F(Handover, ADrainThatOutlastsAnotherGoesThroughBothRoundsAgain) {
   EXPECT_TRUE(is_drained());
 }
 
+TEST_F(Handover, WhatAnAbandonedDrainHasMovedBecomesCacheOnceItIsConfirmed) {
+  answer(drain_until_last_round(), {1});
+  pass(kTicksPerTimeout);
+  const auto first = question();
+  EXPECT_EQ(first.inspects, 1);
+  answer(first);
+  answer(question(), {1});
+  EXPECT_TRUE(is_kept());
+  pass(kTicksPerTimeout);
+  answer(question());
+  EXPECT_TRUE(is_kept());
+  answer(question());
+  EXPECT_FALSE(is_kept());
+  EXPECT_TRUE(core_.context().draining);
+}
+
+TEST_F(Handover, ADrainThatIsPolledSlowlyStartsAgainAndThenHasMoreTime) {
+  answer(drain_until_last_round());
+  pass(kTicksPerTimeout);
+  const auto after_lapse = question();
+  EXPECT_FALSE(is_drained());
+  const auto first = question();
+  EXPECT_EQ(first.inspects, 1);
+  answer(after_lapse);
+  answer(first);
+  pass(kTicksPerTimeout);
+  EXPECT_FALSE(is_drained());
+  answer(question());
+  EXPECT_TRUE(is_drained());
+}
+
+TEST_F(Handover, ADeclinedCopyThatIsTheLastOutlastsItsPinUntilItIsSavedElsewhere) {
+  store_.make_cache({kOwner, 1});
+  Pin view = store_.pin({kOwner, 1});
+  store_.decline(*view);
+  drain(wire::Drain::kStart);
+  EXPECT_FALSE(is_drained());
+  answer(question(), {1});
+  view = {};
+  pass(kTicksPerTimeout);
+  answer(question());
+  ASSERT_EQ(store_.objects(), 1);
+  answer(question());
+  EXPECT_EQ(store_.objects(), 0);
+}
+
 TEST_F(Handover, APollDoesNotRestartADrain) {
   const wire::Undrained started = drain(wire::Drain::kStart);
   drain(wire::Drain::kStop);
