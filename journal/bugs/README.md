@@ -227,6 +227,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Views that were lent with no descriptor to spare stayed pinned until the worker ended](client-fork-without-a-descriptor.md)
 - [A forked child's views turned into other objects' bytes](client-forked-childs-views.md)
 - [A large scope kept objects if its exit was interrupted](client-interrupted-scope-keeps-objects.md)
+- [A child's view turned into another object's bytes after its parent had changed its IPC namespace](client-loan-ended-by-another-page.md)
 - [A forked child that held a view and had outlived its parent kept a killed node's whole store](client-orphan-keeps-a-killed-nodes-store.md)
 - [Limits on a worker's memory, mappings or file size aborted it or failed its puts](client-process-limits.md)
 - [With thousands of asyncio writes waiting, later ones waited for a thread and heard late of a silent node](client-queued-asyncio-writes.md)

@@ -8,7 +8,7 @@ Status: open.
 
 **Fix.** In part. Linux does not tell which pages are pinned, so the seal goes by what the process does (`DirectIoWatch`): it has pinned memory or an io_uring with buffers, or it has read from a disk since `create` and has a file open with `O_DIRECT`. The seal then copies the object to other room, and the node [replaces the draft's pages](client-direct-read-into-a-dropped-draft.md).
 
-If the store has no room at once for both, and an io_uring lists a buffer at the draft's addresses, [as none did at `create`](client-stale-ring-buffer-failed-a-seal.md), the seal copies the bytes to the process's own memory, drops the draft, and waits for room as a put does. It gives a sound object or `StoreFull`.
+If the store has no room at once for both, and an io_uring lists a buffer at the draft's addresses, which `create` [chose to be unlisted](client-stale-ring-buffer-failed-a-seal.md), the seal copies the bytes to the process's own memory, drops the draft, and waits for room as a put does. It gives a sound object or `StoreFull`.
 
 What is left: any other draft that the store has no room at once to hold twice is sealed in place, since a seal must not lose a draft, or double a process's memory, on a suspicion. A `get` that verifies then raises `ObjectCorrupt` if the device did write, but a view that is already held changes. A draft is also sealed in place if its pages are held in a way that leaves none of those signs, as by a GPU's driver or FUSE.
 

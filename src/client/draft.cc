@@ -54,9 +54,6 @@ struct Draft::State {
   os::DirectIoWatch direct_io;
   os::Mapping mapping;
   bool is_in_place = true;  // Otherwise `mapping` is scratch memory, which the seal copies.
-  // A ring goes on listing a buffer that has been unmapped, which says nothing of the draft's
-  // pages.
-  bool were_addresses_registered = false;
 };
 
 // Gives the offset, or `refusal` if the room would have to be waited for.
@@ -97,9 +94,7 @@ std::optional<Result<std::uint64_t>> Draft::State::move_to_other_pages(const Wai
   Result<std::uint64_t> to = take_room_at_once(*other, deadline, {ErrorCode::kStoreFull, ""});
   if (!to && to.error().code == ErrorCode::kStoreFull) {
     other.reset();
-    if (were_addresses_registered || !os::is_registered_with_a_ring(mapping.bytes())) {
-      return std::nullopt;
-    }
+    if (!os::is_registered_with_a_ring(mapping.bytes())) return std::nullopt;
     return move_through_own_memory(deadline);
   }
   if (!to) return to;
@@ -183,7 +178,6 @@ Result<Draft> Client::create(std::uint64_t size, const PutOptions& options) {
   draft->offset = *offset;
   const Extent pages = draft->pages();
   return state_->session->memory().map_draft(pages, draft->is_in_place, draft->mapping).map([&] {
-    draft->were_addresses_registered = os::is_registered_with_a_ring(draft->mapping.bytes());
     return Draft(std::move(draft));
   });
 }

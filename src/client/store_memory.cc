@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/layout.h"
+#include "os/direct_io.h"
 #include "os/process.h"
 
 namespace plasmid {
@@ -25,6 +26,20 @@ bool has_node_ended(int file, std::uint64_t size, bool expected) {
 Extent pages_around(Extent extent) {
   const std::uint64_t lead = extent.offset % os::page_size();
   return {extent.offset - lead, lead + extent.length};
+}
+
+// A ring goes on listing a buffer that has been unmapped. A draft keeps clear of such addresses, so
+// that its seal can take a listed buffer as proof that its pages are held.
+Result<os::Mapping> map_where_no_buffer_is_listed(int file, Extent pages) {
+  constexpr auto kWrite = os::Mapping::Access::kWrite;
+  Result<os::Mapping> mapping = os::Mapping::map(file, pages, kWrite);
+  for (std::uint64_t gap = kHugePage; mapping && os::is_registered_with_a_ring(mapping->bytes());
+       gap *= 4) {
+    Result<os::Mapping> elsewhere = os::Mapping::map(file, pages, kWrite, gap);
+    if (!elsewhere) break;
+    mapping = std::move(elsewhere);
+  }
+  return mapping;
 }
 
 }  // namespace
@@ -70,7 +85,7 @@ Result<> StoreMemory::map_draft(Extent pages, bool in_place, os::Mapping& draft)
   }
   const std::shared_lock lock(writing_);
   if (!writable_) return not_writable();
-  auto mapping = in_place ? os::Mapping::map(file_.get(), pages, os::Mapping::Access::kWrite)
+  auto mapping = in_place ? map_where_no_buffer_is_listed(file_.get(), pages)
                           : os::Mapping::scratch(pages.length);
   if (!mapping) return fail(mapping.error());
   draft = std::move(*mapping);

@@ -4,8 +4,8 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/shm.h>
+#include <sys/stat.h>
 
-#include <atomic>
 #include <cstdint>
 #include <mutex>
 
@@ -53,6 +53,13 @@ bool faults_when_written(const Mapping& page) {
   return faults_of_this_thread() != before;
 }
 
+// No other namespace gets this number while a page of this one is attached.
+std::optional<ino_t> ipc_namespace_of_this_thread() {
+  struct stat status{};
+  if (stat("/proc/thread-self/ns/ipc", &status) != 0) return std::nullopt;
+  return status.st_ino;
+}
+
 }  // namespace
 
 ForkSubscription::ForkSubscription(ForkObserver& observer) : observer_(observer) {
@@ -80,16 +87,15 @@ ForkAlarm::ForkAlarm() {
 
 bool ForkAlarm::has_rung() { return page_.bytes().empty() || faults_when_written(page_); }
 
-// The size tells pages apart, since an id means another page after a change of IPC namespace.
 std::unique_ptr<CountedPage> CountedPage::create() {
-  static std::atomic<std::size_t> made = 0;
-  const std::size_t size = 1 + (made++ % page_size());
-  const int id = shmget(IPC_PRIVATE, size, 0600);
+  const std::optional<ino_t> ipc_namespace = ipc_namespace_of_this_thread();
+  if (!ipc_namespace) return nullptr;
+  const int id = shmget(IPC_PRIVATE, page_size(), 0600);
   if (id < 0) return nullptr;
   void* address = shmat(id, nullptr, SHM_RDONLY);
   shmctl(id, IPC_RMID, nullptr);
   if (reinterpret_cast<std::intptr_t>(address) == -1) return nullptr;
-  return std::make_unique<CountedPage>(id, size, address);
+  return std::make_unique<CountedPage>(id, *ipc_namespace, address);
 }
 
 // A child that has not inherited the page may have something else at its address.
@@ -99,12 +105,13 @@ CountedPage::~CountedPage() {
 
 void CountedPage::keep_from_later_children() {
   kept_by_ = this_process();
-  madvise(address_, size_, MADV_DONTFORK);
+  madvise(address_, page_size(), MADV_DONTFORK);
 }
 
 bool CountedPage::is_shared() const {
+  if (ipc_namespace_of_this_thread() != ipc_namespace_) return true;
   shmid_ds status{};
-  return shmctl(id_, IPC_STAT, &status) != 0 || status.shm_segsz != size_ || status.shm_nattch != 1;
+  return shmctl(id_, IPC_STAT, &status) != 0 || status.shm_nattch != 1;
 }
 
 ForkToken::ForkToken() : file_(memfd_create("plasmid-fork", MFD_CLOEXEC | MFD_ALLOW_SEALING)) {

@@ -53,7 +53,8 @@ class CountedPage {
  public:
   // Null if the system refuses.
   static std::unique_ptr<CountedPage> create();
-  CountedPage(int id, std::size_t size, void* address) : id_(id), size_(size), address_(address) {}
+  CountedPage(int id, ino_t ipc_namespace, void* address)
+      : id_(id), ipc_namespace_(ipc_namespace), address_(address) {}
   CountedPage(const CountedPage&) = delete;
   CountedPage& operator=(const CountedPage&) = delete;
   ~CountedPage();
@@ -64,7 +65,7 @@ class CountedPage {
 
  private:
   int id_;
-  std::size_t size_;
+  ino_t ipc_namespace_;  // In any other, the id means another page.
   void* address_;
   std::optional<pid_t> kept_by_;
 };

@@ -52,10 +52,12 @@ bool map_scratch_file(MutableBytes pages) {
 
 std::uint64_t page_size() { return sysconf(_SC_PAGESIZE); }
 
-Result<Mapping> Mapping::map(int file, Extent extent, Access access) {
+Result<Mapping> Mapping::map(int file, Extent extent, Access access, std::uint64_t gap) {
   extent.length = round_up(extent.length, page_size());
-  std::byte* start = reserve_aligned(extent);
+  gap = round_up(gap, page_size());
+  std::byte* start = reserve_aligned({extent.offset, extent.length + gap});
   if (start == nullptr) return last_error("find addresses for the store");
+  if (gap > 0) munmap(start + extent.length, gap);
   Mapping mapping({start, extent.length});
   if (!map_over(mapping.bytes(), file, extent.offset, access)) return last_error("map the store");
   return mapping;

@@ -17,8 +17,9 @@ class Mapping {
  public:
   enum class Access : std::uint8_t { kRead, kWrite, kCopyOnWrite };
 
+  // It gets addresses that are followed by `gap` unused ones.
   // REQUIRES: the extent starts on a page, and is not empty.
-  static Result<Mapping> map(int file, Extent extent, Access access);
+  static Result<Mapping> map(int file, Extent extent, Access access, std::uint64_t gap = 0);
 
   // Zeroed memory of no file, which is otherwise like a mapping for writing.
   static Result<Mapping> scratch(std::uint64_t length);

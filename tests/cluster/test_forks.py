@@ -198,6 +198,47 @@ def test_a_view_that_was_lent_with_no_descriptor_to_spare_keeps_its_bytes(
     wait_until_empty(here)
 
 
+def test_a_loan_without_a_descriptor_is_not_ended_by_a_page_of_another_ipc_namespace(
+    start_cluster, start_worker
+):
+    if os.geteuid() != 0 or run("unshare", "--ipc", "true").returncode != 0:
+        pytest.skip("it needs IPC namespaces")
+    # Each worker's first page has the same id, since each is the first in its namespace.
+    at_the_limit = """
+    import ctypes, resource, subprocess
+    unshare = lambda: ctypes.CDLL(None).unshare(0x8000000)  # CLONE_NEWIPC
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    assert unshare() == 0
+    resource.setrlimit(resource.RLIMIT_NOFILE, (3, limits[1]))
+    os.waitpid(os.fork() or os._exit(0), 0)
+    if os.fork() == 0:"""
+    other = """if True:
+        import os, plasmid, resource, sys
+        store = plasmid.connect(sys.argv[1])
+        resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))
+        os.waitpid(os.fork() or os._exit(0), 0)
+        print(flush=True)
+        sys.stdin.read()"""
+    parent = f"""resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    assert unshare() == 0
+    command = [sys.executable, "-c", {other!r}, sys.argv[1]]
+    other = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert other.stdout.readline()
+    del view
+    os.waitpid(os.fork() or os._exit(0), 0)  # This thread then looks at the loans.
+    store.stats()"""
+    script = SCRIPT.replace("\n    if os.fork() == 0:", at_the_limit)
+    cluster = start_cluster(1, store="16MiB")
+    here = cluster.connect(0)
+    ref = here.put(b"A" * MIB)
+    worker = start_worker(script.format(parent=parent, child="pass"), cluster.nodes[0].socket, ref)
+    assert worker.stdout.readline() == "ready\n", worker.stderr.read()
+    here.free(ref)
+    for _ in range(10):
+        here.free(here.put_many([b"B" * MIB] * 13))
+    assert ask(worker) == "b'A'"
+
+
 def test_a_child_without_views_has_nothing_of_the_store(cluster, start_worker):
     script = """
         from pathlib import Path

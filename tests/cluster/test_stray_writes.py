@@ -157,6 +157,23 @@ def test_a_buffer_that_was_registered_at_a_drafts_addresses_before_fails_no_seal
 
 
 @pins_pages
+def test_a_registered_draft_is_sound_although_earlier_buffers_are_still_listed(start_cluster):
+    here, size = start_cluster(1, store="16MiB").connect(0), 10 * MIB
+    # But for these, the draft would get the addresses of one of them.
+    unmapped = [mmap.mmap(-1, size, mmap.MAP_PRIVATE) for _ in range(12)]
+    starts = [np.frombuffer(one, np.uint8).ctypes.data + size // 2 for one in unmapped]
+    pins = [PinnedPages(memoryview((ctypes.c_char * KIB).from_address(at))) for at in starts]
+    del unmapped
+    with here.create(size) as draft:
+        draft.buffer[:] = b"A" * size
+        pins.append(PinnedPages(draft.buffer))
+    with here.get(draft.ref) as view:
+        for pinned in pins:
+            pinned.write_zeros_and_let_go()
+        assert bytes(view).count(b"A") == size
+
+
+@pins_pages
 @pytest.mark.xfail(reason="journal/bugs/client-sealed-draft-under-a-device.md")
 def test_a_device_that_does_not_list_its_pages_changes_no_sealed_draft(start_cluster):
     here, libc = start_cluster(1, store="16MiB").connect(0), ctypes.CDLL(None)
