@@ -28,6 +28,7 @@ Search::Search(Tools& tools, const Ref& ref)
       lookup_(ref.id),
       loss_{ErrorCode::kObjectLost, Cause::kNoCopy, ref.home} {
   lookup_.most_holders = kFirstHolders;
+  if (home_ == kSelf) note_denial_by_home();  // This node is never asked, since it has no copy.
 }
 
 // An object moves by being copied and then dropped, so a later denial by another candidate may mean
@@ -105,9 +106,12 @@ void Search::on_denial(PeerId peer, const Failure& why, Time asked) {
   }
   candidate.unlink();
   candidate.denied_at = std::max(candidate.denied_at, asked);
-  if (peer != home_) return;
+  if (peer == home_) note_denial_by_home();
+}
+
+void Search::note_denial_by_home() {
   const Context& context = tools_.context;
-  Denials& run = tools_.by_homes[peer];
+  Denials& run = tools_.by_homes[home_];
   if (run.last < context.now - context.settings.timeout) run.first = context.now;
   run.last = context.now;
   trouble_since_ = std::min(trouble_since_, run.first);

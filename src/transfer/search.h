@@ -101,6 +101,7 @@ class Search {
   void add_candidate(const Party& party, Time unlisted_at);
   void put_question(Candidate& candidate);
   void note_answer(Candidate& candidate);
+  void note_denial_by_home();
   bool is_crowded() const;
   void call_up_reserves(Time since);
   void dismiss_unnamed_reserves();

@@ -83,6 +83,19 @@ TEST_F(Heap, TheSlicesOfAGatherShareOneGraceForAHomeThatHasLostItsCopies) {
   EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
 }
 
+TEST_F(Heap, TheSlicesOfAGatherShareOneGraceIfTheirOwnNodeIsThatHome) {
+  leave(8 * kMiB);
+  Items<wire::Get> all = refs(10'000);
+  for (Ref& ref : all) ref.home = node(0);
+  hear_worker(encoded(wire::Get{1}, all));
+  for (Duration waited{}; waited < kTimeout && replies().empty(); waited += kTimeout / 2000) {
+    pass_time(kTimeout / 2000);
+    answer_as_owner({});
+  }
+  ASSERT_FALSE(replies().empty());
+  EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
+}
+
 TEST_F(Heap, TheSlicesOfAGatherShareOneTimeoutForAllSecondHolders) {
   core_.set_roster({node(0), node(1), node(2), node(3), node(4)});
   leave(8 * kMiB);
