@@ -26,7 +26,9 @@ with which an independent review first showed the bug. The README's [known issue
 - [On a long path, a frozen owner is reported late if a cut interrupts the dial to its node](transfer-frozen-owner-behind-a-cut-dial.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
+- [A gather's error can be late if an owner dies before a later slice has begun](transfer-later-slice-meets-a-second-failure.md)
 - [A long stream can still be late if a loss is not that of a whole home](transfer-long-stream-behind-many-searches.md)
+- [A get that finds its copy damaged does not wait for a holder that has only just thawed](transfer-repeated-get-gives-up-on-a-thawed-holder.md)
 - [A spill disk that is slow, or that hangs again, holds up objects that are in memory](transfer-slow-disk-holds-up-memory.md)
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
 
@@ -204,6 +206,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A scatter served no other node while one was frozen](transfer-scatter-waited-for-a-frozen-node.md)
 - [Searches barred each other from holders beyond the sixteenth](transfer-searches-barred-each-other.md)
 - [A cut of just under half a timeout gave an error on a path with a long round trip](transfer-short-cut-on-a-long-path.md)
+- [A large gather's error came late if its own node had lost the objects](transfer-slices-add-up-their-waits-at-home.md)
 - [A get hung for ever while pongs passed on the probe link](transfer-stalled-connection.md)
 - [A stream heard of a failure only when that object's turn came](transfer-stream-heard-late.md)
 - [While any node was silent, every open stream went through its whole list at each tick](transfer-streams-rescanned-for-a-strangers-silence.md)

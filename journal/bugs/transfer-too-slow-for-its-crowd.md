@@ -13,7 +13,14 @@ Every design has some such limit, since each reader needs a packet within `T` to
 **A second attempt** was built and taken out again. It had five parts. A node that over 128 peers waited for told them so, and a slow answer from it then gave a new timeout from its arrival. Its readers pinged less often, and did not poll while a pong was overdue. It rationed introductions until its link had proved quick. And it did not reset the links of readers that only seemed silent.
 Seeds 561999 and 620999 then passed, and 505999 and 889999 still failed. With the source of each of 24 broadcasts slowed to 150 KB/s, 6 runs failed before and 5 or 6 after. One of those was a late error of a new kind: a reader that had been cut off was still being sent old answers.
 Even with no `Availability` at all for the crowd, some seeds failed. Pongs of 48 bytes for 1,000 readers every 2 ticks are 240 KB/s by themselves. After a cut of `T/2`, one pong for each reader takes 4.7 ticks at 100 KiB/s, and about 6 are left.
-So a fix has to keep the source's answers out of the kernel's queue, and send pongs first, in the order of their deadlines.
+
+**A third attempt** kept the answers out of the kernel's queue, and was taken out too. Every sixteenth answer went with a ping, whose pong showed that the queue had drained that far. With answers on their way to 64 peers, each link had at most one pong in the queue, and subscriptions, queries and lookups waited in a line that pings passed.
+Seeds 404999, 561999, 620999 and 719999 then passed. When readers also pinged a slow node only every 6 ticks, 889999 passed, but took 12 million events. Seed 505999 (175 KB/s) always failed. With no other fault and readers that pinged as usual, a source at 150 KB/s failed 3 of 3 runs, and one at 250 KB/s still failed some.
+Pongs took two thirds of the link, and only about 100 readers a second got their neighbours, so other errors could have come many timeouts late. It also made a quick source's answers depend on its readers' pongs, which `Rush.*` forbids.
+
+**What the link can carry.** Without a cut, one pong of 48 bytes for each of 1,000 readers in `0.8 T` is 30 KB/s, which every one of these seeds has. But a reader's packet waits for one turn of all the connections, and a pong that is split or follows another answer waits for three or four. With 85 KB in a turn, those took over a second at 175 KB/s.
+A cut of `T/2` leaves 0.8 s for two turns of pongs, one before it and one after. That needs 120 KB/s with nothing else sent and no time to reconnect, and the simulator slows links to 102. So no change that keeps these pongs passes every seed.
+A neighbour's word is no substitute, since a reader that is cut off from the owner alone must hear of it within `T`. Nor is just any byte from the source, which may have waited in its queue since before it froze.
 
 **Test.** `test_a_broadcast_from_a_very_slow_source_gives_no_error`, which is expected to fail.
 

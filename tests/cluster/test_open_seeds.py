@@ -22,6 +22,16 @@ def test_a_broadcast_from_a_very_slow_source_gives_no_error():
     simulate(889999)  # It slows the source of a broadcast to 1,000 nodes to 205 KB/s.
 
 
+@is_open("transfer-later-slice-meets-a-second-failure")
+def test_a_gather_in_slices_fails_in_time_though_its_owner_dies_meanwhile():
+    simulate(175900)
+
+
+@is_open("transfer-repeated-get-gives-up-on-a-thawed-holder")
+def test_a_checked_get_uses_a_holder_that_has_just_thawed():
+    simulate(145489)
+
+
 def test_a_gather_of_a_freed_and_a_cut_off_object_fails_in_time():
     simulate(502664)
 
