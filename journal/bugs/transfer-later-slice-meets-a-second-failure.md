@@ -8,6 +8,6 @@ Status: open.
 
 **Fix.** None was tried. A real node opens up to 262,144 reads at a time, so it would take a gather with more lost objects than it has places or heap for.
 
-**Test.** `test_a_gather_in_slices_fails_in_time_though_its_owner_dies_meanwhile`, which is expected to fail.
+**Test.** `test_a_gather_in_slices_fails_in_time_though_its_owner_dies_meanwhile`, which is expected to fail. The seed fails at commit 3c3fd5c. Later changes have shifted it, so that it passes without a fix. A test that needs no seed is still to be written.
 
 **Cost.** None.

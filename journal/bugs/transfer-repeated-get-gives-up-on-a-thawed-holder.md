@@ -8,6 +8,6 @@ Status: open.
 
 **Fix.** None was tried, and the rule was left as it is. The node could give such a holder one more probe, but that could make other errors late. The next get succeeds.
 
-**Test.** `test_a_checked_get_uses_a_holder_that_has_just_thawed`, which is expected to fail.
+**Test.** `test_a_checked_get_uses_a_holder_that_has_just_thawed`, which is expected to fail. The seed fails at commit 3c3fd5c. Later changes have shifted it, so that it passes without a fix. A test that needs no seed is still to be written.
 
 **Cost.** None.
