@@ -188,6 +188,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [An error waited for an answer that was queued behind payload](transfer-error-waited-behind-payload.md)
 - [The first pieces of a broadcast filled a slow link, and a short cut then gave an error](transfer-first-burst-filled-a-slow-link.md)
 - [A search did work in proportion to the square of an object's former holders](transfer-former-holders.md)
+- [A frozen owner was reported late if its node thawed just before the timeout](transfer-frozen-owner-after-a-thaw.md)
 - [A get that waited in line for room reported a failure only at its turn](transfer-gather-in-line-heard-late.md)
 - [After a cut, no fresh dial could open if the round trip was over a tick](transfer-hedges-never-opened-on-a-slow-path.md)
 - [A holder that had once denied a copy was not awaited when the owner named it again](transfer-holder-named-again.md)

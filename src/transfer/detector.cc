@@ -206,7 +206,8 @@ void Detector::on_proof(const Party& party, Time asked) {
   }
   node.record.due = std::max(node.record.due, due);
   // Pings get through now, so an owner that lives needs only another round trip.
-  node.slow_until = std::min(node.slow_until, context_.ticks + kAskAfter);
+  const Ticks round_trip = is_late(asked) ? kAskAfter : kBriefly;
+  node.slow_until = std::min(node.slow_until, context_.ticks + round_trip);
   if (Record* owner = party.owner ? find(party) : nullptr) owner->due = std::max(owner->due, due);
 }
 

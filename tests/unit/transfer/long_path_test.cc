@@ -125,6 +125,13 @@ TEST_F(FirstDial, ACallThatOutlastsItsOwnersFailureGetsNoTimeFromTheNextHandshak
   EXPECT_THAT(take<wire::Got>(replies()), SizeIs(1));
 }
 
+TEST_F(FirstDial, AFrozenOwnerIsReportedInTimeThoughItsNodeThawsJustBefore) {
+  pass_until_answer(Detector::kPatience - 1);
+  hear(1, encoded(wire::NodePong{now_.time_since_epoch().count(), 1}));
+  pass(2);  // That makes 19.
+  EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
+}
+
 TEST_F(FirstDial, HandshakesThatLeadToNothingEndInAnError) {
   for (Ticks tick = 0; tick < 2 * kTicksPerTimeout; tick += 2 * kRoundTrip) {
     pass_until_answer(kRoundTrip);
