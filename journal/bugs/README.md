@@ -21,8 +21,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [A push far behind one that waits for room does not notice that its object is lost](pushes-far-down-a-queue-miss-a-loss.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
-- [A node whose heap is full makes no new copies of the detached objects that it holds](store-full-heap-puts-off-repairs.md)
 - [Cancelling a drain of millions of objects can make its node seem dead, if the timeout is short](store-long-passes-after-a-cancelled-drain.md)
+- [A detached object with several copies takes more heap than the 170 bytes that are promised](store-third-locations-exceed-the-promised-size.md)
 - [On a long path, a frozen owner is reported late if a cut interrupts the dial to its node](transfer-frozen-owner-behind-a-cut-dial.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
@@ -148,10 +148,12 @@ with which an independent review first showed the bug. The README's [known issue
 - [An adoption or a scatter took the room that is kept for reading spilled objects back](store-adopt-takes-the-room-to-read-back.md)
 - [A dataset's inodes, and its files that were still mapped, took memory that no room paid for](store-datasets-take-uncounted-memory.md)
 - [`contains` stayed true of a freed object whose copy had been declined](store-declined-copy-is-said-to-be-here.md)
+- [Pushed detached objects were evicted at once if their owner had used half its heap](store-declined-pushes-vanished.md)
 - [A detached object took more heap than the 170 bytes that were promised](store-detached-objects-exceed-the-promised-size.md)
 - [A cgroup of the documented size refused the last eighth of its objects](store-documented-size-is-refused.md)
 - [`create()` raised `StoreFull` with under 4 KiB to spare, where a put of that size fit](store-draft-needs-whole-pages.md)
 - [A healthy disk was taken for hung while it erased freed objects, or after its node was frozen](store-freeing-spilled-objects-blocks-reads.md)
+- [A node whose heap was full made no new copies of the detached objects that it holds](store-full-heap-puts-off-repairs.md)
 - [A gather of a freed object and one whose owner is cut off can fail late](store-gather-of-freed-and-cut-off-objects-is-late.md)
 - [Gathers and small objects took heap without limit, until the kernel killed the node](store-heap-gets-a-node-killed.md)
 - [The records of detached objects grew with their readers, whatever heap was left](store-holders-of-detached-objects-take-heap-unasked.md)

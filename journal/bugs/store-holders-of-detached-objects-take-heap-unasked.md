@@ -12,7 +12,7 @@ A node declines when half its heap is used, or for large objects when it would r
 
 **Test.** `test_readers_of_detached_objects_do_not_make_a_full_node_grow` and `Declined.*`. In the simulator, a third of the owners decline most copies.
 
-**Cost.** While their owner is short of heap, small detached objects are fetched anew at each get, and a pushed copy does not stay.
+**Cost.** While their owner is short of heap, small detached objects are fetched anew at each get. A pushed copy did not stay either, [which is fixed](store-declined-pushes-vanished.md).
 A declined copy that a view still pins is unknown to searches until its owner has heard of the loss of another. Protocol: `Confirm` lists declined copies, and `Report` tells cache from primaries.
 
 **Wrong guesses.** The first attempt left 80 bytes for each object's holders, which was enough for only those thirteen. To leave holders unlisted and send each free to every node would take more heap still.

@@ -14,4 +14,4 @@ Reproducer: none; a search for what grows without asking the heap's budget found
 
 **Wrong guesses.** That [small tasks](store-stuck-repairs-got-their-node-killed.md) would be enough.
 
-**Review.** An independent review filled a node until it refused more, and then killed a holder. [The node was still killed](store-repair-steps-got-their-node-killed.md), which is fixed. That [repairs wait](store-full-heap-puts-off-repairs.md) is a bug of its own.
+**Review.** An independent review filled a node until it refused more, and then killed a holder. [The node was still killed](store-repair-steps-got-their-node-killed.md), which is fixed. That [repairs waited](store-full-heap-puts-off-repairs.md) was a bug of its own.

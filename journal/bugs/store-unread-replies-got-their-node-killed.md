@@ -11,3 +11,5 @@ Reproducer: none; an independent review of the heap's budget found it.
 **Test.** `test_a_worker_that_reads_no_replies_is_held_back_before_they_fill_the_cgroup`.
 
 **Cost.** While the heap is short, a worker's next requests wait until it has read a large reply.
+
+**Review.** An independent review ran 300 gathers of 4,000 at once in a cgroup. None hung. With 400 MiB of heap all succeeded. With 150 MiB and 20 workers, 127 were refused with `StoreFull`, and 110 by a build from before this fix.

@@ -347,13 +347,13 @@ void Repairs::promote(std::uint64_t number, const Task& task, Record& record,
   place(number, record, source->holder(), to, task.keep());
 }
 
-// An object whose home is on another node is lost if its repairs find no heap. So it takes their
-// room with its second primary, when a refusal only fails its put.
+// A repair that finds no heap leaves its object short of copies. So the object takes the room for
+// its repairs with its second primary, when a refusal only fails its put.
 bool Repairs::make_room_in(Record& record) const {
   if (!may_grow_) return true;
   Locations& locations = record.locations;
   if (record.copies > 1 && locations.size() == 1 && !locations.is_wide() &&
-      locations.front().is_home() && locations.front().holder() != Holders::kOwnNode) {
+      locations.front().is_home()) {
     if (!may_grow_(Locations::kWideBytes, false)) return false;
     locations.widen();
   }

@@ -96,12 +96,15 @@ class Copy : public ListHook<Copy> {
     recorded_ = recorded;
     declined_ = false;
   }
-  // Its owner will not record it. No free would reach it, so it is evicted as soon as it can be.
+  // Its owner will not record it. No free would reach it, so it is evicted as soon as it can be,
+  // unless it was pushed.
   bool is_declined() const { return declined_; }
   void mark_declined() {
     recorded_ = false;
     declined_ = true;
   }
+  bool was_pushed() const { return was_pushed_; }
+  void mark_pushed() { was_pushed_ = true; }
   // Whether any peer has been sent a block of it.
   bool was_sent() const { return was_sent_; }
   void mark_sent() { was_sent_ = true; }
@@ -148,6 +151,7 @@ class Copy : public ListHook<Copy> {
   Stage stage_ : 2 = Stage::kArriving;
   bool recorded_ : 1 = false;
   bool declined_ : 1 = false;
+  bool was_pushed_ : 1 = false;
   bool was_sent_ : 1 = false;
   bool unreadable_ : 1 = false;
   bool is_adopted_ : 1 = false;

@@ -266,6 +266,7 @@ Pin Store::add_replacement(const Copy& old, const Pin& source) {
   replacement->mark_live_at(old.live_at());
   replacement->set_recorded(old.is_recorded());
   if (old.is_declined()) replacement->mark_declined();
+  if (old.was_pushed()) replacement->mark_pushed();
   replacement->retained = old.retained;
   if (old.primary) make_primary(replacement);
   return replacement;
@@ -326,7 +327,8 @@ void Store::on_last_unpin(Copy& copy) {
 void Store::remove_if_useless(Copy& copy) {
   if (!copy.is_visible()) return remove_from_table(copy, ErrorCode::kCancelled);
   // A cache copy with no extent of its own is in no LRU list, so nothing else would ever evict it.
-  if (!copy.must_be_kept() && (!copy.own.has_room() || copy.is_declined())) evict(copy);
+  const bool is_unwanted = copy.is_declined() && !copy.was_pushed();
+  if (!copy.must_be_kept() && (!copy.own.has_room() || is_unwanted)) evict(copy);
 }
 
 void Store::add_to_lru(Copy& copy) {

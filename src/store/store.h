@@ -161,7 +161,7 @@ class Store {
   // Keeps a cached copy from eviction, until let_go().
   void retain(const ObjectId& id);
   std::uint64_t retentions() const { return retentions_; }  // How often that was called.
-  // See Copy::is_declined(). An unpinned copy is gone on return.
+  // See Copy::is_declined(). An unpinned copy that was not pushed is gone on return.
   void decline(Copy& copy);
 
   // The table's order is not that of memory, so the copies are fetched into cache a few at a time.

@@ -445,6 +445,7 @@ Failure Arrivals::make_visible(Arrival& arrival) {
   const bool is_recorded =
       arrival.offer.keep == wire::Keep::kScattered && arrival.offer.is_repeat == 0;
   if (is_recorded) store_.make_primary(arrival.copy);
+  if (!arrival.is_primary()) arrival.copy->mark_pushed();
   // The ref of a placement names its source instead of its home.
   leases_.publish(arrival.copy, ref.owner_node,
                   arrival.is_primary() ? context_.settings.self : ref.home);

@@ -188,9 +188,30 @@ void Leases::on_declined(Lease& lease, std::uint64_t number, Time asked) {
   Copy* copy = store_.find({lease.owner, number});
   if (copy == nullptr || !copy->is_visible()) return;
   copy->mark_live_at(asked);
-  if (!is_kept(*copy)) return store_.decline(*copy);
-  copy->set_recorded(false);
-  add_change(lease, {number, wire::Change::kKept});
+  if (is_kept(*copy)) {
+    copy->set_recorded(false);
+    return add_change(lease, {number, wire::Change::kKept});
+  }
+  if (copy->was_pushed()) {
+    lease.declined_pushes.push_back(number);
+    // Early enough that the owner's word does not run out in between.
+    const Time due = asked + context_.length_of(kGiveUpAfter / 2);
+    lease.report_pushes_at = std::min(lease.report_pushes_at, due);
+    check_by(lease, std::max(due, context_.now));
+  }
+  store_.decline(*copy);
+}
+
+void Leases::report_declined_pushes(Lease& lease) {
+  if (lease.report_pushes_at > context_.now) return check_by(lease, lease.report_pushes_at);
+  lease.report_pushes_at = kNever;
+  std::vector<std::uint64_t> numbers = std::exchange(lease.declined_pushes, {});
+  std::ranges::sort(numbers);  // Each read has had its copy declined again.
+  numbers.erase(std::ranges::unique(numbers).begin(), numbers.end());
+  for (const std::uint64_t number : numbers) {
+    const Copy* copy = store_.find({lease.owner, number});
+    if (copy != nullptr && copy->is_declined()) add_change(lease, {number, wire::Change::kHeld});
+  }
 }
 
 void Leases::wake_waiters(Lease& lease) {
@@ -258,6 +279,7 @@ void Leases::check(Lease& lease) {
   const bool is_unused = lease.waiters.empty() && !store_.holds_any_of(lease.owner) &&
                          lease.changes.empty() && !lease.round && !lease.has_dropped_all;
   if (lease.has_ended || is_unused || silence >= orphan_time) return end(lease);
+  report_declined_pushes(lease);
   start_round(lease);
   const Duration left = std::max(orphan_time - silence, context_.length_of(1));
   check_by(lease, context_.now + std::min(orphan_time / 4, left));

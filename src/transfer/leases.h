@@ -8,7 +8,8 @@
 // or of its owner's death, even if no message gets through.
 //
 // An owner that is short of memory may decline to record a cached copy. The readers that wait for
-// that copy get it, and it is then evicted.
+// that copy get it, and it is then evicted. A pushed copy stays, since its readers have yet to
+// come. It is reported again and again instead, until the owner records it or says it is freed.
 //
 // Copies are destroyed only on proof that their owner has ended, or once the Detector has heard
 // nothing from that owner for the whole --orphan-time.
@@ -109,6 +110,8 @@ class Leases {
     std::optional<Round> round;
     std::optional<Detector::Watch> watch;  // From a report until an answer.
     Set<std::uint64_t> damaged;            // Among the changes that the owner has not confirmed.
+    std::vector<std::uint64_t> declined_pushes;
+    Time report_pushes_at = kNever;
     Time check_at = kNever;
     bool has_ended = false;  // The owner has ended, and its copies are being dropped in steps.
     bool has_dropped_all = false;  // Under an earlier lease, and the owner may not know.
@@ -123,6 +126,7 @@ class Leases {
   void start_round(Lease& lease);
   void finish_round(Lease& lease, bool renews);
   void on_declined(Lease& lease, std::uint64_t number, Time asked);
+  void report_declined_pushes(Lease& lease);
   void check_by(Lease& lease, Time time);
   void check(Lease& lease);
   void end(Lease& lease);

@@ -31,8 +31,15 @@ def test_a_node_that_has_scattered_all_it_can_record_outlives_their_home(
     )
 
 
-@pytest.mark.xfail(reason="journal/bugs/store-full-heap-puts-off-repairs.md")
 def test_a_node_that_holds_all_it_can_record_lets_their_other_holder_drain(confine):  # noqa: F811
     cluster = confine(8 * MIB, store=64 * MIB, nodes=3)
     fill(cluster.connect(), copies=2, detached=True)
-    cluster.connect(1).drain(timeout=20, patience=2)
+    cluster.connect(1).drain()
+
+
+@pytest.mark.xfail(reason="journal/bugs/store-third-locations-exceed-the-promised-size.md")
+def test_the_promised_size_holds_detached_objects_with_two_copies(confine):  # noqa: F811
+    count = 300_000
+    store = confine(170 * count, store=64 * MIB, nodes=2).connect()
+    for _ in range(count // 5000):
+        store.put_many([b"x"] * 5000, copies=2, detached=True)

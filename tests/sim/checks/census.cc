@@ -10,7 +10,7 @@ void Census::take(NodeId node, const Store& store) {
     const bool whole = copy != nullptr && copy->is_whole();
     presence->whole_until = whole ? kNever : std::min(presence->whole_until, run_.now());
     const bool visible = whole && copy->is_visible();
-    if (visible && copy->is_recorded()) presence->was_declined = false;
+    if (visible && (copy->is_recorded() || copy->was_pushed())) presence->was_declined = false;
     if (visible == presence->is_visible()) continue;
     if (!visible) {
       on_vanished(*presence);

@@ -1,0 +1,20 @@
+"""Pushes of detached objects whose owner has no heap to record more copies."""
+
+import time
+
+from support import MIB, measures_memory, wait_until
+from test_heap_limits import cgroup, confine, fill  # noqa: F401
+
+pytestmark = measures_memory
+
+
+def test_pushed_copies_that_their_owner_declines_stay_until_they_are_freed(confine):  # noqa: F811
+    cluster = confine(0, store=8 * MIB, nodes=3)
+    store, last = cluster.connect(), cluster.connect(2)
+    refs = fill(store, detached=True)[:3000]
+    for name in cluster.names[1:]:
+        store.push(refs, name).wait()
+    time.sleep(0.5)  # The owner has answered the report by then.
+    wait_until(lambda: all(map(last.contains, refs)), "every pushed copy is there")
+    store.free(refs)
+    wait_until(lambda: last.stats()["store_used_bytes"] == 0, "the freed copies are gone")
