@@ -99,6 +99,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain turned a reader's whole cache into primaries](owners-drain-filled-a-reader.md)
 - [A drain gave up although everything had moved and was confirmed](owners-drain-gave-up-on-slow-rounds.md)
 - [A drain gave up on a large object that was moving at full speed](owners-drain-gave-up-while-bytes-moved.md)
+- [A drain could succeed, and let go of a copy, just after hearing that it was the last](owners-drain-ignored-news-of-a-last-copy.md)
 - [A drain called a node safe to stop while it had the only copies of objects](owners-drain-trusted-old-confirmations.md)
 - [A drained node kept last copies for good, and had no room to read](owners-drained-node-kept-last-copies.md)
 - [An owner went on counting a primary that had been dropped as an orphan](owners-dropped-orphan-counted.md)

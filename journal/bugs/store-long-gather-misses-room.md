@@ -11,3 +11,5 @@ Reproducer: none; an independent review found it.
 **Test.** `LongGathers.RoomThatComesWhileAnAttemptIsUndoneIsNotMissed`.
 
 **Cost.** None.
+
+**Review.** By reading only, an independent review looked for an underflow, a false `StoreFull` at the last try, and endless retries. It found none.

@@ -18,3 +18,5 @@ The longest round of such a drain, and of such a push, its cancel or its failure
 **Cost.** A draining node takes 8 bytes for each copy while it hands over its primaries, as it does afterwards. With over 131,072 copies, the number of objects that a drain reports as left may at first include cached ones, and sifting those takes some seconds for each million.
 
 **Wrong guesses.** Fetching the copies into cache ahead of a walk only halved a drain's polls.
+
+**Review.** An independent review ran 1,000 random scripts against each half, on a simulated clock. Drains, with a step of 2, met copies that came, went and were promoted, answers that were held or reordered, resets, cancels and second drains. The steps broke nothing, but [an older gap](owners-drain-ignored-news-of-a-last-copy.md) showed. Pushes, with a step of 4, met cancels and dying workers, and kept their order and their answers. By reading, the sifting takes time that grows with the square of the number of copies, since the command pauses by the count that is left.

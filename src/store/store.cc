@@ -140,9 +140,10 @@ bool Store::demote(const ObjectId& id) {
 }
 
 void Store::retain(const ObjectId& id) {
-  ++retentions_;
   Copy* found = find(id);
-  if (found == nullptr || found->primary || !found->is_visible()) return;
+  if (found == nullptr || found->primary) return;
+  ++retentions_;
+  if (!found->is_visible()) return;
   const Pin copy(*this, *found, Pin::EvenIfMoving{});
   copy->retained = true;
 }

@@ -13,6 +13,13 @@ constexpr std::uint64_t kShareLeftToReaders = 4;
 // Bytes of one sender's cached copies that are checked in one flush.
 constexpr std::uint64_t kMostHashedAtOnce = 4 * kMiB;
 
+// Each retention voids a drain's answers. No drain waits for an owner on this node, so the retries
+// of such an owner must not.
+void retain_last_copy(Store& store, const ObjectId& id, PeerId owner_node) {
+  const Copy* copy = store.find(id);
+  if (owner_node != kSelf || (copy != nullptr && !copy->retained)) store.retain(id);
+}
+
 }  // namespace
 
 void Arrivals::Arrival::stop() {
@@ -76,7 +83,9 @@ bool Arrivals::on_offer(PeerId peer, const wire::Offer& offer) {
     arrival.outcome = failure_here(ErrorCode::kStoreFull, Cause::kNeverFits);
   }
   // It will be refused, but may be the last copy, which the owner has yet to save elsewhere.
-  if (context_.draining && offer.keep == wire::Keep::kPromoted) store_.retain(offer.ref.id);
+  if (context_.draining && offer.keep == wire::Keep::kPromoted) {
+    retain_last_copy(store_, offer.ref.id, peer);
+  }
   queue.note_change();
   return true;
 }

@@ -94,7 +94,7 @@ void Handovers::judge_round() {
   if (!round_began_ || round_inspects_) return;
   unconfirmed_ = count_unconfirmed();
   note_gain(best_.unconfirmed, unconfirmed_);
-  if (unconfirmed_ > 0) return;
+  if (unconfirmed_ > 0 || store_.retentions() != retentions_seen_) return;
   if (is_round_fresh()) {
     confirmed_ = *round_began_;
   } else {
@@ -102,8 +102,10 @@ void Handovers::judge_round() {
   }
 }
 
-// A confirmation lasts while the next round is under way.
-bool Handovers::is_confirmed() const { return confirmed_ >= context_.now - 2 * longest_round_; }
+// A confirmation lasts while the next round is under way, unless a copy is retained as a last one.
+bool Handovers::is_confirmed() const {
+  return confirmed_ >= context_.now - 2 * longest_round_ && store_.retentions() == retentions_seen_;
+}
 
 std::uint64_t Handovers::finish_drain() {
   if (!is_confirmed()) return std::max<std::uint64_t>(unconfirmed_, 1);
@@ -113,7 +115,6 @@ std::uint64_t Handovers::finish_drain() {
   for (const auto& [owner, inquiry] : confirmed) {
     if (inquiry->unsaved.empty()) drained_.emplace_back(owner, std::move(inquiry->numbers));
   }
-  retentions_seen_ = store_.retentions();
   let_go_of_drained();
   return 0;
 }
@@ -274,7 +275,8 @@ void Handovers::let_go_of_demoted() {
 
 // What is not confirmed stays retained. Its owner is repairing it, perhaps by promoting this copy.
 void Handovers::end_round_of_demoted() {
-  const bool is_last = !round_inspects_ && is_round_fresh();
+  const bool is_last =
+      !round_inspects_ && store_.retentions() == retentions_seen_ && is_round_fresh();
   for (auto& [owner, inquiry] : inquiries_) {
     const bool is_answered = inquiry->state == Inquiry::State::kAnswered;
     if (is_answered && !is_last) continue;
@@ -306,6 +308,7 @@ void Handovers::forget_rounds() {
 void Handovers::begin_round() {
   round_began_ = context_.now;
   round_inspects_ = false;
+  retentions_seen_ = store_.retentions();
   for (auto& [owner, inquiry] : inquiries_) {
     inquiry->unsaved.clear();
     if (!inquiry->inspects) inquiry->answered = 0;
@@ -366,7 +369,7 @@ void Handovers::on_saved(PeerId peer, const wire::In<wire::Saved>& saved) {
   if (saved.items.size() > inquiry->asked - inquiry->answered) return;
   inquiry->unsaved.insert(inquiry->unsaved.end(), saved.items.begin(), saved.items.end());
   if (!saved.items.empty()) confirmed_ = Time::min();
-  if (context_.draining) {  // A cached copy may be the last, and cannot be promoted here.
+  if (is_drain_open_) {  // A cached copy may be the last, and cannot be promoted here.
     for (const std::uint64_t number : saved.items) store_.retain({saved.route.owner, number});
   }
   inquiry->answered = inquiry->asked;

@@ -116,7 +116,7 @@ class Handovers {
   Map<OwnerId, std::deque<std::uint64_t>> maybe_primaries_;  // Of a drain.
   // Confirmed by a drain that has just succeeded, and still retained.
   std::vector<std::pair<OwnerId, Numbers>> drained_;
-  std::uint64_t retentions_seen_ = 0;  // At that success.
+  std::uint64_t retentions_seen_ = 0;  // When the last round began.
 
   StableMap<OwnerId, Inquiry> inquiries_;
   std::size_t open_ = 0;  // Inquiries.
