@@ -160,8 +160,8 @@ class Store {
   void let_go(const ObjectId& id);
   // Keeps a cached copy from eviction, until let_go().
   void retain(const ObjectId& id);
-  // See Copy::is_declined(). An unpinned copy that was not pushed is gone on return.
   std::uint64_t retentions() const { return retentions_; }  // How often that found a copy.
+  // See Copy::is_declined(). An unpinned copy that was not pushed is gone on return.
   void decline(Copy& copy);
 
   // The table's order is not that of memory, so the copies are fetched into cache a few at a time.
