@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `WaitingPush.GetsNoNewTimeByGivingUpItsRoom`.
 
 **Cost.** None.
+
+**Review.** A second independent review paused the only holder for half a timeout, and took the push's room at seven moments during and after that. The push never failed, and went on once it had room again: `YieldingPush.OutlastsItsHoldersPauseAndGoesOnOnceItHasRoomAgain`.

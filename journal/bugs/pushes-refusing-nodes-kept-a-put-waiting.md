@@ -6,10 +6,12 @@ Status: fixed.
 
 **Cause.** A node may refuse dials for only a moment, so a put's failure is put off while any node has been refusing for under `0.8 T`. Each new refusal renewed that, even by a node that the put had no use for.
 
-**Fix.** A call's failure is put off for at most `0.8 T`. It gets that time again only if its copying has gone on in between, and not at all once it has found nodes full, or unable to fetch from a live source.
+**Fix.** A call's failure is put off for at most `0.8 T`. It gets that time again only if its copying has gone on in between, and not at all once it has found nodes full. Once it has found a node unable to fetch from a live source, only bytes that arrive somewhere count as copying.
 
 **Test.** `LongPut.IsNotKeptWaitingByOneRefusingNodeAfterAnother`, and `LongPut.OutlastsOneBriefRefusalAfterAnother` for the other side.
 
-**Cost.** A put that has found other nodes full, or cut off from its source, outlasts only the first brief refusal by the one that has room.
+**Cost.** A put that has found other nodes full outlasts only the first brief refusal by the one that has room.
 
 **Review.** An independent review kept a put waiting for ever with two faults: no node could fetch from its source, and another node kept refusing and returning. Each fruitless try counted as copying. It no longer does: `LongPut.IsNotKeptWaitingByFruitlessTriesBetweenRefusals`.
+
+A second review found that this change had made a false error. If one node could not fetch, brief refusals by the one that could were added up, though it went on copying between them. Bytes that arrive now give the time again: `LongPut.OutlastsBriefRefusalsOfTheOnlyNodeThatCanFetch`.

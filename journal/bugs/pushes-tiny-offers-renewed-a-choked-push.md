@@ -6,8 +6,10 @@ Status: fixed.
 
 **Cause.** A sender gives up after 100 fruitless connections. All queues to one destination shared that count, and any queue's settled offer reset it.
 
-**Fix.** Each queue has its own count. A connection that kept up with all that was sent on it still resets them all.
+**Fix.** Each queue also has a count of its own, of the connections that ended while they owed one of its objects. A connection that kept up with all that was sent on it still resets them all.
 
 **Test.** `BadLinks.TinyPlacementsThatGetThroughDoNotRenewAPushThatCannot`.
 
-**Cost.** On such a link, a queue that only waits for room fails along with the one that cannot pass, as it does when nothing gets through.
+**Cost.** None. As before, all queues fail together if no offer at all is settled in 100 such connections.
+
+**Review.** The first fix counted every fruitless connection against every queue. A second independent review showed that a push that only waited for room then failed with `NodeUnreachable`, while other objects were being stored: `BadLinks.BreaksBetweenPlacementsDoNotCountAgainstAPushThatWaitsForRoom`.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `FirstDial.ACallThatOutlastsItsOwnersFailureGetsNoTimeFromTheNextHandshake`.
 
 **Cost.** None.
+
+**Review.** A second independent review looked for false errors on the simulated clock, and found none. A call that begins during a short cut keeps the handshake's time, and one that begins as a long cut heals has time for a whole dial. Both are tests of `FirstDial`. By reading: if the next cut follows a long one at once, a call that began between them may lose up to `T/5` of that time.

@@ -289,6 +289,7 @@ void Directory::on_leaving(const wire::In<wire::Leaving>& leaving) {
 
 // A node that drains is shunned, for as long as it keeps asking.
 void Directory::on_advancing(const wire::Advancing& advancing) {
+  if (advancing.bytes > 0) replications_.on_advancing(advancing.number);
   const Record* record = records_.find(advancing.number);
   for (std::size_t i = 0; record != nullptr && i < record->locations.size(); ++i) {
     const HolderIndex holder = record->locations[i].holder();

@@ -13,12 +13,20 @@ void Replications::add(const wire::In<wire::Replicate>& request, Ticks age) {
       {{request.route, request.tag}, {request.items.begin(), request.items.end()}, age});
 }
 
+// A node that is over its quota takes all the bytes before it refuses, so they prove nothing then.
+void Replications::on_advancing(std::uint64_t number) {
+  for (Waiting& call : calls_) {
+    if (call.beats_excused == 0 || call.is_excused || call.was_too_full) continue;
+    if (std::ranges::find(call.numbers, number) != call.numbers.end()) call.beats_excused = 0;
+  }
+}
+
 void Replications::beat() {
   for (Waiting& call : calls_) {
     ++call.beats;
     if (call.is_excused) {
       ++call.beats_excused;
-    } else if (!call.was_refused) {
+    } else if (!call.was_too_full && !call.was_parted) {
       call.beats_excused = 0;  // A node has come back, and the copying has gone on.
     }
   }
@@ -50,7 +58,8 @@ bool Replications::excuse(Waiting& call, const Failure& failure) const {
   call.is_excused = true;
   const bool is_parted =
       failure.code == ErrorCode::kObjectLost && !holders_.is_down_at(failure.node);
-  call.was_refused = call.was_refused || is_parted || failure.code == ErrorCode::kStoreFull;
+  call.was_parted = call.was_parted || is_parted;
+  call.was_too_full = call.was_too_full || failure.code == ErrorCode::kStoreFull;
   return true;
 }
 

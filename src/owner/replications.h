@@ -21,6 +21,8 @@ class Replications {
 
   // `age` is that of the put or scatter, in beats.
   void add(const wire::In<wire::Replicate>& request, Ticks age);
+  // Some bytes of that object have reached a node that is to keep it.
+  void on_advancing(std::uint64_t number);
   void beat();
   // Answers those whose objects are each saved or given up on.
   void flush();
@@ -38,7 +40,8 @@ class Replications {
     Ticks beats_excused = 0;
     bool is_excused = false;  // At the last flush.
     // Live nodes were full, or could not fetch. Asking them once more is no progress.
-    bool was_refused = false;
+    bool was_too_full = false;
+    bool was_parted = false;
   };
 
   bool is_hopeful(const Waiting& call) const;

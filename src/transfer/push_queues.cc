@@ -287,7 +287,7 @@ void PushQueues::move_to(Queue& queue, Entry& entry) {
 void PushQueues::settle_offered(Queue& queue, const Failure& failure) {
   Entry& entry = queue.offered.front();
   queue.offered_bytes -= entry.item().ref.size;
-  if (!entry.is_closed) queue.restarts = {};
+  if (!entry.is_closed) queue.restarts = queue.to.restarts = {};
   settle(entry, failure);
   if (entry.is_lent) --queue.to.lent;
   queue.offered.pop_front();
@@ -316,14 +316,23 @@ void PushQueues::settle(Entry& entry, const Failure& failure) {
 void PushQueues::on_progress(PeerId peer) {
   Destination* to = find_stable(destinations_, peer);
   if (to == nullptr) return;
+  to->restarts = {};
   for (auto& [id, queue] : to->queues) queue.restarts = {};
 }
 
-void PushQueues::on_reset(PeerId peer) {
+// While some offers get through, only the queues whose objects do not are given up. Another may
+// just be waiting for room.
+void PushQueues::on_reset(PeerId peer, const Set<ObjectId>& owed) {
   Destination* to = find_stable(destinations_, peer);
   if (to == nullptr) return;
+  const bool is_hopeless = to->restarts.count(context_.ticks);
+  const auto is_owed = [&](const Entry& entry) {
+    return !entry.is_void() && owed.contains(entry.item().ref.id);
+  };
   for (auto& [id, queue] : to->queues) {
-    start_over(queue, queue.restarts.count(context_.ticks));
+    const bool is_choked =
+        std::ranges::any_of(queue.offered, is_owed) && queue.restarts.count(context_.ticks);
+    start_over(queue, is_hopeless || is_choked);
     queued_ -= queue.offered.size();
     queue.offered.clear();
     queue.offered_bytes = 0;

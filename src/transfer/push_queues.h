@@ -95,7 +95,8 @@ class PushQueues {
   void on_failed(PeerId peer, const wire::Failed& failed);
   // The connection that has just ended kept up with all that was sent on it.
   void on_progress(PeerId peer);
-  void on_reset(PeerId peer);
+  // `owed` are the objects that the peer had asked for on it, and had not acknowledged.
+  void on_reset(PeerId peer, const Set<ObjectId>& owed);
 
   // Fails what waits for silent destinations, and returns them: their links must be reset.
   std::vector<PeerId> tick();
@@ -153,7 +154,7 @@ class PushQueues {
     std::uint64_t next_number = 0;
     std::optional<std::size_t> window;  // Once the destination has said how many it can take.
     bool has_cancelled = false;         // They are erased at the next flush, all in one pass.
-    FruitlessTries restarts;            // Since one of its offers was settled, or on_progress().
+    FruitlessTries restarts;            // Only those that cut off one of its own objects.
   };
 
   // It exists while it has a queue, and a queue while it has an entry.
@@ -168,6 +169,7 @@ class PushQueues {
     std::size_t lent = 0;          // Of those.
     List<Queue, Starved> starved;  // These can offer nothing until another's offer is settled.
     Time last_push_ended;
+    FruitlessTries restarts;  // Since any offer was settled, or on_progress().
   };
 
   static Key key_of(const PushOrder& order, const Ref& ref);

@@ -198,6 +198,15 @@ bool Sender::has_kept_up_with(PeerId peer) const {
          });
 }
 
+Set<ObjectId> Sender::owed_to(PeerId peer) const {
+  Set<ObjectId> owed;
+  const Outlet* outlet = find_stable(outlets_, peer);
+  if (outlet == nullptr) return owed;
+  for (const wire::Grant& grant : outlet->grants) owed.insert(grant.object);
+  for (const Sent& sent : outlet->unacknowledged) owed.insert(sent.copy->id);
+  return owed;
+}
+
 void Sender::flush() {
   window_.expire();
   express_.expire();

@@ -109,6 +109,8 @@ class Sender {
   bool is_serving(PeerId peer) const;
   // Whether the present connection has delivered as many bytes as any piece that it still owes.
   bool has_kept_up_with(PeerId peer) const;
+  // The objects of the peer's waiting grants and unacknowledged pieces.
+  Set<ObjectId> owed_to(PeerId peer) const;
 
   void tick() { referrals_.tick(); }
   bool idle() const { return referrals_.idle(); }

@@ -249,8 +249,9 @@ void Transfer::on_reset(PeerId link, Cause cause) {
   sweeps_.on_reset(link);
   receiver_.on_reset(link);
   if (detector_.has_carried(link) && sender_.has_kept_up_with(link)) pushes_.on_progress(link);
+  const Set<ObjectId> owed = sender_.owed_to(link);
   sender_.on_reset(link);
-  pushes_.on_reset(link);
+  pushes_.on_reset(link, owed);
   questions_.ask_again(link);
   leases_.ask_again(link);
   handovers_.ask_again(link);

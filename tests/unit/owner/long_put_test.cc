@@ -57,6 +57,7 @@ TEST_F(LongPut, IsNotKeptWaitingByFruitlessTriesBetweenRefusals) {
     for (int tries = 0; tries < 4; ++tries) {
       for (const auto& place : take<wire::Place>(outbox_)) {
         const Failure parted{ErrorCode::kObjectLost, Cause::kSilent, node(0)};
+        if (place.to == node(2)) hear(encoded(wire::Advancing{from(2), 2, 0}));
         answer(place, place.to == node(2) ? parted : Failure{});
       }
     }
@@ -64,6 +65,27 @@ TEST_F(LongPut, IsNotKeptWaitingByFruitlessTriesBetweenRefusals) {
     answer_probe(node(3), true);
   }
   EXPECT_EQ(take<wire::Replicated>(outbox_).at(0).items.at(0).code, ErrorCode::kNodeUnreachable);
+}
+
+// Node 3 cannot fetch from node 0. Between its refusals, node 2 does.
+TEST_F(LongPut, OutlastsBriefRefusalsOfTheOnlyNodeThatCanFetch) {
+  hear(encoded(wire::Roster{}, {node(0), node(2), node(3)}));
+  const auto refuse_at_node_3 = [&] {
+    for (int tries = 0; tries < 4; ++tries) {
+      for (const auto& place : take<wire::Place>(outbox_)) {
+        if (place.to == node(3)) answer(place, {ErrorCode::kObjectLost, Cause::kSilent, node(0)});
+      }
+    }
+  };
+  for (int outage = 0; outage < 4; ++outage) {
+    for (int beats = 0; beats < 2; ++beats, beat({2})) refuse_at_node_3();
+    answer_probe(node(2), true);
+    refuse_at_node_3();
+    hear(encoded(wire::Advancing{from(2), 2, 1}));
+    beat({2});
+    answer_probe(node(2), false);
+  }
+  EXPECT_THAT(take<wire::Replicated>(outbox_), IsEmpty());
 }
 
 // Nodes 3 to 9 hold other objects, and are no longer in --peers.

@@ -105,6 +105,26 @@ TEST_F(BadLinks, TinyPlacementsThatGetThroughDoNotRenewAPushThatCannot) {
   EXPECT_THAT(take<wire::Done>(replies()), SizeIs(1));
 }
 
+// Each connection stores one placement, and breaks in the middle of a larger object.
+TEST_F(BadLinks, BreaksBetweenPlacementsDoNotCountAgainstAPushThatWaitsForRoom) {
+  const Pin pushed = add_copy(ref_of(1, kKiB), true);
+  hear_worker(encoded(wire::Push{1, node(2)}, {ref_of(1, kKiB)}));
+  const Ref ref = ref_of(2, 50 * kKiB);
+  const Pin placed = add_copy(ref, true);
+  for (wire::Tag tag = 3; tag < 6 * kTicksPerTimeout; ++tag, pass(1)) {
+    reset(2);
+    transfer_.detector().on_read(peer(2), 1);
+    answer_pings(2);
+    hear_worker(encoded(wire::Place{tag, wire::Keep::kReplica, node(2)}, {ref_of(tag, 1)}));
+    ASSERT_TRUE(
+        hear(2, encoded(wire::Stored{1, 4, 1, take<wire::Offer>(sent_to(2)).back().queue})));
+    hear(2, encoded(wire::Grant{ref.id, 0, 50 * kKiB}));
+    answer_pings(2);
+    ASSERT_THAT(std::exchange(pieces_[peer(2)], {}), SizeIs(1));
+  }
+  EXPECT_THAT(take<wire::Done>(replies()), IsEmpty());
+}
+
 TEST_F(BadLinks, LoneReadsThatAreAlwaysOverdueDoNotStarveAGather) {
   std::uint64_t tag = 1;
   const auto read_alone = [&] {

@@ -132,6 +132,33 @@ TEST_F(FirstDial, AFrozenOwnerIsReportedInTimeThoughItsNodeThawsJustBefore) {
   EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
 }
 
+// The first get has met a long cut. Another begins as that heals, just before the first fails.
+TEST_F(FirstDial, ACallThatBeginsAfterALongCutHasTimeForAWholeDial) {
+  pass(Detector::kPatience);
+  hear_worker(encoded(wire::Get{2}, {ref_of(2, 1)}));
+  pass(Detector::kProbeAfter);
+  ASSERT_THAT(take<wire::Got>(replies()), SizeIs(1));
+  pass_until_answer(kRoundTrip);
+  pass_until_answer(0);
+  transfer_.detector().on_connected(peer(1));
+  pass(2 * kRoundTrip);
+  for (Ticks tick = 0; tick < kTicksPerTimeout; ++tick, pass(1)) {
+    answer_as_holder(1, wire::Holds::kWhole);
+    answer_as_owner({node(1)});
+  }
+  EXPECT_THAT(replies(), IsEmpty());
+}
+
+TEST_F(FirstDial, ACallThatBeginsDuringAShortCutKeepsTheHandshakesTime) {
+  pass_until_answer(kRoundTrip);
+  hear_worker(encoded(wire::Get{2}, {ref_of(2, 1)}));
+  hear_worker(encoded(wire::Cancel{1}));
+  replies().clear();
+  pass_until_answer(1 + (kTicksPerTimeout / 2) + kRoundTrip);
+  pass(2 * kRoundTrip);
+  EXPECT_THAT(replies(), IsEmpty());
+}
+
 TEST_F(FirstDial, HandshakesThatLeadToNothingEndInAnError) {
   for (Ticks tick = 0; tick < 2 * kTicksPerTimeout; tick += 2 * kRoundTrip) {
     pass_until_answer(kRoundTrip);

@@ -36,7 +36,7 @@ class WaitingPush : public CoreFixture {
     return codes;
   }
 
-  const Pin in_the_way_ = add_copy(ref_of(99, 2 * kLarge), true);
+  Pin in_the_way_ = add_copy(ref_of(99, 2 * kLarge), true);
   std::uint64_t offers_ = 0;
 };
 
@@ -85,6 +85,31 @@ TEST_F(WaitingPush, GetsNoNewTimeByGivingUpItsRoom) {
   ASSERT_GT(store_.used(), 7 * kLarge / 2) << "the draft has taken the room";
   EXPECT_THAT(refusals(), ElementsAre(ErrorCode::kObjectLost));
 }
+
+// The draft comes after so many ticks: in the holder's pause, at its end, or later.
+class YieldingPush : public WaitingPush, public testing::WithParamInterface<Ticks> {};
+
+TEST_P(YieldingPush, OutlastsItsHoldersPauseAndGoesOnOnceItHasRoomAgain) {
+  Ref ref = ref_of(1, kLarge);
+  ref.home = node(3);
+  ASSERT_TRUE(hear(2, encoded(wire::Offer{ref, 0, Keep::kCache})));
+  for (Ticks tick = 0; tick < 3 * kTicksPerTimeout; ++tick) {
+    if (tick == GetParam()) hear_worker(encoded(wire::Allocate{1}, {3 * kLarge / 2}));
+    pass_while(1, [&] {
+      answer_as_owner({node(3)});
+      if (tick >= kTicksPerTimeout / 2) answer_as_holder(3, wire::Holds::kWhole);
+    });
+  }
+  ASSERT_GT(store_.used(), 7 * kLarge / 2) << "the draft has taken the room";
+  EXPECT_THAT(refusals(), IsEmpty());
+  in_the_way_ = {};
+  hear(1, encoded(wire::Drop{{kOwner}}, {99}));
+  pass_while(kAWhile, [&] { answer_as_holder(3, wire::Holds::kWhole); });
+  EXPECT_TRUE(transfer_.fetcher().is_downloading(ref.id));
+  EXPECT_THAT(refusals(), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(WaitingPush, YieldingPush, testing::Values(0, 3, 6, 9, 10, 12, 17));
 
 TEST_F(WaitingPush, HoldsUpNoNewsOfALaterOnesFailure) {
   offer(1, true);
