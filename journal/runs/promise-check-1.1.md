@@ -1,6 +1,6 @@
 # The promise check for version 1.1
 
-**The pass [at cf3ea7a](#at-cf3ea7a) found no violation. [A later one](#all-24-profiles-at-8d4a197), with more profiles and on a starved machine, failed.** [An earlier one](#at-0a22453) found an unequal share, which is still open. The passes follow in order.
+**The last pass, [at 3889bf4](#at-3889bf4), failed on a busy machine, and showed two bugs: a false `OwnerDied` on a slow link, and a stream's late error.** The pass [at cf3ea7a](#at-cf3ea7a) found no violation. [One between them](#all-24-profiles-at-8d4a197), with more profiles and on a starved machine, failed. [An earlier one](#at-0a22453) found an unequal share, which has been fixed. The passes follow in order.
 
 **At 28e99c7, before the fixes of version 1.1, 566 faults and 638,160 calls showed 19 violations, and no wrong bytes, lost data or crash.**
 **At dac01c7, after most of the fixes, the check still fails: 555 faults and 689,833 calls showed 4 violations.** Each is a false `OwnerDied` after a short cut on a slow link. Two later fixes did not end such errors.
@@ -297,6 +297,87 @@ The machine's load was over 85, and the five runs shared a few cores. In the fir
 | 16 more noisy findings | `calm`, `crashes`, `partitions`, `churn` | Stalls; they were not traced further |
 
 To tell the machine from the system, `calm` and `resets` ran once more at 9be3935, with the same seed and each with a share of the machine to itself. Hosts stalled for 24% and 38% of the time, and neither run had a finding.
+
+## At 3889bf4
+**The check ended with `FAIL`: 569 faults, 1,749 flipped bits and 588,186 calls showed 18 violations and 123 noisy findings, but no wrong bytes, lost data or crash.**
+Two findings are bugs that need no busy machine: a false `OwnerDied` in `slow`, and a stream's late error in `scarce`.
+An independent review ran every profile once, with seed 2830, 70 s of traffic and six runs at a time. The pass used the check as it was first written, was not repeated, and does not cover later commits.
+
+**The machine's load was 56 to 148 on 32 cores,** from builds and other tests, and the six runs got about seven cores. In ten profiles hosts stalled for over 30% of the time, so those runs say little about deadlines.
+
+| Profile | Faults | Flipped bits | Calls | Time stalled | Violations | Noisy |
+|---|---|---|---|---|---|---|
+| `partitions` | 44 | 0 | 38,389 | 55.1% |  |  |
+| `flapping` | 50 | 0 | 35,294 | 54.0% |  |  |
+| `crashes` | 49 | 0 | 44,040 | 53.0% |  |  |
+| `choked` | 11 | 0 | 35,840 | 70.4% | 4 `copies_in_time` | 1 `copies_in_time` |
+| `resets` | 20 | 0 | 42,909 | 72.3% | 1 `no_hang` | 3 `copies_in_time`, 1 `dataset_call_cause`, 2 `dataset_in_time`, 4 `dataset_lasts[read later]`, 1 `lost_cause[freed]`, 2 `lost_cause[never read again]`, 1 `lost_cause[push]`, 1 `lost_in_time[push]`, 39 `owner_died_cause`, 9 `owner_in_time`, 1 `push_undelayed`, 52 `unreachable_cause` |
+| `calm` | 0 | 0 | 52,433 | 71.6% | 11 `copies_in_time` | 4 `path_read_once` |
+| `datasets` | 58 | 0 | 13,896 | 17.8% |  |  |
+| `scarce` | 20 | 1,249 | 61,189 | 44.1% |  | 1 `owner_in_time` |
+| `mixed` | 64 | 253 | 56,016 | 31.5% | 1 `no_hang` |  |
+| `churn` | 44 | 0 | 65,358 | 55.7% |  | 1 `owner_died_cause` |
+| `busy` | 44 | 0 | 45,342 | 11.2% |  |  |
+| `secure` | 50 | 0 | 59,221 | 44.4% |  |  |
+| `swarm` | 48 | 247 | 1,518 | 0.2% |  |  |
+| `bulk` | 30 | 0 | 35,863 | 0.9% |  |  |
+| `starve` | 0 | 0 | 493 | 0.0% |  |  |
+| `shares` | 9 | 0 | 142 | 0.0% |  |  |
+| `slow` | 28 | 0 | 243 | 0.0% | 1 `owner_died_cause` |  |
+
+### The violations at 3889bf4
+| Rule | Profile | What was seen | Likely cause |
+|---|---|---|---|
+| `owner_died_cause` (B2, 2b) | `slow` | The gather `w5_5#5` raised `OwnerDied` for 25 of 50 objects, whose owner was healthy. The owner's node was cut off from 45.33 to 46.97 s, which is `0.47 T`. The error came at 48.13 s, `0.8 T` after the cut began. No host stalled | Plasmid. This is the symptom of [the short cut on a long path](../bugs/transfer-short-cut-on-a-long-path.md), after its fix. The owner's link of 5 Mbit/s was full before and after the cut. No packets were traced |
+| `no_hang` (B2, B3) | `mixed` | A drain with a patience of 4 s raised `Timeout` after 23.9 s, against a limit of 20 s. Cuts, kills and resets overlapped throughout | Probably real progress, which the rule does not allow for. This drain and another both ended one patience after a cut had healed. The record does not show a drain's progress, so this is not proved |
+| `no_hang` (B2, B3) | `resets` | A scatter of 300 objects with three copies took 22.4 s, against a limit of 20 s, and 23 objects got `NodeUnreachable` | Storms of resets lasted for 20 s of that time, and stalls for 20.7 s. The baseline had a like finding |
+| `copies_in_time` (3c, 6a), 15 times | `calm` (11), `choked` (4) | With no fault in force, calls that made several copies left the links idle for `1.03 T` to `2.21 T`. All succeeded | The machine: a host stalled for over 83% of each call |
+
+### The noisy findings and notes at 3889bf4
+**The noisy finding in `scarce` is a bug: a stream that finds a damaged local copy starts a new timeout.** The owner's node was cut off at 54.07 s, and a bit flipped at 55.15 s in a copy that the stream had read ahead.
+The stream then waited until the cut healed, `1.39 T` after it began, although another stream of that worker had `OwnerDied` at 55.70 s. `Stream::State::check_next` gets the object again as a new call.
+A script with two nodes repeats this. It streams 12 local copies, of which the eighth is damaged, freezes the owner's node, and takes `T/10` for each object. `OwnerDied` comes `1.60 T` after the freeze, and `0.9 T` after that call of `next` began. The same happens at cf3ea7a. Promise 3a says that verifying adds no time, for each object of a stream too.
+
+Most of the 116 noisy findings in `resets` are errors for nodes that answered, during storms of resets, with a host stalled for about 90% of the last timeout. The one in `churn` is of the same kind. They were not traced one by one.
+In `calm`, a master copy was read again four times. The three that were printed followed stalls of at least 0.39 s, and promise 10b holds only while nodes answer within 0.2 s.
+To look for a regression, `resets` and `calm` ran at cf3ea7a and at 3889bf4 side by side, with seed 2830, on the same three cores. **The two versions did not differ in errors,** but each made 36% to 54% more calls than in the pass, so the comparison was less starved than the pass.
+
+| Commit | Profile | Calls | Time stalled | Findings |
+|---|---|---|---|---|
+| cf3ea7a | `resets` | 65,957 | 71.5% | None |
+| 3889bf4 | `resets` | 66,118 | 72.4% | None |
+| cf3ea7a | `calm` | 73,223 | 64.6% | None |
+| 3889bf4 | `calm` | 71,554 | 67.0% | 2 noisy `timeout_cause[late]`. The first was 0.74 s late, with a stall of 0.75 s |
+
+| Profile | Notes |
+|---|---|
+| `choked` | 22 `copies_in_time[choke]`, 23 `dataset_call_cause[choke]`, 7 `dataset_in_time[choke]`, 83 `dataset_lasts[choke]`, 10 `gather_in_time[choke]`, 1 `lost_cause[choke]`, 1 `lost_in_time[choke]`, 28 `owner_died_cause[choke]`, 5 `owner_in_time[choke]`, 18 `unreachable_cause[choke]` |
+| `resets` | 1 `gather_in_time[sound objects were still arriving]` |
+| `busy` | 1 `gather_in_time[sound objects were still arriving]` |
+
+Each kind of note was seen in an earlier pass. The first of each kind was read. Those in `choked` show calls on objects that ended after about `5 T` of breaking connections, and calls on datasets that failed within `1.5 T`. The other two are gathers that raised `ObjectFreed` after `1.17 T` and `1.10 T`.
+
+### The seven later profiles at 3889bf4
+**They ended with `PASS`: 88,926 calls showed no violation, noisy finding or note.** They ran once, with seed 2831 and three at a time, beside the reproducers and at loads of 37 to 75.
+
+| Profile | Faults | Calls | Time stalled |
+|---|---|---|---|
+| `dataset_drains` | 63 | 12,002 | 1.4% |
+| `handovers` | 217 | 1,281 | 0.3% |
+| `drains` | 57 | 48,296 | 1.4% |
+| `cramped` | 22 | 335 | 0.0% |
+| `detached` | 32 | 6,940 | 0.1% |
+| `masses` | 31 | 840 | 2.5% |
+| `forks` | 60 | 19,232 | 0.0% |
+
+As before, the count of faults in `handovers` is too high.
+
+### The reproducers at 3889bf4
+All 127 reproducers ran once, five at a time, at the same loads. **126 were sound, 1 showed its bug, and none was unclear.**
+In `known_overlapping_faults_make_an_error_late` the errors came after `1.25 T` and `0.90 T`. [That bug is open](../bugs/transfer-holder-named-late.md).
+
+Two of the sound ones prove less than that word says. `transfer_large_gather_hangs_when_its_holder_dies` got its error after `1.3 T`, [which is late](../bugs/transfer-huge-gather-fails-late.md).
+`known_short_cut_on_a_long_path_gives_an_error` gave no error in 8 cuts, but `slow` gave one, as above.
 
 ## The check in the repository
 The baseline ran before the check was split and formatted for `tests/promises`. Given the records of all 17 runs, the two versions print the same findings, notes and counts, byte for byte.
