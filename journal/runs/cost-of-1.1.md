@@ -21,4 +21,17 @@ Figures separated by commas are the three runs. The job's figures are those of i
 | Local get of 3 GB, median | 40, 50, 36 µs | 216, 164, 159 ms |
 
 In the run that failed, a scatter raised `NodeUnreachable` for one of the 600 nodes, which had not answered within the timeout. The cores lost a quarter of their
-time to the host in that run, which may explain it. That was not traced, and the runs need repeating on a steady machine.
+time to the host in that run, which may explain it. That run was not traced.
+
+## The later fixes, on a steady machine
+cf3ea7a and c06a387 ran in turn on an idle 32-core virtual machine, three times each. c06a387 has most of the later fixes, but not those that their reviews led to.
+The commands were `plasmid bench job --profile wide --runs 1` and `plasmid bench storm --rounds calm --index 48MB --seed 3`, both on 600 nodes.
+
+| | cf3ea7a | c06a387 |
+|---|---|---|
+| Seconds for which the cores waited for their host, in all | 33, 3, 64 | 3, 10, 25 |
+| `wide`, cold: seconds | 10.72, 10.66, 11.26 | 10.77, 10.69, 11.31 |
+| `wide`, warm: seconds | 3.73, 3.58, 3.89 | 3.62, 3.70, 3.81 |
+| `storm`, without faults: seconds | 9.6, 9.0, 9.5 | 8.7, 8.6, 9.7 |
+
+The two do not differ measurably, and none of these runs had an error. False errors like the one above [come back when the machine is starved](main-job-under-faults.md#false-errors-when-the-machine-is-starved).
