@@ -11,7 +11,7 @@ Reproducer: `known_short_cut_on_a_long_path_gives_an_error`
 The other connections of such a path are kept through the cut, and retransmit sooner. That covers the time before the spare is open.
 A cut in the first handshake leaves no time at all, and gave an error in 12 of 14 tries. So a node's signed answer to a `Hello`, if it is slow, gives its parties a timeout from that `Hello`. The node's first pong ends that allowance, so a frozen owner is still reported in time. A ping that waited for its connection proves life as of the end of the handshake. Cuts that began at any tick of a first get, or of a get after a rest, then gave no error.
 The [congestion window](transfer-incast-on-a-shallow-switch.md) shortens the queue at a slow reader.
-The profile `slow`, with cuts as its only fault, then had no violation in 174 cuts. It had [2 in 122 faults](../runs/promise-check-1.1.md#the-violations-after-the-fixes) before, so that alone is weak evidence.
+The profile `slow`, with cuts as its only fault, then had no violation in 174 cuts. It had [2 in 122 faults](../runs/promise-check-1.1.md#the-violations-after-the-fixes) before, so that alone is weak evidence. A later run gave the error again, so the case of [a link that is slow and full](transfer-short-cut-on-a-slow-full-link.md) is open.
 
 **Test.** `SpareLink.*`, `FirstDial.*`, `Detection.APartyOnALongPathHasAWholeTimeoutFromItsLastQuestion` and `test_a_short_cut_on_a_long_path_gives_no_error`. The simulator has no long paths.
 

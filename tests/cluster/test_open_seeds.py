@@ -1,6 +1,7 @@
 """Bugs that a seeded run has shown. A change may shift a seed, so a pass proves no fix."""
 
 import subprocess
+import sys
 
 import pytest
 
@@ -30,6 +31,12 @@ def test_a_gather_in_slices_fails_in_time_though_its_owner_dies_meanwhile():
 @is_open("transfer-repeated-get-gives-up-on-a-thawed-holder")
 def test_a_checked_get_uses_a_holder_that_has_just_thawed():
     simulate(145489)
+
+
+@pytest.mark.xfail(reason="journal/bugs/transfer-short-cut-on-a-slow-full-link.md", run=False)
+def test_a_short_cut_on_a_slow_and_full_link_gives_no_error():
+    check = [sys.executable, ROOT / "tests/promises/check.py"]
+    subprocess.run([*check, "--profile", "slow", "--seed", "2830"], check=True)
 
 
 def test_a_gather_of_a_freed_and_a_cut_off_object_fails_in_time():
