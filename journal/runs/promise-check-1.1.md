@@ -336,7 +336,7 @@ An independent review ran every profile once, with seed 2830, 70 s of traffic an
 ### The noisy findings and notes at 3889bf4
 **The noisy finding in `scarce` is a bug: a stream that finds a damaged local copy starts a new timeout.** The owner's node was cut off at 54.07 s, and a bit flipped at 55.15 s in a copy that the stream had read ahead.
 The stream then waited until the cut healed, `1.39 T` after it began, although another stream of that worker had `OwnerDied` at 55.70 s. `Stream::State::check_next` gets the object again as a new call.
-A script with two nodes repeats this. It streams 12 local copies, of which the eighth is damaged, freezes the owner's node, and takes `T/10` for each object. `OwnerDied` comes `1.60 T` after the freeze, and `0.9 T` after that call of `next` began. The same happens at cf3ea7a. Promise 3a says that verifying adds no time, for each object of a stream too.
+A script with two nodes repeats this. It streams 12 local copies, of which the eighth is damaged, freezes the owner's node, and takes `T/10` for each object. `OwnerDied` comes `1.60 T` after the freeze, and `0.9 T` after that call of `next` began. The same happens at cf3ea7a. Promise 3a says that verifying adds no time, for each object of a stream too. [It has since been fixed](../bugs/client-stream-damage-started-a-new-timeout.md).
 
 Most of the 116 noisy findings in `resets` are errors for nodes that answered, during storms of resets, with a host stalled for about 90% of the last timeout. The one in `churn` is of the same kind. They were not traced one by one.
 In `calm`, a master copy was read again four times. The three that were printed followed stalls of at least 0.39 s, and promise 10b holds only while nodes answer within 0.2 s.

@@ -133,15 +133,19 @@ struct Stream::State {
     Pinned pinned;
   };
 
+  void start_watch() { watch.emplace(*session).send(wire::Verify{}, one_of_each_kind(refs)); }
   void ask_for_part(std::size_t most);
   Result<> receive(Deadline& deadline);
   void take(std::span<const wire::IndexedOutcome> items);
   void look_for_failures(Deadline& deadline);
   Result<> check_next(Deadline& deadline);
+  Item take_first(std::deque<Arrived>& queue);
 
   std::shared_ptr<Session> session;
   std::vector<Ref> refs;
-  std::optional<Call> watch;  // A wire::Verify, if the refs go in parts.
+  // A wire::Verify, so that neither a later part nor a damaged copy starts a new timeout.
+  std::optional<Call> watch;
+  bool is_in_parts = false;
   std::unique_ptr<Call> call;
   std::size_t first = 0;  // The range of `refs` that `call` names.
   std::size_t end = 0;
@@ -158,7 +162,8 @@ void Stream::State::ask_for_part(std::size_t most) {
   end = std::min(first + most, refs.size());
   asking = Asking::kAnything;
   call = std::make_unique<Call>(*session);
-  call->send(wire::Stream{.verify = watch ? watch->tag() : 0},
+  // Only a part names the Verify, since the node then charges it to the allowance for parts.
+  call->send(wire::Stream{.verify = is_in_parts && watch ? watch->tag() : 0},
              std::span<const Ref>(refs).subspan(first, end - first));
 }
 
@@ -170,9 +175,10 @@ Result<> Stream::State::receive(Deadline& deadline) {
   if (asking == Asking::kFailures) call->amend(wire::Widen{});
   asking = Asking::kAnything;
   const auto items = call->wait_for<wire::Streamed>(deadline, std::nullopt);
-  if (!items && items.error().code == ErrorCode::kStoreFull && !watch) {
+  if (!items && items.error().code == ErrorCode::kStoreFull && !is_in_parts) {
     // The node cannot keep so many refs. To wait until other streams end could be to wait for ever.
-    watch.emplace(*session).send(wire::Verify{}, one_of_each_kind(refs));
+    is_in_parts = true;
+    start_watch();  // The node may have refused an earlier one too.
     ask_for_part(kRefsInPart);
     return {};
   }
@@ -206,12 +212,21 @@ void Stream::State::look_for_failures(Deadline& deadline) {
 // get a damaged one again, that is the object's error, and the stream goes on.
 Result<> Stream::State::check_next(Deadline& deadline) {
   Arrived& next = ready.front();
-  if (!checking) checking.emplace(session, next.ref, std::move(next.pinned));
+  if (!checking)
+    checking.emplace(session, next.ref, std::move(next.pinned), watch ? watch->tag() : 0);
   Result<> waited = checking->wait(deadline);
   if (!waited && waited.error().code != ErrorCode::kStoreFull) return waited;
   next.pinned = std::move(checking->take(waited).front());
   checking.reset();
   return {};
+}
+
+// The node need not go on probing for a stream that has ended, however long its caller keeps it.
+Stream::Item Stream::State::take_first(std::deque<Arrived>& queue) {
+  Item item{queue.front().ref, std::move(queue.front().pinned).map(to_view)};
+  queue.pop_front();
+  if (received == refs.size() && ready.empty() && failed.empty()) watch.reset();
+  return item;
 }
 
 Stream::Stream(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -227,17 +242,11 @@ Result<std::optional<Stream::Item>> Stream::next(const Wait& wait) {
     if (auto received = stream.receive(deadline); !received) return fail(received.error());
   }
   stream.look_for_failures(deadline);
-  if (!stream.failed.empty()) {
-    Item item{stream.failed.front().ref, fail(stream.failed.front().pinned.error())};
-    stream.failed.pop_front();
-    return item;
-  }
+  if (!stream.failed.empty()) return stream.take_first(stream.failed);
   if (auto checked = stream.verify ? stream.check_next(deadline) : Result<>(); !checked) {
     return fail(checked.error());
   }
-  Item item{stream.ready.front().ref, std::move(stream.ready.front().pinned).map(to_view)};
-  stream.ready.pop_front();
-  return item;
+  return stream.take_first(stream.ready);
 }
 
 Result<Stream> Client::stream(std::span<const Ref> refs, bool verify) {
@@ -245,6 +254,7 @@ Result<Stream> Client::stream(std::span<const Ref> refs, bool verify) {
   if (auto usable = state_->session->check_usable(); !usable) return fail(usable.error());
   auto stream = std::make_unique<Stream::State>(state_->session, refs);
   stream->verify = verify;
+  if (!refs.empty() && verify) stream->start_watch();
   if (!refs.empty()) stream->ask_for_part(refs.size());
   return Stream(std::move(stream));
 }

@@ -42,20 +42,26 @@ Getter::Getter(std::shared_ptr<Session> session, std::span<const Ref> refs, bool
   if (!refs.empty()) ask();
 }
 
-Getter::Getter(std::shared_ptr<Session> session, const Ref& ref, Pinned pinned)
-    : session_(std::move(session)), refs_(&ref, 1), verify_(true), places_{0}, tries_(1) {
+Getter::Getter(std::shared_ptr<Session> session, const Ref& ref, Pinned pinned, wire::Tag watch)
+    : session_(std::move(session)),
+      refs_(&ref, 1),
+      verify_(true),
+      watch_tag_(watch),
+      places_{0},
+      tries_(1) {
   pinned_.push_back(std::move(pinned));
 }
 
 void Getter::ask() {
   // A get that the throttle holds back must not start its timeout only when it is sent.
-  if ((verify_ || refs_.size() > 1) && !watch_) {
+  if ((verify_ || refs_.size() > 1) && watch_tag_ == 0) {
     watch_.emplace(*session_).send(wire::Verify{}, one_of_each_kind(refs_));
+    watch_tag_ = watch_->tag();
   }
   ++tries_;
   Call& call = get_.emplace(*session_);
   call.throttle();
-  const wire::Get get{.verify = watch_ ? watch_->tag() : 0};
+  const wire::Get get{.verify = watch_tag_};
   if (refs_.size() == 1 && refs_.front().home == session_->address()) call.mark_local();
   if (places_.size() == refs_.size()) return call.send(get, refs_);
   std::vector<Ref> again;

@@ -46,8 +46,8 @@ class Getter {
  public:
   // REQUIRES: check_count() allows so many refs.
   Getter(std::shared_ptr<Session> session, std::span<const Ref> refs, bool verify);
-  // Checks an object that a stream has pinned.
-  Getter(std::shared_ptr<Session> session, const Ref& ref, Pinned pinned);
+  // Checks an object that a stream has pinned. `watch` is the tag of the stream's wire::Verify.
+  Getter(std::shared_ptr<Session> session, const Ref& ref, Pinned pinned, wire::Tag watch);
 
   // Succeeds once each object is sound or has failed. An error concerns only this wait.
   Result<> wait(Deadline& deadline);
@@ -64,6 +64,7 @@ class Getter {
   std::span<const Ref> refs_;
   bool verify_;
   std::optional<Call> watch_;  // A wire::Verify, so that asking again starts no new timeout.
+  wire::Tag watch_tag_ = 0;    // Of `watch_`, or of a stream's.
   std::optional<Call> get_;    // While it is unanswered.
   std::vector<Pinned> pinned_;
   std::vector<std::size_t> places_;  // In `refs_`, of the objects of this try.
