@@ -109,6 +109,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain took a firewall for an owner's death, and let a last copy go](owners-firewall-excused-an-owner.md)
 - [Stopping a drained node failed a get that was under way](owners-get-failed-when-drained-node-stopped.md)
 - [An object's last copy was not promoted, and stayed evictable](owners-last-copy-stayed-evictable.md)
+- [A drained node kept a former last copy if one message was lost](owners-lost-demote-left-a-copy-retained.md)
 - [Messages from an old connection could be read after those of a newer one](owners-old-connection-read-late.md)
 - [A holder's pong vouched for primaries that it had dropped as orphans](owners-pong-vouched-for-dropped-orphans.md)
 - [A reader outside `--peers` inherited the standing of a home, and relieved the only other primary](owners-reader-took-a-homes-standing.md)
@@ -154,6 +155,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A detached object took more heap than the 170 bytes that were promised](store-detached-objects-exceed-the-promised-size.md)
 - [A cgroup of the documented size refused the last eighth of its objects](store-documented-size-is-refused.md)
 - [`create()` raised `StoreFull` with under 4 KiB to spare, where a put of that size fit](store-draft-needs-whole-pages.md)
+- [The drain of a node with declined pushed copies got their owner's node killed](store-drain-of-declined-pushes-killed-their-owner.md)
 - [A healthy disk was taken for hung while it erased freed objects, or after its node was frozen](store-freeing-spilled-objects-blocks-reads.md)
 - [A node whose heap was full made no new copies of the detached objects that it holds](store-full-heap-puts-off-repairs.md)
 - [A gather of a freed object and one whose owner is cut off can fail late](store-gather-of-freed-and-cut-off-objects-is-late.md)

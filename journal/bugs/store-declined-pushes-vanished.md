@@ -11,3 +11,7 @@ Reproducer: none; an independent review of [declined copies](store-holders-of-de
 **Test.** `test_pushed_copies_that_their_owner_declines_stay_until_they_are_freed`. The simulator no longer excuses the eviction of such a copy.
 
 **Cost.** While the owner is short of heap, each such copy costs an entry in a report every `0.4 T`, and 8 bytes on its holder. `locations` does not list it, and it outlasts a free by up to `0.4 T`.
+
+**Review.** An independent review found on real nodes that [a drain of such copies' holder got their owner killed](store-drain-of-declined-pushes-killed-their-owner.md).
+On a simulated clock, such a copy is not served once its owner's word has run out, and a get then learns of the free (`Declined.APushedCopyIsNotShownOnceItsOwnerHasBeenSilentOrHasFreedIt`).
+By reading, the simulator's rule only became stricter. Also by reading, and not tried: a holder reports its newest changes first, so older ones wait while it has more declined copies than it can report in `0.4 T`.

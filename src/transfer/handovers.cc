@@ -258,6 +258,14 @@ void Handovers::on_demote(OwnerId owner, std::span<const std::uint64_t> numbers)
   let_go_of_demoted();
 }
 
+// A drained node will retain the copy. It does not wait for a Demote, which is sent only once.
+void Handovers::on_promotion(const ObjectId& id) {
+  if (!context_.draining || is_drain_open_) return;
+  const Copy* copy = store_.find(id);
+  if (copy == nullptr || copy->primary || copy->retained) return;
+  demoted_[id.owner].push_back(id.number);
+}
+
 void Handovers::let_go_of_demoted() {
   if (demoted_.empty() || !drained_.empty() || open_ > 0 || context_.ticks < rests_until_) return;
   forget_rounds();

@@ -39,6 +39,8 @@ class Handovers {
   void leave_to_datasets(OwnerId rooms) { dataset_rooms_ = rooms; }
 
   void on_demote(OwnerId owner, std::span<const std::uint64_t> numbers);
+  // An owner wants this copy promoted. REQUIRES: the offer has yet to retain it.
+  void on_promotion(const ObjectId& id);
   void on_saved(PeerId peer, const wire::In<wire::Saved>& saved);
   void on_advanced(const wire::Advanced& advanced);
   // What was sent to that node's owners may have been lost.

@@ -11,7 +11,8 @@ namespace {
 // Nearly all such owners have died with their machines, and are never heard of again.
 constexpr std::size_t kMostOrphaned = 65'536;
 
-bool is_kept(const Copy& copy) { return copy.primary || copy.retained; }
+// Whether the owner must record it. A pushed copy needs no record to stay, or to learn of its free.
+bool is_kept(const Copy& copy) { return copy.primary || (copy.retained && !copy.was_pushed()); }
 
 }  // namespace
 

@@ -183,6 +183,7 @@ bool Transfer::on_push_message(PeerId peer, const wire::Message& message) {
   const wire::Cases cases{
       [&](const wire::Offer& offer) {
         if (wire::is_placement(offer.keep)) restorer_.try_again(offer.ref.id);
+        if (offer.keep == wire::Keep::kPromoted) handovers_.on_promotion(offer.ref.id);
         return arrivals_.on_offer(peer, offer);
       },
       [&](const wire::Expect& expect) { expected_.on_expect(peer, expect); },

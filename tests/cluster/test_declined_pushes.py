@@ -18,3 +18,13 @@ def test_pushed_copies_that_their_owner_declines_stay_until_they_are_freed(confi
     wait_until(lambda: all(map(last.contains, refs)), "every pushed copy is there")
     store.free(refs)
     wait_until(lambda: last.stats()["store_used_bytes"] == 0, "the freed copies are gone")
+
+
+def test_the_drain_of_their_holder_does_not_have_a_full_owner_record_them(confine):  # noqa: F811
+    cluster = confine(0, store=8 * MIB, nodes=3)
+    store = cluster.connect()
+    refs = fill(store, detached=True)[:3000]
+    for name in cluster.names[1:]:
+        store.push(refs, name).wait()
+    cluster.connect(2).drain()
+    assert not any(cluster.names[2] in store.locations(ref) for ref in refs[::100])

@@ -50,6 +50,51 @@ TEST_F(Declined, AfterALossTheHolderIsAskedAgainAndTheLastCopyIsRecorded) {
   EXPECT_FALSE(report(3, ref));
 }
 
+TEST_F(Declined, ADrainHasItsCopyRecordedOnlyIfThatMayBeTheLast) {
+  const Ref ref = detach();
+  const auto is_recorded_by_a_question = [&] {
+    hear(3, encoded(wire::AskSaved{{ref.id.owner}, 1, 0, 1}, {ref.id.number}));
+    hear(4, encoded(wire::Locate{{ref.id.owner}, 1, ref.id.number}));
+    return std::ranges::count(take<wire::Located>(sent_to(4)).at(0).items, node(3)) == 1;
+  };
+  ASSERT_TRUE(report(3, ref));
+  EXPECT_FALSE(is_recorded_by_a_question());
+  hear(1, encoded(wire::Leaving{{ref.id.owner}}, {ref.id.number}));
+  EXPECT_FALSE(is_recorded_by_a_question());
+  report(1, ref, Change::kDamaged);
+  report(2, ref, Change::kGone);
+  EXPECT_TRUE(is_recorded_by_a_question());
+}
+
+TEST_F(Declined, APushedCopyThatADrainRetainsMayBeDeclinedAgainAndStays) {
+  const Ref ref = ref_of(1, 8);
+  add_copy(ref)->mark_pushed();
+  decline(ref);
+  store_.retain(ref.id);
+  for (int i = 0; i < 2; ++i) {
+    pass(kTicksPerTimeout / 2);
+    decline(ref);
+  }
+  EXPECT_TRUE(store_.find(ref.id)->must_be_kept());
+}
+
+TEST_F(Declined, APushedCopyIsNotShownOnceItsOwnerHasBeenSilentOrHasFreedIt) {
+  const Ref ref = ref_of(1, 8);
+  add_copy(ref)->mark_pushed();
+  decline(ref);
+  ASSERT_EQ(store_.objects(), 1);
+  pass(kTicksPerTimeout / 2);
+  const auto again = take<wire::Report>(sent_to(1)).at(0);
+  ASSERT_THAT(again.items, ElementsAre(wire::Reported{1, Change::kHeld}));
+  pass(kTicksPerTimeout / 2);
+  hear_worker(encoded(wire::Get{1}, {ref}));
+  EXPECT_THAT(replies(), IsEmpty());
+  hear(1, encoded(wire::Confirm{{kOwner}, again.round, 1}, {1}));
+  const wire::Outcome got = take<wire::Got>(replies()).at(0).items.at(0);
+  EXPECT_EQ(got.failure.code, ErrorCode::kObjectFreed);
+  EXPECT_EQ(store_.objects(), 0);
+}
+
 TEST_F(Declined, AnUnpinnedCopyIsEvicted) {
   add_copy(ref_of(1, 8));
   decline(ref_of(1, 8));

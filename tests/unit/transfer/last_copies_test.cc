@@ -64,6 +64,24 @@ TEST_F(LastCopies, ADrainedNodeKeepsOneThatIsPromotedWhileARoundIsOpen) {
   EXPECT_FALSE(is_kept(1));
 }
 
+TEST_F(LastCopies, ADrainedNodeLetsGoOfOneWhoseDemoteIsLost) {
+  answer();
+  ASSERT_TRUE(is_drained());
+  take<wire::AskSaved>(sent_to(1));
+  promote(ref_of(1, 8));
+  promote(ref_of(1, 8));
+  reset(1);
+  pass(1);
+  const auto questions = take<wire::AskSaved>(sent_to(1));
+  ASSERT_THAT(questions, SizeIs(1));
+  EXPECT_THAT(questions[0].items, ElementsAre(1));
+  EXPECT_EQ(questions[0].inspects, 1);
+  hear(1, encoded(wire::Saved{{kOwner}, questions[0].tag}, Items<wire::Saved>{}));
+  EXPECT_TRUE(is_kept(1));
+  answer();
+  EXPECT_FALSE(is_kept(1));
+}
+
 TEST_F(LastCopies, OneThatIsNotHereHoldsUpNothing) {
   answer();
   promote(ref_of(2, 8));
