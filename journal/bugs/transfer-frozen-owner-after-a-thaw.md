@@ -12,3 +12,5 @@ Reproducer: none; the simulator showed it at seed 151978.
 **Test.** `FirstDial.AFrozenOwnerIsReportedInTimeThoughItsNodeThawsJustBefore`.
 
 **Cost.** Once its node answers quickly, an owner whose usual time is up has one or two ticks to answer, instead of three or four. A dial that is also cut [can still be late](transfer-frozen-owner-behind-a-cut-dial.md).
+
+**Review.** An independent review looked for false errors. By reading, the shorter time matters only if the node's quick answer comes over `0.7 T` into the silence. Two new tests of `FirstDial` pass: a short cut takes none of the owner's usual time, and a live owner has a tick after a late answer. No starved real process was tried.

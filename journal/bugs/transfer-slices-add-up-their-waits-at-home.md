@@ -12,3 +12,5 @@ Reproducer: none; the simulator showed it at seed 77234.
 **Test.** `Heap.TheSlicesOfAGatherShareOneGraceIfTheirOwnNodeIsThatHome`.
 
 **Cost.** None. The final list of holders still dates from four ticks after the call began, or later.
+
+**Review.** An independent review let one get use up the grace, and had the owner hear of the next get's only copy as late as a report can be held back. That gave no error (`Heap.AGraceThatOtherGetsHaveUsedUpStillLeavesTimeForAHeldBackReport`).

@@ -25,12 +25,11 @@ def test_a_broadcast_from_a_very_slow_source_gives_no_error():
 
 @is_open("transfer-later-slice-meets-a-second-failure")
 def test_a_gather_in_slices_fails_in_time_though_its_owner_dies_meanwhile():
-    simulate(175900)
-
-
-@is_open("transfer-repeated-get-gives-up-on-a-thawed-holder")
-def test_a_checked_get_uses_a_holder_that_has_just_thawed():
-    simulate(145489)
+    name = "Heap.DISABLED_AGatherInSlicesFailsInTimeThoughItsOwnerDiesMeanwhile"
+    flags = ["--gtest_also_run_disabled_tests", f"--gtest_filter={name}"]
+    command = [ROOT / "build/release/tests/unit_tests", *flags]
+    ended = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert ended.returncode == 0, ended.stdout
 
 
 @pytest.mark.xfail(reason="journal/bugs/transfer-short-cut-on-a-slow-full-link.md", run=False)

@@ -27,6 +27,22 @@ class Heap : public CoreFixture {
     }
   }
 
+  // The home has lost all objects of a gather, and their owner dies in the fourth tick.
+  bool fails_in_time_as_its_owner_dies(std::uint64_t count) {
+    leave(8 * kMiB);
+    Items<wire::Get> all = refs(count);
+    for (Ref& ref : all) ref.home = node(2);
+    hear_worker(encoded(wire::Get{1}, all));
+    for (Duration waited{}; waited < kTimeout && replies().empty(); waited += kTimeout / 2000) {
+      pass_time(kTimeout / 2000);
+      deny_all(2);
+      if (waited > ticks_length(kTimeout, 7) / 2) continue;
+      answer_as_owner({node(2)});
+      hear(1, encoded(wire::OwnerPong{now_.time_since_epoch().count(), kOwner}));  // For others.
+    }
+    return !replies().empty();
+  }
+
   std::uint64_t fetches() { return transfer_.counts().fetches; }
 };
 
@@ -94,6 +110,33 @@ TEST_F(Heap, TheSlicesOfAGatherShareOneGraceIfTheirOwnNodeIsThatHome) {
   }
   ASSERT_FALSE(replies().empty());
   EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
+}
+
+TEST_F(Heap, AGraceThatOtherGetsHaveUsedUpStillLeavesTimeForAHeldBackReport) {
+  Items<wire::Get> all = refs(2);
+  for (Ref& ref : all) ref.home = node(0);
+  const auto pass_with_owner = [this](Ticks ticks, const std::vector<Address>& holders) {
+    for (; ticks > 0; --ticks) {
+      answer_as_owner(holders);
+      pass(1);
+    }
+  };
+  hear_worker(encoded(wire::Get{1}, {all[0]}));
+  pass_with_owner(kAWhile, {});
+  ASSERT_EQ(take_error(), ErrorCode::kObjectLost);
+  hear_worker(encoded(wire::Get{2}, {all[1]}));
+  pass_with_owner(kReportWithin + 1, {});
+  pass_with_owner(kAWhile, {node(2)});
+  EXPECT_THAT(replies(), testing::IsEmpty());
+}
+
+TEST_F(Heap, AGatherOfOneSliceFailsInTimeThoughItsOwnerDiesMeanwhile) {
+  EXPECT_TRUE(fails_in_time_as_its_owner_dies(10));
+}
+
+// Expected to fail: journal/bugs/transfer-later-slice-meets-a-second-failure.md.
+TEST_F(Heap, DISABLED_AGatherInSlicesFailsInTimeThoughItsOwnerDiesMeanwhile) {
+  EXPECT_TRUE(fails_in_time_as_its_owner_dies(10'000));
 }
 
 TEST_F(Heap, TheSlicesOfAGatherShareOneTimeoutForAllSecondHolders) {

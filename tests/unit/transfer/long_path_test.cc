@@ -159,6 +159,23 @@ TEST_F(FirstDial, ACallThatBeginsDuringAShortCutKeepsTheHandshakesTime) {
   EXPECT_THAT(replies(), IsEmpty());
 }
 
+TEST_F(FirstDial, ALiveOwnerHasATickAfterItsNodesQuickAnswer) {
+  pass_until_answer(Detector::kPatience - 1);
+  hear(1, encoded(wire::NodePong{now_.time_since_epoch().count(), 1}));
+  const Time asked = now_;
+  pass(1);
+  hear(1, encoded(wire::OwnerPong{asked.time_since_epoch().count(), kOwner}));
+  pass(kAWhile);
+  EXPECT_THAT(replies(), IsEmpty());
+}
+
+TEST_F(FirstDial, AQuickAnswerAfterAShortCutTakesNoneOfTheOwnersUsualTime) {
+  pass_until_answer(kTicksPerTimeout / 2);
+  hear(1, encoded(wire::NodePong{now_.time_since_epoch().count(), 1}));
+  pass(5);  // That makes 17.
+  EXPECT_THAT(replies(), IsEmpty());
+}
+
 TEST_F(FirstDial, HandshakesThatLeadToNothingEndInAnError) {
   for (Ticks tick = 0; tick < 2 * kTicksPerTimeout; tick += 2 * kRoundTrip) {
     pass_until_answer(kRoundTrip);
