@@ -1,13 +1,14 @@
-# A get that finds its copy damaged does not wait for a holder that has only just thawed
+# The simulator gave a repeated get's holder more time than the promises do
 
-Status: open.
+Status: fixed.
+Reproducer: none; the simulator showed it at seed 145489, at commit 3c3fd5c.
 
-**How it showed.** At the simulator's seed 145489, a worker was paused for `1.6 T` in the middle of a checked get, and so was the only other holder. Both resumed at the same moment. The worker found its node's copy damaged and asked again, and got `ObjectCorrupt` at once.
+**How it showed.** A worker's copy was damaged in the middle of a checked get. At that moment the worker was paused for `1.6 T`, and so was the only other holder. Both resumed together. The worker asked again 7 microseconds later, and got `ObjectCorrupt` at once. The simulator called that a false error.
 
-**Cause.** The second request has the deadline of the first, since checking must add no time. The holder had been silent for all of it. The simulator counts a holder's silence only from the second request, and so finds no cause for the error. The promises count from the worker's call, so the simulator's rule may be what is wrong.
+**Cause.** The simulator's rule was wrong. The worker made one call, and no sound copy was within reach for `1.6 T` of it. So promise 2b allows the error, and 3a demands it, since checking must add no time. The rule counted a holder's silence only if it lasted into the second request. For an owner's silence it already counted from the first.
 
-**Fix.** None was tried, and the rule was left as it is. The node could give such a holder one more probe, but that could make other errors late. The next get succeeds.
+**Fix.** For a repeated get, a silence of half a timeout also counts if it ended within the last tick before the second request, and after the first. A holder that has been back for longer must still be used. The rule for other calls, and the node, are unchanged.
 
-**Test.** `test_a_checked_get_uses_a_holder_that_has_just_thawed`, which is expected to fail. The seed fails at commit 3c3fd5c. Later changes have shifted it, so that it passes without a fix. A test that needs no seed is still to be written.
+**Test.** With the new rule the seed passes at that commit. `Verdicts.ARepeatedGetGivesNoNewTimeToAHolderThatWasSilentThroughout` and `Verdicts.ARepeatedGetWaitsForAHolderThatHasComeBack` hold the node to both sides.
 
 **Cost.** None.

@@ -80,8 +80,11 @@ bool Verdicts::has_cause(const Call& call, const Call::Item& item, const Failure
 // Not if a holder that the owner had recorded was sound, and within reach but for a short break.
 // The home counts whatever the owner has done with its copy, and a free is no loss.
 bool Verdicts::is_lost(const Call& call, const Call::Item& item) const {
+  // A repeated get has the deadline of the first (3a), so it cannot wait for a holder that has been
+  // away since then and has had no time to answer.
+  const Time since = std::max(call.verify_start, call.start - run_.scenario.tick());
   const Path to_home{item.reader, node_at(item.object.ref.home)};
-  if (item.object.is_home_unharmed() && !was_unreachable(to_home, call.start)) return false;
+  if (item.object.is_home_unharmed() && !was_unreachable(to_home, since)) return false;
   return std::ranges::none_of(item.object.presences, [&](const auto& entry) {
     const Presence& holder = entry.second;
     const bool is_staged = call.kind == Call::Kind::kSeal && holder.node == call.node &&
@@ -89,7 +92,7 @@ bool Verdicts::is_lost(const Call& call, const Call::Item& item) const {
     const bool is_recorded =
         (holder.is_visible() ? holder.recorded : holder.freed_since) <= call.start;
     return (is_staged || is_recorded) && !holder.was_damaged &&
-           !was_unreachable({item.reader, holder.node}, call.start);
+           !was_unreachable({item.reader, holder.node}, since);
   });
 }
 

@@ -191,6 +191,25 @@ TEST_F(Verdicts, AGetThatIsRepeatedForDamageHasTheDeadlineOfTheFirst) {
   EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
 }
 
+TEST_F(Verdicts, ARepeatedGetGivesNoNewTimeToAHolderThatWasSilentThroughout) {
+  hear_worker(encoded(wire::Cancel{1}));
+  hear_worker(encoded(wire::Verify{2}, {ref_}));
+  pass_with_owner(2 * kTicksPerTimeout, {node(2)});
+  hear_worker(encoded(wire::Get{3, 2}, {ref_}));
+  pass_with_owner(2, {node(2)});
+  EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
+}
+
+TEST_F(Verdicts, ARepeatedGetWaitsForAHolderThatHasComeBack) {
+  hear_worker(encoded(wire::Cancel{1}));
+  hear_worker(encoded(wire::Verify{2}, {ref_}));
+  pass_with_owner(2 * kTicksPerTimeout, {node(2)});
+  answer_pings(2);
+  hear_worker(encoded(wire::Get{3, 2}, {ref_}));
+  pass_with_owner(kTicksPerTimeout / 2, {node(2)});
+  EXPECT_THAT(take<wire::Got>(replies()), IsEmpty());
+}
+
 TEST_F(Verdicts, ASecondHolderIsAskedInTimeToHaveHalfATimeoutToo) {
   for (Ticks waited = 0; waited < kTicksPerTimeout - Detector::kPatience; ++waited) {
     pass(1);
