@@ -28,7 +28,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
 - [A gather's error can be late if an owner dies before a later slice has begun](transfer-later-slice-meets-a-second-failure.md)
 - [A long stream can still be late if a loss is not that of a whole home](transfer-long-stream-behind-many-searches.md)
-- [A get that finds its copy damaged does not wait for a holder that has only just thawed](transfer-repeated-get-gives-up-on-a-thawed-holder.md)
 - [A cut of just under half a timeout can give an error on a link that is slow and full](transfer-short-cut-on-a-slow-full-link.md)
 - [A spill disk that is slow, or that hangs again, holds up objects that are in memory](transfer-slow-disk-holds-up-memory.md)
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
@@ -109,6 +108,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain took a firewall for an owner's death, and let a last copy go](owners-firewall-excused-an-owner.md)
 - [Stopping a drained node failed a get that was under way](owners-get-failed-when-drained-node-stopped.md)
 - [An object's last copy was not promoted, and stayed evictable](owners-last-copy-stayed-evictable.md)
+- [A pong from before a cut made an owner learn late that a holder was lost](owners-late-pong-hid-a-cut.md)
 - [A drained node kept a former last copy if one message was lost](owners-lost-demote-left-a-copy-retained.md)
 - [Messages from an old connection could be read after those of a newer one](owners-old-connection-read-late.md)
 - [A holder's pong vouched for primaries that it had dropped as orphans](owners-pong-vouched-for-dropped-orphans.md)
@@ -210,6 +210,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node that watched a thousand others filled its slow link with pings](transfer-pings-swamped-a-slow-link.md)
 - [A worker and its node took each other for dead while the node read that worker's long requests](transfer-pong-behind-long-requests.md)
 - [On a long path, a frozen owner got new time from the dial that its own silence caused](transfer-redial-renewed-a-frozen-owner.md)
+- [The simulator gave a repeated get's holder more time than the promises do](transfer-repeated-get-gives-up-on-a-thawed-holder.md)
 - [A scatter served no other node while one was frozen](transfer-scatter-waited-for-a-frozen-node.md)
 - [Searches barred each other from holders beyond the sixteenth](transfer-searches-barred-each-other.md)
 - [A cut of just under half a timeout gave an error on a path with a long round trip](transfer-short-cut-on-a-long-path.md)

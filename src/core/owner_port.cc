@@ -9,11 +9,16 @@ namespace {
 constexpr std::size_t kMostUnread = 4 * kMiB;
 // Beyond this they are dropped too, if there is no heap for them.
 constexpr std::size_t kAlwaysUnread = 64 * kKiB;
+// A holder may have been lost just after the ping that it answers. The pong's age, the wait for the
+// owner's next beat and the next probe must together stay under one and a half timeouts.
+constexpr Ticks kOldestPong =
+    (kTicksPerTimeout * 3 / 2) - 1 - kAskAfter - Detector::kProbeAfter - Detector::kPatience;
 
 }  // namespace
 
 void HolderProbe::start() {
   started_ = tools_.context.now;
+  heard_at_ = kNever;
   if (ListHook<HolderProbe>::is_linked()) return;
   Detector& detector = tools_.transfer.detector();
   if (detector.wait(*this, {holder_}, started_)) return answer(false);
@@ -21,8 +26,18 @@ void HolderProbe::start() {
   detector.probe_now({holder_});
 }
 
+// After a pong that is too old the holder is asked again, and has over half a timeout to answer.
+// Age is measured at the first pong, or a holder whose pongs are all slow could never pass.
 void HolderProbe::on_pong(Time asked) {
-  asked >= started_ ? answer(true) : tools_.transfer.detector().probe_now({holder_});
+  Detector& detector = tools_.transfer.detector();
+  if (asked >= started_) {
+    heard_at_ = std::min(heard_at_, tools_.context.now);
+    const Time oldest = heard_at_ - tools_.context.length_of(kOldestPong);
+    if (asked >= oldest) return answer(true);
+    const bool is_first = heard_at_ == tools_.context.now;
+    if (is_first && detector.wait(*this, {holder_}, oldest)) return answer(false);
+  }
+  detector.probe_now({holder_});
 }
 
 void HolderProbe::on_stored() {

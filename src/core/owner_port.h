@@ -34,6 +34,7 @@ class HolderProbe final : public ListHook<HolderProbe>, private Detector::Wait {
   OwnerId owner_;
   PeerId holder_;
   Time started_;
+  Time heard_at_ = kNever;        // When the first pong to this probe came.
   Time failed_at_ = Time::min();  // When the last probe ended, if it failed.
 };
 

@@ -118,6 +118,45 @@ TEST_F(OwnersNode, CallsASilentHolderDeadAfterTheDetectorsPatience) {
   EXPECT_EQ(probed().at(0).is_alive, 0);
 }
 
+// The holder is paused, and then cut off one way. At its thaw it answers a ping from before the
+// cut.
+TEST_F(OwnersNode, LearnsOfACutInTimeThoughAPongFromBeforeItComesLate) {
+  for (Ticks pause = 1; pause < Detector::kProbeAfter + Detector::kPatience; ++pause) {
+    const std::int64_t cut = now_.time_since_epoch().count();
+    hear_worker(encoded(wire::Probe{{worker_, node(1)}}));
+    pass(pause);
+    hear(1, encoded(wire::NodePong{cut, 1}));
+    const bool is_answered = !probed().empty();
+    pass(1);
+    Ticks waited = pause + 1;
+    if (is_answered) {  // The owner's next beat may be a whole one away.
+      pass(kAskAfter - 1);
+      waited += kAskAfter - 1;
+      hear_worker(encoded(wire::Probe{{worker_, node(1)}}));
+    }
+    ASSERT_LT(waited, kTicksPerTimeout * 3 / 2);
+    pass((kTicksPerTimeout * 3 / 2) - 1 - waited);
+    const auto answers = probed();
+    ASSERT_THAT(answers, SizeIs(1)) << "after a pause of " << pause;
+    EXPECT_EQ(answers[0].is_alive, 0);
+    pass(kAWhile);
+  }
+}
+
+TEST_F(OwnersNode, GivesAHolderWhosePongWasLateHalfATimeoutForAnother) {
+  const std::int64_t first = now_.time_since_epoch().count();
+  hear_worker(encoded(wire::Probe{{worker_, node(1)}}));
+  pass(Detector::kProbeAfter + Detector::kPatience - 1);
+  sent_to(1).clear();
+  probes_to(1).clear();
+  hear(1, encoded(wire::NodePong{first, 1}));
+  pass(kTicksPerTimeout / 2);
+  answer_pings(1);
+  const auto answers = probed();
+  ASSERT_THAT(answers, SizeIs(1));
+  EXPECT_EQ(answers[0].is_alive, 1);
+}
+
 TEST_F(OwnersNode, DoesNotCallAHolderDeadForASilenceThatEndedWithAStoredCopy) {
   hear_worker(encoded(wire::Probe{{worker_, node(1)}}));
   pass(Detector::kProbeAfter + Detector::kPatience - 1);
