@@ -1,9 +1,17 @@
 cmake_minimum_required(VERSION 3.25)
 project(plasmid VERSION 1.1.0 LANGUAGES CXX)
 
+# None of these four switches has a measured gain. The first three have no journal entry.
+# Adds the Python package. Off so that a C++ build needs no Python; `make` and pip turn it on.
 option(PLASMID_PYTHON "Build the Python module (needs nanobind)" OFF)
+# Adds the unit tests and the simulator. Off to spare users their dependencies and build time. Turn
+# it on to change the code, as `make test` does.
 option(PLASMID_TESTS "Build the C++ tests (needs GoogleTest)" OFF)
+# Keeps warnings out of the code. Off so that a newer compiler's warnings break no user's build.
+# Turn it on to change the code, as the presets do.
 option(PLASMID_WERROR "Treat warnings as errors" OFF)
+# Finds memory errors and data races. Off because it slows the programs and the build. Turn it on
+# for tests, as `make test-sanitized` does. See journal/cluster-tests.md.
 set(PLASMID_SANITIZE "" CACHE STRING "The argument of -fsanitize=, if any")
 
 include(GNUInstallDirs)

@@ -53,6 +53,8 @@ def add_options(add: Callable[..., object]) -> None:
     """Declares the options that from_options() reads."""
     add("--racks", type=parse.at_least(2), help="stand the nodes in this many; default: one switch")
     add("--oversubscription", type=parse.factor, default=4.0, help="of the uplinks; default: 4")
+    # Gives the nodes --rack, which gained at most 0.12 of the wire limit where addresses follow the
+    # racks. Off as it is on a node. Turn it on to model a labelled cluster. See journal/rings.md.
     add("--labels", action="store_true", help="tell each node its rack")
     add(
         "--addresses",

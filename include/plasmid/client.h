@@ -43,14 +43,25 @@ struct PutOptions {
   Wait wait{};
   // The object is saved on this many nodes before the call returns, and its owner replaces any of
   // those copies that is lost. The other nodes are chosen from this node's --peers.
+  //
+  // Further copies let an object survive its holder. They are off because each takes the object's
+  // room again, and a put of 1 KB took 166 to 218 µs with two, against 39 to 50. Ask for them if
+  // the object is costly to make again. See journal/durability.md.
   std::uint32_t copies = 1;
   // Owned by the node instead of this Client: it lasts until it is freed or the node stops.
+  //
+  // Off because nothing then frees the object if its program dies; a put takes about as long either
+  // way (38 to 55 µs for 1 KB). Turn it on for a result that must outlive its maker. See
+  // journal/durability.md.
   bool detached = false;
 };
 
 struct DrainOptions {
   Wait wait{};
-  bool force = false;  // Even if objects will die with their owners on this node.
+  // Drains even if objects will die with their owners on this node, so that a worker cannot hold up
+  // maintenance (no gain was measured). Off because stopping the node then loses those objects.
+  // Turn it on once they are known to be dispensable. See journal/durability.md.
+  bool force = false;
   std::chrono::nanoseconds patience = std::chrono::minutes(1);  // Gives kTimeout if nothing moves.
 };
 

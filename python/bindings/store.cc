@@ -291,6 +291,7 @@ class Store {
 auto timeout_argument() { return "timeout"_a = nb::none(); }
 
 void bind_writing(nb::class_<Store>& store) {
+  // PutOptions in plasmid/client.h says what these gain, why they are off and when to use them.
   const auto copies = "copies"_a = 1;
   const auto detached = "detached"_a = false;
   store
@@ -330,6 +331,7 @@ void bind_writing(nb::class_<Store>& store) {
 }
 
 void bind_pausable_writing(nb::class_<Store>& store) {
+  // As in bind_writing().
   const auto copies = "copies"_a = 1;
   const auto detached = "detached"_a = false;
   const nb::keep_alive<0, 1> keeps_store;

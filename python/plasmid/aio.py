@@ -222,6 +222,7 @@ class AsyncStore:
         finally:
             pending.clear()  # Or an error's traceback would keep the request alive.
 
+    # values.loads says what `writable` gains, why it is off and when to turn it on.
     async def get_value(
         self, ref: Ref, timeout: float | None = None, *, writable: bool = False, verify: bool = True
     ) -> Any:

@@ -44,6 +44,7 @@ class Store(_native.Store):
         parts = values.to_parts(value)
         return self.put_joined(parts, copies=copies, detached=detached, timeout=timeout)
 
+    # values.loads says what `writable` gains, why it is off and when to turn it on.
     def get_value(
         self, ref: Ref, timeout: float | None = None, *, writable: bool = False, verify: bool = True
     ) -> Any:

@@ -116,6 +116,10 @@ def dumps(value: object) -> bytes:
     return b"".join(to_parts(value))
 
 
+# `writable`, here and in get_value and get_values, serves code that insists on writable arrays,
+# without a copy of the whole value (the gain was not measured). Off because each such value takes a
+# mapping, and each written page takes private memory. Turn it on if a library refuses read-only
+# arrays. See journal/bugs/client-writable-values.md.
 def loads(view: "Buffer", *, writable: bool = False) -> Any:
     """The value in a view. Its arrays use the view's memory, and keep it pinned.
 

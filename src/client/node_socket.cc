@@ -78,6 +78,9 @@ Result<> check_node_user(int socket, const std::string& path) {
   const ucred node = os::credentials_of(socket);
   const uid_t user = node.uid;
   if (user == geteuid() || user == 0 || !could_be_planted(path, node)) return {};
+  // The variable lets a worker use another user's node in a public directory such as /tmp (no gain
+  // was measured). Unset by default, because that user could then run code in the worker. Set it
+  // only for a user who is trusted. See journal/bugs/node-root-trusted-any-socket.md.
   const char* trusted = std::getenv("PLASMID_NODE_UID");
   if (trusted != nullptr && trusted == std::to_string(user)) return {};
   return unreachable(path,

@@ -16,22 +16,55 @@ struct NodeOptions {
   std::string listen;
   std::string advertise;
   std::string socket;
+  // Serves metrics, health and the cluster's status page, for 68 KiB of memory at the start and 82
+  // ms for a survey of 600 nodes. Off because that port asks for no secret. Turn it on for
+  // Prometheus or a browser, on a trusted network. See journal/operations.md.
   std::string http;
-  std::string group;  // A Unix group whose members may connect, beside the node's own user.
+  // A Unix group whose members may connect, beside the node's own user, so that several users share
+  // one node (no gain was measured). Off because each member can read and free all that the node
+  // holds. Turn it on if the node runs as a service, as in deploy/. No journal entry weighs it;
+  // journal/bugs/node-dataset-directory-by-name.md has its rule for datasets.
+  std::string group;
+  // Keeps out peers that do not know the secret (its cost alone was not measured). Off so that a
+  // cluster on loopback needs no set-up. Turn it on for any other address, which requires it. See
+  // journal/encryption.md.
   std::string secret_file;
+  // Names the nodes that take further copies, a drain's objects and the status survey (no gain was
+  // measured). Off because only the operator knows them, and a get needs only its ref. Turn it on
+  // in any cluster that uses copies, datasets or drains. See journal/durability.md.
   std::string peers_file;
+  // TLS between nodes: nobody on the path can read or alter payload or refs. Off because it costs
+  // CPU time: in version 1.0 the job `rack` took 8.79 s instead of 2.89 s, with 18 nodes on 32
+  // cores (docs/performance.md). Turn it on, on all nodes, unless all who can reach the network may
+  // see the data. See journal/encryption.md.
   bool encrypt = false;
+  // Lets a full store move primaries to disk instead of refusing puts: 640 MiB went through a store
+  // of 128 MiB at 301 to 525 MiB/s. Off because only the operator knows a disk that is local and
+  // fit for the data, which is not encrypted there. Turn it on if primaries can outgrow the store.
+  // See journal/spilling.md.
   std::string spill_dir;
   std::uint64_t spill_bytes = 0;  // Zero: most of what is free there.
-  std::uint64_t quota_bytes = 0;  // Zero: none.
+  // Limits each owner's primaries, so that one job cannot fill the node (no gain was measured). Off
+  // (zero) because no limit suits every job, and puts beyond it fail though there is room. Turn it
+  // on if jobs share nodes. No journal entry weighs it;
+  // journal/bugs/datasets-puts-passed-the-quota.md says how datasets count.
+  std::uint64_t quota_bytes = 0;
   std::uint64_t store_bytes = 64 * kGiB;
   std::uint64_t inflight_bytes = 64 * kMiB;
   Duration timeout = std::chrono::seconds(10);
   Duration full_timeout = std::chrono::seconds(60);
   Duration orphan_time = std::chrono::hours(1);
+  // Puts an object's copies in different racks, and keeps most of a broadcast within racks. With 15
+  // racks whose uplinks were oversubscribed 4:1, `wide` took 1.24 to 1.31 times the wire limit with
+  // labels, 1.25 to 1.36 with addresses in the racks' order, and over 3 with neither. Off because a
+  // node cannot discover its rack. Turn it on, on all nodes, if copies must survive a switch, or
+  // addresses do not follow the racks. See journal/rings.md and journal/durability.md.
   std::string rack;
   std::size_t threads = 0;  // Zero: one, and more while it moves payload fast.
-  int exit_with = 0;        // A process whose end stops the node.
+  // A process whose end stops the node, so that a test or a job that is killed leaves no node
+  // behind (no gain was measured). Off because a service must outlive what started it. Turn it on
+  // for a node that belongs to one job, as LocalCluster does. See journal/cluster-tests.md.
+  int exit_with = 0;
 };
 
 // Checks the options, then serves until SIGTERM or SIGINT. An error says what to do about it.

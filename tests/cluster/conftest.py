@@ -54,6 +54,8 @@ def no_sanitizer_reports(monkeypatch):
 @pytest.fixture
 def encrypt():
     """Whether clusters get --encrypt. A test chooses with support.plain_and_encrypted."""
+    # The variable covers TLS with every test (the gain was not measured). Unset by default, as
+    # --encrypt is off on a node. Set it after a change to links. See journal/encryption.md.
     return os.environ.get("PLASMID_TEST_ENCRYPT") == "1"
 
 

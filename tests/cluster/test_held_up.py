@@ -101,6 +101,9 @@ def test_reads_that_wait_for_a_hung_disk_hold_up_no_other_and_end_when_it_recove
         assert waiting.result() == buffers
 
 
+# The variable adds this test (no gain to measure). Unset by default, since many machines allow
+# fewer threads. Set it after a change to the push queues. See
+# journal/bugs/pushes-thousands-of-stuck-scatters.md.
 @pytest.mark.skipif("PLASMID_MANY_THREADS" not in os.environ, reason="it takes 3,700 threads")
 def test_thousands_of_scatters_that_wait_for_room_hold_up_no_push(start_cluster):
     scatters = 3700

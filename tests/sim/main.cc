@@ -125,6 +125,9 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1U, plasmid::sim::kMostJobs));
   app.add_option("--most-failures", options.most_failures, "Stop after this many");
   app.add_option("--seconds-for-seed", options.seconds_for_seed, "A seed that takes longer hangs");
+  // These two explain a failure, and show that a seed is deterministic (no gain was measured). Off
+  // because one prints every event and the other repeats the work. Turn on --trace for a seed that
+  // fails, and --replay after a change to the simulator. See journal/simulator.md.
   app.add_flag("--trace", options.trace, "Print every message and fault");
   app.add_flag("--replay", options.replay, "Run each seed twice, and require the same trace");
   CLI11_PARSE(app, argc, argv);

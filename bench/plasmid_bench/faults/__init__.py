@@ -29,6 +29,9 @@ def add_options(add: Callable[..., object]) -> None:
     add("--seed", type=parse.at_least(0), default=1, help="of the schedule of faults (default: 1)")
     add("--timeout", type=parse.seconds, default=2, help="of the nodes (default: 2s)")
     add("--no-cuts", dest="cuts", action="store_false", help="leave the network alone")
+    # These two reach spilling, eviction and damaged copies, which plain rounds do not (their gain
+    # was not measured). Off so that a plain round shows faults of nodes and links alone. Turn them
+    # on after a change to the store, as `make soak` does. See journal/fault-test.md.
     add("--scarce", action="store_true", help="full stores, spilling, quotas, drains, flipped bits")
     add("--bad-disks", action="store_true", help="as --scarce, and spill files are wiped")
     add("--records", metavar="DIR", help="keep every record here, not only those that fail")

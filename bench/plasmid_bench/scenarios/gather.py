@@ -101,6 +101,9 @@ def add_options(add: Callable[..., object]) -> None:
     )
     add("--arguments", type=parse.at_least(1), default=4000, help="a task; default: 4000")
     add("--copies", type=parse.at_least(1), default=1, help="of each object; default: 1")
+    # A harder workload, with no gain of its own: readers' lists differ in order. Off because the
+    # plain case is readers that share one list. Turn it on after a change to how gathers share a
+    # swarm, which journal/shared-swarms.md describes. No journal entry measures this switch.
     add("--shuffle", action="store_true", help="each reader names its objects in its own order")
     racks.add_options(add)
     add(

@@ -55,6 +55,9 @@ def add_options(add: Callable[..., object]) -> None:
     add("--rate", type=parse.rate, help="25Gbit, 100Mbit, none; with --hosts, what the links have")
     add("--jobs", type=parse.at_least(1), default=1, help="split the load into jobs run at once")
     add("--slow-links", type=parse.fraction, default=0, help="share of tasks at a quarter rate")
+    # A harder workload, with no gain of its own: readers join a broadcast that is under way. Off
+    # because the main job starts its tasks together. Turn it on after a change to the swarm. See
+    # journal/rings.md.
     add("--stagger", action="store_true", help="tasks start at random over two wire limits")
     add("--batch", type=parse.at_least(1), default=_LARGEST_BATCH, help="arguments a scatter")
     add(

@@ -17,6 +17,9 @@ def drain(argv: list[str]) -> int:
         "if there are any, this lists them and does nothing, unless forced.",
     )
     action = parser.add_mutually_exclusive_group()
+    # Keeps a worker from holding up maintenance (no gain was measured). Off because stopping the
+    # node then loses what is owned there. Use it once --dry-run has shown that those objects are
+    # dispensable. See journal/durability.md.
     action.add_argument("--force", action="store_true", help="even if objects will die")
     action.add_argument("--dry-run", action="store_true", help="only list what would die")
     action.add_argument("--cancel", action="store_true", help="put the node back in service")
