@@ -11,7 +11,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [With thousands of asyncio calls of the rarer kinds waiting, later ones wait for a thread](client-other-asyncio-calls-take-threads.md)
 - [A device that still writes to a draft can change the object after its seal](client-sealed-draft-under-a-device.md)
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
-- [A job sees the files that a running job has added to a dataset](datasets-overlapping-jobs-see-added-files.md)
+- [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
 - [A master copy in tmpfs is read at each open while it may have a writer](datasets-tmpfs-master-with-a-writer-is-hashed.md)
 - [A write through a page that has outlasted its mapping goes unseen, if the page's holder is out of sight](datasets-write-through-a-pinned-page.md)
@@ -52,6 +52,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A put raised StoreFull among empty nodes](datasets-missed-order.md)
 - [A node removed a user's files that were mounted in a dataset](datasets-mounted-files-were-removed.md)
 - [A put or a drain waited a whole --full-timeout on each node that turned out to have no room](datasets-one-full-node-after-another.md)
+- [An open gave the files that a running job had added to the dataset](datasets-opens-gave-a-running-jobs-files.md)
 - [A path in an overlay on tmpfs gave old bytes after a write through a mapping](datasets-overlay-hid-a-tmpfs.md)
 - [A job was given the file of another job's private filesystem](datasets-private-files-shared-a-key.md)
 - [Puts of datasets that overlapped all passed --quota](datasets-puts-passed-the-quota.md)

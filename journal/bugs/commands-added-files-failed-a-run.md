@@ -13,7 +13,8 @@ Status: fixed.
 **Cost.** Two `lstat` for each entry. Another job's temporary file still counts if it is read-only.
 
 **Review.** Beside a job that made and removed a file 100 times a second, an independent review saw 4 of 200 first walks fail. To pass over a file that has gone would hide a cleaner, so `run` now opens the input again, up to five times in all.
-`test_a_command_succeeds_though_another_job_removes_its_file_as_it_starts` shows it.
+`test_a_command_succeeds_though_another_job_adds_a_file_as_it_starts` shows it.
 
 A second review found that `plasmid get` failed likewise, in its first walk or while it copied. It now opens again as `run` does, and its copy passes over what has gone, since the check at the end knows whether that was the dataset's.
-`test_a_get_succeeds_though_another_job_removes_its_own_file` shows both. A file that another job has added, and that is still there, is copied too.
+Since then, [an open leaves out other jobs' files](datasets-opens-gave-a-running-jobs-files.md), so write bits no longer matter, and `get` copies only what it first listed.
+`test_a_get_leaves_out_what_another_job_adds_as_it_starts` shows that.

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Test.** `test_what_a_tool_has_added_to_a_dataset_is_not_given_to_the_next`, and for a file that the node may no longer change, `test_a_put_can_be_opened_after_a_tool_has_given_its_files_away`.
 
-**Cost.** Each checked open also lists the tree. [Jobs that overlap](datasets-overlapping-jobs-see-added-files.md) still see what root has added.
+**Cost.** Each checked open also lists the tree. Jobs that overlapped still saw what root had added, so [a new tree](datasets-opens-gave-a-running-jobs-files.md) has since taken the place of the removal.
 
 **Review.** An independent review found that [the removal went into mounts](datasets-mounted-files-were-removed.md), which is fixed. By reading, it follows no link.

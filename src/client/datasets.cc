@@ -20,9 +20,9 @@ struct Dataset::State {
   State(const State&) = delete;
   State& operator=(const State&) = delete;
   ~State() {
-    lock = {};
+    const bool was_kept = static_cast<bool>(std::exchange(lock, {}));
     call.cancel();
-    if (!root.empty()) os::sweep_datasets(root.parent_path().parent_path());
+    if (was_kept) os::sweep_datasets(root.parent_path().parent_path());
   }
 
   std::shared_ptr<Session> session;
@@ -36,6 +36,7 @@ namespace {
 using Opened = std::unique_ptr<Dataset::State>;
 
 constexpr int kMostLoads = 3;
+constexpr int kMostTriesToKeep = 5;
 constexpr Duration kBetweenReports = std::chrono::milliseconds(20);
 constexpr Duration kLongestWaitForWatch = std::chrono::seconds(1);
 
@@ -103,6 +104,20 @@ class Opener {
 
   // Null if the master copy changed while it was being read.
   Result<Opened> open(const wire::DatasetKey& key, const SourceTree* tree) {
+    // The node removes a tree to which files have been added, unless somebody has locked it by
+    // then.
+    for (int tries = 1;; ++tries) {
+      Result<Opened> opened = ask(key, tree);
+      const bool is_put = tree != nullptr && !key.is_path();
+      if (!opened || !*opened || is_put) return opened;  // A put's files are not needed.
+      const Result<> kept = keep(**opened);
+      if (kept) return opened;
+      if (tries == kMostTriesToKeep) return fail(blame_node_if_gone(kept.error()));
+    }
+  }
+
+  // As open(), but without the lock.
+  Result<Opened> ask(const wire::DatasetKey& key, const SourceTree* tree) {
     auto dataset = std::make_unique<Dataset::State>(session_);
     Call& call = dataset->call;
     const wire::Shape shape = tree != nullptr ? tree->manifest().plan().shape : wire::Shape();
@@ -117,9 +132,7 @@ class Opener {
         return fail(about(source_, is_put ? withdraw(call, key, reply.error()) : reply.error()));
       }
       if (const auto opened = reply->as<wire::DatasetOpened>()) {
-        if (is_put) return dataset;  // Nothing may fail any more, and its files are not needed.
-        const std::string root(opened->items.begin(), opened->items.end());
-        if (auto kept = keep(root, *dataset); !kept) return fail(blame_node_if_gone(kept.error()));
+        dataset->root = std::string(opened->items.begin(), opened->items.end());
         return dataset;
       }
       const auto order = reply->as<wire::LoadDataset>();
@@ -158,10 +171,10 @@ class Opener {
     return os::DatasetHome::open(directory.parent_path(), session_->node_user());
   }
 
-  Result<> keep(const std::filesystem::path& root, Dataset::State& dataset) const {
+  Result<> keep(Dataset::State& dataset) const {
+    const std::filesystem::path& root = dataset.root;
     const Result<os::DatasetHome> home = home_of(root.parent_path());
     if (!home) return fail(about(source_, home.error()));
-    dataset.root = root;
     dataset.lock = home->keep(root.parent_path().filename());
     return dataset.lock ? Result<>() : os::last_error("open " + root.string());
   }

@@ -57,31 +57,18 @@ bool finish(const fs::path& path, const wire::Manifest::Entry& entry) {
          utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0;
 }
 
-bool is_finished(const struct stat& status, const wire::Manifest::Entry& entry) {
+bool has_its_time(const struct stat& status, const wire::Manifest::Entry& entry) {
   const timespec time = time_of(entry);
-  return (status.st_mode & ALLPERMS) == mode_of(entry) && status.st_mtim.tv_sec == time.tv_sec &&
-         status.st_mtim.tv_nsec == time.tv_nsec;
+  return status.st_mtim.tv_sec == time.tv_sec && status.st_mtim.tv_nsec == time.tv_nsec;
 }
 
-// A tool that runs as root can add files, as an indexer does. They stay while a worker has the tree
-// open, since that tool may still need them.
-void remove_strays(const fs::path& tree, std::vector<std::string> paths) {
-  std::ranges::sort(paths);
-  std::vector<fs::path> strays;
-  std::error_code error;
-  for (fs::recursive_directory_iterator next(tree, error); !error && next != end(next);
-       next.increment(error)) {
-    if (os::is_mount_point(next->path())) next.disable_recursion_pending();
-    if (std::ranges::binary_search(paths, next->path().lexically_relative(tree).string())) continue;
-    strays.push_back(next->path());
-    next.disable_recursion_pending();
-  }
-  if (strays.empty() || os::is_kept(tree)) return;
-  for (const fs::path& stray : strays) {
-    chmod(stray.parent_path().c_str(), 0755);
-    if (unlink(stray.c_str()) != 0) os::remove_unless_kept(stray);
-  }
-  chmod(tree.c_str(), kExecutable);
+bool is_finished(const struct stat& status, const wire::Manifest::Entry& entry) {
+  return (status.st_mode & ALLPERMS) == mode_of(entry) && has_its_time(status, entry);
+}
+
+// Whoever takes the name of a removed home must not be able to guess the paths that are in use.
+fs::path name_a_tree(const os::DatasetHome& home) {
+  return home.own_path() / std::to_string(os::unpredictable<std::uint64_t>());
 }
 
 // A lack of descriptors proves nothing against a copy, which may be the last, so it is waited out.
@@ -106,6 +93,25 @@ struct stat status_of(const fs::path& path) {
   struct stat status{};
   lstat(path.c_str(), &status);
   return status;
+}
+
+// A tool that runs as root can add files, as an indexer does. Where nothing is missing, a
+// directory's time also shows temporary ones that come and go.
+bool has_been_added_to(const fs::path& tree, const wire::Manifest& manifest,
+                       const std::vector<std::string>& paths) {
+  std::map<std::string_view, const wire::Manifest::Entry*> unseen;
+  for (std::size_t i = 0; i < paths.size(); ++i) unseen[paths[i]] = &manifest.entries[i];
+  bool has_other_time = false;
+  std::error_code error;
+  for (fs::recursive_directory_iterator next(tree, error); !error && next != end(next);
+       next.increment(error)) {
+    if (os::is_mount_point(next->path())) next.disable_recursion_pending();
+    const auto found = unseen.extract(next->path().lexically_relative(tree).native());
+    if (!found) return true;
+    const wire::Manifest::Entry& entry = *found.mapped();
+    if (entry.is_directory && !has_its_time(status_of(next->path()), entry)) has_other_time = true;
+  }
+  return has_other_time && unseen.empty();
 }
 
 // Directories are finished last, since making an entry changes the time of the one that it is in.
@@ -180,8 +186,7 @@ Result<> DatasetFiles::give_directories(Placed& image) {
   const auto home = home_->get();
   if (!home) return fail(home.error());
   image.home = *home;
-  // Whoever takes the name of a removed home must not be able to guess the paths that are in use.
-  image.tree = image.home->own_path() / std::to_string(os::unpredictable<std::uint64_t>());
+  image.tree = name_a_tree(*image.home);
   image.parts = image.tree.string() + ".parts";
   return {};
 }
@@ -320,20 +325,40 @@ void DatasetFiles::mend(Extent room, Done<std::string> done) {
   run([=, this] { return mend_tree(by_offset_.at(room.offset)); }, std::move(done));
 }
 
+// Added files stay where they are, since their tool may still need them. Later opens get a new
+// tree.
+Result<> DatasetFiles::choose_tree(Placed& image, const wire::Manifest& manifest,
+                                   const std::vector<std::string>& paths) {
+  if (!image.home->is_in_place()) {
+    // The home may only have been moved.
+    for (const fs::path& former : std::exchange(image.former_trees, {})) {
+      os::remove_unless_kept(former);
+    }
+    os::remove_unless_kept(image.tree);
+    if (auto given = give_directories(image); !given) return given;
+  }
+  if (os::is_mount_point(image.tree)) return fail(ErrorCode::kSystem, "something is mounted on it");
+  if (has_been_added_to(image.tree, manifest, paths)) {
+    // No budget counts the new names.
+    if (!can_spare_memory(paths.size() * kKiB)) {
+      return fail(ErrorCode::kStoreFull,
+                  "a job has added files to it, and this machine lacks the memory to give it "
+                  "without them; other nodes can still open it");
+    }
+    image.former_trees.push_back(std::exchange(image.tree, name_a_tree(*image.home)));
+  }
+  if (!make_directory(image.tree) && errno != EEXIST) return cannot_make(image.tree);
+  return {};
+}
+
 // A cleaner of /dev/shm takes only the names: the image's pages live on in this process's mappings.
 Result<std::string> DatasetFiles::mend_tree(Placed& image) {
   const auto manifest = manifest_of(image);
   if (!manifest) return fail(manifest.error());
   const wire::Manifest::Plan plan = manifest->plan();
   if (plan.shape != image.shape) return fail(ErrorCode::kObjectCorrupt, "its manifest has changed");
-  if (!image.home->is_in_place()) {
-    os::remove_unless_kept(image.tree);  // The home may only have been moved.
-    if (auto given = give_directories(image); !given) return fail(given.error());
-  }
-  if (!make_directory(image.tree) && errno != EEXIST) return cannot_make(image.tree);
-  if (os::is_mount_point(image.tree)) return fail(ErrorCode::kSystem, "something is mounted on it");
-  remove_strays(image.tree, manifest->paths());
   const std::vector<std::string> paths = manifest->paths();
+  if (auto chosen = choose_tree(image, *manifest, paths); !chosen) return fail(chosen.error());
   bool are_all_finished = true;
   for (std::size_t i = 0; i < paths.size(); ++i) {
     const wire::Manifest::Entry& entry = manifest->entries[i];
@@ -348,13 +373,14 @@ Result<std::string> DatasetFiles::mend_tree(Placed& image) {
     if (unlink(path.c_str()) != 0 && errno == EISDIR) os::remove_unless_kept(path);
     if (entry.is_directory) {
       if (!make_directory(path)) return cannot_make(path);
-    } else if (auto made = remake_file(image, entry, plan.places[i], path); !made) {
+    } else if (auto made = remake_file(image, entry, plan.places[i], paths[i]); !made) {
       return fail(made.error());
     }
   }
   if (!are_all_finished) {
     if (auto done = finish_tree(image.tree, *manifest, paths); !done) return fail(done.error());
   }
+  std::erase_if(image.former_trees, os::remove_unless_kept);
   return (image.name_of(image.tree) / paths.front()).string();
 }
 
@@ -368,10 +394,15 @@ bool DatasetFiles::is_in_order(const Placed& image, const wire::Manifest::Entry&
   return !differs(path, image.pages.front().of(store_.bytes()).subspan(place.offset, entry.size));
 }
 
-// A large file's bytes take their memory twice, until the new file is mapped in the old one's
-// place.
+// Unless a former tree has the file, a large one's bytes take their memory twice, until the new
+// file is mapped in the old one's place.
 Result<> DatasetFiles::remake_file(Placed& image, const wire::Manifest::Entry& entry,
-                                   wire::Manifest::Place place, const fs::path& path) {
+                                   wire::Manifest::Place place, const fs::path& name) {
+  const fs::path path = image.tree / name;
+  for (const fs::path& former : image.former_trees) {
+    const fs::path same = former / name;
+    if (is_in_order(image, entry, place, same) && link(same.c_str(), path.c_str()) == 0) return {};
+  }
   if (place.part == 0) return install_file(image, entry, place, path);
   if (!can_spare_memory(entry.size)) {
     return fail(ErrorCode::kStoreFull,
@@ -408,14 +439,15 @@ Result<> DatasetFiles::remove_files(Extent room) {
   }
   store_.lent->remove(room);
   empty_parts(image.parts, image.pages.size());
-  // A look for open files can fail a reader's open, so a tree that is kept gets none.
-  if (os::is_kept(image.tree) || os::has_open_files(image.tree, kMostLeftOpen) ||
-      os::has_open_files(image.parts, kMostLeftOpen)) {
+  std::vector<fs::path> trees = image.former_trees;
+  trees.insert(trees.end(), {image.tree, image.parts});
+  // A look for open files can fail a reader's open, so files that are kept get none.
+  const auto is_open = [](const fs::path& tree) { return os::has_open_files(tree, kMostLeftOpen); };
+  if (std::ranges::any_of(trees, os::is_kept) || std::ranges::any_of(trees, is_open)) {
     return fail(ErrorCode::kStoreFull, "a dataset's files are still open");
   }
   if (image.shape.unpacked_bytes >= kMiB) os::trim_heap();  // Its room paid for the installing.
-  if (!os::remove_unless_kept(image.parts) || !os::remove_unless_kept(image.tree) ||
-      !store_.commit(room)) {
+  if (!std::ranges::all_of(trees, os::remove_unless_kept) || !store_.commit(room)) {
     return os::last_error("take back a dataset's room");
   }
   by_offset_.erase(room.offset);

@@ -38,10 +38,12 @@ class DatasetFiles final : public datasets::FileHost {
     wire::Shape shape;
     std::vector<Extent> pages;  // Of each part, in the store.
     std::vector<ino_t> inodes;  // Of the file that is mapped there.
-    // The next two lead through its descriptor.
+    // The paths below lead through its descriptor.
     std::shared_ptr<const os::DatasetHome> home;
     std::filesystem::path parts;  // Has the parts until they are installed.
     std::filesystem::path tree;   // Has the dataset's root.
+    // Those to which a tool has added files. They share the dataset's own with `tree`.
+    std::vector<std::filesystem::path> former_trees;
 
     // The name by which workers find `parts` or `tree`.
     std::filesystem::path name_of(const std::filesystem::path& own) const {
@@ -58,11 +60,13 @@ class DatasetFiles final : public datasets::FileHost {
                         wire::Manifest::Place place, const std::filesystem::path& path) const;
   Result<wire::Manifest> manifest_of(const Placed& image) const;
   bool has_truncated_file(const Placed& image) const;
+  Result<> choose_tree(Placed& image, const wire::Manifest& manifest,
+                       const std::vector<std::string>& paths);
   Result<std::string> mend_tree(Placed& image);
   bool is_in_order(const Placed& image, const wire::Manifest::Entry& entry,
                    wire::Manifest::Place place, const std::filesystem::path& path) const;
   Result<> remake_file(Placed& image, const wire::Manifest::Entry& entry,
-                       wire::Manifest::Place place, const std::filesystem::path& path);
+                       wire::Manifest::Place place, const std::filesystem::path& name);
   Result<> remove_files(Extent room);
 
   const os::StoreFile& store_;

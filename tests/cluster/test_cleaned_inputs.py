@@ -13,6 +13,7 @@ import plasmid
 from plasmid import datasets
 from plasmid.commands import datasets as commands
 from support import (
+    MIB,
     PATIENCE_SECONDS,
     PROGRAM,
     acts_as_others,
@@ -23,6 +24,7 @@ from support import (
     restart_under,
     run,
     wait_until,
+    wait_until_empty,
     with_own_shm,
     write_tree,
 )
@@ -132,7 +134,8 @@ def test_a_get_gives_no_directory_that_lacks_a_file(cluster, here, master, scrat
 
 def test_what_a_tool_has_added_to_a_dataset_is_not_given_to_the_next(here, master):
     def facts_of(root: Path) -> dict:
-        return {path: (path.stat().st_mode, path.stat().st_mtime_ns) for path in root.rglob("*")}
+        found = {path.relative_to(root): path.stat() for path in root.rglob("*")}
+        return {name: (status.st_mode, status.st_mtime_ns) for name, status in found.items()}
 
     with datasets.open(here, master) as dataset:
         facts = facts_of(path := dataset.path)
@@ -161,26 +164,44 @@ def test_a_command_succeeds_though_another_job_removes_its_own_file(cluster, her
     with datasets.open(here, master) as dataset:
         dataset.path.chmod(0o755)  # Root need not.
         write_tree(dataset.path, {"index.tmp": b"half"})
-        ran = run(*runner, "sh", "-ec", 'chmod u+w "$X"; rm "$X/index.tmp"')
+        ran = run(*runner, "rm", dataset.path / "index.tmp")
     assert ran.returncode == 0, ran.stderr
 
 
-def test_a_command_succeeds_though_another_job_removes_its_file_as_it_starts(cluster, here, master):
-    unlucky = """import os, sys, plasmid.commands.run as r
-def list_and_remove(path, listdir=os.listdir):
-    if "index.tmp" in (names := listdir(path)):
-        os.chmod(path, 0o755)
-        os.unlink(f"{path}/index.tmp")
-    return names
-os.listdir = list_and_remove
-sys.exit(r.run(sys.argv[1:]))"""
-    runner = [sys.executable, "-c", unlucky, "--socket", cluster.nodes[0].socket]
-    with datasets.open(here, master) as dataset:
-        dataset.path.chmod(0o755)  # Root need not.
-        write_tree(dataset.path, {"index.tmp": b"half"})
-        ran = run(*runner, "-i", f"X={master}", "true")
-        assert not (dataset.path / "index.tmp").exists()
-    assert ran.returncode == 0, ran.stderr
+def add_at_first_look(added: str, is_removed: bool) -> None:
+    """Stands for a job that adds a file to the tree that this process has just opened."""
+    listdir = os.listdir
+
+    def add_and_list(path):
+        if not str(path).startswith("/proc/self/fd/"):
+            return listdir(path)
+        os.listdir = listdir
+        os.chmod(path, 0o755)  # Root need not.
+        (write_tree(Path(path), {added: b"half"}) / added).chmod(0o444)
+        names = listdir(path)
+        if is_removed:
+            run("rm", "-rf", os.path.realpath(Path(path, Path(added).parts[0])), check=True)
+        print("added", flush=True)
+        return names
+
+    os.listdir = add_and_list
+
+
+def run_unluckily(added: str, is_removed: bool, call: str, *arguments):
+    script = f"""import sys, test_cleaned_inputs as tests
+from plasmid.commands import datasets, run
+tests.add_at_first_look({added!r}, {is_removed})
+sys.exit({call}(sys.argv[1:]))"""
+    return run(sys.executable, "-c", script, *arguments, cwd=Path(__file__).parent)
+
+
+@pytest.mark.parametrize("is_removed", [True, False], ids=["removed", "kept"])
+def test_a_command_succeeds_though_another_job_adds_a_file_as_it_starts(
+    cluster, master, is_removed
+):
+    arguments = ["--socket", cluster.nodes[0].socket, "-i", f"X={master}", "ls", "{X}"]
+    ran = run_unluckily("index.tmp", is_removed, "run.run", *arguments)
+    assert (ran.returncode, ran.stdout.split()) == (0, ["added", "a", "later"]), ran.stderr
 
 
 def test_a_command_succeeds_though_it_adds_a_directory_that_the_run_cannot_read(cluster, master):
@@ -190,12 +211,58 @@ def test_a_command_succeeds_though_it_adds_a_directory_that_the_run_cannot_read(
     assert ran.returncode == 0, ran.stderr
 
 
-@pytest.mark.xfail(reason="journal/bugs/datasets-overlapping-jobs-see-added-files.md", strict=False)
 def test_what_a_running_tool_has_added_to_a_dataset_is_not_given_to_another(here, master):
     with datasets.open(here, master) as dataset:
         dataset.path.chmod(0o755)  # Root need not.
         write_tree(dataset.path, {"a.fai": b"half"})
         assert read_dataset(here, master) == TREE
+        assert contents_of(dataset.path) == TREE | {"a.fai": b"half"}
+
+
+@pytest.mark.xfail(reason="journal/bugs/datasets-overlapping-jobs-see-added-files.md", strict=False)
+def test_what_a_tool_adds_to_a_dataset_is_not_seen_by_a_job_that_began_earlier(here, master):
+    with datasets.open(here, master) as earlier, datasets.open(here, master) as dataset:
+        dataset.path.chmod(0o755)  # Root need not.
+        write_tree(dataset.path, {"a.fai": b"half"})
+        assert contents_of(earlier.path) == TREE
+
+
+def test_jobs_that_each_add_an_index_share_the_files_and_leave_nothing(here, scratch):
+    name = datasets.put(here, write_tree(scratch, {"genome": (genome := bytes(MIB))}) / "genome")
+    with contextlib.ExitStack() as cleanup:
+        paths = []
+        for number in range(3):
+            paths.append(path := cleanup.enter_context(datasets.open(here, name)).path)
+            assert os.listdir(path.parent) == ["genome"] and path.samefile(paths[0])
+            path.parent.chmod(0o755)  # Root need not.
+            write_tree(path.parent, {"genome.fai": b"%d" % number})
+        datasets.free(here, name)
+        for number, path in enumerate(paths):
+            assert contents_of(path.parent) == {"genome": genome, "genome.fai": b"%d" % number}
+    wait_until_empty(here)
+    assert os.listdir(paths[0].parents[1]) == []
+
+
+def test_a_job_whose_temporary_files_come_and_go_is_left_a_tree_of_its_own(here, master):
+    with datasets.open(here, master) as dataset:
+        (path := dataset.path).chmod(0o755)  # Root need not.
+        os.utime(path, ns=(0, 0))  # As a file that has come and gone, in whichever tick.
+        with datasets.open(here, master) as later:
+            write_tree(path, {"index.tmp": b"half"})
+            assert contents_of(later.path) == TREE
+    assert read_dataset(here, master) == TREE and not path.parent.exists()
+
+
+@acts_as_others
+def test_an_added_directory_that_the_node_cannot_remove_is_not_given_on(cluster, master):
+    restart_under(cluster.nodes[0], "setpriv", "--bounding-set=-all", "--inh-caps=-all")
+    with datasets.open(store := cluster.connect(0), master) as dataset:
+        os.chown(write_tree(dataset.path / "work", {"x": b""}), INTRUDER, INTRUDER)
+        path = dataset.path
+    try:
+        assert read_dataset(store, master) == TREE
+    finally:
+        shutil.rmtree(path.parent)
 
 
 @pytest.mark.parametrize("where", ["later", "added"])
@@ -215,32 +282,30 @@ def test_files_that_are_mounted_in_a_dataset_are_not_removed(cluster, master, sc
     assert (theses / "mine").stat().st_mode & 0o200 and theses.stat().st_mode & 0o200
 
 
-@pytest.mark.parametrize("lister", ["listdir", "scandir"], ids=["first walk", "copy"])
+@pytest.mark.parametrize("is_removed", [True, False], ids=["removed", "kept"])
 @pytest.mark.parametrize("added", ["index.tmp", "tmp/index"])
-def test_a_get_succeeds_though_another_job_removes_its_own_file(
-    cluster, here, scratch, lister, added
+def test_a_get_leaves_out_what_another_job_adds_as_it_starts(
+    cluster, here, master, scratch, added, is_removed
 ):
-    unlucky = """import contextlib, os, subprocess, sys, plasmid.commands.datasets as d
-class Entries(contextlib.AbstractContextManager):
-    def __init__(self, entries): self.entries = iter(entries)
-    def __next__(self): return next(self.entries)
-    def __exit__(self, *_): pass
-lister, added = sys.argv[1:3]
-def list_and_remove(path, real=getattr(os, lister)):
-    found = list(real(path))
-    if added in [getattr(entry, "name", entry) for entry in found]:
-        os.chmod(path, 0o755)
-        subprocess.run(["rm", "-r", os.path.realpath(f"{path}/{added}")], check=True)
-    return found if lister == "listdir" else Entries(found)
-setattr(os, lister, list_and_remove)
-sys.exit(d.get(sys.argv[3:]))"""
-    name = datasets.put(here, write_tree(scratch / "source", {"a": b"1", "b/c": b"2"}))
-    top = Path(added).parts[0]
-    getter = [sys.executable, "-c", unlucky, lister, top, "--socket", cluster.nodes[0].socket]
-    with datasets.open(here, name) as dataset:
-        dataset.path.chmod(0o755)  # Root need not.
-        write_tree(dataset.path, {added: b"half"})
-        ran = run(*getter, name, "-o", scratch / "copy")
-        assert not (dataset.path / top).exists(), ran.stderr
-    assert ran.returncode == 0, ran.stderr
-    assert contents_of(scratch / "copy") == contents_of(scratch / "source")
+    name = datasets.put(here, master)
+    arguments = ["--socket", cluster.nodes[0].socket, name, "-o", scratch / "copy"]
+    ran = run_unluckily(added, is_removed, "datasets.get", *arguments)
+    assert (ran.returncode, ran.stdout) == (0, "added\n"), ran.stderr
+    assert contents_of(scratch / "copy") == TREE
+
+
+def test_a_get_leaves_out_what_another_job_adds_while_it_copies(
+    cluster, here, scratch, monkeypatch
+):
+    tree = {"a": None, "a/1": b"1", "b": None, "b/2": b"2"}
+    name, copy_file = datasets.put(here, write_tree(scratch / "source", tree)), commands._copy_file
+
+    def add_and_copy(source: Path, *arguments, **options) -> None:
+        for directory in source.parents[1].iterdir():
+            directory.chmod(0o755)  # Root need not.
+            write_tree(directory, {"index": b"half"})
+        copy_file(source, *arguments, **options)
+
+    monkeypatch.setattr(commands, "_copy_file", add_and_copy)
+    assert commands.get([f"--socket={cluster.nodes[0].socket}", name, f"-o{scratch}/copy"]) == 0
+    assert contents_of(scratch / "copy") == tree

@@ -152,27 +152,20 @@ def _copy_file(source: Path, copy: int, is_new: bool) -> None:
 
 
 def _copy_tree(source: Input, path: Path) -> None:
-    """The directory appears whole, or not at all.
-
-    What goes meanwhile may be another job's own file. The check at the end tells if it was not.
-    """
-
-    def fail(error: OSError) -> None:
-        if not isinstance(error, FileNotFoundError):
-            raise error
-
+    """The directory appears whole, or not at all, and without what another job adds meanwhile."""
     if os.path.lexists(path):
         raise plasmid.InvalidArgument(f"{path} exists: a directory needs a new place")
     with staged(path) as root:
-        for directory, _, files in os.walk(source.own_path, onerror=fail):
-            (copy := root / Path(directory).relative_to(source.own_path)).mkdir()
-            for name in files:
-                with (copy / name).open("xb") as file:
-                    try:
-                        _copy_file(Path(directory, name), file.fileno(), is_new=True)
-                    except FileNotFoundError:
-                        (copy / name).unlink()
-        source.check()
+        try:
+            for entry in map(Path, source.inodes):
+                copy = root / entry.relative_to(source.own_path)
+                if entry.is_dir():
+                    copy.mkdir()
+                    continue
+                with copy.open("xb") as file:
+                    _copy_file(entry, file.fileno(), is_new=True)
+        finally:
+            source.check()
 
 
 def free(argv: list[str]) -> int:

@@ -8,6 +8,7 @@ import fcntl
 import os
 import signal
 import stat
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -15,12 +16,13 @@ import plasmid
 
 SHARED = Path("/dev/shm")
 MOST_OPENS = 5
+CLOCK_OF_FILES = 5  # CLOCK_REALTIME_COARSE, which Python does not name.
 
 
 class Input:
     """An open dataset, and the files that it had at first."""
 
-    def __init__(self, dataset: plasmid.Dataset, directory: int) -> None:
+    def __init__(self, dataset: plasmid.Dataset, directory: int, asked_ns: int) -> None:
         self.path = dataset.path
         if SHARED not in self.path.parents:  # So `directory`, opened before now, was the node's.
             raise _removed()
@@ -28,14 +30,14 @@ class Input:
         self.own_path = Path(f"/proc/self/fd/{directory}", self.path.name)
         self._directory = directory
         self._user = os.fstat(directory).st_uid
-        self._inodes = _inodes_of(self.own_path)
+        self.inodes = _inodes_of(self.own_path, asked_ns)  # Parents come first.
 
     def is_whole(self) -> bool:
         """False from the first removal on, even if the node has made the files again."""
         try:
             if not os.path.samestat(os.fstat(self._directory), self.path.parent.lstat()):
                 return False
-            return all(os.lstat(path).st_ino == inode for path, inode in self._inodes.items())
+            return all(os.lstat(path).st_ino == inode for path, inode in self.inodes.items())
         except (FileNotFoundError, NotADirectoryError, PermissionError):
             return False
 
@@ -52,21 +54,22 @@ class Input:
 
 
 @contextlib.contextmanager
-def watched(dataset: plasmid.Dataset) -> Iterator[Input]:
+def _watched(dataset: plasmid.Dataset, asked_ns: int) -> Iterator[Input]:
     directory = os.open(dataset.path.parent, os.O_PATH)
     try:
-        yield Input(dataset, directory)
+        yield Input(dataset, directory, asked_ns)
     finally:
         os.close(directory)
 
 
 @contextlib.contextmanager
 def opened(store: plasmid.Store, source: str) -> Iterator[Input]:
-    """A file that goes during the first look may be another job's own. If not, an open mends it."""
+    """If files come or go before the first look has ended, another open puts that right."""
     for opens_left in reversed(range(MOST_OPENS)):
+        asked_ns = time.clock_gettime_ns(CLOCK_OF_FILES)
         with plasmid.datasets.open(store, source) as dataset, contextlib.ExitStack() as held:
             try:
-                files = held.enter_context(watched(dataset))
+                files = held.enter_context(_watched(dataset, asked_ns))
             except plasmid.SystemFailure:
                 if opens_left == 0:
                     raise
@@ -90,18 +93,18 @@ def _removed() -> plasmid.Error:
     return plasmid.SystemFailure("something removed the dataset's files from /dev/shm: try again")
 
 
-def _inodes_of(root: Path) -> dict[str, int]:
-    """An open has just made the dataset's entries read-only. Any other is a running tool's."""
+def _inodes_of(root: Path, asked_ns: int) -> dict[str, int]:
+    """What a tool has added since the open shows in its directory's time."""
     inodes, paths = {}, [os.fspath(root)]
     while paths:
         try:
             status = os.lstat(path := paths.pop())
-            if stat.S_ISDIR(status.st_mode):
-                paths += (os.path.join(path, name) for name in os.listdir(path))
-        except PermissionError:
-            continue
+            inodes[path] = status.st_ino
+            if not stat.S_ISDIR(status.st_mode):
+                continue
+            paths += (os.path.join(path, name) for name in os.listdir(path))
+            if asked_ns <= os.lstat(path).st_mtime_ns <= time.time_ns():
+                raise plasmid.SystemFailure("another job keeps changing the dataset: try again")
         except FileNotFoundError:
             raise _removed() from None
-        if not inodes or not status.st_mode & stat.S_IWUSR:
-            inodes[path] = status.st_ino
     return inodes
