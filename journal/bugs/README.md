@@ -14,7 +14,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
 - [A master copy in tmpfs is read at each open while it may have a writer](datasets-tmpfs-master-with-a-writer-is-hashed.md)
-- [A write through a page that has outlasted its mapping goes unseen, if the page's holder is out of sight](datasets-write-through-a-pinned-page.md)
 - [A writer that keeps step with the hashing gets files given as they never were together](datasets-writer-in-step-with-the-hashing.md)
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
 - [A copy that is checked on a hung disk holds up the promotion of others](owners-hung-disk-holds-up-promotions.md)
@@ -64,6 +63,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A master copy in tmpfs was read at each open, although a node had it](datasets-tmpfs-master-is-read-again.md)
 - [A change that was undone during a load was kept as the file's contents](datasets-undone-change-was-kept.md)
 - [A member of one node's `--group` could hide changes from the users of another node](datasets-watch-shared-between-groups.md)
+- [A write through a page that had outlasted its mapping went unseen](datasets-write-through-a-pinned-page.md)
 
 ## Commands and Snakemake
 - [`plasmid run` failed a good command because of files that were not its input's](commands-added-files-failed-a-run.md)

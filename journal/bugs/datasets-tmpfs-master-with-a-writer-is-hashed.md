@@ -3,7 +3,7 @@
 Status: open.
 
 **How it showed.** Promise 10b says that a master copy is read only if no node has it. A file in tmpfs is hashed at each open while somebody has it
-open for writing, if the caller does not own it, while [any process has registered buffers](datasets-write-through-a-pinned-page.md), or if it is [below an overlay](datasets-overlay-hid-a-tmpfs.md). The answer is right, and nothing more is loaded or sent.
+open for writing, if the caller does not own it, while [any page of the machine is pinned](datasets-write-through-a-pinned-page.md), or if it is [below an overlay](datasets-overlay-hid-a-tmpfs.md). The answer is right, and nothing more is loaded or sent.
 
 **Cause.** A store through a live mapping of such a file leaves no trace but the bytes, so 10a and 10b cannot both hold. The read lease that shows
 that there is no writer is granted only to the file's owner, and to root.

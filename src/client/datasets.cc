@@ -182,23 +182,25 @@ class Opener {
   Result<bool> load(const SourceTree& tree, const std::filesystem::path& directory, Call& call) {
     const Result<os::DatasetHome> home = home_of(directory);
     if (!home) return fail(about(source_, home.error()));
-    // A page that was pinned before an epoch began can be written within it. Only a writer can pin
-    // one, so a look now holds for the rest of the epoch, and for all who find this copy.
-    if (tree.relies_on_watch() && os::has_anybody_registered_buffers(os::now() + patience())) {
-      has_met_pins_ = true;
-      return false;
-    }
     Time next_report;
     std::uint64_t unreported = 0;
-    Result<bool> is_sound =
-        tree.copy_to(*home, directory.filename(), [&](std::uint64_t bytes) -> Result<> {
-          unreported += bytes;
-          if (os::now() < next_report) return {};
-          call.send(wire::DatasetProgress{0, std::exchange(unreported, 0), 0});
-          Result<> usable = session_->check_usable().and_then([this] { return check_deadline(); });
-          if (usable) next_report = os::now() + kBetweenReports;
-          return usable;
-        });
+    const SourceTree::Step step = [&](std::uint64_t bytes) -> Result<> {
+      unreported += bytes;
+      if (os::now() < next_report) return {};
+      call.send(wire::DatasetProgress{0, std::exchange(unreported, 0), 0});
+      Result<> usable = session_->check_usable().and_then([this] { return check_deadline(); });
+      if (usable) next_report = os::now() + kBetweenReports;
+      return usable;
+    };
+    // A page that was pinned before an epoch began can be written within it. Only a writer can pin
+    // one, so a look now holds for the rest of the epoch, and for all who find this copy.
+    if (tree.relies_on_watch()) {
+      const Result<bool> is_counted = os::may_any_page_be_pinned([&] { return step(0); });
+      if (!is_counted) return fail(is_counted.error());
+      has_met_pins_ = *is_counted || os::has_anybody_registered_buffers(os::now() + patience());
+      if (has_met_pins_) return false;
+    }
+    Result<bool> is_sound = tree.copy_to(*home, directory.filename(), step);
     if (is_sound && *is_sound) call.send(wire::DatasetProgress{0, unreported, 1});
     return is_sound;
   }

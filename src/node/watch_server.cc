@@ -1,35 +1,13 @@
 #include "node/watch_server.h"
 
 #include "os/direct_io.h"
-#include "os/process.h"
 
 namespace plasmid {
 
 // A loader that meets pinned pages gives up, and hashes the files. Without this look, each open
 // would have room made for such a load, although a node has the hashed copy.
 void WatchServer::ask(Time until, Answer answer) {
-  if (!os::machine_counts_pinned_pages()) return offer(until, std::move(answer));
-  awaiting_look_.push_back(std::move(answer));
-  if (awaiting_look_.size() > 1) return;
-  const Duration patience = until - os::now();
-  const Result<> begun = thread_.submit([=, this] {
-    const bool has_pins = os::has_anybody_registered_buffers(until);
-    thread_.hand_back([=, this] { on_looked(has_pins, os::now() + patience); });
-  });
-  if (!begun) on_looked(true, until);
-}
-
-void WatchServer::on_looked(bool has_pins, Time until) {
-  for (Answer& answer : std::exchange(awaiting_look_, {})) {
-    if (has_pins) {
-      answer("");
-    } else {
-      offer(until, std::move(answer));
-    }
-  }
-}
-
-void WatchServer::offer(Time until, Answer answer) {
+  if (os::machine_counts_pinned_pages()) return answer("");
   if (listener_ && home_ && os::WriterWatch::is_offered_in(*home_)) return answer(home_->path());
   waiting_.push_back(std::move(answer));
   if (waiting_.size() == 1 && !begin_to_join(until)) on_joined(std::nullopt);

@@ -34,8 +34,6 @@ class WatchServer {
  private:
   using Joined = std::optional<std::pair<os::WriterWatch, os::Fd>>;
 
-  void on_looked(bool has_pins, Time until);
-  void offer(Time until, Answer answer);
   Result<> begin_to_join(Time until);
   void on_joined(Joined joined);
 
@@ -43,8 +41,7 @@ class WatchServer {
   std::optional<gid_t> group_;
   std::optional<os::DatasetHome> home_;  // Is left alone while the thread joins.
   std::optional<Listener> listener_;
-  std::vector<Answer> awaiting_look_;  // For pinned pages, by the thread.
-  std::vector<Answer> waiting_;        // For the thread to join.
+  std::vector<Answer> waiting_;  // For the thread to join.
   JobThread thread_;
 };
 

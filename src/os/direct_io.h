@@ -3,8 +3,11 @@
 // pinned, so this goes by what whole processes do.
 #pragma once
 
+#include <functional>
+
 #include "base/bytes.h"
 #include "base/time.h"
+#include "plasmid/error.h"
 
 namespace plasmid::os {
 
@@ -26,8 +29,12 @@ bool is_registered_with_a_ring(Bytes addresses);
 // Whether the kernel counts any pinned page on this machine. Its counts lag by a second or two.
 bool machine_counts_pinned_pages();
 
-// Whether a process that this one can see has registered buffers. If it cannot look at all of them
-// by `until`, it goes by the machine's counts.
+// False only if the kernel had no pinned page, in any container, when this was called. Unless the
+// caller is root it waits out the counts' lag, and calls `step` often meanwhile.
+Result<bool> may_any_page_be_pinned(const std::function<Result<>()>& step);
+
+// Whether a process that this one can see, and gets to by `until`, has registered buffers. Some
+// drivers pin pages that the kernel's counts leave out.
 bool has_anybody_registered_buffers(Time until);
 
 }  // namespace plasmid::os

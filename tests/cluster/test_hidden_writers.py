@@ -153,7 +153,6 @@ def test_a_write_through_a_page_that_is_no_longer_pinned_is_seen(here, master):
 
 @pins_pages
 def test_a_page_that_another_process_has_pinned_is_seen(cluster, master):
-    """A loader that cannot look at all of a busy machine's processes goes by its counts."""
     write_tree(master, {"a": b"1"})
     task = [
         PROGRAM,
@@ -174,9 +173,11 @@ def test_a_page_that_another_process_has_pinned_is_seen(cluster, master):
 
 
 @pins_pages
-@pytest.mark.xfail(reason="journal/bugs/datasets-write-through-a-pinned-page.md", strict=False)
-def test_a_page_that_is_pinned_in_another_container_is_seen(cluster, master):
-    inside = ["unshare", "-rpf", "--kill-child", "--mount-proc"]
+@pytest.mark.parametrize("hidden", ["", "/proc/sys/vm"], ids=["as it is", "with lagging counts"])
+def test_a_page_that_is_pinned_in_another_container_is_seen(cluster, master, hidden):
+    """Only root can have the machine's counts brought up to date."""
+    hide = f'[ -z "{hidden}" ] || mount -t tmpfs x {hidden}; exec "$@"'
+    inside = ["unshare", "-rpf", "--kill-child", "--mount-proc", "sh", "-ec", hide, "sh"]
     if run(*inside, "true").returncode != 0:
         pytest.skip("cannot make a PID namespace")
     words = cluster.nodes[0].command  # In there, the node cannot see this process.
@@ -195,7 +196,7 @@ def test_a_page_that_is_pinned_in_another_container_is_seen(cluster, master):
     ]
     with contextlib.ExitStack() as cleanup:
         page = PinnedPage(master / "a", cleanup)
-        run(*inside, *task)
+        assert run(*inside, *task).stdout == "1"
         page.write_a_zero()
     given = run(*task).stdout
     cluster.nodes[0].kill()  # `unshare` passes on no signal.
