@@ -21,6 +21,11 @@ Status: open.
 - *A directory that only the user can write to.* In `/dev/shm` it takes root to make one that a cleaner of the user's files leaves. `/run/user` is too small for the files, and a link from there ends at the same name.
 - *Keeping the name from being removed.* By its source, `RemoveIPC` of systemd-logind removes all that the user owns, whatever its locks and modes. An immutable directory takes root.
   So does a mount point, since one in another namespace does not stop `rmdir`. A node could add entries while the cleaner works. That is a race too, and a Slurm epilog that fails takes its machine out of service.
+- *A link in a directory of the node's own, so that `ps` does not show the random part of the path.* The intruder would have to guess that part. But a container that is given `/dev/shm` could not follow the link,
+  and every tool that resolves links before it starts another, as with `realpath`, shows the path again. It was weighed and not built: it breaks ordinary use, and closes nothing.
+
+**Why no fix is left.** A tool looks its path up anew at each open. The files are in `/dev/shm`, the only large tmpfs that a user has, so the look-up reaches them in one of three ways: by a name in `/dev/shm`, by a descriptor in `/proc`, or by a mount.
+Anyone can take the name once it is free, and a cleaner with the user's rights can always free it. The descriptor fails in containers. A mount that other processes see takes root, and a tmpfs of the node's own would then do no more than root can do now, by telling the cleaner to skip the directory.
 
 So exempt `/dev/shm/plasmid-datasets-*` from cleaners. `RemoveIPC` spares system users, such as that of the systemd unit.
 

@@ -68,15 +68,18 @@ class Opener {
       if (copies == 0 && load + 1 < kMostLoads && !has_met_pins_) {
         watch = [this] { return borrow_watch(); };
       }
-      Result<SourceTree> tree = SourceTree::scan(
-          source_, [this](auto /*bytes*/) { return check_deadline(); }, std::move(watch));
+      const SourceTree::Step step = [this](auto /*bytes*/) { return check_deadline(); };
+      Result<SourceTree> tree = SourceTree::scan(source_, step, std::move(watch));
       if (!tree) return fail(tree.error());
       if (!label.empty()) tree->set_label(label);
       wire::DatasetKey key = copies == 0 ? tree->key() : os::unpredictable<wire::DatasetKey>();
       key.copies = copies;
       Result<Opened> opened = open(key, &*tree);
       if (!opened) return fail(opened.error());
-      if (*opened) return std::pair(std::move(*opened), key);
+      if (!*opened) continue;
+      const Result<bool> is_current = has_loaded_ ? true : tree->confirm(step);
+      if (!is_current) return fail(is_current.error());
+      if (*is_current) return std::pair(std::move(*opened), key);
     }
     return fail(ErrorCode::kInvalidArgument,
                 fmt::format("{} kept changing while it was being read", source_));
@@ -201,7 +204,8 @@ class Opener {
       if (has_met_pins_) return false;
     }
     Result<bool> is_sound = tree.copy_to(*home, directory.filename(), step);
-    if (is_sound && *is_sound) call.send(wire::DatasetProgress{0, unreported, 1});
+    has_loaded_ = is_sound && *is_sound;
+    if (has_loaded_) call.send(wire::DatasetProgress{0, unreported, 1});
     return is_sound;
   }
 
@@ -210,6 +214,7 @@ class Opener {
   Deadline deadline_;
   bool verify_;
   bool has_met_pins_ = false;
+  bool has_loaded_ = false;
 };
 
 }  // namespace

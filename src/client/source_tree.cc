@@ -35,6 +35,8 @@ constexpr std::uint64_t kCopiedAtOnce = kMiB;
 // rule that out, unless a writer keeps going back to earlier bytes. Nothing can hold such a writer
 // still, but each further scan makes it several times less likely to go unseen.
 constexpr int kScansUnderAWriter = 16;
+// Every open of another user's files in tmpfs pays this, so large ones get fewer scans.
+constexpr Duration kLongestConfirmation = seconds(1);
 
 Duration since_epoch(const statx_timestamp& time) {
   constexpr std::int64_t kFurthest = std::chrono::floor<seconds>(Duration::max()).count() - 1;
@@ -311,6 +313,17 @@ Result<SourceTree> SourceTree::scan(const std::string& path, const Step& step,
   tree.manifest_.label = tree.path_.string().substr(0, wire::kLongestLabel);
   tree.manifest_.user = geteuid();
   return Scanner(tree, step).scan().map([&] { return std::move(tree); });
+}
+
+Result<bool> SourceTree::confirm(const Step& step) const {
+  const Time until = os::now() + kLongestConfirmation;
+  for (int left = may_have_hidden_writer_ ? kScansUnderAWriter : 0; left > 0; --left) {
+    const Result<SourceTree> again = scan(path_, step, watch_);
+    if (!again) return fail(again.error());
+    if (again->key_ != key_) return false;
+    if (os::now() >= until) break;
+  }
+  return true;
 }
 
 // A file that cannot be read may have been removed, which is only a change.

@@ -30,6 +30,10 @@ class SourceTree {
   bool relies_on_watch() const { return watch_->found.has_value(); }
   void set_label(std::string label) { manifest_.label = std::move(label); }
 
+  // For a caller that has found a copy, and so has not had the scans of copy_to(). False if the
+  // key may be that of a mixture, which an earlier version of the files happens to match.
+  Result<bool> confirm(const Step& step) const;
+
   // Writes the image's parts into the files of `directory` in `home`. False if the files have
   // changed since the scan, so that the parts may be a mixture.
   Result<bool> copy_to(const os::DatasetHome& home, const std::filesystem::path& directory,

@@ -75,6 +75,27 @@ def test_files_whose_writer_keeps_step_with_the_hashing_are_of_one_moment(cluste
     assert run(*runner, "-i", "X=.", "cat", "{X}/a", "{X}/b", cwd=master).stdout != "01"
 
 
+@pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer must be the first library")
+def test_one_unlucky_scan_does_not_pass_an_earlier_version_for_current(cluster, master, scratch):
+    write_tree(master, {"a": b"0", "b": b"1"})
+    preload = f"LD_PRELOAD={build_preload('unlucky_hasher.cc', scratch)}"
+    task = [
+        PROGRAM,
+        "run",
+        "--socket",
+        cluster.nodes[0].socket,
+        "-i",
+        "X=.",
+        "cat",
+        "{X}/a",
+        "{X}/b",
+    ]
+    assert run("env", preload, "TURNS=0", *task, cwd=master).stdout == "01"
+    with (master / "b").open("r+b") as file, mmap.mmap(file.fileno(), 1) as memory:
+        memory[0] -= 1
+    assert run("env", preload, "TURNS=2", *task, cwd=master).stdout in ("00", "10", "11")
+
+
 def watch_of(node) -> bytes:
     """The number of the inotify instance that a node offers."""
     homes = {link_of(each) for each in descriptors(node.pid)}

@@ -1,10 +1,14 @@
 // For LD_PRELOAD. It stands for a writer with mappings of the files `a` and `b`, that gets its turn
-// just before each read of either. It sets `b` to 1 only while `a` is 1.
+// just before each read of either. It sets `b` to 1 only while `a` is 1. With $TURNS, it
+// rests after so many turns.
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
+
+#include <climits>
+#include <cstdlib>
 
 namespace {
 
@@ -13,6 +17,7 @@ struct Flag {
     const int file = open(name, O_RDWR | O_CLOEXEC);
     fstat(file, &status);
     byte = static_cast<char*>(mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+    *byte = *byte;  // A page that is first read leaves the file's times as they are.
   }
 
   bool is(int file) const {
@@ -27,11 +32,19 @@ struct Flag {
 
 const Flag a("a");
 const Flag b("b");
+long turns =
+    std::getenv("TURNS") != nullptr ? std::strtol(std::getenv("TURNS"), nullptr, 10) : LONG_MAX;
 
 }  // namespace
 
 extern "C" ssize_t pread(int file, void* buffer, size_t count, off_t offset) {
-  if (a.is(file)) *b.byte = '0', *a.byte = '0';
-  if (b.is(file)) *a.byte = '1', *b.byte = '1';
+  if (a.is(file) && turns-- > 0) {
+    *b.byte = '0';
+    *a.byte = '0';
+  }
+  if (b.is(file) && turns-- > 0) {
+    *a.byte = '1';
+    *b.byte = '1';
+  }
   return syscall(SYS_pread64, file, buffer, count, offset);
 }
