@@ -228,6 +228,7 @@ void Core::flush() {
   for (const Dialbacks::Held& held : transfer_.dialbacks().take_held()) {
     std::ignore = on_peer_message(held.from, {held.kind, held.body});
   }
+  heap_.reclaim();
   admission_.begin_round();
   tools_.pace.begin_round();
   do {

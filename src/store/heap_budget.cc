@@ -39,6 +39,20 @@ void HeapBudget::read() {
   read_at_ = now_;
 }
 
+void HeapBudget::trim_unless_fits(std::uint64_t bytes, Use use) {
+  if (fits(bytes, use) || trimmed_at_ + kReadingLasts > now_) return;
+  trimmed_at_ = now_;
+  gauge_->trim();
+  read();
+}
+
+// A heap with as much again to spare has room for all its holes, and is not worth a reading.
+void HeapBudget::reclaim() {
+  if (reading_.spare >= reading_.used || read_at_ + kReadingLasts > now_) return;
+  read();
+  trim_unless_fits(0, Use::kReading);
+}
+
 bool HeapBudget::take(std::uint64_t bytes, Use use) {
   if (gauge_ == nullptr || bytes == 0) return true;
   const bool is_old = read_at_ + kReadingLasts <= now_;
@@ -47,11 +61,7 @@ bool HeapBudget::take(std::uint64_t bytes, Use use) {
                        : is_old || taken_ >= kWorthAReading) {
     read();
   }
-  if (!fits(bytes, use) && trimmed_at_ + kReadingLasts <= now_) {
-    trimmed_at_ = now_;
-    gauge_->trim();
-    read();
-  }
+  trim_unless_fits(bytes, use);
   if (!fits(bytes, use)) {
     refused_at_ = now_;
     return false;

@@ -44,6 +44,9 @@ class HeapBudget {
 
   // Whether `bytes` may be allocated now. If so, they count as taken.
   bool take(std::uint64_t bytes, Use use);
+  // Trims a heap that has grown into its reserve without asking. Short-lived allocations do that,
+  // by touching pages that a trim had given back. Cheap enough for every round of the loop.
+  void reclaim();
   // The account for a wire::BacklogShare of memory that work which has been let in will allocate
   // later, and which no reading shows yet.
   std::uint64_t& promised() { return promised_; }
@@ -57,6 +60,7 @@ class HeapBudget {
   std::uint64_t left_by(Use use) const;
   bool fits(std::uint64_t bytes, Use use) const;
   void read();
+  void trim_unless_fits(std::uint64_t bytes, Use use);
 
   HeapGauge* gauge_;
   const Time& now_;

@@ -14,6 +14,12 @@ constexpr std::uint64_t kMostLeavingAtOnce = 131'072;
 // A retained copy is hidden from workers while it is fetched anew, after its disk has failed.
 bool is_held(const Copy& copy) { return copy.is_visible() || copy.retained; }
 
+// A list may name every copy on a node whose heap is full, so it is moved rather than copied.
+void merge(std::vector<std::uint64_t>& list, std::vector<std::uint64_t> more) {
+  if (list.size() < more.size()) list.swap(more);
+  list.insert(list.end(), more.begin(), more.end());
+}
+
 }  // namespace
 
 // The drain
@@ -51,9 +57,15 @@ void Handovers::close_drain() {
   demoted_.clear();
   forget_rounds();
   best_ = {};
-  store_.for_each_copy([this](const Copy& copy) {
-    if (copy.retained) demoted_[copy.id.owner].push_back(copy.id.number);
-  });
+  for (const Store::Share& share : store_.shares()) {
+    Numbers retained;
+    store_.for_each_number_of(share.owner, [&](std::uint64_t number, const Copy& copy) {
+      if (!copy.retained) return;
+      retained.reserve(share.objects);  // Doubling takes more heap.
+      retained.push_back(number);
+    });
+    if (!retained.empty()) demoted_[share.owner] = std::move(retained);
+  }
   let_go_of_demoted();
 }
 
@@ -122,8 +134,8 @@ std::uint64_t Handovers::finish_drain() {
 // If a copy has been retained as a last one since the drain, the rest are asked about anew.
 void Handovers::let_go_of_drained() {
   if (store_.retentions() != retentions_seen_) {
-    for (const auto& [owner, numbers] : std::exchange(drained_, {})) {
-      demoted_[owner].insert(demoted_[owner].end(), numbers.begin(), numbers.end());
+    for (auto& [owner, numbers] : std::exchange(drained_, {})) {
+      merge(demoted_[owner], std::move(numbers));
     }
   }
   for (std::size_t left = kMostLeavingAtOnce; left > 0 && !drained_.empty();) {
@@ -289,13 +301,13 @@ void Handovers::end_round_of_demoted() {
     const bool is_answered = inquiry->state == Inquiry::State::kAnswered;
     if (is_answered && !is_last) continue;
     if (is_answered) release(*inquiry);
-    const Numbers& left = is_answered ? inquiry->unsaved : inquiry->numbers;
+    Numbers& left = is_answered ? inquiry->unsaved : inquiry->numbers;
     if (!left.empty()) {
-      demoted_[owner].insert(demoted_[owner].end(), left.begin(), left.end());
+      merge(demoted_[owner], std::exchange(left, {}));
       // No promotion ends the wait on a draining node, and each question has other copies hashed.
       rests_until_ = context_.ticks + (context_.draining ? kTicksPerTimeout : kAskAfter);
     }
-    inquiry->numbers.clear();
+    inquiry->numbers = Numbers();
   }
   begin_round();
   if (open_ == 0) forget_rounds();
@@ -375,6 +387,7 @@ void Handovers::on_saved(PeerId peer, const wire::In<wire::Saved>& saved) {
   if (inquiry == nullptr || inquiry->state != Inquiry::State::kOpen) return;
   if (inquiry->party.node != peer || inquiry->tag != saved.tag) return;
   if (saved.items.size() > inquiry->asked - inquiry->answered) return;
+  if (!saved.items.empty()) inquiry->unsaved.reserve(inquiry->numbers.size());
   inquiry->unsaved.insert(inquiry->unsaved.end(), saved.items.begin(), saved.items.end());
   if (!saved.items.empty()) confirmed_ = Time::min();
   if (is_drain_open_) {  // A cached copy may be the last, and cannot be promoted here.
@@ -403,13 +416,15 @@ void Handovers::close(Inquiry& inquiry, Inquiry::State state) {
   if (--open_ == 0 && !is_drain_open_) end_round_of_demoted();
 }
 
-void Handovers::release(const Inquiry& inquiry) {
+void Handovers::release(Inquiry& inquiry) {
   const OwnerId owner = inquiry.party.owner.value_or(OwnerId{});
-  Set<std::uint64_t> kept(inquiry.unsaved.begin(), inquiry.unsaved.end());
+  std::ranges::sort(inquiry.unsaved);  // A set of them could take more heap than is left.
+  Set<std::uint64_t> kept;
   // A copy that was promoted and demoted again since the question needs an answer of its own.
   if (const Numbers* again = find_in(demoted_, owner)) kept.insert(again->begin(), again->end());
   for (const std::uint64_t number : inquiry.numbers) {
-    if (!kept.contains(number)) store_.let_go({owner, number});
+    if (kept.contains(number) || std::ranges::binary_search(inquiry.unsaved, number)) continue;
+    store_.let_go({owner, number});
   }
 }
 

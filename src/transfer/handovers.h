@@ -103,7 +103,7 @@ class Handovers {
   bool is_round_fresh();
   void ask(Inquiry& inquiry);
   void close(Inquiry& inquiry, Inquiry::State state);
-  void release(const Inquiry& inquiry);
+  void release(Inquiry& inquiry);
 
   Context& context_;
   Peers& peers_;

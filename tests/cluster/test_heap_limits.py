@@ -145,3 +145,14 @@ def test_a_worker_that_reads_no_replies_is_held_back_before_they_fill_the_cgroup
             while True:
                 worker.sendall(pings)
         assert store.get(ref) == b"saved"
+
+
+def test_a_node_that_is_full_of_small_objects_survives_its_drain(confine):
+    cluster = confine(100 * MIB, store=64 * MIB, nodes=2)
+    leaving, owner, refs = cluster.connect(0), cluster.connect(1), []
+    with contextlib.suppress(plasmid.StoreFull):
+        while True:
+            refs += owner.scatter([b"x"] * 5000, [leaving.node] * 5000)
+    leaving.drain()
+    assert cluster.nodes[0].running
+    assert owner.locations(refs[0]).count(owner.node) == 1

@@ -20,9 +20,10 @@ inline wire::Subscribe subscription_to(const Ref& ref) {
 // Says what the test has set.
 struct FakeGauge final : HeapGauge {
   Reading read() override { return reading; }
-  void trim() override {}
+  void trim() override { ++trims; }
 
   Reading reading{0, std::uint64_t{1} << 40};
+  int trims = 0;
 };
 
 // The Core of node 0. The test plays all its peers and workers.
@@ -32,7 +33,9 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
   static constexpr Ticks kAWhile = 8;  // Enough for suspicion, but too short for any error.
   static constexpr std::uint64_t kLarge = 2 * kMiB;
 
-  explicit CoreFixture(std::uint64_t store_bytes = 4 * kLarge) : memory_(store_bytes) {
+  explicit CoreFixture(std::uint64_t store_bytes = 4 * kLarge,
+                       std::uint64_t inflight_bytes = 8 * kMiB)
+      : memory_(store_bytes), inflight_bytes_(inflight_bytes) {
     core_.set_time(now_);
   }
 
@@ -145,6 +148,7 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
 
   Time now_{std::chrono::hours(1)};
   Buffer memory_;
+  const std::uint64_t inflight_bytes_;
   std::map<PeerId, Buffer> to_peers_;
   Set<PeerId> accepted_;  // The links that their far ends have dialed.
   bool was_dialed_ = true;
@@ -153,7 +157,7 @@ class CoreFixture : public testing::Test, private Links, private WorkerLinks {
   FakeGauge gauge_;
   Core core_{{.self = node(0),
               .incarnation = 1000,
-              .inflight_bytes = 8 * kMiB,
+              .inflight_bytes = inflight_bytes_,
               .timeout = kTimeout,
               .full_timeout = kTimeout,
               .orphan_time = kOrphanTime},

@@ -46,6 +46,15 @@ class Heap : public CoreFixture {
   std::uint64_t fetches() { return transfer_.counts().fetches; }
 };
 
+TEST_F(Heap, IsTrimmedWhenItGrowsIntoItsReserveThoughNothingAsksForMore) {
+  leave(16 * kMiB, 100 * kMiB);
+  core_.objection_to_worker();
+  leave(16 * kMiB, 100 * kMiB);
+  EXPECT_EQ(gauge_.trims, 0);
+  leave(kMiB, 115 * kMiB);
+  EXPECT_EQ(gauge_.trims, 1);
+}
+
 TEST_F(Heap, ALargeGatherBeginsOverManyRounds) {
   hear_worker(encoded(wire::Get{1}, refs(50'000)));
   std::uint64_t before = 0;
