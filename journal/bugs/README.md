@@ -131,6 +131,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A destination could get a small share for some seconds after a cut had healed](pushes-destination-starved-after-a-cut.md)
 - [A push or a repair from a silent node took a timeout for every 64 objects](pushes-each-window-cost-a-timeout.md)
 - [A destination got an early lead, and then too little while it paid that back](pushes-early-lead-was-paid-back-unequally.md)
+- [A destination that stalled with a node's first block delayed the others twice](pushes-first-stalled-block-cost-two-waits.md)
 - [A push that gave up its room got a new timeout](pushes-giving-way-renewed-a-timeout.md)
 - [Many stuck queues took every offer of a link](pushes-many-queues-took-every-offer.md)
 - [Old word that a destination was full failed a new scatter](pushes-old-word-of-a-full-store.md)
@@ -157,6 +158,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A detached object took more heap than the 170 bytes that were promised](store-detached-objects-exceed-the-promised-size.md)
 - [A cgroup of the documented size refused the last eighth of its objects](store-documented-size-is-refused.md)
 - [`create()` raised `StoreFull` with under 4 KiB to spare, where a put of that size fit](store-draft-needs-whole-pages.md)
+- [A drain got a node that was full of small objects killed](store-drain-killed-a-full-node.md)
 - [The drain of a node with declined pushed copies got their owner's node killed](store-drain-of-declined-pushes-killed-their-owner.md)
 - [A healthy disk was taken for hung while it erased freed objects, or after its node was frozen](store-freeing-spilled-objects-blocks-reads.md)
 - [A node whose heap was full made no new copies of the detached objects that it holds](store-full-heap-puts-off-repairs.md)
@@ -217,6 +219,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [Searches barred each other from holders beyond the sixteenth](transfer-searches-barred-each-other.md)
 - [A cut of just under half a timeout gave an error on a path with a long round trip](transfer-short-cut-on-a-long-path.md)
 - [A large gather's error came late if its own node had lost the objects](transfer-slices-add-up-their-waits-at-home.md)
+- [A node's slow answer took away the time that its owner's pong needed](transfer-slow-answer-ended-an-owners-time.md)
+- [A source with slow answers took back every block before it arrived](transfer-slow-peers-were-reset-for-ever.md)
 - [A get hung for ever while pongs passed on the probe link](transfer-stalled-connection.md)
 - [A stream heard of a failure only when that object's turn came](transfer-stream-heard-late.md)
 - [While any node was silent, every open stream went through its whole list at each tick](transfer-streams-rescanned-for-a-strangers-silence.md)

@@ -149,6 +149,12 @@ bool Detector::has_late_owner(PeerId node) const {
   return known != nullptr && std::ranges::any_of(known->owners, is_overdue);
 }
 
+// A proof is a round trip old when it comes, and the next one takes another.
+bool Detector::has_gone_quiet(PeerId node) const {
+  const Node* known = find_node(node);
+  return known != nullptr && overdue(known->record) > kAskAfter + (2 * known->round_trip);
+}
+
 bool Detector::is_unreachable(PeerId node) const {
   const Node* known = find_node(node);
   return known != nullptr && known->trouble != Cause::kSilent && known->trouble != Cause::kReset;
@@ -204,11 +210,22 @@ void Detector::on_proof(const Party& party, Time asked) {
     node.trouble = Cause::kSilent;
     node.refused = Time::min();
   }
+  if (due >= node.record.due) node.round_trip = (context_.now - asked) / context_.length_of(1);
   node.record.due = std::max(node.record.due, due);
-  // Pings get through now, so an owner that lives needs only another round trip.
-  const Ticks round_trip = is_late(asked) ? kAskAfter : kBriefly;
-  node.slow_until = std::min(node.slow_until, context_.ticks + round_trip);
+  shorten_allowance(node, asked);
   if (Record* owner = party.owner ? find(party) : nullptr) owner->due = std::max(owner->due, due);
+}
+
+// The node answers, so an owner that lives needs only another round trip, and no longer the time
+// that a slow handshake gave. If this answer waited in a queue, the owner's pong is behind it and
+// may wait longer. If a pause or a cut held it up instead, a new ping will show that.
+void Detector::shorten_allowance(Node& node, Time asked) {
+  if (node.slow_until <= context_.ticks) return;
+  const Ticks took = (context_.now - asked) / context_.length_of(1);
+  const Ticks left = is_late(asked) ? std::max(kAskAfter, 2 * took) : kBriefly;
+  node.slow_until = std::min(node.slow_until, context_.ticks + left);
+  if (!is_late(asked) || node.owners.empty() || std::exchange(node.was_asked_again, true)) return;
+  peers_.send(node.record.party.node, wire::NodePing{context_.now.time_since_epoch().count()});
 }
 
 // A ping that waited for its connection cannot have been answered before that was made.
@@ -267,6 +284,7 @@ void Detector::on_handshake(PeerId link, Time asked) {
                               !peers_.links().has_spare(node);
   if (!is_late(asked) || (link != node && !is_last_resort)) return;
   node_at(node).slow_until = context_.tick_at(asked) + kProbeAfter + kPatience + kMostForDistance;
+  node_at(node).was_asked_again = false;
   if (is_last_resort) peers_.send(link, wire::NodePing{context_.now.time_since_epoch().count()});
 }
 

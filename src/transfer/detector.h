@@ -99,6 +99,9 @@ class Detector {
   // The same for an owner on the node. A node that is probed only through its owners is never
   // suspect itself.
   bool has_late_owner(PeerId node) const;
+  // The node has been silent for longer than its latest round trip explains. That is worth a reset
+  // if it holds what others need, and fails no call.
+  bool has_gone_quiet(PeerId node) const;
   // The last dial to the node failed outright, and the node has given no proof since.
   bool is_unreachable(PeerId node) const;
   // The node's parties have more time than usual. See on_handshake().
@@ -170,8 +173,10 @@ class Detector {
     // For each link, when its last connection ended and its present one began.
     std::array<Time, 3> unconnected_since{Time::min(), Time::min(), Time::min()};
     std::array<Time, 3> connected_at{Time::min(), Time::min(), Time::min()};
-    Ticks handshake_way = 0;  // The round trip of the usual link's handshake.
-    Ticks slow_until = 0;     // See is_known_slow().
+    Ticks round_trip = 0;          // Of its newest proof.
+    Ticks handshake_way = 0;       // The round trip of the usual link's handshake.
+    Ticks slow_until = 0;          // See is_known_slow().
+    bool was_asked_again = false;  // Since its slow handshake. See shorten_allowance().
     Time dialed = Time::min();
     Time refused = Time::min();      // When a dial began that was refused, if no proof is later.
     Cause trouble = Cause::kSilent;  // How its link last failed, if no proof is later.
@@ -198,6 +203,7 @@ class Detector {
   Failure blame(const Record& record) const;
   Time departure_of(PeerId link, Time asked);
   bool is_newly_connected(const Node& node) const;
+  void shorten_allowance(Node& node, Time asked);
   void ask_whether_pings_arrive(const Record& record);
   bool is_swamped() const;
   bool is_late(Time pinged) const;

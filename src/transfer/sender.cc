@@ -217,13 +217,15 @@ void Sender::flush() {
   for (const PeerId peer : std::exchange(behind_a_move_, {})) {
     if (Outlet* outlet = find_stable(outlets_, peer)) turns_.join(*outlet);
   }
-  is_held_ = false;
+  const bool was_held = std::exchange(is_held_, false);
   for (bool has_released = true; has_released;) {
     turns_.run(window_, [this](Outlet& outlet) { return send_next(outlet); }, kMostOwed);
     const std::vector<PeerId> released = leads_.release(window_.size(), window_.patience());
     for (const PeerId peer : released) turns_.join(*outlets_.at(peer));
     has_released = !released.empty();
   }
+  // The queue may have been full for long, while the window was too.
+  if (is_held_ && !was_held) next_pings_ = last_sent_ + kBeforeFirstPings;
   if (is_held_ && next_pings_ <= context_.now) ping_those_held();
   const Duration pause =
       std::min(std::max(context_.now - last_sent_, kBeforeFirstPings), context_.length_of(1));

@@ -321,7 +321,7 @@ bool Transfer::needs_reset(PeerId suspect) const {
   const bool has_failed = overdue % Detector::kPatience == 0 && !detector_.is_known_slow(suspect);
   const bool is_in_the_way = peers_.is_exchanging(suspect) &&
                              (is_short(Direction::kSending) || is_short(Direction::kReceiving));
-  return has_failed || (is_in_the_way && overdue > kAskAfter);
+  return has_failed || (is_in_the_way && detector_.has_gone_quiet(suspect));
 }
 
 bool Transfer::needs_ticks() const {

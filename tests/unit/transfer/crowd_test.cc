@@ -32,6 +32,62 @@ TEST_F(Rush, PassesAReaderThatFrozeWithManySubscriptions) {
   EXPECT_THAT(take<wire::Availability>(sent_to(2)), SizeIs(1));
 }
 
+// Blocks from 16 holders are on their way, and fill the budget.
+class FullBudget : public CoreFixture {
+ protected:
+  static constexpr int kHolders = 16;
+
+  FullBudget() {
+    Items<wire::Get> refs;
+    for (int number = 2; number < 2 + kHolders; ++number) {
+      refs.emplace_back(ref_of(number, 256 * kKiB)).home = node(number);
+    }
+    hear_worker(encoded(wire::Get{1}, refs));
+  }
+
+  // No block arrives. Gives the number of ticks until one is given up.
+  Ticks wait_for_blocks(Ticks most, Ticks round_trip) {
+    for (Ticks tick = 0; tick < most; ++tick) {
+      const std::uint64_t in_flight = transfer_.counts().inflight_bytes;
+      send_pongs(round_trip);
+      pass(1);
+      if (transfer_.counts().inflight_bytes < in_flight) return tick;
+    }
+    return most;
+  }
+
+ private:
+  void send_pongs(Ticks round_trip) {
+    answer_as_owner({});
+    const Time due = now_ + ticks_length(kTimeout, round_trip);
+    for (int number = 2; number < 2 + kHolders; ++number) {
+      for (const PeerId link : {peer(number), probe_link_to(peer(number))}) {
+        for (const wire::NodePing& ping : take<wire::NodePing>(to_peers_[link])) {
+          pongs_.emplace(due, std::pair(link, wire::NodePong{ping.sent, 1}));
+        }
+      }
+    }
+    for (; !pongs_.empty() && pongs_.begin()->first <= now_; pongs_.erase(pongs_.begin())) {
+      const auto& [link, pong] = pongs_.begin()->second;
+      transfer_.detector().on_read(peer_at(link), 1);  // The block trickles in.
+      hear_on(link, encoded(pong));
+    }
+  }
+
+  std::multimap<Time, std::pair<PeerId, wire::NodePong>> pongs_;
+};
+
+TEST_F(FullBudget, IsNotTakenBackFromPeersWhosePongsAreSlow) {
+  for (Ticks round_trip = 1; round_trip <= 6; ++round_trip) {
+    ASSERT_EQ(wait_for_blocks(kTicksPerTimeout, round_trip), kTicksPerTimeout) << round_trip;
+  }
+}
+
+TEST_F(FullBudget, IsSoonTakenBackFromQuickPeersThatFallSilent) {
+  ASSERT_EQ(wait_for_blocks(kTicksPerTimeout, 0), kTicksPerTimeout);
+  EXPECT_LE(wait_for_blocks(kTicksPerTimeout, kTicksPerTimeout), 7);
+}
+
 // Node 0 is one of a crowd that reads from node 1, whose answers are slow.
 class InACrowd : public CoreFixture {
  protected:

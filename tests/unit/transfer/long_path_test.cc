@@ -176,6 +176,28 @@ TEST_F(FirstDial, AQuickAnswerAfterAShortCutTakesNoneOfTheOwnersUsualTime) {
   EXPECT_THAT(replies(), IsEmpty());
 }
 
+// Each packet of the node waits behind those to a crowd, for longer each time.
+TEST_F(FirstDial, ALiveOwnersPongMayWaitLongerThanItsNodesAnswerDid) {
+  pass_until_answer(kConnectWithin + 1);
+  const Time asked = now_;
+  pass(3);
+  transfer_.detector().on_proof({peer(1)}, asked);
+  pass(5);  // That makes 19.
+  hear(1, encoded(wire::OwnerPong{asked.time_since_epoch().count(), kOwner}));
+  pass(kAWhile);
+  EXPECT_THAT(replies(), IsEmpty());
+}
+
+TEST_F(FirstDial, AFrozenOwnerIsReportedInTimeThoughItsNodesFirstAnswerWaitedForAThaw) {
+  pass(Detector::kPatience - 1);
+  const Time asked = now_;
+  pass_until_answer(0);
+  transfer_.detector().on_proof({peer(1)}, asked);
+  answer_pings(1);
+  pass(2);  // That makes 19.
+  EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
+}
+
 TEST_F(FirstDial, HandshakesThatLeadToNothingEndInAnError) {
   for (Ticks tick = 0; tick < 2 * kTicksPerTimeout; tick += 2 * kRoundTrip) {
     pass_until_answer(kRoundTrip);

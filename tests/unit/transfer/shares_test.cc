@@ -176,5 +176,20 @@ TEST_F(Shares, PeersThatStallOneAfterAnotherLeaveSomeOfTheBudget) {
   EXPECT_TRUE(is_owed(1));
 }
 
+// One block fills the sender's window.
+class SmallestBudget : public CoreFixture {
+ protected:
+  SmallestBudget() : CoreFixture(kLarge, Budget::kSmallest) {}
+};
+
+TEST_F(SmallestBudget, AFirstBlockThatStallsHoldsAnotherOnlyUntilItIsOverdue) {
+  constexpr std::uint32_t kPiece = 250'000;
+  const Pin copy = add_copy(ref_of(1, kPiece), true);
+  for (const int to : {1, 2}) hear(to, encoded(wire::Grant{copy->id, 0, kPiece}));
+  ASSERT_THAT(pieces_[peer(2)], IsEmpty());
+  for (int step = 0; step < 110; ++step, answer_pings(2)) pass_time(milliseconds(1));
+  EXPECT_THAT(pieces_[peer(2)], SizeIs(1));
+}
+
 }  // namespace
 }  // namespace plasmid
