@@ -1,6 +1,6 @@
 # The promise check for version 1.1
 
-**The last pass, [at 3889bf4](#at-3889bf4), failed on a busy machine, and showed two bugs: a false `OwnerDied` on a slow link, and a stream's late error.** The pass [at cf3ea7a](#at-cf3ea7a) found no violation. [One between them](#all-24-profiles-at-8d4a197), with more profiles and on a starved machine, failed. [An earlier one](#at-0a22453) found an unequal share, which has been fixed. The passes follow in order.
+**The last pass, [at c1cf56c](#at-c1cf56c), found no violation. Further runs there showed three bugs: a drain that does not give up, and two false errors.** The pass [at 3889bf4](#at-3889bf4) failed on a busy machine, and showed two bugs: a false `OwnerDied` on a slow link, and a stream's late error. The pass [at cf3ea7a](#at-cf3ea7a) found no violation. [One between those two](#all-24-profiles-at-8d4a197), with more profiles and on a starved machine, failed. [An earlier one](#at-0a22453) found an unequal share, which has been fixed. The passes follow in order.
 
 **At 28e99c7, before the fixes of version 1.1, 566 faults and 638,160 calls showed 19 violations, and no wrong bytes, lost data or crash.**
 **At dac01c7, after most of the fixes, the check still fails: 555 faults and 689,833 calls showed 4 violations.** Each is a false `OwnerDied` after a short cut on a slow link. Two later fixes did not end such errors.
@@ -378,6 +378,73 @@ In `known_overlapping_faults_make_an_error_late` the errors came after `1.25 T` 
 
 Two of the sound ones prove less than that word says. `transfer_large_gather_hangs_when_its_holder_dies` got its error after `1.3 T`, [which is late](../bugs/transfer-huge-gather-fails-late.md).
 `known_short_cut_on_a_long_path_gives_an_error` gave no error in 8 cuts, but `slow` gave one, as above.
+
+## At c1cf56c
+**The check ended with `PASS`: 546 faults, 1,784 flipped bits and 764,560 calls showed no violation and no noisy finding.** [Further runs](#further-runs-at-c1cf56c), with other settings and loads, showed three bugs, but no wrong bytes, lost data or crash.
+An independent review ran every profile once, with seed 2901, 70 s of traffic and four runs at a time. The pass used the check as it was first written, was not repeated, and does not cover later commits.
+
+**The machine's load was 14 to 73 on 32 cores,** from builds and other tests. Hosts stalled for over 20% of the time in four profiles, so those runs say little about deadlines.
+
+| Profile | Faults | Flipped bits | Calls | Time stalled | Notes |
+|---|---|---|---|---|---|
+| `flapping` | 46 | 0 | 49,272 | 8.3% |  |
+| `crashes` | 57 | 0 | 57,445 | 6.5% |  |
+| `partitions` | 29 | 0 | 58,733 | 6.5% |  |
+| `calm` | 0 | 0 | 93,660 | 14.4% |  |
+| `scarce` | 23 | 1,290 | 58,735 | 16.1% |  |
+| `choked` | 15 | 0 | 59,657 | 24.8% | 19 `copies_in_time[choke]`, 28 `dataset_call_cause[choke]`, 1 `dataset_in_time[choke]`, 96 `dataset_lasts[choke]`, 7 `owner_died_cause[choke]`, 1 `owner_in_time[choke]`, 14 `unreachable_cause[choke]` |
+| `resets` | 33 | 0 | 93,163 | 31.6% |  |
+| `churn` | 51 | 0 | 69,687 | 18.9% |  |
+| `datasets` | 45 | 0 | 16,021 | 7.4% |  |
+| `busy` | 36 | 0 | 41,809 | 8.1% | 3 `gather_in_time[sound objects were still arriving]` |
+| `mixed` | 48 | 232 | 64,781 | 24.3% |  |
+| `secure` | 56 | 0 | 61,160 | 34.7% |  |
+| `bulk` | 32 | 0 | 38,156 | 1.5% |  |
+| `swarm` | 43 | 262 | 1,427 | 0.3% |  |
+| `starve` | 0 | 0 | 478 | 0.2% |  |
+| `slow` | 24 | 0 | 234 | 0.1% |  |
+| `shares` | 8 | 0 | 142 | 0.0% |  |
+
+Each kind of note was seen in an earlier pass, and the first of each kind was read. In `choked`, calls on objects failed after about `5 T` of breaking connections, and calls on datasets within about `T`. In `busy`, a gather raised `ObjectFreed` after `1.11 T`.
+
+### The seven later profiles at c1cf56c
+**They ended with `PASS`: 78,384 calls showed no violation, noisy finding or note.** They ran once, with seed 2902 and four at a time, at loads of 38 to 52. As before, the count of faults in `handovers` is too high.
+
+| Profile | Faults | Calls | Time stalled |
+|---|---|---|---|
+| `cramped` | 19 | 347 | 0.1% |
+| `drains` | 62 | 36,391 | 0.8% |
+| `handovers` | 246 | 1,291 | 0.2% |
+| `dataset_drains` | 63 | 12,719 | 1.3% |
+| `detached` | 26 | 6,809 | 0.1% |
+| `forks` | 58 | 20,153 | 0.2% |
+| `masses` | 18 | 674 | 4.2% |
+
+### The reproducers at c1cf56c
+All 127 reproducers ran once, three at a time, at loads of 38 to 73. **126 were sound, 1 showed its bug, and none was unclear.**
+In `known_overlapping_faults_make_an_error_late` the errors came after `1.25 T` and `0.90 T`, as [a holder was named late](../bugs/transfer-holder-named-late.md).
+`transfer_large_gather_hangs_when_its_holder_dies` counts as sound, but got its error after `1.16 T`, [which is late](../bugs/transfer-huge-gather-fails-late.md).
+
+### Further runs at c1cf56c
+These three bugs each repeated with no fault, and not without their trigger.
+
+| Promise | What was seen | Likely cause |
+|---|---|---|
+| O7 | An owner had used up its `--quota` on all other nodes. A drain of its 20,000 objects, with a patience of 4 s, was still running after 40 s and had moved none | A destination takes an object's bytes before it refuses, and the drain counts the bytes of each new object as progress |
+| 3e, 9a | While a node's heap was full for 1 s, a put waited and succeeded, but an `adopt` raised `StoreFull` after 1 ms | An adoption does not wait for heap |
+| O4 | While a node was removed by the documented steps, datasets whose only copy was there gave `ObjectLost` until the drain had moved them | The steps take the node out of `--peers` before the drain, and a keeper asks only listed nodes |
+
+The first three rows below used the check in `tests/promises`. Its rules know of neither a quota nor a full heap, so not every finding in the second and third rows is a broken promise.
+The last three used separate scripts with their own checkers, for promises that the check leaves out. Those scripts are not in the repository.
+
+| Runs | Seeds | Faults | Calls | Findings |
+|---|---|---|---|---|
+| `slow`, and `scarce`, `drains`, `bulk` and `churn` with other faults or stores | 2910 to 2921, 2936, 2937 | 472 | 517,962 | 8 notes of `owner_in_time[across faults]` |
+| `drains`, `datasets`, `mixed` and `dataset_drains`, with a quota of 6 MiB | 2934, 2935, 2940 to 2942 | 252 | 330,518 | 17 `no_hang` of drains: 16 of up to 191 s led to the first bug, and one of 20.5 s in `dataset_drains` was not traced. 1,836 `full_cause`: all but 45 name the quota, and those of the 45 that were read are datasets' puts that found too few nodes with room |
+| `masses`, alone and with more traffic, and `bulk`, with `ulimit -d` at 48 MiB | 2930 to 2933, 2943 | 119 | 89,575 | 38 `full_cause`, which led to the second bug. 302 `push_arrived`, 2 `push_order` and 24 `kept`, none at an object's home, probably since a short heap evicts cache. 5 `no_hang` and 11 `copies_in_time`, probably waits for heap, which were not traced |
+| Quotas, unforced drains, cancelled calls, values, ProxyStore, `plasmid run`, `get` and `status` | 1 to 6 | 183 | 81,380 | None in Plasmid. The script had three errors: it left checksums out of a quota, kept views to the end, and allowed a status too little age |
+| 69 replacements of a node, with short faults and full spill disks | 1 to 5 | 157 | 53,686 | 22 `ObjectLost`, from the third bug. 43 `StoreFull` in stores that were at least three quarters full, mostly of datasets, which never move |
+| Pauses and cuts around an `--orphan-time` of 6 s | 1 to 8 | 86 | 149,592 | None. Objects were lost only after a silence of that length |
 
 ## The check in the repository
 The baseline ran before the check was split and formatted for `tests/promises`. Given the records of all 17 runs, the two versions print the same findings, notes and counts, byte for byte.
