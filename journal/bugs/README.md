@@ -266,6 +266,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [One Dask `replicate` of 70,000 keys exhausted a worker's memory mappings](dask-replicate-exhausted-mappings.md)
 - [A Dask key that was used again was served with its former value](dask-reused-key-had-its-old-value.md)
 - [Dask's nanny killed a worker for sending a result](dask-sending-killed-a-worker.md)
+- [Under Dask, a silent node cost a reader one timeout for each key](dask-silent-node-cost-a-timeout-per-key.md)
 - [The documented ProxyStore set-up filled the store with evicted objects](proxystore-cache-filled-the-store.md)
 - [The ProxyStore connector raised NodeUnreachable for healthy nodes, and hung in a forked child](proxystore-false-errors.md)
 - [A deferred ProxyStore key could be set twice, come back after an evict, or stop being done](proxystore-key-was-set-twice.md)
@@ -294,4 +295,5 @@ with which an independent review first showed the bug. The README's [known issue
 - [Each survey made a node take a new snapshot](node-surveys-bypass-the-cache.md)
 
 ## The tests themselves
+- [The test of a cancelled Dask transfer raced with the fallback to Dask's sockets](check-cancelled-transfer-raced-a-fallback.md)
 - [The promise check took busy links for idle before its first sample](check-links-were-sampled-too-late.md)

@@ -12,7 +12,8 @@ import wrapt
 import plasmid.dask
 from dask_programs import on
 from dask_testbed import LOOPBACK
-from support import MIB, PATIENCE_SECONDS, wait_until
+from plasmid.dask.connection import Connection, Offer
+from support import MIB, PATIENCE_SECONDS, frozen, wait_until
 
 
 @pytest.fixture
@@ -149,3 +150,21 @@ def test_a_large_put_adds_little_to_the_resident_memory(start_cluster, start_wor
     """
     worker = start_worker(script, start_cluster(1, store="160MiB").nodes[0].socket)
     assert int(worker.stdout.readline()) < 48 * MIB
+
+
+def test_a_silent_node_costs_one_timeout_for_all_its_replicas(start_cluster, monkeypatch):
+    cluster = start_cluster(2, timeout=4)
+    replicas = cluster.connect(0).put_many([b"replica"] * 12)
+    maker = cluster.connect(1)
+    origins = maker.put_many([b"replica"] * 12)
+    maker.free(origins)
+    gets, start_get = [], plasmid.Store._start_get
+    monkeypatch.setattr(
+        plasmid.Store, "_start_get", lambda store, refs: gets.append(refs) or start_get(store, refs)
+    )
+    monkeypatch.setattr(plasmid.dask.connection, "_BACKOFF_SECONDS", 600)
+    offers = dict(enumerate(map(Offer, origins, replicas)))
+    with contextlib.closing(Connection(cluster.nodes[1].socket)) as reader:
+        with frozen(cluster.nodes[0]):
+            assert reader.fetch(offers) == {}
+        assert len(gets) <= 2 and not reader.is_usable()

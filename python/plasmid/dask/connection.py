@@ -125,17 +125,23 @@ class Connection:
             if missing and not self.has_room(missing):
                 return {}
             first = {key: ref or offers[key].origin for key, ref in here.items()}
-            views = self._get_each(list(first.values()))
-            for (key, tried), view in zip(first.items(), views, strict=True):
-                if not self.spare_mappings():  # Other fetches have taken them meanwhile.
-                    break
-                origin, own = offers[key]
-                if view is None and tried != own:  # The origin's owner has dropped it, or has died.
-                    origin = tried = own
-                    [view] = self._get_each([own])
-                if view is not None:
-                    fetched[key] = self._adopt(tried, origin), self._map(view)
+            fetched |= self._take({key: Offer(offers[key].origin, first[key]) for key in offers})
+            # The owners of these origins have dropped them, or have died.
+            rest = {
+                key: Offer(own, own)
+                for key, (_, own) in offers.items()
+                if key not in fetched and first[key] != own
+            }
+            if rest and self.is_usable():
+                fetched |= self._take(rest)
         return fetched
+
+    def _take(self, offers: dict[Key, Offer]) -> Iterator[tuple[Key, Fetched]]:
+        """Reads each offer's `own`, all in one get, so that a silent node costs one timeout."""
+        views = self._get_each([offer.own for offer in offers.values()])
+        for (key, (origin, own)), view in zip(offers.items(), views, strict=True):
+            if view is not None and self.spare_mappings():  # Other fetches may have taken them.
+                yield key, (self._adopt(own, origin), self._map(view))
 
     def _first_here(self, offer: Offer) -> Ref | None:
         refs = dict.fromkeys(offer)
@@ -144,6 +150,7 @@ class Connection:
     def _get_each(self, refs: Sequence[Ref]) -> Sequence[memoryview | None]:
         """Waits for as long as a transfer takes, but not for room."""
         store = self._store
+        patient_until = time.monotonic() + _PATIENCE_SECONDS
         pending = store._start_get(refs)
         while True:
             try:
@@ -156,6 +163,8 @@ class Connection:
                 if error.results is None:
                     raise
                 logger.debug("Not all snapshots could be fetched: %r", error)
+                if time.monotonic() >= patient_until:  # A silent node would cost that each time.
+                    self._back_off()
                 return [got if isinstance(got, memoryview) else None for got in error.results]
 
     def _adopt(self, ref: Ref, origin: Ref) -> Snapshot:
@@ -177,7 +186,10 @@ class Connection:
         except plasmid.Error as error:
             logger.debug("Leaving this to Dask: %r", error)
             if isinstance(error, plasmid.Timeout | plasmid.NodeUnreachable):
-                self._backoff_until = time.monotonic() + _BACKOFF_SECONDS
+                self._back_off()
+
+    def _back_off(self) -> None:
+        self._backoff_until = time.monotonic() + _BACKOFF_SECONDS
 
     def _tend(self) -> None:
         refs: list[Ref] = []

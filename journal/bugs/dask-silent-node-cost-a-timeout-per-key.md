@@ -1,0 +1,13 @@
+# Under Dask, a silent node cost a reader one timeout for each key
+
+Status: fixed.
+
+**How it showed.** An independent tester of the clients paused the node of a worker that had replicas of 12 results, whose maker had been retired. A task on another node waited 47 s for them, with a `--timeout` of 4 s.
+
+**Cause.** A reader tried all origins in one get, but then each replica in a get of its own. An error that came only after a timeout did not make the worker leave the store alone, as a `Timeout` did.
+
+**Fix.** The replicas are read in one get too. Any get that fails after more than the worker's patience of 3 s starts the backoff, which also skips that second get.
+
+**Test.** `test_a_silent_node_costs_one_timeout_for_all_its_replicas`. The tester's case now takes 3.7 s.
+
+**Cost.** If a long transfer lacks one of its origins, that key and those of the next 10 s go through Dask's own sockets.
