@@ -29,9 +29,10 @@ struct Wait {
   // Polled on the calling thread 4 to 20 times a second, with no lock held. True gives kCancelled.
   std::function<bool()> interrupted{};
   // For event loops. If a wait on a PendingGet, a Stream or a Push has given kTimeout, this is
-  // called once when the node has answered. It may be called on any thread, so it must not block or
-  // use the Client. It replaces that of an earlier wait. Any number of callers may wait for a
-  // Push, which keeps one for each copy of its handle and each thread.
+  // called once when the node has answered, or has been silent for too long. It may be called on
+  // any thread, so it must not block or use the Client. It replaces that of an earlier wait. Any
+  // number of callers may wait for a Push, which keeps one for each copy of its handle and each
+  // thread.
   std::function<void()> ready{};
   // Called on the calling thread, at most once and with no lock held, before the call waits for the
   // node for more than a moment. An interpreter can release its lock here, so that a quick call
@@ -162,7 +163,8 @@ class PendingFree {
 
 // A put or a scatter that can pause, so that it takes a thread only while it has work to do. Only
 // one thread may use it at a time, and its buffers must outlive it. To give it up, advance it with
-// an `interrupted` that gives true, and free what it has made. Destroying it frees only the rest.
+// an `interrupted` that gives true, and free what it has made. Destroying it frees only the rest,
+// and whatever is detached.
 class PendingPut {
  public:
   struct State;
@@ -284,8 +286,11 @@ class Client {
   Client& operator=(Client&&) noexcept;
   ~Client();
 
-  // Ends the owner, and fails calls that other threads are waiting in. Idempotent.
+  // Ends the owner, and fails calls that other threads are waiting in. A detached put that has
+  // not returned leaves no object. Idempotent.
   void close();
+  // Whether it is closed, its node has gone or this is a forked child. A silent node has not gone.
+  bool has_ended() const;
 
   // This node's name, as "HOST:PORT".
   const std::string& node() const;

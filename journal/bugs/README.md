@@ -235,17 +235,24 @@ with which an independent review first showed the bug. The README's [known issue
 - [A cancelled asyncio put left detached objects if its program then ended](client-cancelled-async-put.md)
 - [A put of a buffer that was changing gave a ref that nobody else could read](client-changing-buffer.md)
 - [A forked child with its parent's pid took the connection for its own](client-child-with-its-parents-pid.md)
+- [A scope that was left while its node was paused freed nothing](client-clogged-connection-dropped-a-scopes-free.md)
 - [A detached put that had failed left its objects if the connection was closed at once](client-close-cuts-off-a-failed-puts-free.md)
+- [`close()` during another thread's detached put left its objects for good](client-close-left-a-running-detached-put.md)
 - [close() took a timeout for each unfinished detached write](client-close-undid-writes-in-turn.md)
+- [A worker that connected during a drain's survey was told that its node speaks another version](client-connect-met-a-survey.md)
 - [A callback of one call, or a cancelled thread, hung the whole C++ client](client-cpp-callbacks.md)
+- [Closing a dataset while another thread read its path gave garbage, or a crash](client-dataset-closed-under-a-reader.md)
 - [Workers kept a dead node's pages after their views had ended](client-dead-nodes-pages.md)
 - [A direct read into a dropped draft landed in another worker's objects](client-direct-read-into-a-dropped-draft.md)
+- [A C++ event loop never heard that its own node was silent](client-event-loop-missed-a-silent-node.md)
 - [A program died of SIGSEGV at exit if a daemon thread was passing a generator to a store](client-exit-in-a-daemon-thread.md)
+- [A scope that a `gather`'s first error ended kept the other puts' objects](client-failed-scope-left-unfinished-writes.md)
 - [Views that were lent with no descriptor to spare stayed pinned until the worker ended](client-fork-without-a-descriptor.md)
 - [A forked child's views turned into other objects' bytes](client-forked-childs-views.md)
 - [A large scope kept objects if its exit was interrupted](client-interrupted-scope-keeps-objects.md)
 - [A child's view turned into another object's bytes after its parent had changed its IPC namespace](client-loan-ended-by-another-page.md)
 - [A forked child that held a view and had outlived its parent kept a killed node's whole store](client-orphan-keeps-a-killed-nodes-store.md)
+- [A generator's scope freed its consumer's objects if a context manager had taken its first item](client-peeked-generator-freed-its-consumers-objects.md)
 - [Limits on a worker's memory, mappings or file size aborted it or failed its puts](client-process-limits.md)
 - [With thousands of asyncio writes waiting, later ones waited for a thread and heard late of a silent node](client-queued-asyncio-writes.md)
 - [Wait::ready on a Push was called once for each wait that had timed out](client-ready-of-a-push.md)
@@ -258,18 +265,24 @@ with which an independent review first showed the bug. The README's [known issue
 - [A slowly read stream raised an error only after the views that it already had](client-stream-error-waits-behind-views.md)
 - [Large scatters and hundreds of gathers raised StoreFull although every store had room](client-too-many-requests.md)
 - [A connection whose open streams named over 3.7 million objects got StoreFull for the next stream](client-too-many-streams.md)
+- [`get_value` gave other bytes for a class that rebuilds itself from a buffer's exporter](client-value-was-rebuilt-from-the-whole-object.md)
 - [A forked child kept the whole store if its parent and their node were killed together](client-worker-and-node-killed-together.md)
+- [A valid view could not be loaded as writable after `close()` or in a forked child](client-writable-load-needed-the-connection.md)
 - [Writable values shared their writes, or were read-only](client-writable-values.md)
 
 ## Dask and ProxyStore
+- [A Dask worker paused for good with no data in memory](dask-checked-pages-stayed-resident.md)
 - [Measuring a result's attributes hung its task, or its whole worker](dask-measuring-hung-a-task.md)
 - [One Dask `replicate` of 70,000 keys exhausted a worker's memory mappings](dask-replicate-exhausted-mappings.md)
 - [A Dask key that was used again was served with its former value](dask-reused-key-had-its-old-value.md)
 - [Dask's nanny killed a worker for sending a result](dask-sending-killed-a-worker.md)
 - [Under Dask, a silent node cost a reader one timeout for each key](dask-silent-node-cost-a-timeout-per-key.md)
 - [The documented ProxyStore set-up filled the store with evicted objects](proxystore-cache-filled-the-store.md)
+- [ProxyStore's `exists` said no for a live object whose node was paused](proxystore-exists-denied-a-paused-object.md)
 - [The ProxyStore connector raised NodeUnreachable for healthy nodes, and hung in a forked child](proxystore-false-errors.md)
+- [An idle ProxyStore connector failed its first call after its node had restarted](proxystore-first-call-after-a-restart-failed.md)
 - [A deferred ProxyStore key could be set twice, come back after an evict, or stop being done](proxystore-key-was-set-twice.md)
+- [A pause of its node made a ProxyStore connector close its connection, and end its objects](proxystore-pause-closed-a-live-connection.md)
 
 ## The node and its security
 - [A node under `ulimit -v` or `-d` aborted with `bad_alloc`](node-address-space.md)

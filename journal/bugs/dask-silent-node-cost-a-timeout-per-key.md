@@ -6,8 +6,10 @@ Status: fixed.
 
 **Cause.** A reader tried all origins in one get, but then each replica in a get of its own. An error that came only after a timeout did not make the worker leave the store alone, as a `Timeout` did.
 
-**Fix.** The replicas are read in one get too. Any get that fails after more than the worker's patience of 3 s starts the backoff, which also skips that second get.
+**Fix.** The replicas are read in one get too. If the first get took longer than the worker's patience of 3 s, the second leaves out the nodes whose origins failed. A fetch that has taken so long and still lacks a key starts the backoff.
 
 **Test.** `test_a_silent_node_costs_one_timeout_for_all_its_replicas`. The tester's case now takes 3.7 s.
 
-**Cost.** If a long transfer lacks one of its origins, that key and those of the next 10 s go through Dask's own sockets.
+**Cost.** After a long transfer that lacks a key, those of the next 10 s go through Dask's own sockets. Two silent nodes, an origin's and a replica's, still cost a timeout each.
+
+**Wrong guesses.** That any slow failure should skip the second get. A replica then did not serve after its origin's machine had died, which a test showed.

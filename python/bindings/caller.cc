@@ -1,5 +1,7 @@
 #include "bindings/caller.h"
 
+#include <opcode.h>
+
 #include "bindings/interpreter.h"
 
 namespace plasmid::python {
@@ -23,9 +25,24 @@ const PyCodeObject& code_of(nb::handle frame) {
   return *code;
 }
 
+// Only contextlib's are sure to run a generator for the block's sake. Any other `__enter__` may
+// just be reading from one.
 bool enters_a_block(const PyCodeObject& code) {
-  return PyUnicode_CompareWithASCIIString(code.co_name, "__enter__") == 0 ||
-         PyUnicode_CompareWithASCIIString(code.co_name, "__aenter__") == 0;
+  const auto is = [&](const char* name) {
+    return PyUnicode_CompareWithASCIIString(code.co_qualname, name) == 0;
+  };
+  return is("_GeneratorContextManager.__enter__") || is("_AsyncGeneratorContextManager.__aenter__");
+}
+
+// Whether a generator's frame is in a `yield from`. Its `gi_yieldfrom` is None while it runs.
+bool delegates(nb::handle frame) {
+  auto* code = PyFrame_GetCode(as_frame(frame));
+  const nb::object owner = nb::steal(reinterpret_cast<PyObject*>(code));
+  if ((code->co_flags & CO_GENERATOR) == 0) return false;
+  const nb::object bytes = nb::steal(PyCode_GetCode(code));
+  if (!bytes.is_valid()) throw nb::python_error();
+  const int at = PyFrame_GetLasti(as_frame(frame));
+  return at >= 0 && static_cast<unsigned char>(PyBytes_AS_STRING(bytes.ptr())[at]) == SEND;
 }
 
 }  // namespace
@@ -50,6 +67,7 @@ std::vector<nb::object> running_generators() {
   for (nb::object frame = top_frame(); frame.is_valid(); frame = caller_of(frame)) {
     const PyCodeObject& code = code_of(frame);
     if ((code.co_flags & kGenerator) != 0) {
+      if (certain < generators.size() && !delegates(frame)) certain = generators.size();
       generators.push_back(frame);
     } else {
       if (enters_a_block(code)) generators.resize(certain);

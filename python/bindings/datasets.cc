@@ -24,6 +24,13 @@ using namespace nb::literals;
 struct PythonDataset {
   std::optional<Dataset> dataset;
 
+  // The GIL guards `dataset`, so it is moved out before the GIL is released.
+  void close() {
+    std::optional<Dataset> closing = std::exchange(dataset, std::nullopt);
+    const Unlocked unlocked;
+    closing.reset();
+  }
+
   nb::object path() const {
     if (!dataset) raise({ErrorCode::kInvalidArgument, "the dataset is closed"});
     const std::string path = dataset->path();
@@ -86,9 +93,7 @@ void bind_datasets(nb::module_& module) {
             return call_python(import_from("pathlib", "Path"), self.path());
           },
           "The read-only file or directory.")
-      .def(
-          "close", [](PythonDataset& self) { self.dataset.reset(); }, nb::call_guard<Unlocked>(),
-          "Lets the node evict the files.")
+      .def("close", &PythonDataset::close, "Lets the node evict the files.")
       .def("__fspath__", &PythonDataset::path)
       .def("__enter__", [](nb::object self) { return self; })
       .def("__exit__", [](nb::handle self, const nb::args&) { self.attr("close")(); })

@@ -121,6 +121,21 @@ nb::object copy_on_write(nb::handle view) {
   return memoryview_of(nb::cast(OwnPages{std::move(own), pages}));
 }
 
+// Holds a slice of a memoryview, to stand as the exporter of just those bytes.
+struct Section {
+  nb::object slice;
+};
+
+nb::object isolate(nb::handle view) {
+  nb::object slice = memoryview_of(view);  // A new one, which nobody else can release.
+  if (PyBuffer_IsContiguous(PyMemoryView_GET_BUFFER(slice.ptr()), 'C') == 0) {
+    throw nb::type_error("expected a contiguous buffer");
+  }
+  const nb::object section = nb::steal(PlainType<Section>::make({std::move(slice)}));
+  if (!section.is_valid()) throw nb::python_error();
+  return memoryview_of(section);
+}
+
 // The buffer protocol. A memoryview holds on to its exporter, and so to the memory.
 int export_bytes(PyObject* self, Bytes bytes, bool read_only, Py_buffer* buffer, int flags) {
   static const std::byte kSomewhere{};  // Consumers expect an address even for no bytes.
@@ -130,6 +145,11 @@ int export_bytes(PyObject* self, Bytes bytes, bool read_only, Py_buffer* buffer,
 
 int export_view(PyObject* self, Py_buffer* buffer, int flags) {
   return export_bytes(self, PlainType<View>::find_in(self)->bytes(), true, buffer, flags);
+}
+
+int export_section(PyObject* self, Py_buffer* buffer, int flags) {
+  const Py_buffer& of = *PyMemoryView_GET_BUFFER(PlainType<Section>::find_in(self)->slice.ptr());
+  return PyBuffer_FillInfo(buffer, self, of.buf, of.len, of.readonly, flags);
 }
 
 template <class Exporter>
@@ -174,6 +194,10 @@ void bind_memory(nb::module_& module) {
                                        "Keeps copy-on-write pages for the memoryviews of them.");
   module.def("copy_on_write", &copy_on_write, "view"_a,
              "A writable memoryview of the object that a get gave. Nobody else sees the writes.");
+  PlainType<Section>::define("plasmid._native.Section", "Exports a part of another buffer.",
+                             {{Py_bf_getbuffer, reinterpret_cast<void*>(export_section)}});
+  module.def("isolate", &isolate, "view"_a,
+             "A memoryview of the same memory, whose `obj` exports nothing around it.");
 
   nb::class_<PythonDraft>(module, "Draft", nb::type_slots(kWritableSlots<PythonDraft>),
                           "An object being written in place, from Store.create.\n\n"

@@ -105,6 +105,9 @@ void bind_ref(nb::module_& module) {
       "parse", [](std::string_view text) { return unwrap(Ref::parse(text)); }, "text"_a,
       "Reads what str(ref) gave.");
   add_property("size", [](const Ref& ref) { return ref.size; }, "The object's size in bytes.");
+  add_property(
+      "_owner_node", [](const Ref& ref) { return ref.owner_node.to_string(); },
+      "The name of its owner's node.");
   add("__bytes__", &to_bytes, nb::is_method());
   add("__str__", [](const Ref& ref) { return ref.to_string(); }, nb::is_method());
   add("__repr__", &describe, nb::is_method());

@@ -116,8 +116,9 @@ class Scope {
   }
 
   // Closes the scope, and returns the objects that the caller must now free.
-  std::vector<Ref> leave() {
+  std::vector<Ref> leave(bool has_failed) {
     if (!open_) return {};
+    has_failed_ = has_failed;
     plasmid::Scope::Contents had = objects_.release();
     if (outer_ != nullptr) {
       for (const Ref& ref : had.kept) outer_->add(ref);
@@ -126,8 +127,10 @@ class Scope {
     return std::move(had.ending);
   }
 
-  void exit() {
-    const std::vector<Ref> ending = leave();
+  bool has_failed() const { return has_failed_; }
+
+  void exit(const nb::args& exception) {
+    const std::vector<Ref> ending = leave(exception.size() > 0 && !exception[0].is_none());
     // The owner is this connection, so only its end fails this, and the objects end with it.
     std::ignore = blocking({}, [&](const Wait& wait) { return client_->free(ending, wait); });
     raise_if_interrupted();
@@ -207,6 +210,7 @@ class Scope {
   Client* client_;
   std::uint64_t number_ = 0;  // Counts up with each scope that is entered.
   bool open_ = false;
+  bool has_failed_ = false;  // It was left by an exception.
   unsigned long thread_ = 0;
   // The task or context. A strong reference would keep a task that was abandoned alive.
   PyObject* owner_ = nullptr;
@@ -242,8 +246,9 @@ void bind_scope(nb::module_& module) {
       .def("keep", &Scope::keep, "refs"_a,
            "Spares one object or many, and returns them. They pass to the enclosing scope, if any.")
       .def("__enter__", [](const nb::object& self) { return nb::cast<Scope&>(self).enter(self); })
-      .def("__exit__", [](Scope& self, const nb::args&) { self.exit(); })
-      .def("_leave", &Scope::leave)
+      .def("__exit__", &Scope::exit)
+      .def("_leave", &Scope::leave, "has_failed"_a)
+      .def_prop_ro("_has_failed", &Scope::has_failed)
       .def("__repr__", &Scope::repr)
       .attr("__module__") = "plasmid";
 }

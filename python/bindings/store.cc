@@ -432,6 +432,7 @@ void bind_store(nb::module_& module) {
       .def("overview", &Store::overview, "node"_a = "", timeout_argument(),
            "What `plasmid top` shows: of all the nodes in --peers, or of the one that is named.")
       .def("close", &Store::close, "Ends this owner and its objects. Views stay valid.")
+      .def("_has_ended", [](const Store& self) { return self.client().has_ended(); })
       .def("__enter__", [](nb::object self) { return self; })
       .def("__exit__", [](Store& self, const nb::args&) { self.close(); })
       .def("__repr__", &Store::repr)

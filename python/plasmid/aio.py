@@ -17,7 +17,7 @@ import plasmid
 from plasmid import Draft, Push, Ref, Scope, Store, _native, datasets, values
 from plasmid._native import Dataset
 from plasmid.background import Job, Pool, PutJob, Resumer, Waiter, Watch
-from plasmid.errors import Error, InvalidArgument, Timeout
+from plasmid.errors import Cancelled, Error, InvalidArgument, Timeout
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
@@ -57,6 +57,12 @@ async def _limit(timeout: float | None, store: Store) -> AsyncIterator[None]:
         if not limit.expired():  # It is the call's own, such as a drain's that says what is stuck.
             raise
         raise Timeout(f"the timeout passed while waiting on {store.node}") from None
+
+
+def _for_each_of(inputs: object, error: Error) -> Error:
+    if isinstance(inputs, Sized):
+        error.results = [type(error)(*error.args)] * len(inputs)
+    return error
 
 
 class _StartPut(partial):
@@ -148,16 +154,18 @@ class _Waiting:
         pool.submit(job.run, job.ticket)
         return job
 
-    async def finish(self, job: Job, inputs: object = None) -> Any:
-        """Returns what the job gives. An error has `results` for the `inputs`, if it has many."""
+    async def finish(self, job: Job) -> Any:
+        """Returns what the job gives."""
+        await self.until_ended(job)
+        return job.take()
+
+    async def until_ended(self, job: Job, inputs: object = None) -> None:
+        """An error has `results` for the `inputs`, if the job has many."""
         while not job.has_ended:
             error = await self._watch.wait(job.waiter)
             if error and not job.has_ended and not job.watches_node:
-                if isinstance(inputs, Sized):
-                    error.results = [type(error)(*error.args)] * len(inputs)
-                raise error
+                raise _for_each_of(inputs, error)
             job.waiter = asyncio.get_running_loop().create_future()
-        return job.take()
 
     def _listen(self) -> _Listener:
         if not self._listener or self._listener.loop is not asyncio.get_running_loop():
@@ -306,20 +314,23 @@ class AsyncStore:
     async def scope(self) -> AsyncIterator[Scope]:
         """`async with store.scope():` frees what this task puts inside it, unless detached."""
         scope = self.store.scope().__enter__()
+        has_failed = True
         try:
             yield scope
+            has_failed = False
         finally:
             # The objects are freed even if this task is cancelled meanwhile. Only the end of the
             # connection fails that, and they end with it.
             with contextlib.suppress(Error):
-                free = partial(self.store.free, scope._leave())
+                free = partial(self.store.free, scope._leave(has_failed))
                 await self._waiting.finish(self._waiting.start(self._waiting.askers, free))
 
     async def open(
         self, source: str | os.PathLike, timeout: float | None = None, *, verify: bool = True
     ) -> Dataset:
         """As plasmid.datasets.open: brings a dataset to this node, until the result is closed."""
-        return await self._write(partial(datasets.open, self.store, source, verify=verify), timeout)
+        call = partial(datasets.open, self.store, source, verify=verify)
+        return await self._make(self._waiting.writers, call, None, timeout, {})
 
     def adopt(self, ref: Ref, timeout: float | None = None) -> Pending[Ref]:
         """Returns a new ref, owned by this worker, to the same bytes on this node."""
@@ -406,7 +417,11 @@ class AsyncStore:
             if options.get("detached"):
                 job.undo_before_close(self.store)
             try:
-                return await self._waiting.finish(job, inputs)
+                await self._waiting.until_ended(job, inputs)
+                # After its first error, gather lets the other writes run on with nobody to take them.
+                if scope and scope._has_failed and not options.get("detached"):
+                    raise _for_each_of(inputs, Cancelled("an exception has ended the call's scope"))
+                return job.take()
             finally:
                 job.give_up()
 

@@ -15,7 +15,6 @@ from typing import TYPE_CHECKING, Any, NamedTuple, Self
 
 import plasmid
 from plasmid import Ref
-from plasmid.store import has_ended
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
@@ -24,6 +23,8 @@ __all__ = ["Connector", "Key"]
 
 DEFAULT_DIRECTORY = "~/.cache/plasmid/proxystore"
 _LINK = "ref"  # In the directory of a key that has been set: a link whose text is the ref.
+# Only the message tells an owner that has ended from one that is silent, and may come back.
+_PROVEN_END = "it has closed its connection or exited"
 
 
 class Key(NamedTuple):
@@ -60,7 +61,6 @@ class Connector:
         self._directory = Path(directory).expanduser().absolute()
         self._lock = threading.Lock()
         self._store = plasmid.connect(self._socket)
-        self._has_ended = False  # Whether `_store` is known to be of no more use.
         _connectors.add(self)
 
     def __repr__(self) -> str:
@@ -88,17 +88,16 @@ class Connector:
 
     def put(self, obj: "Buffer") -> Key:
         """Saves an object, and returns its key."""
-        with self._connected() as store:
-            return Key(str(store.put(obj, **self._options)))
+        return Key(str(self._connected().put(obj, **self._options)))
 
     def put_batch(self, objs: Sequence["Buffer"]) -> list[Key]:
         """Saves all the objects or none, and returns their keys."""
-        with self._connected() as store:
-            try:
-                return [Key(str(ref)) for ref in store.put_many(objs, **self._options)]
-            except plasmid.Error as error:
-                store.free([ref for ref in error.results or () if isinstance(ref, Ref)])
-                raise
+        store = self._connected()
+        try:
+            return [Key(str(ref)) for ref in store.put_many(objs, **self._options)]
+        except plasmid.Error as error:
+            store.free([ref for ref in error.results or () if isinstance(ref, Ref)])
+            raise
 
     def get(self, key: Key) -> memoryview | None:
         """The object, in place; or None if it is evicted or not set. Other failures raise."""
@@ -107,17 +106,17 @@ class Connector:
     def get_batch(self, keys: Sequence[Key]) -> list[memoryview | None]:
         """Like get(), but fetches all at once."""
         refs = list(map(self._ref, keys))
-        with self._connected() as store:
-            try:
-                got: Iterator[Any] = iter(store.get_many(filter(None, refs)))
-            except plasmid.Error as error:
-                if error.results is None:
-                    raise
-                got = map(_none_if_freed, error.results)
-            return [next(got) if ref else None for ref in refs]
+        store = self._connected()
+        try:
+            got: Iterator[Any] = iter(store.get_many(filter(None, refs)))
+        except plasmid.Error as error:
+            if error.results is None:
+                raise
+            got = map(_none_if_freed, error.results)
+        return [next(got) if ref else None for ref in refs]
 
     def exists(self, key: Key) -> bool:
-        """Asks the object's owner, and fetches nothing.
+        """Asks the object's owner, and fetches nothing. Raises if the owner cannot be reached.
 
         A key from new_key() exists from set() to evict(), even if its object is lost: its future
         is done, and the result is an error.
@@ -125,11 +124,15 @@ class Connector:
         ref = self._ref(key)
         if key.file:
             return ref is not None
-        with self._connected() as store:
-            try:
-                return ref is not None and bool(store.locations(ref))
-            except (plasmid.ObjectFreed, plasmid.ObjectLost, plasmid.OwnerDied):
+        store = self._connected()
+        try:
+            return ref is not None and bool(store.locations(ref))
+        except (plasmid.ObjectFreed, plasmid.ObjectLost):
+            return False
+        except plasmid.OwnerDied as error:
+            if _PROVEN_END in str(error):
                 return False
+            raise
 
     def evict(self, key: Key) -> None:
         """Frees the object, or does nothing. Other nodes' copies go within their --timeout."""
@@ -187,37 +190,26 @@ class Connector:
 
     def _free(self, ref: Ref | None) -> None:
         if ref:
-            with self._connected() as store:
-                store.free(ref)
+            self._connected().free(ref)
 
-    @contextlib.contextmanager
-    def _connected(self) -> Iterator[plasmid.Store]:
-        """Connects anew in a forked child, and for the call after one that lost its node."""
+    def _connected(self) -> plasmid.Store:
+        """Connects anew in a forked child, and if the node has ended since the last call."""
         with self._lock:
-            if self._has_ended:
-                self._store, self._has_ended = plasmid.connect(self._socket), False
-            store = self._store
-        try:
-            yield store
-        except plasmid.NodeUnreachable:
-            # It may be about another node, or a drain, and other threads' calls are under way.
-            if has_ended(store):
-                store.close()
-                with self._lock:
-                    self._has_ended |= store is self._store
-            raise
+            if self._store._has_ended():
+                self._store.close()
+                self._store = plasmid.connect(self._socket)
+            return self._store
 
 
 _connectors: weakref.WeakSet[Connector] = weakref.WeakSet()
 
 
-def _forget_parents_connections() -> None:
+def _replace_locks() -> None:
     for connector in _connectors:
         connector._lock = threading.Lock()  # A thread that the child lacks may have held it.
-        connector._has_ended = True
 
 
-os.register_at_fork(after_in_child=_forget_parents_connections)
+os.register_at_fork(after_in_child=_replace_locks)
 
 
 def _ref_in(directory: Path) -> Ref | None:

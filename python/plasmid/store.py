@@ -6,7 +6,6 @@ from typing import Any
 
 from plasmid import _native, values
 from plasmid._native import Ref
-from plasmid.errors import Error, Timeout
 
 
 class Store(_native.Store):
@@ -68,12 +67,3 @@ class Store(_native.Store):
         """Like get_value, but fetches all at once, and fails as get_many does."""
         views = self.get_many(refs, timeout, verify=verify)
         return [values.loads(view, writable=writable) for view in views]
-
-
-def has_ended(store: _native.Store) -> bool:
-    """Is the connection closed, or its node dead? This waits for nothing."""
-    try:
-        store.stats(timeout=0)
-    except Error as error:
-        return not isinstance(error, Timeout)
-    return False

@@ -135,7 +135,8 @@ def loads(view: "Buffer", *, writable: bool = False) -> Any:
     stream, *buffers = sections_of(data)
     token = _is_loading_writable.set(writable)
     try:
-        return pickle.loads(stream, buffers=buffers)
+        # A class may rebuild itself from a buffer's `obj`, which for a slice is the whole object.
+        return pickle.loads(stream, buffers=map(_native.isolate, buffers))
     finally:
         _is_loading_writable.reset(token)
 

@@ -35,6 +35,10 @@ bool Call::begin() {
     result_ = fail(*session_.ended_);
     return false;
   }
+  if (session_.is_closing_ && !detached_) {
+    result_ = fail(session_.closed_error());
+    return false;
+  }
   if (tag_ == 0 && !detached_ && session_.is_clogged()) {
     result_ = fail(session_.silence_error());
     return false;
@@ -49,8 +53,8 @@ bool Call::begin() {
 void Call::start_free(std::vector<Frees::Batch> batches) {
   if (session_.is_inherited()) return;
   const std::lock_guard lock(session_.mutex_);
-  if (!begin()) return;
   detached_ = true;
+  if (!begin()) return;
   session_.outbox();
   session_.frees_.start(tag_, std::move(batches));
   session_.send();
@@ -65,6 +69,13 @@ std::size_t Call::first_unfinished_batch() const {
 void Call::settle(Result<Reply> result) {
   const os::Uncancellable while_locked;
   result_ = std::move(result);
+  ring();
+  if (settled_) settled_->notify_all();
+  if (session_.reader_ == this && session_.reader_sleeps_) session_.socket_.wake_caller();
+}
+
+void Call::ring() {
+  const os::Uncancellable while_locked;
   for (auto& [waiter, ready] : listeners_) {
     try {
       ready();
@@ -73,12 +84,35 @@ void Call::settle(Result<Reply> result) {
     session_.drop_later(std::exchange(ready, {}));
   }
   listeners_.clear();
-  if (settled_) settled_->notify_all();
-  if (session_.reader_ == this && session_.reader_sleeps_) session_.socket_.wake_caller();
 }
 
 void Call::listen(const Deadline& deadline) {
   session_.drop_later(std::exchange(listeners_[deadline.waiter()], deadline.ready()));
+  if (std::exchange(heard_, session_.reads_) != session_.reads_) silence_ = 0;
+  session_.listeners_ticker_.run_if(true, os::now());
+  if (!session_.hung_up_) session_.socket_.wake_thread_by(session_.listeners_ticker_.deadline());
+}
+
+// The verdict serves one wait, so that a push can be waited for again once the node is back.
+bool Call::take_verdict_on_node() {
+  if (silence_ < kGiveUpAfter) return false;
+  silence_ = 0;
+  return heard_ == session_.reads_;
+}
+
+void Session::watch_for_listeners(Time now) {
+  if (!listeners_ticker_.take_tick(now)) return;
+  bool has_listeners = false;
+  bool must_ask = false;
+  for (const auto& [tag, call] : calls_) {
+    if (call->listeners_.empty()) continue;
+    has_listeners = true;
+    call->silence_ = std::exchange(call->heard_, reads_) == reads_ ? call->silence_ + 1 : 0;
+    must_ask |= call->silence_ == kAskAfter;
+    if (call->silence_ >= kGiveUpAfter) call->ring();
+  }
+  if (must_ask) wire::append(outbox(), wire::Ping{});
+  listeners_ticker_.run_if(has_listeners, now);
 }
 
 void Call::cancel() {
@@ -126,13 +160,21 @@ void Call::wait_unless(std::span<const Call* const> others, Deadline& deadline) 
   std::ignore = block(lock, deadline, others);
 }
 
-bool Call::wait_or_listen(std::span<Call* const> calls, const Wait& wait) {
+bool Call::wait_or_listen(std::span<Call* const> calls, const Wait& wait, Deadline& overall) {
   Call& first = *calls.front();
   if (first.session_.is_inherited()) return true;
   const std::vector<const Call*> others(calls.begin() + 1, calls.end());
   Deadline deadline(wait);
   std::unique_lock lock(first.session_.mutex_);
+  const std::uint64_t& reads = first.session_.reads_;
+  for (Call* call : calls) {
+    if (call->take_verdict_on_node()) deadline.give_up_on_node(reads);
+  }
   std::ignore = first.block(lock, deadline, others);
+  if (deadline.has_given_up_on_node(reads)) {
+    overall.give_up_on_node(reads);
+    return true;
+  }
   const auto is_settled = [](const Call* call) { return call->result_.has_value(); };
   if (std::ranges::any_of(calls, is_settled)) return true;
   if (!wait.ready) return false;
@@ -156,6 +198,7 @@ Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline,
   Ticker ticker(session_.timeout());
   ticker.run_if(true, os::now());
   std::uint64_t reads = session_.reads_;
+  if (take_verdict_on_node()) deadline.give_up_on_node(reads);
   for (Ticks silence = 0; !result_ && std::ranges::none_of(others, is_settled);) {
     if (deadline.has_given_up_on_node(session_.reads_)) return fail(session_.silence_error());
     const Time look_at = others.empty() ? kNever : os::now() + kLookAtOthersEvery;

@@ -151,6 +151,8 @@ Result<Client> Client::connect(const std::string& socket_path, const Wait& wait)
   return Client(std::make_unique<State>(std::move(*session)));
 }
 
+bool Client::has_ended() const { return !state_->session->check_usable(); }
+
 void Client::close() {
   if (state_) state_->session->close();
 }

@@ -150,9 +150,11 @@ Result<Ref> Draft::seal(const Wait& wait) {
   Result<Ref> saved = draft.end_writing(wait).and_then([&](std::uint64_t sum) {
     Deadline deadline(wait);
     draft.object->refs().front().checksum = sum;
-    draft.object->seal();
+    Unclaimed unclaimed(session);
+    draft.object->seal(unclaimed);
     std::vector<Result<Ref>> made = draft.object->wait_until_saved(deadline);
     make_copies(session, made, draft.copies, deadline);
+    unclaimed.claim(made);
     return made.front();
   });
   draft.object.reset();

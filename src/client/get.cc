@@ -106,17 +106,18 @@ View View::clone() const {
 Result<MutableBytes> View::copy_on_write() {
   State& view = *state_;
   if (view.writable.size() == view.size) return view.writable;
-  if (auto usable = view.session->check_usable(); !usable) return fail(usable.error());
-  if (!os::Mapping::can_spare_one()) {
-    view.own_copy.resize(view.size + kGranule);
-    const auto address = reinterpret_cast<std::uintptr_t>(view.own_copy.data());
-    view.writable = MutableBytes(view.own_copy).subspan(-address % kGranule, view.size);
-    copy_bytes(bytes(), view.writable);
-    return view.writable;
+  if (view.session->check_usable() && os::Mapping::can_spare_one()) {
+    Result<MutableBytes> mapped =
+        view.session->memory().map_copy_on_write({view.offset, view.size}, view.own_pages);
+    if (mapped) return view.writable = *mapped;
+    if (mapped.error().code != ErrorCode::kNodeUnreachable) return mapped;
   }
-  return view.session->memory()
-      .map_copy_on_write({view.offset, view.size}, view.own_pages)
-      .map([&](MutableBytes bytes) { return view.writable = bytes; });
+  // A view outlasts its connection, and with it the means to map the store's file again.
+  view.own_copy.resize(view.size + kGranule);
+  const auto address = reinterpret_cast<std::uintptr_t>(view.own_copy.data());
+  view.writable = MutableBytes(view.own_copy).subspan(-address % kGranule, view.size);
+  copy_bytes(bytes(), view.writable);
+  return view.writable;
 }
 
 struct Stream::State {

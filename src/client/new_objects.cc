@@ -16,6 +16,27 @@ constexpr std::size_t kMostBatchesAsked = 4;
 
 }  // namespace
 
+Unclaimed::~Unclaimed() {
+  if (!has_any_) return;
+  if (const auto numbers = session_.take_unclaimed(this)) {
+    start_free(session_, session_.resident(), *numbers);
+  }
+}
+
+void Unclaimed::add(std::span<const Ref> refs) {
+  has_any_ = true;
+  session_.add_unclaimed(this, refs);
+}
+
+void Unclaimed::claim(std::span<Result<Ref>> results) {
+  if (!std::exchange(has_any_, false)) return;
+  const auto taken = session_.take_unclaimed(this);
+  if (taken) return;
+  for (Result<Ref>& result : results) {
+    if (result) result = fail(taken.error());
+  }
+}
+
 NewObjects::~NewObjects() {
   if (step_ == Step::kNew || step_ == Step::kSettled || session_.is_inherited()) return;
   // Cancel first, so that no offer of an object can follow the owner's order to drop it.
@@ -63,8 +84,8 @@ Result<std::span<const wire::Outcome>> NewObjects::wait_for_room(Deadline& deadl
   return call_.wait_for<wire::Done>(deadline, refs_.size());
 }
 
-void NewObjects::seal() {
-  if (!detached_) session_.issue(refs_);
+void NewObjects::seal(Unclaimed& unclaimed) {
+  detached_ ? unclaimed.add(refs_) : session_.issue(refs_);
   if (count_staged() > 0) call_.throttle();  // The node answers any other seal at once.
   call_.send(wire::Seal{}, refs_);
   step_ = Step::kSealed;
@@ -174,13 +195,9 @@ void make_copies(Session& session, std::span<Result<Ref>> made, std::uint32_t co
 
 void start_free(Session& session, OwnerId owner, std::span<const std::uint64_t> numbers) {
   if (numbers.empty()) return;
-  std::vector<Frees::Batch> batches;
-  for_each_part(numbers, wire::kMostItems, [&](auto part) {
-    batches.push_back({{owner, session.address()}, {part.begin(), part.end()}});
-  });
   Call call(session);
   call.detach();
-  call.start_free(std::move(batches));
+  call.start_free(session.batches_of(owner, numbers));
 }
 
 }  // namespace plasmid

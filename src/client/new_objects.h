@@ -12,6 +12,24 @@
 
 namespace plasmid {
 
+// The detached objects that one put has sealed, and whose refs its caller does not have yet. Nobody
+// else could free them, so they are freed if the session is closed or this is destroyed.
+class Unclaimed {
+ public:
+  explicit Unclaimed(Session& session) : session_(session) {}
+  Unclaimed(const Unclaimed&) = delete;
+  Unclaimed& operator=(const Unclaimed&) = delete;
+  ~Unclaimed();
+
+  void add(std::span<const Ref> refs);
+  // The caller gets `results`. If close() has freed their objects, they become errors.
+  void claim(std::span<Result<Ref>> results);
+
+ private:
+  Session& session_;
+  bool has_any_ = false;
+};
+
 // A batch of objects on its way to being saved: allocate, write, seal, wait. If it is destroyed at
 // any point short of that, all of it is undone.
 class NewObjects {
@@ -30,7 +48,7 @@ class NewObjects {
   // The offsets, good until seal().
   Result<std::span<const wire::Outcome>> wait_for_room(Deadline& deadline);
 
-  void seal();
+  void seal(Unclaimed& unclaimed);
   Call& call() { return call_; }
   bool would_wait() const { return !call_.is_settled(); }
   bool is_held_back() const { return call_.is_held_back(); }

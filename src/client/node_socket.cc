@@ -39,24 +39,21 @@ std::string why_refused(std::string_view path) {
   return os::last_error("connect").value().message;
 }
 
-std::optional<Error> refusal_in(const wire::Message& message) {
-  const auto rejected = message.as<wire::Rejected>();
-  if (!rejected) return std::nullopt;
-  return Error{static_cast<ErrorCode>(rejected->code),
-               {rejected->items.begin(), rejected->items.end()}};
-}
-
-bool take_greeting(const wire::Message& message, Greeting& greeting) {
-  if (const auto members = message.as<wire::Members>()) {
-    greeting.peers = peers_in(members->items);
-    return true;
+Result<> take_greeting(Bytes bytes, const std::string& path, Greeting& greeting) {
+  const wire::Message message = wire::take_message(bytes).value();
+  if (const auto rejected = message.as<wire::Rejected>()) {
+    return fail(static_cast<ErrorCode>(rejected->code),
+                {rejected->items.begin(), rejected->items.end()});
   }
   const auto welcome = message.as<wire::Welcome>();
-  if (!welcome || welcome->version != wire::kProtocolVersion) return false;
+  if (!welcome || welcome->version != wire::kProtocolVersion) {
+    return unreachable(path, explain(Cause::kWrongVersion));
+  }
   greeting.welcome = *welcome;
   greeting.node.assign(welcome->items.begin(), std::ranges::find(welcome->items, '\n'));
   greeting.peers = peers_in(welcome->items);
-  return true;
+  if (!greeting.store_file) return unreachable(path, "this process is out of descriptors");
+  return {};
 }
 
 // Anyone can make a directory of his own under /tmp, so root makes an exception only for a node
@@ -111,21 +108,23 @@ Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) 
     return fail(trusted.error());
   greeting.user = os::credentials_of(greeting.socket.get()).uid;
   const Time give_up = os::now() + kLongestGreeting;
-  wire::Inbox inbox(wire::kLargestWorkerMessage);
-  while (greeting.node.empty() || inbox.has_part_of_message()) {
+  // Only the first message is read. Others may follow at once, and those are the session's.
+  Buffer first(sizeof(wire::Prefix));
+  for (std::size_t filled = 0; filled < first.size();) {
     pollfd readable{.fd = greeting.socket.get(), .events = POLLIN};
     poll(&readable, 1, os::milliseconds_until(std::min(give_up, deadline.wake_at())));
     os::Fd& next = greeting.store_lock ? greeting.store_file : greeting.store_lock;
-    const ssize_t count = os::receive_with_fd(readable.fd, inbox.room(), next);
+    const ssize_t count =
+        os::receive_with_fd(readable.fd, MutableBytes(first).subspan(filled), next);
     if (count > 0) {
-      std::optional<Error> refusal;
-      const auto take = [&](const wire::Message& message) {
-        refusal = refusal_in(message);
-        return take_greeting(message, greeting);
-      };
-      if (inbox.receive(count, take)) continue;
-      if (refusal) return fail(*refusal);
-      return unreachable(socket_path, explain(Cause::kWrongVersion));
+      filled += count;
+      if (filled != sizeof(wire::Prefix)) continue;
+      const auto prefix = load<wire::Prefix>(first);
+      if (prefix.length > wire::kLargestWorkerMessage) {
+        return unreachable(socket_path, explain(Cause::kWrongVersion));
+      }
+      first.resize(prefix.message_size());
+      continue;
     }
     if (count == 0 || !os::would_block()) {
       return unreachable(socket_path, "it refused this worker; its log says why");
@@ -133,8 +132,7 @@ Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) 
     if (auto ended = deadline.check()) return fail(gave_up(*ended, socket_path));
     if (os::now() >= give_up) return unreachable(socket_path, explain(Cause::kSilent));
   }
-  if (!greeting.store_file) return unreachable(socket_path, "this process is out of descriptors");
-  return greeting;
+  return take_greeting(first, socket_path, greeting).map([&] { return std::move(greeting); });
 }
 
 Result<SessionSocket> SessionSocket::open(os::Fd socket) {

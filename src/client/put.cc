@@ -97,6 +97,7 @@ class BatchWriter {
       if (must_pause_for(*oldest)) return std::nullopt;
       replicator_->settle_oldest();
     }
+    unclaimed_.claim(results_);
     return std::move(results_);
   }
 
@@ -121,11 +122,13 @@ class BatchWriter {
     if (!others.empty()) watch_.send(wire::Scatter{}, others);
   }
 
-  // A call that is interrupted goes on to its waits, which fail at once.
-  bool may_pause() { return patience_ != nullptr && !deadline_.check(); }
+  // A call that is interrupted, or whose node is silent, goes on to its waits, which fail at once.
+  bool may_pause() {
+    return patience_ != nullptr && !deadline_.check() && !session_.is_given_up_by(deadline_);
+  }
 
   bool must_pause_for(Call& call) {
-    return may_pause() && !Call::wait_or_listen(std::array{&call}, *patience_);
+    return may_pause() && !Call::wait_or_listen(std::array{&call}, *patience_, deadline_);
   }
 
   // Does the waiting that the next batch would do before it is written. False to pause.
@@ -142,7 +145,7 @@ class BatchWriter {
       std::vector<Call*> calls;
       calls.reserve(sealed_.size());
       for (const Batch& batch : sealed_) calls.push_back(&batch.objects->call());
-      if (!Call::wait_or_listen(calls, *patience_)) return false;
+      if (!Call::wait_or_listen(calls, *patience_, deadline_)) return false;
     }
     return true;
   }
@@ -205,7 +208,7 @@ class BatchWriter {
     }
     settle_the_finished();
     if (failures_ > batch.known_failures) return false;
-    batch.objects->seal();
+    batch.objects->seal(unclaimed_);
     sealed_bytes_ += batch.bytes;
     for (const std::size_t index : batch.indexes)
       staged_[homes_[index]] += sources_.footprint(index);
@@ -310,6 +313,7 @@ class BatchWriter {
   std::uint64_t capacity_;
   std::uint64_t reserve_;
   ObjectWriter writer_{session_.memory()};
+  Unclaimed unclaimed_{session_};  // Outlasts the batches, whose calls must be cancelled first.
 
   ScatterOrder backlog_;
   std::size_t likely_batch_size_ = 0;

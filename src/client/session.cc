@@ -100,6 +100,12 @@ bool Session::has_unsent() {
   return outbox_.size() > 0;
 }
 
+bool Session::is_given_up_by(const Deadline& deadline) const {
+  if (is_inherited()) return false;
+  const std::lock_guard lock(mutex_);
+  return deadline.has_given_up_on_node(reads_);
+}
+
 Error Session::silence_error() const {
   return {ErrorCode::kNodeUnreachable,
           fmt::format("this worker's node {}: {}", node(), explain(Cause::kSilent))};
@@ -125,6 +131,30 @@ bool Session::free_if_only_here(OwnerId owner, std::span<const std::uint64_t> nu
   if (ended_ || owner != directory_.id() || !directory_.are_only_here(numbers)) return false;
   directory_.abandon(numbers, os::now());
   return true;
+}
+
+void Session::add_unclaimed(const void* put, std::span<const Ref> refs) {
+  if (is_inherited()) return;
+  const std::lock_guard lock(mutex_);
+  for (const Ref& ref : refs) unclaimed_[put].push_back(ref.id.number);
+}
+
+Result<std::vector<std::uint64_t>> Session::take_unclaimed(const void* put) {
+  if (is_inherited()) return fail(check_usable().error());
+  const std::lock_guard lock(mutex_);
+  std::vector<std::uint64_t> numbers = std::move(unclaimed_[put]);
+  unclaimed_.erase(put);
+  if (is_closing_) return fail(closed_error());
+  return numbers;
+}
+
+std::vector<Frees::Batch> Session::batches_of(OwnerId owner,
+                                              std::span<const std::uint64_t> numbers) const {
+  std::vector<Frees::Batch> batches;
+  for_each_part(numbers, wire::kMostItems, [&](auto part) {
+    batches.push_back({{owner, address()}, {part.begin(), part.end()}});
+  });
+  return batches;
 }
 
 // Holds the lock, because a closed session unmaps the store as soon as it has no views.
@@ -157,10 +187,12 @@ void Session::close() {
   const os::Uncancellable until_closed;
   memory_.stop_writing();
   std::unique_lock lock(mutex_);
+  is_closing_ = true;
+  free_unclaimed();
   if (std::this_thread::get_id() != thread_id_) finish_detached_frees(lock);
   if (!ended_) {
     wire::append(outbox(), wire::Close{});
-    end({ErrorCode::kNodeUnreachable, fmt::format("this connection to {} is closed", node())});
+    end(closed_error());
     send();
     hang_up_if_unused();
   }
@@ -169,6 +201,28 @@ void Session::close() {
   changed_.wait(lock, [this] { return has_freed_pages_; });
   lock.unlock();
   if (!memory_.has_pins()) join_thread();
+}
+
+Error Session::closed_error() const {
+  return {ErrorCode::kNodeUnreachable, fmt::format("this connection to {} is closed", node())};
+}
+
+// The puts cannot do this themselves: one may be paused, or may have called close() from a signal.
+void Session::free_unclaimed() {
+  if (ended_ || unclaimed_.empty()) return;
+  // Cancel first, so that no offer of an object can follow the order to drop it.
+  for (auto& [tag, call] : std::exchange(calls_, {})) {
+    if (call->detached_) {
+      calls_.emplace(tag, call);
+    } else {
+      call->settle(fail(closed_error()));
+      call->send_cancel();
+    }
+  }
+  for (const auto& [put, numbers] : std::exchange(unclaimed_, {})) {
+    frees_.start(next_tag_++, batches_of(resident(), numbers));
+  }
+  send();
 }
 
 // Nobody has the refs of a detached put that has failed, so what is not freed now stays for good.
@@ -278,11 +332,13 @@ void Session::exchange() {
   connected_ = read();
   const Time now = os::now();
   if (!ended_ && directory_.deadline() <= now) directory_.on_time(now);
+  watch_for_listeners(now);
   outbox();
   connected_ = connected_ && send_some();
   watch();
   if (!connected_) return socket_.wake_thread_by(now);
-  if (!ended_) socket_.wake_thread_by(directory_.deadline());
+  if (!ended_)
+    socket_.wake_thread_by(std::min(directory_.deadline(), listeners_ticker_.deadline()));
 }
 
 void Session::read_for(const Call& call, std::unique_lock<std::mutex>& lock, Deadline& deadline,

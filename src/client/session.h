@@ -16,6 +16,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/timeouts.h"
 #include "client/deadline.h"
 #include "client/frees.h"
 #include "client/node_socket.h"
@@ -57,6 +58,7 @@ class Session final : private os::ForkObserver {
 
   Result<> check_usable();
   bool has_unsent();
+  bool is_given_up_by(const Deadline& deadline) const;
   Error silence_error() const;
 
   // Fills in the ids and the owner of refs that are otherwise complete.
@@ -65,6 +67,11 @@ class Session final : private os::ForkObserver {
   // Frees the objects, and returns true, if this session owns them and only its own node holds
   // them. The order to drop them is queued but not sent.
   bool free_if_only_here(OwnerId owner, std::span<const std::uint64_t> numbers);
+
+  // For Unclaimed, whose address names the put. Taking fails once close() has taken them.
+  void add_unclaimed(const void* put, std::span<const Ref> refs);
+  Result<std::vector<std::uint64_t>> take_unclaimed(const void* put);
+  std::vector<Frees::Batch> batches_of(OwnerId owner, std::span<const std::uint64_t> numbers) const;
 
   // Takes over a pin that the node has given, until end_view().
   Result<Bytes> add_view(Extent extent);
@@ -90,8 +97,12 @@ class Session final : private os::ForkObserver {
                 Time until);
   bool can_read() const { return reader_ == nullptr && connected_ && !hung_up_; }
   void watch();
+  // Counts the node's silence for the calls that have a Wait::ready, as block() does for others.
+  void watch_for_listeners(Time now);
   void drop_later(std::function<void()> listener);
   void end(const Error& error);
+  Error closed_error() const;
+  void free_unclaimed();
   void finish_detached_frees(std::unique_lock<std::mutex>& lock);
   void hang_up_if_unused();
   bool on_message(const wire::Message& message);
@@ -128,8 +139,11 @@ class Session final : private os::ForkObserver {
   // Wait::ready callbacks that have run. What they have captured may use the session as it is
   // destroyed, so the session's thread drops them, without the lock.
   std::vector<std::function<void()>> spent_listeners_;
+  Ticker listeners_ticker_{timeout()};
   wire::Tag next_tag_ = 1;
   Frees frees_{throttle_, next_tag_, outbox_.buffer()};
+  Map<const void*, std::vector<std::uint64_t>> unclaimed_;
+  bool is_closing_ = false;  // From then on only frees and pushes begin.
   // Counts reads from the node, and the node's own reads from a full socket, since a ping waits
   // behind long requests. Any increase shows that the node is alive.
   std::uint64_t reads_ = 0;
@@ -221,8 +235,9 @@ class Call {
   void wait_unless(std::span<const Call* const> others, Deadline& deadline);
 
   // Waits until one of `calls` is settled. If the wait ends first, it returns false, and each call
-  // gets its `ready`. REQUIRES: there is a call.
-  static bool wait_or_listen(std::span<Call* const> calls, const Wait& wait);
+  // gets its `ready`. It also returns true once the node has been silent for too long, which
+  // `overall` is then told. REQUIRES: there is a call.
+  static bool wait_or_listen(std::span<Call* const> calls, const Wait& wait, Deadline& overall);
 
   // For a reply of one kind that has no items.
   template <class M>
@@ -268,6 +283,8 @@ class Call {
                  std::span<const Call* const> others = {});
   void wait_for_reader(std::unique_lock<std::mutex>& lock, Deadline& deadline, Time until);
   void listen(const Deadline& deadline);
+  void ring();
+  bool take_verdict_on_node();
   void send_cancel();
 
   Session& session_;
@@ -279,6 +296,9 @@ class Call {
   std::optional<Result<Reply>> result_;
   // The Wait::ready callbacks to run when the call is settled.
   std::map<Waiter, std::function<void()>> listeners_;
+  // The ticks since the session's `reads_` became `heard_`, while this call had listeners.
+  Ticks silence_ = 0;
+  std::uint64_t heard_ = 0;
   // On the heap, so that a forked child can leak it. Destroying it would hang if a thread of the
   // parent was waiting on it.
   std::unique_ptr<std::condition_variable> settled_;

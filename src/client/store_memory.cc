@@ -182,6 +182,11 @@ std::vector<std::uint64_t> StoreMemory::take_released() {
 Result<MutableBytes> StoreMemory::map_copy_on_write(Extent extent, os::Mapping& pages) {
   const std::shared_lock lock(writing_);
   if (!writable_) return fail(ErrorCode::kNodeUnreachable, "the connection to the node has ended");
+  // What checking the object has made resident here would stay so for good, since the caller reads
+  // elsewhere. The kernel maps neighbouring pages at each fault.
+  constexpr std::uint64_t kFaultAround = 64 * kKiB;
+  const std::uint64_t from = extent.offset - std::min(extent.offset, kFaultAround);
+  mapping_.drop_resident({from, std::min(extent.end() + kFaultAround, size_) - from});
   const Extent around = pages_around(extent);
   return os::Mapping::map(file_.get(), around, os::Mapping::Access::kCopyOnWrite)
       .map([&](os::Mapping mapped) {

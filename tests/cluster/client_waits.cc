@@ -107,19 +107,47 @@ void push_ready_once(const Scene& scene) {
   for (const auto& count : calls) check(count == 1, "each waiter's ready is called once");
 }
 
+// Repeats `attempt` only when `ready` has been called, until it gives an error that is no timeout.
+ErrorCode as_event_loop(const std::function<ErrorCode(const Wait&)>& attempt) {
+  while (true) {
+    const auto is_ready = std::make_shared<std::atomic<bool>>(false);
+    const ErrorCode code = attempt({.timeout = 0s, .ready = [is_ready] { *is_ready = true; }});
+    if (code != ErrorCode::kTimeout) return code;
+    while (!*is_ready) std::this_thread::sleep_for(1ms);
+  }
+}
+
+// The holder must be the client's own node.
+void own_node_is_silent(const Scene& scene) {
+  PendingGet get = scene.client.start_get({&scene.far, 1}).value();
+  const std::vector<std::byte> bytes(1000);
+  const std::vector<Bytes> buffers(20'000, bytes);
+  PendingPut put =
+      scene.client.start_scatter(buffers, std::vector(buffers.size(), scene.far.home)).value();
+  const ErrorCode of_get =
+      as_event_loop([&](const Wait& wait) { return get.wait(wait).error().code; });
+  const ErrorCode of_put = as_event_loop([&](const Wait& wait) {
+    const auto results = put.advance(wait);
+    return results ? results->back().error().code : ErrorCode::kTimeout;
+  });
+  check(of_get == ErrorCode::kNodeUnreachable && of_put == of_get, "both hear of the silence");
+}
+
 void least_timeout(const Scene& scene) {
   const auto got = scene.client.get(scene.far, {{.timeout = std::chrono::nanoseconds::min()}});
   check(!got && got.error().code == ErrorCode::kTimeout, "the timeout has passed");
 }
 
 void run(std::span<char*> words) {
-  const std::map<std::string, void (*)(const Scene&)> cases{{"captures", captures},
-                                                            {"captures_all", captures_all},
-                                                            {"throws", throws},
-                                                            {"cancelled", cancelled},
-                                                            {"ready_once", ready_once},
-                                                            {"least_timeout", least_timeout},
-                                                            {"push_ready_once", push_ready_once}};
+  const std::map<std::string, void (*)(const Scene&)> cases{
+      {"captures", captures},
+      {"captures_all", captures_all},
+      {"throws", throws},
+      {"cancelled", cancelled},
+      {"ready_once", ready_once},
+      {"least_timeout", least_timeout},
+      {"own_node_is_silent", own_node_is_silent},
+      {"push_ready_once", push_ready_once}};
   Client client = Client::connect(words[1]).value();
   Client other = Client::connect(words[2]).value();
   const std::vector<std::byte> bytes(1000);

@@ -136,3 +136,10 @@ def test_no_use_of_a_cpp_wait_harms_the_client(cluster, case):
     program = ROOT / "build/release/tests/client_waits"
     ended = run(program, here.socket, there.socket, there.pid, case)
     assert (ended.returncode, ended.stderr) == (0, "")
+
+
+def test_a_cpp_event_loop_hears_that_its_node_is_silent(start_cluster):
+    [node] = start_cluster(1, timeout=4).nodes
+    program = ROOT / "build/release/tests/client_waits"
+    ended = run(program, node.socket, node.socket, node.pid, "own_node_is_silent")
+    assert (ended.returncode, ended.stderr) == (0, "")

@@ -14,7 +14,7 @@ from proxystore.store import Store
 import plasmid
 from dask_programs import VALUES, describe
 from plasmid.proxystore import Connector
-from support import MIB, random_buffers, wait_until, wait_until_empty
+from support import MIB, frozen, random_buffers, wait_until, wait_until_empty
 
 
 @pytest.fixture
@@ -98,9 +98,16 @@ def test_a_lost_object_raises_and_a_restarted_node_serves_again(cluster, connect
     cluster.nodes[0].restart()
     with pytest.raises(plasmid.OwnerDied):
         second.get(key)
-    with pytest.raises(plasmid.NodeUnreachable):
-        first.put(b"GT")
+    wait_until(first._store._has_ended, "the connection's thread has run")
     assert second.get(first.put(b"GT")) == b"GT"
+
+
+def test_exists_does_not_deny_an_object_whose_node_is_silent(start_cluster):
+    maker, reader = start_cluster(2, timeout=2).nodes
+    with Connector(maker.socket) as first, Connector(reader.socket) as second:
+        key = first.put(b"AC")
+        with frozen(maker), pytest.raises((plasmid.OwnerDied, plasmid.NodeUnreachable)):
+            second.exists(key)
 
 
 def test_a_key_is_set_once_from_any_node(connectors, here, there, tmp_path):

@@ -84,8 +84,7 @@ def test_a_refused_put_fails_no_other_threads_get(cluster, connectors, here, bac
 def test_a_connector_of_attached_objects_works_again_after_a_restart(cluster):
     with Connector(cluster.nodes[0].socket, detached=False) as connector:
         cluster.nodes[0].restart()
-        with pytest.raises(plasmid.NodeUnreachable):
-            connector.put(b"AC")
+        wait_until(connector._store._has_ended, "the connection's thread has run")
         assert connector.get(connector.put(b"GT")) == b"GT"
 
 

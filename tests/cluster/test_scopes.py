@@ -7,8 +7,9 @@ import threading
 
 import pytest
 
+import plasmid
 from plasmid.aio import AsyncStore
-from support import wait_until_empty
+from support import frozen, wait_until_empty
 
 
 @pytest.mark.parametrize("is_blocking", [False, True], ids=["async", "blocking"])
@@ -179,3 +180,79 @@ def test_a_threads_scope_covers_what_it_runs_in_a_copy_of_its_context(here):
     with here.scope():
         ref = contextvars.copy_context().run(here.put, b"x")
     assert not here.contains(ref)
+
+
+@pytest.mark.parametrize("fails", [True, False])
+def test_a_scope_that_an_exception_ends_undoes_its_unfinished_writes(cluster, here, fails):
+    store = AsyncStore(here)
+
+    async def main():
+        with frozen(cluster.nodes[0]), contextlib.suppress(KeyError), here.scope():
+            writes = asyncio.gather(store.put(b"a"), store.put_many([b"b"]), return_exceptions=True)
+            if fails:
+                raise KeyError
+        return await writes
+
+    one, many = asyncio.run(main())
+    if fails:
+        assert type(one) is type(many.results[0]) is plasmid.Cancelled
+        wait_until_empty(here)
+    else:
+        assert here.get_many([one, *many]) == [b"a", b"b"]
+
+
+def test_a_gathers_first_error_leaves_nothing_in_an_async_scope(here):
+    store = AsyncStore(here)
+
+    async def main():
+        with pytest.raises(plasmid.StoreFull):
+            async with store.scope():
+                await asyncio.gather(*(store.put(bytes(n << 20)) for n in [80] + [1] * 32))
+        await asyncio.gather(
+            *asyncio.all_tasks() - {asyncio.current_task()}, return_exceptions=True
+        )
+
+    asyncio.run(main())
+    wait_until_empty(here)
+
+
+@pytest.mark.parametrize("kind", ["next", "for", "class"])
+def test_a_generator_that_a_context_manager_reads_keeps_its_scope_to_itself(here, kind):
+    def batches():
+        with here.scope():
+            yield here.put(b"batch")
+
+    @contextlib.contextmanager
+    def by_next():
+        yield next(rest)
+
+    @contextlib.contextmanager
+    def by_for():
+        for batch in rest:
+            yield batch
+            break
+
+    class ByClass(contextlib.nullcontext):
+        def __enter__(self):
+            return next(rest)
+
+    rest = batches()
+    with {"next": by_next, "for": by_for, "class": ByClass}[kind]() as batch:
+        mine = here.put(b"mine")
+        list(rest)
+    assert here.contains(mine) and not here.contains(batch)
+
+
+def test_a_context_manager_may_delegate_to_a_generator_with_a_scope(here):
+    def scoped():
+        with here.scope():
+            yield
+
+    @contextlib.contextmanager
+    def step():
+        yield from scoped()
+
+    for _ in range(100):  # Until the interpreter has specialized the code.
+        with step():
+            ref = here.put(b"x")
+        assert not here.contains(ref)

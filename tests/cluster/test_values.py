@@ -201,3 +201,60 @@ def test_joined_parts_make_one_object(here, there, largest):
     here.close()
     assert there.get(ref, verify=True) == b"".join(parts)
     assert len(there.locations(ref)) >= 2
+
+
+class Bases(bytearray):
+    def __reduce_ex__(self, protocol):
+        return Bases.from_exporter, (pickle.PickleBuffer(self),)
+
+    @staticmethod
+    def from_exporter(buffer):
+        return Bases(memoryview(buffer).obj)
+
+
+@pytest.mark.parametrize("writable", [False, True])
+def test_a_class_may_rebuild_itself_from_its_buffers_exporter(here, writable):
+    value = [Bases(b"GATTACA"), Bases(), Bases(b"AC")]
+    assert here.get_value(here.put_value(value), writable=writable) == value
+
+
+@pytest.mark.parametrize("end", ["fork", "close", "kill"])
+def test_a_view_can_be_loaded_as_writable_without_its_connection(cluster, start_worker, end):
+    script = """
+        import numpy, time
+        from plasmid import values
+        store = plasmid.connect(sys.argv[1])
+        view = store.get(store.put_value(numpy.arange(100_000)))
+        if sys.argv[2] == "fork" and os.fork():
+            sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+        if sys.argv[2] == "close":
+            store.close()
+        if sys.argv[2] == "kill":
+            os.kill(int(sys.argv[3]), 9)
+        while not store._has_ended():
+            time.sleep(0.01)
+        mine = values.loads(view, writable=True)
+        mine += 1
+        assert (mine == values.loads(view) + 1).all()
+        print("loaded", flush=True)
+    """
+    node = cluster.nodes[0]
+    worker = start_worker(script, node.socket, end, node.pid)
+    assert "loaded" in str(worker.communicate()[0]) and worker.returncode == 0
+    if end == "kill":
+        node.kill()
+
+
+def test_writable_values_leave_no_pages_resident(cluster, here, start_worker):
+    refs = [here.put_value(np.full(200_000, n, np.uint8)) for n in range(200)]
+    script = """
+        import numpy
+        store = plasmid.connect(sys.argv[1])
+        shared = lambda: int(open("/proc/self/status").read().split("RssShmem:")[1].split()[0])
+        for ref in sys.argv[2:]:
+            store.get_value(plasmid.Ref.parse(ref), writable=True).sum()
+        print(shared())
+    """
+    assert (
+        int(start_worker(script, cluster.nodes[0].socket, *refs).communicate()[0]) * KIB < 8 * MIB
+    )

@@ -18,7 +18,6 @@ from dask.typing import Key
 
 import plasmid
 from plasmid import Ref, _native
-from plasmid.store import has_ended
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
@@ -125,20 +124,27 @@ class Connection:
             if missing and not self.has_room(missing):
                 return {}
             first = {key: ref or offers[key].origin for key, ref in here.items()}
+            patient_until = time.monotonic() + _PATIENCE_SECONDS
             fetched |= self._take({key: Offer(offers[key].origin, first[key]) for key in offers})
-            # The owners of these origins have dropped them, or have died.
-            rest = {
-                key: Offer(own, own)
-                for key, (_, own) in offers.items()
-                if key not in fetched and first[key] != own
-            }
-            if rest and self.is_usable():
-                fetched |= self._take(rest)
+            # The owners of these have dropped them, have died or are silent.
+            failed = {key: ref for key, ref in first.items() if key not in fetched}
+            was_slow = time.monotonic() >= patient_until
+            silent = {ref._owner_node for ref in failed.values() if was_slow}
+            replicas = {key: offers[key].own for key in failed if offers[key].own != failed[key]}
+            fetched |= self._take(
+                {
+                    key: Offer(own, own)
+                    for key, own in replicas.items()
+                    if own._owner_node not in silent
+                }
+            )
+            if len(fetched) < len(offers) and time.monotonic() >= patient_until:
+                self._back_off()  # Or each later batch would wait for the same node.
         return fetched
 
     def _take(self, offers: dict[Key, Offer]) -> Iterator[tuple[Key, Fetched]]:
         """Reads each offer's `own`, all in one get, so that a silent node costs one timeout."""
-        views = self._get_each([offer.own for offer in offers.values()])
+        views = self._get_each([offer.own for offer in offers.values()]) if offers else []
         for (key, (origin, own)), view in zip(offers.items(), views, strict=True):
             if view is not None and self.spare_mappings():  # Other fetches may have taken them.
                 yield key, (self._adopt(own, origin), self._map(view))
@@ -150,7 +156,6 @@ class Connection:
     def _get_each(self, refs: Sequence[Ref]) -> Sequence[memoryview | None]:
         """Waits for as long as a transfer takes, but not for room."""
         store = self._store
-        patient_until = time.monotonic() + _PATIENCE_SECONDS
         pending = store._start_get(refs)
         while True:
             try:
@@ -163,8 +168,6 @@ class Connection:
                 if error.results is None:
                     raise
                 logger.debug("Not all snapshots could be fetched: %r", error)
-                if time.monotonic() >= patient_until:  # A silent node would cost that each time.
-                    self._back_off()
                 return [got if isinstance(got, memoryview) else None for got in error.results]
 
     def _adopt(self, ref: Ref, origin: Ref) -> Snapshot:
@@ -202,7 +205,7 @@ class Connection:
                 else:
                     self._store.stats(_PATIENCE_SECONDS)
                 continue
-            if has_ended(self._store):
+            if self._store._has_ended():
                 refs.clear()
                 self._reconnect()
         self._store.close()

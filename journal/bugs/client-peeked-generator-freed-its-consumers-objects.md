@@ -1,0 +1,13 @@
+# A generator's scope freed its consumer's objects if a context manager had taken its first item
+
+Status: fixed.
+
+**How it showed.** An independent tester of the clients wrote a `@contextmanager` that reads a header with `next()` from a generator, which yields inside a scope. What the consumer then put outside any scope was freed with that scope (7b).
+
+**Cause.** [A scope that a generator enters](client-scopes-of-others.md) covers only that generator, unless it is entering a `with` block. Every generator directly below any `__enter__` was taken for such a one.
+
+**Fix.** Only the generator that `contextlib` itself resumes counts, with those that it delegates to by `yield from`.
+
+**Test.** `test_a_generator_that_a_context_manager_reads_keeps_its_scope_to_itself`. `test_a_context_manager_may_delegate_to_a_generator_with_a_scope` has the other side.
+
+**Cost.** A hand-written `__enter__` that steps a generator to enter a scope no longer covers its block, whose objects then last until the connection closes. That is the smaller harm.

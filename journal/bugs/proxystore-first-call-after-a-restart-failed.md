@@ -1,0 +1,13 @@
+# An idle ProxyStore connector failed its first call after its node had restarted
+
+Status: fixed.
+
+**How it showed.** An independent tester of the clients restarted a connector's node. However much later, its next call raised `NodeUnreachable` (2b), so a rolling upgrade failed one task in each long-lived worker.
+
+**Cause.** The connector connected anew only after a call had failed.
+
+**Fix.** Before each call it looks whether its connection has ended.
+
+**Test.** `test_a_lost_object_raises_and_a_restarted_node_serves_again` and `test_a_connector_of_attached_objects_works_again_after_a_restart` used to require the false error, and now require that the first put succeeds.
+
+**Cost.** A connector that was closed connects again at its next call, instead of the one after.

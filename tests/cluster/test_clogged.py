@@ -1,0 +1,46 @@
+"""A connection that refuses calls, because its node is paused with too much unread."""
+
+import contextlib
+
+import plasmid
+from plasmid.proxystore import Connector
+from support import frozen, wait_until, wait_until_empty
+
+
+def clog(store: plasmid.Store, ref: plasmid.Ref) -> None:
+    def is_refused() -> bool:
+        try:
+            store.stats(timeout=0)
+        except plasmid.Error as error:
+            return isinstance(error, plasmid.NodeUnreachable)
+
+    for _ in range(3):
+        with contextlib.suppress(plasmid.Error):
+            store.get_many([ref] * 150_000, timeout=0)
+    wait_until(is_refused, "calls are refused")
+
+
+def test_a_scope_frees_its_objects_though_its_connection_is_clogged(start_cluster):
+    cluster = start_cluster(2, timeout=4)
+    here, there = cluster.connect(0), cluster.connect(1)
+    with contextlib.ExitStack() as thaw, here.scope():
+        [ref] = here.scatter([b"x"], [there.node])
+        thaw.enter_context(frozen(cluster.nodes[0]))
+        clog(here, ref)
+    wait_until_empty(there)
+
+
+def test_a_connector_keeps_its_objects_through_a_pause_that_clogs_its_connection(start_cluster):
+    [node] = start_cluster(1, timeout=4).nodes
+    with Connector(node.socket, detached=False) as connector:
+        key, store = connector.put(b"AC"), connector._store
+        with frozen(node):
+            clog(store, plasmid.Ref.parse(key.ref))
+            with contextlib.suppress(plasmid.NodeUnreachable):
+                connector.get(key)
+
+        def get() -> object:
+            with contextlib.suppress(plasmid.NodeUnreachable):
+                return connector.get(key)
+
+        assert wait_until(get, "the node has caught up") == b"AC"

@@ -1,0 +1,85 @@
+"""Connecting and closing while other calls are under way."""
+
+import pytest
+
+import plasmid
+from support import frozen, wait_until, wait_until_empty
+
+
+@pytest.mark.parametrize("closer", ["thread", "signal"])
+@pytest.mark.parametrize("call", ["put_many", "scatter", "draft"])
+def test_closing_frees_the_objects_of_a_detached_put_under_way(
+    start_cluster, start_worker, call, closer
+):
+    script = """
+        import signal, threading
+        store, (there, call, closer) = plasmid.connect(sys.argv[1]), sys.argv[2:]
+        signal.signal(signal.SIGUSR1, lambda *_: store.close())
+
+        def close_when_told():
+            sys.stdin.readline()
+            store.close() if closer == "thread" else os.kill(os.getpid(), signal.SIGUSR1)
+
+        threading.Thread(target=close_when_told).start()
+        try:
+            if call == "put_many":
+                store.put_many([b"x"] * 10_000, copies=2, detached=True)
+            elif call == "scatter":
+                store.scatter([b"x"] * 10_000, [store.node, there] * 5000, detached=True)
+            else:
+                store.create(1, copies=2, detached=True).seal()
+        except plasmid.NodeUnreachable as error:
+            assert not any(isinstance(one, plasmid.Ref) for one in error.results or ())
+        else:
+            sys.exit("it has succeeded")
+    """
+    cluster = start_cluster(2, timeout="10m")
+    here, there = cluster.connect(0), cluster.connect(1)
+    with frozen(cluster.nodes[1]):
+        worker = start_worker(script, cluster.nodes[0].socket, there.node, call, closer)
+        wait_until(lambda: sum(one["objects"] for one in here.owned_here()), "some are sealed")
+        print(file=worker.stdin, flush=True)
+        wait_until(lambda: not any(one["objects"] for one in here.owned_here()), "they are freed")
+    assert worker.wait() == 0, worker.stderr.read()
+    wait_until_empty(here, there)
+
+
+def test_a_worker_can_connect_while_its_node_asks_all_owners(cluster, start_worker):
+    script = """
+        store = plasmid.connect(sys.argv[1])
+        print(flush=True)
+        while True:
+            store.owned_here()
+    """
+    socket = cluster.nodes[0].socket
+    for asker in [start_worker(script, socket) for _ in range(2)]:
+        asker.stdout.readline()
+    for _ in range(500):
+        plasmid.connect(socket).close()
+
+
+def test_a_dataset_can_be_closed_while_another_thread_reads_its_path(
+    cluster, start_worker, tmp_path
+):
+    script = """
+        import contextlib, threading
+        from plasmid import datasets
+        store = plasmid.connect(sys.argv[1])
+        sys.setswitchinterval(1e-5)
+
+        def read(dataset, expected):
+            with contextlib.suppress(plasmid.InvalidArgument):
+                while os.fspath(dataset) == expected:
+                    pass
+                print("another path")
+
+        for _ in range(1000):
+            dataset = datasets.open(store, sys.argv[2])
+            reader = threading.Thread(target=read, args=(dataset, os.fspath(dataset)))
+            reader.start()
+            dataset.close()
+            reader.join()
+    """
+    (tmp_path / "file").write_bytes(b"x")
+    worker = start_worker(script, cluster.nodes[0].socket, tmp_path / "file")
+    assert (*worker.communicate(), worker.returncode) == ("", "", 0)
