@@ -34,7 +34,7 @@ def test_a_node_that_has_scattered_all_it_can_record_outlives_their_home(
 def test_a_node_that_holds_all_it_can_record_lets_their_other_holder_drain(confine):  # noqa: F811
     cluster = confine(8 * MIB, store=64 * MIB, nodes=3)
     fill(cluster.connect(), copies=2, detached=True)
-    cluster.connect(1).drain()
+    cluster.connect(1).drain(timeout=20, patience=2)
 
 
 @pytest.mark.xfail(reason="journal/bugs/store-third-locations-exceed-the-promised-size.md")
