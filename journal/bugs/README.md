@@ -54,6 +54,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [One unlucky scan could pass an earlier version of files in tmpfs for the current one](datasets-one-scan-found-an-earlier-version.md)
 - [An open gave the files that a running job had added to the dataset](datasets-opens-gave-a-running-jobs-files.md)
 - [A path in an overlay on tmpfs gave old bytes after a write through a mapping](datasets-overlay-hid-a-tmpfs.md)
+- [Stopping a node just after its drain failed opens of its datasets with `ObjectLost`](datasets-primary-moved-past-a-census.md)
 - [A job was given the file of another job's private filesystem](datasets-private-files-shared-a-key.md)
 - [Puts of datasets that overlapped all passed --quota](datasets-puts-passed-the-quota.md)
 - [A node gave datasets whose files had been removed from /dev/shm](datasets-removed-files-went-unnoticed.md)

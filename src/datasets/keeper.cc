@@ -12,6 +12,7 @@ using Stage = Status::Stage;
 using Step = Advice::Step;
 
 constexpr Beats kCensusLasts = 3;
+constexpr std::size_t kCensusesThatProveLoss = 2;
 constexpr Beats kBetweenCalmPolls = 12;  // A primary reports by itself more often than this.
 constexpr std::size_t kSourcesPolled = 3;
 constexpr std::size_t kSuccessorsPolled = 3;
@@ -51,7 +52,11 @@ bool Keeper::on_status(const Address& from, const wire::In<Status>& status) {
     sources_.push_back(from);
   }
   if (loader_ == from && status.asks != Asks::kSourceOrLoad) loader_.reset();
-  if (census_) census_->awaited.erase(from);
+  if (is_whole) empty_censuses_ = 0;
+  if (census_) {
+    census_->awaited.erase(from);
+    census_->has_seen_copy = census_->has_seen_copy || is_whole;
+  }
   return true;
 }
 
@@ -199,8 +204,10 @@ bool Keeper::has_census() {
 
 void Keeper::advance() {
   std::erase_if(sources_, [&](const Address& node) { return !is_fresh(members_.at(node)); });
-  if (census_ && (census_->awaited.empty() || site_.beats() - census_->began >= kCensusLasts)) {
+  if (census_ && !census_->is_over &&
+      (census_->awaited.empty() || site_.beats() - census_->began >= kCensusLasts)) {
     census_->is_over = true;
+    empty_censuses_ = census_->is_complete() && !census_->has_seen_copy ? empty_censuses_ + 1 : 0;
   }
   if (!key_.is_path()) count_primaries();
   for (auto& [node, member] : members_) {
@@ -236,9 +243,19 @@ Advice Keeper::advise(const Address& asker, const Member& member) {
   } else if (!sources_.empty()) {
     advice.step = Step::kAllFailed;
   } else {
-    advice.step = has_census() && census_->is_complete() ? Step::kNoneExists : Step::kNoneAnswered;
+    advice.step = is_loss_proved() ? Step::kNoneExists : Step::kNoneAnswered;
   }
   return advice;
+}
+
+// Members answer at different moments, so a drain can move a primary from one that is yet to answer
+// to one that already has, or do so just after the census. The next census finds that primary.
+bool Keeper::is_loss_proved() {
+  if (key_.is_path() || !has_census() || !census_->is_complete()) return false;
+  if (empty_censuses_ >= kCensusesThatProveLoss) return true;
+  census_.reset();
+  std::ignore = has_census();  // It starts the next at once.
+  return false;
 }
 
 bool Keeper::is_being_loaded_by_other_than(const Address& asker) const {

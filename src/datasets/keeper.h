@@ -66,6 +66,7 @@ class Keeper {
 
   struct Census {
     Beats began = 0;
+    bool has_seen_copy = false;
     std::set<Address> awaited;  // Once it is over, these are the members that were silent.
     bool was_refused = false;   // By a member, which may be dead or briefly behind a firewall.
     bool is_over = false;       // It then serves until the next beat.
@@ -85,6 +86,7 @@ class Keeper {
   void ask_again(const Address& peer);
 
   Advice advise(const Address& asker, const Member& member);
+  bool is_loss_proved();
   bool is_being_loaded_by_other_than(const Address& asker) const;
 
   // These are in primaries.cc.
@@ -112,6 +114,7 @@ class Keeper {
   std::vector<Address> sources_;
   std::optional<Address> loader_;
   std::optional<Census> census_;
+  std::size_t empty_censuses_ = 0;  // Complete ones in a row, since a copy was last heard of.
   Need need_;
   Beats poll_successors_at_;
 
