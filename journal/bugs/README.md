@@ -257,10 +257,12 @@ with which an independent review first showed the bug. The README's [known issue
 - [Limits on a worker's memory, mappings or file size aborted it or failed its puts](client-process-limits.md)
 - [With thousands of asyncio writes waiting, later ones waited for a thread and heard late of a silent node](client-queued-asyncio-writes.md)
 - [Wait::ready on a Push was called once for each wait that had timed out](client-ready-of-a-push.md)
+- [Eight calls of `AsyncStore.run` held up every push, seal and end of a scope](client-run-held-up-other-asyncio-calls.md)
 - [A scope left behind the puts that its task had passed to gather or wait_for](client-scope-missed-its-own-calls.md)
 - [A scope freed the objects of other tasks and of a generator's consumer, and overlapping scopes ended in a segfault](client-scopes-of-others.md)
 - [Tasks that shared an asyncio stream hung](client-shared-asyncio-stream-hung.md)
 - [A slow look-up of a node's name ignored timeout and Ctrl-C](client-slow-name-lookup.md)
+- [Each reader got a private copy of a `memmap`, a `recarray` or records with a time](client-some-arrays-were-copied.md)
 - [A buffer that had been unmapped, but not unregistered, cost a later draft its seal](client-stale-ring-buffer-failed-a-seal.md)
 - [A stream that found a damaged copy started a new timeout](client-stream-damage-started-a-new-timeout.md)
 - [A slowly read stream raised an error only after the views that it already had](client-stream-error-waits-behind-views.md)
@@ -273,6 +275,7 @@ with which an independent review first showed the bug. The README's [known issue
 
 ## Dask and ProxyStore
 - [A Dask worker paused for good with no data in memory](dask-checked-pages-stayed-resident.md)
+- [A Dask result that mixed pickled data with an array counted twice in its reader's memory](dask-copied-parts-counted-twice.md)
 - [Measuring a result's attributes hung its task, or its whole worker](dask-measuring-hung-a-task.md)
 - [One Dask `replicate` of 70,000 keys exhausted a worker's memory mappings](dask-replicate-exhausted-mappings.md)
 - [A Dask key that was used again was served with its former value](dask-reused-key-had-its-old-value.md)

@@ -9,6 +9,7 @@
 #include "bindings/bindings.h"
 #include "bindings/blocking.h"
 #include "bindings/errors.h"
+#include "os/mapping.h"
 #include "os/process.h"
 
 namespace plasmid::python {
@@ -109,7 +110,7 @@ struct OwnPages {
   void end_export() {}
 
   View view;
-  Bytes pages;
+  MutableBytes pages;
 };
 
 nb::object copy_on_write(nb::handle view) {
@@ -117,8 +118,13 @@ nb::object copy_on_write(nb::handle view) {
   const View* pinned = PlainType<View>::find_in(pin);
   if (pinned == nullptr) throw nb::type_error("expected a view that a get gave");
   View own = pinned->clone();
-  const Bytes pages = unwrap(own.copy_on_write());
+  const MutableBytes pages = unwrap(own.copy_on_write());
   return memoryview_of(nb::cast(OwnPages{std::move(own), pages}));
+}
+
+void drop_unwritten(nb::handle mapping) {
+  const nb::object exporter = mapping.attr("obj");
+  os::drop_unwritten(nb::cast<const OwnPages&>(exporter).pages);
 }
 
 // Holds a slice of a memoryview, to stand as the exporter of just those bytes.
@@ -194,6 +200,8 @@ void bind_memory(nb::module_& module) {
                                        "Keeps copy-on-write pages for the memoryviews of them.");
   module.def("copy_on_write", &copy_on_write, "view"_a,
              "A writable memoryview of the object that a get gave. Nobody else sees the writes.");
+  module.def("drop_unwritten", &drop_unwritten, "mapping"_a,
+             "Takes what was only read of a copy_on_write() out of the resident memory.");
   PlainType<Section>::define("plasmid._native.Section", "Exports a part of another buffer.",
                              {{Py_bf_getbuffer, reinterpret_cast<void*>(export_section)}});
   module.def("isolate", &isolate, "view"_a,

@@ -26,6 +26,9 @@ def parse_duration(arg: str, /) -> float:
 def copy_on_write(view: memoryview) -> memoryview:
     """A writable memoryview of the object that a get gave. Nobody else sees the writes."""
 
+def drop_unwritten(mapping: memoryview) -> None:
+    """Takes what was only read of a copy_on_write() out of the resident memory."""
+
 def isolate(view: memoryview) -> memoryview:
     """A memoryview of the same memory, whose `obj` exports nothing around it."""
 

@@ -109,12 +109,13 @@ class _Waiting:
     def __init__(self, store: Store) -> None:
         # Apart, so that a quick call need not wait while large objects are copied.
         self.writers, self.askers = Pool("plasmid-write"), Pool("plasmid-ask")
+        self.runners = Pool("plasmid-run")  # The program's own calls, which may take any time.
         # close() may be waiting for these, so they queue behind nothing.
         self._cleaners = Pool("plasmid-undo", in_turns=False)
         self._resumer = Resumer(self.writers)
         self._store = store
         self._process = _native.this_process()
-        self._watch = Watch(store, [self.writers, self.askers])
+        self._watch = Watch(store, [self.writers, self.askers, self.runners])
         self._listener: _Listener | None = None
 
     async def until(self, attempt: Callable[[], T], timeout: float | None, request: object) -> T:
@@ -259,7 +260,7 @@ class AsyncStore:
 
     async def push(self, refs: Ref | Iterable[Ref], node: str) -> "AsyncPush":
         """Starts to copy one object or many to `node`. The AsyncPush tells when they are there."""
-        return AsyncPush(await self.run(partial(self.store.push, refs, node)), self._waiting)
+        return AsyncPush(await self._ask(partial(self.store.push, refs, node)), self._waiting)
 
     def put(self, buffer: "Buffer", timeout: float | None = None, **options: Any) -> Pending[Ref]:
         """Copies a buffer into the store. The options are `copies` and `detached`."""
@@ -347,43 +348,48 @@ class AsyncStore:
 
     async def contains(self, ref: Ref, timeout: float | None = None) -> bool:
         """Is the object whole on this node now? Fetches nothing."""
-        return await self.run(partial(self.store.contains, ref), timeout)
+        return await self._ask(partial(self.store.contains, ref), timeout)
 
     async def locations(self, ref: Ref, timeout: float | None = None) -> list[str]:
         """The nodes that the object's owner has recorded as holding it."""
-        return await self.run(partial(self.store.locations, ref), timeout)
+        return await self._ask(partial(self.store.locations, ref), timeout)
 
     async def stats(self, timeout: float | None = None) -> dict[str, int]:
         """This node's counters, by name."""
-        return await self.run(self.store.stats, timeout)
+        return await self._ask(self.store.stats, timeout)
 
     async def arrived_bytes(self, ref: Ref, timeout: float | None = None) -> int:
         """How much of the object is on this node."""
-        return await self.run(partial(self.store.arrived_bytes, ref), timeout)
+        return await self._ask(partial(self.store.arrived_bytes, ref), timeout)
 
     async def overview(self, node: str = "", timeout: float | None = None) -> dict[str, Any]:
         """What `plasmid status` shows, of the cluster or of one node."""
-        return await self.run(partial(self.store.overview, node), timeout)
+        return await self._ask(partial(self.store.overview, node), timeout)
 
     async def owned_here(self, timeout: float | None = None) -> list[dict[str, Any]]:
         """The objects that would die with this node, by owner."""
-        return await self.run(self.store.owned_here, timeout)
+        return await self._ask(self.store.owned_here, timeout)
 
     async def drain(self, timeout: float | None = None, **options: Any) -> None:
         """Has this node's primaries saved on others. The options are `force` and `patience`."""
-        await self.run(partial(self.store.drain, **options), timeout)
+        await self._ask(partial(self.store.drain, **options), timeout)
 
     async def resume(self, timeout: float | None = None) -> None:
         """Puts a drained node back in service."""
-        await self.run(self.store.resume, timeout)
+        await self._ask(self.store.resume, timeout)
 
     def run(self, call: Callable[[], T], timeout: float | None = None) -> Pending[T]:
         """Makes any other blocking call on a thread, cancellably, such as datasets.ls."""
-        return self._run(call, self.store._innermost_scope(), timeout)
+        return self._run(self._waiting.runners, call, self.store._innermost_scope(), timeout)
 
-    async def _run(self, call: Callable[[], T], scope: Scope | None, timeout: float | None) -> T:
+    def _ask(self, call: Callable[[], T], timeout: float | None = None) -> Pending[T]:
+        return self._run(self._waiting.askers, call, None, timeout)
+
+    async def _run(
+        self, pool: Pool, call: Callable[[], T], scope: Scope | None, timeout: float | None
+    ) -> T:
         async with _limit(timeout, self.store):
-            job = self._waiting.start(self._waiting.askers, call, scope)
+            job = self._waiting.start(pool, call, scope)
             try:
                 return await self._waiting.finish(job)
             finally:

@@ -50,6 +50,8 @@ class _Pickler(pickle.Pickler):
             return NotImplemented
         if type(array) is numpy.ma.MaskedArray:
             return _masked, (array.data, numpy.ma.getmask(array), array._fill_value, array.hardmask)
+        if type(array) in (numpy.memmap, numpy.recarray):  # Pickle keeps only their types.
+            return numpy.ndarray.view, (array.view(numpy.ndarray), type(array))
         if type(array) is not numpy.ndarray:
             return NotImplemented
         if 0 in array.strides and not array.flags.forc:  # A copy would expand a broadcast.
@@ -60,6 +62,8 @@ class _Pickler(pickle.Pickler):
             return NotImplemented
         if array.dtype.kind in "mM":  # Times have no buffer.
             return numpy.ndarray.view, (array.view(numpy.int64), array.dtype)
+        if array.itemsize and _has_times(array.dtype):
+            return numpy.ndarray.view, (array.view(f"V{array.itemsize}"), array.dtype)
         if not array.flags.forc:
             return array.copy().__reduce_ex__(5)
         if array.flags.writeable:
@@ -74,6 +78,10 @@ class _Pickler(pickle.Pickler):
         stand_in = pickle.PickleBuffer(bytearray())
         self._stood_in_for[stand_in] = argument
         return stand_in
+
+
+def _has_times(dtype: Any) -> bool:
+    return dtype.kind in "mM" or any(_has_times(dtype[name].base) for name in dtype.names or ())
 
 
 def _broadcast(once: Any, shape: tuple[int, ...]) -> Any:

@@ -3,10 +3,12 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <fstream>
+#include <vector>
 
 #include "os/process.h"
 
@@ -138,6 +140,24 @@ void Mapping::detach() {
   }
   if (mprotect(bytes_.data(), bytes_.size(), PROT_NONE) != 0) {
     std::ignore = mmap(bytes_.data(), bytes_.size(), PROT_NONE, kAnonymous | MAP_FIXED, -1, 0);
+  }
+}
+
+void drop_unwritten(MutableBytes bytes) {
+  constexpr std::uint64_t kIsFilePage = 1ULL << 61U;  // A page that was written is anonymous.
+  const std::uint64_t page = page_size();
+  const auto address = reinterpret_cast<std::uintptr_t>(bytes.data());
+  bytes = bytes.subspan(std::min<std::uint64_t>(-address % page, bytes.size()));
+  std::vector<std::uint64_t> entries(bytes.size() / page);
+  const Fd pagemap(open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC));
+  const auto wanted = static_cast<ssize_t>(std::span(entries).size_bytes());
+  const auto from = static_cast<off_t>((address + page - 1) / page * sizeof(std::uint64_t));
+  if (!pagemap || pread(pagemap.get(), entries.data(), wanted, from) != wanted) return;
+  const auto is_unwritten = [](std::uint64_t entry) { return (entry & kIsFilePage) != 0; };
+  for (auto end = entries.begin(); end != entries.end();) {
+    const auto begin = std::find_if(end, entries.end(), is_unwritten);
+    end = std::find_if_not(begin, entries.end(), is_unwritten);
+    madvise(bytes.data() + (begin - entries.begin()) * page, (end - begin) * page, MADV_DONTNEED);
   }
 }
 

@@ -74,4 +74,8 @@ bool map_over(MutableBytes pages, int file, std::uint64_t offset, Mapping::Acces
 // Moves the memory into huge pages, whatever the system is set to give. False, with errno, if not.
 bool collapse(MutableBytes huge_pages);
 
+// As Mapping::drop_resident, for those whole pages of a copy-on-write mapping that have not been
+// written. It does nothing if /proc cannot tell which. REQUIRES: nobody writes meanwhile.
+void drop_unwritten(MutableBytes bytes);
+
 }  // namespace plasmid::os

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import threading
 import time
 
 import pytest
@@ -10,7 +11,15 @@ import plasmid
 import plasmid.background
 from faults import TIMEOUT
 from plasmid.aio import AsyncStore
-from support import KIB, MIB, frozen, wait_until, wait_until_empty, wait_until_queued
+from support import (
+    KIB,
+    MIB,
+    PATIENCE_SECONDS,
+    frozen,
+    wait_until,
+    wait_until_empty,
+    wait_until_queued,
+)
 
 
 @pytest.fixture(autouse=True)
@@ -114,3 +123,23 @@ def test_other_calls_beyond_the_most_threads_hold_up_no_other(cluster, here, the
         return late
 
     assert asyncio.run(main()) is False
+
+
+def test_a_programs_own_calls_hold_up_none_of_the_stores(here, there):
+    store, is_done = AsyncStore(here), threading.Event()
+
+    async def use() -> None:
+        async with store.scope():
+            async with store.create(1) as draft:
+                pass
+            await (await store.push(draft.ref, there.node)).wait()
+
+    async def main() -> None:
+        calls = asyncio.gather(*(store.run(is_done.wait) for _ in range(20)))
+        try:
+            await asyncio.wait_for(asyncio.shield(use()), PATIENCE_SECONDS)
+        finally:
+            is_done.set()
+            await calls
+
+    asyncio.run(main())

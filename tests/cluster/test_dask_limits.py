@@ -1,6 +1,7 @@
 """Dask's workers with keys that are used again, and with results that are awkward to handle."""
 
 import contextlib
+import os
 import threading
 
 import distributed
@@ -13,7 +14,7 @@ import plasmid.dask
 from dask_programs import on
 from dask_testbed import LOOPBACK
 from plasmid.dask.connection import Connection, Offer
-from support import MIB, PATIENCE_SECONDS, frozen, wait_until
+from support import KIB, MIB, PATIENCE_SECONDS, frozen, process_status, wait_until
 
 
 @pytest.fixture
@@ -168,3 +169,13 @@ def test_a_silent_node_costs_one_timeout_for_all_its_replicas(start_cluster, mon
         with frozen(cluster.nodes[0]):
             assert reader.fetch(offers) == {}
         assert len(gets) <= 2 and not reader.is_usable()
+
+
+def test_a_result_that_is_partly_copied_counts_once(client):
+    before = process_status(os.getpid(), "RssShmem")
+    made = client.submit(
+        lambda: {"text": os.urandom(40 * MIB), "stats": np.arange(1000)}, workers=[0]
+    )
+    assert client.submit(len, made, workers=[1]).result() == 2
+    assert client.cluster.workers[1]._snapshots.by_key, "it has come through the store"
+    assert (process_status(os.getpid(), "RssShmem") - before) * KIB < 20 * MIB

@@ -258,3 +258,30 @@ def test_writable_values_leave_no_pages_resident(cluster, here, start_worker):
     assert (
         int(start_worker(script, cluster.nodes[0].socket, *refs).communicate()[0]) * KIB < 8 * MIB
     )
+
+
+def test_memmaps_and_records_are_read_in_place(here, tmp_path):
+    ramp = np.arange(6000)
+    np.save(tmp_path / "ramp.npy", ramp)
+    dated = ramp.view([("when", "M8[s]", (2,)), ("depth", "i8")])
+    mapped = np.load(tmp_path / "ramp.npy", mmap_mode="r")
+    records = ramp.view("i4,i4").view(np.recarray)
+    for array in mapped, mapped[::2], records, dated, dated[::2], dated.view(np.recarray):
+        ref = here.put_value(array)
+        got, by_pickle = here.get_value(ref), pickle.loads(pickle.dumps(array))
+        assert (type(got), got.dtype, got.shape) == (type(array), by_pickle.dtype, array.shape)
+        assert got.tobytes() == array.tobytes()
+        assert np.shares_memory(got, np.frombuffer(here.get(ref), np.uint8))
+
+
+def test_only_unwritten_pages_leave_the_resident_memory(here):
+    here.put(b"so that the next object starts within a page")
+    expected = bytearray(random_bytes(32 * MIB + 5))
+    mapping = plasmid._native.copy_on_write(here.get(here.put(expected)))
+    for place in 0, 4096, 5 * MIB, 32 * MIB + 4:
+        mapping[place] = expected[place] = expected[place] ^ 1
+    assert bytes(mapping) == expected
+    before = process_status(os.getpid(), "RssShmem")
+    plasmid._native.drop_unwritten(mapping)
+    assert (before - process_status(os.getpid(), "RssShmem")) * KIB > 24 * MIB
+    assert bytes(mapping) == expected

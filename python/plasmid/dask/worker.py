@@ -27,7 +27,7 @@ from distributed.spill import SpillBuffer
 from distributed.utils import ensure_memoryview
 from distributed.worker import WORKER_ANY_RUNNING
 
-from plasmid import Ref, values
+from plasmid import Ref, _native, values
 from plasmid.dask.connection import Connection, Offer, Snapshot, logger
 from plasmid.dask.sizes import size_of_attributes
 from plasmid.dask.spilling import spill_to_store
@@ -237,6 +237,7 @@ class Worker(distributed.Worker):
             fetched = await self._in_thread(self._connection.fetch, offers) if offers else {}
             for key, (snapshot, mapping) in fetched.items():
                 [value] = await from_frames(values.sections_of(mapping))
+                _native.drop_unwritten(mapping)  # Or what was copied out would count twice.
                 replicas[key] = _Replica(value, snapshot)
         except OSError:
             raise
