@@ -219,12 +219,14 @@ with which an independent review first showed the bug. The README's [known issue
 - [A scatter served no other node while one was frozen](transfer-scatter-waited-for-a-frozen-node.md)
 - [Searches barred each other from holders beyond the sixteenth](transfer-searches-barred-each-other.md)
 - [A cut of just under half a timeout gave an error on a path with a long round trip](transfer-short-cut-on-a-long-path.md)
+- [The simulator missed a scattered copy that was saved and dropped in one step](transfer-simulator-missed-a-scattered-copy.md)
 - [A large gather's error came late if its own node had lost the objects](transfer-slices-add-up-their-waits-at-home.md)
 - [A node's slow answer took away the time that its owner's pong needed](transfer-slow-answer-ended-an-owners-time.md)
 - [A source with slow answers took back every block before it arrived](transfer-slow-peers-were-reset-for-ever.md)
 - [A get hung for ever while pongs passed on the probe link](transfer-stalled-connection.md)
 - [A stream heard of a failure only when that object's turn came](transfer-stream-heard-late.md)
 - [While any node was silent, every open stream went through its whole list at each tick](transfer-streams-rescanned-for-a-strangers-silence.md)
+- [A node that thawed during a dial gave its frozen owner more time](transfer-thaw-renewed-a-frozen-owner.md)
 - [A link whose connections worked between stalls was given up](transfer-working-connections-counted-as-stalled.md)
 
 ## The client and Python

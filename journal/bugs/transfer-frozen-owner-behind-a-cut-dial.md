@@ -6,8 +6,8 @@ Status: open.
 
 **Cause.** Promises 2b and 3a conflict. With `--encrypt` a dial takes three round trips, and the first ping a fourth. A cut that comes late in the dial makes it start again, or wait for TCP to retransmit. So a healthy owner's first pong may come after `T`, and 2b forbids an error before it. Until then the reader sees the same as from a frozen owner, for which 3a wants an error by `T`.
 
-**Fix.** None. The reader waits, because [not waiting gave false errors](transfer-short-cut-on-a-long-path.md) in 12 of 14 such cuts. Handshakes add at most `T` to a silence, however many there are. The node's first pong ends the wait within 4 ticks, or two of its round trips if those are longer. A node that vouched for its owners within the handshake would save up to two round trips. That was not tried, and a second dial would still end close to `T`.
+**Fix.** None. The reader waits, because [not waiting gave false errors](transfer-short-cut-on-a-long-path.md) in 12 of 14 such cuts. Handshakes add at most `T` to a silence, however many there are. A quick pong from the node ends the wait within 2 ticks. Its second slow one does so within 4, or two of its round trips if those are longer. A live owner's pong comes after its node's, so a node that is back only in the last 2 ticks leaves no time to tell. A node that vouched for its owners within the handshake would save up to two round trips. That was not tried, and a second dial would still end close to `T`.
 
-**Test.** `test_a_frozen_owner_is_reported_in_time_though_the_first_dial_was_cut`, which is expected to fail.
+**Test.** `test_a_frozen_owner_is_reported_in_time_though_the_first_dial_was_cut` and `test_a_frozen_owner_is_reported_in_time_though_its_node_is_back_only_just_before`, which are expected to fail.
 
 **Cost.** None.

@@ -7,7 +7,7 @@ Reproducer: none; the simulator showed it at seeds 73999 and 719999, at commit c
 
 **Cause.** A slow handshake earns a node's owners `T`. Any slow answer from the node cut that to 4 ticks, however long the answer had taken. But an owner's pong leaves a moment after its node's answer to a `Query`, and so waits for one more turn of all the connections. That turn is the longer one while a crowd comes back.
 
-**Fix.** After a slow answer the owner has twice the time that the answer took, if that is over 4 ticks, and never more than the handshake gave. The node is also pinged at once. If a pause or a cut had held up the answer, its pong is quick, and leaves the owner 2 ticks.
+**Fix.** After a slow answer the owner has twice the time that the answer took, if that is over 4 ticks, and never more than the handshake gave. A slow answer to the connection's first questions takes no time away. The node is also pinged at once. If a pause or a cut had held up the answer, its pong is quick, and leaves the owner 2 ticks.
 
 **Test.** `FirstDial.ALiveOwnersPongMayWaitLongerThanItsNodesAnswerDid`, and `FirstDial.AFrozenOwnerIsReportedInTimeThoughItsNodesFirstAnswerWaitedForAThaw`, whose error used to be late. Both seeds pass.
 

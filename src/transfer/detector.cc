@@ -218,13 +218,17 @@ void Detector::on_proof(const Party& party, Time asked) {
 
 // The node answers, so an owner that lives needs only another round trip, and no longer the time
 // that a slow handshake gave. If this answer waited in a queue, the owner's pong is behind it and
-// may wait longer. If a pause or a cut held it up instead, a new ping will show that.
+// may wait longer, above all while a crowd's first questions are being answered. If a pause or a
+// cut held it up instead, a new ping will show that.
 void Detector::shorten_allowance(Node& node, Time asked) {
   if (node.slow_until <= context_.ticks) return;
+  const auto leave = [&](Ticks left) {
+    node.slow_until = std::min(node.slow_until, context_.ticks + left);
+  };
+  if (!is_late(asked)) return leave(kBriefly);
   const Ticks took = (context_.now - asked) / context_.length_of(1);
-  const Ticks left = is_late(asked) ? std::max(kAskAfter, 2 * took) : kBriefly;
-  node.slow_until = std::min(node.slow_until, context_.ticks + left);
-  if (!is_late(asked) || node.owners.empty() || std::exchange(node.was_asked_again, true)) return;
+  if (asked > node.connected_at[kUsualLink]) leave(std::max(kAskAfter, 2 * took));
+  if (node.owners.empty() || std::exchange(node.was_asked_again, true)) return;
   peers_.send(node.record.party.node, wire::NodePing{context_.now.time_since_epoch().count()});
 }
 
@@ -285,7 +289,9 @@ void Detector::on_handshake(PeerId link, Time asked) {
   if (!is_late(asked) || (link != node && !is_last_resort)) return;
   node_at(node).slow_until = context_.tick_at(asked) + kProbeAfter + kPatience + kMostForDistance;
   node_at(node).was_asked_again = false;
-  if (is_last_resort) peers_.send(link, wire::NodePing{context_.now.time_since_epoch().count()});
+  // If only an owner is silent, the node's quick pong takes that time back.
+  if (!is_last_resort && node_at(node).owners.empty()) return;
+  peers_.send(link, wire::NodePing{context_.now.time_since_epoch().count()});
 }
 
 // Only the owner may be silent. The node's own pong then ends the time that its handshake gave.

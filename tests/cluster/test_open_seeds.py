@@ -23,6 +23,11 @@ def test_a_broadcast_from_a_very_slow_source_gives_no_error():
     simulate(889999)  # It slows the source of a broadcast to 1,000 nodes to 205 KB/s.
 
 
+@is_open("transfer-frozen-owner-behind-a-cut-dial")
+def test_a_frozen_owner_is_reported_in_time_though_its_node_is_back_only_just_before():
+    simulate(163627)
+
+
 @is_open("transfer-later-slice-meets-a-second-failure")
 def test_a_gather_in_slices_fails_in_time_though_its_owner_dies_meanwhile():
     name = "Heap.DISABLED_AGatherInSlicesFailsInTimeThoughItsOwnerDiesMeanwhile"

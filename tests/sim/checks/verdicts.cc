@@ -42,9 +42,13 @@ void Verdicts::judge_success(const Call& call, const Call::Item& item) {
   const Presence& there = object.presences.at(item.reader);
   if (!there.stays.empty() && there.stays.back().end >= call.start) return;
   // A pushed copy that went bad while it waited for its turn may be shown and dropped in one step,
-  // if the next offer would make it a primary and so has it hashed. A scattered one is not hashed.
+  // if the next offer would make it a primary and so has it hashed.
   const bool was_just_dropped = there.whole_until >= call.start && there.whole_until != kNever;
   if (call.kind == Call::Kind::kPush && there.may_look_wrong && was_just_dropped) return;
+  // A scattered one is hashed only if a placement waits for it, and then in the step in which its
+  // last block lands.
+  const bool was_awaited = there.placement_offered >= call.start && there.last_block >= call.start;
+  if (call.kind == Call::Kind::kSeal && there.may_look_wrong && was_awaited) return;
   run_.violate("2a saved", "{} succeeded, and n{} never had {}", call.name, item.reader,
                short_name(object.ref.id));
 }

@@ -1,6 +1,7 @@
 #include "sim/checks/wiretap.h"
 
 #include "sim/describe.h"
+#include "wire/repair_messages.h"
 
 namespace plasmid::sim {
 
@@ -36,7 +37,9 @@ void Wiretap::on_message(const End& end, const wire::Message& message) {
     coming.push_back({Arrival::Kind::kGrant, position, *grant});
     charge(end, grant->length);
   } else if (const auto offer = message.as<wire::Offer>()) {
-    ++catalog_.presence(catalog_.at(offer->ref.id), end.far_node).offers;
+    Presence& there = catalog_.presence(catalog_.at(offer->ref.id), end.far_node);
+    ++there.offers;
+    if (wire::is_placement(offer->keep)) there.placement_offered = run_.now();
   } else if (const auto ack = message.as<wire::Ack>()) {
     coming.push_back({Arrival::Kind::kAck, position, {}, ack->pieces});
   }

@@ -198,6 +198,23 @@ TEST_F(FirstDial, AFrozenOwnerIsReportedInTimeThoughItsNodesFirstAnswerWaitedFor
   EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
 }
 
+TEST_F(FirstDial, AFrozenOwnerIsReportedInTimeThoughNothingElseIsAskedOfItsThawedNode) {
+  pass(Detector::kPatience - 1);
+  pass_until_answer(0);
+  answer_pings(1);
+  pass(2);  // That makes 19.
+  EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
+}
+
+TEST_F(FirstDial, ASlowPongToTheConnectionsFirstPingTakesNoneOfTheOwnersTime) {
+  pass_until_answer(kTicksPerTimeout / 2);
+  transfer_.detector().on_connected(peer(1));
+  pass(kRoundTrip);
+  hear(1, encoded(wire::NodePong{take<wire::NodePing>(sent_to(1)).at(0).sent, 1}));
+  pass(kAWhile);
+  EXPECT_THAT(replies(), IsEmpty());
+}
+
 TEST_F(FirstDial, HandshakesThatLeadToNothingEndInAnError) {
   for (Ticks tick = 0; tick < 2 * kTicksPerTimeout; tick += 2 * kRoundTrip) {
     pass_until_answer(kRoundTrip);
