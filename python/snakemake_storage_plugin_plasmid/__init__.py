@@ -4,8 +4,10 @@ Snakemake finds the plugin by this package's name. The query is a path, or a nam
 `plasmid put`. The rule gets a link to the dataset on the node where it runs.
 """
 
+import asyncio
 import contextlib
 import hashlib
+import itertools
 import os
 from pathlib import Path
 from typing import Any
@@ -29,6 +31,8 @@ from snakemake_storage_plugin_plasmid.links import Links, remove_if_abandoned
 
 # A dataset that was put never changes, so it is older than any output.
 TIME_OF_A_PUT = 1.0
+
+_SECONDS_BETWEEN_DIALS = 0.5
 
 _links = Links()
 _jobs = RunningJobs()
@@ -162,7 +166,7 @@ class StorageObject(StorageObjectRead):
         readers, starting = _jobs.readers_of(link), _jobs.admit_to(link)
         self._release_idle_links()
         if readers:
-            if not starting or self._is_link_current():
+            if not starting or await self._is_link_current(readers):
                 return
             get_logger().info(f"{self.query} has changed: waiting for the jobs that read it.")
             await _jobs.wait_for(readers)
@@ -188,13 +192,21 @@ class StorageObject(StorageObjectRead):
     def _is_name(self) -> bool:
         return datasets.is_name(self.query)
 
-    def _is_link_current(self) -> bool:
-        """The store may have no room for a new version until the old one is released."""
-        try:
-            with datasets.open(self.provider.store, self.query) as dataset:
-                return _links.leads_to(self.local_path(), dataset.path)
-        except plasmid.Error:
-            return False
+    async def _is_link_current(self, readers: set[Any]) -> bool:
+        """A node that is down is awaited for as long as the link's readers would be."""
+        for attempt in itertools.count():
+            try:
+                with datasets.open(self.provider.store, self.query) as dataset:
+                    return _links.shows_same_files(self.local_path(), dataset.path)
+            except plasmid.NodeUnreachable as error:
+                if attempt == 0:
+                    get_logger().info(f"{self.query}: waiting for the node, since {error}")
+            except plasmid.Error:  # The store may have no room for both versions.
+                break
+            if not _jobs.is_any_running(readers):
+                break
+            await asyncio.sleep(_SECONDS_BETWEEN_DIALS)
+        return False
 
     def _check_local_path(self) -> None:
         """Snakemake uses whatever it finds there, so that must be a live link or nothing."""

@@ -41,12 +41,16 @@ class RunningJobs:
             admitted[each].add(link)
         return bool(new)
 
-    async def wait_for(self, jobs: set[Any]) -> None:
-        """The scheduler is held up meanwhile, but the executors' threads queue finished jobs."""
+    def is_any_running(self, jobs: set[Any]) -> bool:
+        """A retrieval holds up the scheduler, but the executors' threads queue finished jobs."""
         scheduler = self.workflow.scheduler
-        while jobs.difference(scheduler._tofinish, scheduler._toerror):
-            if scheduler._executor_error:
-                raise scheduler._executor_error
+        running = jobs.difference(scheduler._tofinish, scheduler._toerror)
+        if running and scheduler._executor_error:
+            raise scheduler._executor_error
+        return bool(running)
+
+    async def wait_for(self, jobs: set[Any]) -> None:
+        while self.is_any_running(jobs):
             await asyncio.sleep(_SECONDS_BETWEEN_LOOKS)
 
     def local_paths(self) -> set[Path]:

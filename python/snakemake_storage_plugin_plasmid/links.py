@@ -20,6 +20,7 @@ import plasmid
 # checks the master copy.
 TIME_OF_A_LINK = 0.0
 
+_BYTES_COMPARED_AT_ONCE = 1 << 20
 _FLOCK = struct.Struct("hhqqi4x")  # Type, whence, start, length, pid.
 _PARTS_OF_A_HOME = len(Path("/dev/shm/home").parts)
 
@@ -36,6 +37,13 @@ class Links:
     def leads_to(self, link: Path, target: Path) -> bool:
         """Does this process hold the link, and for that target?"""
         return link in self._held and link.is_symlink() and link.readlink() == target
+
+    def shows_same_files(self, link: Path, target: Path) -> bool:
+        """As leads_to(), but a copy will do, such as that of a node that has since restarted."""
+        try:
+            return self.leads_to(link, target) or (link in self._held and _are_alike(link, target))
+        except OSError:  # A cleaner has been at one of them.
+            return False
 
     def make(self, link: Path, dataset: plasmid.Dataset) -> None:
         """Takes over `dataset`. No job of this process may be reading another version."""
@@ -86,6 +94,22 @@ def _claim(link: Path, target: Path, held: contextlib.ExitStack) -> bool:
         or _is_locked_by_another(on_target, link)
         or not _is_locked_by_another(on_home, link)  # The holder has just let go of both.
     )
+
+
+def _are_alike(first: Path, second: Path) -> bool:
+    """In names, and in their files' modes, times and bytes."""
+    if first.is_dir() and second.is_dir():
+        names = set(os.listdir(first))
+        return names == set(os.listdir(second)) and all(
+            _are_alike(first / name, second / name) for name in names
+        )
+    if len({(s.st_mode, s.st_size, s.st_mtime_ns) for s in (first.stat(), second.stat())}) > 1:
+        return False
+    with first.open("rb") as one, second.open("rb") as other:
+        while chunk := one.read(_BYTES_COMPARED_AT_ONCE):
+            if chunk != other.read(_BYTES_COMPARED_AT_ONCE):
+                return False
+    return True
 
 
 def _leads_elsewhere(link: Path, target: Path) -> bool:

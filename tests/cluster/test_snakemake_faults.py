@@ -1,9 +1,12 @@
 """The Snakemake plugin, when a node restarts or pauses."""
 
+import os
 import subprocess
 import sys
 from concurrent.futures import wait
 from pathlib import Path
+
+import pytest
 
 from plasmid import datasets
 from snakemake_storage_plugin_plasmid import StorageProvider
@@ -35,6 +38,56 @@ rule first:
             (scratch / "restarted").touch()
         assert workflow.wait(PATIENCE_SECONDS) == 0
     assert (scratch / "second").read_text() == "chr1chr1"
+
+
+@pytest.mark.parametrize("case", ["restarted", "still down", "restarted and changed"])
+def test_after_a_restart_a_job_waits_for_a_long_one_only_if_their_input_has_changed(
+    start_cluster, scratch, monkeypatch, case
+):
+    node = start_cluster(1, store="8MiB", timeout="10m").nodes[0]
+    monkeypatch.setenv("PLASMID_SOCKET", node.socket)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(scratch / "cache"))
+    genome = write_tree(scratch / "ref", {"chr1/genome": b"1"}) / "chr1/genome"
+    (scratch / "Snakefile").write_text(f"""
+rule long:
+    input: storage.plasmid("{scratch}/ref")
+    output: "long"
+    shell: "touch begun; until test -e end; do sleep 0.01; done; cat {{input}}/*/genome >long"
+
+rule gate:
+    output: touch("gate")
+    shell: "until test -e open; do sleep 0.01; done"
+
+rule short:
+    input: storage.plasmid("{scratch}/ref"), "gate"
+    output: "short"
+    run: shell("cat {{input[0]}}/*/genome >short")
+""")
+    command = [Path(sys.executable).with_name("snakemake"), "--cores=2", "long", "short"]
+    log, is_changed = scratch / "log", "changed" in case
+    with log.open("w") as file, subprocess.Popen(command, cwd=scratch, stderr=file) as workflow:
+        try:
+            wait_until((scratch / "begun").exists, "the long rule runs")
+            if is_changed:  # In nothing but its bytes.
+                before = genome.stat()
+                genome.write_bytes(b"2")
+                os.utime(genome, ns=(before.st_atime_ns, before.st_mtime_ns))
+            if case == "still down":
+                node.kill()
+                (scratch / "open").touch()
+                wait_until(lambda: "waiting for" in log.read_text(), "the retrieval waits")
+            node.restart()
+            (scratch / "open").touch()
+            wait_until(
+                lambda: (scratch / "short").exists() or "has changed" in log.read_text(),
+                "the short rule runs or waits",
+            )
+            assert (scratch / "short").exists() != is_changed
+        finally:
+            write_tree(scratch, {"open": b"", "end": b""})
+        assert workflow.wait(PATIENCE_SECONDS) == 0
+    assert (scratch / "long").read_text() == "1"
+    assert (scratch / "short").read_text() == ("2" if is_changed else "1")
 
 
 def test_a_put_is_not_missing_while_its_holder_pauses(
