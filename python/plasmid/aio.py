@@ -424,7 +424,7 @@ class AsyncStore:
                 job.undo_before_close(self.store)
             try:
                 await self._waiting.until_ended(job, inputs)
-                # After its first error, gather lets the other writes run on with nobody to take them.
+                # After its first error, gather lets the other writes run on, unclaimed.
                 if scope and scope._has_failed and not options.get("detached"):
                     raise _for_each_of(inputs, Cancelled("an exception has ended the call's scope"))
                 return job.take()
