@@ -183,6 +183,8 @@ Result<> Stream::State::receive(Deadline& deadline) {
     ask_for_part(kRefsInPart);
     return {};
   }
+  if (!items && call->tag() == 0)
+    end = received;  // It was never sent, so the next step asks again.
   if (!items) return fail(items.error());
   take(*items);
   return {};

@@ -44,3 +44,18 @@ def test_a_connector_keeps_its_objects_through_a_pause_that_clogs_its_connection
                 return connector.get(key)
 
         assert wait_until(get, "the node has caught up") == b"AC"
+
+
+def test_a_stream_that_began_on_a_clogged_connection_goes_on_after_the_thaw(start_cluster):
+    cluster = start_cluster(1, timeout=4)
+    here = cluster.connect()
+    ref = here.put(b"x")
+    with frozen(cluster.nodes[0]):
+        clog(here, ref)
+        stream = here.stream([ref] * 3)
+
+    def step() -> object:
+        with contextlib.suppress(plasmid.NodeUnreachable):
+            return next(stream)
+
+    assert [wait_until(step, "the stream goes on"), *stream] == [(ref, b"x")] * 3
