@@ -69,6 +69,7 @@ with which an independent review first showed the bug. The README's [known issue
 
 ## Commands and Snakemake
 - [`plasmid run` failed a good command because of files that were not its input's](commands-added-files-failed-a-run.md)
+- [Some bad arguments gave a traceback, and a limit of 0 meant no limit](commands-bad-arguments-gave-tracebacks.md)
 - [`--names /dev/stdout` wiped the log that standard output went to](commands-descriptors-name-wiped-a-log.md)
 - [A `plasmid get -o` that failed while it wrote destroyed the existing file](commands-failed-get-destroyed-a-file.md)
 - [`plasmid get` and `plasmid run` succeeded with a dataset that had lost files](commands-half-cleaned-input.md)

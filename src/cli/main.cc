@@ -107,6 +107,14 @@ CLI::Option* add_parsed(CLI::App& app, const std::string& name, T& value,
   return app.add_option_function<std::string>(name, assign, help);
 }
 
+// In NodeOptions zero stands for the default, which is the opposite of a limit of nothing.
+Result<std::uint64_t> parse_limit(std::string_view text) {
+  Result<std::uint64_t> size = parse_size(text);
+  if (!size || *size > 0) return size;
+  return fail(ErrorCode::kInvalidArgument,
+              "it must be more than 0; leave it out to get the default");
+}
+
 void add_size(CLI::App& app, const std::string& name, std::uint64_t& value,
               const std::string& help) {
   add_parsed(app, name, value, parse_size, help)
@@ -132,10 +140,10 @@ void add_options(CLI::App& app, NodeOptions& options) {
   add_size(app, "--inflight", options.inflight_bytes, "The most bytes in transfer at once");
   app.add_option("--spill-dir", options.spill_dir, "Where primary copies go when the store is full")
       ->type_name("DIR");
-  add_parsed(app, "--spill-limit", options.spill_bytes, parse_size,
+  add_parsed(app, "--spill-limit", options.spill_bytes, parse_limit,
              "The most to keep in --spill-dir (default: 90% of what is free)")
       ->type_name("SIZE");
-  add_parsed(app, "--quota", options.quota_bytes, parse_size,
+  add_parsed(app, "--quota", options.quota_bytes, parse_limit,
              "The most that one owner may keep on this node (default: no limit)")
       ->type_name("SIZE");
   add_duration(app, "--timeout", options.timeout,

@@ -1,14 +1,16 @@
 """Bad input gets an error that says what to do, and loses nothing."""
 
 import contextlib
+import os
 import socket
+import subprocess
 
 import numpy as np
 import pytest
 
 import plasmid
 from plasmid import launch
-from support import MIB
+from support import MIB, PATIENCE_SECONDS, PROGRAM
 
 
 @pytest.fixture
@@ -60,6 +62,8 @@ def test_a_second_node_does_not_take_over_a_live_socket(cluster, node):
         ({"http": "192.0.2.1:7001"}, "give --http an address of this machine"),
         ({"store": "lots"}, "--store"),
         ({"store": "0"}, "--store"),
+        ({"quota": "0"}, "--quota: it must be more than 0"),
+        ({"spill_dir": "/tmp", "spill_limit": "0"}, "--spill-limit: it must be more than 0"),
         ({"inflight": "1"}, "--inflight"),
         ({"timeout": "soon"}, "--timeout"),
         ({"secret_file": "/no/such/secret"}, "/no/such/secret"),
@@ -74,6 +78,41 @@ def test_a_second_node_does_not_take_over_a_live_socket(cluster, node):
 )
 def test_a_bad_option_is_named(node, options, advice):
     assert advice in node(**options)
+
+
+NOT_UTF8 = os.fsdecode(b"a\xff")
+
+
+@pytest.mark.parametrize(
+    ("arguments", "advice"),
+    [
+        (["put", __file__, "--copies", 10**20], "from 1 to 255"),
+        (["run", "--copies", 10**20, "-o", f"A={__file__}", "true"], "from 1 to 255"),
+        (["run", ""], "cannot run"),
+        (["get", NOT_UTF8], "not UTF-8"),
+        (["free", NOT_UTF8], "not UTF-8"),
+        (["status", "--node", NOT_UTF8], "not UTF-8"),
+        (["ls", "--socket", NOT_UTF8], "not UTF-8"),
+        (["status", "--http", f"localhost:{10**20}"], "cannot ask"),
+        (["up", "--config", "/bin/sh"], "not TOML"),
+    ],
+)
+def test_a_bad_argument_gets_a_plain_sentence(command, cluster, monkeypatch, arguments, advice):
+    monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[0].socket)
+    refused = command(*arguments)
+    assert refused.returncode != 0 and advice in refused.stderr
+    assert "Traceback" not in refused.stderr
+
+
+def test_top_names_a_terminal_that_it_does_not_know(cluster, monkeypatch):
+    monkeypatch.setenv("TERM", "nonsense")
+    top = [PROGRAM, "top", "--socket", cluster.nodes[0].socket]
+    ours, theirs = os.openpty()
+    with open(ours), open(theirs) as terminal:
+        refused = subprocess.run(
+            top, stdout=terminal, stderr=subprocess.PIPE, text=True, timeout=PATIENCE_SECONDS
+        )
+    assert refused.stderr.startswith("plasmid top: ") and "TERM=nonsense" in refused.stderr
 
 
 def test_a_mistyped_option_is_named_without_its_value(command):

@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import os
 import sys
 import threading
 import time
@@ -15,11 +16,14 @@ FIRST_REPORT_SECONDS = 1
 TERMINAL_SECONDS = 0.2
 LOG_SECONDS = 5
 
+MOST_COPIES = 255  # As wire::kMostCopies.
+
 
 def node_parser(command: str, description: str) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(f"plasmid {command}", description=description)
     parser.add_argument(
         "--socket",
+        type=utf8,
         metavar="PATH",
         help="a node's socket; default: $PLASMID_SOCKET, or the first node of `plasmid up`",
     )
@@ -30,6 +34,22 @@ def describe(error: Exception) -> str:
     if isinstance(error, OSError) and error.filename:
         return f"{error.filename}: {error.strerror}"
     return str(error)
+
+
+def utf8(text: str) -> str:
+    """An argument that the library takes as text. The command line may have any bytes."""
+    try:
+        text.encode()
+    except UnicodeEncodeError:
+        raise argparse.ArgumentTypeError(f"{os.fsencode(text)!r} is not UTF-8") from None
+    return text
+
+
+def copy_count(text: str) -> int:
+    with contextlib.suppress(ValueError):
+        if 1 <= (count := int(text)) <= MOST_COPIES:
+            return count
+    raise argparse.ArgumentTypeError(f"{text!r} is not a number from 1 to {MOST_COPIES}")
 
 
 def duration(text: str) -> float:

@@ -12,7 +12,7 @@ from pathlib import Path
 import plasmid
 from plasmid import datasets
 from plasmid._native import format_size, sweep_datasets
-from plasmid.commands.common import node_parser, progress
+from plasmid.commands.common import copy_count, node_parser, progress, utf8
 from plasmid.commands.files import (
     CHUNK_BYTES,
     chunks_of,
@@ -33,7 +33,9 @@ def put(argv: list[str]) -> int:
         "node until `plasmid free`, for as long as one copy exists.",
     )
     parser.add_argument("path", metavar="PATH", help="or - for standard input")
-    parser.add_argument("--copies", type=int, default=1, metavar="K", help="keep it on K nodes")
+    parser.add_argument(
+        "--copies", type=copy_count, default=1, metavar="K", help="keep it on K nodes"
+    )
     parser.add_argument("--label", default="", metavar="TEXT", help="for `plasmid ls`")
     args = parser.parse_args(argv)
 
@@ -88,7 +90,9 @@ def _check_room(store: plasmid.Store, size: int) -> None:
 
 def get(argv: list[str]) -> int:
     parser = node_parser("get", "Fetches a dataset or an object, and writes a copy of it.")
-    parser.add_argument("name", metavar="NAME", help="a dataset's name, or an object's ref")
+    parser.add_argument(
+        "name", type=utf8, metavar="NAME", help="a dataset's name, or an object's ref"
+    )
     parser.add_argument(
         "-o",
         "--output",
@@ -172,7 +176,7 @@ def free(argv: list[str]) -> int:
     parser = node_parser(
         "free", "Removes every copy of datasets that were put, or of objects, whoever owns them."
     )
-    parser.add_argument("names", nargs="+", metavar="NAME", help="or an object's ref")
+    parser.add_argument("names", nargs="+", type=utf8, metavar="NAME", help="or an object's ref")
     args = parser.parse_args(argv)
 
     refs = [_parse_ref(text) for text in args.names if not datasets.is_name(text)]

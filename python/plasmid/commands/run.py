@@ -11,7 +11,7 @@ import time
 
 import plasmid
 from plasmid import _native, datasets
-from plasmid.commands.common import describe, node_parser
+from plasmid.commands.common import copy_count, describe, node_parser
 from plasmid.commands.files import open_output, standard_stream, write_all
 from plasmid.commands.inputs import Input, opened, signal_at_new_names
 from plasmid.commands.supervise import LOOK, exit_as, run_undoably, supervise
@@ -91,7 +91,7 @@ def _parse(argv: list[str]) -> argparse.Namespace:
         **repeated,
     )
     parser.add_argument(
-        "--copies", type=int, default=1, metavar="K", help="keep each output on K nodes"
+        "--copies", type=copy_count, default=1, metavar="K", help="keep each output on K nodes"
     )
     parser.add_argument(
         "--names",

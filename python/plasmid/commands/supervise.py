@@ -8,6 +8,7 @@ is killed. The command stays in our group.
 
 import contextlib
 import ctypes
+import errno
 import os
 import resource
 import select
@@ -132,6 +133,8 @@ def _execute(command: list[str], environment: dict[bytes, bytes], mask: set) -> 
         signal.signal(signal.SIGINT, signal.SIG_DFL)
     signal.pthread_sigmask(signal.SIG_SETMASK, mask)
     try:
+        if not command[0]:  # As from an unset variable. Python would raise a ValueError.
+            raise FileNotFoundError(errno.ENOENT, "the command's name is empty")
         os.execvpe(command[0], command, environment)
     except OSError as error:
         print(f"plasmid run: cannot run {command[0]}: {error.strerror}", file=sys.stderr)

@@ -5,6 +5,7 @@ import contextlib
 import curses
 import http.client
 import json
+import os
 import sys
 import threading
 import time
@@ -13,7 +14,7 @@ from functools import partial
 
 import plasmid
 from plasmid import datasets
-from plasmid.commands.common import node_parser
+from plasmid.commands.common import node_parser, utf8
 from plasmid.commands.top_screen import MEASURES, Line, View, draw, printable
 from plasmid.errors import Error, InvalidArgument, NodeUnreachable
 
@@ -52,6 +53,7 @@ def top(argv: list[str]) -> int:
         "for, and the nodes that are down, slow or full. `plasmid status` prints the same once.",
     ).parse_args(argv)
     if sys.stdout.isatty():
+        _check_terminal()
         ask = partial(_ask, args)
         curses.wrapper(_interact, _Feed(ask, args.node, ask(args.node)), View(args.sort))
     else:
@@ -59,10 +61,22 @@ def top(argv: list[str]) -> int:
     return 0
 
 
+def _check_terminal() -> None:
+    try:
+        curses.setupterm()
+    except curses.error:
+        raise InvalidArgument(
+            f"TERM={os.environ.get('TERM', '')} is no terminal that this machine knows: "
+            "try TERM=xterm, or use `plasmid status`"
+        ) from None
+
+
 def _parser(command: str, description: str) -> argparse.ArgumentParser:
     parser = node_parser(command, description)
     parser.add_argument("--http", metavar="HOST:PORT", help="ask a node's --http, not its socket")
-    parser.add_argument("--node", default="", metavar="NAME", help="show this one of the nodes")
+    parser.add_argument(
+        "--node", type=utf8, default="", metavar="NAME", help="show this one of the nodes"
+    )
     parser.add_argument("--sort", choices=MEASURES, default="store", help="default: store")
     return parser
 
@@ -109,7 +123,7 @@ def _ask_http(address: str, node: str) -> dict:
             if response.status != http.HTTPStatus.OK:
                 raise InvalidArgument(f"{address} says: {printable(body[:200].decode().strip())}")
             return json.loads(body)
-    except (OSError, ValueError, http.client.HTTPException) as error:
+    except (OSError, ValueError, OverflowError, http.client.HTTPException) as error:
         why = printable(str(error))
         raise NodeUnreachable(f"cannot ask {address}, as a node's --http: {why}") from error
 

@@ -152,7 +152,7 @@ def _make_private(directory: Path) -> None:
 def _sets_store(config: str | None) -> bool:
     try:
         return config is not None and "store" in tomllib.loads(Path(config).read_text())
-    except tomllib.TOMLDecodeError as error:
+    except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:
         raise ClusterError(f"{config} is not TOML: {error}") from error
 
 
