@@ -155,6 +155,8 @@ with which an independent review first showed the bug. The README's [known issue
 
 ## Memory
 - [An adoption or a scatter took the room that is kept for reading spilled objects back](store-adopt-takes-the-room-to-read-back.md)
+- [An adoption raised StoreFull at once where a put would have waited](store-adoption-did-not-wait.md)
+- [An adopted object was saved on bytes that were already damaged on disk](store-adoption-rested-on-bad-bytes-on-disk.md)
 - [A dataset's inodes, and its files that were still mapped, took memory that no room paid for](store-datasets-take-uncounted-memory.md)
 - [`contains` stayed true of a freed object whose copy had been declined](store-declined-copy-is-said-to-be-here.md)
 - [Pushed detached objects were evicted at once if their owner had used half its heap](store-declined-pushes-vanished.md)

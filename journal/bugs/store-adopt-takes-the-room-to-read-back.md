@@ -6,7 +6,7 @@ Reproducer: `store_adopt_makes_spilled_objects_unreadable`
 
 **Cause.** Both make a primary of bytes that were admitted as cache or as staging, and only admission kept the headroom.
 
-**Fix.** A batch of a scatter says how many of its objects pass through, and keeps the headroom as a put does if any stay. An adoption raises `StoreFull` if the headroom would be gone and the disk has no room. An owner's promotion of a cached copy is not refused for this, since that copy may be the object's last.
+**Fix.** A batch of a scatter says how many of its objects pass through, and keeps the headroom as a put does if any stay. An adoption [waits](store-adoption-did-not-wait.md), and then raises `StoreFull`, if the headroom would be gone and the disk has no room. An owner's promotion of a cached copy is not refused for this, since that copy may be the object's last.
 
 **Test.** `test_at_the_spill_limit_no_call_takes_the_room_to_read_back`.
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/adoption.h"
 #include "core/drafts.h"
 #include "core/gather.h"
 #include "core/long_calls.h"
@@ -32,8 +33,8 @@ bool Worker::on_message(const wire::Message& message) {
 
 // Only new work is refused. A free, a seal or a repair gives memory back, or saves what is here.
 bool Worker::take_heap_or_refuse(const wire::Message& request, wire::Tag tag, std::uint64_t bytes) {
-  using Refusable =
-      wire::Kinds<wire::Allocate, wire::Scatter, wire::Verify, wire::Get, wire::Stream, wire::Push>;
+  using Refusable = wire::Kinds<wire::Allocate, wire::Scatter, wire::Verify, wire::Get,
+                                wire::Stream, wire::Push, wire::Adopt>;
   if (!Refusable::include(request) || tools_.heap.take(bytes, HeapBudget::Use::kCalls)) return true;
   refuse_for_heap(tag);
   return false;
@@ -236,25 +237,13 @@ void Worker::save_here(wire::Tag tag, std::span<const Pin> copies) {
 }
 
 bool Worker::on_adopt(const wire::Adopt& adopt) {
-  Store& store = tools_.store;
   const Ref& ref = adopt.ref;
   const Pin* viewed = views_.find(adopt.offset);
   if (viewed == nullptr || !(*viewed)->matches(ref) || ref.id.owner != id_ ||
-      store.find(ref.id) != nullptr) {
+      tools_.store.find(ref.id) != nullptr) {
     return false;
   }
-  if (refuse_if_draining(adopt.tag, 1)) return true;
-  const bool leaves_headroom =
-      (*viewed)->host().must_be_kept() || tools_.admission.leaves_headroom();
-  if (!leaves_headroom || !store.make_entries(1, HeapBudget::Use::kSaving)) {
-    const Failure full{ErrorCode::kStoreFull, Cause::kNoRoom, tools_.context.settings.self};
-    wire::append(outbox(), wire::Done{adopt.tag}, std::array{wire::Outcome{0, full}});
-    return true;
-  }
-  const Pin copy = store.adopt(ref, *viewed);
-  copy->mark_live_at(tools_.context.now);
-  save_here(adopt.tag, std::span(&copy, 1));
-  return true;
+  return refuse_if_draining(adopt.tag, 1) || start<Adoption>(adopt.tag, ref, *viewed);
 }
 
 // A free that finds no heap is only put off. The worker sends it again when one of its others has

@@ -71,6 +71,10 @@ class Worker {
   // request has been answered with StoreFull.
   bool take_heap_or_refuse(const wire::Message& request, wire::Tag tag, std::uint64_t bytes);
 
+  // These two answer a call that makes new primaries. The first is false if it has not.
+  bool refuse_if_draining(wire::Tag tag, std::size_t objects);
+  void save_here(wire::Tag tag, std::span<const Pin> copies);
+
   // Null once the owner has ended.
   OwnerPort* owner() { return owner_ ? &*owner_ : nullptr; }
 
@@ -111,8 +115,6 @@ class Worker {
   bool start(wire::Tag tag, Arguments&&... arguments);
   bool on_put(const wire::In<wire::Put>& put);
   bool on_seal(const wire::In<wire::Seal>& seal);
-  bool refuse_if_draining(wire::Tag tag, std::size_t objects);
-  void save_here(wire::Tag tag, std::span<const Pin> copies);
   bool on_adopt(const wire::Adopt& adopt);
   bool on_ask_numbers(const wire::AskNumbers& ask);
   void refuse_for_heap(wire::Tag tag);

@@ -10,7 +10,7 @@ constexpr std::uint32_t kBlocksAhead = 16;
 }  // namespace
 
 bool Recheck::advance(Copy& copy, std::uint64_t& allowance) {
-  if (copy.is_in_memory()) return advance_in_both(copy, allowance);
+  if (copy.is_in_memory()) return advance_in_memory(copy, allowance) && advance_behind_memory(copy);
   const bool is_read_back = copy.is_unreadable() && copy.storage().has_room();
   return is_read_back ? await_restorer(copy) : advance_on_disk(copy);
 }
@@ -41,8 +41,7 @@ bool Recheck::advance_in_memory(Copy& copy, std::uint64_t& allowance) {
 
 // A spilled copy leaves memory without being written again, so its bytes on disk must be sound too.
 // They are not simply given up, since the disk may have no room to write them anew.
-bool Recheck::advance_in_both(Copy& copy, std::uint64_t& allowance) {
-  if (!advance_in_memory(copy, allowance)) return false;
+bool Recheck::advance_behind_memory(Copy& copy) {
   if (copy.is_dropped() || !copy.storage().is_spilled() || restored_ == Restored::kIntact)
     return true;
   if (!advance_on_disk(copy)) return false;

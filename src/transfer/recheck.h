@@ -29,12 +29,14 @@ class Recheck final : private RestoreWaiter {
   // then a damaged copy has been dropped, and one is marked as unreadable only if the disk
   // withholds it. REQUIRES: it is the same copy at each call, and stays pinned between them.
   bool advance(Copy& copy, std::uint64_t& allowance);
+  // The same for a copy whose bytes in memory are known to be sound. Its bytes on disk, if it has
+  // any, are given up unless they are sound too.
+  bool advance_behind_memory(Copy& copy);
   std::uint32_t checked_blocks() const { return in_memory_ + on_disk_; }
 
  private:
   bool advance_in_memory(Copy& copy, std::uint64_t& allowance);
   bool advance_on_disk(Copy& copy);
-  bool advance_in_both(Copy& copy, std::uint64_t& allowance);
   bool await_restorer(Copy& copy);
   void on_restored(Restored result) override;
 

@@ -62,6 +62,9 @@ class Transfer {
   void drop_freed(OwnerId owner, std::span<const std::uint64_t> numbers);
   // Hashes a block that a reader found damaged, and drops the copy only if it fails here too.
   void audit(const wire::Audit& request);
+  std::unique_ptr<Recheck> make_recheck(const std::function<void()>& wake) {
+    return std::make_unique<Recheck>(store_, leases_, spill_buffers_, restorer_, wake);
+  }
 
   // Returns the links that it has disconnected, for on_reset().
   std::vector<PeerId> tick();

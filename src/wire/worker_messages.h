@@ -188,6 +188,7 @@ struct Widen {
 };
 
 // Gives the bytes that this worker has pinned at `offset` a second id, its own. Answered by Done.
+// After kNoRoom or kObjectCorrupt, the worker should release the view and begin again.
 struct Adopt {
   static constexpr std::uint32_t kKind = 103;
   Tag tag;

@@ -1,9 +1,19 @@
 """A second owner for the same pages."""
 
+import resource
+
 import pytest
 
 import plasmid
-from support import MIB, pattern, wait_until, wait_until_empty
+from support import (
+    MIB,
+    pattern,
+    random_bytes,
+    spill_file,
+    switch_to_hang_disk,
+    wait_until,
+    wait_until_empty,
+)
 
 
 def test_adopting_copies_nothing(cluster, here):
@@ -50,3 +60,72 @@ def test_what_was_freed_cannot_be_adopted(here, there):
     there.free(ref)
     with pytest.raises(plasmid.ObjectFreed):
         here.adopt(ref)
+
+
+def push_out_of_memory(store: plasmid.Store) -> None:
+    store.create(store.stats()["store_capacity_bytes"] - MIB // 8).discard()
+
+
+@pytest.mark.parametrize("size", [200_000, 3 * MIB])
+@pytest.mark.parametrize("fault", ["damaged", "cut off"])
+def test_an_adopted_object_does_not_rest_on_bad_bytes_on_disk(start_cluster, scratch, fault, size):
+    cluster = start_cluster(1, store="8MiB", spill_dir=scratch)
+    first, heir = cluster.connect(0), cluster.connect(0)
+    ref = first.put(data := random_bytes(size))
+    push_out_of_memory(first)
+    assert first.get(ref) == data  # It is now both in memory and on disk.
+    with spill_file(cluster.nodes[0]).open("r+b") as file:
+        file.seek(file.read(16 * MIB).index(data[-64:]))
+        file.write(b"damage") if fault == "damaged" else file.truncate(0)
+    mine = heir.adopt(ref)
+    first.close()
+    push_out_of_memory(heir)
+    assert heir.get(mine) == data
+
+
+def test_an_adoption_that_is_given_up_at_a_hung_disk_leaves_nothing(
+    start_cluster, scratch, tmp_path
+):
+    cluster = start_cluster(1, store="8MiB", spill_dir=scratch, full_timeout="10m")
+    switch = switch_to_hang_disk(cluster.nodes[0], tmp_path)
+    store = cluster.connect(0)
+    ref = store.put(data := random_bytes(3 * MIB))
+    push_out_of_memory(store)
+    assert store.get(ref) == data
+    switch.touch()
+    try:
+        with pytest.raises(plasmid.Timeout):
+            store.adopt(ref, timeout=0.5)
+    finally:
+        switch.unlink()
+    store.free(ref)
+    wait_until_empty(store)
+
+
+def test_an_adoption_waits_while_views_hold_the_room_to_read_back(
+    start_cluster, scratch, background
+):
+    cluster = start_cluster(2, store="8MiB", full_timeout="10m", spill_dir=scratch, spill_limit=MIB)
+    store, other = cluster.connect(0), cluster.connect(1)
+    store.put(bytes(MIB - 4096))
+    push_out_of_memory(store)  # The disk is full now.
+    store.put(bytes(2 * MIB))
+    view = store.get(other.put(bytes(5 * MIB)))
+    adoption = background(store.adopt, other.put(data := random_bytes(MIB // 2)))
+    wait_until(lambda: adoption.done() or store.stats()["waiting_for_room"], "it has been tried")
+    view.release()
+    assert store.get(adoption.result()) == data
+
+
+def test_an_adoption_tries_a_disk_again_that_has_failed_before(start_cluster, scratch):
+    cluster = start_cluster(2, store="8MiB", full_timeout=2, spill_dir=scratch)
+    store, other = cluster.connect(0), cluster.connect(1)
+    store.put(bytes(2 * MIB))
+    push_out_of_memory(store)
+    store.put(bytes(5 * MIB))
+    limits = resource.prlimit(cluster.nodes[0].pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(cluster.nodes[0].pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    with pytest.raises(plasmid.StoreFull):
+        push_out_of_memory(store)
+    resource.prlimit(cluster.nodes[0].pid, resource.RLIMIT_FSIZE, limits)
+    assert store.get(store.adopt(other.put(data := random_bytes(2 * MIB)))) == data

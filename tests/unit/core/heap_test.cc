@@ -218,16 +218,39 @@ TEST_F(Heap, PutsLeaveHeapForReadsAndGoOnWhenThereIsMore) {
   EXPECT_EQ(take<wire::Done>(replies()).at(0).items.size(), 100);
 }
 
-TEST_F(Heap, AdoptionsAreRefusedOnceTheirEntriesWouldTakeMore) {
-  const Ref source = ref_of(1, 8);
-  add_copy(source);
-  hear_worker(encoded(wire::Get{1}, {source}));
-  const std::uint64_t offset = take<wire::Got>(replies()).at(0).items.at(0).value;
-  leave(6 * kMiB, 94 * kMiB);
-  for (std::uint64_t number = 1; number <= 3000; ++number) {
-    hear_worker(encoded(wire::Adopt{2, offset, {{worker_, number}, 8, 0, node(0), node(0)}}));
+class HeapForAdoptions : public Heap {
+ protected:
+  static constexpr std::uint64_t kCount = 3000;
+
+  void adopt_more_than_there_is_heap_for() {
+    const Ref source = ref_of(1, 8);
+    add_copy(source);
+    hear_worker(encoded(wire::Get{1}, {source}));
+    const std::uint64_t offset = take<wire::Got>(replies()).at(0).items.at(0).value;
+    leave(6 * kMiB, 94 * kMiB);
+    for (std::uint64_t number = 1; number <= kCount; ++number) {
+      const Ref mine{{worker_, number}, 8, 0, node(0), node(0)};
+      ASSERT_TRUE(hear_worker(encoded(wire::Adopt{1 + number, offset, mine})));
+    }
+    ASSERT_LT(store_.objects(), kCount);
   }
-  EXPECT_EQ(take<wire::Done>(replies()).back().items.at(0).failure.code, ErrorCode::kStoreFull);
+};
+
+TEST_F(HeapForAdoptions, TheyAreRefusedOnceTheirEntriesWouldTakeMore) {
+  adopt_more_than_there_is_heap_for();
+  const std::uint64_t objects = store_.objects();
+  pass(kTicksPerTimeout + 2);
+  const auto rejections = take<wire::Rejected>(replies());
+  ASSERT_EQ(rejections.size(), kCount + 1 - objects);
+  EXPECT_EQ(static_cast<ErrorCode>(rejections.back().code), ErrorCode::kStoreFull);
+  EXPECT_EQ(store_.objects(), objects);
+}
+
+TEST_F(HeapForAdoptions, TheyWaitForIt) {
+  adopt_more_than_there_is_heap_for();
+  leave(80 * kMiB, 20 * kMiB);
+  EXPECT_EQ(store_.objects(), kCount + 1);
+  for (const auto& done : take<wire::Done>(replies())) ASSERT_FALSE(done.items.at(0).failure);
 }
 
 TEST_F(Heap, CacheLeavesAQuarterForCallsAndGoesWhenTheHeapIsOut) {
