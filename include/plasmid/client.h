@@ -297,7 +297,8 @@ class Client {
   // The names in this node's --peers, as it last read them.
   std::vector<std::string> nodes() const;
 
-  // The address that "HOST:PORT" stands for. Each name is resolved once.
+  // The address that "HOST:PORT" stands for. A name in --peers has the address that the node last
+  // found for it. Any other is resolved once.
   [[nodiscard]] Result<Address> address_of(std::string_view name, const Wait& wait = {}) const;
   // The reverse of address_of(). If the wait ends first, it gives the address in digits.
   std::string name_of(const Address& address, const Wait& wait = {}) const;

@@ -44,6 +44,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A put that raised left its dataset behind](datasets-failed-put-stayed.md)
 - [An open failed for ever after one holder's pause, or never ended after five bad sources](datasets-failed-sources.md)
 - [A link that was moved and moved back during a load made a dataset of two versions](datasets-flipped-link-mixed-versions.md)
+- [A free succeeded on a node that had found none of its peers, and nobody was ever told](datasets-free-with-unknown-peers.md)
 - [Files under a writer that went back and forth were given as they had never been together](datasets-hashed-files-of-several-moments.md)
 - [Opens took several timeouts when most of --peers was down](datasets-keepers-refused-one-by-one.md)
 - [A dataset's last sound primary was demoted on a keeper's old or unconfirmed word](datasets-last-primary-demoted.md)
@@ -58,6 +59,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A job was given the file of another job's private filesystem](datasets-private-files-shared-a-key.md)
 - [Puts of datasets that overlapped all passed --quota](datasets-puts-passed-the-quota.md)
 - [A node gave datasets whose files had been removed from /dev/shm](datasets-removed-files-went-unnoticed.md)
+- [Datasets on a node that had been taken out of `--peers` gave `ObjectLost` until its drain](datasets-removed-node-was-not-asked.md)
 - [Two commands that loaded from a slow filesystem unseated each other for ever](datasets-slow-loaders.md)
 - [A stopped loader kept a large dataset from being opened on its node](datasets-stopped-loader-kept-its-room.md)
 - [Some thousands of datasets stalled every node](datasets-thousands-stalled-every-node.md)
@@ -257,6 +259,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Views that were lent with no descriptor to spare stayed pinned until the worker ended](client-fork-without-a-descriptor.md)
 - [A forked child's views turned into other objects' bytes](client-forked-childs-views.md)
 - [A large scope kept objects if its exit was interrupted](client-interrupted-scope-keeps-objects.md)
+- [A running worker kept a peer's old address after the machine had been replaced](client-kept-a-replaced-nodes-address.md)
 - [A child's view turned into another object's bytes after its parent had changed its IPC namespace](client-loan-ended-by-another-page.md)
 - [A forked child that held a view and had outlived its parent kept a killed node's whole store](client-orphan-keeps-a-killed-nodes-store.md)
 - [A generator's scope freed its consumer's objects if a context manager had taken its first item](client-peeked-generator-freed-its-consumers-objects.md)
@@ -305,6 +308,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Nodes that were short of descriptors all waited for each other to accept](node-dials-kept-callers-out.md)
 - [Two forged refs aborted a node](node-forged-refs-share-a-swarm.md)
 - [A failing `epoll_ctl` aborted a node, and `ENOBUFS` ended an owner](node-kernel-short-of-memory.md)
+- [A node took its own host name in `--peers` for another node that was down](node-own-host-name-was-a-phantom.md)
 - [Peers stayed unknown after an outage of DNS, and an empty list of them was accepted](node-peers-file.md)
 - [Probe links were never closed, so a test that counts descriptors failed now and then](node-probe-links-stay-open.md)
 - [A node refused every dial that came through root's proxy on the node's own port](node-refused-roots-proxy.md)

@@ -158,18 +158,18 @@ void Client::close() {
 }
 
 const std::string& Client::node() const { return state_->session->node(); }
-std::vector<std::string> Client::nodes() const { return state_->session->peers(); }
+std::vector<std::string> Client::nodes() const { return state_->session->peers()->names; }
 
 Result<Address> Client::address_of(std::string_view name, const Wait& wait) const {
   if (state_->session->is_inherited()) return fail(state_->session->check_usable().error());
   Deadline deadline(wait);
-  return state_->names.address_of(name, deadline);
+  return state_->names.address_of(name, *state_->session->peers(), deadline);
 }
 
 std::string Client::name_of(const Address& address, const Wait& wait) const {
   if (state_->session->is_inherited()) return address.to_string();
   Deadline deadline(wait);
-  return state_->names.name_of(address, nodes(), deadline);
+  return state_->names.name_of(address, *state_->session->peers(), deadline);
 }
 
 Result<bool> Client::contains(const Ref& ref, const Wait& wait) {

@@ -39,10 +39,14 @@ Lookup start_lookup(std::string_view name) {
 
 }  // namespace
 
-Names::Names(const std::string& own_name, const Address& own_address)
-    : addresses_{{own_name, own_address}}, names_{{own_address, own_name}} {}
+Result<Address> Names::address_of(std::string_view name, const PeerList& peers,
+                                  Deadline& deadline) {
+  if (name == own_name_) return own_address_;
+  const auto listed = peers.addresses.find(name);
+  return listed != peers.addresses.end() ? listed->second : look_up(name, deadline);
+}
 
-Result<Address> Names::address_of(std::string_view name, Deadline& deadline) {
+Result<Address> Names::look_up(std::string_view name, Deadline& deadline) {
   std::unique_lock lock(mutex_);
   if (const auto known = addresses_.find(name); known != addresses_.end()) return known->second;
   Lookup& shared = lookups_[std::string(name)];
@@ -62,20 +66,22 @@ Result<Address> Names::address_of(std::string_view name, Deadline& deadline) {
   return addresses_.emplace(name, *lookup.get()).first->second;
 }
 
-std::string Names::name_of(const Address& address, const std::vector<std::string>& peers,
-                           Deadline& deadline) {
+std::string Names::name_of(const Address& address, const PeerList& peers, Deadline& deadline) {
+  if (address == own_address_) return own_name_;
+  if (const auto listed = peers.first_names.find(address); listed != peers.first_names.end())
+    return listed->second;
   std::unique_lock lock(mutex_);
-  if (!names_.contains(address) && resolved_peers_ != peers) {
+  if (!names_.contains(address) && resolved_peers_ != peers.unknown) {
     bool is_complete = true;
-    for (const std::string& name : peers) {
+    for (const std::string& name : peers.unknown) {
       lock.unlock();
-      const Result<Address> peer = address_of(name, deadline);
+      const Result<Address> peer = look_up(name, deadline);
       is_complete = peer || !deadline.check();
       lock.lock();
       if (peer) names_.emplace(*peer, name);
       if (!is_complete) break;
     }
-    if (is_complete) resolved_peers_ = peers;
+    if (is_complete) resolved_peers_ = peers.unknown;
   }
   const std::string* name = find_in(names_, address);
   return name != nullptr ? *name : address.to_string();

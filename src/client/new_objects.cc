@@ -115,7 +115,7 @@ std::vector<Result<Ref>> NewObjects::wait_until_saved(Deadline& deadline) {
 
 Result<> check_copies(const Session& session, std::uint32_t copies) {
   if (copies == 1) return {};
-  const std::vector<std::string> peers = session.peers();
+  const std::vector<std::string> peers = session.peers()->names;
   const std::size_t others = peers.size() - std::ranges::count(peers, session.node());
   const std::size_t most = std::min<std::size_t>(others + 1, wire::kMostCopies);
   if (copies >= 1 && copies <= most) return {};

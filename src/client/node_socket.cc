@@ -10,7 +10,6 @@
 #include <array>
 #include <cstdlib>
 #include <filesystem>
-#include <sstream>
 
 #include "os/accounts.h"
 #include "os/process.h"
@@ -51,7 +50,7 @@ Result<> take_greeting(Bytes bytes, const std::string& path, Greeting& greeting)
   }
   greeting.welcome = *welcome;
   greeting.node.assign(welcome->items.begin(), std::ranges::find(welcome->items, '\n'));
-  greeting.peers = peers_in(welcome->items);
+  greeting.peers = std::make_shared<PeerList>(welcome->items);
   if (!greeting.store_file) return unreachable(path, "this process is out of descriptors");
   return {};
 }
@@ -92,13 +91,6 @@ bool control(const os::Fd& epoll, int operation, const os::Fd& fd, std::uint32_t
 }
 
 }  // namespace
-
-std::vector<std::string> peers_in(std::span<const char> names) {
-  std::istringstream lines(std::string(std::ranges::find(names, '\n'), names.end()));
-  std::vector<std::string> peers;
-  for (std::string name; std::getline(lines >> std::ws, name);) peers.push_back(name);
-  return peers;
-}
 
 Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) {
   os::occupy_standard_descriptors();

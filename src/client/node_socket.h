@@ -1,11 +1,12 @@
 // A worker's socket to its node: connecting it, and sleeping on it.
 #pragma once
 
+#include <memory>
 #include <string>
-#include <vector>
 
 #include "base/time.h"
 #include "client/deadline.h"
+#include "client/peer_list.h"
 #include "os/fd.h"
 #include "wire/worker_messages.h"
 
@@ -18,12 +19,9 @@ struct Greeting {
   os::Fd store_file;
   wire::Welcome welcome{};
   std::string node;
-  std::vector<std::string> peers;
+  std::shared_ptr<const PeerList> peers;
   uid_t user = 0;  // The node's.
 };
-
-// From the items of a Welcome or of Members.
-std::vector<std::string> peers_in(std::span<const char> names);
 
 Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline);
 

@@ -436,7 +436,7 @@ bool Session::read() {
   return inbox_.receive(count, std::bind_front(&Session::on_message, this));
 }
 
-std::vector<std::string> Session::peers() const {
+std::shared_ptr<const PeerList> Session::peers() const {
   if (is_inherited()) return greeting_.peers;
   const std::lock_guard lock(mutex_);
   return greeting_.peers;
@@ -445,7 +445,7 @@ std::vector<std::string> Session::peers() const {
 bool Session::on_message(const wire::Message& message) {
   if (message.kind == wire::Pong::kKind) return true;
   if (const auto members = message.as<wire::Members>()) {
-    greeting_.peers = peers_in(members->items);
+    greeting_.peers = std::make_shared<PeerList>(members->items);
     return true;
   }
   if (Directory::takes(message)) return ended_ || directory_.on_message(message, os::now());

@@ -42,7 +42,7 @@ class Session final : private os::ForkObserver {
   ~Session() = default;
 
   const std::string& node() const { return greeting_.node; }
-  std::vector<std::string> peers() const;
+  std::shared_ptr<const PeerList> peers() const;
   const Address& address() const { return greeting_.welcome.self.node; }
   uid_t node_user() const { return greeting_.user; }
   OwnerId resident() const { return greeting_.welcome.resident; }

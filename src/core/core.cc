@@ -161,8 +161,10 @@ bool Core::on_worker_message(OwnerId worker, const wire::Message& message) {
   return true;
 }
 
-void Core::set_roster(std::vector<Address> roster) {
+void Core::set_roster(std::vector<Address> roster, bool has_unknown_peers) {
   context_.roster = std::move(roster);
+  context_.has_unknown_peers = has_unknown_peers;
+  if (layer_) layer_->on_new_roster();
   for (auto& [id, worker] : workers_) {
     if (OwnerPort* owner = worker->owner()) owner->on_new_roster();
   }

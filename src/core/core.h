@@ -45,6 +45,7 @@ class Layer {
   virtual void on_cancel(OwnerId worker, wire::Tag tag) = 0;
   virtual void on_worker_removed(OwnerId worker) = 0;
   virtual void on_reset(const Address& peer, Cause cause) = 0;
+  virtual void on_new_roster() = 0;
 
   // True if it may have given the Core more to do.
   virtual bool flush() = 0;
@@ -113,7 +114,7 @@ class Core {
   void on_dial(PeerId link) { transfer_.detector().on_dial(link); }
 
   // Replaces Settings::roster. Copies on a node that has left stay where they are.
-  void set_roster(std::vector<Address> roster);
+  void set_roster(std::vector<Address> roster, bool has_unknown_peers = false);
 
   // The oldest of the Disk's jobs is over.
   void on_disk_done(bool succeeded) { spill_file_.on_done(succeeded); }

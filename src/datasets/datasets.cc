@@ -33,6 +33,7 @@ Dataset* Datasets::find_dataset(const Key& key) {
 
 bool Datasets::on_peer_message(const Address& from, const wire::Message& message) {
   if (bool* is_refused = find_in(broken_, from)) *is_refused = false;  // It is back.
+  site_.on_heard(from);
   return wire::DatasetPeerKinds::dispatch(
       message, wire::Cases{
                    [&](const wire::In<Status>& status) { return on_status(from, status); },
@@ -149,6 +150,7 @@ void Datasets::tell_the_rest_of_broken_links() {
 // what it may have lost is sent again, though only once in a beat, since a dial can fail at once.
 void Datasets::on_reset(const Address& peer, Cause cause) {
   const bool is_refused = cause == Cause::kRefused;
+  if (is_refused) site_.on_refused(peer);
   if (!is_refused && !asked_again_.insert(peer).second) return;
   broken_[peer] = is_refused;
   const BrokenLinks link{{peer, is_refused}};

@@ -26,6 +26,7 @@ class Datasets final : public Layer, private Reclaimer {
   void on_cancel(OwnerId worker, wire::Tag tag) override;
   void on_worker_removed(OwnerId worker) override;
   void on_reset(const Address& peer, Cause cause) override;
+  void on_new_roster() override;
   bool flush() override;
   Time deadline() const override;
   Usage usage() const override;
@@ -33,7 +34,8 @@ class Datasets final : public Layer, private Reclaimer {
  private:
   // Every member remembers a free for --orphan-time, and tells whoever speaks of that key.
   struct Tombstone {
-    std::set<Address> untold;  // Only on the node that was asked to free it.
+    bool is_ours = false;  // This node was asked to free it, and so tells the others.
+    std::set<Address> untold;
     Beats told = 0;
   };
 

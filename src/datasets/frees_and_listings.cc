@@ -17,7 +17,7 @@ Error Datasets::freed_error() { return {ErrorCode::kObjectFreed, "it was freed"}
 Datasets::Round* Datasets::start_round(const RequestId& id) {
   const auto [entry, is_new] = rounds_.try_emplace(id);
   if (!is_new) return nullptr;
-  const std::vector<Address>& all = site_.members();
+  const std::vector<Address> all = site_.whom_to_ask();
   entry->second = {
       .number = next_round_++, .began = site_.beats(), .awaited = {all.begin(), all.end()}};
   return &entry->second;
@@ -33,11 +33,23 @@ void Datasets::free_everywhere(const Key& key) {
   forget(key);
   Tombstone& tombstone = tombstones_.at(key);
   tombstone.told = site_.beats();
-  for (const Address& node : site_.members()) {
+  tombstone.is_ours = true;
+  for (const Address& node : site_.whom_to_ask()) {
     tombstone.untold.insert(node);
     site_.send(node, wire::ForgetDataset{key});
   }
   schedule_.add(key, site_.beats() + kBetweenForgets);
+}
+
+// A new member may have been one before, or its host may only have been unknown.
+void Datasets::on_new_roster() {
+  const std::vector<Address> added = site_.take_roster();
+  if (added.empty()) return;
+  for (auto& [key, tombstone] : tombstones_) {
+    if (!tombstone.is_ours) continue;
+    tombstone.untold.insert(added.begin(), added.end());
+    schedule_.add(key, site_.beats());
+  }
 }
 
 void Datasets::forget(const Key& key) {
@@ -81,16 +93,20 @@ void Datasets::finish_rounds() {
   std::erase_if(rounds_, [&](const auto& entry) {
     const auto& [worker, tag] = entry.first;
     const Round& round = entry.second;
-    const bool is_alone = round.freed && round.answers <= 1 && !round.awaited.empty();
+    const bool misses_some = !round.awaited.empty() || site_.has_unknown_members();
+    const bool is_alone = round.freed && round.answers <= 1 && misses_some;
     const Beats limit = is_alone ? site_.patience() : kAnswerWithin;
     if (!round.awaited.empty() && site_.beats() - round.last_news < limit) return false;
     if (!round.freed) {
       site_.reply(worker, wire::DatasetList{tag}, round.copies);
     } else if (is_alone) {
-      site_.reject(worker, tag,
-                   {ErrorCode::kNodeUnreachable,
-                    fmt::format("no other node answers {}, which will go on telling them",
-                                site_.self().to_string())});
+      site_.reject(
+          worker, tag,
+          {ErrorCode::kNodeUnreachable,
+           fmt::format("no other node answers {}, which will go on telling them{}",
+                       site_.self().to_string(),
+                       site_.has_unknown_members() ? "; it cannot find all the hosts in its --peers"
+                                                   : "")});
     } else {
       site_.reply(worker, wire::Done{tag});
     }

@@ -90,7 +90,7 @@ void Keeper::on_refused(const Address& peer) {
   }
   std::erase(sources_, peer);
   if (loader_ == peer) loader_.reset();
-  if (census_ && census_->awaited.erase(peer) > 0) census_->was_refused = true;
+  if (census_ && census_->awaited.erase(peer) > 0) census_->has_gaps = true;
 }
 
 void Keeper::ask_again(const Address& peer) {
@@ -195,8 +195,10 @@ void Keeper::poll(const Address& node) { site_.send(node, wire::DatasetPoll{key_
 // Starts one if there is none.
 bool Keeper::has_census() {
   if (!census_) {
-    const std::vector<Address>& all = site_.members();
-    census_ = {.began = site_.beats(), .awaited = {all.begin(), all.end()}};
+    const std::vector<Address> all = site_.whom_to_ask();
+    census_ = {.began = site_.beats(),
+               .awaited = {all.begin(), all.end()},
+               .has_gaps = site_.has_unknown_members()};
     for (const Address& node : all) poll(node);
   }
   return census_->is_over;

@@ -68,10 +68,11 @@ class Keeper {
     Beats began = 0;
     bool has_seen_copy = false;
     std::set<Address> awaited;  // Once it is over, these are the members that were silent.
-    bool was_refused = false;   // By a member, which may be dead or briefly behind a firewall.
-    bool is_over = false;       // It then serves until the next beat.
+    // A member's host is unknown, or it has refused, being dead or briefly behind a firewall.
+    bool has_gaps = false;
+    bool is_over = false;  // It then serves until the next beat.
 
-    bool is_complete() const { return awaited.empty() && !was_refused; }
+    bool is_complete() const { return awaited.empty() && !has_gaps; }
   };
 
   bool is_fresh(const Member& member) const { return site_.beats() - member.heard < kAnswerWithin; }

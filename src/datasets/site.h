@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <ranges>
 #include <vector>
 
@@ -53,7 +54,7 @@ inline Need need_of(const wire::Shape& shape) {
 
 class Site {
  public:
-  explicit Site(Core& core) : core_(core), serial_(settings().incarnation >> 1) {}
+  explicit Site(Core& core) : core_(core), serial_(settings().incarnation >> 1) { take_roster(); }
 
   Core& core() const { return core_; }
   const Settings& settings() const { return core_.context().settings; }
@@ -75,15 +76,19 @@ class Site {
   void note_drain_gain() { ++drain_gains_; }
   std::uint64_t drain_gains() const { return drain_gains_; }
 
-  const std::vector<Address>& members() const {
-    if (!members_.empty() && roster_ == core_.context().roster) return members_;
-    members_ = roster_ = core_.context().roster;
-    members_.push_back(self());
-    std::ranges::sort(members_);
-    members_.erase(std::unique(members_.begin(), members_.end()), members_.end());
-    return members_;
-  }
+  // The nodes in --peers, and this one.
+  const std::vector<Address>& members() const { return members_; }
   bool is_member(const Address& node) const { return std::ranges::binary_search(members(), node); }
+  // A host that DNS does not know for now may have copies too.
+  bool has_unknown_members() const { return core_.context().has_unknown_peers; }
+  // Gives the members that are new.
+  std::vector<Address> take_roster();
+
+  // For a question to all that may have a copy. A node that was taken out of --peers keeps its
+  // copies until it is drained, so it is asked until it refuses a dial or stays silent.
+  std::vector<Address> whom_to_ask();
+  void on_heard(const Address& node);
+  void on_refused(const Address& node) { former_members_.erase(node); }
 
   CensusTurns& census_turns() { return census_turns_; }
 
@@ -109,8 +114,8 @@ class Site {
   DrainMarks drain_marks_;
   std::uint64_t drain_gains_ = 0;
   CensusTurns census_turns_;
-  mutable std::vector<Address> roster_;  // From which members_ was made.
-  mutable std::vector<Address> members_;
+  std::vector<Address> members_;
+  std::map<Address, std::optional<Beats>> former_members_;  // Since when each owes an answer.
 };
 
 // Rendezvous hashing: each key puts the nodes in an order of its own, the same on every node.

@@ -173,6 +173,18 @@ Result<> check_reachable(const status::Member& self, std::span<const status::Mem
                   self.name, remote->name));
 }
 
+void recognise_self(const status::Member& self, std::span<status::Member> peers) {
+  if (!self.address || self.address->is_loopback()) return;
+  for (auto& [name, address] : peers) {
+    if (!address || !address->is_loopback() || address->port != self.address->port) continue;
+    if (name != address->to_string()) address = self.address;
+  }
+}
+
+bool has_unknown(std::span<const status::Member> peers) {
+  return std::ranges::any_of(peers, [](const status::Member& peer) { return !peer.address; });
+}
+
 std::vector<Address> addresses_of(std::span<const status::Member> peers) {
   std::vector<Address> addresses;
   for (const status::Member& peer : peers) {
@@ -256,6 +268,7 @@ void Reloader::reload_peers() {
     return log_bad_file(reachable.error());
   }
   peers_ = std::move(*peers);
+  recognise_self(self_, peers_);
   peers_thread_.hand_back([this, read = peers_] {
     host_.on_peers(read);
     log::info("peers_reloaded", "the list is in use", {{"peers", std::to_string(read.size())}});
@@ -265,7 +278,7 @@ void Reloader::reload_peers() {
 }
 
 void Reloader::plan_look_up(std::span<const status::Member> peers) {
-  look_up_at_ = addresses_of(peers).size() < peers.size() ? os::now() + backoff_ : kNever;
+  look_up_at_ = has_unknown(peers) ? os::now() + backoff_ : kNever;
   backoff_ = std::min(2 * backoff_, kLongestRetry);
 }
 
@@ -283,6 +296,7 @@ void Reloader::look_up_unknown() {
     peer = known;
     ++found;
   }
+  recognise_self(self_, peers_);
   peers_thread_.hand_back([this, found, peers = peers_] {
     plan_look_up(peers);
     if (found == 0) return;

@@ -28,7 +28,11 @@ Result<std::vector<status::Member>> read_peers(const std::string& path,
 // Fails if `self` is on loopback, where some of `peers` could not reach it.
 Result<> check_reachable(const status::Member& self, std::span<const status::Member> peers);
 
+// Debian resolves a machine's own host name to 127.0.1.1. This gives such a line `self`'s address.
+void recognise_self(const status::Member& self, std::span<status::Member> peers);
+
 std::vector<Address> addresses_of(std::span<const status::Member> peers);
+bool has_unknown(std::span<const status::Member> peers);
 
 // Reads the files at each SIGHUP, first the secrets and then the peers. Each has a thread of its
 // own, since a file system or DNS may hang. So neither a mistake in --peers, nor look-ups that an

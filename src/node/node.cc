@@ -27,7 +27,9 @@ constexpr Duration kTrimAfter = std::chrono::seconds(1);
 // What workers are told: this node's name, and then those of its peers, a line each.
 std::string names_of(const status::Member& self, std::span<const status::Member> peers) {
   std::string names = self.name + '\n';
-  for (const status::Member& peer : peers) names += peer.name + '\n';
+  for (const status::Member& peer : peers) {
+    names += peer.name + '\t' + (peer.address ? peer.address->to_string() : "") + '\n';
+  }
   return names;
 }
 
@@ -79,7 +81,7 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
   }
 
   void on_peers(std::vector<status::Member> peers) override {
-    core_.set_roster(addresses_of(peers));
+    core_.set_roster(addresses_of(peers), has_unknown(peers));
     workers_.set_names(names_of(self_, peers));
     status_.set_peers(std::move(peers));
   }

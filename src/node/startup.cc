@@ -76,7 +76,6 @@ Result<> take_peers(const NodeOptions& options, Resources& resources) {
   auto peers = read_peers(options.peers_file);
   if (!peers) return fail(peers.error());
   resources.peers = std::move(*peers);
-  resources.settings.roster = addresses_of(resources.peers);
   return {};
 }
 
@@ -117,6 +116,9 @@ Result<> take_name(const NodeOptions& options, const Address& listen, Resources&
   }
   resources.settings.self = *self;
   resources.self = {name, *self};
+  recognise_self(resources.self, resources.peers);
+  resources.settings.roster = addresses_of(resources.peers);
+  resources.settings.has_unknown_peers = has_unknown(resources.peers);
   if (options.peers_file.empty()) warn_if_only_seems_public(name, *self);
   return check_reachable(resources.self, resources.peers);
 }

@@ -27,9 +27,10 @@ struct Settings {
   Duration full_timeout{};
   Duration orphan_time{};
   wire::Rack rack{};
-  std::vector<Address> roster{};          // Where this node's owners may place copies.
-  std::uint64_t quota_bytes = 0;          // Of one owner's primaries. Zero: no limit.
-  std::uint64_t spill_bytes = 0;          // The limit of the spill file, if there is a Disk.
+  std::vector<Address> roster{};   // Where this node's owners may place copies.
+  bool has_unknown_peers = false;  // Hosts in --peers that were not found, and so are not in it.
+  std::uint64_t quota_bytes = 0;   // Of one owner's primaries. Zero: no limit.
+  std::uint64_t spill_bytes = 0;   // The limit of the spill file, if there is a Disk.
   std::uint64_t spill_buffer_bytes = 0;   // For SpillBuffers, at the end of the memory.
   std::size_t drops_in_step = 8192;       // Copies of an ended owner, dropped in one round.
   std::size_t reads_in_slice = 8192;      // Of a gather. About so many begin in one round.
@@ -75,7 +76,8 @@ struct Context {
   }
 
   const Settings settings;
-  std::vector<Address> roster = settings.roster;  // Replaced when --peers is read again.
+  std::vector<Address> roster = settings.roster;        // Replaced when --peers is read again.
+  bool has_unknown_peers = settings.has_unknown_peers;  // The same.
   Time now;
   std::array<Time, 32> ticked_at{};  // The latest ticks.
   Ticks ticks = ticked_at.size();    // Counts only those that the node has lived through.

@@ -21,7 +21,8 @@ inline constexpr std::size_t kLargestWorkerMessage = (kMostObjects + 1) * sizeof
 inline constexpr std::size_t kMostNodes = 8192;
 
 // The node's first message, which brings the descriptor of the store. Items: the
-// node's name, then the names of its peers, a line each.
+// node's name, then a line for each peer: its name, a tab, and its address in digits if the node
+// has found it.
 struct Welcome {
   static constexpr std::uint32_t kKind = 64;
   using Item = char;

@@ -16,6 +16,7 @@ from faults import TIMEOUT
 from plasmid import launch, machine
 from support import (
     PATIENCE_SECONDS,
+    PROGRAM,
     acts_as_others,
     plain_and_encrypted,
     random_bytes,
@@ -244,16 +245,57 @@ def test_a_list_of_peers_that_has_become_empty_changes_nothing(cluster, here):
     assert here.nodes() == cluster.names
 
 
-def test_a_peer_that_was_unknown_at_the_start_is_found_without_a_reload(start_cluster, scratch):
+def restart_with_hosts(node: launch.Node, scratch: Path, text: str = "") -> Path:
+    """Gives the node's own /etc/hosts, which is all that it knows of names."""
     if run("unshare", "-rm", "true").returncode != 0:
         pytest.skip("cannot make a mount namespace")
-    cluster = start_cluster(2)
-    node, (hosts, switch) = cluster.nodes[0], (scratch / "hosts", scratch / "switch")
-    hosts.touch()
+    hosts, switch = scratch / "hosts", scratch / "switch"
+    hosts.write_text(text)
     switch.write_text("hosts: files\n")
-    write_lines(cluster.directory / "peers", [node.name, f"other:{cluster.names[1].split(':')[1]}"])
     script = 'mount --bind "$1" /etc/hosts && mount --bind "$2" /etc/nsswitch.conf && shift 2'
     restart_under(node, "unshare", "-rm", "sh", "-c", f'{script} && exec "$@"', "sh", hosts, switch)
+    return hosts
+
+
+def test_a_worker_follows_a_peer_to_its_new_address(start_cluster, scratch):
+    cluster = start_cluster(1)
+    node, name = cluster.nodes[0], "localhost:1"
+    write_lines(cluster.directory / "peers", [node.name, name])
+    hosts = restart_with_hosts(node, scratch, "127.0.0.1 localhost\n")
+    ref = (store := cluster.connect(0)).put(b"GATTACA")
+    for address in ("127.0.0.1", "127.0.0.2"):
+        hosts.write_text(f"{address} localhost\n")
+        reload(node)
+        store.stats()  # Its answer comes after the news.
+        with pytest.raises(plasmid.NodeUnreachable, match=f"{address}:1"):
+            store.push(ref, name).wait()
+
+
+def test_a_node_knows_its_own_host_name_though_that_resolves_to_loopback(start_cluster, scratch):
+    cluster = start_cluster(1)
+    node = cluster.nodes[0]
+    port = node.name.split(":")[1]
+    write_lines(cluster.directory / "peers", [name := f"own:{port}"])
+    network = 'ip link set lo up && ip address add 192.0.2.1 dev lo && exec "$@"'
+    if run(*(inside := ["unshare", "-rn", "sh", "-c", network, "sh"]), "true").returncode != 0:
+        pytest.skip("cannot make a network namespace")
+    node.command[:] = [
+        *inside,
+        *(word.replace(node.name, f"192.0.2.1:{port}") for word in node.command),
+    ]
+    restart_with_hosts(node, scratch, "127.0.1.1 own\n")
+    for _ in range(2):
+        assert run(PROGRAM, "status", "--socket", node.socket).returncode == 0
+        [ref] = (store := cluster.connect(0)).scatter([b"GATTACA"], [name])
+        assert store.locations(ref) == [store.node]
+        reload(node)
+
+
+def test_a_peer_that_was_unknown_at_the_start_is_found_without_a_reload(start_cluster, scratch):
+    cluster = start_cluster(2)
+    node, switch = cluster.nodes[0], scratch / "switch"
+    write_lines(cluster.directory / "peers", [node.name, f"other:{cluster.names[1].split(':')[1]}"])
+    hosts = restart_with_hosts(node, scratch)
     name = plasmid.datasets.put(cluster.connect(1), switch)
     hosts.write_text(f"{machine.HOST} other\n")
     wait_until(lambda: "event=peers_found" in node.log.read_text(), "the name is looked up again")

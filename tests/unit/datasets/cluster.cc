@@ -185,6 +185,7 @@ bool TestNode::read_replies() {
   for (Bytes rest = all; const auto message = wire::take_message(rest);) {
     if (const auto order = message->as<wire::LoadDataset>()) loaders_.push_back(order->tag);
     if (const auto opened = message->as<wire::DatasetOpened>()) outcomes_[opened->tag] = {};
+    if (const auto done = message->as<wire::Done>()) outcomes_[done->tag] = ErrorCode{};
     if (const auto rejected = message->as<wire::Rejected>()) {
       outcomes_[rejected->tag] = static_cast<ErrorCode>(rejected->code);
     }
@@ -225,7 +226,7 @@ void Cluster::kill(int number) {
   }
 }
 
-void Cluster::restart(int number) {
+void Cluster::restart(int number, bool has_dns) {
   kill(number);
   Settings settings{.self = node(number),
                     .incarnation = ++lives_ << 40U,
@@ -233,8 +234,9 @@ void Cluster::restart(int number) {
                     .timeout = kTimeout,
                     .full_timeout = kFullTimeout,
                     .orphan_time = 1000 * kTimeout,
+                    .has_unknown_peers = !has_dns,
                     .quota_bytes = options_.quota_bytes};
-  for (int member = 0; member < size() + options_.silent_members; ++member) {
+  for (int member = 0; has_dns && member < size() + options_.silent_members; ++member) {
     settings.roster.push_back(node(member));
   }
   nodes_[number] = std::make_unique<TestNode>(*this, settings, options_.store_bytes);

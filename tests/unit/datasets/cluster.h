@@ -157,7 +157,8 @@ class Cluster {
   int primaries(const Key& key);
 
   void kill(int number);
-  void restart(int number);
+  // Without `has_dns`, the node finds none of the hosts in its --peers.
+  void restart(int number, bool has_dns = true);
 
   // From now on, the messages about datasets for which this is true go to `held`.
   std::function<bool(const Letter&)> should_hold;

@@ -17,7 +17,10 @@ class Keepers : public CoreFixture {
                                    .asks = Status::Asks::kCount,
                                    .role = Role::kPrimary};
 
-  Keepers() { core_.set_roster({node(1), node(2)}); }
+  Keepers() {
+    core_.set_roster({node(1), node(2)});
+    site_.take_roster();
+  }
 
   void hear_status(int number, const Status& status) {
     const Buffer message = encoded(status, Items<Status>{100});

@@ -1,0 +1,25 @@
+#include "client/peer_list.h"
+
+#include <algorithm>
+#include <sstream>
+
+#include "os/tcp.h"
+
+namespace plasmid {
+
+PeerList::PeerList(std::span<const char> items) {
+  std::istringstream lines(std::string(std::ranges::find(items, '\n'), items.end()));
+  for (std::string line; std::getline(lines >> std::ws, line);) {
+    const std::size_t tab = std::min(line.rfind('\t'), line.size());
+    const std::string& name = names.emplace_back(line.substr(0, tab));
+    const Result<Address> address = os::resolve(line.erase(0, tab + 1));
+    if (!address) {
+      unknown.push_back(name);
+      continue;
+    }
+    addresses.emplace(name, *address);
+    first_names.emplace(*address, name);
+  }
+}
+
+}  // namespace plasmid

@@ -1,0 +1,79 @@
+// Datasets while --peers changes, or has hosts that cannot be found.
+#include "unit/datasets/cluster.h"
+
+namespace plasmid::datasets {
+namespace {
+
+constexpr std::uint32_t kCount = 12;
+
+// Node 3 has the only copy of each dataset.
+class DatasetMembers : public testing::Test {
+ protected:
+  DatasetMembers() {
+    for (std::uint32_t number = 0; number < kCount; ++number) {
+      EXPECT_EQ(cluster_.put(3, key_of(1, number)), kSuccess);
+    }
+    cluster_.pass(kTimeout);
+  }
+
+  void remove_the_holder() {
+    for (int each = 0; each < 4; ++each)
+      cluster_[each].core().set_roster({node(0), node(1), node(2)});
+  }
+
+  std::optional<ErrorCode> free(const Key& key) {
+    const wire::Tag tag = next_tag_++;
+    cluster_[0].say(wire::FreeDataset{tag, key});
+    return cluster_.finish(0, tag, kTimeout);
+  }
+
+  Cluster cluster_{4};
+  wire::Tag next_tag_ = 1000;
+};
+
+TEST_F(DatasetMembers, OneThatWasRemovedServesItsCopiesUntilItIsDrained) {
+  remove_the_holder();
+  for (std::uint32_t number = 0; number < kCount; ++number) {
+    if (number == kCount / 2) cluster_[3].set_draining(true);
+    EXPECT_EQ(cluster_.read(0, key_of(1, number)), kSuccess);
+    cluster_.pass(number < kCount / 2 ? kTimeout : Duration());
+  }
+  EXPECT_TRUE(cluster_.drain(3));
+}
+
+TEST_F(DatasetMembers, OneThatWasRemovedHearsOfAFree) {
+  remove_the_holder();
+  EXPECT_EQ(free(key_of(1)), kSuccess);
+  EXPECT_FALSE(cluster_[3].has_primary(key_of(1)));
+}
+
+TEST_F(DatasetMembers, OneThatWasRemovedAndStaysSilentIsNotWaitedForAgain) {
+  remove_the_holder();
+  cluster_[3].is_paused = true;
+  EXPECT_EQ(free(key_of(1)), kSuccess);
+  cluster_.pass(kTimeout);
+  const Time before = cluster_.now();
+  EXPECT_EQ(free(key_of(1, 1)), kSuccess);
+  EXPECT_EQ(cluster_.now(), before);
+}
+
+TEST_F(DatasetMembers, ThoseThatWereUnknownAtAFreeFailItAndAreToldLater) {
+  cluster_.restart(0, /*has_dns=*/false);
+  for (std::uint32_t number = 0; number < kCount; ++number) {
+    EXPECT_EQ(free(key_of(1, number)), ErrorCode::kNodeUnreachable);
+  }
+  cluster_[0].core().set_roster({node(0), node(1), node(2), node(3)});
+  cluster_.pass(kTimeout);
+  EXPECT_EQ(cluster_[3].usage().primaries, 0);
+}
+
+TEST_F(DatasetMembers, ThoseThatAreUnknownAreWaitedForLikeSilentOnes) {
+  cluster_.restart(0, /*has_dns=*/false);
+  const wire::Tag tag = cluster_[0].open(key_of(1));
+  cluster_.pass(kTimeout / 4);
+  cluster_[0].core().set_roster({node(0), node(1), node(2), node(3)});
+  EXPECT_EQ(cluster_.finish(0, tag), kSuccess);
+}
+
+}  // namespace
+}  // namespace plasmid::datasets
