@@ -169,8 +169,9 @@ def test_draining_and_restarting_every_node_in_turn_loses_nothing(start_cluster,
         assert read_dataset(store, directory) == TREE
         node.restart()
     assert [read_dataset(cluster.connect(3), name) for name in names] == [TREE] * 2
+    store = cluster.connect(0)
     for name, copies in zip(names, (1, 3), strict=True):
-        assert len(primaries_of(store := cluster.connect(0), name)) >= copies
+        assert len(primaries_of(store, name)) >= copies
         wait_for_primaries(store, name, copies)  # A surplus one is handed over in the background.
 
 
