@@ -8,7 +8,7 @@ A test that was written for the fix found that a directory which root had added 
 **Cause.** A node had one tree for each dataset, and modes do not bind root. The node [removed added files](datasets-added-files-were-given-on.md) only once nobody had the tree open, and only those that it could.
 
 **Fix.** A check that finds additions leaves that tree to those who have it open, and makes a new one of hard links to the same files. A directory whose time has changed, though nothing is missing, counts too, since a tool's temporary files come and go.
-A former tree goes at the first check after its last user has gone, or with the dataset. An open whose tree goes before it has locked it asks again.
+A former tree goes at the first check after its last user has gone, or with the dataset. An open whose tree [goes before it has locked it](datasets-open-gave-an-emptied-tree.md) asks again.
 
 `plasmid run` and `plasmid get` list the tree after the open, and open again if a directory's time is from the meantime. `get` copies only what it has listed. That replaces [the guess by write bits](commands-added-files-failed-a-run.md).
 

@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <cstdio>
 #include <cstdlib>
 #include <thread>
 #include <vector>
@@ -15,6 +16,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kParent = "/dev/shm";
 constexpr std::string_view kPrefix = "plasmid-datasets-";
+constexpr std::string_view kBeingRemoved = "removed-";
 
 Fd open_directory(const fs::path& path, int parent = AT_FDCWD) {
   return Fd(openat(parent, path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
@@ -57,6 +59,17 @@ void remove_tree(const fs::path& directory) {
     if (unlink(entry.path().c_str()) != 0 && errno == EISDIR) remove_tree(entry.path());
   }
   rmdir(directory.c_str());
+}
+
+// A worker that has just been told the name must not find a part of the tree under it, if some
+// entry cannot be removed or this process is killed. Gives the tree's path from now on.
+fs::path give_up_name(const fs::path& tree) {
+  const std::string name = tree.filename();
+  if (name.starts_with(kBeingRemoved)) return tree;
+  const fs::path other = tree.parent_path() / (std::string(kBeingRemoved) + name);
+  const bool is_renamed =
+      renameat2(AT_FDCWD, tree.c_str(), AT_FDCWD, other.c_str(), RENAME_NOREPLACE) == 0;
+  return is_renamed ? other : tree;
 }
 
 void remove_home(const fs::path& path, const Fd& directory) {
@@ -175,7 +188,7 @@ bool is_kept(const fs::path& path) { return !lock_directory(path, LOCK_EX) && er
 
 bool remove_unless_kept(const fs::path& path) {
   const Fd lock = lock_directory(path, LOCK_EX);
-  if (lock) remove_tree(path);
+  if (lock) remove_tree(give_up_name(path));
   return lock || errno == ENOENT;
 }
 

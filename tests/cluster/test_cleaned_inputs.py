@@ -262,7 +262,28 @@ def test_an_added_directory_that_the_node_cannot_remove_is_not_given_on(cluster,
     try:
         assert read_dataset(store, master) == TREE
     finally:
-        shutil.rmtree(path.parent)
+        remove_remains_of(path.parent)
+
+
+def remove_remains_of(tree: Path) -> None:
+    for remains in tree.parent.glob(f"*{tree.name}"):
+        shutil.rmtree(remains)
+
+
+@acts_as_others
+def test_a_tree_that_the_node_has_emptied_loses_its_name_though_it_cannot_be_removed(
+    cluster, master
+):
+    """An open that was given that name, and has yet to lock it, asks again only if it is gone."""
+    restart_under(cluster.nodes[0], "setpriv", "--bounding-set=-all", "--inh-caps=-all")
+    with datasets.open(store := cluster.connect(0), master) as dataset:
+        os.chown(write_tree(dataset.path / "work", {"x": b""}), INTRUDER, INTRUDER)
+        path = dataset.path
+    try:
+        datasets.open(store, master).close()
+        assert not path.parent.exists()
+    finally:
+        remove_remains_of(path.parent)
 
 
 @pytest.mark.parametrize("where", ["later", "added"])
