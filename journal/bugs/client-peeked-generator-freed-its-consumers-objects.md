@@ -7,6 +7,7 @@ Status: fixed.
 **Cause.** [A scope that a generator enters](client-scopes-of-others.md) covers only that generator, unless it is entering a `with` block. Every generator directly below any `__enter__` was taken for such a one.
 
 **Fix.** Only the generator that `contextlib` itself resumes counts, with those that it delegates to by `yield from`.
+A second tester then peeked with `yield from islice(rest, 1)`. An iterator that is written in C has no frame, so the generator behind it looked like a delegate. The scope now checks that guess at each put, by the `gi_yieldfrom` of the suspended manager.
 
 **Test.** `test_a_generator_that_a_context_manager_reads_keeps_its_scope_to_itself`. `test_a_context_manager_may_delegate_to_a_generator_with_a_scope` has the other side.
 

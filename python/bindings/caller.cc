@@ -18,6 +18,11 @@ nb::object caller_of(nb::handle frame) {
   return nb::steal(reinterpret_cast<PyObject*>(PyFrame_GetBack(as_frame(frame))));
 }
 
+// Not valid once it has ended.
+nb::object generator_of(nb::handle frame) {
+  return nb::steal(PyFrame_GetGenerator(as_frame(frame)));
+}
+
 // The frame keeps its code alive.
 const PyCodeObject& code_of(nb::handle frame) {
   PyCodeObject* code = PyFrame_GetCode(as_frame(frame));
@@ -60,7 +65,7 @@ nb::object current_context() {
   return context != nullptr ? nb::borrow(context) : nb::none();
 }
 
-std::vector<nb::object> running_generators() {
+std::vector<nb::object> running_generators(std::vector<Delegation>* assumed) {
   std::vector<nb::object> generators;
   std::size_t certain = 0;  // The others delegate to one another, and their caller is yet to come.
   bool is_in_task = false;
@@ -70,7 +75,12 @@ std::vector<nb::object> running_generators() {
       if (certain < generators.size() && !delegates(frame)) certain = generators.size();
       generators.push_back(frame);
     } else {
-      if (enters_a_block(code)) generators.resize(certain);
+      if (enters_a_block(code)) {
+        if (assumed != nullptr && certain == 0 && generators.size() > 1) {
+          assumed->push_back({generators.back(), generators.front()});
+        }
+        generators.resize(certain);
+      }
       certain = generators.size();
     }
     if (is_in_task && (code.co_flags & (kAwaitable | kGenerator)) == 0) break;
@@ -79,8 +89,18 @@ std::vector<nb::object> running_generators() {
   return generators;
 }
 
+bool Delegation::is_void() const {
+  if (!is_suspended(delegate)) return false;
+  const nb::object wanted = generator_of(delegate);
+  nb::object next = generator_of(manager);
+  while (next.is_valid() && PyGen_Check(next.ptr()) && !next.is(wanted)) {
+    next = next.attr("gi_yieldfrom");
+  }
+  return !next.is(wanted);
+}
+
 bool is_suspended(nb::handle frame) {
-  if (!nb::steal(PyFrame_GetGenerator(as_frame(frame))).is_valid()) return false;
+  if (!generator_of(frame).is_valid()) return false;
   for (nb::object caller = top_frame(); caller.is_valid(); caller = caller_of(caller)) {
     if (caller.is(frame)) return false;
   }

@@ -93,7 +93,7 @@ class Scope {
     if (owner.is_none()) owner = note_in_context();
     owner_ = owner.ptr();
     weak_owner_ = weak_reference_to(owner);
-    if (const auto generators = running_generators(); !generators.empty()) {
+    if (const auto generators = running_generators(&delegations_); !generators.empty()) {
       generator_ = generators.front();
     }
     const nb::object outer = innermost(*client_);
@@ -146,6 +146,7 @@ class Scope {
 
   // A scope that was never left may outlive its owner, whose address is then reused.
   bool is_active_for(nb::handle holder) const {
+    if (std::ranges::any_of(delegations_, &Delegation::is_void)) return false;
     if (holder.is(generator_)) return true;
     return call_python(weak_owner_).is(holder) &&
            !(generator_.is_valid() && is_suspended(generator_));
@@ -205,6 +206,7 @@ class Scope {
       if (scopes.empty()) open_scopes().erase(holder);
     }
     generator_.reset();
+    delegations_.clear();
   }
 
   Client* client_;
@@ -216,6 +218,7 @@ class Scope {
   PyObject* owner_ = nullptr;
   nb::object weak_owner_;
   nb::object generator_;  // Its frame.
+  std::vector<Delegation> delegations_;
   // Only open scopes are linked.
   Scope* outer_ = nullptr;
   Set<Scope*> inner_;

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import contextvars
+import itertools
 import threading
 
 import pytest
@@ -216,7 +217,7 @@ def test_a_gathers_first_error_leaves_nothing_in_an_async_scope(here):
     wait_until_empty(here)
 
 
-@pytest.mark.parametrize("kind", ["next", "for", "class"])
+@pytest.mark.parametrize("kind", ["next", "for", "islice", "class"])
 def test_a_generator_that_a_context_manager_reads_keeps_its_scope_to_itself(here, kind):
     def batches():
         with here.scope():
@@ -232,12 +233,16 @@ def test_a_generator_that_a_context_manager_reads_keeps_its_scope_to_itself(here
             yield batch
             break
 
+    @contextlib.contextmanager
+    def by_islice():
+        yield from itertools.islice(rest, 1)
+
     class ByClass(contextlib.nullcontext):
         def __enter__(self):
             return next(rest)
 
     rest = batches()
-    with {"next": by_next, "for": by_for, "class": ByClass}[kind]() as batch:
+    with {"next": by_next, "for": by_for, "islice": by_islice, "class": ByClass}[kind]() as batch:
         mine = here.put(b"mine")
         list(rest)
     assert here.contains(mine) and not here.contains(batch)
