@@ -12,4 +12,6 @@ showed the same for `free`, `--socket`, a huge port in `--http`, a binary file i
 
 **Test.** `test_a_bad_argument_gets_a_plain_sentence`, `test_top_names_a_terminal_that_it_does_not_know`, `test_a_bad_option_is_named`.
 
+**Review.** An independent tester found the same traceback for `$PLASMID_SOCKET`, so `Store` now checks the path: `test_a_socket_in_the_environment_that_is_not_utf8_is_refused`.
+
 **Cost.** A node whose configuration has `quota = 0` or `spill_limit = 0` no longer starts until that line is removed.

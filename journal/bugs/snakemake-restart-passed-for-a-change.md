@@ -15,4 +15,7 @@ While the node is down, the plugin dials it again for as long as it would have w
 
 **Cost.** Until a moment at which no running job has the input, each new job costs one comparison, and the former node's copy stays in `/dev/shm` beside the store.
 
+**Review.** An independent tester found that `ObjectLost`, from the silent holder of a put, still passed for a change. An open of a name is now repeated after any error but `ObjectFreed`:
+`test_a_put_has_not_changed_because_its_holder_is_silent`. For a path, `StoreFull` still means a wait for the running jobs, since their version may be what takes the room.
+
 **Wrong guesses.** Comparing the datasets' keys would not do: that of a master copy in tmpfs can change with the node, and the old copy is no longer checked by any node.

@@ -6,6 +6,7 @@ from typing import Any
 
 from plasmid import _native, values
 from plasmid._native import Ref
+from plasmid.errors import InvalidArgument
 
 
 class Store(_native.Store):
@@ -13,6 +14,10 @@ class Store(_native.Store):
     __module__ = "plasmid"
 
     def __init__(self, socket_path: str, timeout: float | None = None) -> None:
+        try:
+            str(socket_path).encode()
+        except UnicodeEncodeError:
+            raise InvalidArgument(f"the socket's path is not UTF-8: {socket_path!r}") from None
         # Each begins to undo a call, and gives an event that is set when that is done.
         self._before_close: set[Callable[[], threading.Event]] = set()
         super().__init__(socket_path, timeout)

@@ -32,7 +32,7 @@ from snakemake_storage_plugin_plasmid.links import Links, remove_if_abandoned
 # A dataset that was put never changes, so it is older than any output.
 TIME_OF_A_PUT = 1.0
 
-_SECONDS_BETWEEN_DIALS = 0.5
+_SECONDS_BETWEEN_OPENS = 0.5
 
 _links = Links()
 _jobs = RunningJobs()
@@ -168,7 +168,8 @@ class StorageObject(StorageObjectRead):
         if readers:
             if not starting or await self._is_link_current(readers):
                 return
-            get_logger().info(f"{self.query} has changed: waiting for the jobs that read it.")
+            if _jobs.is_any_running(readers):
+                get_logger().info(f"{self.query} has changed: waiting for the jobs that read it.")
             await _jobs.wait_for(readers)
             _links.release(link)
         try:
@@ -193,20 +194,26 @@ class StorageObject(StorageObjectRead):
         return datasets.is_name(self.query)
 
     async def _is_link_current(self, readers: set[Any]) -> bool:
-        """A node that is down is awaited for as long as the link's readers would be."""
+        """An open that fails is repeated for as long as the link's readers would be awaited."""
         for attempt in itertools.count():
             try:
                 with datasets.open(self.provider.store, self.query) as dataset:
                     return _links.shows_same_files(self.local_path(), dataset.path)
-            except plasmid.NodeUnreachable as error:
+            except plasmid.Error as error:
+                if self._may_mean_a_change(error):
+                    break
                 if attempt == 0:
-                    get_logger().info(f"{self.query}: waiting for the node, since {error}")
-            except plasmid.Error:  # The store may have no room for both versions.
-                break
+                    get_logger().info(f"{self.query}: waiting for it to open, after: {error}")
             if not _jobs.is_any_running(readers):
                 break
-            await asyncio.sleep(_SECONDS_BETWEEN_DIALS)
+            await asyncio.sleep(_SECONDS_BETWEEN_OPENS)
         return False
+
+    def _may_mean_a_change(self, error: plasmid.Error) -> bool:
+        """A path's new version may have no room beside the old one. A put can only be freed."""
+        if self._is_name():
+            return isinstance(error, plasmid.ObjectFreed)
+        return not isinstance(error, plasmid.NodeUnreachable)
 
     def _check_local_path(self) -> None:
         """Snakemake uses whatever it finds there, so that must be a live link or nothing."""

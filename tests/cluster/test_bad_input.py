@@ -104,6 +104,12 @@ def test_a_bad_argument_gets_a_plain_sentence(command, cluster, monkeypatch, arg
     assert "Traceback" not in refused.stderr
 
 
+def test_a_socket_in_the_environment_that_is_not_utf8_is_refused(monkeypatch):
+    monkeypatch.setenv("PLASMID_SOCKET", NOT_UTF8)
+    with pytest.raises(plasmid.InvalidArgument, match="not UTF-8"):
+        plasmid.connect()
+
+
 def test_top_names_a_terminal_that_it_does_not_know(cluster, monkeypatch):
     monkeypatch.setenv("TERM", "nonsense")
     top = [PROGRAM, "top", "--socket", cluster.nodes[0].socket]

@@ -1,8 +1,10 @@
 """The Snakemake plugin, when a node restarts or pauses."""
 
+import contextlib
 import os
 import subprocess
 import sys
+from collections.abc import Iterator
 from concurrent.futures import wait
 from pathlib import Path
 
@@ -40,17 +42,12 @@ rule first:
     assert (scratch / "second").read_text() == "chr1chr1"
 
 
-@pytest.mark.parametrize("case", ["restarted", "still down", "restarted and changed"])
-def test_after_a_restart_a_job_waits_for_a_long_one_only_if_their_input_has_changed(
-    start_cluster, scratch, monkeypatch, case
-):
-    node = start_cluster(1, store="8MiB", timeout="10m").nodes[0]
-    monkeypatch.setenv("PLASMID_SOCKET", node.socket)
-    monkeypatch.setenv("XDG_CACHE_HOME", str(scratch / "cache"))
-    genome = write_tree(scratch / "ref", {"chr1/genome": b"1"}) / "chr1/genome"
+@contextlib.contextmanager
+def long_job_running(scratch: Path, query: object) -> Iterator[Path]:
+    """Gives the log. A short job with the same input is due once the file `open` exists."""
     (scratch / "Snakefile").write_text(f"""
 rule long:
-    input: storage.plasmid("{scratch}/ref")
+    input: storage.plasmid("{query}")
     output: "long"
     shell: "touch begun; until test -e end; do sleep 0.01; done; cat {{input}}/*/genome >long"
 
@@ -59,35 +56,63 @@ rule gate:
     shell: "until test -e open; do sleep 0.01; done"
 
 rule short:
-    input: storage.plasmid("{scratch}/ref"), "gate"
+    input: storage.plasmid("{query}"), "gate"
     output: "short"
     run: shell("cat {{input[0]}}/*/genome >short")
 """)
     command = [Path(sys.executable).with_name("snakemake"), "--cores=2", "long", "short"]
-    log, is_changed = scratch / "log", "changed" in case
+    log = scratch / "log"
     with log.open("w") as file, subprocess.Popen(command, cwd=scratch, stderr=file) as workflow:
         try:
             wait_until((scratch / "begun").exists, "the long rule runs")
-            if is_changed:  # In nothing but its bytes.
-                before = genome.stat()
-                genome.write_bytes(b"2")
-                os.utime(genome, ns=(before.st_atime_ns, before.st_mtime_ns))
-            if case == "still down":
-                node.kill()
-                (scratch / "open").touch()
-                wait_until(lambda: "waiting for" in log.read_text(), "the retrieval waits")
-            node.restart()
-            (scratch / "open").touch()
-            wait_until(
-                lambda: (scratch / "short").exists() or "has changed" in log.read_text(),
-                "the short rule runs or waits",
-            )
-            assert (scratch / "short").exists() != is_changed
+            yield log
         finally:
             write_tree(scratch, {"open": b"", "end": b""})
         assert workflow.wait(PATIENCE_SECONDS) == 0
+
+
+@pytest.mark.parametrize("case", ["restarted", "still down", "restarted and changed"])
+def test_after_a_restart_a_job_waits_for_a_long_one_only_if_their_input_has_changed(
+    start_cluster, scratch, monkeypatch, case
+):
+    node = start_cluster(1, store="8MiB", timeout="10m").nodes[0]
+    monkeypatch.setenv("PLASMID_SOCKET", node.socket)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(scratch / "cache"))
+    genome = write_tree(scratch / "ref", {"chr1/genome": b"1"}) / "chr1/genome"
+    is_changed = "changed" in case
+    with long_job_running(scratch, scratch / "ref") as log:
+        if is_changed:  # In nothing but its bytes.
+            before = genome.stat()
+            genome.write_bytes(b"2")
+            os.utime(genome, ns=(before.st_atime_ns, before.st_mtime_ns))
+        if case == "still down":
+            node.kill()
+            (scratch / "open").touch()
+            wait_until(lambda: "waiting for" in log.read_text(), "the retrieval waits")
+        node.restart()
+        (scratch / "open").touch()
+        wait_until(
+            lambda: (scratch / "short").exists() or "has changed" in log.read_text(),
+            "the short rule runs or waits",
+        )
+        assert (scratch / "short").exists() != is_changed
     assert (scratch / "long").read_text() == "1"
     assert (scratch / "short").read_text() == ("2" if is_changed else "1")
+
+
+def test_a_put_has_not_changed_because_its_holder_is_silent(start_cluster, scratch, monkeypatch):
+    cluster = start_cluster(2, store="8MiB", timeout=4)
+    node, holder = cluster.nodes
+    monkeypatch.setenv("PLASMID_SOCKET", node.socket)
+    monkeypatch.setenv("XDG_CACHE_HOME", str(scratch / "cache"))
+    name = datasets.put(cluster.connect(1), write_tree(scratch / "ref", {"chr1/genome": b"1"}))
+    with long_job_running(scratch, name) as log:
+        with frozen(holder):
+            node.restart()
+            (scratch / "open").touch()
+            wait_until(lambda: "waiting for" in log.read_text(), "the retrieval waits")
+        assert "has changed" not in log.read_text()
+        wait_until((scratch / "short").exists, "the short rule runs beside the long one")
 
 
 def test_a_put_is_not_missing_while_its_holder_pauses(

@@ -23,7 +23,6 @@ def node_parser(command: str, description: str) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(f"plasmid {command}", description=description)
     parser.add_argument(
         "--socket",
-        type=utf8,
         metavar="PATH",
         help="a node's socket; default: $PLASMID_SOCKET, or the first node of `plasmid up`",
     )
