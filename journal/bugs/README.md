@@ -18,6 +18,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
 - [A copy that is checked on a hung disk holds up the promotion of others](owners-hung-disk-holds-up-promotions.md)
 - [A push far behind one that waits for room does not notice that its object is lost](pushes-far-down-a-queue-miss-a-loss.md)
+- [Frozen destinations that hold all upload slots or spill buffers delay a push](pushes-frozen-destinations-hold-slots.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [Cancelling a drain of millions of objects can make its node seem dead, if the timeout is short](store-long-passes-after-a-cancelled-drain.md)
@@ -231,6 +232,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node's slow answer took away the time that its owner's pong needed](transfer-slow-answer-ended-an-owners-time.md)
 - [A source with slow answers took back every block before it arrived](transfer-slow-peers-were-reset-for-ever.md)
 - [A get hung for ever while pongs passed on the probe link](transfer-stalled-connection.md)
+- [A stopped worker stalled gets and pushes of other workers' objects on its node](transfer-stopped-bystander-stalled-a-swarm.md)
 - [A stream heard of a failure only when that object's turn came](transfer-stream-heard-late.md)
 - [While any node was silent, every open stream went through its whole list at each tick](transfer-streams-rescanned-for-a-strangers-silence.md)
 - [A node that thawed during a dial gave its frozen owner more time](transfer-thaw-renewed-a-frozen-owner.md)

@@ -14,7 +14,7 @@ bool is_silent(const Detector& detector, PeerId node) {
 bool HomeSweep::can_answer(PeerId home) const {
   const Detector& detector = transfer_.detector();
   return !detector.is_suspect(home) && !detector.is_unreachable(home) &&
-         !detector.is_backed_up(home) && !detector.has_late_owner(home);
+         !detector.is_backed_up(home) && !detector.is_silent_with_an_owner(home);
 }
 
 void HomeSweep::tick() {

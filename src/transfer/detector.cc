@@ -143,10 +143,17 @@ bool Detector::is_suspect(PeerId node) const {
   return late > 1 || (late == 1 && is_late(find_node(node)->record.pinged[kUsualLink]));
 }
 
-bool Detector::has_late_owner(PeerId node) const {
+bool Detector::is_silent_with_an_owner(PeerId node) const {
   const Node* known = find_node(node);
   const auto is_overdue = [this](const auto& owner) { return overdue(*owner.second) > 1; };
-  return known != nullptr && std::ranges::any_of(known->owners, is_overdue);
+  return known != nullptr && known->record.due + 1 < context_.ticks &&
+         std::ranges::any_of(known->owners, is_overdue);
+}
+
+bool Detector::is_prompt(PeerId node) const {
+  const Node* known = find_node(node);
+  return known != nullptr &&
+         known->prompt_proof > context_.now - context_.length_of(kProbeAfter + 1);
 }
 
 // A proof is a round trip old when it comes, and the next one takes another.
@@ -212,6 +219,7 @@ void Detector::on_proof(const Party& party, Time asked) {
   }
   if (due >= node.record.due) node.round_trip = (context_.now - asked) / context_.length_of(1);
   node.record.due = std::max(node.record.due, due);
+  if (!is_late(asked)) node.prompt_proof = context_.now;
   shorten_allowance(node, asked);
   if (Record* owner = party.owner ? find(party) : nullptr) owner->due = std::max(owner->due, due);
 }

@@ -96,9 +96,11 @@ class Detector {
   Ticks overdue(PeerId node) const;
   // A probe has gone unanswered for about a tick. That is a reason to look elsewhere, and no more.
   bool is_suspect(PeerId node) const;
-  // The same for an owner on the node. A node that is probed only through its owners is never
-  // suspect itself.
-  bool has_late_owner(PeerId node) const;
+  // The same for a node that is probed only through its owners, and so is never suspect itself:
+  // one of them is late, and nothing else there has answered meanwhile.
+  bool is_silent_with_an_owner(PeerId node) const;
+  // The node has lately answered within half a tick, so this node's own link has no long queue.
+  bool is_prompt(PeerId node) const;
   // The node has been silent for longer than its latest round trip explains. That is worth a reset
   // if it holds what others need, and fails no call.
   bool has_gone_quiet(PeerId node) const;
@@ -168,6 +170,7 @@ class Detector {
     Time heard = Time::min();
     // When the last pong came, if it was slow. See is_backed_up().
     Time late_answer = Time::min();
+    Time prompt_proof = Time::min();  // See is_prompt().
     LinkHealth link;
     bool relies_on_spare = false;  // The spare has answered, and the probe link has not since.
     // For each link, when its last connection ended and its present one began.

@@ -51,6 +51,22 @@ def test_a_long_push_from_silent_nodes_does_not_cost_a_timeout_for_each_window(s
             driver.push(refs, cluster.names[1]).wait(20)
 
 
+@pytest.mark.xfail(
+    raises=plasmid.Timeout, reason="journal/bugs/pushes-frozen-destinations-hold-slots.md"
+)
+def test_frozen_destinations_of_a_large_object_delay_no_other(start_cluster):
+    cluster = start_cluster(10, store="64MiB", timeout="10m")
+    with contextlib.ExitStack() as cleanup:
+        testbed = RelayedTestbed(cluster, cleanup)
+        sender, healthy, *stalling = map(testbed.connect, range(10))
+        ref = sender.put(bytes(60_000_000))
+        for index, store in enumerate(stalling, 2):
+            sender.push(ref, store.node)
+            wait_until(lambda at=store: at.stats()["received_bytes"], "it has a slot")
+            cleanup.enter_context(frozen(cluster.nodes[index]))
+        sender.push(ref, healthy.node).wait(2)
+
+
 @pytest.mark.xfail(raises=plasmid.Timeout, strict=True, reason="the budget comes first")
 def test_stalled_destinations_that_fill_the_budget_delay_no_other(start_cluster):
     cluster = start_cluster(4, store="16MiB", inflight="1MiB", timeout="10m")

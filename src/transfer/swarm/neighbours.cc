@@ -200,7 +200,7 @@ void Swarm::recruit() {
   for (Source& source : sources_) {
     const Detector& detector = tools_.detector;
     const bool is_slow =
-        detector.is_backed_up(source.peer()) || detector.has_late_owner(source.peer());
+        detector.is_backed_up(source.peer()) || detector.is_silent_with_an_owner(source.peer());
     const bool is_spared = detector.is_suspect(source.peer()) || (is_slow && !is_desperate);
     if (source.state == Source::State::kAsked || is_spared) continue;
     if (is_on_rings(source)) {

@@ -69,15 +69,17 @@ bool Uploads::on_subscribe(PeerId peer, const wire::Subscribe& request, const Bi
 
 // A slot that is not being used goes to the newcomer, so that frozen nodes cannot hold them all. A
 // slot whose peer is waiting for this node's pieces counts as used. Otherwise a node with a slow
-// link would end up sending to everyone.
+// link would end up sending to everyone. A newcomer that answers promptly shows that the link is
+// not why the peer is silent.
 bool Uploads::take_slot(Table& table, PeerId peer, std::size_t slots, wire::Holds holds) {
   if (table.slots.size() < slots) {
     table.slots.push_back({peer, context_.now});
     return true;
   }
   const Time idle_before = context_.now - context_.length_of(kBriefly);
+  const Ticks patience = detector_.is_prompt(peer) ? 1 : kConnectWithin;
   for (Slot& slot : table.slots) {
-    if (slot.last_used > idle_before || detector_.overdue(slot.peer) > kConnectWithin) continue;
+    if (slot.last_used > idle_before || detector_.overdue(slot.peer) > patience) continue;
     if (sender_.is_serving(slot.peer)) slot.last_used = context_.now;
   }
   Slot* slot = &*std::ranges::min_element(table.slots, {}, &Slot::last_used);

@@ -136,6 +136,22 @@ TEST_F(InACrowd, AReaderAsksForNoMoreNeighboursWhileItsPingIsOverdue) {
   EXPECT_THAT(take<wire::Subscribe>(sent_to(1)), IsEmpty());
 }
 
+TEST_F(InACrowd, AReaderAsksForASlotAgainThoughAnotherOwnerThereIsSilent) {
+  const Detector::Watch bystander(transfer_.detector(), {peer(1), OwnerId{99}});
+  pass(kAWhile);
+  sent_to(1).clear();
+  hear_worker(encoded(wire::Get{1}, {ref_of(1, kLarge)}));
+  const wire::SwarmKey swarm = take<wire::Subscribe>(sent_to(1)).at(0).swarm;
+  hear(1, encoded(wire::Availability{swarm, wire::Holds::kWhole, 0}, {}));
+  for (Ticks tick = 0; tick < kAskAfter; ++tick) {
+    pass(1);
+    for (const wire::OwnerPing& ping : take<wire::OwnerPing>(sent_to(1))) {
+      if (ping.owner == kOwner) hear(1, encoded(wire::OwnerPong{ping.sent, kOwner}));
+    }
+  }
+  EXPECT_THAT(take<wire::Subscribe>(sent_to(1)), SizeIs(1));
+}
+
 TEST_F(InACrowd, ASearchTriesTheHoldersOfALateListBeforeItAsksForAll) {
   search();
   pass(kAWhile);

@@ -44,6 +44,20 @@ TEST_F(Seeder, LeavesASlotToOneThatWaitsForItsSlowLink) {
   EXPECT_TRUE(subscribe(100).has_slot);
 }
 
+TEST_F(Seeder, SoonTakesASlotFromASilentNodeForOneThatAnswersPromptly) {
+  const auto length = static_cast<std::uint32_t>(Layout(ref_.size).extent(0).length);
+  for (int other = 1; other <= int{Uploads::kSlotsAtSeeder}; ++other) {
+    subscribe(other);
+    hear(other, encoded(wire::Grant{ref_.id, 0, length}));
+  }
+  const Detector::Watch as_by_a_push(transfer_.detector(), {peer(100)});
+  for (Ticks tick = 0; tick < kAskAfter; ++tick) {
+    pass(1);
+    answer_pings(100);
+  }
+  EXPECT_TRUE(subscribe(100).has_slot);
+}
+
 TEST_F(Seeder, TellsOneThatItTurnedAwayWhenItsCopyHasGone) {
   for (int other = 1; other < 100; ++other) subscribe(other);
   ASSERT_FALSE(subscribe(100).has_slot);
