@@ -120,6 +120,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A pong from before a cut made an owner learn late that a holder was lost](owners-late-pong-hid-a-cut.md)
 - [A drained node kept a former last copy if one message was lost](owners-lost-demote-left-a-copy-retained.md)
 - [Messages from an old connection could be read after those of a newer one](owners-old-connection-read-late.md)
+- [Old damage to a cached copy turned a pause of the sound primary into ObjectCorrupt](owners-old-damage-made-a-pause-corrupt.md)
 - [A holder's pong vouched for primaries that it had dropped as orphans](owners-pong-vouched-for-dropped-orphans.md)
 - [A reader outside `--peers` inherited the standing of a home, and relieved the only other primary](owners-reader-took-a-homes-standing.md)
 - [Repairs and puts gave up before they reached a node that had room](owners-refusals-miscounted.md)

@@ -158,7 +158,7 @@ void Directory::on_report(const wire::In<wire::Report>& report) {
       recall_the_declined();
     }
     if (held) record->find(reporter)->set_unreadable(is_unreadable);
-    if (change == wire::Change::kDamaged) record->damaged = true;
+    if (change == wire::Change::kDamaged && record->kept() == 0) record->damaged = true;
     doubt_if_down(*record);
     repairs_.on_reported(number, reporter, wire::is_sound(change));
     repairs_.look_at(number, *record);

@@ -154,7 +154,7 @@ struct Record {
   std::uint64_t checksum = 0;
   std::uint64_t size : 48 = 0;
   std::uint8_t copies = 1;     // The primaries that it should have.
-  bool damaged : 1 = false;    // A copy has failed its checksum, which explains a later loss.
+  bool damaged : 1 = false;    // It has had no primary since a copy failed its checksum.
   bool is_parked : 1 = false;  // It waits for its turn in Placements, which takes no Task.
   // If it is parked so: which of the histories that Repairs shares is its own, counting from 1.
   std::uint8_t history : 6 = 0;

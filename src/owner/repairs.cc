@@ -413,6 +413,7 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, Failure f
     holders_.on_heard(placement.to);  // Its probes may have been lost with a connection.
     if (placement.keep != wire::Keep::kPromoted) holders_.on_stored(placement.to);
     location.set(Role::kKept);
+    record.damaged = false;
     location.set_unreadable(false);
     relieve_stand_ins(record, location);
     if (record.copies > 1) holders_.guard(placement.to);

@@ -96,6 +96,11 @@ TEST_F(Owner, RemembersThatTheLastCopyWasDamaged) {
   EXPECT_THAT(locate(1).items, IsEmpty());
 }
 
+TEST_F(Owner, DoesNotHoldDamageToACacheAgainstASoundPrimary) {
+  report(2, {{1, Change::kDamaged}});
+  EXPECT_EQ(locate(1).fate, Fate::kLive);
+}
+
 TEST_F(Owner, SpreadsReadersOverAllItsHolders) {
   for (int holder = 2; holder <= 8; ++holder) report(holder, {{1, Change::kHeld}});
   std::set<Address> named;
