@@ -22,6 +22,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [Cancelling a drain of millions of objects can make its node seem dead, if the timeout is short](store-long-passes-after-a-cancelled-drain.md)
+- [Calls that each need over half of the same other node's room can raise StoreFull](store-puts-to-others-deadlock.md)
+- [The seal of a draft that is registered with io_uring can wait for its own room](store-registered-draft-waited-for-itself.md)
 - [A detached object with several copies takes more heap than the 170 bytes that are promised](store-third-locations-exceed-the-promised-size.md)
 - [On a long path, a frozen owner is reported late if a cut interrupts the dial to its node](transfer-frozen-owner-behind-a-cut-dial.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
@@ -162,10 +164,12 @@ with which an independent review first showed the bug. The README's [known issue
 - [An adoption or a scatter took the room that is kept for reading spilled objects back](store-adopt-takes-the-room-to-read-back.md)
 - [An adoption raised StoreFull at once where a put would have waited](store-adoption-did-not-wait.md)
 - [An adopted object was saved on bytes that were already damaged on disk](store-adoption-rested-on-bad-bytes-on-disk.md)
+- [Puts of many objects that each fit the store waited for each other](store-batched-puts-deadlocked.md)
 - [A dataset's inodes, and its files that were still mapped, took memory that no room paid for](store-datasets-take-uncounted-memory.md)
 - [`contains` stayed true of a freed object whose copy had been declined](store-declined-copy-is-said-to-be-here.md)
 - [Pushed detached objects were evicted at once if their owner had used half its heap](store-declined-pushes-vanished.md)
 - [A detached object took more heap than the 170 bytes that were promised](store-detached-objects-exceed-the-promised-size.md)
+- [Detached objects from each node had a quota of their own](store-detached-scatters-multiplied-the-quota.md)
 - [A cgroup of the documented size refused the last eighth of its objects](store-documented-size-is-refused.md)
 - [`create()` raised `StoreFull` with under 4 KiB to spare, where a put of that size fit](store-draft-needs-whole-pages.md)
 - [A drain got a node that was full of small objects killed](store-drain-killed-a-full-node.md)

@@ -115,12 +115,26 @@ class BatchWriter {
   };
 
   // Has the node watch all destinations from the start, so that several failed ones cost one
-  // timeout together, even while the store has no room.
+  // timeout together, even while the store has no room. A put says how much room it will need.
   void watch_homes() {
     std::vector<Address> others = backlog_.homes();
     std::erase(others, session_.address());
-    if (!others.empty()) watch_.send(wire::Scatter{}, others);
+    const std::uint64_t bytes_here = others.empty() ? bytes_if_several_batches() : 0;
+    if (!others.empty() || bytes_here > 0) watch_.send(wire::Scatter{0, bytes_here}, others);
   }
+
+  std::uint64_t bytes_if_several_batches() const {
+    if (homes_.size() == 1) return 0;
+    std::uint64_t bytes = 0;
+    for (std::size_t index = 0; index < homes_.size(); ++index) {
+      // Those that can never fit ask for no room.
+      const std::uint64_t more = sources_.footprint(index);
+      if (more <= capacity_ && bytes + more <= capacity_ + session_.spill_bytes()) bytes += more;
+    }
+    return homes_.size() > kMostInBatch || bytes > largest_batch() ? bytes : 0;
+  }
+
+  std::uint64_t largest_batch() const { return std::min(kLargestBatch, reserve_ / 4); }
 
   // A call that is interrupted, or whose node is silent, goes on to its waits, which fail at once.
   bool may_pause() {
@@ -158,7 +172,7 @@ class BatchWriter {
     for (; !backlog_.empty() && refs.size() < kMostInBatch; backlog_.pop_front()) {
       const std::size_t index = backlog_.front();
       const std::uint64_t bytes = sources_.footprint(index);
-      if (!refs.empty() && batch.bytes + bytes > std::min(kLargestBatch, reserve_ / 4)) break;
+      if (!refs.empty() && batch.bytes + bytes > largest_batch()) break;
       if (auto worth_trying = check_hopeless(homes_[index], bytes); !worth_trying) {
         results_[index] = fail(worth_trying.error());
         continue;

@@ -54,7 +54,9 @@ std::uint64_t Drafts::wanted() const {
 }
 
 Allocated Drafts::try_allocate() {
-  if (wanted() > store_.obtainable()) return short_of_bytes(wanted() - store_.obtainable());
+  auto* scatter = worker_.find_request<Scatter>(scatter_);
+  const std::uint64_t bytes = std::max(wanted(), scatter != nullptr ? scatter->wanted() : 0);
+  if (bytes > store_.obtainable()) return short_of_bytes(bytes - store_.obtainable());
   // The entries are made at the seal. A staged object also takes a place in a push.
   const std::uint64_t for_pushes = staged_ ? sizes_.size() * kBytesInPush : 0;
   const auto use = some_stay_ ? HeapBudget::Use::kSaving : HeapBudget::Use::kReading;
@@ -74,6 +76,7 @@ Allocated Drafts::try_allocate() {
     spaces.push_back(std::move(*space));
   }
   spaces_ = std::move(spaces);
+  if (scatter != nullptr) scatter->on_allocated(needed_);
   for_seal_.emplace(worker_.tools().heap.promised(),
                     for_pushes + sizes_.size() * (Store::kCopyBytes + Store::kIndexBytes));
   wire::append(outbox(), wire::Done{tag_}, offsets);
@@ -91,7 +94,8 @@ Time Drafts::since() const {
 }
 
 bool Drafts::give_up() {
-  reject_as_full(needed_);
+  const auto* scatter = worker_.find_request<Scatter>(scatter_);
+  reject_as_full(std::max(needed_, scatter != nullptr ? scatter->wanted() : 0));
   return true;
 }
 
@@ -108,6 +112,7 @@ std::optional<std::vector<Pin>> Drafts::seal(std::span<const Ref> refs) {
       return std::nullopt;
     }
     const Pin& copy = copies.emplace_back(store_.add(ref, std::move(spaces[index])));
+    if (detached) store_.mark_detached(*copy);
     copy->mark_whole();
     copy->mark_live_at(context_.now);
   }

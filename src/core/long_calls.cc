@@ -49,9 +49,9 @@ void Watchlist::take_failed_nodes(std::vector<PeerId>& failed) {
   });
 }
 
-Scatter::Scatter(Worker& worker, wire::Tag tag, std::span<const Address> destinations)
-    : Request(worker, tag) {
-  for (const Address& destination : destinations) watchlist_.add_node(destination);
+Scatter::Scatter(Worker& worker, wire::Tag tag, const wire::In<wire::Scatter>& scatter)
+    : Request(worker, tag), left_(scatter.bytes_here) {
+  for (const Address& destination : scatter.items) watchlist_.add_node(destination);
 }
 
 void Scatter::start() { worker_.tools().ticking.push_back(*this); }
@@ -74,6 +74,26 @@ bool Scatter::add(Drafts& drafts) {
   const bool has_news = !failed_.empty();
   has_news ? refuse(drafts) : drafts_.push_back(drafts);
   return !has_news;
+}
+
+// What the disk has room for can be had later, by spilling.
+std::uint64_t Scatter::wanted() const {
+  const WorkerTools& tools = worker_.tools();
+  if (tools.half_met_puts == (is_half_met_ ? 1 : 0)) return 0;
+  const std::uint64_t in_memory = left_ - std::min(left_, tools.spiller.room_on_disk());
+  const std::uint64_t most = store_.capacity();
+  return in_memory == 0 ? 0 : std::min(admission_.with_headroom(std::min(in_memory, most)), most);
+}
+
+void Scatter::on_allocated(std::uint64_t bytes) {
+  left_ -= std::min(left_, bytes);
+  set_half_met(left_ > 0);
+}
+
+void Scatter::set_half_met(bool is) {
+  if (std::exchange(is_half_met_, is) == is) return;
+  std::size_t& count = worker_.tools().half_met_puts;
+  is ? ++count : --count;
 }
 
 void Scatter::refuse(Drafts& drafts) {

@@ -34,9 +34,14 @@ class Watchlist {
 
 // A scatter's batches may have to wait for room. When a destination has failed, the worker is told
 // once, by the refusal of an Allocate.
+//
+// A put of several batches is a scatter to this node. Its worker can free nothing until it has had
+// all its room, so two that each held a part could wait for each other. As in the banker's
+// algorithm, a put therefore gets a batch only if all its rest would fit, or if it is the only one.
 class Scatter final : public Request, public Ticking {
  public:
-  Scatter(Worker& worker, wire::Tag tag, std::span<const Address> destinations);
+  Scatter(Worker& worker, wire::Tag tag, const wire::In<wire::Scatter>& scatter);
+  ~Scatter() override { set_half_met(false); }
 
   void start() override;
   void tick() override;
@@ -44,13 +49,19 @@ class Scatter final : public Request, public Ticking {
 
   // Adds drafts that may have to wait for room. False if a failed destination has refused them.
   bool add(Drafts& drafts);
+  // The bytes that must be obtainable before the next batch may have its room.
+  std::uint64_t wanted() const;
+  void on_allocated(std::uint64_t bytes);
 
  private:
   void refuse(Drafts& drafts);
+  void set_half_met(bool is);
 
   Watchlist watchlist_{transfer_, context_.now};
   std::vector<PeerId> failed_;  // Failed destinations that the worker has yet to be told of.
   List<Drafts> drafts_;
+  std::uint64_t left_;  // The room that a put has yet to get.
+  bool is_half_met_ = false;
 };
 
 // A worker finds damage only after a Gather has ended, and then asks for the object again.

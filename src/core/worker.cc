@@ -81,7 +81,7 @@ bool Worker::on_request(const wire::Message& message) {
           },
           [&](const wire::In<wire::Put>& put) { return on_put(put); },
           [&](const wire::In<wire::Scatter>& scatter) {
-            return start<Scatter>(scatter.tag, scatter.items);
+            return start<Scatter>(scatter.tag, scatter);
           },
           [&](const wire::In<wire::Seal>& seal) { return on_seal(seal); },
           [&](const wire::In<wire::Verify>& verify) {

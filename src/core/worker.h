@@ -54,6 +54,7 @@ struct WorkerTools {
   List<Deferred> deferred{};
   List<Deferred> throttles{};  // Flushed at every round, until they leave.
   List<Ticking> ticking{};
+  std::size_t half_met_puts = 0;  // They have had only some of their room. See Scatter.
   Pace pace{context.settings};
 };
 

@@ -29,6 +29,11 @@ bool DraftRecycler::on_time(Time now) {
     const Extent slice{from, std::min(round_up(from + 1, kSlice), room.end()) - from};
     spent += std::max(slice.length, kLeastCost);
     if (!store_.replace_pages(slice)) {
+      // A huge page that a device holds can leave the store only as a whole.
+      if (job.room.round_out(kHugePage)) {
+        if (job.room.extent().offset < room.offset) job.done = 0;
+        continue;
+      }
       stalled_.splice(stalled_.end(), ready_, ready_.begin());
       retry_at_ = std::min(retry_at_, now + kRetryAfter);
       continue;

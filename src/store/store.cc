@@ -37,6 +37,26 @@ std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alig
   return std::nullopt;
 }
 
+bool Reservation::round_out(std::uint64_t unit) {
+  Allocator& allocator = store_->allocator_;
+  const std::uint64_t old_length = extent_.length;
+  const Extent before = allocator.hole_before(extent_.offset);
+  if (const std::uint64_t gap = extent_.offset % unit; gap > 0 && gap <= before.length) {
+    extent_ = {extent_.offset - gap, extent_.length + gap};
+    allocator.take(before, {extent_.offset, gap});
+  }
+  const std::optional<Extent> after = allocator.hole_from(extent_.end());
+  const Extent rest{extent_.end(), round_up(extent_.end(), unit) - extent_.end()};
+  if (rest.length > 0 && after && after->offset == rest.offset && rest.length <= after->length) {
+    allocator.take(*after, rest);
+    extent_.length += rest.length;
+  }
+  const std::uint64_t gained = extent_.length - old_length;
+  store_->count_pinned(held_since_, static_cast<std::int64_t>(gained));
+  if (staged_) store_->staged_bytes_ += gained;
+  return gained > 0;
+}
+
 bool Store::make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside) {
   has_more_to_evict_ = false;
   if (heap_ == nullptr) return true;
@@ -119,9 +139,26 @@ void Store::make_primary(const Pin& copy) {
   if (copy->primary) return;
   copy->primary = true;
   copy->retained = false;
-  const std::uint64_t bytes = copy->layout().footprint();
+  count_primary(owners_.at(copy->id.owner), static_cast<std::int64_t>(copy->layout().footprint()));
+}
+
+void Store::count_primary(Holdings& holdings, std::int64_t bytes) {
   primary_bytes_ += bytes;
-  owners_.at(copy->id.owner).primary_bytes += bytes;
+  holdings.primary_bytes += bytes;
+  if (holdings.are_detached) detached_bytes_ += bytes;
+}
+
+void Store::mark_detached(const Copy& copy) {
+  if (copy.is_dropped()) return;
+  Holdings& holdings = owners_.at(copy.id.owner);
+  if (!std::exchange(holdings.are_detached, true)) detached_bytes_ += holdings.primary_bytes;
+}
+
+bool Store::is_within_quota(OwnerId owner, std::uint64_t more) const {
+  if (quota_ == 0) return true;
+  const auto found = owners_.find(owner);
+  const bool is_shared = found != owners_.end() && found->second.are_detached;
+  return (is_shared ? detached_bytes_ : primary_bytes_of(owner)) + more <= quota_;
 }
 
 void Store::make_cache(const ObjectId& id) {
@@ -133,9 +170,7 @@ bool Store::demote(const ObjectId& id) {
   if (copy == nullptr || !copy->primary) return false;
   copy->primary = false;
   copy->retained = true;
-  const std::uint64_t bytes = copy->layout().footprint();
-  primary_bytes_ -= bytes;
-  owners_.at(copy->id.owner).primary_bytes -= bytes;
+  count_primary(owners_.at(id.owner), -static_cast<std::int64_t>(copy->layout().footprint()));
   return true;
 }
 
@@ -178,13 +213,10 @@ bool Store::drop_up_to(std::size_t count, OwnerId owner, ErrorCode why) {
 // After this the copy is owned by its pins and adopters, and the last of them destroys it.
 void Store::remove_from_table(Copy& copy, ErrorCode why) {
   const auto owner = owners_.find(copy.id.owner);
-  auto& [copies, all_bytes, primary_bytes] = owner->second;
+  auto& copies = owner->second.copies;
   const std::uint64_t bytes = copy.layout().footprint();
-  all_bytes -= bytes;
-  if (copy.primary) {
-    primary_bytes -= bytes;
-    primary_bytes_ -= bytes;
-  }
+  owner->second.bytes -= bytes;
+  if (copy.primary) count_primary(owner->second, -static_cast<std::int64_t>(bytes));
   copies.at(copy.id.number).release()->dropped = why;
   copies.erase(copy.id.number);
   if (copies.empty()) owners_.erase(owner);

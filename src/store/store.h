@@ -44,6 +44,9 @@ class Reservation {
   ~Reservation();
 
   Extent extent() const { return extent_; }
+  // Grows at each end to the next multiple of `unit`, if all of the way there is free. False if it
+  // has not grown.
+  bool round_out(std::uint64_t unit);
 
  private:
   friend class Store;
@@ -268,9 +271,9 @@ class Store {
     std::uint64_t primary_bytes;
   };
   std::vector<Share> shares() const;
-  bool is_within_quota(OwnerId owner, std::uint64_t more) const {
-    return quota_ == 0 || primary_bytes_of(owner) + more <= quota_;
-  }
+  bool is_within_quota(OwnerId owner, std::uint64_t more) const;
+  // The copy's owner is a node's resident. The objects of all of those share one quota.
+  void mark_detached(const Copy& copy);
 
   // Grows whenever memory is released, loses its last pin, or begins to be moved.
   std::uint64_t releases() const { return releases_ + mover_.moves_begun(); }
@@ -296,6 +299,7 @@ class Store {
     NumberMap<Pool<Copy>::Pointer> copies;
     std::uint64_t bytes = 0;
     std::uint64_t primary_bytes = 0;
+    bool are_detached = false;
   };
 
   void evict_coldest();
@@ -306,6 +310,7 @@ class Store {
   void remove_from_table(Copy& copy, ErrorCode why);
   void evict(Copy& copy);
   void give_room(Copy& copy, Reservation reservation);
+  void count_primary(Holdings& holdings, std::int64_t bytes);
   void count_pinned(Epoch held_since, std::int64_t bytes);
   void on_first_pin(Copy& copy, bool is_use);
   void on_last_unpin(Copy& copy);
@@ -336,6 +341,7 @@ class Store {
   std::vector<Extent> freed_spill_ranges_;
   std::uint64_t objects_ = 0;
   std::uint64_t primary_bytes_ = 0;
+  std::uint64_t detached_bytes_ = 0;  // Of primaries.
   std::uint64_t cache_bytes_ = 0;
   std::uint64_t idle_bytes_ = 0;
   std::uint64_t staged_bytes_ = 0;

@@ -281,6 +281,7 @@ Allocated Arrivals::try_start(Arrival& arrival) {
   }
   arrival.copy = store_.pin_or_add(ref);
   if (!arrival.copy) return short_of_holes(bytes, bytes);
+  if (arrival.offer.is_detached != 0) store_.mark_detached(*arrival.copy);
   arrival.stop();
   if (!arrival.copy->matches(ref)) {
     arrival.on_fetched(failure_here(ErrorCode::kInvalidArgument, Cause::kWrongRef));

@@ -421,9 +421,10 @@ void PushQueues::offer_more(Queue& queue) {
     // No more than a timeout of a call's age can matter.
     const Duration age = std::min(context_.now - entry.order->since, context_.settings.timeout);
     const auto age_ms = static_cast<std::uint32_t>(age / std::chrono::milliseconds(1));
+    const bool is_detached = item.ref.id.owner == context_.settings.resident();
     peers_.send(to.peer, wire::Offer{item.ref, holds(item.ref) ? 1U : 0U, entry.order->keep,
                                      queue.id, entry.number, age_ms,
-                                     std::exchange(entry.was_offered, true) ? 1U : 0U});
+                                     std::exchange(entry.was_offered, true), is_detached});
   }
 }
 

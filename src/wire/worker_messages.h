@@ -59,6 +59,7 @@ struct Scatter {
   static constexpr std::uint32_t kKind = 171;
   using Item = Address;
   Tag tag;
+  std::uint64_t bytes_here = 0;  // The room that they will take, if they all stay on this node.
 };
 
 // Items: a ref for each draft. Done comes once each is on the node that its ref calls home.

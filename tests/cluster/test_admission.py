@@ -4,6 +4,7 @@ import functools
 import os
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -183,6 +184,46 @@ def test_a_quota_limits_each_owner_on_each_node(start_cluster):
     greedy.close()
     other.close()
     wait_until_empty(cluster.connect(0), cluster.connect(1))
+
+
+def test_detached_objects_from_all_nodes_share_one_quota(start_cluster):
+    cluster = start_cluster(3, quota="10MiB")
+    here, first, second = map(cluster.connect, range(3))
+    [ref] = first.scatter([bytes(6 * MIB)], [here.node], detached=True)
+    for store in (here, second):
+        with pytest.raises(plasmid.StoreFull, match="--quota"):
+            store.scatter([bytes(6 * MIB)], [here.node], detached=True)
+    second.scatter([bytes(6 * MIB)], [here.node])
+    first.free(ref)
+    wait_until(lambda: not here.contains(ref), "the first is gone")
+    here.put(bytes(6 * MIB), detached=True)
+    with pytest.raises(plasmid.StoreFull, match="--quota"):
+        first.scatter([bytes(6 * MIB)], [here.node], detached=True)
+
+
+def put_and_free_together(stores, put) -> None:
+    together = threading.Barrier(len(stores))
+
+    def work(store) -> None:
+        together.wait()
+        for _ in range(10):
+            store.free(put(store))
+
+    with ThreadPoolExecutor(len(stores)) as threads:
+        list(threads.map(work, stores))
+
+
+def test_puts_of_many_objects_that_each_fit_the_store_all_finish(start_cluster):
+    cluster = start_cluster(1, store="64MiB", full_timeout="20s")
+    stores = [cluster.connect(0) for _ in range(4)]
+    put_and_free_together(stores, lambda store: store.put_many([bytes(MIB)] * 40))
+
+
+@pytest.mark.xfail(raises=plasmid.StoreFull, reason="journal/bugs/store-puts-to-others-deadlock.md")
+def test_puts_of_two_copies_that_each_fit_the_stores_all_finish(start_cluster):
+    cluster = start_cluster(2, store="64MiB", full_timeout="2s")
+    stores = [cluster.connect(0), cluster.connect(1)]
+    put_and_free_together(stores, lambda store: store.put(bytes(40 * MIB), copies=2))
 
 
 def test_a_worker_with_too_many_pushes_queued_waits_and_loses_none(start_cluster):

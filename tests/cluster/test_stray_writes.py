@@ -173,6 +173,31 @@ def test_a_registered_draft_is_sound_although_earlier_buffers_are_still_listed(s
         assert bytes(view).count(b"A") == size
 
 
+def seal_while_registered(store, size: int) -> None:
+    with store.create(size) as draft:
+        draft.buffer[:] = b"A" * size
+        pinned = PinnedPages(draft.buffer)
+    with store.get(draft.ref) as view:
+        pinned.write_zeros_and_let_go()
+        assert bytes(view).count(b"A") == size
+
+
+@pins_pages
+@pytest.mark.parametrize("size", [9 * MIB, 9 * MIB + 5, 13 * MIB])
+def test_a_registered_draft_that_ends_within_a_huge_page_can_be_sealed(start_cluster, size):
+    seal_while_registered(start_cluster(1, store="16MiB", full_timeout="10s").connect(0), size)
+
+
+@pins_pages
+@pytest.mark.xfail(
+    raises=plasmid.StoreFull, reason="journal/bugs/store-registered-draft-waited-for-itself.md"
+)
+def test_a_registered_draft_that_shares_a_huge_page_with_an_object_can_be_sealed(start_cluster):
+    here = start_cluster(1, store="16MiB", full_timeout="1s").connect(0)
+    here.put(bytes(MIB))
+    seal_while_registered(here, 9 * MIB)
+
+
 @pins_pages
 @pytest.mark.xfail(reason="journal/bugs/client-sealed-draft-under-a-device.md")
 def test_a_device_that_does_not_list_its_pages_changes_no_sealed_draft(start_cluster):

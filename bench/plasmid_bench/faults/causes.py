@@ -79,9 +79,13 @@ class Causes:
 
     def _find_excess(self, call: Call) -> bool:
         """Repairs and drains move primaries unseen, so all of an owner's count on every node."""
+        # Detached objects share one quota, whichever hosts they are from.
+        saved = (self._history.objects.get(name) for name in call.names)
+        detaches = any(thing and thing.owner is not thing.put.worker for thing in saved)
         held = (
             thing.size + min(thing.size, _ROUNDING_BYTES)
-            for thing in self._history.objects_from[call.host]
+            for host in (self._plan.hosts if detaches else [call.host])
+            for thing in self._history.objects_from[host]
             if (thing.put.worker is call.worker or thing.owner is not thing.put.worker)
             and thing.put.start < call.end
             and call.start < thing.ended_by + self._plan.timeout

@@ -20,11 +20,16 @@ bool is_saved(const Presence& holder) {
 void Primaries::take(NodeId node, const Store& store, bool is_draining) {
   drained_until_[node] = is_draining ? kNever : std::min(drained_until_[node], run_.now());
   Map<OwnerId, std::uint64_t> kept;
+  std::uint64_t detached = 0;
   store.for_each_primary([&](const Copy& copy) {
     const std::uint64_t quota = run_.scenario.quota_bytes;
     Object& object = catalog_.at(copy.id);
     if (quota > 0 && (kept[copy.id.owner] += Layout(object.ref.size).footprint()) > quota) {
       run_.violate("9d quota", "n{} keeps too much of {}", node, short_name(copy.id.owner));
+    }
+    if (object.owner.is_resident) detached += Layout(object.ref.size).footprint();
+    if (quota > 0 && detached > quota) {
+      run_.violate("9d quota", "n{} keeps too many detached objects", node);
     }
     Presence& presence = catalog_.presence(object, node);
     if (presence.primary_until != kNever) check_promotion(presence, store, copy);
@@ -81,7 +86,9 @@ bool Primaries::is_over_quota(const Call& call, OwnerId owner, NodeId node,
     const Object& object = presence->object;
     const bool was_missed = presence->primary_until == Time{} && !object.is_live();
     const bool counts = presence->primary_until >= call.start || was_missed;
-    if (object.ref.id.owner == owner && counts) more += Layout(object.ref.size).footprint();
+    const bool shares_quota = object.ref.id.owner == owner ||
+                              (object.owner.is_resident && catalog_.owner(owner).is_resident);
+    if (shares_quota && counts) more += Layout(object.ref.size).footprint();
   }
   return run_.scenario.quota_bytes > 0 && more > run_.scenario.quota_bytes;
 }

@@ -297,12 +297,12 @@ TEST_F(Offered, AFetchFromAThirdNodeGoesOnWhileTheSendersLinkKeepsBreaking) {
 }
 
 TEST_F(Offered, AScatteredObjectIsReportedOnlyIfItWasOfferedBefore) {
-  for (const std::uint32_t is_repeat : {0U, 1U}) {
-    hear(2, encoded(wire::Offer{ref_of(1 + is_repeat, kKiB), 1, Keep::kScattered, QueueId{1}, 0, 0,
-                                is_repeat}));
+  for (const bool is_repeat : {false, true}) {
+    hear(2, encoded(wire::Offer{ref_of(is_repeat ? 2 : 1, kKiB), 1, Keep::kScattered, QueueId{1}, 0,
+                                0, is_repeat}));
     land(2, {kKiB, 0});
     pass(1);
-    EXPECT_THAT(take<wire::Report>(sent_to(1)), SizeIs(is_repeat));
+    EXPECT_THAT(take<wire::Report>(sent_to(1)), SizeIs(is_repeat ? 1 : 0));
   }
 }
 

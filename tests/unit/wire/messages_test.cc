@@ -116,7 +116,7 @@ const Table kOfWorkers{
     {104, {8, 0}},    // NextFailures
     {105, {8, 0}},    // Widen
     {102, {8, 40}},   // Streamed
-    {171, {8, 18}},   // Scatter
+    {171, {16, 18}},  // Scatter
     {103, {88, 0}},   // Adopt
     {109, {0, 0}},    // Forking
     {170, {80, 1}},   // Put

@@ -1,0 +1,13 @@
+# Calls that each need over half of the same other node's room can raise StoreFull
+
+Status: open.
+
+**How it showed.** An independent tester of the clients found it. A worker on each of two nodes put 40 MiB with `copies=2`, with stores of 64 MiB, no spill directory and no third node. Both waited for `--full-timeout`. One after the other, they succeed. By the code, two scatters of many objects to one node can do the same. Nothing is lost.
+
+**Cause.** Each call holds primaries that its worker cannot free yet, and waits for the room of the other's.
+
+**Fix.** [Only the case of one node](store-batched-puts-deadlocked.md) is fixed. Here no node sees both waits, and a primary whose call has returned looks like any other. The calls would have to reserve room on all their nodes in one order, or one would have to give its primaries back and be written again. A draft's bytes are gone by then, so neither was built.
+
+**Test.** `test_puts_of_two_copies_that_each_fit_the_stores_all_finish` is expected to fail.
+
+**Cost.** None.
