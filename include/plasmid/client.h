@@ -38,6 +38,11 @@ struct Wait {
   // node for more than a moment. An interpreter can release its lock here, so that a quick call
   // does not have to.
   std::function<void()> before_waiting{};
+  // With this, `ready` is not called for the silence of the worker's own node, so a wait that was
+  // abandoned leaves no verdict for a later one (no gain was measured). Off because the caller must
+  // then notice that silence with a blocking call. Turn it on if it does, as plasmid.aio does. See
+  // journal/bugs/client-event-loop-missed-a-silent-node.md.
+  bool caller_watches_node = false;
 };
 
 struct PutOptions {

@@ -6,8 +6,10 @@ Status: fixed.
 
 **Cause.** A connection with 16 MiB unsent refuses new calls, so that it does not grow without limit. It refused the scope's free too, and a scope ignores that error.
 
-**Fix.** A free is always queued, as the frees that undo a put already were.
+**Fix.** A free is queued all the same, unless unfinished frees already take 16 MiB, which is 2 million objects. A scope that is left beyond that still leaks until its connection closes.
 
 **Test.** `test_a_scope_frees_its_objects_though_its_connection_is_clogged`.
 
-**Cost.** While its node is paused, a worker keeps 8 bytes for each object that it is asked to free, for each such call.
+**Cost.** While its node is paused, a worker can keep 16 MiB more.
+
+**Review.** The first fix had no limit, and a second tester made a worker grow by 19 MiB a second by retrying a free. `test_a_clogged_connection_refuses_frees_in_the_end` shows the limit.

@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** A detached put keeps 8 bytes for each object until it returns. If it is cut off by `close()`, it no longer gives the refs of its finished batches.
 
 **Wrong guesses.** That `close()` could wait for the puts to undo themselves. A paused put has no thread, and a signal handler runs on the put's own.
+
+**Review.** A second tester ran 1,240 rounds of closes beside puts and pauses. Only two closes at once left up to four objects of `asyncio` puts, since one ended the connection during the other's undo. They now take turns, and the second undoes nothing: `test_a_close_waits_for_another_that_is_undoing_a_call`.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_dataset_can_be_closed_while_another_thread_reads_its_path`.
 
 **Cost.** None.
+
+**Review.** A second tester ran 1,500 races with two closers, and found nothing.

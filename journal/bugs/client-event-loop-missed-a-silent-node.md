@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_cpp_event_loop_hears_that_its_node_is_silent`, which hung without the fix.
 
 **Cost.** While such calls wait, the session's thread wakes 20 times in a timeout and looks at each open call, and a quiet node gets a ping five times in a timeout.
+
+**Review.** A second tester tried six kinds of call with short and long pauses, and all errors came in time. But an abandoned `asyncio` wait left its verdict to a wait that began just after the thaw. `plasmid.aio` has its own watch, so it now sets `Wait::caller_watches_node`: `test_an_asyncio_wait_that_begins_after_a_thaw_is_not_failed_for_the_pause`.

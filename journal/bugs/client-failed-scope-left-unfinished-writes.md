@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** A program that awaits such a write after catching the exception gets `Cancelled` instead of a ref.
 
 **What was left alone.** After a scope's normal end its unfinished writes still give their refs, since the program has chosen to await them later.
+
+**Review.** A second tester found that puts inside `AsyncStore.run` still outlived the scope. They now free their objects and raise `Cancelled` too: `test_a_failed_scope_undoes_the_puts_of_a_call_that_it_runs`.

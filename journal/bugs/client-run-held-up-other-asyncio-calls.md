@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_programs_own_calls_hold_up_none_of_the_stores`.
 
 **Cost.** Up to eight more threads while calls run.
+
+**Review.** A second tester blocked 30 calls, and found nothing.

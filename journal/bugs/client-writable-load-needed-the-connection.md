@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_view_can_be_loaded_as_writable_without_its_connection`.
 
 **Cost.** Such a value is a whole copy in private memory.
+
+**Review.** A second tester raced 14,400 loads with closes, kills and forks, and found nothing.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_writable_values_leave_no_pages_resident`.
 
 **Cost.** One `madvise` for each writable value. A view of a neighbouring object may take its page faults again.
+
+**Review.** A second tester tried five sizes, and found nothing. Huge pages were not tried.

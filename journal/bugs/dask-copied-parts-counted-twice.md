@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_only_unwritten_pages_leave_the_resident_memory`, and `test_a_result_that_is_partly_copied_counts_once`.
 
 **Cost.** A read of 8 bytes for each page of a fetched result. Without `/proc` the pages stay.
+
+**Review.** A second tester tried deserializers that write, and found nothing.

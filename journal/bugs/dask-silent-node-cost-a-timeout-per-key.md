@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** After a long transfer that lacks a key, those of the next 10 s go through Dask's own sockets. Two silent nodes, an origin's and a replica's, still cost a timeout each.
 
 **Wrong guesses.** That any slow failure should skip the second get. A replica then did not serve after its origin's machine had died, which a test showed.
+
+**Review.** A second tester found that a silent origin still cost a timeout for each of Dask's batches if the replica served: 29 s for eight keys. A reader now goes straight to the replicas for a minute. `test_a_silent_origin_is_waited_for_once` shows it.

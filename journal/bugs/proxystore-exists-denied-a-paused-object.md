@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_exists_does_not_deny_an_object_whose_node_is_silent`. `test_objects_outlive_their_connector_unless_told_otherwise` has the proven end.
 
 **Cost.** `exists` raises while the object's node is down, until that node has been restarted.
+
+**Review.** A second tester paused and killed owners, stopped and restarted nodes, and found nothing.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_connector_keeps_its_objects_through_a_pause_that_clogs_its_connection`.
 
 **Cost.** One more method of the C++ client.
+
+**Review.** A second tester ran the case again, and found nothing.

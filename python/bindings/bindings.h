@@ -61,6 +61,6 @@ nb::object to_scope(Client& client);
 nb::object innermost_scope(const Client& client, const nb::object& rival);
 
 // Gives new objects to the caller's innermost scope on `client`, if it has one.
-void add_to_scope(const Client& client, std::span<const Result<Ref>> made);
+void add_to_scope(Client& client, std::span<const Result<Ref>> made);
 
 }  // namespace plasmid::python

@@ -103,6 +103,7 @@ TicketUse::TicketUse(Wait& wait) {
   ticket->blocked_since = os::now();
   wait.interrupted = [ticket] { return ticket->cancelled.load(); };
   wait.ready = [bell = ticket->bell, number = ticket->number] { bell.ring(number); };
+  wait.caller_watches_node = true;
 }
 
 nb::object scope_of_ticket() {

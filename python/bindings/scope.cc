@@ -128,6 +128,7 @@ class Scope {
   }
 
   bool has_failed() const { return has_failed_; }
+  bool has_failed_on(const Client& client) const { return has_failed_ && client_ == &client; }
 
   void exit(const nb::args& exception) {
     const std::vector<Ref> ending = leave(exception.size() > 0 && !exception[0].is_none());
@@ -235,9 +236,14 @@ nb::object innermost_scope(const Client& client, const nb::object& rival) {
   return Scope::later(Scope::innermost(client), rival);
 }
 
-void add_to_scope(const Client& client, std::span<const Result<Ref>> made) {
+void add_to_scope(Client& client, std::span<const Result<Ref>> made) {
   const nb::object scope = Scope::innermost(client);
-  if (scope.is_none()) return;
+  if (scope.is_none()) {
+    const nb::object lent = scope_of_ticket();
+    if (lent.is_none() || !nb::cast<const Scope&>(lent).has_failed_on(client)) return;
+    free_unseen(client, made);
+    raise({ErrorCode::kCancelled, "an exception has ended the call's scope"});
+  }
   for (auto& found = nb::cast<Scope&>(scope); const Result<Ref>& ref : made) {
     if (ref) found.add(*ref);
   }

@@ -194,11 +194,14 @@ class Connector:
 
     def _connected(self) -> plasmid.Store:
         """Connects anew in a forked child, and if the node has ended since the last call."""
-        with self._lock:
-            if self._store._has_ended():
-                self._store.close()
-                self._store = plasmid.connect(self._socket)
-            return self._store
+        if (store := self._store)._has_ended():
+            # Not under the lock, or threads would wait for a silent node one after another.
+            spare = plasmid.connect(self._socket)
+            with self._lock:
+                if self._store is store:
+                    self._store, spare = spare, store
+            spare.close()
+        return self._store
 
 
 _connectors: weakref.WeakSet[Connector] = weakref.WeakSet()

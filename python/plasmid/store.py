@@ -20,6 +20,8 @@ class Store(_native.Store):
             raise InvalidArgument(f"the socket's path is not UTF-8: {socket_path!r}") from None
         # Each begins to undo a call, and gives an event that is set when that is done.
         self._before_close: set[Callable[[], threading.Event]] = set()
+        # One for each process, since a forked child's copy may be held for ever.
+        self._closing: dict[int, threading.RLock] = {}
         super().__init__(socket_path, timeout)
 
     def __exit__(self, *exception: object) -> None:
@@ -27,11 +29,15 @@ class Store(_native.Store):
 
     def close(self) -> None:
         """Ends this owner and its objects. Views stay valid."""
-        try:
-            for undone in [undo() for undo in self._before_close.copy()]:
-                undone.wait()
-        finally:
-            super().close()
+        # One at a time, or this could end the connection while another caller's undo needs it.
+        with self._closing.setdefault(_native.this_process(), threading.RLock()):
+            try:
+                # Once nothing can be freed, a call that has succeeded must give its refs.
+                undos = () if self._has_ended() else self._before_close.copy()
+                for undone in [undo() for undo in undos]:
+                    undone.wait()
+            finally:
+                super().close()
 
     def put_value(
         self,

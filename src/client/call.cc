@@ -53,8 +53,10 @@ bool Call::begin() {
 void Call::start_free(std::vector<Frees::Batch> batches) {
   if (session_.is_inherited()) return;
   const std::lock_guard lock(session_.mutex_);
-  detached_ = true;
+  // Nobody hears if a scope's free is refused, so frees have an allowance of their own.
+  detached_ = detached_ || session_.frees_.bytes() < Session::kMostUnsent;
   if (!begin()) return;
+  detached_ = true;
   session_.outbox();
   session_.frees_.start(tag_, std::move(batches));
   session_.send();
@@ -88,6 +90,8 @@ void Call::ring() {
 
 void Call::listen(const Deadline& deadline) {
   session_.drop_later(std::exchange(listeners_[deadline.waiter()], deadline.ready()));
+  counts_silence_ = !deadline.caller_watches_node();
+  if (!counts_silence_) return;
   if (std::exchange(heard_, session_.reads_) != session_.reads_) silence_ = 0;
   session_.listeners_ticker_.run_if(true, os::now());
   if (!session_.hung_up_) session_.socket_.wake_thread_by(session_.listeners_ticker_.deadline());
@@ -105,7 +109,7 @@ void Session::watch_for_listeners(Time now) {
   bool has_listeners = false;
   bool must_ask = false;
   for (const auto& [tag, call] : calls_) {
-    if (call->listeners_.empty()) continue;
+    if (call->listeners_.empty() || !call->counts_silence_) continue;
     has_listeners = true;
     call->silence_ = std::exchange(call->heard_, reads_) == reads_ ? call->silence_ + 1 : 0;
     must_ask |= call->silence_ == kAskAfter;

@@ -151,7 +151,7 @@ Result<Client> Client::connect(const std::string& socket_path, const Wait& wait)
   return Client(std::make_unique<State>(std::move(*session)));
 }
 
-bool Client::has_ended() const { return !state_->session->check_usable(); }
+bool Client::has_ended() const { return state_->session->has_ended(); }
 
 void Client::close() {
   if (state_) state_->session->close();

@@ -35,6 +35,7 @@ class Deadline {
   }
 
   const std::function<void()>& ready() const { return wait_.ready; }
+  bool caller_watches_node() const { return wait_.caller_watches_node; }
   Waiter waiter() const { return waiter_; }
 
   // The node's silence costs a call one timeout, however many of its requests are open. `reads`

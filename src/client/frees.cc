@@ -15,7 +15,11 @@ constexpr std::size_t kWindow = 16;
 void Frees::start(wire::Tag call, std::vector<Batch> batches) {
   Job& job = jobs_.emplace(call, Job{std::move(batches)}).first->second;
   Map<OwnerId, std::size_t> seen;
-  for (const Batch& batch : job.batches) seen.emplace(batch.owner.owner, 0);
+  for (const Batch& batch : job.batches) {
+    seen.emplace(batch.owner.owner, 0);
+    job.bytes += sizeof(Job) + std::span(batch.numbers).size_bytes();
+  }
+  bytes_ += job.bytes;
   const std::size_t window = std::max<std::size_t>(kWindow / seen.size(), 1);
   for (std::size_t index = 0; index < job.batches.size(); ++index) {
     const OwnerId owner = job.batches[index].owner.owner;
@@ -80,7 +84,10 @@ std::optional<Frees::Answer> Frees::finish(const Part& part, const Failure& fail
   const bool is_due = job.open == 0 || (job.outcome.failure && job.was_refused);
   std::optional<Answer> answer;
   if (is_due && !std::exchange(job.is_answered, true)) answer = {part.call, job.outcome};
-  if (job.open == 0) jobs_.erase(part.call);
+  if (job.open == 0) {
+    bytes_ -= job.bytes;
+    jobs_.erase(part.call);
+  }
   return answer;
 }
 
@@ -101,6 +108,7 @@ bool Frees::has_unfinished(OwnerId owner, wire::Tag before) const {
 }
 
 void Frees::clear() {
+  bytes_ = 0;
   jobs_.clear();
   sent_.clear();
   refused_.clear();

@@ -42,12 +42,15 @@ class Frees {
   std::size_t first_unfinished(wire::Tag call) const;
   // Whether a call with a tag below `before` has yet to free objects of that owner.
   bool has_unfinished(OwnerId owner, wire::Tag before) const;
+  // About how much memory the unfinished frees take.
+  std::size_t bytes() const { return bytes_; }
   void clear();
 
  private:
   struct Job {
     std::vector<Batch> batches;  // The numbers of one that has ended are let go.
     Map<OwnerId, std::deque<std::size_t>> unsent{};
+    std::size_t bytes = 0;
     std::size_t open = 0;  // Batches that are sent or refused.
     wire::Outcome outcome{};
     bool was_refused = false;
@@ -67,6 +70,7 @@ class Frees {
   RequestThrottle& throttle_;
   wire::Tag& next_tag_;
   Buffer& outbox_;
+  std::size_t bytes_ = 0;
   Map<wire::Tag, Job> jobs_;
   Map<wire::Tag, Part> sent_;
   // A node that is short of heap refuses a batch only while this worker has others there, and their

@@ -427,7 +427,9 @@ std::optional<std::vector<Result<Ref>>> PendingPut::advance(const Wait& wait) {
   State& put = *state_;
   put.options.wait = {.interrupted = wait.interrupted, .before_waiting = wait.before_waiting};
   if (!put.writer) put.writer.emplace(*put.session, put.sources, put.homes, put.options);
-  const Wait patience{.timeout = wait.timeout, .ready = wait.ready};
+  const Wait patience{.timeout = wait.timeout,
+                      .ready = wait.ready,
+                      .caller_watches_node = wait.caller_watches_node};
   auto results = put.writer->advance(wait.timeout ? &patience : nullptr);
   if (results) state_.reset();
   return results;

@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "base/timeouts.h"
+#include "os/tcp.h"
 #include "wire/dataset_messages.h"
 
 namespace plasmid {
@@ -15,7 +16,6 @@ namespace {
 
 // Views end in bursts, so a release waits this long to share a message with others.
 constexpr Duration kReleaseWithin = std::chrono::milliseconds(1);
-constexpr std::size_t kMostUnsent = 16 * kMiB;
 // Nothing tells of a forked child's end, or of another worker's once the node has gone.
 constexpr Duration kLookForChildren = std::chrono::milliseconds(50);
 constexpr Duration kLookForWorkers = std::chrono::seconds(1);
@@ -93,6 +93,14 @@ Result<> Session::check_usable() {
   }
   const std::lock_guard lock(mutex_);
   return ended_ ? fail(*ended_) : Result<>();
+}
+
+// The socket is asked too, since the session's thread may not have run since the node ended.
+bool Session::has_ended() {
+  if (is_inherited()) return true;
+  const std::lock_guard lock(mutex_);
+  const os::Uncancellable while_locked;
+  return ended_ || os::has_hung_up(socket_.fd());
 }
 
 bool Session::has_unsent() {

@@ -57,6 +57,7 @@ class Session final : private os::ForkObserver {
   bool is_inherited() const { return os::this_process() != process_; }
 
   Result<> check_usable();
+  bool has_ended();
   bool has_unsent();
   bool is_given_up_by(const Deadline& deadline) const;
   Error silence_error() const;
@@ -82,6 +83,8 @@ class Session final : private os::ForkObserver {
 
  private:
   friend class Call;
+
+  static constexpr std::size_t kMostUnsent = 16 * kMiB;
 
   // These REQUIRE the lock.
   Buffer& outbox();
@@ -299,6 +302,7 @@ class Call {
   // The ticks since the session's `reads_` became `heard_`, while this call had listeners.
   Ticks silence_ = 0;
   std::uint64_t heard_ = 0;
+  bool counts_silence_ = false;
   // On the heap, so that a forked child can leak it. Destroying it would hang if a thread of the
   // parent was waiting on it.
   std::unique_ptr<std::condition_variable> settled_;

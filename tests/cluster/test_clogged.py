@@ -1,8 +1,12 @@
 """A connection that refuses calls, because its node is paused with too much unread."""
 
+import asyncio
 import contextlib
 
+import pytest
+
 import plasmid
+from plasmid.aio import AsyncStore
 from plasmid.proxystore import Connector
 from support import frozen, wait_until, wait_until_empty
 
@@ -59,3 +63,33 @@ def test_a_stream_that_began_on_a_clogged_connection_goes_on_after_the_thaw(star
             return next(stream)
 
     assert [wait_until(step, "the stream goes on"), *stream] == [(ref, b"x")] * 3
+
+
+def test_a_clogged_connection_refuses_frees_in_the_end(start_cluster):
+    cluster = start_cluster(1, timeout=4)
+    here = cluster.connect()
+    refs = here.put_many([b"x"] * 50_000, detached=True)
+    with frozen(cluster.nodes[0]):
+        clog(here, refs[0])
+        with pytest.raises(plasmid.NodeUnreachable):
+            for _ in range(60):
+                with contextlib.suppress(plasmid.Timeout):
+                    here.free(refs, timeout=0)
+
+
+def test_an_asyncio_wait_that_begins_after_a_thaw_is_not_failed_for_the_pause(start_cluster):
+    cluster = start_cluster(1, timeout=4)
+    store = AsyncStore(cluster.connect())
+    ref = store.store.put(b"x")
+
+    async def main() -> None:
+        with frozen(cluster.nodes[0]):
+            stream = store.stream([ref])
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(anext(stream), 0.1)
+            await asyncio.sleep(4)
+            step = asyncio.create_task(anext(stream))  # The node has had no time to answer yet.
+            await asyncio.sleep(0)
+        assert await step == (ref, b"x")
+
+    asyncio.run(main())

@@ -1,5 +1,7 @@
 """Connecting and closing while other calls are under way."""
 
+import threading
+
 import pytest
 
 import plasmid
@@ -83,3 +85,26 @@ def test_a_dataset_can_be_closed_while_another_thread_reads_its_path(
     (tmp_path / "file").write_bytes(b"x")
     worker = start_worker(script, cluster.nodes[0].socket, tmp_path / "file")
     assert (*worker.communicate(), worker.returncode) == ("", "", 0)
+
+
+def test_a_close_waits_for_another_that_is_undoing_a_call(cluster):
+    store, has_begun, undone = cluster.connect(), threading.Event(), threading.Event()
+
+    def undo() -> threading.Event:
+        store._before_close.clear()
+        has_begun.set()
+        return undone
+
+    store._before_close.add(undo)
+    first, second = (threading.Thread(target=store.close) for _ in range(2))
+    first.start()
+    has_begun.wait()
+    second.start()
+    second.join(0.5)
+    has_ended = store._has_ended()
+    undone.set()
+    first.join(), second.join()
+    assert not has_ended
+    store._before_close.add(lambda: pytest.fail("it is too late to undo a call"))
+    store.close()
+    store._before_close.clear()

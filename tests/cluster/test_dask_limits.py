@@ -179,3 +179,21 @@ def test_a_result_that_is_partly_copied_counts_once(client):
     assert client.submit(len, made, workers=[1]).result() == 2
     assert client.cluster.workers[1]._snapshots.by_key, "it has come through the store"
     assert (process_status(os.getpid(), "RssShmem") - before) * KIB < 20 * MIB
+
+
+def test_a_silent_origin_is_waited_for_once(start_cluster, monkeypatch):
+    cluster = start_cluster(2, timeout=4)
+    origins, replicas = (cluster.connect(n).put_many([b"a", b"b"]) for n in range(2))
+    gets, start_get = [], plasmid.Store._start_get
+    monkeypatch.setattr(
+        plasmid.Store, "_start_get", lambda store, refs: gets.extend(refs) or start_get(store, refs)
+    )
+    monkeypatch.setattr(Connection, "_first_here", lambda *_: None)
+    monkeypatch.setattr(Connection, "has_room", lambda *_: True)
+    monkeypatch.setattr(plasmid.dask.connection, "_PATIENCE_SECONDS", PATIENCE_SECONDS)
+    with (
+        contextlib.closing(Connection(cluster.nodes[1].socket)) as reader,
+        frozen(cluster.nodes[0]),
+    ):
+        assert all(reader.fetch({0: offer}) for offer in map(Offer, origins, replicas))
+    assert gets == [origins[0], *replicas]

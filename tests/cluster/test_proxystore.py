@@ -98,7 +98,6 @@ def test_a_lost_object_raises_and_a_restarted_node_serves_again(cluster, connect
     cluster.nodes[0].restart()
     with pytest.raises(plasmid.OwnerDied):
         second.get(key)
-    wait_until(first._store._has_ended, "the connection's thread has run")
     assert second.get(first.put(b"GT")) == b"GT"
 
 

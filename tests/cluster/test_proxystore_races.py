@@ -1,6 +1,10 @@
 """The ProxyStore connector, when its calls meet each other, a fork or a fault."""
 
+import os
 import re
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -9,7 +13,7 @@ from proxystore.store import Store
 import plasmid
 from plasmid import values
 from plasmid.proxystore import Connector
-from support import MIB, ROOT, frozen, wait_until, wait_until_empty
+from support import MIB, PATIENCE_SECONDS, ROOT, frozen, wait_until, wait_until_empty
 
 
 @pytest.fixture
@@ -84,7 +88,6 @@ def test_a_refused_put_fails_no_other_threads_get(cluster, connectors, here, bac
 def test_a_connector_of_attached_objects_works_again_after_a_restart(cluster):
     with Connector(cluster.nodes[0].socket, detached=False) as connector:
         cluster.nodes[0].restart()
-        wait_until(connector._store._has_ended, "the connection's thread has run")
         assert connector.get(connector.put(b"GT")) == b"GT"
 
 
@@ -114,3 +117,34 @@ def test_the_documented_store_keeps_no_evicted_object(connectors, here):
     assert store.get(key).sum() == MIB
     connectors[1].evict(key)
     wait_until_empty(here)
+
+
+def test_a_worker_that_was_suspended_during_a_restart_fails_no_call(start_cluster, start_worker):
+    script = """
+        import signal
+        from plasmid.proxystore import Connector
+        os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+        connector = Connector(sys.argv[1])
+        for _ in range(20):
+            os.kill(os.getpid(), signal.SIGSTOP)
+            connector.put(b"x")
+    """
+    [node] = start_cluster(1, store="8MiB").nodes
+    worker = start_worker(script, node.socket)
+    for _ in range(20):
+        if (
+            os.waitid(os.P_PID, worker.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT).si_code
+            != os.CLD_STOPPED
+        ):
+            break
+        node.restart()
+        os.kill(worker.pid, signal.SIGCONT)
+    assert (*worker.communicate(), worker.returncode) == ("", "", 0)
+
+
+def test_threads_connect_again_side_by_side(cluster, monkeypatch):
+    both, connect = threading.Barrier(2, timeout=PATIENCE_SECONDS), plasmid.connect
+    with Connector(cluster.nodes[0].socket) as connector, ThreadPoolExecutor(2) as pool:
+        cluster.nodes[0].restart()
+        monkeypatch.setattr(plasmid, "connect", lambda socket: (both.wait(), connect(socket))[1])
+        assert connector.get_batch(list(pool.map(connector.put, [b"a", b"b"]))) == [b"a", b"b"]

@@ -261,3 +261,20 @@ def test_a_context_manager_may_delegate_to_a_generator_with_a_scope(here):
         with step():
             ref = here.put(b"x")
         assert not here.contains(ref)
+
+
+def test_a_failed_scope_undoes_the_puts_of_a_call_that_it_runs(here):
+    store, has_ended = AsyncStore(here), threading.Event()
+
+    async def main():
+        with contextlib.suppress(KeyError):
+            async with store.scope():
+                call = asyncio.create_task(store.run(lambda: has_ended.wait() and here.put(b"x")))
+                await asyncio.sleep(0)
+                raise KeyError
+        has_ended.set()
+        with pytest.raises(plasmid.Cancelled):
+            await call
+
+    asyncio.run(main())
+    wait_until_empty(here)

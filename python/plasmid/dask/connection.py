@@ -28,6 +28,8 @@ _CONNECT_SECONDS = 30
 _WATCH_SECONDS = 0.5
 _PATIENCE_SECONDS = 3  # For room, or for the node to answer.
 _BACKOFF_SECONDS = 10  # How long the store is left alone after patience has run out.
+_PROMPT_SECONDS = 0.5  # An origin that fails later than this may be on a silent node.
+_AVOID_SECONDS = 60  # For how long replicas are then read instead of that node's origins.
 _SLOWEST_PUT = 100e6  # In bytes a second. A put's timeout covers its copying too.
 _MOST_MAPPINGS = 16_384  # At Linux's limit of 65,530, malloc would fail in the user's tasks.
 
@@ -65,6 +67,7 @@ class Connection:
         self._socket = socket
         self._store = plasmid.connect(socket, _CONNECT_SECONDS)
         self._backoff_until = 0.0
+        self._avoided_until: dict[str, float] = {}  # By node.
         self._mappings: weakref.WeakSet[object] = weakref.WeakSet()
         # The garbage collector may add to this anywhere, which only a SimpleQueue allows.
         self._unfreed: queue.SimpleQueue[Ref] = queue.SimpleQueue()
@@ -123,12 +126,15 @@ class Connection:
             missing = sum(offers[key].own.size for key, ref in here.items() if not ref)
             if missing and not self.has_room(missing):
                 return {}
-            first = {key: ref or offers[key].origin for key, ref in here.items()}
-            patient_until = time.monotonic() + _PATIENCE_SECONDS
+            first = {key: ref or self._best_source(offers[key]) for key, ref in here.items()}
+            began = time.monotonic()
             fetched |= self._take({key: Offer(offers[key].origin, first[key]) for key in offers})
             # The owners of these have dropped them, have died or are silent.
             failed = {key: ref for key, ref in first.items() if key not in fetched}
-            was_slow = time.monotonic() >= patient_until
+            now = time.monotonic()
+            for ref in failed.values() if now - began >= _PROMPT_SECONDS else ():
+                self._avoided_until[ref._owner_node] = now + _AVOID_SECONDS
+            was_slow = now - began >= _PATIENCE_SECONDS
             silent = {ref._owner_node for ref in failed.values() if was_slow}
             replicas = {key: offers[key].own for key in failed if offers[key].own != failed[key]}
             fetched |= self._take(
@@ -138,9 +144,13 @@ class Connection:
                     if own._owner_node not in silent
                 }
             )
-            if len(fetched) < len(offers) and time.monotonic() >= patient_until:
+            if len(fetched) < len(offers) and time.monotonic() - began >= _PATIENCE_SECONDS:
                 self._back_off()  # Or each later batch would wait for the same node.
         return fetched
+
+    def _best_source(self, offer: Offer) -> Ref:
+        is_avoided = time.monotonic() < self._avoided_until.get(offer.origin._owner_node, 0)
+        return offer.own if is_avoided else offer.origin
 
     def _take(self, offers: dict[Key, Offer]) -> Iterator[tuple[Key, Fetched]]:
         """Reads each offer's `own`, all in one get, so that a silent node costs one timeout."""
