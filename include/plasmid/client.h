@@ -198,6 +198,8 @@ class Dataset {
 
   // Of the file or the directory. It ends in the name that the master copy has.
   std::string path() const;
+  // How many files and directories it has. If path() has fewer, a cleaner has removed some.
+  std::uint64_t entries() const;
 
  private:
   std::unique_ptr<State> state_;

@@ -20,6 +20,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A push far behind one that waits for room does not notice that its object is lost](pushes-far-down-a-queue-miss-a-loss.md)
 - [Frozen destinations that hold all upload slots or spill buffers delay a push](pushes-frozen-destinations-hold-slots.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
+- [A workflow fails with `StoreFull` if the inputs of jobs that are selected together do not fit together](snakemake-jobs-of-one-round.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [Cancelling a drain of millions of objects can make its node seem dead, if the timeout is short](store-long-passes-after-a-cancelled-drain.md)
 - [Calls that each need over half of the same other node's room can raise StoreFull](store-puts-to-others-deadlock.md)
@@ -70,6 +71,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A path gave old or torn bytes for good, because a change had left the file's times as they were](datasets-times-missed-a-change.md)
 - [A master copy in tmpfs was read at each open, although a node had it](datasets-tmpfs-master-is-read-again.md)
 - [A change that was undone during a load was kept as the file's contents](datasets-undone-change-was-kept.md)
+- [`plasmid status` and the metrics left out calls on datasets](datasets-waits-were-not-shown.md)
 - [A member of one node's `--group` could hide changes from the users of another node](datasets-watch-shared-between-groups.md)
 - [A write through a page that had outlasted its mapping went unseen](datasets-write-through-a-pinned-page.md)
 
@@ -77,8 +79,11 @@ with which an independent review first showed the bug. The README's [known issue
 - [`plasmid run` failed a good command because of files that were not its input's](commands-added-files-failed-a-run.md)
 - [Some bad arguments gave a traceback, and a limit of 0 meant no limit](commands-bad-arguments-gave-tracebacks.md)
 - [`--names /dev/stdout` wiped the log that standard output went to](commands-descriptors-name-wiped-a-log.md)
+- [`plasmid run` left an output that a drain had moved before its node restarted](commands-drained-output-was-left.md)
 - [A `plasmid get -o` that failed while it wrote destroyed the existing file](commands-failed-get-destroyed-a-file.md)
+- [`plasmid get` and `plasmid run` missed a file that was removed, or took in one that was added, during the open](commands-get-missed-a-file-cleaned-during-the-open.md)
 - [`plasmid get` and `plasmid run` succeeded with a dataset that had lost files](commands-half-cleaned-input.md)
+- [A signal while `plasmid put` cleaned up left its dataset saved, with no name printed](commands-interrupted-put-stayed.md)
 - [After `kill -9` of `plasmid run`, a process that could not be killed left the others running](commands-one-unkillable-process-spared-the-rest.md)
 - [Another user's link in `/tmp` made `plasmid get -o` replace any file of the caller's](commands-output-planted-by-another-user.md)
 - [`plasmid put -` took a pause in a non-blocking input for its end](commands-put-cut-its-input-short.md)
@@ -88,7 +93,9 @@ with which an independent review first showed the bug. The README's [known issue
 - [`plasmid run` saved an output that a descendant of the command was still writing](commands-run-saved-an-unfinished-output.md)
 - [A signal while `plasmid run` saved its outputs left some of them saved and unnamed](commands-signal-left-some-outputs.md)
 - [Ctrl-C and `kill -9` of its group missed a command of `plasmid run` that had a group of its own](commands-signals-missed-other-groups.md)
+- [`plasmid put -` raised `StoreFull` just after a large dataset had been freed](commands-stream-was-refused-after-a-free.md)
 - [The Snakemake plugin deleted a file of the master copy, and gave rules empty stand-ins](snakemake-deleted-the-master-copy.md)
+- [A workflow failed with `StoreFull` because the input of a job that had ended stayed in the store](snakemake-finished-job-kept-its-room.md)
 - [A Snakemake job could read two versions of an input that changed while it ran](snakemake-link-moves-under-a-running-job.md)
 - [The Snakemake plugin did not find a dataset that a checkpoint had put](snakemake-missed-a-new-name.md)
 - [The package allowed versions of Snakemake with which the plugin fails](snakemake-old-versions-were-allowed.md)

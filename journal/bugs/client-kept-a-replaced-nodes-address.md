@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**How it showed.** An independent tester of operations found it. A machine came back under its host name with a new address, and was added by a reload. The nodes used the new address, but a worker that had used the name before got `NodeUnreachable` for as long as it was connected.
+**How it showed.** An independent tester of operations found it. A machine came back under its host name with a new address, and was added by a reload. The nodes used the new address, but a worker that had used the name before got `NodeUnreachable` for as long as it was connected. By reading, its objects went to any other node that had taken the old address.
 
 **Cause.** Each worker looked a name up once, by itself, and the node told it only of changes to the names.
 

@@ -16,5 +16,5 @@ Status: fixed.
 `test_a_command_succeeds_though_another_job_adds_a_file_as_it_starts` shows it.
 
 A second review found that `plasmid get` failed likewise, in its first walk or while it copied. It now opens again as `run` does, and its copy passes over what has gone, since the check at the end knows whether that was the dataset's.
-Since then, [an open leaves out other jobs' files](datasets-opens-gave-a-running-jobs-files.md), so write bits no longer matter, and `get` copies only what it first listed.
+Since then, [an open leaves out other jobs' files](datasets-opens-gave-a-running-jobs-files.md), and `get` copies only what it first listed.
 `test_a_get_leaves_out_what_another_job_adds_as_it_starts` shows that.

@@ -11,6 +11,6 @@ them, and exited with 0. A command that listed its input made an output of the r
 
 **Test.** `test_a_get_gives_no_directory_that_lacks_a_file`, `test_a_command_that_has_lost_one_file_of_an_input_saves_nothing`.
 
-**Cost.** Two walks of each input. A command that runs as root and removes a file of its own input now gives 125. A cleaning that begins and ends between the node's check and the first walk is missed.
+**Cost.** Two walks of each input. A command that runs as root and removes a file of its own input now gives 125. A cleaning that begins and ends between the node's check and the first walk [was missed](commands-get-missed-a-file-cleaned-during-the-open.md).
 
 **Review.** An independent review found that [files which a job had added failed good runs](commands-added-files-failed-a-run.md), which is fixed.

@@ -31,9 +31,13 @@ struct PythonDataset {
     closing.reset();
   }
 
-  nb::object path() const {
+  const Dataset& opened() const {
     if (!dataset) raise({ErrorCode::kInvalidArgument, "the dataset is closed"});
-    const std::string path = dataset->path();
+    return *dataset;
+  }
+
+  nb::object path() const {
+    const std::string path = opened().path();
     return result_of(
         [&] { return PyUnicode_DecodeFSDefaultAndSize(path.data(), std::ssize(path)); });
   }
@@ -93,6 +97,7 @@ void bind_datasets(nb::module_& module) {
             return call_python(import_from("pathlib", "Path"), self.path());
           },
           "The read-only file or directory.")
+      .def_prop_ro("_entries", [](const PythonDataset& self) { return self.opened().entries(); })
       .def("close", &PythonDataset::close, "Lets the node evict the files.")
       .def("__fspath__", &PythonDataset::path)
       .def("__enter__", [](nb::object self) { return self; })

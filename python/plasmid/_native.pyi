@@ -76,6 +76,8 @@ class Dataset:
     def path(self) -> Path:
         """The read-only file or directory."""
 
+    @property
+    def _entries(self) -> int: ...
     def close(self) -> None:
         """Lets the node evict the files."""
 

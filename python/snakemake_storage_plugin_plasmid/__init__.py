@@ -9,6 +9,8 @@ import contextlib
 import hashlib
 import itertools
 import os
+import threading
+from concurrent import futures
 from pathlib import Path
 from typing import Any
 
@@ -26,7 +28,7 @@ from snakemake_interface_storage_plugins.storage_provider import (
 
 import plasmid
 from plasmid import datasets
-from snakemake_storage_plugin_plasmid.jobs import RunningJobs
+from snakemake_storage_plugin_plasmid.jobs import SECONDS_BETWEEN_LOOKS, RunningJobs
 from snakemake_storage_plugin_plasmid.links import Links, remove_if_abandoned
 
 # A dataset that was put never changes, so it is older than any output.
@@ -173,8 +175,9 @@ class StorageObject(StorageObjectRead):
             await _jobs.wait_for(readers)
             _links.release(link)
         try:
+            dataset = await self._open_once_there_is_room()
             link.parent.mkdir(parents=True, exist_ok=True)
-            self.retrieve_object()
+            _links.make(link, dataset)
         except (plasmid.Error, OSError) as error:
             raise WorkflowError(f"Failed to retrieve {self.query}", error) from error
 
@@ -189,6 +192,31 @@ class StorageObject(StorageObjectRead):
 
     def get_inventory_parent(self) -> None:
         return None
+
+    async def _open_once_there_is_room(self) -> plasmid.Dataset:
+        """Running jobs may hold the room, and for longer than the node waits."""
+        while holders := _jobs.holders_that_will_end():
+            with contextlib.suppress(plasmid.StoreFull):
+                return self._open_and_release_meanwhile()
+            await _jobs.wait_for(holders, all_but=len(holders) - 1)
+        self._release_idle_links()
+        return datasets.open(self.provider.store, self.query)
+
+    def _open_and_release_meanwhile(self) -> plasmid.Dataset:
+        """Its thread is a daemon, so that Ctrl-C need not wait for the open."""
+        store = self.provider.store
+        opened: futures.Future[plasmid.Dataset] = futures.Future()
+
+        def open_it() -> None:
+            try:
+                opened.set_result(datasets.open(store, self.query))
+            except Exception as error:
+                opened.set_exception(error)
+
+        threading.Thread(target=open_it, daemon=True).start()
+        while futures.wait([opened], SECONDS_BETWEEN_LOOKS).not_done:
+            self._release_idle_links()
+        return opened.result()
 
     def _is_name(self) -> bool:
         return datasets.is_name(self.query)

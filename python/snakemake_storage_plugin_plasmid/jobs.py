@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
-_SECONDS_BETWEEN_LOOKS = 0.1
+SECONDS_BETWEEN_LOOKS = 0.1
 
 
 class RunningJobs:
@@ -16,6 +16,7 @@ class RunningJobs:
         self.workflow: Any = None  # Known once any rule has an input of this plugin.
         self._submitted: dict[Any, set[object]] = {}  # The storage objects of each cluster job.
         self._admitted: dict[tuple[Any, int], set[Path]] = {}  # The links of each job's attempt.
+        self._started: set[tuple[Any, int]] = set()  # The attempts of earlier rounds.
         self._schedulers_thread: threading.Thread | None = None
 
     def belong_to(self, workflow: Any) -> None:
@@ -35,6 +36,8 @@ class RunningJobs:
         if threading.current_thread() is not self._schedulers_thread:
             return False
         attempts = [(job, job.attempt) for job in self._jobs()]
+        if any(each not in self._admitted for each in attempts):
+            self._started = {each for each in attempts if self._admitted.get(each)}
         self._admitted = admitted = {each: self._admitted.get(each, set()) for each in attempts}
         new = [each for each in attempts if link not in admitted[each] and _needs(each[0], link)]
         for each in [each for each in new if each[0].is_local] or new:
@@ -49,12 +52,21 @@ class RunningJobs:
             raise scheduler._executor_error
         return bool(running)
 
-    async def wait_for(self, jobs: set[Any]) -> None:
-        while self.is_any_running(jobs):
-            await asyncio.sleep(_SECONDS_BETWEEN_LOOKS)
+    def holders_that_will_end(self) -> set[Any]:
+        """Those that have links, and do not need the scheduler in order to start."""
+        if threading.current_thread() is not self._schedulers_thread:
+            return set()
+        return {job for job in self._unfinished() if (job, job.attempt) in self._started}
+
+    async def wait_for(self, jobs: set[Any], all_but: int = 0) -> None:
+        """The scheduler is held up meanwhile, but the executors' threads queue finished jobs."""
+        while len(jobs & self._unfinished()) > all_but:
+            if error := self.workflow.scheduler._executor_error:
+                raise error
+            await asyncio.sleep(SECONDS_BETWEEN_LOOKS)
 
     def local_paths(self) -> set[Path]:
-        return set(map(Path, _storage_inputs(self._jobs())))
+        return set(map(Path, _storage_inputs(self._unfinished())))
 
     def is_retrieved_by_its_job(self, storage_object: object) -> bool:
         """Is it an input of a job that this process only submits, and that makes its own link?"""
@@ -70,6 +82,11 @@ class RunningJobs:
             for job in jobs
         }
         return any(storage_object in objects for objects in submitted.values())
+
+    def _unfinished(self) -> set[Any]:
+        if not (jobs := set(self._jobs())):
+            return jobs
+        return jobs.difference(self.workflow.scheduler._tofinish, self.workflow.scheduler._toerror)
 
     def _jobs(self) -> list[Any]:
         scheduler = None if self.workflow is None else self.workflow.scheduler

@@ -28,6 +28,7 @@ struct Dataset::State {
   std::shared_ptr<Session> session;
   Call call;
   std::filesystem::path root;
+  std::uint64_t entries = 0;
   os::Fd lock;  // On the directory that has the root.
 };
 
@@ -136,6 +137,7 @@ class Opener {
       }
       if (const auto opened = reply->as<wire::DatasetOpened>()) {
         dataset->root = std::string(opened->items.begin(), opened->items.end());
+        dataset->entries = opened->entries;
         return dataset;
       }
       const auto order = reply->as<wire::LoadDataset>();
@@ -231,6 +233,8 @@ std::string Dataset::path() const {
   if (os::is_named(root.parent_path(), state_->lock)) return root;
   return fmt::format("/proc/{}/fd/{}/{}", getpid(), state_->lock.get(), root.filename().string());
 }
+
+std::uint64_t Dataset::entries() const { return state_->entries; }
 
 bool is_dataset_name(std::string_view text) { return wire::DatasetKey::parse(text).has_value(); }
 

@@ -303,7 +303,7 @@ std::vector<std::pair<std::string_view, std::uint64_t>> Core::stats() const {
           {"fetches", counts.fetches},
           {"queued_pushes", counts.queued_pushes},
           {"failed_reads", context_.errors.failed_reads},
-          {"refusals_for_room", context_.errors.refusals_for_room},
+          {"refusals_for_room", context_.errors.refusals_for_room + datasets.refusals_for_room},
           {"bad_blocks", context_.errors.bad_blocks},
           {"detached_objects", tools_.resident.objects()},
           {"draining", context_.draining ? 1 : 0},

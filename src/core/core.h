@@ -37,6 +37,15 @@ class Layer {
     std::uint64_t bytes = 0;
     std::uint64_t evictable_bytes = 0;
     std::uint64_t read_bytes = 0;  // From master copies, by this node's workers.
+    std::uint64_t refusals_for_room = 0;
+  };
+
+  // A worker's call.
+  struct Wait {
+    OwnerId worker;
+    std::string_view call;
+    Time asked_at;
+    WaitReason reason;
   };
 
   // These two are false for a breach of the protocol.
@@ -51,6 +60,8 @@ class Layer {
   virtual bool flush() = 0;
   virtual Time deadline() const = 0;
   virtual Usage usage() const = 0;
+  // A sample of bounded size.
+  virtual std::vector<Wait> waits() const = 0;
 
  protected:
   ~Layer() = default;
@@ -140,6 +151,7 @@ class Core {
   const WorkerTools& tools() const { return tools_; }
   WorkerLinks& worker_links() { return resident_; }
   const Context& context() const { return context_; }
+  const Layer* layer() const { return layer_; }
   Store& store() { return store_; }
   const Store& store() const { return store_; }
   Admission& admission() { return admission_; }

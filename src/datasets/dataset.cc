@@ -144,7 +144,8 @@ void Dataset::serve_waiters() {
     use.unlink();
     use.image = image_;
     touch();
-    site_.reply(use.worker, wire::DatasetOpened{use.tag}, image_->contents().root);
+    const Contents& contents = image_->contents();
+    site_.reply(use.worker, wire::DatasetOpened{use.tag, contents.entries}, contents.root);
   });
 }
 
@@ -294,6 +295,12 @@ void Dataset::drop(const Error& why) {
   inquiries_.clear();
   search_ = {};
   account();
+}
+
+WaitReason Dataset::wait_reason() const {
+  if (is_in(Stage::kWaitingForRoom)) return {WaitReason::Kind::kRoom};
+  if (!is_in(Stage::kFetching)) return {};
+  return {WaitReason::Kind::kLink, site_.core().transfer().peers().id_of(image_->ref().home)};
 }
 
 Asks Dataset::what_to_ask() const {

@@ -33,6 +33,7 @@ struct Use : ListHook<Use> {
   wire::Tag tag = 0;
   Key key;
   wire::Shape shape;  // Empty unless the worker can load the dataset.
+  Time asked_at;
   Beats since = 0;
   std::size_t laps = 0;  // Of FailedSources, that have ended while it waited.
   bool is_loading = false;
@@ -82,6 +83,9 @@ class Dataset {
   bool is_primary() const { return is_primary_; }
   bool is_gone() const { return !image_ && !is_wanted() && put_ == Put::kNone; }
   bool is_awaited() const { return !waiters_.empty(); }
+  const auto& waiters() const { return waiters_; }
+  // None for a load, a check or a search, which is work or ends within --timeout.
+  WaitReason wait_reason() const;
   std::uint64_t room_bytes() const { return image_ ? image_->room_bytes() : 0; }
 
   bool is_putting() const { return put_ != Put::kNone; }

@@ -10,6 +10,7 @@ namespace plasmid::datasets {
 namespace {
 
 constexpr std::size_t kKeysInSlice = 256;
+constexpr std::size_t kMostSampled = 64;
 constexpr Duration kBetweenSlices = std::chrono::milliseconds(1);
 
 }  // namespace
@@ -200,6 +201,7 @@ bool Datasets::on_open(OwnerId worker, const wire::In<wire::OpenDataset>& open) 
   use.worker = worker;
   use.tag = open.tag;
   use.key = open.key;
+  use.asked_at = site_.now();
   use.shape = std::move(shape);
   use.verify = open.verify != 0;
   wait_for_dataset(use);
@@ -295,7 +297,24 @@ Layer::Usage Datasets::usage() const {
           .primaries = totals.primaries,
           .bytes = totals.bytes,
           .evictable_bytes = totals.evictable_bytes,
-          .read_bytes = read_bytes_};
+          .read_bytes = read_bytes_,
+          .refusals_for_room = site_.refusals_for_room()};
+}
+
+std::vector<Layer::Wait> Datasets::waits() const {
+  std::vector<Wait> waits;
+  for (const Key& key : awaited_ | std::views::take(kMostSampled)) {
+    const auto found = datasets_.find(key);
+    const WaitReason reason = found == datasets_.end() ? WaitReason() : found->second.wait_reason();
+    if (!reason) continue;
+    std::size_t examined = 0;
+    for (const Use& use : found->second.waiters()) {
+      if (examined++ == kMostSampled) break;
+      waits.push_back(
+          {use.worker, use.is_put() ? "put_dataset" : "open_dataset", use.asked_at, reason});
+    }
+  }
+  return waits;
 }
 
 // A primary counts from the moment that it is accepted, so that several cannot pass at once.

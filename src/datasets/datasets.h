@@ -30,6 +30,7 @@ class Datasets final : public Layer, private Reclaimer {
   bool flush() override;
   Time deadline() const override;
   Usage usage() const override;
+  std::vector<Wait> waits() const override;
 
  private:
   // Every member remembers a free for --orphan-time, and tells whoever speaks of that key.

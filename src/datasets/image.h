@@ -22,6 +22,7 @@ struct Contents {
   std::string label;
   std::uint32_t user = 0;
   std::uint64_t file_bytes = 0;
+  std::uint64_t entries = 0;
   std::uint64_t checksum = 0;  // Of the image, if it was asked for.
 };
 

@@ -103,9 +103,11 @@ class Site {
     wire::append(core_.worker_links().outbox(worker), message, items...);
   }
 
-  void reject(OwnerId worker, wire::Tag tag, const Error& error) const {
+  void reject(OwnerId worker, wire::Tag tag, const Error& error) {
+    if (error.code == ErrorCode::kStoreFull) ++refusals_for_room_;
     reply(worker, wire::Rejected{tag, static_cast<std::uint64_t>(error.code)}, error.message);
   }
+  std::uint64_t refusals_for_room() const { return refusals_for_room_; }
 
  private:
   Core& core_;
@@ -113,6 +115,7 @@ class Site {
   Serial serial_;
   DrainMarks drain_marks_;
   std::uint64_t drain_gains_ = 0;
+  std::uint64_t refusals_for_room_ = 0;
   CensusTurns census_turns_;
   std::vector<Address> members_;
   std::map<Address, std::optional<Beats>> former_members_;  // Since when each owes an answer.

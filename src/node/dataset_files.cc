@@ -268,7 +268,7 @@ Result<datasets::Contents> DatasetFiles::install_tree(Extent room) {
     return fail(finished.error());
   os::remove_unless_kept(image.parts);  // The pack lives on in its mapping.
   return datasets::Contents{image.name_of(image.tree) / paths.front(), manifest->label,
-                            manifest->user, manifest->file_bytes()};
+                            manifest->user, manifest->file_bytes(), paths.size()};
 }
 
 // The kernel refuses to run a program that anyone has mapped for writing.

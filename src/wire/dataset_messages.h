@@ -216,6 +216,7 @@ struct DatasetOpened {
   static constexpr std::uint32_t kKind = 231;
   using Item = char;
   Tag tag;
+  std::uint64_t entries;  // Its files and directories.
 };
 
 // Answered by Done, with no items.

@@ -132,6 +132,54 @@ def test_a_get_gives_no_directory_that_lacks_a_file(cluster, here, master, scrat
     assert commands.get(arguments) == 0 and contents_of(scratch / "copy") == TREE
 
 
+def add_after_each_open(mode: int) -> None:
+    """Stands for jobs that share each tree. The node's check may hide the directory's new time."""
+
+    def open_and_add(*arguments, open_dataset=datasets.open) -> plasmid.Dataset:
+        (path := (dataset := open_dataset(*arguments)).path).chmod(0o755)  # Root need not.
+        (path / "index").touch(mode)
+        if mode == 0o644:
+            os.utime(path, ns=(0, 0))
+        return dataset
+
+    datasets.open = open_and_add
+
+
+@pytest.mark.parametrize("mode", [0o644, 0o444])
+def test_jobs_that_keep_adding_files_fail_no_command_and_spoil_no_copy(
+    cluster, here, master, scratch, mode
+):
+    def beside_them(*arguments):
+        script = f"""import sys, plasmid.__main__, test_cleaned_inputs as tests
+tests.add_after_each_open({mode})
+sys.exit(plasmid.__main__.main(sys.argv[1:]))"""
+        return run(sys.executable, "-c", script, *arguments, cwd=Path(__file__).parent)
+
+    name, socket = datasets.put(here, master), f"--socket={cluster.nodes[0].socket}"
+    ran = beside_them("run", socket, "-i", f"X={name}", "true")
+    assert ran.returncode == 0, ran.stderr
+    got = beside_them("get", socket, name, "-o", scratch / "copy")
+    if mode == 0o644 or got.returncode == 0:
+        assert contents_of(scratch / "copy") == TREE, got.stderr
+
+
+def test_a_get_has_a_file_that_was_cleaned_away_just_after_the_open(
+    cluster, here, master, scratch, monkeypatch
+):
+    name, open_dataset = datasets.put(here, master), datasets.open
+
+    def open_and_clean(*arguments) -> plasmid.Dataset:
+        monkeypatch.setattr(datasets, "open", open_dataset)
+        (later := (dataset := open_dataset(*arguments)).path / "later").chmod(0o755)
+        (later / "b").unlink()
+        os.utime(later, ns=(0, 0))  # As systemd-tmpfiles does, it leaves an old time.
+        return dataset
+
+    monkeypatch.setattr(datasets, "open", open_and_clean)
+    assert commands.get([f"--socket={cluster.nodes[0].socket}", name, f"-o{scratch}/copy"]) == 0
+    assert contents_of(scratch / "copy") == TREE
+
+
 def test_what_a_tool_has_added_to_a_dataset_is_not_given_to_the_next(here, master):
     def facts_of(root: Path) -> dict:
         found = {path.relative_to(root): path.stat() for path in root.rglob("*")}

@@ -84,6 +84,30 @@ def test_a_put_that_cannot_print_its_name_fails_and_saves_nothing(here):
     assert datasets.ls(here) == []
 
 
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGHUP])
+@pytest.mark.parametrize("step", ["progress", "janitor"])
+def test_a_put_that_gets_a_signal_as_it_cleans_up_saves_nothing(here, step, number):
+    unlucky = f"""import contextlib, signal, sys, plasmid.__main__, plasmid.commands.datasets as d
+@contextlib.contextmanager
+def then_signal(*arguments, real=d.{step}):
+    with real(*arguments):
+        yield
+    signal.raise_signal({number})
+d.{step} = then_signal
+sys.exit(plasmid.__main__.main(["put", "-"]))"""
+    done = run("env", "--default-signal", sys.executable, "-c", unlucky, input="chr1")
+    assert done.returncode in (-number, 128 + number) and datasets.ls(here) == []
+
+
+def test_a_put_of_a_stream_waits_for_room_that_is_about_to_come_back(here, start, scratch):
+    (scratch / "calls").write_bytes(data := random_bytes(20 * MIB))
+    with datasets.open(here, old := datasets.put(here, "calls")), open("calls") as stream:
+        datasets.free(here, old)
+        putting = start("put", "-", stdin=stream)
+        wait_until(lambda: here.stats()["waiting_for_room"] or putting.poll(), "it has no room")
+    assert bytes_of(here, putting.communicate(timeout=PATIENCE_SECONDS)[0]) == data
+
+
 def test_a_spool_in_a_relative_directory_is_removed(here, scratch):
     (scratch / "tmp").mkdir()
     done = run(PROGRAM, "put", "-", input="chr1", env=os.environ | {"TMPDIR": "tmp"})

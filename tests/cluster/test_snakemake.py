@@ -113,6 +113,52 @@ rule late:
     assert {int(path.read_text()) for path in work.glob("*.late")} == {12 * MIB}
 
 
+CROWDED = """
+rule all:
+    input: "first", "second"
+
+rule first:
+    input: storage.plasmid("a")
+    output: "first"
+    shell: "touch begun; until test -e go; do sleep 0.05; done; wc -c <{input} >{output}"
+
+rule prepare:
+    output: "prepared"
+    shell: "until test -e begun; do sleep 0.05; done; touch {output}"
+
+rule second:
+    input: storage.plasmid("b"), "prepared"
+    output: "second"
+    shell: "wc -c <{input[0]} >{output}"
+"""
+
+
+@pytest.mark.parametrize(
+    ("full_timeout", "sign"), [("10m", "waiting_for_room"), ("3s", "refusals_for_room")]
+)
+def test_a_job_gets_the_room_of_one_that_ends(
+    start_cluster, work, monkeypatch, background, full_timeout, sign
+):
+    cluster = start_cluster(1, store="32MiB", timeout="1m", full_timeout=full_timeout)
+    monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[0].socket)
+    write_tree(work, {"Snakefile": CROWDED.encode(), "a": bytes(20 * MIB), "b": bytes(21 * MIB)})
+    done, store = background(snakemake, work, "--cores=3"), cluster.connect(0)
+    try:
+        wait_until(lambda: store.stats()[sign], "the second job lacks room")
+    finally:
+        (work / "go").touch()
+    done.result()
+    assert [int((work / name).read_text()) // MIB for name in ("first", "second")] == [20, 21]
+
+
+@pytest.mark.xfail(reason="journal/bugs/snakemake-jobs-of-one-round.md", strict=False)
+def test_jobs_that_are_selected_together_take_turns_at_the_room(start_cluster, work, monkeypatch):
+    cluster = start_cluster(1, store="32MiB", timeout="1m", full_timeout="0.5s")
+    monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[0].socket)
+    files = {"a": bytes(20 * MIB), "b": bytes(21 * MIB), "go": b"", "prepared": b""}
+    snakemake(write_tree(work, {"Snakefile": CROWDED.encode(), **files}), "--cores=3")
+
+
 def test_a_name_that_a_checkpoint_put_is_found(work, here, scratch):
     earlier = datasets.put(here, write_tree(scratch, {"earlier": b"chr1\n"}) / "earlier")
     (work / "Snakefile").write_text(f"""

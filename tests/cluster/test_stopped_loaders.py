@@ -76,6 +76,25 @@ def test_a_restart_of_the_node_between_two_outputs_leaves_neither(start_cluster,
     wait_until(lambda: datasets.ls(there) == [], "the first output has been freed")
 
 
+def test_an_output_that_a_drain_has_moved_is_freed_after_a_restart(start_cluster, scratch):
+    cluster = start_cluster(2, store="8MiB", timeout="10m")
+    unlucky = """import sys, plasmid.commands.run as r
+def wait_and_fail(*arguments):
+    print(flush=True)
+    input()
+    raise OSError("no names")
+r._write_names = wait_and_fail
+r.run(sys.argv[1:])"""
+    command = [sys.executable, "-c", unlucky, "--socket", cluster.nodes[0].socket]
+    pipes = dict.fromkeys(["stdin", "stdout"], subprocess.PIPE)
+    with subprocess.Popen([*command, "-o", "A=a", "touch", "a"], cwd=scratch, **pipes) as runner:
+        runner.stdout.readline()
+        cluster.connect(0).drain()
+        cluster.nodes[0].restart()
+        runner.communicate(b"\n", PATIENCE_SECONDS)
+    assert runner.returncode == 125 and datasets.ls(cluster.connect(1)) == []
+
+
 @pytest.mark.xfail(reason="journal/bugs/commands-dead-node-leaves-earlier-outputs.md", strict=False)
 def test_a_node_that_dies_for_good_between_two_outputs_leaves_neither(start_cluster, scratch):
     cluster = start_cluster(2, store="8MiB", timeout="10m", full_timeout="10m")

@@ -75,6 +75,21 @@ def test_a_get_that_waits_for_room(cluster, here, there, background):
     wait_until(lambda: not there.overview()["waits"], "nothing waits")
 
 
+def test_a_dataset_that_waits_for_room_or_is_refused_it(cluster, here, there, scratch, background):
+    kept = here.put(bytes(50 * MIB))
+    (file := scratch / "calls").write_bytes(bytes(20 * MIB))
+    put = background(plasmid.datasets.put, here, file)
+    assert has(wait_for_reason(there, "room"), pid=os.getpid(), node=here.node, call="put_dataset")
+    wait_for_state(there, cluster.nodes[0], "full")
+    here.free([kept])
+    put.result()
+    os.truncate(file, 200 * MIB)
+    with pytest.raises(plasmid.StoreFull):
+        plasmid.datasets.open(here, file)
+    assert here.stats()["refusals_for_room"] == 1
+    wait_until(lambda: not there.overview()["waits"], "nothing waits")
+
+
 def test_a_get_that_waits_for_a_silent_holder(cluster, here, there, background):
     refs = here.scatter([bytes(KIB)] * 5, [there.node] * 5)
     with frozen(cluster.nodes[1]):

@@ -2,13 +2,15 @@
 
 import argparse
 import contextlib
+import itertools
 import os
 import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
 
-from plasmid._native import format_size, parse_duration
+from plasmid import Store
+from plasmid._native import format_size, parse_duration, put_dataset
 from plasmid.errors import Error
 
 # A short job shows nothing, and a log gets fewer lines than a terminal.
@@ -70,6 +72,16 @@ def progress(label: str, total: int | None, done: Callable[[], int]) -> Iterator
     finally:
         finished.set()
         reporter.join(TERMINAL_SECONDS)  # It may be waiting for a node that does not answer.
+
+
+def put_all(store: Store, paths: list[str], copies: int, label: str, saved: list[str]) -> None:
+    """Puts datasets, and adds their names to `saved`.
+
+    No line of Python runs between a put's return and its entry there, so no signal's exception can
+    come between them.
+    """
+    puts = [(store, path, copies, os.fsencode(label)) for path in paths]
+    saved.extend(itertools.starmap(put_dataset, puts))
 
 
 def _report(

@@ -12,7 +12,7 @@ from pathlib import Path
 import plasmid
 from plasmid import datasets
 from plasmid._native import format_size, sweep_datasets
-from plasmid.commands.common import copy_count, node_parser, progress, utf8
+from plasmid.commands.common import copy_count, node_parser, progress, put_all, utf8
 from plasmid.commands.files import (
     CHUNK_BYTES,
     chunks_of,
@@ -22,6 +22,7 @@ from plasmid.commands.files import (
     write_all,
 )
 from plasmid.commands.inputs import Input, opened
+from plasmid.commands.supervise import signals_as_interrupts
 from plasmid.commands.top_screen import dataset_table, printable
 from plasmid.janitor import janitor
 
@@ -41,16 +42,24 @@ def put(argv: list[str]) -> int:
 
     if args.path != "-":
         os.stat(args.path)  # A mistyped path is named even if no node is running.
-    with standard_stream(sys.stdout) as output, plasmid.connect(args.socket) as store:
-        if args.path == "-":
-            name = _put_input(store, args.copies, args.label or "standard input")
-        else:
-            with _progress("Reading", store, "dataset_read_bytes"):
-                name = datasets.put(store, args.path, copies=args.copies, label=args.label)
+    saved: list[str] = []
+    with (
+        signals_as_interrupts(),
+        standard_stream(sys.stdout) as output,
+        plasmid.connect(args.socket) as store,
+    ):
         try:
-            write_all(output, f"{name}\n".encode())
+            # The name is printed before the spool is removed, which can take seconds.
+            with ExitStack() as cleanup:
+                path, label = args.path, args.label
+                if path == "-":
+                    path, label = _spool_input(store, cleanup), label or "standard input"
+                with _progress("Reading", store, "dataset_read_bytes"):
+                    put_all(store, [path], args.copies, label, saved)
+                write_all(output, f"{saved[0]}\n".encode())
         except BaseException:
-            datasets.free(store, name)  # Nobody else knows the name.
+            for name in saved:
+                datasets.free(store, name)
             raise
     return 0
 
@@ -60,32 +69,32 @@ def _progress(label: str, store: plasmid.Store, counter: str) -> AbstractContext
     return progress(label, None, lambda: store.stats()[counter] - before)
 
 
-def _put_input(store: plasmid.Store, copies: int, label: str) -> str:
+def _spool_input(store: plasmid.Store, cleanup: ExitStack) -> str:
     """A stream has no size until it ends, so it waits on disk. /tmp is often in memory."""
     spool = Path(os.environ.get("TMPDIR") or "/var/tmp", f"plasmid-put-{secrets.token_hex(8)}")
-    with standard_stream(sys.stdin) as stream, janitor(spool):
-        spool.mkdir(0o700)
-        with (spool / "stdin").open("wb") as file:
-            for chunk in chunks_of(stream):
-                if (size := file.tell() + len(chunk)) // CHUNK_BYTES > file.tell() // CHUNK_BYTES:
-                    _check_room(store, size)
-                file.write(chunk)
-        return datasets.put(store, file.name, copies=copies, label=label)
+    stream = cleanup.enter_context(standard_stream(sys.stdin))
+    cleanup.enter_context(janitor(spool))
+    spool.mkdir(0o700)
+    with (spool / "stdin").open("wb") as file:
+        for chunk in chunks_of(stream):
+            if (size := file.tell() + len(chunk)) // CHUNK_BYTES > file.tell() // CHUNK_BYTES:
+                _wait_for_room(store, size)
+            file.write(chunk)
+    return file.name
 
 
-def _check_room(store: plasmid.Store, size: int) -> None:
+def _wait_for_room(store: plasmid.Store, size: int) -> None:
+    """Primaries stay until they are freed. For all other memory, it waits as any call does."""
     stats = store.stats()
-    free_now = stats["store_capacity_bytes"] - stats["store_used_bytes"]
-    room = min(
-        free_now
-        + stats["store_evictable_bytes"]
-        + (stats["spill_limit_bytes"] - stats["spilled_bytes"]),
-        stats["store_capacity_bytes"] - stats["store_pinned_bytes"],
-    )
+    capacity, spill_limit = stats["store_capacity_bytes"], stats["spill_limit_bytes"]
+    room = capacity - max(0, stats["store_primary_bytes"] - spill_limit)
     if size > room:
         raise plasmid.StoreFull(
             f"standard input is longer than the {format_size(room)} that {store.node} has room for"
         )
+    to_be_had = stats["store_evictable_bytes"] + spill_limit - stats["spilled_bytes"]
+    if size > capacity - max(stats["store_used_bytes"] - to_be_had, stats["store_pinned_bytes"]):
+        store.create(size).discard()
 
 
 def get(argv: list[str]) -> int:
@@ -159,6 +168,8 @@ def _copy_tree(source: Input, path: Path) -> None:
     """The directory appears whole, or not at all, and without what another job adds meanwhile."""
     if os.path.lexists(path):
         raise plasmid.InvalidArgument(f"{path} exists: a directory needs a new place")
+    if source.has_additions:
+        raise plasmid.SystemFailure("other jobs keep adding files to the dataset: try again")
     with staged(path) as root:
         try:
             for entry in map(Path, source.inodes):

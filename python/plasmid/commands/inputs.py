@@ -8,7 +8,6 @@ import fcntl
 import os
 import signal
 import stat
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -16,13 +15,12 @@ import plasmid
 
 SHARED = Path("/dev/shm")
 MOST_OPENS = 5
-CLOCK_OF_FILES = 5  # CLOCK_REALTIME_COARSE, which Python does not name.
 
 
 class Input:
     """An open dataset, and the files that it had at first."""
 
-    def __init__(self, dataset: plasmid.Dataset, directory: int, asked_ns: int) -> None:
+    def __init__(self, dataset: plasmid.Dataset, directory: int) -> None:
         self.path = dataset.path
         if SHARED not in self.path.parents:  # So `directory`, opened before now, was the node's.
             raise _removed()
@@ -30,7 +28,10 @@ class Input:
         self.own_path = Path(f"/proc/self/fd/{directory}", self.path.name)
         self._directory = directory
         self._user = os.fstat(directory).st_uid
-        self.inodes = _inodes_of(self.own_path, asked_ns)  # Parents come first.
+        self.inodes = _inodes_of(self.own_path, dataset._entries)  # Parents come first.
+        if len(self.inodes) < dataset._entries:
+            raise _removed()
+        self.has_additions = len(self.inodes) > dataset._entries
 
     def is_whole(self) -> bool:
         """False from the first removal on, even if the node has made the files again."""
@@ -54,10 +55,10 @@ class Input:
 
 
 @contextlib.contextmanager
-def _watched(dataset: plasmid.Dataset, asked_ns: int) -> Iterator[Input]:
+def _watched(dataset: plasmid.Dataset) -> Iterator[Input]:
     directory = os.open(dataset.path.parent, os.O_PATH)
     try:
-        yield Input(dataset, directory, asked_ns)
+        yield Input(dataset, directory)
     finally:
         os.close(directory)
 
@@ -66,13 +67,14 @@ def _watched(dataset: plasmid.Dataset, asked_ns: int) -> Iterator[Input]:
 def opened(store: plasmid.Store, source: str) -> Iterator[Input]:
     """If files come or go before the first look has ended, another open puts that right."""
     for opens_left in reversed(range(MOST_OPENS)):
-        asked_ns = time.clock_gettime_ns(CLOCK_OF_FILES)
         with plasmid.datasets.open(store, source) as dataset, contextlib.ExitStack() as held:
             try:
-                files = held.enter_context(_watched(dataset, asked_ns))
+                files = held.enter_context(_watched(dataset))
             except plasmid.SystemFailure:
                 if opens_left == 0:
                     raise
+                continue
+            if files.has_additions and opens_left > 0:
                 continue
             yield files
             return
@@ -93,18 +95,22 @@ def _removed() -> plasmid.Error:
     return plasmid.SystemFailure("something removed the dataset's files from /dev/shm: try again")
 
 
-def _inodes_of(root: Path, asked_ns: int) -> dict[str, int]:
-    """What a tool has added since the open shows in its directory's time."""
-    inodes, paths = {}, [os.fspath(root)]
+def _inodes_of(root: Path, count: int) -> dict[str, int]:
+    """Of the dataset's `count` entries, as far as they can be told from a running tool's.
+
+    An open has just made them read-only, but a tool may since have made a directory writable.
+    """
+    found, paths = {}, [os.fspath(root)]
     while paths:
-        try:
-            status = os.lstat(path := paths.pop())
-            inodes[path] = status.st_ino
-            if not stat.S_ISDIR(status.st_mode):
-                continue
-            paths += (os.path.join(path, name) for name in os.listdir(path))
-            if asked_ns <= os.lstat(path).st_mtime_ns <= time.time_ns():
-                raise plasmid.SystemFailure("another job keeps changing the dataset: try again")
-        except FileNotFoundError:
-            raise _removed() from None
-    return inodes
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError, PermissionError):
+            path = paths.pop()
+            found[path] = status = os.lstat(path)
+            if stat.S_ISDIR(status.st_mode):
+                paths += (os.path.join(path, name) for name in os.listdir(path))
+    own = {os.fspath(root)}
+    for path, status in reversed(found.items()):
+        if path in own or not status.st_mode & stat.S_IWUSR:
+            own |= {path, os.path.dirname(path)}
+    if len(found) == count:  # The node cannot restore the mode of a file that root has taken.
+        own.update(found)
+    return {path: status.st_ino for path, status in found.items() if path in own}

@@ -2,7 +2,6 @@
 
 import argparse
 import contextlib
-import itertools
 import os
 import re
 import signal
@@ -10,8 +9,8 @@ import sys
 import time
 
 import plasmid
-from plasmid import _native, datasets
-from plasmid.commands.common import copy_count, describe, node_parser
+from plasmid import datasets
+from plasmid.commands.common import copy_count, describe, node_parser, put_all
 from plasmid.commands.files import open_output, standard_stream, write_all
 from plasmid.commands.inputs import Input, opened, signal_at_new_names
 from plasmid.commands.supervise import LOOK, exit_as, run_undoably, supervise
@@ -136,10 +135,7 @@ def _save_outputs(args: argparse.Namespace) -> int:
     try:
         with plasmid.connect(args.socket) as store:
             try:
-                # No line of Python runs between a put's return and its entry in `saved`, so no
-                # signal's exception can come between them.
-                puts = [(store, path, args.copies, b"") for _, path in args.output]
-                saved.extend(itertools.starmap(_native.put_dataset, puts))
+                put_all(store, [path for _, path in args.output], args.copies, "", saved)
                 _write_names(args, saved)
             except BaseException:
                 signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
@@ -157,8 +153,8 @@ def _write_names(args: argparse.Namespace, saved: list[str]) -> None:
 
 
 def _free_all(store: plasmid.Store, names: list[str], args: argparse.Namespace) -> None:
-    """Copies on other nodes outlast this node, which may be about to restart."""
-    give_up = time.monotonic() + (RESTART_SECONDS if args.copies > 1 else 0)
+    """This node may be about to restart. Further copies outlast it, and so do drained ones."""
+    give_up = time.monotonic() + RESTART_SECONDS
     for name in names:
         try:
             try:

@@ -15,7 +15,7 @@ import select
 import signal
 import sys
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NoReturn
 
@@ -107,6 +107,27 @@ def run_undoably(body: Callable[[], int]) -> int:
         if (number := signal.sigwait(fatal | {signal.SIGCHLD})) != signal.SIGCHLD:
             os.kill(child, number)
     return _wait_for(child)
+
+
+@contextlib.contextmanager
+def signals_as_interrupts() -> Iterator[None]:
+    """In the block, SIGTERM and SIGHUP raise as Ctrl-C does. They end the process after it."""
+    caught = []
+
+    def interrupt(number: int, _frame: object) -> None:
+        caught.append(number)
+        if len(caught) == 1:  # `timeout` sends its signal twice.
+            raise KeyboardInterrupt
+
+    fatal = _fatal_signals() & {signal.SIGTERM, signal.SIGHUP}
+    before = {number: signal.signal(number, interrupt) for number in fatal}
+    try:
+        yield
+    finally:
+        if caught:
+            exit_as(-caught[0])
+        for number, handler in before.items():
+            signal.signal(number, handler)
 
 
 def exit_as(status: int) -> NoReturn:

@@ -42,6 +42,17 @@ void add_owners(const Core& core, Snapshot& snapshot) {
   }
 }
 
+void add_wait(const Core& core, const Layer::Wait& call, std::uint64_t objects,
+              Snapshot& snapshot) {
+  Snapshot::Wait wait{core.workers().at(call.worker)->process(), call.call, objects,
+                      core.context().now - call.asked_at,
+                      kReasons.at(static_cast<std::size_t>(call.reason.kind) - 1)};
+  if (call.reason.peer != kSelf) wait.peer = core.transfer().peers().address(call.reason.peer);
+  Duration& longest = snapshot.longest_waits[wait.reason];
+  longest = std::max(longest, wait.length);
+  snapshot.waits.push_back(wait);
+}
+
 void add_worker(const Core& core, const Worker& worker, Snapshot& snapshot) {
   std::uint64_t draft_bytes = 0;
   std::size_t examined = 0;
@@ -50,14 +61,8 @@ void add_worker(const Core& core, const Worker& worker, Snapshot& snapshot) {
     const Request::Pending pending = request->pending();
     draft_bytes += pending.draft_bytes;
     if (!pending.reason) continue;
-    Snapshot::Wait wait{worker.process(), pending.call, pending.objects,
-                        core.context().now - request->asked_at(),
-                        kReasons.at(static_cast<std::size_t>(pending.reason.kind) - 1)};
-    if (pending.reason.peer != kSelf)
-      wait.peer = core.transfer().peers().address(pending.reason.peer);
-    Duration& longest = snapshot.longest_waits[wait.reason];
-    longest = std::max(longest, wait.length);
-    snapshot.waits.push_back(wait);
+    add_wait(core, {worker.id(), pending.call, request->asked_at(), pending.reason},
+             pending.objects, snapshot);
   }
   if (worker.id() == snapshot.resident) return;
   if (core.is_built_in(worker.id())) {
@@ -186,6 +191,9 @@ Snapshot take_snapshot(const Core& core) {
   for (const std::string_view reason : kReasons) snapshot.longest_waits[reason] = {};
   add_owners(core, snapshot);
   for (const auto& [id, worker] : core.workers()) add_worker(core, *worker, snapshot);
+  if (const Layer* datasets = core.layer()) {
+    for (const Layer::Wait& call : datasets->waits()) add_wait(core, call, 1, snapshot);
+  }
   add_late_peers(core.transfer(), snapshot);
 
   snapshot.stats.emplace_back("waiting_calls", snapshot.waits.size());
