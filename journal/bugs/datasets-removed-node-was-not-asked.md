@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** A census, a listing and a free asked only the present members.
 
-**Fix.** They also ask a former member, until it refuses a dial or leaves a question unanswered for `0.7 T`. It is given no new primaries. A node that has restarted knows no former members, so the documents now put the drain first.
+**Fix.** They also ask a former member, until it refuses a dial. One that leaves a question unanswered for `0.7 T` is left out until it is heard from again: an independent tester found that the first fix forgot it for good. It is given no new primaries. A node that has restarted knows no former members, so the documents now put the drain first.
 
-**Test.** `DatasetMembers.OneThatWasRemovedServesItsCopiesUntilItIsDrained`, `DatasetMembers.OneThatWasRemovedHearsOfAFree`, `DatasetMembers.OneThatWasRemovedAndStaysSilentIsNotWaitedForAgain`.
+**Test.** `DatasetMembers.OneThatWasRemovedIsAskedAgainAfterAPause`, `DatasetMembers.OneThatWasRemovedServesItsCopiesUntilItIsDrained`, `DatasetMembers.OneThatWasRemovedHearsOfAFree`, `DatasetMembers.OneThatWasRemovedAndStaysSilentIsNotWaitedForAgain`.
 
 **Cost.** A node that is removed because it has gone silent is waited for during the first `0.7 T` of questions, as it was before the reload.

@@ -117,6 +117,7 @@ class Opener {
       const Result<> kept = keep(**opened);
       if (kept) return opened;
       if (tries == kMostTriesToKeep) return fail(blame_node_if_gone(kept.error()));
+      verify_ = true;  // Only a check finds the new tree, or makes one.
     }
   }
 

@@ -19,13 +19,10 @@ std::vector<Address> Site::take_roster() {
 }
 
 std::vector<Address> Site::whom_to_ask() {
-  std::erase_if(former_members_, [this](const auto& former) {
-    return former.second && beats_ - *former.second > patience();
-  });
   std::vector<Address> all = members_;
   for (auto& [node, asked] : former_members_) {
     asked = asked.value_or(beats_);
-    all.push_back(node);
+    if (beats_ - *asked <= patience()) all.push_back(node);
   }
   return all;
 }

@@ -85,7 +85,8 @@ class Site {
   std::vector<Address> take_roster();
 
   // For a question to all that may have a copy. A node that was taken out of --peers keeps its
-  // copies until it is drained, so it is asked until it refuses a dial or stays silent.
+  // copies until it is drained, so it is asked until it refuses a dial, unless it has stayed
+  // silent.
   std::vector<Address> whom_to_ask();
   void on_heard(const Address& node);
   void on_refused(const Address& node) { former_members_.erase(node); }

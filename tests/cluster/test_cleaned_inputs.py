@@ -275,6 +275,13 @@ def test_what_a_tool_adds_to_a_dataset_is_not_seen_by_a_job_that_began_earlier(h
         assert contents_of(earlier.path) == TREE
 
 
+def test_an_unverified_open_whose_tree_has_gone_gets_a_new_one(here, master):
+    with datasets.open(here, master) as dataset:
+        remove(dataset.path.parent)
+    with datasets.open(here, master, verify=False) as dataset:
+        assert contents_of(dataset.path) == TREE
+
+
 def test_jobs_that_each_add_an_index_share_the_files_and_leave_nothing(here, scratch):
     name = datasets.put(here, write_tree(scratch, {"genome": (genome := bytes(MIB))}) / "genome")
     with contextlib.ExitStack() as cleanup:

@@ -15,12 +15,16 @@ class DatasetCensus : public testing::Test {
 
   DatasetCensus() {
     EXPECT_EQ(cluster_.put(1, key_), kSuccess);
+    // Node 1's drain is not to wait for node 0. It asks a former member until that refuses a dial.
+    cluster_[1].core().set_roster({node(1), node(2)});
+    cluster_.kill(0);
+    cluster_[1].say(wire::ListDatasets{1000});
+    cluster_.settle();
     cluster_.restart(0);
   }
 
   // No time passes.
   void move_the_primary_to_node_2() {
-    cluster_[1].core().set_roster({node(1), node(2)});
     cluster_[1].set_draining(true);
     for (int polls = 0; polls < 10; ++polls) {
       cluster_.settle();

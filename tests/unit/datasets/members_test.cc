@@ -57,6 +57,19 @@ TEST_F(DatasetMembers, OneThatWasRemovedAndStaysSilentIsNotWaitedForAgain) {
   EXPECT_EQ(cluster_.now(), before);
 }
 
+TEST_F(DatasetMembers, OneThatWasRemovedIsAskedAgainAfterAPause) {
+  remove_the_holder();
+  cluster_[3].is_paused = true;
+  for (std::uint32_t number = 0; number < kCount; ++number) {
+    EXPECT_EQ(cluster_.read(0, key_of(1, number)), ErrorCode::kObjectLost);
+  }
+  cluster_[3].is_paused = false;
+  cluster_.pass(kTimeout);
+  for (std::uint32_t number = 0; number < kCount; ++number) {
+    EXPECT_EQ(cluster_.read(0, key_of(1, number)), kSuccess);
+  }
+}
+
 TEST_F(DatasetMembers, ThoseThatWereUnknownAtAFreeFailItAndAreToldLater) {
   cluster_.restart(0, /*has_dns=*/false);
   for (std::uint32_t number = 0; number < kCount; ++number) {
