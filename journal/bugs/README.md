@@ -16,16 +16,18 @@ with which an independent review first showed the bug. The README's [known issue
 - [A master copy in tmpfs is read at each open while it may have a writer](datasets-tmpfs-master-with-a-writer-is-hashed.md)
 - [A writer that keeps step with the hashing gets files given as they never were together](datasets-writer-in-step-with-the-hashing.md)
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
-- [A copy that is checked on a hung disk holds up the promotion of others](owners-hung-disk-holds-up-promotions.md)
 - [A push far behind one that waits for room does not notice that its object is lost](pushes-far-down-a-queue-miss-a-loss.md)
 - [Frozen destinations that hold all upload slots or spill buffers delay a push](pushes-frozen-destinations-hold-slots.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [A workflow fails with `StoreFull` if the inputs of jobs that are selected together do not fit together](snakemake-jobs-of-one-round.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
+- [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)
+- [A last copy that no other node can take may keep spilled objects from being read](store-last-copy-in-the-room-to-read-back.md)
 - [Cancelling a drain of millions of objects can make its node seem dead, if the timeout is short](store-long-passes-after-a-cancelled-drain.md)
 - [Calls that each need over half of the same other node's room can raise StoreFull](store-puts-to-others-deadlock.md)
 - [The seal of a draft that is registered with io_uring can wait for its own room](store-registered-draft-waited-for-itself.md)
 - [A detached object with several copies takes more heap than the 170 bytes that are promised](store-third-locations-exceed-the-promised-size.md)
+- [Two nodes that scatter over half of their room to each other at once raise StoreFull](store-two-large-scatters-deadlock.md)
 - [On a long path, a frozen owner is reported late if a cut interrupts the dial to its node](transfer-frozen-owner-behind-a-cut-dial.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
@@ -118,6 +120,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain gave up although everything had moved and was confirmed](owners-drain-gave-up-on-slow-rounds.md)
 - [A drain gave up on a large object that was moving at full speed](owners-drain-gave-up-while-bytes-moved.md)
 - [A drain could succeed, and let go of a copy, just after hearing that it was the last](owners-drain-ignored-news-of-a-last-copy.md)
+- [A drain's pauses grew with the square of its objects](owners-drain-paused-by-the-square.md)
 - [A drain called a node safe to stop while it had the only copies of objects](owners-drain-trusted-old-confirmations.md)
 - [A drained node kept last copies for good, and had no room to read](owners-drained-node-kept-last-copies.md)
 - [An owner went on counting a primary that had been dropped as an orphan](owners-dropped-orphan-counted.md)
@@ -125,15 +128,19 @@ with which an independent review first showed the bug. The README's [known issue
 - [One failed copy made an owner take a holder that answered for dead](owners-failed-placement-hid-a-holder.md)
 - [A drain took a firewall for an owner's death, and let a last copy go](owners-firewall-excused-an-owner.md)
 - [Stopping a drained node failed a get that was under way](owners-get-failed-when-drained-node-stopped.md)
+- [A copy that was checked on a hung disk held up the promotion of others](owners-hung-disk-holds-up-promotions.md)
+- [With its owner's quota used up, a last copy stayed evictable and was lost](owners-last-copy-beyond-the-quota-stayed-evictable.md)
 - [An object's last copy was not promoted, and stayed evictable](owners-last-copy-stayed-evictable.md)
 - [A pong from before a cut made an owner learn late that a holder was lost](owners-late-pong-hid-a-cut.md)
 - [A drained node kept a former last copy if one message was lost](owners-lost-demote-left-a-copy-retained.md)
+- [A node whose address had been taken away still took primaries](owners-name-stayed-proved-after-its-address-moved.md)
 - [Messages from an old connection could be read after those of a newer one](owners-old-connection-read-late.md)
 - [Old damage to a cached copy turned a pause of the sound primary into ObjectCorrupt](owners-old-damage-made-a-pause-corrupt.md)
 - [A holder's pong vouched for primaries that it had dropped as orphans](owners-pong-vouched-for-dropped-orphans.md)
 - [A reader outside `--peers` inherited the standing of a home, and relieved the only other primary](owners-reader-took-a-homes-standing.md)
 - [Repairs and puts gave up before they reached a node that had room](owners-refusals-miscounted.md)
 - [A drain moved a primary to a node outside `--peers` that had once been its home](owners-restarted-home-outside-the-list.md)
+- [A put with copies waited for ever on a node that kept restarting](owners-restarting-node-kept-a-put-waiting.md)
 - [After a long cut, the room of freed objects came back up to 15 minutes late](owners-room-late-after-a-long-cut.md)
 - [A demoted copy could become cache without having been asked about](owners-second-demotion-let-go-unasked.md)
 - [The simulator crashed in an ambush whose objects were not saved yet](owners-simulator-freed-nothing.md)
@@ -149,6 +156,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A push or a repair from a silent node took a timeout for every 64 objects](pushes-each-window-cost-a-timeout.md)
 - [A destination got an early lead, and then too little while it paid that back](pushes-early-lead-was-paid-back-unequally.md)
 - [A destination that stalled with a node's first block delayed the others twice](pushes-first-stalled-block-cost-two-waits.md)
+- [A put that had met a full node outlasted only one brief refusal](pushes-full-node-cost-a-put-its-grace.md)
 - [A push that gave up its room got a new timeout](pushes-giving-way-renewed-a-timeout.md)
 - [Many stuck queues took every offer of a link](pushes-many-queues-took-every-offer.md)
 - [Old word that a destination was full failed a new scatter](pushes-old-word-of-a-full-store.md)
@@ -165,6 +173,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Thousands of stuck scatters to one node held up a push to it](pushes-thousands-of-stuck-scatters.md)
 - [Pushes to other nodes kept a throttled worker waiting](pushes-throttle-was-renewed-by-other-nodes.md)
 - [Tiny objects that got through kept a large push trying for ever](pushes-tiny-offers-renewed-a-choked-push.md)
+- [A push that only waited for room failed along with a placement that could not pass](pushes-waiting-push-failed-with-a-choked-placement.md)
 - [A push that waited for room did not notice that its object was lost](pushes-waiting-push-misses-a-loss.md)
 
 ## Memory
@@ -174,6 +183,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Puts of many objects that each fit the store waited for each other](store-batched-puts-deadlocked.md)
 - [A dataset's inodes, and its files that were still mapped, took memory that no room paid for](store-datasets-take-uncounted-memory.md)
 - [`contains` stayed true of a freed object whose copy had been declined](store-declined-copy-is-said-to-be-here.md)
+- [Many declined pushed copies starved each other's reports](store-declined-pushes-starved-their-reports.md)
 - [Pushed detached objects were evicted at once if their owner had used half its heap](store-declined-pushes-vanished.md)
 - [A detached object took more heap than the 170 bytes that were promised](store-detached-objects-exceed-the-promised-size.md)
 - [Detached objects from each node had a quota of their own](store-detached-scatters-multiplied-the-quota.md)
@@ -182,7 +192,9 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain got a node that was full of small objects killed](store-drain-killed-a-full-node.md)
 - [The drain of a node with declined pushed copies got their owner's node killed](store-drain-of-declined-pushes-killed-their-owner.md)
 - [A healthy disk was taken for hung while it erased freed objects, or after its node was frozen](store-freeing-spilled-objects-blocks-reads.md)
+- [At the spill limit, saved objects could not be read, in three more ways](store-full-disk-left-no-room-to-read-back.md)
 - [A node whose heap was full made no new copies of the detached objects that it holds](store-full-heap-puts-off-repairs.md)
+- [A gather counted the pages of an adopted object twice](store-gather-counted-shared-pages-twice.md)
 - [A gather of a freed object and one whose owner is cut off can fail late](store-gather-of-freed-and-cut-off-objects-is-late.md)
 - [Gathers and small objects took heap without limit, until the kernel killed the node](store-heap-gets-a-node-killed.md)
 - [The records of detached objects grew with their readers, whatever heap was left](store-holders-of-detached-objects-take-heap-unasked.md)
@@ -192,6 +204,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A free of millions of objects got the caller's node killed](store-large-free-gets-its-node-killed.md)
 - [On a busy machine, a gather of millions made its node seem dead](store-large-gather-has-long-passes.md)
 - [A gather of millions of objects began in one round, and its node seemed dead](store-large-gather-stops-its-node.md)
+- [Pushed copies that had been declined got their owner's node killed when they became the last](store-last-copies-killed-their-owner.md)
 - [A read of a damaged local copy gave the wrong bytes and no error](store-local-read-gives-damaged-bytes.md)
 - [Brief local reads passed a closed gate, so their pins never drained](store-local-reads-starve-a-large-call.md)
 - [A long gather could wait for room that had already come](store-long-gather-misses-room.md)
@@ -200,8 +213,12 @@ with which an independent review first showed the bug. The README's [known issue
 - [Serving many readers took a node's heap, whatever was left](store-readers-take-heap-unasked.md)
 - [The repair of scattered detached objects got their owner killed](store-repair-steps-got-their-node-killed.md)
 - [Repairs of very many detached objects took their node's heap, whatever was left](store-repairs-of-detached-objects-take-heap-unasked.md)
+- [A get raised ObjectLost although a live node had a pushed copy that its owner had declined](store-searches-missed-declined-pushes.md)
+- [A put that fitted raised StoreFull because peers were being sent an object](store-serving-peers-failed-a-put.md)
 - [The slices of a gather each waited anew, so its error came late](store-slices-add-up-their-waits.md)
+- [A gather of small spilled objects on a healthy hard disk raised ObjectLost](store-slow-seeks-were-taken-for-a-hang.md)
 - [The spill file took more of the disk than its limit](store-spill-file-outgrows-its-limit.md)
+- [Two nodes with cache could not scatter a third of a store to each other](store-staged-object-split-the-room.md)
 - [After one object had found no room, a stream refused smaller ones without making room](store-stream-refuses-objects-that-fit.md)
 - [Detached objects that could not be repaired got their node killed](store-stuck-repairs-got-their-node-killed.md)
 - [A worker that read no replies got its node killed](store-unread-replies-got-their-node-killed.md)
@@ -231,6 +248,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A long put of several copies failed at one refused dial](transfer-long-put-believed-a-refusal.md)
 - [A long stream found out late that an object far down its list was lost](transfer-long-stream-finds-a-loss-late.md)
 - [A get was told that a living owner had closed](transfer-orphan-blamed-on-a-living-owner.md)
+- [After a passing fault, gets failed for as long as a node's readers overlapped](transfer-overlapping-readers-never-recovered.md)
 - [A node filled its own slow link until it seemed dead](transfer-own-payload-made-a-node-seem-dead.md)
 - [A node that watched a thousand others filled its slow link with pings](transfer-pings-swamped-a-slow-link.md)
 - [A worker and its node took each other for dead while the node read that worker's long requests](transfer-pong-behind-long-requests.md)

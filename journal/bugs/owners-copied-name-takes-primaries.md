@@ -14,7 +14,7 @@ has misled it, and offers the primary again. If nobody answers for a timeout, th
 The converse, one node that counts twice under two names, cannot happen. Holders are known by address, so two host names of one address are one holder.
 A node refuses a dial to any address but its own name, so a second address of it counts as a dead node (`Handshake.ANodeRefusesACallMeantForAnother`).
 
-The proof lasts for the node's life. A node whose address is later given to another is a holder that has become unreachable, so drain it before moving its address.
+The proof lasted for the node's life, [which was a bug](owners-name-stayed-proved-after-its-address-moved.md). A node whose address is later given to another is a holder that has become unreachable, so drain it before moving its address.
 The second node's own workers are owners that no other node can find, so gets of their objects elsewhere may raise `OwnerDied`.
 
 **Test.** `test_a_drain_does_not_count_on_a_second_node_with_a_copied_name`, `test_a_second_node_with_a_copied_name_is_given_no_primary`,

@@ -10,7 +10,7 @@ Status: fixed.
 
 **Test.** `LongPut.IsNotKeptWaitingByOneRefusingNodeAfterAnother`, and `LongPut.OutlastsOneBriefRefusalAfterAnother` for the other side.
 
-**Cost.** A put that has found other nodes full outlasts only the first brief refusal by the one that has room.
+**Cost.** A put that had found other nodes full outlasted only the first brief refusal by the one that had room, [which is fixed](pushes-full-node-cost-a-put-its-grace.md).
 
 **Review.** An independent review kept a put waiting for ever with two faults: no node could fetch from its source, and another node kept refusing and returning. Each fruitless try counted as copying. It no longer does: `LongPut.IsNotKeptWaitingByFruitlessTriesBetweenRefusals`.
 

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Test.** `BadLinks.TinyPlacementsThatGetThroughDoNotRenewAPushThatCannot`.
 
-**Cost.** None. As before, all queues fail together if no offer at all is settled in 100 such connections.
+**Cost.** None. As before, all queues fail together if no offer at all is settled in 100 such connections, [but for pushes that only wait](pushes-waiting-push-failed-with-a-choked-placement.md).
 
 **Review.** The first fix counted every fruitless connection against every queue. A second independent review showed that a push that only waited for room then failed with `NodeUnreachable`, while other objects were being stored: `BadLinks.BreaksBetweenPlacementsDoNotCountAgainstAPushThatWaitsForRoom`.

@@ -13,4 +13,4 @@ A retained copy that was pushed may be declined too. It stays retained, and is r
 
 **Test.** `test_the_drain_of_their_holder_does_not_have_a_full_owner_record_them`, `Declined.ADrainHasItsCopyRecordedOnlyIfThatMayBeTheLast` and `Declined.APushedCopyThatADrainRetainsMayBeDeclinedAgainAndStays`.
 
-**Cost.** None. A copy that may be the last is still recorded without asking for the heap. This fix has had no independent review.
+**Cost.** None. A copy that may be the last was still recorded without asking for the heap, [which killed the node too](store-last-copies-killed-their-owner.md).

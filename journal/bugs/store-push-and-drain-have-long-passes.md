@@ -19,4 +19,4 @@ The longest round of such a drain, and of such a push, its cancel or its failure
 
 **Wrong guesses.** Fetching the copies into cache ahead of a walk only halved a drain's polls.
 
-**Review.** An independent review ran 1,000 random scripts against each half, on a simulated clock. Drains, with a step of 2, met copies that came, went and were promoted, answers that were held or reordered, resets, cancels and second drains. The steps broke nothing, but [an older gap](owners-drain-ignored-news-of-a-last-copy.md) showed. Pushes, with a step of 4, met cancels and dying workers, and kept their order and their answers. By reading, the sifting takes time that grows with the square of the number of copies, since the command pauses by the count that is left.
+**Review.** An independent review ran 1,000 random scripts against each half, on a simulated clock. Drains, with a step of 2, met copies that came, went and were promoted, answers that were held or reordered, resets, cancels and second drains. The steps broke nothing, but [an older gap](owners-drain-ignored-news-of-a-last-copy.md) showed. Pushes, with a step of 4, met cancels and dying workers, and kept their order and their answers. By reading, the sifting takes time that grows with the square of the number of copies, since the command pauses by the count that is left. [That is fixed](owners-drain-paused-by-the-square.md).

@@ -13,3 +13,4 @@ Status: fixed.
 **Cost.** None.
 
 **Review.** A second independent review looked for false errors on the simulated clock, and found none. A call that begins during a short cut keeps the handshake's time, and one that begins as a long cut heals has time for a whole dial. Both are tests of `FirstDial`. By reading: if the next cut follows a long one at once, a call that began between them may lose up to `T/5` of that time.
+That breaks no promise. The time is lost only if no proof has come for `0.8 T`, so no answer passed between the cuts, and to the reader they were one cut of over `T/2`. The call still has its own `0.9 T`. Any proof in between gives it the handshake's time again.

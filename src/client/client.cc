@@ -56,9 +56,6 @@ Result<> hand_over(Client::State& client, Call& push, std::span<const Ref> refs,
   }
 }
 
-using std::chrono::microseconds;
-using std::chrono::milliseconds;
-
 Result<wire::Undrained> send_drain(Session& session, wire::Drain::Step step, Deadline& deadline) {
   Call call(session);
   call.send(wire::Drain{0, step});
@@ -121,9 +118,8 @@ Result<wire::Undrained> start_unless_objects_would_die(Session& session, Deadlin
   return fail(safe.error());
 }
 
-// Each poll makes the node list all its remaining primaries, so the pause grows with their number.
 Result<> pause(const Session& session, std::uint64_t objects, Deadline& deadline) {
-  const Time until = os::now() + milliseconds(20) + microseconds(2) * objects;
+  const Time until = os::now() + wire::Drain::pause_after(objects);
   while (os::now() < until) {
     std::this_thread::sleep_until(std::min(until, deadline.wake_at()));
     if (const auto ended = deadline.check()) return fail(gave_up(*ended, session.node()));

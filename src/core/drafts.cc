@@ -53,6 +53,16 @@ std::uint64_t Drafts::wanted() const {
   return !staged_ || staged == 0 ? to_save : std::max(to_save, staged + 2 * needed_);
 }
 
+// A large staged object cannot be moved, and must not cut the room that it leaves in two. So cache
+// is evicted, if that helps, until one stretch holds both the drafts and an object as large.
+void Drafts::clear_room_to_receive() {
+  constexpr std::uint64_t kLargeShare = 8;
+  const std::uint64_t largest = sizes_.empty() ? 0 : std::ranges::max(sizes_);
+  const std::uint64_t both = Store::add_footprint(needed_, largest);
+  if (largest < store_.capacity() / kLargeShare || both > store_.obtainable()) return;
+  std::ignore = store_.reserve(both);
+}
+
 Allocated Drafts::try_allocate() {
   auto* scatter = worker_.find_request<Scatter>(scatter_);
   const std::uint64_t bytes = std::max(wanted(), scatter != nullptr ? scatter->wanted() : 0);
@@ -63,6 +73,7 @@ Allocated Drafts::try_allocate() {
   if (!store_.make_entries(sizes_.size(), use, for_pushes + sizes_.size() * kBytesForDraft)) {
     return short_of_heap();
   }
+  if (staged_) clear_room_to_receive();
   std::vector<Reservation> spaces;
   std::vector<wire::Outcome> offsets;
   spaces.reserve(sizes_.size());

@@ -36,6 +36,7 @@ class Drafts final : public Request, public AllocationRequest, public ListHook<D
 
  private:
   std::uint64_t wanted() const;
+  void clear_room_to_receive();
 
   std::vector<std::uint64_t> sizes_;
   std::uint64_t alignment_;

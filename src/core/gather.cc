@@ -43,7 +43,7 @@ Gather::Intake::Intake(Worker& worker, std::span<const Ref> items)
   Footprints at_most;
   for (const Ref& ref : items) at_most.add(ref);
   if (at_most.bytes() <= worker.tools().store.capacity()) return;
-  all = Footprints::of_distinct(items.size());
+  all = Footprints::of_distinct(worker.tools().store, items.size());
 }
 
 // `unsettled_` has one extra count until the call has its room, so that the reply cannot go early.

@@ -72,7 +72,9 @@ void Read::on_restored(Restored result) {
   if (result == Restored::kIntact || has_ended) return on_fetched({});
   disk_failed_ = result == Restored::kUnreadable;
   disk_failed_ ? leases.report_unreadable(*copy) : leases.drop_as_corrupt(*copy);
-  begin_again();
+  if (!fetch_failed_) return begin_again();
+  disk_failed_ ? on_fetched({ErrorCode::kObjectLost})
+               : settle({ErrorCode::kObjectCorrupt, {}, reader_->tools().context.settings.self});
 }
 
 // A damaged copy gives up its room for a fetch of another, but only when its last pin has gone.
@@ -92,11 +94,28 @@ bool Read::give_up() {
   return true;
 }
 
+// A read that joined the fetch of an unreadable copy has not tried the disk, which may have
+// recovered since. That copy comes back once its replacement is dropped. Other reads that have the
+// replacement wait for their own verdicts, and begin again if it arrives.
+bool Read::turn_to_disk(const Failure& verdict) {
+  const bool is_lost =
+      verdict.code == ErrorCode::kObjectLost || verdict.code == ErrorCode::kObjectCorrupt;
+  if (!is_lost || !copy || disk_failed_ || fetch_failed_) return false;
+  Store& store = reader_->tools().store;
+  if (store.is_fetched_anew(*copy)) store.drop(*copy, ErrorCode::kObjectCorrupt);
+  const Copy* here = store.find(ref.id);
+  if (here == nullptr || !here->is_visible()) return false;
+  fetch_failed_ = true;
+  begin_again();
+  return true;
+}
+
 void Read::on_fetched(const Failure& result) {
   const Context& context = reader_->tools().context;
   if (disk_failed_ && result.code == ErrorCode::kObjectLost) {
     return settle({result.code, Cause::kDiskFailed, context.settings.self});
   }
+  if (turn_to_disk(result)) return;
   if (result) return settle(result);
   if (is_monitoring_) return monitor(*reader_);
   whole_at_ = context.now;

@@ -63,6 +63,7 @@ class Read final : public ReadTarget,
   void on_party_failed(const Failure& result) override { settle(result); }
   bool wait_for_owner(PeerId node);
   bool wait_for_owner();
+  bool turn_to_disk(const Failure& verdict);
   void show();
   void stop_monitoring();
   void begin_again();
@@ -71,7 +72,8 @@ class Read final : public ReadTarget,
   Reader* reader_ = nullptr;
   Time whole_at_;  // When the copy became whole. The lease must cover that moment, not the reply.
   bool is_monitoring_ = false;
-  bool disk_failed_ = false;  // The spilled copy is unreadable, so the object is fetched again.
+  bool disk_failed_ = false;   // The spilled copy is unreadable, so the object is fetched again.
+  bool fetch_failed_ = false;  // It has had its verdict, and only the disk is left to try.
 };
 
 }  // namespace plasmid

@@ -82,7 +82,7 @@ void RoomClaim::pin(std::span<ReadTarget> part) {
   }
   if (next_ < targets_.size()) return;
   if (needed_.bytes() <= store_.obtainable()) return enter(Phase::kChecking);
-  needed_ = Footprints::of_distinct(targets_.size());
+  needed_ = Footprints::of_distinct(store_, targets_.size());
   enter(Phase::kCounting);
 }
 

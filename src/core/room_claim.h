@@ -15,18 +15,23 @@ namespace plasmid {
 class Footprints {
  public:
   Footprints() = default;
-  static Footprints of_distinct(std::size_t most) {
+  // Adopted objects that share their pages in the store count once.
+  static Footprints of_distinct(const Store& store, std::size_t most) {
     Footprints sum;
+    sum.store_ = &store;
     sum.seen_.emplace().reserve(most);
     return sum;
   }
 
   void add(const Ref& ref) {
-    if (!seen_ || seen_->insert(ref.id).second) bytes_ = Store::add_footprint(bytes_, ref.size);
+    const Copy* copy = seen_ ? store_->find(ref.id) : nullptr;
+    if (seen_ && !seen_->insert(copy != nullptr ? copy->host().id : ref.id).second) return;
+    bytes_ = Store::add_footprint(bytes_, ref.size);
   }
   std::uint64_t bytes() const { return bytes_; }
 
  private:
+  const Store* store_ = nullptr;
   std::optional<Set<ObjectId>> seen_;
   std::uint64_t bytes_ = 0;
 };

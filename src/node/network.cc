@@ -64,6 +64,7 @@ void Network::disconnect(PeerId peer) {
   greeter_.hang_up(endpoint_of(peer));
   links_.erase(peer);
   connected_.erase(peer);
+  name_proof_.on_closed(peer, os::now());
   probe_links_.erase(peer);
   if (!is_probe_link(peer) && has_spare(peer)) probe_links_.insert(spare_link_to(peer));
 }
@@ -110,7 +111,7 @@ void Network::on_greeted(Greeter::Greeted greeted) {
   if (address == wire::kVisitor) return on_visitor_(greeted.socket.get(), greeted.connection);
   const PeerId peer = link_to(greeted.peer);
   const bool is_accepted = !greeted.connection.handshake().is_dialer();
-  was_dialed_ = was_dialed_ || is_accepted;
+  if (is_accepted) name_proof_.on_dialed(os::now());
   if (is_accepted && greeted.began < stale_before(peer)) return;
   if (warned_.erase(peer) > 0)
     log::info("peer_back", "connected again", {{"peer", address.to_string()}});
@@ -121,6 +122,7 @@ void Network::on_greeted(Greeter::Greeted greeted) {
   }
   greeter_.hang_up(greeted.peer);
   if (is_accepted) stale_before(peer) = greeted.began;
+  if (is_accepted) name_proof_.on_opened(peer);
   connected_.insert(peer);
   core_.transfer().detector().on_connected(peer);
   const int socket = greeted.socket.get();

@@ -26,7 +26,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   void disconnect(PeerId peer) override;
   void finish_reading(PeerId peer) override;
   bool was_accepted(PeerId peer) const override;
-  bool was_dialed() const override { return was_dialed_; }
+  bool was_dialed() const override { return name_proof_.holds(os::now()); }
   bool has_spare(PeerId peer) const override { return connected_.contains(spare_link_to(peer)); }
   bool take_path_trouble(PeerId link) override;
 
@@ -100,7 +100,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
   Map<PeerId, Cause> warned_;  // The last cause that was logged since each was connected.
   std::size_t dials_in_round_ = 0;
   bool any_reset_ = false;
-  bool was_dialed_ = false;
+  NameProof name_proof_{settings_.timeout};
 };
 
 }  // namespace plasmid

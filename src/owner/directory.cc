@@ -1,6 +1,7 @@
 #include "owner/directory.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/layout.h"
 
@@ -103,7 +104,7 @@ void Directory::on_probed(const wire::Probed& probed, Time now) {
 
 bool Directory::on_request(const wire::Message& message, Time now) {
   const wire::Cases handle{
-      [&](const wire::In<wire::Report>& report) { on_report(report); },
+      [&](const wire::In<wire::Report>& report) { on_report(report, now); },
       [&](const wire::Dropped& dropped) { drops_.on_dropped(dropped); },
       [&](const wire::Locate& locate) { on_locate(locate); },
       [&](const wire::In<wire::Free>& request) {
@@ -126,7 +127,7 @@ bool Directory::on_request(const wire::Message& message, Time now) {
   });
 }
 
-void Directory::on_report(const wire::In<wire::Report>& report) {
+void Directory::on_report(const wire::In<wire::Report>& report, Time now) {
   const HolderIndex reporter = holders_.index_of(report.route.node);
   if (report.has_dropped_all != 0) {
     holders_.on_emptied(reporter);
@@ -141,8 +142,9 @@ void Directory::on_report(const wire::In<wire::Report>& report) {
       if (held) freed.push_back(number);
       continue;
     }
-    if (change == wire::Change::kHeld && declines(*record, reporter)) {
+    if (change == wire::Change::kHeld && declines(*record, reporter, now)) {
       declined.push_back(number);
+      if (report.has_pushed != 0) unrecorded_.insert(reporter);
       continue;
     }
     if (!held) {
@@ -171,16 +173,34 @@ void Directory::on_report(const wire::In<wire::Report>& report) {
                freed);
 }
 
-// What may be an object's last copy is always recorded.
-bool Directory::declines(Record& record, HolderIndex holder) {
+// What may be an object's last copy takes another location's place, or heap that reads could have.
+// It never takes more, since a node that runs out of memory loses every object.
+bool Directory::declines(Record& record, HolderIndex holder, Time now) {
   const std::size_t growth = record.locations.growth();
   if (!may_grow_ || growth == 0 || record.find(holder) != nullptr) return false;
+  if (may_grow_(growth, Layout(record.size).is_small())) return false;
   const auto is_at_hand = [this](const Location& at) {
     return at.has_copy() && !at.is_unreadable() && !holders_.is_down(at.holder());
   };
-  if (std::ranges::none_of(record.locations, is_at_hand)) return false;
-  if (may_grow_(growth, Layout(record.size).is_small())) return false;
+  const bool may_be_last = std::ranges::none_of(record.locations, is_at_hand);
+  if (may_be_last && (vacate_location(record, now) || may_grow_(growth, false))) return false;
   declined_.insert(holder);
+  return true;
+}
+
+// Forgets a node that had no copy, or else a cached copy that is out of reach. No free would reach
+// that copy, so its holder must report all that it has before its lease is renewed.
+bool Directory::vacate_location(Record& record, Time now) {
+  Location* place = std::ranges::find(record.locations, Role::kAbsent, &Location::role);
+  if (place == record.locations.end()) {
+    place = std::ranges::find_if(record.locations, [this](const Location& at) {
+      return at.role() == Role::kCached && holders_.is_down(at.holder());
+    });
+    if (place == record.locations.end()) return false;
+    unrecorded_.insert(place->holder());
+    drops_.ask_to_report_all(holders_.address(place->holder()), now);
+  }
+  record.locations.erase(place);
   return true;
 }
 
@@ -233,15 +253,20 @@ void Directory::on_lookup(const wire::In<wire::Lookup>& lookup) {
     const std::size_t count = record->locations.size();
     const std::size_t first = most_holders < count ? random_.below(count) : 0;
     std::size_t passed = 0;
-    for (std::size_t named = 0; passed < count && named < most_holders; ++passed) {
+    std::size_t named = 0;
+    for (; passed < count && named < most_holders; ++passed) {
       const Location& location = record->locations[(first + passed) % count];
       if (location.role() == Role::kAbsent) continue;
       if (location.may_be_primary()) holders_.check(location.holder());
       found[{location.holder(), location.has_copy()}].push_back(number);
       ++named;
     }
-    listings.push_back(
-        {record->damaged ? wire::Fate::kDamaged : wire::Fate::kLive, passed == count});
+    for (const HolderIndex holder : unrecorded_ | std::views::take(most_holders - named)) {
+      std::vector<std::uint64_t>& numbers = found[{holder, true}];
+      if (numbers.empty() || numbers.back() != number) numbers.push_back(number);
+    }
+    const bool is_complete = passed == count && named + unrecorded_.size() <= most_holders;
+    listings.push_back({record->damaged ? wire::Fate::kDamaged : wire::Fate::kLive, is_complete});
   }
   for (const auto& [where, numbers] : found) {
     const auto [holder, has_copy] = where;
@@ -289,7 +314,9 @@ void Directory::on_leaving(const wire::In<wire::Leaving>& leaving) {
 
 // A node that drains is shunned, for as long as it keeps asking.
 void Directory::on_advancing(const wire::Advancing& advancing) {
-  if (advancing.bytes > 0) replications_.on_advancing(advancing.number);
+  // A node that is over its quota takes all the bytes before it refuses, so they prove nothing.
+  if (advancing.bytes > 0 && advancing.is_over_quota == 0)
+    replications_.on_advancing(advancing.number);
   const Record* record = records_.find(advancing.number);
   for (std::size_t i = 0; record != nullptr && i < record->locations.size(); ++i) {
     const HolderIndex holder = record->locations[i].holder();
@@ -330,6 +357,7 @@ void Directory::free(std::span<const std::uint64_t> numbers, std::optional<wire:
     bytes_ -= record->size;
     records_.erase(number);
   }
+  if (records_.empty()) unrecorded_.clear();
   drops_.send(numbers, by_holder, answer, now);
 }
 

@@ -8,6 +8,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <span>
 #include <utility>
 
@@ -60,9 +61,10 @@ class Directory {
   bool on_request(const wire::Message& message, Time now);
   void on_restarted(const wire::Route& holder);
   void on_probed(const wire::Probed& probed, Time now);
-  void on_report(const wire::In<wire::Report>& report);
+  void on_report(const wire::In<wire::Report>& report, Time now);
   void doubt_if_down(Record& record) const;
-  bool declines(Record& record, HolderIndex holder);
+  bool declines(Record& record, HolderIndex holder, Time now);
+  bool vacate_location(Record& record, Time now);
   void recall_the_declined();
   void on_locate(const wire::Locate& locate);
   void on_lookup(const wire::In<wire::Lookup>& lookup);
@@ -81,6 +83,8 @@ class Directory {
   Buffer& outbox_;
   MayGrow may_grow_;
   Set<HolderIndex> declined_;  // The holders that were told to evict a copy.
+  // Those that may keep copies for which there was no room in the records. Searches are told.
+  std::set<HolderIndex> unrecorded_;
   Random random_;
   std::uint64_t next_number_ = 1;
   Records records_;

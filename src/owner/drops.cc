@@ -29,6 +29,14 @@ Drops::Drops(const wire::Route& self, Duration timeout, Buffer& outbox)
       answer_within_(ticks_length(timeout, kBriefly)),
       outbox_(outbox) {}
 
+Drops::Holder& Drops::holder_at(const Address& address, Time now) {
+  const auto [entry, is_new] = holders_.try_emplace(address);
+  Holder& holder = entry->second;
+  if (is_new) resend_at(address, holder, now + resend_after_);
+  if (is_new) holder.quiet_since = now;
+  return holder;
+}
+
 void Drops::send(std::span<const std::uint64_t> numbers, const Map<Address, Places>& by_holder,
                  std::optional<wire::Freed> answer, Time now) {
   const std::uint64_t free = next_id_++;
@@ -37,10 +45,7 @@ void Drops::send(std::span<const std::uint64_t> numbers, const Map<Address, Plac
   if (holders_.empty()) most_holders_ = 1;
   most_holders_ = std::max({most_holders_, holders_.size(), by_holder.size()});
   for (const auto& [address, places] : by_holder) {
-    const auto [entry, is_new] = holders_.try_emplace(address);
-    Holder& holder = entry->second;
-    if (is_new) resend_at(address, holder, now + resend_after_);
-    if (is_new) holder.quiet_since = now;
+    Holder& holder = holder_at(address, now);
     // A large free comes in many full parts, which do not each wait for the same silent holder.
     const bool is_awaited =
         numbers.size() < wire::kMostItems || now < holder.quiet_since + answer_within_;
@@ -63,6 +68,14 @@ void Drops::send(std::span<const std::uint64_t> numbers, const Map<Address, Plac
   if (!answer) return;
   if (batches == 0) return wire::append(outbox_, *answer);
   frees_.emplace(free, Waiting{*answer, batches, now + answer_within_});
+}
+
+// A request that is still open will do, since its answer comes ahead of the reports that it causes.
+void Drops::ask_to_report_all(const Address& address, Time now) {
+  Holder& holder = holder_at(address, now);
+  if (!holder.batches.empty() && holder.batches.rbegin()->second.places.empty()) return;
+  holder.batches.emplace(next_id_++, Batch{});
+  fill_window(address, holder);
 }
 
 void Drops::on_dropped(const wire::Dropped& message) {

@@ -34,6 +34,8 @@ class Drops {
   // REQUIRES: there are at most wire::kMostItems numbers.
   void send(std::span<const std::uint64_t> numbers, const Map<Address, Places>& by_holder,
             std::optional<wire::Freed> answer, Time now);
+  // For a holder that may miss frees. Its lease is not renewed until it has obeyed.
+  void ask_to_report_all(const Address& address, Time now);
   void on_dropped(const wire::Dropped& message);
   void on_heard(const Address& holder, Time now);
   // A probe of that holder has failed.
@@ -68,6 +70,7 @@ class Drops {
     Time until;
   };
 
+  Holder& holder_at(const Address& address, Time now);
   void resend_at(const Address& address, Holder& holder, Time time);
   std::size_t window(const Address& address, std::size_t holders) const;
   void fill_window(const Address& address, Holder& holder);

@@ -143,21 +143,6 @@ bool Repairs::is_working_on(std::uint64_t number) const {
   return (sweep_from_ || record.is_parked) && !stuck_.contains(number) && needs_work(record);
 }
 
-// A placement whose source is down would only wait out the same silence again.
-void Repairs::cancel_placements_with_news() {
-  const auto has_news = [this](const Placement& placement) {
-    return holders_.news_of(placement.to) != Holders::News::kNone ||
-           holders_.is_down(placement.from);
-  };
-  for (const auto& [tag, placement] : placements_.cancel_if(has_news)) {
-    if (holders_.is_down(placement.to)) holders_.scout_beyond(placement.to);
-    for (const std::uint64_t number : placement.numbers) {
-      Task* task = find_in(tasks_, number);
-      if (task != nullptr && task->placement == tag) requeue(number, *task);
-    }
-  }
-}
-
 void Repairs::cancel_placements_of_freed() {
   const auto is_live = [this](std::uint64_t number) { return tasks_.contains(number); };
   placements_.cancel_if(
@@ -220,6 +205,7 @@ void Repairs::flush() {
     wire::append_in_parts(outbox_, wire::Demote{holders_.route_to(holder)}, numbers);
   }
   if (tasks_.empty()) tasks_ = decltype(tasks_)();
+  if (idle()) interrupters_.clear();
 }
 
 void Repairs::advance(std::uint64_t number, Task& task, Record& record) {

@@ -140,6 +140,8 @@ class Repairs {
   std::optional<std::uint64_t> sweep_from_;  // The records from this number on are yet to be swept.
   bool sweeps_again_ = false;                // There has been news since this sweep began.
 
+  Set<HolderIndex> interrupters_;  // Their restarts have ended placements since it was last idle.
+
   Placements placements_;
   // Empty but during flush().
   std::map<HolderIndex, std::vector<std::uint64_t>> demotions_;

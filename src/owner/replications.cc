@@ -13,10 +13,9 @@ void Replications::add(const wire::In<wire::Replicate>& request, Ticks age) {
       {{request.route, request.tag}, {request.items.begin(), request.items.end()}, age});
 }
 
-// A node that is over its quota takes all the bytes before it refuses, so they prove nothing then.
 void Replications::on_advancing(std::uint64_t number) {
   for (Waiting& call : calls_) {
-    if (call.beats_excused == 0 || call.is_excused || call.was_too_full) continue;
+    if (call.beats_excused == 0 || call.is_excused) continue;
     if (std::ranges::find(call.numbers, number) != call.numbers.end()) call.beats_excused = 0;
   }
 }
@@ -56,6 +55,7 @@ bool Replications::is_hopeful(const Waiting& call) const {
 bool Replications::excuse(Waiting& call, const Failure& failure) const {
   if (!holders_.any_refused_lately() || call.beats_excused >= kBeatsToGiveUp) return false;
   call.is_excused = true;
+  call.excused_for = call.outcomes.size();
   const bool is_parted =
       failure.code == ErrorCode::kObjectLost && !holders_.is_down_at(failure.node);
   call.was_parted = call.was_parted || is_parted;
@@ -68,6 +68,7 @@ bool Replications::collect_outcomes(Waiting& call) const {
   while (call.outcomes.size() < call.numbers.size()) {
     const std::optional<Failure> outcome = outcome_of(call.numbers[call.outcomes.size()], call);
     if (!outcome) return false;
+    if (!*outcome && call.excused_for == call.outcomes.size()) call.beats_excused = 0;
     if (outcome->cause == Cause::kNoRoom) call.no_room = outcome;
     call.outcomes.push_back(*outcome);
   }

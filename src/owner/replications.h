@@ -38,7 +38,8 @@ class Replications {
     Ticks beats = 0;
     // For how many beats its failure has been put off for nodes that refuse dials.
     Ticks beats_excused = 0;
-    bool is_excused = false;  // At the last flush.
+    bool is_excused = false;                   // At the last flush.
+    std::optional<std::size_t> excused_for{};  // Which of `numbers`. To save that one is progress.
     // Live nodes were full, or could not fetch. Asking them once more is no progress.
     bool was_too_full = false;
     bool was_parted = false;

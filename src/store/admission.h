@@ -173,6 +173,17 @@ class Reclaimer {
   ~Reclaimer() = default;
 };
 
+// Sends pieces of copies to peers. Each pins its copy, and the pins of a transfer overlap, so they
+// end only in a *lull*, in which no more pieces are sent from memory.
+class Server {
+ public:
+  // The memory that a lull would soon unpin: that of cache, and of primaries if they are wanted.
+  virtual std::uint64_t bytes_in_service(bool with_primaries) const = 0;
+
+ protected:
+  ~Server() = default;
+};
+
 class Admission {
  public:
   // While a line is closed, lines of later ranks are tried only in an occasional turn. A turn
@@ -184,6 +195,9 @@ class Admission {
       : store_(store), spiller_(spiller), full_timeout_(full_timeout), now_(now) {}
 
   void set_reclaimer(Reclaimer& reclaimer) { reclaimer_ = &reclaimer; }
+  void set_server(const Server& server) { server_ = &server; }
+  // A head gets one lull before it fails, if that may make its room.
+  bool is_in_lull() const;
 
   // Meets the request now if it fits and no closed line is in its way, or else queues it.
   void submit(AllocationRequest& request, Rank rank);
@@ -204,7 +218,8 @@ class Admission {
   }
   // What must be obtainable before new primaries take `bytes`, so that they leave room to read.
   std::uint64_t with_headroom(std::uint64_t bytes) const {
-    return std::max(bytes, std::min(bytes + spiller_.headroom(), obtainable_by_spilling()));
+    return std::max(bytes + spiller_.least_headroom(bytes),
+                    std::min(bytes + spiller_.headroom(), obtainable_by_spilling()));
   }
 
   // Whether the copies that are pinned now may become primaries, as by an adoption, and still leave
@@ -253,6 +268,9 @@ class Admission {
     Backoff backoff{};
     Shortfall shortfall{};
     std::uint64_t compactions = 0;
+    Time lull_began = kNever;
+    Time lull_until = Time::min();
+    bool is_lull_draining = false;
   };
 
   struct Line {
@@ -287,7 +305,10 @@ class Admission {
   Attempt attempt(AllocationRequest& request, Line& line);
   void continue_attempt(AllocationRequest& request, Line& line);
   void note_failure_of_head(const Line& line, const Shortfall& shortfall);
-  void fail_unless_excused(AllocationRequest& request, const Line& line, const Attempt& last);
+  void fail_unless_excused(AllocationRequest& request, Line& line, const Attempt& last);
+  bool has_lull(const Line& line) const;
+  bool begin_lull(Head& head, const Shortfall& shortfall);
+  void follow_lull(Head& head);
   void fail_expired();
   void meet_or_fail(AllocationRequest& request, Line& line);
   Allocated try_head(Line& line);
@@ -300,6 +321,7 @@ class Admission {
   Store& store_;
   Spiller& spiller_;
   Reclaimer* reclaimer_ = nullptr;
+  const Server* server_ = nullptr;
   Compactor compactor_{store_};
   Duration full_timeout_;
   const Time& now_;

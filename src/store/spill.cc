@@ -137,6 +137,19 @@ bool Spiller::make_room(std::uint64_t bytes) {
   return (!entries_.empty() || file_.is_erasing()) && !failed_;  // Erasing makes room in the file.
 }
 
+std::uint64_t Spiller::least_headroom(std::uint64_t bytes) const {
+  const std::uint64_t largest = oversized_.empty() ? headroom() : *oversized_.rbegin();
+  const bool can_make_room = !failed_ && file_.room() >= std::max(largest, bytes);
+  return can_make_room ? 0 : largest;
+}
+
+void Spiller::release(std::vector<Extent> ranges) {
+  for (const Extent& range : ranges) {
+    if (const auto at = oversized_.find(range.length); at != oversized_.end()) oversized_.erase(at);
+  }
+  file_.release(std::move(ranges));
+}
+
 // A copy that the file has no room for goes to the back, so that a smaller one is tried next time.
 bool Spiller::queue_next() {
   Pin copy = store_.pin_idlest();
@@ -145,6 +158,7 @@ bool Spiller::queue_next() {
   const std::optional<std::uint64_t> in_file = file_.allocate(length);
   if (!in_file) return false;
   largest_ = std::max(largest_, length);
+  if (length > headroom()) oversized_.insert(length);
   queued_ += copy->own.extent.length;
   entries_.push_back({std::move(copy), *in_file});
   return true;
@@ -152,16 +166,17 @@ bool Spiller::queue_next() {
 
 void Spiller::write_next() {
   if (entries_.empty()) return;
-  Disk::Spans spans;
+  DiskJob job;
   std::uint64_t left = kBytesInJob;
-  for (auto entry = entries_.begin(); entry != entries_.end() && left > 0; ++entry) {
+  for (auto entry = entries_.begin(); entry != entries_.end() && left > 0 && !job.is_full();
+       ++entry) {
     const std::uint64_t from = entry->written;
     const std::uint64_t length = std::min(entry->copy->layout().footprint() - from, left);
-    spans.push_back({entry->in_file + from, {entry->copy->own.extent.offset + from, length}});
+    job.add({entry->in_file + from, {entry->copy->own.extent.offset + from, length}});
     entry->written += length;
     left -= length;
   }
-  file_.write(std::move(spans), [this](bool succeeded) { on_written(succeeded); });
+  file_.write(job.take(), [this](bool succeeded) { on_written(succeeded); });
 }
 
 void Spiller::on_written(bool succeeded) {
@@ -179,7 +194,7 @@ void Spiller::on_written(bool succeeded) {
       unused.push_back({in_file, length});
     }
   }
-  file_.release(unused);
+  release(std::move(unused));
   write_next();
 }
 
@@ -203,29 +218,28 @@ Restorer::Entry& Restorer::entry_for(const Pin& copy) {
 
 void Restorer::flush() {
   if (is_reading_) return;
-  Disk::Spans spans;
-  for (std::uint64_t bytes = 0; !queued_.empty() && bytes < kBytesInJob;) {
+  DiskJob job;
+  for (std::uint64_t bytes = 0; !queued_.empty() && bytes < kBytesInJob && !job.is_full();) {
     Entry& entry = take_front(queued_);
     if (entry.waiters.empty() && !entry.is_retry) {
       finish(entry, Restored::kUnreadable);
       continue;
     }
     reading_.push_back(entry);
-    bytes += ask(entry, kBytesInJob - bytes, spans);
+    bytes += ask(entry, kBytesInJob - bytes, job);
     if (one_at_a_time_ == 0) continue;
     --one_at_a_time_;
     break;
   }
-  is_reading_ = !spans.empty();
-  if (is_reading_) file_.read(std::move(spans), [this](bool succeeded) { on_read(succeeded); });
+  is_reading_ = !job.empty();
+  if (is_reading_) file_.read(job.take(), [this](bool succeeded) { on_read(succeeded); });
 }
 
 // The list of checksums comes with the first blocks, since they are checked against it.
-std::uint64_t Restorer::ask(Entry& entry, std::uint64_t bytes, Disk::Spans& spans) {
+std::uint64_t Restorer::ask(Entry& entry, std::uint64_t bytes, DiskJob& job) {
   const Storage& storage = entry.copy->own;
   const auto add = [&](Extent part) {
-    spans.push_back(
-        {storage.spilled_at + part.offset, {storage.extent.offset + part.offset, part.length}});
+    job.add({storage.spilled_at + part.offset, {storage.extent.offset + part.offset, part.length}});
     return part.length;
   };
   const Layout layout = entry.copy->layout();

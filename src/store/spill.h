@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/time.h"
@@ -29,6 +30,27 @@ class Disk {
 
  protected:
   ~Disk() = default;
+};
+
+// The spans of one job. A job that lasts too long is taken for a hung disk, and a hard disk makes
+// only a few hundred seeks a second, however few bytes they are for.
+class DiskJob {
+ public:
+  void add(const FileSpan& span) {
+    if (spans_.empty() || span.in_file != end_) ++seeks_;
+    end_ = span.in_file + span.in_memory.length;
+    spans_.push_back(span);
+  }
+  bool empty() const { return spans_.empty(); }
+  bool is_full() const { return seeks_ >= kMostSeeks; }
+  Disk::Spans take() { return std::move(spans_); }
+
+ private:
+  static constexpr std::size_t kMostSeeks = 128;
+
+  Disk::Spans spans_;
+  std::uint64_t end_ = 0;
+  std::size_t seeks_ = 0;
 };
 
 // Which of the file's ranges are taken, and who waits for each of the disk's jobs.
@@ -104,6 +126,10 @@ class Spiller {
     return file_.used() == 0 ? 0 : std::min(largest_, store_.capacity() / 4);
   }
 
+  // What new primaries of so many bytes must leave, even if pins are in the way. It is all that the
+  // largest spilled object needs, once the disk could not take enough to make room for it.
+  std::uint64_t least_headroom(std::uint64_t bytes) const;
+
   bool can_spill() const { return file_.limit() > 0; }
   bool is_writing() const { return !entries_.empty() && !failed_ && !file_.is_stuck(); }
   // What the disk would still take, if that is enough for an object like those that it has.
@@ -113,7 +139,7 @@ class Spiller {
   bool is_failing() const { return failed_; }
 
   // Gives back the ranges of objects that have gone.
-  void flush() { file_.release(store_.take_freed_spill_ranges()); }
+  void flush() { release(store_.take_freed_spill_ranges()); }
 
  private:
   struct Entry {
@@ -122,6 +148,7 @@ class Spiller {
     std::uint64_t written = 0;
   };
 
+  void release(std::vector<Extent> ranges);
   bool queue_next();
   void write_next();
   void on_written(bool succeeded);
@@ -131,7 +158,9 @@ class Spiller {
   const Time& now_;
   std::deque<Entry> entries_;  // While there are any, a job is writing the first few.
   std::uint64_t queued_ = 0;   // The memory that `entries_` hold.
-  std::uint64_t largest_ = 0;
+  std::uint64_t largest_ = 0;  // Since the file was last empty.
+  // The lengths of the objects in the file that headroom() does not cover.
+  std::multiset<std::uint64_t> oversized_;
   bool failed_ = false;  // Whether the last write failed.
   Time rested_at_ = Time::min();
 };
@@ -176,7 +205,7 @@ class Restorer {
   };
 
   Entry& entry_for(const Pin& copy);
-  static std::uint64_t ask(Entry& entry, std::uint64_t bytes, Disk::Spans& spans);
+  static std::uint64_t ask(Entry& entry, std::uint64_t bytes, DiskJob& job);
   void on_read(bool succeeded);
   bool check(Entry& entry);
   void finish(Entry& entry, Restored result);

@@ -142,6 +142,7 @@ void Arrivals::tick() {
     for (auto& [id, queue] : sender->queues) {
       tell_of_progress(queue);
       tell_of_wait(queue);
+      tell_of_stalled_disk(queue, 0);
       tell_of_failures(queue);
       monitor_waiting(queue, 0);  // Copies may have been evicted, and heap given back.
     }
@@ -165,6 +166,18 @@ void Arrivals::tell_of_wait(OfferQueue& queue) {
               wire::Waiting{offer.number, queue.id, admission_.obtainable_by_spilling()});
 }
 
+// A last copy in memory must not wait behind these for its promotion, since it can be evicted.
+// Spilled cache keeps its place, for the sake of its pin.
+void Arrivals::tell_of_stalled_disk(OfferQueue& queue, std::size_t first) {
+  if (!spill_buffers_.has_stalled()) return;
+  for (Arrival& arrival : queue.offers | std::views::drop(first)) {
+    const Pin& copy = arrival.copy;
+    if (!wire::is_placement(arrival.offer.keep) || !copy || !copy->storage().is_spilled()) continue;
+    if (!copy->host().must_be_kept() || std::exchange(arrival.needs_disk, true)) continue;
+    peers_.send(queue.peer, wire::NeedsDisk{arrival.offer.number, queue.id});
+  }
+}
+
 // Their turn to be refused may never come.
 void Arrivals::tell_of_failures(const OfferQueue& queue) {
   if (!queue.waits_for_room() || queue.id != wire::QueueId::kPushes) return;
@@ -184,13 +197,15 @@ void Arrivals::tell_of_progress(OfferQueue& queue) {
   const std::pair progress{
       id, front.copy->arrived_bytes() + hashed * front.copy->layout().block_size()};
   if (std::exchange(queue.told, progress) == progress) return;
-  peers_.send(queue.peer, wire::Advancing{{id.owner}, id.number, progress.second});
+  peers_.send(queue.peer,
+              wire::Advancing{
+                  {id.owner}, id.number, progress.second, is_over_quota(*front.copy) ? 1U : 0U});
 }
 
 void Arrivals::wake_all() {
   any_awaits_dial_ = false;
   for (auto& [peer, sender] : senders_) {
-    if (dialbacks_.has_proof()) sender->dialer.reset();
+    if (dialbacks_.has_proof()) sender->stop_awaiting_dial();
     for (auto& [id, queue] : sender->queues) queue.note_change();
   }
 }
@@ -201,7 +216,9 @@ void Arrivals::flush() {
   while (!changed_.empty()) {
     OfferQueue& queue = changed_.front();
     start_more(queue);
-    monitor_waiting(queue, queue.offers.size() - std::exchange(queue.unmonitored, 0));
+    const std::size_t first_new = queue.offers.size() - std::exchange(queue.unmonitored, 0);
+    monitor_waiting(queue, first_new);
+    tell_of_stalled_disk(queue, first_new);
     start_more(queue);  // Some may have failed at once.
     const bool is_checking = !settle_front(queue);
     queue.ListHook<OfferQueue>::unlink();
@@ -220,8 +237,7 @@ bool Arrivals::awaits_dial(Arrival& arrival) {
   if (sender.undialed_for >= Detector::kPatience ||
       (refused != nullptr && arrival.since <= *refused)) {
     undialed_at_[peer] = context_.now;
-    sender.dialer.reset();
-    sender.undialed_for = 0;
+    sender.stop_awaiting_dial();
     arrival.outcome = failure_here(ErrorCode::kNodeUnreachable, Cause::kWrongName);
     return false;
   }
@@ -435,19 +451,28 @@ void Arrivals::refuse(OfferQueue& queue, const Failure& failure) {
   if (queue.unnoted_refusals++ == 0) queue.watch.emplace(detector_, Party{queue.peer});
 }
 
+// A cached copy may lie in the room that is kept for reading spilled objects back.
+Failure Arrivals::why_not_primary(const Arrival& arrival) const {
+  const Copy& copy = *arrival.copy;
+  if (context_.draining) return failure_here(ErrorCode::kNodeUnreachable, Cause::kDraining);
+  if (copy.is_unreadable()) return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
+  if (is_over_quota(copy)) return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
+  const wire::Keep keep = arrival.offer.keep;
+  const bool may_decline = (keep == wire::Keep::kPromoted || keep == wire::Keep::kIfRoomy) &&
+                           copy.is_visible() && !copy.host().must_be_kept();
+  if (!may_decline || admission_.leaves_headroom()) return {};
+  return failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
+}
+
 Failure Arrivals::make_visible(Arrival& arrival) {
   const Ref& ref = arrival.offer.ref;
   if (!arrival.copy) return arrival.outcome.value_or(Failure{});
   if (arrival.copy->is_dropped()) return why_dropped(*arrival.copy, ref, context_.settings.self);
-  if (arrival.is_primary() && context_.draining) {
-    return failure_here(ErrorCode::kNodeUnreachable, Cause::kDraining);
-  }
-  if (arrival.is_primary() && arrival.copy->is_unreadable()) {
-    return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
-  }
-  if (arrival.is_primary() && !arrival.copy->primary &&
-      !store_.is_within_quota(ref.id.owner, arrival.copy->layout().footprint())) {
-    return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
+  if (const Failure refusal = arrival.is_primary() ? why_not_primary(arrival) : Failure{}) {
+    if (refusal.code == ErrorCode::kStoreFull && arrival.offer.keep == wire::Keep::kPromoted) {
+      handovers_.retain_until_saved(*arrival.copy);
+    }
+    return refusal;
   }
   // publish() does not report a primary. The owner has recorded a scattered object already, but
   // must be told of a placed one. So it must of a repeat, since it may have heard by now that the

@@ -13,6 +13,7 @@
 #include "store/admission.h"
 #include "transfer/dialbacks.h"
 #include "transfer/fetcher.h"
+#include "transfer/handovers.h"
 #include "transfer/recheck.h"
 
 namespace plasmid {
@@ -21,7 +22,7 @@ class Arrivals {
  public:
   Arrivals(const Context& context, Peers& peers, Detector& detector, Dialbacks& dialbacks,
            Store& store, Admission& admission, Fetcher& fetcher, Leases& leases,
-           SpillBuffers& spill_buffers, Restorer& restorer)
+           Handovers& handovers, SpillBuffers& spill_buffers, Restorer& restorer)
       : context_(context),
         peers_(peers),
         detector_(detector),
@@ -30,6 +31,7 @@ class Arrivals {
         admission_(admission),
         fetcher_(fetcher),
         leases_(leases),
+        handovers_(handovers),
         spill_buffers_(spill_buffers),
         restorer_(restorer) {}
 
@@ -73,6 +75,7 @@ class Arrivals {
     std::optional<Failure> outcome;
     std::unique_ptr<Recheck> recheck;  // Of a copy that was here already.
     bool gave_way = false;
+    bool needs_disk = false;  // Its sender has been told so.
   };
 
   // The offers from one of a sender's queues. It takes room for the offers that it has, and then
@@ -101,6 +104,11 @@ class Arrivals {
   };
 
   struct FromPeer {
+    void stop_awaiting_dial() {
+      dialer.reset();
+      undialed_for = 0;
+    }
+
     std::map<wire::QueueId, OfferQueue> queues;
     std::size_t offers = 0;
     // While its primaries wait for it to dial back. Its own silence does not count.
@@ -135,9 +143,14 @@ class Arrivals {
   bool check_cached(Arrival& arrival, std::uint64_t& allowance);
   void tell_of_progress(OfferQueue& queue);
   void tell_of_wait(OfferQueue& queue);
+  void tell_of_stalled_disk(OfferQueue& queue, std::size_t first);
   void tell_of_failures(const OfferQueue& queue);
   bool settle_front(OfferQueue& queue);
   void refuse(OfferQueue& queue, const Failure& failure);
+  bool is_over_quota(const Copy& copy) const {
+    return !copy.primary && !store_.is_within_quota(copy.id.owner, copy.layout().footprint());
+  }
+  Failure why_not_primary(const Arrival& arrival) const;
   Failure make_visible(Arrival& arrival);
   Failure failure_here(ErrorCode code, Cause cause) const {
     return {code, cause, context_.settings.self};
@@ -151,6 +164,7 @@ class Arrivals {
   Admission& admission_;
   Fetcher& fetcher_;
   Leases& leases_;
+  Handovers& handovers_;
   SpillBuffers& spill_buffers_;
   Restorer& restorer_;
   StableMap<PeerId, FromPeer> senders_;

@@ -287,13 +287,27 @@ void Detector::on_dial(PeerId link) {
   if (!is_probe_link(link)) node_at(link).dialed = context_.now;
 }
 
-// A probe link's handshake counts only as a last resort on a long path. It comes so late that the
-// node is asked at once whether pings arrive.
+// A probe link's handshake counts only as a last resort: on a long path, or after a cut has broken
+// that link, when all that waited for the heal can fill a path that was short. It comes so late
+// that the node is asked at once whether pings arrive.
 void Detector::on_handshake(PeerId link, Time asked) {
   const PeerId node = peer_at(link);
   if (link == node) node_at(node).handshake_way = (context_.now - asked) / context_.length_of(1);
-  const bool is_last_resort = link == probe_link_to(node) && node_at(node).handshake_way > 0 &&
+  const bool was_cut =
+      node_at(node).unconnected_since[kProbeLink] > context_.now - context_.length_of(kPatience);
+  const bool is_last_resort = link == probe_link_to(node) &&
+                              (node_at(node).handshake_way > 0 || was_cut) &&
                               !peers_.links().has_spare(node);
+  const Ticks way = (context_.now - asked) / context_.length_of(1);
+  if (link != node && is_late(asked) && way <= kAskAfter) {
+    // The path is as long as if a pong had taken that time, and a cut may come before any does.
+    const Ticks more = std::clamp<Ticks>(way, 1, kMostForDistance);
+    const auto extend = [more](Record& record) {
+      record.due_from_afar = std::max(record.due_from_afar, record.due + more);
+    };
+    extend(node_at(node).record);
+    for (const auto& [id, owner] : node_at(node).owners) extend(*owner);
+  }
   if (!is_late(asked) || (link != node && !is_last_resort)) return;
   node_at(node).slow_until = context_.tick_at(asked) + kProbeAfter + kPatience + kMostForDistance;
   node_at(node).was_asked_again = false;

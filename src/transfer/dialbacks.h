@@ -2,8 +2,8 @@
 //
 // A connection serves both ways, and its dialer's name is only the dialer's word. So a second node
 // with a copied name would be given primaries that readers then look for on the first. A node has
-// proof of its name once any peer's dial has reached it. If it is asked to keep a copy or to vouch
-// for one before that, it has the asker dial back.
+// proof of its name when a peer's dial has reached it. If it is asked to keep a copy or to vouch
+// for one without that proof, it has the asker dial back.
 #pragma once
 
 #include <utility>
@@ -12,6 +12,30 @@
 #include "transfer/peers.h"
 
 namespace plasmid {
+
+// An address can be given to another machine while its node runs on. That breaks the connections
+// that were dialed to it, so the proof lasts only while one is open, and for a while after.
+class NameProof {
+ public:
+  explicit NameProof(Duration timeout) : lasts_(kTimeouts * timeout) {}
+
+  void on_dialed(Time now) { until_ = now + lasts_; }
+  // For a connection that a peer has dialed. A spare says nothing, so its end would go unnoticed.
+  void on_opened(PeerId link) {
+    if (!is_spare_link(link)) open_.insert(link);
+  }
+  void on_closed(PeerId link, Time now) {
+    if (open_.erase(link) > 0) on_dialed(now);
+  }
+  bool holds(Time now) const { return !open_.empty() || now < until_; }
+
+ private:
+  static constexpr int kTimeouts = 6;  // Longer than a transfer waits on connections that break.
+
+  Duration lasts_;
+  Time until_ = Time::min();
+  Set<PeerId> open_;
+};
 
 class Dialbacks {
  public:

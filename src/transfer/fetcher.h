@@ -102,6 +102,12 @@ class Fetcher {
   using ReviewHook =
       boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
+  // A holder that kept sending bad bytes, or none. That settles only the calls that had begun.
+  struct Bar {
+    PeerId holder;
+    Time at;
+  };
+
   // All that a fetch needs only once something has gone wrong.
   struct Recovery : ReviewHook {
     explicit Recovery(Fetch& of) : fetch(of) {}
@@ -111,7 +117,7 @@ class Fetcher {
     std::optional<Search> search;
     Time review_at = kNever;
     Time healthy_since = kNever;  // When the search found a healthy holder.
-    std::vector<PeerId> barred;   // Holders that keep sending bad bytes, or none.
+    std::vector<Bar> barred;      // Oldest first.
     // Holders whose disks have stalled. They are asked again at `retry_at`.
     std::vector<PeerId> delayed;
     Time retry_at = kNever;
@@ -177,6 +183,7 @@ class Fetcher {
   void review_some();
   void review(Fetch& fetch);
   bool settle_on_holder(Fetch& fetch);
+  void lift_old_bars(Fetch& fetch);
   void judge(Fetch& fetch);
 
   const Context& context_;

@@ -8,8 +8,7 @@ namespace {
 
 // A batch is answered as a whole, and its answer is what shows a drain's progress.
 constexpr std::uint64_t kMostInspectedAtOnce = 32 * kMiB;
-// The lists take heap, of which a node that is full of small objects has little.
-constexpr std::uint64_t kMostLeavingAtOnce = 131'072;
+constexpr std::uint64_t kMostLeavingAtOnce = wire::Drain::kMostInPoll;
 
 // A retained copy is hidden from workers while it is fetched anew, after its disk has failed.
 bool is_held(const Copy& copy) { return copy.is_visible() || copy.retained; }
@@ -276,6 +275,11 @@ void Handovers::on_promotion(const ObjectId& id) {
   const Copy* copy = store_.find(id);
   if (copy == nullptr || copy->primary || copy->retained) return;
   demoted_[id.owner].push_back(id.number);
+}
+
+void Handovers::retain_until_saved(const Copy& copy) {
+  if (!copy.retained && !is_drain_open_) demoted_[copy.id.owner].push_back(copy.id.number);
+  store_.retain(copy.id);
 }
 
 void Handovers::let_go_of_demoted() {

@@ -41,6 +41,8 @@ class Handovers {
   void on_demote(OwnerId owner, std::span<const std::uint64_t> numbers);
   // An owner wants this copy promoted. REQUIRES: the offer has yet to retain it.
   void on_promotion(const ObjectId& id);
+  // For a copy that may be the last, and cannot be promoted here. It is let go as if demoted.
+  void retain_until_saved(const Copy& copy);
   void on_saved(PeerId peer, const wire::In<wire::Saved>& saved);
   void on_advanced(const wire::Advanced& advanced);
   // What was sent to that node's owners may have been lost.

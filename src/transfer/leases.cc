@@ -148,8 +148,10 @@ void Leases::start_round(Lease& lease) {
   if (lease.round) return;
   const std::size_t count = std::min(lease.changes.size(), wire::kMostItems);
   const auto changes = std::span(lease.changes).last(count);
+  bool has_pushed = false;
   for (auto& [number, change] : changes) {
     const Copy* copy = store_.find({lease.owner, number});
+    has_pushed = has_pushed || (copy != nullptr && copy->was_pushed());
     const bool damaged = change == wire::Change::kDamaged || change == wire::Change::kReplaced;
     if (copy != nullptr && (copy->is_unreadable() || store_.is_fetched_anew(*copy))) {
       change = wire::Change::kUnreadable;
@@ -165,7 +167,8 @@ void Leases::start_round(Lease& lease) {
               wire::Report{{lease.owner},
                            lease.round->number,
                            context_.settings.incarnation,
-                           lease.has_dropped_all ? 1U : 0U},
+                           lease.has_dropped_all ? 1U : 0U,
+                           has_pushed ? 1U : 0U},
               changes);
   lease.changes.resize(lease.changes.size() - count);
   if (lease.changes.empty()) lease.changes.shrink_to_fit();
@@ -209,10 +212,14 @@ void Leases::report_declined_pushes(Lease& lease) {
   std::vector<std::uint64_t> numbers = std::exchange(lease.declined_pushes, {});
   std::ranges::sort(numbers);  // Each read has had its copy declined again.
   numbers.erase(std::ranges::unique(numbers).begin(), numbers.end());
+  std::vector<wire::Reported> again;
   for (const std::uint64_t number : numbers) {
     const Copy* copy = store_.find({lease.owner, number});
-    if (copy != nullptr && copy->is_declined()) add_change(lease, {number, wire::Change::kHeld});
+    if (copy != nullptr && copy->is_declined()) again.push_back({number, wire::Change::kHeld});
   }
+  // Rounds take changes from the back, so those that are still waiting for a turn go first.
+  lease.changes.insert(lease.changes.begin(), again.begin(), again.end());
+  lease.distinct_changes = lease.changes.size();
 }
 
 void Leases::wake_waiters(Lease& lease) {

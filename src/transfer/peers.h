@@ -48,7 +48,7 @@ class Links {
   virtual void finish_reading(PeerId /*peer*/) {}
   // Whether the far end dialed the link's connection, so that its name rests on its own word.
   virtual bool was_accepted(PeerId /*link*/) const { return false; }
-  // Whether any peer's dial to this node's name has ever led here.
+  // Whether a peer's dial to this node's name has led here, and that is still proof. See NameProof.
   virtual bool was_dialed() const { return true; }
   // Whether the peer's spare link is connected. The network opens it when it finds the path long.
   virtual bool has_spare(PeerId /*peer*/) const { return false; }

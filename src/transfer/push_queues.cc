@@ -274,6 +274,16 @@ void PushQueues::on_failed(PeerId peer, const wire::Failed& failed) {
   settle(*entry, failed.failure);
 }
 
+void PushQueues::on_needs_disk(PeerId peer, const wire::NeedsDisk& needs) {
+  Queue* queue = find_queue(peer, needs.queue);
+  Entry* entry = queue == nullptr ? nullptr : find_offer(*queue, needs.offer);
+  if (entry == nullptr || queue->key.needs_disk || !wire::is_placement(entry->order->keep)) return;
+  Key key = key_of(*entry->order, entry->item().ref);
+  key.needs_disk = true;
+  withdraw(*queue, *entry);
+  move_to(queue_for(peer, key), *entry);
+}
+
 void PushQueues::move_to(Queue& queue, Entry& entry) {
   queue.waiting.push_back(entry);
   entry.is_closed = true;
@@ -321,7 +331,8 @@ void PushQueues::on_progress(PeerId peer) {
 }
 
 // While some offers get through, only the queues whose objects do not are given up. Another may
-// just be waiting for room.
+// just be waiting for room. Only a push may do that for ever, so it alone outlasts the others if
+// none gets through. They would each take their turn to fail, at five timeouts a turn.
 void PushQueues::on_reset(PeerId peer, const Set<ObjectId>& owed) {
   Destination* to = find_stable(destinations_, peer);
   if (to == nullptr) return;
@@ -330,9 +341,10 @@ void PushQueues::on_reset(PeerId peer, const Set<ObjectId>& owed) {
     return !entry.is_void() && owed.contains(entry.item().ref.id);
   };
   for (auto& [id, queue] : to->queues) {
-    const bool is_choked =
-        std::ranges::any_of(queue.offered, is_owed) && queue.restarts.count(context_.ticks);
-    start_over(queue, is_hopeless || is_choked);
+    const bool is_cut_off = std::ranges::any_of(queue.offered, is_owed);
+    if (!owed.empty()) queue.is_bystander = id == wire::QueueId::kPushes && !is_cut_off;
+    const bool is_choked = is_cut_off && queue.restarts.count(context_.ticks);
+    start_over(queue, (is_hopeless && !std::exchange(queue.is_bystander, false)) || is_choked);
     queued_ -= queue.offered.size();
     queue.offered.clear();
     queue.offered_bytes = 0;

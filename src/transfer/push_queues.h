@@ -93,6 +93,7 @@ class PushQueues {
   void on_full(PeerId peer, const wire::Full& full);
   void on_waiting(PeerId peer, const wire::Waiting& waiting);
   void on_failed(PeerId peer, const wire::Failed& failed);
+  void on_needs_disk(PeerId peer, const wire::NeedsDisk& needs);
   // The connection that has just ended kept up with all that was sent on it.
   void on_progress(PeerId peer);
   // `owed` are the objects that the peer had asked for on it, and had not acknowledged.
@@ -137,6 +138,7 @@ class PushQueues {
     Address source{};
     int size_class = 0;
     std::uint32_t passed = 0;  // How many larger placements, which waited for room.
+    bool needs_disk = false;   // The destination's, which has stalled.
   };
 
   struct Destination;
@@ -155,6 +157,7 @@ class PushQueues {
     std::optional<std::size_t> window;  // Once the destination has said how many it can take.
     bool has_cancelled = false;         // They are erased at the next flush, all in one pass.
     FruitlessTries restarts;            // Only those that cut off one of its own objects.
+    bool is_bystander = false;          // Since the last of those, one has cut off only others.
   };
 
   // It exists while it has a queue, and a queue while it has an entry.

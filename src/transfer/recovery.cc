@@ -48,7 +48,7 @@ Search* Fetcher::recover(Fetch& fetch) {
 }
 
 void Fetcher::ask(Fetch& fetch, PeerId peer, bool is_unsure) {
-  if (peer == kSelf || std::ranges::count(fetch.recovery->barred, peer) > 0) return;
+  if (peer == kSelf || std::ranges::count(fetch.recovery->barred, peer, &Bar::holder) > 0) return;
   fetch.search()->ask(party_for(fetch, peer), is_unsure);
 }
 
@@ -142,7 +142,7 @@ void Fetcher::on_denial(Fetch& fetch, PeerId peer, const Download::Setback& setb
   if (was_holder) lose_holder(fetch);
   const bool is_hopeless = was_holder && ++fetch.recovery->denials % kMostDenials == 0;
   if (is_hopeless || setback.kind == Download::Setback::Kind::kUseless) {
-    fetch.recovery->barred.push_back(peer);
+    fetch.recovery->barred.push_back({peer, context_.now});
     search->remove(peer);
   }
 }
@@ -261,8 +261,22 @@ bool Fetcher::settle_on_holder(Fetch& fetch) {
 
 // Verdicts
 
+// A holder gets another try only when the calls that it has failed are over. Otherwise new calls
+// could keep those waiting for ever.
+void Fetcher::lift_old_bars(Fetch& fetch) {
+  std::vector<Bar>& barred = fetch.recovery->barred;
+  const auto was_waiting = [&](const Waiter& waiter) { return waiter.since_ <= barred.front().at; };
+  while (!barred.empty() && std::ranges::none_of(fetch.waiters, was_waiting)) {
+    const PeerId holder = barred.front().holder;
+    barred.erase(barred.begin());
+    ask(fetch, holder);
+  }
+}
+
 // Fails the waiters whose deadlines have come. The fetch goes on for those whose calls began later.
 void Fetcher::judge(Fetch& fetch) {
+  lift_old_bars(fetch);
+  const std::vector<Bar>& barred = fetch.recovery->barred;
   Search& search = *fetch.search();
   Search::Prospects prospects;
   if (const Swarm* swarm = fetch.swarm()) {
@@ -274,6 +288,8 @@ void Fetcher::judge(Fetch& fetch) {
     const Ticks deadline = search.deadline(waiter.since_, prospects);
     if (deadline > context_.ticks) {
       next = std::min({next, context_.time_of(deadline), search.pursue(waiter.since_, prospects)});
+    } else if (!barred.empty() && barred.front().at < waiter.since_) {
+      next = std::min(next, context_.now + context_.length_of(1));
     } else {
       waiter.unlink();
       expired.push_back(waiter);
@@ -287,6 +303,7 @@ void Fetcher::judge(Fetch& fetch) {
     return end(fetch, verdict);
   }
   enlist(deserted_, fetch);
+  if (!barred.empty()) review_by(fetch, context_.now);
   while (!expired.empty()) {
     Waiter& waiter = take_front(expired);
     waiter.on_fetched(search.verdict(waiter.since_));

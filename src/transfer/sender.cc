@@ -24,6 +24,9 @@ bool can_serve(const Copy* copy, const wire::Grant& grant) {
          copy->extent_of(grant.block).length == grant.length;
 }
 
+// One that is still arriving stays pinned whether it is served or not.
+bool is_served_in_place(const Copy& copy) { return copy.is_visible() && copy.is_in_memory(); }
+
 }  // namespace
 
 std::optional<PeerId> Referrals::relay_for(PeerId reader, const Copy& copy) {
@@ -207,6 +210,21 @@ Set<ObjectId> Sender::owed_to(PeerId peer) const {
   return owed;
 }
 
+// A lull does not hold back express pieces, and does not wait for a peer that has stalled.
+std::uint64_t Sender::bytes_in_service(bool with_primaries) const {
+  Set<const Copy*> seen;
+  std::uint64_t bytes = 0;
+  for (const auto& [peer, outlet] : outlets_) {
+    if (detector_.overdue(peer) > kAskAfter) continue;
+    for (const Sent& sent : outlet->unacknowledged) {
+      const Copy& host = sent.copy->host();
+      if (!sent.flight || !is_served_in_place(*sent.copy) || !seen.insert(&host).second) continue;
+      if (with_primaries || !host.is_idle()) bytes += host.own.extent.length;
+    }
+  }
+  return bytes;
+}
+
 void Sender::flush() {
   window_.expire();
   express_.expire();
@@ -284,7 +302,8 @@ Step Sender::send_next(Outlet& outlet) {
 
   const wire::Grant grant = outlet.grants.front();
   Copy* copy = store_.find(grant.object);
-  if (copy != nullptr && store_.is_moving(*copy)) {
+  if (copy != nullptr &&
+      (store_.is_moving(*copy) || (is_served_in_place(*copy) && admission_.is_in_lull()))) {
     behind_a_move_.push_back(outlet.peer);
     return {Step::Kind::kIdle};
   }

@@ -7,6 +7,7 @@
 #include <deque>
 #include <optional>
 
+#include "store/admission.h"
 #include "store/store.h"
 #include "transfer/budget.h"
 #include "transfer/leads.h"
@@ -80,21 +81,24 @@ class QueueLimit {
   std::size_t pieces_ = 0;
 };
 
-class Sender {
+class Sender final : private Server {
  public:
   Sender(const Context& context, Peers& peers, Detector& detector, Budget& budget, HeapBudget& heap,
-         Store& store, Leases& leases, SpillBuffers& spill_buffers)
+         Store& store, Admission& admission, Leases& leases, SpillBuffers& spill_buffers)
       : context_(context),
         peers_(peers),
         detector_(detector),
         heap_(heap),
         store_(store),
+        admission_(admission),
         leases_(leases),
         spill_buffers_(spill_buffers),
         referrals_(context, detector, heap),
         leads_(context),
         window_(context, budget, Direction::kSending),
-        express_(context, budget, Direction::kSending) {}
+        express_(context, budget, Direction::kSending) {
+    admission.set_server(*this);
+  }
 
   // These two return false for a breach of the protocol. `is_destination`: of a push that is
   // queued.
@@ -158,6 +162,7 @@ class Sender {
     bool has_delivered = false;         // Since the last piece was sent.
   };
 
+  std::uint64_t bytes_in_service(bool with_primaries) const override;
   void share_out_grants(Outlet& asking);
   bool refer(PeerId reader, const wire::Grant& grant, const Copy& copy);
   bool send_express(Outlet& outlet, const wire::Grant& grant);
@@ -174,6 +179,7 @@ class Sender {
   Detector& detector_;
   HeapBudget& heap_;
   Store& store_;
+  const Admission& admission_;
   Leases& leases_;
   SpillBuffers& spill_buffers_;
   Referrals referrals_;
@@ -186,7 +192,8 @@ class Sender {
   Time next_pings_ = kNever;
   RoundRobin<Outlet> turns_;
   StableMap<PeerId, Outlet> outlets_;
-  std::vector<PeerId> behind_a_move_;  // Their next block is in a copy that compaction is moving.
+  // Their next block is in a copy that compaction is moving, or waits for the end of a lull.
+  std::vector<PeerId> behind_a_move_;
   // They were owed nothing at an acknowledgement, but grants may have come with it.
   std::vector<PeerId> drained_;
   std::size_t grant_limit_ = wire::kMostGrants;  // No peer may have been told more.

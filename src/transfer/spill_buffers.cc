@@ -70,9 +70,9 @@ void SpillBuffers::Reader::advance() {
 std::shared_ptr<SpillBuffers::Batch> SpillBuffers::begin(const std::deque<wire::Grant>& grants,
                                                          std::size_t most, Reader::Reads reads) {
   const auto& batch = reading_.emplace_back(std::make_shared<Batch>(*this));
-  Disk::Spans spans;
+  DiskJob job;
   std::uint64_t filled = 0;
-  for (std::size_t i = 0; i < std::min(grants.size(), most); ++i) {
+  for (std::size_t i = 0; i < std::min(grants.size(), most) && !job.is_full(); ++i) {
     Copy* copy = store_.find(grants[i].object);
     const std::uint32_t block = grants[i].block;
     if (copy == nullptr || !copy->storage().is_spilled() || !copy->has(block) ||
@@ -87,12 +87,12 @@ std::shared_ptr<SpillBuffers::Batch> SpillBuffers::begin(const std::deque<wire::
     if (filled > slot_bytes_) break;
     const std::uint64_t in_file = copy->storage().spilled_at;
     if (block != layout.root()) {
-      spans.push_back({in_file + layout.extent_of_sum(block).offset, {at - kSumBytes, kSumBytes}});
+      job.add({in_file + layout.extent_of_sum(block).offset, {at - kSumBytes, kSumBytes}});
     }
-    spans.push_back({in_file + part.offset, {at, part.length}});
+    job.add({in_file + part.offset, {at, part.length}});
     batch->items.push_back({Pin(store_, *copy), block, true, at});
   }
-  file_.read(std::move(spans), [this](bool succeeded) { on_read(succeeded); });
+  file_.read(job.take(), [this](bool succeeded) { on_read(succeeded); });
   return batch;
 }
 

@@ -23,14 +23,15 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       handovers_(context, peers_, detector_, store_, leases_),
       spill_buffers_(context, memory.bytes, store_, memory.spill_file, leases_),
       receiver_(context, peers_, detector_, budget_),
-      sender_(context, peers_, detector_, budget_, memory.heap, store_, leases_, spill_buffers_),
+      sender_(context, peers_, detector_, budget_, memory.heap, store_, memory.admission, leases_,
+              spill_buffers_),
       uploads_(context, peers_, detector_, store_, sender_),
       swarms_(context, peers_, detector_, receiver_, uploads_),
       fetcher_(context, peers_, detector_, questions_, store_, leases_, receiver_, swarms_),
       pushes_(context, peers_, detector_, store_),
       expected_(peers_, detector_),
       arrivals_(context, peers_, detector_, dialbacks_, store_, memory.admission, fetcher_, leases_,
-                spill_buffers_, restorer_) {}
+                handovers_, spill_buffers_, restorer_) {}
 
 bool Transfer::on_message(PeerId link, const wire::Message& message) {
   if (const auto gone = message.as<wire::OwnerGone>()) return on_owner_gone(link, *gone);
@@ -194,6 +195,7 @@ bool Transfer::on_push_message(PeerId peer, const wire::Message& message) {
       [&](const wire::Full& full) { pushes_.on_full(peer, full); },
       [&](const wire::Waiting& waiting) { pushes_.on_waiting(peer, waiting); },
       [&](const wire::Failed& failed) { pushes_.on_failed(peer, failed); },
+      [&](const wire::NeedsDisk& needs) { pushes_.on_needs_disk(peer, needs); },
   };
   return wire::PushKinds::dispatch(message, cases);
 }

@@ -36,7 +36,8 @@ struct Report {
   Route route;
   std::uint64_t round;
   std::uint64_t incarnation = 0;      // The holder's.
-  std::uint64_t has_dropped_all = 0;  // Not zero: it once gave this owner up as silent for good.
+  std::uint32_t has_dropped_all = 0;  // Not zero: it once gave this owner up as silent for good.
+  std::uint32_t has_pushed = 0;       // Not zero: some of them were pushed, and stay if declined.
 };
 
 // Items: freed objects that the node may still hold. They travel with the renewal, so that no

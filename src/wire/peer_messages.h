@@ -251,8 +251,16 @@ struct Failed {
   Failure failure;
 };
 
+// "This placement needs my disk, which has stalled." The sender moves it to a queue of such offers.
+struct NeedsDisk {
+  static constexpr std::uint32_t kKind = 58;
+  std::uint64_t offer;
+  QueueId queue;
+};
+
 using SwarmKinds = Kinds<Subscribe, Unsubscribe, Availability, Have, More>;
-using PushKinds = Kinds<Offer, Expect, Withdraw, Stored, Refused, Noted, Full, Waiting, Failed>;
+using PushKinds =
+    Kinds<Offer, Expect, Withdraw, Stored, Refused, Noted, Full, Waiting, Failed, NeedsDisk>;
 using BlockKinds = Kinds<Grant, GrantLimit, Ack, Audit, Referral, Query, Answers>;
 
 }  // namespace plasmid::wire

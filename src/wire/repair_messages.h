@@ -2,8 +2,10 @@
 // workers that ask it for copies. docs/durability.md shows the conversations.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
+#include <chrono>
 #include <cstdint>
 
 #include "plasmid/ref.h"
@@ -115,7 +117,8 @@ struct Advancing {
   static constexpr std::uint32_t kKind = 47;
   Route route;
   std::uint64_t number;
-  std::uint64_t bytes;  // Fetched or hashed so far.
+  std::uint64_t bytes;              // Fetched or hashed so far.
+  std::uint64_t is_over_quota = 0;  // The copy will be refused, unless the owner frees others.
 };
 
 // The same, passed on to the object's holders that may be draining.
@@ -165,6 +168,15 @@ struct Census {
 struct Drain {
   static constexpr std::uint32_t kKind = 133;
   enum Step : std::uint64_t { kStop, kStart, kPoll, kFinish };
+  // The objects that one poll asks owners to move. Its lists take heap, of which a node that is
+  // full of small objects has little.
+  static constexpr std::uint64_t kMostInPoll = 131'072;
+
+  // Between polls. It grows with the work that a poll gives, and not with all that is left.
+  static std::chrono::microseconds pause_after(std::uint64_t objects_left) {
+    return std::chrono::microseconds(20'000 + (2 * std::min(objects_left, kMostInPoll)));
+  }
+
   Tag tag;
   Step step;
 };

@@ -108,7 +108,10 @@ def test_an_adoption_waits_while_views_hold_the_room_to_read_back(
     cluster = start_cluster(2, store="8MiB", full_timeout="10m", spill_dir=scratch, spill_limit=MIB)
     store, other = cluster.connect(0), cluster.connect(1)
     store.put(bytes(MIB - 4096))
-    push_out_of_memory(store)  # The disk is full now.
+    # No draft may take the room to read back, so this one only has the disk filled.
+    while not store.stats()["spilled_bytes"]:
+        with pytest.raises(plasmid.Timeout):
+            store.create(15 * MIB // 2, timeout=0.2)
     store.put(bytes(2 * MIB))
     view = store.get(other.put(bytes(5 * MIB)))
     adoption = background(store.adopt, other.put(data := random_bytes(MIB // 2)))

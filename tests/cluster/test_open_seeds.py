@@ -28,13 +28,21 @@ def test_a_frozen_owner_is_reported_in_time_though_its_node_is_back_only_just_be
     simulate(163627)
 
 
-@is_open("transfer-later-slice-meets-a-second-failure")
-def test_a_gather_in_slices_fails_in_time_though_its_owner_dies_meanwhile():
-    name = "Heap.DISABLED_AGatherInSlicesFailsInTimeThoughItsOwnerDiesMeanwhile"
+def run_disabled_unit_test(name: str) -> None:
     flags = ["--gtest_also_run_disabled_tests", f"--gtest_filter={name}"]
     command = [ROOT / "build/release/tests/unit_tests", *flags]
     ended = subprocess.run(command, capture_output=True, text=True, check=False)
     assert ended.returncode == 0, ended.stdout
+
+
+@is_open("store-declined-pushes-keep-their-holder-busy")
+def test_a_holder_of_declined_pushed_copies_is_idle():
+    run_disabled_unit_test("Declined.DISABLED_TheHolderOfAPushedCopyIsIdle")
+
+
+@is_open("transfer-later-slice-meets-a-second-failure")
+def test_a_gather_in_slices_fails_in_time_though_its_owner_dies_meanwhile():
+    run_disabled_unit_test("Heap.DISABLED_AGatherInSlicesFailsInTimeThoughItsOwnerDiesMeanwhile")
 
 
 @pytest.mark.xfail(reason="journal/bugs/transfer-short-cut-on-a-slow-full-link.md", run=False)

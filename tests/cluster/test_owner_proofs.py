@@ -2,6 +2,8 @@
 
 import contextlib
 import signal
+import socket
+import threading
 import time
 
 import pytest
@@ -89,6 +91,48 @@ def test_the_name_of_a_node_that_is_down_gets_a_second_node_no_primary(start_clu
         cluster.nodes[1].kill()
         with pytest.raises(plasmid.NodeUnreachable):
             owner.scatter([b"a result"], [cluster.names[1]])
+
+
+@contextlib.contextmanager
+def forwarded_to(name: str):
+    """Gives an address that leads to the node. At the end, the connections through it break."""
+    host, port = name.split(":")
+    sockets = [socket.create_server((host, 0))]
+
+    def pump(source, sink):
+        with contextlib.suppress(OSError):
+            while chunk := source.recv(65536):
+                sink.sendall(chunk)
+
+    def serve():
+        with contextlib.suppress(OSError):
+            while near := sockets[0].accept()[0]:
+                sockets.extend([near, far := socket.socket()])
+                if far.connect_ex((host, int(port))) != 0:
+                    near.close()
+                for ends in (near, far), (far, near):
+                    threading.Thread(target=pump, args=ends, daemon=True).start()
+
+    threading.Thread(target=serve, daemon=True).start()
+    try:
+        yield f"{host}:{sockets[0].getsockname()[1]}"
+    finally:
+        for each in sockets:
+            with each, contextlib.suppress(OSError):
+                each.shutdown(socket.SHUT_RDWR)
+
+
+def test_a_node_whose_address_has_been_taken_away_is_given_no_primary(start_cluster):
+    cluster = start_cluster(2, timeout=1)
+    owner, moved = cluster.connect(0), cluster.nodes[1]
+    with forwarded_to(moved.name) as name:
+        moved.command += ["--advertise", name]
+        moved.restart()
+        owner.free(owner.scatter([b"while the address leads there"], [name]))
+    time.sleep(8)  # The proof of a name lasts for six timeouts.
+    cluster.connect(1).locations(owner.put(b"a greeting"))
+    with pytest.raises(plasmid.NodeUnreachable):
+        owner.scatter([b"a result"], [name])
 
 
 def test_a_drain_leaves_no_dataset_to_a_second_node_with_a_copied_name(start_cluster, scratch):

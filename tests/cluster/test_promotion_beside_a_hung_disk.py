@@ -9,7 +9,6 @@ from load import primary_bytes
 from support import MIB, cache_on, switch_to_hang_disk
 
 
-@pytest.mark.xfail(reason="journal/bugs/owners-hung-disk-holds-up-promotions.md", strict=False)
 @pytest.mark.parametrize("is_in_memory_too", [False, True])
 def test_a_last_copy_is_promoted_while_another_waits_for_the_disk(
     start_cluster, tmp_path, is_in_memory_too

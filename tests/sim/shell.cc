@@ -60,6 +60,7 @@ void Shell::disconnect(PeerId peer) {
                   node_at(core_.transfer().peers().address(peer)));
   dials_.erase(peer);
   links_.erase(peer);
+  name_proof_.on_closed(peer, world_.run.now());
 }
 
 void Shell::finish_reading(PeerId peer) {
@@ -113,7 +114,7 @@ void Shell::greet(Line& line) {
 
 void Shell::on_greeted(std::unique_ptr<Line> line) {
   const PeerId peer = peer_of(*line);
-  was_dialed_ = was_dialed_ || line->was_accepted;
+  if (line->was_accepted) name_proof_.on_dialed(world_.run.now());
   if (line->was_accepted && line->began < stale_before_[peer]) return;
   dials_.erase(peer);
   if (const Link* old = find_stable(links_, peer); old != nullptr && old->line) {
@@ -123,6 +124,7 @@ void Shell::on_greeted(std::unique_ptr<Line> line) {
     reset(peer, Cause::kReset);
   }
   if (line->was_accepted) stale_before_[peer] = line->began;
+  if (line->was_accepted) name_proof_.on_opened(peer);
   core_.transfer().detector().on_connected(peer);
   line->stage = Line::Stage::kAttached;
   line->attached_at = world_.run.now();

@@ -27,7 +27,7 @@ class Shell final : public Links {
   void disconnect(PeerId peer) override;
   void finish_reading(PeerId peer) override;
   bool was_accepted(PeerId peer) const override;
-  bool was_dialed() const override { return was_dialed_; }
+  bool was_dialed() const override { return name_proof_.holds(world_.run.now()); }
 
   // Serves the sockets that are ready.
   void dispatch();
@@ -102,7 +102,7 @@ class Shell final : public Links {
   Map<PeerId, Time> stale_before_;
   Set<PeerId> resting_;
   bool any_reset_ = false;
-  bool was_dialed_ = false;
+  NameProof name_proof_{world_.run.scenario.timeout};
 };
 
 }  // namespace plasmid::sim

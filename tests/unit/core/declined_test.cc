@@ -24,6 +24,19 @@ class Declined : public CoreFixture {
     return take<wire::Confirm>(sent_to(from)).at(0).declined == 1;
   }
 
+  void take_for_dead(const Ref& ref, int holder) {
+    const Buffer probed =
+        encoded(wire::Probed{.route = {ref.id.owner, node(holder)}, .has_timed_out = 1});
+    ASSERT_TRUE(core_.tools().resident.on_message(first_in(probed), now_));
+  }
+
+  std::vector<Address> look_up(const Ref& ref) {
+    hear(9, encoded(wire::Lookup{{ref.id.owner}, 1}, {{ref.id.number, 8}}));
+    std::vector<Address> named;
+    for (const auto& found : take<wire::Found>(sent_to(9))) named.push_back(found.holder);
+    return named;
+  }
+
   void decline(const Ref& ref) {
     pass(1);
     const auto asked = take<wire::Report>(sent_to(1)).at(0);
@@ -48,6 +61,69 @@ TEST_F(Declined, AfterALossTheHolderIsAskedAgainAndTheLastCopyIsRecorded) {
   report(2, ref, Change::kGone);
   EXPECT_THAT(take<wire::Drop>(sent_to(3)).at(0).items, IsEmpty());
   EXPECT_FALSE(report(3, ref));
+}
+
+TEST_F(Declined, ALastCopyTakesThePlaceOfASilentCachedOneWhoseHolderMustReportAgain) {
+  const Ref ref = detach();
+  for (const int holder : {1, 2}) take_for_dead(ref, holder);
+  EXPECT_FALSE(report(3, ref));
+  EXPECT_THAT(take<wire::Drop>(sent_to(2)).at(0).items, IsEmpty());
+  EXPECT_THAT(look_up(ref), ElementsAre(node(1), node(2), node(3)));
+  hear(2, encoded(wire::Report{{ref.id.owner}, 1}, {}));
+  EXPECT_EQ(take<wire::Confirm>(sent_to(2)).at(0).renews, 0);
+}
+
+TEST_F(Declined, EvenALastCopyIsIfItWouldTakeHeapThatTheNodeLacks) {
+  const Ref ref = detach();
+  take_for_dead(ref, 1);
+  pass(1);  // Node 2 is told to promote its copy, and so may have a primary.
+  take_for_dead(ref, 2);
+  EXPECT_TRUE(report(3, ref));
+  hear(3, encoded(wire::AskSaved{{ref.id.owner}, 1, 0, 1}, {ref.id.number}));
+  EXPECT_TRUE(report(3, ref));
+  gauge_.reading = {100 * kMiB, 20 * kMiB};
+  EXPECT_FALSE(report(3, ref));
+}
+
+TEST_F(Declined, ASearchIsToldOfANodeThatKeepsPushedCopies) {
+  const Ref ref = detach();
+  ASSERT_TRUE(report(3, ref));
+  hear(4, encoded(wire::Report{.route = {ref.id.owner}, .round = 1, .has_pushed = 1},
+                  {{ref.id.number, Change::kHeld}}));
+  ASSERT_EQ(take<wire::Confirm>(sent_to(4)).at(0).declined, 1);
+  EXPECT_THAT(look_up(ref), ElementsAre(node(1), node(2), node(4)));
+}
+
+// The owner answers one report in each tick, which is too slow for them all.
+TEST_F(Declined, PushedCopiesTakeTurnsToBeReportedAndAreSaidToBeHereMeanwhile) {
+  constexpr std::uint64_t kCopies = 20 * wire::kMostItems;
+  for (std::uint64_t number = 0; number < kCopies; ++number) {
+    add_copy(ref_of(number, 8))->mark_pushed();
+  }
+  Set<std::uint64_t> reported;
+  for (Ticks tick = 0; tick < 2 * kTicksPerTimeout; ++tick) {
+    pass(1);
+    const auto asked = take<wire::Report>(sent_to(1)).at(0);
+    EXPECT_EQ(asked.has_pushed, 1);
+    Items<wire::Confirm> numbers;
+    for (const wire::Reported& item : asked.items) numbers.push_back(item.number);
+    reported.insert(numbers.begin(), numbers.end());
+    const auto count = static_cast<std::uint32_t>(numbers.size());
+    hear(1, encoded(wire::Confirm{{kOwner}, asked.round, 1, count}, numbers));
+  }
+  EXPECT_EQ(reported.size(), kCopies);
+  for (std::uint64_t number = 0; number < kCopies; number += wire::kMostItems) {
+    hear_worker(encoded(wire::AskPresence{1, {kOwner, number}}));
+    EXPECT_GT(take<wire::Presence>(replies()).at(0).arrived_bytes, 0);
+  }
+}
+
+// See journal/bugs/store-declined-pushes-keep-their-holder-busy.md.
+TEST_F(Declined, DISABLED_TheHolderOfAPushedCopyIsIdle) {
+  add_copy(ref_of(1, 8))->mark_pushed();
+  decline(ref_of(1, 8));
+  pass(kTicksPerTimeout);
+  EXPECT_THAT(take<wire::Report>(sent_to(1)), IsEmpty());
 }
 
 TEST_F(Declined, ADrainHasItsCopyRecordedOnlyIfThatMayBeTheLast) {

@@ -62,6 +62,48 @@ TEST_F(HotObject, IsMovedThoughItsViewsAreSlowAndAlwaysOverlap) {
   EXPECT_EQ(take<wire::Done>(replies()).size(), 1);
 }
 
+// Node 2 keeps fetching a primary that lies in the middle of the store, with two pieces on their
+// way.
+class ServedObject : public CoreFixture {
+ protected:
+  ServedObject() {
+    const auto before_it = store_.reserve(4 * kMiB);
+    add_copy(served_, true);
+  }
+
+  void put_while_served(std::uint64_t bytes) {
+    const Time end = now_ + 3 * kTimeout;
+    while (replies().empty() && now_ < end) {
+      for (; grants_ < 3; ++grants_) hear(2, encoded(wire::Grant{served_.id, 0, kBytes}));
+      if (bytes > 0) hear_worker(encoded(wire::Allocate{2, 0}, {std::exchange(bytes, 0)}));
+      answer_pings(2);
+      answer_as_owner({});
+      pass_time(milliseconds(5));
+      auto& pieces = pieces_[peer(2)];
+      if (pieces.empty()) continue;
+      pieces.pop_back();
+      --grants_;
+      hear(2, encoded(wire::Ack{1}));
+    }
+  }
+
+  static constexpr std::uint32_t kBytes = 8 * kKiB;
+  const Ref served_ = ref_of(1, kBytes);
+  int grants_ = 0;
+};
+
+TEST_F(ServedObject, IsMovedForAPutThoughItsPiecesAlwaysOverlap) {
+  put_while_served(6 * kMiB);
+  EXPECT_EQ(take<wire::Done>(replies()).size(), 1);
+}
+
+TEST_F(ServedObject, IsHeldBackOnlyBrieflyForAPutThatAViewKeepsFromItsRoom) {
+  const Pin view = store_.pin(served_.id);
+  put_while_served(6 * kMiB);
+  EXPECT_EQ(take<wire::Rejected>(replies()).size(), 1);
+  EXPECT_THAT(pieces_[peer(2)], testing::Not(IsEmpty())) << "the lull is over";
+}
+
 TEST_F(HotObject, OneThatAWorkerKeepsForGoodHardlyHoldsUpItsOtherReaders) {
   put_while_read_for({4 * kTimeout, milliseconds(3), milliseconds(5)});
   EXPECT_EQ(take<wire::Rejected>(replies()).size(), 1);

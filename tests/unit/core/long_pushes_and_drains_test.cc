@@ -118,6 +118,11 @@ TEST_F(LongDrains, OneAsksAboutEveryCopyAndLetsGoOfThemInSteps) {
   EXPECT_EQ(store_.cache_bytes(), store_.used());
 }
 
+// Otherwise the pauses add up to the square of the count, and the drain lapses between its polls.
+TEST(DrainPause, StopsGrowingWithTheObjectsThatAreLeft) {
+  EXPECT_LT(wire::Drain::pause_after(100'000'000), std::chrono::milliseconds(300));
+}
+
 TEST_F(LongDrains, APrimaryThatCannotLeaveHoldsUpTheDrainButNoOtherPrimary) {
   EXPECT_FALSE(hand_over(0));
   EXPECT_EQ(store_.primary_bytes(), kGranule);

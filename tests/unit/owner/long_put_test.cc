@@ -1,4 +1,6 @@
 // A node that refuses dials for under half a timeout fails no put, however long that has lasted.
+#include <ranges>
+
 #include "unit/owner/repair_fixture.h"
 
 namespace plasmid {
@@ -86,6 +88,110 @@ TEST_F(LongPut, OutlastsBriefRefusalsOfTheOnlyNodeThatCanFetch) {
     answer_probe(node(2), false);
   }
   EXPECT_THAT(take<wire::Replicated>(outbox_), IsEmpty());
+}
+
+// Node 3 is full. Node 2 fetches the object between its refusals.
+class PutBesideAFullNode : public LongPut {
+ protected:
+  void pass_outages(bool is_over_quota) {
+    hear(encoded(wire::Roster{}, {node(0), node(2), node(3)}));
+    const auto refuse_at_node_3 = [&] {
+      for (int tries = 0; tries < 4; ++tries) {
+        for (const auto& place : take<wire::Place>(outbox_)) {
+          if (place.to == node(3)) answer(place, {ErrorCode::kStoreFull, Cause::kNoRoom, node(3)});
+        }
+      }
+    };
+    for (int outage = 0; outage < 4; ++outage) {
+      for (int beats = 0; beats < 2; ++beats, beat({2})) refuse_at_node_3();
+      answer_probe(node(2), true);
+      refuse_at_node_3();
+      hear(encoded(wire::Advancing{from(2), 2, 1, is_over_quota ? 1U : 0U}));
+      beat({2});
+      answer_probe(node(2), false);
+    }
+  }
+};
+
+TEST_F(PutBesideAFullNode, OutlastsBriefRefusalsOfTheOnlyNodeWithRoom) {
+  pass_outages(false);
+  EXPECT_THAT(take<wire::Replicated>(outbox_), IsEmpty());
+}
+
+TEST_F(PutBesideAFullNode, IsNotKeptWaitingByBytesThatWillBeOverTheQuota) {
+  pass_outages(true);
+  EXPECT_THAT(take<wire::Replicated>(outbox_), SizeIs(1));
+}
+
+// Node 3 is full. Between its refusals, node 2 stores one object, too quickly to tell of its bytes.
+TEST_F(LongPut, OutlastsBriefRefusalsWhileItsObjectsAreSaved) {
+  hear(encoded(wire::Roster{}, {node(0), node(2), node(3)}));
+  hear(encoded(wire::Free{from(0), 11}, {2}));
+  Items<wire::Replicate> numbers;
+  while (numbers.size() < 5) {
+    Ref ref{.size = 1024 * kMiB, .home = node(0)};
+    directory_.issue(ref);
+    numbers.push_back(ref.id.number);
+  }
+  outbox_.clear();
+  hear(encoded(wire::Replicate{from(0), 12, 2}, numbers));
+  const auto answer_placements = [&](std::uint64_t stored) {
+    for (int tries = 0; tries < 4; ++tries) {
+      for (const auto& place : take<wire::Place>(outbox_)) {
+        const Failure full{ErrorCode::kStoreFull, Cause::kNoRoom, node(3)};
+        if (place.to == node(3) || place.keep == wire::Keep::kPromoted) {
+          const Failure none{ErrorCode::kObjectLost, Cause::kNoCopy, place.to};
+          const wire::Outcome refusal{0, place.keep == wire::Keep::kPromoted ? none : full};
+          hear(encoded(wire::Placed{place.tag}, Items<wire::Placed>(place.items.size(), refusal)));
+        } else if (place.items.at(0).id.number == stored) {
+          answer(place);
+        }
+      }
+    }
+  };
+  for (const std::uint64_t number : numbers | std::views::take(4)) {
+    for (int beats = 0; beats < 2; ++beats, beat({2})) answer_placements(0);
+    answer_probe(node(2), true);
+    answer_placements(number);
+    beat({2});
+    answer_probe(node(2), false);
+  }
+  EXPECT_THAT(take<wire::Replicated>(outbox_), IsEmpty());
+}
+
+// Node 1 is next in line after node 0, and never stays up for long enough to take its copy.
+class PutToARestartingNode : public Repair {
+ protected:
+  void put_among(const Items<wire::Roster>& roster) {
+    hear(encoded(wire::Free{from(0), 8}, {1}));
+    hear(encoded(wire::Roster{}, roster));
+    Ref ref{.size = 1, .home = node(0)};
+    directory_.issue(ref);
+    hear(encoded(wire::Replicate{from(0), 10, 2}, {2}));
+  }
+
+  void restart_under_placement() {
+    placement_on(1);
+    beat();
+    hear(encoded(wire::Restarted{from(1)}));
+    // The owner first asks whether the copy came after the restart.
+    if (++lives_ == 1) answer(placement_on(1), {ErrorCode::kObjectLost, Cause::kNoCopy, node(1)});
+  }
+
+  int lives_ = 0;
+};
+
+TEST_F(PutToARestartingNode, TurnsToTheNextNode) {
+  put_among({node(0), node(1), node(2)});
+  for (int life = 0; life < 2; ++life) restart_under_placement();
+  answer(placement_on(2));
+  EXPECT_FALSE(take<wire::Replicated>(outbox_).at(0).items.at(0));
+}
+
+TEST_F(PutToARestartingNode, FailsIfThereIsNoOther) {
+  put_among({node(0), node(1)});
+  for (int life = 0; life < 3; ++life) restart_under_placement();
+  EXPECT_EQ(take<wire::Replicated>(outbox_).at(0).items.at(0).code, ErrorCode::kNodeUnreachable);
 }
 
 // Nodes 3 to 9 hold other objects, and are no longer in --peers.

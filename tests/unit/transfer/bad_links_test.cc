@@ -125,6 +125,33 @@ TEST_F(BadLinks, BreaksBetweenPlacementsDoNotCountAgainstAPushThatWaitsForRoom) 
   EXPECT_THAT(take<wire::Done>(replies()), IsEmpty());
 }
 
+// Each connection breaks in the middle of the placement, so no offer is ever settled.
+TEST_F(BadLinks, APlacementThatCannotPassFailsWithoutAPushThatWaitsForRoom) {
+  const Pin pushed = add_copy(ref_of(1, kKiB), true);
+  hear_worker(encoded(wire::Push{1, node(2)}, {ref_of(1, kKiB)}));
+  const Ref ref = ref_of(2, 50 * kKiB);
+  const Pin placed = add_copy(ref, true);
+  hear_worker(encoded(wire::Place{2, wire::Keep::kReplica, node(2)}, {ref}));
+  for (Ticks tick = 0; tick < 6 * kTicksPerTimeout; ++tick, pass(1)) {
+    reset(2);
+    transfer_.detector().on_read(peer(2), 1);
+    hear(2, encoded(wire::Grant{ref.id, 0, 50 * kKiB}));
+    answer_pings(2);
+  }
+  EXPECT_TRUE(take<wire::Placed>(replies()).at(0).items.at(0).failure);
+  EXPECT_THAT(take<wire::Done>(replies()), IsEmpty());
+}
+
+// Pongs come on the probe link alone.
+TEST_F(BadLinks, APushEndsIfNoConnectionBringsAnything) {
+  hear_worker(encoded(wire::Push{1, node(2)}, {ref_of(1, kKiB)}));
+  for (Ticks tick = 0; tick < 6 * kTicksPerTimeout; ++tick, pass(1)) {
+    reset(2);
+    hear_on(probe_link_to(peer(2)), encoded(wire::NodePong{now_.time_since_epoch().count(), 1}));
+  }
+  EXPECT_THAT(take<wire::Done>(replies()), SizeIs(1));
+}
+
 TEST_F(BadLinks, LoneReadsThatAreAlwaysOverdueDoNotStarveAGather) {
   std::uint64_t tag = 1;
   const auto read_alone = [&] {

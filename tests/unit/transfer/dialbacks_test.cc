@@ -31,6 +31,20 @@ TEST_F(Dialback, APrimaryWaitsUntilADialHasReachedTheNode) {
   EXPECT_TRUE(is_primary());
 }
 
+TEST(NameProof, LastsWhileADialedConnectionIsOpenAndForAWhileAfter) {
+  NameProof proof(kTimeout);
+  Time now{std::chrono::hours(1)};
+  EXPECT_FALSE(proof.holds(now));
+  proof.on_dialed(now);
+  proof.on_opened(PeerId{1});
+  proof.on_opened(spare_link_to(PeerId{1}));
+  EXPECT_TRUE(proof.holds(now += 100 * kTimeout));
+  proof.on_closed(PeerId{1}, now);
+  EXPECT_TRUE(proof.holds(now += 5 * kTimeout));
+  proof.on_closed(PeerId{2}, now);  // This node had dialed it.
+  EXPECT_FALSE(proof.holds(now += kTimeout));
+}
+
 TEST_F(Dialback, APushNeedsNoDial) {
   offer(wire::Keep::kCache, wire::QueueId::kPushes);
   EXPECT_THAT(take<wire::Stored>(sent_to(1)), SizeIs(1));

@@ -215,6 +215,34 @@ TEST_F(FirstDial, ASlowPongToTheConnectionsFirstPingTakesNoneOfTheOwnersTime) {
   EXPECT_THAT(replies(), IsEmpty());
 }
 
+// The path was short until the cut healed, so it has no spare. The times are those of a trace.
+TEST_F(FirstDial, AProbeLinkThatIsDialedIntoTheQueueAfterACutHasTimeForItsPing) {
+  const PeerId probes = probe_link_to(peer(1));
+  pass(Detector::kProbeAfter + kConnectWithin);
+  core_.on_reset(probes, Cause::kSilent);
+  pass(4);
+  const Time asked = now_;
+  pass(3);
+  transfer_.detector().on_handshake(probes, asked);
+  transfer_.detector().on_connected(probes);
+  pass(3);
+  answer_pings(1);
+  answer_owner_pings(probes);
+  pass(kAWhile);
+  EXPECT_THAT(replies(), IsEmpty());
+}
+
+TEST_F(FirstDial, SlowProbeLinksGiveTheTimeOfALongPathAndNoMore) {
+  pass(Detector::kPatience);
+  for (const PeerId link : {probe_link_to(peer(1)), spare_link_to(peer(1))}) {
+    transfer_.detector().on_handshake(link, now_ - tick_length(kTimeout));
+  }
+  pass(Detector::kProbeAfter);
+  ASSERT_THAT(replies(), IsEmpty());
+  pass(1);
+  EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
+}
+
 TEST_F(FirstDial, HandshakesThatLeadToNothingEndInAnError) {
   for (Ticks tick = 0; tick < 2 * kTicksPerTimeout; tick += 2 * kRoundTrip) {
     pass_until_answer(kRoundTrip);

@@ -125,6 +125,34 @@ TEST_F(Verdicts, AHolderWhoseConnectionsAllBreakIsBarredAfterFiveTimeouts) {
   EXPECT_EQ(take_error(), ErrorCode::kObjectLost);
 }
 
+TEST_F(Verdicts, AHolderThatWasBarredIsTriedAgainForACallThatBeganLater) {
+  land(2, {.holds = Holds::kUnreadable});
+  pass_with_owner(1, {node(2)});
+  sent_to(2).clear();
+  hear_worker(encoded(wire::Get{2}, {ref_}));
+  wait_for_error(kTicksPerTimeout, {node(2)});
+  ASSERT_EQ(error_, ErrorCode::kObjectLost);
+  for (Ticks tick = 0; tick < kAWhile; ++tick) {
+    answer_as_holder(2, Holds::kWhole);
+    pass_with_owner(1, {node(2)});
+  }
+  EXPECT_THAT(take<wire::Got>(replies()), IsEmpty());
+  EXPECT_THAT(take<wire::Grant>(sent_to(2)), SizeIs(1));
+}
+
+TEST_F(Verdicts, NewCallsThatHaveAUselessHolderTriedAgainKeepNoCallWaiting) {
+  constexpr wire::Tag kCalls = 3 * kTicksPerTimeout;
+  std::size_t failed = 0;
+  for (wire::Tag tag = 2; tag <= kCalls; ++tag) {
+    hear_worker(encoded(wire::Get{tag}, {ref_}));
+    answer_as_holder(2, Holds::kWhole);
+    if (!take<wire::Grant>(sent_to(2)).empty()) land(2, {.holds = Holds::kUnreadable});
+    pass_with_owner(1, {node(2)});
+    failed += take<wire::Got>(replies()).size();
+    ASSERT_LT(tag - failed, kTicksPerTimeout / 2);
+  }
+}
+
 TEST_F(Verdicts, AHolderThatComesBackWithACopyThatItCannotReadDelaysNoVerdict) {
   constexpr Ticks kBackAt = 15;
   pass_with_owner(kBackAt, {node(2)});

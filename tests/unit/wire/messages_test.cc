@@ -71,9 +71,10 @@ const Table kOfOwners{
     {50, {32, 0}},    // Expect
     {51, {24, 0}},    // Waiting
     {57, {32, 0}},    // Failed
+    {58, {16, 0}},    // NeedsDisk
     {45, {48, 8}},    // AskSaved
     {46, {40, 8}},    // Saved
-    {47, {48, 0}},    // Advancing
+    {47, {56, 0}},    // Advancing
     {48, {48, 0}},    // Advanced
     {120, {32, 0}},   // Probe
     {121, {40, 0}},   // Probed

@@ -1,0 +1,13 @@
+# A node that holds declined pushed copies is never idle
+
+Status: open.
+
+**How it showed.** An independent tester of earlier fixes found it. With 1.5 million such copies, their holder used 24% of a core at the default `--timeout`, and 82% at 1 s, for as long as they lived. Promise Q2 says that idle nodes send nothing.
+
+**Cause.** An owner that has no heap to record a copy cannot tell it of a free. So the holder asks about each every `0.4 T`.
+
+**Fix.** None for the load; [the starvation that it caused](store-declined-pushes-starved-their-reports.md) is fixed. Two designs were worked through and not built. To send every free to every such holder takes memory in proportion to their number, on a node that has none. To have them report everything after each free is worse under steady frees.
+
+**Test.** `test_a_holder_of_declined_pushed_copies_is_idle` is expected to fail. It runs a unit test.
+
+**Cost.** None.

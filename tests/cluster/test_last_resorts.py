@@ -1,0 +1,167 @@
+"""A used-up quota, a full disk or a past fault must not cost an object that can be kept or read."""
+
+import contextlib
+import os
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import plasmid
+from load import primary_bytes
+from support import MIB, PATIENCE_SECONDS, cache_on, frozen, in_parallel, spill_file, wait_until
+
+
+def fill(store: plasmid.Store) -> list[plasmid.Ref]:
+    refs = []
+    with contextlib.suppress(plasmid.StoreFull):
+        while True:
+            refs.append(store.put(bytes(MIB)))
+    return refs
+
+
+def cache_unpinned(store: plasmid.Store, ref: plasmid.Ref) -> None:
+    cache_on(store, ref)
+    wait_until(lambda: store.stats()["store_pinned_bytes"] == 0, "the view has ended")
+
+
+def test_a_last_copy_beyond_the_quota_is_retained_until_it_is_saved_elsewhere(start_cluster):
+    cluster = start_cluster(3, store="8MiB", quota="2MiB", timeout=2)
+    owner, reader = cluster.connect(0), cluster.connect(2)
+    data = os.urandom(MIB)
+    [ref] = owner.scatter([data], [cluster.names[1]])
+    at_owner, _ = owner.scatter([bytes(MIB)] * 2, [owner.node, reader.node])
+    cache_unpinned(reader, ref)
+    cluster.nodes[1].kill()
+
+    def is_retained() -> bool:
+        stats = reader.stats()
+        return stats["store_evictable_bytes"] == stats["store_pinned_bytes"] == 0
+
+    wait_until(is_retained, "the copy cannot be evicted")
+    assert primary_bytes(reader) < 2 * MIB
+    owner.free(at_owner)
+    wait_until(lambda: reader.stats()["store_evictable_bytes"] > 0, "the copy is cache again")
+    cluster.nodes[2].kill()
+    assert owner.get(ref) == data
+
+
+@pytest.fixture
+def limited(start_cluster, scratch):
+    options = {"store": "32MiB", "timeout": 2, "full_timeout": 1, "spill_limit": "16MiB"}
+    return start_cluster(3, spill_dir=scratch, **options)
+
+
+def test_at_the_spill_limit_an_object_of_over_a_quarter_of_the_store_can_be_read(limited):
+    store = limited.connect(0)
+    large = store.put(data := b"x" * 10 * MIB)
+    fill(store)
+    assert store.get(large) == data
+    store.free(large)
+    fill(store)
+    assert primary_bytes(store) > 37 * MIB, "a quarter is all that is kept for smaller objects"
+
+
+def test_a_put_beside_views_does_not_take_the_room_to_read_back(limited):
+    store = limited.connect(0)
+    first = store.put(data := b"x" * 4 * MIB)
+    refs = fill(store)
+    views = store.get_many(refs[store.stats()["spilled_bytes"] // MIB - 4 :])
+    with pytest.raises(plasmid.StoreFull):
+        store.put(bytes(2 * MIB))
+    del views
+    assert store.get(first) == data
+
+
+def test_a_last_copy_in_the_room_to_read_back_is_saved_elsewhere(limited):
+    store, spare = limited.connect(0), limited.connect(2)
+    first = store.put(data := b"x" * 4 * MIB)
+    fill(store)
+    [other] = store.scatter([bytes(2 * MIB)], [limited.names[1]])
+    cache_unpinned(store, other)
+    limited.nodes[1].kill()
+    wait_until(lambda: primary_bytes(spare) > 0, "another node has the primary")
+
+    def can_be_read() -> bool:
+        with contextlib.suppress(plasmid.StoreFull):
+            return store.get(first) == data
+        return False
+
+    wait_until(can_be_read, "the copy is cache again")
+
+
+@pytest.mark.xfail(reason="journal/bugs/store-last-copy-in-the-room-to-read-back.md", strict=False)
+def test_a_last_copy_that_no_other_node_can_take_leaves_room_to_read_back(limited):
+    limited.nodes[2].kill()
+    store = limited.connect(0)
+    first = store.put(data := b"x" * 4 * MIB)
+    fill(store)
+    [other] = store.scatter([bytes(2 * MIB)], [limited.names[1]])
+    cache_unpinned(store, other)
+    before = primary_bytes(store)
+    limited.nodes[1].kill()
+    wait_until(lambda: primary_bytes(store) > before, "the copy is promoted")
+    assert store.get(first) == data
+
+
+@pytest.mark.parametrize("readers_node", [0, 1], ids=["the reader's disk", "another's disk"])
+def test_readers_that_overlap_are_served_once_a_disk_has_recovered(limited, readers_node):
+    owner, data = limited.connect(0), os.urandom(100_000)
+    ref = owner.put(data)
+    owner.free([owner.put(bytes(MIB)) for _ in range(34)])
+    wait_until(lambda: owner.stats()["store_used_bytes"] == 0, "it is only on disk")
+    file = spill_file(limited.nodes[0])
+    contents = file.read_bytes()
+    os.truncate(file, 0)
+    failures, lock = [], threading.Lock()
+    deadline = time.monotonic() + PATIENCE_SECONDS
+
+    def retry(index: int) -> bool:
+        store = limited.connect(readers_node)
+        time.sleep(0.05 * index)
+        while time.monotonic() < deadline:
+            try:
+                return store.get(ref) == data
+            except plasmid.ObjectLost as error:
+                with lock:
+                    failures.append(error)
+                    if len(failures) == 16:
+                        file.write_bytes(contents)
+            time.sleep(0.01 * index)
+        return False
+
+    assert all(in_parallel(*(lambda index=index: retry(index) for index in range(8))))
+    assert len(failures) >= 16
+
+
+def test_a_gather_counts_the_pages_of_an_adopted_object_once(start_cluster):
+    cluster = start_cluster(2, store="32MiB")
+    store, remote = cluster.connect(0), cluster.connect(1).put(b"x")
+    first = store.put(bytes(20 * MIB))
+    assert store.get_many([first, store.adopt(first), remote])[2] == b"x"
+
+
+def scatter_to_each_other(cluster, size: int) -> None:
+    """The second node reads its call and the offer together, and stages its own object first."""
+    stores, data = [cluster.connect(0), cluster.connect(1)], bytes(size)
+    with ThreadPoolExecutor(2) as threads:
+        with frozen(cluster.nodes[1]):
+            first = threads.submit(stores[0].scatter, [data], [stores[1].node])
+            second = threads.submit(stores[1].scatter, [data], [stores[0].node])
+            wait_until(lambda: stores[0].stats()["queued_pushes"] > 0, "the first is staged")
+        first.result(), second.result()
+
+
+def test_nodes_that_have_cache_can_scatter_to_each_other(start_cluster):
+    cluster = start_cluster(3, store="50MiB", timeout=20, full_timeout=2)
+    earlier = cluster.connect(2).put(bytes(16 * MIB))
+    for index in range(2):
+        cluster.connect(index).get(earlier).release()
+    scatter_to_each_other(cluster, 18 * MIB)
+
+
+@pytest.mark.xfail(reason="journal/bugs/store-two-large-scatters-deadlock.md", strict=False)
+def test_nodes_that_spill_can_scatter_over_half_a_store_to_each_other(start_cluster, scratch):
+    cluster = start_cluster(2, store="50MiB", timeout=20, full_timeout=1, spill_dir=scratch)
+    scatter_to_each_other(cluster, 27 * MIB)

@@ -1,0 +1,53 @@
+// No job has so many seeks that a healthy hard disk would be taken to hang.
+#include "unit/store/spilling_fixture.h"
+
+namespace plasmid {
+namespace {
+
+class DiskJobs : public SpillingFixture {
+ protected:
+  static constexpr std::uint64_t kObjects = 4096;
+
+  struct Waiter final : RestoreWaiter {
+    void on_restored(Restored /*result*/) override {}
+  };
+
+  // They are all only on disk.
+  DiskJobs() : SpillingFixture(kMiB, kObjects * kGranule) {
+    for (std::uint64_t i = 0; i < kObjects; ++i) primary(8);
+    ask(store_.capacity());
+    pass(kTimeout / 2);
+    claims_.clear();
+  }
+
+  std::size_t run_jobs() {
+    std::size_t jobs = 0;
+    for (restorer_.flush(); !disk_.jobs.empty(); restorer_.flush(), ++jobs) finish_job();
+    return jobs;
+  }
+
+  std::size_t jobs_to_read_every(std::uint64_t stride) {
+    std::deque<Waiter> waiters;
+    for (std::uint64_t number = 1; number <= kObjects; number += stride) {
+      const Pin copy = store_.pin({kOwner, number});
+      EXPECT_TRUE(store_.find_room_for(copy));
+      restorer_.restore(copy, waiters.emplace_back());
+    }
+    return run_jobs();
+  }
+};
+
+TEST_F(DiskJobs, NeighboursAreReadTogether) { EXPECT_EQ(jobs_to_read_every(1), 1); }
+
+TEST_F(DiskJobs, ScatteredObjectsAreReadInMany) { EXPECT_GE(jobs_to_read_every(2), 10); }
+
+TEST_F(DiskJobs, ScatteredHolesAreFilledInMany) {
+  for (std::uint64_t number = 1; number <= kObjects; number += 2) free(number);
+  pass(kTimeout / 2);
+  for (std::uint64_t i = 0; i < kObjects / 2; ++i) primary(8);
+  ASSERT_TRUE(spiller_.make_room(store_.idle_bytes()));
+  EXPECT_GE(run_jobs(), 10);
+}
+
+}  // namespace
+}  // namespace plasmid
