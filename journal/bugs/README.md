@@ -19,6 +19,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A push far behind one that waits for room does not notice that its object is lost](pushes-far-down-a-queue-miss-a-loss.md)
 - [Frozen destinations that hold all upload slots or spill buffers delay a push](pushes-frozen-destinations-hold-slots.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
+- [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
 - [A workflow fails with `StoreFull` if the inputs of jobs that are selected together do not fit together](snakemake-jobs-of-one-round.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)
@@ -213,6 +214,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Serving many readers took a node's heap, whatever was left](store-readers-take-heap-unasked.md)
 - [The repair of scattered detached objects got their owner killed](store-repair-steps-got-their-node-killed.md)
 - [Repairs of very many detached objects took their node's heap, whatever was left](store-repairs-of-detached-objects-take-heap-unasked.md)
+- [The room for reading back was kept for freed objects, and for a disk that had recovered](store-room-to-read-back-outlasted-its-cause.md)
 - [A get raised ObjectLost although a live node had a pushed copy that its owner had declined](store-searches-missed-declined-pushes.md)
 - [A put that fitted raised StoreFull because peers were being sent an object](store-serving-peers-failed-a-put.md)
 - [The slices of a gather each waited anew, so its error came late](store-slices-add-up-their-waits.md)

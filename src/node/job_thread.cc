@@ -85,6 +85,10 @@ void DiskThread::write(Spans spans) {
   thread_.submit([this, spans = std::move(spans)] { finish("write to", file_.write(spans)); });
 }
 
+void DiskThread::write_zeros(Extent range) {
+  thread_.submit([this, range] { finish("write to", file_.write_zeros(range)); });
+}
+
 void DiskThread::read(Spans spans) {
   thread_.submit([this, spans = std::move(spans), series = file_.series()] {
     finish("read from", file_.read(spans, series));

@@ -53,6 +53,7 @@ class DiskThread final : public Disk {
   DiskThread(os::Poller& poller, os::Fd file, MutableBytes memory, Core& core);
 
   void write(Spans spans) override;
+  void write_zeros(Extent range) override;
   void read(Spans spans) override;
   void erase(std::vector<Extent> ranges) override;
   void abandon_reads() override { file_.abandon_reads(); }

@@ -63,11 +63,22 @@ bool DiskFile::move_all(Spans spans, MutableBytes memory, Move move) {
   return true;
 }
 
-bool DiskFile::write(Spans spans) {
+bool DiskFile::write(Spans spans) { return write_from(memory_, spans); }
+
+bool DiskFile::write_zeros(Extent range) {
+  Buffer zeros(64 * kKiB);
+  std::vector<FileSpan> spans;
+  for (std::uint64_t at = range.offset; at < range.end(); at += zeros.size()) {
+    spans.push_back({at, {0, std::min<std::uint64_t>(zeros.size(), range.end() - at)}});
+  }
+  return write_from(zeros, spans);
+}
+
+bool DiskFile::write_from(MutableBytes memory, Spans spans) {
   constexpr unsigned kAndWait =
       SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
   const bool written =
-      move_all(spans, memory_, pwritev) && sync_file_range(file_.get(), 0, 0, kAndWait) == 0;
+      move_all(spans, memory, pwritev) && sync_file_range(file_.get(), 0, 0, kAndWait) == 0;
   drop_cached();
   return written;
 }

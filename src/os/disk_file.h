@@ -25,6 +25,7 @@ class DiskFile {
 
   // These block, and give false with errno. A write has reached the device when it returns.
   bool write(Spans spans);
+  bool write_zeros(Extent range);
   bool read(Spans spans, std::uint64_t series);
   void erase(std::vector<Extent> ranges);
 
@@ -36,6 +37,7 @@ class DiskFile {
  private:
   template <class Move>
   bool move_all(Spans spans, MutableBytes memory, Move move);
+  bool write_from(MutableBytes memory, Spans spans);
   bool read_staged(Spans spans, std::uint64_t series);
   void drop_cached();
 

@@ -106,6 +106,11 @@ void SpillFile::write(Disk::Spans spans, Done done) {
   disk_->write(std::move(spans));
 }
 
+void SpillFile::write_zeros(Extent range, Done done) {
+  expect(std::move(done));
+  disk_->write_zeros(range);
+}
+
 void SpillFile::read(Disk::Spans spans, Done done) {
   expect(std::move(done));
   disk_->read(std::move(spans));
@@ -126,9 +131,12 @@ void SpillFile::on_done(bool succeeded) {
 }
 
 bool Spiller::make_room(std::uint64_t bytes) {
-  if (bytes > spillable() || now_ < rested_at_ || file_.is_stuck()) return false;
+  if (now_ < rested_at_ || file_.is_stuck()) return false;
+  if (bytes > spillable()) {
+    if (failed_ && entries_.empty()) try_disk_again(bytes - spillable());
+    return false;
+  }
   if (queued_ >= bytes) return !failed_;
-  if (file_.used() == 0) largest_ = 0;
   const bool was_idle = entries_.empty();
   const std::uint64_t goal = std::max(bytes, std::min(store_.capacity() / 16, kLeastBatch));
   while (queued_ < goal && queue_next()) {
@@ -137,15 +145,27 @@ bool Spiller::make_room(std::uint64_t bytes) {
   return (!entries_.empty() || file_.is_erasing()) && !failed_;  // Erasing makes room in the file.
 }
 
+// A request may lack only the room that is kept because the disk has failed, and no spill will show
+// that it has recovered. So as many zeros are written as the disk would later have to take. Fewer
+// might fit on a disk that is nearly full.
+void Spiller::try_disk_again(std::uint64_t lacking) {
+  const std::uint64_t wanted = lacking + store_.obtainable() + spillable();
+  if (lacking > largest() || wanted <= largest()) return;
+  const std::uint64_t length = round_up(std::max(largest(), wanted - largest()), kGranule);
+  const std::optional<std::uint64_t> in_file = file_.allocate(length);
+  if (!in_file) return;
+  entries_.push_back({{}, {*in_file, length}});
+  write_next();
+}
+
 std::uint64_t Spiller::least_headroom(std::uint64_t bytes) const {
-  const std::uint64_t largest = oversized_.empty() ? headroom() : *oversized_.rbegin();
-  const bool can_make_room = !failed_ && file_.room() >= std::max(largest, bytes);
-  return can_make_room ? 0 : largest;
+  const bool can_make_room = !failed_ && file_.room() >= std::max(largest(), bytes);
+  return can_make_room ? 0 : largest();
 }
 
 void Spiller::release(std::vector<Extent> ranges) {
   for (const Extent& range : ranges) {
-    if (const auto at = oversized_.find(range.length); at != oversized_.end()) oversized_.erase(at);
+    if (--lengths_.at(range.length) == 0) lengths_.erase(range.length);
   }
   file_.release(std::move(ranges));
 }
@@ -157,26 +177,39 @@ bool Spiller::queue_next() {
   const std::uint64_t length = copy->layout().footprint();
   const std::optional<std::uint64_t> in_file = file_.allocate(length);
   if (!in_file) return false;
-  largest_ = std::max(largest_, length);
-  if (length > headroom()) oversized_.insert(length);
+  ++lengths_[length];
   queued_ += copy->own.extent.length;
-  entries_.push_back({std::move(copy), *in_file});
+  entries_.push_back({std::move(copy), {*in_file, length}});
   return true;
 }
 
 void Spiller::write_next() {
   if (entries_.empty()) return;
+  if (Entry& trial = entries_.front(); !trial.copy) {
+    const Extent part{trial.in_file.offset + trial.written,
+                      std::min(trial.in_file.length - trial.written, kBytesInJob)};
+    trial.written += part.length;
+    return file_.write_zeros(part, [this](bool succeeded) { on_tried(succeeded); });
+  }
   DiskJob job;
   std::uint64_t left = kBytesInJob;
   for (auto entry = entries_.begin(); entry != entries_.end() && left > 0 && !job.is_full();
        ++entry) {
     const std::uint64_t from = entry->written;
-    const std::uint64_t length = std::min(entry->copy->layout().footprint() - from, left);
-    job.add({entry->in_file + from, {entry->copy->own.extent.offset + from, length}});
+    const std::uint64_t length = std::min(entry->in_file.length - from, left);
+    job.add({entry->in_file.offset + from, {entry->copy->own.extent.offset + from, length}});
     entry->written += length;
     left -= length;
   }
   file_.write(job.take(), [this](bool succeeded) { on_written(succeeded); });
+}
+
+void Spiller::on_tried(bool succeeded) {
+  const Entry& trial = entries_.front();
+  if (succeeded && trial.written < trial.in_file.length) return write_next();
+  file_.release({trial.in_file});
+  entries_.pop_front();
+  on_written(succeeded);
 }
 
 void Spiller::on_written(bool succeeded) {
@@ -185,13 +218,12 @@ void Spiller::on_written(bool succeeded) {
   std::vector<Extent> unused;
   for (; !entries_.empty(); entries_.pop_front()) {
     const auto& [copy, in_file, written] = entries_.front();
-    const std::uint64_t length = copy->layout().footprint();
-    if (succeeded && written < length) break;
+    if (succeeded && written < in_file.length) break;
     queued_ -= copy->own.extent.length;
     if (succeeded) {
-      copy->own.spilled_at = in_file;
+      copy->own.spilled_at = in_file.offset;
     } else {
-      unused.push_back({in_file, length});
+      unused.push_back(in_file);
     }
   }
   release(std::move(unused));

@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
-#include <set>
 #include <vector>
 
 #include "base/time.h"
@@ -22,6 +22,7 @@ class Disk {
   using Spans = std::vector<FileSpan>;
 
   virtual void write(Spans spans) = 0;
+  virtual void write_zeros(Extent range) = 0;
   virtual void read(Spans spans) = 0;
   // These bytes will not be read again, so their blocks can go back to the file system.
   virtual void erase(std::vector<Extent> ranges) = 0;
@@ -68,6 +69,7 @@ class SpillFile {
   bool is_erasing() const { return is_erasing_; }
 
   void write(Disk::Spans spans, Done done);
+  void write_zeros(Extent range, Done done);
   void read(Disk::Spans spans, Done done);
   void on_done(bool succeeded);
   void abandon_reads() { disk_->abandon_reads(); }
@@ -122,9 +124,7 @@ class Spiller {
 
   // What new primaries should leave obtainable, so that spilled objects can still be read back
   // when the disk takes no more.
-  std::uint64_t headroom() const {
-    return file_.used() == 0 ? 0 : std::min(largest_, store_.capacity() / 4);
-  }
+  std::uint64_t headroom() const { return std::min(largest(), store_.capacity() / 4); }
 
   // What new primaries of so many bytes must leave, even if pins are in the way. It is all that the
   // largest spilled object needs, once the disk could not take enough to make room for it.
@@ -134,7 +134,7 @@ class Spiller {
   bool is_writing() const { return !entries_.empty() && !failed_ && !file_.is_stuck(); }
   // What the disk would still take, if that is enough for an object like those that it has.
   std::uint64_t room_on_disk() const {
-    return failed_ || file_.is_stuck() || file_.room() < largest_ ? 0 : file_.room();
+    return failed_ || file_.is_stuck() || file_.room() < largest() ? 0 : file_.room();
   }
   bool is_failing() const { return failed_; }
 
@@ -143,14 +143,17 @@ class Spiller {
 
  private:
   struct Entry {
-    Pin copy;
-    std::uint64_t in_file;
+    Pin copy;  // Empty for a trial write.
+    Extent in_file;
     std::uint64_t written = 0;
   };
 
+  std::uint64_t largest() const { return lengths_.empty() ? 0 : lengths_.rbegin()->first; }
+  void try_disk_again(std::uint64_t lacking);
   void release(std::vector<Extent> ranges);
   bool queue_next();
   void write_next();
+  void on_tried(bool succeeded);
   void on_written(bool succeeded);
 
   Store& store_;
@@ -158,10 +161,8 @@ class Spiller {
   const Time& now_;
   std::deque<Entry> entries_;  // While there are any, a job is writing the first few.
   std::uint64_t queued_ = 0;   // The memory that `entries_` hold.
-  std::uint64_t largest_ = 0;  // Since the file was last empty.
-  // The lengths of the objects in the file that headroom() does not cover.
-  std::multiset<std::uint64_t> oversized_;
-  bool failed_ = false;  // Whether the last write failed.
+  std::map<std::uint64_t, std::uint64_t> lengths_;  // How many objects in the file have each.
+  bool failed_ = false;  // Whether the last write failed. A trial counts only as a whole.
   Time rested_at_ = Time::min();
 };
 

@@ -67,6 +67,23 @@ def test_frozen_destinations_of_a_large_object_delay_no_other(start_cluster):
         sender.push(ref, healthy.node).wait(2)
 
 
+@pytest.mark.xfail(
+    raises=plasmid.Timeout, reason="journal/bugs/pushes-slow-destinations-slow-their-swarm.md"
+)
+def test_slow_destinations_of_a_large_object_delay_no_other(start_cluster):
+    cluster = start_cluster(10, store="32MiB", timeout=60)
+    with contextlib.ExitStack() as cleanup:
+        testbed = RelayedTestbed(cluster, cleanup)
+        sender, healthy, *slow = map(testbed.connect, range(10))
+        ref = sender.put(bytes(24_000_000))
+        for index, store in enumerate(slow, 2):
+            for wires in testbed.wires:
+                wires[index].bytes_a_second = 250_000
+            sender.push(ref, store.node)
+            wait_until(lambda at=store: at.stats()["received_bytes"], "it has a slot")
+        sender.push(ref, healthy.node).wait(4)
+
+
 @pytest.mark.xfail(raises=plasmid.Timeout, strict=True, reason="the budget comes first")
 def test_stalled_destinations_that_fill_the_budget_delay_no_other(start_cluster):
     cluster = start_cluster(4, store="16MiB", inflight="1MiB", timeout="10m")

@@ -1,6 +1,7 @@
 """Calls that fit get their room, whatever else goes on in the store."""
 
 import contextlib
+import resource
 import threading
 import time
 
@@ -139,3 +140,32 @@ def test_cancelling_a_drain_of_millions_never_stops_its_node_for_long(start_clus
         store.put_many([b"x"] * 50_000)
     store.drain(force=True)
     store.resume()
+
+
+def test_no_room_is_kept_for_a_spilled_object_that_has_been_freed(start_cluster, scratch):
+    cluster = start_cluster(1, store="8MiB", full_timeout=1, spill_dir=scratch, spill_limit="2MiB")
+    store = cluster.connect(0)
+    small, large = store.put(b"x" * 100_000), store.put(bytes(7 * MIB // 4))
+    store.create(6 * MIB + MIB // 5).discard()
+    store.free(large)
+    store.put(bytes(4 * MIB))
+    store.put(bytes(3 * MIB))
+    assert store.get(small) == b"x" * 100_000
+
+
+def test_a_large_put_succeeds_once_a_failed_disk_has_recovered(start_cluster, scratch):
+    cluster = start_cluster(1, store="8MiB", full_timeout=4, spill_dir=scratch)
+    store, pid = cluster.connect(0), cluster.nodes[0].pid
+    first = store.put(bytes(3 * MIB))
+    last = store.put(bytes(6 * MIB))
+    limits = resource.prlimit(pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    with pytest.raises(plasmid.StoreFull):
+        store.put(bytes(6 * MIB))
+    store.free(last)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (4 * MIB, limits[1]))
+    with pytest.raises(plasmid.StoreFull):  # The disk could not take it to make room for a read.
+        store.put(bytes(6 * MIB))
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
+    store.put(bytes(6 * MIB))
+    assert store.get(first) == bytes(3 * MIB)

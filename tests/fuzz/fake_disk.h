@@ -35,6 +35,8 @@ class FakeDisk final : public Disk {
   };
 
   void write(Spans spans) override { jobs_.push_back({true, std::move(spans)}); }
+  // Nothing reads them.
+  void write_zeros(Extent /*range*/) override { jobs_.push_back({true, {}}); }
   void read(Spans spans) override { jobs_.push_back({false, std::move(spans)}); }
   void erase(std::vector<Extent> /*ranges*/) override { jobs_.push_back({true, {}}); }
   void abandon_reads() override {

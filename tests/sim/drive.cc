@@ -29,6 +29,14 @@ void Drive::write(Spans spans) {
   });
 }
 
+void Drive::write_zeros(Extent range) {
+  queue([this, range](Core& core) {
+    file_.resize(std::max<std::size_t>(file_.size(), range.end()));
+    std::ranges::fill(range.of(file()), std::byte{});
+    core.on_disk_done(!take_one(writes_to_fail));
+  });
+}
+
 void Drive::read(Spans spans) {
   queue([this, spans = std::move(spans), series = series_](Core& core) {
     if (series != series_) return core.on_disk_done(false);

@@ -16,6 +16,7 @@ class Drive final : public Disk {
   Drive(Run& run, Memory memory) : run_(run), memory_(std::move(memory)) {}
 
   void write(Spans spans) override;
+  void write_zeros(Extent range) override;
   void read(Spans spans) override;
   void erase(std::vector<Extent> ranges) override;
   void abandon_reads() override { ++series_; }

@@ -10,6 +10,7 @@ namespace plasmid {
 // Keeps no bytes, so only a store of zeros reads back intact.
 struct IdleDisk final : Disk {
   void write(Spans /*spans*/) override { jobs.push_back(0); }
+  void write_zeros(Extent /*range*/) override { jobs.push_back(0); }
   void read(Spans /*spans*/) override { jobs.push_back(0); }
   void erase(std::vector<Extent> ranges) override { jobs.push_back(ranges.size()); }
   void abandon_reads() override {}
