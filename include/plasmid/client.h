@@ -200,6 +200,8 @@ class Dataset {
   std::string path() const;
   // How many files and directories it has. If path() has fewer, a cleaner has removed some.
   std::uint64_t entries() const;
+  // Whether they are these, in any order. Each path begins with the last name in path().
+  bool has_exactly(const std::vector<std::string>& paths) const;
 
  private:
   std::unique_ptr<State> state_;

@@ -46,6 +46,10 @@ struct PythonDataset {
 // A name in a filesystem need not be valid UTF-8.
 std::string from_bytes(const nb::bytes& text) { return {text.c_str(), text.size()}; }
 
+bool has_exactly(const PythonDataset& self, const std::vector<std::filesystem::path>& paths) {
+  return self.opened().has_exactly({paths.begin(), paths.end()});
+}
+
 PythonDataset open(nb::handle store, const std::filesystem::path& source, Timeout timeout,
                    bool verify) {
   Client& client = client_of(store);
@@ -98,6 +102,7 @@ void bind_datasets(nb::module_& module) {
           },
           "The read-only file or directory.")
       .def_prop_ro("_entries", [](const PythonDataset& self) { return self.opened().entries(); })
+      .def("_has_exactly", &has_exactly, "paths"_a)
       .def("close", &PythonDataset::close, "Lets the node evict the files.")
       .def("__fspath__", &PythonDataset::path)
       .def("__enter__", [](nb::object self) { return self; })

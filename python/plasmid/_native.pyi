@@ -78,6 +78,7 @@ class Dataset:
 
     @property
     def _entries(self) -> int: ...
+    def _has_exactly(self, paths: list[str]) -> bool: ...
     def close(self) -> None:
         """Lets the node evict the files."""
 

@@ -29,6 +29,7 @@ struct Dataset::State {
   Call call;
   std::filesystem::path root;
   std::uint64_t entries = 0;
+  std::uint64_t digest = 0;
   os::Fd lock;  // On the directory that has the root.
 };
 
@@ -139,6 +140,7 @@ class Opener {
       if (const auto opened = reply->as<wire::DatasetOpened>()) {
         dataset->root = std::string(opened->items.begin(), opened->items.end());
         dataset->entries = opened->entries;
+        dataset->digest = opened->digest;
         return dataset;
       }
       const auto order = reply->as<wire::LoadDataset>();
@@ -236,6 +238,10 @@ std::string Dataset::path() const {
 }
 
 std::uint64_t Dataset::entries() const { return state_->entries; }
+
+bool Dataset::has_exactly(const std::vector<std::string>& paths) const {
+  return paths.size() == state_->entries && wire::digest_of_paths(paths) == state_->digest;
+}
 
 bool is_dataset_name(std::string_view text) { return wire::DatasetKey::parse(text).has_value(); }
 

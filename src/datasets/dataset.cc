@@ -145,7 +145,8 @@ void Dataset::serve_waiters() {
     use.image = image_;
     touch();
     const Contents& contents = image_->contents();
-    site_.reply(use.worker, wire::DatasetOpened{use.tag, contents.entries}, contents.root);
+    site_.reply(use.worker, wire::DatasetOpened{use.tag, contents.entries, contents.digest},
+                contents.root);
   });
 }
 

@@ -267,8 +267,12 @@ Result<datasets::Contents> DatasetFiles::install_tree(Extent room) {
   if (auto finished = finish_tree(image.tree, *manifest, paths); !finished)
     return fail(finished.error());
   os::remove_unless_kept(image.parts);  // The pack lives on in its mapping.
-  return datasets::Contents{image.name_of(image.tree) / paths.front(), manifest->label,
-                            manifest->user, manifest->file_bytes(), paths.size()};
+  return datasets::Contents{image.name_of(image.tree) / paths.front(),
+                            manifest->label,
+                            manifest->user,
+                            manifest->file_bytes(),
+                            paths.size(),
+                            wire::digest_of_paths(paths)};
 }
 
 // The kernel refuses to run a program that anyone has mapped for writing.

@@ -208,4 +208,10 @@ std::uint64_t Manifest::file_bytes() const {
                                [](const Entry& entry) { return entry.size; });
 }
 
+std::uint64_t digest_of_paths(const std::vector<std::string>& paths) {
+  std::uint64_t sum = 0;
+  for (const std::string& path : paths) sum += checksum_of(std::as_bytes(std::span(path)));
+  return sum;
+}
+
 }  // namespace plasmid::wire

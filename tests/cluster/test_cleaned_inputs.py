@@ -163,8 +163,9 @@ sys.exit(plasmid.__main__.main(sys.argv[1:]))"""
         assert contents_of(scratch / "copy") == TREE, got.stderr
 
 
+@pytest.mark.parametrize("strays", [0, 1, 2])
 def test_a_get_has_a_file_that_was_cleaned_away_just_after_the_open(
-    cluster, here, master, scratch, monkeypatch
+    cluster, here, master, scratch, monkeypatch, strays
 ):
     name, open_dataset = datasets.put(here, master), datasets.open
 
@@ -172,6 +173,8 @@ def test_a_get_has_a_file_that_was_cleaned_away_just_after_the_open(
         monkeypatch.setattr(datasets, "open", open_dataset)
         (later := (dataset := open_dataset(*arguments)).path / "later").chmod(0o755)
         (later / "b").unlink()
+        for number in range(strays):
+            (later / f"b.{number}").touch(0o444)
         os.utime(later, ns=(0, 0))  # As systemd-tmpfiles does, it leaves an old time.
         return dataset
 

@@ -31,7 +31,10 @@ class Input:
         self.inodes = _inodes_of(self.own_path, dataset._entries)  # Parents come first.
         if len(self.inodes) < dataset._entries:
             raise _removed()
-        self.has_additions = len(self.inodes) > dataset._entries
+        start = len(os.fspath(self.own_path.parent)) + 1
+        self.has_additions = not dataset._has_exactly([path[start:] for path in self.inodes])
+        if self.has_additions and len(self.inodes) == dataset._entries:
+            raise _removed()
 
     def is_whole(self) -> bool:
         """False from the first removal on, even if the node has made the files again."""
