@@ -8,6 +8,6 @@ Status: open.
 
 **Fix.** None was tried. To give up on the owner sooner would risk a false `OwnerDied`, so it would have to be asked about every object at the start, which is the work that slices avoid. A real node opens up to 262,144 reads at a time, so it would take a gather with more lost objects than it has places or heap for.
 
-**Test.** `test_a_gather_in_slices_fails_in_time_though_its_owner_dies_meanwhile`, which is expected to fail. It runs a unit test that needs no seed. The seed fails at commit 3c3fd5c, and later changes have shifted it.
+**Test.** `test_a_gather_in_slices_fails_in_time_though_its_owner_dies_meanwhile`, which is expected to fail. It runs a unit test that needs no seed. The seed fails at commit 3c3fd5c, and later changes have shifted it. Seed 1000023615 shows the same at 9fde8a6.
 
 **Cost.** None.

@@ -92,3 +92,22 @@ a1617a8, just before. The core fuzzer passed 1.5 million there, and had last had
 
 ## At d6b3120
 `simulate --seeds 200000` failed only at seed 34261.
+
+## A million seeds, for version 1.1
+`simulate --seeds 1000000` also brings 50,000 ambushes and 100,000 seeds with racks. **At 9fde8a6, 6 of those 1,150,000 runs failed**, over 5.7 billion events and 7 core-hours on a busy machine.
+All six are known issues, and none was of bytes, copies, the budget, leases, leaks or a hang. Each job needs up to 3 GB for the seeds of 1,000 nodes.
+
+| Seeds | What happens |
+|---|---|
+| 404999, 561999, 889999 | a false `OwnerDied`: [the source of a broadcast has 108 to 205 KB/s](../bugs/transfer-too-slow-for-its-crowd.md) |
+| 163627, 857098 | a late `OwnerDied`: [a frozen owner's node is paused during a dial, and cut off](../bugs/transfer-frozen-owner-behind-a-cut-dial.md) |
+| 1000023615 | a late error: [an owner dies before a gather's later slice has begun](../bugs/transfer-later-slice-meets-a-second-failure.md) |
+
+Two sweeps before it were stopped for the sake of fixes.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| c1cf56c | 0 to at least 562,000 | [73999](../bugs/transfer-slow-answer-ended-an-owners-time.md), 163627, [330911](../bugs/pushes-first-stalled-block-cost-two-waits.md), 505999, 561999. Run singly: [620999](../bugs/transfer-slow-peers-were-reset-for-ever.md), which hung, 719999, 857098 and 889999 |
+| fe6760d | 560,000 to 789,999, and 20,000 more | 561999, [599220](../bugs/transfer-simulator-missed-a-scattered-copy.md) |
+
+Seed 505999 has passed since by a shift, and not by a fix. At c1cf56c, `tools/plant_bugs.py` caught all 76 planted bugs, and no seed of the first 10,000 failed with nothing planted.
