@@ -122,6 +122,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain gave up on a large object that was moving at full speed](owners-drain-gave-up-while-bytes-moved.md)
 - [A drain could succeed, and let go of a copy, just after hearing that it was the last](owners-drain-ignored-news-of-a-last-copy.md)
 - [A drain's pauses grew with the square of its objects](owners-drain-paused-by-the-square.md)
+- [A drain of detached objects stalled their owner's node](owners-drain-stalled-the-node-of-detached-objects.md)
 - [A drain called a node safe to stop while it had the only copies of objects](owners-drain-trusted-old-confirmations.md)
 - [A drained node kept last copies for good, and had no room to read](owners-drained-node-kept-last-copies.md)
 - [An owner went on counting a primary that had been dropped as an orphan](owners-dropped-orphan-counted.md)
@@ -192,6 +193,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [`create()` raised `StoreFull` with under 4 KiB to spare, where a put of that size fit](store-draft-needs-whole-pages.md)
 - [A drain got a node that was full of small objects killed](store-drain-killed-a-full-node.md)
 - [The drain of a node with declined pushed copies got their owner's node killed](store-drain-of-declined-pushes-killed-their-owner.md)
+- [A drain got a full node killed if its objects had hundreds of owners](store-drain-of-many-owners-killed-a-full-node.md)
 - [A healthy disk was taken for hung while it erased freed objects, or after its node was frozen](store-freeing-spilled-objects-blocks-reads.md)
 - [At the spill limit, saved objects could not be read, in three more ways](store-full-disk-left-no-room-to-read-back.md)
 - [A node whose heap was full made no new copies of the detached objects that it holds](store-full-heap-puts-off-repairs.md)

@@ -58,9 +58,11 @@ bool Repairs::needs_work(const Record& record) const {
 void Repairs::look_at(std::uint64_t number, const Record& record, bool is_swept) {
   if (!needs_work(record) || stuck_.contains(number)) return;
   // A task takes several times the memory of a record, so work beyond two steps is left to a sweep.
-  if (queue_.size() == 2 * kInShortStep) placements_.limit(step_for(queue_.size()));
   if (!is_swept && queue_.size() >= 2 * placements_.most()) return start_sweep();
-  if (tasks_.try_emplace(number, Task{.is_swept = is_swept}).second) queue_.push_back(number);
+  if (!tasks_.try_emplace(number, Task{.is_swept = is_swept}).second) return;
+  queue_.push_back(number);
+  // Only as the queue grows, since to ask for heap can take as long as a thousand tasks.
+  if (queue_.size() == 2 * kInShortStep) placements_.limit(step_for(queue_.size()));
 }
 
 void Repairs::on_reported(std::uint64_t number, HolderIndex holder, bool held) {

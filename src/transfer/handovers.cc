@@ -6,6 +6,10 @@
 namespace plasmid {
 namespace {
 
+// In objects that are asked about at once: what all owners share, and what each may have. The
+// questions lie in the links' buffers, on a node whose heap may be full.
+constexpr std::size_t kSharedWindow = 32'768;
+constexpr std::size_t kLeastWindow = 32;
 // A batch is answered as a whole, and its answer is what shows a drain's progress.
 constexpr std::uint64_t kMostInspectedAtOnce = 32 * kMiB;
 constexpr std::uint64_t kMostLeavingAtOnce = wire::Drain::kMostInPoll;
@@ -346,7 +350,9 @@ void Handovers::begin_round() {
     inquiry->state = Inquiry::State::kOpen;
     inquiry->node_watch.emplace(detector_, Party{inquiry->party.node});
     ++open_;
-    ask(*inquiry);
+  }
+  for (auto& [owner, inquiry] : inquiries_) {  // Now that their shares are known.
+    if (inquiry->state == Inquiry::State::kOpen) ask(*inquiry);
   }
 }
 
@@ -360,10 +366,11 @@ bool Handovers::is_round_fresh() {
 
 void Handovers::ask(Inquiry& inquiry) {
   const OwnerId owner = inquiry.party.owner.value_or(OwnerId{});
+  const auto most = std::clamp<std::size_t>(kSharedWindow / open_, kLeastWindow, wire::kMostItems);
   Numbers batch;
   std::uint64_t bytes = 0;
   inquiry.asked = inquiry.answered;
-  while (inquiry.asked < inquiry.numbers.size() && batch.size() < wire::kMostItems &&
+  while (inquiry.asked < inquiry.numbers.size() && batch.size() < most &&
          bytes < kMostInspectedAtOnce) {
     const std::uint64_t number = inquiry.numbers[inquiry.asked++];
     const Copy* copy = store_.find({owner, number});

@@ -69,6 +69,37 @@ TEST_F(LongPushes, OneThatIsCancelledWhileEnteringMakesWayForTheNext) {
   EXPECT_EQ(transfer_.pushes().queued(), 0);
 }
 
+class DrainOfManyOwners : public CoreFixture {
+ protected:
+  static constexpr std::uint64_t kOwners = 300;
+  static constexpr std::uint64_t kObjects = 1000 * kOwners;
+
+  DrainOfManyOwners() : CoreFixture(32 * kMiB) {
+    for (std::uint64_t number = 0; number < kObjects; ++number) {
+      Ref ref = ref_of(number, 8);
+      ref.id.owner = OwnerId{1 + (number % kOwners)};
+      add_copy(ref);
+    }
+    hear_worker(encoded(wire::Drain{1, wire::Drain::kStart}));
+    hear_worker(encoded(wire::Drain{2, wire::Drain::kPoll}));
+  }
+};
+
+TEST_F(DrainOfManyOwners, AsksAllOfThemAtOnceButAboutOnlySoManyObjects) {
+  std::uint64_t asked = 0;
+  while (asked < kObjects) {
+    const auto questions = take<wire::AskSaved>(sent_to(1));
+    ASSERT_EQ(questions.size(), kOwners);
+    const std::uint64_t before = asked;
+    for (const auto& question : questions) {
+      asked += question.items.size();
+      hear(1, encoded(wire::Saved{question.route, question.tag}, Items<wire::Saved>{}));
+    }
+    EXPECT_LE(asked - before, 32'768);
+  }
+  EXPECT_EQ(asked, kObjects);
+}
+
 class LongDrains : public CoreFixture {
  protected:
   static constexpr std::uint64_t kObjects = 300'000;

@@ -28,6 +28,23 @@ TEST(OwnerShortOfHeap, PutsOffARepairThatWouldMakeARecordGrow) {
   EXPECT_EQ(take<wire::Place>(outbox).at(0).to, node(2));
 }
 
+// Each question can make the node read its cgroup's files.
+TEST(OwnerShortOfHeap, DoesNotAskForHeapForEachObjectThatItHearsOfAgain) {
+  int questions = 0;
+  Buffer outbox;
+  Directory directory({kOwner, node(0)}, kTimeout, outbox,
+                      [&](auto...) { return ++questions > 0; });
+  Items<wire::Leaving> numbers;
+  while (numbers.size() < wire::kMostItems) {
+    Ref ref{.size = 8, .home = node(1)};
+    directory.issue(ref);
+    numbers.push_back(ref.id.number);
+  }
+  const Buffer leaving = encoded(wire::Leaving{{kOwner, node(1)}}, numbers);
+  for (int poll = 0; poll < 3; ++poll) EXPECT_TRUE(directory.on_message(first_in(leaving), {}));
+  EXPECT_EQ(questions, 1);
+}
+
 // The owner of `count` objects, whose home is node 1 and which have a second primary on node 2.
 class ScatteredShortOfHeap : public testing::Test {
  protected:
