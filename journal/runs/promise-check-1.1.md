@@ -329,7 +329,7 @@ An independent review ran every profile once, with seed 2830, 70 s of traffic an
 | Rule | Profile | What was seen | Likely cause |
 |---|---|---|---|
 | `owner_died_cause` (B2, 2b) | `slow` | The gather `w5_5#5` raised `OwnerDied` for 25 of 50 objects, whose owner was healthy. The owner's node was cut off from 45.33 to 46.97 s, which is `0.47 T`. The error came at 48.13 s, `0.8 T` after the cut began. No host stalled | Plasmid. This is the symptom of [the short cut on a long path](../bugs/transfer-short-cut-on-a-long-path.md), after its fix. The owner's link of 5 Mbit/s was full before and after the cut. No packets were traced. [It is open](../bugs/transfer-short-cut-on-a-slow-full-link.md) |
-| `no_hang` (B2, B3) | `mixed` | A drain with a patience of 4 s raised `Timeout` after 23.9 s, against a limit of 20 s. Cuts, kills and resets overlapped throughout | Probably real progress, which the rule does not allow for. This drain and another both ended one patience after a cut had healed. The record does not show a drain's progress, so this is not proved |
+| `no_hang` (B2, B3) | `mixed` | A drain with a patience of 4 s raised `Timeout` after 23.9 s, against a limit of 20 s. Cuts, kills and resets overlapped throughout | Probably real progress, which the rule does not allow for. This drain and another both ended one patience after a cut had healed. The record does not show a drain's progress, so this is not proved. A heal is itself progress, so a drain that something else still blocks ends one patience after it. Of 29 later drains under cuts alone, one failed, while a cut was still in force |
 | `no_hang` (B2, B3) | `resets` | A scatter of 300 objects with three copies took 22.4 s, against a limit of 20 s, and 23 objects got `NodeUnreachable` | Storms of resets lasted for 20 s of that time, and stalls for 20.7 s. The baseline had a like finding |
 | `copies_in_time` (3c, 6a), 15 times | `calm` (11), `choked` (4) | With no fault in force, calls that made several copies left the links idle for `1.03 T` to `2.21 T`. All succeeded | The machine: a host stalled for over 83% of each call |
 
