@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** `DatasetOpened` has 16 bytes more.
 
 **Wrong guesses.** The count alone. An independent tester showed that it missed a file that root had renamed.
+
+**Review.** An independent tester attacked the count, as above. The digest has had only that tester's script.

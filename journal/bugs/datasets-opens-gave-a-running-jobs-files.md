@@ -20,3 +20,5 @@ Without that check, an independent tester saw one in six opens with `verify=Fals
 **Cost.** None unless a tool adds files. Then each new tree takes about 210 bytes of the kernel's memory for each file, which no budget counts, so a machine that is short of memory refuses the open with `StoreFull`.
 The links change the files' ctime, as restoring their modes did before. The Snakemake plugin takes a new tree for a new version, so the next job waits for the one that has added files.
 [Jobs that began before the addition](datasets-overlapping-jobs-see-added-files.md) still see it.
+
+**Review.** An independent tester found that `get` copied a file that was added during the node's check, and that parallel jobs which each added one failed each other. [Both are fixed](commands-get-missed-a-file-cleaned-during-the-open.md).

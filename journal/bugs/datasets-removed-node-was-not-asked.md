@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `DatasetMembers.OneThatWasRemovedIsAskedAgainAfterAPause`, `DatasetMembers.OneThatWasRemovedServesItsCopiesUntilItIsDrained`, `DatasetMembers.OneThatWasRemovedHearsOfAFree`, `DatasetMembers.OneThatWasRemovedAndStaysSilentIsNotWaitedForAgain`.
 
 **Cost.** A node that is removed because it has gone silent is waited for during the first `0.7 T` of questions, as it was before the reload.
+
+**Review.** An independent tester paused the removed node, as above. The fix also made a test of the census wait for a former member, so that test's holder now forgets it first.
