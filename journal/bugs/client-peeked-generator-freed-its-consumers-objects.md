@@ -12,3 +12,5 @@ A second tester then peeked with `yield from islice(rest, 1)`. An iterator that 
 **Test.** `test_a_generator_that_a_context_manager_reads_keeps_its_scope_to_itself`. `test_a_context_manager_may_delegate_to_a_generator_with_a_scope` has the other side.
 
 **Cost.** A hand-written `__enter__` that steps a generator to enter a scope no longer covers its block, whose objects then last until the connection closes. That is the smaller harm.
+
+A third tester found that what such a generator put later went to a newer scope of its consumer, which freed it. The scope is now also found from the generator's own frame: `test_a_generator_that_was_peeked_at_still_puts_in_its_own_scope`.

@@ -148,7 +148,8 @@ class Scope {
   // A scope that was never left may outlive its owner, whose address is then reused.
   bool is_active_for(nb::handle holder) const {
     if (std::ranges::any_of(delegations_, &Delegation::is_void)) return false;
-    if (holder.is(generator_)) return true;
+    const auto is_holder = [&](const Delegation& one) { return holder.is(one.delegate); };
+    if (holder.is(generator_) || std::ranges::any_of(delegations_, is_holder)) return true;
     return call_python(weak_owner_).is(holder) &&
            !(generator_.is_valid() && is_suspended(generator_));
   }
@@ -188,7 +189,10 @@ class Scope {
   }
 
   std::vector<PyObject*> holders() const {
-    return generator_.is_valid() ? std::vector{owner_, generator_.ptr()} : std::vector{owner_};
+    std::vector all{owner_};
+    if (generator_.is_valid()) all.push_back(generator_.ptr());
+    for (const Delegation& one : delegations_) all.push_back(one.delegate.ptr());
+    return all;
   }
 
   void set_outer(Scope* outer) {

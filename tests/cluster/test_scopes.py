@@ -278,3 +278,21 @@ def test_a_failed_scope_undoes_the_puts_of_a_call_that_it_runs(here):
 
     asyncio.run(main())
     wait_until_empty(here)
+
+
+def test_a_generator_that_was_peeked_at_still_puts_in_its_own_scope(here):
+    def batches():
+        with here.scope():
+            while True:
+                yield here.put(b"batch")
+
+    @contextlib.contextmanager
+    def first():
+        yield from itertools.islice(rest, 1)
+
+    rest = batches()
+    with first(), here.scope():
+        batch = next(rest)
+    assert here.contains(batch)
+    rest.close()
+    wait_until_empty(here)
