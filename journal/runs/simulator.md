@@ -111,3 +111,6 @@ Two sweeps before it were stopped for the sake of fixes.
 | fe6760d | 560,000 to 789,999, and 20,000 more | 561999, [599220](../bugs/transfer-simulator-missed-a-scattered-copy.md) |
 
 Seed 505999 has passed since by a shift, and not by a fix. At c1cf56c, `tools/plant_bugs.py` caught all 76 planted bugs, and no seed of the first 10,000 failed with nothing planted.
+
+At 7236c34, the first 100,000 seeds failed only at 56557, and the six above still failed. A gather now counts pages that an adopted object shares with its original once, so it waited for room where the check
+still demanded `StoreFull` at once. The check now also accepts the wait, but only if the gather fits with such pages counted once.

@@ -5,6 +5,25 @@
 #include "sim/describe.h"
 
 namespace plasmid::sim {
+namespace {
+
+// What a get needs if each adopted object in it shares its original's pages on that node.
+std::uint64_t least_footprint(const Call& call) {
+  if (call.kind != Call::Kind::kGet) return call.footprint;
+  std::uint64_t bytes = 0;
+  for (auto item = call.items.begin(); item != call.items.end(); ++item) {
+    const auto is_same = [&](const Call::Item& other) {
+      return other.object.content.is_same_as(item->object.content) &&
+             other.object.ref.size == item->object.ref.size;
+    };
+    if (std::none_of(call.items.begin(), item, is_same)) {
+      bytes += Layout(item->object.ref.size).footprint();
+    }
+  }
+  return std::min(bytes, call.footprint);
+}
+
+}  // namespace
 
 void Verdicts::judge(const Call& call, const Call::Item& item, const Failure& failure) {
   if (!failure) return judge_success(call, item);
@@ -19,10 +38,12 @@ void Verdicts::judge_allocation(const Call& call, const Failure& failure) {
 }
 
 void Verdicts::judge_rejection(const Call& call, ErrorCode code) {
-  const bool never_fits = call.footprint > run_.scenario.store_bytes;
+  const bool may_never_fit = call.footprint > run_.scenario.store_bytes;
+  const bool may_fit = least_footprint(call) <= run_.scenario.store_bytes;
   const Duration waited = run_.now() - call.start;
   const bool has_waited = !run_.scenario.is_roomy() && waited >= run_.scenario.full_timeout;
-  if (code == ErrorCode::kStoreFull && (never_fits ? waited == Duration{} : has_waited)) return;
+  const bool is_timely = (may_never_fit && waited == Duration{}) || (may_fit && has_waited);
+  if (code == ErrorCode::kStoreFull && is_timely) return;
   run_.violate("3e store full", "{} gave {} after {} s", call.name, name_of(code), seconds(waited));
 }
 
