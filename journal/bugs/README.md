@@ -182,6 +182,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [An adoption or a scatter took the room that is kept for reading spilled objects back](store-adopt-takes-the-room-to-read-back.md)
 - [An adoption raised StoreFull at once where a put would have waited](store-adoption-did-not-wait.md)
 - [An adopted object was saved on bytes that were already damaged on disk](store-adoption-rested-on-bad-bytes-on-disk.md)
+- [Small calls starved the one unfinished put that could have finished](store-batched-put-was-starved-behind-another.md)
+- [Puts of many objects waited for each other beside a small spill file](store-batched-puts-counted-on-a-whole-spill-file.md)
 - [Puts of many objects that each fit the store waited for each other](store-batched-puts-deadlocked.md)
 - [A dataset's inodes, and its files that were still mapped, took memory that no room paid for](store-datasets-take-uncounted-memory.md)
 - [`contains` stayed true of a freed object whose copy had been declined](store-declined-copy-is-said-to-be-here.md)
@@ -212,11 +214,13 @@ with which an independent review first showed the bug. The README's [known issue
 - [Brief local reads passed a closed gate, so their pins never drained](store-local-reads-starve-a-large-call.md)
 - [A long gather could wait for room that had already come](store-long-gather-misses-room.md)
 - [Frees for many owners, workers or holders at once took their node's heap, whatever was left](store-many-frees-take-heap-unasked.md)
+- [Readers whose views of a cached object overlapped kept it from being evicted for a put](store-overlapping-readers-starved-a-put.md)
 - [A push or a drain of millions of objects could make its node seem dead, if the timeout was short](store-push-and-drain-have-long-passes.md)
 - [Serving many readers took a node's heap, whatever was left](store-readers-take-heap-unasked.md)
 - [The repair of scattered detached objects got their owner killed](store-repair-steps-got-their-node-killed.md)
 - [Repairs of very many detached objects took their node's heap, whatever was left](store-repairs-of-detached-objects-take-heap-unasked.md)
 - [The room for reading back was kept for freed objects, and for a disk that had recovered](store-room-to-read-back-outlasted-its-cause.md)
+- [Scatters that kept most objects on their own node waited for each other](store-scatters-deadlocked-on-their-own-node.md)
 - [A get raised ObjectLost although a live node had a pushed copy that its owner had declined](store-searches-missed-declined-pushes.md)
 - [A put that fitted raised StoreFull because peers were being sent an object](store-serving-peers-failed-a-put.md)
 - [The slices of a gather each waited anew, so its error came late](store-slices-add-up-their-waits.md)

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/layout.h"
 #include "client/client_state.h"
 #include "client/session.h"
 
@@ -73,8 +74,12 @@ std::uint64_t NewObjects::count_staged() const {
 void NewObjects::ask_for_room(std::uint64_t page_size, wire::Tag scatter) {
   std::vector<std::uint64_t> sizes;
   sizes.reserve(refs_.size());
-  for (const Ref& ref : refs_) sizes.push_back(ref.size);
-  call_.send(wire::Allocate{0, page_size, count_staged(), scatter}, sizes);
+  std::uint64_t staged_bytes = 0;
+  for (const Ref& ref : refs_) {
+    sizes.push_back(ref.size);
+    if (ref.home != session_.address()) staged_bytes += Layout(ref.size).footprint();
+  }
+  call_.send(wire::Allocate{0, page_size, count_staged(), scatter, staged_bytes}, sizes);
   step_ = Step::kDrafted;
 }
 

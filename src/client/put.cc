@@ -119,18 +119,26 @@ class BatchWriter {
   void watch_homes() {
     std::vector<Address> others = backlog_.homes();
     std::erase(others, session_.address());
-    const std::uint64_t bytes_here = others.empty() ? bytes_if_several_batches() : 0;
+    const std::uint64_t bytes_here = bytes_if_several_batches();
     if (!others.empty() || bytes_here > 0) watch_.send(wire::Scatter{0, bytes_here}, others);
   }
 
+  // The room for the objects that stay here. If some do, the others need room for one batch.
   std::uint64_t bytes_if_several_batches() const {
     if (homes_.size() == 1) return 0;
     std::uint64_t bytes = 0;
+    std::uint64_t to_stage = 0;
     for (std::size_t index = 0; index < homes_.size(); ++index) {
       // Those that can never fit ask for no room.
       const std::uint64_t more = sources_.footprint(index);
-      if (more <= capacity_ && bytes + more <= capacity_ + session_.spill_bytes()) bytes += more;
+      if (more > capacity_) continue;
+      if (homes_[index] != session_.address()) {
+        to_stage = std::max({to_stage, more, std::min(to_stage + more, largest_batch())});
+      } else if (bytes + more <= capacity_ + session_.spill_bytes()) {
+        bytes += more;
+      }
     }
+    if (bytes > 0) bytes += to_stage;
     return homes_.size() > kMostInBatch || bytes > largest_batch() ? bytes : 0;
   }
 

@@ -19,6 +19,7 @@ Drafts::Drafts(Worker& worker, wire::Tag tag, const wire::In<wire::Allocate>& al
       sizes_(allocate.items.begin(), allocate.items.end()),
       alignment_(std::max(allocate.page_size, kGranule)),
       scatter_(allocate.scatter),
+      staged_bytes_(allocate.staged_bytes),
       staged_(allocate.staged != 0),
       some_stay_(allocate.staged < sizes_.size()) {
   for (const std::uint64_t size : sizes_) {
@@ -65,7 +66,7 @@ void Drafts::clear_room_to_receive() {
 
 Allocated Drafts::try_allocate() {
   auto* scatter = worker_.find_request<Scatter>(scatter_);
-  const std::uint64_t bytes = std::max(wanted(), scatter != nullptr ? scatter->wanted() : 0);
+  const std::uint64_t bytes = std::max(wanted(), scatter != nullptr ? scatter->wanted(needed_) : 0);
   if (bytes > store_.obtainable()) return short_of_bytes(bytes - store_.obtainable());
   // The entries are made at the seal. A staged object also takes a place in a push.
   const std::uint64_t for_pushes = staged_ ? sizes_.size() * kBytesInPush : 0;
@@ -87,7 +88,7 @@ Allocated Drafts::try_allocate() {
     spaces.push_back(std::move(*space));
   }
   spaces_ = std::move(spaces);
-  if (scatter != nullptr) scatter->on_allocated(needed_);
+  if (scatter != nullptr) scatter->on_allocated(needed_ - std::min(needed_, staged_bytes_));
   for_seal_.emplace(worker_.tools().heap.promised(),
                     for_pushes + sizes_.size() * (Store::kCopyBytes + Store::kIndexBytes));
   wire::append(outbox(), wire::Done{tag_}, offsets);
@@ -106,7 +107,7 @@ Time Drafts::since() const {
 
 bool Drafts::give_up() {
   const auto* scatter = worker_.find_request<Scatter>(scatter_);
-  reject_as_full(std::max(needed_, scatter != nullptr ? scatter->wanted() : 0));
+  reject_as_full(std::max(needed_, scatter != nullptr ? scatter->wanted(needed_) : 0));
   return true;
 }
 

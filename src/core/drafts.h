@@ -41,6 +41,7 @@ class Drafts final : public Request, public AllocationRequest, public ListHook<D
   std::vector<std::uint64_t> sizes_;
   std::uint64_t alignment_;
   wire::Tag scatter_;
+  std::uint64_t staged_bytes_;
   bool staged_;
   bool some_stay_;  // As primaries of this node.
   std::uint64_t needed_ = 0;

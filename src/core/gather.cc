@@ -80,8 +80,12 @@ void Gather::take_in() {
     intake.all.add(ref);
     const Copy* copy = intake.is_all_here ? find_in_memory(ref) : nullptr;
     intake.is_all_here = copy != nullptr;
-    if (copy == nullptr || copy->host().pins > 0) continue;
-    intake.unpinned_bytes += copy->storage().extent.length;
+    if (copy == nullptr) continue;
+    if (copy->host().pins == 0) {
+      intake.unpinned_bytes += copy->storage().extent.length;
+    } else if (admission_.could_yield_room(*copy)) {
+      intake.shared_bytes += copy->storage().extent.length;
+    }
   }
   if (is_long()) watch(std::span(targets_).subspan(first));
   targets_.size() < size_ ? pace_.resume_later(*this) : ask_for_room();
@@ -90,6 +94,7 @@ void Gather::take_in() {
 void Gather::ask_for_room() {
   const bool is_all_here = intake_->is_all_here;
   const std::uint64_t unpinned_bytes = intake_->unpinned_bytes;
+  const std::uint64_t shared_bytes = intake_->shared_bytes;
   bytes_ = intake_->all.bytes();
   intake_.reset();
   if (!is_all_here && bytes_ > store_.capacity()) {
@@ -97,7 +102,7 @@ void Gather::ask_for_room() {
     return reject(no_room(worker_.tools(), bytes_));
   }
   stage_ = Stage::kInLine;
-  is_all_here ? admission_.submit_local_read(*this, unpinned_bytes)
+  is_all_here ? admission_.submit_local_read(*this, unpinned_bytes, shared_bytes)
               : admission_.submit_for_worker(*this, bytes_);
   if (stage_ != Stage::kInLine) return;
   enlist(worker_.tools().ticking, *this);

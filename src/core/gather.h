@@ -79,6 +79,7 @@ class Gather final : public Request, public AllocationRequest, public Deferred, 
     Footprints all;
     bool is_all_here = true;
     std::uint64_t unpinned_bytes = 0;  // If it is.
+    std::uint64_t shared_bytes = 0;    // See Admission::submit_local_read().
   };
 
   bool is_long() const { return size_ > pace_.step(); }

@@ -76,24 +76,33 @@ bool Scatter::add(Drafts& drafts) {
   return !has_news;
 }
 
-// What the disk has room for can be had later, by spilling.
-std::uint64_t Scatter::wanted() const {
-  const WorkerTools& tools = worker_.tools();
-  if (tools.half_met_puts == (is_half_met_ ? 1 : 0)) return 0;
-  const std::uint64_t in_memory = left_ - std::min(left_, tools.spiller.room_on_disk());
+// If any put can finish, the one with the least rest can. To make it wait for all its rest at once
+// would let small calls starve it.
+std::uint64_t Scatter::wanted(std::uint64_t batch) const {
+  const HalfMetPuts& puts = worker_.tools().half_met_puts;
+  if (puts.rests.empty() || (is_half_met_ && left_ == *puts.rests.begin())) return 0;
+  // The rest can be had later by spilling, as far as the disk has room.
+  const std::uint64_t on_disk =
+      worker_.tools().spiller.sure_room_on_disk(std::max(batch, puts.largest_batch));
+  const std::uint64_t in_memory = left_ - std::min(left_, on_disk);
   const std::uint64_t most = store_.capacity();
   return in_memory == 0 ? 0 : std::min(admission_.with_headroom(std::min(in_memory, most)), most);
 }
 
 void Scatter::on_allocated(std::uint64_t bytes) {
+  HalfMetPuts& puts = worker_.tools().half_met_puts;
+  if (puts.rests.empty()) puts.largest_batch = 0;
+  leave_half_met();
   left_ -= std::min(left_, bytes);
-  set_half_met(left_ > 0);
+  if (left_ == 0) return;
+  is_half_met_ = true;
+  puts.rests.insert(left_);
+  puts.largest_batch = std::max(puts.largest_batch, bytes);
 }
 
-void Scatter::set_half_met(bool is) {
-  if (std::exchange(is_half_met_, is) == is) return;
-  std::size_t& count = worker_.tools().half_met_puts;
-  is ? ++count : --count;
+void Scatter::leave_half_met() {
+  auto& rests = worker_.tools().half_met_puts.rests;
+  if (std::exchange(is_half_met_, false)) rests.erase(rests.find(left_));
 }
 
 void Scatter::refuse(Drafts& drafts) {

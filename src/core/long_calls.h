@@ -37,11 +37,12 @@ class Watchlist {
 //
 // A put of several batches is a scatter to this node. Its worker can free nothing until it has had
 // all its room, so two that each held a part could wait for each other. As in the banker's
-// algorithm, a put therefore gets a batch only if all its rest would fit, or if it is the only one.
+// algorithm, a put therefore gets a batch only if all its rest would fit, or if no other that
+// has begun has less left.
 class Scatter final : public Request, public Ticking {
  public:
   Scatter(Worker& worker, wire::Tag tag, const wire::In<wire::Scatter>& scatter);
-  ~Scatter() override { set_half_met(false); }
+  ~Scatter() override { leave_half_met(); }
 
   void start() override;
   void tick() override;
@@ -49,13 +50,14 @@ class Scatter final : public Request, public Ticking {
 
   // Adds drafts that may have to wait for room. False if a failed destination has refused them.
   bool add(Drafts& drafts);
-  // The bytes that must be obtainable before the next batch may have its room.
-  std::uint64_t wanted() const;
+  // The bytes that must be obtainable before the next batch, of this size, may have its room.
+  std::uint64_t wanted(std::uint64_t batch) const;
+  // A batch has had its room, of which `bytes` stay on this node.
   void on_allocated(std::uint64_t bytes);
 
  private:
   void refuse(Drafts& drafts);
-  void set_half_met(bool is);
+  void leave_half_met();
 
   Watchlist watchlist_{transfer_, context_.now};
   std::vector<PeerId> failed_;  // Failed destinations that the worker has yet to be told of.

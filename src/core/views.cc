@@ -73,7 +73,7 @@ bool Views::release(std::span<const std::uint64_t> offsets) {
     if (found == table.end()) return false;
     Viewed& viewed = found->second;
     if (!admission_.idle() && (viewed.views > 1 || viewed.copy->host().pins > 1)) {
-      admission_.on_shared_view_ended(viewed.began_at);
+      admission_.on_shared_view_ended(*viewed.copy, viewed.began_at);
     }
     viewed.began_at = admission_.closings();
     if (--viewed.views > 0) continue;

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -34,6 +35,12 @@ class WorkerLinks {
   ~WorkerLinks() = default;
 };
 
+// The puts that have had only some of their room. See Scatter.
+struct HalfMetPuts {
+  std::multiset<std::uint64_t> rests{};  // The bytes that each has yet to get.
+  std::uint64_t largest_batch = 0;
+};
+
 // The parts of the Core that all Workers and their requests share.
 struct WorkerTools {
   Context& context;
@@ -54,7 +61,7 @@ struct WorkerTools {
   List<Deferred> deferred{};
   List<Deferred> throttles{};  // Flushed at every round, until they leave.
   List<Ticking> ticking{};
-  std::size_t half_met_puts = 0;  // They have had only some of their room. See Scatter.
+  HalfMetPuts half_met_puts{};
   Pace pace{context.settings};
 };
 

@@ -46,12 +46,15 @@ void Admission::submit_for_worker(AllocationRequest& request, std::uint64_t byte
 }
 
 // A pin of any size cuts the store in two, so none slips past a head that needs holes joined. Nor
-// does a second pin of the same copy, or readers that overlap would never let go of it.
-void Admission::submit_local_read(AllocationRequest& request, std::uint64_t bytes) {
+// does a second pin of a copy that is in a head's way, or readers that overlap would never let go.
+void Admission::submit_local_read(AllocationRequest& request, std::uint64_t bytes,
+                                  std::uint64_t shared_bytes) {
   const bool is_joining_holes = std::ranges::any_of(lines_, [](const Line& line) {
     return line.is_closed() && line.head.shortfall.footprint > 0;
   });
   if (is_joining_holes) return submit(request, Rank::kWorker);
+  const auto waits = [](const Line& line) { return line.is_closed() && line.head.awaits_bytes(); };
+  if (std::ranges::any_of(lines_, waits)) bytes += shared_bytes;
   if (bytes > 0) return submit_for_worker(request, bytes);
   if (!ask(request)) queue(request, Rank::kWorker);
 }
@@ -173,11 +176,13 @@ void Admission::close(Line& line, Duration patience) {
 
 // Views that overlap never leave their copy unpinned, so only their own ends can tell a gate how
 // patient to be. A view that began after the gate had closed and opened again says nothing of that.
-void Admission::on_shared_view_ended(std::uint16_t began_at) {
+void Admission::on_shared_view_ended(const Copy& copy, std::uint16_t began_at) {
   for (Line& line : lines_) {
-    const bool needs_holes = !line.requests.empty() && line.head.shortfall.footprint > 0;
+    if (line.requests.empty()) continue;
+    const bool is_in_way =
+        line.head.shortfall.footprint > 0 || (line.head.awaits_bytes() && could_yield_room(copy));
     const bool holds_up_readers = is_for_workers(line) || line.head.is_overdue;
-    if (!needs_holes || !holds_up_readers || now_ - line.clock.last_progress() >= full_timeout_)
+    if (!is_in_way || !holds_up_readers || now_ - line.clock.last_progress() >= full_timeout_)
       continue;
     if (began_at != closings_ || !line.gate.is_open()) line.gate.on_draining(now_);
   }

@@ -206,7 +206,13 @@ class Admission {
   void submit_for_worker(AllocationRequest& request, std::uint64_t bytes);
   // The same for a read of copies that are all in memory, of which `bytes` are not pinned yet. It
   // needs no room, but its pins keep room from others.
-  void submit_local_read(AllocationRequest& request, std::uint64_t bytes);
+  // `shared_bytes` are those of the others that could_yield_room().
+  void submit_local_read(AllocationRequest& request, std::uint64_t bytes,
+                         std::uint64_t shared_bytes);
+  // Whether this copy could be evicted or spilled if it had no pins.
+  bool could_yield_room(const Copy& copy) const {
+    return !copy.host().must_be_kept() || spiller_.can_spill();
+  }
   void queue(AllocationRequest& request, Rank rank);
   // Meets a queued request out of turn, if it fits.
   void retry(AllocationRequest& request);
@@ -240,7 +246,7 @@ class Admission {
   bool admit_waiting();
 
   // A view of a copy that stays pinned has ended. It began when closings() was `began_at`.
-  void on_shared_view_ended(std::uint16_t began_at);
+  void on_shared_view_ended(const Copy& copy, std::uint16_t began_at);
   // How often a gate has closed. It wraps around.
   std::uint16_t closings() const { return closings_; }
 
@@ -257,6 +263,9 @@ class Admission {
  private:
   // How the request at the head of a line is faring. It starts afresh with each head.
   struct Head {
+    // It lacks bytes that only a release can give.
+    bool awaits_bytes() const { return shortfall.lacking > 0 && !is_making_room; }
+
     Time overdue_at = kNever;
     bool is_overdue = false;
     bool is_making_room = false;  // Spilling or compaction is under way for it.

@@ -136,6 +136,12 @@ class Spiller {
   std::uint64_t room_on_disk() const {
     return failed_ || file_.is_stuck() || file_.room() < largest() ? 0 : file_.room();
   }
+  // The part of that which spilling is sure to gain if objects have up to `size` bytes. The last
+  // piece of the file may take none of them, and the headroom grows with what is spilled.
+  std::uint64_t sure_room_on_disk(std::uint64_t size) const {
+    const std::uint64_t lost = (2 * std::max(size, largest())) - headroom();
+    return room_on_disk() - std::min(room_on_disk(), lost);
+  }
   bool is_failing() const { return failed_; }
 
   // Gives back the ranges of objects that have gone.

@@ -52,6 +52,7 @@ struct Allocate {
   std::uint64_t page_size;   // If not zero, each draft gets whole pages of this size to itself.
   std::uint64_t staged = 0;  // How many of them are only passing through, to homes elsewhere.
   Tag scatter = 0;           // That they are part of. Done may then blame one of its nodes instead.
+  std::uint64_t staged_bytes = 0;  // The room of the `staged` ones.
 };
 
 // Items: where the batches that follow will go. It is never answered, and lasts until Cancel.
@@ -59,7 +60,7 @@ struct Scatter {
   static constexpr std::uint32_t kKind = 171;
   using Item = Address;
   Tag tag;
-  std::uint64_t bytes_here = 0;  // The room that they will take, if they all stay on this node.
+  std::uint64_t bytes_here = 0;  // The room that the call needs on this node to finish, or zero.
 };
 
 // Items: a ref for each draft. Done comes once each is on the node that its ref calls home.

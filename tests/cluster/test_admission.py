@@ -219,6 +219,24 @@ def test_puts_of_many_objects_that_each_fit_the_store_all_finish(start_cluster):
     put_and_free_together(stores, lambda store: store.put_many([bytes(MIB)] * 40))
 
 
+@pytest.mark.parametrize("size", [4 * MIB, 8 * MIB])
+def test_puts_of_many_objects_all_finish_beside_a_small_spill_file(start_cluster, scratch, size):
+    spill = {"spill_dir": scratch, "spill_limit": "20MiB"}
+    cluster = start_cluster(1, store="64MiB", full_timeout="20s", **spill)
+    stores = [cluster.connect(0) for _ in range(4)]
+    for _ in range(3):
+        put_and_free_together(stores, lambda to: to.put_many([bytes(size)] * (48 * MIB // size)))
+
+
+@pytest.mark.parametrize("place", [0, 40])
+def test_scatters_that_keep_most_objects_on_their_own_node_all_finish(start_cluster, place):
+    cluster = start_cluster(2, store="64MiB", full_timeout="20s")
+    homes = [cluster.names[0]] * 40
+    homes.insert(place, cluster.names[1])
+    stores = [cluster.connect(0) for _ in range(3)]
+    put_and_free_together(stores, lambda store: store.scatter([bytes(MIB)] * len(homes), homes))
+
+
 @pytest.mark.xfail(raises=plasmid.StoreFull, reason="journal/bugs/store-puts-to-others-deadlock.md")
 def test_puts_of_two_copies_that_each_fit_the_stores_all_finish(start_cluster):
     cluster = start_cluster(2, store="64MiB", full_timeout="2s")

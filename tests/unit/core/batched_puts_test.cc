@@ -40,6 +40,25 @@ TEST_F(BatchedPuts, OneThatFitsDoesNotWaitForOneWhoseWorkerHasStopped) {
   EXPECT_EQ(ask(2, 24), 24);
 }
 
+TEST_F(BatchedPuts, TheOneWithTheLeastRestTakesWhatOthersLeave) {
+  begin(1, 20);
+  begin(2, 20);
+  ASSERT_EQ(ask(1, 1), 1);
+  ASSERT_EQ(ask(2, 12), 12);
+  ASSERT_EQ(ask(0, 16), 16);
+  EXPECT_EQ(ask(1, 1), 0);
+  EXPECT_EQ(ask(2, 8), 3);
+}
+
+TEST_F(BatchedPuts, WhatIsStagedIsNoPartOfTheRest) {
+  begin(1, 24);
+  begin(2, 24);
+  ASSERT_EQ(ask(1, 23), 23);
+  hear_worker(encoded(wire::Allocate{3, 0, 1, 1, kBatch}, {kBatch}));
+  ASSERT_EQ(take<wire::Done>(replies()).size(), 1);
+  EXPECT_EQ(ask(2, 1), 0);
+}
+
 TEST_F(BatchedPuts, TheOnlyOneTakesWhatThereIs) {
   ASSERT_EQ(ask(0, 16), 16);
   begin(1, 24);

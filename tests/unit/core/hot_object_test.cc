@@ -46,13 +46,17 @@ class HotObject : public CoreFixture {
       const auto before_it = store_.reserve(4 * kMiB);
       add_copy(hot_, true);
     }
+    put_beside(holds);
+  }
+
+  void put_beside(std::initializer_list<Duration> holds) {
     for (const Duration hold : holds) readers_.push_back({core_.add_worker(), hold});
     read_on();
     hear_worker(encoded(wire::Allocate{2, 0}, Items<wire::Allocate>{6 * kMiB}));
     for (const Time end = now_ + 2 * kTimeout; replies().empty() && now_ < end;) read_on();
   }
 
-  const Ref hot_ = ref_of(1, 8);
+  Ref hot_ = ref_of(1, 8);
   std::vector<Reader> readers_;
   Duration longest_wait_{};
 };
@@ -106,6 +110,19 @@ TEST_F(ServedObject, IsHeldBackOnlyBrieflyForAPutThatAViewKeepsFromItsRoom) {
 
 TEST_F(HotObject, OneThatAWorkerKeepsForGoodHardlyHoldsUpItsOtherReaders) {
   put_while_read_for({4 * kTimeout, milliseconds(3), milliseconds(5)});
+  EXPECT_EQ(take<wire::Rejected>(replies()).size(), 1);
+  EXPECT_LT(longest_wait_, milliseconds(60));
+}
+
+TEST_F(HotObject, ACachedOneIsEvictedForAPutThoughItsViewsAlwaysOverlap) {
+  add_copy(hot_ = ref_of(1, 4 * kMiB));
+  put_beside({milliseconds(101), milliseconds(137), milliseconds(173)});
+  EXPECT_EQ(take<wire::Done>(replies()).size(), 1);
+}
+
+TEST_F(HotObject, ACachedOneThatAWorkerKeepsForGoodHardlyHoldsUpItsOtherReaders) {
+  add_copy(hot_ = ref_of(1, 4 * kMiB));
+  put_beside({4 * kTimeout, milliseconds(3), milliseconds(5)});
   EXPECT_EQ(take<wire::Rejected>(replies()).size(), 1);
   EXPECT_LT(longest_wait_, milliseconds(60));
 }

@@ -98,7 +98,7 @@ const Table kOfOwners{
 
 const Table kOfWorkers{
     {64, {88, 1}},    // Welcome
-    {65, {32, 8}},    // Allocate
+    {65, {40, 8}},    // Allocate
     {66, {8, 72}},    // Seal
     {67, {16, 72}},   // Get
     {68, {0, 8}},     // Release

@@ -1,0 +1,13 @@
+# Scatters that kept most objects on their own node waited for each other
+
+Status: fixed.
+
+**How it showed.** An independent tester of [the earlier fix](store-batched-puts-deadlocked.md) found it. Three workers on a node of 64 MiB each scattered 40 objects of 1 MiB to that node and one to another, and freed them at once. All raised `StoreFull`.
+
+**Cause.** A call told its node how much room it needed only if all its objects stayed there.
+
+**Fix.** It gives the room of those that stay, plus that of one staged batch. Staged bytes are not counted off, so the call counts as unfinished until it has ended.
+
+**Test.** `test_scatters_that_keep_most_objects_on_their_own_node_all_finish`, and `BatchedPuts.WhatIsStagedIsNoPartOfTheRest`. The tester's program passes.
+
+**Cost.** `Allocate` has one more field. Calls that [overfill another node together](store-puts-to-others-deadlock.md) still wait for each other.
