@@ -1,6 +1,6 @@
 # The promise check for version 1.1
 
-**The last pass, [at c1cf56c](#at-c1cf56c), found no violation. Further runs there showed three bugs: a drain that does not give up, and two false errors.** The pass [at 3889bf4](#at-3889bf4) failed on a busy machine, and showed two bugs: a false `OwnerDied` on a slow link, and a stream's late error. The pass [at cf3ea7a](#at-cf3ea7a) found no violation. [One between those two](#all-24-profiles-at-8d4a197), with more profiles and on a starved machine, failed. [An earlier one](#at-0a22453) found an unequal share, which has been fixed. The passes follow in order.
+**The last pass, [at 7b50c34](#at-7b50c34), failed on one long drain, and showed that a pinned page anywhere on the machine breaks promise 10b.** The pass [at c1cf56c](#at-c1cf56c) found no violation, but further runs there showed three bugs: a drain that does not give up, and two false errors. The pass [at 3889bf4](#at-3889bf4) failed on a busy machine, and showed two bugs: a false `OwnerDied` on a slow link, and a stream's late error. The pass [at cf3ea7a](#at-cf3ea7a) found no violation. [One between those two](#all-24-profiles-at-8d4a197), with more profiles and on a starved machine, failed. [An earlier one](#at-0a22453) found an unequal share, which has been fixed. The passes follow in order.
 
 **At 28e99c7, before the fixes of version 1.1, 566 faults and 638,160 calls showed 19 violations, and no wrong bytes, lost data or crash.**
 **At dac01c7, after most of the fixes, the check still fails: 555 faults and 689,833 calls showed 4 violations.** Each is a false `OwnerDied` after a short cut on a slow link. Two later fixes did not end such errors.
@@ -445,6 +445,74 @@ The last three used separate scripts with their own checkers, for promises that 
 | Quotas, unforced drains, cancelled calls, values, ProxyStore, `plasmid run`, `get` and `status` | 1 to 6 | 183 | 81,380 | None in Plasmid. The script had three errors: it left checksums out of a quota, kept views to the end, and allowed a status too little age |
 | 69 replacements of a node, with short faults and full spill disks | 1 to 5 | 157 | 53,686 | 22 `ObjectLost`, from the third bug. 43 `StoreFull` in stores that were at least three quarters full, mostly of datasets, which never move |
 | Pauses and cuts around an `--orphan-time` of 6 s | 1 to 8 | 86 | 149,592 | None. Objects were lost only after a silence of that length |
+
+## At 7b50c34
+**The check ended with `FAIL`: 581 faults, 1,668 flipped bits and 668,686 calls showed 1 violation and 75 noisy findings, but no wrong bytes, lost data or crash.** Of the noisy findings, 24 are a broken promise that stalls do not explain.
+An independent review ran every profile once, with seed 2950, 70 s of traffic and six runs at a time. The pass used the check as it was first written, was not repeated, and does not cover later commits.
+
+**The machine's load was 29 to 137 on 32 cores,** from builds, the reproducers and other tests. Hosts stalled for over 30% of the time in ten profiles, so those runs say little about deadlines.
+
+| Profile | Faults | Flipped bits | Calls | Time stalled | Violations | Noisy | Notes |
+|---|---|---|---|---|---|---|---|
+| `partitions` | 49 | 0 | 42,783 | 34.4% |  |  | 3 `owner_in_time[across faults]` |
+| `flapping` | 48 | 0 | 46,309 | 37.4% |  |  | 2 `owner_in_time[across faults]` |
+| `crashes` | 37 | 0 | 59,308 | 40.2% |  |  |  |
+| `choked` | 15 | 0 | 47,992 | 59.7% |  |  | 28 `copies_in_time[choke]`, 34 `dataset_call_cause[choke]`, 3 `dataset_in_time[choke]`, 97 `dataset_lasts[choke]`, 14 `owner_died_cause[choke]`, 5 `owner_in_time[choke]`, 25 `unreachable_cause[choke]` |
+| `resets` | 28 | 0 | 63,312 | 64.8% |  | 3 `owner_died_cause`, 19 `unreachable_cause` | 1 `gather_in_time[sound objects were still arriving]` |
+| `calm` | 0 | 0 | 73,798 | 59.3% |  | 24 `path_read_once` |  |
+| `datasets` | 54 | 0 | 14,796 | 16.6% |  |  |  |
+| `scarce` | 24 | 1,167 | 53,393 | 31.3% |  |  |  |
+| `mixed` | 54 | 258 | 59,088 | 31.5% |  |  |  |
+| `churn` | 49 | 0 | 66,979 | 47.7% |  | 1 `dataset_call_cause`, 1 `lost_cause[never read again]`, 2 `unreachable_cause` | 1 `gather_in_time[sound objects were still arriving]` |
+| `secure` | 48 | 0 | 61,891 | 34.4% | 1 `no_hang` | 1 `dataset_lasts[read later]`, 1 `lost_cause[never read again]`, 1 `lost_in_time[push]`, 14 `owner_died_cause`, 4 `owner_in_time`, 4 `unreachable_cause` | 1 `dataset_lasts[short fault]` |
+| `busy` | 49 | 0 | 43,128 | 1.2% |  |  | 1 `gather_in_time[sound objects were still arriving]`, 1 `scatter_in_time` |
+| `swarm` | 55 | 243 | 1,421 | 0.0% |  |  |  |
+| `slow` | 31 | 0 | 248 | 0.0% |  |  |  |
+| `starve` | 0 | 0 | 471 | 0.0% |  |  |  |
+| `bulk` | 32 | 0 | 33,627 | 0.6% |  |  |  |
+| `shares` | 8 | 0 | 142 | 0.0% |  |  |  |
+
+The notes were not traced one by one.
+
+### The findings at 7b50c34
+| Finding | What was seen | Likely cause |
+|---|---|---|
+| `no_hang` (B2, B3) in `secure` | A drain with a patience of 4 s succeeded after 24.4 s, against a limit of 20 s | From 1 s into the drain, some node was always cut off from the draining node, or dead. The drain ended 0.55 s after the last such cut. Its primaries did not change for the last 11 s. Owners' answers also count as progress, but the record does not show them, so it cannot say whether the drain should have given up (O7) |
+| 24 noisy `path_read_once` (10b) in `calm` | For 3 s, opens read the master copy again, even where their own node had it and the open took 30 ms | Plasmid: [a master copy in tmpfs is hashed](../bugs/datasets-tmpfs-master-with-a-writer-is-hashed.md) while any page of the machine is pinned. A reproducer made direct reads at about that time |
+| 50 noisy findings in `resets`, `churn` and `secure` | Errors for nodes that answered, and late errors. All came during storms of resets, with a host stalled for over 75% of a timeout | Probably the machine: a node that waits for a core cannot finish a handshake and an answer between two resets. The comparison below shows no such error without stalls |
+| 1 noisy `owner_in_time` in `secure` | A gather raised `OwnerDied` just over `T` after it began, once the freeze of its own node is taken off | Stalls took 1.53 s of that time |
+
+To look for a regression, `resets` ran at c1cf56c and at 88e65c6 side by side. **Both versions gave false errors only when starved, and only 88e65c6 broke promise 10b.**
+In the first four rows, links were encrypted and a changed copy of the check made one storm at a time, with a pause of 20 ms between resets.
+
+| Run | Commit | Calls | Time stalled | Noisy errors and delays | `path_read_once` |
+|---|---|---|---|---|---|
+| Seed 2952, pauses between calls tripled | c1cf56c | 27,528 | 2.1% | 0 | 0 |
+| | 88e65c6 | 28,263 | 2.3% | 0 | 0 |
+| Seed 2952, both on the same three cores | c1cf56c | 45,878 | 64.0% | 13 | 0 |
+| | 88e65c6 | 46,095 | 62.2% | 25 | 7 violations, 155 noisy |
+| Seed 2950, pauses between calls tripled | c1cf56c | 36,219 | 10.7% | 0 | 0 |
+| | 88e65c6 | 35,583 | 10.9% | 0 | 40 violations |
+
+A minute later the machine still counted six pins, and a process of the test suite held a buffer of io_uring. Beside that process, 20 of 20 opens read a master copy again at 88e65c6. None did with `/proc/vmstat` hidden, or at c1cf56c.
+
+### The seven later profiles at 88e65c6
+**They ended with `PASS`: 78,846 calls showed no violation, noisy finding or note.** They ran once, with seed 2951 and four at a time, at loads of 25 to 68. As before, the count of faults in `handovers` is too high.
+
+| Profile | Faults | Calls | Time stalled |
+|---|---|---|---|
+| `cramped` | 17 | 349 | 0.0% |
+| `handovers` | 234 | 1,334 | 0.2% |
+| `drains` | 62 | 37,794 | 0.8% |
+| `dataset_drains` | 47 | 11,480 | 1.0% |
+| `forks` | 51 | 20,560 | 2.4% |
+| `detached` | 27 | 6,629 | 1.2% |
+| `masses` | 19 | 700 | 4.6% |
+
+### The reproducers at 7b50c34
+All 127 reproducers ran once, four at a time, beside the pass. **126 were sound, 1 showed its bug, and none was unclear.**
+In `known_overlapping_faults_make_an_error_late` the errors came after `1.25 T` and `0.90 T`, as [a holder was named late](../bugs/transfer-holder-named-late.md).
+`transfer_large_gather_hangs_when_its_holder_dies` counts as sound, but got its error after `1.18 T`, [which is late](../bugs/transfer-huge-gather-fails-late.md).
 
 ## The check in the repository
 The baseline ran before the check was split and formatted for `tests/promises`. Given the records of all 17 runs, the two versions print the same findings, notes and counts, byte for byte.
