@@ -23,6 +23,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A workflow fails with `StoreFull` if the inputs of jobs that are selected together do not fit together](snakemake-jobs-of-one-round.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)
+- [A large put is starved by small objects that are put, read and soon freed](store-large-put-starved-by-objects-that-are-read.md)
 - [A last copy that no other node can take may keep spilled objects from being read](store-last-copy-in-the-room-to-read-back.md)
 - [Cancelling a drain of millions of objects can make its node seem dead, if the timeout is short](store-long-passes-after-a-cancelled-drain.md)
 - [Calls that each need over half of the same other node's room can raise StoreFull](store-puts-to-others-deadlock.md)
@@ -34,6 +35,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
 - [A gather's error can be late if an owner dies before a later slice has begun](transfer-later-slice-meets-a-second-failure.md)
 - [A long stream can still be late if a loss is not that of a whole home](transfer-long-stream-behind-many-searches.md)
+- [On a long path, a short cut that loses the first answer of a dial gives an error](transfer-short-cut-loses-the-first-answer.md)
 - [A cut of just under half a timeout can give an error on a link that is slow and full](transfer-short-cut-on-a-slow-full-link.md)
 - [A spill disk that is slow, or that hangs again, holds up objects that are in memory](transfer-slow-disk-holds-up-memory.md)
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
@@ -209,6 +211,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A free of millions of objects got the caller's node killed](store-large-free-gets-its-node-killed.md)
 - [On a busy machine, a gather of millions made its node seem dead](store-large-gather-has-long-passes.md)
 - [A gather of millions of objects began in one round, and its node seemed dead](store-large-gather-stops-its-node.md)
+- [A large put was starved by small objects that were put and soon freed](store-large-put-starved-by-small-puts.md)
 - [Pushed copies that had been declined got their owner's node killed when they became the last](store-last-copies-killed-their-owner.md)
 - [A read of a damaged local copy gave the wrong bytes and no error](store-local-read-gives-damaged-bytes.md)
 - [Brief local reads passed a closed gate, so their pins never drained](store-local-reads-starve-a-large-call.md)
@@ -242,6 +245,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Peers that were only short of CPU shrank a reader's window to one block](transfer-busy-peers-shrank-the-window.md)
 - [A crowd of readers filled its source's link with needless answers](transfer-crowd-swamped-its-source.md)
 - [An error waited for an answer that was queued behind payload](transfer-error-waited-behind-payload.md)
+- [On a long path, the first answer of a node that had just started gave no time](transfer-first-answer-of-a-new-node-gave-no-time.md)
 - [The first pieces of a broadcast filled a slow link, and a short cut then gave an error](transfer-first-burst-filled-a-slow-link.md)
 - [A search did work in proportion to the square of an object's former holders](transfer-former-holders.md)
 - [A frozen owner was reported late if its node thawed just before the timeout](transfer-frozen-owner-after-a-thaw.md)

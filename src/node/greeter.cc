@@ -69,6 +69,10 @@ void Greeter::advance(Greeting& greeting, bool readable) {
   const bool had_spoken = connection.has_spoken();
   const bool had_proved = connection.handshake().succeeded();
   const Cause failure = connection.shake_hands(greeting.socket.get(), readable);
+  // Even if the connection is then thrown away, as the first to a node that has just started is.
+  if (greeting.dialed && !had_proved && connection.handshake().succeeded()) {
+    host_.on_answered(*greeting.dialed, greeting.spoke_at);
+  }
   if (failure != Cause::kNone) return end(greeting, failure);
   greeting.socket.watch(true, connection.awaits_writable());
   for (Hedge& hedge : greeting.hedges) {
@@ -80,9 +84,6 @@ void Greeter::advance(Greeting& greeting, bool readable) {
       had_spoken != connection.has_spoken() || had_proved != connection.handshake().succeeded();
   if (greeting.dialed && has_advanced) greeting.age = 0;
   if (!had_spoken) greeting.spoke_at = os::now();
-  if (greeting.dialed && !had_proved && connection.handshake().succeeded()) {
-    host_.on_answered(*greeting.dialed, greeting.spoke_at);
-  }
   if (!connection.is_open()) return;
   // The secret may have been withdrawn since the Hello.
   if (!keyring_.accepts(connection.handshake().key())) return end(greeting, Cause::kReset);

@@ -223,7 +223,8 @@ WaitClock::Sight Admission::sight_for(const Line& line, const Store::News& news)
           .progressed = news.progressed,
           .available = obtainable_by_spilling(),
           .needed = lacks_bytes ? line.requests.front().hopeless_below_ : 0,
-          .is_making_room = line.head.is_making_room};
+          .is_making_room = line.head.is_making_room,
+          .can_spill = spiller_.can_spill()};
 }
 
 // Brings the line up to date with what has become of the memory that its head waits for.

@@ -41,8 +41,9 @@ WaitClock::Drain WaitClock::follow(const Sight& sight, Time now) {
   const bool is_new_high = gap > 0 && sight.available > most_available_ + (gap / kShareOfGap);
   if (is_new_high) most_available_ = sight.available;
   const bool has_older_drained = is_new_high || sight.released < newer_.since;
+  // Idle primaries are left out, since one that stays for ever becomes newer by being read.
   const bool has_newer_drained =
-      sight.needed > 0 && could_fit(sight) &&
+      sight.needed > 0 && sight.needed <= sight.available + newer_.bytes &&
       (newer_.bytes < newer_seen_ ||
        (sight.progressed != Store::News::kNone && sight.progressed >= newer_.since));
   const bool has_newer_grown = newer_.bytes > std::exchange(newer_seen_, newer_.bytes);

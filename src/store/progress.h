@@ -43,6 +43,7 @@ class WaitClock {
     std::uint64_t available = 0;  // What eviction and spilling could provide.
     std::uint64_t needed = 0;     // How much that must be. Zero if bytes are not what it lacks.
     bool is_making_room = false;
+    bool can_spill = false;  // Then idle primaries are among the available.
   };
 
   enum class Drain : std::uint8_t {
@@ -56,9 +57,10 @@ class WaitClock {
   Drain follow(const Sight& sight, Time now);
 
   Time last_progress() const { return last_progress_; }
-  // Whether the request could be met if all newer memory were released.
+  // Whether the request could be met if all newer memory were released, and its primaries freed.
   bool could_fit(const Sight& sight) const {
-    return sight.needed <= sight.available + newer_.bytes;
+    return sight.needed <=
+           sight.available + newer_.bytes + (sight.can_spill ? 0 : newer_.idle_bytes);
   }
 
  private:

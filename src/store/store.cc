@@ -320,12 +320,17 @@ std::vector<Pin> Store::pin_sharers(Copy& host) {
 
 void Store::start(Tally& tally) {
   tally.since = begin_epoch();
-  tally.bytes = 0;
+  tally.bytes = tally.idle_bytes = 0;
   enlist(tallies_, tally);
 }
 
 void Store::count_pinned(Epoch held_since, std::int64_t bytes) {
   for (Tally& tally : tallies_) tally.bytes += held_since >= tally.since ? bytes : 0;
+}
+
+void Store::count_idle(Epoch held_since, std::int64_t bytes) {
+  idle_bytes_ += bytes;
+  for (Tally& tally : tallies_) tally.idle_bytes += held_since >= tally.since ? bytes : 0;
 }
 
 // Memory counts as taken anew by each use. A primary that is pinned only to be freed keeps its
@@ -335,7 +340,11 @@ void Store::on_first_pin(Copy& copy, bool is_use) {
     return on_first_pin(*copy.adopted_from(), is_use);
   if (!copy.is_linked()) return;
   copy.unlink();
-  (copy.is_idle() ? idle_bytes_ : cache_bytes_) -= copy.own.extent.length;
+  if (copy.is_idle()) {
+    count_idle(copy.own.held_since, -static_cast<std::int64_t>(copy.own.extent.length));
+  } else {
+    cache_bytes_ -= copy.own.extent.length;
+  }
   if (is_use || !copy.is_idle()) copy.own.held_since = epoch_;
   count_pinned(copy.own.held_since, static_cast<std::int64_t>(copy.own.extent.length));
 }
@@ -370,7 +379,7 @@ void Store::add_to_lru(Copy& copy) {
   count_pinned(copy.own.held_since, -static_cast<std::int64_t>(copy.own.extent.length));
   if (copy.is_idle()) {
     idle_.add(copy);
-    idle_bytes_ += copy.own.extent.length;
+    count_idle(copy.own.held_since, static_cast<std::int64_t>(copy.own.extent.length));
     news_.unpinned = std::min(news_.unpinned, copy.own.held_since);
   } else {
     cache_.add(copy);

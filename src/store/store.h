@@ -101,10 +101,11 @@ class Store {
     Epoch progressed = kNone;
   };
 
-  // The bytes that are pinned now, and were taken in the epoch `since` or later.
+  // The memory that was taken in the epoch `since` or later.
   struct Tally : ListHook<Tally> {
     Epoch since = 0;
-    std::uint64_t bytes = 0;
+    std::uint64_t bytes = 0;       // That are pinned now.
+    std::uint64_t idle_bytes = 0;  // Of primaries that are not.
   };
 
   // The heap that a copy takes: the Copy itself, then its place in the table and a hole beside it.
@@ -312,6 +313,7 @@ class Store {
   void give_room(Copy& copy, Reservation reservation);
   void count_primary(Holdings& holdings, std::int64_t bytes);
   void count_pinned(Epoch held_since, std::int64_t bytes);
+  void count_idle(Epoch held_since, std::int64_t bytes);
   void on_first_pin(Copy& copy, bool is_use);
   void on_last_unpin(Copy& copy);
   void remove_if_useless(Copy& copy);

@@ -92,6 +92,35 @@ def test_a_large_claim_is_not_starved_by_small_ones(patient, way):
     in_parallel(claim, *(functools.partial(hog, 0.1 + 0.017 * i) for i in range(6)))
 
 
+@pytest.mark.xfail(
+    raises=plasmid.StoreFull,
+    reason="journal/bugs/store-large-put-starved-by-objects-that-are-read.md",
+    strict=False,
+)
+def test_a_large_put_is_not_starved_by_objects_that_are_put_read_and_freed(start_cluster):
+    cluster, done = start_cluster(1, store="64MiB", full_timeout=2), threading.Event()
+
+    def hog(seconds):
+        store = cluster.connect()
+        while not done.is_set():
+            ref = store.put(bytes(8 * MIB))
+            time.sleep(seconds)
+            store.get(ref)
+            time.sleep(seconds)
+            store.free(ref)
+
+    def claim():
+        store = cluster.connect()
+        try:
+            for _ in range(5):
+                time.sleep(0.3)
+                store.free(store.put(bytes(56 * MIB)))
+        finally:
+            done.set()
+
+    in_parallel(claim, *(functools.partial(hog, 0.04 + 0.011 * i) for i in range(4)))
+
+
 def test_a_hopeless_claim_fails_although_other_memory_comes_and_goes(start_cluster, background):
     store = start_cluster(1, timeout=2, full_timeout=0.5).connect()
     store.put(bytes(40 * MIB))

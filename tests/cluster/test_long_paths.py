@@ -31,23 +31,24 @@ def open_tunnel(address: str) -> int:
     return tunnel
 
 
-def carry(ends: list[int], cut_ends: list[float], is_over: threading.Event) -> None:
+def carry(ends: list[int], one_way: float, cut_ends: list[float], is_over: threading.Event) -> None:
     on_the_way = deque()
     while not is_over.is_set():
         for source in select.select(ends, [], [], 0.002)[0]:
             packet = os.read(source, 1 << 16)
             if time.monotonic() >= max(cut_ends, default=0):
-                on_the_way.append((time.monotonic() + ONE_WAY, sum(ends) - source, packet))
+                on_the_way.append((time.monotonic() + one_way, sum(ends) - source, packet))
         while on_the_way and on_the_way[0][0] <= time.monotonic():
             os.write(*on_the_way.popleft()[1:])
 
 
 @pytest.fixture
-def far_apart(start_cluster):
+def far_apart(start_cluster, request):
     """Gives the cluster, and a function that cuts the path for just under half the timeout."""
     if os.geteuid() != 0 or not os.path.exists("/dev/net/tun"):
         pytest.skip("needs tunnels")
-    cluster = start_cluster(2, timeout=TIMEOUT, encrypt=True)
+    timeout = getattr(request, "param", TIMEOUT)
+    cluster = start_cluster(2, timeout=timeout, encrypt=True)
     cut_ends, is_over = [], threading.Event()
     with network.Network([None, None]) as hosts, contextlib.ExitStack() as cleanup:
         ends = []
@@ -58,9 +59,9 @@ def far_apart(start_cluster):
                 _move(node, f"{address}:7000", f"{address}:7000")
         pool = cleanup.enter_context(ThreadPoolExecutor(1))
         cleanup.callback(is_over.set)
-        pool.submit(carry, ends, cut_ends, is_over)
+        pool.submit(carry, ends, timeout / 20, cut_ends, is_over)
         # A sleep could make the cut too long.
-        yield cluster, lambda: cut_ends.append(time.monotonic() + 0.48 * TIMEOUT)
+        yield cluster, lambda: cut_ends.append(time.monotonic() + 0.48 * timeout)
 
 
 def test_a_short_cut_on_a_long_path_gives_no_error(far_apart, background):
@@ -84,3 +85,14 @@ def test_a_frozen_owner_is_reported_in_time_though_the_first_dial_was_cut(far_ap
     with pytest.raises(plasmid.OwnerDied):
         reader.get(ref, 3 * TIMEOUT)
     assert time.monotonic() - began <= TIMEOUT
+
+
+@pytest.mark.xfail(reason="journal/bugs/transfer-short-cut-loses-the-first-answer.md", strict=False)
+@pytest.mark.parametrize("far_apart", [2 * TIMEOUT], indirect=True)
+def test_a_short_cut_that_loses_the_first_answer_gives_no_error(far_apart):
+    cluster, cut = far_apart
+    owner, reader = map(cluster.connect, range(2))
+    ref = owner.put(bytes(1000))
+    time.sleep(2 * TIMEOUT)  # The first handshake with a node that has just started is repeated.
+    threading.Timer(0.12 * 2 * TIMEOUT, cut).start()  # Just after the Hello has left.
+    reader.get(ref, 6 * TIMEOUT)

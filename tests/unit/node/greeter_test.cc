@@ -18,15 +18,29 @@ class SlowDial : public testing::Test, private Greeter::Host {
     far_ = os::Fd(ends[1]);
     while (send(ends[0], filler_.data(), filler_.size(), 0) > 0) continue;
     listen(listener_.get(), SOMAXCONN);
-    Address peer = node(2);
-    peer.port = os::bound_port(listener_.get());
-    greeter_.dial({peer, wire::Purpose::kProbes}, os::Fd(ends[0]));
+    peer_.port = os::bound_port(listener_.get());
+    greeter_.dial({peer_, wire::Purpose::kProbes}, os::Fd(ends[0]));
   }
 
   void connect() {
     while (recv(far_.get(), filler_.data(), filler_.size(), 0) > 0) continue;
     poller_.wait(os::now() + kTimeout);
     poller_.dispatch();
+  }
+
+  void answer_as_a_node_that_has_just_started() {
+    auto handshake = wire::Handshake::accept(keyring_, peer_, {}, Duration::zero());
+    while (handshake.outbox().empty()) {
+      const MutableBytes room = handshake.room();
+      const ssize_t count = recv(far_.get(), room.data(), room.size(), 0);
+      ASSERT_GT(count, 0);
+      handshake.mark_filled(count);
+    }
+    send(far_.get(), handshake.outbox().data(), handshake.outbox().size(), 0);
+    while (!failure_) {
+      poller_.wait(os::now() + kTimeout);
+      poller_.dispatch();
+    }
   }
 
   void pass(Ticks ticks) {
@@ -40,14 +54,17 @@ class SlowDial : public testing::Test, private Greeter::Host {
   }
 
   std::optional<Cause> failure_;
+  int answers_ = 0;
 
  private:
+  void on_answered(const Greeter::Endpoint& /*peer*/, Time /*asked*/) override { ++answers_; }
   void on_greeted(Greeter::Greeted /*greeted*/) override {}
   void on_dial_failed(const Greeter::Endpoint& /*peer*/, Cause cause) override { failure_ = cause; }
 
   const Settings settings_{.self = node(1), .inflight_bytes = kMiB, .timeout = kTimeout};
   const wire::Keyring keyring_{{wire::Key{1}}};
   Buffer filler_ = Buffer(4 * kKiB);
+  Address peer_ = node(2);
   os::Fd far_;
   os::Fd listener_ = os::bind_tcp({node(2).ip, 0}, kTimeout);
   os::Poller poller_;
@@ -61,6 +78,13 @@ TEST_F(SlowDial, HasAllItsTimeForTheAnswerOnceItHasConnected) {
   EXPECT_EQ(failure_, std::nullopt);
   pass(1);
   EXPECT_EQ(failure_, Cause::kSilent);
+}
+
+TEST_F(SlowDial, ReportsAnAnswerThoughItsConnectionIsOlderThanTheListener) {
+  connect();
+  answer_as_a_node_that_has_just_started();
+  EXPECT_EQ(failure_, Cause::kReset);
+  EXPECT_EQ(answers_, 1);
 }
 
 // The greeter is not told that the hedge has opened, as if the answer were still on its way.

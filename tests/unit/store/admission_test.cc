@@ -190,6 +190,77 @@ TEST_F(FullStore, ALineThatOpenedTooSoonClosesForTwiceAsLong) {
   EXPECT_TRUE(small.space);
 }
 
+// A store in which three workers each put 1 KiB, free it 100 ms later, and put again.
+class ChurningStore : public FullStore {
+ protected:
+  // Returns the longest that one of the puts has waited.
+  Duration churn(Duration length) {
+    Duration longest{};
+    for (const Time end = now_ + length; now_ < end; pass(milliseconds(1))) {
+      for (Worker& worker : workers_) {
+        if (worker.put) longest = std::max(longest, now_ - worker.since);
+        step(worker);
+      }
+    }
+    return longest;
+  }
+
+  struct Worker {
+    Time since;
+    std::optional<Asker> put{};
+    std::optional<ObjectId> object{};
+  };
+
+  void step(Worker& worker) {
+    if (worker.put && worker.put->space) {
+      worker.put.reset();
+      worker.object = add_primary();
+      worker.since = now_;
+    } else if (!worker.put && now_ - worker.since >= milliseconds(100)) {
+      if (worker.object) store_.drop(*store_.find(*worker.object), ErrorCode::kObjectFreed);
+      admission_.admit_waiting();
+      admission_.submit(worker.put.emplace(store_, kKiB), Rank::kWorker);
+      worker.since = now_;
+    }
+  }
+
+  ObjectId add_primary() {
+    const Pin copy = store_.pin_or_add(ref_of(++objects_, kKiB));
+    copy->mark_visible();
+    store_.make_primary(copy);
+    return copy->id;
+  }
+
+  void SetUp() override {
+    askers_.clear();
+    for (int i = 0; i < 3; ++i) workers_.emplace_back(now_ - milliseconds(33 * i));
+  }
+
+  std::deque<Worker> workers_;
+  std::uint64_t objects_ = 0;
+};
+
+TEST_F(ChurningStore, ALargeClaimIsNotStarvedByPrimariesThatAreSoonFreed) {
+  churn(milliseconds(500));
+  for (int i = 0; i < 20; ++i) {
+    const Asker& large = ask(4 * kKiB);
+    while (!large.space && !large.gave_up) churn(milliseconds(1));
+    ASSERT_TRUE(large.space);
+    release_one();
+    churn(milliseconds(300 + (7 * i)));
+  }
+}
+
+TEST_F(ChurningStore, AHopelessClaimHoldsNobodyUpForLongThoughWhatIsInItsWayIsRead) {
+  const ObjectId lasting = add_primary();
+  const Asker& hopeless = ask(4 * kKiB);
+  for (const Time end = now_ + (2 * kTimeout); now_ < end;) {
+    store_.pin(lasting);
+    ASSERT_LT(churn(milliseconds(10)), milliseconds(400));
+  }
+  EXPECT_TRUE(hopeless.gave_up);
+}
+
 TEST_F(FullStore, ThoseLetPastHaveAsLongAsTheyWaited) {
   ask(4 * kKiB);
   release_one();
