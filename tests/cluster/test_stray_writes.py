@@ -7,6 +7,7 @@ import os
 import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from typing import ClassVar
 
 import numpy as np
 import pytest
@@ -51,10 +52,12 @@ class PinnedPages:
     """
 
     _SETUP, _ENTER, _REGISTER, _READ_FIXED = 425, 426, 427, 4
+    open_rings: ClassVar[set[int]] = set()
 
     def __init__(self, buffer: memoryview) -> None:
         self._parameters = ctypes.create_string_buffer(120)
         self._ring = self._call(self._SETUP, 1, ctypes.addressof(self._parameters))
+        self.open_rings.add(self._ring)
         self._address = np.frombuffer(buffer, np.uint8).ctypes.data
         self._size = len(buffer)
         vector = (ctypes.c_uint64 * 2)(self._address, self._size)
@@ -78,7 +81,16 @@ class PinnedPages:
             entries[:28] = struct.pack("B3xiQQI", *entry)
             queue[tail : tail + 4] = struct.pack("I", 1)
             self._call(self._ENTER, self._ring, 1, 1, 1, 0, 0)
+        self.open_rings.remove(self._ring)
         os.close(self._ring)
+
+
+@pytest.fixture(autouse=True)
+def closed_rings():
+    """Pages that a failed test left pinned would keep every later test from watching tmpfs."""
+    yield
+    while PinnedPages.open_rings:
+        os.close(PinnedPages.open_rings.pop())
 
 
 @pins_pages
