@@ -184,6 +184,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [An adoption or a scatter took the room that is kept for reading spilled objects back](store-adopt-takes-the-room-to-read-back.md)
 - [An adoption raised StoreFull at once where a put would have waited](store-adoption-did-not-wait.md)
 - [An adopted object was saved on bytes that were already damaged on disk](store-adoption-rested-on-bad-bytes-on-disk.md)
+- [An adoption lost the room that it had waited for, and heard nothing while it waited](store-adoption-waited-blindly.md)
 - [Small calls starved the one unfinished put that could have finished](store-batched-put-was-starved-behind-another.md)
 - [Puts of many objects waited for each other beside a small spill file](store-batched-puts-counted-on-a-whole-spill-file.md)
 - [Puts of many objects that each fit the store waited for each other](store-batched-puts-deadlocked.md)

@@ -10,10 +10,10 @@ And after one failed write, adoptions that needed the disk failed until some put
 
 **Fix.** An adoption that lacks heap waits in the workers' line, as a put does, and its error names the heap.
 One that would take [the room to read back](store-adopt-takes-the-room-to-read-back.md) is still refused, because its own pin is in that room.
-The worker then releases its view, waits for the room that a put of that size needs, and begins again, at most 64 times.
+The worker then releases its view, and [waits for the room that a put of that size needs](store-adoption-waited-blindly.md).
 
 **Test.** `HeapForAdoptions.TheyWaitForIt`, `test_an_adoption_waits_while_views_hold_the_room_to_read_back` and `test_an_adoption_tries_a_disk_again_that_has_failed_before`.
 
-**Cost.** An adoption that cannot succeed raises after `--full-timeout`, not at once. One that has waited for room may fetch its object again, and learns only then if that has been freed or lost.
+**Cost.** An adoption that cannot succeed raises after `--full-timeout`, not at once. One that has waited for room may fetch its object again.
 
 **Wrong guesses.** That the node could wait for that room too. The pin would make gets of spilled objects wait, and fail with it.

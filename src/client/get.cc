@@ -10,7 +10,7 @@ namespace plasmid {
 namespace {
 
 constexpr std::size_t kRefsInPart = 1024;
-constexpr int kMostAdoptions = 64;  // Others may take the room that one has waited for.
+constexpr int kMostAdoptions = 64;  // Each may find that another reader has met new damage.
 
 View to_view(std::unique_ptr<View::State> state) { return View(std::move(state)); }
 
@@ -40,29 +40,20 @@ struct Adopted {
 
 // `source` pins the bytes until the node has given them their second id.
 Result<Adopted> try_to_adopt(const std::shared_ptr<Session>& session, const Ref& ref,
-                             Deadline& deadline) {
-  const Pinned source = std::move(gather(session, std::span(&ref, 1), deadline, true).front());
+                             bool waits_for_room, Deadline& deadline) {
+  Getter getter(session, std::span(&ref, 1), true, waits_for_room);
+  const Pinned source = std::move(getter.take(getter.wait(deadline)).front());
   if (!source) return fail(source.error());
   Ref mine{.size = ref.size, .checksum = ref.checksum, .home = session->address()};
   session->issue(std::span(&mine, 1));
   Call call(*session);
-  call.send(wire::Adopt{0, (*source)->offset, mine});
+  call.send(wire::Adopt{0, (*source)->offset, mine, waits_for_room ? 1U : 0U});
   const auto done = call.wait_for<wire::Done>(deadline, 1);
   // First, or the node could save the object just after it has been told to drop it.
   if (!done) call.cancel();
   if (!done || done->front().failure) session->abandon(std::span(&mine.id.number, 1));
   if (!done) return fail_for(ref, done.error());
   return Adopted{mine, done->front().failure};
-}
-
-// Waits as a put of that size would, and gives the room back.
-Result<> wait_for_room(Session& session, std::uint64_t size, Deadline& deadline) {
-  Call call(session);
-  call.send(wire::Allocate{}, std::span(&size, 1));
-  const auto offsets = call.wait_for<wire::Done>(deadline, 1);
-  call.cancel();
-  if (!offsets) return fail(offsets.error());
-  return {};
 }
 
 }  // namespace
@@ -102,10 +93,10 @@ Result<PendingGet> Client::start_get(std::span<const Ref> refs, bool verify) {
 }
 
 Result<Ref> Client::adopt(const Ref& ref, const Wait& wait) {
-  Session& session = *state_->session;
   Deadline deadline(wait);
+  bool waits_for_room = false;  // Not at first, since that also waits for spilling.
   for (int tries = 1;; ++tries) {
-    const Result<Adopted> adopted = try_to_adopt(state_->session, ref, deadline);
+    const Result<Adopted> adopted = try_to_adopt(state_->session, ref, waits_for_room, deadline);
     if (!adopted) return fail(adopted.error());
     const Failure& failure = adopted->failure;
     if (!failure) return adopted->ref;
@@ -113,8 +104,7 @@ Result<Ref> Client::adopt(const Ref& ref, const Wait& wait) {
     if (tries == kMostAdoptions || (!lacks_room && failure.code != ErrorCode::kObjectCorrupt)) {
       return fail(describe(failure, ref.id));
     }
-    const Result<> room = lacks_room ? wait_for_room(session, ref.size, deadline) : Result<>();
-    if (!room) return fail_for(ref, room.error());
+    waits_for_room = waits_for_room || lacks_room;
   }
 }
 

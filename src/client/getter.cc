@@ -35,8 +35,13 @@ Pinned take_pin(const std::shared_ptr<Session>& session, const Ref& ref,
   return std::make_unique<View::State>(session, outcome.value, *stored, ref.size);
 }
 
-Getter::Getter(std::shared_ptr<Session> session, std::span<const Ref> refs, bool verify)
-    : session_(std::move(session)), refs_(refs), verify_(verify), places_(refs.size()) {
+Getter::Getter(std::shared_ptr<Session> session, std::span<const Ref> refs, bool verify,
+               bool will_adopt)
+    : session_(std::move(session)),
+      refs_(refs),
+      verify_(verify),
+      will_adopt_(will_adopt),
+      places_(refs.size()) {
   pinned_.resize(refs.size());
   std::iota(places_.begin(), places_.end(), 0);
   if (!refs.empty()) ask();
@@ -61,7 +66,7 @@ void Getter::ask() {
   ++tries_;
   Call& call = get_.emplace(*session_);
   call.throttle();
-  const wire::Get get{.verify = watch_tag_};
+  const wire::Get get{.verify = watch_tag_, .will_adopt = will_adopt_ ? 1U : 0U};
   if (refs_.size() == 1 && refs_.front().home == session_->address()) call.mark_local();
   if (places_.size() == refs_.size()) return call.send(get, refs_);
   std::vector<Ref> again;

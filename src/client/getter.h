@@ -45,7 +45,8 @@ Pinned take_pin(const std::shared_ptr<Session>& session, const Ref& ref,
 class Getter {
  public:
   // REQUIRES: check_count() allows so many refs.
-  Getter(std::shared_ptr<Session> session, std::span<const Ref> refs, bool verify);
+  Getter(std::shared_ptr<Session> session, std::span<const Ref> refs, bool verify,
+         bool will_adopt = false);
   // Checks an object that a stream has pinned. `watch` is the tag of the stream's wire::Verify.
   Getter(std::shared_ptr<Session> session, const Ref& ref, Pinned pinned, wire::Tag watch);
 
@@ -63,6 +64,7 @@ class Getter {
   std::shared_ptr<Session> session_;
   std::span<const Ref> refs_;
   bool verify_;
+  bool will_adopt_ = false;
   std::optional<Call> watch_;  // A wire::Verify, so that asking again starts no new timeout.
   wire::Tag watch_tag_ = 0;    // Of `watch_`, or of a stream's.
   std::optional<Call> get_;    // While it is unanswered.

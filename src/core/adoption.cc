@@ -10,11 +10,12 @@ void Adoption::start() {
 }
 
 // Waiting here for headroom would keep pinned the room that spilled objects are read back into. So
-// the worker is refused, and waits once it has released its view.
+// the worker is refused, releases its view, and waits in a Gather. Views that begin after that one
+// has been admitted do not count, as they would not for a put.
 Allocated Adoption::try_allocate() {
   if (store_.find(ref_.id) != nullptr) {
     reject({ErrorCode::kInvalidArgument, "that id is in use"});
-  } else if (!source_->host().must_be_kept() && !admission_.leaves_headroom()) {
+  } else if (!has_room_ && !source_->host().must_be_kept() && !admission_.leaves_headroom()) {
     fail({ErrorCode::kStoreFull, Cause::kNoRoom, context_.settings.self});
   } else if (store_.make_entries(1, HeapBudget::Use::kSaving)) {
     copy_ = store_.adopt(ref_, source_);

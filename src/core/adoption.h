@@ -14,8 +14,11 @@ namespace plasmid {
 
 class Adoption final : public Request, public AllocationRequest, public Deferred {
  public:
-  Adoption(Worker& worker, wire::Tag tag, const Ref& ref, Pin source)
-      : Request(worker, tag), ref_(ref), source_(std::move(source)) {}
+  Adoption(Worker& worker, wire::Tag tag, const wire::Adopt& adopt, Pin source)
+      : Request(worker, tag),
+        ref_(adopt.ref),
+        has_room_(adopt.has_room != 0),
+        source_(std::move(source)) {}
 
   void start() override;
   Pending pending() const override;
@@ -29,6 +32,7 @@ class Adoption final : public Request, public AllocationRequest, public Deferred
   void fail(const Failure& failure);
 
   Ref ref_;
+  bool has_room_;
   Pin source_;
   Pin copy_;  // Hidden until it is saved, so that it goes with this pin.
   std::unique_ptr<Recheck> recheck_;

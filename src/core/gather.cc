@@ -51,6 +51,7 @@ Gather::Gather(Worker& worker, wire::Tag tag, const wire::In<wire::Get>& get)
     : Request(worker, tag),
       size_(get.items.size()),
       since_(Verify::start_of_call(worker, get.verify)),
+      will_adopt_(get.will_adopt != 0 && size_ == 1),
       for_reply_(worker.tools().heap.promised(), size_ * GatherReplies::kBytesForEach),
       unsettled_(size_ + 1) {
   intake_.emplace(worker, get.items);
@@ -109,9 +110,21 @@ void Gather::ask_for_room() {
   if (!claim_) open_slices();
 }
 
+// An object that will be adopted is admitted as a put is, unless it takes that room already.
+Allocated Gather::check_headroom() const {
+  if (!will_adopt_ || targets_.front().failure) return {};
+  const Ref& ref = targets_.front().ref;
+  const Copy* copy = store_.find(ref.id);
+  if (copy != nullptr && copy->host().must_be_kept()) return {};
+  const bool is_pinned = find_in_memory(ref) != nullptr && copy->host().pins > 0;
+  const std::uint64_t wanted =
+      admission_.with_headroom(is_pinned ? 0 : Layout(ref.size).footprint());
+  return wanted > store_.obtainable() ? short_of_bytes(wanted - store_.obtainable()) : Allocated();
+}
+
 Allocated Gather::try_allocate() {
   if (!claim_) claim_.emplace(targets_, pace_.step(), store_, worker_.tools().heap, for_views_);
-  const Allocated taken = claim_->go_on();
+  const Allocated taken = check_headroom().and_then([this] { return claim_->go_on(); });
   if (!taken && taken.error().is_unfinished) return taken;
   is_lone_ = claim_->bytes() <= kLargestLoneRead;
   claim_.reset();

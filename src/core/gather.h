@@ -86,6 +86,7 @@ class Gather final : public Request, public AllocationRequest, public Deferred, 
   const Copy* find_in_memory(const Ref& ref) const;
   void take_in();
   void ask_for_room();
+  Allocated check_headroom() const;
   void retry_if_all_here();
   bool may_read() { return size_ <= kLeastSlice || pace_.may_read(*this); }
   void start_sweep();
@@ -104,6 +105,7 @@ class Gather final : public Request, public AllocationRequest, public Deferred, 
   Pace& pace_ = worker_.tools().pace;
   const std::size_t size_;
   const Time since_;
+  const bool will_adopt_;
   Stage stage_ = Stage::kTakingIn;
   std::optional<Intake> intake_;
   std::vector<ReadTarget> targets_;

@@ -243,7 +243,7 @@ bool Worker::on_adopt(const wire::Adopt& adopt) {
       tools_.store.find(ref.id) != nullptr) {
     return false;
   }
-  return refuse_if_draining(adopt.tag, 1) || start<Adoption>(adopt.tag, ref, *viewed);
+  return refuse_if_draining(adopt.tag, 1) || start<Adoption>(adopt.tag, adopt, *viewed);
 }
 
 // A free that finds no heap is only put off. The worker sends it again when one of its others has

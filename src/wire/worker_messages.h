@@ -95,6 +95,7 @@ struct Get {
   using Item = Ref;
   Tag tag;
   Tag verify = 0;
+  std::uint64_t will_adopt = 0;  // Its one object waits for the room that a new primary needs.
 };
 
 // Items: offsets.
@@ -197,6 +198,7 @@ struct Adopt {
   Tag tag;
   std::uint64_t offset;
   Ref ref;
+  std::uint64_t has_room = 0;  // The view is from a Get with `will_adopt`.
 };
 
 // Items: for each of the request's, whether it failed. Only for an Allocate do they have a value.

@@ -1,6 +1,8 @@
 """A second owner for the same pages."""
 
 import resource
+import threading
+import time
 
 import pytest
 
@@ -118,6 +120,63 @@ def test_an_adoption_waits_while_views_hold_the_room_to_read_back(
     wait_until(lambda: adoption.done() or store.stats()["waiting_for_room"], "it has been tried")
     view.release()
     assert store.get(adoption.result()) == data
+
+
+def start_at_the_spill_limit(start_cluster, scratch):
+    """Node 0 has 8 MiB left, and needs 4 MiB of them to read a spilled object back."""
+    options = {"full_timeout": "10m", "spill_dir": scratch, "spill_limit": 8 * MIB}
+    cluster = start_cluster(2, store="32MiB", **options)
+    store = cluster.connect(0)
+    store.put_many([bytes(4 * MIB - 65536)] * 2)
+    store.create(27 * MIB).discard()  # Those are now on disk, and the disk is full.
+    store.put(bytes(24 * MIB))
+    return cluster, store, cluster.connect(1)
+
+
+def test_an_adoption_that_waits_needs_no_room_for_an_object_that_is_viewed(
+    start_cluster, scratch, background
+):
+    _, store, other = start_at_the_spill_limit(start_cluster, scratch)
+    in_the_way, ref = store.get(other.put(bytes(4 * MIB))), other.put(bytes(3 * MIB))
+    with store.get(ref):
+        adoption = background(store.adopt, ref, timeout=30)
+        wait_until(lambda: store.stats()["waiting_for_room"], "the adoption waits")
+        in_the_way.release()
+        assert adoption.result().size == ref.size
+
+
+def test_an_adoption_that_waits_for_room_hears_of_its_owners_end(
+    start_cluster, scratch, background
+):
+    cluster, store, other = start_at_the_spill_limit(start_cluster, scratch)
+    owner = cluster.connect(1)
+    with store.get(other.put(bytes(4 * MIB))):
+        adoption = background(store.adopt, owner.put(bytes(3 * MIB)), timeout=30)
+        wait_until(lambda: store.stats()["waiting_for_room"], "the adoption waits")
+        owner.close()
+        with pytest.raises(plasmid.OwnerDied):
+            adoption.result()
+
+
+def test_readers_do_not_take_the_room_that_an_adoption_has_waited_for(
+    start_cluster, scratch, background
+):
+    cluster, store, other = start_at_the_spill_limit(start_cluster, scratch)
+    refs, done = [other.put(bytes(3 * MIB)) for _ in range(5)], threading.Event()
+
+    def read(reader, ref) -> None:
+        while not done.is_set():
+            with reader.get(ref):
+                time.sleep(0.01)
+
+    readers = [background(read, cluster.connect(0), ref) for ref in refs[1:]]
+    try:
+        for _ in range(5):
+            store.free(store.adopt(refs[0]))
+    finally:
+        done.set()
+    for reader in readers:
+        reader.result()
 
 
 def test_an_adoption_tries_a_disk_again_that_has_failed_before(start_cluster, scratch):

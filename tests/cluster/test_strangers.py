@@ -312,7 +312,7 @@ def test_thousands_of_nodes_that_refuse_at_once_do_not_make_a_node_deaf(start_cl
         nowhere = struct.pack("<10x6BH", 255, 255, 127, 77, *divmod(index, 256), 1)
         return struct.pack("<4Q", index, 1, 1, 0) + 2 * nowhere + bytes(4)
 
-    get = struct.pack("<2Q", 1, 0) + b"".join(map(ref_to_nowhere, range(3000)))
+    get = struct.pack("<3Q", 1, 0, 0) + b"".join(map(ref_to_nowhere, range(3000)))
     [node] = start_cluster(1, timeout=0.4).nodes
     with raw_worker(node) as worker, worker.makefile("rb") as replies:
         assert next_kind(replies) == WELCOME

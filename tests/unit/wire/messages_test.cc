@@ -100,7 +100,7 @@ const Table kOfWorkers{
     {64, {88, 1}},    // Welcome
     {65, {40, 8}},    // Allocate
     {66, {8, 72}},    // Seal
-    {67, {16, 72}},   // Get
+    {67, {24, 72}},   // Get
     {68, {0, 8}},     // Release
     {69, {32, 72}},   // Push
     {70, {8, 0}},     // Cancel
@@ -118,7 +118,7 @@ const Table kOfWorkers{
     {105, {8, 0}},    // Widen
     {102, {8, 40}},   // Streamed
     {171, {16, 18}},  // Scatter
-    {103, {88, 0}},   // Adopt
+    {103, {96, 0}},   // Adopt
     {109, {0, 0}},    // Forking
     {170, {80, 1}},   // Put
     {176, {8, 72}},   // Verify
