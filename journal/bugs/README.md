@@ -123,6 +123,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain gave up although everything had moved and was confirmed](owners-drain-gave-up-on-slow-rounds.md)
 - [A drain gave up on a large object that was moving at full speed](owners-drain-gave-up-while-bytes-moved.md)
 - [A drain could succeed, and let go of a copy, just after hearing that it was the last](owners-drain-ignored-news-of-a-last-copy.md)
+- [A drain did not give up while other nodes refused its objects for their quota](owners-drain-over-quota-never-gave-up.md)
 - [A drain's pauses grew with the square of its objects](owners-drain-paused-by-the-square.md)
 - [A drain of detached objects stalled their owner's node](owners-drain-stalled-the-node-of-detached-objects.md)
 - [A drain called a node safe to stop while it had the only copies of objects](owners-drain-trusted-old-confirmations.md)

@@ -315,8 +315,8 @@ void Directory::on_leaving(const wire::In<wire::Leaving>& leaving) {
 // A node that drains is shunned, for as long as it keeps asking.
 void Directory::on_advancing(const wire::Advancing& advancing) {
   // A node that is over its quota takes all the bytes before it refuses, so they prove nothing.
-  if (advancing.bytes > 0 && advancing.is_over_quota == 0)
-    replications_.on_advancing(advancing.number);
+  if (advancing.is_over_quota != 0) return;
+  if (advancing.bytes > 0) replications_.on_advancing(advancing.number);
   const Record* record = records_.find(advancing.number);
   for (std::size_t i = 0; record != nullptr && i < record->locations.size(); ++i) {
     const HolderIndex holder = record->locations[i].holder();

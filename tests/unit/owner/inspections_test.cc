@@ -134,5 +134,11 @@ TEST_F(Inspection, ADrainingNodeHearsOfProgressElsewhere) {
   EXPECT_EQ(told[0].route.node, node(2));
 }
 
+TEST_F(Inspection, BytesThatANodeOverItsQuotaWillRefuseAreNoProgressOfADrain) {
+  hear(encoded(wire::Leaving{from(2)}, {1}));
+  hear(encoded(wire::Advancing{from(3), 1, 1000, 1}));
+  EXPECT_THAT(take<wire::Advanced>(outbox_), IsEmpty());
+}
+
 }  // namespace
 }  // namespace plasmid
