@@ -232,6 +232,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A gather of small spilled objects on a healthy hard disk raised ObjectLost](store-slow-seeks-were-taken-for-a-hang.md)
 - [The spill file took more of the disk than its limit](store-spill-file-outgrows-its-limit.md)
 - [Two nodes with cache could not scatter a third of a store to each other](store-staged-object-split-the-room.md)
+- [A stopped put of many objects made others fail that fit](store-stopped-put-failed-others.md)
 - [After one object had found no room, a stream refused smaller ones without making room](store-stream-refuses-objects-that-fit.md)
 - [Detached objects that could not be repaired got their node killed](store-stuck-repairs-got-their-node-killed.md)
 - [A worker that read no replies got its node killed](store-unread-replies-got-their-node-killed.md)

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_detached_objects_from_all_nodes_share_one_quota`. The simulator checks the sum too. It and the fault test accept the sum as the cause of a refusal.
 
 **Cost.** `Offer` has one more field, in the same size. A node with a quota takes fewer detached objects, also in repairs and drains.
+
+**Review.** An independent tester showed a further cost. The detached objects of a dead node cannot be freed, and hold their part of the quota until that node restarts or `--orphan-time` has passed. They hold their room for as long, since a dead node looks like a silent one, whose objects must be kept. Leaving them out would break 9d after a thaw. The error now says that they count.

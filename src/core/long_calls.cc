@@ -57,6 +57,7 @@ Scatter::Scatter(Worker& worker, wire::Tag tag, const wire::In<wire::Scatter>& s
 void Scatter::start() { worker_.tools().ticking.push_back(*this); }
 
 void Scatter::tick() {
+  lapse_if_idle();
   const std::size_t known = failed_.size();
   watchlist_.take_failed_nodes(failed_);
   // A detached object's owner is the resident.
@@ -96,8 +97,19 @@ void Scatter::on_allocated(std::uint64_t bytes) {
   left_ -= std::min(left_, bytes);
   if (left_ == 0) return;
   is_half_met_ = true;
+  active_at_ = context_.now;
   puts.rests.insert(left_);
   puts.largest_batch = std::max(puts.largest_batch, bytes);
+}
+
+// The rule is stricter than need be, and a stopped worker could keep it in force until others fail.
+// Its put counts again from its next batch.
+void Scatter::lapse_if_idle() {
+  if (!is_half_met_) return;
+  for (const Drafts& drafts : drafts_) {
+    if (drafts.waits_for_room()) active_at_ = context_.now;
+  }
+  if (context_.now - active_at_ >= context_.settings.full_timeout / 4) leave_half_met();
 }
 
 void Scatter::leave_half_met() {

@@ -58,12 +58,14 @@ class Scatter final : public Request, public Ticking {
  private:
   void refuse(Drafts& drafts);
   void leave_half_met();
+  void lapse_if_idle();
 
   Watchlist watchlist_{transfer_, context_.now};
   std::vector<PeerId> failed_;  // Failed destinations that the worker has yet to be told of.
   List<Drafts> drafts_;
   std::uint64_t left_;  // The room that a put has yet to get.
   bool is_half_met_ = false;
+  Time active_at_;  // When it last had a batch, or was waiting for one.
 };
 
 // A worker finds damage only after a Gather has ended, and then asks for the object again.

@@ -43,7 +43,8 @@ std::string_view explain(Cause cause) {
     case Cause::kCrowded:
       return "it has little room to spare";
     case Cause::kOverQuota:
-      return "its owner has used up its --quota there; free some of that owner's objects";
+      return "its owner has used up its --quota there; free some of that owner's objects. The "
+             "detached objects of all nodes, even of dead ones, count as one owner's";
     case Cause::kDiskFailed:
       return "it cannot read the copy in its --spill-dir: the disk hangs, or its log says why";
     case Cause::kNone:

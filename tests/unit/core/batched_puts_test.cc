@@ -16,6 +16,7 @@ class BatchedPuts : public CoreFixture {
   int ask(wire::Tag put, int batches) {
     for (int met = 0; met < batches; ++met) {
       hear_worker(encoded(wire::Allocate{next_tag_++, 0, 0, put}, {kBatch}));
+      if (!take<wire::Done>(replies()).empty()) continue;
       pass(1);  // For the gate of another put to open.
       if (take<wire::Done>(replies()).empty()) return met;
     }
@@ -57,6 +58,16 @@ TEST_F(BatchedPuts, WhatIsStagedIsNoPartOfTheRest) {
   hear_worker(encoded(wire::Allocate{3, 0, 1, 1, kBatch}, {kBatch}));
   ASSERT_EQ(take<wire::Done>(replies()).size(), 1);
   EXPECT_EQ(ask(2, 1), 0);
+}
+
+TEST_F(BatchedPuts, OneWhoseWorkerHasStoppedHoldsUpNoOtherForLong) {
+  ASSERT_EQ(ask(0, 16), 16);
+  begin(1, 4);
+  begin(2, 24);
+  ASSERT_EQ(ask(1, 1), 1);
+  ASSERT_EQ(ask(2, 1), 0);
+  pass(kTicksPerTimeout / 2);
+  EXPECT_THAT(take<wire::Done>(replies()), SizeIs(1));
 }
 
 TEST_F(BatchedPuts, TheOnlyOneTakesWhatThereIs) {
