@@ -189,6 +189,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Small calls starved the one unfinished put that could have finished](store-batched-put-was-starved-behind-another.md)
 - [Puts of many objects waited for each other beside a small spill file](store-batched-puts-counted-on-a-whole-spill-file.md)
 - [Puts of many objects that each fit the store waited for each other](store-batched-puts-deadlocked.md)
+- [A put of many large objects began by spilling other unfinished ones, and none could finish](store-batched-puts-spilled-each-other-in-vain.md)
 - [A dataset's inodes, and its files that were still mapped, took memory that no room paid for](store-datasets-take-uncounted-memory.md)
 - [`contains` stayed true of a freed object whose copy had been declined](store-declined-copy-is-said-to-be-here.md)
 - [Many declined pushed copies starved each other's reports](store-declined-pushes-starved-their-reports.md)

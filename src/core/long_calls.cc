@@ -86,8 +86,8 @@ std::uint64_t Scatter::wanted(std::uint64_t batch) const {
   const std::uint64_t on_disk =
       worker_.tools().spiller.sure_room_on_disk(std::max(batch, puts.largest_batch));
   const std::uint64_t in_memory = left_ - std::min(left_, on_disk);
-  const std::uint64_t most = store_.capacity();
-  return in_memory == 0 ? 0 : std::min(admission_.with_headroom(std::min(in_memory, most)), most);
+  // It may be more than the store has. To spill the other puts would then not let this one finish.
+  return in_memory == 0 ? 0 : admission_.with_headroom(std::min(in_memory, store_.capacity() + 1));
 }
 
 void Scatter::on_allocated(std::uint64_t bytes) {

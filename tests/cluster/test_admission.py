@@ -257,6 +257,13 @@ def test_puts_of_many_objects_all_finish_beside_a_small_spill_file(start_cluster
         put_and_free_together(stores, lambda to: to.put_many([bytes(size)] * (48 * MIB // size)))
 
 
+def test_puts_that_fit_the_store_only_without_headroom_all_finish(start_cluster, scratch):
+    spill = {"spill_dir": scratch, "spill_limit": "32MiB"}
+    cluster = start_cluster(1, store="64MiB", full_timeout="20s", **spill)
+    stores = [cluster.connect(0) for _ in range(3)]
+    put_and_free_together(stores, lambda store: store.put_many([bytes(12 * MIB)] * 5))
+
+
 @pytest.mark.parametrize("place", [0, 40])
 def test_scatters_that_keep_most_objects_on_their_own_node_all_finish(start_cluster, place):
     cluster = start_cluster(2, store="64MiB", full_timeout="20s")
