@@ -32,3 +32,5 @@ The fix is as good as the kernel's counts. By reading, a core that is isolated w
 **Review.** `test_a_master_copy_in_memory_is_read_only_once` had been made to skip if it saw a second read while the machine counted pins, which could hide a real one. An independent review took that out.
 The test now has its own PID namespace and `/dev/shm`, hides the machine's counts, and passed beside a process that kept a page pinned. Tests that pin pages take turns with those that need the watch (`turn_at_pins`), and other tests keep their master copies on a disk.
 A second review, by reading, found that three tests could each keep the turn for 120 s beside a program with pinned pages, and so use up the time limit of those that waited. The wait now comes before that limit starts.
+
+An independent tester then hid pins from the loader in ten rounds, and got no old bytes. Another showed the cost: beside an unrelated `O_DIRECT` reader, 20 of 20 opens read their master copy again. The fix stays, since old bytes are worse.

@@ -35,3 +35,16 @@ The commands were `plasmid bench job --profile wide --runs 1` and `plasmid bench
 | `storm`, without faults: seconds | 9.6, 9.0, 9.5 | 8.7, 8.6, 9.7 |
 
 The two do not differ measurably, and none of these runs had an error. False errors like the one above [come back when the machine is starved](main-job-under-faults.md#false-errors-when-the-machine-is-starved).
+
+## Nearly all the fixes, against version 1.0
+28e99c7 and 99b3d8fd ran in turn on an idle virtual machine with 32 EPYC cores, three times each, with the commands of the first table. No run had an error.
+
+| | 28e99c7 | 99b3d8fd | Ratio of the medians |
+|---|---|---|---|
+| Seconds for which the cores waited for their host, in all | 81, 5, 4 | 7, 24, 47 | |
+| `rack`, cold: seconds until it has the index | 2.91, 2.91, 2.86 | 3.49, 3.59, 3.57 | 1.23 |
+| `rack`, warm: seconds until it has its arguments | 1.09, 1.08, 1.08 | 1.24, 1.34, 1.32 | 1.22 |
+| `wide`, cold: seconds until it has the index | 11.05, 10.30, 10.68 | 10.65, 11.16, 11.10 | 1.04 |
+| `wide`, warm: seconds until it has its arguments | 3.36, 3.13, 3.16 | 3.64, 3.79, 3.78 | 1.20 |
+| Local get of 1 KB, median in µs | 15.0, 14.1, 11.8 | 19.1, 18.5, 16.5 | 1.31 |
+| Local get of 3 GB, median | 47, 54, 54 µs | 168, 169, 165 ms | |

@@ -111,12 +111,12 @@ void StreamRequest::monitor_next() {
 // Objects whose home has denied them, or whose home or owner does not answer, come first. The
 // others get only half of the places.
 void StreamRequest::monitor_later() {
-  const auto scan = [this](std::size_t& index, std::size_t reach, std::size_t most,
-                           auto is_wanted) {
+  std::size_t looks_left = kMostMonitored / 2;  // In the store.
+  const auto scan = [&](std::size_t& index, std::size_t reach, std::size_t most, auto is_wanted) {
     if (index >= refs_.size()) return;
     index = std::max(index, next_);
     const std::size_t end = std::min(refs_.size(), index + reach);
-    for (; index < end && monitored() < most; ++index) {
+    for (; index < end && monitored() < most && looks_left > 0; ++index) {
       if (is_taken_[index] || !is_wanted(index) || upcoming_.contains(index)) continue;
       if (!tools().heap.take(kBytesForRead, HeapBudget::Use::kReading)) return;
       read_at(index).monitor(*this);
@@ -127,8 +127,12 @@ void StreamRequest::monitor_later() {
        [this](std::size_t index) { return sweep_->is_denied(index); });
   scan(troubled_up_to_, kMostScannedAtOnce, kMostMonitored,
        [this](std::size_t index) { return watchlist_.is_in_trouble(refs_[index]); });
-  scan(others_up_to_, kMostScannedAtOnce, kMostMonitored / 2,
-       [](std::size_t /*index*/) { return true; });
+  // An object that is here can fail only by its owner, which the watchlist has.
+  scan(others_up_to_, kMostScannedAtOnce, kMostMonitored / 2, [&](std::size_t index) {
+    --looks_left;
+    const Copy* here = store_.find(refs_[index].id);
+    return here == nullptr || !here->is_whole();
+  });
 }
 
 void StreamRequest::stop_monitoring_the_sound() {

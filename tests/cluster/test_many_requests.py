@@ -1,6 +1,8 @@
 """Calls that are too many for the node to keep at once wait their turn, and so do look-ups."""
 
 import asyncio
+import time
+from pathlib import Path
 
 import pytest
 
@@ -58,6 +60,25 @@ def test_a_stream_in_parts_yields_each_object_and_has_one_timeout(start_testbed)
                 next(stream)
         next(stream)
     assert next(others[0])[0] == refs[0]
+
+
+def test_idle_streams_of_local_objects_cost_their_node_little(start_cluster):
+    cluster = start_cluster(2, timeout=2)
+    here, there = cluster.connect(0), cluster.connect(1)
+    local, far = here.put(b"x"), there.put(b"x")
+
+    def nanoseconds_used() -> int:
+        return int(Path(f"/proc/{cluster.nodes[0].pid}/schedstat").read_text().split()[0])
+
+    def cost_of_idling(later: plasmid.Ref) -> int:
+        streams = [here.stream([local] * 30_000 + [later] * 20_000) for _ in range(20)]
+        for stream in streams:
+            next(stream)
+        before = nanoseconds_used()
+        time.sleep(4)
+        return nanoseconds_used() - before
+
+    assert cost_of_idling(local) < 0.4 * cost_of_idling(far)
 
 
 def test_a_stalled_scatter_keeps_within_the_nodes_allowance(start_cluster, background):
