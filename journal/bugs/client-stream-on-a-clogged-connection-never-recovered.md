@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_stream_that_began_on_a_clogged_connection_goes_on_after_the_thaw`.
 
 **Cost.** None.
+
+**Review.** Another tester ran four streams across a clogged connection, and all completed.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_put_that_gets_a_signal_as_it_cleans_up_saves_nothing`.
 
 **Cost.** None. `kill -9` between the node's answer and the printing still leaves the dataset, which `plasmid ls` shows.
+
+**Review.** Another tester signalled 61 puts of a stream, and none left a dataset.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `DatasetMembers.ThoseThatWereUnknownAtAFreeFailItAndAreToldLater`, `DatasetMembers.ThoseThatAreUnknownAreWaitedForLikeSilentOnes`.
 
 **Cost.** While a host is unknown, as with a mistyped line, `ObjectLost` and "cannot make copies" take `0.7 T`. A new member gets one message for each recent free.
+
+**Review.** Another tester tried an unknown host with a drain, a repair and a free, and found nothing.

@@ -16,3 +16,5 @@ To deceive both, a primary would have to move during each, away from a node that
 **Cost.** An open of a name that really is lost takes one more census on its own node, and up to one more on its keeper: a round trip to every member.
 
 **Wrong guesses.** Discarding the census when a source is lost is not enough. If the old holder's poll is delayed until it has restarted, it never is a source. The second test shows that.
+
+**Review.** Another tester made 3,760 first opens across 257 drains and restarts, and got no error.

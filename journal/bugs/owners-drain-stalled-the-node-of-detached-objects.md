@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** None.
 
 **Wrong guesses.** That several steps of repair ran in one round of the loop. A profile with call stacks showed the cause, which a flat one had hidden.
+
+**Review.** The tester then ran about 20 drains in cgroups, with cancels, kills, 900 owners and up to 3.9 million objects, and found nothing.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_last_copy_beyond_the_quota_is_retained_until_it_is_saved_elsewhere`.
 
 **Cost.** Retained copies take room beyond the quota. Their node asks the owner about them every `T/5` meanwhile.
+
+**Review.** Another tester tried six variants, and no last copy was lost.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_node_whose_address_has_been_taken_away_is_given_no_primary` and `NameProof.LastsWhileADialedConnectionIsOpenAndForAWhileAfter`.
 
 **Cost.** A node that only dials, and is never dialed, needs one more connection for a primary after a rest of six timeouts.
+
+**Review.** An independent tester tried the proof's lapse, and found nothing.

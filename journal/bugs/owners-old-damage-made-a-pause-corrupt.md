@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `Owner.DoesNotHoldDamageToACacheAgainstASoundPrimary`.
 
 **Cost.** If a copy is damaged while the owner still counts on a primary that has died, readers who did not meet the damage get `ObjectLost`.
+
+**Review.** Two other testers damaged every copy, with one to three copies, and each error was the right one.

@@ -14,3 +14,5 @@ Reading the code showed more. The lists that follow a drain which was cancelled 
 **Test.** `test_a_node_that_is_full_of_small_objects_survives_its_drain`, and `Heap.IsTrimmedWhenItGrowsIntoItsReserveThoughNothingAsksForMore`. The tester's program passes with 745,000 and with 2.2 million objects. The changes to the lists have no test of their own.
 
 **Cost.** Up to five readings and five trims a second, on a busy node whose heap is nearly full. A drain still takes 8 bytes for each copy from the reserve, and 8 more for each that is not saved elsewhere.
+
+**Review.** Another tester got a node killed all the same [with a few hundred owners](store-drain-of-many-owners-killed-a-full-node.md).

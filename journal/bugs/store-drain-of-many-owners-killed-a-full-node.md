@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `DrainOfManyOwners.AsksAllOfThemAtOnceButAboutOnlySoManyObjects`. The tester's program passes. Its heap peaks at 204 MiB, against 202 with one owner and 209 with 900.
 
 **Cost.** With more than eight owners, a round takes more round trips: one for each 32,768 copies. A drain's list still takes 8 bytes for each copy from the reserve.
+
+**Review.** The tester then ran about 20 drains in cgroups, with cancels, kills, 900 owners and up to 3.9 million objects, and found nothing.

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_at_the_spill_limit_an_object_of_over_a_quarter_of_the_store_can_be_read`, `test_a_put_beside_views_does_not_take_the_room_to_read_back` and `test_a_last_copy_in_the_room_to_read_back_is_saved_elsewhere`.
 
 **Cost.** Availability: near the spill limit, puts fail sooner. [One case is left](store-last-copy-in-the-room-to-read-back.md).
+
+**Review.** Another tester found that one failed write then [refused puts for good](store-room-to-read-back-outlasted-its-cause.md).

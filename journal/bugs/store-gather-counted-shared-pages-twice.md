@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_a_gather_counts_the_pages_of_an_adopted_object_once`.
 
 **Cost.** None.
+
+**Review.** The simulator's rule for 3e followed. An independent tester agreed that the old rule was wrong, but the new one is less strict: a gather of adopted twins may be refused either at once or after a wait, since the rule does not know whether their pages are shared on that node.

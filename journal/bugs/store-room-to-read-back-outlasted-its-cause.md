@@ -16,3 +16,5 @@ The disk counts as sound again only if it takes them all.
 If the trial outlasts `--full-timeout`, that put still fails, and the next one succeeds.
 
 **Wrong guesses.** That a failure could simply expire, or that a small write would do. With a filesystem that is nearly full, the put would then take the room that a saved object needs to be read.
+
+**Review.** An independent tester ran with 25 failed writes, and nothing was lost.

@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** The put waits for `--full-timeout` first. Peers' bulk reads from that node pause while the room is made. A `StoreFull` can come later by the lull, and by one more `--full-timeout` if the lull released memory.
 
 **Wrong guesses.** To count serving as progress would let readers that never end keep a put waiting for ever.
+
+**Review.** Another tester had a disk hang during a lull, and found nothing.

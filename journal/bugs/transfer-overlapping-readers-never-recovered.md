@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `Verdicts.AHolderThatWasBarredIsTriedAgainForACallThatBeganLater`, `Verdicts.NewCallsThatHaveAUselessHolderTriedAgainKeepNoCallWaiting` and `test_readers_that_overlap_are_served_once_a_disk_has_recovered`.
 
 **Cost.** A call that joins a failing fetch waits for a try of its own, as it would alone.
+
+**Review.** Another tester made 9,000 overlapping reads while disks hung, and found nothing.

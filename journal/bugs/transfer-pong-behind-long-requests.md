@@ -15,3 +15,5 @@ A worker counts it as a sign of life when a socket that was full takes more byte
 `OwnersNode.VouchesOnASignOfLifeOnlyToThoseWhoHadAskedBefore`. No test has a ping wait behind long replies.
 
 **Cost.** A node that freezes with its socket full can be given up one tick later, still within `T`. No message has changed.
+
+**Review.** An independent reading confirmed that only an owner's `Confirm` renews a lease.

@@ -12,3 +12,5 @@ Reproducer: none; the simulator showed it at seed 599220, at commit fe6760d.
 **Test.** The seed.
 
 **Cost.** None. The object is lost, as it is whenever a bit flips in a checked block of the only primary. Hashing each scattered copy again before it is confirmed would only shorten the time in which that can happen.
+
+**Review.** An independent tester confirmed from the seed's trace that the old rule was wrong. The new one accepts this one case more, and does not require the holder's report of the damage.

@@ -12,3 +12,5 @@ Reproducer: none; the simulator showed it at seeds 73999 and 719999, at commit c
 **Test.** `FirstDial.ALiveOwnersPongMayWaitLongerThanItsNodesAnswerDid`, and `FirstDial.AFrozenOwnerIsReportedInTimeThoughItsNodesFirstAnswerWaitedForAThaw`, whose error used to be late. Both seeds pass.
 
 **Cost.** One more ping after each slow handshake. On a long path, [a frozen owner behind a cut dial](transfer-frozen-owner-behind-a-cut-dial.md) can be reported one round trip later than it was.
+
+**Review.** An independent tester made 108 runs with cuts and pauses on round trips of up to `T/20`, and got no error. [At `T/10` there was one](transfer-short-cut-loses-the-first-answer.md).

@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `InACrowd.AReaderAsksForASlotAgainThoughAnotherOwnerThereIsSilent`.
 
 **Cost.** None.
+
+**Review.** Two other testers ran 22 broadcasts with up to nine readers paused, and got no error or leak.

@@ -12,3 +12,5 @@ Reproducer: none; an independent tester of earlier fixes found it.
 **Test.** `FirstDial.AFrozenOwnerIsReportedInTimeThoughNothingElseIsAskedOfItsThawedNode` and `FirstDial.ASlowPongToTheConnectionsFirstPingTakesNoneOfTheOwnersTime`. The tester's program now gets the error after `0.95 T`.
 
 **Cost.** One more ping after each slow handshake. A node that thaws in the last 2 ticks of the timeout [still makes the error late](transfer-frozen-owner-behind-a-cut-dial.md), by up to `0.1 T`.
+
+**Review.** Another tester tried 28 moments for the thaw, and each error came within `0.95 T`.
