@@ -28,6 +28,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Cancelling a drain of millions of objects can make its node seem dead, if the timeout is short](store-long-passes-after-a-cancelled-drain.md)
 - [Calls that each need over half of the same other node's room can raise StoreFull](store-puts-to-others-deadlock.md)
 - [The seal of a draft that is registered with io_uring can wait for its own room](store-registered-draft-waited-for-itself.md)
+- [A put of many objects that was stopped for a while can deadlock with another](store-resumed-put-can-deadlock.md)
 - [A detached object with several copies takes more heap than the 170 bytes that are promised](store-third-locations-exceed-the-promised-size.md)
 - [Two nodes that scatter over half of their room to each other at once raise StoreFull](store-two-large-scatters-deadlock.md)
 - [On a long path, a frozen owner is reported late if a cut interrupts the dial to its node](transfer-frozen-owner-behind-a-cut-dial.md)

@@ -10,4 +10,4 @@ Status: fixed.
 
 **Test.** `BatchedPuts.OneWhoseWorkerHasStoppedHoldsUpNoOtherForLong`.
 
-**Cost.** Other puts can be delayed for that quarter. A put that resumes after it can again be one of two that wait for each other, and raise `StoreFull`.
+**Cost.** Other puts can be delayed for that quarter. A put that resumes after it [can again be one of two that wait for each other](store-resumed-put-can-deadlock.md).

@@ -40,6 +40,11 @@ def test_a_holder_of_declined_pushed_copies_is_idle():
     run_disabled_unit_test("Declined.DISABLED_TheHolderOfAPushedCopyIsIdle")
 
 
+@is_open("store-resumed-put-can-deadlock")
+def test_one_of_two_batched_puts_finishes_though_the_first_was_stopped_for_a_while():
+    run_disabled_unit_test("BatchedPuts.DISABLED_OneOfTwoFinishesThoughTheFirstWasStoppedForAWhile")
+
+
 @is_open("transfer-later-slice-meets-a-second-failure")
 def test_a_gather_in_slices_fails_in_time_though_its_owner_dies_meanwhile():
     run_disabled_unit_test("Heap.DISABLED_AGatherInSlicesFailsInTimeThoughItsOwnerDiesMeanwhile")

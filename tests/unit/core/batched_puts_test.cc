@@ -70,6 +70,15 @@ TEST_F(BatchedPuts, OneWhoseWorkerHasStoppedHoldsUpNoOtherForLong) {
   EXPECT_THAT(take<wire::Done>(replies()), SizeIs(1));
 }
 
+// Expected to fail: see journal/bugs/store-resumed-put-can-deadlock.md.
+TEST_F(BatchedPuts, DISABLED_OneOfTwoFinishesThoughTheFirstWasStoppedForAWhile) {
+  begin(1, 24);
+  begin(2, 24);
+  ASSERT_EQ(ask(1, 12), 12);
+  pass(kTicksPerTimeout / 2);
+  EXPECT_TRUE(ask(2, 24) == 24 || ask(1, 12) == 12);
+}
+
 TEST_F(BatchedPuts, TheOnlyOneTakesWhatThereIs) {
   ASSERT_EQ(ask(0, 16), 16);
   begin(1, 24);
