@@ -1,6 +1,6 @@
 # The promise check for version 1.1
 
-**The last pass, [at 7b50c34](#at-7b50c34), failed on one long drain, and showed that a pinned page anywhere on the machine breaks promise 10b.** The pass [at c1cf56c](#at-c1cf56c) found no violation, but further runs there showed three bugs: a drain that does not give up, and two false errors. The pass [at 3889bf4](#at-3889bf4) failed on a busy machine, and showed two bugs: a false `OwnerDied` on a slow link, and a stream's late error. The pass [at cf3ea7a](#at-cf3ea7a) found no violation. [One between those two](#all-24-profiles-at-8d4a197), with more profiles and on a starved machine, failed. [An earlier one](#at-0a22453) found an unequal share, which has been fixed. The passes follow in order.
+**The last pass, [at f42e775](#at-f42e775), found no violation. Further runs there showed that a killed node can leave an empty directory, and that a pinned page anywhere on the machine still breaks promise 10b.** The pass [at 7b50c34](#at-7b50c34) failed on one long drain, and first showed the effect of pinned pages. The pass [at c1cf56c](#at-c1cf56c) found no violation, but further runs there showed three bugs: a drain that does not give up, and two false errors. The pass [at 3889bf4](#at-3889bf4) failed on a busy machine, and showed two bugs: a false `OwnerDied` on a slow link, and a stream's late error. The pass [at cf3ea7a](#at-cf3ea7a) found no violation. [One between those two](#all-24-profiles-at-8d4a197), with more profiles and on a starved machine, failed. [An earlier one](#at-0a22453) found an unequal share, which has been fixed. The passes follow in order.
 
 **At 28e99c7, before the fixes of version 1.1, 566 faults and 638,160 calls showed 19 violations, and no wrong bytes, lost data or crash.**
 **At dac01c7, after most of the fixes, the check still fails: 555 faults and 689,833 calls showed 4 violations.** Each is a false `OwnerDied` after a short cut on a slow link. Two later fixes did not end such errors.
@@ -513,6 +513,58 @@ A minute later the machine still counted six pins, and a process of the test sui
 All 127 reproducers ran once, four at a time, beside the pass. **126 were sound, 1 showed its bug, and none was unclear.**
 In `known_overlapping_faults_make_an_error_late` the errors came after `1.25 T` and `0.90 T`, as [a holder was named late](../bugs/transfer-holder-named-late.md).
 `transfer_large_gather_hangs_when_its_holder_dies` counts as sound, but got its error after `1.18 T`, [which is late](../bugs/transfer-huge-gather-fails-late.md).
+
+## At f42e775
+**The check ended with `PASS`: 622 faults, 1,743 flipped bits and 792,723 calls showed no violation or noisy finding.** Further runs showed [two broken promises](#the-findings-at-f42e775), but no wrong bytes, lost data or crash.
+An independent review ran every profile once, with seed 2960, 70 s of traffic and seven runs at a time. The pass used the check as it was first written, was not repeated, and does not cover later commits.
+
+**The machine's load was 19 to 66 on 32 cores,** partly from other tests. Tests that pin pages were held back, and the kernel counted no pin during the pass.
+
+| Profile | Faults | Flipped bits | Calls | Time stalled | Notes |
+|---|---|---|---|---|---|
+| `scarce` | 22 | 1,259 | 62,388 | 8.3% |  |
+| `crashes` | 49 | 0 | 59,104 | 5.1% |  |
+| `partitions` | 46 | 0 | 60,411 | 2.8% |  |
+| `flapping` | 48 | 0 | 54,140 | 3.3% | 3 `owner_in_time[across faults]` |
+| `choked` | 17 | 0 | 60,007 | 16.0% | 23 `copies_in_time[choke]`, 37 `dataset_call_cause[choke]`, 3 `dataset_in_time[choke]`, 115 `dataset_lasts[choke]`, 3 `gather_in_time[choke]`, 18 `owner_died_cause[choke]`, 5 `owner_in_time[choke]`, 27 `unreachable_cause[choke]` |
+| `resets` | 40 | 0 | 103,328 | 16.5% |  |
+| `calm` | 0 | 0 | 95,525 | 11.0% |  |
+| `datasets` | 56 | 0 | 14,847 | 0.9% |  |
+| `swarm` | 60 | 233 | 1,396 | 0.2% |  |
+| `busy` | 53 | 0 | 41,653 | 0.4% | 3 `gather_in_time[sound objects were still arriving]` |
+| `mixed` | 51 | 251 | 64,679 | 4.6% | 65 `dataset_gone`, 1 `dataset_lasts[short fault]` |
+| `churn` | 45 | 0 | 69,432 | 5.8% |  |
+| `secure` | 56 | 0 | 70,771 | 4.6% |  |
+| `bulk` | 38 | 0 | 34,206 | 0.7% |  |
+| `starve` | 0 | 0 | 483 | 0.0% |  |
+| `slow` | 37 | 0 | 211 | 0.0% |  |
+| `shares` | 4 | 0 | 142 | 0.0% |  |
+
+The notes were not traced, since the record of a run that passes is not kept. `dataset_gone` is a note only where nodes that heard a free have restarted, which the documents except. A second run of `mixed` with the same seed, made to examine those 65 notes, had none of them.
+
+### The seven later profiles at f42e775
+**They ended with `FAIL`: 84,715 calls showed 1 violation, and no noisy finding or note.** They ran once, with seed 2961 and three at a time, at loads of 17 to 29. As before, the count of faults in `handovers` is too high.
+
+| Profile | Faults | Calls | Time stalled | Violations |
+|---|---|---|---|---|
+| `handovers` | 233 | 1,306 | 0.0% | 1 `back_to_zero[files]` |
+| `dataset_drains` | 45 | 12,286 | 0.1% |  |
+| `drains` | 51 | 41,488 | 0.1% |  |
+| `cramped` | 21 | 357 | 0.1% |  |
+| `detached` | 20 | 7,192 | 0.1% |  |
+| `masses` | 22 | 743 | 2.1% |  |
+| `forks` | 65 | 21,343 | 0.1% |  |
+
+### The findings at f42e775
+| Finding | What was seen | Likely cause |
+|---|---|---|
+| `back_to_zero[files]` (4c, 9h) in `handovers` | After 17 kills of nodes, `/dev/shm/.plasmid-7tvDn5` outlived every node | Plasmid: a node makes its directory of datasets under such a name, and renames it once it is locked. A kill between the two leaves an empty directory that no sweep looks for. Kills aimed at that moment left one in 40 of 40 tries, and kills after the put in 0 of 190 |
+| 9 `path_read_once` (10b) in the second run of `mixed`, which had 51 faults, 65,922 calls and 4 notes of `owner_in_time[across faults]` | For 0.8 s near the start, opens read the master copy again | Plasmid: [a master copy in tmpfs is hashed](../bugs/datasets-tmpfs-master-with-a-writer-is-hashed.md) while any page of the machine is pinned. The kernel counted pins in those seconds, while a reproducer made direct reads, and none in the rest of the run |
+
+### The reproducers at f42e775
+All 127 reproducers ran once, six at a time, beside the later profiles. **126 were sound, 1 showed its bug, and none was unclear.**
+In `known_overlapping_faults_make_an_error_late` the errors came after `1.20 T` and `0.90 T`, as [a holder was named late](../bugs/transfer-holder-named-late.md).
+`transfer_large_gather_hangs_when_its_holder_dies` counts as sound, but got its error after `1.16 T`, [which is late](../bugs/transfer-huge-gather-fails-late.md).
 
 ## The check in the repository
 The baseline ran before the check was split and formatted for `tests/promises`. Given the records of all 17 runs, the two versions print the same findings, notes and counts, byte for byte.
