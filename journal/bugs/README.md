@@ -23,6 +23,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A workflow fails with `StoreFull` if the inputs of jobs that are selected together do not fit together](snakemake-jobs-of-one-round.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)
+- [A put that can never fit can stall workers that replace their objects](store-hopeless-put-stalls-workers.md)
 - [A large put is starved by small objects that are put, read and soon freed](store-large-put-starved-by-objects-that-are-read.md)
 - [A last copy that no other node can take may keep spilled objects from being read](store-last-copy-in-the-room-to-read-back.md)
 - [Cancelling a drain of millions of objects can make its node seem dead, if the timeout is short](store-long-passes-after-a-cancelled-drain.md)

@@ -11,3 +11,5 @@ Status: open.
 **Test.** `test_puts_of_two_copies_that_each_fit_the_stores_all_finish` is expected to fail.
 
 **Cost.** None.
+
+A `put_many` and a scatter that together overfill their own node can deadlock too. To make the put wait was built, and [held it up for as long as a slow scatter ran](store-scatters-deadlocked-on-their-own-node.md). `test_one_of_a_scatter_and_a_put_that_overfill_their_node_finishes` is expected to fail.

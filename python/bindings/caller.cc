@@ -77,7 +77,9 @@ std::vector<nb::object> running_generators(std::vector<Delegation>* assumed) {
     } else {
       if (enters_a_block(code)) {
         if (assumed != nullptr && certain == 0 && generators.size() > 1) {
-          assumed->push_back({generators.back(), generators.front()});
+          const nb::object manager = generator_of(generators.back());
+          assumed->push_back({result_of([&] { return PyWeakref_NewRef(manager.ptr(), nullptr); }),
+                              generators.front()});
         }
         generators.resize(certain);
       }
@@ -92,7 +94,7 @@ std::vector<nb::object> running_generators(std::vector<Delegation>* assumed) {
 bool Delegation::is_void() const {
   if (!is_suspended(delegate)) return false;
   const nb::object wanted = generator_of(delegate);
-  nb::object next = generator_of(manager);
+  nb::object next = nb::borrow(PyWeakref_GetObject(manager.ptr()));
   while (next.is_valid() && PyGen_Check(next.ptr()) && !next.is(wanted)) {
     next = next.attr("gi_yieldfrom");
   }

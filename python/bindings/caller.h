@@ -15,15 +15,15 @@ nb::object current_task();
 // This thread's contextvars.Context, which also tells greenlets apart. None if it has had no use.
 nb::object current_context();
 
-// The frames of two generators. The manager's is entering a `with` block, and has reached the other
+// Two generators. The manager is entering a `with` block, and has reached the other
 // through `yield from`. An iterator that is written in C has no frame, so one may lie between them.
 // That shows only once they are suspended.
 struct Delegation {
   // The delegate is suspended, and not in the manager's `yield from`: it was only read from.
   bool is_void() const;
 
-  nb::object manager;
-  nb::object delegate;
+  nb::object manager;   // A weak reference, since its variables may keep the delegate alive.
+  nb::object delegate;  // Its frame.
 };
 
 // The frames of the generators that the call is made from, innermost first, within the current

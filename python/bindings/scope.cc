@@ -62,7 +62,12 @@ class Scope {
     const nb::object task = current_task();
     const CollectorPause pause;  // No finalizer may close a scope while the table is being read.
     Scope* found = nullptr;
-    for (const nb::object& generator : running_generators()) {
+    std::vector<Delegation> delegations;
+    const std::vector<nb::object> generators = running_generators(&delegations);
+    for (const Delegation& one : delegations) {
+      if (found == nullptr) found = last_of(one.delegate, client);
+    }
+    for (const nb::object& generator : generators) {
       if (found == nullptr) found = last_of(generator, client);
     }
     if (found == nullptr) found = last_of(task.is_none() ? current_context() : task, client);

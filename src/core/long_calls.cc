@@ -50,7 +50,7 @@ void Watchlist::take_failed_nodes(std::vector<PeerId>& failed) {
 }
 
 Scatter::Scatter(Worker& worker, wire::Tag tag, const wire::In<wire::Scatter>& scatter)
-    : Request(worker, tag), left_(scatter.bytes_here) {
+    : Request(worker, tag), left_(scatter.bytes_here), is_local_(scatter.items.empty()) {
   for (const Address& destination : scatter.items) watchlist_.add_node(destination);
 }
 
@@ -81,7 +81,9 @@ bool Scatter::add(Drafts& drafts) {
 // would let small calls starve it.
 std::uint64_t Scatter::wanted(std::uint64_t batch) const {
   const HalfMetPuts& puts = worker_.tools().half_met_puts;
-  if (puts.rests.empty() || (is_half_met_ && left_ == *puts.rests.begin())) return 0;
+  // A scatter lasts as long as its links take, which a put that needs no link must not wait for.
+  const auto& rests = is_local_ ? puts.local_rests : puts.rests;
+  if (rests.empty() || (is_half_met_ && left_ == *rests.begin())) return 0;
   // The rest can be had later by spilling, as far as the disk has room.
   const std::uint64_t on_disk =
       worker_.tools().spiller.sure_room_on_disk(std::max(batch, puts.largest_batch));
@@ -99,6 +101,7 @@ void Scatter::on_allocated(std::uint64_t bytes) {
   is_half_met_ = true;
   active_at_ = context_.now;
   puts.rests.insert(left_);
+  if (is_local_) puts.local_rests.insert(left_);
   puts.largest_batch = std::max(puts.largest_batch, bytes);
 }
 
@@ -113,8 +116,10 @@ void Scatter::lapse_if_idle() {
 }
 
 void Scatter::leave_half_met() {
-  auto& rests = worker_.tools().half_met_puts.rests;
-  if (std::exchange(is_half_met_, false)) rests.erase(rests.find(left_));
+  if (!std::exchange(is_half_met_, false)) return;
+  HalfMetPuts& puts = worker_.tools().half_met_puts;
+  puts.rests.erase(puts.rests.find(left_));
+  if (is_local_) puts.local_rests.erase(puts.local_rests.find(left_));
 }
 
 void Scatter::refuse(Drafts& drafts) {

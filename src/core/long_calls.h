@@ -64,6 +64,7 @@ class Scatter final : public Request, public Ticking {
   std::vector<PeerId> failed_;  // Failed destinations that the worker has yet to be told of.
   List<Drafts> drafts_;
   std::uint64_t left_;  // The room that a put has yet to get.
+  bool is_local_;       // It has no destination but this node.
   bool is_half_met_ = false;
   Time active_at_;  // When it last had a batch, or was waiting for one.
 };

@@ -37,7 +37,8 @@ class WorkerLinks {
 
 // The puts that have had only some of their room. See Scatter.
 struct HalfMetPuts {
-  std::multiset<std::uint64_t> rests{};  // The bytes that each has yet to get.
+  std::multiset<std::uint64_t> rests{};        // The bytes that each has yet to get.
+  std::multiset<std::uint64_t> local_rests{};  // Of those that stage nothing.
   std::uint64_t largest_batch = 0;
 };
 

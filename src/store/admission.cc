@@ -53,7 +53,9 @@ void Admission::submit_local_read(AllocationRequest& request, std::uint64_t byte
     return line.is_closed() && line.head.shortfall.footprint > 0;
   });
   if (is_joining_holes) return submit(request, Rank::kWorker);
-  const auto waits = [](const Line& line) { return line.is_closed() && line.head.awaits_bytes(); };
+  const auto waits = [this](const Line& line) {
+    return line.is_closed() && awaits_pins(line.head);
+  };
   if (std::ranges::any_of(lines_, waits)) bytes += shared_bytes;
   if (bytes > 0) return submit_for_worker(request, bytes);
   if (!ask(request)) queue(request, Rank::kWorker);
@@ -174,13 +176,18 @@ void Admission::close(Line& line, Duration patience) {
   if (is_for_workers(line)) shortfall_is_due_ = false;
 }
 
+// To hold up readers is of no use if the end of every pin would not give enough.
+bool Admission::awaits_pins(const Head& head) const {
+  return head.awaits_bytes() && head.shortfall.lacking <= store_.pinned_bytes();
+}
+
 // Views that overlap never leave their copy unpinned, so only their own ends can tell a gate how
 // patient to be. A view that began after the gate had closed and opened again says nothing of that.
 void Admission::on_shared_view_ended(const Copy& copy, std::uint16_t began_at) {
   for (Line& line : lines_) {
     if (line.requests.empty()) continue;
     const bool is_in_way =
-        line.head.shortfall.footprint > 0 || (line.head.awaits_bytes() && could_yield_room(copy));
+        line.head.shortfall.footprint > 0 || (awaits_pins(line.head) && could_yield_room(copy));
     const bool holds_up_readers = is_for_workers(line) || line.head.is_overdue;
     if (!is_in_way || !holds_up_readers || now_ - line.clock.last_progress() >= full_timeout_)
       continue;

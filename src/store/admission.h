@@ -315,6 +315,7 @@ class Admission {
   void continue_attempt(AllocationRequest& request, Line& line);
   void note_failure_of_head(const Line& line, const Shortfall& shortfall);
   void fail_unless_excused(AllocationRequest& request, Line& line, const Attempt& last);
+  bool awaits_pins(const Head& head) const;
   bool has_lull(const Line& line) const;
   bool begin_lull(Head& head, const Shortfall& shortfall);
   void follow_lull(Head& head);

@@ -45,6 +45,11 @@ def test_one_of_two_batched_puts_finishes_though_the_first_was_stopped_for_a_whi
     run_disabled_unit_test("BatchedPuts.DISABLED_OneOfTwoFinishesThoughTheFirstWasStoppedForAWhile")
 
 
+@is_open("store-puts-to-others-deadlock")
+def test_one_of_a_scatter_and_a_put_that_overfill_their_node_finishes():
+    run_disabled_unit_test("BatchedPuts.DISABLED_OneOfAScatterAndAPutFinishes")
+
+
 @is_open("transfer-later-slice-meets-a-second-failure")
 def test_a_gather_in_slices_fails_in_time_though_its_owner_dies_meanwhile():
     run_disabled_unit_test("Heap.DISABLED_AGatherInSlicesFailsInTimeThoughItsOwnerDiesMeanwhile")

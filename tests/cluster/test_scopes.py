@@ -296,3 +296,23 @@ def test_a_generator_that_was_peeked_at_still_puts_in_its_own_scope(here):
     assert here.contains(batch)
     rest.close()
     wait_until_empty(here)
+
+
+def test_a_generator_that_is_peeked_at_twice_keeps_its_objects_until_it_is_dropped(here):
+    def batches():
+        with here.scope():
+            while True:
+                yield here.put(b"batch")
+
+    @contextlib.contextmanager
+    def first(of):
+        yield from itertools.islice(of, 1)
+
+    rest = batches()
+    with first(rest):
+        pass
+    with here.scope(), first(rest) as second:
+        pass
+    assert here.contains(second)
+    del rest
+    wait_until_empty(here)

@@ -79,6 +79,22 @@ TEST_F(BatchedPuts, DISABLED_OneOfTwoFinishesThoughTheFirstWasStoppedForAWhile) 
   EXPECT_TRUE(ask(2, 24) == 24 || ask(1, 12) == 12);
 }
 
+TEST_F(BatchedPuts, OneThatStaysHereDoesNotWaitForAScatterToEnd) {
+  ASSERT_EQ(ask(0, 16), 16);
+  ASSERT_TRUE(hear_worker(encoded(wire::Scatter{1, 4 * kBatch}, {node(1)})));
+  begin(2, 24);
+  ASSERT_EQ(ask(1, 1), 1);
+  EXPECT_EQ(ask(2, 8), 8);
+}
+
+// Expected to fail: see journal/bugs/store-puts-to-others-deadlock.md.
+TEST_F(BatchedPuts, DISABLED_OneOfAScatterAndAPutFinishes) {
+  ASSERT_TRUE(hear_worker(encoded(wire::Scatter{1, 24 * kBatch}, {node(1)})));
+  begin(2, 24);
+  ASSERT_EQ(ask(1, 12), 12);
+  EXPECT_TRUE(ask(2, 24) == 24 || ask(1, 12) == 12);
+}
+
 TEST_F(BatchedPuts, TheOnlyOneTakesWhatThereIs) {
   ASSERT_EQ(ask(0, 16), 16);
   begin(1, 24);

@@ -1,0 +1,78 @@
+"""A put that can never fit must not stall the workers of its node."""
+
+import contextlib
+import threading
+import time
+from collections.abc import Callable
+
+import pytest
+
+import plasmid
+from support import MIB, wait_until
+
+FULL_TIMEOUT = 20
+
+
+def longest_step(cluster, background, make_step: Callable, meanwhile=lambda: None) -> float:
+    """Of four workers, while a put of 30 MiB waits. A gate stays closed for up to half its time."""
+    is_done, putter = threading.Event(), cluster.connect(0)
+
+    def work() -> float:
+        step, longest = make_step(cluster.connect(0)), 0.0
+        while not is_done.is_set():
+            began = time.monotonic()
+            step()
+            longest = max(longest, time.monotonic() - began)
+        return longest
+
+    def put() -> None:
+        with contextlib.suppress(plasmid.StoreFull, plasmid.Timeout):
+            putter.put(bytes(30 * MIB), timeout=FULL_TIMEOUT)
+
+    workers = [background(work) for _ in range(4)]
+    try:
+        hopeless = background(put)
+        wait_until(lambda: putter.stats()["waiting_for_room"], "the put waits")
+        meanwhile()
+        hopeless.result()
+    finally:
+        is_done.set()
+    return max(worker.result() for worker in workers)
+
+
+def test_a_hopeless_put_holds_up_no_workers_that_share_a_view(start_cluster, background):
+    cluster = start_cluster(2, timeout="10m", full_timeout=FULL_TIMEOUT)
+    cluster.connect(0).put(bytes(40 * MIB))
+    shared = cluster.connect(1).put(bytes(1000))
+
+    def make_step(store: plasmid.Store) -> Callable:
+        def step() -> None:
+            with store.get(shared):
+                time.sleep(0.01)
+                store.free(store.put(bytes(MIB)))
+
+        return step
+
+    assert longest_step(cluster, background, make_step) < FULL_TIMEOUT / 5
+
+
+@pytest.mark.xfail(reason="journal/bugs/store-hopeless-put-stalls-workers.md", strict=False)
+def test_a_hopeless_put_holds_up_no_workers_that_replace_their_objects(start_cluster, background):
+    cluster = start_cluster(1, timeout="10m", full_timeout=FULL_TIMEOUT)
+    here = cluster.connect(0)
+    lasting = here.put(bytes(40 * MIB))
+
+    def make_step(store: plasmid.Store) -> Callable:
+        refs = [store.put(bytes(MIB))]
+
+        def step() -> None:
+            time.sleep(0.01)
+            refs.append(store.put(bytes(MIB)))
+            store.free(refs.pop(0))
+
+        return step
+
+    def read() -> None:
+        here.get(lasting).release()
+
+    assert longest_step(cluster, background, make_step, read) < FULL_TIMEOUT / 5
