@@ -21,6 +21,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
 - [A workflow fails with `StoreFull` if the inputs of jobs that are selected together do not fit together](snakemake-jobs-of-one-round.md)
+- [Puts of many objects can still deadlock if a view splits the store](store-batched-puts-deadlock-beside-a-view.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)
 - [A put that can never fit can stall workers that replace their objects](store-hopeless-put-stalls-workers.md)
@@ -360,6 +361,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Nodes that were short of descriptors all waited for each other to accept](node-dials-kept-callers-out.md)
 - [Two forged refs aborted a node](node-forged-refs-share-a-swarm.md)
 - [A failing `epoll_ctl` aborted a node, and `ENOBUFS` ended an owner](node-kernel-short-of-memory.md)
+- [A node that was killed while it made its directory of datasets left it for good](node-killed-while-making-its-directory.md)
 - [A node took its own host name in `--peers` for another node that was down](node-own-host-name-was-a-phantom.md)
 - [Peers stayed unknown after an outage of DNS, and an empty list of them was accepted](node-peers-file.md)
 - [Probe links were never closed, so a test that counts descriptors failed now and then](node-probe-links-stay-open.md)

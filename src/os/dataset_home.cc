@@ -79,12 +79,33 @@ void remove_home(const fs::path& path, const Fd& directory) {
   if (is_named(path, directory)) rmdir(path.c_str());
 }
 
+constexpr std::string_view kUnready = ".plasmid-XXXXXX";
+constexpr std::size_t kRandomLetters = 6;
+
+// Those of nodes that were killed while making theirs. They are empty, and no other is removed.
+void sweep_unready_homes() {
+  for (const fs::directory_entry& entry : entries_of(kParent)) {
+    const std::string name = entry.path().filename();
+    const std::string_view prefix = kUnready.substr(0, kUnready.size() - kRandomLetters);
+    if (name.size() != kUnready.size() || !name.starts_with(prefix)) continue;
+    const Fd ended = lock_directory(entry.path(), LOCK_SH);
+    if (ended && is_changed_only_by(geteuid(), ended)) rmdir(entry.path().c_str());
+  }
+}
+
 }  // namespace
 
-// It gets the name that sweeps look for only once it is locked.
-Result<DatasetHome> DatasetHome::create(std::optional<gid_t> group, fs::path path) {
-  constexpr std::size_t kRandomLetters = 6;
-  std::string unready = fs::path(kParent) / ".plasmid-XXXXXX";
+Result<DatasetHome> DatasetHome::create(std::optional<gid_t> group, const fs::path& path) {
+  // A sweep may remove the directory before it is locked.
+  constexpr int kMostTries = 5;
+  Result<DatasetHome> home = try_to_create(group, path);
+  for (int tries = 1; !home && tries < kMostTries; ++tries) home = try_to_create(group, path);
+  return home;
+}
+
+// It gets the name that workers accept only once it is locked.
+Result<DatasetHome> DatasetHome::try_to_create(std::optional<gid_t> group, fs::path path) {
+  std::string unready = fs::path(kParent) / kUnready;
   if (mkdtemp(unready.data()) == nullptr) return last_error("make a directory in /dev/shm");
   if (path.empty()) {
     path = fs::path(kParent) / kPrefix;
@@ -194,6 +215,7 @@ bool remove_unless_kept(const fs::path& path) {
 
 void sweep_datasets() {
   for (const fs::path& home : DatasetHome::list()) sweep_datasets(home);
+  sweep_unready_homes();
 }
 
 void sweep_datasets(const fs::path& home) {

@@ -19,7 +19,8 @@ namespace plasmid::os {
 class DatasetHome {
  public:
   // Only this user can enter it, and `group` if there is one. Without `path`, it gets a new name.
-  static Result<DatasetHome> create(std::optional<gid_t> group, std::filesystem::path path = {});
+  static Result<DatasetHome> create(std::optional<gid_t> group,
+                                    const std::filesystem::path& path = {});
 
   // For a worker, of the path that its node has named. It fails unless that is a home which only
   // the node's `user` can change.
@@ -49,6 +50,7 @@ class DatasetHome {
   Fd open_to_fill(const std::filesystem::path& name) const;
 
  private:
+  static Result<DatasetHome> try_to_create(std::optional<gid_t> group, std::filesystem::path path);
   DatasetHome(std::filesystem::path path, Fd directory)
       : path_(std::move(path)), directory_(std::move(directory)) {}
 

@@ -176,11 +176,6 @@ void Admission::close(Line& line, Duration patience) {
   if (is_for_workers(line)) shortfall_is_due_ = false;
 }
 
-// To hold up readers is of no use if the end of every pin would not give enough.
-bool Admission::awaits_pins(const Head& head) const {
-  return head.awaits_bytes() && head.shortfall.lacking <= store_.pinned_bytes();
-}
-
 // Views that overlap never leave their copy unpinned, so only their own ends can tell a gate how
 // patient to be. A view that began after the gate had closed and opened again says nothing of that.
 void Admission::on_shared_view_ended(const Copy& copy, std::uint16_t began_at) {

@@ -1,11 +1,12 @@
 """Connecting and closing while other calls are under way."""
 
+import sys
 import threading
 
 import pytest
 
 import plasmid
-from support import frozen, wait_until, wait_until_empty
+from support import frozen, run, wait_until, wait_until_empty, with_own_shm
 
 
 @pytest.mark.parametrize("closer", ["thread", "signal"])
@@ -108,3 +109,13 @@ def test_a_close_waits_for_another_that_is_undoing_a_call(cluster):
     store._before_close.add(lambda: pytest.fail("it is too late to undo a call"))
     store.close()
     store._before_close.clear()
+
+
+def test_a_sweep_removes_a_directory_that_a_node_was_making():
+    script = """
+        mkdir -m 700 /dev/shm/.plasmid-abc123 /dev/shm/.plasmid-other /dev/shm/.plasmid-inuse1
+        touch /dev/shm/.plasmid-inuse1/file
+        "$0" -c 'import plasmid; plasmid._native.sweep_datasets()' && ls -A /dev/shm
+    """
+    swept = run(*with_own_shm("1M"), "sh", "-c", script, sys.executable)
+    assert swept.stdout.split() == [".plasmid-inuse1", ".plasmid-other"], swept.stderr

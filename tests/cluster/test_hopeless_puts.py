@@ -1,9 +1,11 @@
-"""A put that can never fit must not stall the workers of its node."""
+"""Puts that cannot have their room must not stall the workers of their node."""
 
 import contextlib
+import random
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import wait
 
 import pytest
 
@@ -76,3 +78,28 @@ def test_a_hopeless_put_holds_up_no_workers_that_replace_their_objects(start_clu
         here.get(lasting).release()
 
     assert longest_step(cluster, background, make_step, read) < FULL_TIMEOUT / 5
+
+
+@pytest.mark.xfail(
+    raises=plasmid.StoreFull,
+    reason="journal/bugs/store-batched-puts-deadlock-beside-a-view.md",
+    strict=False,
+)
+def test_puts_of_many_objects_all_finish_beside_a_view_in_the_middle(start_cluster, background):
+    cluster = start_cluster(1, timeout="10m", full_timeout=3)
+    here = cluster.connect(0)
+    filler, small = here.put(bytes(31 * MIB)), here.put(bytes(MIB))
+
+    def work(seed: int) -> None:
+        store, dice = cluster.connect(0), random.Random(seed)
+        for _ in range(10):
+            size = dice.choice([1, 12])
+            with store.scope():
+                store.put_many([bytes(size * MIB)] * (dice.randint(20, 40) // size))
+
+    with here.get(small):
+        here.free(filler)
+        workers = [background(work, seed) for seed in range(4)]
+        wait(workers)
+    for worker in workers:
+        worker.result()
