@@ -150,6 +150,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain moved a primary to a node outside `--peers` that had once been its home](owners-restarted-home-outside-the-list.md)
 - [A put with copies waited for ever on a node that kept restarting](owners-restarting-node-kept-a-put-waiting.md)
 - [After a long cut, the room of freed objects came back up to 15 minutes late](owners-room-late-after-a-long-cut.md)
+- [An owner left a draining node's copy out of a list that it called complete](owners-search-left-out-a-draining-holder.md)
 - [A demoted copy could become cache without having been asked about](owners-second-demotion-let-go-unasked.md)
 - [The simulator crashed in an ambush whose objects were not saved yet](owners-simulator-freed-nothing.md)
 - [`locations` named one holder just after two copies were made](owners-stale-verdict-hid-a-holder.md)

@@ -16,3 +16,4 @@ A second tester then peeked with `yield from islice(rest, 1)`. An iterator that 
 A third tester found that what such a generator put later went to a newer scope of its consumer, which freed it. The scope is now also found from the generator's own frame: `test_a_generator_that_was_peeked_at_still_puts_in_its_own_scope`.
 
 A fourth found the same for a second peek, and that the scope kept a dropped generator alive through the manager's frame. Delegates are now looked up too, and the manager is held weakly: `test_a_generator_that_is_peeked_at_twice_keeps_its_objects_until_it_is_dropped`.
+A fifth had the generator put through a delegate of its own, so every frame between is now looked up: `test_a_peeked_generator_keeps_what_its_own_delegate_puts`.

@@ -576,3 +576,7 @@ At dac01c7, an independent review compared the two versions function by function
 - **The links are sampled before the workers start.** That removes the false finding in the baseline's `busy`, and changes no limit.
 
 On the 17 records of seed 2702, the versions agree but for two reads in `swarm`, which the stricter `right_bytes` refuses. Each passed `verify=False`, and returned a local copy in which the check had flipped a bit 0.1 s before. That is the documented opt-out.
+
+## The standard pass at 9ae264f7
+An independent tester ran it once with seed 2970, on a machine where nothing pinned pages. It passed: 17 runs, 626 faults, 1,794 flipped bits and 805,072 calls, with no violation and nothing noisy.
+The notes were 195 `[choke]`, 3 `gather_in_time`, and one each of `owner_in_time[across faults]`, `dataset_lasts[short fault]` and `failed_put_leaves_nothing[dataset]`.

@@ -76,10 +76,11 @@ std::vector<nb::object> running_generators(std::vector<Delegation>* assumed) {
       generators.push_back(frame);
     } else {
       if (enters_a_block(code)) {
-        if (assumed != nullptr && certain == 0 && generators.size() > 1) {
+        for (std::size_t i = 0; assumed != nullptr && certain == 0 && i + 1 < generators.size();
+             ++i) {
           const nb::object manager = generator_of(generators.back());
-          assumed->push_back({result_of([&] { return PyWeakref_NewRef(manager.ptr(), nullptr); }),
-                              generators.front()});
+          assumed->push_back(
+              {result_of([&] { return PyWeakref_NewRef(manager.ptr(), nullptr); }), generators[i]});
         }
         generators.resize(certain);
       }

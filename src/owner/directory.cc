@@ -23,7 +23,7 @@ Directory::Directory(const wire::Route& self, Duration timeout, Buffer& outbox, 
       holders_(self, outbox),
       repairs_(self, records_, holders_, outbox, may_grow_),
       replications_(records_, holders_, repairs_, outbox),
-      inspections_(self, records_, holders_, repairs_, outbox),
+      inspections_(self, records_, holders_, repairs_, outbox, static_cast<bool>(may_grow_)),
       beats_(timeout, kAskAfter) {}
 
 void Directory::issue(Ref& ref) {

@@ -26,12 +26,12 @@ void Inspections::add(const wire::In<wire::AskSaved>& request) {
 
 // Takes the role of primary from the holders that cannot count in the answer, so that Repairs
 // replaces them. The asker's copy is recorded, since it may be the only source. If that would take
-// heap, it is left to the asker's report, which the owner can decline.
+// heap that is limited, it is left to the asker's report, which the owner can decline.
 void Inspections::discount(const Call& call, std::uint64_t number, bool is_draining) {
   Record* record = records_.find(number);
   if (record == nullptr) return;
   const bool grows = record->locations.growth() > 0 && record->find(call.asker) == nullptr;
-  if (!grows) record->find_or_add(call.asker).note_copy();
+  if (!grows || !may_decline_) record->find_or_add(call.asker).note_copy();
   for (Location& location : record->locations) {
     const HolderIndex holder = location.holder();
     const bool counts =

@@ -19,8 +19,13 @@ namespace plasmid {
 class Inspections {
  public:
   Inspections(const wire::Route& self, Records& records, Holders& holders, Repairs& repairs,
-              Buffer& outbox)
-      : self_(self), records_(records), holders_(holders), repairs_(repairs), outbox_(outbox) {}
+              Buffer& outbox, bool may_decline)
+      : self_(self),
+        records_(records),
+        holders_(holders),
+        repairs_(repairs),
+        outbox_(outbox),
+        may_decline_(may_decline) {}
 
   // A node has one question open, so this replaces its last.
   void add(const wire::In<wire::AskSaved>& request);
@@ -68,6 +73,7 @@ class Inspections {
   Holders& holders_;
   Repairs& repairs_;
   Buffer& outbox_;
+  bool may_decline_;  // The owner's heap is limited, so it does not record every copy.
   std::list<Call> calls_;
   wire::Tag next_tag_ = kFirstTag;
 };

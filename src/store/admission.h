@@ -315,9 +315,10 @@ class Admission {
   void continue_attempt(AllocationRequest& request, Line& line);
   void note_failure_of_head(const Line& line, const Shortfall& shortfall);
   void fail_unless_excused(AllocationRequest& request, Line& line, const Attempt& last);
-  // To hold up readers is of no use if the end of every pin would not give enough.
+  // To hold up readers is of no use if spilling and the end of every pin would not give enough.
   bool awaits_pins(const Head& head) const {
-    return head.awaits_bytes() && head.shortfall.lacking <= store_.pinned_bytes();
+    return head.awaits_bytes() &&
+           head.shortfall.lacking <= store_.pinned_bytes() + spiller_.spillable();
   }
   bool has_lull(const Line& line) const;
   bool begin_lull(Head& head, const Shortfall& shortfall);

@@ -316,3 +316,25 @@ def test_a_generator_that_is_peeked_at_twice_keeps_its_objects_until_it_is_dropp
     assert here.contains(second)
     del rest
     wait_until_empty(here)
+
+
+def test_a_peeked_generator_keeps_what_its_own_delegate_puts(here):
+    def puts():
+        while True:
+            yield here.put(b"batch")
+
+    def batches():
+        with here.scope():
+            yield from puts()
+
+    @contextlib.contextmanager
+    def first():
+        yield from itertools.islice(rest, 1)
+
+    rest = batches()
+    with first():
+        pass
+    with here.scope(), first() as second:
+        pass
+    assert here.contains(second)
+    rest.close()
