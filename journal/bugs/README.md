@@ -18,6 +18,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
 - [A push far behind one that waits for room does not notice that its object is lost](pushes-far-down-a-queue-miss-a-loss.md)
 - [Frozen destinations that hold all upload slots or spill buffers delay a push](pushes-frozen-destinations-hold-slots.md)
+- [A destination got half its share some seconds after a one-way cut](pushes-half-a-share-after-a-one-way-cut.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
 - [A workflow fails with `StoreFull` if the inputs of jobs that are selected together do not fit together](snakemake-jobs-of-one-round.md)

@@ -580,3 +580,6 @@ On the 17 records of seed 2702, the versions agree but for two reads in `swarm`,
 ## The standard pass at 9ae264f7
 An independent tester ran it once with seed 2970, on a machine where nothing pinned pages. It passed: 17 runs, 626 faults, 1,794 flipped bits and 805,072 calls, with no violation and nothing noisy.
 The notes were 195 `[choke]`, 3 `gather_in_time`, and one each of `owner_in_time[across faults]`, `dataset_lasts[short fault]` and `failed_put_leaves_nothing[dataset]`.
+
+## The standard pass at 0709ec32
+It ran once with seed 2980 on an idle machine, and **failed**: 17 runs, 581 faults, 1,839 flipped bits and 798,256 calls, with [one violation of `push_shares`](../bugs/pushes-half-a-share-after-a-one-way-cut.md).
