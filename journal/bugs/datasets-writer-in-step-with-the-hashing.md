@@ -7,17 +7,21 @@ Status: open.
 **Cause.** Such files are known by their bytes, which are read one after another. [Seventeen scans](datasets-hashed-files-of-several-moments.md) make a mixture unlikely for a writer that runs freely, but prove nothing.
 [An open that finds a copy](datasets-one-scan-found-an-earlier-version.md) scans again too.
 
-**Why it cannot be fixed.** Take two writers that are another user's, or in another container. One is idle, and its files are 0 and 1. The other keeps step. An open gets the same result from every system call in both cases:
-the same bytes, times and events, and the same refusal of a lease. So it must do the same for both. To give the files is wrong for the second. To refuse them is to refuse
-every file in tmpfs that the caller does not own, since such a file with no writer at all looks the same again. Every open of a colleague's reference in `/dev/shm` would fail.
+**Why it cannot be fixed.** Promises 10a and 10c contradict each other here. Take two writers with mappings of the files, which are another user's or in another container.
+One has frozen, and its files are 0 and 1. Promise 10c says that no failure of another process keeps a path from being opened, so the open must give 0 and 1. The other writer keeps step, and 10a says that the open must not give 0 and 1.
+An open gets the same result from every system call in both cases: the same bytes, times and events, and the same refusal of a lease. So it does the same in both, and breaks one of the two promises.
 
-**What was tried,** to find a system call that tells the two apart.
+**What was tried.**
+- *Refusing every file in tmpfs whose lease does not rule out a writer* was built. This entry's test then passed, and six others failed, among them `test_a_frozen_writer_keeps_no_path_from_being_opened`.
+  So its price is promise 10c, and not only availability. It also refuses every file in tmpfs that the caller does not own, which on a diskless machine is all of root's.
+  And it leaves the bug in place for a writer that opens and closes the files between two leases, or writes [through a pinned page](datasets-write-through-a-pinned-page.md). To stop the last, one pinned page anywhere would have to close all of tmpfs.
+- *Asking whether another process maps the pages,* which `/proc/self/pagemap` tells any user. A frozen writer and a live one both do. And a writer that called `MADV_DONTNEED` after each store changed the byte while the page showed as the reader's alone, and the times stayed.
 - *Holding the writer still.* A lease is refused while there is a writer. tmpfs has no snapshots, and no writeback that would protect the pages. A private mapping shares them until it writes.
 - *Watching the writer,* by its soft-dirty bits or its time on a core, by reading only. That needs a process that the caller can see, and for the bits one of its own. Time on a core says nothing of a program that computes beside an idle mapping.
-- *Refusing only files whose lease shows a writer.* It leaves the case above as it is, and refuses an array that its owner merely has mapped, which `test_writes_through_a_mapping_are_seen` requires to open.
+- *Reading in a random order, or more often,* by reading only. That changes the odds for a writer that runs freely, and nothing for one that follows the reads.
 
 Such a writer gains nothing that it could not have by writing 0 and 1.
 
-**Test.** `test_files_whose_writer_keeps_step_with_the_hashing_are_of_one_moment`, expected to fail.
+**Test.** `test_files_whose_writer_keeps_step_with_the_hashing_are_of_one_moment`, expected to fail. `test_a_frozen_writer_keeps_no_path_from_being_opened` is the other half of the argument.
 
 **Cost.** None. It takes a writer that returns to the very same bytes again and again while the path is opened.

@@ -75,6 +75,18 @@ def test_files_whose_writer_keeps_step_with_the_hashing_are_of_one_moment(cluste
     assert run(*runner, "-i", "X=.", "cat", "{X}/a", "{X}/b", cwd=master).stdout != "01"
 
 
+def test_a_frozen_writer_keeps_no_path_from_being_opened(here, master, start_worker):
+    """To an open, this writer looks like one that keeps step with the hashing."""
+    write_tree(master, {"a": b"0", "b": b"1"})
+    script = """
+        import mmap, signal
+        mappings = [mmap.mmap(os.open(path, os.O_RDWR), 1) for path in sys.argv[1:]]
+        os.kill(os.getpid(), signal.SIGSTOP)
+    """
+    os.waitpid(start_worker(script, master / "a", master / "b").pid, os.WUNTRACED)
+    assert read_dataset(here, master) == {"a": b"0", "b": b"1"}
+
+
 @pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer must be the first library")
 def test_one_unlucky_scan_does_not_pass_an_earlier_version_for_current(cluster, master, scratch):
     write_tree(master, {"a": b"0", "b": b"1"})
