@@ -12,6 +12,6 @@ A mount in the tree, or the node's death halfway through the removal, would have
 
 **Test.** `test_a_tree_that_the_node_has_emptied_loses_its_name_though_it_cannot_be_removed`.
 
-**Cost.** One `rename` for each tree that is removed. What the node cannot remove stays under a name that begins with `removed-`.
+**Cost.** One `rename` for each tree that is removed. [What the node cannot remove](datasets-added-directory-cannot-be-removed.md) stays under a name that begins with `removed-`.
 
 **Review.** The tester then found that opens with `verify=False` failed while a tree was being removed. They now ask again, with a check.

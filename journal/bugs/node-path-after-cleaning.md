@@ -7,6 +7,7 @@ Status: open.
 **Cause.** The command opens the path by itself, and anyone can make a name in `/dev/shm`.
 
 **What is closed.**
+- No cleaner can remove the directory of a node with [`--immutable-datasets`](datasets-root-could-change-a-services-datasets.md), as under the systemd unit. The rest of this entry is about a node without the capability for that.
 - The node takes the name again as soon as it has gone. So the intruder must be lying in wait at the moment of the cleaning, or come after the node has ended.
   Of 20 cleanings, one who tried every 100 ms won none, one who tried every millisecond won 5, and one who spun won 19.
 - If he wins, `plasmid run` kills its command within milliseconds, and [saves nothing](tools-run-after-cleaning.md).
@@ -21,11 +22,13 @@ Status: open.
 - *A directory that only the user can write to.* In `/dev/shm` it takes root to make one that a cleaner of the user's files leaves. `/run/user` is too small for the files, and a link from there ends at the same name.
 - *Keeping the name from being removed.* By its source, `RemoveIPC` of systemd-logind removes all that the user owns, whatever its locks and modes. An immutable directory takes root.
   So does a mount point, since one in another namespace does not stop `rmdir`. A node could add entries while the cleaner works. That is a race too, and a Slurm epilog that fails takes its machine out of service.
+- *A mount that only the command sees,* in a user namespace that `plasmid run` would make. With `unshare -cm`, root's files and the user's other groups showed as `nobody`'s, and a set-uid program lost its effect, on which `sudo` and some container runtimes depend.
+  A process that the command does not start itself, such as Docker's daemon, would not see the mount. It would serve neither `Dataset.path` nor Snakemake.
 - *A link in a directory of the node's own, so that `ps` does not show the random part of the path.* The intruder would have to guess that part. But a container that is given `/dev/shm` could not follow the link,
   and every tool that resolves links before it starts another, as with `realpath`, shows the path again. It was weighed and not built: it breaks ordinary use, and closes nothing.
 
 **Why no fix is left.** A tool looks its path up anew at each open. The files are in `/dev/shm`, the only large tmpfs that a user has, so the look-up reaches them in one of three ways: by a name in `/dev/shm`, by a descriptor in `/proc`, or by a mount.
-Anyone can take the name once it is free, and a cleaner with the user's rights can always free it. The descriptor fails in containers. A mount that other processes see takes root, and a tmpfs of the node's own would then do no more than root can do now, by telling the cleaner to skip the directory.
+Anyone can take the name once it is free, and a cleaner with the user's rights can always free it. The descriptor fails in containers. A mount that other processes see takes root, who can as well give the node the capability for `--immutable-datasets`.
 
 So exempt `/dev/shm/plasmid-datasets-*` from cleaners. `RemoveIPC` spares system users, such as that of the systemd unit.
 

@@ -169,6 +169,8 @@ void add_options(CLI::App& app, NodeOptions& options) {
       ->type_name("HOST:PORT");
   app.add_option("--group", options.group, "A Unix group whose members may connect too")
       ->type_name("NAME");
+  app.add_flag("--immutable-datasets", options.immutable_datasets,
+               "Not even root can change or remove datasets; needs CAP_LINUX_IMMUTABLE");
   app.add_option("--threads", options.threads,
                  "Threads that move bytes (default: 1, and on fast links half the cores, up to 6)")
       ->type_name("N")

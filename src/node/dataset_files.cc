@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "os/fd.h"
+#include "os/immutable.h"
 #include "os/open_files.h"
 #include "os/process.h"
 
@@ -123,6 +124,15 @@ Result<> finish_tree(const fs::path& tree, const wire::Manifest& manifest,
     if (!finish(path, manifest.entries[i]) && errno != EPERM) return cannot_make(path);
   }
   chmod(tree.c_str(), kExecutable);
+  return {};
+}
+
+// An entry that root has taken for itself can still be read.
+Result<> make_immutable(const fs::path& tree, const std::vector<std::string>& paths) {
+  for (std::size_t i = 0; i <= paths.size(); ++i) {
+    const fs::path path = i == 0 ? tree : tree / paths[i - 1];
+    if (!os::set_immutable(path, true) && errno != EPERM) return cannot_make(path);
+  }
   return {};
 }
 
@@ -266,6 +276,9 @@ Result<datasets::Contents> DatasetFiles::install_tree(Extent room) {
   }
   if (auto finished = finish_tree(image.tree, *manifest, paths); !finished)
     return fail(finished.error());
+  if (are_immutable_) {
+    if (auto made = make_immutable(image.tree, paths); !made) return fail(made.error());
+  }
   os::remove_unless_kept(image.parts);  // The pack lives on in its mapping.
   return datasets::Contents{image.name_of(image.tree) / paths.front(),
                             manifest->label,
@@ -373,6 +386,9 @@ Result<std::string> DatasetFiles::mend_tree(Placed& image) {
     are_all_finished = are_all_finished && is_finished(status_of(path), entry);
     if (is_in_order(image, entry, plan.places[i], path)) continue;
     are_all_finished = false;
+    if (are_immutable_) {
+      for (const fs::path& each : {path.parent_path(), path}) os::set_immutable(each, false);
+    }
     chmod(path.parent_path().c_str(), 0755);
     if (unlink(path.c_str()) != 0 && errno == EISDIR) os::remove_unless_kept(path);
     if (entry.is_directory) {
@@ -385,6 +401,9 @@ Result<std::string> DatasetFiles::mend_tree(Placed& image) {
     if (auto done = finish_tree(image.tree, *manifest, paths); !done) return fail(done.error());
   }
   std::erase_if(image.former_trees, os::remove_unless_kept);
+  if (are_immutable_) {
+    if (auto made = make_immutable(image.tree, paths); !made) return fail(made.error());
+  }
   return (image.name_of(image.tree) / paths.front()).string();
 }
 

@@ -18,9 +18,11 @@ namespace plasmid {
 
 class DatasetFiles final : public datasets::FileHost {
  public:
-  DatasetFiles(os::Poller& poller, const os::StoreFile& store, std::optional<gid_t> group)
+  DatasetFiles(os::Poller& poller, const os::StoreFile& store, std::optional<gid_t> group,
+               bool are_immutable)
       : store_(store),
         group_(group),
+        are_immutable_(are_immutable),
         home_(std::in_place, group),
         thread_(std::make_unique<JobThread>(poller)) {}
 
@@ -71,6 +73,7 @@ class DatasetFiles final : public datasets::FileHost {
 
   const os::StoreFile& store_;
   std::optional<gid_t> group_;
+  bool are_immutable_;
   // These two are the thread's own.
   std::optional<GuardedHome> home_;
   std::map<std::uint64_t, Placed> by_offset_;

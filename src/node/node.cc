@@ -59,7 +59,8 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
                                                  resources.store.bytes(), core_)
                   : nullptr),
         reloader_(options, self_, resources.peers, poller_, std::move(signals.hangups), *this),
-        dataset_files_(poller_, resources.store, os::find_group(options.group)),
+        dataset_files_(poller_, resources.store, os::find_group(options.group),
+                       resources.are_datasets_immutable),
         gauge_(resources.settings, options.store_bytes),
         core_(resources.settings, resources.store.bytes(), network_, workers_, disk_.get(),
               &gauge_),

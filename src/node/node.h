@@ -60,6 +60,12 @@ struct NodeOptions {
   // node cannot discover its rack. Turn it on, on all nodes, if copies must survive a switch, or
   // addresses do not follow the racks. See journal/rings.md and journal/durability.md.
   std::string rack;
+  // Makes datasets immutable, so that no job that runs as root can add to them or change them, and
+  // no cleaner of /dev/shm can remove them and free their paths for another user. Off because it
+  // takes CAP_LINUX_IMMUTABLE, and because `rm` then fails on them even for root, also once the
+  // node has been killed. Turn it on for a service that runs `plasmid sweep` when it ends, as in
+  // deploy/. See journal/bugs/datasets-root-could-change-a-services-datasets.md.
+  bool immutable_datasets = false;
   std::size_t threads = 0;  // Zero: one, and more while it moves payload fast.
   // A process whose end stops the node, so that a test or a job that is killed leaves no node
   // behind (no gain was measured). Off because a service must outlive what started it. Turn it on

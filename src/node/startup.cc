@@ -11,6 +11,7 @@
 #include "os/address_space.h"
 #include "os/dataset_home.h"
 #include "os/disk_file.h"
+#include "os/immutable.h"
 #include "os/process.h"
 #include "os/tcp.h"
 #include "os/unix_socket.h"
@@ -196,6 +197,18 @@ Result<> take_store(const NodeOptions& options, Resources& resources) {
   return {};
 }
 
+// Only a warning, since one unit file serves kernels with and without the flag.
+Result<> try_immutability(const NodeOptions& options, Resources& resources) {
+  if (!options.immutable_datasets) return {};
+  const os::Fd trial = os::open_nameless_file("/dev/shm");
+  resources.are_datasets_immutable = os::set_immutable(trial.get(), true);
+  if (!resources.are_datasets_immutable) {
+    log::warn("datasets_mutable",
+              "--immutable-datasets has no effect: it needs CAP_LINUX_IMMUTABLE and Linux 6.0");
+  }
+  return {};
+}
+
 // For the reserve, the threads' stacks and a first job's heap.
 Result<> check_address_space(const NodeOptions& /*options*/, Resources& /*resources*/) {
   constexpr std::uint64_t kNeeded = 2 * kProcessBytes;
@@ -248,7 +261,7 @@ Result<Resources> acquire_resources(const NodeOptions& options) {
   for (const auto step :
        {take_limits, take_secrets, take_peers, take_port, take_http_port, check_socket,
         take_exit_with, take_spill_file, check_descriptors, check_name_is_free, check_memory_limit,
-        take_store, check_address_space, start_listening}) {
+        take_store, try_immutability, check_address_space, start_listening}) {
     if (auto taken = step(options, resources); !taken) return fail(taken.error());
   }
   return resources;

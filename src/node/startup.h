@@ -24,6 +24,7 @@ struct Resources {
   os::Fd exit_with;
   os::Fd spill_file;  // Empty if nothing spills.
   os::StoreFile store;
+  bool are_datasets_immutable = false;
 };
 
 Result<Resources> acquire_resources(const NodeOptions& options);

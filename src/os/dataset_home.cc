@@ -9,6 +9,8 @@
 #include <thread>
 #include <vector>
 
+#include "os/immutable.h"
+
 namespace plasmid::os {
 namespace {
 
@@ -52,11 +54,21 @@ std::vector<fs::directory_entry> entries_of(const fs::path& directory) {
   return entries;
 }
 
+// Repeats a change to `path` that failed because the entry was immutable. False, with errno, if the
+// change still fails.
+template <class Change>
+bool change_even_if_immutable(const fs::path& path, Change change) {
+  return change() == 0 ||
+         (errno == EPERM && !is_mount_point(path) && set_immutable(path, false) && change() == 0);
+}
+
 void remove_tree(const fs::path& directory) {
   if (is_mount_point(directory)) return;
-  chmod(directory.c_str(), S_IRWXU);
+  change_even_if_immutable(directory, [&] { return chmod(directory.c_str(), S_IRWXU); });
   for (const fs::directory_entry& entry : entries_of(directory)) {
-    if (unlink(entry.path().c_str()) != 0 && errno == EISDIR) remove_tree(entry.path());
+    const fs::path& path = entry.path();
+    const bool is_gone = change_even_if_immutable(path, [&] { return unlink(path.c_str()); });
+    if (!is_gone && errno == EISDIR) remove_tree(path);
   }
   rmdir(directory.c_str());
 }
@@ -67,8 +79,9 @@ fs::path give_up_name(const fs::path& tree) {
   const std::string name = tree.filename();
   if (name.starts_with(kBeingRemoved)) return tree;
   const fs::path other = tree.parent_path() / (std::string(kBeingRemoved) + name);
-  const bool is_renamed =
-      renameat2(AT_FDCWD, tree.c_str(), AT_FDCWD, other.c_str(), RENAME_NOREPLACE) == 0;
+  const bool is_renamed = change_even_if_immutable(tree, [&] {
+    return renameat2(AT_FDCWD, tree.c_str(), AT_FDCWD, other.c_str(), RENAME_NOREPLACE);
+  });
   return is_renamed ? other : tree;
 }
 

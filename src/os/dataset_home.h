@@ -66,8 +66,8 @@ bool is_mount_point(const std::filesystem::path& path);
 
 // Whether a worker has this dataset's directory open.
 bool is_kept(const std::filesystem::path& path);
-// Removes a tree, read-only directories too, but no mounts. What cannot be removed is left under
-// another name. False if someone keeps it.
+// Removes a tree, read-only and immutable entries too, but no mounts. What cannot be removed is
+// left under another name. False if someone keeps it.
 bool remove_unless_kept(const std::filesystem::path& path);
 
 // Removes all that nobody keeps from the homes of this user's nodes that have ended.

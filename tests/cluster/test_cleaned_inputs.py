@@ -323,6 +323,24 @@ def test_an_added_directory_that_the_node_cannot_remove_is_not_given_on(cluster,
         remove_remains_of(path.parent)
 
 
+@acts_as_others
+@pytest.mark.xfail(
+    reason="journal/bugs/datasets-added-directory-cannot-be-removed.md", strict=False
+)
+def test_a_directory_that_root_has_added_goes_with_the_dataset(cluster, master):
+    restart_under(cluster.nodes[0], "setpriv", "--bounding-set=-all", "--inh-caps=-all")
+    name = datasets.put(store := cluster.connect(0), master)
+    with datasets.open(store, name) as dataset:
+        os.chown(write_tree(dataset.path / "work", {"x": b""}), INTRUDER, INTRUDER)
+        path = dataset.path
+    try:
+        datasets.free(store, name)
+        wait_until_empty(store)
+        assert os.listdir(path.parents[1]) == []
+    finally:
+        remove_remains_of(path.parent)
+
+
 def remove_remains_of(tree: Path) -> None:
     for remains in tree.parent.glob(f"*{tree.name}"):
         shutil.rmtree(remains)

@@ -1,0 +1,123 @@
+"""What root can do to the datasets of a node that has --immutable-datasets, as a service does."""
+
+import os
+import shlex
+import tempfile
+
+import pytest
+
+from plasmid import datasets
+from support import (
+    MIB,
+    PROGRAM,
+    ROOT,
+    contents_of,
+    read_dataset,
+    restart_under,
+    run,
+    wait_until,
+    wait_until_empty,
+    write_tree,
+)
+
+TREE = {"genome": bytes(MIB), "more": None, "more/small": b"1"}
+
+
+@pytest.fixture
+def master(scratch):
+    return write_tree(scratch / "master", TREE)
+
+
+@pytest.fixture
+def service(start_cluster):
+    """A cluster whose node has the unit's options, and no capability but the unit's."""
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as trial:
+        if run("sh", "-c", 'chattr +i "$0" && chattr -i "$0"', trial.name).returncode != 0:
+            pytest.skip("it takes chattr, CAP_LINUX_IMMUTABLE and Linux 6.0")
+    lines = (ROOT / "deploy/plasmid.service").read_text().splitlines()
+    unit = dict(line.split("=", 1) for line in lines if "=" in line)
+    cluster = start_cluster(1, store="8MiB", timeout="10m")
+    cluster.nodes[0].command += shlex.split(unit["ExecStart"].partition("node.toml")[2])
+    granted = unit["AmbientCapabilities"].removeprefix("CAP_").lower()
+    restart_under(cluster.nodes[0], "setpriv", f"--bounding-set=-all,+{granted}", "--inh-caps=-all")
+    return cluster
+
+
+@pytest.mark.parametrize(
+    "deed",
+    [
+        'echo half >"$X/genome.fai"',
+        'echo half >"$X/../beside"',
+        'mkdir "$X/more/work"',
+        ': >"$X/genome"',
+        'echo 2 >"$X/more/small"',
+        'chmod u+w "$X"',
+    ],
+)
+def test_a_job_sees_nothing_that_another_does_as_root(service, master, deed):
+    with datasets.open(service.connect(0), master) as earlier:
+        socket = service.nodes[0].socket
+        ran = run(PROGRAM, "run", "--socket", socket, "-i", f"X={master}", "sh", "-c", deed)
+        assert ran.returncode not in (0, 125), ran.stderr
+        assert contents_of(earlier.path) == TREE
+        assert os.listdir(earlier.path.parent) == [master.name]
+
+
+def test_a_cleaner_frees_no_path_for_another_user(service, master):
+    with datasets.open(store := service.connect(0), master) as dataset:
+        home = (path := dataset.path).parents[1]
+        before = home.stat()
+        assert run("sh", "-c", 'chmod -R u+w "$0"; rm -rf "$0"', home).returncode != 0
+        assert os.path.samestat(home.stat(), before) and contents_of(path) == TREE
+    assert read_dataset(store, master) == TREE
+
+
+def test_immutable_files_go_at_a_free(service, master):
+    name = datasets.put(store := service.connect(0), master)
+    with datasets.open(store, name) as dataset:
+        home = dataset.path.parents[1]
+    datasets.free(store, name)
+    wait_until_empty(store)
+    assert os.listdir(home) == []
+
+
+def test_a_sweep_removes_the_immutable_files_of_a_killed_node_unless_they_are_open(service, master):
+    store = service.connect(0)
+    with datasets.open(store, __file__) as closed:
+        unused = closed.path
+    with datasets.open(store, master) as dataset:
+        path = dataset.path
+        service.nodes[0].kill()
+        wait_until(lambda: run(PROGRAM, "sweep", check=True) and not unused.exists(), "it has gone")
+        assert contents_of(path) == TREE
+        assert run("rm", "-rf", path).returncode != 0
+    wait_until(lambda: run(PROGRAM, "sweep") and not path.parents[1].exists(), "all has gone")
+
+
+@pytest.mark.parametrize(
+    "deed",
+    [
+        "chattr -i more/small; echo 2 >more/small",
+        "chattr -i . genome; rm genome; chattr +i .",
+        "chattr -i .; touch added",
+        "chattr -R -i .; touch added",
+    ],
+)
+def test_a_tree_whose_flags_root_has_cleared_is_mended_and_immutable_again(service, master, deed):
+    name = datasets.put(store := service.connect(0), master)
+    with datasets.open(store, name) as dataset:
+        run("sh", "-ec", deed, cwd=dataset.path, check=True)
+    with datasets.open(store, name) as dataset:
+        assert contents_of(dataset.path) == TREE
+        for each in [".", *TREE]:
+            with pytest.raises(PermissionError):
+                (dataset.path / each).chmod(0o755)
+
+
+def test_a_node_that_cannot_make_datasets_immutable_says_so_and_serves_them(start_cluster, master):
+    cluster = start_cluster(1, store="8MiB", timeout="10m")
+    (node := cluster.nodes[0]).command.append("--immutable-datasets")
+    powerless = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] if os.geteuid() == 0 else []
+    restart_under(node, *powerless)
+    assert read_dataset(cluster.connect(0), master) == TREE
+    wait_until(lambda: "event=datasets_mutable" in node.log.read_text(), "it has warned")
