@@ -224,7 +224,8 @@ class Draft {
   // that no longer has anything to do with the object.
   std::span<std::byte> buffer() const;
 
-  // Makes the object immutable, and returns its ref once it is saved.
+  // Makes the object immutable, and returns its ref once it is saved. It moves the bytes to new
+  // pages, which no device holds, and so takes time in proportion to their size.
   [[nodiscard]] Result<Ref> seal(const Wait& wait = {});
   // Gives the room back, unless the object is sealed.
   void discard();
@@ -331,7 +332,8 @@ class Client {
                                                  const PutOptions& options = {});
   [[nodiscard]] PendingPut start_put_joined(std::span<const Bytes> parts,
                                             const PutOptions& options = {});
-  // Reserves room for an object that the caller writes in place, with no copy.
+  // Reserves room for an object that the caller writes in place, so that it is never in memory
+  // twice.
   [[nodiscard]] Result<Draft> create(std::uint64_t size, const PutOptions& options = {});
 
   // Fetches the object to this node unless it is here, and pins it for as long as the View lives.

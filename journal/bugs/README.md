@@ -9,7 +9,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A large detached put that has failed leaves objects if the process exits at once](client-exit-cuts-off-a-failed-puts-free.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [With thousands of asyncio calls of the rarer kinds waiting, later ones wait for a thread](client-other-asyncio-calls-take-threads.md)
-- [A device that still writes to a draft can change the object after its seal](client-sealed-draft-under-a-device.md)
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
 - [A directory that root adds to a dataset stays in `/dev/shm` if the node is not root's](datasets-added-directory-cannot-be-removed.md)
 - [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)
@@ -31,7 +30,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A last copy that no other node can take may keep spilled objects from being read](store-last-copy-in-the-room-to-read-back.md)
 - [Cancelling a drain of millions of objects can make its node seem dead, if the timeout is short](store-long-passes-after-a-cancelled-drain.md)
 - [Calls that each need over half of the same other node's room can raise StoreFull](store-puts-to-others-deadlock.md)
-- [The seal of a draft that is registered with io_uring can wait for its own room](store-registered-draft-waited-for-itself.md)
 - [A put of many objects that was stopped for a while can deadlock with another](store-resumed-put-can-deadlock.md)
 - [A detached object with several copies takes more heap than the 170 bytes that are promised](store-third-locations-exceed-the-promised-size.md)
 - [Two nodes that scatter over half of their room to each other at once raise StoreFull](store-two-large-scatters-deadlock.md)
@@ -231,6 +229,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Readers whose views of a cached object overlapped kept it from being evicted for a put](store-overlapping-readers-starved-a-put.md)
 - [A push or a drain of millions of objects could make its node seem dead, if the timeout was short](store-push-and-drain-have-long-passes.md)
 - [Serving many readers took a node's heap, whatever was left](store-readers-take-heap-unasked.md)
+- [The seal of a draft that is registered with io_uring could wait for its own room](store-registered-draft-waited-for-itself.md)
 - [The repair of scattered detached objects got their owner killed](store-repair-steps-got-their-node-killed.md)
 - [Repairs of very many detached objects took their node's heap, whatever was left](store-repairs-of-detached-objects-take-heap-unasked.md)
 - [The room for reading back was kept for freed objects, and for a disk that had recovered](store-room-to-read-back-outlasted-its-cause.md)
@@ -326,6 +325,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Eight calls of `AsyncStore.run` held up every push, seal and end of a scope](client-run-held-up-other-asyncio-calls.md)
 - [A scope left behind the puts that its task had passed to gather or wait_for](client-scope-missed-its-own-calls.md)
 - [A scope freed the objects of other tasks and of a generator's consumer, and overlapping scopes ended in a segfault](client-scopes-of-others.md)
+- [A device that still wrote to a draft could change the object after its seal](client-sealed-draft-under-a-device.md)
 - [Tasks that shared an asyncio stream hung](client-shared-asyncio-stream-hung.md)
 - [A slow look-up of a node's name ignored timeout and Ctrl-C](client-slow-name-lookup.md)
 - [Each reader got a private copy of a `memmap`, a `recarray` or records with a time](client-some-arrays-were-copied.md)

@@ -6,12 +6,12 @@ Status: fixed.
 
 **Cause.** A ring lists addresses, not pages. [The seal](client-sealed-draft-under-a-device.md) took any listed address of the draft as proof that its pages were held.
 
-**Fix.** `create` maps the draft at addresses that no ring lists, so a buffer that is listed there at the seal is the draft's. If the process is too short of addresses for that, the draft keeps the listed ones and is treated as registered, which is the safe side.
+**Fix.** The seal no longer reads what rings list, and never gives up its room.
 
 **Test.** `test_a_buffer_that_was_registered_at_a_drafts_addresses_before_fails_no_seal` and `test_a_registered_draft_is_sound_although_earlier_buffers_are_still_listed`.
 
-**Cost.** Speed: `create` looks at the process's descriptors, as the seal does, and again for each place that it rejects. On a busy machine that was about 2 µs for each descriptor: a `create` took 0.1 ms with a few, and 42 ms with 19,000.
+**Cost.** None of its own.
 
 **Wrong guesses.** The first fix only noted that the addresses were already listed, and then took the list as a mere suspicion.
 
-**Review.** An independent review registered such a draft too. A full store sealed it in place, and a held view then turned to zeros. The present fix replaced that one.
+**Review.** An independent review registered such a draft too. A full store sealed it in place, and a held view then turned to zeros. A second fix mapped each draft at addresses that no ring listed, until the seal came to treat all drafts alike.

@@ -12,6 +12,8 @@ Reproducer: none; an independent review found it.
 
 **Cost.** Only such a draft: it comes after `--full-timeout`, takes its size of the worker's memory, and is copied once.
 
+Since then, [every draft's ends](client-sealed-draft-under-a-device.md) are written in that way.
+
 **Wrong guesses.** It was first left open, on the argument that the seal of a private draft could fail for room. Reserving the room at the start removes that.
 
 **Review.** An independent review made such drafts of 0 to 300,001 bytes between sealed neighbours, with a fork, writes after the seal, and a close before it. It found nothing.

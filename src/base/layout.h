@@ -22,6 +22,13 @@ inline constexpr std::uint64_t kPage = 4 * kKiB;
 inline constexpr std::uint64_t kHugePage = 2 * kMiB;
 inline constexpr std::uint64_t kSumBytes = sizeof(std::uint64_t);  // Of one checksum.
 
+// The huge pages that lie wholly within `extent`. There may be none.
+inline Extent whole_huge_pages(Extent extent) {
+  const std::uint64_t first = round_up(extent.offset, kHugePage);
+  const std::uint64_t end = extent.end() / kHugePage * kHugePage;
+  return {first, end - std::min(end, first)};
+}
+
 class Layout {
  public:
   static constexpr std::uint64_t kLargestSmallObject = 256 * kKiB;

@@ -1,12 +1,18 @@
 // Objects that the caller writes in place: create, and the seal.
+//
+// A direct read, a GPU or a network card goes on writing to the pages that it was given, whatever
+// is mapped at their addresses since, and Linux does not tell which those are. So no page that the
+// program has had stays in the object. A huge page can leave the store only as a whole, so a draft
+// is in the store only for its whole huge pages, and the rest of it is scratch memory.
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <memory>
+#include <thread>
 
 #include "base/layout.h"
 #include "client/client_state.h"
 #include "client/new_objects.h"
-#include "client/object_writer.h"
-#include "os/direct_io.h"
 
 namespace plasmid {
 
@@ -38,12 +44,11 @@ struct Draft::State {
 
   Extent pages() const { return {offset, Layout(size).footprint()}; }
 
-  Result<std::uint64_t> take_room_at_once(NewObjects& other, Deadline& deadline,
-                                          Error refusal) const;
+  Result<std::uint64_t> take_room_at_once(Deadline& deadline, Error refusal);
   Result<std::uint64_t> end_writing(const Wait& wait);
-  std::optional<Result<std::uint64_t>> move_to_other_pages(const Wait& wait);
-  Result<std::uint64_t> move_through_own_memory(Deadline& deadline);
-  Result<std::uint64_t> copy_to(std::uint64_t to, Bytes bytes) const;
+  Result<> copy_scratch_in() const;
+  Result<> move_to_new_pages(const Wait& wait) const;
+  Result<> renew(Extent part, const Wait& wait) const;
 
   std::shared_ptr<Session> session;
   std::uint64_t size;
@@ -51,22 +56,21 @@ struct Draft::State {
   bool is_detached;
   std::unique_ptr<NewObjects> object;
   std::uint64_t offset = 0;
-  os::DirectIoWatch direct_io;
+  Extent shared{};  // The part of the store that `mapping` has, if any.
   os::Mapping mapping;
-  bool is_in_place = true;  // Otherwise `mapping` is scratch memory, which the seal copies.
 };
 
 // Gives the offset, or `refusal` if the room would have to be waited for.
-Result<std::uint64_t> Draft::State::take_room_at_once(NewObjects& other, Deadline& deadline,
-                                                      Error refusal) const {
-  other.ask_for_room();
+Result<std::uint64_t> Draft::State::take_room_at_once(Deadline& deadline, Error refusal) {
+  object = new_object();
+  object->ask_for_room();
   Call sync(*session);
   sync.send(wire::Sync{});
   if (const auto synced = sync.wait_for<wire::Done>(deadline, 1); !synced) {
     return fail(synced.error());
   }
-  if (other.would_wait()) return fail(std::move(refusal));
-  return other.wait_for_room(deadline).map([](auto offsets) { return offsets.front().value; });
+  if (object->would_wait()) return fail(std::move(refusal));
+  return object->wait_for_room(deadline).map([](auto offsets) { return offsets.front().value; });
 }
 
 // Gives the checksum. The buffer is cut off before the hash, since another thread may still be
@@ -76,57 +80,62 @@ Result<std::uint64_t> Draft::State::end_writing(const Wait& wait) {
                           "the connection that made this draft has ended, or is another process's");
   if (session->is_inherited()) return ended;
   StoreMemory& memory = session->memory();
-  const Result<> copied =
-      is_in_place ? Result<>() : memory.write(offset, mapping.bytes().first(size));
+  const Result<> copied = copy_scratch_in();
   if (!memory.end_draft(mapping)) return ended;
-  if (is_in_place && size > 0 && direct_io.may_have_pinned_pages()) {
-    if (auto moved = move_to_other_pages(wait)) return std::move(*moved);
-  }
-  return copied.and_then([&] { return memory.hash_draft(offset, size); });
+  return copied.and_then([&] { return move_to_new_pages(wait); }).and_then([&] {
+    return memory.hash_draft(offset, size);
+  });
 }
 
-// A device cannot be cut off from the draft's pages, so the object gets others, and the node
-// replaces these as it does any dropped draft's. Gives the checksum, or nothing if there is no room
-// for the copy and no proof that it is needed: a seal must not fail on a mere suspicion.
-std::optional<Result<std::uint64_t>> Draft::State::move_to_other_pages(const Wait& wait) {
-  Deadline deadline(wait);
-  std::unique_ptr<NewObjects> other = new_object();
-  Result<std::uint64_t> to = take_room_at_once(*other, deadline, {ErrorCode::kStoreFull, ""});
-  if (!to && to.error().code == ErrorCode::kStoreFull) {
-    other.reset();
-    if (!os::is_registered_with_a_ring(mapping.bytes())) return std::nullopt;
-    return move_through_own_memory(deadline);
-  }
-  if (!to) return to;
-  Result<std::uint64_t> sum = session->memory().map_for_writing(pages()).and_then(
-      [&](const os::Mapping& from) { return copy_to(*to, from.bytes().first(size)); });
-  object = std::move(other);
-  return sum;
+Result<> Draft::State::copy_scratch_in() const {
+  StoreMemory& memory = session->memory();
+  const Bytes bytes = mapping.bytes().first(size);
+  if (shared.length == 0) return memory.write(offset, bytes);
+  return memory.write(offset, bytes.first(shared.offset - offset)).and_then([&] {
+    return memory.write(shared.end(), bytes.subspan(shared.end() - offset));
+  });
 }
 
-// Gives up the draft's room first, and then waits for room as a put does.
-Result<std::uint64_t> Draft::State::move_through_own_memory(Deadline& deadline) {
-  const Result<os::Mapping> kept = os::Mapping::scratch(size);
+// A slice at a time and in the same room, so that the seal neither waits for room nor doubles the
+// draft's memory. The caller's timeout is for waits, and does not bound the copying.
+Result<> Draft::State::move_to_new_pages(const Wait& wait) const {
+  if (shared.length == 0) return {};
+  const auto kept =
+      os::Mapping::unlimited_scratch(std::min(shared.length, wire::Renew::kMostBytes));
   if (!kept) return fail(kept.error());
-  const Result<> copied = session->memory().map_for_writing(pages()).map(
-      [&](const os::Mapping& from) { copy_bytes(from.bytes().first(size), kept->bytes()); });
-  if (!copied) return fail(copied.error());
-  object = new_object();
-  object->ask_for_room();
-  const auto offsets = object->wait_for_room(deadline);
-  if (offsets) return copy_to(offsets->front().value, kept->bytes().first(size));
-  if (offsets.error().code != ErrorCode::kStoreFull) return fail(offsets.error());
-  return fail(ErrorCode::kStoreFull,
-              "a draft that is registered with io_uring must be copied, so unregister it before "
-              "the seal: " +
-                  offsets.error().message);
+  StoreMemory& memory = session->memory();
+  const Wait untimed{.interrupted = wait.interrupted, .before_waiting = wait.before_waiting};
+  Deadline copying(untimed);
+  for (std::uint64_t at = shared.offset; at < shared.end(); at += kept->bytes().size()) {
+    if (copying.check()) return fail(gave_up(ErrorCode::kCancelled, session->node()));
+    const MutableBytes bytes =
+        kept->bytes().first(std::min(kept->bytes().size(), shared.end() - at));
+    Result<> moved = memory.read(at, bytes)
+                         .and_then([&] { return renew({at, bytes.size()}, wait); })
+                         .and_then([&] { return memory.write(at, bytes); });
+    if (!moved) return moved;
+  }
+  return {};
 }
 
-// Gives the checksum.
-Result<std::uint64_t> Draft::State::copy_to(std::uint64_t to, Bytes bytes) const {
-  ObjectWriter writer(session->memory());
-  const std::uint64_t sum = writer.add(to, bytes);
-  return writer.finish().map([&] { return sum; });
+// The node replaces the pages, so that they are charged to its cgroup. It fails only if another
+// program fills /dev/shm between the old pages and the new.
+Result<> Draft::State::renew(Extent part, const Wait& wait) const {
+  constexpr Duration kRetryAfter = std::chrono::milliseconds(20);
+  Deadline deadline(wait);
+  Call& call = object->call();
+  for (Duration waited{}; waited < session->timeout(); waited += kRetryAfter) {
+    call.send(wire::Renew{0, part});
+    const auto outcomes = call.wait_for<wire::Done>(deadline, 1);
+    if (!outcomes) return fail(outcomes.error());
+    if (!outcomes->front().failure) return {};
+    if (const auto ended = deadline.check()) return fail(gave_up(*ended, session->node()));
+    std::this_thread::sleep_for(kRetryAfter);
+  }
+  return fail(ErrorCode::kSystem,
+              fmt::format("cannot seal the draft: {} gets no pages for it, since /dev/shm or the "
+                          "machine's memory is full",
+                          session->node()));
 }
 
 Draft::Draft(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -169,17 +178,16 @@ Result<Draft> Client::create(std::uint64_t size, const PutOptions& options) {
   Deadline deadline(options.wait);
   object.ask_for_room(os::page_size());
   auto offset = object.wait_for_room(deadline).map([](auto all) { return all.front().value; });
-  if (!offset && offset.error().code == ErrorCode::kStoreFull) {
-    // A page that a draft shared would let its program change a sealed object. So if the store has
-    // room for the bytes but not for whole pages, the draft is written elsewhere.
-    draft->is_in_place = false;
-    draft->object = draft->new_object();
-    offset = draft->take_room_at_once(*draft->object, deadline, offset.error());
+  if (offset) {
+    draft->shared = whole_huge_pages({*offset, size});
+  } else if (offset.error().code == ErrorCode::kStoreFull) {
+    // If the store has room for the bytes but not for whole pages, all of the draft is scratch.
+    offset = draft->take_room_at_once(deadline, offset.error());
   }
   if (!offset) return fail(offset.error());
   draft->offset = *offset;
-  const Extent pages = draft->pages();
-  return state_->session->memory().map_draft(pages, draft->is_in_place, draft->mapping).map([&] {
+  StoreMemory& memory = state_->session->memory();
+  return memory.map_draft(draft->pages(), draft->shared, draft->mapping).map([&] {
     return Draft(std::move(draft));
   });
 }

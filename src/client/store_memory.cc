@@ -6,7 +6,6 @@
 
 #include "base/bytes.h"
 #include "base/layout.h"
-#include "os/direct_io.h"
 #include "os/process.h"
 
 namespace plasmid {
@@ -26,20 +25,6 @@ bool has_node_ended(int file, std::uint64_t size, bool expected) {
 Extent pages_around(Extent extent) {
   const std::uint64_t lead = extent.offset % os::page_size();
   return {extent.offset - lead, lead + extent.length};
-}
-
-// A ring goes on listing a buffer that has been unmapped. A draft keeps clear of such addresses, so
-// that its seal can take a listed buffer as proof that its pages are held.
-Result<os::Mapping> map_where_no_buffer_is_listed(int file, Extent pages) {
-  constexpr auto kWrite = os::Mapping::Access::kWrite;
-  Result<os::Mapping> mapping = os::Mapping::map(file, pages, kWrite);
-  for (std::uint64_t gap = kHugePage; mapping && os::is_registered_with_a_ring(mapping->bytes());
-       gap *= 4) {
-    Result<os::Mapping> elsewhere = os::Mapping::map(file, pages, kWrite, gap);
-    if (!elsewhere) break;
-    mapping = std::move(elsewhere);
-  }
-  return mapping;
 }
 
 }  // namespace
@@ -63,6 +48,14 @@ Result<> StoreMemory::write(std::uint64_t offset, Bytes bytes) {
   return {};
 }
 
+Result<> StoreMemory::read(std::uint64_t offset, MutableBytes bytes) {
+  return while_writable([&] {
+    const Extent part{offset, bytes.size()};
+    copy_bytes(part.of(mapping_.bytes()), bytes);
+    mapping_.drop_resident(part);
+  });
+}
+
 // `ulimit -f` forbids a system call to write beyond that offset, even though the file does not
 // grow.
 Result<> StoreMemory::write_through_mapping(std::uint64_t offset, Bytes bytes) {
@@ -77,7 +70,7 @@ Result<os::Mapping> StoreMemory::map_for_writing(Extent pages) {
   return os::Mapping::map(file_.get(), pages, os::Mapping::Access::kWrite);
 }
 
-Result<> StoreMemory::map_draft(Extent pages, bool in_place, os::Mapping& draft) {
+Result<> StoreMemory::map_draft(Extent pages, Extent shared, os::Mapping& draft) {
   if (!os::Mapping::can_spare_one()) {
     return fail(
         ErrorCode::kSystem,
@@ -85,8 +78,7 @@ Result<> StoreMemory::map_draft(Extent pages, bool in_place, os::Mapping& draft)
   }
   const std::shared_lock lock(writing_);
   if (!writable_) return not_writable();
-  auto mapping = in_place ? map_where_no_buffer_is_listed(file_.get(), pages)
-                          : os::Mapping::scratch(pages.length);
+  auto mapping = os::Mapping::map_part(file_.get(), pages, shared);
   if (!mapping) return fail(mapping.error());
   draft = std::move(*mapping);
   const std::lock_guard listing(listing_drafts_);

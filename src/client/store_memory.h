@@ -34,6 +34,8 @@ class StoreMemory {
         size_(size) {}
 
   Result<> write(std::uint64_t offset, Bytes bytes);
+  // For room that is being written.
+  Result<> read(std::uint64_t offset, MutableBytes bytes);
 
   // A mapping for the library's own writes, each of which must be made inside while_writable().
   Result<os::Mapping> map_for_writing(Extent pages);
@@ -46,8 +48,9 @@ class StoreMemory {
     return {};
   }
 
+  // Only `shared`, which may be empty, is mapped from the store. The rest is scratch memory.
   // The mapping stays the caller's, at the same address, until it has been given to end_draft().
-  Result<> map_draft(Extent pages, bool in_place, os::Mapping& draft);
+  Result<> map_draft(Extent pages, Extent shared, os::Mapping& draft);
   // If the draft is still mapped to the store, detaches it and returns true.
   bool end_draft(os::Mapping& draft);
   // For a draft that has ended: adds the object's list of checksums, and returns the ref's.

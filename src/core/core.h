@@ -78,6 +78,7 @@ class Resident final : public WorkerLinks {
     return worker == directory_.id() ? heard_ : others_.outbox(worker);
   }
   void recycle(Reservation room) override { others_.recycle(std::move(room)); }
+  void renew(Renewal& renewal) override { others_.renew(renewal); }
   // Hosts the Layer's worker too. Returns the buffer in which that worker's messages collect.
   Buffer& add_guest(OwnerId worker) {
     guest_ = worker;

@@ -111,6 +111,25 @@ bool Drafts::give_up() {
   return true;
 }
 
+bool Drafts::renew(Extent pages) {
+  if (spaces_.size() != 1 || Renewal::is_linked()) return false;
+  const Extent own = whole_huge_pages(spaces_.front().extent());
+  if (pages.length == 0 || pages.length > wire::Renew::kMostBytes || pages.offset < own.offset ||
+      pages.offset >= own.end() || pages.end() > own.end() ||
+      whole_huge_pages(pages).length != pages.length) {
+    return false;
+  }
+  renewing_ = pages;
+  worker_.tools().links.renew(*this);
+  return true;
+}
+
+void Drafts::on_renewed(bool has_pages) {
+  wire::Outcome outcome{};
+  if (!has_pages) outcome.failure = {ErrorCode::kStoreFull, Cause::kNoRoom, context_.settings.self};
+  wire::append(outbox(), wire::Done{tag_}, std::span(&outcome, 1));
+}
+
 std::optional<std::vector<Pin>> Drafts::seal(std::span<const Ref> refs) {
   if (refs.empty() || refs.size() != spaces_.size()) return std::nullopt;
   std::vector<Reservation> spaces = std::exchange(spaces_, {});

@@ -12,7 +12,10 @@
 
 namespace plasmid {
 
-class Drafts final : public Request, public AllocationRequest, public ListHook<Drafts> {
+class Drafts final : public Request,
+                     public AllocationRequest,
+                     public Renewal,
+                     public ListHook<Drafts> {
  public:
   static bool is_page_size(std::uint64_t size) { return size % kGranule == 0 && size <= kMiB; }
 
@@ -30,6 +33,11 @@ class Drafts final : public Request, public AllocationRequest, public ListHook<D
   Time since() const;
   wire::Tag scatter() const { return scatter_; }
 
+  // False unless `pages` are as wire::Renew says, and no others wait.
+  bool renew(Extent pages);
+  Extent pages() const override { return renewing_; }
+  void on_renewed(bool has_pages) override;
+
   // Turns the drafts into copies that are whole, but not visible yet. Gives nothing if the refs do
   // not describe these drafts.
   std::optional<std::vector<Pin>> seal(std::span<const Ref> refs);
@@ -46,6 +54,7 @@ class Drafts final : public Request, public AllocationRequest, public ListHook<D
   bool some_stay_;  // As primaries of this node.
   std::uint64_t needed_ = 0;
   std::vector<Reservation> spaces_;
+  Extent renewing_{};
   std::optional<wire::BacklogShare> for_seal_;
 };
 

@@ -83,6 +83,7 @@ bool Worker::on_request(const wire::Message& message) {
           [&](const wire::In<wire::Scatter>& scatter) {
             return start<Scatter>(scatter.tag, scatter);
           },
+          [&](const wire::Renew& renew) { return on_renew(renew); },
           [&](const wire::In<wire::Seal>& seal) { return on_seal(seal); },
           [&](const wire::In<wire::Verify>& verify) {
             return start<Verify>(verify.tag, verify.items);
@@ -182,6 +183,11 @@ bool Worker::on_put(const wire::In<wire::Put>& put) {
   copy->mark_live_at(tools_.context.now);
   save_here(put.tag, std::span(&copy, 1));
   return true;
+}
+
+bool Worker::on_renew(const wire::Renew& renew) {
+  auto* drafts = find_request<Drafts>(renew.tag);
+  return drafts != nullptr && drafts->renew(renew.pages);
 }
 
 bool Worker::on_seal(const wire::In<wire::Seal>& seal) {

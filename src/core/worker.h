@@ -22,6 +22,16 @@
 
 namespace plasmid {
 
+// Pages of an open draft that wait to be replaced. Destroying it withdraws them.
+class Renewal : public ListHook<Renewal> {
+ public:
+  virtual Extent pages() const = 0;
+  virtual void on_renewed(bool has_pages) = 0;
+
+ protected:
+  ~Renewal() = default;
+};
+
 // The sockets to workers, real or simulated.
 class WorkerLinks {
  public:
@@ -30,6 +40,7 @@ class WorkerLinks {
   // Takes room that a worker's program had mapped for writing, and did not seal. It may be kept
   // until no write can land there any more.
   virtual void recycle(Reservation /*room*/) {}
+  virtual void renew(Renewal& renewal) { renewal.on_renewed(true); }
 
  protected:
   ~WorkerLinks() = default;
@@ -123,6 +134,7 @@ class Worker {
   template <class Kind, class... Arguments>
   bool start(wire::Tag tag, Arguments&&... arguments);
   bool on_put(const wire::In<wire::Put>& put);
+  bool on_renew(const wire::Renew& renew);
   bool on_seal(const wire::In<wire::Seal>& seal);
   bool on_adopt(const wire::Adopt& adopt);
   bool on_ask_numbers(const wire::AskNumbers& ask);

@@ -5,15 +5,22 @@
 namespace plasmid {
 namespace {
 
-constexpr std::uint64_t kSlice = 4 * kHugePage;
-constexpr std::uint64_t kLeastCost =
-    128 * kKiB;  // The system calls cost as much as this many bytes.
+constexpr std::uint64_t kSlice = wire::Renew::kMostBytes;
 constexpr Duration kRetryAfter = std::chrono::milliseconds(20);
 
 }  // namespace
 
 void DraftRecycler::add(Reservation room) {
-  if (!is_stopped_) ready_.push_back({std::move(room)});
+  const Extent pages = whole_huge_pages(room.extent());
+  if (!is_stopped_ && pages.length > 0) ready_.push_back({std::move(room), pages});
+}
+
+void DraftRecycler::renew_some() {
+  for (std::uint64_t spent = 0; spent < kSlice && !renewals_.empty();) {
+    Renewal& renewal = take_front(renewals_);
+    spent += renewal.pages().length;
+    renewal.on_renewed(store_.replace_pages(renewal.pages()));
+  }
 }
 
 bool DraftRecycler::on_time(Time now) {
@@ -23,33 +30,29 @@ bool DraftRecycler::on_time(Time now) {
   }
   bool has_released = false;
   for (std::uint64_t spent = 0; spent < kSlice && !ready_.empty();) {
-    Job& job = ready_.front();
-    const Extent room = job.room.extent();
-    const std::uint64_t from = room.offset + job.done;
-    const Extent slice{from, std::min(round_up(from + 1, kSlice), room.end()) - from};
-    spent += std::max(slice.length, kLeastCost);
+    Extent& left = ready_.front().left;
+    const Extent slice{left.offset, std::min(left.length, kSlice)};
+    spent += slice.length;
     if (!store_.replace_pages(slice)) {
-      // A huge page that a device holds can leave the store only as a whole.
-      if (job.room.round_out(kHugePage)) {
-        if (job.room.extent().offset < room.offset) job.done = 0;
-        continue;
-      }
       stalled_.splice(stalled_.end(), ready_, ready_.begin());
       retry_at_ = std::min(retry_at_, now + kRetryAfter);
       continue;
     }
-    job.done += slice.length;
-    if (job.done < room.length) continue;
+    left = {slice.end(), left.length - slice.length};
+    if (left.length > 0) continue;
     ready_.pop_front();
     has_released = true;
   }
   return has_released;
 }
 
-Time DraftRecycler::deadline() const { return ready_.empty() ? retry_at_ : Time(); }
+Time DraftRecycler::deadline() const {
+  return ready_.empty() && renewals_.empty() ? retry_at_ : Time();
+}
 
 void DraftRecycler::stop() {
   is_stopped_ = true;
+  renewals_.clear();
   ready_.clear();
   stalled_.clear();
 }

@@ -1,13 +1,16 @@
-// Gives the room of drafts that were not sealed new pages, before any other object gets it.
+// Gives the room of a draft new pages: at its seal, or else before any other object gets it.
 //
 // A direct read, a GPU or a network card writes to the pages that a draft had when the transfer
 // began, whatever has been mapped at its addresses since. So those pages must leave the store.
+// A program is given only the huge pages that lie wholly within its draft, since the kernel cannot
+// split one that a device holds.
 #pragma once
 
 #include <cstdint>
 #include <list>
 
 #include "base/time.h"
+#include "core/worker.h"
 #include "os/store_file.h"
 #include "store/store.h"
 
@@ -18,7 +21,9 @@ class DraftRecycler {
   explicit DraftRecycler(const os::StoreFile& store) : store_(store) {}
 
   void add(Reservation room);
-  // Does a bounded amount of work. True if that has released some room.
+  void add(Renewal& renewal) { renewals_.push_back(renewal); }
+  // Each does a bounded amount of work. True if that has released some room.
+  void renew_some();
   bool on_time(Time now);
   Time deadline() const;
 
@@ -28,12 +33,13 @@ class DraftRecycler {
  private:
   struct Job {
     Reservation room;
-    std::uint64_t done = 0;
+    Extent left;
   };
 
   const os::StoreFile& store_;
+  List<Renewal> renewals_;
   std::list<Job> ready_;
-  std::list<Job> stalled_;  // Their pages are busy, or there are no new ones.
+  std::list<Job> stalled_;  // There are no new pages for them.
   Time retry_at_ = kNever;
   bool is_stopped_ = false;
 };

@@ -269,6 +269,7 @@ bool WorkerServer::flush(Time now) {
   listener_.on_time(now);
   watches_.on_time(now);
   if (now >= look_at_ended_at_) remove_unmapped_workers(now);
+  recycler_.renew_some();
   while (!to_flush_.empty()) {
     Connection& connection = take_front(to_flush_);
     const std::size_t unsent = connection.outbox.size();

@@ -33,6 +33,7 @@ class WorkerServer final : public WorkerLinks {
 
   Buffer& outbox(OwnerId worker) override;
   void recycle(Reservation room) override { recycler_.add(std::move(room)); }
+  void renew(Renewal& renewal) override { recycler_.add(renewal); }
 
   // Tells the workers that are connected too.
   void set_names(std::string names);

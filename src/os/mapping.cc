@@ -50,16 +50,23 @@ bool map_scratch_file(MutableBytes pages) {
          map_scratch(pages, MAP_SHARED, file.get());
 }
 
+// Shared memory does not count against `ulimit -d`.
+bool fill_with_scratch(MutableBytes pages) {
+  if (pages.empty()) return true;
+  const int shared = MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE;
+  if (!map_scratch(pages, is_private_memory_limited() ? shared : kAnonymous)) return false;
+  madvise(pages.data(), pages.size(), MADV_DONTFORK);
+  return true;
+}
+
 }  // namespace
 
 std::uint64_t page_size() { return sysconf(_SC_PAGESIZE); }
 
-Result<Mapping> Mapping::map(int file, Extent extent, Access access, std::uint64_t gap) {
+Result<Mapping> Mapping::map(int file, Extent extent, Access access) {
   extent.length = round_up(extent.length, page_size());
-  gap = round_up(gap, page_size());
-  std::byte* start = reserve_aligned({extent.offset, extent.length + gap});
+  std::byte* start = reserve_aligned(extent);
   if (start == nullptr) return last_error("find addresses for the store");
-  if (gap > 0) munmap(start + extent.length, gap);
   Mapping mapping({start, extent.length});
   if (!map_over(mapping.bytes(), file, extent.offset, access)) return last_error("map the store");
   return mapping;
@@ -71,6 +78,22 @@ Result<Mapping> Mapping::scratch(std::uint64_t length) {
   if (start == MAP_FAILED) return last_error("map memory for a draft");
   madvise(start, length, MADV_DONTFORK);
   return Mapping({static_cast<std::byte*>(start), length});
+}
+
+Result<Mapping> Mapping::map_part(int file, Extent extent, Extent shared) {
+  extent.length = round_up(extent.length, page_size());
+  std::byte* start = reserve_aligned(extent);
+  if (start == nullptr) return last_error("find addresses for the store");
+  if (shared.length == 0) shared.offset = extent.offset;
+  Mapping mapping({start, extent.length}, shared.length == 0 ? 1 : 3);
+  const MutableBytes head = mapping.bytes().first(shared.offset - extent.offset);
+  const MutableBytes tail = mapping.bytes().last(extent.end() - shared.end());
+  if (!fill_with_scratch(head) || !fill_with_scratch(tail) ||
+      !map_over(mapping.bytes().subspan(head.size(), shared.length), file, shared.offset,
+                Access::kWrite)) {
+    return last_error("map memory for a draft");
+  }
+  return mapping;
 }
 
 bool map_over(MutableBytes pages, int file, std::uint64_t offset, Mapping::Access access) {
@@ -100,16 +123,16 @@ bool Mapping::can_spare_one() {
   return mappings < most / 2;
 }
 
-Mapping::Mapping(MutableBytes bytes) : bytes_(bytes), is_counted_(true) { ++mappings; }
+Mapping::Mapping(MutableBytes bytes, std::uint8_t parts) : bytes_(bytes), counted_(parts) {
+  mappings += parts;
+}
 
 Mapping::~Mapping() {
   if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
   uncount();
 }
 
-void Mapping::uncount() {
-  if (std::exchange(is_counted_, false)) --mappings;
-}
+void Mapping::uncount() { mappings -= std::exchange(counted_, 0); }
 
 // Shared memory that is mapped for reading needs no further fault to be written.
 void Mapping::write(std::uint64_t offset, Bytes bytes) const {

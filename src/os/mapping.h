@@ -17,12 +17,20 @@ class Mapping {
  public:
   enum class Access : std::uint8_t { kRead, kWrite, kCopyOnWrite };
 
-  // It gets addresses that are followed by `gap` unused ones.
   // REQUIRES: the extent starts on a page, and is not empty.
-  static Result<Mapping> map(int file, Extent extent, Access access, std::uint64_t gap = 0);
+  static Result<Mapping> map(int file, Extent extent, Access access);
 
   // Zeroed memory of no file, which is otherwise like a mapping for writing.
   static Result<Mapping> scratch(std::uint64_t length);
+
+  // The same, but it does not count against `ulimit -d`, just as the store does not.
+  static Result<Mapping> unlimited_scratch(std::uint64_t length) {
+    return map_part(-1, {0, length}, {});
+  }
+
+  // For writing. Only `shared`, which is within `extent`, is the file's. The rest is as above.
+  // REQUIRES: both start on a page, and `shared` is of whole pages or empty.
+  static Result<Mapping> map_part(int file, Extent extent, Extent shared);
 
   // A process may have only so many mappings (vm.max_map_count), and at that limit even malloc()
   // fails. False once this class has half of them.
@@ -56,16 +64,16 @@ class Mapping {
   void detach();
 
  private:
-  explicit Mapping(MutableBytes bytes);
+  explicit Mapping(MutableBytes bytes, std::uint8_t parts = 1);
 
   void swap(Mapping& other) noexcept {
     std::swap(bytes_, other.bytes_);
-    std::swap(is_counted_, other.is_counted_);
+    std::swap(counted_, other.counted_);
   }
   void uncount();
 
   MutableBytes bytes_;
-  bool is_counted_ = false;
+  std::uint8_t counted_ = 0;  // Its share of the process's mappings.
 };
 
 // Puts `file`, from `offset` on, in the place of mapped `pages`. False, with errno, if it cannot.

@@ -37,26 +37,6 @@ std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alig
   return std::nullopt;
 }
 
-bool Reservation::round_out(std::uint64_t unit) {
-  Allocator& allocator = store_->allocator_;
-  const std::uint64_t old_length = extent_.length;
-  const Extent before = allocator.hole_before(extent_.offset);
-  if (const std::uint64_t gap = extent_.offset % unit; gap > 0 && gap <= before.length) {
-    extent_ = {extent_.offset - gap, extent_.length + gap};
-    allocator.take(before, {extent_.offset, gap});
-  }
-  const std::optional<Extent> after = allocator.hole_from(extent_.end());
-  const Extent rest{extent_.end(), round_up(extent_.end(), unit) - extent_.end()};
-  if (rest.length > 0 && after && after->offset == rest.offset && rest.length <= after->length) {
-    allocator.take(*after, rest);
-    extent_.length += rest.length;
-  }
-  const std::uint64_t gained = extent_.length - old_length;
-  store_->count_pinned(held_since_, static_cast<std::int64_t>(gained));
-  if (staged_) store_->staged_bytes_ += gained;
-  return gained > 0;
-}
-
 bool Store::make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside) {
   has_more_to_evict_ = false;
   if (heap_ == nullptr) return true;

@@ -44,9 +44,6 @@ class Reservation {
   ~Reservation();
 
   Extent extent() const { return extent_; }
-  // Grows at each end to the next multiple of `unit`, if all of the way there is free. False if it
-  // has not grown.
-  bool round_out(std::uint64_t unit);
 
  private:
   friend class Store;

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 
+#include "base/layout.h"
 #include "plasmid/ref.h"
 #include "wire/codec.h"
 #include "wire/failure.h"
@@ -61,6 +62,15 @@ struct Scatter {
   using Item = Address;
   Tag tag;
   std::uint64_t bytes_here = 0;  // The room that the call needs on this node to finish, or zero.
+};
+
+// Under the tag of an Allocate of one draft: replaces some of its whole huge pages with new ones,
+// which hold zeros. Answered by Done with one item, which fails if there are no pages to be had.
+struct Renew {
+  static constexpr std::uint32_t kKind = 137;
+  static constexpr std::uint64_t kMostBytes = 4 * kHugePage;
+  Tag tag;
+  Extent pages;
 };
 
 // Items: a ref for each draft. Done comes once each is on the node that its ref calls home.
@@ -270,7 +280,7 @@ struct Overview {
 // In a worker's Locate, Free, Replicate and AskCensus, the route names the owner's node.
 using RequestKinds =
     Kinds<Ping, Put, Scatter, Allocate, Seal, Get, Release, Push, Cancel, Sync, AskPresence, Close,
-          Audit, Locate, Free, Stream, Next, NextFailures, Widen, Adopt, Throttle, Verify>;
+          Audit, Locate, Free, Stream, Next, NextFailures, Widen, Adopt, Throttle, Verify, Renew>;
 using RepairRequestKinds = Kinds<Place, Replicate, AskCensus, Drain, AskNumbers>;
 using ReplyKinds = Kinds<Done, Got, Streamed, Rejected, Holders, Census, Stats, Overview, Presence,
                          Undrained, Owners, Numbers>;

@@ -201,9 +201,6 @@ def test_a_registered_draft_that_ends_within_a_huge_page_can_be_sealed(start_clu
 
 
 @pins_pages
-@pytest.mark.xfail(
-    raises=plasmid.StoreFull, reason="journal/bugs/store-registered-draft-waited-for-itself.md"
-)
 def test_a_registered_draft_that_shares_a_huge_page_with_an_object_can_be_sealed(start_cluster):
     here = start_cluster(1, store="16MiB", full_timeout="1s").connect(0)
     here.put(bytes(MIB))
@@ -211,7 +208,6 @@ def test_a_registered_draft_that_shares_a_huge_page_with_an_object_can_be_sealed
 
 
 @pins_pages
-@pytest.mark.xfail(reason="journal/bugs/client-sealed-draft-under-a-device.md")
 def test_a_device_that_does_not_list_its_pages_changes_no_sealed_draft(start_cluster):
     here, libc = start_cluster(1, store="16MiB").connect(0), ctypes.CDLL(None)
     libc.mremap.restype = ctypes.c_void_p
@@ -224,6 +220,22 @@ def test_a_device_that_does_not_list_its_pages_changes_no_sealed_draft(start_clu
     with here.get(draft.ref) as view:
         pinned.write_zeros_and_let_go()
         assert bytes(view).count(b"A") == size
+
+
+@pins_pages
+@pytest.mark.parametrize("size", [100, MIB, 2 * MIB, 5 * MIB + 5, 21 * MIB])
+def test_a_draft_between_objects_in_a_full_store_leaves_its_device(start_cluster, size):
+    cluster = start_cluster(2, store="32MiB", full_timeout="1s")
+    here, there, data = cluster.connect(0), cluster.connect(1), os.urandom(size)
+    before = here.get(here.put(b"B" * 300 * KIB))
+    draft = here.create(size)
+    after = here.get(here.put(b"C" * (32 * MIB - size - 320 * KIB)))
+    draft.buffer[:] = data
+    pinned = PinnedPages(draft.buffer)
+    with here.get(draft.seal()) as view:
+        pinned.write_zeros_and_let_go()
+        assert bytes(view) == data == bytes(there.get(draft.ref))
+    assert bytes(before).count(b"B") == len(before) and bytes(after).count(b"C") == len(after)
 
 
 @pins_pages

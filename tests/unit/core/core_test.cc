@@ -143,6 +143,25 @@ TEST_F(Breaches, AWorkerMayNotSealMoreThanItWasGiven) {
   EXPECT_EQ(store_.used(), 0);
 }
 
+TEST_F(Breaches, AWorkerMayRenewOnlyWholeHugePagesOfItsOpenDraft) {
+  const Pin neighbour = add_copy(ref_of(1, kKiB));
+  ASSERT_TRUE(hear_worker(encoded(wire::Allocate{1, kPage}, {5 * kMiB})));
+  const std::uint64_t offset = take<wire::Done>(replies()).at(0).items.at(0).value;
+  const Extent own = whole_huge_pages({offset, 5 * kMiB});
+  for (const Extent others : {Extent{own.offset - kHugePage, kHugePage},
+                              {own.end(), kHugePage},
+                              {own.offset, own.length + kHugePage},
+                              {own.offset, kPage},
+                              {own.offset, 0},
+                              {0 - kHugePage, kHugePage}}) {
+    EXPECT_FALSE(hear_worker(encoded(wire::Renew{1, others})));
+  }
+  EXPECT_TRUE(hear_worker(encoded(wire::Renew{1, own})));
+  EXPECT_THAT(take<wire::Done>(replies()), SizeIs(1));
+  ASSERT_TRUE(hear_worker(encoded(wire::Cancel{1})));
+  EXPECT_FALSE(hear_worker(encoded(wire::Renew{1, own})));
+}
+
 TEST_F(Breaches, AWorkerMayNotAllocateMoreObjectsThanACallHas) {
   EXPECT_FALSE(
       hear_worker(encoded(wire::Allocate{1, 0}, Items<wire::Allocate>(wire::kMostObjects + 1))));

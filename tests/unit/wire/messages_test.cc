@@ -93,6 +93,7 @@ const Table kOfOwners{
     {134, {8, 0}},    // AskOwners
     {135, {16, 0}},   // AskNumbers
     {136, {8, 0}},    // Sync
+    {137, {24, 0}},   // Renew
     {150, {32, 0}},   // Throttle
 };
 
