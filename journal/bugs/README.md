@@ -18,7 +18,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
 - [A push far behind one that waits for room does not notice that its object is lost](pushes-far-down-a-queue-miss-a-loss.md)
 - [Frozen destinations that hold all upload slots or spill buffers delay a push](pushes-frozen-destinations-hold-slots.md)
-- [A destination got half its share some seconds after a one-way cut](pushes-half-a-share-after-a-one-way-cut.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
 - [A workflow fails with `StoreFull` if the inputs of jobs that are selected together do not fit together](snakemake-jobs-of-one-round.md)
@@ -168,6 +167,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A destination that stalled with a node's first block delayed the others twice](pushes-first-stalled-block-cost-two-waits.md)
 - [A put that had met a full node outlasted only one brief refusal](pushes-full-node-cost-a-put-its-grace.md)
 - [A push that gave up its room got a new timeout](pushes-giving-way-renewed-a-timeout.md)
+- [A destination got half its share some seconds after a one-way cut](pushes-half-a-share-after-a-one-way-cut.md)
 - [Many stuck queues took every offer of a link](pushes-many-queues-took-every-offer.md)
 - [Old word that a destination was full failed a new scatter](pushes-old-word-of-a-full-store.md)
 - [A slow destination with one push at a time cost the others a third of the link](pushes-one-at-a-time-held-others-back.md)

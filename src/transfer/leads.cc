@@ -30,6 +30,10 @@ double seconds(Duration duration) { return std::chrono::duration<double>(duratio
 
 void Leads::join(PeerId peer) {
   begin_backlog(peer);
+  add_place_unless_excused(peer);
+}
+
+void Leads::add_place_unless_excused(PeerId peer) {
   const Excuse* excuse = find_in(excuses_, peer);
   if (received_.contains(peer) || (excuse != nullptr && delivered_ < excuse->until)) return;
   if (places_.empty()) {
@@ -99,6 +103,9 @@ void Leads::on_delivered(PeerId peer, std::uint64_t bytes) {
   wasted_ = std::max(wasted_ - static_cast<double>(bytes), 0.0);
   delivered_ += bytes;
   measure(bytes);
+  // Its next grant could be long in coming, since a receiver sends none while many are overdue.
+  const Excuse* excuse = find_in(excuses_, peer);
+  if (excuse != nullptr && excuse->left_at == kNever) add_place_unless_excused(peer);
 }
 
 // Acknowledgements that were late come in a burst, so each sample is pooled with the one before.

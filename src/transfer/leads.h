@@ -56,6 +56,7 @@ class Leads {
   std::uint64_t last() const { return places_.empty() ? 0 : places_.begin()->first; }
   bool must_wait_for(std::uint64_t bytes) const { return !is_probing_ && last() < bytes; }
   void begin_backlog(PeerId peer);
+  void add_place_unless_excused(PeerId peer);
   void advance(PeerId peer, std::uint64_t bytes);
   void remove_place(PeerId peer);
   void stop_holding(PeerId peer);

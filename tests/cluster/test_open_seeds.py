@@ -61,12 +61,6 @@ def test_a_short_cut_on_a_slow_and_full_link_gives_no_error():
     subprocess.run([*check, "--profile", "slow", "--seed", "2830"], check=True)
 
 
-@pytest.mark.xfail(reason="journal/bugs/pushes-half-a-share-after-a-one-way-cut.md", run=False)
-def test_a_destination_gets_its_share_after_a_one_way_cut():
-    check = [sys.executable, ROOT / "tests/promises/check.py"]
-    subprocess.run([*check, "--profile", "shares", "--seed", "2980"], check=True)
-
-
 def test_a_gather_of_a_freed_and_a_cut_off_object_fails_in_time():
     simulate(502664)
 

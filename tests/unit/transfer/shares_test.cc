@@ -36,12 +36,13 @@ class Shares : public CoreFixture {
       ++delivered_[to];
       ++gains[to];
       hear(to, encoded(wire::Ack{1}));
-      grant(to, 1);
+      if (to != grants_no_more_) grant(to, 1);
     }
     return gains;
   }
 
   Duration step_ = kStep;
+  int grants_no_more_ = 0;
   const Ref ref_ = ref_of(1, kPiece);
   const Pin copy_ = add_copy(ref_, true);
   std::array<std::size_t, 3> delivered_{};
@@ -70,6 +71,17 @@ TEST_F(Shares, WhatIsOnItsWayToALeaderCountsTowardItsLead) {
 TEST_F(Shares, AConnectionThatHasStalledForAMomentSoonHasItsShareAgain) {
   grant(1, 32);
   grant(2, 32);
+  carry(150, [](int /*step*/) { return 1; });
+  const auto favour_1 = [&](int step) { return is_owed(1) && step % 20 != 0 ? 1 : 2; };
+  const auto gains = carry(1000, favour_1);
+  EXPECT_GT(gains[2], gains[1] * 3 / 4);
+}
+
+// A receiver holds back its grants while those that it has sent are overdue.
+TEST_F(Shares, AnExcuseEndsThoughItsDestinationSendsNoFurtherGrant) {
+  grant(1, 32);
+  grant(2, 600);
+  grants_no_more_ = 2;
   carry(150, [](int /*step*/) { return 1; });
   const auto favour_1 = [&](int step) { return is_owed(1) && step % 20 != 0 ? 1 : 2; };
   const auto gains = carry(1000, favour_1);
