@@ -37,7 +37,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
 - [A gather's error can be late if an owner dies before a later slice has begun](transfer-later-slice-meets-a-second-failure.md)
 - [A long stream can still be late if a loss is not that of a whole home](transfer-long-stream-behind-many-searches.md)
-- [On a long path, a short cut that loses the first answer of a dial gives an error](transfer-short-cut-loses-the-first-answer.md)
 - [A cut of just under half a timeout can give an error on a link that is slow and full](transfer-short-cut-on-a-slow-full-link.md)
 - [A spill disk that is slow, or that hangs again, holds up objects that are in memory](transfer-slow-disk-holds-up-memory.md)
 - [The source of a broadcast is taken for dead if its link is too slow to answer all its readers](transfer-too-slow-for-its-crowd.md)
@@ -179,6 +178,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A push or a repair lost its progress when a link broke](pushes-reset-threw-progress-away.md)
 - [A scatter of two copies took a second timeout for a node that had already failed it](pushes-scatter-of-two-copies-failed-late.md)
 - [One destination could get 1.4 times the share of another over a short stretch](pushes-shares-differ-at-one-seed.md)
+- [On a long path, a short cut failed a push or a scatter](pushes-short-cut-on-a-long-path.md)
 - [One stalled destination held up the others for two ticks, or filled the budget](pushes-stalled-destination-delayed-others.md)
 - [Thousands of stuck scatters to one node held up a push to it](pushes-thousands-of-stuck-scatters.md)
 - [Pushes to other nodes kept a throttled worker waiting](pushes-throttle-was-renewed-by-other-nodes.md)
@@ -279,6 +279,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [The simulator gave a repeated get's holder more time than the promises do](transfer-repeated-get-gives-up-on-a-thawed-holder.md)
 - [A scatter served no other node while one was frozen](transfer-scatter-waited-for-a-frozen-node.md)
 - [Searches barred each other from holders beyond the sixteenth](transfer-searches-barred-each-other.md)
+- [On a long path, a short cut that lost the first answer of a dial gave an error](transfer-short-cut-loses-the-first-answer.md)
 - [A cut of just under half a timeout gave an error on a path with a long round trip](transfer-short-cut-on-a-long-path.md)
 - [The simulator missed a scattered copy that was saved and dropped in one step](transfer-simulator-missed-a-scattered-copy.md)
 - [A large gather's error came late if its own node had lost the objects](transfer-slices-add-up-their-waits-at-home.md)

@@ -74,6 +74,9 @@ void Greeter::advance(Greeting& greeting, bool readable) {
     host_.on_answered(*greeting.dialed, greeting.spoke_at);
   }
   if (failure != Cause::kNone) return end(greeting, failure);
+  if (greeting.dialed && !had_spoken && connection.has_spoken()) {
+    host_.on_opened(*greeting.dialed, os::round_trip(greeting.socket.get()));
+  }
   greeting.socket.watch(true, connection.awaits_writable());
   for (Hedge& hedge : greeting.hedges) {
     if (connection.has_spoken()) hedge.socket = {};

@@ -29,6 +29,8 @@ class Greeter {
   class Host {
    public:
     virtual void on_greeted(Greeted greeted) = 0;
+    // A dial's Hello has been sent, on a connection with this round trip.
+    virtual void on_opened(const Endpoint& /*peer*/, Duration /*round_trip*/) {}
     // The peer has signed its Answer to the Hello that was sent at `asked`.
     virtual void on_answered(const Endpoint& /*peer*/, Time /*asked*/) {}
     virtual void on_dial_failed(const Endpoint& peer, Cause cause) = 0;

@@ -141,6 +141,10 @@ bool Network::is_long(Duration round_trip) const {
   return round_trip >= tick_length(settings_.timeout) / 2;
 }
 
+void Network::on_opened(const Greeter::Endpoint& peer, Duration round_trip) {
+  if (is_long(round_trip)) core_.transfer().detector().on_far_dial_opened(link_to(peer));
+}
+
 void Network::on_answered(const Greeter::Endpoint& peer, Time asked) {
   core_.transfer().detector().on_handshake(link_to(peer), asked);
 }

@@ -48,6 +48,7 @@ class Network final : public Links, private Greeter::Host, private Link::Host {
 
  private:
   void on_greeted(Greeter::Greeted greeted) override;
+  void on_opened(const Greeter::Endpoint& peer, Duration round_trip) override;
   void on_answered(const Greeter::Endpoint& peer, Time asked) override;
   void on_dial_failed(const Greeter::Endpoint& peer, Cause cause) override;
   void on_broken(Link& link) override;

@@ -79,11 +79,15 @@ void Detector::probe_now(const Party& party) {
 // A call has as much time as its promise allows, even if a search has had the party probed early.
 Ticks Detector::expiry(const Record& record, Time since) const {
   if (is_gone(record, since)) return 0;
-  const Ticks due = std::max(record.due, record.due_from_afar);
   const Ticks began = context_.tick_at(since);
-  const Ticks usual = std::max(due, began + kProbeAfter) + kPatience;
+  return std::max(began + kProbeAfter + kPatience, end_of_patience(record, began));
+}
+
+// When the party's silence has lasted too long, allowing for a long path and for slow handshakes.
+Ticks Detector::end_of_patience(const Record& record, Ticks call_began) const {
+  const Ticks usual = std::max(record.due, record.due_from_afar) + kPatience;
   // A failure resets the link. The handshake that follows is no excuse for the silence before it.
-  const bool saw_failure = has_lapsed(record) && began < record.lapsed_at;
+  const bool saw_failure = has_lapsed(record) && call_began < record.lapsed_at;
   return saw_failure ? usual : std::max(usual, slow_until(record));
 }
 
@@ -109,8 +113,11 @@ bool Detector::has_failed(const Record& record, const Wait& wait) const {
 
 bool Detector::has_timed_out(PeerId node, Time since) const {
   const Node* known = find_node(node);
-  if (known != nullptr && is_hopeless(*known, since)) return true;
-  return overdue(node) >= kPatience && context_.tick_at(since) + kPatience <= context_.ticks;
+  if (known == nullptr) return false;
+  if (is_hopeless(*known, since)) return true;
+  const Ticks began = context_.tick_at(since);
+  return known->record.is_linked() &&
+         std::max(began + kPatience, end_of_patience(known->record, began)) <= context_.ticks;
 }
 
 bool Detector::is_hopeless(const Node& node, Time since) const {
@@ -285,6 +292,20 @@ void Detector::on_ended(const Party& owner) {
 
 void Detector::on_dial(PeerId link) {
   if (!is_probe_link(link)) node_at(link).dialed = context_.now;
+}
+
+// A short cut that loses the first answer leaves two round trips for another dial, and its answer
+// could come just too late. The parties then get the most that a long path may add. A frozen node's
+// kernel accepts the second dial sooner, so it gains nothing.
+void Detector::on_far_dial_opened(PeerId link) {
+  if (is_probe_link(link)) return;
+  Node& node = node_at(link);
+  Ticks most_overdue = overdue(node.record);
+  for (const auto& [id, owner] : node.owners)
+    most_overdue = std::max(most_overdue, overdue(*owner));
+  if (most_overdue < kPatience - kAskAfter || most_overdue >= kPatience) return;
+  const Ticks left = kPatience + kMostForDistance - most_overdue;
+  node.slow_until = std::max(node.slow_until, context_.ticks + left);
 }
 
 // A probe link's handshake counts only as a last resort: on a long path, or after a cut has broken

@@ -88,8 +88,8 @@ class Detector {
   // An earlier expiry, for a party that is worth waiting for only while it answers: about two ticks
   // after its proof is due, but never less than kPatience after `since`.
   Ticks short_expiry(const Watch& watch, Time since) const;
-  // Whether a call that began at `since` has sat through kPatience of the node's silence, or its
-  // link is hopeless.
+  // Whether the node has failed and a call that began at `since` has sat through kPatience of its
+  // silence, or its link is hopeless.
   bool has_timed_out(PeerId node, Time since) const;
   // For how many ticks a proof has been overdue.
   Ticks overdue(const Watch& watch) const { return overdue(watch.record_); }
@@ -129,6 +129,8 @@ class Detector {
   void on_acknowledged(PeerId peer, std::uint64_t bytes) { node_at(peer).link.on_carried(bytes); }
   void on_ended(const Party& owner);
   void on_dial(PeerId link);
+  // The node's kernel has accepted a dial, on a long path. That proves nothing of the node.
+  void on_far_dial_opened(PeerId link);
   // The node has answered a Hello that was sent at `asked`. If that was slow, the rest of the
   // handshake, or a cut during it, could use up its parties' time before any ping reached it.
   void on_handshake(PeerId link, Time asked);
@@ -202,6 +204,7 @@ class Detector {
   bool needs_spare(const Record& record) const;
   void look_for_stall(const Record& record, std::vector<PeerId>& links) const;
   Ticks expiry(const Record& record, Time since) const;
+  Ticks end_of_patience(const Record& record, Ticks call_began) const;
   Ticks slow_until(const Record& record) const;
   Failure blame(const Record& record) const;
   Time departure_of(PeerId link, Time asked);

@@ -87,7 +87,6 @@ def test_a_frozen_owner_is_reported_in_time_though_the_first_dial_was_cut(far_ap
     assert time.monotonic() - began <= TIMEOUT
 
 
-@pytest.mark.xfail(reason="journal/bugs/transfer-short-cut-loses-the-first-answer.md", strict=False)
 @pytest.mark.parametrize("far_apart", [2 * TIMEOUT], indirect=True)
 def test_a_short_cut_that_loses_the_first_answer_gives_no_error(far_apart):
     cluster, cut = far_apart
@@ -96,3 +95,13 @@ def test_a_short_cut_that_loses_the_first_answer_gives_no_error(far_apart):
     time.sleep(2 * TIMEOUT)  # The first handshake with a node that has just started is repeated.
     threading.Timer(0.12 * 2 * TIMEOUT, cut).start()  # Just after the Hello has left.
     reader.get(ref, 6 * TIMEOUT)
+
+
+@pytest.mark.parametrize("far_apart", [2 * TIMEOUT], indirect=True)
+def test_a_short_cut_of_the_first_dial_does_not_fail_a_push(far_apart):
+    cluster, cut = far_apart
+    owner = cluster.connect(0)
+    ref = owner.put(bytes(1000))
+    time.sleep(2 * TIMEOUT)  # The first handshake with a node that has just started is repeated.
+    threading.Timer(0.25 * 2 * TIMEOUT, cut).start()  # Just after the answer to the Hello.
+    owner.push(ref, cluster.connect(1).node).wait(6 * TIMEOUT)

@@ -81,6 +81,36 @@ TEST_F(FirstDial, ACutInTheMiddleOfTheHandshakeGivesNoError) {
   EXPECT_THAT(replies(), IsEmpty());
 }
 
+// The cut began just before the first Answer left, and a hedge opens three ticks after its end.
+TEST_F(FirstDial, ACutThatLosesTheFirstAnswerLeavesTimeForTheNext) {
+  pass(kRoundTrip + 1 + (kTicksPerTimeout / 2) + 1 + kRoundTrip);
+  transfer_.detector().on_far_dial_opened(peer(1));
+  pass_until_answer(0);
+  pass(3 * kRoundTrip);
+  answer_as_holder(1, wire::Holds::kWhole);
+  answer_as_owner({node(1)});
+  pass(kAWhile);
+  EXPECT_THAT(replies(), IsEmpty());
+}
+
+TEST_F(FirstDial, AFrozenNodeGetsNoTimeFromTheDialsThatItsKernelAccepts) {
+  for (const Ticks ticks : {kRoundTrip, kConnectWithin + 1 + kRoundTrip}) {
+    pass(ticks);
+    transfer_.detector().on_far_dial_opened(peer(1));
+  }
+  pass(2);
+  transfer_.detector().on_far_dial_opened(probe_link_to(peer(1)));
+  pass(3);  // That makes 18.
+  EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
+}
+
+TEST_F(FirstDial, DialsThatOnlyOpenEndInAnErrorWithinTheTimeout) {
+  for (Ticks tick = 0; tick < kTicksPerTimeout; ++tick, pass(1)) {
+    transfer_.detector().on_far_dial_opened(peer(1));
+  }
+  EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
+}
+
 TEST_F(FirstDial, APingThatWaitedForItProvesLifeAsOfItsEnd) {
   pass(Detector::kProbeAfter);
   const Buffer first = std::exchange(sent_to(1), {});
@@ -248,6 +278,41 @@ TEST_F(FirstDial, HandshakesThatLeadToNothingEndInAnError) {
     pass_until_answer(kRoundTrip);
   }
   EXPECT_EQ(take_error(), ErrorCode::kOwnerDied);
+}
+
+// A push to node 1 has just begun.
+class FarPush : public CoreFixture {
+ protected:
+  static constexpr Ticks kRoundTrip = 2;
+
+  FarPush() { hear_worker(encoded(wire::Push{1, node(1)}, {ref_})); }
+
+  void expect_failure_after(Ticks ticks) {
+    pass(ticks - 1);
+    ASSERT_THAT(replies(), IsEmpty());
+    pass(1);
+    const auto done = take<wire::Done>(replies());
+    ASSERT_THAT(done, SizeIs(1));
+    EXPECT_EQ(done[0].items.at(0).failure.code, ErrorCode::kNodeUnreachable);
+  }
+
+  const Ref ref_ = ref_of(1, 1);
+};
+
+TEST_F(FarPush, HasATimeoutFromAHelloThatWasAnsweredSlowly) {
+  pass(kTicksPerTimeout / 2);
+  const Time asked = now_;
+  pass(kRoundTrip);
+  transfer_.detector().on_handshake(peer(1), asked);
+  expect_failure_after(kTicksPerTimeout - kRoundTrip);
+}
+
+TEST_F(FarPush, HasATimeoutFromItsLastQuestion) {
+  pass(kAskAfter);
+  const Time asked = now_;
+  pass(kRoundTrip);
+  hear_on(probe_link_to(peer(1)), encoded(wire::NodePong{asked.time_since_epoch().count(), 1}));
+  expect_failure_after(kTicksPerTimeout - kRoundTrip);
 }
 
 }  // namespace
