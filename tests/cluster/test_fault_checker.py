@@ -161,6 +161,35 @@ def a_failed_gather_that_outlasts_its_nodes_load(record, end):
     record.call(READER, "get", "ab", 10, end, ["ObjectFreed", CRC])
 
 
+def gather_with_an_index(record, end, arrived):
+    """`arrived` has the millions of bytes that each look found."""
+    record.call(OWNER, "free", "a", 9, 9, [True])
+    record.save("c", size=8_000_000)
+    looks = [(10.8 + 0.4 * i, [0, round(count * 1e6)]) for i, count in enumerate(arrived)]
+    record.call(READER, "get", "ac", 10, end, ["ObjectFreed", CRC], looks)
+
+
+@story(Promise.GATHER_DEADLINE, [2, 3, 4, 5, 6, 7], [2, 3, 3, 3, 3, 3])
+def a_failed_gather_whose_sound_object_stands_still(record, arrived):
+    gather_with_an_index(record, 13.2, arrived)
+
+
+@story(Promise.GATHER_DEADLINE, [5, 6, 7, 7.5], [7.6, 7.7, 7.8, 7.9])
+def a_failed_gather_whose_sound_object_trickles_in(record, arrived):
+    gather_with_an_index(record, 12.3, arrived)
+
+
+@story(Promise.GATHER_DEADLINE, [4, 6, 7], [])
+def a_failed_gather_with_no_sign_of_progress(record, arrived):
+    gather_with_an_index(record, 12.1, arrived)
+
+
+@story(Promise.GATHER_DEADLINE, [4, 6, 7, 8], [4, 8, 8, 8])
+def a_failed_gather_that_outlasts_its_sound_object_beside_a_slow_get(record, arrived):
+    record.get(10, 11.5, CRC, name="b")
+    gather_with_an_index(record, 12.3, arrived)
+
+
 @story(Promise.GATHER_DEADLINE, 12.9, 13.1)
 def a_late_report_of_a_free_during_the_call(record, end):
     record.call(OWNER, "free", "a", 11, 11.1, [True])

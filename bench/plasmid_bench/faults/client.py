@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import plasmid
 from plasmid_bench.faults import damage
+from plasmid_bench.faults.arrivals import Arrivals, Look
 from plasmid_bench.faults.plan import LONGEST_CALL, Plan, now
 from plasmid_bench.faults.record import Recorder
 
@@ -32,6 +33,7 @@ class Client:
         self.host = host
         self._worker = worker
         self._numbers = itertools.count()
+        self._arrivals = Arrivals(store, plan.timeout)
 
     def put(self, buffers: Sequence[memoryview]) -> list[Item]:
         homes = [self.host] * len(buffers)
@@ -81,7 +83,7 @@ class Client:
                 return [self._store.get(items[0].ref, **how)]
             return self._store.get_many([item.ref for item in items], **how)
 
-        return _successes(items, self._call("get", _names(items), fetch, zlib.crc32, **how))
+        return self._gather(items, fetch, **how)
 
     def get_each(self, items: Sequence[Item]) -> None:
         """Single gets, recorded as one call. The objects must have one owner and one home."""
@@ -105,8 +107,7 @@ class Client:
                     results[error.ref] = error.with_traceback(None)
             return [results[item.ref] for item in items]
 
-        results = self._call("get", _names(items), take_all, zlib.crc32, stepwise=stepwise)
-        return _successes(items, results)
+        return self._gather(items, take_all, stepwise=stepwise)
 
     def adopt(self, item: Item, view: memoryview) -> list[Item]:
         def action() -> list[plasmid.Ref]:
@@ -161,6 +162,13 @@ class Client:
     def _hosts_of(self, nodes: Sequence[str]) -> list[int]:
         return [host for host in self._plan.hosts if self._plan.node_name(host) in nodes]
 
+    def _gather(self, items: Sequence[Item], action: Callable, **how) -> dict[Item, memoryview]:
+        is_judged = len(items) > 1 and not self._plan.scarce
+        refs = [item.ref for item in items]
+        with self._arrivals.watch(refs) if is_judged else contextlib.nullcontext(()) as looks:
+            results = self._call("get", _names(items), action, zlib.crc32, looks, **how)
+        return _successes(items, results)
+
     def _save(
         self,
         verb: str,
@@ -181,6 +189,7 @@ class Client:
         names: Sequence[str],
         action: Callable[[], list],
         summarize: Callable = lambda result: result,
+        looks: Sequence[Look] = (),
         **fields: object,
     ) -> list:
         """A value or an error for each name. The record has each value's summary."""
@@ -197,7 +206,8 @@ class Client:
         summaries = [
             type(r).__name__ if isinstance(r, plasmid.Error) else summarize(r) for r in results
         ]
-        self._recorder.write("return", **call, start=start, end=end, results=summaries, said=said)
+        outcome = {"results": summaries, "said": said, "looks": list(looks)}
+        self._recorder.write("return", **call, start=start, end=end, **outcome)
         return results
 
 

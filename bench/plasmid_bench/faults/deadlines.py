@@ -1,5 +1,6 @@
 """How long a call waited after a failure, or after its own start if that was later."""
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterator
@@ -12,6 +13,10 @@ from plasmid_bench.faults.spans import Span, Spans, overlaps
 from plasmid_bench.faults.verdict import Promise
 
 Wait = tuple[float, Promise]
+
+# A twelfth of a link, which a holder shares among its readers, and each of those between two kinds
+# of read. Bytes that come more slowly excuse no more time than they would take at this rate.
+_LEAST_BYTES_PER_SECOND = 2e6
 
 
 class Deadlines:
@@ -66,17 +71,34 @@ class Deadlines:
             if result == "ObjectFreed" and thing.frees:  # Until then it was simply awaited.
                 waited = min(waited, since(thing.frees[0].start))
             if waited > self._plan.timeout and succeeded(result):  # No error has to wait its turn.
-                waited -= max(0, 2 * self._time_in_line(call) - self._plan.timeout)
+                waited -= self._excused_by_load(call, thing)
             yield waited, Promise.GATHER_DEADLINE
 
-    def _since_calm(self, call: Call, thing: Object) -> float:
+    def _excused_by_load(self, call: Call, thing: Object) -> float:
+        """A wait in line or for the call's own bytes, unless it went on long after they came."""
+        sound = [place for place, result in enumerate(call.results) if succeeded(result)]
+        total = sum(self._history.objects[call.names[place]].size for place in sound)
+        here = [(at, sum(arrived[place] for place in sound)) for at, arrived in call.looks]
+        whole_at = next((at for at, count in here if count == total), call.end)
+        if self._since(call, thing, whole_at) > self._plan.timeout / 2:
+            return 0
+        arriving, calm = 0, self._calm_since(call, thing)
+        for (start, before), (end, after) in itertools.pairwise([*here, (call.end, total)]):
+            seconds = self._since(call, thing, max(start, calm), end)
+            arriving += min(seconds, (after - before) / _LEAST_BYTES_PER_SECOND)
+        return max(arriving, 2 * self._time_in_line(call) - self._plan.timeout)
+
+    def _calm_since(self, call: Call, thing: Object) -> float:
         ways = [self._outages.of_node(call.host, h) for h in self._possible_holders(call, thing)]
         ways.append(self._outages.of_owner(call.host, thing.owner))
-        return self._since(call, thing, max(way.calm_since(call.end) for way in ways))
+        return max(way.calm_since(call.end) for way in ways)
 
-    def _since(self, call: Call, thing: Object, moment: float) -> float:
+    def _since_calm(self, call: Call, thing: Object) -> float:
+        return self._since(call, thing, self._calm_since(call, thing))
+
+    def _since(self, call: Call, thing: Object, moment: float, until: float = math.inf) -> float:
         pauses = self._outages.pauses(call.worker, thing.owner.host, thing.home)
-        return _waited(call, [(moment, math.inf)], pauses)
+        return _waited(call, [(moment, until)], pauses)
 
     def _time_in_line(self, call: Call) -> float:
         """The longest that load alone made a successful get of small objects wait on that node."""

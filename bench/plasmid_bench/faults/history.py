@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from plasmid_bench.faults.arrivals import Look
 from plasmid_bench.faults.damage import ANY_OBJECT
 from plasmid_bench.faults.plan import DRAINS, Plan
 from plasmid_bench.faults.spans import Span, Spans
@@ -39,6 +40,7 @@ class Call:
     end: float = math.inf
     results: list | None = None
     said: dict[str, str] = field(default_factory=dict)
+    looks: list[Look] = field(default_factory=list)  # Of a slow gather.
 
     @property
     def host(self) -> int:
@@ -258,3 +260,4 @@ class History:
         call = self._calls[event["worker"], event["number"]]
         call.start, call.end = event["start"], event["end"]
         call.results, call.said = event["results"], event["said"]
+        call.looks = [look for look in event.get("looks", []) if look[0] < call.end]

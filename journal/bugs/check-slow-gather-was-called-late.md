@@ -1,0 +1,19 @@
+# The fault test called a gather late while its objects were still arriving
+
+Status: fixed.
+
+**Found by** CI, in `test_the_promises_hold_while_nodes_fail_under_load[encrypted]`. [Earlier runs](../runs/fault-test.md) had the same violation, and called it "probably slow".
+
+**How it showed.** A `get_many` of 114 objects, some of them freed, took 2.145 s with a `T` of 2 s and no fault. That broke rule 3d. The unchanged test failed so in 1 of 12 runs on quiet cores.
+
+**Cause.** The rule was wrong. Promise 3d is that a gather returns once each object has arrived or failed. We traced the nodes at each tick of a failing run. The freed objects had failed within 0.8 s. From then until the reply at 3.05 s, the call was receiving its sound objects, 11 MB in all, and at the end only one large one. Its node took in 8 to 24 MB in each second of that, on a link of 25 MB/s, since all hosts catch up when the last faults end.
+
+The checker could not see arrivals. It guessed at the load from gets that had succeeded beside the call, and so blamed a gather for being larger than they were.
+
+**Fix.** The test now records `arrived_bytes` for each object of a slow gather. The time in which sound objects kept arriving is excused, up to what their bytes take at 2 MB/s. A gather whose objects stand still or trickle in is late as before. The rule is also stricter: a slow get beside it no longer excuses a gather that lasts for `T/2` after its sound objects have come. The seed, the faults, the traffic and `T` are the same.
+
+**Test.** Four stories in `test_fault_checker.py`, from `a_failed_gather_whose_sound_object_stands_still` on. In 18 runs the old rule had one violation and the new one none, with 0.44 s to spare at the least.
+
+**Cost.** None to the system. The test's workers make some more calls while a gather is slow.
+
+**Wrong guesses.** We first suspected TCP's backoff after the cut that had healed a second before. No link was stalled. We also thought of giving a failed gather's objects priority, but a holder shares its link equally among its readers, so no order at the reader bounds the time.
