@@ -10,6 +10,6 @@ Reproducer: none; an independent review of [the windows of frees](store-many-fre
 
 **Test.** `test_close_lets_a_failed_detached_put_free_its_objects`.
 
-**Cost.** `close()` can take as long as such a free, or `0.8 T` if one is open and the node is silent. [An exit without `close()`](client-exit-cuts-off-a-failed-puts-free.md) does not wait.
+**Cost.** `close()` can take as long as such a free, or `0.8 T` if one is open and the node is silent. [An exit without `close()`](client-exit-cuts-off-a-failed-puts-free.md) is another case.
 
 **Review.** An independent review closed from two threads with a free open, while the node or a holder was frozen or the node was killed, and forked and exited meanwhile. Nothing hung. Ctrl-C takes effect only when `close()` returns, which took `0.8 T` with a frozen node.

@@ -1,4 +1,4 @@
-# A large detached put that has failed leaves objects if the process exits at once
+# A large detached put that has failed leaves objects if its process is killed at once
 Status: open.
 Reproducer: none; an independent review of [the windows of frees](store-many-frees-take-heap-unasked.md) found it.
 
@@ -6,9 +6,11 @@ Reproducer: none; an independent review of [the windows of frees](store-many-fre
 
 **Cause.** The put starts their free and does not wait for it, since its caller's time is up. The free ends with the connection.
 
-**Fix.** None yet, but [`close()` waits for it](client-close-cuts-off-a-failed-puts-free.md). To wait in the put would make its `Timeout` late. To wait at the process's exit would take locks that its other threads may hold, and was not built.
-The node could instead keep detached objects provisional until their put has ended, which would also cover a worker that is killed.
+**Fix.** In part. `exit()` now waits for the frees of its node's detached objects, [as `close()` does](client-close-cuts-off-a-failed-puts-free.md). That covers the end of a script and a return from `main`. The wait looks only at atomic counters (`ExitDelay`), since a signal handler may call `exit()` on a thread that holds the session's lock.
 
-**Test.** `test_an_exit_lets_a_failed_detached_put_free_its_objects` is expected to fail.
+What is left: a process that is killed, or that calls `_exit` as a forked `multiprocessing` child does, before the free has ended. To wait in the put would make its `Timeout` late. A list of ranges that the node frees by itself can be stuck behind a seal in a full socket.
+The node could keep detached objects provisional until their put confirms them. But a put that has timed out has no time to confirm the refs that it does give, and a confirmation that is lost would turn this leak into a loss.
 
-**Cost.** None.
+**Test.** `test_an_exit_lets_a_failed_detached_put_free_its_objects` and `test_an_exit_does_not_wait_for_ever_for_a_frozen_nodes_free`. `test_an_abrupt_exit_lets_a_failed_detached_put_free_its_objects` is expected to fail.
+
+**Cost.** An exit can take as long as such a free, or `0.8 T` if one is open and the node is silent.

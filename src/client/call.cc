@@ -58,7 +58,12 @@ void Call::start_free(std::vector<Frees::Batch> batches) {
   if (!begin()) return;
   detached_ = true;
   session_.outbox();
-  session_.frees_.start(tag_, std::move(batches));
+  // As in close(): nobody may have the refs of these detached objects.
+  const bool has_detached = std::ranges::any_of(
+      batches, [&](const Frees::Batch& batch) { return batch.owner.owner == session_.resident(); });
+  const Duration patience = kGiveUpAfter * tick_length(session_.timeout());
+  session_.frees_.start(tag_, std::move(batches),
+                        has_detached ? os::ExitDelay(patience) : os::ExitDelay());
   session_.send();
 }
 

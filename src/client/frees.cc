@@ -12,8 +12,8 @@ constexpr std::size_t kWindow = 16;
 
 }  // namespace
 
-void Frees::start(wire::Tag call, std::vector<Batch> batches) {
-  Job& job = jobs_.emplace(call, Job{std::move(batches)}).first->second;
+void Frees::start(wire::Tag call, std::vector<Batch> batches, os::ExitDelay delay) {
+  Job& job = jobs_.emplace(call, Job{std::move(batches), std::move(delay)}).first->second;
   Map<OwnerId, std::size_t> seen;
   for (const Batch& batch : job.batches) {
     seen.emplace(batch.owner.owner, 0);
@@ -76,6 +76,7 @@ std::optional<Frees::Answer> Frees::finish(const Part& part, const Failure& fail
   Batch& batch = job.batches[part.batch];
   batch.numbers = std::vector<std::uint64_t>();
   --job.open;
+  os::ExitDelay::note_progress();
   if (failure && !job.outcome.failure) job.outcome = {part.batch, failure};
   // An owner that has failed is asked no more, or each window would add a timeout.
   if (failure) job.unsent.erase(batch.owner.owner);

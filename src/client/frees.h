@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "client/throttle.h"
+#include "os/exit_delay.h"
 #include "wire/owner_messages.h"
 
 namespace plasmid {
@@ -33,8 +34,8 @@ class Frees {
   Frees(RequestThrottle& throttle, wire::Tag& next_tag, Buffer& outbox)
       : throttle_(throttle), next_tag_(next_tag), outbox_(outbox) {}
 
-  // REQUIRES: there is a batch.
-  void start(wire::Tag call, std::vector<Batch> batches);
+  // `delay` is kept until the free has ended. REQUIRES: there is a batch.
+  void start(wire::Tag call, std::vector<Batch> batches, os::ExitDelay delay = {});
   bool awaits(wire::Tag tag) const { return sent_.contains(tag); }
   // REQUIRES: awaits(tag).
   std::optional<Answer> on_reply(wire::Tag tag, const wire::Message& reply);
@@ -49,6 +50,7 @@ class Frees {
  private:
   struct Job {
     std::vector<Batch> batches;  // The numbers of one that has ended are let go.
+    os::ExitDelay delay;
     Map<OwnerId, std::deque<std::size_t>> unsent{};
     std::size_t bytes = 0;
     std::size_t open = 0;  // Batches that are sent or refused.

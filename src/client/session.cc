@@ -83,6 +83,7 @@ void Session::before_fork() {
 // A child that kept the socket would hide from the node that its parent has run another program.
 void Session::after_fork_in_child() {
   socket_ = {};
+  os::ExitDelay::forget_all();
   memory_.after_fork_in_child();
 }
 

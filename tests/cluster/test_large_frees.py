@@ -98,15 +98,43 @@ def test_close_lets_a_failed_detached_put_free_its_objects(start_cluster):
     wait_until_empty(watcher)
 
 
-@pytest.mark.xfail(reason="journal/bugs/client-exit-cuts-off-a-failed-puts-free.md", strict=False)
-def test_an_exit_lets_a_failed_detached_put_free_its_objects(start_cluster):
-    cluster = start_cluster(2, store=64 * MIB, timeout=30)
-    script = """
-import contextlib, sys, plasmid
+def fail_a_detached_put_and_end(cluster, ending: str) -> None:
+    script = f"""
+import contextlib, os, sys, plasmid
 with contextlib.suppress(plasmid.Timeout):
     plasmid.connect(sys.argv[1]).put_many([b"x"] * 300_000, copies=2, detached=True, timeout=1)
+{ending}
 """
     with frozen(cluster.nodes[1]):
         run(sys.executable, "-c", script, str(cluster.nodes[0].socket))
+
+
+def test_an_exit_lets_a_failed_detached_put_free_its_objects(start_cluster):
+    cluster = start_cluster(2, store=64 * MIB, timeout=30)
+    fail_a_detached_put_and_end(cluster, "")
+    wait_until_empty(cluster.connect())
+
+
+@pytest.mark.xfail(reason="journal/bugs/client-exit-cuts-off-a-failed-puts-free.md", strict=False)
+def test_an_abrupt_exit_lets_a_failed_detached_put_free_its_objects(start_cluster):
+    cluster = start_cluster(2, store=64 * MIB, timeout=30)
+    fail_a_detached_put_and_end(cluster, "os._exit(0)")
     time.sleep(0.5)
     assert cluster.connect().stats()["objects"] == 0
+
+
+def test_an_exit_does_not_wait_for_ever_for_a_frozen_nodes_free(start_cluster):
+    cluster = start_cluster(1, timeout=2)
+    ref = cluster.connect().put(b"x", detached=True)
+    script = """
+import contextlib, os, signal, sys, plasmid
+store = plasmid.connect(sys.argv[1])
+os.kill(int(sys.argv[3]), signal.SIGSTOP)
+with contextlib.suppress(plasmid.Timeout):
+    store.free([plasmid.Ref.parse(sys.argv[2])] * 100_000, timeout=0.1)
+"""
+    node = cluster.nodes[0]
+    try:
+        run(sys.executable, "-c", script, str(node.socket), str(ref), str(node.pid))
+    finally:
+        node.thaw()
