@@ -307,6 +307,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [close() took a timeout for each unfinished detached write](client-close-undid-writes-in-turn.md)
 - [A worker that connected during a drain's survey was told that its node speaks another version](client-connect-met-a-survey.md)
 - [A callback of one call, or a cancelled thread, hung the whole C++ client](client-cpp-callbacks.md)
+- [Under Dask, a result's arrays shared one mapping, which gave wrong bytes and kept dropped results](client-dask-frames-shared-one-mapping.md)
 - [Closing a dataset while another thread read its path gave garbage, or a crash](client-dataset-closed-under-a-reader.md)
 - [Workers kept a dead node's pages after their views had ended](client-dead-nodes-pages.md)
 - [A direct read into a dropped draft landed in another worker's objects](client-direct-read-into-a-dropped-draft.md)

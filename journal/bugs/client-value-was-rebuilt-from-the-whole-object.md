@@ -12,6 +12,6 @@ Status: fixed.
 
 **Cost.** Three small Python objects for each buffer of a value.
 
-**What was left alone.** The frames of a Dask result still share one exporter, as in Dask's own transfers. Dask joins the shards of a large array without a copy only if they do.
+**What was left alone.** [The frames of a Dask result](client-dask-frames-shared-one-mapping.md), which have since been parted too.
 
 **Review.** A second tester compared 2,516 values with what pickle gives, checked how long pins last, and found nothing.

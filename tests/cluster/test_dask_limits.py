@@ -1,8 +1,12 @@
 """Dask's workers with keys that are used again, and with results that are awkward to handle."""
 
 import contextlib
+import gc
+import operator
 import os
+import pickle
 import threading
+import types
 
 import distributed
 import numpy as np
@@ -197,3 +201,41 @@ def test_a_silent_origin_is_waited_for_once(start_cluster, monkeypatch):
     ):
         assert all(reader.fetch({0: offer}) for offer in map(Offer, origins, replicas))
     assert gets == [origins[0], *replicas]
+
+
+class Bases(bytearray):
+    """Rebuilds itself from its buffer's exporter."""
+
+    def __reduce_ex__(self, protocol):
+        return Bases.from_exporter, (pickle.PickleBuffer(self),)
+
+    @staticmethod
+    def from_exporter(buffer):
+        return Bases(memoryview(buffer).obj)
+
+
+@pytest.mark.parametrize("size", [7, MIB])
+def test_a_class_in_a_result_may_rebuild_itself_from_its_buffers_exporter(client, size):
+    def make():
+        return types.SimpleNamespace(depth=np.arange(MIB), bases=Bases(b"A" * size))
+
+    sample = on(client, [0], make)
+    assert on(client, [1], lambda got: got.bases == b"A" * size, sample).result()
+    assert client.cluster.workers[1]._snapshots.by_key, "it has come through the store"
+
+
+@pytest.mark.parametrize("size", [KIB, MIB])
+def test_a_part_that_is_kept_of_a_result_keeps_no_other_in_the_store(client, size):
+    whole = on(client, [0], lambda: {"reads": np.ones(16 * MIB, "u1"), "kept": np.ones(size, "u1")})
+    kept = on(client, [1], operator.getitem, whole, "kept")
+    distributed.wait(kept)
+    assert client.cluster.workers[1]._snapshots.by_key, "it has come through the store"
+    del whole
+    with plasmid.connect() as store:
+
+        def is_released() -> bool:
+            gc.collect()
+            return store.stats()["store_used_bytes"] < 2 * size
+
+        wait_until(is_released, "the rest has left the store")
+    assert kept.result().sum() == size

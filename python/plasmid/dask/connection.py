@@ -12,9 +12,7 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterator, Sequence
-from typing import TYPE_CHECKING, NamedTuple
-
-from dask.typing import Key
+from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
 import plasmid
 from plasmid import Ref, _native
@@ -33,9 +31,11 @@ _AVOID_SECONDS = 60  # For how long replicas are then read instead of that node'
 _SLOWEST_PUT = 100e6  # In bytes a second. A put's timeout covers its copying too.
 _MOST_MAPPINGS = 16_384  # At Linux's limit of 65,530, malloc would fail in the user's tasks.
 
+K = TypeVar("K")
+
 
 class Offer(NamedTuple):
-    """Where a worker's snapshot of a result can be read.
+    """Where one object of a worker's snapshot of a result can be read.
 
     `origin` is the object that the snapshots on all workers were adopted from. Readers try it
     first, so that they form one swarm and those on one node share one copy.
@@ -45,8 +45,8 @@ class Offer(NamedTuple):
     own: Ref
 
 
-class Snapshot:
-    """A serialized result that this worker owns. Its object is freed when this is dropped."""
+class Piece:
+    """One object of a snapshot, which this worker owns. It is freed when this is dropped."""
 
     def __init__(self, store: plasmid.Store, offer: Offer, free: Callable[[Ref], None]) -> None:
         self.store = store
@@ -57,7 +57,8 @@ class Snapshot:
         self._free(self.offer.own)
 
 
-Fetched = tuple[Snapshot, memoryview]  # The second is a mapping of the first's bytes.
+Snapshot = list[Piece]  # A serialized result.
+Fetched = tuple[Piece, memoryview]  # The second is a mapping of the first's bytes.
 
 
 class Connection:
@@ -83,7 +84,7 @@ class Connection:
         return time.monotonic() >= self._backoff_until and self.spare_mappings() > 0
 
     def spare_mappings(self) -> int:
-        """Each result that is fetched or spilled takes one."""
+        """Each object that is fetched or spilled takes one."""
         return max(0, _MOST_MAPPINGS - len(self._mappings))
 
     def has_room(self, size: int, share: float = 15 / 16) -> bool:
@@ -99,26 +100,34 @@ class Connection:
             return taken + size <= share * stats["store_capacity_bytes"]
         return False
 
-    def owns(self, snapshot: Snapshot) -> bool:
+    def owns(self, piece: Piece) -> bool:
         """False for those that ended with an earlier life of the node."""
-        return snapshot.store is self._store
+        return piece.store is self._store
 
-    def put(self, parts: Sequence["Buffer"]) -> Snapshot | None:
+    def put(self, parts: Sequence["Buffer"]) -> Piece | None:
         store = self._store
         size = sum(memoryview(part).nbytes for part in parts)
         with self._attempt():
             ref = store.put_joined(parts, timeout=_PATIENCE_SECONDS + size / _SLOWEST_PUT)
-            return Snapshot(store, Offer(ref, ref), self._unfreed.put)
+            return Piece(store, Offer(ref, ref), self._unfreed.put)
         return None
+
+    def put_all(self, objects: Sequence[Sequence["Buffer"]]) -> Snapshot | None:
+        pieces = []
+        for parts in objects:
+            if not (piece := self.put(parts)):
+                return None
+            pieces.append(piece)
+        return pieces
 
     def put_and_map(self, parts: Sequence["Buffer"]) -> memoryview | None:
         """Copies bytes into the store, where only the mapping that is returned keeps them."""
-        if snapshot := self.put(parts):
+        if piece := self.put(parts):
             with self._attempt():
-                return self._map(self._store.get(snapshot.offer.own, _PATIENCE_SECONDS))
+                return self._map(self._store.get(piece.offer.own, _PATIENCE_SECONDS))
         return None
 
-    def fetch(self, offers: dict[Key, Offer]) -> dict[Key, Fetched]:
+    def fetch(self, offers: dict[K, Offer]) -> dict[K, Fetched]:
         """Takes copies of another worker's snapshots. Those that cannot be had are left out."""
         fetched = {}
         with self._attempt():
@@ -152,7 +161,7 @@ class Connection:
         is_avoided = time.monotonic() < self._avoided_until.get(offer.origin._owner_node, 0)
         return offer.own if is_avoided else offer.origin
 
-    def _take(self, offers: dict[Key, Offer]) -> Iterator[tuple[Key, Fetched]]:
+    def _take(self, offers: dict[K, Offer]) -> Iterator[tuple[K, Fetched]]:
         """Reads each offer's `own`, all in one get, so that a silent node costs one timeout."""
         views = self._get_each([offer.own for offer in offers.values()]) if offers else []
         for (key, (origin, own)), view in zip(offers.items(), views, strict=True):
@@ -180,10 +189,10 @@ class Connection:
                 logger.debug("Not all snapshots could be fetched: %r", error)
                 return [got if isinstance(got, memoryview) else None for got in error.results]
 
-    def _adopt(self, ref: Ref, origin: Ref) -> Snapshot:
+    def _adopt(self, ref: Ref, origin: Ref) -> Piece:
         store = self._store
         own = store.adopt(ref, _PATIENCE_SECONDS)
-        return Snapshot(store, Offer(origin, own), self._unfreed.put)
+        return Piece(store, Offer(origin, own), self._unfreed.put)
 
     def _map(self, view: memoryview) -> memoryview:
         """Copy-on-write, since tasks may write to their inputs. It outlives even the node."""

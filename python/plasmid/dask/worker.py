@@ -9,7 +9,8 @@ copy of anything, and whatever it fails to deliver is then asked for in Dask's o
 import asyncio
 import contextlib
 import os
-from collections import defaultdict
+import sys
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, TypeVar
@@ -27,8 +28,9 @@ from distributed.spill import SpillBuffer
 from distributed.utils import ensure_memoryview
 from distributed.worker import WORKER_ANY_RUNNING
 
-from plasmid import Ref, _native, values
-from plasmid.dask.connection import Connection, Offer, Snapshot, logger
+from plasmid import Ref, _native
+from plasmid.dask.connection import Connection, Fetched, Offer, Snapshot, logger
+from plasmid.dask.frames import from_mappings, to_objects
 from plasmid.dask.sizes import size_of_attributes
 from plasmid.dask.spilling import spill_to_store
 
@@ -130,12 +132,16 @@ class Worker(distributed.Worker):
 
     # Results that other workers ask for.
 
-    async def _offer(self, keys: Collection[Key]) -> dict[Key, list[bytes]]:
+    async def _offer(self, keys: Collection[Key]) -> dict[Key, list[list[bytes]]]:
         for key in keys:
             await self._snapshot(key)
         # Looked up only now, since a key may have got another value while later ones were made.
         snapshots = {key: self._live_snapshot(key) for key in keys if self._connection.is_usable()}
-        return {key: list(map(bytes, one.offer)) for key, one in snapshots.items() if one}
+        return {
+            key: [list(map(bytes, piece.offer)) for piece in pieces]
+            for key, pieces in snapshots.items()
+            if pieces
+        }
 
     async def _snapshot(self, key: Key) -> None:
         if self._live_snapshot(key) or not self._connection.is_usable():
@@ -155,7 +161,7 @@ class Worker(distributed.Worker):
 
     def _live_snapshot(self, key: Key) -> Snapshot | None:
         snapshot = self._snapshots.by_key.get(key)
-        return snapshot if snapshot and self._connection.owns(snapshot) else None
+        return snapshot if snapshot and all(map(self._connection.owns, snapshot)) else None
 
     async def _make_snapshot(self, key: Key) -> Snapshot | None:
         if key not in self.data:
@@ -164,9 +170,12 @@ class Worker(distributed.Worker):
         size = self._size(value, self.state.tasks[key].get_nbytes())
         if size < self._threshold or not await self._in_thread(self._connection.has_room, size):
             return None
-        frames = await to_frames([to_serialize(value)], on_error="raise", context=_CONTEXT)
-        parts = values.join_sections([[ensure_memoryview(frame)] for frame in frames])
-        return await self._in_thread(self._connection.put, parts)
+        # Not in shards, which Dask could join without a copy only if they had one exporter.
+        frames = await to_frames(
+            [to_serialize(value)], on_error="raise", context=_CONTEXT, frame_split_size=sys.maxsize
+        )
+        objects = to_objects(map(ensure_memoryview, frames), self._threshold)
+        return await self._in_thread(self._connection.put_all, objects)
 
     # Results that come from other workers.
 
@@ -235,19 +244,32 @@ class Worker(distributed.Worker):
         try:
             offers = await self._ask_for_offers(worker, keys[: self._connection.spare_mappings()])
             fetched = await self._in_thread(self._connection.fetch, offers) if offers else {}
-            for key, (snapshot, mapping) in fetched.items():
-                [value] = await from_frames(values.sections_of(mapping))
-                _native.drop_unwritten(mapping)  # Or what was copied out would count twice.
-                replicas[key] = _Replica(value, snapshot)
+            for key, count in Counter(key for key, _ in offers).items():
+                if all((key, index) in fetched for index in range(count)):
+                    pieces = [fetched[key, index] for index in range(count)]
+                    replicas[key] = await self._load(pieces)
         except OSError:
             raise
         except Exception as error:  # Dask's own transfer then meets it, and reports it.
             logger.debug("Not all results came from %s through the store: %r", worker, error)
         return replicas
 
-    async def _ask_for_offers(self, worker: str, keys: list[Key]) -> dict[Key, Offer]:
+    async def _load(self, pieces: list[Fetched]) -> _Replica:
+        mappings = [mapping for _, mapping in pieces]
+        frames = await self._in_thread(from_mappings, mappings, self._threshold)
+        [value] = await from_frames(frames)
+        for mapping in mappings:
+            _native.drop_unwritten(mapping)  # Or what was copied out would count twice.
+        return _Replica(value, [piece for piece, _ in pieces])
+
+    async def _ask_for_offers(self, worker: str, keys: list[Key]) -> dict[tuple[Key, int], Offer]:
+        """An offer for each object of each snapshot."""
         answer = await self.rpc(worker).plasmid_offer(keys=keys) or {}  # A plain worker says None.
-        return {key: Offer(*map(Ref, refs)) for key, refs in answer.items()}
+        return {
+            (key, index): Offer(*map(Ref, refs))
+            for key, pieces in answer.items()
+            for index, refs in enumerate(pieces)
+        }
 
     async def _in_thread(self, call: Callable[..., T], *arguments: object) -> T:
         loop = asyncio.get_running_loop()
