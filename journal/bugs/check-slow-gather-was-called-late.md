@@ -6,7 +6,7 @@ Status: fixed.
 
 **How it showed.** A `get_many` of 114 objects, some of them freed, took 2.145 s with a `T` of 2 s and no fault. That broke rule 3d. The unchanged test failed so in 1 of 12 runs on quiet cores.
 
-**Cause.** The rule was wrong. Promise 3d is that a gather returns once each object has arrived or failed. We traced the nodes at each tick of a failing run. The freed objects had failed within 0.8 s. From then until the reply at 3.05 s, the call was receiving its sound objects, 11 MB in all, and at the end only one large one. Its node took in 8 to 24 MB in each second of that, on a link of 25 MB/s, since all hosts catch up when the last faults end.
+**Cause.** The rule was wrong. Promise 3d is that a gather returns once each object has arrived or failed. We traced the nodes at each tick of a failing run. The call's sound objects came to 11 MB. From 1.6 s until the reply at 3.05 s, it waited only for the largest of them, whose blocks kept landing. Its node took in 8 to 24 MB in each second of that, on a link of 25 MB/s, since all hosts catch up when the last faults end.
 
 The checker could not see arrivals. It guessed at the load from gets that had succeeded beside the call, and so blamed a gather for being larger than they were.
 
