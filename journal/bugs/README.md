@@ -107,6 +107,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [The Snakemake plugin did not find a dataset that a checkpoint had put](snakemake-missed-a-new-name.md)
 - [The package allowed versions of Snakemake with which the plugin fails](snakemake-old-versions-were-allowed.md)
 - [The Snakemake plugin kept every input in the store until the workflow ended](snakemake-pinned-every-input.md)
+- [Snakemake kept old results after a link was pointed at another release](snakemake-repointed-link-was-missed.md)
 - [A node's restart, or a holder's short pause, failed a Snakemake workflow](snakemake-restart-or-pause-failed-a-workflow.md)
 - [After its node had restarted, a Snakemake workflow started no job until its long jobs had ended](snakemake-restart-passed-for-a-change.md)
 - [Snakemake compared a changed input with a killed run's copy, and kept old results](snakemake-trusted-a-killed-runs-link.md)
@@ -295,6 +296,7 @@ with which an independent review first showed the bug. The README's [known issue
 ## The client and Python
 - [Some asyncio calls did not end as the blocking ones do](client-asyncio-calls-differed.md)
 - [Thousands of asyncio frees heard late of a silent owner](client-asyncio-frees-heard-late.md)
+- [An asyncio gather had no results when its own node failed](client-asyncio-gather-had-no-results.md)
 - [An AsyncStore pickled hundreds of values at once](client-asyncio-pool-grew-for-pickling.md)
 - [An AsyncStore hung in a new loop or child, held small puts behind waiting ones, and heard late of a silent node](client-asyncio-threads.md)
 - [The views of a child that ran no fork handlers turned into other objects' bytes](client-bare-clones-views.md)
@@ -316,6 +318,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A scope that a `gather`'s first error ended kept the other puts' objects](client-failed-scope-left-unfinished-writes.md)
 - [Views that were lent with no descriptor to spare stayed pinned until the worker ended](client-fork-without-a-descriptor.md)
 - [A forked child's views turned into other objects' bytes](client-forked-childs-views.md)
+- [An error that had been handled kept views pinned](client-handled-errors-kept-views-pinned.md)
 - [A large scope kept objects if its exit was interrupted](client-interrupted-scope-keeps-objects.md)
 - [A running worker kept a peer's old address after the machine had been replaced](client-kept-a-replaced-nodes-address.md)
 - [A child's view turned into another object's bytes after its parent had changed its IPC namespace](client-loan-ended-by-another-page.md)

@@ -223,6 +223,7 @@ class Store:
     ) -> Ref:
         """Copies a contiguous buffer into the store, and returns its ref once it is saved.
 
+        The bytes keep their order in memory, also those of an array in Fortran order.
         With `copies`, it is saved on that many nodes, and copied again when one is lost.
         If `detached`, this node owns it, and it outlives this connection and any scope.
         """

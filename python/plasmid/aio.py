@@ -17,7 +17,7 @@ import plasmid
 from plasmid import Draft, Push, Ref, Scope, Store, _native, datasets, values
 from plasmid._native import Dataset
 from plasmid.background import Job, Pool, PutJob, Resumer, Waiter, Watch
-from plasmid.errors import Cancelled, Error, InvalidArgument, Timeout
+from plasmid.errors import Cancelled, Error, InvalidArgument, NodeUnreachable, Timeout
 
 if TYPE_CHECKING:
     from typing_extensions import Buffer
@@ -59,9 +59,14 @@ async def _limit(timeout: float | None, store: Store) -> AsyncIterator[None]:
         raise Timeout(f"the timeout passed while waiting on {store.node}") from None
 
 
+def _copy_of(error: Error) -> Error:
+    """To raise an error that the frame can reach makes a cycle, which pins the callers' views."""
+    return type(error)(*error.args)
+
+
 def _for_each_of(inputs: object, error: Error) -> Error:
     if isinstance(inputs, Sized):
-        error.results = [type(error)(*error.args)] * len(inputs)
+        error.results = [_copy_of(error)] * len(inputs)
     return error
 
 
@@ -131,7 +136,7 @@ class _Waiting:
                     return ticket.run(attempt)
                 with listener.expect(number) as waiter:
                     if error := await self._watch.wait(waiter):
-                        raise error
+                        raise _copy_of(error)
 
     def wake(self, request: object) -> None:
         """Has all who wait for the request make another attempt."""
@@ -165,7 +170,7 @@ class _Waiting:
         while not job.has_ended:
             error = await self._watch.wait(job.waiter)
             if error and not job.has_ended and not job.watches_node:
-                raise _for_each_of(inputs, error)
+                raise _for_each_of(inputs, _copy_of(error))
             job.waiter = asyncio.get_running_loop().create_future()
 
     def _listen(self) -> _Listener:
@@ -217,7 +222,7 @@ class AsyncStore:
         try:
             return (await self.get_many([ref], timeout, verify=verify))[0]
         except Error as error:
-            raise (error.results[0] if error.results else error) from None
+            raise _copy_of(error.results[0] if error.results else error) from None
 
     async def get_many(
         self, refs: Iterable[Ref], timeout: float | None = None, *, verify: bool = True
@@ -228,6 +233,10 @@ class AsyncStore:
         try:
             async with _limit(timeout, self.store):
                 return await self._waiting.until(lambda: pending[0].wait(0), None, pending)
+        except NodeUnreachable as error:
+            if error.results is None:
+                _for_each_of(refs, error)
+            raise
         finally:
             pending.clear()  # Or an error's traceback would keep the request alive.
 

@@ -112,7 +112,8 @@ class Connector:
         except plasmid.Error as error:
             if error.results is None:
                 raise
-            got = map(_none_if_freed, error.results)
+            results, error.results = error.results, None
+            got = iter(_none_if_freed(results))
         return [next(got) if ref else None for ref in refs]
 
     def exists(self, key: Key) -> bool:
@@ -229,9 +230,10 @@ def _ref_in(directory: Path) -> Ref | None:
         raise
 
 
-def _none_if_freed(got: memoryview | plasmid.Error) -> memoryview | None:
-    if isinstance(got, plasmid.ObjectFreed):
-        return None
-    if isinstance(got, plasmid.Error):
-        raise got
-    return got
+def _none_if_freed(results: list[Any]) -> list[memoryview | None]:
+    """Raises any other failure, with nothing in its traceback that keeps the views pinned."""
+    results[:] = [None if isinstance(got, plasmid.ObjectFreed) else got for got in results]
+    if failure := next((got for got in results if isinstance(got, plasmid.Error)), None):
+        results.clear()
+        raise type(failure)(*failure.args) from None
+    return results

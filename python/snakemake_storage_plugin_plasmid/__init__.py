@@ -139,7 +139,10 @@ class StorageObject(StorageObjectRead):
         return os.path.exists(self.query)
 
     def mtime(self) -> float:
-        """That of the newest file or directory in the master copy."""
+        """That of the newest file, directory or link in the master copy.
+
+        A link counts itself, since it may have been pointed at files that are older.
+        """
         if self._is_name():
             return TIME_OF_A_PUT
         inside = (
@@ -147,7 +150,9 @@ class StorageObject(StorageObjectRead):
             for directory, directories, files in os.walk(self.query, followlinks=True)
             for name in directories + files
         )
-        return max(TIME_OF_A_PUT, *map(os.path.getmtime, [self.query, *inside]))
+        paths = map(Path, [self.query, *inside])
+        times = (max(path.stat().st_mtime, path.lstat().st_mtime) for path in paths)
+        return max(TIME_OF_A_PUT, *times)
 
     def size(self) -> int:
         if self._is_name():

@@ -76,3 +76,14 @@ def test_a_cancelled_connect_leaves_no_connection(cluster, here):
 
     asyncio.run(main())
     wait_until(lambda: here.stats()["workers"] == 1, "only this worker is left")
+
+
+@pytest.mark.parametrize("fault", ["freeze", "kill"])
+def test_a_gather_whose_own_node_fails_has_a_result_for_each_ref(start_cluster, fault):
+    cluster = start_cluster(1, timeout=2)
+    store = AsyncStore(cluster.connect(0))
+    refs = store.store.put_many([b"A", b"C"])
+    getattr(cluster.nodes[0], fault)()
+    with pytest.raises(plasmid.NodeUnreachable) as failure:
+        asyncio.run(store.get_many(refs))
+    assert list(map(type, failure.value.results)) == [plasmid.NodeUnreachable] * 2

@@ -53,6 +53,25 @@ rule parts:
     assert (work / "listing").read_text().split() == sorted(tree)
 
 
+@pytest.mark.parametrize("inside", ["", "genome.fa"], ids=["directory", "file"])
+def test_a_link_that_is_pointed_at_older_files_reruns_the_rule(work, scratch, inside):
+    old, new = (write_tree(scratch / v, {"genome.fa": v.encode()}) / inside for v in ("v1", "v2"))
+    (link := scratch / "current").symlink_to(old)
+    (work / "Snakefile").write_text(f"""
+rule align:
+    input: storage.plasmid("{link}")
+    output: "out"
+    shell: "cat {{input}}{"" if inside else "/genome.fa"} >{{output}}"
+""")
+    snakemake(work)
+    link.unlink()
+    link.symlink_to(new)
+    later = (work / "out").stat().st_mtime + 1
+    os.utime(link, (later, later), follow_symlinks=False)
+    snakemake(work)
+    assert (work / "out").read_text() == "v2"
+
+
 def test_nothing_stands_in_for_an_input_that_has_not_been_retrieved(work, here, scratch):
     reference = write_tree(scratch / "ref", {"calls": b"chr1"})
     name = datasets.put(here, reference / "calls")
