@@ -27,7 +27,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [A put that can never fit can stall workers that replace their objects](store-hopeless-put-stalls-workers.md)
 - [A large put is starved by small objects that are put, read and soon freed](store-large-put-starved-by-objects-that-are-read.md)
 - [A last copy that no other node can take may keep spilled objects from being read](store-last-copy-in-the-room-to-read-back.md)
-- [Cancelling a drain of millions of objects can make its node seem dead, if the timeout is short](store-long-passes-after-a-cancelled-drain.md)
 - [Calls that each need over half of the same other node's room can raise StoreFull](store-puts-to-others-deadlock.md)
 - [A put of many objects that was stopped for a while can deadlock with another](store-resumed-put-can-deadlock.md)
 - [A detached object with several copies takes more heap than the 170 bytes that are promised](store-third-locations-exceed-the-promised-size.md)
@@ -226,6 +225,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A read of a damaged local copy gave the wrong bytes and no error](store-local-read-gives-damaged-bytes.md)
 - [Brief local reads passed a closed gate, so their pins never drained](store-local-reads-starve-a-large-call.md)
 - [A long gather could wait for room that had already come](store-long-gather-misses-room.md)
+- [Cancelling a drain of millions of objects could make its node seem dead, if the timeout was short](store-long-passes-after-a-cancelled-drain.md)
 - [Frees for many owners, workers or holders at once took their node's heap, whatever was left](store-many-frees-take-heap-unasked.md)
 - [Readers whose views of a cached object overlapped kept it from being evicted for a put](store-overlapping-readers-starved-a-put.md)
 - [A push or a drain of millions of objects could make its node seem dead, if the timeout was short](store-push-and-drain-have-long-passes.md)

@@ -11,7 +11,7 @@ Reproducer: none; it was found by timing the rounds of the loop.
 - A drain's lists are still made at one moment, but of numbers only, without a look at the copies. So they may name too much, never too little. Each poll sifts a part of the list of primaries, and "none is left" rests on a list that the same poll has made.
 - A drain that has succeeded lets go of 131,072 copies in a tick. After a cancel, a new drain, or an owner's wish to promote a copy, the rest stay retained and are asked about anew.
 
-The longest round of such a drain, and of such a push, its cancel or its failure, is now 0.08 s. [Three rarer passes](store-long-passes-after-a-cancelled-drain.md) are left.
+The longest round of such a drain, and of such a push, its cancel or its failure, is now 0.08 s. [Three rarer passes](store-long-passes-after-a-cancelled-drain.md) were fixed later.
 
 **Test.** `LongPushes.*`, `LongDrains.*`, and with `make soak`, `test_a_push_of_millions_never_stops_its_node_for_long`.
 

@@ -198,6 +198,18 @@ class NumberMap {
     }
   }
 
+  // The same for a step of a pass, which begins at zero. It visits whole runs, until it has seen
+  // `count` values, and gives the number at which the next step begins, if any is left.
+  template <class Visit>
+  std::optional<std::uint64_t> for_some(std::uint64_t from, std::size_t count, Visit visit) {
+    auto run = runs_.lower_bound(from / kRunLength);
+    for (std::size_t seen = 0; run != runs_.end() && seen < count; ++run) {
+      for (auto& [number, value] : run->second) visit(number, value);
+      seen += run->second.size();
+    }
+    return run == runs_.end() ? std::nullopt : std::optional(run->first * kRunLength);
+  }
+
   // The lowest numbers, in order: at least one unless it is empty, and at most `count`.
   std::vector<std::uint64_t> lowest(std::size_t count) const {
     std::vector<std::uint64_t> numbers;

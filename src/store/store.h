@@ -200,12 +200,15 @@ class Store {
     }
   }
 
+  // A step of a pass over an owner's copies, as NumberMap::for_some().
   template <class Visit>
-  void for_each_copy_of(OwnerId owner, Visit visit) {
-    if (const Holdings* holdings = find_in(owners_, owner)) {
-      holdings->copies.for_each(
-          [&](std::uint64_t /*number*/, const Pool<Copy>::Pointer& copy) { visit(*copy); });
-    }
+  std::optional<std::uint64_t> for_some_copies_of(OwnerId owner, std::uint64_t from,
+                                                  std::size_t count, Visit visit) {
+    Holdings* holdings = find_in(owners_, owner);
+    if (holdings == nullptr) return std::nullopt;
+    return holdings->copies.for_some(
+        from, count,
+        [&](std::uint64_t /*number*/, const Pool<Copy>::Pointer& copy) { visit(*copy); });
   }
 
   // Takes a copy out of the table at once, and out of memory when its last pin has gone.

@@ -17,12 +17,6 @@ constexpr std::uint64_t kMostLeavingAtOnce = wire::Drain::kMostInPoll;
 // A retained copy is hidden from workers while it is fetched anew, after its disk has failed.
 bool is_held(const Copy& copy) { return copy.is_visible() || copy.retained; }
 
-// A list may name every copy on a node whose heap is full, so it is moved rather than copied.
-void merge(std::vector<std::uint64_t>& list, std::vector<std::uint64_t> more) {
-  if (list.size() < more.size()) list.swap(more);
-  list.insert(list.end(), more.begin(), more.end());
-}
-
 }  // namespace
 
 // The drain
@@ -43,9 +37,7 @@ wire::Undrained Handovers::on_drain(wire::Drain::Step step) {
 void Handovers::start_drain() {
   context_.draining = true;
   is_drain_open_ = true;
-  demoted_.clear();
-  forget_rounds();
-  best_ = {};
+  forget_retained();
 }
 
 void Handovers::stop_drain() {
@@ -57,19 +49,38 @@ void Handovers::stop_drain() {
 // From here on, retained copies are let go as on a node in service.
 void Handovers::close_drain() {
   is_drain_open_ = false;
+  forget_retained();
+  for (const Store::Share& share : store_.shares()) unsearched_.push_back({share.owner, 0});
+  search_for_retained();
+  let_go_of_demoted();
+}
+
+void Handovers::forget_retained() {
   demoted_.clear();
+  backlog_.clear();
+  unsearched_.clear();
   forget_rounds();
   best_ = {};
-  for (const Store::Share& share : store_.shares()) {
+}
+
+// A copy that is retained between two steps is listed by whatever retains it.
+void Handovers::search_for_retained() {
+  for (std::size_t seen = 0; seen < kMostLeavingAtOnce && !unsearched_.empty();) {
+    auto& [owner, from] = unsearched_.back();
     Numbers retained;
-    store_.for_each_number_of(share.owner, [&](std::uint64_t number, const Copy& copy) {
-      if (!copy.retained) return;
-      retained.reserve(share.objects);  // Doubling takes more heap.
-      retained.push_back(number);
-    });
-    if (!retained.empty()) demoted_[share.owner] = std::move(retained);
+    const auto next =
+        store_.for_some_copies_of(owner, from, kMostLeavingAtOnce - seen, [&](const Copy& copy) {
+          ++seen;
+          if (copy.retained) retained.push_back(copy.id.number);
+        });
+    retained.shrink_to_fit();
+    if (!retained.empty()) backlog_.emplace_back(owner, std::move(retained));
+    if (next) {
+      from = *next;
+    } else {
+      unsearched_.pop_back();
+    }
   }
-  let_go_of_demoted();
 }
 
 // A drain that has failed or was interrupted is no longer polled, and must not keep readers' room
@@ -80,6 +91,7 @@ void Handovers::tick() {
     close_drain();
   }
   let_go_of_drained();
+  search_for_retained();
   let_go_of_demoted();
 }
 
@@ -137,9 +149,7 @@ std::uint64_t Handovers::finish_drain() {
 // If a copy has been retained as a last one since the drain, the rest are asked about anew.
 void Handovers::let_go_of_drained() {
   if (store_.retentions() != retentions_seen_) {
-    for (auto& [owner, numbers] : std::exchange(drained_, {})) {
-      merge(demoted_[owner], std::move(numbers));
-    }
+    for (auto& of_owner : std::exchange(drained_, {})) backlog_.push_back(std::move(of_owner));
   }
   for (std::size_t left = kMostLeavingAtOnce; left > 0 && !drained_.empty();) {
     auto& [owner, numbers] = drained_.back();
@@ -287,18 +297,31 @@ void Handovers::retain_until_saved(const Copy& copy) {
 }
 
 void Handovers::let_go_of_demoted() {
-  if (demoted_.empty() || !drained_.empty() || open_ > 0 || context_.ticks < rests_until_) return;
+  if (demoted_.empty() && backlog_.empty()) return;
+  if (!drained_.empty() || open_ > 0 || context_.ticks < rests_until_) return;
   forget_rounds();
   for (auto& [owner, numbers] : std::exchange(demoted_, {})) {
-    std::erase_if(numbers, [this, of = owner](std::uint64_t number) {
-      const Copy* copy = store_.find({of, number});
-      return copy == nullptr || !copy->retained;
-    });
-    const std::optional<PeerId> node = leases_.node_of(owner);
-    if (numbers.empty() || !node) continue;
-    find_or_make(inquiries_, owner, *this, Party{*node, owner}, true).numbers = std::move(numbers);
+    backlog_.emplace_front(owner, std::move(numbers));
   }
+  take_from_backlog();
   begin_round();
+}
+
+// A round is let go of at one moment, so it must not be too long.
+void Handovers::take_from_backlog() {
+  for (std::size_t left = kMostLeavingAtOnce; left > 0 && !backlog_.empty();) {
+    auto& [owner, numbers] = backlog_.front();
+    const std::optional<PeerId> node = leases_.node_of(owner);
+    const std::size_t count = std::min(left, numbers.size());
+    for (const std::uint64_t number : std::span(numbers).last(count)) {
+      const Copy* copy = store_.find({owner, number});
+      if (copy == nullptr || !copy->retained || !node) continue;
+      find_or_make(inquiries_, owner, *this, Party{*node, owner}, true).numbers.push_back(number);
+    }
+    left -= count;
+    numbers.resize(numbers.size() - count);
+    if (numbers.empty()) backlog_.pop_front();
+  }
 }
 
 // What is not confirmed stays retained. Its owner is repairing it, perhaps by promoting this copy.
@@ -311,7 +334,7 @@ void Handovers::end_round_of_demoted() {
     if (is_answered) release(*inquiry);
     Numbers& left = is_answered ? inquiry->unsaved : inquiry->numbers;
     if (!left.empty()) {
-      merge(demoted_[owner], std::exchange(left, {}));
+      backlog_.emplace_back(owner, std::exchange(left, {}));
       // No promotion ends the wait on a draining node, and each question has other copies hashed.
       rests_until_ = context_.ticks + (context_.draining ? kTicksPerTimeout : kAskAfter);
     }

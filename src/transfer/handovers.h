@@ -49,7 +49,10 @@ class Handovers {
   void ask_again(PeerId node);
 
   void tick();
-  bool idle() const { return demoted_.empty() && drained_.empty() && !is_drain_open_; }
+  bool idle() const {
+    return demoted_.empty() && backlog_.empty() && unsearched_.empty() && drained_.empty() &&
+           !is_drain_open_;
+  }
 
  private:
   using Numbers = std::vector<std::uint64_t>;
@@ -97,7 +100,10 @@ class Handovers {
   std::uint64_t count_unconfirmed() const;
   void note_gain(std::uint64_t& best, std::uint64_t now);
 
+  void forget_retained();
+  void search_for_retained();
   void let_go_of_demoted();
+  void take_from_backlog();
   void end_round_of_demoted();
 
   void forget_rounds();
@@ -115,7 +121,10 @@ class Handovers {
   std::optional<OwnerId> dataset_rooms_;
   wire::Tag next_tag_;  // Starts at random, so an answer to an earlier life matches nothing.
 
-  Map<OwnerId, Numbers> demoted_;  // Retained, and in no round. Empty during a drain.
+  // The retained copies that are in no round. All three are empty during a drain.
+  Map<OwnerId, Numbers> demoted_;                    // Since the last round began.
+  std::deque<std::pair<OwnerId, Numbers>> backlog_;  // Each round takes a step from the front.
+  std::vector<ObjectId> unsearched_;  // After a drain: an owner's copies from that number on.
   Ticks rests_until_ = 0;
   Map<OwnerId, std::deque<std::uint64_t>> maybe_primaries_;  // Of a drain.
   // Confirmed by a drain that has just succeeded, and still retained.

@@ -123,7 +123,10 @@ void Leases::add_change(Lease& lease, wire::Reported change) {
 
 Time Leases::vouched(const Copy& copy) const {
   const Lease* lease = copy.is_recorded() ? find_stable(leases_, copy.id.owner) : nullptr;
-  return lease == nullptr ? copy.live_at() : std::max(copy.live_at(), lease->renewed);
+  if (lease == nullptr || (lease->forgotten_from && copy.id.number >= *lease->forgotten_from)) {
+    return copy.live_at();
+  }
+  return std::max(copy.live_at(), lease->renewed);
 }
 
 // A lease goes by the clock and not by ticks, since it must run out while this node is frozen.
@@ -182,6 +185,7 @@ void Leases::on_confirm(const wire::Confirm& confirm, std::span<const std::uint6
   detector_.on_proof({lease->node, lease->owner}, asked);
   finish_round(*lease, confirm.renews != 0);
   for (const std::uint64_t number : declined) on_declined(*lease, number, asked);
+  report_forgotten(*lease);
   wake_waiters(*lease);
   if (!lease->changes.empty() && !lease->ListHook<Unreported>::is_linked()) start_round(*lease);
 }
@@ -252,11 +256,26 @@ void Leases::on_owner_gone(PeerId peer, OwnerId owner) {
 void Leases::report_all(OwnerId owner) {
   Lease* lease = find_stable(leases_, owner);
   if (lease == nullptr) return;
-  store_.for_each_copy_of(owner, [&](Copy& copy) {
-    if (!copy.is_visible()) return;
-    copy.set_recorded(false);
-    add_change(*lease, {copy.id.number, wire::Change::kHeld});
-  });
+  lease->forgotten_from = 0;
+  report_forgotten(*lease);
+}
+
+// Lists only as many as the next round needs.
+void Leases::report_forgotten(Lease& lease) {
+  while (lease.forgotten_from && lease.changes.size() < wire::kMostItems) {
+    lease.forgotten_from = store_.for_some_copies_of(
+        lease.owner, *lease.forgotten_from, wire::kMostItems, [&](Copy& copy) {
+          if (!copy.is_visible()) return;
+          copy.set_recorded(false);
+          add_change(lease, {copy.id.number, wire::Change::kHeld});
+        });
+  }
+}
+
+void Leases::abandon_round(Lease& lease) {
+  if (const std::optional<Round> round = std::exchange(lease.round, std::nullopt)) {
+    lease.changes.insert(lease.changes.end(), round->changes.begin(), round->changes.end());
+  }
 }
 
 // With no round open, news of an owner's end or of a restart may still have been lost.
@@ -264,8 +283,8 @@ void Leases::ask_again(PeerId node) {
   List<Lease, AtNode>* leases = find_stable(by_node_, node);
   if (leases == nullptr) return;
   for (Lease& lease : *leases) {
-    if (const std::optional<Round> round = std::exchange(lease.round, std::nullopt)) {
-      lease.changes.insert(lease.changes.end(), round->changes.begin(), round->changes.end());
+    if (lease.round) {
+      abandon_round(lease);
       start_round(lease);
     }
     check_by(lease, context_.now + context_.settings.timeout);
@@ -293,17 +312,22 @@ void Leases::check(Lease& lease) {
   check_by(lease, context_.now + std::min(orphan_time / 4, left));
 }
 
+// A silent owner may come back between two steps, which ends them. It is then told that all copies
+// are gone, and the rest are reported anew. No answer to a report from before a step counts.
 void Leases::end(Lease& lease) {
   const OwnerId owner = lease.owner;
-  if (!lease.has_ended && (store_.holds_any_of(owner) || lease.has_dropped_all)) {
-    remember_orphaned(lease);
+  const bool is_orphaned =
+      !lease.has_ended && (store_.holds_any_of(owner) || lease.has_dropped_all);
+  const bool has_more =
+      store_.drop_up_to(context_.settings.drops_in_step, owner, ErrorCode::kOwnerDied);
+  if (is_orphaned) {
+    // Each such report costs the owner a pass over its objects, so not every step sends one.
+    if (!has_more || lease.round || !lease.has_dropped_all) remember_orphaned(lease);
+    abandon_round(lease);
+    lease.has_dropped_all = true;
+    lease.forgotten_from = 0;
   }
-  // A silent owner's copies go in one step, since that owner could come back and save more between
-  // two.
-  const std::size_t step = lease.has_ended ? context_.settings.drops_in_step : SIZE_MAX;
-  if (store_.drop_up_to(step, owner, ErrorCode::kOwnerDied)) {
-    return check_by(lease, context_.now + milliseconds(1));
-  }
+  if (has_more) return check_by(lease, context_.now + milliseconds(1));
   wake_waiters(lease);
   checks_.erase({lease.check_at, owner});
   leases_.erase(owner);

@@ -112,9 +112,11 @@ class Leases {
     Set<std::uint64_t> damaged;            // Among the changes that the owner has not confirmed.
     std::vector<std::uint64_t> declined_pushes;
     Time report_pushes_at = kNever;
+    // From this number on, copies have yet to be reported again, and no renewal covers them.
+    std::optional<std::uint64_t> forgotten_from;
     Time check_at = kNever;
     bool has_ended = false;  // The owner has ended, and its copies are being dropped in steps.
-    bool has_dropped_all = false;  // Under an earlier lease, and the owner may not know.
+    bool has_dropped_all = false;  // Or has begun to, and the owner may not know.
     bool has_home_elsewhere = false;
     List<Waiter> waiters;
   };
@@ -124,6 +126,8 @@ class Leases {
   void add_change(Lease& lease, wire::Reported change);
   Time vouched(const Copy& copy) const;
   void start_round(Lease& lease);
+  void report_forgotten(Lease& lease);
+  static void abandon_round(Lease& lease);
   void finish_round(Lease& lease, bool renews);
   void on_declined(Lease& lease, std::uint64_t number, Time asked);
   void report_declined_pushes(Lease& lease);

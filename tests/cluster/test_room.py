@@ -133,7 +133,6 @@ def test_a_push_of_millions_never_stops_its_node_for_long(start_cluster):
 
 
 @pytest.mark.soak
-@pytest.mark.xfail(reason="journal/bugs/store-long-passes-after-a-cancelled-drain.md", strict=False)
 def test_cancelling_a_drain_of_millions_never_stops_its_node_for_long(start_cluster):
     store = start_cluster(1, store="512MiB", timeout=0.25).connect()
     for _ in range(160):

@@ -178,5 +178,90 @@ TEST_F(LongDrains, WhatIsStillRetainedAtACancelNeedsANewAnswer) {
   EXPECT_EQ(store_.cache_bytes(), before);
 }
 
+TEST_F(LongDrains, ACancelLetsGoOfAllItsCopiesInSteps) {
+  hand_over(0);
+  drain(wire::Drain::kStop);
+  while (answer_question()) {
+  }
+  EXPECT_GT(store_.cache_bytes(), 0);
+  EXPECT_LT(store_.cache_bytes(), store_.used() * 2 / 3);
+  for (int tick = 0; tick < 3; ++tick) {
+    pass(1);
+    while (answer_question()) {
+    }
+  }
+  EXPECT_EQ(store_.cache_bytes(), store_.used() - kGranule);
+  EXPECT_TRUE(transfer_.handovers().idle());
+}
+
+// The copies of one owner, who has recorded them all.
+class LongLeases : public CoreFixture {
+ protected:
+  static constexpr std::uint64_t kObjects = 100'000;
+
+  LongLeases() : CoreFixture(32 * kMiB) {
+    for (std::uint64_t number = 0; number < kObjects; ++number) add_copy(ref_of(number, 8), true);
+    pass(1);
+  }
+
+  // False if there was no report.
+  bool confirm() {
+    const auto reports = take<wire::Report>(sent_to(1));
+    for (const auto& report : reports) {
+      if (report.has_dropped_all != 0) reported_.clear();
+      for (const wire::Reported& item : report.items) reported_.insert(item.number);
+      hear(1, encoded(wire::Confirm{{kOwner}, report.round, 1}));
+    }
+    return !reports.empty();
+  }
+
+  void confirm_all() {
+    do {
+      pass_time(std::chrono::milliseconds(3));
+    } while (confirm());
+  }
+
+  void stay_silent_until_the_first_drop() {
+    while (store_.objects() == kObjects) pass(1);
+  }
+
+  bool is_fresh(std::uint64_t number) {
+    return transfer_.leases().was_fresh(*store_.find(ref_of(number, 8).id), now_);
+  }
+
+  Set<std::uint64_t> reported_;
+};
+
+TEST_F(LongLeases, AllAreReportedAgainInStepsAndNoneIsRenewedBeforeItsTurn) {
+  pass(kTicksPerTimeout);
+  hear(1, encoded(wire::Drop{{kOwner}, 1}, Items<wire::Drop>{}));
+  EXPECT_TRUE(store_.find(ref_of(kObjects - 1, 8).id)->is_recorded());
+  pass(1);
+  ASSERT_TRUE(confirm());
+  EXPECT_FALSE(is_fresh(kObjects - 1));
+  confirm_all();
+  EXPECT_THAT(reported_, SizeIs(kObjects));
+  EXPECT_TRUE(is_fresh(0) && is_fresh(kObjects - 1));
+}
+
+TEST_F(LongLeases, OrphansAreDroppedInStepsAndTheirOwnerIsNotToldAtEach) {
+  stay_silent_until_the_first_drop();
+  EXPECT_GT(store_.objects(), kObjects / 2);
+  for (int step = 0; step < 100; ++step) pass_time(std::chrono::milliseconds(1));
+  EXPECT_EQ(store_.objects(), 0);
+  const auto reports = take<wire::Report>(sent_to(1));
+  EXPECT_EQ(std::ranges::count(reports, 1U, &wire::Report::has_dropped_all), 2);
+}
+
+TEST_F(LongLeases, AnOwnerThatComesBackBetweenTwoDropsLearnsExactlyWhatIsLeft) {
+  stay_silent_until_the_first_drop();
+  for (std::uint64_t number = 0; number < kObjects; ++number) reported_.insert(number);
+  for (const PeerId link : {peer(1), probe_link_to(peer(1))}) answer_owner_pings(link);
+  confirm_all();
+  EXPECT_GT(store_.objects(), kObjects / 2);
+  EXPECT_THAT(reported_, SizeIs(store_.objects()));
+  EXPECT_TRUE(is_fresh(kObjects - 1));
+}
+
 }  // namespace
 }  // namespace plasmid
