@@ -146,6 +146,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A holder's pong vouched for primaries that it had dropped as orphans](owners-pong-vouched-for-dropped-orphans.md)
 - [A reader outside `--peers` inherited the standing of a home, and relieved the only other primary](owners-reader-took-a-homes-standing.md)
 - [Repairs and puts gave up before they reached a node that had room](owners-refusals-miscounted.md)
+- [A last copy stayed evictable if its node had refused to keep it earlier](owners-refused-copy-passed-for-a-primary.md)
 - [A drain moved a primary to a node outside `--peers` that had once been its home](owners-restarted-home-outside-the-list.md)
 - [A put with copies waited for ever on a node that kept restarting](owners-restarting-node-kept-a-put-waiting.md)
 - [After a long cut, the room of freed objects came back up to 15 minutes late](owners-room-late-after-a-long-cut.md)

@@ -150,7 +150,7 @@ void Directory::on_report(const wire::In<wire::Report>& report, Time now) {
     if (!held) {
       record->forget(reporter);
     } else if (!wire::is_sound(change)) {
-      record->find_or_add(reporter).step_down();
+      record->find_or_add(reporter).step_down(false);
     } else {
       record->find_or_add(reporter).note_copy();
     }
@@ -302,7 +302,7 @@ void Directory::on_leaving(const wire::In<wire::Leaving>& leaving) {
   Drops::Numbers freed;
   for (const std::uint64_t number : leaving.items) {
     if (Record* record = records_.find(number)) {
-      record->find_or_add(holder).step_down();
+      record->find_or_add(holder).step_down(true);
       repairs_.on_leaving(number, holder);
       repairs_.look_at(number, *record);
     } else {

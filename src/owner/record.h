@@ -36,6 +36,14 @@ class Location {
   Role role() const { return static_cast<Role>((packed_ & kRoleMask) >> 1); }
   void set(Role role) {
     packed_ = (packed_ & ~kRoleMask) | (static_cast<std::uint32_t>(role) << 1);
+    if (role != Role::kSpare) set_known_primary(role == Role::kKept);
+  }
+
+  // Its holder has said that it has a primary. A spare may instead have been only asked to keep
+  // one.
+  bool is_known_primary() const { return (packed_ & kKnownPrimary) != 0; }
+  void set_known_primary(bool is) {
+    packed_ = is ? packed_ | kKnownPrimary : packed_ & ~kKnownPrimary;
   }
 
   // The node where it was first saved, until that node itself says that it cannot keep it. Silence
@@ -50,8 +58,9 @@ class Location {
     if (!has_copy()) set(role() == Role::kUnsure ? Role::kSpare : Role::kCached);
   }
   // Its holder wants to be replaced.
-  void step_down() {
+  void step_down(bool is_primary) {
     set(Role::kSpare);
+    set_known_primary(is_primary);
     set_home(false);
   }
 
@@ -67,7 +76,8 @@ class Location {
   static constexpr std::uint32_t kRoleMask = 0b1110;
   static constexpr std::uint32_t kHome = 0b10000;
   static constexpr std::uint32_t kUnreadable = 0b100000;
-  static constexpr std::uint32_t kFlagBits = 6;
+  static constexpr std::uint32_t kKnownPrimary = 0b1000000;
+  static constexpr std::uint32_t kFlagBits = 7;
 
   std::uint32_t packed_ = 0;
 };

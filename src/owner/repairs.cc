@@ -308,7 +308,7 @@ const Location* Repairs::best_of(const Record& record, Suitable suitable) const 
 
 bool Repairs::has_live_primary(const Record& record) const {
   const auto is_primary = [](const Location& at) {
-    return at.may_be_primary() && !at.is_unreadable();
+    return at.is_known_primary() && !at.is_unreadable();
   };
   return best_of(record, is_primary) != nullptr;
 }
@@ -396,6 +396,7 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, Failure f
   }
   if (!failure && !holders_.may_count_on(location)) {
     location.set(Role::kSpare);
+    location.set_known_primary(true);
     task.refused_by.push_back(placement.to);
   } else if (!failure) {
     holders_.on_heard(placement.to);  // Its probes may have been lost with a connection.

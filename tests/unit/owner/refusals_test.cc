@@ -61,6 +61,25 @@ TEST_F(Refusals, ANodeWithRoomToSpareIsFoundBeforeAnyIsWaitedFor) {
   EXPECT_EQ(place_with(answer_of), 30);
 }
 
+// Node 7 has a cached copy. Only a promotion makes it keep that copy from eviction.
+TEST_F(Refusals, ACopyThatWasRefusedWhileAPrimaryLivedIsPromotedOnceItIsTheLast) {
+  hear(encoded(wire::Report{from(7), 1}, {{1, wire::Change::kHeld}}));
+  const auto is_promoted = [&] {
+    bool promoted = false;
+    for (auto places = take<wire::Place>(outbox_); !places.empty();
+         places = take<wire::Place>(outbox_)) {
+      const wire::Place& place = places[0];
+      promoted = promoted || (place.to == node(7) && place.keep == wire::Keep::kPromoted);
+      answer(place, {ErrorCode::kNodeUnreachable, Cause::kDraining, place.to});
+    }
+    return promoted;
+  };
+  kill(2);
+  EXPECT_FALSE(is_promoted());
+  kill(1);
+  EXPECT_TRUE(is_promoted());
+}
+
 TEST_F(Refusals, DrainingNodesDoNotCountAsFull) {
   put_two_copies();
   const auto answer_of = [](int number, wire::Keep keep) {
