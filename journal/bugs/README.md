@@ -160,6 +160,7 @@ with which an independent review first showed the bug. The README's [known issue
 
 ## Pushes and scatters
 - [A copy that fitted waited behind a larger one that did not](pushes-copy-waited-behind-a-larger-one.md)
+- [A scatter whose staged copy was damaged raised OwnerDied about its own caller](pushes-damaged-scatter-blamed-its-caller.md)
 - [A scatter whose staged copy was damaged raised ObjectLost](pushes-damaged-scatter-was-called-lost.md)
 - [A destination could get a small share for some seconds after a cut had healed](pushes-destination-starved-after-a-cut.md)
 - [A push or a repair from a silent node took a timeout for every 64 objects](pushes-each-window-cost-a-timeout.md)

@@ -310,9 +310,11 @@ void PushQueues::settle(Entry& entry, const Failure& failure) {
   if (std::exchange(entry.is_closed, true)) return;
   PushOrder::Item& item = entry.item();
   item.failure = failure;
-  // The destination may have forgotten the mismatch, or never have seen it.
-  if (failure.code == ErrorCode::kObjectLost && item.staged &&
-      item.staged->dropped == ErrorCode::kObjectCorrupt) {
+  // The destination may have forgotten the mismatch, or never have seen it. Its search for another
+  // copy may also have met a caller that was paused.
+  const bool found_none =
+      failure.code == ErrorCode::kObjectLost || failure.code == ErrorCode::kOwnerDied;
+  if (found_none && item.staged && item.staged->dropped == ErrorCode::kObjectCorrupt) {
     item.failure = {ErrorCode::kObjectCorrupt, Cause::kNone, context_.settings.self};
   }
   item.staged = {};

@@ -215,6 +215,14 @@ TEST_F(Offering, AScatterWhoseStagedCopyWasDamagedIsCorruptWhateverItsDestinatio
   EXPECT_THAT(outcomes(), ElementsAre(ErrorCode::kObjectCorrupt));
 }
 
+TEST_F(Offering, AScatterWhoseStagedCopyWasDamagedIsCorruptThoughItsCallerWasSilent) {
+  const Ref ref = scatter(1, {kKiB}).at(0);
+  hear(2, encoded(wire::Audit{ref.id, 0}));
+  hear(2, encoded(wire::Refused{{ErrorCode::kOwnerDied, Cause::kSilent, node(0)},
+                                offers().at(0).queue}));
+  EXPECT_THAT(outcomes(), ElementsAre(ErrorCode::kObjectCorrupt));
+}
+
 TEST_F(Offering, AScatterTellsItsOwnerOfANodeThatHasTimedOut) {
   scatter(1, {kKiB});
   pass(kTicksPerTimeout - 1);
