@@ -136,6 +136,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain took a firewall for an owner's death, and let a last copy go](owners-firewall-excused-an-owner.md)
 - [Stopping a drained node failed a get that was under way](owners-get-failed-when-drained-node-stopped.md)
 - [A copy that was checked on a hung disk held up the promotion of others](owners-hung-disk-holds-up-promotions.md)
+- [A drain gave up behind a full node, though another had room](owners-insisted-on-a-full-node-first.md)
 - [With its owner's quota used up, a last copy stayed evictable and was lost](owners-last-copy-beyond-the-quota-stayed-evictable.md)
 - [An object's last copy was not promoted, and stayed evictable](owners-last-copy-stayed-evictable.md)
 - [A pong from before a cut made an owner learn late that a holder was lost](owners-late-pong-hid-a-cut.md)

@@ -10,4 +10,4 @@ Status: fixed.
 
 **Test.** `Inspection.BytesThatANodeOverItsQuotaWillRefuseAreNoProgressOfADrain`.
 
-**Cost.** None. The refused bytes are still sent at each retry.
+**Cost.** None. The refused bytes are still sent [when the owner insists](owners-insisted-on-a-full-node-first.md).

@@ -77,6 +77,7 @@ class Holders {
   // however long each refusal takes, retries work their way through the whole line.
   void on_full(HolderIndex index) { holders_[index].found_full = ++times_found_full_; }
   void on_stored(HolderIndex index) { holders_[index].found_full = 0; }
+  bool was_found_full(HolderIndex index) const { return holders_[index].found_full != 0; }
 
   bool is_down(HolderIndex index) const { return holders_[index].down; }
   bool is_overdue(HolderIndex index) const { return holders_[index].probe_age > 0; }
@@ -205,7 +206,7 @@ class Racks {
   explicit Racks(Holders& holders) : holders_(holders) {}
 
   // The first of the candidates whose rack has none of the object's primaries. A shunned one is a
-  // last choice, and a silent one is passed over.
+  // last choice, after which comes one that was found full. A silent one is passed over.
   Choice choose(const Record& record, std::span<const HolderIndex> candidates);
 
   // True if the racks of all its live primaries are known. The others are probed.

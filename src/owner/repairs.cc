@@ -454,6 +454,8 @@ bool Repairs::note_refusal(Task& task, Location& location, const Failure& failur
     holders_.on_full(holder);
     return failure.cause == Cause::kNeverFits || ++task.full < kFewNodes;
   }
+  // If the owner has to insist, it begins with the nodes that only wished to keep some room.
+  if (failure.cause != Cause::kCrowded) holders_.on_full(holder);
   if (!location.has_copy()) {
     if (task.declined < kMostDeclined) ++task.declined;
   } else if (failure.cause == Cause::kCrowded) {

@@ -275,11 +275,16 @@ Failure Arrivals::decline(const Arrival& arrival) const {
   if (copy != nullptr && store_.is_fetched_anew(*copy)) {
     return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
   }
+  if (arrival.offer.keep != wire::Keep::kIfRoomy) return {};
+  const std::uint64_t bytes = Layout(ref.size).footprint();
+  if ((copy == nullptr || !copy->primary) && !store_.is_within_quota(ref.id.owner, bytes)) {
+    return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
+  }
+  const std::uint64_t room = admission_.obtainable_by_spilling();
   const bool takes_room = copy == nullptr || !copy->host().must_be_kept();
-  const bool crowded = arrival.offer.keep == wire::Keep::kIfRoomy && takes_room &&
-                       admission_.obtainable_by_spilling() <
-                           Store::add_footprint(store_.capacity() / kShareLeftToReaders, ref.size);
-  return crowded ? failure_here(ErrorCode::kStoreFull, Cause::kCrowded) : Failure{};
+  if (!takes_room || room >= bytes + (store_.capacity() / kShareLeftToReaders)) return {};
+  const bool fits = copy != nullptr || room >= bytes;
+  return failure_here(ErrorCode::kStoreFull, fits ? Cause::kCrowded : Cause::kFull);
 }
 
 Allocated Arrivals::try_start(Arrival& arrival) {

@@ -42,6 +42,8 @@ std::string_view explain(Cause cause) {
       return "too few of the nodes in its --peers answer";
     case Cause::kCrowded:
       return "it has little room to spare";
+    case Cause::kFull:
+      return "it has no room just now";
     case Cause::kOverQuota:
       return "its owner has used up its --quota there; free some of that owner's objects. The "
              "detached objects of all nodes, even of dead ones, count as one owner's";

@@ -80,6 +80,16 @@ TEST_F(Refusals, ACopyThatWasRefusedWhileAPrimaryLivedIsPromotedOnceItIsTheLast)
   EXPECT_TRUE(is_promoted());
 }
 
+TEST_F(Refusals, AnOwnerThatHasToInsistBeginsWithANodeThatHasRoom) {
+  kill(2);
+  const auto answer_of = [](int number, wire::Keep keep) {
+    if (keep == wire::Keep::kReplica) return Failure{};
+    const Cause other = number % 2 == 0 ? Cause::kFull : Cause::kOverQuota;
+    return Failure{ErrorCode::kStoreFull, number == 30 ? Cause::kCrowded : other, node(number)};
+  };
+  EXPECT_EQ(place_with(answer_of), 30);
+}
+
 TEST_F(Refusals, DrainingNodesDoNotCountAsFull) {
   put_two_copies();
   const auto answer_of = [](int number, wire::Keep keep) {

@@ -253,6 +253,14 @@ TEST_F(Offered, APrimaryPassesAPushThatWaitsForRoomAndAPlacementFromASilentSourc
   EXPECT_EQ(take<wire::Stored>(sent_to(2)).at(0).queue, QueueId{2});
 }
 
+TEST_F(Offered, ANodeThatDeclinesSaysWhetherTheObjectWouldFit) {
+  const Pin in_the_way = add_copy(ref_of(9, 3 * kLarge), true);
+  offer(ref_of(1, kKiB), true, Keep::kIfRoomy, QueueId{1});
+  EXPECT_EQ(take<wire::Refused>(sent_to(2)).at(0).failure.cause, Cause::kCrowded);
+  offer(ref_of(2, 2 * kLarge), true, Keep::kIfRoomy, QueueId{2});
+  EXPECT_EQ(take<wire::Refused>(sent_to(2)).at(0).failure.cause, Cause::kFull);
+}
+
 TEST_F(Offered, APlacementThatWaitsForRoomIsToldOfAndAPushIsNot) {
   const Pin in_the_way = add_copy(ref_of(9, 2 * kLarge), true);
   offer(ref_of(1, 3 * kLarge), true, Keep::kCache);
