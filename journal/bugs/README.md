@@ -229,6 +229,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Brief local reads passed a closed gate, so their pins never drained](store-local-reads-starve-a-large-call.md)
 - [A long gather could wait for room that had already come](store-long-gather-misses-room.md)
 - [Cancelling a drain of millions of objects could make its node seem dead, if the timeout was short](store-long-passes-after-a-cancelled-drain.md)
+- [A put that spilled millions of small objects got its node killed](store-long-spill-killed-its-node.md)
 - [Frees for many owners, workers or holders at once took their node's heap, whatever was left](store-many-frees-take-heap-unasked.md)
 - [Readers whose views of a cached object overlapped kept it from being evicted for a put](store-overlapping-readers-starved-a-put.md)
 - [A push or a drain of millions of objects could make its node seem dead, if the timeout was short](store-push-and-drain-have-long-passes.md)

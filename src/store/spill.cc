@@ -23,6 +23,8 @@ constexpr std::size_t kMostReleased = 4096;
 constexpr std::uint64_t kBytesInJob = 8 * kMiB;
 // Small objects are spilled at least this much at a time, or a sixteenth of a small store.
 constexpr std::uint64_t kLeastBatch = 16 * kMiB;
+// A queued object takes a third as much heap again, and the heap may be full.
+constexpr std::size_t kMostQueued = 16'384;
 constexpr Duration kRestAfterFailure = std::chrono::seconds(1);
 
 // The whole blocks of `hole` that `range` touches: those that no other object keeps.
@@ -139,8 +141,8 @@ bool Spiller::make_room(std::uint64_t bytes) {
   if (queued_ >= bytes) return !failed_;
   const bool was_idle = entries_.empty();
   const std::uint64_t goal = std::max(bytes, std::min(store_.capacity() / 16, kLeastBatch));
-  while (queued_ < goal && queue_next()) {
-  }
+  unqueued_ = std::max(unqueued_, goal - queued_);
+  queue_some();
   if (was_idle) write_next();
   return (!entries_.empty() || file_.is_erasing()) && !failed_;  // Erasing makes room in the file.
 }
@@ -170,6 +172,12 @@ void Spiller::release(std::vector<Extent> ranges) {
   file_.release(std::move(ranges));
 }
 
+void Spiller::queue_some() {
+  while (unqueued_ > 0 && entries_.size() < kMostQueued) {
+    if (!queue_next()) unqueued_ = 0;
+  }
+}
+
 // A copy that the file has no room for goes to the back, so that a smaller one is tried next time.
 bool Spiller::queue_next() {
   Pin copy = store_.pin_idlest();
@@ -179,6 +187,7 @@ bool Spiller::queue_next() {
   if (!in_file) return false;
   ++lengths_[length];
   queued_ += copy->own.extent.length;
+  unqueued_ -= std::min(unqueued_, copy->own.extent.length);
   entries_.push_back({std::move(copy), {*in_file, length}});
   return true;
 }
@@ -227,6 +236,8 @@ void Spiller::on_written(bool succeeded) {
     }
   }
   release(std::move(unused));
+  if (failed_) unqueued_ = 0;
+  queue_some();
   write_next();
 }
 

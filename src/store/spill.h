@@ -157,6 +157,7 @@ class Spiller {
   std::uint64_t largest() const { return lengths_.empty() ? 0 : lengths_.rbegin()->first; }
   void try_disk_again(std::uint64_t lacking);
   void release(std::vector<Extent> ranges);
+  void queue_some();
   bool queue_next();
   void write_next();
   void on_tried(bool succeeded);
@@ -167,6 +168,7 @@ class Spiller {
   const Time& now_;
   std::deque<Entry> entries_;  // While there are any, a job is writing the first few.
   std::uint64_t queued_ = 0;   // The memory that `entries_` hold.
+  std::uint64_t unqueued_ = 0;  // What is to follow them, as they are written.
   std::map<std::uint64_t, std::uint64_t> lengths_;  // How many objects in the file have each.
   bool failed_ = false;  // Whether the last write failed. A trial counts only as a whole.
   Time rested_at_ = Time::min();

@@ -49,5 +49,29 @@ TEST_F(DiskJobs, ScatteredHolesAreFilledInMany) {
   EXPECT_GE(run_jobs(), 10);
 }
 
+class LongSpill : public SpillingFixture {
+ protected:
+  static constexpr std::uint64_t kObjects = 100'000;
+
+  LongSpill() : SpillingFixture(16 * kMiB, kObjects * kGranule) {
+    for (std::uint64_t i = 0; i < kObjects; ++i) primary(8);
+  }
+};
+
+// Each object in the queue takes heap, and is pinned.
+TEST_F(LongSpill, QueuesFewObjectsAtATimeAndGoesOnByItself) {
+  ASSERT_TRUE(spiller_.make_room(store_.capacity()));
+  EXPECT_GT(store_.idle_bytes(), store_.capacity() * 3 / 4);
+  while (!disk_.jobs.empty()) finish_job();
+  EXPECT_EQ(store_.obtainable(), store_.capacity());
+}
+
+TEST_F(LongSpill, StopsAtAFailure) {
+  ASSERT_TRUE(spiller_.make_room(store_.capacity()));
+  disk_.jobs.pop_front();
+  file_.on_done(false);
+  EXPECT_EQ(store_.idle_bytes(), store_.capacity());
+}
+
 }  // namespace
 }  // namespace plasmid
