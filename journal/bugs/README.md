@@ -328,6 +328,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A child's view turned into another object's bytes after its parent had changed its IPC namespace](client-loan-ended-by-another-page.md)
 - [A forked child that held a view and had outlived its parent kept a killed node's whole store](client-orphan-keeps-a-killed-nodes-store.md)
 - [A generator's scope freed its consumer's objects if a context manager had taken its first item](client-peeked-generator-freed-its-consumers-objects.md)
+- [A push or stream that was waited for in short steps never heard that its own node was silent](client-polling-missed-a-silent-node.md)
 - [Limits on a worker's memory, mappings or file size aborted it or failed its puts](client-process-limits.md)
 - [With thousands of asyncio writes waiting, later ones waited for a thread and heard late of a silent node](client-queued-asyncio-writes.md)
 - [Wait::ready on a Push was called once for each wait that had timed out](client-ready-of-a-push.md)

@@ -61,7 +61,7 @@ void Call::start_free(std::vector<Frees::Batch> batches) {
   // As in close(): nobody may have the refs of these detached objects.
   const bool has_detached = std::ranges::any_of(
       batches, [&](const Frees::Batch& batch) { return batch.owner.owner == session_.resident(); });
-  const Duration patience = kGiveUpAfter * tick_length(session_.timeout());
+  const Duration patience = ticks_length(session_.timeout(), kGiveUpAfter);
   session_.frees_.start(tag_, std::move(batches),
                         has_detached ? os::ExitDelay(patience) : os::ExitDelay());
   session_.send();
@@ -199,16 +199,30 @@ void Call::wait_for_reader(std::unique_lock<std::mutex>& lock, Deadline& deadlin
   settled_->wait_until(lock, until, [&] { return result_.has_value(); });
 }
 
+// The time between two waits counts, but it neither replaces the ping nor brings the verdict near:
+// the node may have been thawed a moment ago, or have been paused together with this process.
+Call::Silence Call::resume_silence() const {
+  const Time now = os::now();
+  const bool goes_on = last_waits_silence_ && last_waits_silence_->reads == session_.reads_;
+  Silence silence =
+      goes_on ? *last_waits_silence_ : Silence{Ticker(session_.timeout()), session_.reads_};
+  silence.ticker.run_if(true, now);
+  const Duration overdue = std::max(now - silence.ticker.deadline(), Duration());
+  const Ticks missed = overdue / tick_length(session_.timeout());
+  const Ticks most = (silence.ticks < kAskAfter ? kAskAfter : kGiveUpAfter - kAskAfter) - 1;
+  silence.ticks = std::max(silence.ticks, std::min(silence.ticks + missed, most));
+  return silence;
+}
+
 // A waiting caller watches its node as a node watches its peers.
 Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline,
                      std::span<const Call* const> others) {
   constexpr Duration kLookAtOthersEvery = std::chrono::milliseconds(5);
   const auto is_settled = [](const Call* call) { return call->result_.has_value(); };
-  Ticker ticker(session_.timeout());
-  ticker.run_if(true, os::now());
-  std::uint64_t reads = session_.reads_;
+  Silence silence = resume_silence();
+  auto& [ticker, reads, ticks] = silence;
   if (take_verdict_on_node()) deadline.give_up_on_node(reads);
-  for (Ticks silence = 0; !result_ && std::ranges::none_of(others, is_settled);) {
+  while (!result_ && std::ranges::none_of(others, is_settled)) {
     if (deadline.has_given_up_on_node(session_.reads_)) return fail(session_.silence_error());
     const Time look_at = others.empty() ? kNever : os::now() + kLookAtOthersEvery;
     const Time wake_at = std::min({ticker.deadline(), deadline.wake_at(), look_at});
@@ -216,13 +230,14 @@ Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline,
                         : wait_for_reader(lock, deadline, wake_at);
     if (result_) break;
     if (ticker.take_tick(os::now())) {
-      silence = std::exchange(reads, session_.reads_) == session_.reads_ ? silence + 1 : 0;
-      if (silence == kAskAfter) {
+      ticks = std::exchange(reads, session_.reads_) == session_.reads_ ? ticks + 1 : 0;
+      if (ticks == kAskAfter) {
         wire::append(session_.outbox(), wire::Ping{});
         session_.send();
       }
     }
-    if (silence >= kGiveUpAfter) {
+    if (ticks >= kGiveUpAfter) {
+      last_waits_silence_.reset();
       deadline.give_up_on_node(session_.reads_);
       return fail(session_.silence_error());
     }
@@ -230,7 +245,11 @@ Result<> Call::block(std::unique_lock<std::mutex>& lock, Deadline& deadline,
     const std::optional<ErrorCode> ended = deadline.check();
     lock.lock();
     if (!ended || result_) continue;
-    if (deadline.ready()) listen(deadline);
+    if (deadline.ready()) {
+      listen(deadline);
+    } else {
+      last_waits_silence_ = silence;
+    }
     return fail(gave_up(*ended, session_.node()));
   }
   return {};

@@ -280,7 +280,15 @@ class Call {
     return fail(ErrorCode::kSystem, "the node's reply does not fit the request");
   }
 
+  // How long a waiting caller has not heard from the node.
+  struct Silence {
+    Ticker ticker;
+    std::uint64_t reads;  // The session's, when it began.
+    Ticks ticks = 0;
+  };
+
   bool begin();
+  Silence resume_silence() const;
   void settle(Result<Reply> result);
   Result<> block(std::unique_lock<std::mutex>& lock, Deadline& deadline,
                  std::span<const Call* const> others = {});
@@ -303,6 +311,8 @@ class Call {
   Ticks silence_ = 0;
   std::uint64_t heard_ = 0;
   bool counts_silence_ = false;
+  // As a wait without a listener left it when it gave up, for the next to go on from.
+  std::optional<Silence> last_waits_silence_;
   // On the heap, so that a forked child can leak it. Destroying it would hang if a thread of the
   // parent was waiting on it.
   std::unique_ptr<std::condition_variable> settled_;

@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
+import time
 
 import pytest
 
 import plasmid
 from plasmid.aio import AsyncStore
 from plasmid.proxystore import Connector
-from support import frozen, wait_until, wait_until_empty
+from support import PATIENCE_SECONDS, frozen, wait_until, wait_until_empty
 
 
 def clog(store: plasmid.Store, ref: plasmid.Ref) -> None:
@@ -75,6 +76,41 @@ def test_a_clogged_connection_refuses_frees_in_the_end(start_cluster):
             for _ in range(60):
                 with contextlib.suppress(plasmid.Timeout):
                     here.free(refs, timeout=0)
+
+
+def time_out_until_unreachable(wait, pause: float) -> float:
+    began = time.monotonic()
+    with pytest.raises(plasmid.NodeUnreachable):
+        while time.monotonic() < began + PATIENCE_SECONDS:
+            with contextlib.suppress(plasmid.Timeout):
+                wait()
+            time.sleep(pause)
+    return time.monotonic() - began
+
+
+@pytest.mark.parametrize(("step", "pause"), [(0.25, 0), (0.001, 0), (0, 0.2)])
+def test_waits_in_short_steps_hear_that_their_node_is_silent(start_cluster, step, pause):
+    cluster = start_cluster(2, timeout=1)
+    store = cluster.connect(0)
+    ref = store.put(b"x")
+    with frozen(cluster.nodes[0]):
+        push, stream = store.push(ref, cluster.names[1]), store.stream([ref], step)
+        assert time_out_until_unreachable(lambda: push.wait(step), pause) > 0.5
+        assert time_out_until_unreachable(lambda: next(stream), pause) > 0.5
+
+
+def test_a_wait_that_goes_on_after_a_thaw_is_not_failed_for_the_pause(start_cluster):
+    cluster = start_cluster(1, timeout=4)
+    store = cluster.connect()
+    ref = store.put(b"x")
+    with frozen(cluster.nodes[0]):
+        push = store.push(ref, store.node)
+        with pytest.raises(plasmid.Timeout):
+            push.wait(1.2)
+        time.sleep(3)
+        with pytest.raises(plasmid.Timeout):
+            push.wait(0)
+    push.wait()
 
 
 def test_an_asyncio_wait_that_begins_after_a_thaw_is_not_failed_for_the_pause(start_cluster):
