@@ -349,6 +349,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A forked child kept the whole store if its parent and their node were killed together](client-worker-and-node-killed-together.md)
 - [A valid view could not be loaded as writable after `close()` or in a forked child](client-writable-load-needed-the-connection.md)
 - [Writable values shared their writes, or were read-only](client-writable-values.md)
+- [An asyncio write that outlasted an inner scope escaped the enclosing one too](client-write-outlasted-its-inner-scope.md)
 
 ## Dask and ProxyStore
 - [A Dask worker paused for good with no data in memory](dask-checked-pages-stayed-resident.md)

@@ -52,6 +52,7 @@ class Scope {
   // One that was never left frees nothing: the collector must not wait for the node.
   ~Scope() {
     if (open_) close();
+    set_outer(nullptr);
     objects_.release();
   }
 
@@ -73,18 +74,15 @@ class Scope {
     if (found == nullptr) found = last_of(task.is_none() ? current_context() : task, client);
     if (found == nullptr) found = around_context(client);
     if (found != nullptr) return nb::find(found);
-    nb::object lent = scope_of_ticket();
-    const bool fits = !lent.is_none() && nb::cast<Scope&>(lent).is_open_on(client);
-    return fits ? lent : nb::none();
+    Scope* lent = heir_of(scope_of_ticket());
+    return lent != nullptr && lent->is_open_on(client) ? nb::find(lent) : nb::none();
   }
 
   // Of two scopes or Nones, the open one that was entered last.
   static nb::object later(const nb::object& one, const nb::object& other) {
-    const auto number_of = [](const nb::object& object) -> std::uint64_t {
-      const auto* scope = nb::cast<const Scope*>(object);
-      return scope != nullptr && scope->open_ ? scope->number_ : 0;
-    };
-    return number_of(other) > number_of(one) ? other : one;
+    const auto number_of = [](const Scope* scope) { return scope != nullptr ? scope->number_ : 0; };
+    Scope* rival = heir_of(other);
+    return number_of(rival) > number_of(heir_of(one)) ? nb::find(rival) : one;
   }
 
   void add(const Ref& ref) { std::ignore = objects_.add(ref); }
@@ -114,6 +112,7 @@ class Scope {
     for (std::vector<Scope*> scopes{this}; !scopes.empty();) {
       Scope& scope = *scopes.back();
       scopes.pop_back();
+      if (!scope.open_ && &scope != this) continue;
       scopes.insert(scopes.end(), scope.inner_.begin(), scope.inner_.end());
       for (const Ref& ref : kept) scope.objects_.keep(ref);
     }
@@ -148,6 +147,12 @@ class Scope {
   }
 
  private:
+  // For a scope or None, the open scope that gets the writes which were begun in it, if any.
+  static Scope* heir_of(const nb::object& object) {
+    auto* scope = nb::cast<Scope*>(object);
+    return scope == nullptr || scope->open_ ? scope : scope->outer_;
+  }
+
   bool is_open_on(const Client& client) const { return open_ && client_ == &client; }
 
   // A scope that was never left may outlive its owner, whose address is then reused.
@@ -208,8 +213,11 @@ class Scope {
 
   void close() {
     open_ = false;
-    for (Scope* inner : std::exchange(inner_, {})) inner->set_outer(outer_);
-    set_outer(nullptr);
+    for (Scope* inner : std::exchange(inner_, {})) {
+      inner->has_failed_ = has_failed_ && !inner->open_;
+      inner->set_outer(inner->has_failed_ ? nullptr : outer_);
+    }
+    if (has_failed_) set_outer(nullptr);
     for (PyObject* holder : holders()) {
       std::vector<Scope*>& scopes = open_scopes().at(holder);
       scopes.erase(std::find(scopes.rbegin(), scopes.rend(), this).base() - 1);
@@ -222,14 +230,14 @@ class Scope {
   Client* client_;
   std::uint64_t number_ = 0;  // Counts up with each scope that is entered.
   bool open_ = false;
-  bool has_failed_ = false;  // It was left by an exception.
+  bool has_failed_ = false;  // It or its heir was left by an exception.
   unsigned long thread_ = 0;
   // The task or context. A strong reference would keep a task that was abandoned alive.
   PyObject* owner_ = nullptr;
   nb::object weak_owner_;
   nb::object generator_;  // Its frame.
   std::vector<Delegation> delegations_;
-  // Only open scopes are linked.
+  // An outer scope is open. One that has ended normally keeps it, as the heir of its writes.
   Scope* outer_ = nullptr;
   Set<Scope*> inner_;
   plasmid::Scope objects_;

@@ -202,6 +202,26 @@ def test_a_scope_that_an_exception_ends_undoes_its_unfinished_writes(cluster, he
         assert here.get_many([one, *many]) == [b"a", b"b"]
 
 
+@pytest.mark.parametrize("fails", [False, True])
+def test_a_write_that_outlasts_its_scope_passes_to_the_enclosing_one(cluster, here, fails):
+    store = AsyncStore(here)
+
+    async def main():
+        with contextlib.suppress(KeyError), here.scope():
+            with frozen(cluster.nodes[0]):
+                with here.scope(), here.scope():
+                    begun = asyncio.ensure_future(store.put(b"a"))
+                    await asyncio.sleep(0)
+                    writes = asyncio.gather(begun, store.put(b"b"), return_exceptions=True)
+                if fails:
+                    raise KeyError
+            assert here.get_many(await writes) == [b"a", b"b"]
+        assert [type(one) is plasmid.Cancelled for one in await writes] == [fails] * 2
+
+    asyncio.run(main())
+    wait_until_empty(here)
+
+
 def test_a_gathers_first_error_leaves_nothing_in_an_async_scope(here):
     store = AsyncStore(here)
 
