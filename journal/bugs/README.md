@@ -324,6 +324,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A forked child's views turned into other objects' bytes](client-forked-childs-views.md)
 - [An error that had been handled kept views pinned](client-handled-errors-kept-views-pinned.md)
 - [A large scope kept objects if its exit was interrupted](client-interrupted-scope-keeps-objects.md)
+- [`Scope.keep` of an iterator returned it exhausted](client-keep-returned-a-spent-iterator.md)
 - [A running worker kept a peer's old address after the machine had been replaced](client-kept-a-replaced-nodes-address.md)
 - [A child's view turned into another object's bytes after its parent had changed its IPC namespace](client-loan-ended-by-another-page.md)
 - [A forked child that held a view and had outlived its parent kept a killed node's whole store](client-orphan-keeps-a-killed-nodes-store.md)
@@ -333,6 +334,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [With thousands of asyncio writes waiting, later ones waited for a thread and heard late of a silent node](client-queued-asyncio-writes.md)
 - [Wait::ready on a Push was called once for each wait that had timed out](client-ready-of-a-push.md)
 - [Eight calls of `AsyncStore.run` held up every push, seal and end of a scope](client-run-held-up-other-asyncio-calls.md)
+- [A thread's scope missed what an older `asyncio.Runner` put](client-scope-missed-an-older-runner.md)
 - [A scope left behind the puts that its task had passed to gather or wait_for](client-scope-missed-its-own-calls.md)
 - [A scope freed the objects of other tasks and of a generator's consumer, and overlapping scopes ended in a segfault](client-scopes-of-others.md)
 - [A device that still wrote to a draft could change the object after its seal](client-sealed-draft-under-a-device.md)

@@ -92,6 +92,20 @@ std::vector<nb::object> running_generators(std::vector<Delegation>* assumed) {
   return generators;
 }
 
+Stack whole_stack() {
+  Stack stack{nb::none(), nb::none()};
+  for (nb::object frame = top_frame(); frame.is_valid(); frame = caller_of(frame)) {
+    stack.base = frame;
+    if (PyUnicode_CompareWithASCIIString(code_of(frame).co_qualname, "Runner.run") != 0) continue;
+    const nb::object module = nb::steal(PyFrame_GetGlobals(as_frame(frame)));
+    const nb::handle name = PyDict_GetItemString(module.ptr(), "__name__");
+    if (!name.is_valid() || !name.equal(nb::str("asyncio.runners"))) continue;
+    const nb::object locals = result_of([&] { return PyFrame_GetLocals(as_frame(frame)); });
+    stack.main_task = call_python(locals.attr("get"), nb::str("task"));
+  }
+  return stack;
+}
+
 bool Delegation::is_void() const {
   if (!is_suspended(delegate)) return false;
   const nb::object wanted = generator_of(delegate);

@@ -34,4 +34,10 @@ std::vector<nb::object> running_generators(std::vector<Delegation>* assumed = nu
 // Whether the generator with this frame has yet to end, and is not among the call's callers.
 bool is_suspended(nb::handle frame);
 
+struct Stack {
+  nb::object base;       // The outermost frame, which tells threads and greenlets apart.
+  nb::object main_task;  // That an asyncio.Runner on this stack waits for, or None.
+};
+Stack whole_stack();
+
 }  // namespace plasmid::python

@@ -18,6 +18,7 @@
 #include "bindings/caller.h"
 #include "bindings/errors.h"
 #include "bindings/interpreter.h"
+#include "bindings/plain_type.h"
 
 namespace plasmid::python {
 namespace {
@@ -26,8 +27,9 @@ using namespace nb::literals;
 
 class Scope;
 
-// The open scopes of each task, context and generator's frame, in the order of entering. The GIL
-// guards it. It is never destroyed, since daemon threads may still use it at exit.
+// The open scopes of each task, context, stack's base and generator's frame, in the order of
+// entering. The GIL guards it. It is never destroyed, since daemon threads may still use it at
+// exit.
 Map<PyObject*, std::vector<Scope*>>& open_scopes() {
   static auto* const scopes = new Map<PyObject*, std::vector<Scope*>>;
   return *scopes;
@@ -73,6 +75,7 @@ class Scope {
     }
     if (found == nullptr) found = last_of(task.is_none() ? current_context() : task, client);
     if (found == nullptr) found = around_context(client);
+    if (found == nullptr && !task.is_none()) found = around_runner(task, client);
     if (found != nullptr) return nb::find(found);
     Scope* lent = heir_of(scope_of_ticket());
     return lent != nullptr && lent->is_open_on(client) ? nb::find(lent) : nb::none();
@@ -93,7 +96,11 @@ class Scope {
     number_ = ++entered;
     thread_ = PyThread_get_thread_ident();
     nb::object owner = current_task();
-    if (owner.is_none()) owner = note_in_context();
+    if (owner.is_none()) {
+      owner = note_in_context();
+      const Stack stack = whole_stack();
+      if (stack.main_task.is_none() && !stack.base.is_none()) base_ = stack.base;
+    }
     owner_ = owner.ptr();
     weak_owner_ = weak_reference_to(owner);
     if (const auto generators = running_generators(&delegations_); !generators.empty()) {
@@ -108,6 +115,9 @@ class Scope {
 
   // An inner scope that has the object passes it outward, and so to this one.
   nb::object keep(nb::object refs) {
+    const bool can_be_read_again =
+        PlainType<Ref>::find_in(refs) != nullptr || nb::hasattr(refs, "__len__");
+    if (!can_be_read_again) refs = result_of([&] { return PySequence_List(refs.ptr()); });
     const std::vector<Ref> kept = one_or_many_refs(refs);
     for (std::vector<Scope*> scopes{this}; !scopes.empty();) {
       Scope& scope = *scopes.back();
@@ -160,7 +170,7 @@ class Scope {
     if (std::ranges::any_of(delegations_, &Delegation::is_void)) return false;
     const auto is_holder = [&](const Delegation& one) { return holder.is(one.delegate); };
     if (holder.is(generator_) || std::ranges::any_of(delegations_, is_holder)) return true;
-    return call_python(weak_owner_).is(holder) &&
+    return (holder.is(base_) || call_python(weak_owner_).is(holder)) &&
            !(generator_.is_valid() && is_suspended(generator_));
   }
 
@@ -188,6 +198,13 @@ class Scope {
     });
   }
 
+  // An asyncio.Runner runs each coroutine in the context that it began with, which may be older
+  // than the scope.
+  static Scope* around_runner(nb::handle task, const Client& client) {
+    const Stack stack = whole_stack();
+    return task.is(stack.main_task) ? last_of(stack.base, client) : nullptr;
+  }
+
   // Returns the context. A thread has none until a variable is set.
   nb::object note_in_context() const {
     const auto set = [](nb::handle value) {
@@ -200,6 +217,7 @@ class Scope {
 
   std::vector<PyObject*> holders() const {
     std::vector all{owner_};
+    if (base_.is_valid()) all.push_back(base_.ptr());
     if (generator_.is_valid()) all.push_back(generator_.ptr());
     for (const Delegation& one : delegations_) all.push_back(one.delegate.ptr());
     return all;
@@ -223,6 +241,7 @@ class Scope {
       scopes.erase(std::find(scopes.rbegin(), scopes.rend(), this).base() - 1);
       if (scopes.empty()) open_scopes().erase(holder);
     }
+    base_.reset();
     generator_.reset();
     delegations_.clear();
   }
@@ -235,6 +254,7 @@ class Scope {
   // The task or context. A strong reference would keep a task that was abandoned alive.
   PyObject* owner_ = nullptr;
   nb::object weak_owner_;
+  nb::object base_;       // Of the stack, if it was entered outside any task or Runner.
   nb::object generator_;  // Its frame.
   std::vector<Delegation> delegations_;
   // An outer scope is open. One that has ended normally keeps it, as the heir of its writes.
@@ -270,7 +290,8 @@ void bind_scope(nb::module_& module) {
   nb::class_<Scope>(module, "Scope",
                     "From Store.scope. Leaving its `with` block frees what was put inside it.")
       .def("keep", &Scope::keep, "refs"_a,
-           "Spares one object or many, and returns them. They pass to the enclosing scope, if any.")
+           "Spares one object or many, and returns them. They pass to the enclosing scope, if any."
+           "\n\nAn iterator, or any other iterable with no length, is returned as a list.")
       .def("__enter__", [](const nb::object& self) { return nb::cast<Scope&>(self).enter(self); })
       .def("__exit__", &Scope::exit)
       .def("_leave", &Scope::leave, "has_failed"_a)

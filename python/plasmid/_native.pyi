@@ -1,9 +1,9 @@
 # The types of python/bindings. `make format` copies the docstrings from there.
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from os import PathLike
 from pathlib import Path
-from typing import Any, Self, TypeVar, final
+from typing import Any, Self, TypeVar, final, overload
 
 from typing_extensions import Buffer
 
@@ -114,8 +114,19 @@ class Draft:
 class Scope:
     """From Store.scope. Leaving its `with` block frees what was put inside it."""
 
+    @overload
+    def keep(self, refs: Iterator[Ref]) -> list[Ref]:
+        """Spares one object or many, and returns them. They pass to the enclosing scope, if any.
+
+        An iterator, or any other iterable with no length, is returned as a list.
+        """
+
+    @overload
     def keep(self, refs: _Refs) -> _Refs:
-        """Spares one object or many, and returns them. They pass to the enclosing scope, if any."""
+        """Spares one object or many, and returns them. They pass to the enclosing scope, if any.
+
+        An iterator, or any other iterable with no length, is returned as a list.
+        """
 
     def _leave(self, has_failed: bool) -> list[Ref]: ...
     @property

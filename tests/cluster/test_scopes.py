@@ -5,6 +5,7 @@ import contextlib
 import contextvars
 import itertools
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -37,10 +38,37 @@ def test_a_scope_spares_a_thread_that_has_its_context(here):
     assert here.contains(refs[0])
 
 
+def test_keep_returns_the_refs_of_an_iterator(here):
+    with here.scope() as scope:
+        refs = scope.keep(map(here.put, [b"GAT", b"TACA"]))
+        assert scope.keep(refs) is refs
+    assert here.get_many(refs) == [b"GAT", b"TACA"]
+
+
 def test_a_threads_scope_covers_the_event_loop_that_runs_inside_it(here):
     with here.scope():
         asyncio.run(AsyncStore(here).put(b"brief"))
     wait_until_empty(here)
+
+
+def test_a_threads_scope_covers_what_an_older_runner_is_given_but_not_its_older_tasks(here):
+    store, go = AsyncStore(here), asyncio.Event()
+
+    async def load():
+        await go.wait()
+        return await store.put(b"index")
+
+    async def step(loader):
+        go.set()
+        return here.put(b"a"), *await asyncio.gather(store.put(b"b"), loader)
+
+    with asyncio.Runner() as runner:
+        loader = runner.get_loop().create_task(load())
+        with here.scope():
+            refs = runner.run(step(loader))
+        with ThreadPoolExecutor(1) as thread, here.scope():
+            refs += (thread.submit(asyncio.run, load()).result(),)
+    assert list(map(here.contains, refs)) == [False, False, True, True]
 
 
 def test_overlapping_scopes_do_not_pile_up(cluster, start_worker):
