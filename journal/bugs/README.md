@@ -220,6 +220,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Readers whose views of one object overlapped kept a large put from its room](store-hot-object-blocks-compaction.md)
 - [A read that hung kept the object's room, so another holder could not serve](store-hung-read-keeps-its-room.md)
 - [Idle streams of local objects kept their node busy, and made an error late](store-idle-streams-made-a-node-miss-ticks.md)
+- [A drain or a repair could take another node's room for reading spilled objects back](store-insisted-copy-took-the-room-to-read-back.md)
 - [A free of millions of objects got the caller's node killed](store-large-free-gets-its-node-killed.md)
 - [On a busy machine, a gather of millions made its node seem dead](store-large-gather-has-long-passes.md)
 - [A gather of millions of objects began in one round, and its node seemed dead](store-large-gather-stops-its-node.md)

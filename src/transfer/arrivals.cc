@@ -462,9 +462,8 @@ Failure Arrivals::why_not_primary(const Arrival& arrival) const {
   if (context_.draining) return failure_here(ErrorCode::kNodeUnreachable, Cause::kDraining);
   if (copy.is_unreadable()) return failure_here(ErrorCode::kObjectLost, Cause::kDiskFailed);
   if (is_over_quota(copy)) return failure_here(ErrorCode::kStoreFull, Cause::kOverQuota);
-  const wire::Keep keep = arrival.offer.keep;
-  const bool may_decline = (keep == wire::Keep::kPromoted || keep == wire::Keep::kIfRoomy) &&
-                           copy.is_visible() && !copy.host().must_be_kept();
+  const bool may_decline =
+      wire::is_placement(arrival.offer.keep) && copy.is_visible() && !copy.host().must_be_kept();
   if (!may_decline || admission_.leaves_headroom()) return {};
   return failure_here(ErrorCode::kStoreFull, Cause::kCrowded);
 }

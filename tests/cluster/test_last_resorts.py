@@ -135,6 +135,21 @@ def test_readers_that_overlap_are_served_once_a_disk_has_recovered(limited, read
     assert len(failures) >= 16
 
 
+def test_a_drain_leaves_another_node_its_room_to_read_back(start_cluster, scratch):
+    cluster = start_cluster(3, store="64MiB", timeout=20, full_timeout=1)
+    cluster.nodes[2].command += [f"--spill-dir={scratch}", "--spill-limit=25MiB"]
+    cluster.nodes[2].restart()
+    owner, leaving, full = map(cluster.connect, range(3))
+    owner.put(bytes(50 * MIB))  # It has room for the object, but not a quarter to spare.
+    [ref] = owner.scatter([bytes(6 * MIB)], [leaving.node])
+    saved = [full.put(bytes(8 * MIB)) for _ in range(9)]
+    fill(full)
+    cache_unpinned(full, ref)
+    leaving.drain()
+    for each in saved:
+        full.get(each).release()
+
+
 def test_a_gather_counts_the_pages_of_an_adopted_object_once(start_cluster):
     cluster = start_cluster(2, store="32MiB")
     store, remote = cluster.connect(0), cluster.connect(1).put(b"x")
