@@ -244,6 +244,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A put that fitted raised StoreFull because peers were being sent an object](store-serving-peers-failed-a-put.md)
 - [The slices of a gather each waited anew, so its error came late](store-slices-add-up-their-waits.md)
 - [A gather of small spilled objects on a healthy hard disk raised ObjectLost](store-slow-seeks-were-taken-for-a-hang.md)
+- [Small puts near the spill limit left a spilled object unreadable](store-small-puts-took-the-room-to-read-back.md)
 - [The spill file took more of the disk than its limit](store-spill-file-outgrows-its-limit.md)
 - [Two nodes with cache could not scatter a third of a store to each other](store-staged-object-split-the-room.md)
 - [A stopped put of many objects made others fail that fit](store-stopped-put-failed-others.md)

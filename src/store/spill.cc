@@ -27,6 +27,10 @@ constexpr std::uint64_t kLeastBatch = 16 * kMiB;
 constexpr std::size_t kMostQueued = 16'384;
 constexpr Duration kRestAfterFailure = std::chrono::seconds(1);
 
+std::uint64_t batch_for(const Store& store, std::uint64_t bytes) {
+  return std::max(bytes, std::min(store.capacity() / 16, kLeastBatch));
+}
+
 // The whole blocks of `hole` that `range` touches: those that no other object keeps.
 Extent own_blocks(Extent range, Extent hole, std::uint64_t block) {
   const std::uint64_t from = std::max(round_up(hole.offset, block), range.offset / block * block);
@@ -140,8 +144,7 @@ bool Spiller::make_room(std::uint64_t bytes) {
   }
   if (queued_ >= bytes) return !failed_;
   const bool was_idle = entries_.empty();
-  const std::uint64_t goal = std::max(bytes, std::min(store_.capacity() / 16, kLeastBatch));
-  unqueued_ = std::max(unqueued_, goal - queued_);
+  unqueued_ = std::max(unqueued_, batch_for(store_, bytes) - queued_);
   queue_some();
   if (was_idle) write_next();
   return (!entries_.empty() || file_.is_erasing()) && !failed_;  // Erasing makes room in the file.
@@ -160,9 +163,13 @@ void Spiller::try_disk_again(std::uint64_t lacking) {
   write_next();
 }
 
+// A primary that is larger than all in the file may be what has to make way. The file must still
+// take it after the spilling that these bytes cause.
 std::uint64_t Spiller::least_headroom(std::uint64_t bytes) const {
-  const bool can_make_room = !failed_ && file_.room() >= std::max(largest(), bytes);
-  return can_make_room ? 0 : largest();
+  const std::uint64_t in_the_way = store_.largest_primary();
+  const std::uint64_t needed =
+      in_the_way > largest() ? in_the_way + batch_for(store_, bytes) : std::max(largest(), bytes);
+  return !failed_ && file_.room() >= needed ? 0 : largest();
 }
 
 void Spiller::release(std::vector<Extent> ranges) {

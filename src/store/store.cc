@@ -1,5 +1,6 @@
 #include "store/store.h"
 
+#include <cstdlib>
 #include <functional>
 
 #include "base/check.h"
@@ -8,6 +9,7 @@ namespace plasmid {
 namespace {
 
 constexpr std::size_t kMostEvictedAtOnce = 16384;
+constexpr std::uint64_t kShareOfLarge = 16;
 
 }  // namespace
 
@@ -126,6 +128,9 @@ void Store::count_primary(Holdings& holdings, std::int64_t bytes) {
   primary_bytes_ += bytes;
   holdings.primary_bytes += bytes;
   if (holdings.are_detached) detached_bytes_ += bytes;
+  const auto footprint = static_cast<std::uint64_t>(std::abs(bytes));
+  if (footprint < capacity() / kShareOfLarge) return;
+  if ((large_primaries_[footprint] += bytes > 0 ? 1 : -1) == 0) large_primaries_.erase(footprint);
 }
 
 void Store::mark_detached(const Copy& copy) {

@@ -17,6 +17,7 @@
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <limits>
+#include <map>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -264,6 +265,10 @@ class Store {
 
   // These count each id, whether its bytes are in memory, on disk or shared.
   std::uint64_t primary_bytes() const { return primary_bytes_; }
+  // The footprint of the largest, or zero if that is under a sixteenth of the store.
+  std::uint64_t largest_primary() const {
+    return large_primaries_.empty() ? 0 : large_primaries_.rbegin()->first;
+  }
   std::uint64_t primary_bytes_of(OwnerId owner) const;
   struct Share {
     OwnerId owner;
@@ -343,7 +348,8 @@ class Store {
   std::vector<Extent> freed_spill_ranges_;
   std::uint64_t objects_ = 0;
   std::uint64_t primary_bytes_ = 0;
-  std::uint64_t detached_bytes_ = 0;  // Of primaries.
+  std::map<std::uint64_t, std::int64_t> large_primaries_;  // How many have each footprint.
+  std::uint64_t detached_bytes_ = 0;                       // Of primaries.
   std::uint64_t cache_bytes_ = 0;
   std::uint64_t idle_bytes_ = 0;
   std::uint64_t staged_bytes_ = 0;

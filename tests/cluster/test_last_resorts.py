@@ -150,6 +150,15 @@ def test_a_drain_leaves_another_node_its_room_to_read_back(start_cluster, scratc
         full.get(each).release()
 
 
+def test_small_puts_beside_a_large_view_leave_room_to_read_back(start_cluster, scratch):
+    options = {"spill_dir": scratch, "spill_limit": "128MiB"}
+    store = start_cluster(1, store="64MiB", timeout=20, full_timeout=1, **options).connect()
+    spilled, index = store.put(bytes(22 * MIB)), store.put(bytes(44 * MIB))
+    with store.get(index):
+        assert len(fill(store)) >= 40
+    store.get(spilled).release()
+
+
 def test_a_gather_counts_the_pages_of_an_adopted_object_once(start_cluster):
     cluster = start_cluster(2, store="32MiB")
     store, remote = cluster.connect(0), cluster.connect(1).put(b"x")
