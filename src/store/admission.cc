@@ -8,12 +8,7 @@ namespace {
 
 constexpr Duration kFirstPatience = std::chrono::milliseconds(20);
 constexpr std::uint64_t kShareToSlipPast = 256;
-constexpr Duration kBetweenTurns = std::chrono::milliseconds(250);
-// A request outlasts its timeout by at most this factor while a survey for it is unfinished.
-constexpr int kMostTimeoutsForSurvey = 4;
 constexpr Duration kLongestOutranked = std::chrono::seconds(1);
-// A lull lasts this long after its last event, so that the head has a turn.
-constexpr Duration kLull = 2 * kBetweenTurns;
 // One release can make room for hundreds of gathers.
 constexpr std::size_t kMostObjectsInRound = 65536;
 
@@ -386,91 +381,6 @@ bool Admission::join_holes(const Shortfall& shortfall, Line& line, bool leads) {
   if (compactor_.longest_stretch() < shortfall.footprint) return false;
   const auto bytes = std::clamp<std::uint64_t>(spiller_.spillable(), 1, shortfall.footprint);
   return (line.gate.is_open() || was_making_room) && spiller_.make_room(bytes);
-}
-
-void Admission::expire() {
-  expiry_is_due_ = has_unfinished_;
-  if (!expiry_is_due_) fail_expired();
-}
-
-// Requests are in order of age, and a later one has seen all the progress that an earlier one has.
-// So only the head and those that fail are looked at.
-void Admission::fail_expired() {
-  if (store_.mover().is_busy()) return;  // A request may be waiting for nothing but the move.
-  for (Line& line : lines_) {
-    for (auto next = line.requests.begin(); next != line.requests.end() && !has_lull(line);) {
-      AllocationRequest& request = *next++;
-      if (now_ - last_progress(request, line) >= full_timeout_) {
-        meet_or_fail(request, line);
-      } else if (!request.leads_) {
-        break;
-      }
-    }
-  }
-}
-
-// A request that fits has only been waiting behind one that does not, so it is met instead.
-void Admission::meet_or_fail(AllocationRequest& request, Line& line) {
-  if (request.leads_) line.head.backoff = {};
-  changed_ = true;
-  if (!request.is_unfinished_) {
-    const Attempt last = attempt(request, line);
-    if (!request.is_unfinished_ && !last.taken) fail_unless_excused(request, line, last);
-  }
-  request.is_last_try_ = request.is_unfinished_;
-}
-
-void Admission::fail_unless_excused(AllocationRequest& request, Line& line, const Attempt& last) {
-  if (last.is_making_room || awaits_survey(last.taken.error(), last_progress(request, line)))
-    return;
-  changed_ = true;
-  if (request.leads_ && begin_lull(line.head, last.taken.error())) return;
-  if (request.give_up()) request.unlink();
-}
-
-bool Admission::has_lull(const Line& line) const {
-  return now_ < line.head.lull_until && !line.requests.empty() && line.requests.front().leads_;
-}
-
-bool Admission::is_in_lull() const {
-  return std::ranges::any_of(lines_, [this](const Line& line) { return has_lull(line); });
-}
-
-bool Admission::begin_lull(Head& head, const Shortfall& shortfall) {
-  if (server_ == nullptr || head.lull_began != kNever || shortfall.is_of_heap) return false;
-  const std::uint64_t bytes =
-      server_->bytes_in_service(shortfall.lacking == 0 || spiller_.room_on_disk() > 0);
-  if (bytes == 0 || bytes + spiller_.spillable() < shortfall.lacking) return false;
-  head.lull_began = now_;
-  head.lull_until = now_ + kLull;
-  head.is_lull_draining = true;
-  return true;
-}
-
-// A lull goes on while its pins drain, then while holes are sought, and then while room is made.
-void Admission::follow_lull(Head& head) {
-  if (head.is_lull_draining && server_->bytes_in_service(true) == 0) {
-    head.is_lull_draining = false;
-    head.backoff = {};
-    head.lull_until = now_ + kLull;
-    compactor_.forget_surveys_before(kNever);
-    changed_ = true;
-  }
-  const std::uint64_t hole = head.shortfall.footprint;
-  const bool may_help =
-      head.is_lull_draining || (hole > 0 && !compactor_.has_found_no_hole_for(hole));
-  if (head.is_making_room || (may_help && now_ - head.lull_began < full_timeout_)) {
-    head.lull_until = now_ + kLull;
-  }
-}
-
-// A request is not refused for pins that a survey saw long ago, nor while a survey is under way.
-bool Admission::awaits_survey(const Shortfall& shortfall, Time progress) {
-  if (shortfall.footprint == 0 || now_ - progress >= kMostTimeoutsForSurvey * full_timeout_) {
-    return false;
-  }
-  compactor_.forget_surveys_before(progress + (full_timeout_ / 2));
-  return !compactor_.has_found_no_hole_for(shortfall.footprint);
 }
 
 bool Admission::idle() const {

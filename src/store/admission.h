@@ -190,6 +190,7 @@ class Admission {
   // reserves nothing, so a head that has waited for a second becomes *overdue*, and its line then
   // goes before all the others.
   enum class Rank : std::uint8_t { kWorker, kPush, kStaging };
+  static constexpr Duration kBetweenTurns = std::chrono::milliseconds(250);
 
   Admission(Store& store, Spiller& spiller, Duration full_timeout, const Time& now)
       : store_(store), spiller_(spiller), full_timeout_(full_timeout), now_(now) {}

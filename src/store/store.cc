@@ -319,7 +319,8 @@ void Store::count_idle(Epoch held_since, std::int64_t bytes) {
 }
 
 // Memory counts as taken anew by each use. A primary that is pinned only to be freed keeps its
-// epoch, since that release is what a request may have been waiting for.
+// epoch, since that release is what a request may have been waiting for. See also
+// set_reads_renew().
 void Store::on_first_pin(Copy& copy, bool is_use) {
   if (copy.adopted_from() != nullptr && copy.adopted_from()->pins++ == 0)
     return on_first_pin(*copy.adopted_from(), is_use);
@@ -330,7 +331,7 @@ void Store::on_first_pin(Copy& copy, bool is_use) {
   } else {
     cache_bytes_ -= copy.own.extent.length;
   }
-  if (is_use || !copy.is_idle()) copy.own.held_since = epoch_;
+  if ((is_use && reads_renew_) || !copy.is_idle()) copy.own.held_since = epoch_;
   count_pinned(copy.own.held_since, static_cast<std::int64_t>(copy.own.extent.length));
 }
 

@@ -284,6 +284,8 @@ class Store {
   // Grows whenever memory is released, loses its last pin, or begins to be moved.
   std::uint64_t releases() const { return releases_ + mover_.moves_begun(); }
 
+  // Whether the read of an idle primary makes its memory count as taken anew.
+  void set_reads_renew(bool renew) { reads_renew_ = renew; }
   Epoch begin_epoch() { return ++epoch_; }
   // Begins an epoch, and keeps the tally from then on, until it is unlinked.
   void start(Tally& tally);
@@ -356,6 +358,7 @@ class Store {
   std::uint64_t releases_ = 0;
   std::uint64_t retentions_ = 0;
   Epoch epoch_ = 0;
+  bool reads_renew_ = true;
   News news_;
   List<Tally> tallies_;
 };
