@@ -24,8 +24,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [Puts of many objects can still deadlock if a view splits the store](store-batched-puts-deadlock-beside-a-view.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)
-- [A put that can never fit can stall workers that replace their objects](store-hopeless-put-stalls-workers.md)
-- [A large put is starved by small objects that are put, read and soon freed](store-large-put-starved-by-objects-that-are-read.md)
 - [A last copy that no other node can take may keep spilled objects from being read](store-last-copy-in-the-room-to-read-back.md)
 - [Calls that each need over half of the same other node's room can raise StoreFull](store-puts-to-others-deadlock.md)
 - [A put of many objects that was stopped for a while can deadlock with another](store-resumed-put-can-deadlock.md)
@@ -217,6 +215,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Gathers and small objects took heap without limit, until the kernel killed the node](store-heap-gets-a-node-killed.md)
 - [The records of detached objects grew with their readers, whatever heap was left](store-holders-of-detached-objects-take-heap-unasked.md)
 - [Freeing objects made a node's heap grow past its documented size](store-holes-take-more-heap-than-objects.md)
+- [A put that could never fit stalled workers that replace their objects](store-hopeless-put-stalls-workers.md)
 - [Readers whose views of one object overlapped kept a large put from its room](store-hot-object-blocks-compaction.md)
 - [A read that hung kept the object's room, so another holder could not serve](store-hung-read-keeps-its-room.md)
 - [Idle streams of local objects kept their node busy, and made an error late](store-idle-streams-made-a-node-miss-ticks.md)
@@ -224,6 +223,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A free of millions of objects got the caller's node killed](store-large-free-gets-its-node-killed.md)
 - [On a busy machine, a gather of millions made its node seem dead](store-large-gather-has-long-passes.md)
 - [A gather of millions of objects began in one round, and its node seemed dead](store-large-gather-stops-its-node.md)
+- [A large put was starved by small objects that were put, read and soon freed](store-large-put-starved-by-objects-that-are-read.md)
 - [A large put was starved by small objects that were put and soon freed](store-large-put-starved-by-small-puts.md)
 - [Pushed copies that had been declined got their owner's node killed when they became the last](store-last-copies-killed-their-owner.md)
 - [A read of a damaged local copy gave the wrong bytes and no error](store-local-read-gives-damaged-bytes.md)

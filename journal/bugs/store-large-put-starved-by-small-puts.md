@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** Small puts wait for the large one. Behind a hopeless one they can wait a few times, each for up to about twice the life of their objects.
 
-**Review.** If the small objects are also read, [the put still starves](store-large-put-starved-by-objects-that-are-read.md).
+**Review.** If the small objects were also read, [the put still starved](store-large-put-starved-by-objects-that-are-read.md).

@@ -81,12 +81,9 @@ void Gather::take_in() {
     intake.all.add(ref);
     const Copy* copy = intake.is_all_here ? find_in_memory(ref) : nullptr;
     intake.is_all_here = copy != nullptr;
-    if (copy == nullptr) continue;
-    if (copy->host().pins == 0) {
-      intake.unpinned_bytes += copy->storage().extent.length;
-    } else if (admission_.could_yield_room(*copy)) {
-      intake.shared_bytes += copy->storage().extent.length;
-    }
+    if (copy == nullptr || !admission_.could_yield_room(*copy)) continue;
+    (copy->host().pins == 0 ? intake.unpinned_bytes : intake.shared_bytes) +=
+        copy->storage().extent.length;
   }
   if (is_long()) watch(std::span(targets_).subspan(first));
   targets_.size() < size_ ? pace_.resume_later(*this) : ask_for_room();

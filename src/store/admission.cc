@@ -158,9 +158,17 @@ bool Admission::admit_waiting() {
   changed_ = was_overdue_ && !is_overdue;
   changed_ = compactor_.finish_move(now_) || changed_;
   was_overdue_ = is_overdue;
+  store_.set_reads_renew(!awaits_only_frees());
   releases_seen_ = store_.releases();
   if (std::exchange(expiry_is_due_, false)) fail_expired();
   return admitted || changed_;
+}
+
+// Then a primary is in the way from when it took its room until it is freed, however it is read.
+bool Admission::awaits_only_frees() const {
+  return !spiller_.can_spill() && std::ranges::all_of(lines_, [](const Line& line) {
+    return line.requests.empty() || line.head.shortfall.lacking > 0;
+  });
 }
 
 void Admission::close(Line& line, Duration patience) {

@@ -205,9 +205,8 @@ class Admission {
   // The same for a worker. A request for very few `bytes` slips past a closed line, as long as all
   // the requests that have slipped past add up to very little.
   void submit_for_worker(AllocationRequest& request, std::uint64_t bytes);
-  // The same for a read of copies that are all in memory, of which `bytes` are not pinned yet. It
-  // needs no room, but its pins keep room from others.
-  // `shared_bytes` are those of the others that could_yield_room().
+  // The same for a read of copies that are all in memory. It needs no room, but its pins keep room
+  // from others. Of the copies that could_yield_room(), `shared_bytes` are pinned and `bytes` not.
   void submit_local_read(AllocationRequest& request, std::uint64_t bytes,
                          std::uint64_t shared_bytes);
   // Whether this copy could be evicted or spilled if it had no pins.
@@ -296,6 +295,7 @@ class Admission {
 
   bool is_for_workers(const Line& line) const { return &line == &lines_.front(); }
   const Line* overdue_line() const;
+  bool awaits_only_frees() const;
   void close(Line& line, Duration patience);
   void open(Line& line);
   void start_with_new_head(Line& line, bool has_moved_up);

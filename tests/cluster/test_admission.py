@@ -92,11 +92,6 @@ def test_a_large_claim_is_not_starved_by_small_ones(patient, way):
     in_parallel(claim, *(functools.partial(hog, 0.1 + 0.017 * i) for i in range(6)))
 
 
-@pytest.mark.xfail(
-    raises=plasmid.StoreFull,
-    reason="journal/bugs/store-large-put-starved-by-objects-that-are-read.md",
-    strict=False,
-)
 def test_a_large_put_is_not_starved_by_objects_that_are_put_read_and_freed(start_cluster):
     cluster, done = start_cluster(1, store="64MiB", full_timeout=2), threading.Event()
 

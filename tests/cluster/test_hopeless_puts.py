@@ -58,7 +58,6 @@ def test_a_hopeless_put_holds_up_no_workers_that_share_a_view(start_cluster, bac
     assert longest_step(cluster, background, make_step) < FULL_TIMEOUT / 5
 
 
-@pytest.mark.xfail(reason="journal/bugs/store-hopeless-put-stalls-workers.md", strict=False)
 def test_a_hopeless_put_holds_up_no_workers_that_replace_their_objects(start_cluster, background):
     cluster = start_cluster(1, timeout="10m", full_timeout=FULL_TIMEOUT)
     here = cluster.connect(0)

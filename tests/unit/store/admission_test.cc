@@ -216,6 +216,8 @@ class ChurningStore : public FullStore {
       worker.put.reset();
       worker.object = add_primary();
       worker.since = now_;
+    } else if (reads_ && !worker.put && worker.object && now_ - worker.since == milliseconds(50)) {
+      store_.pin(*worker.object);
     } else if (!worker.put && now_ - worker.since >= milliseconds(100)) {
       if (worker.object) store_.drop(*store_.find(*worker.object), ErrorCode::kObjectFreed);
       admission_.admit_waiting();
@@ -236,19 +238,27 @@ class ChurningStore : public FullStore {
     for (int i = 0; i < 3; ++i) workers_.emplace_back(now_ - milliseconds(33 * i));
   }
 
+  void claim_all_often() {
+    churn(milliseconds(500));
+    for (int i = 0; i < 20; ++i) {
+      const Asker& large = ask(4 * kKiB);
+      while (!large.space && !large.gave_up) churn(milliseconds(1));
+      ASSERT_TRUE(large.space);
+      release_one();
+      churn(milliseconds(300 + (7 * i)));
+    }
+  }
+
   std::deque<Worker> workers_;
+  bool reads_ = false;  // Each object is read half-way through its life.
   std::uint64_t objects_ = 0;
 };
 
-TEST_F(ChurningStore, ALargeClaimIsNotStarvedByPrimariesThatAreSoonFreed) {
-  churn(milliseconds(500));
-  for (int i = 0; i < 20; ++i) {
-    const Asker& large = ask(4 * kKiB);
-    while (!large.space && !large.gave_up) churn(milliseconds(1));
-    ASSERT_TRUE(large.space);
-    release_one();
-    churn(milliseconds(300 + (7 * i)));
-  }
+TEST_F(ChurningStore, ALargeClaimIsNotStarvedByPrimariesThatAreSoonFreed) { claim_all_often(); }
+
+TEST_F(ChurningStore, ALargeClaimIsNotStarvedByPrimariesThatAreReadAndSoonFreed) {
+  reads_ = true;
+  claim_all_often();
 }
 
 TEST_F(ChurningStore, AHopelessClaimHoldsNobodyUpForLongThoughWhatIsInItsWayIsRead) {
