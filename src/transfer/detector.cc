@@ -300,10 +300,14 @@ void Detector::on_dial(PeerId link) {
 void Detector::on_far_dial_opened(PeerId link) {
   if (is_probe_link(link)) return;
   Node& node = node_at(link);
-  Ticks most_overdue = overdue(node.record);
-  for (const auto& [id, owner] : node.owners)
-    most_overdue = std::max(most_overdue, overdue(*owner));
-  if (most_overdue < kPatience - kAskAfter || most_overdue >= kPatience) return;
+  const auto unless_failed = [this](const Record& record) {
+    return overdue(record) < kPatience ? overdue(record) : 0;
+  };
+  Ticks most_overdue = unless_failed(node.record);
+  for (const auto& [id, owner] : node.owners) {
+    most_overdue = std::max(most_overdue, unless_failed(*owner));
+  }
+  if (most_overdue < kPatience - kAskAfter) return;
   const Ticks left = kPatience + kMostForDistance - most_overdue;
   node.slow_until = std::max(node.slow_until, context_.ticks + left);
 }
