@@ -477,7 +477,7 @@ The notes were not traced one by one.
 ### The findings at 7b50c34
 | Finding | What was seen | Likely cause |
 |---|---|---|
-| `no_hang` (B2, B3) in `secure` | A drain with a patience of 4 s succeeded after 24.4 s, against a limit of 20 s | From 1 s into the drain, some node was always cut off from the draining node, or dead. The drain ended 0.55 s after the last such cut. Its primaries did not change for the last 11 s. Owners' answers also count as progress, but the record does not show them, so it cannot say whether the drain should have given up (O7) |
+| `no_hang` (B2, B3) in `secure` | A drain with a patience of 4 s succeeded after 24.4 s, against a limit of 20 s | From 1 s into the drain, some node was always cut off from the draining node, or dead. The drain ended 0.55 s after the last such cut. Its primaries did not change for the last 11 s. Owners' answers also count as progress, but the record does not show them, so it cannot say whether the drain should have given up (O7). A later reading found no broken promise: patience bounds the time between gains, not the drain. Each gain is a new low in what is left, a batch that an owner has checked for the first time, bytes beyond an object's best, or a clean round that doubles its own time limit. A cut by itself gives none of these, but each heal lets another owner answer |
 | 24 noisy `path_read_once` (10b) in `calm` | For 3 s, opens read the master copy again, even where their own node had it and the open took 30 ms | Plasmid: [a master copy in tmpfs is hashed](../bugs/datasets-tmpfs-master-with-a-writer-is-hashed.md) while any page of the machine is pinned. A reproducer made direct reads at about that time |
 | 50 noisy findings in `resets`, `churn` and `secure` | Errors for nodes that answered, and late errors. All came during storms of resets, with a host stalled for over 75% of a timeout | Probably the machine: a node that waits for a core cannot finish a handshake and an answer between two resets. The comparison below shows no such error without stalls |
 | 1 noisy `owner_in_time` in `secure` | A gather raised `OwnerDied` just over `T` after it began, once the freeze of its own node is taken off | Stalls took 1.53 s of that time |
