@@ -227,7 +227,10 @@ void Directory::on_locate(const wire::Locate& locate) {
   std::vector<Address> holders;
   for (std::size_t i = 0; record != nullptr && i < record->locations.size(); ++i) {
     const Location& location = record->locations[i];
-    const bool is_credible = location.role() == Role::kKept ||
+    // A firewall may refuse for a moment, so such a primary is named until it has been replaced.
+    const bool may_be_back_soon = location.role() == Role::kSpare && !record->is_saved() &&
+                                  holders_.has_refused_lately(location.holder());
+    const bool is_credible = location.role() == Role::kKept || may_be_back_soon ||
                              (location.has_copy() && !holders_.is_down(location.holder()));
     if (is_credible && holders.size() < wire::kMostItems) {
       holders.push_back(holders_.address(location.holder()));

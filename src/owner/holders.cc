@@ -106,9 +106,7 @@ bool Holders::any_may_return() const {
 }
 
 bool Holders::any_refused_lately() const {
-  return any_down() && std::ranges::any_of(holders_, [](const Holder& holder) {
-           return holder.down && holder.refused && holder.down_for < kBeatsToGiveUp;
-         });
+  return any_down() && std::ranges::any_of(holders_, &Holder::has_refused_lately);
 }
 
 void Holders::doubt_the_guarded() {

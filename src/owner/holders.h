@@ -98,6 +98,7 @@ class Holders {
   bool any_may_return() const;
   // The same, of the nodes that are taken for dead only because they refused a dial.
   bool any_refused_lately() const;
+  bool has_refused_lately(HolderIndex index) const { return holders_[index].has_refused_lately(); }
 
   // Racks count only if the owner's own node has a label. Finding out about others takes probes.
   bool have_racks() const { return rack(kOwnNode).value_or(wire::Rack{}) != wire::Rack{}; }
@@ -127,6 +128,8 @@ class Holders {
 
  private:
   struct Holder {
+    bool has_refused_lately() const { return down && refused && down_for < kBeatsToGiveUp; }
+
     Address address;
     std::optional<wire::Rack> rack{};
     bool listed = false;

@@ -44,6 +44,18 @@ class Refusals : public Repair {
   bool has_call_succeeded() { return !take<wire::Replicated>(outbox_).at(0).items.at(0); }
 };
 
+TEST_F(Refusals, APrimaryWhoseNodeRefusesDialsIsNamedForAsLongAsAFirewallMayBeTheCause) {
+  const auto locate = [this] {
+    hear(encoded(wire::Locate{from(0), 5, 1}));
+    return take<wire::Located>(outbox_).at(0).items;
+  };
+  kill(2);
+  for (Ticks beats = 0; beats < kBeatsToGiveUp; ++beats, beat({2})) {
+    EXPECT_THAT(locate(), UnorderedElementsAre(node(1), node(2)));
+  }
+  EXPECT_THAT(locate(), ElementsAre(node(1)));
+}
+
 TEST_F(Refusals, ARepairGetsPastAnyNumberOfFullNodes) {
   kill(2);
   const auto answer_of = [](int number, wire::Keep keep) {
