@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** One new message. A destination polls the holder of each waiting offer every three ticks. An owner that is silent for a whole timeout now fails a waiting push, as it fails one that is under way.
 
-**Review.** An independent review kept 24 pushes of two copies waiting, in four runs on real nodes. It paused senders, holders, the owner and the destination for `0.42 T`, drained or killed the home, and freed four objects out of turn. No push failed falsely, and the rest arrived in order. A push that [gave up its room got a new timeout](pushes-giving-way-renewed-a-timeout.md), which is fixed. One that is [not offered yet](pushes-far-down-a-queue-miss-a-loss.md) is still open.
+**Review.** An independent review kept 24 pushes of two copies waiting, in four runs on real nodes. It paused senders, holders, the owner and the destination for `0.42 T`, drained or killed the home, and freed four objects out of turn. No push failed falsely, and the rest arrived in order. A push that [gave up its room got a new timeout](pushes-giving-way-renewed-a-timeout.md), which is fixed. One that is [not offered yet](pushes-far-down-a-queue-miss-a-loss.md) was fixed later.

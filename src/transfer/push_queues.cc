@@ -65,6 +65,9 @@ Map<ObjectId, PushQueues::Queue*> PushQueues::scatters_to(PeerId peer) const {
 
 void PushQueues::start(const std::shared_ptr<PushOrder>& order) {
   const PeerId to = order->items.front().to;
+  if (order->keep == wire::Keep::kCache) {
+    order->first_serial = std::exchange(next_serial_, next_serial_ + order->size());
+  }
   const bool must_wait = order->keep == wire::Keep::kCache && entering_.contains(to);
   order->intake || must_wait ? entering_[to].push_back(order) : enter(order);
 }
@@ -120,6 +123,8 @@ void PushQueues::cancel(PushOrder& order) {
   if (order.settled == order.size() || std::exchange(order.cancelled, true)) return;
   if (order.keep != wire::Keep::kCache) {
     for (PushOrder::Item& item : order.items) item.staged = {};
+  } else {
+    stop_monitoring(order.items.front().to, order.first_serial, order.size());
   }
   retract(order);
   for (const auto& [peer, id] : order.queues) {
@@ -320,6 +325,7 @@ void PushQueues::settle(Entry& entry, const Failure& failure) {
   item.staged = {};
   PushOrder& order = *entry.order;
   if (order.keep == wire::Keep::kCache) destinations_.at(item.to)->last_push_ended = context_.now;
+  if (entry.index + order.monitored >= order.size()) stop_monitoring(item.to, entry.serial(), 1);
   if (++order.settled < order.size() || order.cancelled) return;
   retract(order);
   order.on_done();
@@ -351,6 +357,7 @@ void PushQueues::on_reset(PeerId peer, const Set<ObjectId>& owed) {
     queue.offered.clear();
     queue.offered_bytes = 0;
     queue.window.reset();
+    queue.must_repeat_monitors = true;
   }
   to->offered = to->lent = 0;
   forecasts_.on_reset(peer);
@@ -361,6 +368,7 @@ void PushQueues::on_reset(PeerId peer, const Set<ObjectId>& owed) {
 std::vector<PeerId> PushQueues::tick() {
   std::vector<PeerId> silent;
   for (const auto& [peer, to] : destinations_) {
+    if (Queue* pushes = find_queue(peer, wire::QueueId::kPushes)) tick_monitors(*pushes);
     const auto is_due = [&, id = peer](Time since) { return detector_.has_timed_out(id, since); };
     if (!is_due(Time::min())) continue;
     bool any = false;
@@ -392,6 +400,7 @@ void PushQueues::flush() {
     if (queue.has_cancelled) erase_void(queue);
     changed_.pop_front();
     if (!queue.ListHook<Starved>::is_linked()) offer_more(queue);
+    if (queue.wants_monitors) monitor_more(queue);
     serve_starved(queue.to);
     erase_if_empty(queue);
   }
@@ -416,6 +425,11 @@ void PushQueues::offer_more(Queue& queue) {
   const std::size_t window =
       queue.window.value_or(std::max(kFirstWindow / to.queues.size(), wire::kFewestOffersOfQueue));
   while (!queue.waiting.empty() && queue.offered.size() < window) {
+    if (queue.waiting.front().is_closed) {
+      queue.waiting.pop_front();
+      --queued_;
+      continue;
+    }
     if (!queue.offered.empty() && to.offered >= wire::kMostLastingOffers) return;
     if (to.offered + queue.offered.size() >= wire::kMostOffers) {
       if (queue.offered.empty()) enlist(to.starved, queue);
@@ -432,14 +446,17 @@ void PushQueues::offer_more(Queue& queue) {
     ++to.offered;
     const PushOrder::Item& item = entry.item();
     queue.offered_bytes += item.ref.size;
-    // No more than a timeout of a call's age can matter.
-    const Duration age = std::min(context_.now - entry.order->since, context_.settings.timeout);
-    const auto age_ms = static_cast<std::uint32_t>(age / std::chrono::milliseconds(1));
     const bool is_detached = item.ref.id.owner == context_.settings.resident();
     peers_.send(to.peer, wire::Offer{item.ref, holds(item.ref) ? 1U : 0U, entry.order->keep,
-                                     queue.id, entry.number, age_ms,
+                                     queue.id, entry.number, age_ms(*entry.order),
                                      std::exchange(entry.was_offered, true), is_detached});
   }
+}
+
+// No more than a timeout of a call's age can matter.
+std::uint32_t PushQueues::age_ms(const PushOrder& order) const {
+  const Duration age = std::min(context_.now - order.since, context_.settings.timeout);
+  return static_cast<std::uint32_t>(age / std::chrono::milliseconds(1));
 }
 
 bool PushQueues::holds(const Ref& ref) const {

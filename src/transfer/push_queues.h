@@ -23,6 +23,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -62,8 +63,10 @@ struct PushOrder {
   std::vector<std::pair<PeerId, wire::QueueId>> queues{};
   std::vector<Need> needs{};  // What its destination has been told to expect.
   std::unique_ptr<Intake> intake{};
-  std::size_t entered = 0;   // How many of `items` have been queued,
-  std::size_t forecast = 0;  // and how many `needs` covers.
+  std::size_t entered = 0;         // How many of `items` have been queued,
+  std::size_t forecast = 0;        // and how many `needs` covers.
+  std::uint64_t first_serial = 0;  // Of a worker's push. Its items are numbered from this on.
+  std::size_t monitored = 0;       // How many of its last items have had their turn to be.
   std::size_t offers = 0;
   std::size_t settled = 0;
   bool cancelled = false;
@@ -93,6 +96,7 @@ class PushQueues {
   void on_full(PeerId peer, const wire::Full& full);
   void on_waiting(PeerId peer, const wire::Waiting& waiting);
   void on_failed(PeerId peer, const wire::Failed& failed);
+  void on_monitor_failed(PeerId peer, const wire::MonitorFailed& failed);
   void on_needs_disk(PeerId peer, const wire::NeedsDisk& needs);
   // The connection that has just ended kept up with all that was sent on it.
   void on_progress(PeerId peer);
@@ -126,7 +130,10 @@ class PushQueues {
 
     PushOrder::Item& item() const { return order->items[index]; }
     std::uint64_t footprint() const { return Layout(item().ref.size).footprint(); }
+    // The entries that wait in a queue of pushes are sorted by this.
+    std::uint64_t serial() const { return order->first_serial + index; }
   };
+  using Entries = std::deque<Entry>;
 
   // What the entries of one queue have in common.
   struct Key {
@@ -150,14 +157,17 @@ class PushQueues {
     Destination& to;
     Key key;
     wire::QueueId id;
-    std::deque<Entry> offered;
-    std::deque<Entry> waiting;
+    Entries offered;
+    Entries waiting;
     std::uint64_t offered_bytes = 0;
     std::uint64_t next_number = 0;
     std::optional<std::size_t> window;  // Once the destination has said how many it can take.
     bool has_cancelled = false;         // They are erased at the next flush, all in one pass.
     FruitlessTries restarts;            // Only those that cut off one of its own objects.
     bool is_bystander = false;          // Since the last of those, one has cut off only others.
+    std::set<std::uint64_t> monitored;  // By the destination, until they are settled. As serials.
+    bool wants_monitors = false;        // One has failed since the last flush.
+    bool must_repeat_monitors = false;
   };
 
   // It exists while it has a queue, and a queue while it has an entry.
@@ -198,6 +208,16 @@ class PushQueues {
   bool fail_if(Queue& queue, Predicate is_due);
   void erase_void(Queue& queue);
   void erase_if_empty(Queue& queue);
+  std::uint32_t age_ms(const PushOrder& order) const;
+
+  // In push_monitoring.cc.
+  static Entries::iterator first_from(Queue& queue, std::uint64_t serial);
+  static Entry* find_waiting(Queue& queue, std::uint64_t serial);
+  void monitor_more(Queue& queue);
+  void monitor_batch(Queue& queue, PushOrder& order, std::size_t count);
+  void send_monitor(const Queue& queue, const Entry& entry);
+  void tick_monitors(Queue& queue);
+  void stop_monitoring(PeerId peer, std::uint64_t first, std::size_t count);
 
   const Context& context_;
   Peers& peers_;
@@ -207,6 +227,7 @@ class PushQueues {
   std::uint64_t abandoned_bytes_ = 0;
   StableMap<PeerId, Destination> destinations_;
   std::uint64_t last_queue_id_ = 0;
+  std::uint64_t next_serial_ = 0;
   List<Queue, Changed> changed_;
   std::map<PeerId, std::deque<std::shared_ptr<PushOrder>>> entering_;
   Time last_step_ = Time::min();

@@ -30,6 +30,7 @@ Transfer::Transfer(Context& context, const Memory& memory, Links& links)
       fetcher_(context, peers_, detector_, questions_, store_, leases_, receiver_, swarms_),
       pushes_(context, peers_, detector_, store_),
       expected_(peers_, detector_),
+      monitors_(context, peers_, detector_, store_, fetcher_),
       arrivals_(context, peers_, detector_, dialbacks_, store_, memory.admission, fetcher_, leases_,
                 handovers_, spill_buffers_, restorer_) {}
 
@@ -195,6 +196,8 @@ bool Transfer::on_push_message(PeerId peer, const wire::Message& message) {
       [&](const wire::Full& full) { pushes_.on_full(peer, full); },
       [&](const wire::Waiting& waiting) { pushes_.on_waiting(peer, waiting); },
       [&](const wire::Failed& failed) { pushes_.on_failed(peer, failed); },
+      [&](const wire::Monitor& monitor) { monitors_.on_monitor(peer, monitor); },
+      [&](const wire::MonitorFailed& failed) { pushes_.on_monitor_failed(peer, failed); },
       [&](const wire::NeedsDisk& needs) { pushes_.on_needs_disk(peer, needs); },
   };
   return wire::PushKinds::dispatch(message, cases);
@@ -246,6 +249,7 @@ void Transfer::on_reset(PeerId link, Cause cause) {
   }
   arrivals_.on_reset(link);
   expected_.on_reset(link);
+  monitors_.on_reset(link);
   uploads_.on_reset(link);
   swarms_.on_reset(link);
   fetcher_.on_reset(link);
@@ -297,6 +301,7 @@ std::vector<PeerId> Transfer::tick() {
   dialbacks_.tick();
   sweeps_.tick();
   arrivals_.tick();
+  monitors_.tick();
   handovers_.tick();
   spill_buffers_.tick();
   receiver_.tick();

@@ -9,6 +9,7 @@
 #include "transfer/arrivals.h"
 #include "transfer/fetcher.h"
 #include "transfer/handovers.h"
+#include "transfer/monitors.h"
 #include "transfer/push_queues.h"
 #include "transfer/sweeps.h"
 
@@ -117,6 +118,7 @@ class Transfer {
   Fetcher fetcher_;
   PushQueues pushes_;
   Expected expected_;
+  Monitors monitors_;
   Arrivals arrivals_;
 };
 

@@ -251,6 +251,22 @@ struct Failed {
   Failure failure;
 };
 
+// "A push that I have yet to offer needs this object. Tell me if it can no longer come."
+struct Monitor {
+  static constexpr std::uint32_t kKind = 61;
+  Ref ref{};
+  std::uint64_t number = 0;   // The sender's name for this request.
+  std::uint32_t age_ms = 0;   // As in Offer,
+  std::uint16_t held = 0;     // and so is this.
+  std::uint16_t is_over = 0;  // The push has been settled. Only `number` is set.
+};
+
+struct MonitorFailed {
+  static constexpr std::uint32_t kKind = 62;
+  std::uint64_t number;
+  Failure failure;
+};
+
 // "This placement needs my disk, which has stalled." The sender moves it to a queue of such offers.
 struct NeedsDisk {
   static constexpr std::uint32_t kKind = 58;
@@ -259,8 +275,8 @@ struct NeedsDisk {
 };
 
 using SwarmKinds = Kinds<Subscribe, Unsubscribe, Availability, Have, More>;
-using PushKinds =
-    Kinds<Offer, Expect, Withdraw, Stored, Refused, Noted, Full, Waiting, Failed, NeedsDisk>;
+using PushKinds = Kinds<Offer, Expect, Withdraw, Stored, Refused, Noted, Full, Waiting, Failed,
+                        NeedsDisk, Monitor, MonitorFailed>;
 using BlockKinds = Kinds<Grant, GrantLimit, Ack, Audit, Referral, Query, Answers>;
 
 }  // namespace plasmid::wire

@@ -25,17 +25,24 @@ def test_a_push_that_waits_for_room_fails_when_its_object_is_gone(start_cluster,
         push.wait(4)
 
 
-@pytest.mark.xfail(reason="journal/bugs/pushes-far-down-a-queue-miss-a-loss.md", strict=False)
-def test_a_push_far_behind_one_that_waits_for_room_fails_when_its_owner_dies(start_cluster):
-    cluster = start_cluster(3, store="16MiB", timeout=1)
+@pytest.mark.parametrize("count", [1, 3000])
+@pytest.mark.parametrize("error", [plasmid.ObjectLost, plasmid.OwnerDied])
+def test_a_push_far_behind_one_that_waits_for_room_fails_when_its_objects_are_gone(
+    start_cluster, error, count
+):
+    cluster = start_cluster(3, store="16MiB", timeout=2)
     pusher, target, doomed = map(cluster.connect, range(3))
-    target.put(bytes(10 * MIB))
-    pusher.push(pusher.put_many([bytes(10 * MIB)] + [b"small"] * 64), target.node)
-    push = pusher.push(doomed.put(b"last"), target.node)
+    owner, home = (pusher, doomed) if error is plasmid.ObjectLost else (doomed, pusher)
+    refs = owner.scatter([b"last"] * count, [home.node] * count)
+    in_the_way = target.put(bytes(10 * MIB))
+    first = pusher.push(pusher.put_many([bytes(10 * MIB)] + [b"small"] * 64), target.node)
+    push = pusher.push(refs, target.node)
     wait_until_queued(target)
     cluster.nodes[2].kill()
-    with pytest.raises(plasmid.OwnerDied):
-        push.wait(2)
+    with pytest.raises(error):
+        push.wait(4)
+    target.free(in_the_way)
+    first.wait()
 
 
 @pytest.mark.xfail(reason="journal/bugs/transfer-slow-disk-holds-up-memory.md", strict=False)

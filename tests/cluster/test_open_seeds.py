@@ -50,6 +50,11 @@ def test_one_of_a_scatter_and_a_put_that_overfill_their_node_finishes():
     run_disabled_unit_test("BatchedPuts.DISABLED_OneOfAScatterAndAPutFinishes")
 
 
+@is_open("pushes-behind-thousands-miss-a-loss")
+def test_a_push_behind_thousands_of_others_hears_of_a_loss():
+    run_disabled_unit_test("FarDown.DISABLED_APushBehindThousandsOfOthersHearsOfALoss")
+
+
 @is_open("transfer-later-slice-meets-a-second-failure")
 def test_a_gather_in_slices_fails_in_time_though_its_owner_dies_meanwhile():
     run_disabled_unit_test("Heap.DISABLED_AGatherInSlicesFailsInTimeThoughItsOwnerDiesMeanwhile")

@@ -72,6 +72,8 @@ const Table kOfOwners{
     {51, {24, 0}},    // Waiting
     {57, {32, 0}},    // Failed
     {58, {16, 0}},    // NeedsDisk
+    {61, {88, 0}},    // Monitor
+    {62, {32, 0}},    // MonitorFailed
     {45, {48, 8}},    // AskSaved
     {46, {40, 8}},    // Saved
     {47, {56, 0}},    // Advancing

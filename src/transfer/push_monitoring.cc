@@ -1,0 +1,97 @@
+// How a push that is too far down its queue to be offered hears of a loss.
+//
+// A push ends only when each of its objects has arrived or failed, so one that can still arrive is
+// reason enough to wait. The destination therefore monitors only the last object of each. If that
+// fails, it is given those before it, a batch at a time, until it finds one that does not.
+#include <algorithm>
+
+#include "transfer/monitors.h"
+#include "transfer/push_queues.h"
+
+namespace plasmid {
+namespace {
+
+constexpr std::size_t kFewestForDestination = 16;
+
+}  // namespace
+
+PushQueues::Entries::iterator PushQueues::first_from(Queue& queue, std::uint64_t serial) {
+  return std::ranges::lower_bound(queue.waiting, serial, {}, &Entry::serial);
+}
+
+PushQueues::Entry* PushQueues::find_waiting(Queue& queue, std::uint64_t serial) {
+  const auto found = first_from(queue, serial);
+  const bool is_found = found != queue.waiting.end() && found->serial() == serial;
+  return is_found && !found->is_void() ? &*found : nullptr;
+}
+
+void PushQueues::monitor_more(Queue& queue) {
+  queue.wants_monitors = false;
+  const std::size_t most = std::max(Monitors::kMost / destinations_.size(), kFewestForDestination);
+  auto next = queue.waiting.begin();
+  for (std::size_t seen = 0; seen < most && next != queue.waiting.end(); ++seen) {
+    PushOrder& order = *next->order;
+    // Most pushes are over within a tick, and their parties are being probed meanwhile.
+    if (queue.monitored.size() >= most || order.since + context_.length_of(1) > context_.now)
+      return;
+    const std::uint64_t end = order.first_serial + order.size();
+    next = first_from(queue, end);
+    const auto open = queue.monitored.lower_bound(order.first_serial);
+    if (order.cancelled || order.intake || (open != queue.monitored.end() && *open < end)) continue;
+    monitor_batch(queue, order, order.monitored == 0 ? 1 : (most - queue.monitored.size() + 1) / 2);
+  }
+}
+
+void PushQueues::monitor_batch(Queue& queue, PushOrder& order, std::size_t count) {
+  auto entry = first_from(queue, order.first_serial + order.size() - order.monitored);
+  while (count > 0 && entry != queue.waiting.begin() && (--entry)->order.get() == &order) {
+    order.monitored = order.size() - entry->index;
+    if (entry->is_closed) continue;
+    --count;
+    queue.monitored.insert(entry->serial());
+    send_monitor(queue, *entry);
+  }
+}
+
+void PushQueues::send_monitor(const Queue& queue, const Entry& entry) {
+  const Ref& ref = entry.item().ref;
+  peers_.send(queue.to.peer, wire::Monitor{ref, entry.serial(), age_ms(*entry.order), holds(ref)});
+}
+
+void PushQueues::tick_monitors(Queue& queue) {
+  if (std::exchange(queue.must_repeat_monitors, false)) {
+    for (const std::uint64_t serial : queue.monitored) {
+      if (const Entry* entry = find_waiting(queue, serial)) send_monitor(queue, *entry);
+    }
+  }
+  monitor_more(queue);
+}
+
+void PushQueues::stop_monitoring(PeerId peer, std::uint64_t first, std::size_t count) {
+  Queue* queue = find_queue(peer, wire::QueueId::kPushes);
+  if (queue == nullptr) return;
+  auto& monitored = queue->monitored;
+  for (auto next = monitored.lower_bound(first); next != monitored.end() && *next < first + count;
+       next = monitored.erase(next)) {
+    peers_.send(peer, wire::Monitor{.number = *next, .is_over = 1});
+  }
+}
+
+// An object that has been offered since is left to the answer to that offer.
+void PushQueues::on_monitor_failed(PeerId peer, const wire::MonitorFailed& failed) {
+  Queue* queue = find_queue(peer, wire::QueueId::kPushes);
+  if (queue == nullptr || !failed.failure || !queue->monitored.contains(failed.number)) return;
+  Entry* entry = find_waiting(*queue, failed.number);
+  if (entry == nullptr) return;
+  if (takes_us_for_dead(*entry, failed.failure)) {
+    queue->must_repeat_monitors = true;
+    return;
+  }
+  settle(*entry, failed.failure);
+  // To erase entries takes a pass over the queue, so that waits for the last of the order.
+  if (entry->order->settled == entry->order->size()) queue->has_cancelled = true;
+  queue->wants_monitors = true;
+  enlist(changed_, *queue);
+}
+
+}  // namespace plasmid
