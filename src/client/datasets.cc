@@ -222,6 +222,16 @@ class Opener {
   bool has_loaded_ = false;
 };
 
+void add_copy(DatasetInfo& info, const wire::In<wire::DatasetCopy>& copy) {
+  if (!copy.key.is_path()) info.name = copy.key.to_string();
+  info.label.assign(copy.items.begin(), copy.items.end());
+  info.bytes = copy.file_bytes;
+  info.user = copy.user;
+  info.wanted_copies = copy.key.copies;
+  info.idle = std::min(info.idle, Duration(copy.idle_ns));
+  (copy.is_primary != 0 ? info.primaries : info.cached).push_back(copy.node);
+}
+
 }  // namespace
 
 Dataset::Dataset(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -278,24 +288,18 @@ Result<> Client::free_dataset(std::string_view name, const Wait& wait) {
 Result<std::vector<DatasetInfo>> Client::datasets(const Wait& wait) {
   Deadline deadline(wait);
   Call call(*state_->session);
-  call.send(wire::ListDatasets{});
-  Result<Bytes> listed = call.wait_for<wire::DatasetList>(deadline, std::nullopt);
-  if (!listed) return fail(listed.error());
-
   std::map<wire::DatasetKey, DatasetInfo> by_key;
-  while (const auto message = wire::take_message(*listed)) {
-    const auto copy = message->as<wire::DatasetCopy>();
-    if (!copy) continue;
-    DatasetInfo& info = by_key[copy->key];
-    if (!copy->key.is_path()) info.name = copy->key.to_string();
-    info.label.assign(copy->items.begin(), copy->items.end());
-    info.bytes = copy->file_bytes;
-    info.user = copy->user;
-    info.wanted_copies = copy->key.copies;
-    info.idle = std::min(info.idle, Duration(copy->idle_ns));
-    // A node answers again if its link broke meanwhile.
-    std::vector<Address>& holders = copy->is_primary != 0 ? info.primaries : info.cached;
-    if (std::ranges::count(holders, copy->node) == 0) holders.push_back(copy->node);
+  for (bool has_more = true; has_more;) {
+    call.send(wire::ListDatasets{});
+    const auto part = call.wait_for_whole<wire::DatasetList>(deadline);
+    if (!part) {
+      call.cancel();  // A part may have come since, and the node would wait to be asked for more.
+      return fail(part.error());
+    }
+    has_more = part->has_more != 0;
+    for (Bytes rest = part->items; const auto message = wire::take_message(rest);) {
+      if (const auto copy = message->as<wire::DatasetCopy>()) add_copy(by_key[copy->key], *copy);
+    }
   }
   std::vector<DatasetInfo> all;
   all.reserve(by_key.size());

@@ -251,6 +251,15 @@ class Call {
     return misfit();
   }
 
+  // The same, with its items.
+  template <class M>
+  Result<wire::In<M>> wait_for_whole(Deadline& deadline) {
+    const Result<wire::Message> message = wait(deadline);
+    if (!message) return fail(message.error());
+    if (const auto reply = message->as<M>()) return *reply;
+    return misfit();
+  }
+
   // For a reply of one kind, with an item for each of the request's.
   template <class M>
   Result<std::span<const typename M::Item>> wait_for(Deadline& deadline,

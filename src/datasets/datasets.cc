@@ -36,39 +36,37 @@ bool Datasets::on_peer_message(const Address& from, const wire::Message& message
   if (bool* is_refused = find_in(broken_, from)) *is_refused = false;  // It is back.
   site_.on_heard(from);
   return wire::DatasetPeerKinds::dispatch(
-      message, wire::Cases{
-                   [&](const wire::In<Status>& status) { return on_status(from, status); },
-                   [&](const wire::DatasetPoll& poll) { on_poll(from, poll); },
-                   [&](const wire::AskIfFreed& request) { answer_if_freed(from, request.key); },
-                   [&](const wire::In<Advice>& advice) {
-                     Dataset* dataset = find_dataset(advice.key);
-                     return dataset == nullptr || dataset->on_advice(from, advice);
-                   },
-                   [&](const wire::KeepDataset& keep) { on_keep(from, keep); },
-                   [&](const wire::DeclineDataset& decline) {
-                     const auto keeper = keepers_.find(decline.key);
-                     if (keeper == keepers_.end()) return;
-                     keeper->second.on_decline(from, decline.is_full != 0);
-                     changed_.insert(decline.key);
-                   },
-                   [&](const wire::In<wire::ReleaseDataset>& hint) {
-                     if (Dataset* dataset = find_dataset(hint.key)) dataset->on_release(hint.items);
-                   },
-                   [&](const wire::AskToVouch& request) { on_ask_to_vouch(from, request); },
-                   [&](const wire::Vouch& answer) {
-                     if (Dataset* dataset = find_dataset(answer.key))
-                       dataset->on_vouch(from, answer);
-                   },
-                   [&](const wire::ForgetDataset& request) {
-                     forget(request.key);
-                     answer_if_freed(from, request.key);
-                   },
-                   [&](const wire::ListDatasets& request) { send_copies(from, request.tag); },
-                   [&](const wire::In<wire::DatasetCopy>& copy) { on_copy(copy); },
-                   [&](const wire::In<wire::DatasetList>& end) {
-                     if (Round* round = find_round(end.tag)) round->awaited.erase(from);
-                   },
-               });
+      message,
+      wire::Cases{
+          [&](const wire::In<Status>& status) { return on_status(from, status); },
+          [&](const wire::DatasetPoll& poll) { on_poll(from, poll); },
+          [&](const wire::AskIfFreed& request) { answer_if_freed(from, request.key); },
+          [&](const wire::In<Advice>& advice) {
+            Dataset* dataset = find_dataset(advice.key);
+            return dataset == nullptr || dataset->on_advice(from, advice);
+          },
+          [&](const wire::KeepDataset& keep) { on_keep(from, keep); },
+          [&](const wire::DeclineDataset& decline) {
+            const auto keeper = keepers_.find(decline.key);
+            if (keeper == keepers_.end()) return;
+            keeper->second.on_decline(from, decline.is_full != 0);
+            changed_.insert(decline.key);
+          },
+          [&](const wire::In<wire::ReleaseDataset>& hint) {
+            if (Dataset* dataset = find_dataset(hint.key)) dataset->on_release(hint.items);
+          },
+          [&](const wire::AskToVouch& request) { on_ask_to_vouch(from, request); },
+          [&](const wire::Vouch& answer) {
+            if (Dataset* dataset = find_dataset(answer.key)) dataset->on_vouch(from, answer);
+          },
+          [&](const wire::ForgetDataset& request) {
+            forget(request.key);
+            answer_if_freed(from, request.key);
+          },
+          [&](const wire::ListDatasets& request) { listings_.send_page(from, request); },
+          [&](const wire::In<wire::DatasetCopy>& copy) { listings_.on_copy(from, copy); },
+          [&](const wire::In<wire::DatasetList>& end) { listings_.on_end_of_page(from, end); },
+      });
 }
 
 bool Datasets::answer_if_freed(const Address& from, const Key& key) {
@@ -83,8 +81,8 @@ bool Datasets::on_status(const Address& from, const wire::In<Status>& status) {
     if (key.is_path()) return false;
     forget(key);
     tombstones_.at(key).untold.erase(from);
-    for (Round& round : std::views::values(rounds_)) {
-      if (round.freed == key) round.answers += round.awaited.erase(from);
+    for (Free& free : std::views::values(frees_)) {
+      if (free.key == key) free.answers += free.awaited.erase(from);
     }
     return true;
   }
@@ -156,12 +154,11 @@ void Datasets::on_reset(const Address& peer, Cause cause) {
   broken_[peer] = is_refused;
   const BrokenLinks link{{peer, is_refused}};
   for (const Key& key : awaited_) tell_of_broken(link, key);
-  for (Round& round : std::views::values(rounds_)) {
-    if (is_refused) round.awaited.erase(peer);
-    if (!round.awaited.contains(peer)) continue;
-    if (round.freed) site_.send(peer, wire::ForgetDataset{*round.freed});
-    if (!round.freed) site_.send(peer, wire::ListDatasets{round.number});
+  for (Free& free : std::views::values(frees_)) {
+    if (is_refused) free.awaited.erase(peer);
+    if (free.awaited.contains(peer)) site_.send(peer, wire::ForgetDataset{free.key});
   }
+  listings_.on_reset(peer, is_refused);
 }
 
 // What workers say.
@@ -174,21 +171,8 @@ bool Datasets::on_worker_message(OwnerId worker, const wire::Message& message) {
           [&](const wire::DatasetProgress& progress) { return on_progress(worker, progress); },
           [&](const wire::WithdrawPut& put) { on_withdraw({worker, put.tag}); },
           [&](const wire::DrainDatasets& request) { on_drain(worker, request); },
-          [&](const wire::FreeDataset& free) {
-            Round* round = free.key.is_path() ? nullptr : start_round({worker, free.tag});
-            if (round == nullptr) return false;
-            round->freed = free.key;
-            free_everywhere(free.key);
-            return true;
-          },
-          [&](const wire::ListDatasets& list) {
-            const Round* round = start_round({worker, list.tag});
-            if (round == nullptr) return false;
-            for (const Address& node : round->awaited) {
-              site_.send(node, wire::ListDatasets{round->number});
-            }
-            return true;
-          },
+          [&](const wire::FreeDataset& free) { return on_free({worker, free.tag}, free.key); },
+          [&](const wire::ListDatasets& list) { return listings_.on_request({worker, list.tag}); },
       });
 }
 
@@ -266,14 +250,16 @@ void Datasets::on_drain(OwnerId worker, const wire::DrainDatasets& request) {
 
 void Datasets::on_cancel(OwnerId worker, wire::Tag tag) {
   if (const auto use = uses_.find({worker, tag}); use != uses_.end()) end_use(use);
-  rounds_.erase({worker, tag});
+  frees_.erase({worker, tag});
+  listings_.end({worker, tag});
   drains_.end({worker, tag});
 }
 
 void Datasets::on_worker_removed(OwnerId worker) {
   auto use = uses_.lower_bound({worker, 0});
   while (use != uses_.end() && use->first.first == worker) end_use(use++);
-  std::erase_if(rounds_, [&](const auto& round) { return round.first.first == worker; });
+  std::erase_if(frees_, [&](const auto& free) { return free.first.first == worker; });
+  listings_.end_all_of(worker);
   drains_.end_all_of(worker);
 }
 
@@ -365,10 +351,12 @@ bool Datasets::flush() {
   if (bytes_to_reclaim_ > 0) evict();
   const bool has_changes = !changed_.empty();
   for (const Key& key : std::exchange(changed_, {})) advance(key);
-  finish_rounds();
+  finish_frees();
+  listings_.flush();
   const bool has_spoken = images_.flush();
   const bool is_busy = !awaited_.empty() || !schedule_.is_empty() || !broken_.empty() ||
-                       !rounds_.empty() || !tombstones_.empty() || images_.is_removing();
+                       !frees_.empty() || listings_.is_waiting() || !tombstones_.empty() ||
+                       images_.is_removing();
   if (is_busy && next_beat_ == kNever) next_beat_ = site_.now() + site_.beat_length();
   return is_beat_due || has_changes || has_spoken || !changed_.empty();
 }

@@ -1,6 +1,6 @@
 // The node's part in datasets: files and directories that have no owner. docs/datasets.md has the
 // design. This class hands each message to the Dataset or the Keeper of its key, and does what
-// concerns all keys: eviction, frees and listings.
+// concerns all keys: eviction and frees.
 //
 // A node may have tens of thousands of keys. Those that a call waits for are looked at in every
 // beat. The others are looked at when they are due, a slice in each round of the event loop.
@@ -14,6 +14,7 @@
 #include "datasets/dataset.h"
 #include "datasets/drains.h"
 #include "datasets/keeper.h"
+#include "datasets/listings.h"
 
 namespace plasmid::datasets {
 
@@ -40,15 +41,12 @@ class Datasets final : public Layer, private Reclaimer {
     Beats told = 0;
   };
 
-  // A worker's free or listing, which every member is asked about.
-  struct Round {
-    std::optional<Key> freed;
-    wire::Tag number = 0;
+  // A worker's free, which every member is asked to confirm.
+  struct Free {
+    Key key;
     Beats began = 0;
-    Beats last_news = began;
     std::set<Address> awaited;
     std::size_t answers = 0;
-    Buffer copies;
   };
 
   bool reclaim(std::uint64_t bytes, std::uint64_t least) override;
@@ -74,16 +72,13 @@ class Datasets final : public Layer, private Reclaimer {
   void on_drain(OwnerId worker, const wire::DrainDatasets& request);
   void end_use(std::map<RequestId, Use>::iterator use);
 
-  // These are in frees_and_listings.cc.
+  // These are in frees.cc.
   static Error freed_error();
-  Round* start_round(const RequestId& id);
+  bool on_free(const RequestId& id, const Key& key);
   void free_everywhere(const Key& key);
   void forget(const Key& key);
   void repeat_free(const Key& key);
-  void send_copies(const Address& to, wire::Tag number);
-  void on_copy(const wire::In<wire::DatasetCopy>& copy);
-  Round* find_round(wire::Tag number);
-  void finish_rounds();
+  void finish_frees();
 
   void beat();
   void visit(const Key& key);
@@ -103,11 +98,11 @@ class Datasets final : public Layer, private Reclaimer {
   std::map<Key, Keeper> keepers_;
   std::map<Key, Tombstone> tombstones_;
   std::deque<std::pair<Time, Key>> tombstone_ends_;
-  std::map<RequestId, Round> rounds_;
+  std::map<RequestId, Free> frees_;
+  Listings listings_{site_, datasets_};
   Drains drains_{site_, datasets_};
   std::set<Address> asked_again_;  // In this beat.
   BrokenLinks broken_;             // The same. Only the awaited keys have been told.
-  wire::Tag next_round_ = 1;
   Time next_beat_ = kNever;
   Time next_slice_ = Time::min();
   std::uint64_t bytes_to_reclaim_ = 0;

@@ -151,11 +151,16 @@ struct ForgetDataset {
   DatasetKey key;
 };
 
-// From a worker to its node, which answers with DatasetList. That node asks each member the same,
-// and gets a DatasetCopy for each whole copy there, and then an empty DatasetList.
+// From a worker to its node, which answers with a part of the DatasetList. The same tag asks for
+// the next part. That node asks each member for a page, and gets a DatasetCopy for each whole copy
+// in it, in the order of their keys, and then an empty DatasetList.
 struct ListDatasets {
   static constexpr std::uint32_t kKind = 225;
   Tag tag;
+  // The rest is for members.
+  DatasetKey after{};
+  std::uint32_t has_after = 0;
+  std::uint32_t most_bytes = 0;  // The last copy of the page may go beyond that.
 };
 
 // Items: the label.
@@ -177,6 +182,7 @@ struct DatasetList {
   static constexpr std::uint32_t kKind = 227;
   using Item = std::byte;
   Tag tag;
+  std::uint64_t has_more = 0;
 };
 
 using DatasetPeerKinds =

@@ -185,6 +185,7 @@ bool TestNode::read_replies() {
   for (Bytes rest = all; const auto message = wire::take_message(rest);) {
     if (const auto order = message->as<wire::LoadDataset>()) loaders_.push_back(order->tag);
     if (const auto opened = message->as<wire::DatasetOpened>()) outcomes_[opened->tag] = {};
+    if (const auto part = message->as<wire::DatasetList>()) wire::append(parts_, *part);
     if (const auto done = message->as<wire::Done>()) outcomes_[done->tag] = ErrorCode{};
     if (const auto rejected = message->as<wire::Rejected>()) {
       outcomes_[rejected->tag] = static_cast<ErrorCode>(rejected->code);

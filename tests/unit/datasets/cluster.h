@@ -61,6 +61,9 @@ class TestNode final : private Links, private WorkerLinks {
   // The requests that have been told to load. They finish at once unless `are_loaders_slow`.
   std::vector<wire::Tag> take_loaders() { return std::exchange(loaders_, {}); }
 
+  // The parts of listings that have come.
+  std::vector<Kept<wire::DatasetList>> take_parts() { return take<wire::DatasetList>(parts_); }
+
   template <class... Message>
   void say(const Message&... message) {
     EXPECT_TRUE(core_.on_worker_message(worker_, first_in(encoded(message...))));
@@ -108,6 +111,7 @@ class TestNode final : private Links, private WorkerLinks {
   Cluster& cluster_;
   Buffer memory_;
   Buffer replies_;
+  Buffer parts_;
   std::map<PeerId, Buffer> unsorted_;
   std::map<PeerId, Channel> channels_;
   std::vector<PeerId> hung_up_;

@@ -140,9 +140,9 @@ const Table kOfDatasets{
     {222, {104, 8}},  // DatasetAdvice
     {223, {40, 0}},   // KeepDataset
     {224, {16, 0}},   // ForgetDataset
-    {225, {8, 0}},    // ListDatasets
+    {225, {32, 0}},   // ListDatasets
     {226, {64, 1}},   // DatasetCopy
-    {227, {8, 1}},    // DatasetList
+    {227, {16, 1}},   // DatasetList
     {228, {40, 8}},   // OpenDataset
     {229, {8, 1}},    // LoadDataset
     {230, {24, 0}},   // DatasetProgress

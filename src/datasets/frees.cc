@@ -1,7 +1,5 @@
-// The part of Datasets that asks every member at once.
+// The part of Datasets that tells every member of a free.
 #include <fmt/core.h>
-
-#include <ranges>
 
 #include "datasets/datasets.h"
 
@@ -14,19 +12,12 @@ constexpr Beats kBetweenForgets = 10;
 
 Error Datasets::freed_error() { return {ErrorCode::kObjectFreed, "it was freed"}; }
 
-Datasets::Round* Datasets::start_round(const RequestId& id) {
-  const auto [entry, is_new] = rounds_.try_emplace(id);
-  if (!is_new) return nullptr;
+bool Datasets::on_free(const RequestId& id, const Key& key) {
+  if (key.is_path() || frees_.contains(id)) return false;
   const std::vector<Address> all = site_.whom_to_ask();
-  entry->second = {
-      .number = next_round_++, .began = site_.beats(), .awaited = {all.begin(), all.end()}};
-  return &entry->second;
-}
-
-Datasets::Round* Datasets::find_round(wire::Tag number) {
-  const auto all = std::views::values(rounds_);
-  const auto found = std::ranges::find(all, number, &Round::number);
-  return found == all.end() ? nullptr : &*found;
+  frees_.emplace(id, Free{key, site_.beats(), {all.begin(), all.end()}});
+  free_everywhere(key);
+  return true;
 }
 
 void Datasets::free_everywhere(const Key& key) {
@@ -73,33 +64,16 @@ void Datasets::repeat_free(const Key& key) {
   schedule_.add(key, tombstone.told + kBetweenForgets);
 }
 
-void Datasets::send_copies(const Address& to, wire::Tag number) {
-  for (const Dataset& dataset : std::views::values(datasets_)) {
-    if (dataset.is_whole()) dataset.send_copy(to, number);
-  }
-  site_.send(to, wire::DatasetList{number});
-}
-
-// A long list takes a while to arrive, which is not silence.
-void Datasets::on_copy(const wire::In<wire::DatasetCopy>& copy) {
-  Round* round = find_round(copy.tag);
-  if (round == nullptr || round->freed) return;
-  wire::append(round->copies, copy);
-  if (site_.beats() - round->began < site_.patience()) round->last_news = site_.beats();
-}
-
 // A free that only this node knows of would be lost with it, so that is not called a success.
-void Datasets::finish_rounds() {
-  std::erase_if(rounds_, [&](const auto& entry) {
+void Datasets::finish_frees() {
+  std::erase_if(frees_, [&](const auto& entry) {
     const auto& [worker, tag] = entry.first;
-    const Round& round = entry.second;
-    const bool misses_some = !round.awaited.empty() || site_.has_unknown_members();
-    const bool is_alone = round.freed && round.answers <= 1 && misses_some;
+    const Free& free = entry.second;
+    const bool misses_some = !free.awaited.empty() || site_.has_unknown_members();
+    const bool is_alone = free.answers <= 1 && misses_some;
     const Beats limit = is_alone ? site_.patience() : kAnswerWithin;
-    if (!round.awaited.empty() && site_.beats() - round.last_news < limit) return false;
-    if (!round.freed) {
-      site_.reply(worker, wire::DatasetList{tag}, round.copies);
-    } else if (is_alone) {
+    if (!free.awaited.empty() && site_.beats() - free.began < limit) return false;
+    if (is_alone) {
       site_.reject(
           worker, tag,
           {ErrorCode::kNodeUnreachable,

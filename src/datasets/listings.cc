@@ -1,0 +1,130 @@
+#include "datasets/listings.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace plasmid::datasets {
+namespace {
+
+// A page must cross even a slow link well within kAnswerWithin.
+constexpr std::uint64_t kLargestPage = 64 * kKiB;
+constexpr std::uint64_t kLargestPart = 4 * kMiB;
+constexpr std::uint64_t kSmallestPart = 4 * kKiB;
+// A part lies in a buffer that doubles, and then in the worker's outbox.
+constexpr std::uint64_t kHeapForByte = 3;
+
+}  // namespace
+
+// Gives as many of the bytes as there is heap for. A listing never waits for heap: it gets slower.
+std::uint64_t Listings::take_heap(std::uint64_t wanted) const {
+  HeapBudget& heap = site_.core().tools().heap;
+  while (wanted > kSmallestPart && !heap.take(kHeapForByte * wanted, HeapBudget::Use::kReading)) {
+    wanted /= 4;
+  }
+  return wanted;
+}
+
+bool Listings::on_request(const RequestId& id) {
+  if (std::ranges::count(std::views::values(parts_), id, &Part::id) > 0) return false;
+  Cursors cursors;
+  if (auto begun = between_parts_.extract(id)) {
+    cursors = std::move(begun.mapped());
+  } else {
+    for (const Address& member : site_.whom_to_ask()) cursors.try_emplace(member);
+  }
+  const std::uint64_t members = cursors.size();
+  const std::uint64_t bytes = take_heap(std::min(kLargestPart, members * kLargestPage));
+  const wire::Tag number = next_number_++;
+  Part& part = parts_
+                   .try_emplace(number, id, std::move(cursors),
+                                site_.core().tools().heap.promised(), kHeapForByte * bytes)
+                   .first->second;
+  part.page_bytes = static_cast<std::uint32_t>(bytes / members);
+  for (const Address& member : std::views::keys(part.cursors)) {
+    part.awaited.emplace(member, site_.beats());
+    ask(number, part, member);
+  }
+  return true;
+}
+
+void Listings::ask(wire::Tag number, const Part& part, const Address& member) const {
+  const std::optional<Key>& last = part.cursors.at(member);
+  site_.send(member,
+             wire::ListDatasets{number, last.value_or(Key{}), last ? 1U : 0U, part.page_bytes});
+}
+
+void Listings::end(const RequestId& id) {
+  between_parts_.erase(id);
+  std::erase_if(parts_, [&](const auto& entry) { return entry.second.id == id; });
+}
+
+void Listings::end_all_of(OwnerId worker) {
+  std::erase_if(between_parts_, [&](const auto& entry) { return entry.first.first == worker; });
+  std::erase_if(parts_, [&](const auto& entry) { return entry.second.id.first == worker; });
+}
+
+// A page that is not the last has at least one copy.
+void Listings::send_page(const Address& to, const wire::ListDatasets& request) {
+  const std::uint64_t most =
+      take_heap(std::clamp<std::uint64_t>(request.most_bytes, 1, kLargestPage));
+  auto next = request.has_after != 0 ? datasets_.upper_bound(request.after) : datasets_.begin();
+  for (std::uint64_t sent = 0; next != datasets_.end() && sent < most; ++next) {
+    if (next->second.is_whole()) sent += next->second.send_copy(to, request.tag);
+  }
+  site_.send(to, wire::DatasetList{request.tag, next != datasets_.end() ? 1U : 0U});
+}
+
+void Listings::on_copy(const Address& from, const wire::In<wire::DatasetCopy>& copy) {
+  const auto found = parts_.find(copy.tag);
+  if (found == parts_.end() || !found->second.awaited.contains(from)) return;
+  Part& part = found->second;
+  std::optional<Key>& last = part.cursors.at(from);
+  if (last && copy.key <= *last) return;
+  last = copy.key;
+  part.awaited[from] = site_.beats();
+  wire::append(part.copies, copy);
+}
+
+// The member is not silent toward the parts that were asked for later: their turn has yet to come.
+void Listings::on_end_of_page(const Address& from, const wire::DatasetList& end) {
+  for (auto next = parts_.lower_bound(end.tag); next != parts_.end(); ++next) {
+    auto& [number, part] = *next;
+    const auto awaited = part.awaited.find(from);
+    if (awaited == part.awaited.end()) continue;
+    awaited->second = site_.beats();
+    if (number != end.tag) continue;
+    part.awaited.erase(awaited);
+    if (end.has_more == 0) part.cursors.erase(from);
+  }
+}
+
+void Listings::on_reset(const Address& peer, bool is_refused) {
+  for (auto& [number, part] : parts_) {
+    if (!part.awaited.contains(peer)) continue;
+    if (is_refused) {
+      part.awaited.erase(peer);
+      part.cursors.erase(peer);
+    } else {
+      ask(number, part, peer);
+    }
+  }
+}
+
+// A silent member is left out of the later parts too, so it costs the listing one wait.
+void Listings::flush() {
+  const auto is_silent = [this](Beats news) { return site_.beats() - news >= kAnswerWithin; };
+  for (auto next = parts_.begin(); next != parts_.end();) {
+    Part& part = next->second;
+    if (!std::ranges::all_of(std::views::values(part.awaited), is_silent)) {
+      ++next;
+      continue;
+    }
+    for (const Address& member : std::views::keys(part.awaited)) part.cursors.erase(member);
+    const bool has_more = !part.cursors.empty();
+    site_.reply(part.id.first, wire::DatasetList{part.id.second, has_more ? 1U : 0U}, part.copies);
+    if (has_more) between_parts_.emplace(part.id, std::move(part.cursors));
+    next = parts_.erase(next);
+  }
+}
+
+}  // namespace plasmid::datasets

@@ -1,0 +1,71 @@
+// A listing comes in parts of a bounded size, and leaves out only the members that are silent.
+#include <set>
+
+#include "unit/datasets/cluster.h"
+
+namespace plasmid::datasets {
+namespace {
+
+// Node 1 has more datasets than fit in one page. Node 0 lists them.
+class DatasetListing : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kDatasets = 1500;
+
+  DatasetListing() {
+    for (std::uint32_t number = 0; number < kDatasets; ++number) {
+      EXPECT_EQ(cluster_.put(1, key_of(1, number), 8), kSuccess);
+    }
+  }
+
+  // Takes the parts that have come, and asks for those that follow them. True if there were any.
+  bool read_parts() {
+    cluster_.settle();
+    const auto parts = cluster_[0].take_parts();
+    for (const auto& part : parts) {
+      largest_part_ = std::max(largest_part_, part.items.size());
+      for (Bytes rest = part.items; const auto message = wire::take_message(rest);) {
+        EXPECT_TRUE(listed_[part.tag].insert(message->as<wire::DatasetCopy>()->key).second);
+      }
+      if (part.has_more != 0) cluster_[0].say(wire::ListDatasets{part.tag});
+      if (part.has_more == 0) ++finished_;
+    }
+    return !parts.empty();
+  }
+
+  Cluster cluster_{3, {.store_bytes = 128 * kMiB}};
+  std::map<wire::Tag, std::set<Key>> listed_;
+  std::size_t largest_part_ = 0;
+  std::size_t finished_ = 0;
+};
+
+TEST_F(DatasetListing, ComesInSmallPartsAndASilentMemberCostsOneWait) {
+  cluster_[2].is_paused = true;
+  cluster_[0].say(wire::ListDatasets{1000});
+  cluster_.pass((kAnswerWithin + 1) * Cluster::kBeat);
+  while (read_parts()) continue;
+  EXPECT_EQ(finished_, 1);
+  EXPECT_THAT(listed_[1000], SizeIs(kDatasets));
+  EXPECT_LT(largest_part_, kDatasets * sizeof(wire::DatasetCopy));
+}
+
+// Node 1's link carries 500 copies in a beat.
+TEST_F(DatasetListing, WaitsForAMemberThatIsAnsweringOtherListings) {
+  constexpr wire::Tag kListings = 8;
+  cluster_.should_hold = [](const Letter& letter) {
+    return letter.from == 1 && (letter.is<wire::DatasetCopy>() || letter.is<wire::DatasetList>());
+  };
+  for (wire::Tag tag = 0; tag < kListings; ++tag) cluster_[0].say(wire::ListDatasets{1000 + tag});
+  std::size_t delivered = 0;
+  for (int beat = 0; beat < 100 && finished_ < kListings; ++beat) {
+    cluster_.pass(Cluster::kBeat);
+    for (const std::size_t end = std::min(delivered + 500, cluster_.held.size());
+         delivered < end;) {
+      cluster_.deliver(Letter(cluster_.held[delivered++]));
+    }
+    read_parts();
+  }
+  for (wire::Tag tag = 0; tag < kListings; ++tag) EXPECT_EQ(listed_[1000 + tag].size(), kDatasets);
+}
+
+}  // namespace
+}  // namespace plasmid::datasets
