@@ -16,7 +16,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A master copy in tmpfs is read at each open while it may have a writer](datasets-tmpfs-master-with-a-writer-is-hashed.md)
 - [A writer that keeps step with the hashing gets files given as they never were together](datasets-writer-in-step-with-the-hashing.md)
 - [A dataset's path that was given before `/dev/shm` was cleaned can lead to another user's file](node-path-after-cleaning.md)
-- [A push far behind one that waits for room does not notice that its object is lost](pushes-far-down-a-queue-miss-a-loss.md)
+- [A push behind thousands of others that wait does not notice that its object is lost](pushes-behind-thousands-miss-a-loss.md)
 - [Frozen destinations that hold all upload slots or spill buffers delay a push](pushes-frozen-destinations-hold-slots.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
@@ -56,6 +56,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [Opens took several timeouts when most of --peers was down](datasets-keepers-refused-one-by-one.md)
 - [A dataset's last sound primary was demoted on a keeper's old or unconfirmed word](datasets-last-primary-demoted.md)
 - [A node that waited to remove an open dataset made its reader's opens fail](datasets-lease-failed-a-readers-open.md)
+- [Listing the datasets could get the asking node killed for lack of memory](datasets-listing-killed-its-node.md)
+- [A listing left out healthy nodes if other listings were ahead of it](datasets-listing-left-out-healthy-nodes.md)
 - [A put raised StoreFull among empty nodes](datasets-missed-order.md)
 - [A node removed a user's files that were mounted in a dataset](datasets-mounted-files-were-removed.md)
 - [A put or a drain waited a whole --full-timeout on each node that turned out to have no room](datasets-one-full-node-after-another.md)
@@ -112,6 +114,7 @@ with which an independent review first showed the bug. The README's [known issue
 
 ## Copies, repair and drains
 - [A drain took a brief refusal for an owner's death](owners-brief-refusal-excused-an-owner.md)
+- [A moment of refused dials made `locations` leave out a holder](owners-brief-refusal-hid-a-holder.md)
 - [A drain that was cancelled went on, and succeeded over objects that would die](owners-cancelled-drain-went-on.md)
 - [An owner waited for the check of an object that had been freed](owners-check-of-a-freed-object-awaited.md)
 - [A lease did not run out while its machine was suspended](owners-clock-stopped-in-suspend.md)
@@ -164,6 +167,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A destination could get a small share for some seconds after a cut had healed](pushes-destination-starved-after-a-cut.md)
 - [A push or a repair from a silent node took a timeout for every 64 objects](pushes-each-window-cost-a-timeout.md)
 - [A destination got an early lead, and then too little while it paid that back](pushes-early-lead-was-paid-back-unequally.md)
+- [A push far behind one that waits for room did not notice that its object was lost](pushes-far-down-a-queue-miss-a-loss.md)
 - [A destination that stalled with a node's first block delayed the others twice](pushes-first-stalled-block-cost-two-waits.md)
 - [A put that had met a full node outlasted only one brief refusal](pushes-full-node-cost-a-put-its-grace.md)
 - [A push that gave up its room got a new timeout](pushes-giving-way-renewed-a-timeout.md)
