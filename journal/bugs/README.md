@@ -11,6 +11,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [With thousands of asyncio calls of the rarer kinds waiting, later ones wait for a thread](client-other-asyncio-calls-take-threads.md)
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
 - [A directory that root adds to a dataset stays in `/dev/shm` if the node is not root's](datasets-added-directory-cannot-be-removed.md)
+- [A dataset's primary that is larger than every hole above it can keep an object from fitting](datasets-large-primary-cannot-move.md)
 - [A job sees the files that root adds to a dataset after the job has opened it](datasets-overlapping-jobs-see-added-files.md)
 - [A put whose node dies in its last round trip raises, and leaves its dataset](datasets-put-whose-node-dies-at-its-end.md)
 - [A master copy in tmpfs is read at each open while it may have a writer](datasets-tmpfs-master-with-a-writer-is-hashed.md)
@@ -72,6 +73,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Datasets on a node that had been taken out of `--peers` gave `ObjectLost` until its drain](datasets-removed-node-was-not-asked.md)
 - [Root's jobs and cleaners could change the datasets of a node that runs as a service](datasets-root-could-change-a-services-datasets.md)
 - [Two commands that loaded from a slow filesystem unseated each other for ever](datasets-slow-loaders.md)
+- [Small outputs cut a store into pieces, so that a large input got `StoreFull` for good](datasets-small-outputs-cut-up-the-store.md)
 - [A stopped loader kept a large dataset from being opened on its node](datasets-stopped-loader-kept-its-room.md)
 - [Some thousands of datasets stalled every node](datasets-thousands-stalled-every-node.md)
 - [A path gave old or torn bytes for good, because a change had left the file's times as they were](datasets-times-missed-a-change.md)

@@ -98,7 +98,8 @@ bool Dataset::on_advice(const Address& from, const wire::In<Advice>& advice) {
 void Dataset::advance() {
   drop_if_unfit();
   if (is_whole()) {
-    serve_waiters();
+    if (image_->is_moving()) advance_move();
+    if (!image_->is_moving()) serve_waiters();
   } else if (is_wanted()) {
     obtain();
   }

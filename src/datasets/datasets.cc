@@ -349,6 +349,7 @@ bool Datasets::flush() {
   }
   if (site_.now() >= next_slice_) visit_slice();
   if (bytes_to_reclaim_ > 0) evict();
+  if (const std::optional<Key> moving = relocator_.begin_move()) changed_.insert(*moving);
   const bool has_changes = !changed_.empty();
   for (const Key& key : std::exchange(changed_, {})) advance(key);
   finish_frees();

@@ -15,6 +15,7 @@
 #include "datasets/drains.h"
 #include "datasets/keeper.h"
 #include "datasets/listings.h"
+#include "datasets/relocator.h"
 
 namespace plasmid::datasets {
 
@@ -50,6 +51,7 @@ class Datasets final : public Layer, private Reclaimer {
   };
 
   bool reclaim(std::uint64_t bytes, std::uint64_t least) override;
+  bool make_way() override { return relocator_.ask_for_move(); }
   void evict();
   bool is_within_quota(const Need& need) const;
   bool has_place_for_primary(const Key& key, const Need& need) const;
@@ -101,6 +103,7 @@ class Datasets final : public Layer, private Reclaimer {
   std::map<RequestId, Free> frees_;
   Listings listings_{site_, datasets_};
   Drains drains_{site_, datasets_};
+  Relocator relocator_{site_, datasets_};
   std::set<Address> asked_again_;  // In this beat.
   BrokenLinks broken_;             // The same. Only the awaited keys have been told.
   Time next_beat_ = kNever;

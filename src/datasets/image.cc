@@ -13,9 +13,11 @@ std::size_t mappings_of(const wire::Shape& shape) { return shape.parts.size() + 
 
 }  // namespace
 
-Image::Image(Images& images, const Key& key, wire::Shape shape)
+Image::Image(Images& images, const Key& key, wire::Shape shape, std::optional<Reservation> space)
     : images_(images), key_(key), shape_(std::move(shape)) {
-  if (Layout(shape_.room()).footprint(kPage) > images_.store().capacity()) {
+  if (space) {
+    take_room(std::move(*space));
+  } else if (Layout(shape_.room()).footprint(kPage) > images_.store().capacity()) {
     give_up();
   } else {
     images_.site_.core().admission().submit(*this, Admission::Rank::kWorker);
@@ -26,13 +28,22 @@ Allocated Image::try_allocate() {
   Store& store = images_.store();
   const std::uint64_t needed = Layout(shape_.room()).footprint(kPage);
   if (needed > store.obtainable()) return short_of_bytes(needed - store.obtainable());
-  if (images_.mappings_ + mappings_of(shape_) > kMostMappings) return short_of_bytes(1);
+  if (!has_mappings_for_room()) return short_of_bytes(1);
   std::optional<Reservation> space = store.reserve(shape_.room(), kPage);
   if (!space) return short_of_holes(needed + kPage - kGranule, needed + kPage - kGranule);
+  take_room(std::move(*space));
+  return {};
+}
 
+bool Image::has_mappings_for_room() const {
+  return images_.mappings_ + mappings_of(shape_) <= kMostMappings;
+}
+
+void Image::take_room(Reservation space) {
+  Store& store = images_.store();
   Ref nameless{.id = {images_.owner(), 0}};
   while (store.find(nameless.id) != nullptr) --nameless.id.number;
-  room_ = store.add(nameless, std::move(*space));
+  room_ = store.add(nameless, std::move(space));
   store.drop(*room_, ErrorCode::kCancelled);
   images_.mappings_ += mappings_of(shape_);
   enter(Stage::kCreating);
@@ -41,7 +52,6 @@ Allocated Image::try_allocate() {
     parts_directory_ = std::move(*directory);
     enter(Stage::kEmpty);
   });
-  return {};
 }
 
 bool Image::give_up() {
@@ -168,9 +178,51 @@ void Image::withdraw() {
   own_ = fetched_ = {};
 }
 
+std::optional<Extent> Image::movable_room() const {
+  const bool can_move = stage_ == Stage::kWhole && !is_damaged() && !is_moving() &&
+                        !has_failed_to_move_ && has_mappings_for_room();
+  return can_move ? std::optional(room_->own.extent) : std::nullopt;
+}
+
+// One of the two rooms will be the store's again, so calls that need it wait for that.
+void Image::begin_move(Reservation space) {
+  successor_ = images_.make(key_, shape_, std::move(space));
+  set_returning(true);
+}
+
+std::shared_ptr<Image> Image::advance_move() {
+  Image& next = *successor_;
+  if (next.stage_ == Stage::kEmpty) next.fill_from(*this);
+  if (next.stage_ != Stage::kWhole && next.stage_ != Stage::kFailed) return nullptr;
+  if (next.stage_ == Stage::kWhole && next.ref_.checksum == ref_.checksum) {
+    next.filled_ = filled_;
+    return std::move(successor_);
+  }
+  successor_.reset();
+  set_returning(false);
+  has_failed_to_move_ = true;
+  ask_for_check();  // The fault may be this image's.
+  return nullptr;
+}
+
+// The source's removal would be a later job, so its room outlasts this one.
+void Image::fill_from(const Image& source) {
+  enter(Stage::kInstalling);
+  images_.files_.copy(source.room_->own.extent, room_->own.extent, [this](Result<> copied) {
+    if (is_retired_) return;
+    copied ? install(true) : fail_with(std::move(copied.error()));
+  });
+}
+
+void Image::set_returning(bool is_returning) {
+  if (std::exchange(is_returning_, is_returning)) images_.returning_bytes_ -= room_bytes();
+  if (is_returning) images_.returning_bytes_ += room_bytes();
+}
+
 void Image::retire() {
-  is_retired_ = is_returning_ = true;
-  images_.returning_bytes_ += room_bytes();
+  is_retired_ = true;
+  successor_.reset();
+  set_returning(true);
   AllocationRequest::unlink();
   if (stage_ == Stage::kFetching) stop_fetching();
   withdraw();
@@ -184,8 +236,9 @@ Images::Images(Site& site, Layer::Seat seat, FileHost& files,
       heard_(seat.inbox),
       directory_({seat.worker, site.self()}, site.settings().timeout, said_) {}
 
-std::shared_ptr<Image> Images::make(const Key& key, wire::Shape shape) {
-  return {new Image(*this, key, std::move(shape)), [this](Image* image) {
+std::shared_ptr<Image> Images::make(const Key& key, wire::Shape shape,
+                                    std::optional<Reservation> space) {
+  return {new Image(*this, key, std::move(shape), std::move(space)), [this](Image* image) {
             retired_.emplace_back(image);
             image->retire();
           }};
@@ -237,7 +290,7 @@ void Images::remove_if_unread(Retired::iterator entry) {
   being_removed_.splice(being_removed_.end(), retired_, entry);
   files_.remove(room->own.extent, [this, entry](const Result<>& removed) {
     Image& image = **entry;
-    if (std::exchange(image.is_returning_, false)) returning_bytes_ -= image.room_bytes();
+    image.set_returning(false);
     if (!removed) return unremoved_.splice(unremoved_.end(), being_removed_, entry);
     mappings_ -= mappings_of(image.shape_);
     being_removed_.erase(entry);

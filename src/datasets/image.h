@@ -4,6 +4,8 @@
 // The room belongs to no object, so it outlasts the node that the bytes came from. A fetch lands in
 // it under the source's id, and stays in that swarm afterwards. The whole image then gets a second
 // id that this node owns, which is the one that this node offers to others.
+//
+// A room never moves. To move a dataset, its image is copied to a *successor* in another room.
 #pragma once
 
 #include <functional>
@@ -36,6 +38,8 @@ class FileHost {
 
   // Puts a file for each part in the place of the room's pages, and gives their directory.
   virtual void create(Extent room, const wire::Shape& shape, Done<std::string> done) = 0;
+  // Fills the parts of a room that has just been created from an installed image of the same shape.
+  virtual void copy(Extent from, Extent to, Done<void> done) = 0;
   // Turns the parts into the tree that their manifest describes.
   virtual void install(Extent room, bool add_checksums, Done<Contents> done) = 0;
   // Hashes an installed image again, and fails only if it does not match its ref's `checksum`. The
@@ -66,7 +70,8 @@ class Image final : private AllocationRequest {
     kFailed,
   };
 
-  Image(Images& images, const Key& key, wire::Shape shape);
+  // Without `space`, it waits for room.
+  Image(Images& images, const Key& key, wire::Shape shape, std::optional<Reservation> space);
 
   Stage stage() const { return stage_; }
   const wire::Shape& shape() const { return shape_; }
@@ -101,11 +106,23 @@ class Image final : private AllocationRequest {
   // Only for the store's accounts: an image is pinned for as long as it lasts.
   void set_primary(bool is_primary);
 
+  // Empty unless a move can begin now.
+  std::optional<Extent> movable_room() const;
+  void begin_move(Reservation space);
+  bool is_moving() const { return successor_ != nullptr; }
+  // Gives the successor once that is whole, and has this image's checksum. A move that fails leaves
+  // this image as it was, and is its last.
+  std::shared_ptr<Image> advance_move();
+
  private:
   friend class Images;
 
   Allocated try_allocate() override;
   bool give_up() override;
+  bool has_mappings_for_room() const;
+  void take_room(Reservation space);
+  void fill_from(const Image& source);
+  void set_returning(bool is_returning);
   void enter(Stage stage);
   void fail_with(Error error);
   void on_got(const Failure& failure);
@@ -134,6 +151,8 @@ class Image final : private AllocationRequest {
   std::uint64_t checks_passed_ = 0;
   std::optional<Error> flaw_;
   bool has_failed_check_ = false;
+  std::shared_ptr<Image> successor_;
+  bool has_failed_to_move_ = false;
   bool is_retired_ = false;
   bool is_returning_ = false;  // Its room counts among Images::returning_bytes().
 };
@@ -145,7 +164,8 @@ class Images {
   Images(Site& site, Layer::Seat seat, FileHost& files, std::function<void(const Key&)> on_change);
 
   // The image is removed, in the background, when the last pointer to it has gone.
-  std::shared_ptr<Image> make(const Key& key, wire::Shape shape);
+  std::shared_ptr<Image> make(const Key& key, wire::Shape shape,
+                              std::optional<Reservation> space = std::nullopt);
 
   OwnerId owner() const { return directory_.id(); }
   bool flush();

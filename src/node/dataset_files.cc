@@ -4,11 +4,11 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cstring>
 #include <thread>
 #include <utility>
 
+#include "node/image_hashing.h"
 #include "os/fd.h"
 #include "os/immutable.h"
 #include "os/open_files.h"
@@ -154,30 +154,6 @@ bool can_spare_memory(std::uint64_t bytes) {
          (!available || *available >= bytes + kMargin);
 }
 
-std::uint64_t helpers_to_hash(std::uint64_t size) {
-  constexpr std::uint64_t kMostHelpers = 3;
-  return std::min(size / (64 * kMiB), kMostHelpers);
-}
-
-// As add_checksums(), on several threads.
-std::uint64_t hash_image(MutableBytes stored, std::uint64_t size) {
-  const Layout layout(size);
-  os::for_each_in_parallel(layout.root(), helpers_to_hash(size), [&](std::size_t block) {
-    layout.add_sum(stored, static_cast<std::uint32_t>(block));
-  });
-  return checksum_of(layout.extent(layout.root()).of(stored));
-}
-
-bool is_intact(Bytes stored, std::uint64_t size, std::uint64_t checksum) {
-  const Layout layout(size);
-  if (!layout.is_intact(stored, checksum, layout.root())) return false;
-  std::atomic<bool> is_sound = true;
-  os::for_each_in_parallel(layout.root(), helpers_to_hash(size), [&](std::size_t block) {
-    if (!layout.is_intact(stored, checksum, static_cast<std::uint32_t>(block))) is_sound = false;
-  });
-  return is_sound;
-}
-
 }  // namespace
 
 template <class T, class Work>
@@ -232,6 +208,18 @@ Result<std::string> DatasetFiles::create_parts(Extent room, const wire::Shape& s
     offset = pages.end();
   }
   return image.name_of(image.parts).string();
+}
+
+void DatasetFiles::copy(Extent from, Extent to, Done<void> done) {
+  const auto work = [=, this]() -> Result<> {
+    const Placed& image = by_offset_.at(from.offset);
+    if (has_truncated_file(image)) {
+      return fail(ErrorCode::kObjectCorrupt, "this node's copy has been changed");
+    }
+    copy_bytes(from.of(store_.bytes()).first(image.shape.image_size()), to.of(store_.bytes()));
+    return {};
+  };
+  run(work, std::move(done));
 }
 
 void DatasetFiles::install(Extent room, bool add_checksums, Done<datasets::Contents> done) {
@@ -311,7 +299,7 @@ void DatasetFiles::check(Extent room, std::uint64_t checksum, Done<void> done) {
   const auto work = [=, this]() -> Result<> {
     const Placed& image = by_offset_.at(room.offset);
     if (!has_truncated_file(image) &&
-        is_intact(room.of(store_.bytes()), image.shape.image_size(), checksum)) {
+        is_image_intact(room.of(store_.bytes()), image.shape.image_size(), checksum)) {
       return {};
     }
     return fail(ErrorCode::kObjectCorrupt, "this node's copy has been changed");

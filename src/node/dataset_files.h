@@ -27,6 +27,7 @@ class DatasetFiles final : public datasets::FileHost {
         thread_(std::make_unique<JobThread>(poller)) {}
 
   void create(Extent room, const wire::Shape& shape, Done<std::string> done) override;
+  void copy(Extent from, Extent to, Done<void> done) override;
   void install(Extent room, bool add_checksums, Done<datasets::Contents> done) override;
   void check(Extent room, std::uint64_t checksum, Done<void> done) override;
   void mend(Extent room, Done<std::string> done) override;

@@ -385,7 +385,7 @@ bool Admission::join_holes(const Shortfall& shortfall, Line& line, bool leads) {
   if (leads && head.survey == Head::Survey::kUnderWay) head.survey = Head::Survey::kNone;
   // Pins are in the way. If they stay, only spilling can clear a stretch between them, and only one
   // that is long enough.
-  if (reclaim(1)) return true;
+  if (reclaim(1) || (reclaimer_ != nullptr && reclaimer_->make_way())) return true;
   if (compactor_.longest_stretch() < shortfall.footprint) return false;
   const auto bytes = std::clamp<std::uint64_t>(spiller_.spillable(), 1, shortfall.footprint);
   return (line.gate.is_open() || was_making_room) && spiller_.make_room(bytes);

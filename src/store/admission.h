@@ -162,12 +162,15 @@ class AllocationRequest : public ListHook<AllocationRequest> {
   std::uint64_t hopeless_below_ = 0;  // It is not tried again while less memory is unpinned.
 };
 
-// Holds pinned memory that is only cache, and lets go of it when asked.
+// Holds pinned memory that is only cache, or that it can move by itself, and does so when asked.
 class Reclaimer {
  public:
   // True if `bytes` are on their way back to the store, or as many as it has. It lets go of nothing
   // if it has fewer than `least`. It must not touch the store before the call has returned.
   virtual bool reclaim(std::uint64_t bytes, std::uint64_t least) = 0;
+  // True if it will move some of its memory out of the way of holes. Until that is done, reclaim()
+  // counts the memory as on its way back. It too must not touch the store at once.
+  virtual bool make_way() = 0;
 
  protected:
   ~Reclaimer() = default;

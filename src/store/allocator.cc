@@ -68,6 +68,16 @@ std::optional<Extent> Allocator::hole_from(std::uint64_t offset) const {
   return Extent{next->first, next->second};
 }
 
+std::vector<Extent> Allocator::largest_holes(std::size_t most) const {
+  std::vector<Extent> holes;
+  for (Extent last{capacity_, capacity_}; holes.size() < most;) {
+    const auto next = bytes(by_length_.below(granules(last.length, last.offset)));
+    if (!next) break;
+    last = holes.emplace_back(Extent{next->second, next->first});
+  }
+  return holes;
+}
+
 void Allocator::add_hole(Extent hole) {
   if (hole.length == 0) return;
   by_offset_.insert(granules(hole.offset, hole.length));

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/layout.h"
@@ -29,6 +30,7 @@ class Allocator {
   Extent hole_before(std::uint64_t offset) const;
   // The first hole that starts at `offset` or later.
   std::optional<Extent> hole_from(std::uint64_t offset) const;
+  std::vector<Extent> largest_holes(std::size_t most) const;
 
   std::uint64_t capacity() const { return capacity_; }
   std::uint64_t used() const { return used_; }

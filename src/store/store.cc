@@ -39,6 +39,12 @@ std::optional<Reservation> Store::reserve(std::uint64_t size, std::uint64_t alig
   return std::nullopt;
 }
 
+Reservation Store::reserve_at(Extent hole, Extent part) {
+  allocator_.take(hole, part);
+  count_pinned(epoch_, static_cast<std::int64_t>(part.length));
+  return {*this, part, epoch_};
+}
+
 bool Store::make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside) {
   has_more_to_evict_ = false;
   if (heap_ == nullptr) return true;

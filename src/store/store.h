@@ -123,6 +123,8 @@ class Store {
 
   // Reserves an extent for an object of `size`, evicting cache if it must.
   std::optional<Reservation> reserve(std::uint64_t size, std::uint64_t alignment = kGranule);
+  // REQUIRES: `hole` is one of the holes, and `part` lies within it.
+  Reservation reserve_at(Extent hole, Extent part);
   // Whether there is heap for `count` more copies, and `beside` bytes for what fills them. Evicts
   // cache for its entries if it must.
   bool make_entries(std::uint64_t count, HeapBudget::Use use, std::uint64_t beside = 0);

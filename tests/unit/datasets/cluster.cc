@@ -19,6 +19,13 @@ void FakeFiles::create(Extent room, const wire::Shape& shape, Done<std::string> 
   });
 }
 
+void FakeFiles::copy(Extent from, Extent to, Done<void> done) {
+  jobs_.emplace_back([=, this] {
+    copy_bytes(from.of(memory_).first(sizes_.at(from.offset)), to.of(memory_));
+    done({});
+  });
+}
+
 void FakeFiles::install(Extent room, bool with_checksums, Done<Contents> done) {
   jobs_.emplace_back([=, this] {
     if (!can_install) return done(fail(ErrorCode::kStoreFull, "/dev/shm is full"));
@@ -47,7 +54,7 @@ void FakeFiles::remove(Extent room, Done<void> done) {
 }
 
 bool FakeFiles::finish_jobs() {
-  if (is_stalled) return false;
+  if (is_stalled || (stalls_when && stalls_when())) return false;
   const auto jobs = std::exchange(jobs_, {});
   for (const auto& job : jobs) job();
   return !jobs.empty();

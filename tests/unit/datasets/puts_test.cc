@@ -107,11 +107,13 @@ TEST(DatasetPuts, ACachedCopyIsNotPromotedBeyondTheQuota) {
   EXPECT_TRUE(cluster[2].has_primary(key_of(1, 1)));
 }
 
-// Leaves the store with most of its bytes free, but no range of half of them.
+// Leaves the store with most of its bytes free, but no range of half of them. The dataset that
+// splits it stays open, so that it cannot be moved.
 void split_store(Cluster& cluster, int number) {
   const Key large = key_of(1, 1000 + number);
   ASSERT_EQ(cluster.put(number, large, 480 * kKiB), kSuccess);
   ASSERT_EQ(cluster.put(number, key_of(1, 2000 + number), 40 * kKiB), kSuccess);
+  cluster[number].open(key_of(1, 2000 + number));
   cluster[number].say(wire::FreeDataset{9999, large});
   cluster.settle();
 }
