@@ -5,7 +5,8 @@
 namespace plasmid {
 namespace {
 
-Time time_of(std::int64_t sent) { return Time(Duration(sent)); }
+// A peer can echo any number. No clock reads below zero, and the age of such a time could overflow.
+Time time_of(std::int64_t sent) { return Time(Duration(std::max<std::int64_t>(sent, 0))); }
 
 }  // namespace
 

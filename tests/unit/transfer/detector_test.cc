@@ -53,6 +53,13 @@ TEST_F(Detection, ABurstOfOldAnswersProvesOnlyTheTimeOfTheirQuestions) {
   }
 }
 
+TEST_F(Detection, AnAnswerFromBeforeAnyClockProvesNothing) {
+  for (Ticks tick = 0; tick < kProbeAfter + kPatience; ++tick, pass(1)) {
+    hear(1, encoded(wire::NodePong{std::numeric_limits<std::int64_t>::min() + 1, 1}));
+  }
+  EXPECT_TRUE(call_.failure);
+}
+
 TEST_F(Detection, AnswersThatKeepComingWithinThePatienceAreNoFailure) {
   for (int i = 0; i < 20; ++i) {
     const Buffer asked = std::exchange(sent_to(1), {});
