@@ -21,6 +21,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Frozen destinations that hold all upload slots or spill buffers delay a push](pushes-frozen-destinations-hold-slots.md)
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
+- [A Snakemake rule that runs `tar` or `cp -a` on a single file gets a link](snakemake-file-is-a-link.md)
 - [A workflow fails with `StoreFull` if the inputs of jobs that are selected together do not fit together](snakemake-jobs-of-one-round.md)
 - [Puts of many objects can still deadlock if a view splits the store](store-batched-puts-deadlock-beside-a-view.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
@@ -103,6 +104,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Ctrl-C and `kill -9` of its group missed a command of `plasmid run` that had a group of its own](commands-signals-missed-other-groups.md)
 - [`plasmid put -` raised `StoreFull` just after a large dataset had been freed](commands-stream-was-refused-after-a-free.md)
 - [The Snakemake plugin deleted a file of the master copy, and gave rules empty stand-ins](snakemake-deleted-the-master-copy.md)
+- [A Snakemake rule that ran `find`, `tar` or `cp -r` on a directory saw no files, and succeeded](snakemake-directory-was-a-link.md)
 - [A workflow failed with `StoreFull` because the input of a job that had ended stayed in the store](snakemake-finished-job-kept-its-room.md)
 - [A Snakemake job could read two versions of an input that changed while it ran](snakemake-link-moves-under-a-running-job.md)
 - [The Snakemake plugin did not find a dataset that a checkpoint had put](snakemake-missed-a-new-name.md)

@@ -28,6 +28,7 @@ from snakemake_interface_storage_plugins.storage_provider import (
 
 import plasmid
 from plasmid import datasets
+from snakemake_storage_plugin_plasmid.arguments import spell_inputs_by
 from snakemake_storage_plugin_plasmid.jobs import SECONDS_BETWEEN_LOOKS, RunningJobs
 from snakemake_storage_plugin_plasmid.links import Links, remove_if_abandoned
 
@@ -107,6 +108,7 @@ class StorageObject(StorageObjectRead):
     def __setattr__(self, name: str, value: Any) -> None:
         if name == "_iofile" and value.rule is not None:  # The only way to the workflow.
             _jobs.belong_to(value.rule.workflow)
+            spell_inputs_by(StorageObject, type(value.rule.input))
         super().__setattr__(name, value)
 
     @property
@@ -131,6 +133,15 @@ class StorageObject(StorageObjectRead):
         path = Path(self.query).absolute()
         path = path.resolve() if path.name == ".." else path
         return f"{hashlib.sha256(os.fsencode(path.parent)).hexdigest()[:32]}/{path.name}"
+
+    def as_argument(self, link: str) -> str:
+        """For a directory, a path that leads through the link and ends at the directory itself.
+
+        A tool that shortens it without looking at the files gets the link.
+        """
+        if self._is_name():
+            return f"{link}/." if os.path.isdir(link) else link
+        return f"{link}/../{os.path.basename(link)}" if os.path.isdir(self.query) else link
 
     def exists(self) -> bool:
         self._check_local_path()

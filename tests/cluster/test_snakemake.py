@@ -72,6 +72,39 @@ rule align:
     assert (work / "out").read_text() == "v2"
 
 
+@pytest.mark.parametrize("action", ["shell: %s", "run: shell(%s)"])
+def test_find_tar_and_cp_see_the_files_of_a_directory(work, here, scratch, action):
+    calls = write_tree(scratch / "calls", tree := {"chr1.vcf": b"GATTACA"})
+    script = "mkdir {output}; n=0; for d in {input[0]} {input.saved}; do n=$((n+1)); "
+    script += "find $d -type f -exec cat {{}} + >{output}/found$n; cp -r $d {output}/copy$n; "
+    script += "tar c $d | tar xO >{output}/packed$n; done; chmod -R u+w {output}"
+    (work / "Snakefile").write_text(f"""
+rule back_up:
+    input: storage.plasmid("{calls}"), saved=storage.plasmid("{datasets.put(here, calls)}")
+    output: directory("out")
+    {action % repr(script)}
+""")
+    snakemake(work)
+    for n in "12":
+        assert [(work / f"out/{way}{n}").read_text() for way in ("found", "packed")] == 2 * [
+            "GATTACA"
+        ]
+        assert not (copy := work / f"out/copy{n}").is_symlink() and contents_of(copy) == tree
+    assert "Nothing to be done" in run(*SNAKEMAKE, cwd=work).stderr
+
+
+@pytest.mark.xfail(reason="journal/bugs/snakemake-file-is-a-link.md", strict=False)
+def test_tar_sees_the_bytes_of_a_file(work):
+    rule = """
+rule back_up:
+    input: storage.plasmid("calls")
+    output: "packed"
+    shell: "tar c {input} | tar xO >{output}"
+"""
+    snakemake(write_tree(work, {"Snakefile": rule.encode(), "calls": b"GATTACA"}))
+    assert (work / "packed").read_text() == "GATTACA"
+
+
 def test_nothing_stands_in_for_an_input_that_has_not_been_retrieved(work, here, scratch):
     reference = write_tree(scratch / "ref", {"calls": b"chr1"})
     name = datasets.put(here, reference / "calls")
