@@ -291,8 +291,9 @@ class Cluster:
         new.rename(self.scratch / "secret")
 
     def spawn(self, function, *arguments):
-        self.threads.append(threading.Thread(target=function, args=arguments, daemon=True))
-        self.threads[-1].start()
+        thread = threading.Thread(target=function, args=arguments, daemon=True)
+        thread.start()  # First, since other threads spawn and join meanwhile.
+        self.threads.append(thread)
 
     def join(self):
         while self.threads:
