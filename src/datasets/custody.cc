@@ -33,11 +33,11 @@ void Dataset::resign(bool is_full) {
   is_primary_ = false;
 }
 
-void Dataset::on_release(std::span<const Address> witnesses) {
+void Dataset::on_release(const wire::In<wire::ReleaseDataset>& hint) {
   if (is_putting()) return;
   if (!is_whole() || is_provisional()) return resign(false);
   if (!handover_ && is_primary_) handover_ = std::make_unique<Handover>(site_, key_);
-  if (handover_) handover_->set_witnesses(witnesses);
+  if (handover_) handover_->set_witnesses(hint.items, hint.gives_up_a_rack != 0);
 }
 
 // This is the only way in which a sound and final primary becomes cache.
@@ -84,7 +84,10 @@ void Dataset::review_custody() {
   if (!is_final || is_putting()) {
     handover_.reset();
   } else if (!site_.is_draining()) {
-    if (handover_ && (!is_primary_ || handover_->has_lapsed())) handover_.reset();
+    // A keeper may not yet know that a drain was cancelled, and only a drain is worth a rack.
+    if (handover_ && (!is_primary_ || handover_->has_lapsed() || handover_->gives_up_a_rack())) {
+      handover_.reset();
+    }
   } else if (!handover_) {
     handover_ = std::make_unique<Handover>(site_, key_);
   }

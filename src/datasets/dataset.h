@@ -60,7 +60,7 @@ class Dataset {
   // A loader whose load was given up has gone on after a pause of so long.
   void on_loader_back(Beats pause);
   void on_keep(const Address& from, const wire::KeepDataset& order);
-  void on_release(std::span<const Address> witnesses);
+  void on_release(const wire::In<wire::ReleaseDataset>& hint);
   void on_ask_to_vouch(const Address& from, const wire::HandoverQuestion& question);
   void on_vouch(const Address& from, const wire::Vouch& answer);
   void on_heard(const Address& node, const Status& status);

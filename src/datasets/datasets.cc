@@ -53,7 +53,7 @@ bool Datasets::on_peer_message(const Address& from, const wire::Message& message
             changed_.insert(decline.key);
           },
           [&](const wire::In<wire::ReleaseDataset>& hint) {
-            if (Dataset* dataset = find_dataset(hint.key)) dataset->on_release(hint.items);
+            if (Dataset* dataset = find_dataset(hint.key)) dataset->on_release(hint);
           },
           [&](const wire::AskToVouch& request) { on_ask_to_vouch(from, request); },
           [&](const wire::Vouch& answer) {

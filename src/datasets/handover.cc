@@ -2,7 +2,8 @@
 
 namespace plasmid::datasets {
 
-void Handover::set_witnesses(std::span<const Address> witnesses) {
+void Handover::set_witnesses(std::span<const Address> witnesses, bool gives_up_a_rack) {
+  gives_up_a_rack_ = gives_up_a_rack;
   suggested_at_ = site_.beats();
   if (std::ranges::equal(witnesses, witnesses_)) return;
   witnesses_.assign(witnesses.begin(), witnesses.end());

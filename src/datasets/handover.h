@@ -18,7 +18,8 @@ class Handover {
   Handover(Site& site, const Key& key) : site_(site), key_(key) {}
 
   // The keeper's suggestion, on which nothing but progress depends.
-  void set_witnesses(std::span<const Address> witnesses);
+  void set_witnesses(std::span<const Address> witnesses, bool gives_up_a_rack);
+  bool gives_up_a_rack() const { return gives_up_a_rack_; }
   // Asks the witnesses, unless they have just been asked what the drains want to know.
   void ask();
   // True if this answer completes a confirmation.
@@ -40,6 +41,7 @@ class Handover {
   Key key_;
   Serial id_ = site_.next_serial();
   std::vector<Address> witnesses_;
+  bool gives_up_a_rack_ = false;
   Beats suggested_at_ = site_.beats();
   Serial asked_ = 0;
   Beats asked_at_ = 0;

@@ -197,13 +197,16 @@ void Keeper::release_surplus(std::vector<Address> sound) {
   sound = ranked(key_, std::move(sound));
   put_new_racks_first(sound, {});
   sound.resize(key_.copies);
+  std::set<wire::Rack> racks;
+  for (const Address& node : sound) racks.insert(members_.at(node).status.rack);
   for (auto& [node, member] : members_) {
     const bool is_concerned = member.status.role != Role::kCache || member.status.is_leaving != 0;
     if (!is_concerned || !is_fresh(member) || std::ranges::count(sound, node) > 0) continue;
     if (member.witnesses == sound && site_.beats() - member.released < kAskEvery) continue;
     member.witnesses = sound;
     member.released = site_.beats();
-    site_.send(node, wire::ReleaseDataset{key_}, sound);
+    const bool gives_up_a_rack = racks.size() < sound.size() && !racks.contains(member.status.rack);
+    site_.send(node, wire::ReleaseDataset{key_, gives_up_a_rack ? 1U : 0U}, sound);
   }
 }
 

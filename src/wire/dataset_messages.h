@@ -123,6 +123,7 @@ struct ReleaseDataset {
   static constexpr std::uint32_t kKind = 235;
   using Item = Address;
   DatasetKey key;
+  std::uint64_t gives_up_a_rack = 0;  // None of them is in the holder's rack, and two share one.
 };
 
 struct HandoverQuestion {

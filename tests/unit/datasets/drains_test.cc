@@ -79,5 +79,38 @@ TEST_F(LongDatasetDrains, ThatWereCancelledHoldUpNoLaterOne) {
   EXPECT_TRUE(cluster_.drain(0, kTimeout));
 }
 
+// The other node of its rack is full, and the keeper does not hear that the drain is over.
+TEST(DatasetRacks, ANodeWhoseDrainWasCancelledKeepsItsRacksOnlyPrimary) {
+  for (std::uint32_t number = 0; number < 8; ++number) {
+    const Key key = key_of(2, number);
+    Cluster cluster(4, {.racks = 2});
+    cluster[2].fill();
+    ASSERT_EQ(cluster.put(0, key, 256 * kKiB), kSuccess);
+    cluster.pass(kTimeout);
+    cluster.should_hold = [](const Letter& letter) { return letter.is<wire::KeepDataset>(); };
+    cluster.drain(0, Cluster::kBeat);
+    std::vector<Letter> orders = std::exchange(cluster.held, {});
+    cluster.should_hold = [](const Letter& letter) {
+      return letter.from == 0 && !letter.is<wire::AskToVouch>();
+    };
+    cluster[0].set_draining(false);
+    for (const Letter& order : orders) {
+      if (order.from != 0) cluster.deliver(order);
+    }
+    cluster.pass(2 * Cluster::kBeat);
+    cluster.release();
+    cluster.pass(3 * kTimeout);
+    EXPECT_TRUE(cluster[0].has_primary(key)) << number;
+    EXPECT_EQ(cluster.primaries(key), 2) << number;
+  }
+}
+
+TEST(DatasetRacks, ADrainGivesOneUpIfItMust) {
+  Cluster cluster(3, {.racks = 2});
+  ASSERT_EQ(cluster.put(1, key_of(2)), kSuccess);
+  EXPECT_TRUE(cluster.drain(1));
+  EXPECT_TRUE(cluster[0].has_primary(key_of(2)) && cluster[2].has_primary(key_of(2)));
+}
+
 }  // namespace
 }  // namespace plasmid::datasets

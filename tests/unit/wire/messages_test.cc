@@ -150,7 +150,7 @@ const Table kOfDatasets{
     {232, {24, 0}},   // FreeDataset
     {233, {16, 0}},   // AskIfFreed
     {234, {24, 0}},   // DeclineDataset
-    {235, {16, 18}},  // ReleaseDataset
+    {235, {24, 18}},  // ReleaseDataset
     {236, {40, 0}},   // AskToVouch
     {237, {48, 0}},   // Vouch
     {238, {8, 0}},    // WithdrawPut
