@@ -325,6 +325,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [close() took a timeout for each unfinished detached write](client-close-undid-writes-in-turn.md)
 - [A worker that connected during a drain's survey was told that its node speaks another version](client-connect-met-a-survey.md)
 - [A callback of one call, or a cancelled thread, hung the whole C++ client](client-cpp-callbacks.md)
+- [A program never exited if an event loop on a daemon thread kept using an `AsyncStore`](client-daemon-loop-blocked-the-exit.md)
 - [Under Dask, a result's arrays shared one mapping, which gave wrong bytes and kept dropped results](client-dask-frames-shared-one-mapping.md)
 - [Closing a dataset while another thread read its path gave garbage, or a crash](client-dataset-closed-under-a-reader.md)
 - [Workers kept a dead node's pages after their views had ended](client-dead-nodes-pages.md)

@@ -8,6 +8,7 @@ their thread up while they wait.
 import asyncio
 import contextlib
 import os
+import threading
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Sized
 from concurrent.futures import Future
 from functools import partial
@@ -152,6 +153,9 @@ class _Waiting:
         """What the call puts goes to `scope`, unless this task has entered a later one."""
         if _native.this_process() != self._process:
             self._store.stats()  # Raises. A forked child has neither the connection nor threads.
+        # Or a loop on a daemon thread could keep a program that has ended from ever exiting.
+        is_daemon = threading.current_thread().daemon and not threading.main_thread().is_alive()
+        pool.is_daemon = self._cleaners.is_daemon = is_daemon
         scope = self._store._innermost_scope(scope)
         if isinstance(call, _StartPut):
             job: Job = PutJob(call, scope, undo, self._cleaners, self._resumer)

@@ -42,10 +42,12 @@ def _start(work: Callable[[], None], name: str, *, daemon: bool) -> None:
 class Pool:
     """Runs calls in order, a few at a time. It grows while calls wait, so that they block no other.
 
-    The process does not exit while a call is running, and a thread ends soon after its last call.
+    A thread ends soon after its last call. The process does not exit while a call is running,
+    unless `is_daemon` was set before it began.
     """
 
     def __init__(self, name: str, *, in_turns: bool = True) -> None:
+        self.is_daemon = False
         self._name = name
         self._changed = threading.Condition()
         self._queued: collections.deque[_Work] = collections.deque()
@@ -76,12 +78,19 @@ class Pool:
     def _add_threads(self, queued: int) -> None:
         while self._threads < min(len(self._running) + queued, self._most):
             try:
-                _start(self._work, self._name, daemon=False)
+                _start(self._work, self._name, daemon=self.is_daemon)
             except SystemFailure:
                 if self._threads == 0:
                     raise
                 return
             self._threads += 1
+
+    def _add_thread(self) -> bool:
+        with contextlib.suppress(SystemFailure):
+            _start(self._work, self._name, daemon=self.is_daemon)
+            self._threads += 1
+            return True
+        return False
 
     def _work(self) -> None:
         while self._run_next():
@@ -90,7 +99,8 @@ class Pool:
     def _run_next(self) -> bool:
         with self._changed:
             has_work = self._changed.wait_for(lambda: self._queued, _WATCH_SECONDS)
-            if not has_work or self._threads > self._most:
+            is_replaced = threading.current_thread().daemon != self.is_daemon and self._add_thread()
+            if is_replaced or not has_work or self._threads > self._most:
                 self._threads -= 1
                 self._changed.notify()
                 return False

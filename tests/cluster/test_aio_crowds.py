@@ -10,7 +10,7 @@ import plasmid
 import plasmid.background
 from faults import TIMEOUT, raises_in_time
 from plasmid.aio import AsyncStore
-from support import MIB, frozen, wait_until, wait_until_empty, wait_until_queued
+from support import MIB, PATIENCE_SECONDS, frozen, wait_until, wait_until_empty, wait_until_queued
 
 
 def test_a_store_works_in_a_new_loop_though_the_last_left_a_get_waiting(cluster, here, there):
@@ -192,3 +192,29 @@ def test_many_gathers_that_fail_together_all_hear_in_time(start_testbed):
 
     with frozen(testbed.nodes[1]):
         asyncio.run(main())
+
+
+@pytest.mark.parametrize("is_daemon", [True, False])
+def test_only_a_loop_that_is_no_daemon_outlasts_the_main_thread(cluster, start_worker, is_daemon):
+    script = """
+        import asyncio, threading, plasmid.aio
+        store = plasmid.aio.AsyncStore(plasmid.connect(sys.argv[1]))
+        is_daemon, has_begun = sys.argv[2] == "True", threading.Event()
+
+        async def publish():
+            while is_daemon or threading.main_thread().is_alive():
+                await store.free(await store.put(b"progress"))
+                await store.stats()
+                has_begun.set()
+            assert await store.get(await store.put(b"last")) == b"last"
+
+        async def main():
+            await asyncio.gather(*(publish() for _ in range(20)))
+            print("done")
+
+        threading.Thread(target=asyncio.run, args=[main()], daemon=is_daemon).start()
+        has_begun.wait()
+    """
+    worker = start_worker(script, cluster.nodes[0].socket, is_daemon)
+    said, _ = worker.communicate(timeout=PATIENCE_SECONDS)
+    assert (said, worker.returncode) == ("" if is_daemon else "done\n", 0)
