@@ -315,6 +315,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [An asyncio gather had no results when its own node failed](client-asyncio-gather-had-no-results.md)
 - [An AsyncStore pickled hundreds of values at once](client-asyncio-pool-grew-for-pickling.md)
 - [An AsyncStore hung in a new loop or child, held small puts behind waiting ones, and heard late of a silent node](client-asyncio-threads.md)
+- [An asyncio write still held its buffers after it had ended](client-asyncio-write-kept-its-buffers.md)
 - [The views of a child that ran no fork handlers turned into other objects' bytes](client-bare-clones-views.md)
 - [A cancelled asyncio put left detached objects if its program then ended](client-cancelled-async-put.md)
 - [A put of a buffer that was changing gave a ref that nobody else could read](client-changing-buffer.md)

@@ -95,6 +95,7 @@ class Buffers {
   }
 
   const std::vector<Bytes>& bytes() const { return bytes_; }
+  bool has_exports() const { return !held_.empty(); }
 
  private:
   nb::tuple items_;

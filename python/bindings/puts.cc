@@ -44,6 +44,9 @@ nb::list hand_over(Client& client, std::vector<Result<Ref>> made, bool detached)
 
 void bind_pausable_put(nb::module_& module) {
   nb::class_<PausablePut>(module, "PausablePut", "A put or a scatter in steps, one at a time.")
+      .def_prop_ro(
+          "holds_buffers", [](const PausablePut& call) { return call.has_exports; },
+          "Whether it was given any buffer that its owner could close or resize.")
       .def("advance", &advance_put, "patience"_a = nb::none(),
            "Ends as the blocking call does, or gives None if a wait outlasts `patience` seconds.");
 }

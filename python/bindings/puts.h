@@ -30,6 +30,7 @@ struct PausablePut {
   PendingPut put;
   bool detached;
   bool is_single;
+  bool has_exports = buffers->has_exports();
 };
 
 void bind_pausable_put(nb::module_& module);

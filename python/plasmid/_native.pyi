@@ -183,6 +183,10 @@ class Ticket:
 class PausablePut:
     """A put or a scatter in steps, one at a time."""
 
+    @property
+    def holds_buffers(self) -> bool:
+        """Whether it was given any buffer that its owner could close or resize."""
+
     def advance(self, patience: float | None = None) -> Ref | list[Ref] | None:
         """Ends as the blocking call does, or gives None if a wait outlasts `patience` seconds."""
 

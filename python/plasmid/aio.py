@@ -420,7 +420,8 @@ class AsyncStore:
     def _write(self, call: partial[T], timeout: float | None, inputs: object = None) -> Pending[T]:
         # The scope is noted at the call, since gather and wait_for await it in another task.
         scope = self.store._innermost_scope()
-        return self._make(self._waiting.writers, call, scope, timeout, call.keywords, inputs)
+        places = range(len(inputs)) if isinstance(inputs, Sized) else None
+        return self._make(self._waiting.writers, call, scope, timeout, call.keywords, places)
 
     async def _make(
         self,
@@ -433,6 +434,7 @@ class AsyncStore:
     ) -> T:
         async with _limit(timeout, self.store):
             job = self._waiting.start(pool, call, scope, self._undo)
+            del call  # Or an error's traceback would keep the caller's buffers.
             if options.get("detached"):
                 job.undo_before_close(self.store)
             try:
@@ -441,6 +443,10 @@ class AsyncStore:
                 if scope and scope._has_failed and not options.get("detached"):
                     raise _for_each_of(inputs, Cancelled("an exception has ended the call's scope"))
                 return job.take()
+            except (Error, asyncio.CancelledError):
+                job.give_up()
+                await job.until_buffers_are_free()
+                raise
             finally:
                 job.give_up()
 

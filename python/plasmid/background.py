@@ -188,16 +188,27 @@ class Job:
         """Whether it began at once, and so will notice in time if the node is silent."""
         return self._is_prompt
 
+    @property
+    def holds_buffers(self) -> bool | None:
+        """Whether the caller's buffers cannot be closed or resized. None if not yet known."""
+        return False
+
     def run(self) -> None:
+        if self._begin():
+            self._go_on()
+
+    def _begin(self) -> bool:
+        """A frame of its own, so that the call's arguments are let go before the task is woken."""
         with self._lock:
             call, self._call = self._call, None
         if call is None:
-            return
+            return False
         self._is_prompt = time.monotonic() < self._asked_at + _WATCH_SECONDS
-        self._work(call)
-
-    def _work(self, call: Callable[[], Any]) -> None:
         self._attempt(call)
+        del call  # An error's traceback leads here.
+        return True
+
+    def _go_on(self) -> None:
         self._end()
 
     def _attempt(self, call: Callable[[], Any]) -> None:
@@ -205,13 +216,14 @@ class Job:
             self._made = self._context.run(self.ticket.run, call)
         except BaseException as error:
             self._made, self._error = getattr(error, "results", None), error
+        del call
 
     def _end(self) -> None:
         with self._lock:
             self.has_ended, is_given_up = True, self._is_claimed
+        wake(self.waiter)
         if is_given_up:
             self._clean_up()
-        wake(self.waiter)
 
     def take(self) -> Any:
         """Returns or raises what the call did. It must have ended."""
@@ -225,6 +237,14 @@ class Job:
             return self._made
         finally:
             self._forget()
+
+    async def until_buffers_are_free(self) -> None:
+        """After give_up(). It waits only briefly while the program's own code may be running."""
+        is_first = True
+        while (holds := self.holds_buffers) or (holds is None and is_first):
+            self.waiter, is_first = asyncio.get_running_loop().create_future(), False
+            if not self.has_ended:
+                await asyncio.wait([self.waiter], timeout=_WATCH_SECONDS)
 
     def give_up(self) -> None:
         """Stops the call and undoes it, in the background. It does nothing after take()."""
@@ -344,11 +364,18 @@ class PutJob(Job):
         super().give_up()
         self.resume(self._cleaners)
 
-    def _work(self, call: Callable[[], Any]) -> None:
-        self._attempt(call)
-        if not self._error:
+    @property
+    def holds_buffers(self) -> bool | None:
+        put = self._put
+        if self.has_ended or _native.this_process() != self._process:
+            return False
+        return None if put is None else put.holds_buffers
+
+    def _begin(self) -> bool:
+        has_begun = super()._begin()
+        if has_begun and not self._error:
             self._put, self._made = self._made, None
-        self._go_on()
+        return has_begun
 
     def _go_on(self) -> None:
         while not self._error:

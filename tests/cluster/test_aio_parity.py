@@ -1,6 +1,7 @@
 """An AsyncStore's calls end as the blocking ones do, however their tasks are arranged."""
 
 import asyncio
+import mmap
 
 import pytest
 
@@ -87,3 +88,18 @@ def test_a_gather_whose_own_node_fails_has_a_result_for_each_ref(start_cluster, 
     with pytest.raises(plasmid.NodeUnreachable) as failure:
         asyncio.run(store.get_many(refs))
     assert list(map(type, failure.value.results)) == [plasmid.NodeUnreachable] * 2
+
+
+def test_a_write_lets_go_of_its_buffers_before_it_ends(cluster, here):
+    store = AsyncStore(here)
+
+    async def main():
+        for _ in range(1000):
+            with mmap.mmap(-1, 4096) as file:
+                await store.put(memoryview(file)[16:])
+        with pytest.raises(plasmid.InvalidArgument), mmap.mmap(-1, 4096) as file:
+            await store.put_many([memoryview(file)], copies=0)
+        with frozen(cluster.nodes[1]), pytest.raises(plasmid.Timeout), mmap.mmap(-1, 4096) as file:
+            await store.scatter([memoryview(file)], [cluster.names[1]], 0.5)
+
+    asyncio.run(main())
