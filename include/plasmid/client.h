@@ -289,7 +289,8 @@ class Push {
 class Client {
  public:
   struct State;
-  // Connects to the node on this machine, by the path of its --socket.
+  // Connects to the node on this machine, by the path of its --socket. A silent node gives
+  // kNodeUnreachable within its --timeout, but not before 10 s.
   [[nodiscard]] static Result<Client> connect(const std::string& socket_path,
                                               const Wait& wait = {});
   Client(Client&&) noexcept;

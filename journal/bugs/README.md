@@ -324,6 +324,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A detached put that had failed left its objects if the connection was closed at once](client-close-cuts-off-a-failed-puts-free.md)
 - [`close()` during another thread's detached put left its objects for good](client-close-left-a-running-detached-put.md)
 - [close() took a timeout for each unfinished detached write](client-close-undid-writes-in-turn.md)
+- [A pause of `T/5` failed a connect if `--timeout` was long](client-connect-gave-up-after-ten-seconds.md)
 - [A worker that connected during a drain's survey was told that its node speaks another version](client-connect-met-a-survey.md)
 - [A callback of one call, or a cancelled thread, hung the whole C++ client](client-cpp-callbacks.md)
 - [A program never exited if an event loop on a daemon thread kept using an `AsyncStore`](client-daemon-loop-blocked-the-exit.md)

@@ -20,8 +20,9 @@
 namespace plasmid {
 namespace {
 
-// The node's own --timeout is not known before it has answered.
-constexpr Duration kLongestGreeting = std::chrono::seconds(10);
+// A node that is busy with a crowd of new workers gives the later ones no sign of life, so even a
+// short --timeout allows this long.
+constexpr Duration kLeastPatience = std::chrono::seconds(10);
 
 tl::unexpected<Error> unreachable(const std::string& path, std::string_view why) {
   return fail(ErrorCode::kNodeUnreachable, fmt::format("cannot reach a node at {}: {}", path, why));
@@ -99,7 +100,8 @@ Result<Greeting> greet_node(const std::string& socket_path, Deadline& deadline) 
   if (auto trusted = check_node_user(greeting.socket.get(), socket_path); !trusted)
     return fail(trusted.error());
   greeting.user = os::credentials_of(greeting.socket.get()).uid;
-  const Time give_up = os::now() + kLongestGreeting;
+  const Time give_up =
+      os::now() + std::max(kLeastPatience, os::patience_asked_by_peer(greeting.socket.get()));
   // Only the first message is read. Others may follow at once, and those are the session's.
   Buffer first(sizeof(wire::Prefix));
   for (std::size_t filled = 0; filled < first.size();) {

@@ -147,7 +147,8 @@ Result<> serve(const NodeOptions& options) {
   // Until here a signal may simply kill the process: there was no file to leave behind.
   signals.stops = os::watch_stop_signals();
   os::SocketFile socket_file(options.socket);
-  Result<os::Fd> for_workers = socket_file.listen(options.group);
+  Result<os::Fd> for_workers =
+      socket_file.listen(options.group, ticks_length(options.timeout, kGiveUpAfter));
   if (!for_workers) return fail(for_workers.error());
 
   Node node(options, *resources, std::move(signals), std::move(*for_workers));

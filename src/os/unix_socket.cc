@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <filesystem>
 #include <vector>
 
@@ -40,6 +41,15 @@ std::optional<std::pair<dev_t, ino_t>> identity_of(const std::string& path) {
   return std::pair(status.st_dev, status.st_ino);
 }
 
+// A socket keeps the name that it was bound to, so that name can carry a number of seconds.
+std::string unready_name(const std::string& path, Duration patience) {
+  std::string plain = path + std::string(kUnreadySuffix);
+  std::string telling =
+      plain + std::to_string(std::chrono::ceil<std::chrono::seconds>(patience).count());
+  if (telling.size() >= sizeof(sockaddr_un::sun_path)) return plain;
+  return telling;
+}
+
 struct FdMessage {
   explicit FdMessage(Bytes bytes) : vector{const_cast<std::byte*>(bytes.data()), bytes.size()} {}
 
@@ -62,6 +72,19 @@ std::optional<gid_t> find_group(const std::string& name) {
 Fd connect_unix(const std::string& path) {
   Fd fd = open_unix();
   return fd && at_path(connect, fd, path) ? std::move(fd) : Fd();
+}
+
+Duration patience_asked_by_peer(int socket) {
+  sockaddr_un address{};
+  socklen_t length = sizeof address - 1;
+  if (getpeername(socket, reinterpret_cast<sockaddr*>(&address), &length) != 0) return {};
+  const std::string_view name = address.sun_path;
+  const std::size_t suffix = name.rfind(kUnreadySuffix);
+  if (suffix == std::string_view::npos) return {};
+  const std::string_view digits = name.substr(suffix + kUnreadySuffix.size());
+  std::uint32_t seconds = 0;
+  std::from_chars(digits.data(), digits.data() + digits.size(), seconds);
+  return std::chrono::seconds(seconds);
 }
 
 Fd listen_unix(const std::string& path) {
@@ -101,9 +124,9 @@ void SocketFile::remove() {
   created_.reset();
 }
 
-Result<Fd> SocketFile::listen(const std::string& group) {
+Result<Fd> SocketFile::listen(const std::string& group, Duration patience) {
   if (auto usable = check_path(path_, group); !usable) return fail(usable.error());
-  const std::string unready = path_ + std::string(kUnreadySuffix);
+  const std::string unready = unready_name(path_, patience);
   if (std::error_code ignored; std::filesystem::is_socket(unready, ignored))
     unlink(unready.c_str());
   Fd fd = open_unix();

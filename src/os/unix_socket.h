@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "os/fd.h"
 
 namespace plasmid::os {
@@ -30,8 +31,8 @@ class SocketFile {
   ~SocketFile() { remove(); }
 
   // Open to this user, and to `group` unless that is empty. The file appears only when the socket
-  // takes connections.
-  Result<Fd> listen(const std::string& group);
+  // takes connections. Those who connect can read `patience`, unless the path is nearly too long.
+  Result<Fd> listen(const std::string& group, Duration patience);
   // Leaves the path alone if it has become another socket's.
   void remove();
 
@@ -39,6 +40,10 @@ class SocketFile {
   std::string path_;
   std::optional<std::pair<dev_t, ino_t>> created_;
 };
+
+// What the other end gave SocketFile::listen(), rounded up to seconds, or zero. The kernel tells it
+// even while that process is frozen.
+Duration patience_asked_by_peer(int socket);
 
 // Whether every user can write to some directory on the way to it.
 bool is_in_public_directory(const std::string& path);

@@ -166,8 +166,8 @@ class Spiller {
   Store& store_;
   SpillFile& file_;
   const Time& now_;
-  std::deque<Entry> entries_;  // While there are any, a job is writing the first few.
-  std::uint64_t queued_ = 0;   // The memory that `entries_` hold.
+  std::deque<Entry> entries_;   // While there are any, a job is writing the first few.
+  std::uint64_t queued_ = 0;    // The memory that `entries_` hold.
   std::uint64_t unqueued_ = 0;  // What is to follow them, as they are written.
   std::map<std::uint64_t, std::uint64_t> lengths_;  // How many objects in the file have each.
   bool failed_ = false;  // Whether the last write failed. A trial counts only as a whole.

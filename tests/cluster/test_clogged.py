@@ -129,3 +129,11 @@ def test_an_asyncio_wait_that_begins_after_a_thaw_is_not_failed_for_the_pause(st
         assert await step == (ref, b"x")
 
     asyncio.run(main())
+
+
+def test_a_connect_outlasts_a_pause_that_is_short_for_its_nodes_timeout(start_cluster, background):
+    cluster = start_cluster(1, timeout="10m")
+    with frozen(cluster.nodes[0]):
+        connecting = background(cluster.connect)
+        time.sleep(11)
+    assert connecting.result().node == cluster.names[0]
