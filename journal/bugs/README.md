@@ -329,6 +329,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A callback of one call, or a cancelled thread, hung the whole C++ client](client-cpp-callbacks.md)
 - [A program never exited if an event loop on a daemon thread kept using an `AsyncStore`](client-daemon-loop-blocked-the-exit.md)
 - [Under Dask, a result's arrays shared one mapping, which gave wrong bytes and kept dropped results](client-dask-frames-shared-one-mapping.md)
+- [Dask workers that spilled at the same moment took far more than half of the store](client-dask-workers-spilled-into-the-same-room.md)
 - [Closing a dataset while another thread read its path gave garbage, or a crash](client-dataset-closed-under-a-reader.md)
 - [Workers kept a dead node's pages after their views had ended](client-dead-nodes-pages.md)
 - [A direct read into a dropped draft landed in another worker's objects](client-direct-read-into-a-dropped-draft.md)

@@ -13,11 +13,13 @@ import numpy as np
 import pandas as pd
 import pytest
 import wrapt
+from distributed.spill import SpillBuffer
 
 import plasmid.dask
 from dask_programs import on
 from dask_testbed import LOOPBACK
 from plasmid.dask.connection import Connection, Offer
+from plasmid.dask.spilling import spill_to_store
 from support import KIB, MIB, PATIENCE_SECONDS, frozen, process_status, wait_until
 
 
@@ -239,3 +241,17 @@ def test_a_part_that_is_kept_of_a_result_keeps_no_other_in_the_store(client, siz
 
         wait_until(is_released, "the rest has left the store")
     assert kept.result().sum() == size
+
+
+def test_a_spill_that_another_has_overtaken_goes_to_disk(start_cluster, tmp_path):
+    cluster = start_cluster(1, store="32MiB")
+    other, buffer = cluster.connect(0), SpillBuffer(str(tmp_path), target=16 * MIB)
+    with contextlib.closing(Connection(cluster.nodes[0].socket)) as connection:
+        spill_to_store(buffer, connection, MIB)
+        put = connection.put
+        connection.put = lambda parts: other.put(bytes(10 * MIB)) and put(parts)
+        buffer["reads"] = np.ones(10 * MIB, "u1")
+        buffer.evict()
+        assert len(list(tmp_path.iterdir())) == 1
+        wait_until(lambda: other.stats()["store_used_bytes"] < 16 * MIB, "its copy has gone")
+        assert buffer["reads"].all()

@@ -45,11 +45,17 @@ class _Spilled(MutableMapping[Key, Any]):
         # Dask reads a result that exceeds its target afresh for each task, and keeps it spilled.
         # One mapping would stay resident, and carry one task's writes to the next.
         is_suited = size >= self._threshold and self._weights[key] <= self._target
-        has_room = is_suited and self._connection.has_room(size, _SHARE_OF_STORE)
-        if has_room and (mapping := self._connection.put_and_map(parts)):
+        if is_suited and (mapping := self._put_within_share(parts, size)):
             self._mapped[key] = mapping
         else:
             self._files[key] = frames
+
+    def _put_within_share(self, parts: list[memoryview], size: int) -> memoryview | None:
+        if not self._connection.has_room(size, _SHARE_OF_STORE):
+            return None
+        mapping = self._connection.put_and_map(parts)
+        # The node's other workers may have counted on the same room.
+        return mapping if mapping and self._connection.has_room(0, _SHARE_OF_STORE) else None
 
     def __getitem__(self, key: Key) -> Any:
         return self._mapped[key] if key in self._mapped else self._files[key]
