@@ -8,6 +8,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
 - [A large detached put that has failed leaves objects if its process is killed at once](client-exit-cuts-off-a-failed-puts-free.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
+- [A killed worker's forked child keeps the views that the worker took after the fork](client-orphan-pins-its-parents-later-views.md)
 - [With thousands of asyncio calls of the rarer kinds waiting, later ones wait for a thread](client-other-asyncio-calls-take-threads.md)
 - [`plasmid run --copies` leaves its earlier outputs if its node dies for good](commands-dead-node-leaves-earlier-outputs.md)
 - [A directory that root adds to a dataset stays in `/dev/shm` if the node is not root's](datasets-added-directory-cannot-be-removed.md)

@@ -357,6 +357,18 @@ def test_an_orphan_keeps_only_its_views_if_its_node_never_heard_of_the_fork(
         assert allocated(file.fileno()) <= 4 * MIB
 
 
+@pytest.mark.xfail(reason="journal/bugs/client-orphan-pins-its-parents-later-views.md")
+def test_an_orphan_keeps_no_view_that_its_parent_took_after_the_fork(cluster, here, start_worker):
+    parent = "later = store.get(store.put(bytes(8 << 20)))"
+    script = SCRIPT.format(parent=parent, child="pass")
+    worker = start_worker(script, cluster.nodes[0].socket, here.put(b"A"))
+    assert worker.stdout.readline() == "ready\n"
+    worker.kill()
+    worker.wait()
+    time.sleep(0.5)
+    assert here.stats()["store_used_bytes"] < MIB
+
+
 def test_a_sweeper_ends_with_the_worker_that_forked(cluster, here, start_worker):
     node = cluster.nodes[0]
     worker = start_family(start_worker, node, here.put(b"A" * MIB), "releases")
