@@ -9,7 +9,7 @@ import asyncio
 import contextlib
 import os
 import threading
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Sized
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Sized
 from concurrent.futures import Future
 from functools import partial
 from typing import TYPE_CHECKING, Any, Self, TypeVar
@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING, Any, Self, TypeVar
 import plasmid
 from plasmid import Draft, Push, Ref, Scope, Store, _native, datasets, values
 from plasmid._native import Dataset
-from plasmid.background import Job, Pool, PutJob, Resumer, Waiter, Watch
+from plasmid.background import Job, Listener, Pool, PutJob, Resumer, Watch
 from plasmid.errors import Cancelled, Error, InvalidArgument, NodeUnreachable, Timeout
 
 if TYPE_CHECKING:
@@ -75,40 +75,6 @@ class _StartPut(partial):
     """A call that gives a PausablePut, and stands for what that gives in the end."""
 
 
-class _Listener:
-    """The tasks of one event loop that wait for the node's answers."""
-
-    def __init__(self) -> None:
-        self.loop = asyncio.get_running_loop()
-        self.bell = _native.Bell()
-        self._waiters: dict[int, set[Waiter]] = {}
-
-    @contextlib.contextmanager
-    def expect(self, number: int) -> Iterator[Waiter]:
-        """Gives a future that is set when a ticket with this number rings."""
-        if not self._waiters:
-            self.loop.add_reader(self.bell, self._wake_all_rung)
-        waiter = self.loop.create_future()
-        self._waiters.setdefault(number, set()).add(waiter)
-        try:
-            yield waiter
-        finally:
-            self._waiters[number].remove(waiter)
-            if not self._waiters[number]:
-                del self._waiters[number]
-            if not self._waiters:
-                self.loop.remove_reader(self.bell)
-
-    def wake(self, number: int) -> None:
-        for waiter in list(self._waiters.get(number, ())):
-            if not waiter.done():
-                waiter.set_result(None)
-
-    def _wake_all_rung(self) -> None:
-        for number in self.bell.take():
-            self.wake(number)
-
-
 class _Waiting:
     """The two ways to wait for a call: for the node's answer, or for a thread."""
 
@@ -122,7 +88,7 @@ class _Waiting:
         self._store = store
         self._process = _native.this_process()
         self._watch = Watch(store, [self.writers, self.askers, self.runners])
-        self._listener: _Listener | None = None
+        self._listener: Listener | None = None
 
     async def until(self, attempt: Callable[[], T], timeout: float | None, request: object) -> T:
         """Returns attempt() once it no longer raises Timeout.
@@ -177,9 +143,9 @@ class _Waiting:
                 raise _for_each_of(inputs, _copy_of(error))
             job.waiter = asyncio.get_running_loop().create_future()
 
-    def _listen(self) -> _Listener:
+    def _listen(self) -> Listener:
         if not self._listener or self._listener.loop is not asyncio.get_running_loop():
-            self._listener = _Listener()
+            self._listener = Listener()
         return self._listener
 
 

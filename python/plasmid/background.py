@@ -1,4 +1,4 @@
-"""The threads behind plasmid.aio: those that make blocking calls, and one that watches the node."""
+"""How plasmid.aio waits: for a bell, on threads that make blocking calls, and watching the node."""
 
 import asyncio
 import collections
@@ -9,7 +9,7 @@ import itertools
 import select
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from plasmid import _native
@@ -37,6 +37,40 @@ def _start(work: Callable[[], None], name: str, *, daemon: bool) -> None:
         threading.Thread(target=work, name=name, daemon=daemon).start()
     except RuntimeError as error:
         raise SystemFailure(f"cannot start a thread: {error}") from None
+
+
+class Listener:
+    """The tasks of one event loop that wait for the node's answers."""
+
+    def __init__(self) -> None:
+        self.loop = asyncio.get_running_loop()
+        self.bell = _native.Bell()
+        self._waiters: dict[int, set[Waiter]] = {}
+
+    @contextlib.contextmanager
+    def expect(self, number: int) -> Iterator[Waiter]:
+        """Gives a future that is set when a ticket with this number rings."""
+        if not self._waiters:
+            self.loop.add_reader(self.bell, self._wake_all_rung)
+        waiter = self.loop.create_future()
+        self._waiters.setdefault(number, set()).add(waiter)
+        try:
+            yield waiter
+        finally:
+            self._waiters[number].remove(waiter)
+            if not self._waiters[number]:
+                del self._waiters[number]
+            if not self._waiters:
+                self.loop.remove_reader(self.bell)
+
+    def wake(self, number: int) -> None:
+        for waiter in list(self._waiters.get(number, ())):
+            if not waiter.done():
+                waiter.set_result(None)
+
+    def _wake_all_rung(self) -> None:
+        for number in self.bell.take():
+            self.wake(number)
 
 
 class Pool:
