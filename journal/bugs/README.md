@@ -45,6 +45,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Files that one job had added to a dataset were given to the next](datasets-added-files-were-given-on.md)
 - [A cancelled drain left both primaries of a dataset in one rack](datasets-cancelled-drain-gave-up-a-rack.md)
 - [A long drain held up repairs, and even after it was cancelled it held up the next drain](datasets-censuses-were-booked-for-good.md)
+- [A `chmod` of a directory above a master copy made an untouched file "keep changing"](datasets-chmod-above-failed-an-open.md)
 - [An open hung while another command used a damaged copy](datasets-damaged-copy-in-use.md)
 - [A put or an open raised SystemFailure when its own node had ended](datasets-dead-node-blamed-on-the-system.md)
 - [A drain never ended while its node went on reading new puts](datasets-drain-chased-new-copies.md)

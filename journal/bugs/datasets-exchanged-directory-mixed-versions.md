@@ -14,7 +14,7 @@ changed without its mtime, which is what a rename does. The load waits out the c
 **Test.** `test_a_directory_on_the_way_that_keeps_changing_places_mixes_no_versions`, and against false errors
 `test_files_that_come_and_go_beside_a_master_copy_fail_no_open`.
 
-**Cost.** One `statx` for each level of the path at each open. A `chmod` of such a directory makes a load start again. A directory that is moved away
+**Cost.** One `statx` for each level of the path at each open. A `chmod` of such a directory made a load start again, until [the check was narrowed](datasets-chmod-above-failed-an-open.md). A directory that is moved away
 and back during both scans and the load, and whose own entries change meanwhile, would still go unnoticed.
 
 **Wrong guesses.** Comparing all the times of those directories would fail every load below a busy one.

@@ -1,5 +1,6 @@
 #include "client/source_tree.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sodium/crypto_generichash.h>
@@ -91,6 +92,23 @@ Result<fs::path> resolve(const std::string& given) {
   return path;
 }
 
+Result<std::vector<std::string>> sorted_names_in(const os::Fd& directory, const fs::path& path) {
+  std::vector<std::string> names;
+  Buffer entries(32 * kKiB);
+  while (const ssize_t size = getdents64(directory.get(), entries.data(), entries.size())) {
+    if (size < 0 && errno == EINTR) continue;
+    if (size < 0) return unreadable(path);
+    for (ssize_t at = 0; at < size;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(entries.data() + at);
+      const std::string_view name = entry->d_name;
+      if (name != "." && name != "..") names.emplace_back(name);
+      at += entry->d_reclen;
+    }
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
 // Some network filesystems do not support sendfile.
 ssize_t copy_some(int from, int to, std::size_t most) {
   const ssize_t sent = sendfile(to, from, nullptr, most);
@@ -136,8 +154,7 @@ class SourceTree::Scanner {
 
   Result<> scan() {
     digest(std::as_bytes(std::span(tree_.path_.native())));
-    note_way_to(tree_.path_.parent_path());
-    if (auto added = add(tree_.path_, 0); !added) return added;
+    if (auto added = add(AT_FDCWD, tree_.path_, 0); !added) return added;
     std::array<std::uint8_t, crypto_generichash_BYTES_MIN> sum{};
     crypto_generichash_final(&hash_, sum.data(), sum.size());
     std::copy_n(sum.begin(), tree_.key_.digest.size(), tree_.key_.digest.begin());
@@ -162,10 +179,12 @@ class SourceTree::Scanner {
     note_tick(status);
   }
 
-  void note_waypoint(const struct statx& status) {
-    const Waypoint& added = tree_.waypoints_.emplace_back(Waypoint{
-        identity_of(status), since_epoch(status.stx_mtime), since_epoch(status.stx_ctime)});
-    if (added.ctime != added.mtime) note_tick(status);
+  void note_waypoint(const fs::path& path, const struct statx& status) {
+    struct statx parent{};
+    look_at(AT_FDCWD, path.parent_path().c_str(), 0, parent);
+    tree_.waypoints_.push_back({identity_of(status), since_epoch(status.stx_mtime),
+                                since_epoch(status.stx_ctime), version_of(parent)});
+    note_tick(status);
   }
 
   void note_tick(const struct statx& status) {
@@ -184,7 +203,7 @@ class SourceTree::Scanner {
       struct statx status{};
       if (!looked_at_.insert(prefix).second) continue;
       if (!look_at(AT_FDCWD, prefix.c_str(), AT_SYMLINK_NOFOLLOW, status)) return;
-      if (S_ISDIR(status.stx_mode)) note_waypoint(status);
+      if (S_ISDIR(status.stx_mode)) note_waypoint(prefix, status);
       if (!S_ISLNK(status.stx_mode) || !links_.insert(version_of(status)).second) continue;
       note_route(status);
       std::error_code error;
@@ -192,20 +211,30 @@ class SourceTree::Scanner {
     }
   }
 
-  bool follow(const fs::path& path, struct statx& status) {
-    if (!look_at(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, status)) return false;
+  // The way to the root is taken only once, so nothing that happens on it can mix two versions.
+  // Each link below the root takes a way of its own.
+  bool follow(int at, const fs::path& name, const fs::path& path, struct statx& status) {
+    if (!look_at(at, name.c_str(), AT_SYMLINK_NOFOLLOW, status)) return false;
     if (!S_ISLNK(status.stx_mode)) return true;
-    note_way_to(path);
-    return look_at(AT_FDCWD, path.c_str(), 0, status);
+    if (at != AT_FDCWD) note_way_to(path);
+    return look_at(at, name.c_str(), 0, status);
   }
 
-  Result<> add(const fs::path& path, std::uint32_t parent) {
+  // `at` is the open directory that has the entry, or AT_FDCWD for the root.
+  Result<> add(int at, const fs::path& path, std::uint32_t parent) {
     if (auto stepped = step_(0); !stepped) return stepped;
+    const fs::path name = at == AT_FDCWD ? path : path.filename();
     struct statx status{};
-    if (!follow(path, status) || faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0) {
+    if (!follow(at, name, path, status) ||
+        faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0) {
       return unreadable(path);
     }
     const bool is_directory = S_ISDIR(status.stx_mode);
+    const os::Fd directory(
+        is_directory ? openat(at, name.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC) : -1);
+    if (is_directory && !(directory && look_at(directory.get(), "", AT_EMPTY_PATH, status))) {
+      return unreadable(path);
+    }
     if (!is_directory && !S_ISREG(status.stx_mode)) {
       return refuse(path, "it is neither a file nor a directory");
     }
@@ -218,7 +247,7 @@ class SourceTree::Scanner {
     if (!is_directory) return add_file(path, status, version);
     digest({});
     note_route(status);
-    return add_children(path, identity_of(status));
+    return add_children(directory, path, identity_of(status));
   }
 
   // The filesystem's name stands for the device's number, which differs between machines.
@@ -230,7 +259,7 @@ class SourceTree::Scanner {
     digest(std::as_bytes(std::span(version.status).subspan(2)));
     digest(std::as_bytes(std::span(known->second.name)));
     note_tick(status);
-    if (version.kind == Filesystem::Kind::kMemory) return add_proof(path, status.stx_size);
+    if (version.kind == Filesystem::Kind::kMemory) return add_proof(path, status);
     if (version.kind != Filesystem::Kind::kOverlay) return {};
     // A mapping holds the file below the overlay, so a lease or a watch on this one may miss it.
     const os::Fd file = open_to_read(path);
@@ -239,7 +268,7 @@ class SourceTree::Scanner {
   }
 
   // For a file whose times prove nothing: its epoch if it has one, and otherwise its checksum.
-  Result<> add_proof(const fs::path& path, std::uint64_t size) {
+  Result<> add_proof(const fs::path& path, const struct statx& status) {
     Watch& watch = *tree_.watch_;
     if (watch.find) {
       Result<std::optional<os::WriterWatch>> found = std::exchange(watch.find, nullptr)();
@@ -247,12 +276,16 @@ class SourceTree::Scanner {
       watch.found = std::move(*found);
     }
     const os::Fd file = open_to_read(path);
-    if (!file) return unreadable(path);
-    if (const auto epoch = watch.found ? watch.found->epoch_of(file.get()) : std::nullopt) {
+    struct statx opened{};
+    if (!file || !look_at(file.get(), "", AT_EMPTY_PATH, opened)) return unreadable(path);
+    // The path may lead to another file by now. A load would notice its checksum, but not its
+    // epoch.
+    const bool is_watched = watch.found && identity_of(opened) == identity_of(status);
+    if (const auto epoch = is_watched ? watch.found->epoch_of(file.get()) : std::nullopt) {
       digest(bytes_of(*epoch));
       return {};
     }
-    return add_checksum(file, size);
+    return add_checksum(file, status.stx_size);
   }
 
   Result<> add_checksum(const os::Fd& file, std::uint64_t size) {
@@ -263,26 +296,20 @@ class SourceTree::Scanner {
     });
   }
 
-  Result<> add_children(const fs::path& directory, const Identity& identity) {
+  Result<> add_children(const os::Fd& directory, const fs::path& path, const Identity& identity) {
     if (std::ranges::count(above_, identity) > 0) {
-      return refuse(directory, "it links to a directory that it is in");
+      return refuse(path, "it links to a directory that it is in");
     }
     if (above_.size() == wire::kMostLevels) {
       return refuse(tree_.path_, fmt::format("it is more than {} levels deep", wire::kMostLevels));
     }
-    std::vector<std::string> names;
-    std::error_code error;
-    for (fs::directory_iterator next(directory, error); !error && next != end(next);
-         next.increment(error)) {
-      names.push_back(next->path().filename());
-    }
-    if (error) return refuse(directory, error.message());
-    std::ranges::sort(names);
+    const Result<std::vector<std::string>> names = sorted_names_in(directory, path);
+    if (!names) return fail(names.error());
 
     const auto self = static_cast<std::uint32_t>(tree_.manifest_.entries.size() - 1);
     above_.push_back(identity);
-    for (const std::string& name : names) {
-      if (auto added = add(directory / name, self); !added) return added;
+    for (const std::string& name : *names) {
+      if (auto added = add(directory.get(), path / name, self); !added) return added;
     }
     above_.pop_back();
     return {};

@@ -49,15 +49,18 @@ class SourceTree {
     std::optional<std::uint64_t> checksum;  // If that is in the key.
   };
 
-  // A directory on the way to the root or to a link's target. Others may come and go in it.
+  // A directory on the way to a link in the tree, or to its target. Others may come and go in it.
   struct Waypoint {
     std::array<std::uint64_t, 3> identity{};
     Duration mtime{};
     Duration ctime{};
+    std::array<std::uint64_t, 6> parent{};  // The status of the directory that it is in.
 
-    // A rename sets the ctime alone, and a change to the entries sets both.
+    // A change to the entries sets both times. A rename sets the ctime alone, as a chmod does, but
+    // it also changes the parent.
     bool has_stayed(const Waypoint& later) const {
-      return identity == later.identity && (ctime == later.ctime || mtime != later.mtime);
+      return identity == later.identity &&
+             (ctime == later.ctime || mtime != later.mtime || parent == later.parent);
     }
   };
 

@@ -96,6 +96,25 @@ def test_files_that_come_and_go_beside_a_master_copy_fail_no_open(here, master, 
     assert opened.result() == {"a": b"1"}
 
 
+@pytest.mark.parametrize("source", ["index/a", "index", "links"])
+def test_a_chmod_of_a_directory_on_the_way_fails_no_open(here, master, background, source):
+    project = master / "project"
+    write_tree(project / "index", {"a": bytes(MIB)})
+    (project / "links").mkdir()
+    (project / "links/a").symlink_to(project / "index/a")
+
+    def read() -> bytes:
+        with plasmid.datasets.open(here, project / source) as dataset:
+            return (dataset.path / "a" if dataset.path.is_dir() else dataset.path).read_bytes()
+
+    opened = background(read)
+    while not opened.done():
+        project.chmod(0o750)
+        if source != "links":  # With links, that would look like a rename.
+            master.touch()
+    assert opened.result() == bytes(MIB)
+
+
 @pytest.mark.parametrize("flushes", [False, True])
 def test_writes_through_a_mapping_are_seen(here, there, master, flushes):
     write_tree(master, {"index": bytes(MIB)})
