@@ -31,7 +31,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Calls that each need over half of the same other node's room can raise StoreFull](store-puts-to-others-deadlock.md)
 - [A put of many objects that was stopped for a while can deadlock with another](store-resumed-put-can-deadlock.md)
 - [A detached object with several copies takes more heap than the 170 bytes that are promised](store-third-locations-exceed-the-promised-size.md)
-- [Two nodes that scatter over half of their room to each other at once raise StoreFull](store-two-large-scatters-deadlock.md)
+- [Two nodes with no spill directory that scatter over half of their room to each other at once raise StoreFull](store-two-large-scatters-deadlock.md)
 - [On a long path, a frozen owner is reported late if a cut interrupts the dial to its node](transfer-frozen-owner-behind-a-cut-dial.md)
 - [An error is late if the reader or the owner pauses just when holders must be probed](transfer-holder-named-late.md)
 - [A gather of a million lost objects gets its error late](transfer-huge-gather-fails-late.md)
@@ -258,6 +258,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Small puts near the spill limit left a spilled object unreadable](store-small-puts-took-the-room-to-read-back.md)
 - [The spill file took more of the disk than its limit](store-spill-file-outgrows-its-limit.md)
 - [Two nodes with cache could not scatter a third of a store to each other](store-staged-object-split-the-room.md)
+- [Nodes that scattered objects of mixed sizes to each other raised StoreFull in half-empty stores](store-staged-objects-were-pinned.md)
 - [A stopped put of many objects made others fail that fit](store-stopped-put-failed-others.md)
 - [After one object had found no room, a stream refused smaller ones without making room](store-stream-refuses-objects-that-fit.md)
 - [Detached objects that could not be repaired got their node killed](store-stuck-repairs-got-their-node-killed.md)

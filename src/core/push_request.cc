@@ -4,9 +4,18 @@
 #include <ranges>
 
 namespace plasmid {
+namespace {
+
+std::vector<PushOrder::Item> one_item(const Ref& ref, PeerId to) {
+  std::vector<PushOrder::Item> items;
+  items.push_back({ref, to});
+  return items;
+}
+
+}  // namespace
 
 PushRequest::PushRequest(Worker& worker, wire::Tag tag, std::span<const Ref> refs, PeerId to)
-    : PushRequest(worker, tag, {{refs.front(), to}}, wire::Keep::kCache,
+    : PushRequest(worker, tag, one_item(refs.front(), to), wire::Keep::kCache,
                   worker.tools().context.now) {
   order_->items.reserve(refs.size());
   order_->intake =

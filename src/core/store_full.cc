@@ -60,14 +60,18 @@ Error no_room(const WorkerTools& tools, std::uint64_t needed) {
   if (needed > store.capacity()) return never_fits(needed, node, store.capacity());
   const bool has_room = tools.admission.with_headroom(needed) <= store.obtainable();
   if (has_room && tools.heap.has_refused_since(tools.context.now)) return no_heap(tools);
+  const std::string staged = store.staged_bytes() == 0
+                                 ? ""
+                                 : fmt::format(" Those include {} that scatters have yet to send.",
+                                               format_size(store.staged_bytes()));
   return {
       ErrorCode::kStoreFull,
       fmt::format(
           "no room for {} on {} within --full-timeout; free objects or release views. "
           "Of its {}, idle primary copies hold {}, and views, drafts, datasets and transfers "
-          "hold {}.{} {}",
+          "hold {}.{}{} {}",
           format_size(needed), node, format_size(store.capacity()), format_size(store.idle_bytes()),
-          format_size(store.pinned_bytes()), holders(tools), state_of_disk(tools))};
+          format_size(store.pinned_bytes()), staged, holders(tools), state_of_disk(tools))};
 }
 
 Error no_heap(const WorkerTools& tools) {

@@ -211,9 +211,9 @@ bool Worker::on_seal(const wire::In<wire::Seal>& seal) {
   }
   std::vector<PushOrder::Item> items;
   items.reserve(copies->size());
-  for (Pin& copy : *copies) {
+  for (const Pin& copy : std::exchange(*copies, {})) {
     const Ref& ref = seal.items[items.size()];
-    items.push_back({ref, transfer.peers().id_of(ref.home), std::move(copy)});
+    items.push_back({ref, transfer.peers().id_of(ref.home), {tools_.store, copy}});
     owner_->add_holder(items.back().to);
   }
   return start<PushRequest>(seal.tag, std::move(items), wire::Keep::kScattered, since, scatter);

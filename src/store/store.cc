@@ -76,6 +76,25 @@ void Store::mark_staged(Reservation& reservation) {
   staged_bytes_ += reservation.extent_.length;
 }
 
+void Store::set_staged(Copy& copy, bool staged) {
+  if (copy.staged == staged) return;
+  copy.staged = staged;
+  staged ? staged_bytes_ += copy.own.extent.length : staged_bytes_ -= copy.own.extent.length;
+}
+
+// It counts as an adopter, which keeps the copy alive even if that is dropped.
+Staging::Staging(Store& store, const Pin& copy) : store_(&store), copy_(&*copy) {
+  ++copy_->adopters;
+  store.set_staged(*copy_, true);
+}
+
+Staging::~Staging() {
+  if (copy_ == nullptr) return;
+  const Pin last(*store_, *copy_, Pin::EvenIfMoving{});
+  --copy_->adopters;
+  store_->set_staged(*copy_, false);
+}
+
 Copy& Store::add_to_table(const Ref& ref) {
   Holdings& holdings = owners_[ref.id.owner];
   auto& copy = holdings.copies[ref.id.number];
@@ -229,6 +248,7 @@ bool Store::find_room_for(const Pin& copy) {
   if (copy->storage().has_room()) return true;
   std::optional<Reservation> reservation = reserve(copy->size);
   if (!reservation) return false;
+  if (copy->host().staged) mark_staged(*reservation);
   give_room(copy->host(), std::move(*reservation));
   return true;
 }
@@ -237,6 +257,7 @@ void Store::unload(Copy& copy) {
   Copy& host = copy.host();
   host.unloaded = true;
   if (mover_.is_moving(host)) mover_.abandon();
+  if (host.staged) staged_bytes_ -= host.own.extent.length;
   if (host.own.has_room()) release(std::exchange(host.own.extent, {}), host.own.held_since);
 }
 
@@ -319,9 +340,12 @@ void Store::count_pinned(Epoch held_since, std::int64_t bytes) {
   for (Tally& tally : tallies_) tally.bytes += held_since >= tally.since ? bytes : 0;
 }
 
-void Store::count_idle(Epoch held_since, std::int64_t bytes) {
+// A staged copy's memory comes back by itself, as that of a pin does.
+void Store::count_idle(const Copy& copy, std::int64_t bytes) {
   idle_bytes_ += bytes;
-  for (Tally& tally : tallies_) tally.idle_bytes += held_since >= tally.since ? bytes : 0;
+  for (Tally& tally : tallies_) {
+    if (copy.own.held_since >= tally.since) (copy.staged ? tally.bytes : tally.idle_bytes) += bytes;
+  }
 }
 
 // Memory counts as taken anew by each use. A primary that is pinned only to be freed keeps its
@@ -333,17 +357,17 @@ void Store::on_first_pin(Copy& copy, bool is_use) {
   if (!copy.is_linked()) return;
   copy.unlink();
   if (copy.is_idle()) {
-    count_idle(copy.own.held_since, -static_cast<std::int64_t>(copy.own.extent.length));
+    count_idle(copy, -static_cast<std::int64_t>(copy.own.extent.length));
   } else {
     cache_bytes_ -= copy.own.extent.length;
   }
-  if ((is_use && reads_renew_) || !copy.is_idle()) copy.own.held_since = epoch_;
+  const bool renews = (is_use && reads_renew_) || !copy.is_idle();
+  if (renews && !copy.staged) copy.own.held_since = epoch_;
   count_pinned(copy.own.held_since, static_cast<std::int64_t>(copy.own.extent.length));
 }
 
 void Store::on_last_unpin(Copy& copy) {
-  if (copy.staged) staged_bytes_ -= copy.own.extent.length;
-  copy.staged = false;
+  if (copy.adopters == 0) set_staged(copy, false);
   // An unloaded copy may have been given an extent that was then not read into.
   if (copy.unloaded) unload(copy);
   if (!copy.is_dropped()) remove_if_useless(copy);
@@ -359,6 +383,7 @@ void Store::on_last_unpin(Copy& copy) {
 }
 
 void Store::remove_if_useless(Copy& copy) {
+  if (copy.staged) return;
   if (!copy.is_visible()) return remove_from_table(copy, ErrorCode::kCancelled);
   // A cache copy with no extent of its own is in no LRU list, so nothing else would ever evict it.
   const bool is_unwanted = copy.is_declined() && !copy.was_pushed();
@@ -371,7 +396,7 @@ void Store::add_to_lru(Copy& copy) {
   count_pinned(copy.own.held_since, -static_cast<std::int64_t>(copy.own.extent.length));
   if (copy.is_idle()) {
     idle_.add(copy);
-    count_idle(copy.own.held_since, static_cast<std::int64_t>(copy.own.extent.length));
+    count_idle(copy, static_cast<std::int64_t>(copy.own.extent.length));
     news_.unpinned = std::min(news_.unpinned, copy.own.held_since);
   } else {
     cache_.add(copy);

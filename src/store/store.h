@@ -6,6 +6,7 @@
 //
 //                                 in memory    in memory and on disk    only on disk
 //     a primary, or adopted from  idle         cache                    on disk
+//     staged                      idle         cache                    on disk
 //     any other that is visible   cache        cache                    gone
 //     the rest                    gone
 //
@@ -79,10 +80,34 @@ class Pin {
 
  private:
   friend class Store;
+  friend class Staging;
   // For the store's own changes to a copy, which read none of its bytes.
   struct EvenIfMoving {};
   Pin(Store& store, Copy& copy, EvenIfMoving /*tag*/);
 
+  Store* store_ = nullptr;
+  Copy* copy_ = nullptr;
+};
+
+// Keeps a staged copy in the store. Unlike a Pin it lets the copy be moved or spilled, since the
+// copy may wait for a destination that in turn waits for this node's room.
+class Staging {
+ public:
+  Staging() = default;
+  Staging(Store& store, const Pin& copy);
+  Staging(Staging&& other) noexcept
+      : store_(other.store_), copy_(std::exchange(other.copy_, nullptr)) {}
+  Staging& operator=(Staging other) noexcept {
+    std::swap(store_, other.store_);
+    std::swap(copy_, other.copy_);
+    return *this;
+  }
+  ~Staging();
+
+  explicit operator bool() const { return copy_ != nullptr; }
+  const Copy* operator->() const { return copy_; }
+
+ private:
   Store* store_ = nullptr;
   Copy* copy_ = nullptr;
 };
@@ -102,7 +127,7 @@ class Store {
   // The memory that was taken in the epoch `since` or later.
   struct Tally : ListHook<Tally> {
     Epoch since = 0;
-    std::uint64_t bytes = 0;       // That are pinned now.
+    std::uint64_t bytes = 0;       // That are pinned now, or staged.
     std::uint64_t idle_bytes = 0;  // Of primaries that are not.
   };
 
@@ -136,7 +161,7 @@ class Store {
   // short.
   bool has_more_to_evict() const { return has_more_to_evict_; }
   // Counts the reservation in staged_bytes() until it is released, or until the copy that is made
-  // of it is first unpinned.
+  // of it has neither a pin nor a Staging.
   void mark_staged(Reservation& reservation);
 
   // Adds an object's footprint to `bytes`. The sum stops far beyond any capacity, and never
@@ -302,6 +327,7 @@ class Store {
  private:
   friend class Reservation;
   friend class Pin;
+  friend class Staging;
 
   static constexpr std::uint64_t kFarBeyondCapacity = std::uint64_t{1} << 62;
 
@@ -322,7 +348,8 @@ class Store {
   void give_room(Copy& copy, Reservation reservation);
   void count_primary(Holdings& holdings, std::int64_t bytes);
   void count_pinned(Epoch held_since, std::int64_t bytes);
-  void count_idle(Epoch held_since, std::int64_t bytes);
+  void count_idle(const Copy& copy, std::int64_t bytes);
+  void set_staged(Copy& copy, bool staged);
   void on_first_pin(Copy& copy, bool is_use);
   void on_last_unpin(Copy& copy);
   void remove_if_useless(Copy& copy);

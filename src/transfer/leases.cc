@@ -97,6 +97,7 @@ void Leases::report_unreadable(Copy& copy) {
   if (copy.is_dropped() || copy.is_in_memory()) return;
   if (copy.is_unreadable() && copy.host().adopters == 0) return;
   copy.set_unreadable(true);
+  if (copy.staged && !copy.is_visible()) return;  // The owner has no record of it.
   note_gone(copy.id, wire::Change::kUnreadable);
 }
 

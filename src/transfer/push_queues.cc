@@ -199,7 +199,7 @@ bool PushQueues::on_refused(PeerId peer, const wire::Refused& refused) {
 // push to fail.
 bool PushQueues::takes_us_for_dead(const Entry& entry, const Failure& why) const {
   if (entry.is_void() || why.node != context_.settings.self || !why.is_silence()) return false;
-  const Pin& staged = entry.item().staged;
+  const Staging& staged = entry.item().staged;
   return why.code == ErrorCode::kObjectLost || (staged && !staged->is_dropped());
 }
 

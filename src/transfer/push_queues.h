@@ -40,7 +40,8 @@ struct PushOrder {
   struct Item {
     Ref ref;
     PeerId to{};
-    Pin staged{};  // For a scatter: the only copy, until the destination has stored its primary.
+    Staging
+        staged{};  // For a scatter: the only copy, until the destination has stored its primary.
     Failure failure{};
   };
 

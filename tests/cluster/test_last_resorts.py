@@ -185,7 +185,23 @@ def test_nodes_that_have_cache_can_scatter_to_each_other(start_cluster):
     scatter_to_each_other(cluster, 18 * MIB)
 
 
-@pytest.mark.xfail(reason="journal/bugs/store-two-large-scatters-deadlock.md", strict=False)
 def test_nodes_that_spill_can_scatter_over_half_a_store_to_each_other(start_cluster, scratch):
     cluster = start_cluster(2, store="50MiB", timeout=20, full_timeout=1, spill_dir=scratch)
     scatter_to_each_other(cluster, 27 * MIB)
+
+
+@pytest.mark.xfail(reason="journal/bugs/store-two-large-scatters-deadlock.md", strict=False)
+def test_nodes_that_cannot_spill_can_scatter_over_half_a_store_to_each_other(start_cluster):
+    scatter_to_each_other(start_cluster(2, store="50MiB", timeout=20, full_timeout=1), 27 * MIB)
+
+
+def test_a_staged_object_is_moved_to_make_room(start_cluster, background):
+    cluster = start_cluster(2, store="32MiB", timeout="10m", full_timeout=2)
+    store = cluster.connect(0)
+    filler, data = store.put(bytes(15 * MIB)), os.urandom(MIB)
+    with frozen(cluster.nodes[1]):
+        scatter = background(cluster.connect(0).scatter, [data], [cluster.names[1]])
+        wait_until(lambda: store.stats()["queued_pushes"] > 0, "it is staged in the middle")
+        store.free(filler)
+        store.put(bytes(24 * MIB))
+    assert store.get(scatter.result()[0]) == data
