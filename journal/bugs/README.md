@@ -338,6 +338,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A direct read into a dropped draft landed in another worker's objects](client-direct-read-into-a-dropped-draft.md)
 - [A C++ event loop never heard that its own node was silent](client-event-loop-missed-a-silent-node.md)
 - [A program died of SIGSEGV at exit if a daemon thread was passing a generator to a store](client-exit-in-a-daemon-thread.md)
+- [A put that could not make its copies still counted against the quota for a moment](client-failed-put-kept-its-quota.md)
 - [A scope that a `gather`'s first error ended kept the other puts' objects](client-failed-scope-left-unfinished-writes.md)
 - [Views that were lent with no descriptor to spare stayed pinned until the worker ended](client-fork-without-a-descriptor.md)
 - [A forked child's views turned into other objects' bytes](client-forked-childs-views.md)

@@ -141,7 +141,12 @@ Call* Replicator::ask_for_more() {
     ask(std::exchange(unasked_, unasked_.subspan(count)).first(count));
   }
   if (!asked_.empty()) return &asked_.front().call;
-  start_free(session_, owner_, std::exchange(failed_, {}));
+  if (session_.is_inherited()) return nullptr;
+  // A Free would go to the node and back, and the caller's next put could overtake it.
+  const std::vector<std::uint64_t> failed = std::exchange(failed_, {});
+  for_each_part(failed, wire::kMostItems, [this](auto part) {
+    owner_ == session_.resident() ? start_free(session_, owner_, part) : session_.abandon(part);
+  });
   return nullptr;
 }
 

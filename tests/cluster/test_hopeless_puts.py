@@ -102,3 +102,14 @@ def test_puts_of_many_objects_all_finish_beside_a_view_in_the_middle(start_clust
         wait(workers)
     for worker in workers:
         worker.result()
+
+
+def test_a_put_that_could_not_make_its_copies_leaves_its_quota_to_the_next(start_cluster):
+    cluster = start_cluster(2, timeout="10m", quota="8MiB")
+    store = cluster.connect(0)
+    store.scatter([bytes(7 * MIB)], [cluster.names[1]])
+    for _ in range(100):
+        with pytest.raises(plasmid.StoreFull, match="quota"):
+            store.put(bytes(5 * MIB), copies=2)
+        store.free(store.put(bytes(5 * MIB)))
+        wait_until(lambda: store.stats()["store_used_bytes"] == 0, "it is freed")
