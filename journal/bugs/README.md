@@ -354,6 +354,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [With thousands of asyncio writes waiting, later ones waited for a thread and heard late of a silent node](client-queued-asyncio-writes.md)
 - [Wait::ready on a Push was called once for each wait that had timed out](client-ready-of-a-push.md)
 - [Eight calls of `AsyncStore.run` held up every push, seal and end of a scope](client-run-held-up-other-asyncio-calls.md)
+- [A scatter to a full node waited a --full-timeout for each window of objects](client-scatter-to-a-full-node-waited-for-each-window.md)
 - [A thread's scope missed what an older `asyncio.Runner` put](client-scope-missed-an-older-runner.md)
 - [A scope left behind the puts that its task had passed to gather or wait_for](client-scope-missed-its-own-calls.md)
 - [A scope freed the objects of other tasks and of a generator's consumer, and overlapping scopes ended in a segfault](client-scopes-of-others.md)

@@ -112,6 +112,7 @@ std::vector<Result<Ref>> NewObjects::wait_until_saved(Deadline& deadline) {
     if (!failure) continue;
     results[i] = fail(describe(failure, refs_[i].id));
     failed.push_back(refs_[i].id.number);
+    if (failure.too_large != 0) too_large_[refs_[i].home] = failure.too_large * kGranule;
   }
   abandon(failed);
   step_ = Step::kSettled;

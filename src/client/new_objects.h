@@ -56,6 +56,11 @@ class NewObjects {
   // !sealed.empty()
   static void wait_for_any(std::span<NewObjects* const> sealed, Deadline& deadline);
   std::vector<Result<Ref>> wait_until_saved(Deadline& deadline);
+  // After that: the least footprint for which this home has said that it has no room.
+  std::uint64_t too_large_for(const Address& home) const {
+    const auto found = too_large_.find(home);
+    return found != too_large_.end() ? found->second : UINT64_MAX;
+  }
 
  private:
   enum class Step : std::uint8_t { kNew, kDrafted, kSealed, kSettled };
@@ -69,6 +74,7 @@ class NewObjects {
   std::vector<Ref> refs_;
   bool detached_;
   Step step_ = Step::kNew;
+  Map<Address, std::uint64_t> too_large_;
 };
 
 Result<> check_copies(const Session& session, std::uint32_t copies);

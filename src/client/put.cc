@@ -284,6 +284,15 @@ class BatchWriter {
     ++failures_;
   }
 
+  // A batch that is already made must not wait for the same room again, so this counts as a
+  // failure.
+  void note_full(const Address& home, std::uint64_t too_large, const Error& error) {
+    std::uint64_t& least = full_homes_.try_emplace(home, UINT64_MAX, error).first->second.first;
+    if (too_large >= least) return;
+    least = too_large;
+    ++failures_;
+  }
+
   // False if there was none.
   bool settle_the_finished() {
     const std::size_t before = sealed_.size();
@@ -312,10 +321,9 @@ class BatchWriter {
         give_up_on(homes_[index], saved[i].error());
       }
       if (!saved[i] && saved[i].error().code == ErrorCode::kStoreFull) {
-        const std::uint64_t bytes = sources_.footprint(index);
-        auto& [least, error] =
-            full_homes_.try_emplace(homes_[index], bytes, saved[i].error()).first->second;
-        least = std::min(least, bytes);
+        const Address& home = homes_[index];
+        note_full(home, std::min(sources_.footprint(index), batch.objects->too_large_for(home)),
+                  saved[i].error());
       }
       results_[index] = std::move(saved[i]);
       staged_[homes_[index]] -= sources_.footprint(index);
@@ -349,7 +357,7 @@ class BatchWriter {
   std::optional<Error> stopped_;
   Map<Address, Error> failed_homes_;
   std::size_t failures_ = 0;  // A home may fail more than once.
-  // For each full node, the smallest size that it has refused.
+  // For each full node, the smallest size that it has refused, or has no room for.
   Map<Address, std::pair<std::uint64_t, Error>> full_homes_;
   std::vector<Result<Ref>> results_;
   std::optional<Replicator> replicator_;

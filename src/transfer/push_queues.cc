@@ -219,7 +219,10 @@ void PushQueues::on_full(PeerId peer, const wire::Full& full) {
   if (queue == nullptr || queue->id == wire::QueueId::kPushes) return;
   const Entry* first = find_offer(*queue, full.offer);
   if (first == nullptr) return;
-  const Failure failure{ErrorCode::kStoreFull, Cause::kNoRoom, peers_.address(peer)};
+  Failure failure{ErrorCode::kStoreFull, Cause::kNoRoom, peers_.address(peer)};
+  if (queue->key.keep == wire::Keep::kScattered && full.room / kGranule < UINT32_MAX) {
+    failure.too_large = static_cast<std::uint32_t>((full.room / kGranule) + 1);
+  }
   const std::uint64_t too_large = first->footprint();
   std::uint64_t room = full.room;
   const auto must_fail = [&](const Entry& entry) {

@@ -40,7 +40,9 @@ struct Failure {
   ErrorCode code{};
   Cause cause{};
   Address node{};  // Where the trouble is.
-  std::uint32_t unused = 0;
+  // From a scatter's full destination: the fewest granules that would not fit there. Zero if
+  // unknown.
+  std::uint32_t too_large = 0;
 
   explicit operator bool() const { return code != ErrorCode{}; }
 

@@ -113,3 +113,15 @@ def test_a_put_that_could_not_make_its_copies_leaves_its_quota_to_the_next(start
             store.put(bytes(5 * MIB), copies=2)
         store.free(store.put(bytes(5 * MIB)))
         wait_until(lambda: store.stats()["store_used_bytes"] == 0, "it is freed")
+
+
+def test_a_long_scatter_to_a_full_node_waits_once_and_saves_what_fits(start_cluster):
+    cluster = start_cluster(2, timeout=20, full_timeout=2)
+    cluster.connect(1).put(bytes(63 * MIB))
+    store, zeros = cluster.connect(0), memoryview(bytes(8 * MIB))
+    buffers = [zeros[: 8 * MIB - 100_000 * i] for i in range(60)] + [b"x"]
+    began = time.monotonic()
+    with pytest.raises(plasmid.StoreFull) as raised:
+        store.scatter(buffers, [cluster.names[1]] * len(buffers))
+    assert time.monotonic() - began < 30  # A wait for each window would take 46 s or more.
+    assert store.get(raised.value.results[-1]) == b"x"
