@@ -29,7 +29,9 @@ with which an independent review first showed the bug. The README's [known issue
 - [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)
 - [A last copy that no other node can take may keep spilled objects from being read](store-last-copy-in-the-room-to-read-back.md)
 - [Calls that each need over half of the same other node's room can raise StoreFull](store-puts-to-others-deadlock.md)
+- [What a stream has read ahead can leave no room for a call in its own loop](store-read-ahead-splits-the-room.md)
 - [A put of many objects that was stopped for a while can deadlock with another](store-resumed-put-can-deadlock.md)
+- [Scatters to one stalled node can hold up those to others](store-stalled-scatters-hold-the-staging-room.md)
 - [A detached object with several copies takes more heap than the 170 bytes that are promised](store-third-locations-exceed-the-promised-size.md)
 - [Two nodes with no spill directory that scatter over half of their room to each other at once raise StoreFull](store-two-large-scatters-deadlock.md)
 - [On a long path, a frozen owner is reported late if a cut interrupts the dial to its node](transfer-frozen-owner-behind-a-cut-dial.md)

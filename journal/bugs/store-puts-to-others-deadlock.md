@@ -8,6 +8,8 @@ Status: open.
 
 **Fix.** [Only the case of one node](store-batched-puts-deadlocked.md) is fixed. Here no node sees both waits, and a primary whose call has returned looks like any other. The calls would have to reserve room on all their nodes in one order, or one would have to give its primaries back and be written again. A draft's bytes are gone by then, so neither was built.
 
+A retry in the worker was worked through too. After `--full-timeout` it would double the time of every true `StoreFull`. Any earlier, the worker cannot tell a wait for room from a slow transfer, and the second try can meet the other worker's next call. The full node would have to pick the younger of two calls, so offers and a node's unfinished puts would need ages that compare across machines.
+
 **Test.** `test_puts_of_two_copies_that_each_fit_the_stores_all_finish` is expected to fail.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ from concurrent.futures import wait
 import pytest
 
 import plasmid
-from support import MIB, wait_until
+from support import MIB, frozen, wait_until
 
 FULL_TIMEOUT = 20
 
@@ -125,3 +125,41 @@ def test_a_long_scatter_to_a_full_node_waits_once_and_saves_what_fits(start_clus
         store.scatter(buffers, [cluster.names[1]] * len(buffers))
     assert time.monotonic() - began < 30  # A wait for each window would take 46 s or more.
     assert store.get(raised.value.results[-1]) == b"x"
+
+
+@pytest.mark.xfail(
+    raises=plasmid.StoreFull,
+    reason="journal/bugs/store-read-ahead-splits-the-room.md",
+    strict=False,
+)
+def test_a_put_succeeds_in_the_loop_of_a_stream_of_cached_objects(start_cluster):
+    cluster = start_cluster(2, timeout=20, full_timeout=1)
+    samples = cluster.connect(1).put_many([bytes(16_000)] * 3900)
+    store = cluster.connect(0)
+    for _, view in store.stream(samples):
+        view.release()
+    random.Random(1).shuffle(samples)
+    epoch = store.stream(samples)
+    next(epoch)[1].release()
+    store.put(bytes(8 * MIB))
+
+
+@pytest.mark.xfail(
+    raises=plasmid.Timeout,
+    reason="journal/bugs/store-stalled-scatters-hold-the-staging-room.md",
+    strict=False,
+)
+def test_scatters_to_a_frozen_node_hold_up_none_to_another(start_cluster, background):
+    cluster = start_cluster(3, timeout="10m", full_timeout="10m")
+    store = cluster.connect(0)
+    with frozen(cluster.nodes[1]):
+        stalled = [
+            background(cluster.connect(0).scatter, [bytes(MIB)] * 15, [cluster.names[1]] * 15)
+            for _ in range(3)
+        ]
+        try:
+            wait_until(lambda: store.stats()["waiting_for_room"], "they have staged all they may")
+            store.scatter([bytes(MIB)], [cluster.names[2]], timeout=2)
+        finally:
+            cluster.nodes[1].thaw()
+            wait(stalled)
