@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** Only an owner that may decline copies leaves them to the report.
 
-**Test.** The fuzzer's input passes. No other test shows it.
+**Test.** `Inspection.AnOwnerWhoseHeapIsNotLimitedRecordsTheAskersCopyAsAThird`. The fuzzer's input passes.
 
 **Cost.** None.

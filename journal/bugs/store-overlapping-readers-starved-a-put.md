@@ -13,4 +13,4 @@ Status: fixed.
 **Cost.** Speed: such a read waits behind an earlier call, as one of a copy without pins does.
 
 **Review.** Another tester found that a put or push that could never fit then stalled workers for up to half of `--full-timeout`, if they put while they shared a view of a small object. Shared views now count only if all pinned bytes together would be enough: `test_a_hopeless_put_holds_up_no_workers_that_share_a_view`.
-A third found that this starved a put which also needed idle primaries to spill, so those count too. Its program passes, and the suite has no test of that case.
+A third found that this starved a put which also needed idle primaries to spill, so those count too. Its program passes, as does `Waits.OneThatNeedsBothSpillingAndTheEndOfAViewHoldsUpTheNextReader`.

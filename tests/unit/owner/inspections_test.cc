@@ -33,6 +33,13 @@ TEST_F(Inspection, TheHolderOfASingleCopyMustAnswerAProbe) {
   EXPECT_THAT(unsaved(), IsEmpty());
 }
 
+TEST_F(Inspection, AnOwnerWhoseHeapIsNotLimitedRecordsTheAskersCopyAsAThird) {
+  hear(encoded(wire::Report{from(6), 1}, {{2, Change::kHeld}}));
+  ask(false);
+  hear(encoded(wire::Free{from(0), 2}, {2}));
+  EXPECT_THAT(take<wire::Drop>(outbox_), SizeIs(3));
+}
+
 TEST_F(Inspection, AProbeFromBeforeTheQuestionProvesNothing) {
   break_link(5);
   ask(false);

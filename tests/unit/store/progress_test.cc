@@ -74,6 +74,16 @@ TEST_F(Waits, ReleasedViewsOfPrimariesAreProgress) {
   EXPECT_TRUE(large.space);
 }
 
+TEST_F(Waits, OneThatNeedsBothSpillingAndTheEndOfAViewHoldsUpTheNextReader) {
+  for (int i = 0; i < 15; ++i) primary(kKiB);
+  const Pin view = primary(40 * kKiB);
+  ask(50 * kKiB);
+  pass(kStep);
+  Claim reader(store_, 1);
+  admission_.submit_local_read(reader, 0, 40 * kKiB);
+  EXPECT_FALSE(reader.space);
+}
+
 TEST_F(Waits, SoAreTheReleasesOfThoseThatWereLetPast) {
   Pin view = primary(8 * kKiB);
   const Claim& large = ask(64 * kKiB);
