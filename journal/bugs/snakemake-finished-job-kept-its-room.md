@@ -10,4 +10,4 @@ Status: fixed.
 
 **Test.** `test_a_job_gets_the_room_of_one_that_ends`.
 
-**Cost.** The workflow starts no other job meanwhile, and an input that can never fit fails only once the running jobs have ended. [Jobs that are selected together](snakemake-jobs-of-one-round.md) must still fit together.
+**Cost.** The workflow starts no other job meanwhile, and an input that can never fit fails only once the running jobs have ended. [Jobs that are selected together](snakemake-jobs-of-one-round.md) take turns in the same way.

@@ -180,6 +180,8 @@ class StorageObject(StorageObjectRead):
 
         Snakemake's own method would also remove the link after a failure, whoever is reading it.
         """
+        if _jobs.is_round_put_off:
+            return
         link = self.local_path()
         readers, starting = _jobs.readers_of(link), _jobs.admit_to(link)
         self._release_idle_links()
@@ -195,6 +197,8 @@ class StorageObject(StorageObjectRead):
             link.parent.mkdir(parents=True, exist_ok=True)
             _links.make(link, dataset)
         except (plasmid.Error, OSError) as error:
+            if isinstance(error, plasmid.StoreFull) and starting and _jobs.put_off_round():
+                return
             raise WorkflowError(f"Failed to retrieve {self.query}", error) from error
 
     def retrieve_object(self) -> None:

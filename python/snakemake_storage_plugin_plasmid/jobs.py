@@ -18,6 +18,8 @@ class RunningJobs:
         self._admitted: dict[tuple[Any, int], set[Path]] = {}  # The links of each job's attempt.
         self._started: set[tuple[Any, int]] = set()  # The attempts of earlier rounds.
         self._schedulers_thread: threading.Thread | None = None
+        self.is_round_put_off = False  # Until Snakemake would start its jobs.
+        self._postponed: set[Any] = set()  # The jobs of that round that wait for their turns.
 
     def belong_to(self, workflow: Any) -> None:
         """The thread that first meets a workflow plans it, and then schedules its jobs."""
@@ -58,6 +60,33 @@ class RunningJobs:
             return set()
         return {job for job in self._unfinished() if (job, job.attempt) in self._started}
 
+    def put_off_round(self) -> bool:
+        """Has the jobs that Snakemake has just selected take turns. False if they are only one.
+
+        It retrieves all their inputs before it starts any, so none can end and give room back.
+        """
+        if threading.current_thread() is not self._schedulers_thread:
+            return False
+        selected = [job for job in self._jobs() if (job, job.attempt) not in self._started]
+        if sum(bool(self._admitted.get((job, job.attempt))) for job in selected) < 2:
+            return False
+        self.is_round_put_off = True
+        self.workflow.scheduler.run = self._run_in_turns
+        return True
+
+    def _run_in_turns(self, jobs: list[Any], executor: Any = None) -> None:
+        """To the rest of this class, each turn looks like a round with one job."""
+        scheduler = self.workflow.scheduler
+        del scheduler.run
+        self.is_round_put_off, self._postponed = False, set(jobs)
+        run_coroutine = getattr(self.workflow, "async_run", asyncio.run)  # Older versions lack it.
+        for job in jobs:
+            self._admitted.pop((job, job.attempt), None)
+        for job in jobs:
+            self._postponed.remove(job)
+            run_coroutine(self.workflow.dag.retrieve_storage_inputs([job], True))
+            scheduler.run([job], executor)
+
     async def wait_for(self, jobs: set[Any], all_but: int = 0) -> None:
         """The scheduler is held up meanwhile, but the executors' threads queue finished jobs."""
         while len(jobs & self._unfinished()) > all_but:
@@ -90,7 +119,7 @@ class RunningJobs:
 
     def _jobs(self) -> list[Any]:
         scheduler = None if self.workflow is None else self.workflow.scheduler
-        return [] if scheduler is None else list(scheduler.running)
+        return [] if scheduler is None else list(scheduler.running - self._postponed)
 
 
 def _needs(job: Any, link: Path) -> bool:

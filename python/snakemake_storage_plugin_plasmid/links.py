@@ -10,6 +10,7 @@ import contextlib
 import fcntl
 import hashlib
 import os
+import resource
 import secrets
 import struct
 from pathlib import Path
@@ -21,6 +22,7 @@ import plasmid
 TIME_OF_A_LINK = 0.0
 
 _BYTES_COMPARED_AT_ONCE = 1 << 20
+_DESCRIPTORS_FOR_LINK = 3
 _FLOCK = struct.Struct("hhqqi4x")  # Type, whence, start, length, pid.
 _PARTS_OF_A_HOME = len(Path("/dev/shm/home").parts)
 
@@ -62,6 +64,7 @@ class Links:
             os.utime(unready, (TIME_OF_A_LINK, TIME_OF_A_LINK), follow_symlinks=False)
             unready.replace(link)
             self._held[link] = held.pop_all()
+        _allow_descriptors(2 * _DESCRIPTORS_FOR_LINK * len(self._held))
 
     def release(self, link: Path) -> None:
         """Lets the node evict the link's dataset."""
@@ -80,6 +83,13 @@ def remove_if_abandoned(link: Path) -> None:
             os.close(descriptor)
         if not is_held and link.is_symlink():
             link.unlink()
+
+
+def _allow_descriptors(count: int) -> None:
+    """Jobs inherit the limit, so it is raised only for a workflow that needs that."""
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if soft < min(count, hard):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (min(count, hard), hard))
 
 
 def _claim(link: Path, target: Path, held: contextlib.ExitStack) -> bool:

@@ -203,12 +203,44 @@ def test_a_job_gets_the_room_of_one_that_ends(
     assert [int((work / name).read_text()) // MIB for name in ("first", "second")] == [20, 21]
 
 
-@pytest.mark.xfail(reason="journal/bugs/snakemake-jobs-of-one-round.md", strict=False)
 def test_jobs_that_are_selected_together_take_turns_at_the_room(start_cluster, work, monkeypatch):
     cluster = start_cluster(1, store="32MiB", timeout="1m", full_timeout="0.5s")
     monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[0].socket)
     files = {"a": bytes(20 * MIB), "b": bytes(21 * MIB), "go": b"", "prepared": b""}
     snakemake(write_tree(work, {"Snakefile": CROWDED.encode(), **files}), "--cores=3")
+
+
+@pytest.mark.parametrize(("mebibytes", "status"), [(9, 0), (17, 1)])
+def test_jobs_of_one_round_with_several_inputs_fail_only_if_one_alone_cannot_fit(
+    start_cluster, work, monkeypatch, mebibytes, status
+):
+    cluster = start_cluster(1, store="32MiB", timeout="1m", full_timeout=3)
+    monkeypatch.setenv("PLASMID_SOCKET", cluster.nodes[0].socket)
+    rule = """
+rule count:
+    input: storage.plasmid("index"), storage.plasmid("{n}.a"), storage.plasmid("{n}.b")
+    output: "{n}.size"
+    shell: "cat {input} | wc -c >{output}"
+"""
+    files = {f"{n}.{end}": bytes(mebibytes * MIB) for n in "123" for end in "ab"}
+    write_tree(work, {"Snakefile": rule.encode(), "index": bytes(MIB), **files})
+    done = run(*SNAKEMAKE, "--cores=3", "1.size", "2.size", "3.size", cwd=work)
+    assert done.returncode == status, done.stderr
+    sizes = [int(path.read_text()) // MIB for path in work.glob("*.size")]
+    assert sizes == [19, 19, 19] if status == 0 else "no room" in done.stderr
+
+
+def test_a_rule_has_more_inputs_than_the_soft_limit_on_descriptors_allows(work):
+    rule = """
+rule merge:
+    input: [storage.plasmid(f"{n}.vcf") for n in range(60)]
+    output: "merged"
+    shell: "cat {input} >{output}"
+"""
+    write_tree(work, {"Snakefile": rule.encode(), **{f"{n}.vcf": b"x" for n in range(60)}})
+    done = run("prlimit", "--nofile=128:", *SNAKEMAKE, cwd=work)
+    assert done.returncode == 0, done.stderr
+    assert (work / "merged").read_text() == "x" * 60
 
 
 def test_a_name_that_a_checkpoint_put_is_found(work, here, scratch):
