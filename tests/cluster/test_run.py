@@ -169,6 +169,13 @@ def test_outputs_are_saved_and_named_apart_from_the_commands_own_output(runner, 
     assert re.fullmatch(r"BAM=dataset-\w+\nDIR=dataset-\w+\n", (scratch / "names").read_text())
 
 
+def test_too_many_copies_are_refused_before_the_command_runs(runner, cluster, scratch):
+    options = ["-o", f"OUT={scratch}/out", f"--copies={len(cluster.nodes) + 1}"]
+    done = run(*runner[:-1], *options, "--", "touch", "{OUT}")
+    assert done.returncode == 125 and f"at most {len(cluster.nodes)}" in done.stderr
+    assert not (scratch / "out").exists()
+
+
 @pytest.mark.parametrize(("script", "status"), [("touch $A $B; exit 3", 3), ("touch $A", 125)])
 def test_no_output_is_saved_unless_the_command_succeeds_and_writes_all(
     runner, here, dataset, scratch, script, status

@@ -25,6 +25,8 @@ def run(argv: list[str]) -> int:
     args = _parse(argv)
     try:
         with plasmid.connect(args.socket) as store, contextlib.ExitStack() as held:
+            if args.output:
+                _check_copies(store, args.copies)
             inputs = {name: held.enter_context(opened(store, path)) for name, path in args.input}
             status = _run_command(args, inputs)
         if status == 0 and args.output:
@@ -32,6 +34,15 @@ def run(argv: list[str]) -> int:
     except (plasmid.Error, OSError) as error:
         return _complain(describe(error))
     exit_as(status)
+
+
+def _check_copies(store: plasmid.Store, copies: int) -> None:
+    """A put would refuse them too, but only after the command, which may take hours."""
+    if copies > (most := 1 + sum(node != store.node for node in store.nodes())):
+        raise plasmid.InvalidArgument(
+            f"--copies can be at most {most}, since the --peers of {store.node} "
+            f"name {most - 1} other nodes"
+        )
 
 
 def _run_command(args: argparse.Namespace, inputs: dict[str, Input]) -> int:
