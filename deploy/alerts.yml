@@ -9,11 +9,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
 
-      # Cache is left out: a store that is full of it is a healthy one.
+      # Cache is left out: a store that is full of it is a healthy one. Datasets count as pinned,
+      # and nothing that is pinned spills.
       - alert: PlasmidStoreNearlyFull
         expr: >
           (plasmid_store_used_bytes - plasmid_store_evictable_bytes) / plasmid_store_capacity_bytes > 0.9
           and plasmid_spilled_bytes >= 0.9 * plasmid_spill_limit_bytes
+          or plasmid_store_pinned_bytes / plasmid_store_capacity_bytes > 0.9
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -30,12 +30,20 @@ tests:
       - {series: 'plasmid_store_evictable_bytes{instance="can spill"}', values: 0x20}
       - {series: 'plasmid_spilled_bytes{instance="can spill"}', values: 100x20}
       - {series: 'plasmid_spill_limit_bytes{instance="can spill"}', values: 1000x20}
+      - {series: 'plasmid_store_capacity_bytes{instance="datasets"}', values: 100x20}
+      - {series: 'plasmid_store_used_bytes{instance="datasets"}', values: 95x20}
+      - {series: 'plasmid_store_evictable_bytes{instance="datasets"}', values: 0x20}
+      - {series: 'plasmid_store_pinned_bytes{instance="datasets"}', values: 95x20}
+      - {series: 'plasmid_spilled_bytes{instance="datasets"}', values: 0x20}
+      - {series: 'plasmid_spill_limit_bytes{instance="datasets"}', values: 1000x20}
     alert_rule_test:
       - alertname: PlasmidStoreNearlyFull
         eval_time: 15m
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: a can neither evict nor spill much more}
+          - exp_labels: {severity: warning, instance: datasets}
+            exp_annotations: {summary: datasets can neither evict nor spill much more}
 
   - interval: 1m
     input_series:
