@@ -42,6 +42,11 @@ bool open_to_loaders(const os::Fd& part, std::optional<gid_t> group) {
          fchmod(part.get(), group ? 0660 : 0600) == 0;
 }
 
+// On a /dev/shm with huge=always, a write takes whole huge pages. Truncating frees the rest.
+bool fill_new_file(const os::Fd& file, Bytes bytes) {
+  return file && os::write_all(file.get(), bytes) && ftruncate(file.get(), std::ssize(bytes)) == 0;
+}
+
 mode_t mode_of(const wire::Manifest::Entry& entry) {
   return entry.is_directory || entry.is_executable ? kExecutable : kReadable;
 }
@@ -282,7 +287,7 @@ Result<> DatasetFiles::install_file(const Placed& image, const wire::Manifest::E
   const MutableBytes part = image.pages[place.part].of(store_.bytes());
   if (place.part == 0) {
     const os::Fd file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-    if (file && os::write_all(file.get(), part.subspan(place.offset, entry.size))) return {};
+    if (fill_new_file(file, part.subspan(place.offset, entry.size))) return {};
     return cannot_make(path);
   }
   const fs::path from = image.parts / std::to_string(place.part);
@@ -422,7 +427,7 @@ Result<> DatasetFiles::remake_file(Placed& image, const wire::Manifest::Entry& e
   }
   const MutableBytes pages = image.pages[place.part].of(store_.bytes());
   os::Fd file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (file && os::write_all(file.get(), pages.first(entry.size))) {
+  if (fill_new_file(file, pages.first(entry.size))) {
     file = os::Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));
     if (file && os::map_over(pages, file.get(), 0, Access::kRead)) {
       image.inodes[place.part] = status_of(path).st_ino;
