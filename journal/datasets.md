@@ -60,7 +60,7 @@ What it costs:
   The swarm starts only once everything is hashed, since a ref covers all of it. Serving blocks while they are still being read would hide the load, and was not built.
 - Small files are packed, because mappings are limited, and copied out on arrival. The pack stays so that a full node can still serve it, so their bytes count twice.
 - While any member is silent, a first load waits up to 1.5 s for it, and so does a put with several copies.
-- Holders of a dataset that was `put` do send heartbeats, every 5 s for a primary and every 20 s for a cached copy, since someone must notice a loss, and they must hear of a free.
+- Holders of a dataset that was `put` do send heartbeats, every 5 s, since someone must notice a loss, and they must hear of a free.
 
 ## The first design: bundles
 A ref said that its object was a file. Just before the bytes came, the node mapped a new memfd over the object's extent, and punched out the store's pages. Receiving, hashing, spilling and admission go by offset, so they did not change.

@@ -10,9 +10,9 @@ using Stage = Image::Stage;
 using Step = Advice::Step;
 
 // A holder's reports are how a keeper notices a lost primary, and how a holder that was away hears
-// of a free.
-constexpr Beats kPrimaryReportsEvery = 10;
-constexpr Beats kCacheReportsEvery = 40;
+// of a free. Cached copies report as often as primaries, since one may have become the last, and a
+// keeper has primaries made only while some holder asks.
+constexpr Beats kHolderReportsEvery = 10;
 constexpr std::size_t kKeepersTried = 16;
 constexpr std::size_t kRefusalsBeforeAllAreTried = 3;
 constexpr std::size_t kFailuresBeforeOwnCensus = 4;
@@ -462,7 +462,7 @@ bool Dataset::is_at_rest() const {
 Beats Dataset::next_report() const {
   if (reported_.asks == Asks::kNothing) return kNoBeat;
   if (!is_at_rest()) return reported_at_ + kAskEvery;
-  return reported_at_ + (is_primary_ ? kPrimaryReportsEvery : kCacheReportsEvery);
+  return reported_at_ + kHolderReportsEvery;
 }
 
 // A holder that is at rest goes back to the head of the ranking, in case that has recovered.
