@@ -23,7 +23,6 @@ with which an independent review first showed the bug. The README's [known issue
 - [Stalled destinations whose blocks fill half of --inflight delay the others](pushes-many-stalled-destinations-fill-the-budget.md)
 - [Slow destinations of one large object slow its push to a fast one](pushes-slow-destinations-slow-their-swarm.md)
 - [A Snakemake rule that runs `tar` or `cp -a` on a single file gets a link](snakemake-file-is-a-link.md)
-- [A workflow fails with `StoreFull` if the inputs of jobs that are selected together do not fit together](snakemake-jobs-of-one-round.md)
 - [Puts of many objects can still deadlock if a view splits the store](store-batched-puts-deadlock-beside-a-view.md)
 - [Under cgroup version 1, cached inodes count against a node's heap](store-cached-inodes-count-as-used.md)
 - [A node that holds declined pushed copies is never idle](store-declined-pushes-keep-their-holder-busy.md)
@@ -61,6 +60,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A free succeeded on a node that had found none of its peers, and nobody was ever told](datasets-free-with-unknown-peers.md)
 - [Files under a writer that went back and forth were given as they had never been together](datasets-hashed-files-of-several-moments.md)
 - [Opens took several timeouts when most of --peers was down](datasets-keepers-refused-one-by-one.md)
+- [The last copy of a dataset stayed cache for up to `2 T`, and was evicted](datasets-last-cached-copy-was-promoted-late.md)
 - [A dataset's last sound primary was demoted on a keeper's old or unconfirmed word](datasets-last-primary-demoted.md)
 - [A node that waited to remove an open dataset made its reader's opens fail](datasets-lease-failed-a-readers-open.md)
 - [Listing the datasets could get the asking node killed for lack of memory](datasets-listing-killed-its-node.md)
@@ -79,6 +79,8 @@ with which an independent review first showed the bug. The README's [known issue
 - [Datasets on a node that had been taken out of `--peers` gave `ObjectLost` until its drain](datasets-removed-node-was-not-asked.md)
 - [Root's jobs and cleaners could change the datasets of a node that runs as a service](datasets-root-could-change-a-services-datasets.md)
 - [Two commands that loaded from a slow filesystem unseated each other for ever](datasets-slow-loaders.md)
+- [On a `/dev/shm` with `huge=always`, each small file of a dataset took 2 MiB](datasets-small-files-took-huge-pages.md)
+- [Many small datasets got their node killed for lack of memory](datasets-small-ones-exhausted-the-heap.md)
 - [Small outputs cut a store into pieces, so that a large input got `StoreFull` for good](datasets-small-outputs-cut-up-the-store.md)
 - [A stopped loader kept a large dataset from being opened on its node](datasets-stopped-loader-kept-its-room.md)
 - [Some thousands of datasets stalled every node](datasets-thousands-stalled-every-node.md)
@@ -108,9 +110,12 @@ with which an independent review first showed the bug. The README's [known issue
 - [A signal while `plasmid run` saved its outputs left some of them saved and unnamed](commands-signal-left-some-outputs.md)
 - [Ctrl-C and `kill -9` of its group missed a command of `plasmid run` that had a group of its own](commands-signals-missed-other-groups.md)
 - [`plasmid put -` raised `StoreFull` just after a large dataset had been freed](commands-stream-was-refused-after-a-free.md)
+- [`plasmid run` refused too many `--copies` only after its command had run](commands-too-many-copies-were-refused-late.md)
 - [The Snakemake plugin deleted a file of the master copy, and gave rules empty stand-ins](snakemake-deleted-the-master-copy.md)
 - [A Snakemake rule that ran `find`, `tar` or `cp -r` on a directory saw no files, and succeeded](snakemake-directory-was-a-link.md)
 - [A workflow failed with `StoreFull` because the input of a job that had ended stayed in the store](snakemake-finished-job-kept-its-room.md)
+- [A Snakemake rule with more than 336 inputs failed with "Too many open files"](snakemake-gather-ran-out-of-descriptors.md)
+- [A workflow failed with `StoreFull` if the inputs of jobs that were selected together did not fit together](snakemake-jobs-of-one-round.md)
 - [A Snakemake job could read two versions of an input that changed while it ran](snakemake-link-moves-under-a-running-job.md)
 - [The Snakemake plugin did not find a dataset that a checkpoint had put](snakemake-missed-a-new-name.md)
 - [The package allowed versions of Snakemake with which the plugin fails](snakemake-old-versions-were-allowed.md)
@@ -400,6 +405,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Connections took every descriptor, and peers had no turns at them](node-descriptors.md)
 - [Nodes that were short of descriptors all waited for each other to accept](node-dials-kept-callers-out.md)
 - [Two forged refs aborted a node](node-forged-refs-share-a-swarm.md)
+- [`PlasmidStoreNearlyFull` was silent for a store that was full of datasets](node-full-alert-missed-datasets.md)
 - [A failing `epoll_ctl` aborted a node, and `ENOBUFS` ended an owner](node-kernel-short-of-memory.md)
 - [A node that was killed while it made its directory of datasets left it for good](node-killed-while-making-its-directory.md)
 - [A node took its own host name in `--peers` for another node that was down](node-own-host-name-was-a-phantom.md)

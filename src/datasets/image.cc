@@ -9,6 +9,9 @@ namespace {
 // The kernel allows a process 65,530. An image takes one for each part, and splits the store's.
 constexpr std::size_t kMostMappings = 56000;
 
+// The records of a Dataset, its Image, its files and its Keeper.
+constexpr std::uint64_t kHeapBytes = 5 * kKiB;
+
 std::size_t mappings_of(const wire::Shape& shape) { return shape.parts.size() + 1; }
 
 }  // namespace
@@ -29,6 +32,8 @@ Allocated Image::try_allocate() {
   const std::uint64_t needed = Layout(shape_.room()).footprint(kPage);
   if (needed > store.obtainable()) return short_of_bytes(needed - store.obtainable());
   if (!has_mappings_for_room()) return short_of_bytes(1);
+  const auto use = key_.is_path() ? HeapBudget::Use::kReading : HeapBudget::Use::kSaving;
+  if (!store.make_entries(1, use, kHeapBytes)) return short_of_heap();
   std::optional<Reservation> space = store.reserve(shape_.room(), kPage);
   if (!space) return short_of_holes(needed + kPage - kGranule, needed + kPage - kGranule);
   take_room(std::move(*space));

@@ -370,7 +370,7 @@ bool Admission::make_room(const Shortfall& shortfall, Line& line, bool leads) {
     line.turn_at = std::min(line.turn_at, now_ + Compactor::kPause);
     return true;
   }
-  return !shortfall.is_of_heap && join_holes(shortfall, line, leads);
+  return shortfall.is_of_heap ? reclaim(1) : join_holes(shortfall, line, leads);
 }
 
 bool Admission::join_holes(const Shortfall& shortfall, Line& line, bool leads) {

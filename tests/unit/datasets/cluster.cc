@@ -64,8 +64,11 @@ void FakeFiles::damage() {
   for (const auto& [offset, size] : sizes_) memory_[offset] = std::byte{1};
 }
 
-TestNode::TestNode(Cluster& cluster, const Settings& settings, std::uint64_t store_bytes)
-    : cluster_(cluster), memory_(store_bytes), core_(settings, memory_, *this, *this) {
+TestNode::TestNode(Cluster& cluster, const Settings& settings, std::uint64_t store_bytes,
+                   HeapGauge* gauge)
+    : cluster_(cluster),
+      memory_(store_bytes),
+      core_(settings, memory_, *this, *this, nullptr, gauge) {
   core_.set_time(cluster.now());
 }
 
@@ -248,7 +251,8 @@ void Cluster::restart(int number, bool has_dns) {
   for (int member = 0; has_dns && member < size() + options_.silent_members; ++member) {
     settings.roster.push_back(node(member));
   }
-  nodes_[number] = std::make_unique<TestNode>(*this, settings, options_.store_bytes);
+  nodes_[number] =
+      std::make_unique<TestNode>(*this, settings, options_.store_bytes, options_.gauge);
 }
 
 // A node that is refused dials again at once, so a cluster with a dead node need never fall silent.
