@@ -10,6 +10,9 @@ Status: open.
 The window could shrink from the time of the later puts to about a round trip, if all outputs stayed provisional until one call made them final. That was weighed and not built. It needs a put of several datasets in the client,
 the node and the holders, and keeps finished copies in a state in which a pause or a drain can lose them. Freeing through another node is no way out, since a worker talks only to its own.
 
+Three ways that need no new message were weighed too, and none closes the window. Putting the outputs side by side leaves the time by which the largest takes longer. Putting the largest first leaves the time of all the others.
+Putting each with one copy first, and again with all its copies afterwards, takes twice the room and leaves the second round as it is. To save outputs all or none through a node's death, write them to one directory and make that the only output.
+
 **Test.** `test_a_node_that_dies_for_good_between_two_outputs_leaves_neither`, expected to fail.
 
 **Cost.** None. Nothing is lost and no names file is written. The error names each output that may be left, for `plasmid free`.
