@@ -424,6 +424,7 @@ with which an independent review first showed the bug. The README's [known issue
 
 ## The tests themselves
 - [The test of a cancelled Dask transfer raced with the fallback to Dask's sockets](check-cancelled-transfer-raced-a-fallback.md)
+- [A test of a dataset's broadcast failed when its readers started one after another](check-dataset-broadcast-depended-on-timing.md)
 - [A test that was expected to fail left pages pinned for the rest of the suite](check-failed-test-left-pages-pinned.md)
 - [The promise check took busy links for idle before its first sample](check-links-were-sampled-too-late.md)
 - [The fault test called a gather late while its objects were still arriving](check-slow-gather-was-called-late.md)

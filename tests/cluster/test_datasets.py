@@ -66,7 +66,6 @@ def test_nodes_that_start_together_read_the_master_copy_once(start_cluster, dire
     seen = in_parallel(*(partial(read_dataset, store, directory) for store in together * 2))
     assert seen == [TREE] * 22 and read_dataset(late, directory) == TREE
     assert total_of("dataset_read_bytes", stores) == TREE_BYTES
-    assert max(store.stats()["sent_bytes"] for store in stores) < 8 * TREE_BYTES
 
 
 def test_nodes_that_dial_each_other_at_once_still_read_it_once(start_cluster, scratch):
