@@ -350,6 +350,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Views that were lent with no descriptor to spare stayed pinned until the worker ended](client-fork-without-a-descriptor.md)
 - [A forked child's views turned into other objects' bytes](client-forked-childs-views.md)
 - [An error that had been handled kept views pinned](client-handled-errors-kept-views-pinned.md)
+- [Sealing or dropping a draft that a device still held got the node killed for lack of memory](client-held-pages-killed-the-node.md)
 - [A large scope kept objects if its exit was interrupted](client-interrupted-scope-keeps-objects.md)
 - [`Scope.keep` of an iterator returned it exhausted](client-keep-returned-a-spent-iterator.md)
 - [A running worker kept a peer's old address after the machine had been replaced](client-kept-a-replaced-nodes-address.md)

@@ -22,7 +22,7 @@ Status: fixed.
 | 1 GiB | 0.18 s | 1.7 s |
 
 About half of that is the node's, in rounds of 8 MiB. Reads are as fast as before, since the new pages are huge ones too.
-Memory: an open draft takes under 4 MiB of its worker's memory, and a seal 8 MiB. Pages that a device goes on holding stay charged to the node's cgroup beside the new ones, as those of a dropped draft do.
+Memory: an open draft takes under 4 MiB of its worker's memory, and a seal 8 MiB. Pages that a device goes on holding stay charged to the node's cgroup beside the new ones, as those of a dropped draft do, and [the seal fails if that has no room for both](client-held-pages-killed-the-node.md).
 Availability: if another program fills `/dev/shm` between the old pages and the new, and keeps it full for `--timeout`, the seal fails. Linux 6.3 and 6.4, and kernels with their change to io_uring, refuse to register a buffer that spans two kinds of memory, so a draft of over 2 MiB must be registered there in parts. That is from their source, and was not run.
 Protocol: one more request of a worker.
 

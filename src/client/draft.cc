@@ -118,8 +118,8 @@ Result<> Draft::State::move_to_new_pages(const Wait& wait) const {
   return {};
 }
 
-// The node replaces the pages, so that they are charged to its cgroup. It fails only if another
-// program fills /dev/shm between the old pages and the new.
+// The node replaces the pages, so that they are charged to its cgroup. It refuses while that has no
+// room for them beside old ones that are still held, or if /dev/shm has filled up meanwhile.
 Result<> Draft::State::renew(Extent part, const Wait& wait) const {
   constexpr Duration kRetryAfter = std::chrono::milliseconds(20);
   Deadline deadline(wait);
@@ -132,10 +132,11 @@ Result<> Draft::State::renew(Extent part, const Wait& wait) const {
     if (const auto ended = deadline.check()) return fail(gave_up(*ended, session->node()));
     std::this_thread::sleep_for(kRetryAfter);
   }
-  return fail(ErrorCode::kSystem,
-              fmt::format("cannot seal the draft: {} gets no pages for it, since /dev/shm or the "
-                          "machine's memory is full",
-                          session->node()));
+  return fail(
+      ErrorCode::kSystem,
+      fmt::format("cannot seal the draft: {} has no memory for its new pages; if the buffer is "
+                  "registered with a device or io_uring, unregister it before the seal",
+                  session->node()));
 }
 
 Draft::Draft(std::unique_ptr<State> state) : state_(std::move(state)) {}

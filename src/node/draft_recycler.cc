@@ -2,13 +2,36 @@
 
 #include <algorithm>
 
+#include "os/process.h"
+
 namespace plasmid {
 namespace {
 
 constexpr std::uint64_t kSlice = wire::Renew::kMostBytes;
 constexpr Duration kRetryAfter = std::chrono::milliseconds(20);
+constexpr std::uint64_t kNoise = kHugePage / 2;  // Between two readings of the free memory.
+
+std::uint64_t free_memory() {
+  const auto group = os::tightest_memory_limit();
+  return std::min(group ? group->free() : UINT64_MAX,
+                  os::read_kibibytes("/proc/meminfo", "MemAvailable:").value_or(UINT64_MAX));
+}
 
 }  // namespace
+
+// Old pages that a device holds stay charged to the node, and the kernel does not refuse new ones:
+// it kills the process. A node that was below its reserve already may take back what it has freed.
+bool DraftRecycler::replace(Extent pages) {
+  const std::uint64_t before = free_memory();
+  const std::uint64_t floor =
+      floors_.try_emplace(pages.offset, std::min(reserve_, before - std::min(before, kNoise)))
+          .first->second;
+  if (!store_.remove_pages(pages)) return false;
+  const std::uint64_t needed = floor + pages.length;
+  if ((before < needed && free_memory() < needed) || !store_.commit(pages)) return false;
+  floors_.erase(pages.offset);
+  return true;
+}
 
 void DraftRecycler::add(Reservation room) {
   const Extent pages = whole_huge_pages(room.extent());
@@ -19,7 +42,7 @@ void DraftRecycler::renew_some() {
   for (std::uint64_t spent = 0; spent < kSlice && !renewals_.empty();) {
     Renewal& renewal = take_front(renewals_);
     spent += renewal.pages().length;
-    renewal.on_renewed(store_.replace_pages(renewal.pages()));
+    renewal.on_renewed(replace(renewal.pages()));
   }
 }
 
@@ -33,7 +56,7 @@ bool DraftRecycler::on_time(Time now) {
     Extent& left = ready_.front().left;
     const Extent slice{left.offset, std::min(left.length, kSlice)};
     spent += slice.length;
-    if (!store_.replace_pages(slice)) {
+    if (!replace(slice)) {
       stalled_.splice(stalled_.end(), ready_, ready_.begin());
       retry_at_ = std::min(retry_at_, now + kRetryAfter);
       continue;

@@ -154,11 +154,10 @@ bool StoreFile::populate(Extent part) const {
 
 // A huge page that is only partly in the hole must be split. While a device holds it, the kernel
 // cannot do that, and merely zeroes the part.
-bool StoreFile::replace_pages(Extent pages) const {
+bool StoreFile::remove_pages(Extent pages) const {
   punch_hole(file.get(), pages);
   const off_t data = lseek(file.get(), static_cast<off_t>(pages.offset), SEEK_DATA);
-  const bool are_gone = data < 0 || static_cast<std::uint64_t>(data) >= pages.end();
-  return commit(pages) && are_gone;
+  return data < 0 || static_cast<std::uint64_t>(data) >= pages.end();
 }
 
 Fd StoreFile::open_without_locks() const {

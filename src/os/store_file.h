@@ -73,8 +73,9 @@ struct StoreFile {
   bool commit(Extent part) const;
   // The same for whatever is mapped there, on kernels since 5.14.
   bool populate(Extent part) const;
-  // Puts new pages in the place of these. If false, `pages` must not be used until this succeeds.
-  bool replace_pages(Extent pages) const;
+  // Takes the pages out of the store, and is false if some are left. Either way they must not be
+  // used until they have been committed again.
+  bool remove_pages(Extent pages) const;
 
   Fd file;
   std::uint64_t size = 0;

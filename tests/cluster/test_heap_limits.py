@@ -9,8 +9,19 @@ import time
 import pytest
 
 import plasmid
-from support import KIB, MIB, measures_memory, process_status, restart_under, run, wait_until
+from support import (
+    KIB,
+    MIB,
+    measures_memory,
+    pins_pages,
+    process_status,
+    restart_under,
+    run,
+    wait_until,
+    wait_until_empty,
+)
 from test_memory_limits import cgroup, inside  # noqa: F401
+from test_stray_writes import PinnedPages, closed_rings  # noqa: F401
 
 pytestmark = measures_memory
 
@@ -156,3 +167,30 @@ def test_a_node_that_is_full_of_small_objects_survives_its_drain(confine):
     leaving.drain()
     assert cluster.nodes[0].running
     assert owner.locations(refs[0]).count(owner.node) == 1
+
+
+@pins_pages
+@pytest.mark.usefixtures("closed_rings")
+@pytest.mark.parametrize("ending", ["seal", "discard"])
+def test_pages_that_a_device_holds_do_not_overfill_the_nodes_cgroup(confine, ending):
+    cluster = confine(30 * MIB, store=96 * MIB)
+    store = cluster.connect()
+    draft = store.create(80 * MIB)
+    pinned = PinnedPages(draft.buffer)
+    if ending == "seal":
+        with pytest.raises(plasmid.SystemFailure, match="unregister"):
+            draft.seal()
+    else:
+        draft.discard()
+        time.sleep(1)
+    assert store.stats()["store_used_bytes"] >= 80 * MIB
+    pinned.write_zeros_and_let_go()
+    wait_until_empty(store)
+
+
+def test_a_cgroup_with_nothing_to_spare_fails_no_seal(confine):
+    store = confine(0, store=64 * MIB).connect()
+    for _ in range(5):
+        store.free(store.create(60 * MIB).seal())
+        store.create(60 * MIB).discard()
+        wait_until_empty(store)
