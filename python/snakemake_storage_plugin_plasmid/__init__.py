@@ -30,7 +30,7 @@ import plasmid
 from plasmid import datasets
 from snakemake_storage_plugin_plasmid.arguments import spell_inputs_by
 from snakemake_storage_plugin_plasmid.jobs import SECONDS_BETWEEN_LOOKS, RunningJobs
-from snakemake_storage_plugin_plasmid.links import Links, remove_if_abandoned
+from snakemake_storage_plugin_plasmid.links import Links, link_to_parent, remove_if_abandoned
 
 # A dataset that was put never changes, so it is older than any output.
 TIME_OF_A_PUT = 1.0
@@ -135,13 +135,12 @@ class StorageObject(StorageObjectRead):
         return f"{hashlib.sha256(os.fsencode(path.parent)).hexdigest()[:32]}/{path.name}"
 
     def as_argument(self, link: str) -> str:
-        """For a directory, a path that leads through the link and ends at the directory itself.
-
-        A tool that shortens it without looking at the files gets the link.
-        """
-        if self._is_name():
-            return f"{link}/." if os.path.isdir(link) else link
-        return f"{link}/../{os.path.basename(link)}" if os.path.isdir(self.query) else link
+        """For a directory, a path whose last name is the directory's own, and no link."""
+        local = Path(link)
+        with contextlib.suppress(OSError):
+            if local.is_dir():
+                return os.fspath(link_to_parent(local) / local.readlink().name)
+        return link
 
     def exists(self) -> bool:
         self._check_local_path()

@@ -93,6 +93,21 @@ rule back_up:
     assert "Nothing to be done" in run(*SNAKEMAKE, cwd=work).stderr
 
 
+def test_directories_have_their_own_names_in_a_command(work, here, scratch):
+    trees = {name: {"a.vcf": name.encode()} for name in ("first", "second", "third")}
+    *puts, path = (write_tree(scratch / name, tree) for name, tree in trees.items())
+    sources = [*(datasets.put(here, each) for each in puts), path]
+    (work / "Snakefile").write_text(f"""
+rule gather:
+    input: {", ".join(f'storage.plasmid("{each}")' for each in sources)}
+    output: directory("out"), "said"
+    shell: "mkdir out; cp -r {{input}} out/; chmod -R u+w out; echo {{input}} >said"
+""")
+    snakemake(work)
+    assert {name: contents_of(work / "out" / name) for name in trees} == trees
+    assert ".." not in (work / "said").read_text()
+
+
 @pytest.mark.xfail(reason="journal/bugs/snakemake-file-is-a-link.md", strict=False)
 def test_tar_sees_the_bytes_of_a_file(work):
     rule = """
