@@ -100,6 +100,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [`plasmid get` and `plasmid run` missed a file that was removed, or took in one that was added, during the open](commands-get-missed-a-file-cleaned-during-the-open.md)
 - [`plasmid get` and `plasmid run` succeeded with a dataset that had lost files](commands-half-cleaned-input.md)
 - [A signal while `plasmid put` cleaned up left its dataset saved, with no name printed](commands-interrupted-put-stayed.md)
+- [A signal just after `plasmid run` had given the names freed the outputs](commands-late-signal-freed-named-outputs.md)
 - [After `kill -9` of `plasmid run`, a process that could not be killed left the others running](commands-one-unkillable-process-spared-the-rest.md)
 - [Another user's link in `/tmp` made `plasmid get -o` replace any file of the caller's](commands-output-planted-by-another-user.md)
 - [`plasmid put -` took a pause in a non-blocking input for its end](commands-put-cut-its-input-short.md)

@@ -192,6 +192,20 @@ def test_a_signal_between_two_outputs_leaves_neither(start, here, number):
     wait_until(lambda: datasets.ls(here) == [], "the first output has been freed")
 
 
+def test_a_signal_after_the_names_were_given_frees_no_output(here):
+    unlucky = """import contextlib, os, signal, sys, plasmid.__main__, plasmid.commands.files as f
+@contextlib.contextmanager
+def then_signal(*arguments, real=f.janitor):
+    with real(*arguments):
+        yield
+        os.kill(os.getpid(), signal.SIGTERM)
+f.janitor = then_signal
+plasmid.__main__.main(["run", "-o", "A=a", "--names", "names", "sh", "-c", "echo GATTACA >a"])"""
+    done = run("env", "--default-signal", sys.executable, "-c", unlucky)
+    [saved] = datasets.ls(here)
+    assert done.returncode == 0 and Path("names").read_text() == f"A={saved['name']}\n"
+
+
 def test_kill_9_of_the_group_ends_processes_in_other_groups(start):
     runner = start("run", "timeout", "300", "sh", "-c", "echo $$; exec sleep 300")
     tool = int(runner.stdout.readline())

@@ -6,6 +6,7 @@ import os
 import re
 import secrets
 import select
+import signal
 import stat
 from collections.abc import Iterator
 from pathlib import Path
@@ -54,6 +55,14 @@ def write_all(descriptor: int, data: bytes | memoryview) -> None:
                 written += os.write(descriptor, whole[written : written + CHUNK_BYTES])
             except BlockingIOError:
                 _wait_until_ready(descriptor, select.POLLOUT)
+
+
+def write_and_block_signals(descriptor: int, data: bytes) -> None:
+    """A signal can end a wait for the reader, but has no effect once all the data may be out."""
+    write_all(descriptor, data[: -select.PIPE_BUF])
+    _wait_until_ready(descriptor, select.POLLOUT)
+    signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+    write_all(descriptor, data[-select.PIPE_BUF :])
 
 
 @contextlib.contextmanager

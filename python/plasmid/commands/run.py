@@ -11,7 +11,7 @@ import time
 import plasmid
 from plasmid import datasets
 from plasmid.commands.common import copy_count, describe, node_parser, put_all
-from plasmid.commands.files import open_output, standard_stream, write_all
+from plasmid.commands.files import open_output, standard_stream, write_and_block_signals
 from plasmid.commands.inputs import Input, opened, signal_at_new_names
 from plasmid.commands.supervise import LOOK, exit_as, run_undoably, supervise
 
@@ -160,7 +160,7 @@ def _save_outputs(args: argparse.Namespace) -> int:
 def _write_names(args: argparse.Namespace, saved: list[str]) -> None:
     lines = "".join(f"{name}={word}\n" for (name, _), word in zip(args.output, saved, strict=True))
     with open_output(args.names) if args.names else standard_stream(sys.stderr) as file:
-        write_all(file, lines.encode())
+        write_and_block_signals(file, lines.encode())  # Names that were given must stay good.
 
 
 def _free_all(store: plasmid.Store, names: list[str], args: argparse.Namespace) -> None:
