@@ -99,6 +99,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A `plasmid get -o` that failed while it wrote destroyed the existing file](commands-failed-get-destroyed-a-file.md)
 - [`plasmid get` and `plasmid run` missed a file that was removed, or took in one that was added, during the open](commands-get-missed-a-file-cleaned-during-the-open.md)
 - [`plasmid get` and `plasmid run` succeeded with a dataset that had lost files](commands-half-cleaned-input.md)
+- [`plasmid run` let go of an input that its output linked to](commands-inputs-went-before-outputs-were-saved.md)
 - [A signal while `plasmid put` cleaned up left its dataset saved, with no name printed](commands-interrupted-put-stayed.md)
 - [A signal just after `plasmid run` had given the names freed the outputs](commands-late-signal-freed-named-outputs.md)
 - [After `kill -9` of `plasmid run`, a process that could not be killed left the others running](commands-one-unkillable-process-spared-the-rest.md)

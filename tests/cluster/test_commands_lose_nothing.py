@@ -206,6 +206,21 @@ plasmid.__main__.main(["run", "-o", "A=a", "--names", "names", "sh", "-c", "echo
     assert done.returncode == 0 and Path("names").read_text() == f"A={saved['name']}\n"
 
 
+@pytest.mark.parametrize("link", ["ln -s $REF out/ref", "ln -s $REF by/ref; ln -s ../by out/by"])
+def test_an_output_that_links_to_an_input_is_saved_though_that_was_freed(start, here, link):
+    Path("ref").write_text("GATTACA")
+    name = datasets.put(here, "ref")
+    script = f"mkdir out by; {link}; echo; read -r _"
+    arguments = ["-i", f"REF={name}", "-o", "OUT=out", "--names", "names", "sh", "-c", script]
+    runner = start("run", *arguments, stdin=subprocess.PIPE)
+    runner.stdout.readline()
+    datasets.free(here, name)
+    runner.communicate("\n")
+    assert runner.returncode == 0
+    with datasets.open(here, Path("names").read_text().strip().partition("=")[2]) as saved:
+        assert [file.read_text() for file in saved.path.rglob("ref")] == ["GATTACA"]
+
+
 def test_kill_9_of_the_group_ends_processes_in_other_groups(start):
     runner = start("run", "timeout", "300", "sh", "-c", "echo $$; exec sleep 300")
     tool = int(runner.stdout.readline())

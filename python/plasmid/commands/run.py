@@ -27,10 +27,17 @@ def run(argv: list[str]) -> int:
         with plasmid.connect(args.socket) as store, contextlib.ExitStack() as held:
             if args.output:
                 _check_copies(store, args.copies)
-            inputs = {name: held.enter_context(opened(store, path)) for name, path in args.input}
+            holds = {name: held.enter_context(contextlib.ExitStack()) for name, _ in args.input}
+            inputs = {name: holds[name].enter_context(opened(store, at)) for name, at in args.input}
             status = _run_command(args, inputs)
-        if status == 0 and args.output:
-            status = run_undoably(lambda: _save_outputs(args))
+            if status == 0 and args.output:
+                # The outputs may need the room of the inputs, except of those that they link to.
+                targets = _link_targets([path for _, path in args.output]) if inputs else set()
+                for name, each in inputs.items():
+                    place = os.path.realpath(each.path)
+                    if not any(f"{target}/".startswith(f"{place}/") for target in targets):
+                        holds[name].close()
+                status = run_undoably(lambda: _save_outputs(args))
     except (plasmid.Error, OSError) as error:
         return _complain(describe(error))
     exit_as(status)
@@ -138,6 +145,21 @@ def _environment(paths: dict[str, str]) -> dict[bytes, bytes]:
         given = file.read().split(b"\0")
     environment = dict(entry.split(b"=", 1) for entry in given if entry.find(b"=") > 0)
     return environment | {name.encode(): os.fsencode(path) for name, path in paths.items()}
+
+
+def _link_targets(paths: list[str]) -> set[str]:
+    """Where the paths lead, and the links under them. What cannot be read is left to the put."""
+    targets = set(map(os.path.realpath, paths))
+    unlisted = list(targets)
+    while unlisted:
+        with contextlib.suppress(OSError), os.scandir(unlisted.pop()) as entries:
+            for entry in entries:
+                if entry.is_dir(follow_symlinks=False):
+                    unlisted.append(entry.path)
+                elif entry.is_symlink() and (target := os.path.realpath(entry)) not in targets:
+                    targets.add(target)
+                    unlisted.append(target)
+    return targets
 
 
 def _save_outputs(args: argparse.Namespace) -> int:
