@@ -75,6 +75,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Stopping a node just after its drain failed opens of its datasets with `ObjectLost`](datasets-primary-moved-past-a-census.md)
 - [A job was given the file of another job's private filesystem](datasets-private-files-shared-a-key.md)
 - [Puts of datasets that overlapped all passed --quota](datasets-puts-passed-the-quota.md)
+- [A free that no other node had heard succeeded if dials were refused for a moment](datasets-refused-free-succeeded-unheard.md)
 - [A node gave datasets whose files had been removed from /dev/shm](datasets-removed-files-went-unnoticed.md)
 - [Datasets on a node that had been taken out of `--peers` gave `ObjectLost` until its drain](datasets-removed-node-was-not-asked.md)
 - [Root's jobs and cleaners could change the datasets of a node that runs as a service](datasets-root-could-change-a-services-datasets.md)

@@ -82,7 +82,7 @@ bool Datasets::on_status(const Address& from, const wire::In<Status>& status) {
     forget(key);
     tombstones_.at(key).untold.erase(from);
     for (Free& free : std::views::values(frees_)) {
-      if (free.key == key) free.answers += free.awaited.erase(from);
+      if (free.key == key) free.answers += free.awaited.erase(from) + free.refusing.erase(from);
     }
     return true;
   }
@@ -155,7 +155,9 @@ void Datasets::on_reset(const Address& peer, Cause cause) {
   const BrokenLinks link{{peer, is_refused}};
   for (const Key& key : awaited_) tell_of_broken(link, key);
   for (Free& free : std::views::values(frees_)) {
-    if (is_refused) free.awaited.erase(peer);
+    if (is_refused && free.awaited.erase(peer) > 0 && site_.is_member(peer)) {
+      free.refusing.insert(peer);
+    }
     if (free.awaited.contains(peer)) site_.send(peer, wire::ForgetDataset{free.key});
   }
   listings_.on_reset(peer, is_refused);
@@ -407,6 +409,9 @@ void Datasets::beat() {
   next_beat_ = kNever;
   if (!broken_.empty()) tell_the_rest_of_broken_links();
   for (const Key& key : awaited_) visit(key);
+  for (const Free& free : std::views::values(frees_)) {
+    for (const Address& node : free.refusing) site_.send(node, wire::ForgetDataset{free.key});
+  }
   for (const Key& key : site_.census_turns().begin_beat(site_.members().size())) visit(key);
   while (!tombstone_ends_.empty() && tombstone_ends_.front().first <= site_.now()) {
     tombstones_.erase(tombstone_ends_.front().second);

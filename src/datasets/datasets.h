@@ -47,6 +47,7 @@ class Datasets final : public Layer, private Reclaimer {
     Key key;
     Beats began = 0;
     std::set<Address> awaited;
+    std::set<Address> refusing{};  // Members that are dead, or briefly behind a firewall.
     std::size_t answers = 0;
   };
 

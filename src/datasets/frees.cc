@@ -65,6 +65,7 @@ void Datasets::repeat_free(const Key& key) {
 }
 
 // A free that only this node knows of would be lost with it, so that is not called a success.
+// Only if all the others refuse for longer than a firewall may is there nobody left to tell.
 void Datasets::finish_frees() {
   std::erase_if(frees_, [&](const auto& entry) {
     const auto& [worker, tag] = entry.first;
@@ -73,6 +74,8 @@ void Datasets::finish_frees() {
     const bool is_alone = free.answers <= 1 && misses_some;
     const Beats limit = is_alone ? site_.patience() : kAnswerWithin;
     if (!free.awaited.empty() && site_.beats() - free.began < limit) return false;
+    const bool may_be_firewall = site_.beats() - free.began < site_.patience();
+    if (free.answers <= 1 && !free.refusing.empty() && may_be_firewall) return false;
     if (is_alone) {
       site_.reject(
           worker, tag,

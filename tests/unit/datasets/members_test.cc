@@ -31,6 +31,21 @@ class DatasetMembers : public testing::Test {
   wire::Tag next_tag_ = 1000;
 };
 
+// A dead node refuses dials as a firewall does.
+TEST_F(DatasetMembers, AFreeThatAllOthersRefuseWaitsUntilOneHasHeardIt) {
+  for (int number = 1; number < cluster_.size(); ++number) cluster_.kill(number);
+  cluster_[0].say(wire::FreeDataset{2000, key_of(1, 999)});
+  EXPECT_EQ(cluster_.finish(0, 2000, kTimeout / 2), std::nullopt);
+  cluster_.restart(1);
+  EXPECT_EQ(cluster_.finish(0, 2000, 2 * Cluster::kBeat), kSuccess);
+  EXPECT_EQ(cluster_.read(1, key_of(1, 999)), ErrorCode::kObjectFreed);
+}
+
+TEST_F(DatasetMembers, AFreeSucceedsInTimeIfAllOthersStayDead) {
+  for (int number = 1; number < cluster_.size(); ++number) cluster_.kill(number);
+  EXPECT_EQ(free(key_of(1, 999)), kSuccess);
+}
+
 TEST_F(DatasetMembers, OneThatWasRemovedServesItsCopiesUntilItIsDrained) {
   remove_the_holder();
   for (std::uint32_t number = 0; number < kCount; ++number) {
