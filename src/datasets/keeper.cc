@@ -45,6 +45,7 @@ bool Keeper::on_status(const Address& from, const wire::In<Status>& status) {
   member.told.reset();
   member.is_told_to_stay = false;
   note_arrivals(from, member);
+  site_.note_rack(from, status.rack);
 
   if (!is_whole) {
     std::erase(sources_, from);

@@ -105,6 +105,12 @@ class Keeper {
   void add_primaries(std::size_t count, std::size_t waiting_for_room);
   void give_up_for_now();
   void put_new_racks_first(std::vector<Address>& nodes, std::set<wire::Rack> used) const;
+  std::set<wire::Rack> racks_of(const std::vector<Address>& nodes) const;
+  bool would_spread(const Member& member, const std::set<wire::Rack>& used) const;
+  bool is_spreading(const Address& node, const Member& member,
+                    const std::set<wire::Rack>& used) const;
+  void spread(const std::set<wire::Rack>& used);
+  void poll_other_racks(const std::set<wire::Rack>& used);
   void release_surplus(std::vector<Address> sound);
 
   Site& site_;
@@ -126,6 +132,10 @@ class Keeper {
   ErrorCode stuck_{};
   Beats retry_at_ = 0;
   CensusTurns::Turn turn_;
+  // While primaries share a rack.
+  Beats spread_at_ = 0;
+  Beats poll_racks_at_ = 0;
+  std::size_t racks_polled_ = 0;
 };
 
 }  // namespace plasmid::datasets

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Beats kBetweenRepairTries = 10;
 constexpr std::size_t kMostOrdersForNode = 8;
+constexpr std::size_t kPolledForRack = 3;
 
 }  // namespace
 
@@ -96,6 +97,7 @@ void Keeper::count_primaries() {
     orders_.clear();
     short_since_.reset();
     stuck_ = {};
+    if (is_count_asked) spread(racks_of(sound));
     if (is_changing_primaries_) release_surplus(std::move(sound));
   } else if (whole >= key_.copies) {
     make_final();
@@ -190,6 +192,51 @@ void Keeper::put_new_racks_first(std::vector<Address>& nodes, std::set<wire::Rac
   }
 }
 
+std::set<wire::Rack> Keeper::racks_of(const std::vector<Address>& nodes) const {
+  std::set<wire::Rack> racks;
+  for (const Address& node : nodes) racks.insert(members_.at(node).status.rack);
+  return racks;
+}
+
+bool Keeper::would_spread(const Member& member, const std::set<wire::Rack>& used) const {
+  return used.size() < key_.copies && !used.contains(member.status.rack);
+}
+
+bool Keeper::is_spreading(const Address& node, const Member& member,
+                          const std::set<wire::Rack>& used) const {
+  return would_spread(member, used) && counts(node, member) && !has_waited_for_room(member);
+}
+
+// Primaries share a rack if the others were silent, full or draining when they were made. So one
+// more is ordered in another rack, and release_surplus() then lets one of those go. A census for
+// that would hold up repairs, and would never end in a cluster with fewer racks than copies.
+void Keeper::spread(const std::set<wire::Rack>& used) {
+  const bool has_label = site_.settings().rack != wire::Rack{};
+  if (!has_label || used.size() >= key_.copies || is_putting() || site_.is_draining()) return;
+  const auto is_under_way = [&](const auto& at) { return is_spreading(at.first, at.second, used); };
+  if (site_.beats() < spread_at_ || std::ranges::any_of(members_, is_under_way)) return;
+  for (const auto& [node, member] : members_) {
+    const Status& status = member.status;
+    if (!would_spread(member, used) || !is_fresh(member) || status.role != Role::kCache ||
+        status.is_draining != 0 || status.is_full != 0 || !site_.is_member(node)) {
+      continue;
+    }
+    spread_at_ = site_.beats() + kBetweenRepairTries;
+    return send_order(node, false);
+  }
+  if (site_.beats() >= poll_racks_at_) poll_other_racks(used);
+}
+
+// The nodes take turns, since some may be dead or full.
+void Keeper::poll_other_racks(const std::set<wire::Rack>& used) {
+  poll_racks_at_ = site_.beats() + kBetweenRepairTries;
+  for (const Address& node : site_.take_members_of_unknown_rack()) poll(node);
+  const std::vector<Address> others = ranked(key_, site_.members_outside(used));
+  for (std::size_t left = std::min(kPolledForRack, others.size()); left > 0; --left) {
+    poll(others[racks_polled_++ % others.size()]);
+  }
+}
+
 // Keepers that know of the same primaries choose the same ones to stay.
 void Keeper::release_surplus(std::vector<Address> sound) {
   std::erase_if(sound, [&](const Address& node) { return !is_fresh(members_.at(node)); });
@@ -197,15 +244,15 @@ void Keeper::release_surplus(std::vector<Address> sound) {
   sound = ranked(key_, std::move(sound));
   put_new_racks_first(sound, {});
   sound.resize(key_.copies);
-  std::set<wire::Rack> racks;
-  for (const Address& node : sound) racks.insert(members_.at(node).status.rack);
+  const std::set<wire::Rack> used = racks_of(sound);
   for (auto& [node, member] : members_) {
     const bool is_concerned = member.status.role != Role::kCache || member.status.is_leaving != 0;
     if (!is_concerned || !is_fresh(member) || std::ranges::count(sound, node) > 0) continue;
+    if (!member.is_whole() && is_spreading(node, member, used)) continue;
     if (member.witnesses == sound && site_.beats() - member.released < kAskEvery) continue;
     member.witnesses = sound;
     member.released = site_.beats();
-    const bool gives_up_a_rack = racks.size() < sound.size() && !racks.contains(member.status.rack);
+    const bool gives_up_a_rack = would_spread(member, used);
     site_.send(node, wire::ReleaseDataset{key_, gives_up_a_rack ? 1U : 0U}, sound);
   }
 }

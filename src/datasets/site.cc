@@ -10,7 +10,9 @@ std::vector<Address> Site::take_roster() {
   std::ranges::sort(members_);
   members_.erase(std::unique(members_.begin(), members_.end()), members_.end());
   for (const Address& node : before) {
-    if (!is_member(node)) former_members_.try_emplace(node);
+    if (is_member(node)) continue;
+    former_members_.try_emplace(node);
+    racks_.erase(node);
   }
   std::vector<Address> added;
   std::ranges::set_difference(members_, before, std::back_inserter(added));
@@ -31,6 +33,27 @@ void Site::on_heard(const Address& node) {
   if (const auto former = former_members_.find(node); former != former_members_.end()) {
     former->second.reset();
   }
+}
+
+void Site::note_rack(const Address& node, wire::Rack rack) {
+  if (is_member(node)) racks_[node] = rack;
+}
+
+std::vector<Address> Site::members_outside(const std::set<wire::Rack>& racks) const {
+  std::vector<Address> outside;
+  for (const auto& [node, rack] : racks_) {
+    if (!racks.contains(rack)) outside.push_back(node);
+  }
+  return outside;
+}
+
+std::vector<Address> Site::take_members_of_unknown_rack() {
+  std::vector<Address> unknown;
+  if (beats_ < ask_for_racks_at_) return unknown;
+  ask_for_racks_at_ = beats_ + (2 * kAnswerWithin);
+  std::ranges::copy_if(members_, std::back_inserter(unknown),
+                       [this](const Address& node) { return !racks_.contains(node); });
+  return unknown;
 }
 
 }  // namespace plasmid::datasets

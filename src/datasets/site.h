@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <ranges>
+#include <set>
 #include <vector>
 
 #include "base/bytes.h"
@@ -91,6 +92,12 @@ class Site {
   void on_heard(const Address& node);
   void on_refused(const Address& node) { former_members_.erase(node); }
 
+  void note_rack(const Address& node, wire::Rack rack);
+  // Of those whose racks are known.
+  std::vector<Address> members_outside(const std::set<wire::Rack>& racks) const;
+  // For a keeper to poll. Some may be dead, so it gives them only now and then, and otherwise none.
+  std::vector<Address> take_members_of_unknown_rack();
+
   CensusTurns& census_turns() { return census_turns_; }
 
   template <class M, class... Items>
@@ -119,6 +126,8 @@ class Site {
   std::uint64_t refusals_for_room_ = 0;
   CensusTurns census_turns_;
   std::vector<Address> members_;
+  Map<Address, wire::Rack> racks_;  // Of members, as each last told a keeper here.
+  Beats ask_for_racks_at_ = 0;
   std::map<Address, std::optional<Beats>> former_members_;  // Since when each owes an answer.
 };
 
