@@ -70,6 +70,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A put or a drain waited a whole --full-timeout on each node that turned out to have no room](datasets-one-full-node-after-another.md)
 - [One unlucky scan could pass an earlier version of files in tmpfs for the current one](datasets-one-scan-found-an-earlier-version.md)
 - [An open could give a former tree that had none of the dataset's files](datasets-open-gave-an-emptied-tree.md)
+- [An open raised `StoreFull` early because another's wait for the same dataset ran out](datasets-open-inherited-a-wait-for-room.md)
 - [An open gave the files that a running job had added to the dataset](datasets-opens-gave-a-running-jobs-files.md)
 - [A path in an overlay on tmpfs gave old bytes after a write through a mapping](datasets-overlay-hid-a-tmpfs.md)
 - [A short pause of one rack left both primaries of a dataset in the other for good](datasets-primaries-stayed-in-one-rack.md)

@@ -113,11 +113,7 @@ void Dataset::advance() {
 }
 
 void Dataset::drop_if_unfit() {
-  if (is_in(Stage::kFailed)) {
-    const Error error = image_->error();
-    resign(error.code == ErrorCode::kStoreFull);
-    drop(error);
-  }
+  if (is_in(Stage::kFailed)) drop_failed_image();
   if (is_damaged()) {
     image_->withdraw();
     image_.reset();
@@ -125,6 +121,23 @@ void Dataset::drop_if_unfit() {
     is_primary_ = is_putting();
     search_.has_met_damage = true;
   }
+}
+
+// The image has one clock for its wait for room. A call that joined the wait has not had its own
+// --full-timeout yet, so it goes on with a new image.
+void Dataset::drop_failed_image() {
+  const Error error = image_->error();
+  const bool is_full = error.code == ErrorCode::kStoreFull;
+  const Time latest = std::max(image_made_at_, site_.now() - site_.settings().full_timeout);
+  List<Use> latecomers;
+  for_each_member(waiters_, [&](Use& use) {
+    if (!is_full || use.asked_at <= latest || use.is_loading || use.is_put()) return;
+    use.unlink();
+    latecomers.push_back(use);
+  });
+  resign(is_full);
+  drop(error);
+  waiters_.swap(latecomers);
 }
 
 void Dataset::serve_waiters() {
@@ -223,7 +236,10 @@ void Dataset::start_fetch_or_load() {
   Use* loader = find_loader();
   if (!search_.source && loader == nullptr) return;
   const wire::Shape& shape = search_.source ? search_.source->shape : loader->shape;
-  if (!image_ || image_->shape() != shape) image_ = images_.make(key_, shape);
+  if (!image_ || image_->shape() != shape) {
+    image_ = images_.make(key_, shape);
+    image_made_at_ = site_.now();
+  }
   search_.last_progress = site_.beats();
   const bool is_to_load = !search_.source && (search_.step == Step::kLoad || loader->is_put());
   if (search_.source && image_->can_fetch(search_.source->image)) {

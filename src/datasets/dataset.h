@@ -155,6 +155,7 @@ class Dataset {
   bool awaits_primaries() const;
 
   void drop_if_unfit();
+  void drop_failed_image();
   void serve_waiters();
   void obtain();
   void watch_load();
@@ -195,6 +196,7 @@ class Dataset {
   Key key_;
   Ledger::Entry accounted_;
   std::shared_ptr<Image> image_;
+  Time image_made_at_;
   List<Use> waiters_;
   Time last_use_ = site_.now();
   Search search_;

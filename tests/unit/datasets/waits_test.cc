@@ -20,6 +20,24 @@ TEST(DatasetWaits, AHolderThatFailedIsTriedAgainThoughOpensOverlap) {
   EXPECT_EQ(cluster.read(1, kName), kSuccess);
 }
 
+TEST(DatasetWaits, AnOpenThatJoinsAWaitForRoomHasATimeoutOfItsOwn) {
+  for (const Key& key : {kPath, kName}) {
+    Cluster cluster(2);
+    ASSERT_EQ(cluster.put(1, key, 400 * kKiB), kSuccess);
+    cluster[0].fill();
+    const auto open = [&] {
+      return key.is_path() ? cluster[0].load(key, 400 * kKiB) : cluster[0].open(key);
+    };
+    const wire::Tag first = open();
+    cluster.pass(Cluster::kFullTimeout - kTimeout);
+    const wire::Tag second = open();
+    EXPECT_EQ(cluster.finish(0, first, 2 * kTimeout), ErrorCode::kStoreFull);
+    cluster.pass(Cluster::kFullTimeout - (2 * kTimeout));
+    EXPECT_EQ(cluster[0].outcome(second), std::nullopt);
+    EXPECT_EQ(cluster.finish(0, second, 3 * kTimeout), ErrorCode::kStoreFull);
+  }
+}
+
 TEST(DatasetWaits, AnOpenEndsHoweverManyHoldersFail) {
   for (const int holders : {1, 5, 20}) {
     Cluster cluster(holders + 1);
