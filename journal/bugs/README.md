@@ -53,6 +53,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain never gave up if its only target fetched a dataset and failed, again and again](datasets-drain-gained-from-failing-fetches.md)
 - [A drain gave up while a large dataset was moving](datasets-drain-gave-up-while-bytes-moved.md)
 - [A drain succeeded on the node that had a dataset's last copy, if that copy was cache](datasets-drain-overlooked-cached-copies.md)
+- [In a cluster of mixed versions a dataset was reported as lost, with no word of the cause](datasets-error-hid-a-refused-handshake.md)
 - [A directory above a master copy that kept changing places made a dataset of two versions](datasets-exchanged-directory-mixed-versions.md)
 - [A put that raised left its dataset behind](datasets-failed-put-stayed.md)
 - [An open failed for ever after one holder's pause, or never ended after five bad sources](datasets-failed-sources.md)

@@ -149,8 +149,9 @@ void Dataset::serve_waiters() {
       if (count_.stuck == ErrorCode{}) return;
       const bool are_full = count_.stuck == ErrorCode::kStoreFull;
       return reject(use, {are_full ? ErrorCode::kStoreFull : ErrorCode::kNodeUnreachable,
-                          fmt::format("cannot make {} copies: too few of the nodes in --peers {}",
-                                      key_.copies, are_full ? "have room" : "are in service")});
+                          fmt::format("cannot make {} copies: too few of the nodes in --peers {}{}",
+                                      key_.copies, are_full ? "have room" : "are in service",
+                                      site_.note_on_misfit())});
     }
     if (use.checked.lock() == image_ && !image_->has_passed(use.check)) return;
     if (const auto& flaw = image_->flaw(); flaw && !use.is_put()) return reject(use, *flaw);
@@ -294,7 +295,8 @@ void Dataset::fail_if_lost() {
 Error Dataset::lost_error() const {
   return search_.has_met_damage
              ? Error{ErrorCode::kObjectCorrupt, "every copy that was found is damaged"}
-             : Error{ErrorCode::kObjectLost, "no node in --peers answers with a copy"};
+             : Error{ErrorCode::kObjectLost,
+                     "no node in --peers answers with a copy" + site_.note_on_misfit()};
 }
 
 // A loader is not listening. It asks again when it has finished.

@@ -1,5 +1,7 @@
 #include "datasets/site.h"
 
+#include <fmt/core.h>
+
 #include <iterator>
 
 namespace plasmid::datasets {
@@ -33,6 +35,16 @@ void Site::on_heard(const Address& node) {
   if (const auto former = former_members_.find(node); former != former_members_.end()) {
     former->second.reset();
   }
+}
+
+std::string Site::note_on_misfit() const {
+  Transfer& transfer = core_.transfer();
+  for (const Address& node : members_) {
+    const Failure why =
+        transfer.detector().blame(ErrorCode::kNodeUnreachable, transfer.peers().id_of(node));
+    if (!why.is_silence()) return fmt::format("; of {}: {}", node.to_string(), explain(why.cause));
+  }
+  return {};
 }
 
 void Site::note_rack(const Address& node, wire::Rack rack) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <ranges>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "base/bytes.h"
@@ -91,6 +92,9 @@ class Site {
   std::vector<Address> whom_to_ask();
   void on_heard(const Address& node);
   void on_refused(const Address& node) { former_members_.erase(node); }
+
+  // For the end of an error: a member that runs but cannot be talked to, and why. Usually empty.
+  std::string note_on_misfit() const;
 
   void note_rack(const Address& node, wire::Rack rack);
   // Of those whose racks are known.

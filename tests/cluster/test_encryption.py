@@ -143,6 +143,19 @@ def test_nodes_that_differ_in_encrypt_refuse_each_other_and_all_are_told_why(sta
     assert max(map(len, said)) == HELLO_BYTES
 
 
+def test_the_errors_of_datasets_name_a_node_that_differs_in_encrypt(start_cluster, tmp_path):
+    cluster = start_cluster(2, encrypt=True, timeout=TIMEOUT)
+    cluster.nodes[1].command.remove("--encrypt=True")
+    cluster.nodes[1].restart()
+    ours, theirs = map(cluster.connect, range(2))
+    (path := tmp_path / "genome").write_text("GATTACA")
+    why = f"{theirs.node}.*other setting of --encrypt"
+    with pytest.raises(plasmid.ObjectLost, match=why):
+        plasmid.datasets.open(ours, plasmid.datasets.put(theirs, path))
+    with pytest.raises(plasmid.NodeUnreachable, match=why):
+        plasmid.datasets.put(ours, path, copies=2)
+
+
 def test_a_relay_cannot_talk_nodes_out_of_encrypting(start_testbed):
     testbed = start_testbed(2, encrypt=True)
     testbed.nodes[1].command.remove("--encrypt=True")
