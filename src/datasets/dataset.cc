@@ -361,16 +361,6 @@ void Dataset::send_status(const Address& to, bool is_full) {
   site_.send(to, said, is_whole() ? image_->shape().parts : std::vector<std::uint64_t>());
 }
 
-std::size_t Dataset::send_copy(const Address& to, wire::Tag tag) const {
-  const Contents& contents = image_->contents();
-  const Duration idle = is_in_use() ? Duration() : site_.now() - last_use_;
-  site_.send(to,
-             wire::DatasetCopy{tag, key_, contents.file_bytes, idle.count(), contents.user,
-                               site_.self(), is_primary_},
-             contents.label);
-  return sizeof(wire::DatasetCopy) + contents.label.size();
-}
-
 bool Dataset::awaits_primaries() const {
   if (key_.is_path() || !is_whole()) return false;
   if (is_putting()) return true;

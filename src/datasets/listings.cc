@@ -63,6 +63,16 @@ void Listings::end_all_of(OwnerId worker) {
   std::erase_if(parts_, [&](const auto& entry) { return entry.second.id.first == worker; });
 }
 
+std::size_t Dataset::send_copy(const Address& to, wire::Tag tag) const {
+  const Contents& contents = image_->contents();
+  const Duration idle = is_in_use() ? Duration() : site_.now() - last_use_;
+  site_.send(to,
+             wire::DatasetCopy{tag, key_, contents.file_bytes, idle.count(), contents.user,
+                               site_.self(), is_primary_},
+             contents.label);
+  return sizeof(wire::DatasetCopy) + contents.label.size();
+}
+
 // A page that is not the last has at least one copy.
 void Listings::send_page(const Address& to, const wire::ListDatasets& request) {
   const std::uint64_t most =
