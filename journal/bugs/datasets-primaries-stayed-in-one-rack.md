@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**How it showed.** An independent tester of the operators' tools found it. One of two racks paused for a fifth of `--timeout` while a dataset was put with two copies. Both went to the other rack and stayed there, so that rack's loss lost the dataset. A drain that was cancelled could leave the same.
+**How it showed.** An independent tester of the operators' tools found it. One of two racks paused for a fifth of `--timeout` while a dataset was put with two copies. Both went to the other rack and stayed there, so that rack's loss lost the dataset. [A cancelled drain](datasets-cancelled-drain-gave-up-a-rack.md) could leave the same.
 
 **Cause.** A census ends after three beats, and the keeper then takes a rack that is already used. Once the number of primaries was right, it never looked at racks again.
 

@@ -6,8 +6,10 @@ Status: fixed.
 
 **Cause.** A member that refused one dial was taken for dead, and so for one that need not hear.
 
-**Fix.** While no other node has confirmed a free, the members that refuse are told again in each beat. The free succeeds once one of them has heard, or once they have refused for 0.7 of a timeout, which is longer than a passing rejection.
+**Fix.** While no other node has confirmed a free, the members that refuse are told again in each beat. The free succeeds once one of them has heard. Otherwise it raises `NodeUnreachable` after 0.7 of a timeout, as it does if they are silent.
 
-**Test.** `DatasetMembers.AFreeThatAllOthersRefuseWaitsUntilOneHasHeardIt` and `DatasetMembers.AFreeSucceedsInTimeIfAllOthersStayDead`.
+**Test.** `DatasetMembers.AFreeThatAllOthersRefuseWaitsUntilOneHasHeardIt` and `DatasetMembers.AFreeFailsInTimeIfAllOthersGoOnRefusing`.
 
-**Cost.** A free takes 0.7 of a timeout if every other node in `--peers` is down.
+**Cost.** A free raises if every other node in `--peers` has stopped, since that looks the same. It still takes effect.
+
+**Wrong guesses.** That a free could succeed once all had refused for over half a timeout. The tester's firewall simply stayed that long.

@@ -65,17 +65,16 @@ void Datasets::repeat_free(const Key& key) {
 }
 
 // A free that only this node knows of would be lost with it, so that is not called a success.
-// Only if all the others refuse for longer than a firewall may is there nobody left to tell.
 void Datasets::finish_frees() {
   std::erase_if(frees_, [&](const auto& entry) {
     const auto& [worker, tag] = entry.first;
     const Free& free = entry.second;
-    const bool misses_some = !free.awaited.empty() || site_.has_unknown_members();
+    const bool misses_some =
+        !free.awaited.empty() || !free.refusing.empty() || site_.has_unknown_members();
     const bool is_alone = free.answers <= 1 && misses_some;
+    const bool may_hear_more = !free.awaited.empty() || (is_alone && !free.refusing.empty());
     const Beats limit = is_alone ? site_.patience() : kAnswerWithin;
-    if (!free.awaited.empty() && site_.beats() - free.began < limit) return false;
-    const bool may_be_firewall = site_.beats() - free.began < site_.patience();
-    if (free.answers <= 1 && !free.refusing.empty() && may_be_firewall) return false;
+    if (may_hear_more && site_.beats() - free.began < limit) return false;
     if (is_alone) {
       site_.reject(
           worker, tag,

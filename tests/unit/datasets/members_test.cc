@@ -35,15 +35,16 @@ class DatasetMembers : public testing::Test {
 TEST_F(DatasetMembers, AFreeThatAllOthersRefuseWaitsUntilOneHasHeardIt) {
   for (int number = 1; number < cluster_.size(); ++number) cluster_.kill(number);
   cluster_[0].say(wire::FreeDataset{2000, key_of(1, 999)});
-  EXPECT_EQ(cluster_.finish(0, 2000, kTimeout / 2), std::nullopt);
+  cluster_.pass(kTimeout / 2);
+  EXPECT_EQ(cluster_[0].outcome(2000), std::nullopt);
   cluster_.restart(1);
   EXPECT_EQ(cluster_.finish(0, 2000, 2 * Cluster::kBeat), kSuccess);
   EXPECT_EQ(cluster_.read(1, key_of(1, 999)), ErrorCode::kObjectFreed);
 }
 
-TEST_F(DatasetMembers, AFreeSucceedsInTimeIfAllOthersStayDead) {
+TEST_F(DatasetMembers, AFreeFailsInTimeIfAllOthersGoOnRefusing) {
   for (int number = 1; number < cluster_.size(); ++number) cluster_.kill(number);
-  EXPECT_EQ(free(key_of(1, 999)), kSuccess);
+  EXPECT_EQ(free(key_of(1, 999)), ErrorCode::kNodeUnreachable);
 }
 
 TEST_F(DatasetMembers, OneThatWasRemovedServesItsCopiesUntilItIsDrained) {
