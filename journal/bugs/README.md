@@ -160,6 +160,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A drain gave up behind a full node, though another had room](owners-insisted-on-a-full-node-first.md)
 - [With its owner's quota used up, a last copy stayed evictable and was lost](owners-last-copy-beyond-the-quota-stayed-evictable.md)
 - [An object's last copy was not promoted, and stayed evictable](owners-last-copy-stayed-evictable.md)
+- [A last copy stayed evictable while its object's repair waited at a full node](owners-last-copy-waited-behind-a-full-node.md)
 - [A pong from before a cut made an owner learn late that a holder was lost](owners-late-pong-hid-a-cut.md)
 - [A drained node kept a former last copy if one message was lost](owners-lost-demote-left-a-copy-retained.md)
 - [A node whose address had been taken away still took primaries](owners-name-stayed-proved-after-its-address-moved.md)

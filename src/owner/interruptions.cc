@@ -1,4 +1,7 @@
-// What Repairs does with the placements that news of their source or destination has made void.
+// What Repairs does with the placements that news has made void, or less urgent than a promotion.
+#include <algorithm>
+#include <utility>
+
 #include "owner/repairs.h"
 
 namespace plasmid {
@@ -29,6 +32,29 @@ void Repairs::cancel_placements_with_news() {
       }
       requeue(number, *task);
     }
+  }
+}
+
+// A placement may wait long at a full node, and meanwhile the last copies could be evicted. Its
+// destination reports the copy if it gets one after all.
+void Repairs::interrupt_for_last_copies(std::uint64_t number, Task& task, const Record& record) {
+  const bool is_waiting = task.placement != 0 || task.is_parked;
+  if (!is_waiting || task.lacks_primary || has_live_primary(record)) return;
+  const auto is_at_hand = [this](const Location& at) {
+    return at.has_copy() && !at.is_unreadable() && !holders_.is_down(at.holder());
+  };
+  if (std::ranges::none_of(record.locations, is_at_hand)) return;
+  task.is_parked = false;
+  requeue(number, task);
+}
+
+// A holder that refused while a primary lived is asked again, since it retains a last copy.
+void Repairs::follow_primaries(Task& task, const Record& record) const {
+  const bool lacked = std::exchange(task.lacks_primary, !has_live_primary(record));
+  if (lacked || !task.lacks_primary) return;
+  for (const Location& location : record.locations) {
+    if (location.has_copy() && !location.is_unreadable())
+      std::erase(task.refused_by, location.holder());
   }
 }
 

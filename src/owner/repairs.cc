@@ -59,7 +59,8 @@ void Repairs::look_at(std::uint64_t number, const Record& record, bool is_swept)
   if (!needs_work(record) || stuck_.contains(number)) return;
   // A task takes several times the memory of a record, so work beyond two steps is left to a sweep.
   if (!is_swept && queue_.size() >= 2 * placements_.most()) return start_sweep();
-  if (!tasks_.try_emplace(number, Task{.is_swept = is_swept}).second) return;
+  const auto [entry, is_new] = tasks_.try_emplace(number, Task{.is_swept = is_swept});
+  if (!is_new) return interrupt_for_last_copies(number, entry->second, record);
   queue_.push_back(number);
   // Only as the queue grows, since to ask for heap can take as long as a thousand tasks.
   if (queue_.size() == 2 * kInShortStep) placements_.limit(step_for(queue_.size()));
@@ -211,6 +212,7 @@ void Repairs::flush() {
 }
 
 void Repairs::advance(std::uint64_t number, Task& task, Record& record) {
+  follow_primaries(task, record);
   // Which primary gives way depends on their racks, and a last copy is promoted wherever it is.
   const bool has_spare = best_of(record, std::mem_fn(&Location::may_be_surplus)) != nullptr;
   if (has_spare && record.copies > 1 && holders_.have_racks() && !racks_.probe_primaries(record)) {

@@ -80,8 +80,9 @@ class Repairs {
     Failure last_refusal{};
     bool is_swept = false;
     bool is_parked = false;
-    bool insists = false;       // No node had room to spare, so any node with room will do.
-    bool is_overtaken = false;  // The destination of the placement has since begun to drain.
+    bool insists = false;        // No node had room to spare, so any node with room will do.
+    bool lacks_primary = false;  // No primary was live at its last step.
+    bool is_overtaken = false;   // The destination of the placement has since begun to drain.
     // Refusals by kind. Nodes that are dead or draining say nothing about the others.
     std::uint8_t declined = 0;  // By nodes in line, before it insisted.
     std::uint8_t full = 0;
@@ -124,6 +125,8 @@ class Repairs {
   void give_up(std::uint64_t number, const Failure& failure);
   void requeue(std::uint64_t number, Task& task);
   void cancel_placements_with_news();
+  void interrupt_for_last_copies(std::uint64_t number, Task& task, const Record& record);
+  void follow_primaries(Task& task, const Record& record) const;
 
   wire::Route self_;
   Records& records_;

@@ -102,6 +102,45 @@ TEST_F(Refusals, AnOwnerThatHasToInsistBeginsWithANodeThatHasRoom) {
   EXPECT_EQ(place_with(answer_of), 30);
 }
 
+// Node 7 has refused to keep its cached copy, and the repair is waiting at a full node.
+class WaitingRepair : public Repair {
+ protected:
+  WaitingRepair() {
+    hear(encoded(wire::Report{from(7), 1}, {{1, wire::Change::kHeld}}));
+    kill(2);
+    answer(placement_on(7), {ErrorCode::kNodeUnreachable, Cause::kDraining, node(7)});
+    placement_on(3);
+  }
+
+  // Other promotions find no copy.
+  bool is_promoted() {
+    for (auto places = take<wire::Place>(outbox_); !places.empty();
+         places = take<wire::Place>(outbox_)) {
+      const wire::Place& place = places[0];
+      if (place.keep != wire::Keep::kPromoted || place.to == node(7)) {
+        return place.keep == wire::Keep::kPromoted;
+      }
+      answer(place, {ErrorCode::kObjectLost, Cause::kNoCopy, place.to});
+    }
+    return false;
+  }
+};
+
+TEST_F(WaitingRepair, TurnsToTheLastCopyWhenTheLastPrimaryDies) {
+  kill(1);
+  EXPECT_TRUE(is_promoted());
+}
+
+TEST_F(WaitingRepair, TurnsToTheLastCopyWhenTheLastPrimaryRestarts) {
+  hear(encoded(wire::Restarted{from(1)}));
+  EXPECT_TRUE(is_promoted());
+}
+
+TEST_F(WaitingRepair, TurnsToTheLastCopyWhenTheLastPrimaryIsDamaged) {
+  hear(encoded(wire::Report{from(1), 1}, {{1, wire::Change::kDamaged}}));
+  EXPECT_TRUE(is_promoted());
+}
+
 TEST_F(Refusals, DrainingNodesDoNotCountAsFull) {
   put_two_copies();
   const auto answer_of = [](int number, wire::Keep keep) {
