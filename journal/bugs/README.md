@@ -257,6 +257,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Cancelling a drain of millions of objects could make its node seem dead, if the timeout was short](store-long-passes-after-a-cancelled-drain.md)
 - [A put that spilled millions of small objects got its node killed](store-long-spill-killed-its-node.md)
 - [Frees for many owners, workers or holders at once took their node's heap, whatever was left](store-many-frees-take-heap-unasked.md)
+- [A node that was full of second copies was killed when they were all demoted](store-mass-demotion-killed-its-node.md)
 - [Readers whose views of a cached object overlapped kept it from being evicted for a put](store-overlapping-readers-starved-a-put.md)
 - [A push or a drain of millions of objects could make its node seem dead, if the timeout was short](store-push-and-drain-have-long-passes.md)
 - [Serving many readers took a node's heap, whatever was left](store-readers-take-heap-unasked.md)

@@ -50,37 +50,14 @@ void Handovers::stop_drain() {
 void Handovers::close_drain() {
   is_drain_open_ = false;
   forget_retained();
-  for (const Store::Share& share : store_.shares()) unsearched_.push_back({share.owner, 0});
-  search_for_retained();
+  retained_.add_whole_store();
   let_go_of_demoted();
 }
 
 void Handovers::forget_retained() {
-  demoted_.clear();
-  backlog_.clear();
-  unsearched_.clear();
+  retained_.clear();
   forget_rounds();
   best_ = {};
-}
-
-// A copy that is retained between two steps is listed by whatever retains it.
-void Handovers::search_for_retained() {
-  for (std::size_t seen = 0; seen < kMostLeavingAtOnce && !unsearched_.empty();) {
-    auto& [owner, from] = unsearched_.back();
-    Numbers retained;
-    const auto next =
-        store_.for_some_copies_of(owner, from, kMostLeavingAtOnce - seen, [&](const Copy& copy) {
-          ++seen;
-          if (copy.retained) retained.push_back(copy.id.number);
-        });
-    retained.shrink_to_fit();
-    if (!retained.empty()) backlog_.emplace_back(owner, std::move(retained));
-    if (next) {
-      from = *next;
-    } else {
-      unsearched_.pop_back();
-    }
-  }
 }
 
 // A drain that has failed or was interrupted is no longer polled, and must not keep readers' room
@@ -91,7 +68,6 @@ void Handovers::tick() {
     close_drain();
   }
   let_go_of_drained();
-  search_for_retained();
   let_go_of_demoted();
 }
 
@@ -149,7 +125,9 @@ std::uint64_t Handovers::finish_drain() {
 // If a copy has been retained as a last one since the drain, the rest are asked about anew.
 void Handovers::let_go_of_drained() {
   if (store_.retentions() != retentions_seen_) {
-    for (auto& of_owner : std::exchange(drained_, {})) backlog_.push_back(std::move(of_owner));
+    for (auto& [owner, numbers] : std::exchange(drained_, {})) {
+      retained_.add_all(owner, std::move(numbers));
+    }
   }
   for (std::size_t left = kMostLeavingAtOnce; left > 0 && !drained_.empty();) {
     auto& [owner, numbers] = drained_.back();
@@ -278,7 +256,7 @@ void Handovers::on_demote(OwnerId owner, std::span<const std::uint64_t> numbers)
     // A drained node retains a last copy instead of promoting it.
     const Copy* copy = context_.draining ? store_.find({owner, number}) : nullptr;
     const bool was_kept = was_primary || (copy != nullptr && copy->retained);
-    if (was_kept && !is_drain_open_) demoted_[owner].push_back(number);
+    if (was_kept && !is_drain_open_) ask_about_later({owner, number});
   }
   let_go_of_demoted();
 }
@@ -288,40 +266,32 @@ void Handovers::on_promotion(const ObjectId& id) {
   if (!context_.draining || is_drain_open_) return;
   const Copy* copy = store_.find(id);
   if (copy == nullptr || copy->primary || copy->retained) return;
-  demoted_[id.owner].push_back(id.number);
+  ask_about_later(id);
 }
 
 void Handovers::retain_until_saved(const Copy& copy) {
-  if (!copy.retained && !is_drain_open_) demoted_[copy.id.owner].push_back(copy.id.number);
+  if (!copy.retained && !is_drain_open_) ask_about_later(copy.id);
   store_.retain(copy.id);
 }
 
-void Handovers::let_go_of_demoted() {
-  if (demoted_.empty() && backlog_.empty()) return;
-  if (!drained_.empty() || open_ > 0 || context_.ticks < rests_until_) return;
-  forget_rounds();
-  for (auto& [owner, numbers] : std::exchange(demoted_, {})) {
-    backlog_.emplace_front(owner, std::move(numbers));
+// A copy that was promoted and demoted again since the question needs an answer of its own.
+void Handovers::ask_about_later(const ObjectId& id) {
+  retained_.add(id);
+  Inquiry* inquiry = find_stable(inquiries_, id.owner);
+  if (inquiry != nullptr && std::ranges::binary_search(inquiry->numbers, id.number)) {
+    inquiry->retained_anew.push_back(id.number);
   }
-  take_from_backlog();
-  begin_round();
 }
 
-// A round is let go of at one moment, so it must not be too long.
-void Handovers::take_from_backlog() {
-  for (std::size_t left = kMostLeavingAtOnce; left > 0 && !backlog_.empty();) {
-    auto& [owner, numbers] = backlog_.front();
+void Handovers::let_go_of_demoted() {
+  if (retained_.empty() || !drained_.empty() || open_ > 0 || context_.ticks < rests_until_) return;
+  forget_rounds();
+  for (auto& [owner, numbers] : retained_.take()) {
     const std::optional<PeerId> node = leases_.node_of(owner);
-    const std::size_t count = std::min(left, numbers.size());
-    for (const std::uint64_t number : std::span(numbers).last(count)) {
-      const Copy* copy = store_.find({owner, number});
-      if (copy == nullptr || !copy->retained || !node) continue;
-      find_or_make(inquiries_, owner, *this, Party{*node, owner}, true).numbers.push_back(number);
-    }
-    left -= count;
-    numbers.resize(numbers.size() - count);
-    if (numbers.empty()) backlog_.pop_front();
+    if (!node) continue;
+    find_or_make(inquiries_, owner, *this, Party{*node, owner}, true).numbers = std::move(numbers);
   }
+  begin_round();
 }
 
 // What is not confirmed stays retained. Its owner is repairing it, perhaps by promoting this copy.
@@ -334,7 +304,7 @@ void Handovers::end_round_of_demoted() {
     if (is_answered) release(*inquiry);
     Numbers& left = is_answered ? inquiry->unsaved : inquiry->numbers;
     if (!left.empty()) {
-      backlog_.emplace_back(owner, std::exchange(left, {}));
+      retained_.put_back(owner, std::exchange(left, {}));
       // No promotion ends the wait on a draining node, and each question has other copies hashed.
       rests_until_ = context_.ticks + (context_.draining ? kTicksPerTimeout : kAskAfter);
     }
@@ -452,13 +422,14 @@ void Handovers::close(Inquiry& inquiry, Inquiry::State state) {
 
 void Handovers::release(Inquiry& inquiry) {
   const OwnerId owner = inquiry.party.owner.value_or(OwnerId{});
-  std::ranges::sort(inquiry.unsaved);  // A set of them could take more heap than is left.
-  Set<std::uint64_t> kept;
-  // A copy that was promoted and demoted again since the question needs an answer of its own.
-  if (const Numbers* again = find_in(demoted_, owner)) kept.insert(again->begin(), again->end());
+  // Sets of them could take more heap than is left.
+  std::ranges::sort(inquiry.unsaved);
+  std::ranges::sort(inquiry.retained_anew);
   for (const std::uint64_t number : inquiry.numbers) {
-    if (kept.contains(number) || std::ranges::binary_search(inquiry.unsaved, number)) continue;
-    store_.let_go({owner, number});
+    if (!std::ranges::binary_search(inquiry.unsaved, number) &&
+        !std::ranges::binary_search(inquiry.retained_anew, number)) {
+      store_.let_go({owner, number});
+    }
   }
 }
 

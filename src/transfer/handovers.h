@@ -18,6 +18,7 @@
 #include "store/store.h"
 #include "transfer/detector.h"
 #include "transfer/leases.h"
+#include "transfer/retained.h"
 #include "wire/repair_messages.h"
 
 namespace plasmid {
@@ -49,13 +50,10 @@ class Handovers {
   void ask_again(PeerId node);
 
   void tick();
-  bool idle() const {
-    return demoted_.empty() && backlog_.empty() && unsearched_.empty() && drained_.empty() &&
-           !is_drain_open_;
-  }
+  bool idle() const { return retained_.empty() && drained_.empty() && !is_drain_open_; }
 
  private:
-  using Numbers = std::vector<std::uint64_t>;
+  using Numbers = Retained::Numbers;
 
   // The questions to one owner, with one batch open at a time.
   struct Inquiry final : Detector::Wait {
@@ -72,6 +70,7 @@ class Handovers {
     std::optional<Detector::Watch> node_watch;  // While it is open.
     Numbers numbers;
     Numbers unsaved;
+    Numbers retained_anew;     // Outside a drain, since its first round began.
     std::size_t answered = 0;  // Of `numbers`, from the front. The open batch is up to `asked`.
     std::size_t asked = 0;
     wire::Tag tag = 0;
@@ -101,9 +100,8 @@ class Handovers {
   void note_gain(std::uint64_t& best, std::uint64_t now);
 
   void forget_retained();
-  void search_for_retained();
+  void ask_about_later(const ObjectId& id);
   void let_go_of_demoted();
-  void take_from_backlog();
   void end_round_of_demoted();
 
   void forget_rounds();
@@ -121,10 +119,7 @@ class Handovers {
   std::optional<OwnerId> dataset_rooms_;
   wire::Tag next_tag_;  // Starts at random, so an answer to an earlier life matches nothing.
 
-  // The retained copies that are in no round. All three are empty during a drain.
-  Map<OwnerId, Numbers> demoted_;                    // Since the last round began.
-  std::deque<std::pair<OwnerId, Numbers>> backlog_;  // Each round takes a step from the front.
-  std::vector<ObjectId> unsearched_;  // After a drain: an owner's copies from that number on.
+  Retained retained_{store_};  // Empty during a drain.
   Ticks rests_until_ = 0;
   Map<OwnerId, std::deque<std::uint64_t>> maybe_primaries_;  // Of a drain.
   // Confirmed by a drain that has just succeeded, and still retained.

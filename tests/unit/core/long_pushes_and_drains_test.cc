@@ -1,4 +1,8 @@
 // No round of the loop looks at every object of a long push, or of a drain.
+#include <malloc.h>
+
+#include <numeric>
+
 #include "unit/core_fixture.h"
 
 namespace plasmid {
@@ -192,6 +196,28 @@ TEST_F(LongDrains, ACancelLetsGoOfAllItsCopiesInSteps) {
   }
   EXPECT_EQ(store_.cache_bytes(), store_.used() - kGranule);
   EXPECT_TRUE(transfer_.handovers().idle());
+}
+
+class LongDemotions : public CoreFixture {
+ protected:
+  static constexpr std::uint64_t kObjects = 600'000;
+
+  LongDemotions() : CoreFixture(64 * kMiB) {
+    for (std::uint64_t number = 0; number < kObjects; ++number) add_copy(ref_of(number, 8), true);
+  }
+
+  static std::size_t heap_in_use() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
+};
+
+// The owner answers no question meanwhile.
+TEST_F(LongDemotions, TakeNoHeapForEachCopy) {
+  const std::size_t before = heap_in_use();
+  Items<wire::Demote> numbers(1000);
+  for (std::uint64_t first = 0; first < kObjects; first += numbers.size()) {
+    std::iota(numbers.begin(), numbers.end(), first);
+    hear(1, encoded(wire::Demote{{kOwner}}, numbers));
+  }
+  EXPECT_LT(heap_in_use(), before + (3 * kMiB));
 }
 
 // The copies of one owner, who has recorded them all.
