@@ -36,6 +36,7 @@ tl::unexpected<Error> StoreMemory::not_writable() {
 Result<> StoreMemory::write(std::uint64_t offset, Bytes bytes) {
   const std::shared_lock lock(writing_);
   if (!writable_) return not_writable();
+  if (bytes.empty()) return {};
   if (offset + bytes.size() > os::file_size_limit()) return write_through_mapping(offset, bytes);
   while (!bytes.empty()) {
     const ssize_t count =

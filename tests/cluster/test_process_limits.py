@@ -33,6 +33,21 @@ def test_drafts_take_nothing_of_a_limit_on_private_memory(start_cluster, start_w
     assert_ends_well(start_worker(script, start_cluster(1).nodes[0].socket))
 
 
+def test_drafts_with_an_empty_end_work_under_a_limit_on_files(start_cluster, start_worker):
+    script = """
+        import resource
+        resource.setrlimit(resource.RLIMIT_FSIZE, (1000, 1000))
+        store = plasmid.connect(sys.argv[1])
+        store.put(bytes(4096))
+        for size in ((6 << 20) - 8192, (6 << 20) - 4096, 0):
+            with store.create(size) as draft:
+                draft.buffer[:] = data = os.urandom(size)
+            assert store.get(draft.ref) == data
+            store.free(draft.ref)
+    """
+    assert_ends_well(start_worker(script, start_cluster(1).nodes[0].socket))
+
+
 def test_puts_work_under_a_limit_on_the_size_of_files(start_cluster, start_worker):
     script = """
         import resource, signal
