@@ -376,6 +376,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A scope left behind the puts that its task had passed to gather or wait_for](client-scope-missed-its-own-calls.md)
 - [A scope freed the objects of other tasks and of a generator's consumer, and overlapping scopes ended in a segfault](client-scopes-of-others.md)
 - [A device that still wrote to a draft could change the object after its seal](client-sealed-draft-under-a-device.md)
+- [Workers that sealed large drafts slowed their node's other workers tenfold](client-seals-slowed-other-workers.md)
 - [Tasks that shared an asyncio stream hung](client-shared-asyncio-stream-hung.md)
 - [A slow look-up of a node's name ignored timeout and Ctrl-C](client-slow-name-lookup.md)
 - [Each reader got a private copy of a `memmap`, a `recarray` or records with a time](client-some-arrays-were-copied.md)

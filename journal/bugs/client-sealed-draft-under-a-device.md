@@ -18,10 +18,10 @@ Status: fixed.
 |---|---|---|
 | 100 bytes | 0.054 ms | 0.024 ms |
 | 1 MiB | 0.3 ms | 0.5 ms |
-| 16 MiB | 2.7 ms | 32 ms |
-| 1 GiB | 0.18 s | 1.7 s |
+| 16 MiB | 2.7 ms | 30 to 50 ms |
+| 1 GiB | 0.18 s | 1.7 to 2.4 s |
 
-About half of that is the node's, in rounds of 8 MiB. Reads are as fast as before, since the new pages are huge ones too.
+About half of that is the node's, in rounds of 8 MiB that [others wait for](client-seals-slowed-other-workers.md). Reads are as fast as before, since the new pages are huge ones too.
 Memory: an open draft takes under 4 MiB of its worker's memory, and a seal 8 MiB. Pages that a device goes on holding stay charged to the node's cgroup beside the new ones, as those of a dropped draft do, and [the seal fails if that has no room for both](client-held-pages-killed-the-node.md).
 Availability: if another program fills `/dev/shm` between the old pages and the new, and keeps it full for `--timeout`, the seal fails. Linux 6.3 and 6.4, and kernels with their change to io_uring, refuse to register a buffer that spans two kinds of memory, so a draft of over 2 MiB must be registered there in parts. That is from their source, and was not run.
 Protocol: one more request of a worker.

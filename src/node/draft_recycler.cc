@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::uint64_t kSlice = wire::Renew::kMostBytes;
 constexpr Duration kRetryAfter = std::chrono::milliseconds(20);
+constexpr Duration kLongestRest = std::chrono::milliseconds(20);  // The node may have been paused.
 constexpr std::uint64_t kNoise = kHugePage / 2;  // Between two readings of the free memory.
 
 std::uint64_t free_memory() {
@@ -38,12 +39,19 @@ void DraftRecycler::add(Reservation room) {
   if (!is_stopped_ && pages.length > 0) ready_.push_back({std::move(room), pages});
 }
 
+// Seals that overlap always have a slice waiting, so they are given at most half of the loop's
+// time.
 void DraftRecycler::renew_some() {
+  if (renewals_.empty()) return;
+  const Time began = os::now();
+  if (began < renew_at_) return;
   for (std::uint64_t spent = 0; spent < kSlice && !renewals_.empty();) {
     Renewal& renewal = take_front(renewals_);
     spent += renewal.pages().length;
     renewal.on_renewed(replace(renewal.pages()));
   }
+  const Time ended = os::now();
+  renew_at_ = ended + std::min(ended - began, kLongestRest);
 }
 
 bool DraftRecycler::on_time(Time now) {
@@ -70,7 +78,8 @@ bool DraftRecycler::on_time(Time now) {
 }
 
 Time DraftRecycler::deadline() const {
-  return ready_.empty() && renewals_.empty() ? retry_at_ : Time();
+  if (!ready_.empty()) return {};
+  return renewals_.empty() ? retry_at_ : std::min(retry_at_, renew_at_);
 }
 
 void DraftRecycler::stop() {

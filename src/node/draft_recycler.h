@@ -47,6 +47,7 @@ class DraftRecycler {
   List<Renewal> renewals_;
   std::list<Job> ready_;
   std::list<Job> stalled_;  // There are no new pages for them.
+  Time renew_at_;
   Time retry_at_ = kNever;
   bool is_stopped_ = false;
 };
