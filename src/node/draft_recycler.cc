@@ -10,6 +10,8 @@ namespace {
 constexpr std::uint64_t kSlice = wire::Renew::kMostBytes;
 constexpr Duration kRetryAfter = std::chrono::milliseconds(20);
 constexpr Duration kLongestRest = std::chrono::milliseconds(20);  // The node may have been paused.
+// What held pages must leave free. It is small, since below it a neighbour's growth looks the same.
+constexpr std::uint64_t kReserve = 16 * kMiB;
 constexpr std::uint64_t kNoise = kHugePage / 2;  // Between two readings of the free memory.
 
 std::uint64_t free_memory() {
@@ -25,7 +27,7 @@ std::uint64_t free_memory() {
 bool DraftRecycler::replace(Extent pages) {
   const std::uint64_t before = free_memory();
   const std::uint64_t floor =
-      floors_.try_emplace(pages.offset, std::min(reserve_, before - std::min(before, kNoise)))
+      floors_.try_emplace(pages.offset, std::min(kReserve, before - std::min(before, kNoise)))
           .first->second;
   if (!store_.remove_pages(pages)) return false;
   const std::uint64_t needed = floor + pages.length;

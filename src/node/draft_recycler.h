@@ -18,9 +18,7 @@ namespace plasmid {
 
 class DraftRecycler {
  public:
-  // Pages that a device holds may not take the last `reserve` bytes of the node's memory.
-  DraftRecycler(const os::StoreFile& store, std::uint64_t reserve)
-      : store_(store), reserve_(reserve) {}
+  explicit DraftRecycler(const os::StoreFile& store) : store_(store) {}
 
   void add(Reservation room);
   void add(Renewal& renewal) { renewals_.push_back(renewal); }
@@ -41,7 +39,6 @@ class DraftRecycler {
   bool replace(Extent pages);
 
   const os::StoreFile& store_;
-  std::uint64_t reserve_;
   // For each slice that has been left without pages, the free memory that its new ones must leave.
   Map<std::uint64_t, std::uint64_t> floors_;
   List<Renewal> renewals_;

@@ -21,11 +21,6 @@
 namespace plasmid {
 namespace {
 
-// The fixed rows of docs/memory.md, with spilling.
-std::uint64_t memory_beside_store(const NodeOptions& options) {
-  return options.store_bytes / 256 + options.inflight_bytes + 32 * kMiB;
-}
-
 // With nothing to do for this long, a node gives back the private memory that its last job left.
 constexpr Duration kTrimAfter = std::chrono::seconds(1);
 
@@ -56,9 +51,8 @@ class Node final : private IoThreads::Host, private Reloader::Host, private os::
         network_(resources.settings, resources.keyring, poller_, std::move(resources.listening),
                  resources.store, threads_, core_,
                  std::bind_front(&status::Service::on_visitor, &status_)),
-        workers_({names_of(self_, resources.peers), os::find_group(options.group),
-                  memory_beside_store(options)},
-                 poller_, std::move(for_workers), resources.store, core_, status_,
+        workers_({names_of(self_, resources.peers), os::find_group(options.group)}, poller_,
+                 std::move(for_workers), resources.store, core_, status_,
                  [this] { network_.find_descriptor(); }),
         disk_(resources.spill_file
                   ? std::make_unique<DiskThread>(poller_, std::move(resources.spill_file),

@@ -24,7 +24,6 @@ class WorkerServer final : public WorkerLinks {
   struct Options {
     std::string names;           // For wire::Welcome.
     std::optional<gid_t> group;  // Whose members are admitted too.
-    std::uint64_t reserve = 0;   // For the DraftRecycler.
   };
 
   // `core` is not used before the first event. `make_room` is called before a descriptor is
@@ -123,7 +122,7 @@ class WorkerServer final : public WorkerLinks {
   Time last_ended_at_;
   Time look_at_ended_at_ = kNever;
   StoreSweeper sweeper_{store_};
-  DraftRecycler recycler_{store_, options_.reserve};
+  DraftRecycler recycler_{store_};
   WatchServer watches_{poller_, options_.group};
   bool any_closed_ = false;
   os::Spinner spinner_{kLongestLinger};

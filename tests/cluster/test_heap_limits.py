@@ -3,6 +3,7 @@
 import contextlib
 import socket
 import struct
+import subprocess
 import sys
 import time
 
@@ -194,3 +195,17 @@ def test_a_cgroup_with_nothing_to_spare_fails_no_seal(confine):
         store.free(store.create(60 * MIB).seal())
         store.create(60 * MIB).discard()
         wait_until_empty(store)
+
+
+def test_a_neighbour_that_allocates_fails_no_seal(cgroup):  # noqa: F811
+    script = "import sys\nwhile input(): kept = b'x' * (40 << 20); input(); del kept"
+    with plasmid.LocalCluster(1, store=40 * MIB, inflight=64 * MIB) as cluster:
+        restart_under(cluster.nodes[0], *inside(cgroup))
+        store, command = cluster.connect(), [*inside(cgroup), sys.executable, "-S", "-c", script]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0) as job:
+            for _ in range(100):
+                draft = store.create(32 * MIB)
+                job.stdin.write(b"take\n")
+                store.free(draft.seal())
+                job.stdin.write(b"give back\n")
+            job.stdin.write(b"\n")
