@@ -73,6 +73,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [An open could give a former tree that had none of the dataset's files](datasets-open-gave-an-emptied-tree.md)
 - [An open raised `StoreFull` early because another's wait for the same dataset ran out](datasets-open-inherited-a-wait-for-room.md)
 - [An open gave the files that a running job had added to the dataset](datasets-opens-gave-a-running-jobs-files.md)
+- [Short jobs that overlapped on one dataset starved the open of another, or a put](datasets-overlapping-jobs-starved-an-open.md)
 - [A path in an overlay on tmpfs gave old bytes after a write through a mapping](datasets-overlay-hid-a-tmpfs.md)
 - [A short pause of one rack left both primaries of a dataset in the other for good](datasets-primaries-stayed-in-one-rack.md)
 - [Stopping a node just after its drain failed opens of its datasets with `ObjectLost`](datasets-primary-moved-past-a-census.md)

@@ -43,6 +43,7 @@ struct Use : ListHook<Use> {
   std::uint64_t check = 0;
   std::optional<Beats> stalled_since;  // If its load was given up, until it is next heard from.
   std::shared_ptr<Image> image;        // Once it has been answered.
+  std::uint16_t answered_at = 0;       // By Admission::closings().
 
   bool can_load() const { return !shape.parts.empty(); }
   bool is_put() const { return can_load() && !key.is_path(); }
@@ -83,6 +84,7 @@ class Dataset {
   bool is_damaged() const { return is_whole() && image_->is_damaged(); }
   bool is_primary() const { return is_primary_; }
   bool is_gone() const { return !image_ && !is_wanted() && put_ == Put::kNone; }
+  bool is_in_use() const { return image_.use_count() > 1 || !waiters_.empty(); }
   bool is_awaited() const { return !waiters_.empty(); }
   const auto& waiters() const { return waiters_; }
   // None for a load, a check or a search, which is work or ends within --timeout.
@@ -146,7 +148,6 @@ class Dataset {
     bool is_answered = false;
   };
 
-  bool is_in_use() const { return image_.use_count() > 1 || !waiters_.empty(); }
   bool is_wanted() const { return is_primary_ || !waiters_.empty(); }
   bool is_in(Image::Stage stage) const { return image_ && image_->stage() == stage; }
   Use* find_loader();

@@ -190,13 +190,35 @@ bool Datasets::on_open(OwnerId worker, const wire::In<wire::OpenDataset>& open) 
   use.asked_at = site_.now();
   use.shape = std::move(shape);
   use.verify = open.verify != 0;
-  wait_for_dataset(use);
+  if (!must_wait_its_turn(use)) wait_for_dataset(use);
   return true;
+}
+
+bool Datasets::must_wait_its_turn(const Use& use) {
+  const auto found = datasets_.find(use.key);
+  if (found == datasets_.end() || !found->second.is_whole() || use.is_put()) return false;
+  const auto turn =
+      turns_.try_emplace({use.worker, use.tag}, site_.core().admission(), found->second).first;
+  if (!turn->second.has_come()) return true;
+  turns_.erase(turn);
+  return false;
+}
+
+// An open whose copy has been evicted or freed is in nobody's way.
+void Datasets::end_turns() {
+  for (auto next = turns_.begin(); next != turns_.end();) {
+    const auto turn = next++;
+    Use& use = uses_.at(turn->first);
+    const auto found = datasets_.find(use.key);
+    if (!turn->second.has_come() && found != datasets_.end() && found->second.is_whole()) continue;
+    turns_.erase(turn);
+    wait_for_dataset(use);
+  }
 }
 
 bool Datasets::on_progress(OwnerId worker, const wire::DatasetProgress& progress) {
   const auto found = uses_.find({worker, progress.tag});
-  if (found == uses_.end()) return false;
+  if (found == uses_.end() || turns_.contains(found->first)) return false;
   read_bytes_ += progress.read_bytes;
   Use& use = found->second;
   if (const auto since = std::exchange(use.stalled_since, std::nullopt)) {
@@ -267,8 +289,13 @@ void Datasets::on_worker_removed(OwnerId worker) {
 
 void Datasets::end_use(std::map<RequestId, Use>::iterator use) {
   const Key key = use->second.key;
+  Dataset* dataset = find_dataset(key);
+  if (dataset != nullptr && use->second.image) {
+    site_.core().admission().on_shared_use_ended(!dataset->is_primary(), use->second.answered_at);
+  }
+  turns_.erase(use->first);
   uses_.erase(use);
-  if (Dataset* dataset = find_dataset(key)) dataset->touch();
+  if (dataset != nullptr) dataset->touch();
 }
 
 // Nobody has the name of a put that did not succeed, so nobody else could free it.
@@ -301,6 +328,9 @@ std::vector<Layer::Wait> Datasets::waits() const {
       waits.push_back(
           {use.worker, use.is_put() ? "put_dataset" : "open_dataset", use.asked_at, reason});
     }
+  }
+  for (const RequestId& id : std::views::keys(turns_) | std::views::take(kMostSampled)) {
+    waits.push_back({id.first, "open_dataset", uses_.at(id).asked_at, {WaitReason::Kind::kRoom}});
   }
   return waits;
 }
@@ -352,6 +382,7 @@ bool Datasets::flush() {
   if (site_.now() >= next_slice_) visit_slice();
   if (bytes_to_reclaim_ > 0) evict();
   if (const std::optional<Key> moving = relocator_.begin_move()) changed_.insert(*moving);
+  end_turns();
   const bool has_changes = !changed_.empty();
   for (const Key& key : std::exchange(changed_, {})) advance(key);
   finish_frees();

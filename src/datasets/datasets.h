@@ -16,6 +16,7 @@
 #include "datasets/keeper.h"
 #include "datasets/listings.h"
 #include "datasets/relocator.h"
+#include "datasets/turn.h"
 
 namespace plasmid::datasets {
 
@@ -69,6 +70,8 @@ class Datasets final : public Layer, private Reclaimer {
 
   bool on_open(OwnerId worker, const wire::In<wire::OpenDataset>& open);
   bool on_progress(OwnerId worker, const wire::DatasetProgress& progress);
+  bool must_wait_its_turn(const Use& use);
+  void end_turns();
   void wait_for_dataset(Use& use);
   std::optional<Error> objection_to_put(const Use& use) const;
   void on_withdraw(const RequestId& id);
@@ -98,6 +101,7 @@ class Datasets final : public Layer, private Reclaimer {
   Images images_;
   std::map<Key, Dataset> datasets_;
   std::map<RequestId, Use> uses_;
+  std::map<RequestId, Turn> turns_;  // Of the uses that have not joined their Dataset yet.
   std::map<Key, Keeper> keepers_;
   std::map<Key, Tombstone> tombstones_;
   std::deque<std::pair<Time, Key>> tombstone_ends_;

@@ -181,11 +181,11 @@ void Admission::close(Line& line, Duration patience) {
 
 // Views that overlap never leave their copy unpinned, so only their own ends can tell a gate how
 // patient to be. A view that began after the gate had closed and opened again says nothing of that.
-void Admission::on_shared_view_ended(const Copy& copy, std::uint16_t began_at) {
+void Admission::on_shared_use_ended(bool could_yield, std::uint16_t began_at) {
   for (Line& line : lines_) {
     if (line.requests.empty()) continue;
     const bool is_in_way =
-        line.head.shortfall.footprint > 0 || (awaits_pins(line.head) && could_yield_room(copy));
+        line.head.shortfall.footprint > 0 || (awaits_pins(line.head) && could_yield);
     const bool holds_up_readers = is_for_workers(line) || line.head.is_overdue;
     if (!is_in_way || !holds_up_readers || now_ - line.clock.last_progress() >= full_timeout_)
       continue;

@@ -249,7 +249,11 @@ class Admission {
   bool admit_waiting();
 
   // A view of a copy that stays pinned has ended. It began when closings() was `began_at`.
-  void on_shared_view_ended(const Copy& copy, std::uint16_t began_at);
+  void on_shared_view_ended(const Copy& copy, std::uint16_t began_at) {
+    on_shared_use_ended(could_yield_room(copy), began_at);
+  }
+  // The same for any memory. It `could_yield` if it can be evicted or spilled once it is unused.
+  void on_shared_use_ended(bool could_yield, std::uint16_t began_at);
   // How often a gate has closed. It wraps around.
   std::uint16_t closings() const { return closings_; }
 

@@ -1,4 +1,6 @@
 // Every wait for a dataset ends, and no round of a node's loop grows with its datasets.
+#include <array>
+
 #include "unit/datasets/cluster.h"
 
 namespace plasmid::datasets {
@@ -58,6 +60,76 @@ TEST(DatasetWaits, APutEndsSoonIfNoneOfManyNodesCanFetchIt) {
     cluster[number].has_bad_network_card = true;
   const wire::Tag put = cluster[0].load(key_of(2), kSize);
   EXPECT_EQ(cluster.finish(0, put, 8 * kTimeout), ErrorCode::kNodeUnreachable);
+}
+
+// Three workers that each open a path again and again, and whose opens overlap.
+class OverlappingJobs {
+ public:
+  static constexpr std::uint64_t kBytes = 480 * kKiB;
+
+  OverlappingJobs(Cluster& cluster, Duration length) : cluster_(cluster), length_(length) {
+    for (Job& job : jobs_) {
+      job.tag = cluster[0].load(kPath, kBytes);
+      job.ends = cluster.now() + length;
+      cluster.pass(length / 3);
+    }
+  }
+
+  void run_until(Duration limit, const std::function<bool()>& is_met) {
+    cluster_.pass_until(limit, [&] {
+      for (Job& job : jobs_) go_on(job);
+      return is_met();
+    });
+  }
+
+  int finished() const { return finished_; }
+
+ private:
+  struct Job {
+    wire::Tag tag = 0;
+    Time ends;
+  };
+
+  void go_on(Job& job) {
+    TestNode& node = cluster_[0];
+    if (!node.outcome(job.tag)) return;
+    EXPECT_EQ(node.outcome(job.tag), kSuccess);
+    if (job.ends == kNever) job.ends = cluster_.now() + length_;
+    if (cluster_.now() < job.ends) return;
+    node.say(wire::Cancel{job.tag});
+    job = {node.load(kPath, kBytes), kNever};
+    ++finished_;
+  }
+
+  Cluster& cluster_;
+  Duration length_;
+  std::array<Job, 3> jobs_;
+  int finished_ = 0;
+};
+
+TEST(DatasetWaits, JobsThatOverlapOnOneDatasetDoNotStarveAnother) {
+  for (const Duration length : {3 * Cluster::kBeat, kTimeout / 2}) {
+    Cluster cluster(1);
+    OverlappingJobs jobs(cluster, length);
+    const wire::Tag other = cluster[0].load(key_of(0, 1), 640 * kKiB);
+    jobs.run_until(2 * Cluster::kFullTimeout,
+                   [&] { return cluster[0].outcome(other).has_value(); });
+    EXPECT_EQ(cluster.finish(0, other), kSuccess);
+    const int before = jobs.finished();
+    jobs.run_until(3 * length, [] { return false; });
+    EXPECT_GE(jobs.finished(), before + 3);
+  }
+}
+
+TEST(DatasetWaits, JobsGoOnPastAnOpenThatALongJobKeepsOut) {
+  Cluster cluster(1);
+  cluster[0].load(kPath, OverlappingJobs::kBytes);
+  const Duration length = 3 * Cluster::kBeat;
+  OverlappingJobs jobs(cluster, length);
+  const wire::Tag other = cluster[0].load(key_of(0, 1), 640 * kKiB);
+  jobs.run_until(2 * Cluster::kFullTimeout, [&] { return cluster[0].outcome(other).has_value(); });
+  EXPECT_EQ(cluster[0].outcome(other), ErrorCode::kStoreFull);
+  EXPECT_GT(jobs.finished(), 2 * (Cluster::kFullTimeout / length));
 }
 
 TEST(DatasetWaits, ADamagedCopyThatIsInUseHoldsUpNoOpen) {
