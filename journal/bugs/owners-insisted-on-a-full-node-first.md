@@ -6,8 +6,10 @@ Status: fixed.
 
 **Cause.** Both nodes declined, since each had under a quarter of its store to spare. The owner then insisted, beginning with the first in line, where the offer waited for `--full-timeout`. By reading, a node over the owner's quota could use up a drain's patience too, since it took all of an object's bytes before it refused.
 
-**Fix.** A node that declines says whether the object would fit at all, and one that is over the quota declines at once. Both kinds go to the end of the line.
+**Fix.** A node that declines says whether the object would fit at all, and one that is over the quota declines at once. An owner that insists tries both kinds last.
 
 **Test.** `Refusals.AnOwnerThatHasToInsistBeginsWithANodeThatHasRoom` and `Offered.ANodeThatDeclinesSaysWhetherTheObjectWouldFit`. The tester's program passes.
 
-**Cost.** A refusal has one more cause. Such a node stays last in that owner's line until it has taken a copy again, as one that has waited in vain does.
+**Cost.** A refusal has one more cause.
+
+**Review.** At first such a node went to the end of the line for every offer, until it had taken a copy. Another tester found that a node which had been emptied was then never asked, while copies filled eight crowded ones: `Refusals.ANodeThatOnceHadNoRoomIsAskedAgainBeforeTheOwnerInsists`.

@@ -4,7 +4,7 @@ Status: fixed.
 
 **How it showed.** An independent tester of [an earlier fix](owners-refused-copy-passed-for-a-primary.md) found it. An object had two primaries, and a cached copy on a drained node. The other nodes were full. The two holders died one after the other, and ordinary reads evicted the last copy, even 75 s later (6c).
 
-**Cause.** The repair that the first death had begun outlived the last primary. It remembered that the drained node had refused, so it sent no promotion there, and went on to wait at one full node after another. If the last primary was lost by a restart or by damage, the repair did not even stop waiting.
+**Cause.** The repair that the first death had begun outlived the last primary. It remembered that the drained node had refused, so it sent no promotion there, and went on to wait at one full node after another. If the last primary was lost by a restart or by damage, the repair did not even stop waiting, and the tester lost a healthy node's copy in that way too.
 
 **Fix.** When an object loses its last live primary, its repair stops waiting, and forgets the refusals of the nodes that have a copy. So the last copies are promoted, or retained, first.
 

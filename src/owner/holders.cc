@@ -228,9 +228,7 @@ Racks::Choice Racks::choose(const Record& record, std::span<const HolderIndex> c
       return {.awaits_probe = true};
     } else if (!shares_rack(record, candidate)) {
       if (!holders_.is_shunned(candidate)) return {candidate};
-      if (!last_choice.holder ||
-          (holders_.was_found_full(*last_choice.holder) && !holders_.was_found_full(candidate)))
-        last_choice = {candidate};
+      if (!last_choice.holder) last_choice = {candidate};
     }
   }
   return last_choice;

@@ -76,8 +76,15 @@ class Holders {
   // A node that was found full comes after all the others, until it has taken a copy again. So
   // however long each refusal takes, retries work their way through the whole line.
   void on_full(HolderIndex index) { holders_[index].found_full = ++times_found_full_; }
-  void on_stored(HolderIndex index) { holders_[index].found_full = 0; }
-  bool was_found_full(HolderIndex index) const { return holders_[index].found_full != 0; }
+  void on_stored(HolderIndex index) {
+    holders_[index].found_full = 0;
+    holders_[index].lacked_room = false;
+  }
+  // Whether the last object that it declined would not have fitted at all.
+  void on_declined(HolderIndex index, bool lacked_room) {
+    holders_[index].lacked_room = lacked_room;
+  }
+  bool lacked_room(HolderIndex index) const { return holders_[index].lacked_room; }
 
   bool is_down(HolderIndex index) const { return holders_[index].down; }
   bool is_overdue(HolderIndex index) const { return holders_[index].probe_age > 0; }
@@ -141,6 +148,7 @@ class Holders {
     bool probing = false;  // The node has yet to answer.
     bool probed = false;   // In this beat.
     News news = News::kNone;
+    bool lacked_room = false;
     Turn answers = 0;              // To probes.
     std::uint32_t found_full = 0;  // When, as a value of `times_found_full_`.
     Ticks probe_age = 0;  // Beats since the open probe. Only the Detector declares a holder dead.
@@ -209,7 +217,7 @@ class Racks {
   explicit Racks(Holders& holders) : holders_(holders) {}
 
   // The first of the candidates whose rack has none of the object's primaries. A shunned one is a
-  // last choice, after which comes one that was found full. A silent one is passed over.
+  // last choice, and a silent one is passed over.
   Choice choose(const Record& record, std::span<const HolderIndex> candidates);
 
   // True if the racks of all its live primaries are known. The others are probed.

@@ -268,6 +268,10 @@ bool Repairs::place_in_new_rack(std::uint64_t number, const Task& task, Record& 
   std::erase_if(candidates, [&](HolderIndex holder) {
     return !is_up(holder) || !task.may_ask(record, holder);
   });
+  for (const HolderIndex holder : task.insists ? candidates : std::vector<HolderIndex>()) {
+    if (holders_.lacked_room(holder) && std::erase(candidates, holder) > 0)
+      candidates.push_back(holder);
+  }
   const auto [to, awaits_probe] = racks_.choose(record, candidates);
   if (awaits_probe) choosing_.push_back(number);
   if (!to) return awaits_probe;
@@ -288,6 +292,13 @@ void Repairs::copy_elsewhere(std::uint64_t number, Task& task, Record& record, H
     task.last_refusal = {};  // To decline is not to be full.
     if (place_in_new_rack(number, task, record)) return;
     to = holders_.choose(from, acceptable);
+  }
+  // It insists first on the nodes that only wished to keep some room, since the others may wait.
+  if (task.insists && to && holders_.lacked_room(*to)) {
+    const auto had_room = [&](HolderIndex at) {
+      return acceptable(at) && !holders_.lacked_room(at);
+    };
+    to = holders_.choose(from, had_room).value_or(*to);
   }
   // Others cannot reach the source, but this node does, or the owner would not have chosen it.
   if (task.unfetched > 1 && acceptable(Holders::kOwnNode)) to = Holders::kOwnNode;
@@ -456,8 +467,7 @@ bool Repairs::note_refusal(Task& task, Location& location, const Failure& failur
     holders_.on_full(holder);
     return failure.cause == Cause::kNeverFits || ++task.full < kFewNodes;
   }
-  // If the owner has to insist, it begins with the nodes that only wished to keep some room.
-  if (failure.cause != Cause::kCrowded) holders_.on_full(holder);
+  holders_.on_declined(holder, failure.cause != Cause::kCrowded);
   if (!location.has_copy()) {
     if (task.declined < kMostDeclined) ++task.declined;
   } else if (failure.cause == Cause::kCrowded) {

@@ -141,6 +141,21 @@ TEST_F(WaitingRepair, TurnsToTheLastCopyWhenTheLastPrimaryIsDamaged) {
   EXPECT_TRUE(is_promoted());
 }
 
+TEST_F(Refusals, ANodeThatOnceHadNoRoomIsAskedAgainBeforeTheOwnerInsists) {
+  kill(2);
+  const auto at_first = [](int number, wire::Keep keep) {
+    if (keep == wire::Keep::kReplica) return Failure{};
+    return Failure{ErrorCode::kStoreFull, number == 3 ? Cause::kFull : Cause::kCrowded,
+                   node(number)};
+  };
+  ASSERT_EQ(place_with(at_first), 4);
+  put_two_copies();
+  const auto later = [&](int number, wire::Keep keep) {
+    return number == 3 ? Failure{} : at_first(number, keep);
+  };
+  EXPECT_EQ(place_with(later), 3);
+}
+
 TEST_F(Refusals, DrainingNodesDoNotCountAsFull) {
   put_two_copies();
   const auto answer_of = [](int number, wire::Keep keep) {
