@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `WaitingRepair.*`. The tester's program passes.
 
 **Cost.** The placement that was waiting may be made a second time.
+
+**Review.** The tester then lost a copy that was read only after the last primary had gone, while the repair waited again. Such a copy now ends the wait too.

@@ -39,11 +39,17 @@ void Repairs::cancel_placements_with_news() {
 // destination reports the copy if it gets one after all.
 void Repairs::interrupt_for_last_copies(std::uint64_t number, Task& task, const Record& record) {
   const bool is_waiting = task.placement != 0 || task.is_parked;
-  if (!is_waiting || task.lacks_primary || has_live_primary(record)) return;
-  const auto is_at_hand = [this](const Location& at) {
-    return at.has_copy() && !at.is_unreadable() && !holders_.is_down(at.holder());
+  if (!is_waiting || has_live_primary(record)) return;
+  // A promotion needs no room, so it soon ends by itself.
+  const Placement* placement = placements_.find(task.placement);
+  if (task.lacks_primary && placement != nullptr && placement->keep == wire::Keep::kPromoted)
+    return;
+  const auto is_to_ask = [&](const Location& at) {
+    const bool is_new = at.role() == Role::kCached && !task.was_refused_by(at.holder());
+    return (task.lacks_primary ? is_new : at.has_copy()) && !at.is_unreadable() &&
+           !holders_.is_down(at.holder());
   };
-  if (std::ranges::none_of(record.locations, is_at_hand)) return;
+  if (std::ranges::none_of(record.locations, is_to_ask)) return;
   task.is_parked = false;
   requeue(number, task);
 }

@@ -136,6 +136,16 @@ TEST_F(WaitingRepair, TurnsToTheLastCopyWhenTheLastPrimaryRestarts) {
   EXPECT_TRUE(is_promoted());
 }
 
+TEST_F(WaitingRepair, TurnsToACopyThatIsReadAfterTheLastPrimaryHasDied) {
+  kill(1);
+  for (auto place = take<wire::Place>(outbox_).at(0); place.keep == wire::Keep::kPromoted;
+       place = take<wire::Place>(outbox_).at(0)) {
+    answer(place, {ErrorCode::kNodeUnreachable, Cause::kDraining, place.to});
+  }
+  hear(encoded(wire::Report{from(20), 1}, {{1, wire::Change::kHeld}}));
+  EXPECT_EQ(placement_on(20).keep, wire::Keep::kPromoted);
+}
+
 TEST_F(WaitingRepair, TurnsToTheLastCopyWhenTheLastPrimaryIsDamaged) {
   hear(encoded(wire::Report{from(1), 1}, {{1, wire::Change::kDamaged}}));
   EXPECT_TRUE(is_promoted());
