@@ -11,3 +11,5 @@ Status: fixed.
 **Test.** `test_small_puts_beside_a_large_view_leave_room_to_read_back`.
 
 **Cost.** Near the spill limit, puts beside a view of a large primary wait, and raise `StoreFull`, sooner than before.
+
+**Review.** Another tester found that a large dataset then made puts fail that fitted, although it is never spilled. Adopted bytes, as a dataset's are, no longer count: `Waits.ADatasetNeedsNoRoomInTheSpillFile`. So an adopted object whose original has been freed is not allowed for either.

@@ -1,6 +1,5 @@
 #include "store/store.h"
 
-#include <cstdlib>
 #include <functional>
 
 #include "base/check.h"
@@ -10,6 +9,14 @@ namespace {
 
 constexpr std::size_t kMostEvictedAtOnce = 16384;
 constexpr std::uint64_t kShareOfLarge = 16;
+
+// Adopted bytes do not count, since those of a dataset are never spilled.
+void count_if_large(std::map<std::uint64_t, std::int64_t>& counts, const Copy& copy,
+                    std::uint64_t capacity, int change) {
+  const std::uint64_t footprint = copy.layout().footprint();
+  if (footprint < capacity / kShareOfLarge || copy.adopted_from() != nullptr) return;
+  if ((counts[footprint] += change) == 0) counts.erase(footprint);
+}
 
 }  // namespace
 
@@ -145,6 +152,7 @@ Pin Store::pin_or_add(const Ref& ref) {
 void Store::make_primary(const Pin& copy) {
   if (copy->primary) return;
   copy->primary = true;
+  count_if_large(large_primaries_, *copy, capacity(), 1);
   copy->retained = false;
   count_primary(owners_.at(copy->id.owner), static_cast<std::int64_t>(copy->layout().footprint()));
 }
@@ -153,9 +161,6 @@ void Store::count_primary(Holdings& holdings, std::int64_t bytes) {
   primary_bytes_ += bytes;
   holdings.primary_bytes += bytes;
   if (holdings.are_detached) detached_bytes_ += bytes;
-  const auto footprint = static_cast<std::uint64_t>(std::abs(bytes));
-  if (footprint < capacity() / kShareOfLarge) return;
-  if ((large_primaries_[footprint] += bytes > 0 ? 1 : -1) == 0) large_primaries_.erase(footprint);
 }
 
 void Store::mark_detached(const Copy& copy) {
@@ -179,6 +184,7 @@ bool Store::demote(const ObjectId& id) {
   Copy* copy = find(id);
   if (copy == nullptr || !copy->primary) return false;
   copy->primary = false;
+  count_if_large(large_primaries_, *copy, capacity(), -1);
   copy->retained = true;
   count_primary(owners_.at(id.owner), -static_cast<std::int64_t>(copy->layout().footprint()));
   return true;
@@ -226,6 +232,7 @@ void Store::remove_from_table(Copy& copy, ErrorCode why) {
   auto& copies = owner->second.copies;
   const std::uint64_t bytes = copy.layout().footprint();
   owner->second.bytes -= bytes;
+  if (copy.primary) count_if_large(large_primaries_, copy, capacity(), -1);
   if (copy.primary) count_primary(owner->second, -static_cast<std::int64_t>(bytes));
   copies.at(copy.id.number).release()->dropped = why;
   copies.erase(copy.id.number);

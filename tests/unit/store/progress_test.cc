@@ -84,6 +84,14 @@ TEST_F(Waits, OneThatNeedsBothSpillingAndTheEndOfAViewHoldsUpTheNextReader) {
   EXPECT_FALSE(reader.space);
 }
 
+TEST_F(Waits, ADatasetNeedsNoRoomInTheSpillFile) {
+  const Pin room = store_.pin_or_add(ref_of(100, 40 * kKiB));
+  const Pin image = store_.adopt(ref_of(101, 40 * kKiB), room);
+  store_.make_primary(image);
+  primary(8 * kKiB);
+  EXPECT_EQ(store_.largest_primary(), 8 * kKiB);
+}
+
 TEST_F(Waits, SoAreTheReleasesOfThoseThatWereLetPast) {
   Pin view = primary(8 * kKiB);
   const Claim& large = ask(64 * kKiB);
