@@ -421,6 +421,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A failing `epoll_ctl` aborted a node, and `ENOBUFS` ended an owner](node-kernel-short-of-memory.md)
 - [A node that was killed while it made its directory of datasets left it for good](node-killed-while-making-its-directory.md)
 - [A node took its own host name in `--peers` for another node that was down](node-own-host-name-was-a-phantom.md)
+- [A node's own reset hid that its peer had a different secret](node-own-reset-hid-a-wrong-secret.md)
 - [Peers stayed unknown after an outage of DNS, and an empty list of them was accepted](node-peers-file.md)
 - [Probe links were never closed, so a test that counts descriptors failed now and then](node-probe-links-stay-open.md)
 - [A node refused every dial that came through root's proxy on the node's own port](node-refused-roots-proxy.md)

@@ -353,6 +353,18 @@ void Detector::on_connected(PeerId link) {
   node_at(peer_at(link)).connected_at[index_of(link)] = context_.now;
 }
 
+// This node resets the link of any peer that gives no proof. That must not hide the reason which
+// the peer's handshakes keep giving.
+void Detector::note_trouble(Node& node, Cause cause) {
+  const bool is_mismatch =
+      node.trouble == Cause::kWrongSecret || node.trouble == Cause::kWrongVersion ||
+      node.trouble == Cause::kWrongName || node.trouble == Cause::kWrongEncryption;
+  if (cause == Cause::kSilent && is_mismatch && context_.ticks < node.troubled_at + kAskAfter)
+    return;
+  node.trouble = cause;
+  node.troubled_at = context_.ticks;
+}
+
 // A ping that was lost with its link is sent again at once: after a partition, the next regular one
 // could come too late.
 void Detector::on_reset(PeerId link, Cause cause) {
@@ -360,7 +372,7 @@ void Detector::on_reset(PeerId link, Cause cause) {
   node.unconnected_since[index_of(link)] = context_.now;
   const bool is_refusal = !is_probe_link(link) && cause == Cause::kRefused;
   if (!is_probe_link(link)) {
-    node.trouble = cause;
+    note_trouble(node, cause);
     node.link.on_reset(context_.ticks);
   }
   if (is_refusal) node.refused = node.dialed;

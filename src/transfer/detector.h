@@ -185,6 +185,7 @@ class Detector {
     Time dialed = Time::min();
     Time refused = Time::min();      // When a dial began that was refused, if no proof is later.
     Cause trouble = Cause::kSilent;  // How its link last failed, if no proof is later.
+    Ticks troubled_at = 0;
   };
 
   Node& node_at(PeerId id);
@@ -209,6 +210,7 @@ class Detector {
   Failure blame(const Record& record) const;
   Time departure_of(PeerId link, Time asked);
   bool is_newly_connected(const Node& node) const;
+  void note_trouble(Node& node, Cause cause);
   void shorten_allowance(Node& node, Time asked);
   void ask_whether_pings_arrive(const Record& record);
   bool is_swamped() const;

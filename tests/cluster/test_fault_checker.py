@@ -179,6 +179,11 @@ def a_failed_gather_whose_sound_object_trickles_in(record, arrived):
     gather_with_an_index(record, 12.3, arrived)
 
 
+@story(Promise.GATHER_DEADLINE, [0, 1, 2, 3, 4, 5, 6], [0])
+def a_failed_gather_that_was_looked_at_only_once(record, arrived):
+    gather_with_an_index(record, 13.5, arrived)
+
+
 @story(Promise.GATHER_DEADLINE, [4, 6, 7], [])
 def a_failed_gather_with_no_sign_of_progress(record, arrived):
     gather_with_an_index(record, 12.1, arrived)

@@ -85,6 +85,8 @@ class Deadlines:
         arriving, calm = 0, self._calm_since(call, thing)
         for (start, before), (end, after) in itertools.pairwise([*here, (call.end, total)]):
             seconds = self._since(call, thing, max(start, calm), end)
+            # Looks come more often than this, so a longer gap shows nothing of its whole length.
+            seconds = min(seconds, self._plan.timeout / 2)
             arriving += min(seconds, (after - before) / _LEAST_BYTES_PER_SECOND)
         return max(arriving, 2 * self._time_in_line(call) - self._plan.timeout)
 

@@ -233,6 +233,15 @@ TEST_F(Detection, NoOtherFailureOfALinkIsEvidence) {
   EXPECT_FALSE(call_.failure);
 }
 
+TEST_F(Detection, ThisNodesOwnResetHidesNoFreshMismatch) {
+  reset(1, Cause::kWrongSecret);
+  reset(1, Cause::kSilent);
+  EXPECT_EQ(detector_.blame(ErrorCode::kOwnerDied, peer(1)).cause, Cause::kWrongSecret);
+  pass(kAskAfter);
+  reset(1, Cause::kSilent);
+  EXPECT_EQ(detector_.blame(ErrorCode::kOwnerDied, peer(1)).cause, Cause::kSilent);
+}
+
 TEST_F(Detection, WordOfAnOwnersEndFailsItsCallsAtOnceAndNoOthers) {
   Call on_owner;
   begin(on_owner, {peer(1), kOwner});
