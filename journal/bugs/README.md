@@ -195,6 +195,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A push that gave up its room got a new timeout](pushes-giving-way-renewed-a-timeout.md)
 - [A destination got half its share some seconds after a one-way cut](pushes-half-a-share-after-a-one-way-cut.md)
 - [Many stuck queues took every offer of a link](pushes-many-queues-took-every-offer.md)
+- [With several senders, pushes far down their queues still missed a loss](pushes-monitors-beyond-the-limit-were-dropped.md)
 - [Old word that a destination was full failed a new scatter](pushes-old-word-of-a-full-store.md)
 - [A slow destination with one push at a time cost the others a third of the link](pushes-one-at-a-time-held-others-back.md)
 - [One destination got twenty times the share of the others](pushes-one-destination-took-the-link.md)

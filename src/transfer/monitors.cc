@@ -14,13 +14,19 @@ void Monitors::on_monitor(PeerId sender, const wire::Monitor& request) {
   auto& objects = find_or_make(senders_, sender, detector_, sender).objects;
   if (request.is_over != 0) {
     objects_ -= objects.erase(request.number);
-  } else if (objects_ < kMost || objects.contains(request.number)) {
+  } else {
     const Time since = context_.now - std::chrono::milliseconds(request.age_ms);
     const auto [entry, is_new] =
         objects.try_emplace(request.number, peers_, sender, request, since);
+    Object& object = entry->second;
     if (is_new) ++objects_;
-    entry->second.has_failed = false;
-    start(entry->second);
+    object.has_failed = false;
+    if (objects_ <= kMost) {
+      start(object);
+    } else if (wait_for_owner(object)) {
+      object.on_fetched({ErrorCode::kCancelled});
+    }
+    if (object.has_failed) objects_ -= objects.erase(request.number);
   }
   if (objects.empty()) senders_.erase(sender);
 }
@@ -39,6 +45,15 @@ void Monitors::tick() {
   }
 }
 
+// False if the owner has already failed it.
+bool Monitors::wait_for_owner(Object& object) {
+  const Ref& ref = object.request.ref;
+  const Party owner{peers_.id_of(ref.owner_node), ref.id.owner};
+  const Failure failure = detector_.wait(object, owner, object.since);
+  if (failure) object.on_fetched(failure);
+  return !failure;
+}
+
 void Monitors::start(Object& object) {
   if (object.has_failed || object.Fetcher::Waiter::is_linked()) return;
   const Ref& ref = object.request.ref;
@@ -48,10 +63,7 @@ void Monitors::start(Object& object) {
   const Copy* here = store_.find(ref.id);
   if (here != nullptr && here->is_whole()) return;
   if (!store_.take_spare_heap(HeapBudget::kFetchBytes + HeapBudget::kSearchBytes)) return;
-  const Party owner{peers_.id_of(ref.owner_node), ref.id.owner};
-  if (const Failure failure = detector_.wait(object, owner, object.since)) {
-    return object.on_fetched(failure);
-  }
+  if (!wait_for_owner(object)) return;
   const Address holder = object.request.held != 0 ? peers_.address(object.sender) : ref.home;
   fetcher_.monitor_push(ref, holder, object, object.since);
   fetcher_.poll_now(ref.id);  // The call has already had some of its time.

@@ -43,6 +43,7 @@ class Monitors {
     std::map<std::uint64_t, Object> objects;
   };
 
+  bool wait_for_owner(Object& object);
   void start(Object& object);
 
   const Context& context_;

@@ -59,7 +59,8 @@ void PushQueues::send_monitor(const Queue& queue, const Entry& entry) {
 }
 
 void PushQueues::tick_monitors(Queue& queue) {
-  if (std::exchange(queue.must_repeat_monitors, false)) {
+  if (queue.repeat_monitors_at <= context_.now) {
+    queue.repeat_monitors_at = kNever;
     for (const std::uint64_t serial : queue.monitored) {
       if (const Entry* entry = find_waiting(queue, serial)) send_monitor(queue, *entry);
     }
@@ -83,10 +84,19 @@ void PushQueues::on_monitor_failed(PeerId peer, const wire::MonitorFailed& faile
   if (queue == nullptr || !failed.failure || !queue->monitored.contains(failed.number)) return;
   Entry* entry = find_waiting(*queue, failed.number);
   if (entry == nullptr) return;
-  if (takes_us_for_dead(*entry, failed.failure)) {
-    queue->must_repeat_monitors = true;
+  if (failed.failure.code == ErrorCode::kCancelled) {
+    // The destination has no place for it. Places are soon free again while objects are failing.
+    const Duration timeout = context_.settings.timeout;
+    const Duration rest =
+        queue->last_monitor_failed > context_.now - timeout ? Duration() : timeout;
+    queue->repeat_monitors_at = std::min(queue->repeat_monitors_at, context_.now + rest);
     return;
   }
+  if (takes_us_for_dead(*entry, failed.failure)) {
+    queue->repeat_monitors_at = context_.now;
+    return;
+  }
+  queue->last_monitor_failed = context_.now;
   settle(*entry, failed.failure);
   // To erase entries takes a pass over the queue, so that waits for the last of the order.
   if (entry->order->settled == entry->order->size()) queue->has_cancelled = true;

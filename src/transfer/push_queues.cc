@@ -360,7 +360,7 @@ void PushQueues::on_reset(PeerId peer, const Set<ObjectId>& owed) {
     queue.offered.clear();
     queue.offered_bytes = 0;
     queue.window.reset();
-    queue.must_repeat_monitors = true;
+    queue.repeat_monitors_at = context_.now;
   }
   to->offered = to->lent = 0;
   forecasts_.on_reset(peer);

@@ -168,7 +168,8 @@ class PushQueues {
     bool is_bystander = false;          // Since the last of those, one has cut off only others.
     std::set<std::uint64_t> monitored;  // By the destination, until they are settled. As serials.
     bool wants_monitors = false;        // One has failed since the last flush.
-    bool must_repeat_monitors = false;
+    Time repeat_monitors_at = kNever;
+    Time last_monitor_failed = Time::min();
   };
 
   // It exists while it has a queue, and a queue while it has an entry.

@@ -113,6 +113,23 @@ TEST_F(FarDown, ThisNodesOwnPauseFailsNothing) {
   EXPECT_THAT(requests(), SizeIs(1));
 }
 
+TEST_F(FarDown, ARequestThatFoundNoPlaceIsRepeatedAndSoonerAfterALoss) {
+  const auto pass_with_destination = [this](Ticks ticks) {
+    for (; ticks > 0; --ticks, pass(1)) answer_pings(2);
+  };
+  push(2, 1, 2);
+  pass(1);
+  lose_from(0, {ErrorCode::kCancelled});
+  pass_with_destination(kTicksPerTimeout - 1);
+  ASSERT_THAT(requests(), IsEmpty());
+  pass_with_destination(1);
+  hear(2, encoded(wire::MonitorFailed{requests().at(0).number, {ErrorCode::kObjectLost}}));
+  lose_from(0, {ErrorCode::kCancelled});
+  pass(1);
+  EXPECT_THAT(requests(), SizeIs(1));
+  EXPECT_THAT(replies(), IsEmpty());
+}
+
 // Expected to fail: journal/bugs/pushes-behind-thousands-miss-a-loss.md.
 TEST_F(FarDown, DISABLED_APushBehindThousandsOfOthersHearsOfALoss) {
   for (std::uint64_t number = 2; number <= 2 + Monitors::kMost; ++number) push(number, number, 1);
@@ -175,6 +192,7 @@ TEST_F(Monitored, TheNumberOfObjectsIsBounded) {
     hear(3, encoded(wire::Monitor{ref_of(number, kKiB), number}));
   }
   EXPECT_EQ(transfer_.fetcher().fetches(), Monitors::kMost);
+  EXPECT_EQ(take<wire::MonitorFailed>(sent_to(3)).at(0).failure.code, ErrorCode::kCancelled);
 }
 
 }  // namespace
