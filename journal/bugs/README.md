@@ -76,6 +76,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [Short jobs that overlapped on one dataset starved the open of another, or a put](datasets-overlapping-jobs-starved-an-open.md)
 - [A path in an overlay on tmpfs gave old bytes after a write through a mapping](datasets-overlay-hid-a-tmpfs.md)
 - [A short pause of one rack left both primaries of a dataset in the other for good](datasets-primaries-stayed-in-one-rack.md)
+- [Primaries of datasets took the room that readers need, so gets raised `StoreFull` for good](datasets-primaries-took-the-readers-room.md)
 - [Stopping a node just after its drain failed opens of its datasets with `ObjectLost`](datasets-primary-moved-past-a-census.md)
 - [A job was given the file of another job's private filesystem](datasets-private-files-shared-a-key.md)
 - [Puts of datasets that overlapped all passed --quota](datasets-puts-passed-the-quota.md)

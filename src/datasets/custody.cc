@@ -27,7 +27,8 @@ void Dataset::on_keep(const Address& from, const wire::KeepDataset& order) {
 // Gives up a primary on which nobody can have counted yet, since it is not whole or not final.
 void Dataset::resign(bool is_full) {
   if (is_putting()) return;
-  if (order_) site_.send(order_->keeper, wire::DeclineDataset{key_, is_full ? 1U : 0U});
+  if (order_)
+    site_.send(order_->keeper, wire::DeclineDataset{key_, is_full ? Room::kNone : Room::kAmple});
   if (is_provisional()) image_.reset();
   order_.reset();
   is_primary_ = false;
@@ -122,6 +123,7 @@ void Dataset::answer_inquiries() {
 }
 
 void Dataset::account() {
+  if (image_) image_->set_kept(is_primary_);
   Ledger::Entry entry;
   Ledger::Amounts& amounts = entry.amounts;
   amounts.whole = is_whole() ? 1 : 0;

@@ -239,7 +239,7 @@ void Dataset::start_fetch_or_load() {
   if (!search_.source && loader == nullptr) return;
   const wire::Shape& shape = search_.source ? search_.source->shape : loader->shape;
   if (!image_ || image_->shape() != shape) {
-    image_ = images_.make(key_, shape);
+    image_ = images_.make(key_, shape, is_primary_);
     image_made_at_ = site_.now();
   }
   search_.last_progress = site_.beats();
@@ -309,6 +309,7 @@ void Dataset::reject(Use& use, const Error& error) {
 void Dataset::drop(const Error& why) {
   for_each_member(waiters_, [&](Use& use) { reject(use, why); });
   if (is_whole()) image_->set_primary(false);
+  if (image_) image_->set_kept(false);
   image_.reset();
   is_primary_ = false;
   order_.reset();
@@ -355,9 +356,9 @@ Status Dataset::status() const {
 }
 
 // Only the keeper is asked anything. Others that poll are only told.
-void Dataset::send_status(const Address& to, bool is_full) {
+void Dataset::send_status(const Address& to, Room room) {
   Status said = status();
-  said.is_full = is_full;
+  said.room = room;
   if (to != keeper_) said.asks = Asks::kNothing;
   site_.send(to, said, is_whole() ? image_->shape().parts : std::vector<std::uint64_t>());
 }
@@ -373,7 +374,7 @@ bool Dataset::awaits_primaries() const {
 void Dataset::report(bool even_if_unchanged) {
   if (awaits_primaries() && keeper_ != site_.self()) {
     // The former keeper must not go on counting a primary that has begun to drain.
-    if (const auto former = std::exchange(keeper_, site_.self())) send_status(*former, false);
+    if (const auto former = std::exchange(keeper_, site_.self())) send_status(*former);
     unanswered_since_.reset();
     even_if_unchanged = true;
   }
@@ -388,7 +389,7 @@ void Dataset::report(bool even_if_unchanged) {
   }
   if (!keeper_) keeper_ = first_ranked(key_, site_.members());
   reported_at_ = site_.beats();
-  send_status(*keeper_, false);
+  send_status(*keeper_);
 }
 
 void Dataset::turn_to(const Address& keeper) {

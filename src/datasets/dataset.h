@@ -76,7 +76,7 @@ class Dataset {
 
   // Fails the waiters and lets go of the image. Workers that are using the image keep it.
   void drop(const Error& why);
-  void send_status(const Address& to, bool is_full);
+  void send_status(const Address& to, Room room = Room::kAmple);
   // In listings.cc. Gives the bytes that it has sent.
   std::size_t send_copy(const Address& to, wire::Tag tag) const;
 

@@ -49,7 +49,7 @@ bool Datasets::on_peer_message(const Address& from, const wire::Message& message
           [&](const wire::DeclineDataset& decline) {
             const auto keeper = keepers_.find(decline.key);
             if (keeper == keepers_.end()) return;
-            keeper->second.on_decline(from, decline.is_full != 0);
+            keeper->second.on_decline(from, decline.room);
             changed_.insert(decline.key);
           },
           [&](const wire::In<wire::ReleaseDataset>& hint) {
@@ -101,22 +101,24 @@ bool Datasets::on_status(const Address& from, const wire::In<Status>& status) {
 
 void Datasets::on_poll(const Address& from, const wire::DatasetPoll& poll) {
   if (answer_if_freed(from, poll.key)) return;
-  const bool is_full = !poll.key.is_path() && !has_place_for_primary(poll.key, poll.need);
+  const Room room = poll.key.is_path() ? Room::kAmple : room_for_primary(poll.key, poll.need);
   if (const auto found = datasets_.find(poll.key); found != datasets_.end()) {
     // The store drops a copy that a peer has found damaged, and tells this layer nothing.
     if (found->second.is_damaged()) changed_.insert(poll.key);
-    return found->second.send_status(from, is_full);
+    return found->second.send_status(from, room);
   }
   site_.send(from, Status{.key = poll.key,
                           .is_draining = site_.is_draining(),
-                          .is_full = is_full,
+                          .room = room,
                           .rack = site_.settings().rack});
 }
 
 void Datasets::on_keep(const Address& from, const wire::KeepDataset& keep) {
   if (keep.key.is_path() || answer_if_freed(from, keep.key)) return;
-  if (site_.is_draining() || !has_place_for_primary(keep.key, keep.need)) {
-    return site_.send(from, wire::DeclineDataset{keep.key, site_.is_draining() ? 0U : 1U});
+  if (site_.is_draining()) return site_.send(from, wire::DeclineDataset{keep.key});
+  const Room room = room_for_primary(keep.key, keep.need);
+  if (room > std::min(keep.worst_room, Room::kBorrowed)) {
+    return site_.send(from, wire::DeclineDataset{keep.key, room});
   }
   dataset_for(keep.key).on_keep(from, keep);
 }
@@ -244,6 +246,12 @@ std::optional<Error> Datasets::objection_to_put(const Use& use) const {
     return not_sent({ErrorCode::kNodeUnreachable, Cause::kDraining, site_.self()});
   }
   const Need need = need_of(use.shape);
+  if (room_for_primary(use.key, need) == Room::kBorrowed) {
+    return Error{ErrorCode::kStoreFull,
+                 fmt::format("no room to keep {} on {}: its spilled objects could then not be read "
+                             "back; free datasets or objects",
+                             format_size(need.room), site_.self().to_string())};
+  }
   if (is_within_quota(need)) return {};
   return Error{ErrorCode::kStoreFull,
                fmt::format("no room for {} on {}: datasets keep {} there, of a --quota of {}; free "
@@ -341,16 +349,20 @@ bool Datasets::is_within_quota(const Need& need) const {
   return quota == 0 || need.quota <= quota - std::min(quota, ledger_.totals().quota_bytes);
 }
 
-bool Datasets::has_place_for_primary(const Key& key, const Need& need) const {
+Room Datasets::room_for_primary(const Key& key, const Need& need) const {
   const auto found = datasets_.find(key);
   const Dataset* dataset = found == datasets_.end() ? nullptr : &found->second;
-  if (dataset != nullptr && dataset->is_primary()) return true;
-  if (!is_within_quota(need)) return false;
-  if (dataset != nullptr && dataset->room_bytes() > 0) return true;
+  if (dataset != nullptr && dataset->is_primary()) return Room::kAmple;
+  const std::uint64_t capacity = site_.core().store().capacity();
+  if (!is_within_quota(need) || need.room > capacity) return Room::kNone;
+  const bool is_here = dataset != nullptr && dataset->room_bytes() > 0;
   const Ledger::Amounts& totals = ledger_.totals();
+  const std::uint64_t wanted = need.room + totals.promised_bytes;
+  if (images_.lacking_to_keep(wanted) > 0) return is_here ? Room::kBorrowed : Room::kNone;
   const std::uint64_t available = site_.core().admission().obtainable_by_spilling() +
                                   images_.returning_bytes() + totals.evictable_bytes;
-  return need.room <= available - std::min(available, totals.promised_bytes);
+  if (wanted + site_.core().admission().readers_share() <= available) return Room::kAmple;
+  return is_here || wanted <= available ? Room::kTight : Room::kNone;
 }
 
 bool Datasets::reclaim(std::uint64_t bytes, std::uint64_t least) {

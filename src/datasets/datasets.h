@@ -56,7 +56,7 @@ class Datasets final : public Layer, private Reclaimer {
   bool make_way() override { return relocator_.ask_for_move(); }
   void evict();
   bool is_within_quota(const Need& need) const;
-  bool has_place_for_primary(const Key& key, const Need& need) const;
+  Room room_for_primary(const Key& key, const Need& need) const;
 
   Dataset& dataset_for(const Key& key);
   Dataset* find_dataset(const Key& key);

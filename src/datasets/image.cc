@@ -8,6 +8,8 @@ namespace {
 
 // The kernel allows a process 65,530. An image takes one for each part, and splits the store's.
 constexpr std::size_t kMostMappings = 56000;
+// Holes that are too small for the images beside them cannot be joined, so some room is lost.
+constexpr std::uint64_t kSliverShare = 16;
 
 // The records of a Dataset, its Image, its files and its Keeper.
 constexpr std::uint64_t kHeapBytes = 5 * kKiB;
@@ -16,8 +18,9 @@ std::size_t mappings_of(const wire::Shape& shape) { return shape.parts.size() + 
 
 }  // namespace
 
-Image::Image(Images& images, const Key& key, wire::Shape shape, std::optional<Reservation> space)
-    : images_(images), key_(key), shape_(std::move(shape)) {
+Image::Image(Images& images, const Key& key, wire::Shape shape, bool is_kept,
+             std::optional<Reservation> space)
+    : images_(images), key_(key), shape_(std::move(shape)), is_kept_(is_kept) {
   if (space) {
     take_room(std::move(*space));
   } else if (Layout(shape_.room()).footprint(kPage) > images_.store().capacity()) {
@@ -30,7 +33,11 @@ Image::Image(Images& images, const Key& key, wire::Shape shape, std::optional<Re
 Allocated Image::try_allocate() {
   Store& store = images_.store();
   const std::uint64_t needed = Layout(shape_.room()).footprint(kPage);
-  if (needed > store.obtainable()) return short_of_bytes(needed - store.obtainable());
+  const Admission& admission = images_.site_.core().admission();
+  const std::uint64_t wanted = is_kept_ ? admission.with_headroom(needed) : needed;
+  if (wanted > store.obtainable()) return short_of_bytes(wanted - store.obtainable());
+  const std::uint64_t lacking = is_kept_ ? images_.lacking_to_keep(needed) : 0;
+  if (lacking > 0) return short_of_bytes(lacking);
   if (!has_mappings_for_room()) return short_of_bytes(1);
   const auto use = key_.is_path() ? HeapBudget::Use::kReading : HeapBudget::Use::kSaving;
   if (!store.make_entries(1, use, kHeapBytes)) return short_of_heap();
@@ -51,6 +58,7 @@ void Image::take_room(Reservation space) {
   room_ = store.add(nameless, std::move(space));
   store.drop(*room_, ErrorCode::kCancelled);
   images_.mappings_ += mappings_of(shape_);
+  if (is_kept_) images_.kept_bytes_ += room_bytes();
   enter(Stage::kCreating);
   images_.files_.create(room_->own.extent, shape_, [this](Result<std::string> directory) {
     if (!directory) return fail_with(std::move(directory.error()));
@@ -175,12 +183,18 @@ void Image::set_primary(bool is_primary) {
   is_primary ? images_.store().make_primary(own_) : images_.store().make_cache(own_->id);
 }
 
+void Image::set_kept(bool is_kept) {
+  if (std::exchange(is_kept_, is_kept)) images_.kept_bytes_ -= room_bytes();
+  if (is_kept) images_.kept_bytes_ += room_bytes();
+}
+
 // An adopted copy that is not a primary leaves the store when the last peer has finished reading
 // it.
 void Image::withdraw() {
   if (own_) images_.directory_.abandon(std::span(&ref_.id.number, 1), images_.site_.now());
   if (fetched_ && !fetched_->is_dropped()) images_.store().make_cache(fetched_->id);
   own_ = fetched_ = {};
+  set_kept(false);
 }
 
 std::optional<Extent> Image::movable_room() const {
@@ -191,7 +205,7 @@ std::optional<Extent> Image::movable_room() const {
 
 // One of the two rooms will be the store's again, so calls that need it wait for that.
 void Image::begin_move(Reservation space) {
-  successor_ = images_.make(key_, shape_, std::move(space));
+  successor_ = images_.make(key_, shape_, false, std::move(space));
   set_returning(true);
 }
 
@@ -241,12 +255,20 @@ Images::Images(Site& site, Layer::Seat seat, FileHost& files,
       heard_(seat.inbox),
       directory_({seat.worker, site.self()}, site.settings().timeout, said_) {}
 
-std::shared_ptr<Image> Images::make(const Key& key, wire::Shape shape,
+std::shared_ptr<Image> Images::make(const Key& key, wire::Shape shape, bool is_kept,
                                     std::optional<Reservation> space) {
-  return {new Image(*this, key, std::move(shape), std::move(space)), [this](Image* image) {
+  return {new Image(*this, key, std::move(shape), is_kept, std::move(space)), [this](Image* image) {
             retired_.emplace_back(image);
             image->retire();
           }};
+}
+
+std::uint64_t Images::lacking_to_keep(std::uint64_t bytes) const {
+  const std::uint64_t largest = site_.core().admission().largest_spilled();
+  const std::uint64_t kept = kept_bytes_ + bytes;
+  const std::uint64_t for_slivers = std::min({kept, largest, store().capacity() / kSliverShare});
+  const std::uint64_t wanted = kept + for_slivers + largest;
+  return largest == 0 ? 0 : wanted - std::min(wanted, store().capacity());
 }
 
 bool Images::flush() {

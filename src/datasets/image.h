@@ -71,7 +71,8 @@ class Image final : private AllocationRequest {
   };
 
   // Without `space`, it waits for room.
-  Image(Images& images, const Key& key, wire::Shape shape, std::optional<Reservation> space);
+  Image(Images& images, const Key& key, wire::Shape shape, bool is_kept,
+        std::optional<Reservation> space);
 
   Stage stage() const { return stage_; }
   const wire::Shape& shape() const { return shape_; }
@@ -105,6 +106,8 @@ class Image final : private AllocationRequest {
   void withdraw();
   // Only for the store's accounts: an image is pinned for as long as it lasts.
   void set_primary(bool is_primary);
+  // Whether its room is a primary's, whole or not. Such room can be neither evicted nor spilled.
+  void set_kept(bool is_kept);
 
   // Empty unless a move can begin now.
   std::optional<Extent> movable_room() const;
@@ -153,6 +156,7 @@ class Image final : private AllocationRequest {
   bool has_failed_check_ = false;
   std::shared_ptr<Image> successor_;
   bool has_failed_to_move_ = false;
+  bool is_kept_;
   bool is_retired_ = false;
   bool is_returning_ = false;  // Its room counts among Images::returning_bytes().
 };
@@ -164,7 +168,7 @@ class Images {
   Images(Site& site, Layer::Seat seat, FileHost& files, std::function<void(const Key&)> on_change);
 
   // The image is removed, in the background, when the last pointer to it has gone.
-  std::shared_ptr<Image> make(const Key& key, wire::Shape shape,
+  std::shared_ptr<Image> make(const Key& key, wire::Shape shape, bool is_kept,
                               std::optional<Reservation> space = std::nullopt);
 
   OwnerId owner() const { return directory_.id(); }
@@ -173,6 +177,9 @@ class Images {
   bool is_removing() const { return !retired_.empty() || !unremoved_.empty(); }
   // The room that will soon be the store's again.
   std::uint64_t returning_bytes() const { return returning_bytes_; }
+  // By how much the largest spilled object would be too large to read back, if so many more bytes
+  // were kept.
+  std::uint64_t lacking_to_keep(std::uint64_t bytes) const;
 
  private:
   friend class Image;
@@ -194,6 +201,7 @@ class Images {
   Map<wire::Tag, Image*> fetches_;
   std::size_t mappings_ = 0;
   std::uint64_t returning_bytes_ = 0;
+  std::uint64_t kept_bytes_ = 0;
   Retired retired_;        // Since the last flush, or still read by a peer.
   Retired being_removed_;  // By the FileHost.
   Retired unremoved_;      // After a failure. They are tried again in the next beat.

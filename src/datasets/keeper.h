@@ -24,7 +24,7 @@ class Keeper {
 
   // False if the status is malformed.
   bool on_status(const Address& from, const wire::In<Status>& status);
-  void on_decline(const Address& from, bool is_full);
+  void on_decline(const Address& from, Room room);
   // True if any of them matters to this keeper.
   bool on_broken(const BrokenLinks& links);
   // It may be called in any beat, and must be by next_beat().
@@ -58,7 +58,8 @@ class Keeper {
 
   // A KeepDataset. The node may miss it, and is then told again.
   struct Order {
-    Beats given = 0;
+    std::optional<Beats> given;
+    Room room{};  // As the node last said in declining.
     std::size_t times = 0;
     ErrorCode declined{};
     bool is_passed_over = false;  // It has declined, or has waited too long for room.
@@ -97,6 +98,8 @@ class Keeper {
   bool is_to_be_primary(const Address& node, const Member& member) const;
   bool counts(const Address& node, const Member& member) const;
   bool has_waited_for_room(const Member& member) const;
+  Room room_of(const Address& node, const Member& member) const;
+  bool has_whole_primary() const;
   void send_order(const Address& node, bool is_provisional);
   void count_primaries();
   void make_final();

@@ -1,5 +1,6 @@
 // The half of the Keeper that has primaries made, and suggests which of them can go.
 #include <ranges>
+#include <tuple>
 
 #include "datasets/keeper.h"
 
@@ -25,8 +26,8 @@ bool Keeper::is_leaving() const {
 
 bool Keeper::is_lately_ordered(const Address& node) const {
   const auto order = orders_.find(node);
-  return order != orders_.end() && order->second.declined == ErrorCode{} &&
-         site_.beats() - order->second.given < kAnswerWithin;
+  return order != orders_.end() && order->second.declined == ErrorCode{} && order->second.given &&
+         site_.beats() - *order->second.given < kAnswerWithin;
 }
 
 // A status may have crossed an order, and is then no sign that the node has missed the order.
@@ -49,16 +50,39 @@ bool Keeper::has_waited_for_room(const Member& member) const {
          site_.beats() - member.waiting_since >= std::max(longest, kAskEvery);
 }
 
-void Keeper::send_order(const Address& node, bool is_provisional) {
-  site_.send(node, wire::KeepDataset{key_, need_, is_provisional ? 1U : 0U});
+Room Keeper::room_of(const Address& node, const Member& member) const {
+  const auto order = orders_.find(node);
+  return std::max(member.status.room, order == orders_.end() ? Room::kAmple : order->second.room);
 }
 
-void Keeper::on_decline(const Address& from, bool is_full) {
+bool Keeper::has_whole_primary() const {
+  return std::ranges::any_of(std::views::values(members_), [](const Member& member) {
+    return member.is_whole() && member.status.role != Role::kCache;
+  });
+}
+
+// Other keepers may have filled the node since it answered, so an order takes no worse room than
+// the node was chosen with. A cached copy that may be the last is promoted whatever its room.
+void Keeper::send_order(const Address& node, bool is_provisional) {
+  wire::KeepDataset order{key_, need_, static_cast<std::uint8_t>(is_provisional)};
+  if (const auto member = members_.find(node); member != members_.end()) {
+    order.worst_room = member->second.is_whole() && !has_whole_primary()
+                           ? Room::kBorrowed
+                           : std::min(room_of(node, member->second), Room::kTight);
+  }
+  site_.send(node, order);
+}
+
+void Keeper::on_decline(const Address& from, Room room) {
   const auto order = orders_.find(from);
   if (order == orders_.end()) return;
-  order->second.declined = is_full ? ErrorCode::kStoreFull : ErrorCode::kNodeUnreachable;
-  order->second.is_passed_over = true;
   retry_at_ = 0;
+  order->second.room = room;
+  order->second.given.reset();
+  if (room == Room::kTight) return;  // It is asked again if no node has more.
+  order->second.declined =
+      room == Room::kAmple ? ErrorCode::kNodeUnreachable : ErrorCode::kStoreFull;
+  order->second.is_passed_over = true;
 }
 
 // Only a node's own word makes it one of `primaries_`, which a put waits for.
@@ -123,10 +147,11 @@ bool Keeper::has_census_for_repair() {
   return may_begin && has_census();
 }
 
-// Cached copies come first, since promoting one moves nothing. Nodes that have missed an order come
-// last.
+// Nodes that have missed an order come last, and before them those whose room is tight. Among the
+// rest, cached copies come first, since promoting one moves nothing.
 std::vector<Address> Keeper::find_candidates() const {
-  using Preference = std::pair<std::size_t, bool>;
+  using Preference = std::tuple<std::size_t, Room, bool>;
+  const bool is_only_cached = !has_whole_primary();
   std::vector<std::pair<Preference, Rank>> preferences;
   std::set<wire::Rack> used;
   const auto times_ordered = [&](const Address& node) -> std::size_t {
@@ -137,9 +162,11 @@ std::vector<Address> Keeper::find_candidates() const {
   for (const auto& [node, member] : members_) {
     const Status& status = member.status;
     if (counts(node, member) && !has_waited_for_room(member)) used.insert(status.rack);
-    if (!is_to_be_primary(node, member) && status.is_draining == 0 && status.is_full == 0 &&
+    Room room = room_of(node, member);
+    if (is_only_cached && member.is_whole() && room < Room::kNone) room = Room::kAmple;
+    if (!is_to_be_primary(node, member) && status.is_draining == 0 && room <= Room::kTight &&
         site_.is_member(node) && times_ordered(node) < kMostOrdersForNode) {
-      preferences.emplace_back(Preference{times_ordered(node), !member.is_whole()},
+      preferences.emplace_back(Preference{times_ordered(node), room, !member.is_whole()},
                                rank_of(key_, node));
     }
   }
@@ -174,7 +201,7 @@ void Keeper::add_primaries(std::size_t count, std::size_t waiting_for_room) {
 
 void Keeper::give_up_for_now() {
   const auto is_full = [](const Member& member) {
-    return member.status.is_full != 0 && member.status.is_draining == 0;
+    return member.status.room > Room::kTight && member.status.is_draining == 0;
   };
   const auto was_full = [](const Order& order) { return order.declined == ErrorCode::kStoreFull; };
   const bool are_some_full = std::ranges::any_of(std::views::values(members_), is_full) ||
@@ -218,11 +245,11 @@ void Keeper::spread(const std::set<wire::Rack>& used) {
   for (const auto& [node, member] : members_) {
     const Status& status = member.status;
     if (!would_spread(member, used) || !is_fresh(member) || status.role != Role::kCache ||
-        status.is_draining != 0 || status.is_full != 0 || !site_.is_member(node)) {
+        status.is_draining != 0 || status.room > Room::kTight || !site_.is_member(node)) {
       continue;
     }
     spread_at_ = site_.beats() + kBetweenRepairTries;
-    return send_order(node, false);
+    return site_.send(node, wire::KeepDataset{key_, need_, 0, Room::kTight});
   }
   if (site_.beats() >= poll_racks_at_) poll_other_racks(used);
 }

@@ -19,6 +19,7 @@ namespace plasmid::datasets {
 using Key = wire::DatasetKey;
 using Status = wire::DatasetStatus;
 using Advice = wire::DatasetAdvice;
+using Room = wire::DatasetRoom;
 using Need = wire::DatasetNeed;
 using Role = Status::Role;
 using RequestId = std::pair<OwnerId, wire::Tag>;

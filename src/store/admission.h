@@ -225,6 +225,9 @@ class Admission {
   std::uint64_t obtainable_by_spilling() const {
     return store_.obtainable() + spiller_.spillable();
   }
+  // What a primary that could as well go to another node should leave of that.
+  std::uint64_t readers_share() const { return store_.capacity() / 4; }
+  std::uint64_t largest_spilled() const { return spiller_.largest(); }
   // What must be obtainable before new primaries take `bytes`, so that they leave room to read.
   std::uint64_t with_headroom(std::uint64_t bytes) const {
     return std::max(bytes + spiller_.least_headroom(bytes),

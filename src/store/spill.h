@@ -122,6 +122,9 @@ class Spiller {
   // The memory that could be had by spilling, if the disk took it all.
   std::uint64_t spillable() const { return file_.limit() == 0 ? 0 : store_.idle_bytes() + queued_; }
 
+  // The footprint of the largest object that is spilled.
+  std::uint64_t largest() const { return lengths_.empty() ? 0 : lengths_.rbegin()->first; }
+
   // What new primaries should leave obtainable, so that spilled objects can still be read back
   // when the disk takes no more.
   std::uint64_t headroom() const { return std::min(largest(), store_.capacity() / 4); }
@@ -154,7 +157,6 @@ class Spiller {
     std::uint64_t written = 0;
   };
 
-  std::uint64_t largest() const { return lengths_.empty() ? 0 : lengths_.rbegin()->first; }
   void try_disk_again(std::uint64_t lacking);
   void release(std::vector<Extent> ranges);
   void queue_some();

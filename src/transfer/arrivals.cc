@@ -9,7 +9,6 @@ namespace {
 // Shared among the queues, so that the memory for offers does not grow with their number.
 constexpr std::size_t kOffersFromAll = 8192;
 constexpr std::size_t kFewestOffersOfSender = 16;
-constexpr std::uint64_t kShareLeftToReaders = 4;
 // Bytes of one sender's cached copies that are checked in one flush.
 constexpr std::uint64_t kMostHashedAtOnce = 4 * kMiB;
 
@@ -282,7 +281,7 @@ Failure Arrivals::decline(const Arrival& arrival) const {
   }
   const std::uint64_t room = admission_.obtainable_by_spilling();
   const bool takes_room = copy == nullptr || !copy->host().must_be_kept();
-  if (!takes_room || room >= bytes + (store_.capacity() / kShareLeftToReaders)) return {};
+  if (!takes_room || room >= bytes + admission_.readers_share()) return {};
   const bool fits = copy != nullptr || room >= bytes;
   return failure_here(ErrorCode::kStoreFull, fits ? Cause::kCrowded : Cause::kFull);
 }

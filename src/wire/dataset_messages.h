@@ -14,6 +14,15 @@ namespace plasmid::wire {
 
 // Between nodes.
 
+// What room a node has for a dataset's primary, from best to worst.
+enum class DatasetRoom : std::uint8_t {
+  kAmple,
+  kTight,  // Readers would be left less than their share of the store.
+  // It has a cached copy. If that stayed for good, a spilled object could not be read back.
+  kBorrowed,
+  kNone,
+};
+
 // What a node has of a dataset. Items: if it is whole, the parts of its Shape.
 struct DatasetStatus {
   static constexpr std::uint32_t kKind = 220;
@@ -50,7 +59,7 @@ struct DatasetStatus {
   Asks asks = Asks::kNothing;
   Role role = Role::kCache;
   std::uint8_t is_draining = 0;
-  std::uint8_t is_full = 0;     // It has no place for the primary that a DatasetPoll described.
+  DatasetRoom room{};           // For the primary that a DatasetPoll described.
   std::uint8_t is_leaving = 0;  // It wants a ReleaseDataset, to know whom to ask to vouch.
   Rack rack{};
 
@@ -107,14 +116,17 @@ struct KeepDataset {
   static constexpr std::uint32_t kKind = 223;
   DatasetKey key;
   DatasetNeed need{};
-  std::uint64_t is_provisional = 0;
+  std::uint8_t is_provisional = 0;
+  DatasetRoom worst_room{};  // A node whose room is worse declines.
+  std::array<std::uint8_t, 6> unused{};
 };
 
 // "I cannot become a primary", at once or after trying.
 struct DeclineDataset {
   static constexpr std::uint32_t kKind = 234;
   DatasetKey key;
-  std::uint64_t is_full = 0;
+  DatasetRoom room{};  // kAmple if it has another reason.
+  std::array<std::uint8_t, 7> unused{};
 };
 
 // From a keeper: "your copy seems not to be needed". It is only a hint. Items: the nodes that the

@@ -28,6 +28,27 @@ TEST(DatasetDrains, SaveALastCopyThatWasReadWhileTheyWaitedForObjects) {
   EXPECT_TRUE(cluster[2].has_primary(key_of(1)));
 }
 
+TEST(DatasetDrains, LeaveABusyNodeAQuarterOfItsStoreWhileOthersHaveRoom) {
+  Cluster cluster(4, {.store_bytes = 4 * kMiB});
+  ASSERT_EQ(cluster.put(1, key_of(1, 99), 2800 * kKiB), kSuccess);
+  for (std::uint32_t number = 0; number < 60; ++number) {
+    ASSERT_EQ(cluster.put(0, key_of(1, number), 60 * kKiB), kSuccess);
+  }
+  ASSERT_TRUE(cluster.drain(0));
+  EXPECT_GE(cluster[1].core().store().obtainable(), kMiB);
+}
+
+TEST(DatasetDrains, TakeThatQuarterIfNoNodeHasMore) {
+  Cluster cluster(3, {.store_bytes = 4 * kMiB});
+  for (const int number : {1, 2}) {
+    ASSERT_EQ(cluster.put(number, key_of(1, 99 + number), 2800 * kKiB), kSuccess);
+  }
+  for (std::uint32_t number = 0; number < 30; ++number) {
+    ASSERT_EQ(cluster.put(0, key_of(1, number), 60 * kKiB), kSuccess);
+  }
+  EXPECT_TRUE(cluster.drain(0, kTimeout / 2));
+}
+
 // Each fetch takes some beats, and so is reported as progress.
 TEST(DatasetDrains, GainNothingFromATargetThatFetchesAndFailsAgainAndAgain) {
   Cluster cluster(2, {.store_bytes = 24 * kMiB, .inflight_bytes = 64 * kKiB});

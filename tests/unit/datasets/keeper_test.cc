@@ -60,7 +60,7 @@ TEST_F(Keepers, AStatusThatCrossesAnOrderIsNoRefusal) {
 
 TEST_F(Keepers, APutHearsWhenTheOnlyCandidateHasFailed) {
   order_a_primary();
-  keeper_.on_decline(node(2), true);
+  keeper_.on_decline(node(2), Room::kNone);
   pass_beats(kAnswerWithin);
   for (int round = 0; round < 2; ++round) {
     hear_status(2, kHasRoom);
