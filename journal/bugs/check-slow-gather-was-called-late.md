@@ -19,3 +19,4 @@ The checker could not see arrivals. It guessed at the load from gets that had su
 **Wrong guesses.** We first suspected TCP's backoff after the cut that had healed a second before. No link was stalled. We also thought of giving a failed gather's objects priority, but a holder shares its link equally among its readers, so no order at the reader bounds the time.
 
 **Review.** Somebody who did not write the change confirmed from the trace that the old rule was wrong, and found the new one less strict in two ways: bytes that no look saw arrive are taken to have come steadily until the reply, which can excuse 4 s for 8 MB if the looks stop; and the time before the first byte or after the last is no longer added to the transfer's, so a stall of up to `T`, or a reply that is held for under `T/2`, now passes.
+The first gap is closed: one interval between looks excuses `T/2` at most (`a_failed_gather_that_was_looked_at_only_once`). The second stays, since any rule that excuses a transfer's time has it.
