@@ -6,6 +6,8 @@
 #include <sodium/crypto_generichash.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <map>
@@ -95,7 +97,9 @@ Result<fs::path> resolve(const std::string& given) {
 Result<std::vector<std::string>> sorted_names_in(const os::Fd& directory, const fs::path& path) {
   std::vector<std::string> names;
   Buffer entries(32 * kKiB);
-  while (const ssize_t size = getdents64(directory.get(), entries.data(), entries.size())) {
+  // glibc 2.28, which the wheel supports, has no function for this call.
+  while (const ssize_t size =
+             syscall(SYS_getdents64, directory.get(), entries.data(), entries.size())) {
     if (size < 0 && errno == EINTR) continue;
     if (size < 0) return unreadable(path);
     for (ssize_t at = 0; at < size;) {
