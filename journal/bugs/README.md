@@ -65,6 +65,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A dataset's last sound primary was demoted on a keeper's old or unconfirmed word](datasets-last-primary-demoted.md)
 - [A node that waited to remove an open dataset made its reader's opens fail](datasets-lease-failed-a-readers-open.md)
 - [Listing the datasets could get the asking node killed for lack of memory](datasets-listing-killed-its-node.md)
+- [A listing left out a node that had paused for a moment](datasets-listing-left-out-a-paused-node.md)
 - [A listing left out healthy nodes if other listings were ahead of it](datasets-listing-left-out-healthy-nodes.md)
 - [A put raised StoreFull among empty nodes](datasets-missed-order.md)
 - [A node removed a user's files that were mounted in a dataset](datasets-mounted-files-were-removed.md)
@@ -261,6 +262,7 @@ with which an independent review first showed the bug. The README's [known issue
 - [A put that spilled millions of small objects got its node killed](store-long-spill-killed-its-node.md)
 - [Frees for many owners, workers or holders at once took their node's heap, whatever was left](store-many-frees-take-heap-unasked.md)
 - [A node that was full of second copies was killed when they were all demoted](store-mass-demotion-killed-its-node.md)
+- [A full node was killed when it returned from a pause in which it missed many frees](store-missed-frees-killed-their-node.md)
 - [Readers whose views of a cached object overlapped kept it from being evicted for a put](store-overlapping-readers-starved-a-put.md)
 - [A push or a drain of millions of objects could make its node seem dead, if the timeout was short](store-push-and-drain-have-long-passes.md)
 - [Serving many readers took a node's heap, whatever was left](store-readers-take-heap-unasked.md)

@@ -6,12 +6,14 @@
 namespace plasmid::datasets {
 namespace {
 
-// A page must cross even a slow link well within kAnswerWithin.
+// A page must cross even a slow link well before its sender seems silent.
 constexpr std::uint64_t kLargestPage = 64 * kKiB;
 constexpr std::uint64_t kLargestPart = 4 * kMiB;
 constexpr std::uint64_t kSmallestPart = 4 * kKiB;
 // A part lies in a buffer that doubles, and then in the worker's outbox.
 constexpr std::uint64_t kHeapForByte = 3;
+// `plasmid top` must show something while a node is silent, whatever the timeout.
+constexpr Duration kLongestSilence = std::chrono::seconds(10);
 
 }  // namespace
 
@@ -97,6 +99,7 @@ void Listings::on_copy(const Address& from, const wire::In<wire::DatasetCopy>& c
 
 // The member is not silent toward the parts that were asked for later: their turn has yet to come.
 void Listings::on_end_of_page(const Address& from, const wire::DatasetList& end) {
+  left_out_.erase(from);
   for (auto next = parts_.lower_bound(end.tag); next != parts_.end(); ++next) {
     auto& [number, part] = *next;
     const auto awaited = part.awaited.find(from);
@@ -120,16 +123,27 @@ void Listings::on_reset(const Address& peer, bool is_refused) {
   }
 }
 
+// A short pause is waited out. A member that has just been left out has had that time.
+bool Listings::is_silent(const Address& member, Beats news) const {
+  const Beats patience = std::min<Beats>(site_.patience(), kLongestSilence / site_.beat_length());
+  const auto left_out = left_out_.find(member);
+  const bool has_had_it = left_out != left_out_.end() && news < left_out->second + patience;
+  return site_.beats() - news >= (has_had_it ? kAnswerWithin : patience);
+}
+
 // A silent member is left out of the later parts too, so it costs the listing one wait.
 void Listings::flush() {
-  const auto is_silent = [this](Beats news) { return site_.beats() - news >= kAnswerWithin; };
+  const auto is_in_vain = [this](const auto& at) { return is_silent(at.first, at.second); };
   for (auto next = parts_.begin(); next != parts_.end();) {
     Part& part = next->second;
-    if (!std::ranges::all_of(std::views::values(part.awaited), is_silent)) {
+    if (!std::ranges::all_of(part.awaited, is_in_vain)) {
       ++next;
       continue;
     }
-    for (const Address& member : std::views::keys(part.awaited)) part.cursors.erase(member);
+    for (const Address& member : std::views::keys(part.awaited)) {
+      part.cursors.erase(member);
+      left_out_[member] = site_.beats();
+    }
     const bool has_more = !part.cursors.empty();
     site_.reply(part.id.first, wire::DatasetList{part.id.second, has_more ? 1U : 0U}, part.copies);
     if (has_more) between_parts_.emplace(part.id, std::move(part.cursors));

@@ -48,12 +48,14 @@ class Listings {
   };
 
   std::uint64_t take_heap(std::uint64_t wanted) const;
+  bool is_silent(const Address& member, Beats news) const;
   void ask(wire::Tag number, const Part& part, const Address& member) const;
 
   Site& site_;
   const std::map<Key, Dataset>& datasets_;
   std::map<wire::Tag, Part> parts_;  // By number, which is the order in which members answer them.
   std::map<RequestId, Cursors> between_parts_;
+  std::map<Address, Beats> left_out_;  // When each last was, if it has not answered since.
   wire::Tag next_number_ = 1;
 };
 

@@ -41,11 +41,30 @@ class DatasetListing : public testing::Test {
 TEST_F(DatasetListing, ComesInSmallPartsAndASilentMemberCostsOneWait) {
   cluster_[2].is_paused = true;
   cluster_[0].say(wire::ListDatasets{1000});
-  cluster_.pass((kAnswerWithin + 1) * Cluster::kBeat);
+  cluster_.pass(kTimeout * 3 / 4);
   while (read_parts()) continue;
   EXPECT_EQ(finished_, 1);
   EXPECT_THAT(listed_[1000], SizeIs(kDatasets));
   EXPECT_LT(largest_part_, kDatasets * sizeof(wire::DatasetCopy));
+}
+
+TEST_F(DatasetListing, WaitsOutAShortPause) {
+  cluster_[1].is_paused = true;
+  cluster_[0].say(wire::ListDatasets{1000});
+  cluster_.pass(kTimeout / 2);
+  cluster_[1].is_paused = false;
+  while (read_parts()) continue;
+  EXPECT_THAT(listed_[1000], SizeIs(kDatasets));
+}
+
+TEST_F(DatasetListing, WaitsOnlyBrieflyForAMemberThatTheLastOneLeftOut) {
+  cluster_[2].is_paused = true;
+  for (const Duration wait : {kTimeout * 3 / 4, kTimeout / 4}) {
+    cluster_[0].say(wire::ListDatasets{1000 + finished_});
+    cluster_.pass(wait);
+    while (read_parts()) continue;
+  }
+  EXPECT_EQ(finished_, 2);
 }
 
 // Node 1's link carries 500 copies in a beat.
