@@ -2,13 +2,13 @@
 
 Status: open.
 
-**How it showed.** Found by reading [the same bug for directories](snakemake-directory-was-a-link.md). `tar c {input}` saves a link into `/dev/shm`, and succeeds. Tools that open the file, and plain `cp`, are not affected.
+**How it showed.** Found by reading [the same bug for directories](snakemake-directory-is-a-link.md). `tar c {input}` saves a link into `/dev/shm`, and succeeds. Tools that open the file, and plain `cp`, are not affected.
 
 **Cause.** A file's local path is a link, as with any input that is a link in plain Snakemake.
 
-**What was tried.** The spelling that serves for directories was built, and a path cannot lead through a link to a file. Giving the rule the file's real path would break `{input}.fai`:
+**What was tried.** Another spelling was built for directories, but a path cannot lead through a link to a file. Giving the rule the file's real path would break `{input}.fai`:
 tools look for an index beside its file, and two inputs are two datasets, which only links can bring into one directory of the workflow's filesystem.
 
 **Test.** `test_tar_sees_the_bytes_of_a_file`, expected to fail.
 
-**Cost.** None. Use `tar -h` or `cp -L`, or make the directory the input.
+**Cost.** None. Use `tar -h` or `cp -L`.

@@ -28,9 +28,8 @@ from snakemake_interface_storage_plugins.storage_provider import (
 
 import plasmid
 from plasmid import datasets
-from snakemake_storage_plugin_plasmid.arguments import spell_inputs_by
 from snakemake_storage_plugin_plasmid.jobs import SECONDS_BETWEEN_LOOKS, RunningJobs
-from snakemake_storage_plugin_plasmid.links import Links, link_to_parent, remove_if_abandoned
+from snakemake_storage_plugin_plasmid.links import Links, remove_if_abandoned
 
 # A dataset that was put never changes, so it is older than any output.
 TIME_OF_A_PUT = 1.0
@@ -108,7 +107,6 @@ class StorageObject(StorageObjectRead):
     def __setattr__(self, name: str, value: Any) -> None:
         if name == "_iofile" and value.rule is not None:  # The only way to the workflow.
             _jobs.belong_to(value.rule.workflow)
-            spell_inputs_by(StorageObject, type(value.rule.input))
         super().__setattr__(name, value)
 
     @property
@@ -133,14 +131,6 @@ class StorageObject(StorageObjectRead):
         path = Path(self.query).absolute()
         path = path.resolve() if path.name == ".." else path
         return f"{hashlib.sha256(os.fsencode(path.parent)).hexdigest()[:32]}/{path.name}"
-
-    def as_argument(self, link: str) -> str:
-        """For a directory, a path whose last name is the directory's own, and no link."""
-        local = Path(link)
-        with contextlib.suppress(OSError):
-            if local.is_dir():
-                return os.fspath(link_to_parent(local) / local.readlink().name)
-        return link
 
     def exists(self) -> bool:
         self._check_local_path()

@@ -51,8 +51,6 @@ class Links:
         """Takes over `dataset`. No job of this process may be reading another version."""
         with contextlib.ExitStack() as held:
             target = held.enter_context(dataset).path
-            if target.is_dir():
-                _make_link_to_parent(link)
             if self.leads_to(link, target):
                 return
             self.release(link)
@@ -73,18 +71,6 @@ class Links:
         if held := self._held.pop(link, None):
             held.close()
         remove_if_abandoned(link)
-
-
-def link_to_parent(link: Path) -> Path:
-    """A second link, to the directory that has the first one's target."""
-    return link.parent.with_name(f"{link.parent.name}-parents") / link.name
-
-
-def _make_link_to_parent(link: Path) -> None:
-    """It leads through the first link, so it is never out of date, and nobody need remove it."""
-    link_to_parent(link).parent.mkdir(exist_ok=True)
-    with contextlib.suppress(FileExistsError):
-        link_to_parent(link).symlink_to(Path("..", link.parent.name, link.name, ".."))
 
 
 def remove_if_abandoned(link: Path) -> None:

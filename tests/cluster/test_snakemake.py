@@ -72,6 +72,7 @@ rule align:
     assert (work / "out").read_text() == "v2"
 
 
+@pytest.mark.xfail(reason="journal/bugs/snakemake-directory-is-a-link.md", strict=False)
 @pytest.mark.parametrize("action", ["shell: %s", "run: shell(%s)"])
 def test_find_tar_and_cp_see_the_files_of_a_directory(work, here, scratch, action):
     calls = write_tree(scratch / "calls", tree := {"chr1.vcf": b"GATTACA"})
@@ -93,19 +94,31 @@ rule back_up:
     assert "Nothing to be done" in run(*SNAKEMAKE, cwd=work).stderr
 
 
-def test_directories_have_their_own_names_in_a_command(work, here, scratch):
-    trees = {name: {"a.vcf": name.encode()} for name in ("first", "second", "third")}
-    *puts, path = (write_tree(scratch / name, tree) for name, tree in trees.items())
-    sources = [*(datasets.put(here, each) for each in puts), path]
+def test_two_puts_of_one_name_are_not_merged_by_a_copy(work, here, scratch):
+    trees = [{"a.vcf": sample} for sample in (b"first", b"second")]
+    puts = [write_tree(scratch / str(n) / "calls", tree) for n, tree in enumerate(trees)]
     (work / "Snakefile").write_text(f"""
 rule gather:
-    input: {", ".join(f'storage.plasmid("{each}")' for each in sources)}
-    output: directory("out"), "said"
-    shell: "mkdir out; cp -r {{input}} out/; chmod -R u+w out; echo {{input}} >said"
+    input: {", ".join(f'storage.plasmid("{datasets.put(here, each)}")' for each in puts)}
+    output: directory("out")
+    shell: "mkdir out; cp -rL {{input}} out/; chmod -R u+w out"
 """)
     snakemake(work)
-    assert {name: contents_of(work / "out" / name) for name in trees} == trees
-    assert ".." not in (work / "said").read_text()
+    assert sorted(file.read_text() for file in work.glob("out/*/a.vcf")) == ["first", "second"]
+
+
+@pytest.mark.parametrize("shadow", ["", 'shadow: "minimal"'])
+def test_a_rule_reads_a_directory_and_the_input_beside_it(work, scratch, shadow):
+    refs = write_tree(scratch / "refs", {"ref/a.vcf": b"GATT", "ref.idx": b"ACA"})
+    (work / "Snakefile").write_text(f"""
+rule read:
+    input: storage.plasmid("{refs}/ref"), storage.plasmid("{refs}/ref.idx")
+    output: "out"
+    {shadow}
+    shell: "cat {{input[0]}}/a.vcf {{input[0]}}.idx >{{output}}"
+""")
+    snakemake(work)
+    assert (work / "out").read_text() == "GATTACA"
 
 
 @pytest.mark.xfail(reason="journal/bugs/snakemake-file-is-a-link.md", strict=False)
