@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+import plasmid
 from plasmid import datasets
 from support import (
     MIB,
@@ -219,6 +220,37 @@ def test_an_output_that_links_to_an_input_is_saved_though_that_was_freed(start, 
     assert runner.returncode == 0
     with datasets.open(here, Path("names").read_text().strip().partition("=")[2]) as saved:
         assert [file.read_text() for file in saved.path.rglob("ref")] == ["GATTACA"]
+
+
+def test_an_output_gets_the_room_of_an_input_that_another_links_to(start):
+    Path("ref").mkdir()
+    Path("ref/large").write_bytes(bytes(40 * MIB))
+    Path("ref/small").write_text("GATTACA")
+    script = "mkdir a; ln -s $REF/small a/small; head -c 30M /dev/zero >b"
+    with plasmid.LocalCluster(1, store=64 * MIB, full_timeout=3) as tight:
+        arguments = ["--socket", str(tight.nodes[0].socket), "-i", "REF=ref", "-oA=a", "-oB=b"]
+        assert start("run", *arguments, "--names", "names", "sh", "-c", script).wait() == 0
+        saved = {each["name"] for each in datasets.ls(tight.connect()) if each["name"]}
+        assert saved == {line[2:] for line in Path("names").read_text().split()}
+
+
+@pytest.mark.usefixtures("here")
+@pytest.mark.parametrize(
+    ("command", "number", "status"),
+    [("mkdir -p a/b/c", signal.SIGTERM, -signal.SIGTERM), ("mkdir a; ln -s / a/z", 0, 125)],
+)
+def test_the_look_for_links_ends_at_a_signal_and_follows_no_loop(command, number, status):
+    Path("ref").write_text("GATTACA")
+    script = f"""
+import os, plasmid.__main__
+def scandir(path, original=os.scandir):
+    assert os.path.basename(path) == "a"
+    os.kill(os.getpid(), {number:d})
+    return original(path)
+os.scandir = scandir
+plasmid.__main__.main(["run", "-i", "REF=ref", "-o", "A=a", "sh", "-c", "{command}"])
+"""
+    assert subprocess.run([sys.executable, "-c", script], check=False).returncode == status
 
 
 def test_kill_9_of_the_group_ends_processes_in_other_groups(start):

@@ -7,15 +7,23 @@ import re
 import signal
 import sys
 import time
+from pathlib import Path
 
 import plasmid
 from plasmid import datasets
 from plasmid.commands.common import copy_count, describe, node_parser, put_all
 from plasmid.commands.files import open_output, standard_stream, write_and_block_signals
 from plasmid.commands.inputs import Input, opened, signal_at_new_names
-from plasmid.commands.supervise import LOOK, exit_as, run_undoably, supervise
+from plasmid.commands.supervise import (
+    LOOK,
+    exit_as,
+    is_fatal_signal_pending,
+    run_undoably,
+    supervise,
+)
 
 OUR_FAILURE = 125  # As in env and timeout, so that it is not taken for the command's.
+NEEDS_ROOM = 75  # Only from the process that saves the outputs, to its parent.
 RESTART_SECONDS = 20  # For which a node is awaited, if it has died between two outputs.
 NAME = re.compile(r"\w[\w.-]*", re.ASCII)
 PLACEHOLDER = re.compile(r"(?<!\$)\{([^{}]+)\}")  # ${NAME} is left to a shell.
@@ -31,13 +39,7 @@ def run(argv: list[str]) -> int:
             inputs = {name: holds[name].enter_context(opened(store, at)) for name, at in args.input}
             status = _run_command(args, inputs)
             if status == 0 and args.output:
-                # The outputs may need the room of the inputs, except of those that they link to.
-                targets = _link_targets([path for _, path in args.output]) if inputs else set()
-                for name, each in inputs.items():
-                    place = os.path.realpath(each.path)
-                    if not any(f"{target}/".startswith(f"{place}/") for target in targets):
-                        holds[name].close()
-                status = run_undoably(lambda: _save_outputs(args))
+                status = _release_and_save(args, inputs, holds)
     except (plasmid.Error, OSError) as error:
         return _complain(describe(error))
     exit_as(status)
@@ -147,22 +149,43 @@ def _environment(paths: dict[str, str]) -> dict[bytes, bytes]:
     return environment | {name.encode(): os.fsencode(path) for name, path in paths.items()}
 
 
+def _release_and_save(
+    args: argparse.Namespace, inputs: dict[str, Input], holds: dict[str, contextlib.ExitStack]
+) -> int:
+    """Inputs that outputs link to stay open, unless the outputs then find no room."""
+    targets = _link_targets([path for _, path in args.output]) if inputs else set()
+    linked = []
+    for name, each in inputs.items():
+        place = os.path.realpath(each.path)
+        if any(f"{target}/".startswith(f"{place}/") for target in targets):
+            linked.append(holds[name])
+        else:
+            holds[name].close()
+    status = run_undoably(lambda: _save_outputs(args, can_make_room=bool(linked)))
+    if status != NEEDS_ROOM:
+        return status
+    for hold in linked:
+        hold.close()
+    return run_undoably(lambda: _save_outputs(args, can_make_room=False))
+
+
 def _link_targets(paths: list[str]) -> set[str]:
     """Where the paths lead, and the links under them. What cannot be read is left to the put."""
     targets = set(map(os.path.realpath, paths))
     unlisted = list(targets)
-    while unlisted:
+    while unlisted and not is_fatal_signal_pending():
         with contextlib.suppress(OSError), os.scandir(unlisted.pop()) as entries:
             for entry in entries:
                 if entry.is_dir(follow_symlinks=False):
                     unlisted.append(entry.path)
                 elif entry.is_symlink() and (target := os.path.realpath(entry)) not in targets:
                     targets.add(target)
-                    unlisted.append(target)
+                    if not Path(entry).is_relative_to(target):  # The put refuses a loop.
+                        unlisted.append(target)
     return targets
 
 
-def _save_outputs(args: argparse.Namespace) -> int:
+def _save_outputs(args: argparse.Namespace, *, can_make_room: bool) -> int:
     """Saves all or none. It connects anew, since the node may have restarted during the command."""
     saved: list[str] = []
     try:
@@ -175,6 +198,8 @@ def _save_outputs(args: argparse.Namespace) -> int:
                 _free_all(store, saved, args)
                 raise
     except (plasmid.Error, OSError) as error:
+        if can_make_room and isinstance(error, plasmid.StoreFull):
+            return NEEDS_ROOM
         return _complain(describe(error))
     return 0
 

@@ -147,6 +147,11 @@ def _fatal_signals() -> set[int]:
     return {each for each in catchable - faults if signal.getsignal(each) != signal.SIG_IGN}
 
 
+def is_fatal_signal_pending() -> bool:
+    """For long work between supervise() and run_undoably(), while signals are blocked."""
+    return bool((pending := signal.sigpending()) and pending & _fatal_signals())
+
+
 def _execute(command: list[str], environment: dict[bytes, bytes], mask: set) -> int:
     for number in (signal.SIGPIPE, signal.SIGXFSZ):  # Python ignores them.
         signal.signal(number, signal.SIG_DFL)
