@@ -5,6 +5,32 @@
 #include "owner/repairs.h"
 
 namespace plasmid {
+namespace {
+
+// For an object with no live primary. Every readable copy is promoted once when the last primary is
+// lost, and from then on whenever it has not been refused a promotion, whatever else its node has
+// refused.
+bool is_to_promote(const Location& at, bool lacked_primary) {
+  return at.has_copy() && !at.is_unreadable() && !(lacked_primary && at.has_refused_promotion());
+}
+
+}  // namespace
+
+void Repairs::on_reported(std::uint64_t number, HolderIndex holder, bool held) {
+  if (idle()) return;
+  stuck_.erase(number);
+  Task* task = find_in(tasks_, number);
+  if (task == nullptr || task->placement == 0) return;
+  const Placement& placement = *placements_.find(task->placement);
+  const bool expected = held && placement.keep != wire::Keep::kPromoted;
+  if (placement.to == holder && !expected) requeue(number, *task);
+}
+
+void Repairs::on_leaving(std::uint64_t number, HolderIndex holder) {
+  Task* task = find_in(tasks_, number);
+  if (task == nullptr || task->placement == 0) return;
+  if (placements_.find(task->placement)->to == holder) task->is_overtaken = true;
+}
 
 // A placement whose source is down would only wait out the same silence again. One restart of a
 // destination may be old news. A second counts as a refusal, or a node that restarts sooner than it
@@ -45,22 +71,19 @@ void Repairs::interrupt_for_last_copies(std::uint64_t number, Task& task, const 
   if (task.lacks_primary && placement != nullptr && placement->keep == wire::Keep::kPromoted)
     return;
   const auto is_to_ask = [&](const Location& at) {
-    const bool is_new = at.role() == Role::kCached && !task.was_refused_by(at.holder());
-    return (task.lacks_primary ? is_new : at.has_copy()) && !at.is_unreadable() &&
-           !holders_.is_down(at.holder());
+    return is_to_promote(at, task.lacks_primary) && !holders_.is_down(at.holder());
   };
   if (std::ranges::none_of(record.locations, is_to_ask)) return;
   task.is_parked = false;
   requeue(number, task);
 }
 
-// A holder that refused while a primary lived is asked again, since it retains a last copy.
+// A holder that has refused is asked again, since a promotion makes it retain a last copy.
 void Repairs::follow_primaries(Task& task, const Record& record) const {
   const bool lacked = std::exchange(task.lacks_primary, !has_live_primary(record));
-  if (lacked || !task.lacks_primary) return;
+  if (!task.lacks_primary) return;
   for (const Location& location : record.locations) {
-    if (location.has_copy() && !location.is_unreadable())
-      std::erase(task.refused_by, location.holder());
+    if (is_to_promote(location, lacked)) std::erase(task.refused_by, location.holder());
   }
 }
 

@@ -36,7 +36,9 @@ class Location {
   Role role() const { return static_cast<Role>((packed_ & kRoleMask) >> 1); }
   void set(Role role) {
     packed_ = (packed_ & ~kRoleMask) | (static_cast<std::uint32_t>(role) << 1);
-    if (role != Role::kSpare) set_known_primary(role == Role::kKept);
+    if (role == Role::kSpare) return;
+    set_known_primary(role == Role::kKept);
+    set_refused_promotion(false);
   }
 
   // Its holder has said that it has a primary. A spare may instead have been only asked to keep
@@ -44,6 +46,13 @@ class Location {
   bool is_known_primary() const { return (packed_ & kKnownPrimary) != 0; }
   void set_known_primary(bool is) {
     packed_ = is ? packed_ | kKnownPrimary : packed_ & ~kKnownPrimary;
+  }
+
+  // Its holder has refused to promote the copy that it has now, and so retains it. No other
+  // refusal keeps a copy from eviction.
+  bool has_refused_promotion() const { return (packed_ & kRefusedPromotion) != 0; }
+  void set_refused_promotion(bool has) {
+    packed_ = has ? packed_ | kRefusedPromotion : packed_ & ~kRefusedPromotion;
   }
 
   // The node where it was first saved, until that node itself says that it cannot keep it. Silence
@@ -61,6 +70,7 @@ class Location {
   void step_down(bool is_primary) {
     set(Role::kSpare);
     set_known_primary(is_primary);
+    set_refused_promotion(false);
     set_home(false);
   }
 
@@ -77,7 +87,8 @@ class Location {
   static constexpr std::uint32_t kHome = 0b10000;
   static constexpr std::uint32_t kUnreadable = 0b100000;
   static constexpr std::uint32_t kKnownPrimary = 0b1000000;
-  static constexpr std::uint32_t kFlagBits = 7;
+  static constexpr std::uint32_t kRefusedPromotion = 0b10000000;
+  static constexpr std::uint32_t kFlagBits = 8;
 
   std::uint32_t packed_ = 0;
 };

@@ -66,22 +66,6 @@ void Repairs::look_at(std::uint64_t number, const Record& record, bool is_swept)
   if (queue_.size() == 2 * kInShortStep) placements_.limit(step_for(queue_.size()));
 }
 
-void Repairs::on_reported(std::uint64_t number, HolderIndex holder, bool held) {
-  if (idle()) return;
-  stuck_.erase(number);
-  Task* task = find_in(tasks_, number);
-  if (task == nullptr || task->placement == 0) return;
-  const Placement& placement = *placements_.find(task->placement);
-  const bool expected = held && placement.keep != wire::Keep::kPromoted;
-  if (placement.to == holder && !expected) requeue(number, *task);
-}
-
-void Repairs::on_leaving(std::uint64_t number, HolderIndex holder) {
-  Task* task = find_in(tasks_, number);
-  if (task == nullptr || task->placement == 0) return;
-  if (placements_.find(task->placement)->to == holder) task->is_overtaken = true;
-}
-
 // A copy that lands after this is reported by its holder, which is then told to drop it.
 void Repairs::on_freed(std::uint64_t number) {
   if (idle()) return;
@@ -103,7 +87,9 @@ void Repairs::apply_news() {
     records_.for_each([this](std::uint64_t /*number*/, Record& record) {
       for (Location& location : record.locations) {
         const Holders::News news = holders_.news_of(location.holder());
-        if (news != Holders::News::kNone) location.set(role_after(news, location.role()));
+        if (news == Holders::News::kNone) continue;
+        location.set(role_after(news, location.role()));
+        location.set_refused_promotion(false);  // The promotion may never have reached it.
         if (news == Holders::News::kRestarted) unseat_if_unlisted(record, location);
       }
     });
@@ -407,6 +393,8 @@ void Repairs::settle(std::uint64_t number, const Placement& placement, Failure f
   if (task.is_overtaken && !failure) {
     failure = {ErrorCode::kNodeUnreachable, Cause::kDraining, holders_.address(placement.to)};
   }
+  if (failure && placement.keep == wire::Keep::kPromoted)
+    location.set_refused_promotion(location.has_copy() && !location.is_unreadable());
   if (!failure && !holders_.may_count_on(location)) {
     location.set(Role::kSpare);
     location.set_known_primary(true);

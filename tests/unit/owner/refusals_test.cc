@@ -112,12 +112,21 @@ class WaitingRepair : public Repair {
     placement_on(3);
   }
 
+  // Gives the first placement of another kind.
+  wire::Place refuse_promotions() {
+    wire::Place place = take<wire::Place>(outbox_).at(0);
+    for (; place.keep == wire::Keep::kPromoted; place = take<wire::Place>(outbox_).at(0)) {
+      answer(place, {ErrorCode::kNodeUnreachable, Cause::kDraining, place.to});
+    }
+    return place;
+  }
+
   // Other promotions find no copy.
-  bool is_promoted() {
+  bool is_promoted(int holder = 7) {
     for (auto places = take<wire::Place>(outbox_); !places.empty();
          places = take<wire::Place>(outbox_)) {
       const wire::Place& place = places[0];
-      if (place.keep != wire::Keep::kPromoted || place.to == node(7)) {
+      if (place.keep != wire::Keep::kPromoted || place.to == node(holder)) {
         return place.keep == wire::Keep::kPromoted;
       }
       answer(place, {ErrorCode::kObjectLost, Cause::kNoCopy, place.to});
@@ -138,12 +147,33 @@ TEST_F(WaitingRepair, TurnsToTheLastCopyWhenTheLastPrimaryRestarts) {
 
 TEST_F(WaitingRepair, TurnsToACopyThatIsReadAfterTheLastPrimaryHasDied) {
   kill(1);
-  for (auto place = take<wire::Place>(outbox_).at(0); place.keep == wire::Keep::kPromoted;
-       place = take<wire::Place>(outbox_).at(0)) {
-    answer(place, {ErrorCode::kNodeUnreachable, Cause::kDraining, place.to});
-  }
+  refuse_promotions();
   hear(encoded(wire::Report{from(20), 1}, {{1, wire::Change::kHeld}}));
   EXPECT_EQ(placement_on(20).keep, wire::Keep::kPromoted);
+}
+
+TEST_F(WaitingRepair, TurnsToACopyThatIsReadByANodeThatHasRefused) {
+  kill(1);
+  const wire::Place refused = refuse_promotions();
+  answer(refused, {ErrorCode::kStoreFull, Cause::kFull, refused.to});
+  refuse_promotions();
+  const int reader = refused.to.port - node(0).port;
+  hear(encoded(wire::Report{from(reader), 1}, {{1, wire::Change::kHeld}}));
+  EXPECT_TRUE(is_promoted(reader));
+}
+
+TEST_F(WaitingRepair, TurnsToACopyThatIsReadByTheNodeAtWhichItWaits) {
+  kill(1);
+  const int reader = refuse_promotions().to.port - node(0).port;
+  hear(encoded(wire::Report{from(reader), 1}, {{1, wire::Change::kHeld}}));
+  EXPECT_TRUE(is_promoted(reader));
+}
+
+TEST_F(WaitingRepair, IsNotInterruptedForACopyThatIsRetained) {
+  kill(1);
+  refuse_promotions();
+  hear(encoded(wire::Report{from(7), 2}, {{1, wire::Change::kHeld}}));
+  EXPECT_TRUE(take<wire::Place>(outbox_).empty());
 }
 
 TEST_F(WaitingRepair, TurnsToTheLastCopyWhenTheLastPrimaryIsDamaged) {
