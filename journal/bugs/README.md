@@ -7,6 +7,7 @@ with which an independent review first showed the bug. The README's [known issue
 ## Still open
 - [When hundreds of gathers on one event loop fail together, the last hears of it late](client-a-million-errors-take-time.md)
 - [A large detached put that has failed leaves objects if its process is killed at once](client-exit-cuts-off-a-failed-puts-free.md)
+- [The seal of a draft that a device holds can get the node killed, if a dataset is being made](client-held-seal-takes-a-datasets-memory.md)
 - [A forked child keeps a killed node's whole store if no process is left to free it](client-nobody-left-to-sweep.md)
 - [A killed worker's forked child keeps the views that the worker took after the fork](client-orphan-pins-its-parents-later-views.md)
 - [With thousands of asyncio calls of the rarer kinds waiting, later ones wait for a thread](client-other-asyncio-calls-take-threads.md)

@@ -198,6 +198,7 @@ Result<std::string> DatasetFiles::create_parts(Extent room, const wire::Shape& s
   for (std::uint64_t offset = room.offset; const std::uint64_t size : shape.parts) {
     const fs::path path = image.parts / std::to_string(image.pages.size());
     const Extent pages{offset, round_up(size, kPage)};
+    const os::OwedMemory owed(*store_.owed, pages.length);
     os::punch_hole(store_.file.get(), pages);
     const os::Fd file(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
     if (!file || !open_to_loaders(file, group_) ||
@@ -450,6 +451,7 @@ void DatasetFiles::remove(Extent room, Done<void> done) {
 Result<> DatasetFiles::remove_files(Extent room) {
   if (!by_offset_.contains(room.offset)) return {};  // Its creation failed at the outset.
   const Placed& image = by_offset_.at(room.offset);
+  const os::OwedMemory owed(*store_.owed, room.length);
   if (!os::map_over(room.of(store_.bytes()), store_.file.get(), room.offset, Access::kWrite)) {
     return os::last_error("map a dataset's room again");
   }

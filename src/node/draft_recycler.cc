@@ -24,14 +24,24 @@ std::uint64_t free_memory() {
 
 // Old pages that a device holds stay charged to the node, and the kernel does not refuse new ones:
 // it kills the process. A node that was below its reserve already may take back what it has freed.
-bool DraftRecycler::replace(Extent pages) {
+//
+// What is owed to a dataset is an upper bound, and would make healthy seals in a tight cgroup wait.
+// So a seal heeds it only for a slice that has been refused before.
+bool DraftRecycler::replace(Extent pages, bool is_for_seal) {
+  const bool heeds_owed = !is_for_seal || floors_.contains(pages.offset);
+  const auto spare = [&] {
+    if (!heeds_owed) return free_memory();
+    const std::uint64_t owed_before = store_.owed->load();
+    const std::uint64_t free = free_memory();
+    return free - std::min(free, std::max(owed_before, store_.owed->load()));
+  };
   const std::uint64_t before = free_memory();
   const std::uint64_t floor =
       floors_.try_emplace(pages.offset, std::min(kReserve, before - std::min(before, kNoise)))
           .first->second;
   if (!store_.remove_pages(pages)) return false;
   const std::uint64_t needed = floor + pages.length;
-  if ((before < needed && free_memory() < needed) || !store_.commit(pages)) return false;
+  if (((heeds_owed || before < needed) && spare() < needed) || !store_.commit(pages)) return false;
   floors_.erase(pages.offset);
   return true;
 }
@@ -50,7 +60,7 @@ void DraftRecycler::renew_some() {
   for (std::uint64_t spent = 0; spent < kSlice && !renewals_.empty();) {
     Renewal& renewal = take_front(renewals_);
     spent += renewal.pages().length;
-    renewal.on_renewed(replace(renewal.pages()));
+    renewal.on_renewed(replace(renewal.pages(), /*is_for_seal=*/true));
   }
   const Time ended = os::now();
   renew_at_ = ended + std::min(ended - began, kLongestRest);
@@ -66,7 +76,7 @@ bool DraftRecycler::on_time(Time now) {
     Extent& left = ready_.front().left;
     const Extent slice{left.offset, std::min(left.length, kSlice)};
     spent += slice.length;
-    if (!replace(slice)) {
+    if (!replace(slice, /*is_for_seal=*/false)) {
       stalled_.splice(stalled_.end(), ready_, ready_.begin());
       retry_at_ = std::min(retry_at_, now + kRetryAfter);
       continue;

@@ -36,7 +36,7 @@ class DraftRecycler {
     Extent left;
   };
 
-  bool replace(Extent pages);
+  bool replace(Extent pages, bool is_for_seal);
 
   const os::StoreFile& store_;
   // For each slice that has been left without pages, the free memory that its new ones must leave.

@@ -14,6 +14,7 @@
 // as long as any process maps the store through either.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -35,6 +36,22 @@ class LentRanges {
  private:
   mutable std::mutex mutex_;
   std::map<std::uint64_t, std::uint64_t> starts_by_end_;
+};
+
+// Memory that looks free only because a thread has given it up, and is about to take it again.
+class OwedMemory {
+ public:
+  OwedMemory(std::atomic<std::uint64_t>& total, std::uint64_t bytes)
+      : total_(total), bytes_(bytes) {
+    total_ += bytes_;
+  }
+  OwedMemory(const OwedMemory&) = delete;
+  OwedMemory& operator=(const OwedMemory&) = delete;
+  ~OwedMemory() { total_ -= bytes_; }
+
+ private:
+  std::atomic<std::uint64_t>& total_;
+  std::uint64_t bytes_;
 };
 
 // The parts of a store that someone still reads. They are kept in whole huge pages, which also
@@ -81,6 +98,9 @@ struct StoreFile {
   std::uint64_t size = 0;
   Mapping mapping;
   std::unique_ptr<LentRanges> lent = std::make_unique<LentRanges>();
+  // The total of all OwedMemory.
+  std::unique_ptr<std::atomic<std::uint64_t>> owed =
+      std::make_unique<std::atomic<std::uint64_t>>(0);
 
   MutableBytes bytes() const { return mapping.bytes().first(size); }
 };

@@ -5,7 +5,9 @@ import socket
 import struct
 import subprocess
 import sys
+import tempfile
 import time
+from concurrent import futures
 
 import pytest
 
@@ -187,6 +189,42 @@ def test_pages_that_a_device_holds_do_not_overfill_the_nodes_cgroup(confine, end
     assert store.stats()["store_used_bytes"] >= 80 * MIB
     pinned.write_zeros_and_let_go()
     wait_until_empty(store)
+
+
+@pytest.fixture
+def held_draft_and_file(confine, cgroup, closed_rings):  # noqa: F811
+    """A store, a draft in it that a device holds, and a file that fits beside that."""
+    next(cgroup.glob("memory.limit_in_bytes"), cgroup / "memory.max").write_text(str(600 * MIB))
+    store = confine(30 * MIB, store=512 * MIB).connect()
+    draft = store.create(200 * MIB)
+    pinned = PinnedPages(draft.buffer)
+    with tempfile.NamedTemporaryFile() as file:
+        file.truncate(250 * MIB)
+        yield store, draft, file.name
+    pinned.write_zeros_and_let_go()
+
+
+@pins_pages
+def test_a_draft_that_waits_for_memory_takes_none_of_a_datasets(held_draft_and_file):
+    store, draft, path = held_draft_and_file
+    draft.discard()
+    name = plasmid.datasets.put(store, path)
+    plasmid.datasets.free(store, name)
+    wait_until(lambda: store.stats()["store_used_bytes"] < 250 * MIB, "the room to come back")
+
+
+@pins_pages
+@pytest.mark.xfail(reason="journal/bugs/client-held-seal-takes-a-datasets-memory.md", run=False)
+def test_a_held_seal_takes_none_of_a_datasets_memory(held_draft_and_file, cgroup):  # noqa: F811
+    store, draft, path = held_draft_and_file
+    usage = next(cgroup.glob("memory.usage_in_bytes"), cgroup / "memory.current")
+    with futures.ThreadPoolExecutor(1) as pool:
+        put = pool.submit(plasmid.datasets.put, store, path)
+        while int(usage.read_text()) > 400 * MIB and not put.done():
+            pass
+        with pytest.raises(plasmid.SystemFailure, match="unregister"):
+            draft.seal()
+        put.result()
 
 
 def test_a_cgroup_with_nothing_to_spare_fails_no_seal(confine):
