@@ -124,10 +124,13 @@ void Listings::on_reset(const Address& peer, bool is_refused) {
 }
 
 // A short pause is waited out. A member that has just been left out has had that time.
+// How long ago that was is told by the clock, since beats stop while the node is idle.
 bool Listings::is_silent(const Address& member, Beats news) const {
   const Beats patience = std::min<Beats>(site_.patience(), kLongestSilence / site_.beat_length());
   const auto left_out = left_out_.find(member);
-  const bool has_had_it = left_out != left_out_.end() && news < left_out->second + patience;
+  const Duration remembered = site_.beat_length() * static_cast<int>(patience + kAnswerWithin);
+  const bool has_had_it =
+      left_out != left_out_.end() && site_.now() < left_out->second + remembered;
   return site_.beats() - news >= (has_had_it ? kAnswerWithin : patience);
 }
 
@@ -142,7 +145,7 @@ void Listings::flush() {
     }
     for (const Address& member : std::views::keys(part.awaited)) {
       part.cursors.erase(member);
-      left_out_[member] = site_.beats();
+      left_out_[member] = site_.now();
     }
     const bool has_more = !part.cursors.empty();
     site_.reply(part.id.first, wire::DatasetList{part.id.second, has_more ? 1U : 0U}, part.copies);

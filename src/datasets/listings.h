@@ -55,7 +55,7 @@ class Listings {
   const std::map<Key, Dataset>& datasets_;
   std::map<wire::Tag, Part> parts_;  // By number, which is the order in which members answer them.
   std::map<RequestId, Cursors> between_parts_;
-  std::map<Address, Beats> left_out_;  // When each last was, if it has not answered since.
+  std::map<Address, Time> left_out_;  // When each last was, if it has not answered since.
   wire::Tag next_number_ = 1;
 };
 

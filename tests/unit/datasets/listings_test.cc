@@ -67,6 +67,19 @@ TEST_F(DatasetListing, WaitsOnlyBrieflyForAMemberThatTheLastOneLeftOut) {
   EXPECT_EQ(finished_, 2);
 }
 
+TEST_F(DatasetListing, WaitsOutAShortPauseOfAMemberThatWasLeftOutLongAgo) {
+  cluster_[2].is_paused = cluster_[1].is_paused = true;
+  cluster_[0].say(wire::ListDatasets{999});
+  cluster_.pass(kTimeout * 3 / 4);
+  while (read_parts()) continue;
+  cluster_.pass(5 * kTimeout);
+  cluster_[0].say(wire::ListDatasets{1000});
+  cluster_.pass(kTimeout / 2);
+  cluster_[2].is_paused = cluster_[1].is_paused = false;
+  while (read_parts()) continue;
+  EXPECT_THAT(listed_[1000], SizeIs(kDatasets));
+}
+
 // Node 1's link carries 500 copies in a beat.
 TEST_F(DatasetListing, WaitsForAMemberThatIsAnsweringOtherListings) {
   constexpr wire::Tag kListings = 8;
